@@ -1,0 +1,28 @@
+cmake_minimum_required(VERSION 3.25)
+project(wintrail VERSION 0.1.0 LANGUAGES CXX)
+
+set(WINTRAIL_SANITIZERS "" CACHE STRING "Value of -fsanitize; empty for none")
+option(WINTRAIL_FUZZ "Build the libFuzzer targets instead of the other tests" OFF)
+option(BUILD_TESTING "Build the tests" ON)
+
+include(cmake/toolchain.cmake)
+include(cmake/targets.cmake)
+
+# A module may depend only on the modules before it.
+wintrail_add_module(common fmt spdlog xxhash absl_hash absl_city absl_low_level_hash absl_raw_hash_set absl_strings
+                    absl_time absl_time_zone absl_throw_delegate pthread)
+wintrail_add_module(io wintrail_common ssl crypto boost_url boost_json)
+wintrail_add_module(part wintrail_io zstd lz4 hwy)
+wintrail_add_module(replication wintrail_part)
+wintrail_add_module(coordination wintrail_replication)
+wintrail_add_module(replica wintrail_coordination)
+wintrail_add_module(ingest wintrail_replica simdjson deflate z snappy)
+wintrail_add_module(query wintrail_replica simdjson re2)
+wintrail_add_module(server wintrail_ingest wintrail_query prometheus-cpp-core)
+wintrail_add_module(cli wintrail_server)
+
+wintrail_add_optional_subdirectories(src/main ui tools/bench tools/microbench packaging)
+if(BUILD_TESTING)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

@@ -1,0 +1,23 @@
+#include "common/fair_budget.h"
+
+namespace wintrail {
+
+FairBudget::Reservation FairBudget::reserve_bytes(uint64_t service_hash, uint64_t byte_count) {
+  if (used_bytes_ > 0) {
+    if (used_bytes_ + byte_count > capacity_bytes_) return {};
+    const auto service = used_bytes_by_service_.find(service_hash);
+    if (service != used_bytes_by_service_.end() && 2 * service->second >= capacity_bytes_ - used_bytes_) return {};
+  }
+  used_bytes_ += byte_count;
+  used_bytes_by_service_[service_hash] += byte_count;
+  return {this, Releaser{service_hash, byte_count}};
+}
+
+void FairBudget::Releaser::operator()(FairBudget* budget) const {
+  budget->used_bytes_ -= byte_count;
+  if ((budget->used_bytes_by_service_[service_hash] -= byte_count) == 0) {
+    budget->used_bytes_by_service_.erase(service_hash);
+  }
+}
+
+}  // namespace wintrail

@@ -1,0 +1,70 @@
+// A node's view of the cluster map. It polls the store once a second, which doubles as the quorum probe, and keeps a
+// copy on disk so that a node can start and serve reads while the store is down.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "coordination/cluster_map.h"
+#include "coordination/key_value_store.h"
+#include "io/async.h"
+#include "io/file_system.h"
+
+namespace wintrail {
+
+// Writes `map` and an empty log for each of its shards into an empty store. Only an explicit bootstrap command may
+// call this. Safe to repeat with the same map; yields kConflict if the store holds another cluster.
+Task<Status> initialize_cluster(KeyValueStore& store, ClusterMap map);
+
+class ClusterDirectory {
+ public:
+  // Maps of any other cluster than `cluster_id` are ignored.
+  ClusterDirectory(Runtime& runtime, FileSystem& file_system, KeyValueStore& store, ClusterId cluster_id,
+                   std::string data_directory);
+
+  // Loads the copy on disk and starts polling.
+  void start_polling();
+
+  // Null until a map has been read from the disk or the store. It never goes back to an older map.
+  const std::shared_ptr<const ClusterMap>& get_map() const { return map_; }
+  // Notified when the map or has_quorum changes.
+  Signal& get_change_signal() { return changed_; }
+  // False once the store has failed to answer for about two seconds.
+  bool has_quorum() const { return has_quorum_; }
+  // True if the store answers but its map is missing or older than this node's: it needs restore-log.
+  bool is_store_behind() const { return is_store_behind_; }
+
+  // Applies `change` to the store's map by compare-and-swap, calling it again after each conflict. `change` must be
+  // idempotent, and may throw Failure to give up.
+  Task<Status> update_map(std::function<void(ClusterMap&)> change);
+  // Overwrites the store's map, if it is missing or older, with this node's under a new epoch.
+  Task<Status> restore_map();
+  // Takes `map` if it is newer than the current one.
+  void adopt_map(ClusterMap map);
+
+ private:
+  struct StoredMap {
+    std::optional<std::string> version_value;
+    std::optional<ClusterMap> map;
+  };
+
+  Task<> poll_store();
+  Task<Status> refresh_map();
+  Task<> save_maps();
+  Task<Result<StoredMap>> read_stored_map();
+  Task<Result<bool>> swap_stored_map(std::optional<std::string> expected_version_value, ClusterMap map);
+
+  Runtime& runtime_;
+  FileSystem& file_system_;
+  KeyValueStore& store_;
+  ClusterId cluster_id_;
+  std::string data_directory_;
+  std::shared_ptr<const ClusterMap> map_;
+  bool has_quorum_ = true;
+  bool is_store_behind_ = false;
+  Signal changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

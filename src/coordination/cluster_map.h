@@ -1,0 +1,56 @@
+// The cluster's nodes, placement and shared settings. It changes rarely, as a whole, by compare-and-swap.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "replication/logged_part.h"
+
+namespace wintrail {
+
+enum class NodeState : uint8_t {
+  kActive,
+  kDraining,  // Receives no new replicas; its replicas move elsewhere.
+  kRemoved,   // Keeps its index, so that ids are never reused.
+};
+
+struct NodeRecord {
+  std::string name;
+  std::string machine;
+  std::string site;          // Optional: a failure domain above the machine.
+  std::string peer_address;  // host:port, as advertised.
+  std::string url;           // The client endpoint, as advertised.
+  NodeState state = NodeState::kActive;
+
+  bool operator==(const NodeRecord&) const = default;
+};
+
+// To move a replica, overwrite one element of `replicas` and add the old node to `retiring_replicas`. The shard's
+// replicas then log the change, the new one rebuilds and clears `retiring_replicas`, and the old one deletes its
+// files. `replicas` must never be more than one node away from the set that the shard's log last named: while a move
+// is in progress, only the incoming node may be overwritten again.
+struct ShardPlacement {
+  ReplicaSet replicas;
+  std::vector<NodeId> retiring_replicas;
+  // The node that the move in progress is rebuilding. Meaningful only while retiring_replicas is not empty.
+  NodeId incoming_replica;
+
+  bool operator==(const ShardPlacement&) const = default;
+};
+
+struct ClusterMap {
+  ClusterId cluster_id;
+  Epoch epoch{1};
+  uint64_t version = 1;
+  // Shards [g * shards_per_group, (g + 1) * shards_per_group) form group g; the last group takes the remainder too.
+  // Fixed at creation, like the shard count, because retries and queries must find the same shards.
+  uint32_t shards_per_group = 6;
+  bool are_merges_paused = false;
+  std::vector<NodeRecord> nodes;       // Indexed by NodeId.
+  std::vector<ShardPlacement> shards;  // Indexed by ShardId.
+
+  bool operator==(const ClusterMap&) const = default;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,61 @@
+// The coordination store: a linearizable key-value store with conditional transactions.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "common/time.h"
+#include "io/task.h"
+
+namespace wintrail {
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+};
+
+// The keys in [begin, end), or the key `begin` alone if `end` is empty.
+struct KeyRange {
+  std::string begin;
+  std::string end;
+  uint32_t limit = 0;  // For reads: the maximum number of keys, or 0 for all.
+};
+
+struct Comparison {
+  std::string key;
+  std::optional<std::string> expected_value;  // std::nullopt: the key must be absent.
+};
+
+// Atomic. If every comparison holds, the puts and deletions apply; otherwise the reads run. A transaction without
+// puts and deletions always runs its reads. It has at most 120 operations, and no key is both put and deleted.
+//
+// A transaction may be sent more than once, so its writes must falsify its comparisons, and a failed comparison may
+// be the effect of its own earlier copy: judge by the reads.
+struct Transaction {
+  std::vector<Comparison> comparisons;
+  std::vector<KeyValue> puts;
+  std::vector<KeyRange> deletions;
+  std::vector<KeyRange> reads;
+  // How long it may wait to share a request with other transactions.
+  Duration max_delay = 0s;
+};
+
+struct TransactionResult {
+  bool is_applied = false;
+  // If the reads ran: one element for each, in key order.
+  std::vector<std::vector<KeyValue>> reads;
+};
+
+// For the event loop thread.
+class KeyValueStore {
+ public:
+  virtual ~KeyValueStore() = default;
+
+  // Rides out elections and dead members until `timeout`, then yields kNoQuorum. After any error, or cancellation,
+  // the transaction may still apply at any later time.
+  virtual Task<Result<TransactionResult>> execute_transaction(Transaction transaction, Duration timeout) = 0;
+};
+
+}  // namespace wintrail

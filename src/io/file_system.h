@@ -1,0 +1,74 @@
+// Blocking file access, for worker threads. Every method throws Failure with kNotFound, kDiskFull or kDiskFailure.
+//
+// What survives a power cut: a file's contents after sync_data, and a creation, rename or removal after
+// sync_directory of its directory. After a failed append or sync_data the file's contents are undefined.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace wintrail {
+
+// Thread-safe.
+class ReadableFile {
+ public:
+  virtual ~ReadableFile() = default;
+  virtual uint64_t get_size() const = 0;
+  // Fills `buffer` completely; throws Failure(kCorrupt) if the file ends first.
+  virtual void read_bytes(uint64_t offset, std::span<char> buffer) const = 0;
+};
+
+// For one thread at a time. Bytes appended after the last sync_data may be lost when the object is destroyed.
+class WritableFile {
+ public:
+  virtual ~WritableFile() = default;
+  virtual void append_bytes(std::string_view bytes) = 0;
+  virtual void sync_data() = 0;
+};
+
+enum class WriteMode : uint8_t {
+  kSmallAppends,  // Records that are each followed by sync_data.
+  kBulk,          // Part files. May bypass the page cache.
+};
+
+struct DirectoryEntry {
+  std::string name;
+  uint64_t byte_count = 0;
+  bool is_directory = false;
+};
+
+// Thread-safe.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual std::unique_ptr<ReadableFile> open_file(const std::string& path) = 0;
+  // Replaces any file at `path`.
+  virtual std::unique_ptr<WritableFile> create_file(const std::string& path, WriteMode mode) = 0;
+  // Opens an existing file, truncates it to `kept_byte_count`, and appends after that.
+  virtual std::unique_ptr<WritableFile> reopen_file(const std::string& path, uint64_t kept_byte_count,
+                                                    WriteMode mode) = 0;
+  // Atomically replaces any file at `new_path`. Both paths are in one directory.
+  virtual void rename_file(const std::string& old_path, const std::string& new_path) = 0;
+  // Removes a file, or a directory with its contents. Does nothing if `path` does not exist.
+  virtual void remove_path(const std::string& path) = 0;
+  // Durably creates `path` and its missing parents.
+  virtual void create_directories(const std::string& path) = 0;
+  virtual void sync_directory(const std::string& path) = 0;
+  // Sorted by name.
+  virtual std::vector<DirectoryEntry> list_directory(const std::string& path) = 0;
+  virtual uint64_t get_free_bytes(const std::string& path) = 0;
+};
+
+std::string read_whole_file(FileSystem& file_system, const std::string& path);
+
+// Durably replaces `directory`/`name`: after a crash it holds either the old contents or `contents`.
+// Returns the file, open for further appends.
+std::unique_ptr<WritableFile> replace_file(FileSystem& file_system, const std::string& directory,
+                                           const std::string& name, std::string_view contents);
+
+}  // namespace wintrail

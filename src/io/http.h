@@ -1,0 +1,68 @@
+// HTTP messages, free of any socket library, so that endpoints and clients compile quickly.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "common/result.h"
+#include "common/time.h"
+#include "io/task.h"
+
+namespace wintrail {
+
+using NameValuePairs = std::vector<std::pair<std::string, std::string>>;
+
+// Spare capacity after a received body, which vectorised parsers may read.
+inline constexpr size_t kBodyPadding = 64;
+
+struct HttpRequest {
+  std::string method;
+  std::string path;           // Percent-decoded.
+  NameValuePairs parameters;  // Percent-decoded query parameters, in order.
+  NameValuePairs headers;     // Names are in lower case.
+  std::string body;           // Not decompressed. On a server, capacity() >= size() + kBodyPadding.
+  // Server only: the time from the previous response on this connection to this request's first byte.
+  std::optional<Duration> connection_idle_time;
+
+  std::optional<std::string_view> find_parameter(std::string_view name) const;
+  std::optional<std::string_view> find_header(std::string_view lower_case_name) const;
+};
+
+// The server side of a WebSocket.
+class WebSocket {
+ public:
+  virtual ~WebSocket() = default;
+  virtual Task<Status> send_text(std::string text) = 0;
+};
+
+struct HttpResponse {
+  int status = 200;
+  NameValuePairs headers;  // On a client, names are in lower case.
+  std::string body;
+  // Server only: if set, the connection is upgraded and this runs until it returns or the client leaves.
+  std::function<Task<>(WebSocket&)> run_web_socket;
+  // Server only: closes the connection without sending anything, for clients that retry only on a broken connection.
+  bool drops_connection = false;
+
+  std::optional<std::string_view> find_header(std::string_view lower_case_name) const;
+};
+
+// Receives a complete request. It is cancelled if the client disconnects. A Failure that escapes becomes an error
+// response.
+using HttpHandler = std::function<Task<HttpResponse>(HttpRequest)>;
+
+// Keeps connections alive, and opens more for concurrent requests. For the event loop thread.
+class HttpClient {
+ public:
+  virtual ~HttpClient() = default;
+  // `base_url` is http://host:port or https://host:port. Yields kUnreachable if the request was certainly not
+  // delivered, or kTimeout (with is_outcome_unknown) if no response arrived. Never resends by itself.
+  virtual Task<Result<HttpResponse>> send_request(std::string base_url, HttpRequest request, Duration timeout) = 0;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,101 @@
+// Coroutines for the event loop thread.
+//
+// Cancellation is destruction: destroying a Task or a TaskScope destroys the suspended coroutine frames and runs
+// their destructors. Therefore:
+// - A coroutine takes its parameters by value, unless the referenced object outlives the coroutine's owner.
+// - A lambda that captures must not be a coroutine, because its captures are not part of the frame.
+// - State may change at each co_await. Hold no iterator or pointer into shared state across one.
+#pragma once
+
+#include <coroutine>
+#include <exception>
+#include <list>
+#include <optional>
+#include <type_traits>
+#include <utility>
+
+namespace wintrail {
+namespace detail {
+
+template <class T>
+struct TaskValue {
+  void return_value(T result) { value.emplace(std::move(result)); }
+  T take_value() { return std::move(*value); }
+  std::optional<T> value;
+};
+
+template <>
+struct TaskValue<void> {
+  void return_void() {}
+  void take_value() {}
+};
+
+}  // namespace detail
+
+// A lazy coroutine: it starts when it is awaited or spawned. Exceptions propagate to the awaiter.
+template <class T = void>
+class [[nodiscard]] Task {
+ public:
+  struct promise_type;
+  using Handle = std::coroutine_handle<promise_type>;
+
+  struct promise_type : detail::TaskValue<T> {
+    struct FinalAwaiter : std::suspend_always {
+      std::coroutine_handle<> await_suspend(Handle handle) noexcept { return handle.promise().continuation; }
+    };
+    Task get_return_object() { return Task(Handle::from_promise(*this)); }
+    std::suspend_always initial_suspend() noexcept { return {}; }
+    FinalAwaiter final_suspend() noexcept { return {}; }
+    void unhandled_exception() { exception = std::current_exception(); }
+
+    std::coroutine_handle<> continuation;
+    std::exception_ptr exception;
+  };
+
+  Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
+  Task& operator=(Task&& other) noexcept {
+    std::swap(handle_, other.handle_);
+    return *this;
+  }
+  ~Task() {
+    if (handle_) handle_.destroy();
+  }
+
+  bool await_ready() const noexcept { return false; }
+  std::coroutine_handle<> await_suspend(std::coroutine_handle<> awaiter) noexcept {
+    handle_.promise().continuation = awaiter;
+    return handle_;
+  }
+  T await_resume() {
+    if (handle_.promise().exception) std::rethrow_exception(handle_.promise().exception);
+    return handle_.promise().take_value();
+  }
+
+ private:
+  explicit Task(Handle handle) : handle_(handle) {}
+
+  Handle handle_;
+};
+
+// Owns background coroutines. Declare it as the last member, so that they are cancelled before the state they use
+// is destroyed. A coroutine must not destroy or cancel the scope that it runs in.
+class TaskScope {
+ public:
+  TaskScope() = default;
+  TaskScope(const TaskScope&) = delete;
+  TaskScope& operator=(const TaskScope&) = delete;
+  ~TaskScope() { cancel_tasks(); }
+
+  // Runs `task` until its first suspension before returning. An exception that escapes it stops the process.
+  void spawn_task(Task<> task);
+  void cancel_tasks();
+  size_t get_task_count() const { return frames_.size(); }
+
+ private:
+  struct RootTask;
+  static RootTask run_root_task(TaskScope& scope, Task<> task);
+
+  std::list<std::coroutine_handle<>> frames_;
+};
+
+}  // namespace wintrail

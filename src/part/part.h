@@ -1,0 +1,59 @@
+// Whole-part operations, which are all that replication needs to know about the format. They block, and throw Failure:
+// kCorrupt for bytes that fail a checksum or do not parse.
+//
+// A part file does not contain its id or its block numbers. Blocks inside it are numbered from 0.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/ids.h"
+#include "io/file_system.h"
+
+namespace wintrail {
+
+struct PartSummary {
+  uint64_t checksum = 0;  // compute_checksum of the whole file.
+  uint64_t byte_count = 0;
+  uint64_t row_count = 0;
+  int64_t min_timestamp_ns = 0;
+  int64_t max_timestamp_ns = 0;
+
+  bool operator==(const PartSummary&) const = default;
+};
+
+// The rows of one batch that belong to one shard, encoded by RowBatchBuilder.
+struct KeyedRows {
+  BatchKey key;
+  SharedBytes rows;
+};
+
+struct BuiltPart {
+  PartSummary summary;
+  SharedBytes bytes;
+};
+
+// Encodes one block. Rows with equal service and timestamp keep their input order.
+BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns);
+
+// Streams the merge of `sources`, which are adjacent and in block order, to `output` in bounded memory, without
+// syncing it. The bytes depend only on the sources' bytes, on every processor. Throws Failure(kCancelled) soon after
+// `is_cancelled` becomes true.
+PartSummary merge_parts(std::span<const std::unique_ptr<ReadableFile>> sources, WritableFile& output,
+                        const std::atomic<bool>& is_cancelled);
+
+struct BlockKeys {
+  uint64_t block_index = 0;
+  int64_t insert_time_ns = 0;
+  std::vector<BatchKey> keys;
+};
+
+// Returns, in block order, the keys of each block whose index is at least `min_block_index` or whose insert time is
+// at least `min_insert_time_ns`. Reads no rows.
+std::vector<BlockKeys> read_batch_keys(const ReadableFile& file, uint64_t min_block_index, int64_t min_insert_time_ns);
+
+}  // namespace wintrail

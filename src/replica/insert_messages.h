@@ -1,0 +1,34 @@
+// What a gateway sends to a shard's writer.
+#pragma once
+
+#include "io/network.h"
+#include "part/part.h"
+
+namespace wintrail {
+
+struct InsertPieceReply {
+  // A position at which the piece is visible.
+  Position position;
+  // An earlier request with the same key stored the rows.
+  bool is_duplicate = false;
+};
+
+// The reply comes once the rows are durable on two replicas and logged. On an error, Error::is_outcome_unknown tells
+// whether this request may have stored them.
+struct InsertPieceRequest {
+  static constexpr MessageType kType = MessageType::kInsertPiece;
+  using Reply = InsertPieceReply;
+
+  ShardId shard;
+  KeyedRows batch;
+  // Identifies the service with the most bytes in the piece, which is charged for it under overload.
+  uint64_t service_hash = 0;
+  // The writer answers within about this long.
+  Duration timeout = 5s;
+  // Another replica was tried first and may have used up the part interval, so seal without waiting.
+  bool is_resent = false;
+  // The client appears to send its next batch only after this one is answered, so an early seal speeds it up.
+  bool is_sender_waiting = false;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/time.h"
+#include "replication/merge_policy.h"
+
+namespace wintrail {
+
+struct ReplicaOptions {
+  Duration part_interval = 1s;
+  uint64_t log_retention_entries = 1000;
+  Duration retention = std::chrono::days(30);
+  uint64_t send_bytes_per_second = 100'000'000;
+  uint64_t scrub_bytes_per_second = 4'000'000;
+  // Encoded rows that all of a node's shards may hold between arrival and acknowledgement.
+  uint64_t insert_buffer_bytes = uint64_t{512} << 20;
+  // Parts are not written below this much free space, which is left to the local logs.
+  uint64_t reserved_disk_bytes = uint64_t{16} << 20;
+  uint64_t fetch_chunk_bytes = uint64_t{1} << 20;
+  // Batch keys are remembered for this many blocks or this long, whichever is longer.
+  uint64_t deduplication_blocks = 3600;
+  Duration deduplication_time = 1h;
+  MergePolicy merge_policy;
+  // Peers repeat each merge instead of fetching its result. This saves the network two copies of every merged byte,
+  // and is off because it triples the CPU of merges. Turn it on where links between replicas are slow or metered.
+  // See journal/merge-replication.md.
+  bool reproduces_merges = false;
+};
+
+}  // namespace wintrail

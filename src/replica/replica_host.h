@@ -1,0 +1,73 @@
+// All of one node's replicas, behind the only interface that gateways and endpoints use. It opens and removes replicas
+// as the cluster map changes, and serves the peer messages of this directory, InsertPieceRequest included.
+// For the event loop thread. A method that names a shard fails with kNotReplica if the node does not hold it.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "coordination/cluster_directory.h"
+#include "replica/insert_messages.h"
+#include "replica/options.h"
+#include "replica/replica_status.h"
+#include "replica/snapshot.h"
+#include "replication/log_entry.h"
+
+namespace wintrail {
+
+class Replica;
+struct NodeContext;
+
+// Everything that a node's components share. The referenced objects outlive the components.
+struct NodeEnvironment {
+  NodeId node;
+  Runtime& runtime;
+  FileSystem& file_system;
+  Network& network;
+  KeyValueStore& store;
+  ClusterDirectory& directory;
+};
+
+class ReplicaHost {
+ public:
+  // environment.directory must have a map. Replicas live in `data_directory`/shards/<shard>.
+  ReplicaHost(NodeEnvironment environment, ReplicaOptions options, std::string data_directory);
+  ~ReplicaHost();
+
+  // The same as sending `request` to this node, without encoding it.
+  Task<Result<InsertPieceReply>> insert_piece(InsertPieceRequest request);
+
+  // Yields kReplicaBehind, kReplicaStarting, kReplicaLost, kLogDiverged or kDataUnavailable rather than a snapshot
+  // that does not meet `requirement`. To follow a shard, ask for the position after the last one, with a long timeout.
+  Task<Result<std::shared_ptr<const Snapshot>>> acquire_snapshot(ShardId shard, ReadRequirement requirement);
+
+  // Call this when reading a part fails with kCorrupt, kNotFound or kDiskFailure. The replica verifies the file, and
+  // fetches it again if it is damaged.
+  void report_suspect_part(ShardId shard, PartId part);
+
+  std::vector<ShardId> list_shards() const;
+  Result<ReplicaStatus> get_replica_status(ShardId shard, StatusDetail detail) const;
+  // The entries that the local log still holds, in order.
+  Result<std::vector<EncodedEntry>> list_log_entries(ShardId shard) const;
+  const ReplicaStatistics& get_statistics() const;
+
+  // For a graceful shutdown: refuses new pieces, seals the buffered ones, and returns when all are answered.
+  Task<> drain_inserts();
+
+ private:
+  template <class Request, class Method>
+  void serve_shard_requests(Method method);
+  Result<std::shared_ptr<Replica>> find_replica(ShardId shard) const;
+  void open_replica(ShardId shard);
+  Task<> follow_cluster_map();
+  Task<> remove_retired_replicas();
+  Task<> scrub_parts();
+
+  std::shared_ptr<NodeContext> context_;
+  std::map<ShardId, std::shared_ptr<Replica>> replicas_;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

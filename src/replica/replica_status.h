@@ -1,0 +1,79 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "io/network.h"
+#include "replication/logged_part.h"
+
+namespace wintrail {
+
+enum class ReplicaState : uint8_t { kStarting, kActive, kLost };
+
+struct PartFileStatus {
+  std::string path;
+  PartId id;
+  uint64_t byte_count = 0;
+  // False for a staged part, and for any other file that the log does not name.
+  bool is_logged = false;
+};
+
+// Taken at one instant.
+struct ReplicaStatus {
+  ShardId shard;
+  ReplicaState state = ReplicaState::kStarting;
+  Epoch epoch;
+  Position position;  // Visible. 0 unless the replica is active.
+  Position log_position;
+  BlockRange blocks;    // Visible.
+  ReplicaSet replicas;  // As the log names them.
+  uint64_t visible_part_count = 0;
+  uint64_t target_part_count = 0;
+  uint64_t target_byte_count = 0;
+  uint64_t target_row_count = 0;
+  // The target parts that the replica does not hold yet.
+  uint64_t pending_part_count = 0;
+  uint64_t pending_byte_count = 0;
+  bool accepts_inserts = false;
+  bool can_merge = false;
+  // Why the replica needs attention; empty if it does not.
+  std::string problem;
+  int64_t unix_time_ns = 0;
+  std::vector<LoggedPart> parts;      // Visible, in block order. Only with StatusDetail::kParts or more.
+  std::vector<PartFileStatus> files;  // Only with StatusDetail::kFiles.
+};
+
+enum class StatusDetail : uint8_t { kSummary, kParts, kFiles };
+
+struct ReplicaStatusRequest {
+  static constexpr MessageType kType = MessageType::kReplicaStatus;
+  using Reply = ReplicaStatus;
+
+  ShardId shard;
+  StatusDetail detail = StatusDetail::kSummary;
+};
+
+enum class TransferPurpose : uint8_t { kStage, kCatchUp, kMerge, kClone };  // In descending priority.
+inline constexpr size_t kTransferPurposeCount = 4;
+
+// Totals over all of a node's replicas since it started.
+struct ReplicaStatistics {
+  uint64_t sent_bytes[kTransferPurposeCount] = {};
+  uint64_t received_bytes[kTransferPurposeCount] = {};
+  uint64_t sealed_part_count = 0;
+  uint64_t inserted_row_count = 0;
+  uint64_t duplicate_piece_count = 0;
+  uint64_t refused_piece_count = 0;
+  uint64_t append_conflict_count = 0;
+  uint64_t merge_count = 0;
+  uint64_t merged_byte_count = 0;
+  uint64_t reproduced_merge_count = 0;
+  uint64_t fetched_part_count = 0;
+  uint64_t redirected_fetch_count = 0;
+  uint64_t rebuild_count = 0;
+  uint64_t corrupt_part_count = 0;
+  uint64_t scrubbed_byte_count = 0;
+  uint64_t disk_error_count = 0;
+};
+
+}  // namespace wintrail

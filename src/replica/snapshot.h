@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/time.h"
+#include "replication/logged_part.h"
+
+namespace wintrail {
+
+// A part file, which is not deleted while a shared_ptr to this exists.
+struct PartFile {
+  std::string path;
+};
+
+struct VisiblePart {
+  LoggedPart part;
+  std::shared_ptr<const PartFile> file;
+};
+
+// What a replica shows at one position. Immutable, and usable from any thread.
+struct Snapshot {
+  ShardId shard;
+  Position position;
+  BlockRange blocks;
+  // In block order. They cover `blocks` exactly.
+  std::vector<VisiblePart> parts;
+};
+
+struct ReadRequirement {
+  Position min_position;
+  // Skips the check that the snapshot reflects every insert acknowledged before the call.
+  bool allows_stale = false;
+  // How long to wait for the replica to catch up before refusing.
+  Duration timeout = 1s;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "replication/logged_part.h"
+
+namespace wintrail {
+
+using ChainHash = StrongInteger<struct ChainHashTag, uint64_t>;
+
+// Identifies a log up to and including `position`.
+struct ChainPoint {
+  Position position;
+  ChainHash hash;
+
+  bool operator==(const ChainPoint&) const = default;
+};
+
+// The values are part of the stored format.
+enum class EntryType : uint8_t { kCreatePart = 1, kMergeParts = 2, kDropRange = 3, kChangeReplicas = 4 };
+
+// Returns "CreatePart", "MergeParts", "DropRange" or "ChangeReplicas".
+std::string_view get_entry_type_name(EntryType type);
+
+struct LogEntry {
+  // The entry's position is previous.position + 1.
+  ChainPoint previous;
+  // Random, so that two proposals never have the same hash.
+  uint64_t id = 0;
+  EntryType type = EntryType::kCreatePart;
+  // kCreatePart and kMergeParts: the new part. kDropRange: only part.blocks is set, to the expired blocks.
+  LoggedPart part;
+  // kChangeReplicas: the new set. An entry that repeats the current set completes the change before it.
+  ReplicaSet replicas;
+};
+
+// An entry with its stored form. The hash covers those bytes, so they are passed on unchanged, never encoded again.
+struct EncodedEntry {
+  LogEntry entry;
+  ChainPoint point;
+  std::string bytes;
+};
+
+EncodedEntry encode_entry(const LogEntry& entry);
+// Throws Failure: kCorrupt, or kUnsupported for a newer format version.
+EncodedEntry decode_entry(std::string bytes);
+
+}  // namespace wintrail

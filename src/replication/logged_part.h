@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "part/part.h"
+
+namespace wintrail {
+
+// Inclusive at both ends. Empty if last < first.
+struct BlockRange {
+  BlockNumber first{1};
+  BlockNumber last{0};
+
+  bool operator==(const BlockRange&) const = default;
+  bool empty() const { return last < first; }
+  bool contains(const BlockRange& other) const { return first <= other.first && other.last <= last; }
+};
+
+// A part as the log describes it.
+struct LoggedPart {
+  PartId id;
+  PartSummary summary;
+  BlockRange blocks;
+  // 0 for an inserted part; otherwise one more than the highest level among its sources.
+  uint32_t level = 0;
+  int64_t min_insert_time_ns = 0;
+  int64_t max_insert_time_ns = 0;
+
+  bool operator==(const LoggedPart&) const = default;
+};
+
+// Equal on every replica: "<first block>_<last block>_<level>_<id>".
+inline std::string format_part_name(const LoggedPart& part) {
+  return fmt::format("{}_{}_{}_{:016x}", part.blocks.first, part.blocks.last, part.level, part.id);
+}
+
+// A shard's three replicas. Their order is the order of preference for writing, merging and reading.
+using ReplicaSet = std::vector<NodeId>;
+
+}  // namespace wintrail

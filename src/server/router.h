@@ -1,0 +1,23 @@
+// Maps requests to endpoints, and states the right that each one needs.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "io/http.h"
+
+namespace wintrail {
+
+enum class Right : uint8_t { kNone, kInsert, kQuery, kAdmin };
+
+struct Route {
+  std::vector<std::string> methods;
+  // A literal path, in which a segment "*" matches any one segment. The first matching route wins.
+  std::string path_pattern;
+  Right right = Right::kAdmin;
+  HttpHandler handler;
+};
+
+using Routes = std::vector<Route>;
+
+}  // namespace wintrail
