@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/time.h"
+
+namespace wintrail {
+
+// The limits of docs/query.md. A query past one of them is refused with kLimitExceeded or kOverloaded.
+struct QueryOptions {
+  Duration timeout = 30s;
+  // Result lines or aggregation state of one query, on the gateway and on each shard.
+  uint64_t max_query_memory_bytes = uint64_t{256} << 20;
+  // The same, summed over all the queries of a node.
+  uint64_t max_total_memory_bytes = uint64_t{1} << 30;
+  // Series that an aggregation may hold before topk. 30,000 services by 6 levels must fit.
+  uint64_t max_series_count = 200'000;
+  // Client queries that one gateway runs at a time.
+  uint32_t max_concurrent_queries = 1024;
+  // Live tails that one gateway runs at a time.
+  uint32_t max_concurrent_tails = 256;
+  // Indexes of open parts, which are evicted in least-recently-used order.
+  uint64_t index_cache_bytes = uint64_t{64} << 20;
+  // Slices of one shard query that may run at a time.
+  uint32_t max_parallel_slices = 8;
+};
+
+// Totals since the node started, except for the gauges at the end.
+struct QueryStatistics {
+  uint64_t query_count = 0;
+  uint64_t failed_query_count = 0;
+  uint64_t refused_query_count = 0;  // Past a limit.
+  uint64_t cancelled_query_count = 0;
+  uint64_t hedged_request_count = 0;
+  uint64_t failover_count = 0;
+  uint64_t shard_query_count = 0;  // Served by this node's replicas.
+  uint64_t scanned_row_count = 0;
+
+  uint64_t running_query_count = 0;
+  uint64_t running_tail_count = 0;
+  uint64_t index_cache_bytes = 0;
+};
+
+}  // namespace wintrail

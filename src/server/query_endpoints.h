@@ -1,0 +1,12 @@
+// The native query API under /api/v1 and the Loki query API under /loki/api/v1, as docs/query.md describes them.
+#pragma once
+
+#include "query/engine.h"
+#include "server/router.h"
+
+namespace wintrail {
+
+// `engine` must outlive `routes`.
+void add_query_routes(Routes& routes, QueryEngine& engine);
+
+}  // namespace wintrail
