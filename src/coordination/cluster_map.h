@@ -1,6 +1,7 @@
 // The cluster's nodes, placement and shared settings. It changes rarely, as a whole, by compare-and-swap.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,7 @@ struct NodeRecord {
   std::string peer_address;  // host:port, as advertised.
   std::string url;           // The client endpoint, as advertised.
   NodeState state = NodeState::kActive;
+  std::optional<NodeId> successor;  // While draining: the node that takes its replicas wherever it can.
 
   bool operator==(const NodeRecord&) const = default;
 };
@@ -49,6 +51,7 @@ struct ClusterMap {
   bool are_merges_paused = false;
   std::vector<NodeRecord> nodes;       // Indexed by NodeId.
   std::vector<ShardPlacement> shards;  // Indexed by ShardId.
+  bool is_rebalancing = false;
 
   bool operator==(const ClusterMap&) const = default;
 };

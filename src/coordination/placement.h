@@ -1,0 +1,62 @@
+// Where replicas live and how they move: pure, deterministic functions over ClusterMap.
+//
+// A shard's replicas are on three machines, and on as many sites as the cluster has, up to three. Within that rule,
+// replicas, first replicas (the writers) and each node's peers are spread evenly.
+//
+// The functions that edit a map are idempotent, so they suit ClusterDirectory::update_map, and throw Failure with a
+// message for the operator. Moves that cannot start yet are started later by SelfRepair, through plan_moves.
+#pragma once
+
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "coordination/cluster_map.h"
+
+namespace wintrail {
+
+// Fills map.shards from the active nodes. Throws kBadRequest if they are on fewer than three machines.
+void place_shards(ClusterMap& map, uint32_t shard_count);
+
+// Throws kNotFound unless a node that has not been removed has this name.
+NodeId find_node(const ClusterMap& map, std::string_view name);
+// Adds a node without replicas, or updates the addresses of the node with that name.
+NodeId add_node(ClusterMap& map, const NodeRecord& record);
+// Marks the node as draining. Throws kBadRequest if one of its replicas has nowhere to go.
+void drain_node(ClusterMap& map, NodeId node);
+// Makes a draining node active again. Replicas that have left it do not return until a rebalance.
+void resume_node(ClusterMap& map, NodeId node);
+// Drains `old_node` onto `new_node`, and starts the moves at once. A replica that `new_node` cannot take, because its
+// machine already holds that shard, goes to another node.
+void replace_node(ClusterMap& map, NodeId old_node, NodeId new_node);
+// Throws kConflict while the node holds a replica, a retiring one included.
+void remove_node(ClusterMap& map, NodeId node);
+// Sets map.is_rebalancing, which SelfRepair clears when the replicas are spread evenly.
+void start_rebalance(ClusterMap& map);
+
+struct ReplicaMove {
+  ShardId shard;
+  NodeId source;
+  NodeId target;
+
+  bool operator==(const ReplicaMove&) const = default;
+};
+
+struct MovePolicy {
+  // Nodes that do not answer now. They receive no replica.
+  std::set<NodeId> unreachable_nodes;
+  // The unreachable nodes that have been away for so long that their replicas move elsewhere.
+  std::set<NodeId> failed_nodes;
+  // No machine receives more replicas at once than this, moves in progress included.
+  uint32_t max_moves_per_machine = 2;
+};
+
+// The moves that may start now, in priority order: off failed nodes, off draining nodes, then those of a rebalance.
+// At most one for each shard, and none that would leave a shard without two reachable replicas that it has now.
+std::vector<ReplicaMove> plan_moves(const ClusterMap& map, const MovePolicy& policy);
+// Edits the shard's placement as ShardPlacement describes.
+void start_move(ClusterMap& map, const ReplicaMove& move);
+// Starts the moves of plan_moves, and ends a rebalance that has nothing left to do.
+void advance_moves(ClusterMap& map, const MovePolicy& policy);
+
+}  // namespace wintrail

@@ -1,0 +1,29 @@
+// Moves replicas without an operator: off machines that stay away, off draining nodes, and for a rebalance.
+// Every node runs one instance. For the event loop thread.
+#pragma once
+
+#include <memory>
+
+#include "coordination/cluster_directory.h"
+#include "io/network.h"
+
+namespace wintrail {
+
+struct SelfRepairOptions {
+  // How long a node must be unreachable before its replicas move. Zero turns repair off, but not drains.
+  Duration repair_after = 30min;
+};
+
+class SelfRepair {
+ public:
+  // Starts at once. `directory` must have a map. The referenced objects outlive this one.
+  SelfRepair(NodeId local_node, Runtime& runtime, Network& network, ClusterDirectory& directory,
+             SelfRepairOptions options);
+  ~SelfRepair();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace wintrail
