@@ -1,0 +1,66 @@
+// The one ingest path: admits a request, decodes it into one piece per shard group, and sends each piece to a writer.
+// For the event loop thread.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "ingest/insert_request.h"
+#include "replica/replica_host.h"
+
+namespace wintrail {
+
+struct IngestOptions {
+  // The largest body, after decompression.
+  uint64_t max_request_bytes = uint64_t{64} << 20;
+  // The memory that requests may hold between arrival and acknowledgement: half for bodies that wait to be decoded,
+  // and half for encoded pieces.
+  uint64_t buffer_bytes = uint64_t{1} << 30;
+  Duration request_timeout = 5s;
+  // Must equal ReplicaOptions::part_interval: it tells how long a healthy writer may take.
+  Duration part_interval = 1s;
+  // Reported to Elasticsearch clients. Filebeat refuses a server that is older than itself.
+  std::string elasticsearch_version = "8.19.0";
+};
+
+// Counters since the start, except where noted.
+struct IngestStatistics {
+  struct FormatCounters {
+    uint64_t request_count = 0;  // Acknowledged requests; the other counters cover the same requests.
+    uint64_t line_count = 0;
+    uint64_t byte_count = 0;  // After decompression.
+  };
+
+  std::array<FormatCounters, kBodyFormatNames.size()> formats;  // Indexed by BodyFormat.
+  std::map<ErrorCode, uint64_t> failed_request_counts;
+  uint64_t deduplicated_line_count = 0;
+  uint64_t warning_count = 0;
+  uint64_t piece_count = 0;
+  uint64_t resent_piece_count = 0;    // Attempts after a piece's first.
+  uint64_t active_request_count = 0;  // A gauge.
+  uint64_t buffered_bytes = 0;        // A gauge.
+};
+
+class IngestGateway {
+ public:
+  IngestGateway(NodeEnvironment environment, ReplicaHost& replicas, IngestOptions options = {});
+  ~IngestGateway();
+
+  // Yields once every line is durable. On an error, Error::is_outcome_unknown is false only if no line of this request
+  // was or ever will be stored.
+  Task<Result<InsertResult>> insert_batch(InsertRequest request);
+
+  const IngestOptions& get_options() const { return options_; }
+  IngestStatistics get_statistics() const;
+
+ private:
+  class Pipeline;
+
+  IngestOptions options_;
+  std::unique_ptr<Pipeline> pipeline_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,78 @@
+// One insert, whatever its protocol, and its result.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+
+namespace wintrail {
+
+enum class BodyFormat : uint8_t {
+  kLines,  // NDJSON, in which a line that is not a JSON object is a message, with a warning.
+  kText,   // The same without that warning.
+  kOtlpProtobuf,
+  kOtlpJson,
+  kLokiProtobuf,  // Inside a raw snappy block.
+  kLokiJson,
+  kElasticsearchBulk,
+};
+
+// Indexed by BodyFormat.
+inline constexpr std::array<std::string_view, 7> kBodyFormatNames = {
+    "ndjson", "text", "otlp_protobuf", "otlp_json", "loki_protobuf", "loki_json", "elasticsearch_bulk"};
+
+enum class Compression : uint8_t { kNone, kGzip, kDeflate, kZstd };
+
+// An empty string selects the default.
+struct DecodeParameters {
+  // The service of lines that name none.
+  std::string default_service;
+  // Field names that replace the usual aliases. A dot also matches nesting.
+  std::string timestamp_field;
+  std::string service_field;
+  std::string level_field;
+  std::string message_field;
+  // The index in the path of an Elasticsearch request.
+  std::string default_index;
+};
+
+struct InsertRequest {
+  BodyFormat format = BodyFormat::kLines;
+  Compression compression = Compression::kNone;
+  std::string body;
+  DecodeParameters parameters;
+  std::optional<std::string> idempotency_key;
+  // The client appears to send its next request only after this one is answered.
+  bool is_sender_waiting = false;
+};
+
+struct LineWarning {
+  uint64_t line_number = 0;  // Starts at 1. Counts records in protocols that have no lines.
+  std::string message;
+};
+
+// The result of one action of an Elasticsearch bulk request.
+enum class BulkItem : uint8_t { kIndexed, kCreated, kUpdateRejected, kDeleteRejected };
+
+// What the decoder has to tell the client.
+struct DecodeReport {
+  static constexpr size_t kMaxWarningCount = 100;
+
+  uint64_t line_count = 0;
+  uint64_t warning_count = 0;
+  std::vector<LineWarning> warnings;  // The first kMaxWarningCount.
+  std::vector<BulkItem> bulk_items;
+};
+
+struct InsertResult {
+  DecodeReport report;
+  uint64_t deduplicated_line_count = 0;
+  Positions positions;
+};
+
+}  // namespace wintrail
