@@ -1,7 +1,6 @@
 #include "common/timestamp.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/time/time.h>
 
 #include <array>
@@ -34,10 +33,7 @@ std::optional<int64_t> narrow_nanoseconds(__int128 nanoseconds) {
 // Returns the zone's offset from UTC in seconds.
 std::optional<int> parse_zone(std::string_view text) {
   if (text.starts_with(' ')) text.remove_prefix(1);
-  if (text.empty() || text == "z" || absl::EqualsIgnoreCase(text, "UTC") || absl::EqualsIgnoreCase(text, "GMT") ||
-      text == "Z") {
-    return 0;
-  }
+  if (text.empty() || text == "Z" || text == "z" || text == "UTC" || text == "utc" || text == "GMT") return 0;
   // Go's default format repeats the zone as an abbreviation: "+0100 CET".
   text = text.substr(0, text.size() > 6 && text[5] == ' ' && absl::ascii_isupper(text[6]) ? 5 : text.size());
   const bool has_minutes = text.size() == 5 || (text.size() == 6 && text[3] == ':');
@@ -167,8 +163,8 @@ std::optional<int64_t> parse_epoch_time(std::string_view text) {
 std::optional<int64_t> parse_timestamp(std::string_view text) {
   if (const auto nanoseconds = parse_rfc3339(text)) return nanoseconds;
   if (const auto nanoseconds = parse_epoch_time(text)) return nanoseconds;
-  const std::string_view stripped = absl::StripAsciiWhitespace(text);
-  return stripped.size() < text.size() ? parse_timestamp(stripped) : parse_other_date(text);
+  const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
+  return stripped.size() < text.size() ? parse_timestamp({stripped.data(), stripped.size()}) : parse_other_date(text);
 }
 
 void append_rfc3339(std::string& output, int64_t timestamp_ns) {
