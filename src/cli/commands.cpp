@@ -1,0 +1,94 @@
+#include "cli/commands.h"
+
+#include <absl/strings/numbers.h>
+#include <toml++/toml.h>
+
+#include <CLI/CLI.hpp>
+#include <sstream>
+
+#include "common/result.h"
+#include "common/units.h"
+
+namespace wintrail {
+namespace {
+
+// Runs `parse` on the value of the option `name`, and reports its Failure as a usage error of that option.
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const std::string& help,
+                               std::function<void(const std::string&)> parse) {
+  const auto apply_value = [name, parse = std::move(parse)](const std::string& text) {
+    const Status status = capture_failure([&] { parse(text); });
+    if (!status) throw CLI::ValidationError(name, status.get_error().message);
+  };
+  return command.add_option_function<std::string>(name, apply_value, help);
+}
+
+void add_config_value(CLI::Option& option, const toml::node& value) {
+  if (const toml::array* elements = value.as_array()) {
+    for (const toml::node& element : *elements) add_config_value(option, element);
+  } else if (const toml::value<std::string>* text = value.as_string()) {
+    option.add_result(text->get());
+  } else {
+    std::ostringstream stream;
+    stream << toml::node_view<const toml::node>(value);
+    option.add_result(stream.str());
+  }
+}
+
+// CLI11 converts options in the order of their definition, so it has yet to convert the values added here.
+void apply_config_file(CLI::App& command, const std::string& path) {
+  toml::table table;
+  try {
+    table = toml::parse_file(path);
+  } catch (const toml::parse_error& error) {
+    throw_failure(ErrorCode::kBadRequest, "{}:{}: {}", path, error.source().begin.line, error.description());
+  }
+  for (const auto& [key, value] : table) {
+    std::string flag = fmt::format("--{}", CLI::detail::to_lower(std::string(key.str())));
+    std::ranges::replace(flag, '_', '-');
+    CLI::Option* option = command.get_option_no_throw(flag);
+    if (option == nullptr || flag == "--config" || flag == "--help") {
+      throw_failure(ErrorCode::kBadRequest, "{}:{}: unknown key \"{}\"", path, key.source().begin.line, key.str());
+    }
+    if (option->count() == 0) add_config_value(*option, value);
+  }
+}
+
+}  // namespace
+
+void set_command_action(CLI::App& command, std::function<ExitCode()> action) {
+  command.callback([action = std::move(action)] {
+    const ExitCode exit_code = action();
+    if (exit_code != ExitCode::kSuccess) throw CLI::RuntimeError(static_cast<int>(exit_code));
+  });
+}
+
+void add_config_option(CLI::App& command) {
+  add_parsed_option(command, "--config", "TOML file whose keys are the flags below; flags override it",
+                    [&command](const std::string& path) { apply_config_file(command, path); })
+      ->type_name("FILE");
+}
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& help) {
+  return add_parsed_option(command, name, help, [&value](const std::string& text) { value = parse_duration(text); })
+      ->type_name("DURATION")
+      ->default_str(format_duration(value));
+}
+
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& value, const std::string& help) {
+  constexpr uint64_t kMebibyte = 1 << 20;
+  return add_parsed_option(command, name, help, [&value](const std::string& text) { value = parse_byte_count(text); })
+      ->type_name("SIZE")
+      ->default_str(value % kMebibyte == 0 ? fmt::format("{} MiB", value / kMebibyte) : format_byte_count(value));
+}
+
+CLI::Option* add_cluster_id_option(CLI::App& command, ClusterId& value) {
+  const auto parse_id = [&value](const std::string& text) {
+    if (!absl::SimpleHexAtoi(text, &value.value)) {
+      throw_failure(ErrorCode::kBadRequest, "invalid cluster id \"{}\": expected up to 16 hexadecimal digits", text);
+    }
+  };
+  return add_parsed_option(command, "--cluster-id", "The id that `wintrail cluster init` generated", parse_id)
+      ->type_name("HEX");
+}
+
+}  // namespace wintrail

@@ -1,0 +1,54 @@
+// The subcommands of `wintrail`. Each registers its options and an action; main parses the command line, which runs
+// the selected action.
+//
+//   void register_example_command(CLI::App& parent) {
+//     const auto options = std::make_shared<ExampleOptions>();
+//     CLI::App& command = *parent.add_subcommand("example", "Do something");
+//     add_duration_option(command, "--timeout", options->timeout, "How long to wait");
+//     set_command_action(command, [options] { return run_example(*options); });
+//   }
+//
+// CLI11 is slow to compile, so it is only declared here. Keep an action in another file than its registration.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "common/ids.h"
+#include "common/time.h"
+
+namespace CLI {
+class App;
+class Option;
+}  // namespace CLI
+
+namespace wintrail {
+
+enum class ExitCode : uint8_t {
+  kSuccess = 0,
+  kFailure = 1,
+  kUsage = 2,        // Invalid flags, configuration, query or input.
+  kUnavailable = 3,  // A transient failure: retrying may succeed.
+  kDenied = 4,       // Missing or insufficient credentials.
+  kDegraded = 5,     // `status` only: the cluster needs attention.
+};
+
+// A Failure that escapes `action` is printed as "wintrail: <message>", and its ErrorCode selects the exit code.
+void set_command_action(CLI::App& command, std::function<ExitCode()> action);
+
+// Adds --config FILE, a TOML file whose keys are the long flags of `command`. Flags override it. Must be the first
+// option added to `command`.
+void add_config_option(CLI::App& command);
+// These show the current `value` as the default. See common/units.h for the syntax.
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& help);
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& value, const std::string& help);
+// Adds --cluster-id, which takes up to 16 hexadecimal digits.
+CLI::Option* add_cluster_id_option(CLI::App& command, ClusterId& value);
+
+void register_cluster_commands(CLI::App& parent);
+void register_coordinator_command(CLI::App& parent);
+void register_node_command(CLI::App& parent);
+void register_client_commands(CLI::App& parent);
+
+}  // namespace wintrail

@@ -1,0 +1,43 @@
+// The response bodies and headers that all endpoints share, and their inverses for clients.
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <string>
+#include <string_view>
+
+#include "common/ids.h"
+#include "common/result.h"
+#include "io/http.h"
+
+namespace wintrail {
+
+HttpResponse make_response(std::string body, std::string_view content_type, int status = 200);
+// `json_text` is already serialised.
+HttpResponse make_json_text_response(std::string json_text, int status = 200);
+HttpResponse make_json_response(const boost::json::value& value, int status = 200);
+
+// Every transient failure is 503, because shippers drop data on other statuses.
+int get_http_status(ErrorCode code);
+// {"error": {"code": ..., "message": ...}}, with Retry-After on a 503 and WWW-Authenticate on a 401.
+HttpResponse make_error_response(const Error& error);
+// Adds "outcome", from Error::is_outcome_unknown, both inside "error" and beside it.
+HttpResponse make_insert_error_response(const Error& error);
+// The inverse of the two functions above. A body in another format, such as a proxy's, is judged by its status.
+Error parse_error_response(const HttpResponse& response);
+
+// "7:1042,9:77", the form of parameters and of the Wintrail-Positions header.
+std::string format_positions(const Positions& positions);
+// {"7": 1042, "9": 77}
+boost::json::value convert_positions_to_json(const Positions& positions);
+std::string format_positions_json(const Positions& positions);
+void add_positions_header(HttpResponse& response, const Positions& positions);
+// Accepts both forms, and keeps the highest position of a repeated shard. Throws Failure(kBadRequest).
+Positions parse_positions(std::string_view text);
+Positions convert_json_to_positions(const boost::json::value& value);
+
+// False if absent; true for an empty value. Throws Failure(kBadRequest).
+bool get_boolean_parameter(const HttpRequest& request, std::string_view name);
+// Throws Failure(kBadRequest) with a message that contains `name`.
+uint64_t parse_unsigned(std::string_view name, std::string_view text, uint64_t max_value = UINT64_MAX);
+
+}  // namespace wintrail
