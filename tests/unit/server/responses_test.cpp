@@ -1,0 +1,51 @@
+#include "server/responses.h"
+
+#include <gtest/gtest.h>
+
+#include <boost/json/parse.hpp>
+
+namespace wintrail {
+namespace {
+
+TEST(ResponsesTest, PositionsRoundTripInBothForms) {
+  const Positions positions = {{ShardId(7), Position(1042)}, {ShardId(9), Position(UINT64_MAX)}};
+  EXPECT_EQ(format_positions(positions), "7:1042,9:18446744073709551615");
+  EXPECT_EQ(parse_positions(format_positions(positions)), positions);
+  EXPECT_EQ(parse_positions(format_positions_json(positions)), positions);
+}
+
+TEST(ResponsesTest, RepeatedShardKeepsHighestPosition) {
+  EXPECT_EQ(parse_positions("7:9, 7:3,"), (Positions{{ShardId(7), Position(9)}}));
+}
+
+TEST(ResponsesTest, RejectsMalformedPositions) {
+  for (const char* text : {"7", "7:", "a:1", "7:-1", "4294967296:1", "{", R"({"7": "1"})", R"({"7": 1.5})"}) {
+    EXPECT_THROW(parse_positions(text), Failure) << text;
+  }
+}
+
+TEST(ResponsesTest, TransientInsertErrorCarriesOutcomeAndRetryAfter) {
+  for (const ErrorCode code : {ErrorCode::kNoQuorum, ErrorCode::kNotReplica, ErrorCode::kInternal}) {
+    const HttpResponse response = make_insert_error_response({code, "text", true});
+    EXPECT_EQ(response.status, 503);
+    EXPECT_EQ(response.find_header("Retry-After"), "1");
+    const Error error = parse_error_response(response);
+    EXPECT_EQ(error.code, code);
+    EXPECT_EQ(error.message, "text");
+    EXPECT_TRUE(error.is_outcome_unknown);
+  }
+}
+
+TEST(ResponsesTest, ErrorThatQuotesInvalidUtf8IsValidJson) {
+  const HttpResponse response = make_error_response({ErrorCode::kBadRequest, "bad \xff\"\n"});
+  EXPECT_EQ(boost::json::parse(response.body).at("error").at("message"), "bad ?\"\n");
+}
+
+TEST(ResponsesTest, ProxyErrorIsTransientWithUnknownOutcome) {
+  const Error error = parse_error_response(make_response("<html>", "text/html", 502));
+  EXPECT_EQ(get_http_status(error.code), 503);
+  EXPECT_TRUE(error.is_outcome_unknown);
+}
+
+}  // namespace
+}  // namespace wintrail
