@@ -1,0 +1,160 @@
+// Reads rows and metadata from a part. Everything here blocks, verifies checksums, and throws Failure (kCorrupt, or
+// what the file system throws).
+//
+// A part's rows are sorted by (service as unsigned bytes, timestamp, block, input order). Merges keep that order, so
+// (service, timestamp, block, rank among the rows that equal it in those three) identifies a row for as long as it
+// exists. Consecutive rows form granules, of up to about 10,000 rows. The rows of one service in one granule are a run.
+// Rows with an equal key may span granules.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "io/file_system.h"
+#include "part/id_token.h"
+#include "part/row.h"
+
+namespace wintrail {
+
+struct LevelCount {
+  uint32_t level_index = 0;  // Into Granule::levels.
+  uint32_t row_count = 0;
+};
+
+// Timestamps never decrease within a run. Skewed timestamps therefore widen only a service's first and last run.
+struct ServiceRun {
+  std::string_view service;
+  uint32_t first_row = 0;  // Rows are numbered from 0 in each granule.
+  uint32_t row_count = 0;
+  int64_t min_timestamp_ns = 0;  // Of the first row.
+  int64_t max_timestamp_ns = 0;  // Of the last row.
+  std::span<const LevelCount> level_counts;
+};
+
+struct GranuleLocation;
+
+// What the index knows about a granule. Using it reads no rows.
+struct Granule {
+  uint32_t index = 0;  // Granules are numbered from 0, in row order.
+  uint32_t row_count = 0;
+  int64_t min_timestamp_ns = 0;
+  int64_t max_timestamp_ns = 0;
+  std::span<const std::string_view> levels;  // Distinct.
+  std::span<const ServiceRun> runs;          // In row order.
+  const GranuleLocation* location = nullptr;
+};
+
+struct GranuleMatch {
+  // Keeps everything that it refers to alive, even after the reader is destroyed.
+  std::shared_ptr<const Granule> granule;
+  // The run of GranuleFilter::service; without one, all runs of the granule, whatever their time range.
+  std::span<const ServiceRun> runs;
+};
+
+struct GranuleFilter {
+  std::optional<std::string_view> service;
+  // Both inclusive.
+  int64_t min_timestamp_ns = std::numeric_limits<int64_t>::min();
+  int64_t max_timestamp_ns = std::numeric_limits<int64_t>::max();
+  // Results of find_id_tokens, all of which a row must contain. About one granule in 4,000 passes a token by chance.
+  std::span<const std::string_view> id_tokens;
+};
+
+// A node's decoded part metadata, least recently used first out. Thread-safe. It holds no file descriptors, and
+// entries of deleted parts simply age out.
+class PartCache {
+ public:
+  explicit PartCache(uint64_t capacity_bytes);
+  ~PartCache();
+
+  uint64_t get_used_bytes() const;
+
+ private:
+  friend class PartReader;
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// Thread-safe, and cheap to construct: make one for each part that a query visits. It opens the file when the cache
+// cannot answer, and closes it when destroyed.
+class PartReader {
+ public:
+  using FileOpener = std::function<std::unique_ptr<ReadableFile>()>;
+
+  // Parts that share `cache` must have distinct ids.
+  PartReader(PartCache& cache, PartId id, FileOpener open_file);
+  PartReader(PartCache& cache, PartId id, FileSystem& file_system, std::string path);
+  ~PartReader();
+
+  // Returns, in row order, every granule that may hold a row that passes `filter`. Decodes only the index pages that
+  // cover the service, the time range and the granules with the tokens.
+  std::vector<GranuleMatch> find_granules(const GranuleFilter& filter) const;
+
+ private:
+  friend class GranuleReader;
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// The fields of a granule that have one path and one type.
+struct FieldKey {
+  std::string_view path;
+  FieldType type = FieldType::kString;
+};
+
+struct FieldOccurrence {
+  uint32_t row = 0;
+  uint32_t field_index = 0;  // Into Row::fields. Orders the occurrences of a row, across columns too.
+  uint32_t value_index = 0;  // Into FieldColumn::values.
+};
+
+struct FieldColumn {
+  // Distinct, so a predicate needs evaluating once for each.
+  std::span<const std::string_view> values;
+  // Sorted by (row, field_index). A row may have none or several.
+  std::span<const FieldOccurrence> occurrences;
+};
+
+// Decodes the columns of one granule, each on first use. For one thread at a time. Reuse it across granules and
+// parts, because it keeps its buffers. Results are valid until the next open_granule unless stated otherwise.
+class GranuleReader {
+ public:
+  GranuleReader();
+  ~GranuleReader();
+
+  // Reads nothing. `part` must outlive the calls that follow.
+  void open_granule(const PartReader& part, std::shared_ptr<const Granule> granule);
+
+  // Each has one element for each row. A row's service is that of its run.
+  std::span<const int64_t> read_timestamps();
+  std::span<const uint8_t> read_level_indexes();   // Into Granule::levels.
+  std::span<const uint32_t> read_block_indexes();  // The part's first block has index 0.
+
+  // Returns, in ascending order, the rows in [first_row, end_row) whose message contains the bytes of `substring`.
+  // Far cheaper than read_message on each row, above all if `substring` has no digit. Valid until the next call.
+  std::span<const uint32_t> find_message_rows(std::string_view substring, uint32_t first_row, uint32_t end_row);
+  // Rows may be read in any order. Valid until the next read_message, read_row or find_message_rows.
+  std::string_view read_message(uint32_t row);
+
+  // Distinct, in no particular order. Reads no values.
+  std::span<const FieldKey> read_field_keys();
+  // `key_index` is an index into read_field_keys().
+  FieldColumn read_field_column(uint32_t key_index);
+
+  // Valid until the next read_message, read_row or find_message_rows.
+  Row read_row(uint32_t row);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace wintrail

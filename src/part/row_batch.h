@@ -1,0 +1,41 @@
+// The binary form in which a gateway sends rows to a shard's writer, which passes it to build_part.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "common/bytes.h"
+#include "part/row.h"
+
+namespace wintrail {
+
+// For one thread at a time. Construction allocates nothing; a builder that is reused after finish keeps its buffers.
+class RowBatchBuilder {
+ public:
+  RowBatchBuilder();
+  RowBatchBuilder(RowBatchBuilder&&) noexcept;
+  RowBatchBuilder& operator=(RowBatchBuilder&&) noexcept;
+  ~RowBatchBuilder();
+
+  // Copies `row`.
+  void add_row(const Row& row);
+
+  uint64_t get_row_count() const { return row_count_; }
+  // The size of the result of finish, to within a few bytes.
+  uint64_t get_byte_count() const { return byte_count_; }
+
+  // Returns the encoded rows and empties the builder.
+  SharedBytes finish();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+  uint64_t row_count_ = 0;
+  uint64_t byte_count_ = 0;
+};
+
+// Calls `visit` for each row of `batch`, in order. The row is valid during the call. Throws Failure(kCorrupt).
+void visit_batch_rows(const SharedBytes& batch, const std::function<void(const Row&)>& visit);
+
+}  // namespace wintrail
