@@ -1,0 +1,5 @@
+file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
+add_executable(simulation_tests ${test_sources})
+target_link_libraries(simulation_tests wintrail_test_support gmock gtest_main gtest)
+target_compile_options(simulation_tests PRIVATE -O1)
+add_test(NAME simulation_tests COMMAND simulation_tests)

@@ -1,0 +1,52 @@
+#include "support/node_runtime.h"
+
+namespace wintrail {
+
+NodeRuntime::~NodeRuntime() {
+  *self_ = nullptr;
+  // The destructor of a callback may schedule another one.
+  while (!callbacks_.empty()) std::exchange(callbacks_, {}).clear();
+}
+
+TimerId NodeRuntime::schedule_timer(TimePoint deadline, Callback callback) {
+  const TimerId timer = next_timer_++;
+  callbacks_.emplace(timer, std::move(callback));
+  clock_.schedule_timer(deadline, [self = self_, timer] {
+    if (*self == nullptr || !(*self)->callbacks_.contains(timer)) return;
+    (*self)->due_timers_.push_back(timer);
+    (*self)->run_due_callback();
+  });
+  return timer;
+}
+
+void NodeRuntime::run_due_callback() {
+  if (is_halted_ || due_timers_.empty()) return;
+  auto entry = callbacks_.extract(due_timers_.front());
+  due_timers_.pop_front();
+  if (entry) entry.mapped()();
+}
+
+void NodeRuntime::resume_process() {
+  is_halted_ = false;
+  for (size_t index = 0; index < due_timers_.size(); ++index) {
+    clock_.post_callback([self = self_] {
+      if (*self != nullptr) (*self)->run_due_callback();
+    });
+  }
+}
+
+Duration NodeRuntime::draw_work_delay() {
+  return random_.draw_bool(delays_.stall_probability) ? random_.draw_duration(0s, delays_.max_stall)
+                                                      : random_.draw_duration(0s, delays_.max_delay);
+}
+
+void NodeRuntime::submit_work(WorkClass work_class, Callback work, Callback on_done) {
+  const bool uses_disk = work_class == WorkClass::kDisk || work_class == WorkClass::kTransfer;
+  schedule_timer(get_time() + draw_work_delay() + (uses_disk ? delays_.disk_delay : 0s),
+                 [this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+                   work();
+                   schedule_timer(get_time() + draw_work_delay(), std::move(on_done));
+                 });
+}
+
+}  // namespace wintrail
