@@ -1,0 +1,126 @@
+#include "coordination/placement.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "common/result.h"
+#include "coordination/placement_planner.h"
+
+namespace wintrail {
+namespace {
+
+MovePolicy make_unthrottled_policy() { return {.max_moves_per_machine = std::numeric_limits<uint32_t>::max()}; }
+
+std::optional<NodeId> search_node(const ClusterMap& map, std::string_view name) {
+  const auto node = std::ranges::find_if(
+      map.nodes, [&](const NodeRecord& record) { return record.name == name && record.state != NodeState::kRemoved; });
+  return node == map.nodes.end() ? std::nullopt : std::optional(NodeId(node - map.nodes.begin()));
+}
+
+bool is_moving(const ShardPlacement& shard) { return !shard.retiring_replicas.empty(); }
+
+}  // namespace
+
+void place_shards(ClusterMap& map, uint32_t shard_count) {
+  map.shards.clear();
+  PlacementPlanner planner(map, make_unthrottled_policy());
+  if (const size_t machine_count = planner.count_usable_machines(); machine_count < kReplicasPerShard) {
+    throw_failure(ErrorCode::kBadRequest, "a shard's {0} replicas need {0} machines, but the nodes are on {1}",
+                  kReplicasPerShard, machine_count);
+  }
+  map.shards = planner.place_shards(shard_count);
+}
+
+NodeId find_node(const ClusterMap& map, std::string_view name) {
+  const std::optional<NodeId> node = search_node(map, name);
+  if (!node) throw_failure(ErrorCode::kNotFound, "the cluster has no node named '{}'", name);
+  return *node;
+}
+
+NodeId add_node(ClusterMap& map, const NodeRecord& record) {
+  const std::optional<NodeId> node = search_node(map, record.name);
+  if (!node) {
+    map.nodes.push_back(record);
+    return NodeId(map.nodes.size() - 1);
+  }
+  NodeRecord& existing_record = map.nodes[node->value];
+  existing_record.peer_address = record.peer_address;
+  existing_record.url = record.url;
+  return *node;
+}
+
+void drain_node(ClusterMap& map, NodeId node) {
+  NodeRecord& record = map.nodes.at(node.value);
+  const NodeState previous_state = std::exchange(record.state, NodeState::kDraining);
+  const PlacementPlanner planner(map, {});
+  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+    if (std::ranges::count(map.shards[shard.value].replicas, node) > 0 && !planner.has_possible_target(shard, node)) {
+      record.state = previous_state;
+      throw_failure(ErrorCode::kBadRequest,
+                    "no active node can take shard {} from {}: it must be on another machine than the other two "
+                    "replicas, and in another site if there are sites; add a node first",
+                    shard, record.name);
+    }
+  }
+}
+
+void resume_node(ClusterMap& map, NodeId node) {
+  NodeRecord& record = map.nodes.at(node.value);
+  record.state = NodeState::kActive;
+  record.successor.reset();
+}
+
+void replace_node(ClusterMap& map, NodeId old_node, NodeId new_node) {
+  const NodeRecord& new_record = map.nodes.at(new_node.value);
+  if (old_node == new_node) throw_failure(ErrorCode::kBadRequest, "node {} cannot replace itself", new_record.name);
+  if (new_record.state != NodeState::kActive) {
+    throw_failure(ErrorCode::kBadRequest, "node {} is draining, so it cannot take replicas", new_record.name);
+  }
+  drain_node(map, old_node);
+  map.nodes[old_node.value].successor = new_node;
+  PlacementPlanner planner(map, make_unthrottled_policy());
+  planner.plan_evacuation(old_node);
+  for (const ReplicaMove& move : planner.get_moves()) start_move(map, move);
+}
+
+void remove_node(ClusterMap& map, NodeId node) {
+  const auto shard_count = std::ranges::count_if(map.shards, [&](const ShardPlacement& shard) {
+    return std::ranges::count(shard.replicas, node) + std::ranges::count(shard.retiring_replicas, node) > 0;
+  });
+  NodeRecord& record = map.nodes.at(node.value);
+  if (shard_count > 0) {
+    throw_failure(ErrorCode::kConflict, "node {} still holds replicas of {} shards; drain it first", record.name,
+                  shard_count);
+  }
+  record.state = NodeState::kRemoved;
+  record.successor.reset();
+}
+
+void start_rebalance(ClusterMap& map) { map.is_rebalancing = true; }
+
+std::vector<ReplicaMove> plan_moves(const ClusterMap& map, const MovePolicy& policy) {
+  PlacementPlanner planner(map, policy);
+  for (const NodeId node : policy.failed_nodes) planner.plan_evacuation(node);
+  for (NodeId node; node.value < map.nodes.size(); node = node + 1) {
+    if (map.nodes[node.value].state == NodeState::kDraining) planner.plan_evacuation(node);
+  }
+  if (map.is_rebalancing) planner.plan_rebalance();
+  return planner.get_moves();
+}
+
+void start_move(ClusterMap& map, const ReplicaMove& move) {
+  ShardPlacement& shard = map.shards.at(move.shard.value);
+  const auto replica = std::ranges::find(shard.replicas, move.source);
+  WINTRAIL_CHECK(replica != shard.replicas.end() && (!is_moving(shard) || shard.incoming_replica == move.source),
+                 "shard {} cannot move off node {}", move.shard, move.source);
+  *replica = move.target;
+  shard.retiring_replicas.push_back(move.source);
+  shard.incoming_replica = move.target;
+}
+
+void advance_moves(ClusterMap& map, const MovePolicy& policy) {
+  for (const ReplicaMove& move : plan_moves(map, policy)) start_move(map, move);
+  if (std::ranges::none_of(map.shards, is_moving)) map.is_rebalancing = false;
+}
+
+}  // namespace wintrail

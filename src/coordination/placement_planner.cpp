@@ -1,0 +1,260 @@
+#include "coordination/placement_planner.h"
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <tuple>
+
+#include "common/result.h"
+
+namespace wintrail {
+namespace {
+
+bool contains_node(const std::vector<NodeId>& nodes, NodeId node) { return std::ranges::count(nodes, node) > 0; }
+
+ReplicaSet list_peers(const ShardPlacement& shard, NodeId node) {
+  ReplicaSet peers = shard.replicas;
+  std::erase(peers, node);
+  return peers;
+}
+
+template <class Counts>
+int get_count(const Counts& counts, const typename Counts::key_type& key) {
+  const auto entry = counts.find(key);
+  return entry == counts.end() ? 0 : entry->second;
+}
+
+}  // namespace
+
+PlacementPlanner::PlacementPlanner(ClusterMap map, MovePolicy policy)
+    : map_(std::move(map)), policy_(std::move(policy)) {
+  std::map<std::string_view, size_t> machine_indexes;
+  std::map<std::string_view, size_t> site_indexes;
+  std::set<size_t> usable_sites;
+  for (const NodeRecord& record : map_.nodes) {
+    const NodeId id(nodes_.size());
+    const bool has_failed = policy_.failed_nodes.contains(id);
+    const NodeLoad& node = nodes_.emplace_back(NodeLoad{
+        .machine = machine_indexes.try_emplace(record.machine, machine_indexes.size()).first->second,
+        .site = site_indexes.try_emplace(record.site, site_indexes.size()).first->second,
+        .is_usable = record.state == NodeState::kActive && !has_failed,
+        .is_reachable = !has_failed && !policy_.unreachable_nodes.contains(id)});
+    machines_.resize(machine_indexes.size());
+    if (!node.is_usable) continue;
+    ++machines_[node.machine].usable_node_count;
+    usable_sites.insert(node.site);
+  }
+  required_site_count_ = std::min(kReplicasPerShard, usable_sites.size());
+  for (const ShardPlacement& shard : map_.shards) {
+    count_replicas(shard.replicas, 1);
+    if (!shard.retiring_replicas.empty()) ++machines_[nodes_[shard.incoming_replica.value].machine].incoming_count;
+  }
+}
+
+size_t PlacementPlanner::count_usable_machines() const {
+  return std::ranges::count_if(machines_, [](const MachineLoad& machine) { return machine.usable_node_count > 0; });
+}
+
+void PlacementPlanner::count_replicas(const ReplicaSet& replicas, int increment) {
+  nodes_[replicas.front().value].writer_count += increment;
+  for (const NodeId node : replicas) {
+    const size_t machine = nodes_[node.value].machine;
+    nodes_[node.value].replica_count += increment;
+    machines_[machine].replica_count += increment;
+    for (const NodeId peer : replicas) {
+      node_pair_counts_[{node, peer}] += increment;
+      machine_pair_counts_[{machine, nodes_[peer.value].machine}] += increment;
+    }
+  }
+}
+
+size_t PlacementPlanner::count_sites(const ReplicaSet& replicas, NodeId additional_node) const {
+  size_t site_count = 1;
+  for (auto node = replicas.begin(); node != replicas.end(); ++node) {
+    const auto is_in_same_site = [&](NodeId other) { return nodes_[other.value].site == nodes_[node->value].site; };
+    site_count += !is_in_same_site(additional_node) && std::none_of(replicas.begin(), node, is_in_same_site);
+  }
+  return site_count;
+}
+
+// `peers` may be fewer than two. A node in a new site is always welcome, even if the peers share theirs.
+bool PlacementPlanner::can_join(const ReplicaSet& peers, NodeId node) const {
+  const NodeLoad& load = nodes_[node.value];
+  const auto shares_machine = [&](NodeId peer) { return nodes_[peer.value].machine == load.machine; };
+  const auto shares_site = [&](NodeId peer) { return nodes_[peer.value].site == load.site; };
+  return load.is_usable && std::ranges::none_of(peers, shares_machine) &&
+         (std::ranges::none_of(peers, shares_site) || count_sites(peers, node) >= required_site_count_);
+}
+
+bool PlacementPlanner::can_take(const ShardPlacement& shard, const ReplicaSet& peers, NodeId node) const {
+  return can_join(peers, node) && !contains_node(shard.replicas, node) && !contains_node(shard.retiring_replicas, node);
+}
+
+bool PlacementPlanner::can_start_move(const ShardPlacement& shard, NodeId source) const {
+  if (!contains_node(shard.replicas, source)) return false;
+  if (!shard.retiring_replicas.empty() && shard.incoming_replica != source) return false;
+  return std::ranges::all_of(shard.replicas, [&](NodeId node) { return node == source || nodes_[node.value].is_reachable; });
+}
+
+bool PlacementPlanner::is_throttled(NodeId node) const {
+  return machines_[nodes_[node.value].machine].incoming_count >= policy_.max_moves_per_machine;
+}
+
+// Returns the least loaded of the eligible nodes; among equals, the one that shares the fewest shards with `peers`.
+template <class Predicate>
+std::optional<NodeId> PlacementPlanner::select_node(const ReplicaSet& peers, bool is_writer,
+                                                    Predicate is_eligible) const {
+  std::optional<NodeId> best_node;
+  std::tuple<int, bool, int, int, int, int> best_cost;
+  for (NodeId node; node.value < nodes_.size(); node = node + 1) {
+    const NodeLoad& load = nodes_[node.value];
+    if ((best_node && load.replica_count > std::get<0>(best_cost)) || !is_eligible(node)) continue;
+    int shared_by_nodes = 0;
+    int shared_by_machines = 0;
+    for (const NodeId peer : peers) {
+      shared_by_nodes += get_count(node_pair_counts_, {node, peer});
+      shared_by_machines += get_count(machine_pair_counts_, {load.machine, nodes_[peer.value].machine});
+    }
+    const MachineLoad& machine = machines_[load.machine];
+    const std::tuple cost(load.replica_count, is_throttled(node), is_writer ? load.writer_count : 0, shared_by_nodes,
+                          machine.replica_count * 1024 / machine.usable_node_count, shared_by_machines);
+    if (!best_node || cost < best_cost) std::tie(best_node, best_cost) = std::tuple(node, cost);
+  }
+  return best_node;
+}
+
+std::vector<ShardPlacement> PlacementPlanner::place_shards(uint32_t shard_count) {
+  while (map_.shards.size() < shard_count) {
+    ReplicaSet replicas;
+    while (replicas.size() < kReplicasPerShard) {
+      const auto node = select_node(replicas, false, [&](NodeId candidate) { return can_join(replicas, candidate); });
+      if (!node) throw_failure(ErrorCode::kBadRequest, "the nodes of one machine must all name the same site");
+      replicas.push_back(*node);
+    }
+    // Shards with adjacent numbers form a group, so writers alternate between machines from the start.
+    const auto count_writers = [&](NodeId node) {
+      const NodeLoad& load = nodes_[node.value];
+      return std::pair(load.writer_count, std::ranges::count_if(map_.shards, [&](const ShardPlacement& shard) {
+                                            return nodes_[shard.replicas.front().value].machine == load.machine;
+                                          }) * 1024 / machines_[load.machine].usable_node_count);
+    };
+    std::ranges::rotate(replicas, std::ranges::min_element(replicas, {}, count_writers));
+    count_replicas(replicas, 1);
+    map_.shards.push_back({std::move(replicas)});
+  }
+  // The last shards may have found only loaded nodes eligible.
+  do {
+    moves_.clear();
+    plan_rebalance();
+    for (ShardPlacement& shard : map_.shards) shard = {shard.replicas};
+    for (MachineLoad& machine : machines_) machine.incoming_count = 0;
+  } while (!moves_.empty());
+  for (bool is_improved = true; is_improved;) {
+    is_improved = false;
+    for (NodeId node; node.value < nodes_.size(); node = node + 1) is_improved |= shift_writer(node);
+  }
+  return map_.shards;
+}
+
+// Searches breadth-first for a chain of shards along which one writer can pass to a node that has two fewer.
+bool PlacementPlanner::shift_writer(NodeId source) {
+  const int source_count = nodes_[source.value].writer_count;
+  if (std::ranges::none_of(nodes_, [&](const NodeLoad& node) { return node.writer_count + 2 <= source_count; })) {
+    return false;
+  }
+  std::multimap<NodeId, ReplicaSet*> shards_by_writer;
+  for (ShardPlacement& shard : map_.shards) shards_by_writer.emplace(shard.replicas.front(), &shard.replicas);
+  std::map<NodeId, ReplicaSet*> reached_through{{source, nullptr}};
+  for (std::deque queue{source}; !queue.empty(); queue.pop_front()) {
+    if (NodeId node = queue.front(); nodes_[node.value].writer_count + 2 <= source_count) {
+      while (ReplicaSet* replicas = reached_through[node]) {
+        const NodeId previous_writer = replicas->front();
+        std::ranges::rotate(*replicas, std::ranges::find(*replicas, node));
+        ++nodes_[node.value].writer_count;
+        --nodes_[previous_writer.value].writer_count;
+        node = previous_writer;
+      }
+      return true;
+    }
+    for (auto [entry, end] = shards_by_writer.equal_range(queue.front()); entry != end; ++entry) {
+      for (const NodeId peer : *entry->second) {
+        if (reached_through.emplace(peer, entry->second).second) queue.push_back(peer);
+      }
+    }
+  }
+  return false;
+}
+
+bool PlacementPlanner::has_possible_target(ShardId shard, NodeId source) const {
+  const ReplicaSet peers = list_peers(map_.shards[shard.value], source);
+  return select_node(peers, false, [&](NodeId node) { return node != source && can_join(peers, node); }).has_value();
+}
+
+std::optional<NodeId> PlacementPlanner::select_evacuation_target(const ShardPlacement& shard, NodeId source) const {
+  const ReplicaSet peers = list_peers(shard, source);
+  const auto is_ready = [&](NodeId node) { return nodes_[node.value].is_reachable && !is_throttled(node); };
+  if (const auto successor = map_.nodes[source.value].successor; successor && can_take(shard, peers, *successor)) {
+    return is_ready(*successor) ? successor : std::nullopt;
+  }
+  return select_node(peers, shard.replicas.front() == source,
+                     [&](NodeId node) { return is_ready(node) && can_take(shard, peers, node); });
+}
+
+void PlacementPlanner::plan_evacuation(NodeId source) {
+  for (ShardId shard; shard.value < map_.shards.size(); shard = shard + 1) {
+    if (!can_start_move(map_.shards[shard.value], source)) continue;
+    if (const auto target = select_evacuation_target(map_.shards[shard.value], source)) {
+      plan_move({shard, source, *target});
+    }
+  }
+}
+
+// Each move adds a site to its shard, or lowers the sum of the squared replica counts, so a rebalance ends.
+bool PlacementPlanner::plan_rebalancing_move(NodeId source) {
+  const NodeLoad& source_load = nodes_[source.value];
+  std::optional<ReplicaMove> best_move;
+  std::pair<int, int> best_cost;
+  for (ShardId id; id.value < map_.shards.size(); id = id + 1) {
+    const ShardPlacement& shard = map_.shards[id.value];
+    if (!shard.retiring_replicas.empty() || !can_start_move(shard, source)) continue;
+    const ReplicaSet peers = list_peers(shard, source);
+    const size_t site_count = count_sites(peers, source);
+    const bool is_writer = shard.replicas.front() == source;
+    const auto target = select_node(peers, is_writer, [&](NodeId node) {
+      const NodeLoad& load = nodes_[node.value];
+      const bool is_lighter = load.replica_count + 2 <= source_load.replica_count;
+      if ((!is_lighter && site_count >= required_site_count_) || !load.is_reachable) return false;
+      return can_take(shard, peers, node) && count_sites(peers, node) >= site_count + (is_lighter ? 0 : 1);
+    });
+    // Waiting for the best target is cheaper than moving the replica twice.
+    if (!target || is_throttled(*target)) continue;
+    const NodeLoad& target_load = nodes_[target->value];
+    const std::pair cost(target_load.replica_count,
+                         is_writer ? target_load.writer_count + 1 - source_load.writer_count : 0);
+    if (!best_move || cost < best_cost) std::tie(best_move, best_cost) = std::pair(ReplicaMove{id, source, *target}, cost);
+  }
+  if (best_move) plan_move(*best_move);
+  return best_move.has_value();
+}
+
+void PlacementPlanner::plan_rebalance() {
+  std::vector<NodeId> sources;
+  for (NodeId node; node.value < nodes_.size(); node = node + 1) {
+    if (nodes_[node.value].is_usable && nodes_[node.value].is_reachable) sources.push_back(node);
+  }
+  while (!sources.empty()) {
+    const auto source = std::ranges::max_element(sources, {}, [&](NodeId node) { return nodes_[node.value].replica_count; });
+    if (!plan_rebalancing_move(*source)) sources.erase(source);
+  }
+}
+
+void PlacementPlanner::plan_move(const ReplicaMove& move) {
+  const ReplicaSet& replicas = map_.shards[move.shard.value].replicas;
+  count_replicas(replicas, -1);
+  start_move(map_, move);
+  count_replicas(replicas, 1);
+  ++machines_[nodes_[move.target.value].machine].incoming_count;
+  moves_.push_back(move);
+}
+
+}  // namespace wintrail
