@@ -20,4 +20,8 @@ struct Route {
 
 using Routes = std::vector<Route>;
 
+bool matches_path(std::string_view path_pattern, std::string_view path);
+// A GET route also takes HEAD. Returns null if no route matches.
+const Route* find_route(const Routes& routes, const HttpRequest& request);
+
 }  // namespace wintrail

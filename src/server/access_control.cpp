@@ -1,0 +1,152 @@
+#include "server/access_control.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <arpa/inet.h>
+#include <openssl/crypto.h>
+#include <openssl/sha.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <boost/url/parse.hpp>
+
+namespace wintrail {
+namespace {
+
+constexpr size_t kMinSecretLength = 16;
+// Indexed by Right.
+constexpr std::array<std::string_view, 4> kRightNames = {"none", "insert", "query", "admin"};
+
+std::array<unsigned char, 32> compute_digest(std::string_view secret) {
+  std::array<unsigned char, 32> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(), digest.data());
+  return digest;
+}
+
+[[noreturn]] void throw_at_line(const toml::source_region& source, std::string_view message) {
+  throw_failure(ErrorCode::kBadRequest, "line {}: {}", source.begin.line, message);
+}
+
+Token parse_token(const toml::node& entry) {
+  const toml::node_view<const toml::node> fields(entry);
+  const std::string secret = fields["secret"].value_or("");
+  if (secret.size() < kMinSecretLength) {
+    throw_at_line(entry.source(), fmt::format("secret must be a string of at least {} characters", kMinSecretLength));
+  }
+  const toml::array* rights = fields["rights"].as_array();
+  if (rights == nullptr) throw_at_line(entry.source(), "rights must be an array, such as [\"insert\"]");
+
+  Token token{.name = fields["name"].value_or("unnamed"), .secret_digest = compute_digest(secret)};
+  for (const toml::node& right : *rights) {
+    const auto* const name = std::find(kRightNames.begin() + 1, kRightNames.end(), right.value_or(std::string()));
+    if (name == kRightNames.end()) throw_at_line(right.source(), "a right must be \"insert\", \"query\" or \"admin\"");
+    token.rights.insert(static_cast<Right>(name - kRightNames.begin()));
+  }
+  return token;
+}
+
+struct Credentials {
+  std::string secret;
+  bool is_basic = false;
+};
+
+Credentials parse_authorization(std::string_view header) {
+  const absl::string_view text(header.data(), header.size());
+  const absl::string_view value = absl::StripAsciiWhitespace(text.substr(std::min(text.find(' '), text.size())));
+  if (absl::StartsWithIgnoreCase(text, "Bearer ")) return {std::string(value)};
+  std::string decoded;
+  if (!absl::StartsWithIgnoreCase(text, "Basic ") || !absl::Base64Unescape(value, &decoded)) return {};
+  return {decoded.substr(decoded.find(':') + 1), true};
+}
+
+bool is_cross_origin(const HttpRequest& request) {
+  const std::optional<std::string_view> origin = request.find_header("origin");
+  // Sec-Fetch-Site stays right behind a proxy that rewrites Host.
+  if (!origin || request.find_header("sec-fetch-site") == "same-origin") return false;
+  return !origin->ends_with(fmt::format("://{}", request.find_header("host").value_or("")));
+}
+
+}  // namespace
+
+std::string extract_host(std::string_view address) {
+  const std::string text = fmt::format("{}{}", address.find("://") == std::string_view::npos ? "http://" : "", address);
+  const auto url = boost::urls::parse_uri(text);
+  return url ? absl::AsciiStrToLower(url->host_address()) : "";
+}
+
+bool is_loopback_host(const std::string& host) {
+  in_addr ipv4{};
+  in6_addr ipv6{};
+  if (host.find('\0') != std::string::npos) return false;
+  if (inet_pton(AF_INET, host.c_str(), &ipv4) == 1) return ntohl(ipv4.s_addr) >> 24 == IN_LOOPBACKNET;
+  if (inet_pton(AF_INET6, host.c_str(), &ipv6) == 1) return IN6_IS_ADDR_LOOPBACK(&ipv6);
+  return host == "localhost";
+}
+
+std::vector<Token> parse_token_file(std::string_view text) {
+  toml::table document;
+  try {
+    document = toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    throw_at_line(error.source(), "invalid TOML");  // The parser's description may quote a secret.
+  }
+  const toml::array* entries = document["tokens"].as_array();
+  if (entries == nullptr || entries->empty()) throw_failure(ErrorCode::kBadRequest, "no [[tokens]] table");
+  std::vector<Token> tokens;
+  for (const toml::node& entry : *entries) {
+    Token token = parse_token(entry);
+    if (std::ranges::count(tokens, token.secret_digest, &Token::secret_digest) > 0) {
+      throw_at_line(entry.source(), "an earlier token has the same secret");
+    }
+    tokens.push_back(std::move(token));
+  }
+  return tokens;
+}
+
+AccessControl::AccessControl(std::vector<Token> tokens, std::string_view advertised_url)
+    : tokens_(std::move(tokens)), advertised_host_(extract_host(advertised_url)) {}
+
+Status AccessControl::authorize_request(const HttpRequest& request, Right right) const {
+  if (tokens_.empty()) return check_local_request(request);
+  if (right == Right::kNone) return Ok{};
+
+  const Credentials credentials = parse_authorization(request.find_header("authorization").value_or(""));
+  // A browser attaches cached basic credentials to the requests of any page.
+  if (credentials.is_basic && is_cross_origin(request)) {
+    return make_error(ErrorCode::kForbidden, "cross-origin requests cannot use basic authentication");
+  }
+  const Token* token = find_token(credentials.secret);
+  if (token == nullptr) {
+    return make_error(ErrorCode::kUnauthorized,
+                      "{} token: send it as \"Authorization: Bearer TOKEN\" or as a basic authentication password",
+                      credentials.secret.empty() ? "missing" : "invalid");
+  }
+  if (!token->rights.contains(right)) {
+    return make_error(ErrorCode::kForbidden, "token \"{}\" lacks the {} right", token->name,
+                      kRightNames[static_cast<size_t>(right)]);
+  }
+  return Ok{};
+}
+
+Status AccessControl::check_local_request(const HttpRequest& request) const {
+  for (const auto& [name, value] : request.headers) {
+    if (name != "host" && name != "origin") continue;
+    const std::string host = extract_host(value);
+    if (is_loopback_host(host) || (!host.empty() && host == advertised_host_)) continue;
+    return make_error(ErrorCode::kForbidden, "{} header \"{}\" is not loopback, and this node has no --token-file",
+                      name, value);
+  }
+  return Ok{};
+}
+
+const Token* AccessControl::find_token(std::string_view secret) const {
+  const auto digest = compute_digest(secret);
+  const Token* match = nullptr;
+  for (const Token& token : tokens_) {
+    if (CRYPTO_memcmp(digest.data(), token.secret_digest.data(), digest.size()) == 0) match = &token;
+  }
+  return match;
+}
+
+}  // namespace wintrail

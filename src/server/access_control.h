@@ -1,0 +1,46 @@
+// Decides from a request's headers whether it may use a route.
+#pragma once
+
+#include <array>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "server/router.h"
+
+namespace wintrail {
+
+// Takes host, host:port or a URL. The result is in lower case, without brackets, and empty if `address` is malformed.
+std::string extract_host(std::string_view address);
+// True for "localhost" and for loopback IP addresses. Resolves no name.
+bool is_loopback_host(const std::string& host);
+
+struct Token {
+  std::string name;
+  // Digests have one length, so comparing them reveals nothing about a secret's length or prefix.
+  std::array<unsigned char, 32> secret_digest{};
+  std::set<Right> rights;
+};
+
+// Throws Failure(kBadRequest) with a line number, and never quotes `text`. Returns at least one token.
+std::vector<Token> parse_token_file(std::string_view text);
+
+class AccessControl {
+ public:
+  // Without tokens, every request has all rights, unless it names a host other than loopback or that of
+  // `advertised_url`: a web page could have sent it, directly or through DNS rebinding.
+  AccessControl(std::vector<Token> tokens, std::string_view advertised_url);
+
+  // Yields kUnauthorized or kForbidden.
+  Status authorize_request(const HttpRequest& request, Right right) const;
+
+ private:
+  Status check_local_request(const HttpRequest& request) const;
+  const Token* find_token(std::string_view secret) const;
+
+  std::vector<Token> tokens_;
+  std::string advertised_host_;
+};
+
+}  // namespace wintrail

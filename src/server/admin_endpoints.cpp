@@ -1,0 +1,81 @@
+#include "server/admin_endpoints.h"
+
+#include <spdlog/spdlog.h>
+
+#include "coordination/placement.h"
+#include "coordination/store_recovery.h"
+#include "replica/restore_log.h"
+#include "server/responses.h"
+
+namespace wintrail {
+namespace {
+
+namespace json = boost::json;
+
+using MapEdit = std::function<void(ClusterMap&, const HttpRequest&)>;
+
+NodeId find_node_parameter(const ClusterMap& map, const HttpRequest& request, std::string_view parameter) {
+  const std::optional<std::string_view> name = request.find_parameter(parameter);
+  if (!name) throw_failure(ErrorCode::kBadRequest, "missing parameter \"{}\": the name of a node", parameter);
+  return find_node(map, *name);
+}
+
+MapEdit make_node_edit(void (*edit_node)(ClusterMap&, NodeId)) {
+  return [edit_node](ClusterMap& map, const HttpRequest& request) {
+    edit_node(map, find_node_parameter(map, request, "node"));
+  };
+}
+
+Task<HttpResponse> edit_map(NodeEnvironment environment, MapEdit edit, HttpRequest request) {
+  (co_await environment.directory.update_map([&](ClusterMap& map) { edit(map, request); })).throw_if_error();
+  // The exchange gives every reachable node the new map now, instead of at its next poll.
+  co_await collect_cluster_maps(environment);
+  const ClusterMap& map = *environment.directory.get_map();
+  spdlog::info("applied {}; the cluster map is at version {}", request.path, map.version);
+  co_return make_json_response(
+      {{"map_version", map.version}, {"merges_paused", map.are_merges_paused}, {"rebalancing", map.is_rebalancing}});
+}
+
+Task<HttpResponse> restore_store(NodeEnvironment environment, HttpClient& store_client,
+                                 std::vector<std::string> store_endpoints, HttpRequest request) {
+  const bool allows_data_loss = get_boolean_parameter(request, "allow_data_loss");
+  (co_await ensure_store_exists(environment.runtime, store_client, store_endpoints)).throw_if_error();
+  const std::vector<ShardRestoreReport> reports = *co_await restore_log(environment, allows_data_loss);
+  json::array shards;
+  std::string failures;
+  for (const ShardRestoreReport& report : reports) {
+    if (!report.error.empty()) failures += fmt::format("; shard {}: {}", report.shard, report.error);
+    shards.push_back(json::object{{"shard", report.shard.value},
+                                  {"restored", report.is_restored},
+                                  {"epoch", report.epoch.value},
+                                  {"position", report.position.value}});
+  }
+  if (!failures.empty()) throw_failure(ErrorCode::kNotEnoughReplicas, "restore-log is incomplete{}", failures);
+  co_return make_json_response(
+      {{"epoch", environment.directory.get_map()->epoch.value}, {"shards", std::move(shards)}});
+}
+
+}  // namespace
+
+void add_admin_routes(Routes& routes, NodeEnvironment environment, HttpClient& store_client,
+                      std::vector<std::string> store_endpoints) {
+  const auto add_route = [&](std::string_view name, HttpHandler handler) {
+    routes.push_back({{"POST"}, fmt::format("/api/v1/admin/{}", name), Right::kAdmin, std::move(handler)});
+  };
+  const auto add_edit = [&](std::string_view name, MapEdit edit) {
+    add_route(name, std::bind_front(edit_map, environment, std::move(edit)));
+  };
+  add_edit("merges/pause", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = true; });
+  add_edit("merges/resume", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = false; });
+  add_edit("rebalance", [](ClusterMap& map, const HttpRequest&) { start_rebalance(map); });
+  add_edit("drain", make_node_edit(drain_node));
+  add_edit("undrain", make_node_edit(resume_node));
+  add_edit("remove-node", make_node_edit(remove_node));
+  add_edit("replace-node", [](ClusterMap& map, const HttpRequest& request) {
+    replace_node(map, find_node_parameter(map, request, "old"), find_node_parameter(map, request, "new"));
+  });
+  add_route("restore-log",
+            std::bind_front(restore_store, environment, std::ref(store_client), std::move(store_endpoints)));
+}
+
+}  // namespace wintrail

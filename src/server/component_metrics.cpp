@@ -1,0 +1,137 @@
+#include "server/component_metrics.h"
+
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
+
+namespace wintrail {
+namespace {
+
+// Indexed by TransferPurpose.
+constexpr std::array<const char*, kTransferPurposeCount> kPurposeNames = {"stage", "catch_up", "merge", "clone"};
+
+void add_replica_metrics(MetricSet& metrics, const ReplicaStatus& replica) {
+  const MetricSet::Labels labels = {{"shard", fmt::to_string(replica.shard.value)}};
+  const auto add_gauge = [&](std::string_view suffix, const std::string& help, double value) {
+    metrics.add_gauge(fmt::format("wintrail_replica_{}", suffix), help, value, labels);
+  };
+  add_gauge("active", "1 if the replica serves queries", replica.state == ReplicaState::kActive);
+  add_gauge("lost", "1 while the replica rebuilds", replica.state == ReplicaState::kLost);
+  add_gauge("accepts_inserts", "1 if the replica takes inserts", replica.accepts_inserts);
+  add_gauge("problem", "1 if the replica reports a problem in its status", !replica.problem.empty());
+  add_gauge("position", "The visible log position", replica.position.value);
+  add_gauge("log_position", "The last position in the local log", replica.log_position.value);
+  add_gauge("parts", "Parts that the log names", replica.target_part_count);
+  add_gauge("bytes", "Size of the parts that the log names", replica.target_byte_count);
+  add_gauge("rows", "Lines in the parts that the log names", replica.target_row_count);
+  add_gauge("pending_parts", "Parts still to be fetched", replica.pending_part_count);
+  add_gauge("pending_bytes", "Size of the parts still to be fetched", replica.pending_byte_count);
+}
+
+}  // namespace
+
+void add_process_metrics(MetricSet& metrics) {
+  uint64_t virtual_pages = 0;
+  uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages;
+  metrics.add_counter("process_cpu_seconds_total", "User and system CPU time",
+                      static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  metrics.add_gauge("process_resident_memory_bytes", "Resident memory", resident_pages * sysconf(_SC_PAGESIZE));
+  metrics.add_gauge("wintrail_build_info", "The version, as a label", 1, {{"version", WINTRAIL_VERSION}});
+}
+
+void add_metrics(MetricSet& metrics, const HttpServerStatistics& statistics) {
+  metrics.add_gauge("wintrail_http_connections", "Open client connections", statistics.connection_count);
+  metrics.add_gauge("wintrail_http_active_requests", "Requests in progress", statistics.active_request_count);
+  metrics.add_gauge("wintrail_http_buffered_bytes", "Partly received bodies", statistics.buffered_body_bytes);
+}
+
+void add_metrics(MetricSet& metrics, const NetworkStatistics& statistics) {
+  metrics.add_counter("wintrail_peer_sent_bytes_total", "Bytes sent to peers", statistics.sent_bytes);
+  metrics.add_counter("wintrail_peer_received_bytes_total", "Bytes received from peers", statistics.received_bytes);
+  metrics.add_gauge("wintrail_peer_connections", "Open peer connections", statistics.connection_count);
+}
+
+void add_metrics(MetricSet& metrics, const EtcdStatistics& statistics) {
+  metrics.add_counter("wintrail_store_transactions_total", "Store transactions", statistics.transaction_count);
+  metrics.add_counter("wintrail_store_failed_transactions_total", "Store transactions that failed",
+                      statistics.failed_transaction_count);
+  metrics.add_counter("wintrail_store_requests_total", "HTTP requests to the store", statistics.request_count);
+  metrics.add_counter("wintrail_store_resends_total", "Requests resent to another member", statistics.resend_count);
+}
+
+void add_metrics(MetricSet& metrics, const ReplicaStatistics& statistics) {
+  for (size_t index = 0; index < kTransferPurposeCount; ++index) {
+    const MetricSet::Labels labels = {{"purpose", kPurposeNames[index]}};
+    metrics.add_counter("wintrail_part_bytes_sent_total", "Part bytes sent", statistics.sent_bytes[index], labels);
+    metrics.add_counter("wintrail_part_bytes_received_total", "Part bytes received", statistics.received_bytes[index],
+                        labels);
+  }
+  metrics.add_counter("wintrail_parts_sealed_total", "Parts made from inserts", statistics.sealed_part_count);
+  metrics.add_counter("wintrail_rows_written_total", "Lines in sealed parts", statistics.inserted_row_count);
+  metrics.add_counter("wintrail_duplicate_pieces_total", "Pieces already stored", statistics.duplicate_piece_count);
+  metrics.add_counter("wintrail_refused_pieces_total", "Pieces that a writer refused", statistics.refused_piece_count);
+  metrics.add_counter("wintrail_append_conflicts_total", "Log append conflicts", statistics.append_conflict_count);
+  metrics.add_counter("wintrail_merges_total", "Merges that this node logged", statistics.merge_count);
+  metrics.add_counter("wintrail_merged_bytes_total", "Size of merge results", statistics.merged_byte_count);
+  metrics.add_counter("wintrail_reproduced_merges_total", "Merges repeated locally", statistics.reproduced_merge_count);
+  metrics.add_counter("wintrail_parts_fetched_total", "Parts fetched from peers", statistics.fetched_part_count);
+  metrics.add_counter("wintrail_redirected_fetches_total", "Fetches redirected to a covering part",
+                      statistics.redirected_fetch_count);
+  metrics.add_counter("wintrail_rebuilds_total", "Rebuilds of lost replicas", statistics.rebuild_count);
+  metrics.add_counter("wintrail_corrupt_parts_total", "Parts found damaged", statistics.corrupt_part_count);
+  metrics.add_counter("wintrail_scrubbed_bytes_total", "Part bytes verified", statistics.scrubbed_byte_count);
+  metrics.add_counter("wintrail_disk_errors_total", "Failed disk operations", statistics.disk_error_count);
+}
+
+void add_metrics(MetricSet& metrics, const IngestStatistics& statistics) {
+  for (size_t index = 0; index < kBodyFormatNames.size(); ++index) {
+    const MetricSet::Labels labels = {{"format", std::string(kBodyFormatNames[index])}};
+    const IngestStatistics::FormatCounters& counters = statistics.formats[index];
+    metrics.add_counter("wintrail_inserts_total", "Acknowledged inserts", counters.request_count, labels);
+    metrics.add_counter("wintrail_inserted_lines_total", "Acknowledged lines", counters.line_count, labels);
+    metrics.add_counter("wintrail_inserted_bytes_total", "Acknowledged bytes, decompressed", counters.byte_count,
+                        labels);
+  }
+  for (const auto& [code, count] : statistics.failed_request_counts) {
+    metrics.add_counter("wintrail_failed_inserts_total", "Failed inserts", count,
+                        {{"code", std::string(get_error_name(code))}});
+  }
+  metrics.add_counter("wintrail_deduplicated_lines_total", "Lines of retries", statistics.deduplicated_line_count);
+  metrics.add_counter("wintrail_insert_warnings_total", "Warnings about lines", statistics.warning_count);
+  metrics.add_counter("wintrail_pieces_total", "Pieces sent to writers", statistics.piece_count);
+  metrics.add_counter("wintrail_resent_pieces_total", "Attempts after a piece's first", statistics.resent_piece_count);
+  metrics.add_gauge("wintrail_active_inserts", "Inserts in progress", statistics.active_request_count);
+  metrics.add_gauge("wintrail_gateway_buffered_bytes", "Memory of inserts in progress", statistics.buffered_bytes);
+}
+
+void add_metrics(MetricSet& metrics, const QueryStatistics& statistics) {
+  metrics.add_counter("wintrail_queries_total", "Queries received", statistics.query_count);
+  metrics.add_counter("wintrail_failed_queries_total", "Queries that failed", statistics.failed_query_count);
+  metrics.add_counter("wintrail_refused_queries_total", "Queries past a limit", statistics.refused_query_count);
+  metrics.add_counter("wintrail_cancelled_queries_total", "Queries whose client left",
+                      statistics.cancelled_query_count);
+  metrics.add_counter("wintrail_query_hedges_total", "Hedged shard queries", statistics.hedged_request_count);
+  metrics.add_counter("wintrail_query_failovers_total", "Shard queries retried elsewhere", statistics.failover_count);
+  metrics.add_counter("wintrail_shard_queries_total", "Shard queries served", statistics.shard_query_count);
+  metrics.add_counter("wintrail_scanned_rows_total", "Lines that queries scanned", statistics.scanned_row_count);
+  metrics.add_gauge("wintrail_running_queries", "Queries in progress", statistics.running_query_count);
+  metrics.add_gauge("wintrail_running_tails", "Live tails in progress", statistics.running_tail_count);
+  metrics.add_gauge("wintrail_index_cache_bytes", "Cached part indexes", statistics.index_cache_bytes);
+}
+
+void add_metrics(MetricSet& metrics, const ClusterMap& map) {
+  metrics.add_gauge("wintrail_cluster_epoch", "Grows with each restore-log", map.epoch.value);
+  metrics.add_gauge("wintrail_cluster_shards", "Shards in the cluster", map.shards.size());
+  metrics.add_gauge("wintrail_merges_paused", "1 while merges are paused", map.are_merges_paused);
+}
+
+void add_metrics(MetricSet& metrics, const NodeStatus& status) {
+  metrics.add_gauge("wintrail_store_has_quorum", "1 if the store answers this node", status.has_store_quorum);
+  metrics.add_gauge("wintrail_store_behind", "1 if the store needs restore-log", status.is_store_behind);
+  metrics.add_gauge("wintrail_disk_free_bytes", "Free space under the data directory", status.free_disk_bytes);
+  for (const ReplicaStatus& replica : status.replicas) add_replica_metrics(metrics, replica);
+}
+
+}  // namespace wintrail

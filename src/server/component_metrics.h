@@ -1,0 +1,24 @@
+// The Prometheus names of each component's statistics.
+#pragma once
+
+#include "coordination/etcd_store.h"
+#include "ingest/gateway.h"
+#include "io/http_server.h"
+#include "io/tcp_network.h"
+#include "query/options.h"
+#include "server/metric_set.h"
+#include "server/node_status.h"
+
+namespace wintrail {
+
+void add_process_metrics(MetricSet& metrics);
+void add_metrics(MetricSet& metrics, const HttpServerStatistics& statistics);
+void add_metrics(MetricSet& metrics, const NetworkStatistics& statistics);
+void add_metrics(MetricSet& metrics, const EtcdStatistics& statistics);
+void add_metrics(MetricSet& metrics, const ReplicaStatistics& statistics);
+void add_metrics(MetricSet& metrics, const IngestStatistics& statistics);
+void add_metrics(MetricSet& metrics, const QueryStatistics& statistics);
+void add_metrics(MetricSet& metrics, const ClusterMap& map);
+void add_metrics(MetricSet& metrics, const NodeStatus& status);
+
+}  // namespace wintrail

@@ -1,0 +1,146 @@
+#include "server/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "io/http_client.h"
+#include "io/posix_file_system.h"
+#include "server/component_metrics.h"
+#include "server/identity_file.h"
+#include "server/membership.h"
+#include "server/responses.h"
+
+namespace wintrail {
+namespace {
+
+FileDescriptor create_and_lock_directory(FileSystem& file_system, const std::string& path) {
+  file_system.create_directories(path);
+  return lock_directory(path);
+}
+
+std::unique_ptr<HttpClient> make_store_client(EventLoop& loop, const TlsOptions& tls) {
+  const bool has_credentials = !tls.ca_file.empty() || !tls.certificate_file.empty();
+  return make_http_client(loop, {.tls = has_credentials ? make_client_tls_context(tls) : nullptr});
+}
+
+}  // namespace
+
+Node::Node(NodeOptions options)
+    : options_(complete_node_options(std::move(options))),
+      loop_(options_.event_loop),
+      file_system_(make_posix_file_system()),
+      directory_lock_(create_and_lock_directory(*file_system_, options_.data_directory)),
+      has_new_data_directory_(
+          claim_data_directory(*file_system_, options_.data_directory, options_.cluster_id, options_.record.name)),
+      store_client_(make_store_client(loop_, options_.store_tls)),
+      store_(loop_, *store_client_, options_.store),
+      directory_(loop_, *file_system_, store_, options_.cluster_id, options_.data_directory),
+      dispatcher_(loop_, load_access_control(), make_startup_routes()),
+      server_(make_http_server(loop_, make_server_options())),
+      exit_status_(loop_) {}
+
+Node::~Node() { loop_.join_workers(); }
+
+AccessControl Node::load_access_control() const {
+  if (options_.token_file.empty()) return {{}, options_.record.url};
+  const auto tokens =
+      capture_failure([&] { return parse_token_file(read_whole_file(*file_system_, options_.token_file)); });
+  if (!tokens) {
+    throw_failure(ErrorCode::kBadRequest, "token file {}: {}", options_.token_file, tokens.get_error().message);
+  }
+  return {*tokens, options_.record.url};
+}
+
+void Node::reload_token_file() {
+  const Status status = capture_failure([&] { dispatcher_.set_access_control(load_access_control()); });
+  if (status) {
+    spdlog::info("reloaded the tokens");
+  } else {
+    spdlog::error("keeping the previous tokens: {}", status.get_error().message);
+  }
+}
+
+Routes Node::make_startup_routes() {
+  return {{{"GET"}, "/ready", Right::kNone, [this](HttpRequest) { return get_readiness(); }},
+          {{"GET"}, "/metrics", Right::kQuery, [this](HttpRequest) { return get_metrics(); }}};
+}
+
+HttpServerOptions Node::make_server_options() {
+  const TlsOptions& tls = options_.client_tls;
+  return {.listen_address = options_.listen_address,
+          .tls = tls.certificate_file.empty() ? nullptr : make_server_tls_context(tls),
+          .limits = options_.http,
+          .handle_request = std::bind_front(&RequestDispatcher::handle_request, &dispatcher_),
+          .inspect_headers = std::bind_front(&RequestDispatcher::inspect_headers, &dispatcher_),
+          .make_error_response = std::bind_front(&RequestDispatcher::refuse_request, &dispatcher_)};
+}
+
+Task<HttpResponse> Node::get_readiness() const {
+  if (!services_) co_return make_error_response({ErrorCode::kNoQuorum, "this node has no cluster map yet"});
+  const Status status = services_->check_readiness();
+  co_return status ? make_response("ready\n", "text/plain") : make_error_response(status.get_error());
+}
+
+Task<HttpResponse> Node::get_metrics() const {
+  MetricSet metrics;
+  add_process_metrics(metrics);
+  metrics.add_gauge("wintrail_ready", "1 if /ready answers 200", services_ && services_->check_readiness());
+  add_metrics(metrics, server_->get_statistics());
+  add_metrics(metrics, store_.get_statistics());
+  dispatcher_.collect_metrics(metrics);
+  if (services_) services_->collect_metrics(metrics);
+  co_return make_response(metrics.format_text(), "text/plain; version=0.0.4; charset=utf-8");
+}
+
+void Node::run_until_shutdown() {
+  for (const int signal_number : {SIGTERM, SIGINT}) {
+    loop_.set_signal_handler(signal_number, [this] { exit_status_.set_value(Ok{}); });
+  }
+  loop_.set_signal_handler(SIGHUP, [this] { reload_token_file(); });
+  spdlog::info("wintrail {} starting as {} in {}, listening on {}", WINTRAIL_VERSION, options_.record.name,
+               options_.data_directory, options_.listen_address);
+  loop_.run_task(manage_lifecycle()).throw_if_error();
+}
+
+Task<Status> Node::serve_cluster() {
+  directory_.start_polling();
+  const Result<NodeId> node = co_await join_cluster(loop_, directory_, options_.record, has_new_data_directory_);
+  Status status = capture_failure([&] {
+    services_.emplace(options_, *node, loop_, *file_system_, store_, directory_);
+    dispatcher_.add_service_routes(services_->make_routes(*store_client_));
+  });
+  if (!status) co_return status;
+  spdlog::info("serving as node {} of cluster {:016x}", *node, options_.cluster_id);
+  status = co_await maintain_membership(loop_, directory_, *node, options_.record);
+  if (status) spdlog::info("this node was removed from the cluster");
+  co_return status;
+}
+
+Task<> Node::report_exit(Task<Status> task) { exit_status_.set_value(co_await task); }
+
+Task<Status> Node::manage_lifecycle() {
+  TaskScope serving;
+  serving.spawn_task(report_exit(serve_cluster()));
+  const Status status = *co_await exit_status_.wait_until(kNoDeadline);
+  if (!status || !services_) co_return status;
+
+  spdlog::info("shutting down");
+  const TimePoint deadline = loop_.get_time() + options_.shutdown_delay + options_.shutdown_timeout;
+  TaskGroup<Ok> draining(loop_);
+  draining.spawn_task(drain_requests(deadline));
+  if (!co_await draining.wait_for_result(deadline))
+    spdlog::warn("--shutdown-timeout expired with requests in progress");
+  co_return Ok{};
+}
+
+// The gateway keeps working throughout, with other nodes as its writers.
+Task<Ok> Node::drain_requests(TimePoint deadline) {
+  const TimePoint close_time = loop_.get_time() + options_.shutdown_delay;
+  co_await services_->drain_inserts();
+  co_await sleep_until(loop_, close_time);
+  co_await server_->stop_gracefully(deadline);
+  co_return Ok{};
+}
+
+}  // namespace wintrail

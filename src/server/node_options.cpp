@@ -1,0 +1,88 @@
+#include "server/node_options.h"
+
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <filesystem>
+
+#include "server/access_control.h"
+
+namespace wintrail {
+namespace {
+
+std::string get_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+std::string make_advertised_address(const std::string& listen_address) {
+  const std::string host = extract_host(listen_address);
+  if (!host.empty() && host != "0.0.0.0" && host != "::") return listen_address;
+  return get_host_name() + listen_address.substr(listen_address.rfind(':'));
+}
+
+void check_option(bool is_valid, std::string_view message) {
+  if (!is_valid) throw_failure(ErrorCode::kBadRequest, "{}", message);
+}
+
+void complete_tls_options(NodeOptions& options) {
+  const TlsOptions& peer = options.peer_tls;
+  check_option(peer.ca_file.empty() == peer.certificate_file.empty() && peer.ca_file.empty() == peer.key_file.empty(),
+               "--tls-ca-file, --tls-cert-file and --tls-key-file must be given together");
+  check_option(options.client_tls.certificate_file.empty() == options.client_tls.key_file.empty(),
+               "--client-tls-cert-file and --client-tls-key-file must be given together");
+  check_option(options.store_tls.certificate_file.empty() == options.store_tls.key_file.empty(),
+               "--store-tls-cert-file and --store-tls-key-file must be given together");
+  if (options.client_tls.certificate_file.empty()) options.client_tls = peer;
+  if (options.store_tls.certificate_file.empty() && options.store_tls.ca_file.empty()) options.store_tls = peer;
+}
+
+void check_listen_address(std::string_view flag, const std::string& address, bool is_secured,
+                          std::string_view required_flags) {
+  if (address.find(':') == std::string::npos || address.find('/') != std::string::npos) {
+    throw_failure(ErrorCode::kBadRequest, "invalid {} \"{}\": expected host:port", flag, address);
+  }
+  if (!is_secured && !is_loopback_host(extract_host(address))) {
+    throw_failure(ErrorCode::kBadRequest,
+                  "{} {} is not a loopback address, so it requires {}; `wintrail cluster init` creates these files",
+                  flag, address, required_flags);
+  }
+}
+
+}  // namespace
+
+NodeOptions complete_node_options(NodeOptions options) {
+  check_option(!options.record.name.empty(), "--name must not be empty");
+  check_option(!options.data_directory.empty(), "--data-dir must not be empty");
+  check_option(!options.store.endpoints.empty(), "--store-endpoints must not be empty");
+  check_option(options.replica.part_interval >= 1ms, "--part-interval must be at least 1ms");
+  check_option(options.replica.retention >= 1s, "--retention must be at least 1s");
+  check_option(options.replica.send_bytes_per_second > 0, "--send-bandwidth must be greater than 0");
+  for (const std::string& endpoint : options.store.endpoints) {
+    check_option(
+        endpoint.starts_with("http://") || endpoint.starts_with("https://"),
+        fmt::format("invalid store endpoint \"{}\": expected http://host:port or https://host:port", endpoint));
+  }
+  complete_tls_options(options);
+  const bool has_client_tls = !options.client_tls.certificate_file.empty();
+  check_listen_address("--listen", options.listen_address, has_client_tls && !options.token_file.empty(),
+                       "--token-file and a TLS certificate");
+  check_listen_address("--peer-listen", options.peer_listen_address, !options.peer_tls.certificate_file.empty(),
+                       "--tls-ca-file, --tls-cert-file and --tls-key-file");
+
+  NodeRecord& record = options.record;
+  if (record.machine.empty()) record.machine = get_host_name();
+  if (record.peer_address.empty()) record.peer_address = make_advertised_address(options.peer_listen_address);
+  if (record.url.empty()) {
+    record.url = (has_client_tls ? "https://" : "http://") + make_advertised_address(options.listen_address);
+  }
+  options.data_directory = std::filesystem::absolute(options.data_directory).lexically_normal();
+  options.ingest.part_interval = options.replica.part_interval;
+  options.ingest.request_timeout = std::max(options.ingest.request_timeout, 2 * options.replica.part_interval + 3s);
+  options.http.max_body_bytes = options.ingest.max_request_bytes;
+  return options;
+}
+
+}  // namespace wintrail

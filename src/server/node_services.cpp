@@ -1,0 +1,116 @@
+#include "server/node_services.h"
+
+#include <algorithm>
+
+#include "server/admin_endpoints.h"
+#include "server/component_metrics.h"
+#include "server/ingest_endpoints.h"
+#include "server/query_endpoints.h"
+#include "server/responses.h"
+#include "server/status_endpoints.h"
+
+namespace wintrail {
+namespace {
+
+std::unique_ptr<TcpNetwork> make_network(const NodeOptions& options, NodeId node, EventLoop& loop,
+                                         const ClusterDirectory& directory) {
+  const auto resolve_address = [&directory](NodeId peer) -> std::optional<std::string> {
+    const std::vector<NodeRecord>& nodes = directory.get_map()->nodes;
+    if (peer.value >= nodes.size() || nodes[peer.value].state == NodeState::kRemoved) return std::nullopt;
+    return nodes[peer.value].peer_address;
+  };
+  return make_tcp_network(
+      loop, {.node = node,
+             .cluster = options.cluster_id,
+             .listen_address = options.peer_listen_address,
+             .resolve_address = resolve_address,
+             .tls = options.peer_tls.certificate_file.empty() ? std::nullopt : std::optional(options.peer_tls)});
+}
+
+Task<HttpResponse> get_root(const IngestOptions& options, HttpRequest request) {
+  if (request.find_header("accept").value_or("").find("text/html") == std::string_view::npos) {
+    co_return make_elasticsearch_root_response(options);
+  }
+  co_return HttpResponse{.status = 302, .headers = {{"Location", "ui/"}}};
+}
+
+}  // namespace
+
+NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& loop, FileSystem& file_system,
+                           KeyValueStore& store, ClusterDirectory& directory)
+    : options_(options),
+      network_(make_network(options, node, loop, directory)),
+      environment_{node, loop, file_system, *network_, store, directory},
+      replicas_(environment_, options.replica, options.data_directory),
+      gateway_(environment_, replicas_, options.ingest),
+      query_engine_(environment_, replicas_, options.query),
+      self_repair_(node, loop, *network_, directory, options.repair),
+      status_collector_(environment_, [this] { return get_node_status(); }),
+      start_time_(loop.get_time()),
+      free_disk_bytes_(file_system.get_free_bytes(options.data_directory)) {
+  tasks_.spawn_task(poll_free_disk_bytes());
+}
+
+NodeServices::~NodeServices() { network_->stop_serving(); }
+
+Routes NodeServices::make_routes(HttpClient& store_client) {
+  Routes routes = {{{"GET"}, "/", Right::kNone, std::bind_front(get_root, std::cref(options_.ingest))}};
+  add_query_routes(routes, query_engine_);
+  add_status_routes(routes, replicas_, status_collector_);
+  add_admin_routes(routes, environment_, store_client, options_.store.endpoints);
+  // Last, because the Elasticsearch routes begin with a wildcard.
+  add_ingest_routes(routes, gateway_);
+  return routes;
+}
+
+Status NodeServices::check_readiness() const {
+  if (is_shutting_down_) return make_error(ErrorCode::kShuttingDown, "this node is shutting down");
+  const NodeStatus status = get_node_status();
+  // A lost replica does not count: it takes part in inserts, and its rebuild can last hours.
+  const auto starting_count = std::ranges::count(status.replicas, ReplicaState::kStarting, &ReplicaStatus::state);
+  if (starting_count == 0) return Ok{};
+  return make_error(ErrorCode::kReplicaStarting, "{} of {} replicas are still catching up with their logs",
+                    starting_count, status.replicas.size());
+}
+
+void NodeServices::collect_metrics(MetricSet& metrics) const {
+  add_metrics(metrics, network_->get_statistics());
+  add_metrics(metrics, *environment_.directory.get_map());
+  add_metrics(metrics, replicas_.get_statistics());
+  add_metrics(metrics, gateway_.get_statistics());
+  add_metrics(metrics, query_engine_.get_statistics());
+  add_metrics(metrics, get_node_status());
+}
+
+Task<> NodeServices::drain_inserts() {
+  is_shutting_down_ = true;
+  return replicas_.drain_inserts();
+}
+
+NodeStatus NodeServices::get_node_status() const {
+  NodeStatus status{.version = WINTRAIL_VERSION,
+                    .uptime = environment_.runtime.get_time() - start_time_,
+                    .free_disk_bytes = free_disk_bytes_,
+                    .has_store_quorum = environment_.directory.has_quorum(),
+                    .is_store_behind = environment_.directory.is_store_behind(),
+                    .is_shutting_down = is_shutting_down_};
+  for (const ShardId shard : replicas_.list_shards()) {
+    Result<ReplicaStatus> replica = replicas_.get_replica_status(shard, StatusDetail::kSummary);
+    if (replica) status.replicas.push_back(std::move(*replica));
+  }
+  return status;
+}
+
+// In the background, so that a stalled disk does not stall status requests.
+Task<> NodeServices::poll_free_disk_bytes() {
+  const auto read_free_bytes = [&file_system = environment_.file_system, path = options_.data_directory] {
+    return file_system.get_free_bytes(path);
+  };
+  for (;;) {
+    co_await sleep_for(environment_.runtime, 10s);
+    const Result<uint64_t> free_bytes = co_await run_work(environment_.runtime, WorkClass::kTransfer, read_free_bytes);
+    free_disk_bytes_ = free_bytes ? *free_bytes : 0;
+  }
+}
+
+}  // namespace wintrail

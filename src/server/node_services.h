@@ -1,0 +1,48 @@
+// The components of a node that need its id and a cluster map. For the event loop thread.
+#pragma once
+
+#include <optional>
+
+#include "io/tcp_network.h"
+#include "query/engine.h"
+#include "server/metric_set.h"
+#include "server/node_options.h"
+#include "server/node_status.h"
+#include "server/router.h"
+
+namespace wintrail {
+
+class NodeServices {
+ public:
+  // The referenced objects outlive this one. Throws Failure if the peer address cannot be used.
+  NodeServices(const NodeOptions& options, NodeId node, EventLoop& loop, FileSystem& file_system, KeyValueStore& store,
+               ClusterDirectory& directory);
+  ~NodeServices();
+
+  // `store_client` must outlive the routes.
+  Routes make_routes(HttpClient& store_client);
+  // Fails while a restart of another node could make one of this node's shards unavailable, or during a shutdown.
+  Status check_readiness() const;
+  void collect_metrics(MetricSet& metrics) const;
+  // Makes gateways choose other writers, and returns when every piece that this node has accepted is answered.
+  Task<> drain_inserts();
+
+ private:
+  NodeStatus get_node_status() const;
+  Task<> poll_free_disk_bytes();
+
+  const NodeOptions& options_;
+  std::unique_ptr<TcpNetwork> network_;
+  NodeEnvironment environment_;
+  ReplicaHost replicas_;
+  IngestGateway gateway_;
+  QueryEngine query_engine_;
+  SelfRepair self_repair_;
+  StatusCollector status_collector_;
+  TimePoint start_time_;
+  uint64_t free_disk_bytes_;
+  bool is_shutting_down_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

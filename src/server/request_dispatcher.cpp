@@ -1,0 +1,106 @@
+#include "server/request_dispatcher.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "server/responses.h"
+
+namespace wintrail {
+namespace {
+
+HttpResponse format_error(bool is_insert, const Error& error) {
+  return is_insert ? make_insert_error_response(error) : make_error_response(error);
+}
+
+}  // namespace
+
+RequestDispatcher::RequestDispatcher(Runtime& runtime, AccessControl access_control, Routes startup_routes)
+    : runtime_(runtime), access_control_(std::move(access_control)), startup_routes_(std::move(startup_routes)) {}
+
+void RequestDispatcher::add_service_routes(Routes routes) {
+  WINTRAIL_CHECK(service_routes_.empty(), "service routes were added twice");
+  service_routes_ = std::move(routes);
+}
+
+const Route* RequestDispatcher::select_route(const HttpRequest& request) const {
+  const Route* route = find_route(startup_routes_, request);
+  return route != nullptr ? route : find_route(service_routes_, request);
+}
+
+std::optional<HttpResponse> RequestDispatcher::inspect_headers(const HttpRequest& request) {
+  const Route* route = select_route(request);
+  const Status status = access_control_.authorize_request(request, route != nullptr ? route->right : Right::kNone);
+  if (!status) return refuse_request(request, status.get_error());
+  if (route == nullptr) return refuse_unrouted_request(request);
+  return std::nullopt;
+}
+
+Task<HttpResponse> RequestDispatcher::handle_request(HttpRequest request) {
+  const Route* route = select_route(request);
+  WINTRAIL_CHECK(route != nullptr, "a request without a route passed inspect_headers");
+  const TimePoint start_time = runtime_.get_time();
+  const bool is_insert = route->right == Right::kInsert;
+  HttpResponse response;
+  try {
+    response = co_await route->handler(std::move(request));
+  } catch (const Failure& failure) {
+    response = format_error(is_insert, failure.get_error());
+  } catch (const std::exception& exception) {
+    spdlog::error("handler of {} failed: {}", route->path_pattern, exception.what());
+    response = format_error(is_insert, {ErrorCode::kInternal, exception.what(), /*is_outcome_unknown=*/true});
+  }
+  std::unique_ptr<DurationHistogram>& histogram = durations_[route->path_pattern];
+  if (!histogram) histogram = std::make_unique<DurationHistogram>();
+  histogram->add_duration(runtime_.get_time() - start_time);
+  co_return finish_response(route, std::move(response));
+}
+
+HttpResponse RequestDispatcher::refuse_request(const HttpRequest& request, const Error& error) {
+  const Route* route = select_route(request);
+  const bool is_insert =
+      route != nullptr ? route->right == Right::kInsert : service_routes_.empty() && request.method == "POST";
+  return finish_response(route, format_error(is_insert, error));
+}
+
+HttpResponse RequestDispatcher::refuse_unrouted_request(const HttpRequest& request) {
+  if (service_routes_.empty()) {
+    return refuse_request(request, {ErrorCode::kNoQuorum, "this node has not read the cluster map from the store yet"});
+  }
+  std::set<std::string_view> methods;
+  for (const Routes* routes : {&startup_routes_, &service_routes_}) {
+    for (const Route& route : *routes) {
+      if (matches_path(route.path_pattern, request.path)) methods.insert(route.methods.begin(), route.methods.end());
+    }
+  }
+  if (methods.empty()) return refuse_request(request, make_error(ErrorCode::kNotFound, "no endpoint {}", request.path));
+  const std::string allowed = fmt::to_string(fmt::join(methods, ", "));
+  HttpResponse response = make_error_response(
+      make_error(ErrorCode::kBadRequest, "{} takes {}, not {}", request.path, allowed, request.method));
+  response.status = 405;
+  response.headers.emplace_back("Allow", allowed);
+  return finish_response(nullptr, std::move(response));
+}
+
+HttpResponse RequestDispatcher::finish_response(const Route* route, HttpResponse response) {
+  ++response_counts_[{route != nullptr ? std::string_view(route->path_pattern) : "none", response.status}];
+  // Responses quote log text, which a browser must never render as HTML.
+  if (!response.find_header("X-Content-Type-Options")) {
+    response.headers.emplace_back("X-Content-Type-Options", "nosniff");
+  }
+  return response;
+}
+
+void RequestDispatcher::collect_metrics(MetricSet& metrics) const {
+  for (const auto& [key, count] : response_counts_) {
+    metrics.add_counter("wintrail_http_responses_total", "HTTP responses", count,
+                        {{"route", std::string(key.first)}, {"status", fmt::to_string(key.second)}});
+  }
+  for (const auto& [route, histogram] : durations_) {
+    metrics.add_histogram("wintrail_http_request_duration_seconds", "Time from a complete request to its response",
+                          *histogram, {{"route", std::string(route)}});
+  }
+}
+
+}  // namespace wintrail

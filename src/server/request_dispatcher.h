@@ -1,0 +1,46 @@
+// The HTTP server's callbacks: routing, access control, error responses and request metrics. For the event loop thread.
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+
+#include "io/runtime.h"
+#include "server/access_control.h"
+#include "server/metric_set.h"
+#include "server/router.h"
+
+namespace wintrail {
+
+class RequestDispatcher {
+ public:
+  // Until add_service_routes, a request that `startup_routes` does not match gets 503.
+  RequestDispatcher(Runtime& runtime, AccessControl access_control, Routes startup_routes);
+
+  void add_service_routes(Routes routes);
+  void set_access_control(AccessControl access_control) { access_control_ = std::move(access_control); }
+
+  // Returns the refusal of a request whose body need not be read.
+  std::optional<HttpResponse> inspect_headers(const HttpRequest& request);
+  // Requires that inspect_headers has accepted `request`.
+  Task<HttpResponse> handle_request(HttpRequest request);
+  HttpResponse refuse_request(const HttpRequest& request, const Error& error);
+
+  void collect_metrics(MetricSet& metrics) const;
+
+ private:
+  const Route* select_route(const HttpRequest& request) const;
+  HttpResponse refuse_unrouted_request(const HttpRequest& request);
+  HttpResponse finish_response(const Route* route, HttpResponse response);
+
+  Runtime& runtime_;
+  AccessControl access_control_;
+  // Neither changes once it is set, so running handlers can refer to their routes.
+  Routes startup_routes_;
+  Routes service_routes_;
+  // Keyed by route, never by path, so that clients cannot create series.
+  std::map<std::pair<std::string_view, int>, uint64_t> response_counts_;
+  std::map<std::string_view, std::unique_ptr<DurationHistogram>> durations_;
+};
+
+}  // namespace wintrail
