@@ -27,4 +27,7 @@ struct TlsContext {
 std::shared_ptr<const TlsContext> make_server_tls_context(const TlsOptions& options);
 std::shared_ptr<const TlsContext> make_client_tls_context(const TlsOptions& options);
 
+// Describes the first error in the OpenSSL error queue of this thread, and clears the queue.
+std::string take_tls_error();
+
 }  // namespace wintrail

@@ -1,0 +1,257 @@
+#include "io/event_loop.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <csignal>
+#include <map>
+#include <random>
+
+#include "io/timer_queue.h"
+#include "io/worker_pool.h"
+
+namespace wintrail {
+namespace {
+
+namespace asio = boost::asio;
+
+// Callbacks that keep posting callbacks yield to the sockets and timers after this many generations.
+constexpr int kMaxGenerationsPerTurn = 16;
+
+size_t count_usable_cores() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
+  return std::max(1U, std::thread::hardware_concurrency());
+}
+
+WorkerPoolOptions get_pool_options(WorkClass work_class, const EventLoopOptions& options) {
+  const size_t cores = options.thread_count > 0 ? options.thread_count : count_usable_cores();
+  const Duration timeout = options.worker_idle_timeout;
+  switch (work_class) {
+    case WorkClass::kDecode:
+      return {"decode", cores, 0, timeout};
+    case WorkClass::kSeal:
+      return {"seal", cores, 0, timeout};
+    case WorkClass::kDisk:
+      return {"disk", std::max<size_t>(32, 2 * cores), 0, timeout};
+    case WorkClass::kQuery:
+      return {"query", cores, 0, timeout};
+    case WorkClass::kLongQuery:
+      return {"long-query", cores, 8, timeout};
+    case WorkClass::kTransfer:
+      return {"transfer", std::max<size_t>(8, cores), 4, timeout};
+    case WorkClass::kSmallMerge:
+      return {"small-merge", (cores + 1) / 2, 4, timeout};
+    case WorkClass::kLargeMerge:
+      return {"large-merge", (cores + 1) / 2, 12, timeout};
+  }
+  std::abort();
+}
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+std::mt19937_64 make_random_engine() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device(), device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+class SignalHandler {
+ public:
+  SignalHandler(asio::io_context& context, int signal_number) : signals_(context, signal_number) { wait_for_signal(); }
+  void set_function(std::function<void()> function) { function_ = std::move(function); }
+
+ private:
+  void wait_for_signal() {
+    signals_.async_wait([this](const boost::system::error_code& error, int /*signal_number*/) {
+      if (error) return;
+      wait_for_signal();
+      const std::function<void()> function = function_;  // The call may replace function_.
+      if (function) function();
+    });
+  }
+
+  asio::signal_set signals_;
+  std::function<void()> function_;
+};
+
+Task<> run_and_stop_loop(EventLoop& loop, Task<> task, std::exception_ptr& outcome) {
+  try {
+    co_await task;
+    outcome = nullptr;
+  } catch (...) {
+    outcome = std::current_exception();
+  }
+  loop.stop_loop();
+}
+
+}  // namespace
+
+struct EventLoop::State {
+  explicit State(EventLoopOptions loop_options) : options(loop_options) {}
+
+  // One Asio handler runs all the posted callbacks of a turn.
+  void schedule_turn() {
+    if (std::exchange(is_turn_scheduled, true)) return;
+    asio::post(context, [this] {
+      for (int generation = 0; generation < kMaxGenerationsPerTurn && !posted.empty(); ++generation) run_all(posted);
+      run_all(after_turn);
+      is_turn_scheduled = false;
+      if (!posted.empty() || !after_turn.empty()) schedule_turn();
+    });
+  }
+
+  void run_all(std::vector<Callback>& callbacks) {
+    running.swap(callbacks);
+    for (Callback& callback : running) std::exchange(callback, nullptr)();
+    running.clear();
+  }
+
+  // The kernel timer is only ever moved earlier, so most timeouts are set and cancelled without a system call.
+  void arm_kernel_timer() {
+    if (timers.get_next_deadline() >= armed_deadline) return;
+    armed_deadline = timers.get_next_deadline();
+    kernel_timer.expires_at(armed_deadline);
+    kernel_timer.async_wait([this](const boost::system::error_code& error) {
+      if (!error) run_due_timers();
+    });
+  }
+
+  void run_due_timers() {
+    armed_deadline = TimePoint::min();  // Defers arming until the end.
+    const TimePoint now = std::chrono::steady_clock::now();
+    // The count bounds the turn even if a callback keeps scheduling a deadline in the past.
+    for (size_t count = timers.size(); count > 0 && timers.get_next_deadline() <= now; --count) {
+      timers.remove_next_timer()();
+    }
+    armed_deadline = kNoDeadline;
+    arm_kernel_timer();
+  }
+
+  // Thread-safe. Only the first item of a batch wakes the loop.
+  void deliver_to_loop(WorkItem item) {
+    std::unique_lock lock(delivered_mutex);
+    delivered.push_back(std::move(item));
+    if (delivered.size() > 1) return;
+    lock.unlock();
+    asio::post(context, [this] {
+      for (WorkItem& finished : take_delivered()) {
+        finished.work = nullptr;
+        if (finished.on_done) std::exchange(finished.on_done, nullptr)();
+      }
+    });
+  }
+
+  std::vector<WorkItem> take_delivered() {
+    const std::lock_guard lock(delivered_mutex);
+    return std::exchange(delivered, {});
+  }
+
+  const EventLoopOptions options;
+  // Other threads may post and stop, but only the loop thread touches sockets.
+  asio::io_context context{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO};
+  asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
+  std::mt19937_64 random_engine = make_random_engine();
+  std::map<int, SignalHandler> signal_handlers;
+
+  TimerQueue timers;
+  asio::steady_timer kernel_timer{context};
+  TimePoint armed_deadline = kNoDeadline;
+
+  std::vector<Callback> posted;
+  std::vector<Callback> after_turn;
+  std::vector<Callback> running;
+  bool is_turn_scheduled = false;
+
+  std::mutex delivered_mutex;
+  std::vector<WorkItem> delivered;
+  std::map<WorkClass, WorkerPool> pools;
+  bool are_workers_joined = false;
+};
+
+EventLoop::EventLoop(EventLoopOptions options) {
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_open_file_limit();
+  state_ = std::make_unique<State>(options);
+}
+
+EventLoop::~EventLoop() { join_workers(); }
+
+void EventLoop::run_loop() {
+  state_->context.run();
+  state_->context.restart();
+}
+
+void EventLoop::stop_loop() { state_->context.stop(); }
+
+void EventLoop::run_void_task(Task<> task) {
+  std::exception_ptr outcome =
+      std::make_exception_ptr(Failure({ErrorCode::kCancelled, "the event loop stopped before the task finished"}));
+  TaskScope scope;
+  scope.spawn_task(run_and_stop_loop(*this, std::move(task), outcome));
+  run_loop();
+  if (outcome) std::rethrow_exception(outcome);
+}
+
+void EventLoop::set_signal_handler(int signal_number, std::function<void()> handler) {
+  auto& entry = *state_->signal_handlers.try_emplace(signal_number, state_->context, signal_number).first;
+  entry.second.set_function(std::move(handler));
+}
+
+void EventLoop::join_workers() {
+  state_->are_workers_joined = true;
+  state_->pools.clear();
+  state_->take_delivered();
+}
+
+void EventLoop::post_from_any_thread(Callback callback) { state_->deliver_to_loop({nullptr, std::move(callback)}); }
+
+void EventLoop::post_after_turn(Callback callback) {
+  state_->after_turn.push_back(std::move(callback));
+  state_->schedule_turn();
+}
+
+asio::io_context& EventLoop::get_io_context() { return state_->context; }
+
+TimePoint EventLoop::get_time() const { return std::chrono::steady_clock::now(); }
+
+int64_t EventLoop::get_unix_time_ns() const {
+  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+uint64_t EventLoop::draw_random() { return state_->random_engine(); }
+
+void EventLoop::post_callback(Callback callback) {
+  state_->posted.push_back(std::move(callback));
+  state_->schedule_turn();
+}
+
+TimerId EventLoop::schedule_timer(TimePoint deadline, Callback callback) {
+  const TimerId timer = state_->timers.add_timer(deadline, std::move(callback));
+  state_->arm_kernel_timer();
+  return timer;
+}
+
+void EventLoop::cancel_timer(TimerId timer) { state_->timers.remove_timer(timer); }
+
+void EventLoop::submit_work(WorkClass work_class, Callback work, Callback on_done) {
+  if (state_->are_workers_joined) return;
+  auto pool = state_->pools.find(work_class);
+  if (pool == state_->pools.end()) {
+    const auto on_finished = [state = state_.get()](WorkItem item) { state->deliver_to_loop(std::move(item)); };
+    pool = state_->pools.try_emplace(work_class, get_pool_options(work_class, state_->options), on_finished).first;
+  }
+  pool->second.submit_item({std::move(work), std::move(on_done)});
+}
+
+}  // namespace wintrail

@@ -1,0 +1,205 @@
+#include "io/frame_connection.h"
+
+namespace wintrail {
+namespace {
+
+constexpr size_t kReadBufferBytes = size_t{128} << 10;
+// When this much of a payload is missing, a separate read is cheaper than the copy from the shared buffer.
+constexpr size_t kMinDirectReadBytes = size_t{32} << 10;
+// Bounds the time of one read, so that other connections are not delayed.
+constexpr size_t kMaxDirectReadBytes = size_t{2} << 20;
+// Beyond this, waiting for more frames saves nothing.
+constexpr size_t kMaxDelayedBytes = size_t{256} << 10;
+
+// All connections of a thread share it, so an idle connection has no buffer and the buffer stays in the cache.
+std::span<char> get_read_buffer() {
+  thread_local std::vector<char> buffer(kReadBufferBytes);
+  return buffer;
+}
+
+// Ticks are aligned to the wall clock, so that a node sends, and receives, many heartbeats in one wake-up.
+Duration get_time_to_next_tick(const PeerContext& context) {
+  const Duration period = context.get_tick_period();
+  const Duration remaining = period - Duration(context.loop.get_unix_time_ns()) % period;
+  return remaining < period / 4 ? remaining + period : remaining;
+}
+
+}  // namespace
+
+Error PeerContext::make_too_large_error(size_t message_bytes) const {
+  return make_error(ErrorCode::kTooLarge, "a peer message has {} bytes, but max_message_bytes is {}", message_bytes,
+                    options.max_message_bytes);
+}
+
+Task<> yield_to_loop(Runtime& runtime) {
+  const Future<Ok> resumed(runtime);
+  runtime.post_callback([resumed] { resumed.set_value({}); });
+  co_await resumed.wait_until(kNoDeadline);
+}
+
+Task<Result<SharedBytes>> wait_for_reply(Runtime& runtime, Future<Result<SharedBytes>> reply, NodeId node,
+                                         Duration timeout) {
+  const TimePoint now = runtime.get_time();
+  if (auto result = co_await reply.wait_until(now + std::min(timeout, kNoDeadline - now))) co_return std::move(*result);
+  co_return Error{ErrorCode::kTimeout, fmt::format("node {}: no reply within {} s", node, convert_to_seconds(timeout)),
+                  /*is_outcome_unknown=*/true};
+}
+
+FrameConnection::FrameConnection(PeerContext& context, Duration idle_timeout)
+    : context_(context), idle_timeout_(idle_timeout), became_busy_(context.loop), close_reason_(context.loop) {
+  ++context_.statistics.connection_count;
+}
+
+FrameConnection::~FrameConnection() { --context_.statistics.connection_count; }
+
+Task<std::string> FrameConnection::run_connection() {
+  const absl::Cleanup stop = [this] {
+    is_closed_ = true;
+    cancel_flush_timer();
+    scope_.cancel_tasks();
+    stream_.reset();
+  };
+  scope_.spawn_task(close_after(read_frames()));
+  scope_.spawn_task(close_after(run_ticks()));
+  co_return *co_await close_reason_.wait_until(kNoDeadline);
+}
+
+void FrameConnection::close_connection(std::string reason) {
+  is_closed_ = true;
+  close_reason_.set_value(std::move(reason));
+}
+
+Task<> FrameConnection::close_after(Task<> task) {
+  try {
+    co_await task;
+  } catch (const Failure& failure) {
+    close_connection(failure.what());
+  }
+}
+
+Task<> FrameConnection::read_frames() {
+  stream_ = co_await open_stream();
+  while (!is_closed_) {
+    co_await stream_->wait_until_readable(kNoDeadline);
+    if (!is_closed_) read_available_frames();
+  }
+}
+
+void FrameConnection::read_available_frames() {
+  const std::span<char> missing = parser_.get_missing_payload();
+  const bool is_direct = missing.size() >= kMinDirectReadBytes;
+  const std::span<char> buffer =
+      is_direct ? missing.first(std::min(missing.size(), kMaxDirectReadBytes)) : get_read_buffer();
+  const std::optional<size_t> count = stream_->read_available(buffer);
+  if (!count) return close_connection(stream_->get_close_reason());
+  if (*count == 0) return;
+  context_.statistics.received_bytes += *count;
+  handle_input_bytes();
+
+  if (is_direct) parser_.commit_payload_bytes(*count);
+  std::string_view input(buffer.data(), is_direct ? 0 : *count);
+  while (std::optional<Frame> frame = parser_.parse_frame(input)) {
+    handle_frame(std::move(*frame));
+    if (is_closed_) return;
+  }
+}
+
+Task<> FrameConnection::run_ticks() {
+  while (!is_closed_) {
+    if (!is_busy() && !co_await became_busy_.wait_for_notification(context_.loop.get_time() + idle_timeout_) &&
+        !is_busy()) {
+      co_return close_connection("idle");
+    }
+    co_await sleep_for(context_.loop, get_time_to_next_tick(context_));
+    if (!is_closed_ && is_busy()) handle_tick();
+  }
+}
+
+void FrameConnection::complete_handshake() {
+  is_established_ = true;
+  parser_.set_max_payload_bytes(std::max(context_.options.max_message_bytes, kMaxControlPayloadBytes));
+  if (!queue_.empty()) schedule_flush(0s);
+}
+
+void FrameConnection::write_handshake_frame(Stream& stream, const Frame& frame) {
+  const EncodedFrameHeader header = encode_frame_header(frame);
+  const std::array ranges{std::string_view(header.data(), header.size()), frame.payload.get_view()};
+  // A new socket has room for a frame this small.
+  if (stream.write_available(ranges) != header.size() + frame.payload.size()) {
+    throw_failure(ErrorCode::kUnreachable, "cannot send the handshake: {}", stream.get_close_reason());
+  }
+}
+
+uint64_t FrameConnection::queue_frame(Frame frame, Duration max_delay) {
+  queued_bytes_ += kFrameHeaderBytes + frame.payload.size();
+  queue_.push_back({encode_frame_header(frame), std::move(frame.payload)});
+  schedule_flush(queued_bytes_ < kMaxDelayedBytes ? max_delay : 0s);
+  return written_frame_count_ + queue_.size() - 1;
+}
+
+void FrameConnection::schedule_flush(Duration max_delay) {
+  if (is_flush_pending_ || !is_established_ || is_closed_) return;
+  const TimePoint deadline = max_delay > 0s ? context_.loop.get_time() + max_delay : TimePoint::min();
+  if (flush_timer_ && flush_deadline_ <= deadline) return;
+  cancel_flush_timer();
+  if (max_delay > 0s) {
+    flush_deadline_ = deadline;
+    flush_timer_ = context_.loop.schedule_timer(deadline, [this] {
+      flush_timer_.reset();
+      flush_queue();
+    });
+    return;
+  }
+  is_flush_pending_ = true;
+  context_.loop.post_after_turn([weak_connection = weak_from_this()] {
+    if (const auto connection = weak_connection.lock()) connection->flush_queue();
+  });
+}
+
+void FrameConnection::cancel_flush_timer() {
+  if (flush_timer_) context_.loop.cancel_timer(*std::exchange(flush_timer_, std::nullopt));
+}
+
+void FrameConnection::flush_queue() {
+  while (!is_closed_ && !queue_.empty() && write_queue_prefix()) {
+  }
+  is_flush_pending_ = !is_closed_ && !queue_.empty();
+  if (is_flush_pending_) scope_.spawn_task(flush_when_writable());
+}
+
+Task<> FrameConnection::flush_when_writable() {
+  co_await stream_->wait_until_writable(kNoDeadline);
+  is_flush_pending_ = false;
+  schedule_flush(0s);
+}
+
+bool FrameConnection::write_queue_prefix() {
+  std::array<std::string_view, 128> ranges;
+  const size_t frame_count = std::min(queue_.size(), ranges.size() / 2);
+  for (size_t index = 0; index < frame_count; ++index) {
+    ranges[2 * index] = {queue_[index].header.data(), kFrameHeaderBytes};
+    ranges[2 * index + 1] = queue_[index].payload.get_view();
+  }
+  const size_t header_offset = std::min(front_offset_, kFrameHeaderBytes);
+  ranges[0].remove_prefix(header_offset);
+  ranges[1].remove_prefix(front_offset_ - header_offset);
+
+  const std::optional<size_t> count = stream_->write_available(std::span(ranges).first(2 * frame_count));
+  if (!count) {
+    close_connection(stream_->get_close_reason());
+    return false;
+  }
+  context_.statistics.sent_bytes += *count;
+  front_offset_ += *count;
+  for (size_t index = 0; index < frame_count; ++index) {
+    const size_t frame_size = kFrameHeaderBytes + queue_.front().payload.size();
+    if (front_offset_ < frame_size) return false;
+    front_offset_ -= frame_size;
+    queued_bytes_ -= frame_size;
+    ++written_frame_count_;
+    queue_.pop_front();
+  }
+  return true;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,109 @@
+#include "io/http_connection.h"
+
+#include "io/uninitialized_string.h"
+
+namespace wintrail {
+namespace {
+
+// Small enough for the allocator's thread cache, and for the body bytes that arrive with a header to be cheap to copy.
+constexpr size_t kReadBytes = 14'000;
+// Bounds the time of one read, so that other connections are not delayed.
+constexpr size_t kMaxBodyReadBytes = size_t{1} << 20;
+// Many clients send their whole body before they read a refusal, so lingering continues while they upload.
+constexpr Duration kLingerTimeout = 2s;
+constexpr size_t kMinLingerBytesPerSecond = size_t{64} << 10;
+
+[[noreturn]] void throw_timeout(std::string_view section) {
+  throw_failure(ErrorCode::kTimeout, "timeout while receiving the HTTP {}", section);
+}
+
+[[noreturn]] void throw_closed(const Stream& stream) {
+  throw Failure({ErrorCode::kUnreachable, stream.get_close_reason()});
+}
+
+std::optional<size_t> append_available(Stream& stream, std::string& buffer, size_t max_byte_count) {
+  const size_t size = buffer.size();
+  resize_uninitialized(buffer, size + max_byte_count);
+  const std::optional<size_t> count = stream.read_available({buffer.data() + size, max_byte_count});
+  buffer.resize(size + count.value_or(0));
+  return count;
+}
+
+}  // namespace
+
+std::optional<size_t> HttpConnection::read_available() {
+  const std::optional<size_t> count = append_available(*stream_, unparsed_, kReadBytes);
+  discard_input(0);
+  return count;
+}
+
+void HttpConnection::discard_input(size_t byte_count) {
+  unparsed_.erase(0, byte_count);
+  if (unparsed_.empty()) unparsed_.shrink_to_fit();
+}
+
+void HttpConnection::parse_buffered_input(HttpParser& parser) { discard_input(parser.parse_bytes(unparsed_)); }
+
+Task<> HttpConnection::read_header(HttpParser& parser, TimePoint deadline) {
+  for (;;) {
+    // RFC 9112 asks recipients to ignore empty lines before a message.
+    discard_input(unparsed_.find_first_not_of("\r\n"));
+    parse_buffered_input(parser);
+    if (parser.get_message().is_header_done) co_return;
+    if (!co_await stream_->wait_until_readable(deadline)) throw_timeout("headers");
+    if (!read_available()) throw_closed(*stream_);
+  }
+}
+
+Task<> HttpConnection::read_body(HttpParser& parser, TransferDeadline deadline) {
+  const HttpMessage& message = parser.get_message();
+  if (message.is_done) co_return;
+  if (message.content_length) co_return co_await read_sized_body(parser, deadline);
+  for (parse_buffered_input(parser); !message.is_done; parse_buffered_input(parser)) {
+    if (!co_await stream_->wait_until_readable(deadline.time)) throw_timeout("body");
+    if (const std::optional<size_t> count = append_available(*stream_, unparsed_, 8 * kReadBytes)) {
+      deadline.record_progress(stream_->get_loop(), *count);
+    } else {
+      parser.parse_end_of_input();
+      if (!message.is_done) throw_closed(*stream_);
+    }
+  }
+}
+
+// Bypasses the parser, so that the kernel copies straight into the body.
+Task<> HttpConnection::read_sized_body(HttpParser& parser, TransferDeadline deadline) {
+  HttpMessage& message = parser.get_message();
+  const size_t size = *message.content_length;
+  parser.reserve_body(size);
+  message.body.append(unparsed_, 0, size);
+  discard_input(size);
+  // The first read does not wait: the body usually arrived with the header.
+  for (bool is_first = true; message.body.size() < size; is_first = false) {
+    if (!is_first && !co_await stream_->wait_until_readable(deadline.time)) throw_timeout("body");
+    const auto count =
+        append_available(*stream_, message.body, std::min(size - message.body.size(), kMaxBodyReadBytes));
+    if (!count) throw_closed(*stream_);
+    deadline.record_progress(stream_->get_loop(), *count);
+  }
+  message.is_done = true;
+}
+
+Task<bool> HttpConnection::write_message(std::string_view header, std::string_view body, TransferDeadline deadline) {
+  std::array ranges{header, body};
+  co_return co_await stream_->write_all(ranges, deadline);
+}
+
+Task<> HttpConnection::linger(Duration max_duration) {
+  const TimePoint start = stream_->get_loop().get_time();
+  TransferDeadline deadline{start + kLingerTimeout, kLingerTimeout, kMinLingerBytesPerSecond};
+  stream_->shut_down_output();
+  for (;;) {
+    discard_input(unparsed_.size());
+    if (!co_await stream_->wait_until_readable(std::min(deadline.time, start + max_duration))) co_return;
+    const std::optional<size_t> count = append_available(*stream_, unparsed_, 8 * kReadBytes);
+    if (!count) co_return;
+    deadline.record_progress(stream_->get_loop(), *count);
+  }
+}
+
+}  // namespace wintrail

@@ -1,0 +1,37 @@
+// Reads and writes HTTP messages on a Stream, for both the server and the client. Holds no buffer while idle.
+#pragma once
+
+#include "io/http_parser.h"
+#include "io/stream.h"
+
+namespace wintrail {
+
+class HttpConnection {
+ public:
+  explicit HttpConnection(std::unique_ptr<Stream> stream) : stream_(std::move(stream)) {}
+
+  // Both throw the parser's Failure, kTimeout at the deadline, or kUnreachable if the stream closes.
+  Task<> read_header(HttpParser& parser, TimePoint deadline);
+  Task<> read_body(HttpParser& parser, TransferDeadline deadline);
+  // Yields false if the stream broke or the deadline passed.
+  Task<bool> write_message(std::string_view header, std::string_view body, TransferDeadline deadline);
+
+  // Appends to the unparsed input without waiting. Returns the byte count, or std::nullopt if the stream is closed.
+  std::optional<size_t> read_available();
+  size_t get_unparsed_size() const { return unparsed_.size(); }
+  // Ends the output, and discards input until the other side closes. Closing with unread input would reset the
+  // connection, and the other side could lose the last response.
+  Task<> linger(Duration max_duration);
+
+  Stream& get_stream() const { return *stream_; }
+
+ private:
+  void parse_buffered_input(HttpParser& parser);
+  Task<> read_sized_body(HttpParser& parser, TransferDeadline deadline);
+  void discard_input(size_t byte_count);
+
+  std::unique_ptr<Stream> stream_;
+  std::string unparsed_;
+};
+
+}  // namespace wintrail

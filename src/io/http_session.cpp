@@ -1,0 +1,201 @@
+#include "io/http_session.h"
+
+#include <fmt/chrono.h>
+
+#include "io/async.h"
+#include "io/url.h"
+#include "io/web_socket.h"
+
+namespace wintrail {
+namespace {
+
+uint64_t get_size_class(size_t byte_count) {
+  return (byte_count > (size_t{256} << 10)) + (byte_count > (size_t{4} << 20));
+}
+
+const std::string& format_http_date(int64_t unix_time_ns) {
+  thread_local std::pair<std::time_t, std::string> cached{-1, {}};
+  if (const std::time_t second = unix_time_ns / 1'000'000'000; second != cached.first) {
+    cached = {second, fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(second))};
+  }
+  return cached.second;
+}
+
+}  // namespace
+
+struct HttpSession::Exchange {
+  FairBudget::Reservation body_reservation;
+  std::unique_ptr<HttpParser> parser;
+  HttpRequest request;  // Without the body, which stays in the parser until the handler takes it.
+  std::optional<HttpResponse> response;
+  std::function<void()> on_handler_done;
+};
+
+HttpSession::HttpSession(HttpServerContext& server, Socket socket, std::optional<Error> refusal)
+    : server_(server), connection_(std::make_unique<Stream>(std::move(socket))), refusal_(std::move(refusal)) {}
+
+Task<> HttpSession::serve_requests() {
+  const HttpServerLimits& limits = server_.options.limits;
+  const TimePoint header_deadline = server_.loop.get_time() + limits.header_timeout;
+  if (server_.options.tls) {
+    try {
+      co_await connection_.get_stream().accept_tls(*server_.options.tls, header_deadline);
+    } catch (const Failure&) {
+      co_return;  // OpenSSL has sent the client an alert.
+    }
+  }
+  // A refused connection must not hold its descriptor for long.
+  TimePoint deadline = refusal_ ? header_deadline : server_.loop.get_time() + limits.idle_timeout;
+  std::optional<TimePoint> response_time;
+  while (co_await wait_for_request(deadline)) {
+    std::optional<Duration> idle_time;
+    if (response_time) idle_time = server_.loop.get_time() - *response_time;
+    if (!co_await serve_request(idle_time)) co_return;
+    response_time = server_.loop.get_time();
+    deadline = *response_time + limits.idle_timeout;
+  }
+}
+
+void HttpSession::notify_stopping() {
+  connection_.get_stream().interrupt_read_wait();
+  if (on_stopping_) on_stopping_();
+}
+
+Task<bool> HttpSession::wait_for_request(TimePoint deadline) {
+  // Yields to other connections between pipelined requests.
+  if (connection_.get_unparsed_size() > 0) co_await sleep_for(server_.loop, 0s);
+  while (connection_.get_unparsed_size() == 0) {
+    if (server_.is_stopping) co_return connection_.read_available() > 0;
+    if (!co_await connection_.get_stream().wait_until_readable(deadline) || !connection_.read_available()) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+Task<bool> HttpSession::serve_request(std::optional<Duration> idle_time) {
+  ++server_.active_request_count;
+  const absl::Cleanup end_request = [this] { --server_.active_request_count; };
+  Exchange exchange;
+  exchange.request.connection_idle_time = idle_time;
+  if (!co_await receive_request(exchange)) co_return false;
+  exchange.body_reservation.reset();
+  if (!exchange.response && !co_await run_handler_until_disconnect(exchange)) co_return false;
+  if (exchange.response->drops_connection) co_return false;
+  if (!exchange.response->run_web_socket) co_return co_await send_response(exchange);
+  co_await run_web_socket_until_stop(exchange);
+  co_return false;
+}
+
+// Sets the response if the request is refused.
+Task<bool> HttpSession::receive_request(Exchange& exchange) {
+  const HttpServerOptions& options = server_.options;
+  exchange.parser = make_request_parser({options.limits.max_header_bytes, options.limits.max_body_bytes,
+                                         [this, &exchange](size_t size) { reserve_body_bytes(exchange, size); }});
+  HttpMessage& message = exchange.parser->get_message();
+  try {
+    co_await connection_.read_header(*exchange.parser, server_.loop.get_time() + options.limits.header_timeout);
+    exchange.request.method = std::move(message.method);
+    exchange.request.headers = std::move(message.headers);
+    parse_request_target(message.target, exchange.request);
+    if (refusal_) throw Failure(*refusal_);
+    if (options.inspect_headers) exchange.response = options.inspect_headers(exchange.request);
+    if (!exchange.response) co_await receive_body(exchange);
+  } catch (const Failure& failure) {
+    if (!connection_.get_stream().get_close_reason().empty()) co_return false;
+    std::string().swap(message.body);
+    exchange.response = options.make_error_response(exchange.request, failure.get_error());
+    if (!message.is_header_done && failure.get_error().code == ErrorCode::kTooLarge) exchange.response->status = 431;
+  }
+  co_return true;
+}
+
+Task<> HttpSession::receive_body(Exchange& exchange) {
+  const HttpMessage& message = exchange.parser->get_message();
+  exchange.parser->reserve_body(message.content_length.value_or(0));
+  if (message.is_done) co_return;
+  if (!message.is_http_1_0 &&
+      is_equal_ignoring_case(exchange.request.find_header("expect").value_or(""), "100-continue")) {
+    // A broken stream also fails the read below.
+    co_await connection_.write_message("HTTP/1.1 100 Continue\r\n\r\n", {}, make_body_deadline());
+  }
+  co_await connection_.read_body(*exchange.parser, make_body_deadline());
+}
+
+void HttpSession::reserve_body_bytes(Exchange& exchange, size_t byte_count) const {
+  exchange.body_reservation.reset();
+  exchange.body_reservation = server_.body_budget.reserve_bytes(get_size_class(byte_count), byte_count);
+  if (exchange.body_reservation) return;
+  throw_failure(ErrorCode::kOverloaded, "cannot buffer a request body of {} bytes: other uploads hold {} of {} bytes",
+                byte_count, server_.body_budget.get_used_bytes(), server_.options.limits.max_buffered_body_bytes);
+}
+
+Task<> HttpSession::run_handler(Exchange& exchange) {
+  HttpRequest request = exchange.request;
+  request.body = std::move(exchange.parser->get_message().body);
+  try {
+    exchange.response = co_await server_.options.handle_request(std::move(request));
+  } catch (const Failure& failure) {
+    exchange.response = server_.options.make_error_response(exchange.request, failure.get_error());
+  }
+  if (exchange.on_handler_done) exchange.on_handler_done();
+}
+
+Task<bool> HttpSession::run_handler_until_disconnect(Exchange& exchange) {
+  TaskScope scope;
+  scope.spawn_task(run_handler(exchange));
+  exchange.on_handler_done = [this] { connection_.get_stream().interrupt_read_wait(); };
+  // A disconnect is noticed by reading, which also collects pipelined requests, up to a limit.
+  while (!exchange.response && connection_.get_unparsed_size() < server_.options.limits.max_header_bytes) {
+    co_await connection_.get_stream().wait_until_readable(kNoDeadline);
+    if (!exchange.response && !connection_.read_available()) co_return false;
+  }
+  if (!exchange.response) {
+    const Future<Ok> handler_done(server_.loop);
+    exchange.on_handler_done = [handler_done] { handler_done.set_value({}); };
+    co_await handler_done.wait_until(kNoDeadline);
+  }
+  co_return true;
+}
+
+Task<bool> HttpSession::send_response(Exchange& exchange) {
+  const HttpMessage& message = exchange.parser->get_message();
+  const HttpResponse& response = *exchange.response;
+  const bool keeps_alive = message.is_done && message.keeps_alive && !refusal_ && !server_.is_stopping;
+  const bool has_body = response.status != 204 && response.status != 304;
+
+  std::string header =
+      fmt::format("HTTP/1.1 {} {}\r\nDate: {}\r\n", response.status, get_reason_phrase(response.status),
+                  format_http_date(server_.loop.get_unix_time_ns()));
+  append_end_to_end_headers(header, response.headers);
+  if (has_body) append_header(header, "Content-Length", std::to_string(response.body.size()));
+  if (!keeps_alive || message.is_http_1_0) append_header(header, "Connection", keeps_alive ? "keep-alive" : "close");
+  header.append("\r\n");
+
+  const std::string_view body = has_body && exchange.request.method != "HEAD" ? response.body : std::string_view();
+  if (!co_await connection_.write_message(header, body, make_body_deadline())) co_return false;
+  if (!keeps_alive) co_await connection_.linger(server_.options.limits.body_timeout);
+  co_return keeps_alive;
+}
+
+Task<> HttpSession::run_web_socket_until_stop(Exchange& exchange) {
+  if (server_.is_stopping) co_return;
+  const Future<Ok> ended(server_.loop);
+  on_stopping_ = [ended] { ended.set_value({}); };
+  const auto serve = [](Task<> session, Future<Ok> done) -> Task<> {
+    co_await session;
+    done.set_value({});
+  };
+  TaskScope scope;
+  scope.spawn_task(serve(serve_web_socket(connection_.get_stream(), exchange.request, exchange.response->run_web_socket,
+                                          server_.options.limits.body_timeout),
+                         ended));
+  co_await ended.wait_until(kNoDeadline);
+}
+
+TransferDeadline HttpSession::make_body_deadline() const {
+  const HttpServerLimits& limits = server_.options.limits;
+  return {server_.loop.get_time() + limits.body_timeout, limits.body_timeout, limits.min_body_bytes_per_second};
+}
+
+}  // namespace wintrail

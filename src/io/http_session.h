@@ -1,0 +1,51 @@
+// One client connection of an HttpServer.
+#pragma once
+
+#include "common/fair_budget.h"
+#include "io/http_connection.h"
+#include "io/http_server.h"
+
+namespace wintrail {
+
+// What the sessions of one server share.
+struct HttpServerContext {
+  EventLoop& loop;
+  const HttpServerOptions options;
+  FairBudget body_budget;
+  size_t active_request_count = 0;
+  bool is_stopping = false;
+};
+
+class HttpSession {
+ public:
+  // With a `refusal`, the session answers its first request with that error.
+  HttpSession(HttpServerContext& server, Socket socket, std::optional<Error> refusal);
+
+  // Serves requests until the connection must be closed.
+  Task<> serve_requests();
+  // Makes the session notice HttpServerContext::is_stopping.
+  void notify_stopping();
+
+ private:
+  struct Exchange;
+
+  // These yield false if the connection must be closed.
+  Task<bool> wait_for_request(TimePoint deadline);
+  Task<bool> serve_request(std::optional<Duration> idle_time);
+  Task<bool> receive_request(Exchange& exchange);
+  Task<bool> run_handler_until_disconnect(Exchange& exchange);
+  Task<bool> send_response(Exchange& exchange);
+
+  Task<> receive_body(Exchange& exchange);
+  Task<> run_handler(Exchange& exchange);
+  Task<> run_web_socket_until_stop(Exchange& exchange);
+  void reserve_body_bytes(Exchange& exchange, size_t byte_count) const;
+  TransferDeadline make_body_deadline() const;
+
+  HttpServerContext& server_;
+  HttpConnection connection_;
+  std::optional<Error> refusal_;
+  std::function<void()> on_stopping_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,208 @@
+#include "io/peer_client.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
+
+namespace wintrail {
+namespace {
+
+// Silence is counted in ticks, not in time, so that a stall of this event loop counts as one tick however long it is.
+constexpr int kMaxSilentTicks = 5;
+constexpr Duration kMinProbeInterval = 20ms;
+constexpr Duration kMaxProbeInterval = 500ms;
+// Probing stops this long after the last call or is_responsive.
+constexpr Duration kProbeDuration = 10s;
+
+}  // namespace
+
+class PeerClient::Connection final : public FrameConnection {
+ public:
+  using Reply = Future<Result<SharedBytes>>;
+
+  explicit Connection(PeerClient& peer)
+      : FrameConnection(peer.context_, peer.context_.options.idle_timeout), peer_(peer) {}
+
+  uint64_t start_call(MessageType type, SharedBytes request, const CallOptions& options, Reply reply) {
+    if (!is_busy()) silent_tick_count_ = 0;
+    const FrameKind kind = options.cancels_handler ? FrameKind::kCancellableRequest : FrameKind::kRequest;
+    const uint64_t frame_index = queue_frame({kind, ++last_call_id_, std::move(request), type}, options.max_delay);
+    calls_.emplace(last_call_id_, Call{std::move(reply), frame_index});
+    notify_busy();
+    return last_call_id_;
+  }
+
+  void cancel_handler(uint64_t call_id) {
+    if (calls_.contains(call_id)) queue_frame({FrameKind::kCancel, call_id});
+  }
+
+  void fail_calls(const std::string& reason) {
+    const std::string message = fmt::format("node {}: {}", peer_.node_, reason);
+    for (const auto& [call_id, call] : calls_) {
+      const bool is_written = call.frame_index < get_written_frame_count();
+      call.reply.set_value(Error{is_written ? ErrorCode::kTimeout : ErrorCode::kUnreachable, message, is_written});
+    }
+    calls_.clear();
+  }
+
+  // An established connection that merely broke proves nothing: the node may have restarted already.
+  bool indicates_node_failure() const { return !is_established() || silent_tick_count_ >= kMaxSilentTicks; }
+
+ private:
+  struct Call {
+    Reply reply;
+    uint64_t frame_index;
+  };
+
+  Task<std::unique_ptr<Stream>> open_stream() override {
+    const TcpNetworkOptions& options = get_context().options;
+    const std::optional<std::string> address = options.resolve_address(peer_.node_);
+    if (!address) throw_failure(ErrorCode::kUnreachable, "its address is unknown");
+    const HostAndPort host_and_port = parse_host_and_port(*address);
+    // The ticks provide the timeout, and each round trip restarts it.
+    auto stream = std::make_unique<Stream>(co_await connect_socket(get_context().loop, host_and_port, kNoDeadline));
+    silent_tick_count_ = 0;
+    if (peer_.tls_) co_await stream->connect_tls(*peer_.tls_, host_and_port.host, kNoDeadline);
+    silent_tick_count_ = 0;
+    const PeerHello hello{kPeerProtocolVersion, options.cluster, options.node, peer_.node_};
+    write_handshake_frame(*stream, {FrameKind::kHello, 0, SharedBytes(encode_value(hello))});
+    co_return stream;
+  }
+
+  void handle_frame(Frame frame) override {
+    if (!is_established()) return handle_handshake_frame(frame);
+    if (frame.kind == FrameKind::kHeartbeat) return;
+    const auto call = calls_.find(frame.call_id);
+    if (call == calls_.end() || (frame.kind != FrameKind::kReply && frame.kind != FrameKind::kError)) {
+      throw_failure(ErrorCode::kCorrupt, "unexpected frame of kind {} for call {}", int(frame.kind), frame.call_id);
+    }
+    if (frame.kind == FrameKind::kReply) {
+      call->second.reply.set_value(std::move(frame.payload));
+    } else {
+      call->second.reply.set_value(decode_value<Error>(frame.payload));
+    }
+    calls_.erase(call);
+  }
+
+  void handle_handshake_frame(const Frame& frame) {
+    if (frame.kind == FrameKind::kError) throw Failure(decode_value<Error>(frame.payload));
+    if (frame.kind != FrameKind::kWelcome) {
+      throw_failure(ErrorCode::kCorrupt, "expected a welcome frame, but received kind {}", int(frame.kind));
+    }
+    complete_handshake();
+    peer_.mark_responsive();
+  }
+
+  void handle_input_bytes() override {
+    silent_tick_count_ = 0;
+    if (is_established()) peer_.mark_responsive();
+  }
+
+  void handle_tick() override {
+    const bool is_nothing_sent = is_flush_delayed() && calls_.size() <= get_queued_frame_count();
+    if (is_nothing_sent || ++silent_tick_count_ < kMaxSilentTicks) return;
+    close_connection(
+        fmt::format("no response within {} s", convert_to_seconds(get_context().options.unresponsive_timeout)));
+  }
+
+  bool is_busy() const override { return !calls_.empty() || !is_established(); }
+
+  PeerClient& peer_;
+  // A call stays until its reply, even if the caller has left, so that short timeouts still detect a silent node.
+  absl::flat_hash_map<uint64_t, Call> calls_;
+  uint64_t last_call_id_ = 0;
+  int silent_tick_count_ = 0;
+};
+
+Task<Result<SharedBytes>> PeerClient::send_request(MessageType type, SharedBytes request, CallOptions options) {
+  if (request.size() > context_.options.max_message_bytes) co_return context_.make_too_large_error(request.size());
+  if (!is_responsive() && fails_fast_)
+    co_return make_error(ErrorCode::kUnreachable, "node {}: {}", node_, *failure_reason_);
+
+  std::shared_ptr<Connection> connection = get_connection(options.is_bulk);
+  if (connection->is_queue_full()) {
+    co_return make_error(ErrorCode::kOverloaded, "the send queue to node {} holds max_queued_bytes ({})", node_,
+                         context_.options.max_queued_bytes);
+  }
+  const Connection::Reply reply(context_.loop);
+  const uint64_t call_id = connection->start_call(type, std::move(request), options, reply);
+  const absl::Cleanup cancel_handler = [&options, call_id, weak_connection = std::weak_ptr(connection)] {
+    if (!options.cancels_handler) return;
+    if (const auto open_connection = weak_connection.lock()) open_connection->cancel_handler(call_id);
+  };
+  connection.reset();
+  co_return co_await wait_for_reply(context_.loop, reply, node_, options.timeout);
+}
+
+bool PeerClient::is_responsive() {
+  if (failure_reason_) keep_probing();
+  return !failure_reason_;
+}
+
+void PeerClient::note_incoming_frame(FrameKind kind) {
+  if (!failure_reason_) return;
+  // After a new connection from the node, calls wait for the probe. Other frames do not suffice, or calls would always
+  // wait on a link that works in one direction only.
+  if (kind == FrameKind::kHello) fails_fast_ = false;
+  keep_probing();
+  probe_requested_.notify_all();
+}
+
+std::shared_ptr<PeerClient::Connection> PeerClient::get_connection(bool is_bulk) {
+  std::shared_ptr<Connection> connection = connections_[is_bulk].lock();
+  if (!connection || connection->is_closed()) {
+    connections_[is_bulk] = connection = std::make_shared<Connection>(*this);
+    scope_.spawn_task(run_connection(connection));
+  }
+  return connection;
+}
+
+Task<> PeerClient::run_connection(std::shared_ptr<Connection> connection) {
+  // A connection that fails at once must outlive the queueing of its first call.
+  co_await yield_to_loop(context_.loop);
+  const std::string reason = co_await connection->run_connection();
+  if (connection->indicates_node_failure()) mark_unresponsive(reason);
+  connection->fail_calls(reason);
+}
+
+void PeerClient::mark_responsive() {
+  if (!failure_reason_) return;
+  spdlog::info("node {} is responsive again", node_);
+  failure_reason_.reset();
+  fails_fast_ = false;
+}
+
+void PeerClient::mark_unresponsive(const std::string& reason) {
+  const bool is_new_failure = !failure_reason_;
+  failure_reason_ = reason;
+  if (is_new_failure) {
+    spdlog::warn("node {} is unresponsive: {}", node_, reason);
+    keep_probing();
+  }
+  fails_fast_ = is_probing_;
+}
+
+void PeerClient::keep_probing() {
+  probe_until_ = context_.loop.get_time() + kProbeDuration;
+  if (!std::exchange(is_probing_, true)) scope_.spawn_task(probe_until_responsive());
+}
+
+// A probe is a connection attempt: the node's event loop must answer the handshake.
+Task<> PeerClient::probe_until_responsive() {
+  EventLoop& loop = context_.loop;
+  for (Duration interval = kMinProbeInterval; failure_reason_ && loop.get_time() < probe_until_;
+       interval = std::min(2 * interval, kMaxProbeInterval)) {
+    // An idle connection receives nothing, so it cannot serve as the probe.
+    if (const auto connection = connections_[0].lock(); connection && connection->is_idle()) {
+      connection->close_connection("replaced by a probe");
+    }
+    get_connection(/*is_bulk=*/false);
+    const TimePoint next_probe_time =
+        loop.get_time() + interval - Duration(loop.draw_random() % (interval / 2).count());
+    co_await sleep_for(loop, kMinProbeInterval / 2);
+    co_await probe_requested_.wait_for_notification(next_probe_time);
+  }
+  is_probing_ = false;
+  fails_fast_ = false;
+}
+
+}  // namespace wintrail

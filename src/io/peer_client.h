@@ -1,0 +1,43 @@
+// The calling side of TcpNetwork: connections to one other node, and the detection of its failure and recovery.
+#pragma once
+
+#include "io/frame_connection.h"
+
+namespace wintrail {
+
+class PeerClient {
+ public:
+  PeerClient(PeerContext& context, NodeId node, std::shared_ptr<const TlsContext> tls)
+      : context_(context), node_(node), tls_(std::move(tls)), probe_requested_(context.loop) {}
+
+  Task<Result<SharedBytes>> send_request(MessageType type, SharedBytes request, CallOptions options);
+  bool is_responsive();
+  // Reports a frame that the node sent on a connection of its own, which suggests that it has recovered.
+  void note_incoming_frame(FrameKind kind);
+
+ private:
+  class Connection;
+
+  // Opens the connection if necessary.
+  std::shared_ptr<Connection> get_connection(bool is_bulk);
+  Task<> run_connection(std::shared_ptr<Connection> connection);
+  void mark_responsive();
+  void mark_unresponsive(const std::string& reason);
+  void keep_probing();
+  Task<> probe_until_responsive();
+
+  PeerContext& context_;
+  const NodeId node_;
+  const std::shared_ptr<const TlsContext> tls_;
+  std::array<std::weak_ptr<Connection>, 2> connections_;  // Indexed by is_bulk.
+
+  std::optional<std::string> failure_reason_;  // Set while the node is unresponsive.
+  // The failure is recent, so calls fail without an attempt.
+  bool fails_fast_ = false;
+  bool is_probing_ = false;
+  TimePoint probe_until_;
+  Signal probe_requested_;
+  TaskScope scope_;
+};
+
+}  // namespace wintrail

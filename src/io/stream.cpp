@@ -1,0 +1,206 @@
+#include "io/stream.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <system_error>
+
+namespace wintrail {
+namespace {
+
+constexpr size_t kTlsRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr std::string_view kClosedByPeer = "the connection was closed by the other side";
+
+// Returns the first record's worth of `ranges`, after `offset` bytes of the first range. Small ranges are copied into
+// `buffer`, so that they share a record.
+std::string_view gather_record(std::span<const std::string_view> ranges, size_t offset, std::span<char> buffer) {
+  if (ranges.size() == 1 || ranges[0].size() - offset >= buffer.size()) return ranges[0].substr(offset, buffer.size());
+  size_t size = 0;
+  for (size_t index = 0; index < ranges.size() && size < buffer.size(); ++index) {
+    size += ranges[index].copy(buffer.data() + size, buffer.size() - size, std::exchange(offset, 0));
+  }
+  return {buffer.data(), size};
+}
+
+// Drops the ranges that `byte_count` covers, and returns the rest of the count.
+template <class Range>
+size_t drop_covered_ranges(std::span<Range>& ranges, size_t byte_count) {
+  for (; !ranges.empty() && ranges[0].size() <= byte_count; ranges = ranges.subspan(1)) byte_count -= ranges[0].size();
+  return byte_count;
+}
+
+}  // namespace
+
+void TransferDeadline::record_progress(const Runtime& runtime, size_t byte_count) {
+  if (min_bytes_per_second == 0) return;
+  time = std::min(time + Duration(1s) * static_cast<int64_t>(byte_count) / static_cast<int64_t>(min_bytes_per_second),
+                  runtime.get_time() + max_stall);
+}
+
+void Stream::TlsDeleter::operator()(ssl_st* session) const { SSL_free(session); }
+
+void Stream::create_tls_session(const TlsContext& context) {
+  tls_.reset(SSL_new(context.handle.get()));
+  if (!tls_ || SSL_set_fd(tls_.get(), socket_.get_descriptor()) != 1) {
+    throw_failure(ErrorCode::kUnreachable, "cannot create a TLS session: {}", take_tls_error());
+  }
+}
+
+Task<> Stream::accept_tls(const TlsContext& context, TimePoint deadline) {
+  create_tls_session(context);
+  SSL_set_accept_state(tls_.get());
+  return run_tls_handshake(deadline);
+}
+
+Task<> Stream::connect_tls(const TlsContext& context, std::string host, TimePoint deadline) {
+  create_tls_session(context);
+  SSL_set_connect_state(tls_.get());
+  if (context.options.verifies_host_name) {
+    // An empty name would disable the check.
+    const bool is_ip_address = X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls_.get()), host.c_str()) == 1;
+    if (host.empty() || (!is_ip_address && (SSL_set1_host(tls_.get(), host.c_str()) != 1 ||
+                                            SSL_set_tlsext_host_name(tls_.get(), host.c_str()) != 1))) {
+      throw_failure(ErrorCode::kUnreachable, "'{}' is not a valid TLS host name", host);
+    }
+  }
+  return run_tls_handshake(deadline);
+}
+
+Task<> Stream::run_tls_handshake(TimePoint deadline) {
+  for (;;) {
+    ERR_clear_error();
+    const int result = SSL_do_handshake(tls_.get());
+    if (result == 1) break;
+    const std::optional<Socket::Direction> direction = classify_tls_error(result);
+    if (!direction) throw_failure(ErrorCode::kUnreachable, "TLS handshake failed: {}", close_reason_);
+    if (!co_await socket_.wait_until_ready(*direction, deadline)) {
+      throw_failure(ErrorCode::kUnreachable, "TLS handshake timed out");
+    }
+  }
+  has_buffered_input_ = SSL_has_pending(tls_.get()) == 1;
+}
+
+std::optional<Socket::Direction> Stream::classify_tls_error(int result) {
+  const int error_number = errno;
+  switch (SSL_get_error(tls_.get(), result)) {
+    case SSL_ERROR_WANT_READ:
+      return Socket::kRead;
+    case SSL_ERROR_WANT_WRITE:
+      return Socket::kWrite;
+    case SSL_ERROR_SYSCALL:
+      close_reason_ = error_number == 0 ? kClosedByPeer : std::generic_category().message(error_number);
+      break;
+    case SSL_ERROR_ZERO_RETURN:
+      close_reason_ = kClosedByPeer;
+      break;
+    default:
+      close_reason_ = take_tls_error();
+      if (const auto verify_result = SSL_get_verify_result(tls_.get()); verify_result != X509_V_OK) {
+        close_reason_ += fmt::format(" ({})", X509_verify_cert_error_string(verify_result));
+      }
+  }
+  return std::nullopt;
+}
+
+std::optional<size_t> Stream::classify_system_result(ssize_t result) {
+  if (result >= 0) return result;
+  if (errno == EAGAIN || errno == EINTR) return 0;
+  close_reason_ = std::generic_category().message(errno);
+  return std::nullopt;
+}
+
+std::optional<size_t> Stream::read_available(std::span<char> buffer) {
+  if (tls_) return read_tls(buffer);
+  const ssize_t result = recv(socket_.get_descriptor(), buffer.data(), buffer.size(), 0);
+  if (result != 0) return classify_system_result(result);
+  close_reason_ = kClosedByPeer;
+  return std::nullopt;
+}
+
+std::optional<size_t> Stream::read_tls(std::span<char> buffer) {
+  size_t size = 0;
+  ERR_clear_error();
+  while (!is_tls_closed_ && size < buffer.size()) {
+    size_t count = 0;
+    if (SSL_read_ex(tls_.get(), buffer.data() + size, buffer.size() - size, &count) != 1) {
+      is_tls_closed_ = !classify_tls_error(0);
+      has_buffered_input_ = is_tls_closed_;
+      break;
+    }
+    size += count;
+    has_buffered_input_ = SSL_has_pending(tls_.get()) == 1;
+    // A short record is usually the sender's last, so another read would only return EAGAIN.
+    if (!has_buffered_input_ && count < kTlsRecordBytes) break;
+  }
+  if (size == 0 && is_tls_closed_) return std::nullopt;
+  return size;
+}
+
+std::optional<size_t> Stream::write_available(std::span<const std::string_view> ranges) {
+  ranges = ranges.first(std::min(ranges.size(), kMaxRangeCount));
+  if (tls_) return write_tls(ranges);
+  std::array<iovec, kMaxRangeCount> vectors;
+  std::ranges::transform(ranges, vectors.begin(),
+                         [](std::string_view range) { return iovec{const_cast<char*>(range.data()), range.size()}; });
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = ranges.size()};
+  return classify_system_result(sendmsg(socket_.get_descriptor(), &message, MSG_NOSIGNAL));
+}
+
+std::optional<size_t> Stream::write_tls(std::span<const std::string_view> ranges) {
+  std::array<char, kTlsRecordBytes> buffer;
+  size_t size = 0;
+  ERR_clear_error();
+  for (size_t offset = drop_covered_ranges(ranges, 0); !ranges.empty();) {
+    const std::string_view record = gather_record(ranges, offset, buffer);
+    size_t count = 0;
+    if (SSL_write_ex(tls_.get(), record.data(), record.size(), &count) != 1) {
+      // The caller must learn of the records that were sent; the next call reports the error again.
+      if (classify_tls_error(0) || size > 0) break;
+      return std::nullopt;
+    }
+    size += count;
+    offset = drop_covered_ranges(ranges, offset + count);
+  }
+  return size;
+}
+
+Socket::Awaiter Stream::wait_until_readable(TimePoint deadline) const {
+  if (has_buffered_input_) interrupt_read_wait();
+  return socket_.wait_until_ready(Socket::kRead, deadline);
+}
+
+Socket::Awaiter Stream::wait_until_writable(TimePoint deadline) const {
+  return socket_.wait_until_ready(Socket::kWrite, deadline);
+}
+
+Task<bool> Stream::write_all(std::span<std::string_view> ranges, TransferDeadline deadline) {
+  for (;;) {
+    const std::optional<size_t> count = write_available(ranges);
+    if (!count) co_return false;
+    const size_t offset = drop_covered_ranges(ranges, *count);
+    if (ranges.empty()) co_return true;
+    ranges[0].remove_prefix(offset);
+    deadline.record_progress(get_loop(), *count);
+    if (!co_await wait_until_writable(deadline.time)) {
+      close_reason_ = "timeout while sending";
+      co_return false;
+    }
+  }
+}
+
+void Stream::shut_down_output() {
+  if (tls_ && !is_tls_closed_) SSL_shutdown(tls_.get());
+  shutdown(socket_.get_descriptor(), SHUT_WR);
+}
+
+Task<std::unique_ptr<Stream>> connect_stream(EventLoop& loop, HostAndPort address,
+                                             std::shared_ptr<const TlsContext> tls, TimePoint deadline) {
+  auto stream = std::make_unique<Stream>(co_await connect_socket(loop, address, deadline));
+  if (tls) co_await stream->connect_tls(*tls, address.host, deadline);
+  co_return stream;
+}
+
+}  // namespace wintrail

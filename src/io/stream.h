@@ -1,0 +1,82 @@
+// A byte stream over a Socket, with or without TLS. OpenSSL works directly on the descriptor: Asio's TLS stream would
+// hold four 17 KB buffers for each idle connection.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "io/socket.h"
+#include "io/tls.h"
+
+struct ssl_st;
+
+namespace wintrail {
+
+// A deadline that each transferred byte postpones, up to `max_stall` from now. Fixed if min_bytes_per_second is 0.
+struct TransferDeadline {
+  TimePoint time = kNoDeadline;
+  Duration max_stall{};
+  size_t min_bytes_per_second = 0;
+
+  void record_progress(const Runtime& runtime, size_t byte_count);
+};
+
+// One coroutine may read while another writes.
+class Stream {
+ public:
+  // The most ranges that one write_available call takes.
+  static constexpr size_t kMaxRangeCount = 256;
+
+  explicit Stream(Socket socket) : socket_(std::move(socket)) {}
+
+  // Both throw Failure(kUnreachable).
+  Task<> accept_tls(const TlsContext& context, TimePoint deadline);
+  Task<> connect_tls(const TlsContext& context, std::string host, TimePoint deadline);
+
+  // These never block. They return the number of bytes transferred, possibly 0, or std::nullopt if the stream is closed
+  // or broken. The next write must start with the bytes that this one left.
+  std::optional<size_t> read_available(std::span<char> buffer);
+  std::optional<size_t> write_available(std::span<const std::string_view> ranges);
+
+  // Always suspends, so that a fast sender cannot monopolise the event loop.
+  Socket::Awaiter wait_until_readable(TimePoint deadline) const;
+  Socket::Awaiter wait_until_writable(TimePoint deadline) const;
+  void interrupt_read_wait() const { socket_.interrupt_wait(Socket::kRead); }
+
+  // Consumes `ranges`. Yields false if the stream broke or the deadline passed.
+  Task<bool> write_all(std::span<std::string_view> ranges, TransferDeadline deadline);
+  // Signals the end of output; input can still be read.
+  void shut_down_output();
+
+  EventLoop& get_loop() const { return socket_.get_loop(); }
+  // Why the last operation failed.
+  const std::string& get_close_reason() const { return close_reason_; }
+
+ private:
+  struct TlsDeleter {
+    void operator()(ssl_st* session) const;
+  };
+
+  void create_tls_session(const TlsContext& context);
+  Task<> run_tls_handshake(TimePoint deadline);
+  std::optional<size_t> read_tls(std::span<char> buffer);
+  std::optional<size_t> write_tls(std::span<const std::string_view> ranges);
+  // Returns the direction in which the failed OpenSSL call must wait, or std::nullopt after setting close_reason_.
+  std::optional<Socket::Direction> classify_tls_error(int result);
+  std::optional<size_t> classify_system_result(ssize_t result);
+
+  Socket socket_;
+  std::unique_ptr<ssl_st, TlsDeleter> tls_;
+  // OpenSSL holds input, or the end of input, that the reactor will not report.
+  bool has_buffered_input_ = false;
+  bool is_tls_closed_ = false;
+  std::string close_reason_;
+};
+
+// `tls` may be null. Throws Failure(kUnreachable).
+Task<std::unique_ptr<Stream>> connect_stream(EventLoop& loop, HostAndPort address,
+                                             std::shared_ptr<const TlsContext> tls, TimePoint deadline);
+
+}  // namespace wintrail
