@@ -4,6 +4,7 @@
 #include <toml++/toml.h>
 
 #include <CLI/CLI.hpp>
+#include <filesystem>
 #include <sstream>
 
 #include "common/result.h"
@@ -22,11 +23,13 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const
   return command.add_option_function<std::string>(name, apply_value, help);
 }
 
-void add_config_value(CLI::Option& option, const toml::node& value) {
+// A relative path in `value` is resolved against `directory`.
+void add_config_value(CLI::Option& option, const toml::node& value, const std::filesystem::path& directory) {
   if (const toml::array* elements = value.as_array()) {
-    for (const toml::node& element : *elements) add_config_value(option, element);
+    for (const toml::node& element : *elements) add_config_value(option, element, directory);
   } else if (const toml::value<std::string>* text = value.as_string()) {
-    option.add_result(text->get());
+    const bool is_path = option.get_name().ends_with("-file") || option.get_name().ends_with("-dir");
+    option.add_result(is_path && !text->get().empty() ? (directory / text->get()).string() : text->get());
   } else {
     std::ostringstream stream;
     stream << toml::node_view<const toml::node>(value);
@@ -49,7 +52,7 @@ void apply_config_file(CLI::App& command, const std::string& path) {
     if (option == nullptr || flag == "--config" || flag == "--help") {
       throw_failure(ErrorCode::kBadRequest, "{}:{}: unknown key \"{}\"", path, key.source().begin.line, key.str());
     }
-    if (option->count() == 0) add_config_value(*option, value);
+    if (option->count() == 0) add_config_value(*option, value, std::filesystem::path(path).parent_path());
   }
 }
 

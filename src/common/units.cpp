@@ -64,18 +64,20 @@ std::optional<int64_t> consume_quantity(std::string_view& text, std::span<const 
 
 }  // namespace
 
-Duration parse_duration(std::string_view text) {
-  if (text == "0") return {};
+std::optional<Duration> try_parse_duration(std::string_view text) {
+  if (text == "0") return 0s;
   int64_t total = 0;
-  std::string_view remainder = text;
   do {
-    const std::optional<int64_t> term = consume_quantity(remainder, kDurationUnits);
-    if (!term || __builtin_add_overflow(total, *term, &total)) {
-      throw_failure(ErrorCode::kBadRequest,
-                    "invalid duration \"{}\": expected a value such as 500ms, 15m, 1h30m or 30d, below 292y", text);
-    }
-  } while (!remainder.empty());
+    const std::optional<int64_t> term = consume_quantity(text, kDurationUnits);
+    if (!term || __builtin_add_overflow(total, *term, &total)) return std::nullopt;
+  } while (!text.empty());
   return Duration(total);
+}
+
+Duration parse_duration(std::string_view text) {
+  if (const std::optional<Duration> duration = try_parse_duration(text)) return *duration;
+  throw_failure(ErrorCode::kBadRequest,
+                "invalid duration \"{}\": expected a value such as 500ms, 15m, 1h30m or 30d, below 292y", text);
 }
 
 std::string format_duration(Duration duration) {
@@ -88,14 +90,16 @@ std::string format_duration(Duration duration) {
   return text.empty() ? "0s" : text;
 }
 
-uint64_t parse_byte_count(std::string_view text) {
+std::optional<uint64_t> try_parse_byte_count(std::string_view text) {
   const std::string lower_case = absl::AsciiStrToLower({text.data(), text.size()});
   std::string_view remainder = lower_case;
   const std::optional<int64_t> byte_count = consume_quantity(remainder, kByteUnits);
-  if (!byte_count || !remainder.empty()) {
-    throw_failure(ErrorCode::kBadRequest, "invalid size \"{}\": expected a value such as 4096, 100MB or 1.5GiB", text);
-  }
-  return static_cast<uint64_t>(*byte_count);
+  return remainder.empty() ? byte_count : std::nullopt;
+}
+
+uint64_t parse_byte_count(std::string_view text) {
+  if (const std::optional<uint64_t> byte_count = try_parse_byte_count(text)) return *byte_count;
+  throw_failure(ErrorCode::kBadRequest, "invalid size \"{}\": expected a value such as 4096, 100MB or 1.5GiB", text);
 }
 
 std::string format_byte_count(uint64_t byte_count) {

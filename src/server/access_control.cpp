@@ -3,13 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
-#include <arpa/inet.h>
 #include <openssl/crypto.h>
 #include <openssl/sha.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
-#include <boost/url/parse.hpp>
+
+#include "server/addresses.h"
 
 namespace wintrail {
 namespace {
@@ -68,21 +68,6 @@ bool is_cross_origin(const HttpRequest& request) {
 }
 
 }  // namespace
-
-std::string extract_host(std::string_view address) {
-  const std::string text = fmt::format("{}{}", address.find("://") == std::string_view::npos ? "http://" : "", address);
-  const auto url = boost::urls::parse_uri(text);
-  return url ? absl::AsciiStrToLower(url->host_address()) : "";
-}
-
-bool is_loopback_host(const std::string& host) {
-  in_addr ipv4{};
-  in6_addr ipv6{};
-  if (host.find('\0') != std::string::npos) return false;
-  if (inet_pton(AF_INET, host.c_str(), &ipv4) == 1) return ntohl(ipv4.s_addr) >> 24 == IN_LOOPBACKNET;
-  if (inet_pton(AF_INET6, host.c_str(), &ipv6) == 1) return IN6_IS_ADDR_LOOPBACK(&ipv6);
-  return host == "localhost";
-}
 
 std::vector<Token> parse_token_file(std::string_view text) {
   toml::table document;

@@ -11,11 +11,6 @@
 
 namespace wintrail {
 
-// Takes host, host:port or a URL. The result is in lower case, without brackets, and empty if `address` is malformed.
-std::string extract_host(std::string_view address);
-// True for "localhost" and for loopback IP addresses. Resolves no name.
-bool is_loopback_host(const std::string& host);
-
 struct Token {
   std::string name;
   // Digests have one length, so comparing them reveals nothing about a secret's length or prefix.

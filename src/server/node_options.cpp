@@ -1,27 +1,11 @@
 #include "server/node_options.h"
 
-#include <unistd.h>
-
-#include <array>
-#include <climits>
 #include <filesystem>
 
-#include "server/access_control.h"
+#include "server/addresses.h"
 
 namespace wintrail {
 namespace {
-
-std::string get_host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  gethostname(name.data(), name.size() - 1);
-  return name.data();
-}
-
-std::string make_advertised_address(const std::string& listen_address) {
-  const std::string host = extract_host(listen_address);
-  if (!host.empty() && host != "0.0.0.0" && host != "::") return listen_address;
-  return get_host_name() + listen_address.substr(listen_address.rfind(':'));
-}
 
 void check_option(bool is_valid, std::string_view message) {
   if (!is_valid) throw_failure(ErrorCode::kBadRequest, "{}", message);
@@ -37,18 +21,6 @@ void complete_tls_options(NodeOptions& options) {
                "--store-tls-cert-file and --store-tls-key-file must be given together");
   if (options.client_tls.certificate_file.empty()) options.client_tls = peer;
   if (options.store_tls.certificate_file.empty() && options.store_tls.ca_file.empty()) options.store_tls = peer;
-}
-
-void check_listen_address(std::string_view flag, const std::string& address, bool is_secured,
-                          std::string_view required_flags) {
-  if (address.find(':') == std::string::npos || address.find('/') != std::string::npos) {
-    throw_failure(ErrorCode::kBadRequest, "invalid {} \"{}\": expected host:port", flag, address);
-  }
-  if (!is_secured && !is_loopback_host(extract_host(address))) {
-    throw_failure(ErrorCode::kBadRequest,
-                  "{} {} is not a loopback address, so it requires {}; `wintrail cluster init` creates these files",
-                  flag, address, required_flags);
-  }
 }
 
 }  // namespace

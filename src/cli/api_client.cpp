@@ -1,0 +1,128 @@
+#include "cli/api_client.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <fstream>
+
+#include "cli/terminal.h"
+#include "io/async.h"
+#include "io/http_client.h"
+#include "server/addresses.h"
+#include "server/responses.h"
+
+namespace wintrail {
+namespace {
+
+constexpr std::string_view kDefaultUrl = "http://127.0.0.1:3100";
+// A cluster that has never answered is more likely a wrong URL than an outage.
+constexpr Duration kFirstContactTimeout = 2s;
+
+std::string get_environment_variable(const char* name, std::string_view default_value = "") {
+  const char* value = std::getenv(name);
+  return std::string(value != nullptr && *value != '\0' ? value : default_value);
+}
+
+std::string load_token(const std::string& token_file) {
+  std::string token = get_environment_variable("WINTRAIL_TOKEN");
+  if (!token_file.empty() && !std::getline(std::ifstream(token_file) >> std::ws, token, '\0')) {
+    throw_failure(ErrorCode::kBadRequest, "cannot read a token from {}", token_file);
+  }
+  absl::StripAsciiWhitespace(&token);
+  if (std::ranges::any_of(token, absl::ascii_iscntrl)) {
+    throw_failure(ErrorCode::kBadRequest, "the token must be one line that holds only the secret");
+  }
+  return token;
+}
+
+std::string normalize_url(std::string url, bool prefers_tls, bool has_token) {
+  if (url.find('@') != std::string::npos) {
+    throw_failure(ErrorCode::kBadRequest, "a URL must not contain credentials; use WINTRAIL_TOKEN or --token-file");
+  }
+  if (url.find("://") == std::string::npos) url.insert(0, prefers_tls ? "https://" : "http://");
+  while (url.ends_with('/')) url.pop_back();
+  const std::string host = extract_host(url);
+  if (host.empty() || !(url.starts_with("http://") || url.starts_with("https://"))) {
+    throw_failure(ErrorCode::kBadRequest, "invalid URL \"{}\": expected http://host:port or https://host:port", url);
+  }
+  if (has_token && url.starts_with("http://") && !is_loopback_host(host)) {
+    throw_failure(ErrorCode::kBadRequest, "refusing to send a token unencrypted to {}; use https://", url);
+  }
+  return url;
+}
+
+}  // namespace
+
+ApiClient::ApiClient(EventLoop& loop, const ConnectionOptions& options)
+    : loop_(loop), token_(load_token(options.token_file)) {
+  const std::string ca_file = options.ca_file.empty() ? get_environment_variable("WINTRAIL_CA_FILE") : options.ca_file;
+  const std::string default_urls = get_environment_variable("WINTRAIL_URL", kDefaultUrl);
+  for (const std::string& list : options.urls.empty() ? std::vector{default_urls} : options.urls) {
+    for (const absl::string_view url : absl::StrSplit(list, absl::ByAnyChar(", \t\r\n"), absl::SkipEmpty())) {
+      urls_.push_back(normalize_url(std::string(url), !ca_file.empty(), !token_.empty()));
+    }
+  }
+  if (urls_.empty()) throw_failure(ErrorCode::kBadRequest, "the list of URLs is empty");
+  http_client_ =
+      make_http_client(loop, {.tls = ca_file.empty() ? nullptr : make_client_tls_context({.ca_file = ca_file})});
+}
+
+bool ApiClient::has_remote_url() const { return !std::ranges::all_of(urls_, is_loopback_host, extract_host); }
+
+Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy policy) {
+  if (!token_.empty()) request.headers.emplace_back("authorization", "Bearer " + token_);
+  const TimePoint start_time = loop_.get_time();
+  bool is_outcome_unknown = false;
+  for (size_t attempt = 0;; ++attempt) {
+    const size_t url_index = url_index_;
+    const std::string& url = urls_[url_index];
+    const auto round = static_cast<int64_t>(attempt / urls_.size());
+    Result<HttpResponse> response = co_await send_attempt(url, request, policy.attempt_timeout, (round + 1) * 1s);
+    has_reached_node_ |= static_cast<bool>(response);
+    if (response && response->status / 100 == 2) co_return std::move(response->body);
+
+    Error error = response ? parse_error_response(*response) : response.get_error();
+    error.is_outcome_unknown = is_outcome_unknown |= error.is_outcome_unknown;
+    if (get_http_status(error.code) != 503) throw Failure(error);
+    error.message = fmt::format("{}: {} ({})", url, error.message, get_error_name(error.code));
+    if (url_index_ == url_index) url_index_ = (url_index + 1) % urls_.size();
+    if ((attempt + 1) % urls_.size() != 0) continue;
+
+    const Duration elapsed = loop_.get_time() - start_time;
+    if (!has_reached_node_ && elapsed >= std::min(kFirstContactTimeout, policy.retry_timeout)) {
+      error.message += "\nNo node answered. Check --url or WINTRAIL_URL, and that the cluster is running.";
+      throw Failure(error);
+    }
+    if (elapsed >= policy.retry_timeout) throw Failure(error);
+    if (elapsed >= 3s && loop_.get_time() >= next_warning_time_) {
+      print_diagnostic("retrying: " + error.message);
+      next_warning_time_ = loop_.get_time() + 10s;
+    }
+    co_await sleep_for(loop_, std::min<Duration>((round + 1) * 100ms, 1s) + (loop_.draw_random() % 100) * 1ms);
+  }
+}
+
+Task<Result<HttpResponse>> ApiClient::send_attempt(std::string url, HttpRequest request, Duration timeout,
+                                                   Duration probe_timeout) {
+  TaskGroup<Result<HttpResponse>> race(loop_);
+  race.spawn_task(http_client_->send_request(url, std::move(request), timeout));
+  if (urls_.size() > 1) race.spawn_task(detect_frozen_node(url, probe_timeout));
+  co_return *co_await race.wait_for_result();
+}
+
+// Tells a frozen node from a slow request, so that failover need not wait for the attempt's timeout. A refused
+// connection does not count, because a node that is shutting down still finishes its requests.
+Task<Result<HttpResponse>> ApiClient::detect_frozen_node(std::string url, Duration probe_timeout) {
+  for (;;) {
+    co_await sleep_for(loop_, 1500ms);
+    const TimePoint deadline = loop_.get_time() + probe_timeout;
+    const auto response = co_await http_client_->send_request(url, {.method = "GET", .path = "/ready"}, probe_timeout);
+    if (!response && loop_.get_time() >= deadline) {
+      co_return Error{ErrorCode::kTimeout, "the node stopped answering", /*is_outcome_unknown=*/true};
+    }
+  }
+}
+
+}  // namespace wintrail

@@ -1,0 +1,51 @@
+// Sends the client commands' requests to a list of nodes, with failover and retries. For the event loop thread.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "io/http.h"
+
+namespace wintrail {
+
+// An empty field falls back to WINTRAIL_URL, WINTRAIL_TOKEN or WINTRAIL_CA_FILE.
+struct ConnectionOptions {
+  std::vector<std::string> urls;
+  std::string token_file;
+  std::string ca_file;
+};
+
+struct RetryPolicy {
+  Duration attempt_timeout = 60s;
+  // No attempt starts later than this after the first, except that every URL is tried once.
+  Duration retry_timeout = 3s;
+};
+
+class ApiClient {
+ public:
+  // Throws Failure(kBadRequest).
+  ApiClient(EventLoop& loop, const ConnectionOptions& options);
+
+  // `request` must be safe to repeat. Yields the body of a successful response, or throws Failure, whose
+  // is_outcome_unknown covers every attempt.
+  Task<std::string> send_request(HttpRequest request, RetryPolicy policy);
+  bool has_remote_url() const;
+
+ private:
+  Task<Result<HttpResponse>> send_attempt(std::string url, HttpRequest request, Duration timeout,
+                                          Duration probe_timeout);
+  Task<Result<HttpResponse>> detect_frozen_node(std::string url, Duration probe_timeout);
+
+  EventLoop& loop_;
+  std::vector<std::string> urls_;
+  std::string token_;
+  std::unique_ptr<HttpClient> http_client_;
+  // The URL that has not failed most recently.
+  size_t url_index_ = 0;
+  bool has_reached_node_ = false;
+  TimePoint next_warning_time_;
+};
+
+}  // namespace wintrail

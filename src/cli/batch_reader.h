@@ -1,0 +1,47 @@
+// Cuts an input into batches of whole lines. Blocking, and for one thread at a time.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cli/input_stream.h"
+#include "common/result.h"
+
+namespace wintrail {
+
+struct LineBatch {
+  std::string body;
+  uint64_t first_line_number = 1;
+  // The batch was cut because a pipe was slow. Other cuts depend only on the input's bytes.
+  bool is_cut_by_time = false;
+};
+
+class BatchReader {
+ public:
+  static constexpr size_t kMaxLineBytes = size_t{64} << 20;
+
+  // A batch is at most `batch_bytes` long, unless it is a single line.
+  BatchReader(const std::string& path, size_t batch_bytes) : input_(path), batch_bytes_(batch_bytes) {}
+
+  // Returns std::nullopt at the end. From a pipe, it returns after about `timeout` with the complete lines so
+  // far, which may be none. Throws Failure(kBadRequest), after it has returned the lines before the fault.
+  std::optional<LineBatch> read_batch(Duration timeout);
+  // Makes read_batch return what is buffered, then end.
+  void stop_reading() { is_at_end_ = true; }
+  const InputStream& get_input() const { return input_; }
+
+ private:
+  size_t find_full_batch_size();
+  LineBatch take_batch(size_t byte_count, bool is_cut_by_time);
+
+  InputStream input_;
+  size_t batch_bytes_;
+  std::string buffer_;
+  // This prefix of buffer_ contains no newline.
+  size_t scanned_byte_count_ = 0;
+  uint64_t next_line_number_ = 1;
+  bool is_at_end_ = false;
+  std::optional<Error> error_;
+};
+
+}  // namespace wintrail

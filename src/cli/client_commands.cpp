@@ -1,0 +1,181 @@
+// The flags of the client commands.
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "cli/client_actions.h"
+
+namespace wintrail {
+namespace {
+
+using SharedConnection = std::shared_ptr<ConnectionOptions>;
+
+void add_connection_options(CLI::App& command, ConnectionOptions& options) {
+  const std::string group = "Connection";
+  command.add_option("--url", options.urls, "Nodes, separated by commas (WINTRAIL_URL; default http://127.0.0.1:3100)")
+      ->allow_extra_args(false)
+      ->group(group);
+  command.add_option("--token-file", options.token_file, "File that holds the token (or set WINTRAIL_TOKEN)")
+      ->group(group);
+  command.add_option("--ca-file", options.ca_file, "Certificate authority to trust (WINTRAIL_CA_FILE)")->group(group);
+}
+
+CLI::App& add_client_command(CLI::App& parent, const SharedConnection& connection, const std::string& name,
+                             const std::string& description) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  add_connection_options(command, *connection);
+  return command;
+}
+
+// `names` is indexed by the value of Enum.
+template <class Enum>
+void add_enum_option(CLI::App& command, const std::string& flags, Enum& value, const std::vector<std::string>& names,
+                     const std::string& help) {
+  const auto set_value = [&value, names](const std::string& name) {
+    value = static_cast<Enum>(std::ranges::find(names, name) - names.begin());
+  };
+  command.add_option_function<std::string>(flags, set_value, help)->transform(CLI::IsMember(names, CLI::ignore_case));
+}
+
+void add_color_option(CLI::App& command, ColorMode& color) {
+  add_enum_option(command, "--color", color, {"auto", "always", "never"},
+                  "auto: on a terminal, unless NO_COLOR is set");
+}
+
+void add_search_options(CLI::App& command, SearchOptions& options) {
+  command.add_option("logql", options.logql, "LogQL, such as '{service=\"api\"} |= \"timeout\"' (default: {})");
+  command.add_option("-w,--word", options.words, "Only lines whose message contains this whole word; repeatable")
+      ->allow_extra_args(false);
+  command.add_option("-s,--since", options.since, "Start of the range: 15m, 2d or a timestamp (default: 1h)");
+  add_enum_option(command, "-o,--output", options.format, {"auto", "text", "json", "raw"},
+                  "auto: text on a terminal, JSON lines in a pipe; raw: messages only");
+  add_color_option(command, options.color);
+}
+
+void register_insert_command(CLI::App& parent, const SharedConnection& connection) {
+  const auto options = std::make_shared<InsertCommandOptions>();
+  CLI::App& command = add_client_command(parent, connection, "insert", "Insert NDJSON or text from files or a pipe");
+  DecodeParameters& decoding = options->decoding;
+  command.add_option("files", options->paths, "Plain, gzip or zstd; none or - reads standard input");
+  command.add_option("--service", decoding.default_service, "Service of lines that name none");
+  command.add_option("--timestamp-field", decoding.timestamp_field, "Field that holds the timestamp");
+  command.add_option("--service-field", decoding.service_field, "Field that holds the service");
+  command.add_option("--level-field", decoding.level_field, "Field that holds the level");
+  command.add_option("--message-field", decoding.message_field, "Field that holds the message");
+  command.add_option("--idempotency-key", options->idempotency_key,
+                     "Repeating a command with the same key and files within an hour stores nothing twice");
+  add_size_option(command, "--batch-size", options->batch_bytes, "Size of each request");
+  command.add_option("--concurrency", options->concurrency, "Requests in flight")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  add_duration_option(command, "--flush-interval", options->flush_interval, "How long lines from a pipe wait for more");
+  add_duration_option(command, "--retry-timeout", options->retry_timeout, "How long to retry a batch");
+  command.add_flag("-q,--quiet", options->is_quiet, "Print only warnings and errors");
+  command.add_flag("--json", options->prints_json, "Print the summary as JSON, with positions");
+  set_command_action(command, [=] { return run_insert(*connection, *options); });
+}
+
+void register_query_command(CLI::App& parent, const SharedConnection& connection) {
+  const auto options = std::make_shared<QueryCommandOptions>();
+  CLI::App& command = add_client_command(parent, connection, "query", "Search lines, or compute a metric");
+  add_search_options(command, options->search);
+  command.add_option("--start,--from", options->start, "The same as --since")->excludes("--since");
+  command.add_option("--end,--to,--until", options->end, "End of the range, exclusive (default: now)");
+  command.add_option("-n,--limit", options->limit, "Number of lines; 0 for all")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  command.add_flag_callback("--all", [options] { options->limit = 0; }, "Export every line")->excludes("--limit");
+  command.add_flag("--forward", options->is_forward, "Oldest first, instead of newest first");
+  const auto set_context = [options](uint32_t count) { options->before_count = options->after_count = count; };
+  command.add_option_function<uint32_t>("-C,--context", set_context, "Lines of the same service around each match");
+  command.add_option("-B,--before-context", options->before_count, "The same, only before");
+  command.add_option("-A,--after-context", options->after_count, "The same, only after");
+  command.add_option("--step", options->step, "Interval between the points of a metric query");
+  command.add_option("--min-positions", options->min_positions, "Positions that the result must reflect: 7:1042,9:77");
+  command.add_flag("--allow-stale", options->allows_stale, "Skip the freshness check");
+  command.add_flag("--allow-partial", options->allows_partial, "Warn about unavailable shards instead of failing");
+  command.add_flag("--provenance", options->shows_provenance, "Add _shard and _block to each line");
+  command.footer(R"(Examples:
+  wintrail query '{service="api", level="error"}' --since 15m
+  wintrail query --word 4bf92f3577b34da6 --context 5
+  wintrail query 'topk(10, sum by (service) (count_over_time({level="error"}[1h])))'
+  wintrail query '{service="api"}' --since 1d --all --forward > api.ndjson)");
+  set_command_action(command, [=] { return run_query(*connection, *options); });
+}
+
+void register_tail_command(CLI::App& parent, const SharedConnection& connection) {
+  const auto options = std::make_shared<TailCommandOptions>();
+  CLI::App& command = add_client_command(parent, connection, "tail", "Print matching lines as they are stored");
+  add_search_options(command, options->search);
+  command.add_option("-n,--lines", options->initial_line_count, "Recent lines to print first")
+      ->check(CLI::Range(0, 10'000))
+      ->capture_default_str();
+  set_command_action(command, [=] { return run_tail(*connection, *options); });
+}
+
+void register_status_command(CLI::App& parent, const SharedConnection& connection) {
+  const auto options = std::make_shared<StatusCommandOptions>();
+  CLI::App& command =
+      add_client_command(parent, connection, "status", "Show the health of nodes, shards and the store");
+  command.add_flag("--all", options->lists_everything, "List healthy nodes and shards in a large cluster too");
+  command.add_flag("--json", options->prints_json, "Print the response of /api/v1/status");
+  add_color_option(command, options->color);
+  set_command_action(command, [=] { return run_status(*connection, *options); });
+}
+
+struct AdminOperation {
+  std::string path;  // Its last segment names the command.
+  std::vector<std::string> node_parameters;
+  std::string description;
+  std::string confirmation;
+};
+
+CLI::App& add_admin_command(CLI::App& parent, const SharedConnection& connection, const AdminOperation& operation,
+                            const std::shared_ptr<NameValuePairs>& parameters) {
+  const std::string name = operation.path.substr(operation.path.rfind('/') + 1);
+  CLI::App& command = add_client_command(parent, connection, name, operation.description);
+  for (const std::string& parameter : operation.node_parameters) {
+    const auto add_parameter = [=](const std::string& node) { parameters->emplace_back(parameter, node); };
+    command.add_option_function<std::string>(parameter, add_parameter, "The name of a node")->required();
+  }
+  set_command_action(command,
+                     [=] { return run_admin(*connection, operation.path, *parameters, operation.confirmation); });
+  return command;
+}
+
+void register_admin_commands(CLI::App& parent, const SharedConnection& connection) {
+  const auto parameters = std::make_shared<NameValuePairs>();
+  const auto add_operation = [&](CLI::App& group, const AdminOperation& operation) -> CLI::App& {
+    return add_admin_command(group, connection, operation, parameters);
+  };
+  const std::string moving = "Replicas move in the background; `wintrail status` shows the progress.";
+  CLI::App& admin = *add_client_command(parent, connection, "admin", "Change the cluster").require_subcommand(1);
+  add_operation(admin, {"replace-node", {"old", "new"}, "Move one node's replicas to another", moving});
+  add_operation(admin, {"drain", {"node"}, "Move all replicas off a node", moving});
+  add_operation(admin, {"undrain", {"node"}, "Let a drained node hold replicas again", "The node is active."});
+  add_operation(admin, {"remove-node", {"node"}, "Remove a drained node from the cluster", "The node is removed."});
+  add_operation(admin, {"rebalance", {}, "Spread replicas evenly over the nodes", moving});
+  add_operation(admin, {"restore-log",
+                        {},
+                        "Rewrite a wiped or rolled-back store from the replicas",
+                        "The store agrees with the replicas."})
+      .add_flag_callback(
+          "--allow-data-loss", [=] { parameters->emplace_back("allow_data_loss", "true"); },
+          "Restore a shard from a single replica, which may lack acknowledged lines");
+  CLI::App& merges = *admin.add_subcommand("merges", "Pause or resume merges")->require_subcommand(1);
+  add_operation(merges, {"merges/pause", {}, "Start no more merges", "Merges are paused."});
+  add_operation(merges, {"merges/resume", {}, "Start merges again", "Merges are running."});
+}
+
+}  // namespace
+
+void register_client_commands(CLI::App& parent) {
+  const auto connection = std::make_shared<ConnectionOptions>();
+  add_connection_options(parent, *connection);
+  register_insert_command(parent, connection);
+  register_query_command(parent, connection);
+  register_tail_command(parent, connection);
+  register_status_command(parent, connection);
+  register_admin_commands(parent, connection);
+}
+
+}  // namespace wintrail

@@ -1,0 +1,82 @@
+#include "cli/command_line.h"
+
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.h"
+#include "cli/terminal.h"
+#include "server/responses.h"
+
+namespace wintrail {
+namespace {
+
+ExitCode get_exit_code(ErrorCode code) {
+  switch (get_http_status(code)) {
+    case 400:
+    case 404:
+    case 413:
+      return ExitCode::kUsage;
+    case 401:
+    case 403:
+      return ExitCode::kDenied;
+    case 503:
+      return ExitCode::kUnavailable;
+    default:
+      return ExitCode::kFailure;
+  }
+}
+
+ExitCode report_failure(const Error& error) {
+  const bool lacks_token = error.code == ErrorCode::kUnauthorized;
+  print_diagnostic(error.message + (lacks_token ? "\nSet WINTRAIL_TOKEN, or pass --token-file." : ""));
+  return get_exit_code(error.code);
+}
+
+ExitCode report_usage_error(const CLI::App& app, const CLI::ParseError& error) {
+  const CLI::App* command = &app;
+  std::string path = app.get_name();
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    path += ' ' + command->get_name();
+  }
+  const bool lacks_subcommand = command->get_require_subcommand_min() > 0;
+  const std::vector<std::string> unknown_arguments = command->remaining();
+  if (lacks_subcommand && unknown_arguments.empty()) {
+    std::cerr << app.help();
+  } else {
+    const std::string message =
+        unknown_arguments.empty() ? error.what() : fmt::format("unexpected argument \"{}\"", unknown_arguments.front());
+    print_diagnostic(fmt::format("{}\nRun `{} --help` for usage.", message, path));
+  }
+  return ExitCode::kUsage;
+}
+
+}  // namespace
+
+int run_command_line(int argument_count, const char* const* arguments) {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("wintrail"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+
+  CLI::App app("Wintrail, a replicated log store", "wintrail");
+  app.set_version_flag("--version", "wintrail " WINTRAIL_VERSION);
+  app.get_formatter()->column_width(42);
+  register_client_commands(app);
+  register_node_command(app);
+  app.require_subcommand(1);
+  try {
+    app.parse(argument_count, arguments);
+    return 0;
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return error.get_exit_code() == 0 ? app.exit(error) : static_cast<int>(report_usage_error(app, error));
+  } catch (const Failure& failure) {
+    return static_cast<int>(report_failure(failure.get_error()));
+  } catch (const std::exception& exception) {
+    return static_cast<int>(report_failure({ErrorCode::kInternal, exception.what()}));
+  }
+}
+
+}  // namespace wintrail

@@ -1,0 +1,139 @@
+#include "cli/input_stream.h"
+
+#define ZLIB_CONST
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <zlib.h>
+#include <zstd.h>
+
+#include <cstring>
+#include <span>
+
+#include "common/result.h"
+
+namespace wintrail {
+
+class StreamDecompressor {
+ public:
+  virtual ~StreamDecompressor() = default;
+  // Removes what it consumes from `input`, and returns the number of bytes written to `output`.
+  virtual Result<size_t> decompress_bytes(std::string_view& input, std::span<char> output) = 0;
+  bool is_between_frames() const { return is_between_frames_; }
+
+ protected:
+  bool is_between_frames_ = false;
+};
+
+namespace {
+
+constexpr size_t kChunkBytes = size_t{256} << 10;
+constexpr std::string_view kGzipMagic = "\x1f\x8b";
+constexpr std::string_view kZstdMagic = "\x28\xb5\x2f\xfd";
+
+class GzipDecompressor final : public StreamDecompressor {
+ public:
+  GzipDecompressor() { WINTRAIL_CHECK(inflateInit2(&stream_, MAX_WBITS + 16) == Z_OK, "out of memory"); }
+  ~GzipDecompressor() override { inflateEnd(&stream_); }
+
+  Result<size_t> decompress_bytes(std::string_view& input, std::span<char> output) override {
+    stream_.next_in = reinterpret_cast<const Bytef*>(input.data());
+    stream_.avail_in = input.size();
+    stream_.next_out = reinterpret_cast<Bytef*>(output.data());
+    stream_.avail_out = output.size();
+    const int status = inflate(&stream_, Z_NO_FLUSH);
+    if (status != Z_OK && status != Z_STREAM_END && status != Z_BUF_ERROR) {
+      return Error{ErrorCode::kBadRequest, stream_.msg != nullptr ? stream_.msg : zError(status)};
+    }
+    input.remove_prefix(input.size() - stream_.avail_in);
+    is_between_frames_ = status == Z_STREAM_END;
+    if (is_between_frames_) inflateReset(&stream_);
+    return output.size() - stream_.avail_out;
+  }
+
+ private:
+  z_stream stream_{};
+};
+
+class ZstdDecompressor final : public StreamDecompressor {
+ public:
+  Result<size_t> decompress_bytes(std::string_view& input, std::span<char> output) override {
+    ZSTD_inBuffer source{input.data(), input.size(), 0};
+    ZSTD_outBuffer target{output.data(), output.size(), 0};
+    const size_t status = ZSTD_decompressStream(context_.get(), &target, &source);
+    if (ZSTD_isError(status) != 0) return Error{ErrorCode::kBadRequest, ZSTD_getErrorName(status)};
+    input.remove_prefix(source.pos);
+    is_between_frames_ = status == 0;
+    return target.pos;
+  }
+
+ private:
+  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context_{ZSTD_createDCtx(), ZSTD_freeDCtx};
+};
+
+}  // namespace
+
+InputStream::InputStream(const std::string& path)
+    : name_(path == "-" ? "standard input" : path),
+      descriptor_(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
+  struct stat status{};
+  if (!descriptor_ || fstat(descriptor_.get(), &status) != 0) {
+    throw_failure(ErrorCode::kBadRequest, "cannot open {}: {}", name_, std::strerror(errno));
+  }
+  is_regular_file_ = S_ISREG(status.st_mode);
+}
+
+InputStream::~InputStream() = default;
+
+void InputStream::read_input(Duration timeout) {
+  pollfd request{.fd = descriptor_.get(), .events = POLLIN};
+  if (is_at_end_ || poll(&request, 1, static_cast<int>(std::max<int64_t>(timeout / 1ms, 0))) <= 0) return;
+  const size_t old_size = input_.size();
+  input_.resize(old_size + kChunkBytes);
+  const ssize_t byte_count = read(descriptor_.get(), &input_[old_size], kChunkBytes);
+  if (byte_count < 0 && errno != EINTR && errno != EAGAIN) {
+    throw_failure(ErrorCode::kBadRequest, "cannot read {}: {}", name_, std::strerror(errno));
+  }
+  input_.resize(old_size + std::max<ssize_t>(byte_count, 0));
+  read_byte_count_ += input_.size() - old_size;
+  is_at_end_ = byte_count == 0;
+}
+
+// Returns false if it needs more input.
+bool InputStream::detect_format() {
+  if (input_.starts_with("\xff\xfe") || input_.starts_with("\xfe\xff")) {
+    throw_failure(ErrorCode::kBadRequest, "{} is UTF-16; convert it with `iconv -f UTF-16 -t UTF-8`", name_);
+  }
+  if (input_.starts_with(kGzipMagic)) decompressor_ = std::make_unique<GzipDecompressor>();
+  if (input_.starts_with(kZstdMagic)) decompressor_ = std::make_unique<ZstdDecompressor>();
+  return is_at_end_ || input_.size() >= kZstdMagic.size() || input_.find('\n') != std::string::npos || decompressor_;
+}
+
+bool InputStream::append_bytes(std::string& output, Duration timeout) {
+  if (!is_format_known_ || (input_.empty() && !has_pending_output_)) read_input(timeout);
+  is_format_known_ = is_format_known_ || detect_format();
+  if (!is_format_known_) return true;
+  if (input_.empty() && !has_pending_output_) {
+    if (is_at_end_ && decompressor_ && !decompressor_->is_between_frames()) {
+      throw_failure(ErrorCode::kBadRequest, "{} is truncated: its compressed data ends early", name_);
+    }
+    return !is_at_end_;
+  }
+  if (!decompressor_) {
+    output += input_;
+    input_.clear();
+    return true;
+  }
+  const size_t old_size = output.size();
+  output.resize(old_size + kChunkBytes);
+  std::string_view remainder = input_;
+  const Result<size_t> byte_count = decompressor_->decompress_bytes(remainder, std::span(output).subspan(old_size));
+  output.resize(old_size + (byte_count ? *byte_count : 0));
+  if (!byte_count)
+    throw_failure(ErrorCode::kBadRequest, "cannot decompress {}: {}", name_, byte_count.get_error().message);
+  input_.erase(0, input_.size() - remainder.size());
+  has_pending_output_ = *byte_count == kChunkBytes && !decompressor_->is_between_frames();
+  return true;
+}
+
+}  // namespace wintrail

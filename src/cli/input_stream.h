@@ -1,0 +1,46 @@
+// A file or pipe, decompressed if it begins like gzip or zstd. Unlike gzread, it returns bytes as they arrive.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/time.h"
+#include "io/file_descriptor.h"
+
+namespace wintrail {
+
+class StreamDecompressor;
+
+// Blocking, and for one thread at a time. Every method throws Failure(kBadRequest), naming the input.
+class InputStream {
+ public:
+  // The path "-" is standard input.
+  explicit InputStream(const std::string& path);
+  ~InputStream();
+
+  // Appends at most a few hundred kilobytes, or nothing if no input arrives within `timeout`. Returns false at the end.
+  bool append_bytes(std::string& output, Duration timeout);
+
+  const std::string& get_name() const { return name_; }
+  bool is_regular_file() const { return is_regular_file_; }
+  // Before decompression.
+  uint64_t get_read_byte_count() const { return read_byte_count_; }
+
+ private:
+  void read_input(Duration timeout);
+  bool detect_format();
+
+  std::string name_;
+  FileDescriptor descriptor_;
+  bool is_regular_file_ = false;
+  std::string input_;
+  uint64_t read_byte_count_ = 0;
+  bool is_at_end_ = false;
+  bool is_format_known_ = false;
+  // The decompressor filled its output, so it may hold more without further input.
+  bool has_pending_output_ = false;
+  std::unique_ptr<StreamDecompressor> decompressor_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,238 @@
+#include <zstd.h>
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <csignal>
+#include <filesystem>
+
+#include "cli/batch_reader.h"
+#include "cli/client_actions.h"
+#include "common/units.h"
+#include "io/async.h"
+#include "server/responses.h"
+
+namespace wintrail {
+namespace {
+
+namespace json = boost::json;
+
+constexpr uint64_t kMaxPrintedWarnings = 10;
+
+bool contains_json_line(std::string_view body) {
+  const size_t first = body.find_first_not_of(" \t\r\n\xef\xbb\xbf");
+  return (first != std::string_view::npos && body[first] == '{') || body.find("\n{") != std::string_view::npos;
+}
+
+std::string compress_body(const std::string& body) {
+  std::string compressed(ZSTD_compressBound(body.size()), '\0');
+  compressed.resize(ZSTD_compress(compressed.data(), compressed.size(), body.data(), body.size(), 1));
+  return compressed;
+}
+
+class Uploader {
+ public:
+  Uploader(EventLoop& loop, const ConnectionOptions& connection, const InsertCommandOptions& options)
+      : loop_(loop), client_(loop, connection), options_(options), start_time_(loop.get_time()), uploads_(loop) {
+    if (options_.paths.empty()) options_.paths = {"-"};
+    if (options_.idempotency_key.empty()) {
+      options_.idempotency_key = fmt::format("{:016x}{:016x}", loop.draw_random(), loop.draw_random());
+    }
+    for (const std::string& path : options_.paths) measure_input(path);
+  }
+
+  Task<> upload_inputs() {
+    for (size_t index = 0; index < options_.paths.size() && !error_ && !is_interrupted_; ++index) {
+      co_await upload_input(index);
+    }
+    co_await limit_uploads(0);
+    print_progress("");
+    if (error_) throw Failure(explain_error(*error_));
+    print_summary();
+  }
+
+  // The first signal ends the input, so that `tail -f FILE | wintrail insert` loses nothing that it has read.
+  void handle_interrupt() {
+    if (std::exchange(is_interrupted_, true)) std::quick_exit(128 + SIGINT);
+  }
+
+ private:
+  // Fails on a mistyped name before anything is stored.
+  void measure_input(const std::string& path) {
+    std::error_code error;
+    if (path != "-" && (std::filesystem::is_directory(path, error) || error)) {
+      throw_failure(ErrorCode::kBadRequest, "cannot open {}: {}", path, error ? error.message() : "Is a directory");
+    }
+    const uint64_t byte_count = std::filesystem::file_size(path == "-" ? "/dev/stdin" : path, error);
+    if (!error) total_input_bytes_ += byte_count;
+  }
+
+  Task<> upload_input(size_t input_index) {
+    const auto opened = capture_failure(
+        [&] { return std::make_shared<BatchReader>(options_.paths[input_index], options_.batch_bytes); });
+    if (!opened) co_return record_error(opened.get_error());
+    const std::shared_ptr<BatchReader>& reader = *opened;
+    const uint64_t earlier_input_bytes = read_input_bytes_;
+    const auto read_batch = [reader, timeout = options_.flush_interval] { return reader->read_batch(timeout); };
+    while (!error_) {
+      if (is_interrupted_ && reader->get_input().is_regular_file()) {
+        co_return record_error({ErrorCode::kInternal, "interrupted"});
+      }
+      if (is_interrupted_) reader->stop_reading();
+      Result<std::optional<LineBatch>> batch = co_await run_work(loop_, WorkClass::kDecode, read_batch);
+      if (!batch) co_return record_error(batch.get_error());
+      if (!*batch) co_return;
+      read_input_bytes_ = earlier_input_bytes + reader->get_input().get_read_byte_count();
+      if ((*batch)->body.empty()) continue;
+
+      has_timed_cut_ |= (*batch)->is_cut_by_time;
+      // Plain text is ordered by its arrival time, so its batches must not overtake each other.
+      const bool is_json = contains_json_line((*batch)->body);
+      co_await limit_uploads(is_json ? options_.concurrency - 1 : 0);
+      if (!error_)
+        uploads_.spawn_task(upload_batch(input_index, reader->get_input().get_name(), std::move(**batch), is_json));
+    }
+  }
+
+  Task<> limit_uploads(size_t max_count) {
+    for (; upload_count_ > max_count; --upload_count_) co_await uploads_.wait_for_result();
+  }
+
+  HttpRequest make_request(size_t input_index, uint64_t first_line_number, bool is_json) const {
+    const DecodeParameters& decoding = options_.decoding;
+    HttpRequest request{.method = "POST", .path = "/api/v1/insert"};
+    request.parameters = {{"service", decoding.default_service},
+                          {"timestamp_field", decoding.timestamp_field},
+                          {"service_field", decoding.service_field},
+                          {"level_field", decoding.level_field},
+                          {"message_field", decoding.message_field}};
+    std::erase_if(request.parameters, [](const auto& parameter) { return parameter.second.empty(); });
+    request.headers = {{"content-type", is_json ? "application/x-ndjson" : "text/plain"},
+                       {"idempotency-key", fmt::format("{}/{}/{}", escape_control_characters(options_.idempotency_key),
+                                                       input_index, first_line_number)}};
+    return request;
+  }
+
+  Task<Ok> upload_batch(size_t input_index, std::string input_name, LineBatch batch, bool is_json) {
+    ++upload_count_;
+    HttpRequest request = make_request(input_index, batch.first_line_number, is_json);
+    const size_t byte_count = batch.body.size();
+    if (client_.has_remote_url()) {
+      request.headers.emplace_back("content-encoding", "zstd");
+      const auto compress = [body = std::move(batch.body)] { return compress_body(body); };
+      request.body = *co_await run_work(loop_, WorkClass::kSeal, compress);
+    } else {
+      request.body = std::move(batch.body);
+    }
+    try {
+      const std::string body =
+          co_await client_.send_request(std::move(request), {.retry_timeout = options_.retry_timeout});
+      record_response(json::parse(body).as_object(), input_name, batch.first_line_number);
+      stored_byte_count_ += byte_count;
+      report_progress();
+    } catch (const Failure& failure) {
+      Error error = failure.get_error();
+      error.message = fmt::format("the batch at {}:{} {}: {}", input_name, batch.first_line_number,
+                                  error.is_outcome_unknown ? "may not be stored" : "was not stored", error.message);
+      record_error(error);
+    } catch (const std::exception& exception) {
+      record_error(make_error(ErrorCode::kInternal, "unexpected response to an insert: {}", exception.what()));
+    }
+    co_return Ok{};
+  }
+
+  void record_error(const Error& error) {
+    if (!error_) error_ = error;
+  }
+
+  void record_response(const json::object& response, const std::string& input_name, uint64_t first_line_number) {
+    accepted_count_ += response.at("accepted").to_number<uint64_t>();
+    deduplicated_count_ += response.at("deduplicated").to_number<uint64_t>();
+    for (const auto& [shard, position] : convert_json_to_positions(response.at("positions"))) {
+      positions_[shard] = std::max(positions_[shard], position);
+    }
+    const json::array& warnings = response.at("warnings").as_array();
+    for (size_t index = 0; index < warnings.size() && warning_count_ + index < kMaxPrintedWarnings; ++index) {
+      const uint64_t line_number = first_line_number + warnings[index].at("line").to_number<uint64_t>() - 1;
+      print_diagnostic(fmt::format("{}:{}: warning: {}", input_name, line_number,
+                                   std::string_view(warnings[index].at("message").as_string())));
+    }
+    const json::value* count = response.if_contains("warning_count");
+    warning_count_ += count != nullptr ? count->to_number<uint64_t>() : warnings.size();
+  }
+
+  std::string describe_throughput() const {
+    const double seconds = convert_to_seconds(loop_.get_time() - start_time_);
+    return fmt::format("{} line{} ({}) in {:.1f} s, {} lines/s", format_count(accepted_count_),
+                       accepted_count_ == 1 ? "" : "s", format_byte_count(stored_byte_count_), seconds,
+                       format_count(static_cast<uint64_t>(static_cast<double>(accepted_count_) / seconds)));
+  }
+
+  void report_progress() const {
+    if (options_.is_quiet) return;
+    const bool is_size_known = read_input_bytes_ > 0 && read_input_bytes_ <= total_input_bytes_;
+    print_progress((is_size_known ? fmt::format("{}% read; ", 100 * read_input_bytes_ / total_input_bytes_) : "") +
+                   "inserted " + describe_throughput());
+  }
+
+  void print_summary() const {
+    if (options_.prints_json) {
+      const json::object summary = {{"accepted", accepted_count_},
+                                    {"deduplicated", deduplicated_count_},
+                                    {"warning_count", warning_count_},
+                                    {"positions", convert_positions_to_json(positions_)}};
+      write_output(json::serialize(summary) + '\n');
+    } else if (!options_.is_quiet) {
+      std::string summary = "Inserted " + describe_throughput();
+      if (deduplicated_count_ > 0) summary += fmt::format("; {} already stored", format_count(deduplicated_count_));
+      if (warning_count_ > 0) summary += fmt::format("; {} with warnings", format_count(warning_count_));
+      write_output(summary + '\n');
+    }
+  }
+
+  Error explain_error(Error error) const {
+    if (accepted_count_ == 0 && !error.is_outcome_unknown) return error;
+    error.message += fmt::format("\n{} lines were acknowledged.", format_count(accepted_count_));
+    if (has_timed_cut_) return error;
+    error.message +=
+        fmt::format(" To resume without duplicates, repeat the command within an hour with --idempotency-key {}",
+                    options_.idempotency_key);
+    return error;
+  }
+
+  EventLoop& loop_;
+  ApiClient client_;
+  InsertCommandOptions options_;
+  TimePoint start_time_;
+  uint64_t total_input_bytes_ = 0;
+  uint64_t read_input_bytes_ = 0;
+  uint64_t stored_byte_count_ = 0;
+  uint64_t accepted_count_ = 0;
+  uint64_t deduplicated_count_ = 0;
+  uint64_t warning_count_ = 0;
+  Positions positions_;
+  bool has_timed_cut_ = false;
+  bool is_interrupted_ = false;
+  std::optional<Error> error_;
+  // Uploads whose results have not been taken from uploads_.
+  size_t upload_count_ = 0;
+  TaskGroup<Ok> uploads_;
+};
+
+}  // namespace
+
+ExitCode run_insert(const ConnectionOptions& connection, const InsertCommandOptions& options) {
+  if (options.batch_bytes == 0 || options.batch_bytes > BatchReader::kMaxLineBytes || options.flush_interval < 10ms) {
+    throw_failure(ErrorCode::kBadRequest, "--batch-size must be from 1 to 64MiB, and --flush-interval at least 10ms");
+  }
+  EventLoop loop;
+  Uploader uploader(loop, connection, options);
+  for (const int signal_number : {SIGINT, SIGTERM}) {
+    loop.set_signal_handler(signal_number, [&] { uploader.handle_interrupt(); });
+  }
+  if (options.paths.empty() && isatty(STDIN_FILENO) != 0)
+    print_diagnostic("reading standard input; end it with Ctrl-D");
+  loop.run_task(uploader.upload_inputs());
+  return ExitCode::kSuccess;
+}
+
+}  // namespace wintrail

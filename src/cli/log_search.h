@@ -1,0 +1,35 @@
+// Log queries as the client runs them: built from flags, and read page by page.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cli/api_client.h"
+#include "cli/query_response.h"
+
+namespace wintrail {
+
+bool is_log_query(std::string_view logql);
+// Appends a filter for each of `words` as a whole word. Throws Failure(kBadRequest) for a metric query.
+std::string add_word_filters(std::string logql, const std::vector<std::string>& words);
+// Accepts "now", a duration before `now_ns` such as "15m", or a timestamp. Throws Failure(kBadRequest), naming `flag`.
+int64_t parse_time_flag(std::string_view flag, std::string_view text, int64_t now_ns);
+
+struct LogSearch {
+  std::string logql;
+  int64_t start_ns = 0;
+  int64_t end_ns = 0;
+  bool is_forward = false;
+  uint64_t limit = UINT64_MAX;
+  NameValuePairs other_parameters;
+};
+
+// Passes each page to `consume_page`, and yields true if it stopped at search.limit with lines remaining.
+// Throws Failure.
+Task<bool> read_pages(ApiClient& client, LogSearch search, std::function<void(LinePage&)> consume_page);
+// Oldest first, whichever end of the range search.limit selects.
+Task<std::vector<std::string>> read_lines(ApiClient& client, LogSearch search);
+
+}  // namespace wintrail

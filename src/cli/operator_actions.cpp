@@ -1,0 +1,53 @@
+// `wintrail status` and `wintrail admin`.
+#include <boost/json/parse.hpp>
+
+#include "cli/client_actions.h"
+#include "cli/status_report.h"
+
+namespace wintrail {
+namespace {
+
+namespace json = boost::json;
+
+std::string send_one_request(const ConnectionOptions& connection, HttpRequest request, RetryPolicy policy) {
+  EventLoop loop;
+  ApiClient client(loop, connection);
+  return loop.run_task(client.send_request(std::move(request), policy));
+}
+
+std::string format_restore_table(const json::array& shards) {
+  std::vector<TableRow> rows = {{{"SHARD"}, {"RESULT"}, {"EPOCH"}, {"POSITION"}}};
+  for (const json::value& shard : shards) {
+    const auto format_field = [&](std::string_view key) { return fmt::to_string(shard.at(key).to_number<uint64_t>()); };
+    rows.push_back({{format_field("shard")},
+                    {shard.at("restored").as_bool() ? "restored" : "intact"},
+                    {format_field("epoch")},
+                    {format_field("position")}});
+  }
+  return format_table(TextStyler(ColorMode::kAuto), rows);
+}
+
+}  // namespace
+
+ExitCode run_status(const ConnectionOptions& connection, const StatusCommandOptions& options) {
+  const std::string body = send_one_request(connection, {.method = "GET", .path = "/api/v1/status"},
+                                            {.attempt_timeout = 5s, .retry_timeout = 0s});
+  const json::value status = json::parse(body);
+  write_output(options.prints_json ? body
+                                   : format_status_report(status, TextStyler(options.color), options.lists_everything));
+  return status.at("health") == "healthy" ? ExitCode::kSuccess : ExitCode::kDegraded;
+}
+
+ExitCode run_admin(const ConnectionOptions& connection, const std::string& operation, const NameValuePairs& parameters,
+                   const std::string& confirmation) {
+  const HttpRequest request{.method = "POST", .path = "/api/v1/admin/" + operation, .parameters = parameters};
+  const json::value response =
+      json::parse(send_one_request(connection, request, {.attempt_timeout = 10min, .retry_timeout = 15s}));
+  if (const json::value* shards = response.as_object().if_contains("shards")) {
+    write_output(format_restore_table(shards->as_array()));
+  }
+  write_output(confirmation + '\n');
+  return ExitCode::kSuccess;
+}
+
+}  // namespace wintrail

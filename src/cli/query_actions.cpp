@@ -1,0 +1,120 @@
+// `wintrail query` and `wintrail tail`.
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "cli/client_actions.h"
+#include "cli/context_lines.h"
+#include "common/timestamp.h"
+#include "server/responses.h"
+
+namespace wintrail {
+namespace {
+
+constexpr int64_t kDefaultRangeNs = Duration(1h).count();
+
+void print_lines(const LinePrinter& printer, const std::vector<std::string>& lines) {
+  std::string text;
+  for (const std::string& line : lines) text += printer.format_line(line);
+  write_output(text);
+}
+
+LogSearch make_search(const QueryCommandOptions& options, int64_t now_ns) {
+  LogSearch search{.logql = add_word_filters(options.search.logql, options.search.words),
+                   .end_ns = options.end.empty() ? now_ns : parse_time_flag("--end", options.end, now_ns),
+                   .is_forward = options.is_forward,
+                   .limit = options.limit == 0 ? UINT64_MAX : options.limit};
+  search.start_ns = std::max(search.end_ns, INT64_MIN + kDefaultRangeNs) - kDefaultRangeNs;
+  if (!options.search.since.empty()) search.start_ns = parse_time_flag("--since", options.search.since, now_ns);
+  if (!options.start.empty()) search.start_ns = parse_time_flag("--start", options.start, now_ns);
+  if (search.start_ns >= search.end_ns) {
+    throw_failure(ErrorCode::kBadRequest, "the start, {}, is not before the end, {}", format_rfc3339(search.start_ns),
+                  format_rfc3339(search.end_ns));
+  }
+  NameValuePairs& parameters = search.other_parameters;
+  if (!options.min_positions.empty()) parameters.emplace_back("min_positions", options.min_positions);
+  if (options.allows_stale) parameters.emplace_back("allow_stale", "true");
+  if (options.allows_partial) parameters.emplace_back("allow_partial", "true");
+  if (options.shows_provenance) parameters.emplace_back("provenance", "true");
+  return search;
+}
+
+Task<> print_metric_query(ApiClient& client, const LinePrinter& printer, const QueryCommandOptions& options,
+                          LogSearch search) {
+  HttpRequest request{.method = "GET", .path = "/api/v1/query", .parameters = search.other_parameters};
+  request.parameters.emplace_back("query", search.logql);
+  const bool is_instant = options.step.empty() && options.start.empty() && options.search.since.empty();
+  request.parameters.emplace_back(is_instant ? "time" : "end", format_rfc3339(search.end_ns));
+  if (!is_instant) request.parameters.emplace_back("start", format_rfc3339(search.start_ns));
+  if (!options.step.empty()) request.parameters.emplace_back("step", options.step);
+  write_output(printer.format_series(co_await client.send_request(std::move(request), {})));
+}
+
+Task<> print_log_query(ApiClient& client, const LinePrinter& printer, LogSearch search) {
+  uint64_t line_count = 0;
+  const bool has_more = co_await read_pages(client, search, [&](const LinePage& page) {
+    line_count += page.lines.size();
+    print_lines(printer, page.lines);
+  });
+  if (has_more) {
+    print_diagnostic(fmt::format("stopped at the {} {} lines; use --limit N or --all for more",
+                                 search.is_forward ? "oldest" : "newest", format_count(line_count)));
+  } else if (line_count == 0 && isatty(STDOUT_FILENO) != 0) {
+    print_diagnostic(fmt::format("no lines match from {} to {}; --since widens the range",
+                                 format_rfc3339(search.start_ns), format_rfc3339(search.end_ns)));
+  }
+}
+
+Task<> follow_lines(ApiClient& client, const LinePrinter& printer, LogSearch search) {
+  // Following from the positions of this query leaves no gap and no overlap.
+  Positions positions;
+  std::vector<std::string> initial_lines;
+  co_await read_pages(client, search, [&](LinePage& page) {
+    positions = page.positions;
+    std::ranges::move(page.lines, std::back_inserter(initial_lines));
+  });
+  std::ranges::reverse(initial_lines);
+  print_lines(printer, initial_lines);
+  for (;;) {
+    HttpRequest request{
+        .method = "GET", .path = "/api/v1/tail", .parameters = {{"query", search.logql}, {"wait", "10s"}}};
+    if (!positions.empty()) request.parameters.emplace_back("after", format_positions(positions));
+    const LinePage page = parse_line_page(co_await client.send_request(std::move(request), {.retry_timeout = 24h}));
+    print_lines(printer, page.lines);
+    positions = page.positions;
+  }
+}
+
+}  // namespace
+
+ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOptions& options) {
+  EventLoop loop;
+  ApiClient client(loop, connection);
+  const LinePrinter printer(options.search.format, options.search.color, options.search.words);
+  const LogSearch search = make_search(options, loop.get_unix_time_ns());
+  if (!is_log_query(search.logql)) {
+    loop.run_task(print_metric_query(client, printer, options, search));
+  } else if (options.before_count > 0 || options.after_count > 0) {
+    loop.run_task(print_lines_with_context(client, printer, search, options.before_count, options.after_count));
+  } else {
+    loop.run_task(print_log_query(client, printer, search));
+  }
+  return ExitCode::kSuccess;
+}
+
+ExitCode run_tail(const ConnectionOptions& connection, const TailCommandOptions& options) {
+  if (!is_log_query(options.search.logql)) {
+    throw_failure(ErrorCode::kBadRequest, "tail needs a log query, such as '{{service=\"api\"}} |= \"timeout\"'");
+  }
+  EventLoop loop;
+  ApiClient client(loop, connection);
+  const LinePrinter printer(options.search.format, options.search.color, options.search.words);
+  LogSearch search = make_search({.search = options.search}, loop.get_unix_time_ns());
+  search.limit = options.initial_line_count;
+  // Lines stored while the first query is on its way are within its positions, so its range must cover them.
+  search.end_ns += Duration(1min).count();
+  loop.run_task(follow_lines(client, printer, search));
+  return ExitCode::kSuccess;
+}
+
+}  // namespace wintrail

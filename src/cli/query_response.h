@@ -1,0 +1,34 @@
+// The client's view of /api/v1/query and /api/v1/tail. Lines stay JSON text, so that their values stay exact.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "io/http.h"
+
+namespace wintrail {
+
+struct LinePage {
+  std::vector<std::string> lines;
+  std::string next_cursor;  // Empty on the last page.
+  Positions positions;
+  std::string missing_shards;  // A JSON array; empty if no shard is missing.
+};
+
+struct LogLine {
+  std::string timestamp;
+  std::string service;
+  std::string level;
+  std::string message;
+  // The other top-level fields, with their values as JSON text.
+  NameValuePairs fields;
+};
+
+// Both throw Failure(kInternal) for text in another format.
+LinePage parse_line_page(std::string_view body);
+LogLine parse_log_line(std::string_view json_text);
+
+}  // namespace wintrail

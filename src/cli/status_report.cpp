@@ -1,0 +1,169 @@
+#include "cli/status_report.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+#include <span>
+
+#include "common/units.h"
+
+namespace wintrail {
+namespace {
+
+namespace json = boost::json;
+
+constexpr size_t kMaxTableRows = 16;
+constexpr size_t kMaxListedNames = 8;
+
+std::string get_text(const json::value& object, std::string_view key) {
+  const json::value* value = object.as_object().if_contains(key);
+  return value != nullptr ? std::string(value->as_string()) : "";
+}
+
+uint64_t get_count(const json::value& object, std::string_view key) { return object.at(key).to_number<uint64_t>(); }
+
+bool get_flag(const json::value& object, std::string_view key) { return object.at(key).as_bool(); }
+
+Style get_health_style(std::string_view health) {
+  if (health == "healthy") return Style::kGreen;
+  return health == "degraded" ? Style::kYellow : Style::kRed;
+}
+
+std::string abbreviate_names(const std::vector<std::string>& names) {
+  const size_t listed_count = std::min(names.size(), kMaxListedNames);
+  return fmt::format("{}{}", fmt::join(std::span(names).first(listed_count), ", "),
+                     listed_count < names.size() ? fmt::format(" and {} more", names.size() - listed_count) : "");
+}
+
+// Maps each finding to the shards or nodes that it concerns, so that one cause takes one line.
+using Findings = std::map<std::string, std::vector<std::string>>;
+
+void find_shard_problems(const json::value& shard, Findings& findings) {
+  const std::string name = fmt::to_string(get_count(shard, "shard"));
+  if (!get_flag(shard, "accepts_inserts")) findings["Inserts are refused for shards"].push_back(name);
+  if (!get_flag(shard, "serves_queries")) findings["Queries fail for shards"].push_back(name);
+  if (!shard.at("retiring").as_array().empty()) findings["A replica is moving for shards"].push_back(name);
+  for (const json::value& replica : shard.at("replicas").as_array()) {
+    const std::string node = get_text(replica, "node");
+    const std::string problem = get_text(replica, "problem");
+    if (get_text(replica, "state") == "lost") findings[node + " is rebuilding shards"].push_back(name);
+    if (!problem.empty()) findings[fmt::format("{} reports \"{}\" for shards", node, problem)].push_back(name);
+  }
+}
+
+std::vector<std::string> list_problems(const json::value& status) {
+  std::vector<std::string> problems;
+  const bool has_quorum = get_flag(status, "store_quorum");
+  if (!has_quorum) problems.emplace_back("The coordination store has no quorum; start the stopped coordinators");
+  if (get_flag(status, "store_needs_restore")) {
+    problems.emplace_back("The coordination store lost data; run `wintrail admin restore-log`");
+  }
+  if (get_flag(status, "merges_paused")) problems.emplace_back("Merges are paused; run `wintrail admin merges resume`");
+  Findings findings;
+  for (const json::value& node : status.at("nodes").as_array()) {
+    if (!get_flag(node, "reachable")) {
+      findings["Unreachable nodes"].push_back(get_text(node, "name"));
+    } else if (has_quorum && !get_flag(node, "store_quorum")) {
+      findings["Nodes that cannot reach the store"].push_back(get_text(node, "name"));
+    }
+  }
+  for (const json::value& shard : status.at("shards").as_array()) find_shard_problems(shard, findings);
+  for (const auto& [finding, names] : findings)
+    problems.push_back(fmt::format("{}: {}", finding, abbreviate_names(names)));
+  return problems;
+}
+
+std::string format_summary(const json::value& status, const TextStyler& styler) {
+  const json::array& nodes = status.at("nodes").as_array();
+  const json::array& shards = status.at("shards").as_array();
+  uint64_t row_count = 0;
+  uint64_t byte_count = 0;
+  size_t healthy_count = 0;
+  for (const json::value& shard : shards) {
+    row_count += get_count(shard, "rows");
+    byte_count += get_count(shard, "bytes");
+    healthy_count += get_text(shard, "health") == "healthy";
+  }
+  const auto up_count =
+      std::ranges::count_if(nodes, [](const json::value& node) { return get_flag(node, "reachable"); });
+  const std::string health = get_text(status, "health");
+  return fmt::format(
+      "{}  {}/{} nodes up, {}/{} shards healthy, store {}\n{} lines in {} per copy; cluster {}, epoch {}\n",
+      styler.format_text(absl::AsciiStrToUpper(health), get_health_style(health)), up_count, nodes.size(),
+      healthy_count, shards.size(), get_flag(status, "store_quorum") ? "has a quorum" : "has no quorum",
+      format_count(row_count), format_byte_count(byte_count), styler.format_text(get_text(status, "cluster_id")),
+      get_count(status, "epoch"));
+}
+
+// In both kinds of row, the second cell is green if nothing is wrong.
+TableRow make_node_row(const json::value& node) {
+  TableRow row = {
+      {get_text(node, "name")}, {"down", Style::kRed}, {get_text(node, "machine")}, {get_text(node, "url")}};
+  if (!get_flag(node, "reachable")) return row;
+  row[1] = {"up", Style::kGreen};
+  if (get_text(node, "state") == "draining") row[1] = {"draining", Style::kYellow};
+  if (get_flag(node, "shutting_down")) row[1] = {"stopping", Style::kYellow};
+  const Duration uptime = std::chrono::seconds(get_count(node, "uptime_seconds"));
+  row.insert(row.end(), {{format_count(get_count(node, "replica_count"))},
+                         {format_byte_count(get_count(node, "stored_bytes"))},
+                         {format_byte_count(get_count(node, "free_disk_bytes"))},
+                         {format_duration(uptime < 1h ? uptime : std::chrono::floor<std::chrono::minutes>(uptime))},
+                         {get_text(node, "version")}});
+  return row;
+}
+
+TableCell make_replica_cell(const json::value& replica) {
+  const std::string node = get_text(replica, "node");
+  const std::string state = get_text(replica, "state");
+  if (state == "unreachable") return {node + " down", Style::kRed};
+  if (state == "starting") return {node + " starting", Style::kYellow};
+  if (state == "lost") {
+    return {fmt::format("{} rebuilding, {} left", node, format_byte_count(get_count(replica, "pending_bytes"))),
+            Style::kYellow};
+  }
+  // Replicas answer at slightly different times, so a small lag is normal.
+  const uint64_t lag = get_count(replica, "lag");
+  return lag > 3 ? TableCell{fmt::format("{} {} behind", node, lag), Style::kYellow} : TableCell{node};
+}
+
+TableRow make_shard_row(const json::value& shard) {
+  const std::string health = get_text(shard, "health");
+  TableRow row = {{fmt::to_string(get_count(shard, "shard"))},        {health, get_health_style(health)},
+                  {fmt::to_string(get_count(shard, "log_position"))}, {format_count(get_count(shard, "part_count"))},
+                  {format_count(get_count(shard, "rows"))},           {format_byte_count(get_count(shard, "bytes"))}};
+  for (const json::value& replica : shard.at("replicas").as_array()) row.push_back(make_replica_cell(replica));
+  return row;
+}
+
+std::string format_section(const TextStyler& styler, TableRow header, const json::array& items,
+                           TableRow (*make_row)(const json::value&), bool lists_everything) {
+  std::vector<TableRow> rows = {std::move(header)};
+  const bool is_abridged = !lists_everything && items.size() > kMaxTableRows;
+  for (const json::value& item : items) {
+    TableRow row = make_row(item);
+    if (!is_abridged || (row[1].style != Style::kGreen && rows.size() <= kMaxTableRows)) rows.push_back(std::move(row));
+  }
+  if (rows.size() == 1) return "";
+  const size_t omitted_count = items.size() + 1 - rows.size();
+  return fmt::format("\n{}{}", format_table(styler, rows),
+                     omitted_count > 0 ? fmt::format("({} more with --all)\n", omitted_count) : "");
+}
+
+}  // namespace
+
+std::string format_status_report(const json::value& status, const TextStyler& styler, bool lists_everything) {
+  std::string text = format_summary(status, styler);
+  const std::vector<std::string> problems = list_problems(status);
+  if (!problems.empty()) text += '\n';
+  for (const std::string& problem : problems) text += styler.format_text("! " + problem, Style::kYellow) + '\n';
+  text += format_section(
+      styler, {{"NODE"}, {"STATE"}, {"MACHINE"}, {"URL"}, {"REPLICAS"}, {"STORED"}, {"FREE"}, {"UPTIME"}, {"VERSION"}},
+      status.at("nodes").as_array(), make_node_row, lists_everything);
+  text += format_section(styler, {{"SHARD"}, {"HEALTH"}, {"POSITION"}, {"PARTS"}, {"LINES"}, {"SIZE"}, {"REPLICAS"}},
+                         status.at("shards").as_array(), make_shard_row, lists_everything);
+  return text;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,22 @@
+// Listen addresses and URLs.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace wintrail {
+
+// Takes host, host:port or a URL. The result is in lower case, without brackets, and empty if `address` is malformed.
+std::string extract_host(std::string_view address);
+// True for "localhost" and for loopback IP addresses. Resolves no name.
+bool is_loopback_host(const std::string& host);
+
+std::string get_host_name();
+// Replaces a wildcard host in `listen_address` with the host name.
+std::string make_advertised_address(const std::string& listen_address);
+// Throws Failure(kBadRequest) unless `address` is host:port, and is on loopback or `is_secured`. The message names
+// `flag` and `required_flags`.
+void check_listen_address(std::string_view flag, const std::string& address, bool is_secured,
+                          std::string_view required_flags);
+
+}  // namespace wintrail
