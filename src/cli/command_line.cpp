@@ -63,6 +63,8 @@ int run_command_line(int argument_count, const char* const* arguments) {
   app.set_version_flag("--version", "wintrail " WINTRAIL_VERSION);
   app.get_formatter()->column_width(42);
   register_client_commands(app);
+  register_cluster_commands(app);
+  register_coordinator_command(app);
   register_node_command(app);
   app.require_subcommand(1);
   try {

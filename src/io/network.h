@@ -29,6 +29,8 @@ enum class MessageType : uint8_t {
   kShardQuery = 32,
   kShardTail = 33,
   kShardMetadata = 34,
+  // coordination/
+  kProbeNodes = 48,
   // server/
   kNodeStatus = 64,
 };

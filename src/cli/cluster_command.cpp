@@ -1,0 +1,149 @@
+// The flags of `wintrail cluster`.
+#include <CLI/CLI.hpp>
+
+#include "cli/cluster_deployment.h"
+#include "cli/cluster_local.h"
+#include "cli/commands.h"
+
+namespace wintrail {
+namespace {
+
+constexpr uint32_t kMaxNodeCount = 10'000;
+constexpr uint32_t kMaxShardCount = 10'000;
+constexpr const char* kSetHelp =
+    "Set a key in a config.toml. NAME is a process, or node or coordinator for all of them. Repeatable";
+
+void set_simple_action(CLI::App& command, std::function<void()> action) {
+  set_command_action(command, [action = std::move(action)] {
+    action();
+    return ExitCode::kSuccess;
+  });
+}
+
+template <class Count>
+void add_shard_options(CLI::App& command, Count& shard_count, Count& shards_per_group, uint32_t default_shard_count) {
+  command.add_option("--shards", shard_count, "Number of shards; cannot change later")
+      ->check(CLI::Range(1U, kMaxShardCount))
+      ->default_str(std::to_string(default_shard_count));
+  command.add_option("--shards-per-group", shards_per_group, "Shards that one service spreads over; cannot change later")
+      ->check(CLI::Range(1U, kMaxShardCount))
+      ->default_str(std::to_string(ClusterMap().shards_per_group));
+}
+
+void add_set_option(CLI::App& command, std::vector<std::string>& assignments) {
+  command.add_option("--set", assignments, kSetHelp)->type_name("NAME.KEY=VALUE")->allow_extra_args(false);
+}
+
+CLI::Option* add_port_option(CLI::App& command, const std::string& name, auto& port, const std::string& help) {
+  return command.add_option(name, port, help)->check(CLI::Range(1, UINT16_MAX))->capture_default_str();
+}
+
+void register_local_commands(CLI::App& cluster) {
+  const auto options = std::make_shared<LocalClusterOptions>();
+  const auto names = std::make_shared<std::vector<std::string>>();
+  const auto add_command = [&](const std::string& name, const std::string& help) -> CLI::App& {
+    CLI::App& command = *cluster.add_subcommand(name, help)->group("On this machine");
+    command.add_option("--data-dir", options->directory, "The cluster's directory")->type_name("DIR")->required();
+    return command;
+  };
+
+  CLI::App& up = add_command("up", "Start a cluster on loopback, or restart the one in --data-dir");
+  up.add_option("--nodes", options->node_count, "Number of nodes; a larger number adds to an existing cluster")
+      ->check(CLI::Range(1U, kMaxNodeCount))
+      ->default_str("3");
+  add_shard_options(up, options->shard_count, options->shards_per_group, 4);
+  up.add_option("--machines", options->machine_count, "Failure domains to group the nodes into (default: one each)")
+      ->check(CLI::Range(1U, kMaxNodeCount));
+  up.add_option("--sites", options->site_count, "Sites to group the machines into");
+  add_port_option(up, "--base-port", options->base_port, "Port of node-0; the cluster uses 2 * nodes + 6 ports from it")
+      ->default_str("3100");
+  up.add_flag("--secure", options->is_secured, "Use TLS and tokens, as on real machines");
+  up.add_flag("--detach", options->detaches, "Return when every shard takes inserts, and leave the cluster running");
+  add_duration_option(up, "--timeout", options->timeout, "How long to wait for that");
+  add_set_option(up, options->assignments);
+  up.add_option("NODE_FLAGS", options->node_flags, "After --: flags of `wintrail node`, kept for later starts");
+  set_simple_action(up, [options] { run_cluster_up(*options); });
+
+  CLI::App& start = add_command("start", "Start stopped processes again, in the background");
+  start.add_option("NAME", *names, "Such as node-0 or coordinator-2")->required();
+  set_simple_action(start, [options, names] { run_cluster_start(options->directory, *names); });
+
+  CLI::App& stop = add_command("stop", "Stop processes gracefully");
+  stop.add_option("NAME", *names, "Such as node-0 or coordinator-2")->required();
+  set_simple_action(stop, [options, names] { run_cluster_stop(options->directory, *names); });
+
+  set_simple_action(add_command("down", "Stop every process"), [options] { run_cluster_stop(options->directory, {}); });
+}
+
+void add_node_location_options(CLI::App& command, DeploymentOptions& options) {
+  command.add_option("--hosts", options.hosts, "DNS names or IP addresses of the machines")->delimiter(',')->required();
+  command.add_option("--sites", options.sites, "The site of each host")->delimiter(',');
+  command.add_option("--nodes-per-host", options.nodes_per_host, "Nodes on each machine")
+      ->check(CLI::Range(1, 100))
+      ->capture_default_str();
+  add_port_option(command, "--port", options.port, "Client port of a machine's first node");
+  add_port_option(command, "--peer-port", options.peer_port, "Peer port of a machine's first node");
+}
+
+void add_store_port_options(CLI::App& command, DeploymentOptions& options) {
+  add_port_option(command, "--store-port", options.store_port, "Port at which nodes reach a coordinator");
+  add_port_option(command, "--store-peer-port", options.store_peer_port, "Port at which coordinators reach each other");
+}
+
+void register_deployment_commands(CLI::App& cluster) {
+  const auto options = std::make_shared<DeploymentOptions>();
+  const auto add_command = [&](const std::string& name, const std::string& help) -> CLI::App& {
+    CLI::App& command = *cluster.add_subcommand(name, help)->group("On real machines");
+    if (name == "init") add_config_option(command);
+    command.add_option("--config-dir", options->directory, "Directory of the cluster's configuration and credentials")
+        ->type_name("DIR")
+        ->required();
+    return command;
+  };
+
+  CLI::App& init = add_command("init", "Create credentials and one configuration directory for each process");
+  add_node_location_options(init, *options);
+  add_shard_options(init, options->shard_count, options->shards_per_group, options->shard_count);
+  CLI::Option* coordinator_hosts =
+      init.add_option("--coordinator-hosts", options->coordinator_hosts, "Three hosts (default: the first of each site)")
+          ->delimiter(',');
+  add_store_port_options(init, *options);
+  init.add_option("--store-endpoints", options->store_endpoints, "URLs of an etcd that you run, instead of coordinators")
+      ->delimiter(',')
+      ->excludes(coordinator_hosts);
+  init.add_option("--data-root", options->data_root, "Parent of the data directories on the machines")->capture_default_str();
+  add_set_option(init, options->assignments);
+  set_simple_action(init, [options] { initialize_deployment(*options); });
+
+  set_simple_action(add_command("bootstrap", "Create the store and the shards, once the coordinators run"), [options] {
+    ClusterConfiguration configuration(options->directory);
+    EventLoop loop;
+    bootstrap_cluster(loop, configuration);
+    fmt::print("Created {} shards.\n", configuration.get_settings().shard_count);
+  });
+
+  CLI::App& add_node = add_command("add-node", "Create configuration directories for more nodes");
+  add_node_location_options(add_node, *options);
+  set_simple_action(add_node, [options] { add_deployment_nodes(*options); });
+
+  const auto coordinator_name = std::make_shared<std::string>();
+  CLI::App& replace = add_command("replace-coordinator", "Move a dead coordinator to another address");
+  replace.add_option("NAME", *coordinator_name, "Such as coordinator-2")->required();
+  replace.add_option("--host", options->hosts, "Its new machine")->expected(1)->allow_extra_args(false)->required();
+  add_store_port_options(replace, *options);
+  set_simple_action(replace, [options, coordinator_name] { replace_deployment_coordinator(*options, *coordinator_name); });
+
+  set_simple_action(add_command("refresh-credentials", "Renew every certificate, and copy tokens.toml to every node's directory"),
+                    [options] { ClusterConfiguration(options->directory).refresh_credentials(); });
+}
+
+}  // namespace
+
+void register_cluster_commands(CLI::App& parent) {
+  CLI::App& cluster = *parent.add_subcommand("cluster", "Create and start a cluster, on this machine or on many");
+  cluster.require_subcommand(1);
+  register_local_commands(cluster);
+  register_deployment_commands(cluster);
+}
+
+}  // namespace wintrail

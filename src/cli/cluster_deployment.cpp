@@ -1,0 +1,197 @@
+#include "cli/cluster_deployment.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "coordination/cluster_directory.h"
+#include "coordination/etcd_store.h"
+#include "coordination/placement.h"
+#include "coordination/store_recovery.h"
+#include "io/http_client.h"
+#include "io/socket.h"
+#include "server/addresses.h"
+
+namespace wintrail {
+namespace {
+
+// Returns the name in the one spelling that the cluster map and certificates use.
+std::string normalize_host(const std::string& host) {
+  const bool is_ipv6 = std::ranges::count(host, ':') > 1;
+  const auto is_valid = [&](char character) {
+    return absl::ascii_isalnum(character) || character == '.' || character == '-' || character == '_' ||
+           (is_ipv6 && character == ':');
+  };
+  if (host.empty() || !std::ranges::all_of(host, is_valid)) {
+    throw_failure(ErrorCode::kBadRequest, "invalid host \"{}\": expected a DNS name or an IP address, without a port",
+                  host);
+  }
+  return absl::AsciiStrToLower(host);
+}
+
+std::vector<ProcessLocation> list_machines(const DeploymentOptions& options) {
+  if (!options.sites.empty() && options.sites.size() != options.hosts.size()) {
+    throw_failure(ErrorCode::kBadRequest, "--sites has {} elements, but needs one for each of the {} hosts",
+                  options.sites.size(), options.hosts.size());
+  }
+  std::vector<ProcessLocation> machines;
+  for (size_t index = 0; index < options.hosts.size(); ++index) {
+    const std::string host = normalize_host(options.hosts[index]);
+    if (std::ranges::count(machines, host, &ProcessLocation::host) > 0) {
+      throw_failure(ErrorCode::kBadRequest, "--hosts lists {} twice; use --nodes-per-host", host);
+    }
+    machines.push_back({host, host, options.sites.empty() ? "" : options.sites[index]});
+  }
+  return machines;
+}
+
+// By default the first host of each site, then the first of the others.
+std::vector<std::string> select_coordinator_hosts(const DeploymentOptions& options,
+                                                  const std::vector<ProcessLocation>& machines) {
+  std::vector<std::string> hosts;
+  hosts.reserve(kCoordinatorCount);
+  for (const std::string& host : options.coordinator_hosts) hosts.push_back(normalize_host(host));
+  if (hosts.empty()) {
+    std::set<std::string> sites;
+    for (const ProcessLocation& machine : machines) {
+      const auto offset = sites.insert(machine.site).second ? std::ssize(sites) - 1 : std::ssize(hosts);
+      hosts.insert(hosts.begin() + offset, machine.host);
+    }
+    hosts.resize(kCoordinatorCount);
+  }
+  if (hosts.size() != kCoordinatorCount || std::set(hosts.begin(), hosts.end()).size() != kCoordinatorCount) {
+    throw_failure(ErrorCode::kBadRequest, "--coordinator-hosts needs {} different hosts", kCoordinatorCount);
+  }
+  return hosts;
+}
+
+void print_process(const ClusterConfiguration& configuration, const std::string& name) {
+  fmt::print("{}/{}  ->  {}\n", configuration.get_directory(), name,
+             extract_host(configuration.read_process(name).record.url));
+}
+
+// Gives each new node the first ports from options.port and options.peer_port that its host has not used.
+std::vector<std::string> add_nodes(ClusterConfiguration& configuration, const DeploymentOptions& options,
+                                   const std::vector<ProcessLocation>& machines) {
+  std::set<std::pair<std::string, uint16_t>> used_ports;
+  for (const std::string& name : configuration.list_process_names()) {
+    const ProcessConfiguration process = configuration.read_process(name);
+    for (const std::string& address : {process.listen_address, process.peer_listen_address}) {
+      used_ports.emplace(extract_host(process.record.url), parse_host_and_port(address).port);
+    }
+  }
+  const auto allocate_port = [&](const std::string& host, uint16_t port) {
+    while (port != 0 && !used_ports.emplace(host, port).second) ++port;
+    if (port == 0) throw_failure(ErrorCode::kBadRequest, "{} needs a port above 65535", host);
+    return port;
+  };
+  std::vector<std::string> names;
+  for (ProcessLocation location : machines) {
+    for (uint32_t count = 0; count < options.nodes_per_host; ++count) {
+      location.port = allocate_port(location.host, options.port);
+      location.peer_port = allocate_port(location.host, options.peer_port);
+      names.push_back(configuration.add_node(location));
+    }
+  }
+  return names;
+}
+
+ClusterMap make_initial_map(const ClusterConfiguration& configuration) {
+  const ClusterSettings& settings = configuration.get_settings();
+  ClusterMap map{.shards_per_group = settings.shards_per_group};
+  if (!absl::SimpleHexAtoi(settings.cluster_id, &map.cluster_id.value) || settings.shard_count == 0 ||
+      settings.shards_per_group == 0) {
+    throw_failure(ErrorCode::kBadRequest,
+                  "cluster.toml needs a hexadecimal cluster_id, and shards and shards_per_group above 0");
+  }
+  for (const std::string& name : settings.node_names) map.nodes.push_back(configuration.read_process(name).record);
+  place_shards(map, settings.shard_count);
+  return map;
+}
+
+}  // namespace
+
+void initialize_deployment(const DeploymentOptions& options) {
+  const std::vector<ProcessLocation> machines = list_machines(options);
+  if (machines.size() < kCoordinatorCount) {
+    throw_failure(ErrorCode::kBadRequest, "a shard's 3 replicas need 3 machines, but --hosts lists {}",
+                  machines.size());
+  }
+  if (std::filesystem::exists(options.directory) && !std::filesystem::is_empty(options.directory)) {
+    throw_failure(ErrorCode::kBadRequest, "--config-dir {} is not empty", options.directory);
+  }
+  const std::vector<std::string> coordinator_hosts =
+      options.store_endpoints.empty() ? select_coordinator_hosts(options, machines) : std::vector<std::string>();
+  ClusterSettings settings{.shard_count = options.shard_count,
+                           .shards_per_group = options.shards_per_group,
+                           .data_root = std::filesystem::absolute(options.data_root)};
+  if (!options.store_endpoints.empty()) {
+    settings.node_defaults["store_endpoints"] = fmt::format("{}", fmt::join(options.store_endpoints, ","));
+  }
+  absl::Cleanup remove_partial_output = [&] {
+    std::error_code ignored_error;
+    std::filesystem::remove_all(options.directory, ignored_error);
+  };
+  ClusterConfiguration configuration(options.directory, std::move(settings));
+  for (const std::string& host : coordinator_hosts) {
+    configuration.add_coordinator({.host = host, .port = options.store_port, .peer_port = options.store_peer_port});
+  }
+  add_nodes(configuration, options, machines);
+  configuration.apply_assignments(options.assignments);
+  configuration.save_settings();
+  std::move(remove_partial_output).Cancel();
+
+  fmt::print("Created cluster {}. Copy each directory to its host:\n", configuration.get_settings().cluster_id);
+  for (const std::string& name : configuration.list_process_names()) print_process(configuration, name);
+  fmt::print("Start the processes, then run once: wintrail cluster bootstrap --config-dir {}\n", options.directory);
+}
+
+void add_deployment_nodes(const DeploymentOptions& options) {
+  ClusterConfiguration configuration(options.directory);
+  const std::vector<ProcessLocation> machines = list_machines(options);
+  const bool has_sites =
+      !configuration.read_process(configuration.get_settings().node_names.front()).record.site.empty();
+  if (has_sites && options.sites.empty()) throw_failure(ErrorCode::kBadRequest, "this cluster has sites: give --sites");
+  const std::vector<std::string> names = add_nodes(configuration, options, machines);
+  configuration.save_settings();
+  for (const std::string& name : names) print_process(configuration, name);
+  fmt::print("Copy each directory to its host and start the node, then run: wintrail admin rebalance\n");
+}
+
+void replace_deployment_coordinator(const DeploymentOptions& options, const std::string& name) {
+  ClusterConfiguration configuration(options.directory);
+  configuration.relocate_coordinator(
+      name,
+      {.host = normalize_host(options.hosts.at(0)), .port = options.store_port, .peer_port = options.store_peer_port});
+  print_process(configuration, name);
+  fmt::print(
+      "Copy it to its host and start it. Then copy every other config.toml again and restart those processes "
+      "one at a time, so that they use the new address.\n");
+}
+
+std::unique_ptr<HttpClient> make_store_client(EventLoop& loop, const ClusterConfiguration& configuration) {
+  const TlsOptions tls = configuration.read_process(configuration.get_settings().node_names.front()).store_tls;
+  const bool has_tls_files = !tls.ca_file.empty() || !tls.certificate_file.empty();
+  return make_http_client(loop, {.tls = has_tls_files ? make_client_tls_context(tls) : nullptr});
+}
+
+void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration) {
+  ClusterSettings& settings = configuration.get_settings();
+  if (settings.is_bootstrapped) {
+    throw_failure(ErrorCode::kConflict,
+                  "this cluster has been bootstrapped; if its store is lost, run `wintrail admin restore-log`");
+  }
+  ClusterMap map = make_initial_map(configuration);
+  const std::unique_ptr<HttpClient> http_client = make_store_client(loop, configuration);
+  const std::vector<std::string> endpoints = configuration.list_store_endpoints();
+  loop.run_task(ensure_store_exists(loop, *http_client, endpoints, EmptyMemberRule::kAll)).throw_if_error();
+  EtcdStore store(loop, *http_client,
+                  {endpoints, configuration.read_process(settings.node_names.front()).store_prefix});
+  loop.run_task(initialize_cluster(store, std::move(map))).throw_if_error();
+  settings.is_bootstrapped = true;
+  configuration.save_settings();
+}
+
+}  // namespace wintrail

@@ -1,0 +1,303 @@
+#include "cli/cluster_local.h"
+
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <boost/json.hpp>
+#include <csignal>
+#include <filesystem>
+#include <set>
+
+#include "cli/cluster_deployment.h"
+#include "cli/cluster_processes.h"
+#include "coordination/etcd_protocol.h"
+#include "coordination/store_recovery.h"
+#include "io/async.h"
+#include "io/http_client.h"
+#include "io/posix_file_system.h"
+#include "io/socket.h"
+
+namespace wintrail {
+namespace {
+
+constexpr const char* kHost = "127.0.0.1";
+constexpr uint32_t kDefaultNodeCount = 3;
+constexpr uint32_t kDefaultShardCount = 4;
+constexpr uint16_t kDefaultBasePort = 3100;
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kStatusTimeout = 10s;
+// Once every shard takes inserts, the remaining replicas get this long to become active too.
+constexpr Duration kSettleTimeout = 5s;
+// A node that has no cluster map does not listen until it reaches the store.
+constexpr Duration kListenTimeout = 5s;
+
+std::string resolve_directory(const std::string& directory) {
+  std::string path = std::filesystem::weakly_canonical(std::filesystem::absolute(directory));
+  if (path.size() > 1 && path.ends_with('/')) path.pop_back();
+  return path;
+}
+
+ClusterConfiguration load_configuration(const std::string& directory) {
+  if (!ClusterConfiguration::is_present(directory + "/config")) {
+    throw_failure(ErrorCode::kBadRequest, "{} holds no cluster; create one with `wintrail cluster up`", directory);
+  }
+  return ClusterConfiguration(directory + "/config");
+}
+
+uint16_t check_port(uint32_t port) {
+  if (port > UINT16_MAX) throw_failure(ErrorCode::kBadRequest, "the cluster needs port {}; lower --base-port", port);
+  return static_cast<uint16_t>(port);
+}
+
+void add_local_node(ClusterConfiguration& configuration, const LocalClusterOptions& options, uint32_t port,
+                    uint32_t peer_port) {
+  const size_t index = configuration.get_settings().node_names.size();
+  const size_t machine = options.machine_count ? index % *options.machine_count : index;
+  configuration.add_node({.host = kHost,
+                          .machine = fmt::format("machine-{}", machine),
+                          .site = options.site_count == 0 ? "" : fmt::format("site-{}", machine % options.site_count),
+                          .port = check_port(port),
+                          .peer_port = check_port(peer_port)});
+}
+
+// From the base port: the nodes' client ports, their peer ports, the coordinators' client ports, their peer ports.
+ClusterConfiguration create_configuration(const std::string& directory, const LocalClusterOptions& options) {
+  const uint32_t node_count = options.node_count.value_or(std::max(kDefaultNodeCount, options.machine_count.value_or(0)));
+  const uint32_t machine_count = std::min(node_count, options.machine_count.value_or(node_count));
+  if (machine_count < kCoordinatorCount) {
+    throw_failure(ErrorCode::kBadRequest,
+                  "a shard's 3 replicas need 3 machines, so --nodes and --machines must be at least 3, not {}", machine_count);
+  }
+  const uint32_t base_port = options.base_port.value_or(kDefaultBasePort);
+  const uint32_t store_port = base_port + (2 * node_count);
+  check_port(store_port + (2 * kCoordinatorCount) - 1);
+  // Fresh identities on old data would only be refused later, one process at a time.
+  if (std::filesystem::exists(directory + "/node-0")) {
+    throw_failure(ErrorCode::kBadRequest, "{0} has data directories, but {0}/config/cluster.toml is missing", directory);
+  }
+  ClusterConfiguration configuration(directory + "/config",
+                                     {.shard_count = options.shard_count.value_or(kDefaultShardCount),
+                                      .shards_per_group = options.shards_per_group.value_or(ClusterMap().shards_per_group),
+                                      .is_secured = options.is_secured,
+                                      .data_root = "../.."});
+  for (uint32_t index = 0; index < kCoordinatorCount; ++index) {
+    configuration.add_coordinator({.host = kHost,
+                                   .port = check_port(store_port + index),
+                                   .peer_port = check_port(store_port + kCoordinatorCount + index)});
+  }
+  for (uint32_t index = 0; index < node_count; ++index) {
+    add_local_node(configuration, options, base_port + index, base_port + node_count + index);
+  }
+  return configuration;
+}
+
+template <class T>
+void check_unchanged(std::string_view flag, std::optional<T> value, T current_value) {
+  if (value && *value != current_value) {
+    throw_failure(ErrorCode::kBadRequest, "this cluster was created with {} {}, which cannot change", flag, current_value);
+  }
+}
+
+// Further nodes take the ports after the last one in use.
+ClusterConfiguration extend_configuration(const std::string& directory, const LocalClusterOptions& options) {
+  ClusterConfiguration configuration = load_configuration(directory);
+  const ClusterSettings& settings = configuration.get_settings();
+  const auto get_port = [](const std::string& address) { return parse_host_and_port(address).port; };
+  check_unchanged("--shards", options.shard_count, settings.shard_count);
+  check_unchanged("--shards-per-group", options.shards_per_group, settings.shards_per_group);
+  check_unchanged("--base-port", options.base_port, get_port(configuration.read_process("node-0").listen_address));
+  check_unchanged("--secure", options.is_secured ? std::optional(true) : std::nullopt, settings.is_secured);
+  if (options.node_count.value_or(UINT32_MAX) < settings.node_names.size()) {
+    throw_failure(ErrorCode::kBadRequest, "this cluster has {} nodes; --nodes can only add more", settings.node_names.size());
+  }
+  uint32_t last_port = 0;
+  for (const std::string& name : configuration.list_process_names()) {
+    last_port = std::max<uint32_t>(last_port, get_port(configuration.read_process(name).peer_listen_address));
+  }
+  for (; settings.node_names.size() < options.node_count.value_or(0); last_port += 2) {
+    add_local_node(configuration, options, last_port + 1, last_port + 2);
+  }
+  return configuration;
+}
+
+Task<> wait_until_listening(EventLoop& loop, const LocalProcesses& processes, ProcessConfiguration process,
+                            TimePoint deadline) {
+  while (loop.get_time() < deadline) {
+    processes.check_running({process.record.name});
+    try {
+      co_await connect_socket(loop, parse_host_and_port(process.listen_address), deadline);
+      co_return;
+    } catch (const Failure&) {  // NOLINT(bugprone-empty-catch): not listening yet.
+    }
+    co_await sleep_for(loop, kPollInterval / 5);
+  }
+}
+
+struct Readiness {
+  size_t refusing_shard_count = 0;
+  bool is_settled = true;
+  bool needs_restore = false;
+};
+
+Readiness read_readiness(const boost::json::object& status, size_t node_count) {
+  Readiness readiness{.is_settled = etcd::get_array(status, "nodes").size() >= node_count,
+                      .needs_restore = etcd::get_flag(status, "store_needs_restore")};
+  for (const boost::json::value& node : etcd::get_array(status, "nodes")) {
+    readiness.is_settled &= etcd::get_flag(etcd::require_object(node), "reachable");
+  }
+  for (const boost::json::value& value : etcd::get_array(status, "shards")) {
+    const boost::json::object& shard = etcd::require_object(value);
+    readiness.refusing_shard_count += !etcd::get_flag(shard, "accepts_inserts");
+    for (const boost::json::value& replica : etcd::get_array(shard, "replicas")) {
+      readiness.is_settled &= etcd::get_text(etcd::require_object(replica), "state") == "active";
+      readiness.needs_restore |= etcd::get_text(replica.get_object(), "problem").find("restore-log") != std::string::npos;
+    }
+  }
+  return readiness;
+}
+
+// Yields true when every shard takes inserts, or false if that needs restore-log.
+Task<bool> wait_until_ready(EventLoop& loop, const ClusterConfiguration& configuration, const LocalProcesses& processes,
+                            std::vector<std::string> started_names, Duration timeout) {
+  const TimePoint deadline = loop.get_time() + timeout;
+  const std::vector<std::string>& node_names = configuration.get_settings().node_names;
+  const std::unique_ptr<HttpClient> store_client = make_store_client(loop, configuration);
+  const std::unique_ptr<HttpClient> client = make_http_client(
+      loop, {.tls = configuration.get_settings().is_secured
+                        ? make_client_tls_context({.ca_file = configuration.get_directory() + "/ca.pem"})
+                        : nullptr});
+  HttpRequest request{.method = "GET", .path = "/api/v1/status"};
+  if (const std::string secret = configuration.read_admin_secret(); !secret.empty()) {
+    request.headers.emplace_back("authorization", "Bearer " + secret);
+  }
+  TimePoint settle_deadline = kNoDeadline;
+  for (size_t attempt = 0;; ++attempt) {
+    processes.check_running(started_names);
+    const TimePoint start_time = loop.get_time();
+    const std::string url = configuration.read_process(node_names[attempt % node_names.size()]).direct_url;
+    const Result<HttpResponse> response = co_await client->send_request(url, request, kStatusTimeout);
+    const auto readiness = capture_failure([&] { return read_readiness(etcd::parse_response(*response), node_names.size()); });
+    if (readiness && (readiness->refusing_shard_count == 0 || readiness->needs_restore)) {
+      settle_deadline = std::min(settle_deadline, loop.get_time() + kSettleTimeout);
+      if (readiness->is_settled || loop.get_time() >= settle_deadline) co_return !readiness->needs_restore;
+    } else if (attempt % 20 == 19 && co_await is_store_lost(loop, *store_client, configuration.list_store_endpoints())) {
+      co_return false;
+    }
+    if (loop.get_time() >= deadline) {
+      throw_failure(ErrorCode::kTimeout, "the cluster is not ready after {:.0f} s: {}", convert_to_seconds(timeout),
+                    readiness ? fmt::format("{} shards refuse inserts", readiness->refusing_shard_count)
+                              : readiness.get_error().message);
+    }
+    // A status request costs a message to every node, so a large cluster is asked less often.
+    co_await sleep_for(loop, std::max(kPollInterval, std::min<Duration>(loop.get_time() - start_time, 1s)));
+  }
+}
+
+void start_and_wait(EventLoop& loop, const ClusterConfiguration& configuration, LocalProcesses& processes,
+                    const std::vector<std::string>& names, std::vector<std::string>& started_names) {
+  const std::vector<std::string> new_names = processes.start_processes(names);
+  started_names.insert(started_names.end(), new_names.begin(), new_names.end());
+  const TimePoint deadline = loop.get_time() + kListenTimeout;
+  for (const std::string& name : new_names) {
+    loop.run_task(wait_until_listening(loop, processes, configuration.read_process(name), deadline));
+  }
+}
+
+// Nodes first, so that they can finish their inserts.
+void stop_cluster(const ClusterConfiguration& configuration, LocalProcesses& processes) {
+  processes.stop_processes(configuration.get_settings().node_names);
+  processes.stop_processes(configuration.get_settings().coordinator_names);
+}
+
+void print_summary(const std::string& directory, const ClusterConfiguration& configuration, bool takes_inserts) {
+  const ClusterSettings& settings = configuration.get_settings();
+  const std::string url = configuration.read_process(settings.node_names.front()).direct_url;
+  fmt::print("{} nodes with {} shards are up at {}; {}/cluster.json lists the processes.\n", settings.node_names.size(),
+             settings.shard_count, url, directory);
+  if (settings.is_secured) fmt::print("Clients need {0}/config/ca.pem and a token, such as {0}/config/admin.token.\n", directory);
+  if (!takes_inserts) {
+    fmt::print(stderr, "The coordination store is lost or rolled back. Inserts are refused until you run:\n"
+               "  wintrail admin restore-log --url {}\n", url);
+  }
+  std::fflush(stdout);
+}
+
+}  // namespace
+
+void run_cluster_up(const LocalClusterOptions& options) {
+  const std::string directory = resolve_directory(options.directory);
+  const bool is_new = !ClusterConfiguration::is_present(directory + "/config");
+  ClusterConfiguration configuration =
+      is_new ? create_configuration(directory, options) : extend_configuration(directory, options);
+  ClusterSettings& settings = configuration.get_settings();
+  configuration.apply_assignments(options.assignments);
+  const std::vector<std::string> previous_node_flags = settings.node_flags;
+  if (!options.node_flags.empty()) settings.node_flags = options.node_flags;
+  configuration.save_settings();
+
+  EventLoop loop;
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) loop.set_signal_handler(signal_number, [&loop] { loop.stop_loop(); });
+  LocalProcesses processes(loop, directory, configuration);
+  std::vector<std::string> started_names;
+  const Status status = capture_failure([&] {
+    start_and_wait(loop, configuration, processes, settings.coordinator_names, started_names);
+    if (!settings.is_bootstrapped) bootstrap_cluster(loop, configuration);
+    start_and_wait(loop, configuration, processes, settings.node_names, started_names);
+    print_summary(directory, configuration,
+                  loop.run_task(wait_until_ready(loop, configuration, processes, started_names, options.timeout)));
+  });
+  if (!status) {
+    // Leaves nothing behind that would make the corrected command fail.
+    const bool was_down = std::ranges::none_of(configuration.list_process_names(), [&](const std::string& name) {
+      return processes.is_running(name) && std::ranges::count(started_names, name) == 0;
+    });
+    if (is_new || was_down) stop_cluster(configuration, processes);
+    settings.node_flags = previous_node_flags;
+    configuration.save_settings();
+    if (is_new && !settings.is_bootstrapped) {
+      for (const std::string& name : settings.coordinator_names) std::filesystem::remove_all(directory + "/" + name);
+      std::filesystem::remove_all(configuration.get_directory());
+      std::filesystem::remove(directory + "/cluster.json");
+    }
+    status.throw_if_error();
+  }
+  if (options.detaches) return;
+
+  fmt::print("Press Ctrl-C to stop the cluster.\n");
+  std::fflush(stdout);
+  // Ends with the last child, as after `cluster down`.
+  loop.set_signal_handler(SIGCHLD, [&] {
+    while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
+    const LocalProcesses current_processes(loop, directory, configuration);
+    if (std::ranges::none_of(configuration.list_process_names(),
+                             [&](const std::string& name) { return current_processes.is_running(name); })) {
+      loop.stop_loop();
+    }
+  });
+  loop.run_loop();
+  stop_cluster(load_configuration(directory), processes);
+}
+
+void run_cluster_start(const std::string& directory, const std::vector<std::string>& names) {
+  const std::string canonical_directory = resolve_directory(directory);
+  const ClusterConfiguration configuration = load_configuration(canonical_directory);
+  EventLoop loop;
+  LocalProcesses processes(loop, canonical_directory, configuration);
+  std::vector<std::string> started_names;
+  start_and_wait(loop, configuration, processes, names, started_names);
+  for (const std::string& name : names) {
+    fmt::print("{} {}.\n", name, std::ranges::count(started_names, name) > 0 ? "has started" : "is already running");
+  }
+}
+
+void run_cluster_stop(const std::string& directory, const std::vector<std::string>& names) {
+  const std::string canonical_directory = resolve_directory(directory);
+  const ClusterConfiguration configuration = load_configuration(canonical_directory);
+  // Refuses an unknown name.
+  for (const std::string& name : names) configuration.read_process(name);
+  EventLoop loop;
+  LocalProcesses processes(loop, canonical_directory, configuration);
+  names.empty() ? stop_cluster(configuration, processes) : processes.stop_processes(names);
+}
+
+}  // namespace wintrail

@@ -1,0 +1,69 @@
+// The flags of `wintrail coordinator`.
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.h"
+#include "coordination/supervisor.h"
+#include "io/url.h"
+#include "server/addresses.h"
+
+namespace wintrail {
+namespace {
+
+void check_tls_files(const TlsOptions& tls) {
+  if (tls.ca_file.empty() != tls.certificate_file.empty() || tls.ca_file.empty() != tls.key_file.empty()) {
+    throw_failure(ErrorCode::kBadRequest, "--tls-ca-file, --tls-cert-file and --tls-key-file must be given together");
+  }
+}
+
+SupervisorOptions complete_supervisor_options(SupervisorOptions options) {
+  check_tls_files(options.tls);
+  for (const std::string& endpoint : options.endpoints) parse_base_url(endpoint);
+  constexpr std::string_view kTlsFlags = "--tls-ca-file, --tls-cert-file and --tls-key-file";
+  check_listen_address("--listen", options.listen_address, options.uses_tls(), kTlsFlags);
+  check_listen_address("--peer-listen", options.peer_listen_address, options.uses_tls(), kTlsFlags);
+  if (options.name.empty() || options.name.find_first_of(",=") != std::string::npos) {
+    throw_failure(ErrorCode::kBadRequest,
+                  "invalid --name \"{}\": it must not be empty or contain , or =", options.name);
+  }
+  if (options.advertised_url.empty())
+    options.advertised_url = options.make_url(make_advertised_address(options.listen_address));
+  if (options.advertised_peer_address.empty()) {
+    options.advertised_peer_address = make_advertised_address(options.peer_listen_address);
+  }
+  parse_base_url(options.advertised_url);
+  return options;
+}
+
+}  // namespace
+
+void register_coordinator_command(CLI::App& parent) {
+  const auto options = std::make_shared<SupervisorOptions>();
+  CLI::App& command = *parent.add_subcommand("coordinator", "Run and supervise one member of the coordination store");
+  add_config_option(command);
+  command.add_option("--name", options->name, "Name of the member; a replacement keeps it")->required();
+  add_cluster_id_option(command, options->cluster_id)->required();
+  command.add_option("--data-dir", options->data_directory, "Directory of this member's data")->required();
+  command.add_option("--listen", options->listen_address, "IP:port for nodes")->capture_default_str();
+  command.add_option("--advertise-url", options->advertised_url, "URL at which nodes reach this member");
+  command.add_option("--peer-listen", options->peer_listen_address, "IP:port for other members")->capture_default_str();
+  command.add_option("--peer-advertise", options->advertised_peer_address, "host:port that other members dial");
+  command.add_option("--store-endpoints", options->endpoints, "URLs of all members, this one included")
+      ->delimiter(',')
+      ->required();
+  command.add_option("--tls-ca-file", options->tls.ca_file, "The cluster's certificate authority");
+  command.add_option("--tls-cert-file", options->tls.certificate_file, "This member's certificate");
+  command.add_option("--tls-key-file", options->tls.key_file, "Its private key");
+  command.add_option("--etcd-program", options->etcd_program, "The etcd executable")->capture_default_str();
+  command.add_option("--etcd-threads", options->etcd_thread_count, "Cores that etcd may use")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command.add_option("--etcd-flag", options->etcd_flags,
+                     "Passed to etcd, as in --etcd-flag=--log-level=info. Repeatable");
+  set_command_action(command, [options] {
+    EventLoop loop;
+    run_supervisor(loop, complete_supervisor_options(*options));
+    return ExitCode::kSuccess;
+  });
+}
+
+}  // namespace wintrail

@@ -1,0 +1,33 @@
+// What a supervisor serves on its member's client address while its data directory is empty: the other side of
+// store_recovery.h. Requests meant for etcd are refused at once, so that clients move on to another member.
+#pragma once
+
+#include <optional>
+
+#include "coordination/etcd_command.h"
+#include "io/async.h"
+#include "io/http_server.h"
+
+namespace wintrail {
+
+class EmptyMemberServer {
+ public:
+  // `options` must outlive the server.
+  EmptyMemberServer(EventLoop& loop, const SupervisorOptions& options);
+
+  // Yields the store that this member was told to form, or std::nullopt at `deadline`. After the former, the address
+  // is free again.
+  Task<std::optional<InitialCluster>> wait_for_formation(TimePoint deadline);
+
+ private:
+  Task<HttpResponse> handle_request(HttpRequest request);
+  InitialCluster parse_formation(std::string body) const;
+
+  Runtime& runtime_;
+  const SupervisorOptions& options_;
+  std::optional<InitialCluster> formation_;
+  Signal accepted_;
+  std::unique_ptr<HttpServer> server_;
+};
+
+}  // namespace wintrail

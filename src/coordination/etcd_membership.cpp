@@ -1,0 +1,68 @@
+#include "coordination/etcd_membership.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <boost/json/serialize.hpp>
+#include <boost/json/value.hpp>
+
+namespace wintrail::etcd {
+namespace {
+
+std::string get_first_url(const boost::json::object& member, std::string_view name) {
+  const boost::json::array& urls = get_array(member, name);
+  return urls.empty() || !urls[0].is_string() ? "" : urls[0].get_string().c_str();
+}
+
+Task<std::vector<MemberRecord>> call_cluster(HttpClient& http_client, std::string endpoint, std::string_view path,
+                                             boost::json::object request) {
+  const boost::json::object response =
+      *co_await call_member(http_client, endpoint, {path, boost::json::serialize(request), true}, kMembershipTimeout);
+  std::vector<MemberRecord> members;
+  for (const boost::json::value& value : get_array(response, "members")) {
+    const boost::json::object& member = require_object(value);
+    members.push_back({get_integer(member, "ID"), get_text(member, "name"), get_first_url(member, "peerURLs"),
+                       get_first_url(member, "clientURLs"), get_flag(member, "isLearner")});
+  }
+  co_return members;
+}
+
+uint64_t get_member_id(const boost::json::object& response) {
+  return get_integer(get_object(response, "header"), "member_id");
+}
+
+}  // namespace
+
+Task<std::vector<MemberRecord>> list_members(HttpClient& http_client, std::string endpoint) {
+  return call_cluster(http_client, std::move(endpoint), "/v3/cluster/member/list", {});
+}
+
+Task<std::vector<MemberRecord>> add_learner(HttpClient& http_client, std::string endpoint, std::string peer_url) {
+  boost::json::array peer_urls;
+  peer_urls.emplace_back(peer_url);
+  return call_cluster(http_client, std::move(endpoint), "/v3/cluster/member/add",
+                      {{"peerURLs", std::move(peer_urls)}, {"isLearner", true}});
+}
+
+Task<> remove_member(HttpClient& http_client, std::string endpoint, uint64_t id) {
+  co_await call_cluster(http_client, endpoint, "/v3/cluster/member/remove", {{"ID", std::to_string(id)}});
+}
+
+Task<> promote_learner(HttpClient& http_client, std::string endpoint, uint64_t id) {
+  co_await call_cluster(http_client, endpoint, "/v3/cluster/member/promote", {{"ID", std::to_string(id)}});
+}
+
+Task<bool> has_diverged(HttpClient& http_client, std::string local_endpoint, std::vector<std::string> endpoints,
+                        std::string key) {
+  const Call read{kRangePath, fmt::format(R"({{"key":"{}"}})", absl::Base64Escape(key)), true};
+  const boost::json::object local = *co_await call_member(http_client, local_endpoint, read, kMembershipTimeout);
+  std::vector<boost::json::array> other_answers;
+  for (const std::string& endpoint : endpoints) {
+    const auto response = co_await call_member(http_client, endpoint, read, kMembershipTimeout);
+    if (response && get_member_id(*response) != get_member_id(local)) other_answers.push_back(get_array(*response, "kvs"));
+  }
+  co_return other_answers.size() >= 2 && other_answers[0] != get_array(local, "kvs") &&
+      std::ranges::all_of(other_answers, [&](const auto& answer) { return answer == other_answers[0]; });
+}
+
+}  // namespace wintrail::etcd

@@ -1,0 +1,34 @@
+// etcd's membership calls, for the supervisor. Unlike other coroutines they throw Failure, because every caller
+// handles any failure in the same way: it starts over.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "coordination/etcd_protocol.h"
+
+namespace wintrail::etcd {
+
+inline constexpr Duration kMembershipTimeout = 2s;
+
+struct MemberRecord {
+  uint64_t id = 0;
+  std::string name;  // Empty until the member has started.
+  std::string peer_url;
+  std::string client_url;
+  bool is_learner = false;
+};
+
+Task<std::vector<MemberRecord>> list_members(HttpClient& http_client, std::string endpoint);
+// Yields all members, the new one included.
+Task<std::vector<MemberRecord>> add_learner(HttpClient& http_client, std::string endpoint, std::string peer_url);
+Task<> remove_member(HttpClient& http_client, std::string endpoint, uint64_t id);
+// Fails until the learner has caught up with the leader.
+Task<> promote_learner(HttpClient& http_client, std::string endpoint, uint64_t id);
+
+// True if the member at `local_endpoint` gives a linearizable read of `key` another value or revision than the other
+// members, and these are at least two and agree. Nothing may write `key` meanwhile.
+Task<bool> has_diverged(HttpClient& http_client, std::string local_endpoint, std::vector<std::string> endpoints,
+                        std::string key);
+
+}  // namespace wintrail::etcd

@@ -1,0 +1,233 @@
+// One node at a time, the observer, probes all the others and starts moves. It is the first node in the map that is
+// reachable and has a store quorum, and every other node probes only its predecessor to learn that it is not. So the
+// cluster sends two messages per node and interval. Two observers at once are harmless, because each plans from the
+// map that it swaps.
+#include "coordination/self_repair.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "coordination/placement.h"
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kMinIdleInterval = 200ms;
+constexpr Duration kMaxIdleInterval = 30s;
+// While moves wait for others to finish.
+constexpr Duration kBusyInterval = 1s;
+constexpr Duration kProbeTimeout = 2s;
+// With more of the nodes unreachable than one in this many, on several machines, rebuilding would do more harm than
+// good: it is a site, a network or the observer that has failed.
+constexpr size_t kMassOutageDivisor = 4;
+constexpr size_t kWitnessCount = 2;
+
+struct ProbeReply {
+  bool has_quorum = false;
+  std::set<NodeId> unreachable_nodes;
+};
+
+// The receiver answers for itself, and probes `nodes` in turn.
+struct ProbeRequest {
+  static constexpr MessageType kType = MessageType::kProbeNodes;
+  using Reply = ProbeReply;
+
+  std::vector<NodeId> nodes;
+};
+
+std::vector<NodeId> list_present_nodes(const ClusterMap& map) {
+  std::vector<NodeId> nodes;
+  for (NodeId node; node.value < map.nodes.size(); node = node + 1) {
+    if (map.nodes[node.value].state != NodeState::kRemoved) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+std::set<NodeId> list_replica_holders(const ClusterMap& map) {
+  std::set<NodeId> nodes;
+  for (const ShardPlacement& shard : map.shards) nodes.insert(shard.replicas.begin(), shard.replicas.end());
+  return nodes;
+}
+
+bool has_requested_moves(const ClusterMap& map) {
+  const auto is_draining = [&](NodeId node) { return map.nodes[node.value].state == NodeState::kDraining; };
+  return map.is_rebalancing || std::ranges::any_of(map.shards, [&](const ShardPlacement& shard) {
+           return std::ranges::any_of(shard.replicas, is_draining);
+         });
+}
+
+// Nodes without replicas do not count, so that machines which were repaired long ago do not block the next repair.
+bool is_mass_outage(const ClusterMap& map, const std::set<NodeId>& unreachable_nodes) {
+  const std::set<NodeId> holders = list_replica_holders(map);
+  std::set<std::string_view> machines;
+  size_t node_count = 0;
+  for (const NodeId node : unreachable_nodes) {
+    if (!holders.contains(node)) continue;
+    machines.insert(map.nodes[node.value].machine);
+    ++node_count;
+  }
+  return machines.size() > 1 && node_count * kMassOutageDivisor > holders.size();
+}
+
+}  // namespace
+
+class SelfRepair::Implementation {
+ public:
+  Implementation(NodeId local_node, Runtime& runtime, Network& network, ClusterDirectory& directory,
+                 SelfRepairOptions options)
+      : local_node_(local_node),
+        runtime_(runtime),
+        network_(network),
+        directory_(directory),
+        repair_after_(options.repair_after),
+        idle_interval_(repair_after_ == 0s ? kMaxIdleInterval
+                                           : std::clamp(repair_after_ / 10, kMinIdleInterval, kMaxIdleInterval)) {
+    serve_requests<ProbeRequest>(network, [this](NodeId, ProbeRequest request) { return answer_probe(std::move(request)); });
+    tasks_.spawn_task(run_rounds());
+  }
+
+ private:
+  using ProbeResults = std::map<NodeId, Result<ProbeReply>>;
+
+  Task<std::pair<NodeId, Result<ProbeReply>>> probe_node(NodeId node, ProbeRequest request) {
+    const Duration timeout = request.nodes.empty() ? kProbeTimeout : 2 * kProbeTimeout;
+    co_return std::pair(node, co_await call_node(network_, node, request, {.timeout = timeout}));
+  }
+
+  Task<ProbeResults> probe_nodes(std::vector<NodeId> nodes, ProbeRequest request = {}) {
+    TaskGroup<std::pair<NodeId, Result<ProbeReply>>> probes(runtime_);
+    for (const NodeId node : nodes) probes.spawn_task(probe_node(node, request));
+    ProbeResults results;
+    while (auto result = co_await probes.wait_for_result()) results.insert(std::move(*result));
+    co_return results;
+  }
+
+  Task<std::set<NodeId>> find_unreachable_nodes(std::vector<NodeId> nodes) {
+    std::set<NodeId> unreachable_nodes;
+    for (const auto& [node, reply] : co_await probe_nodes(std::move(nodes))) {
+      if (!reply) unreachable_nodes.insert(node);
+    }
+    co_return unreachable_nodes;
+  }
+
+  Task<Result<ProbeReply>> answer_probe(ProbeRequest request) {
+    std::set<NodeId> unreachable_nodes = co_await find_unreachable_nodes(std::move(request.nodes));
+    co_return ProbeReply{directory_.has_quorum(), std::move(unreachable_nodes)};
+  }
+
+  // Probes the earlier nodes from the nearest, in batches that double.
+  Task<bool> is_observer() {
+    if (!directory_.has_quorum() || directory_.is_store_behind()) co_return false;
+    std::vector<NodeId> nodes = list_present_nodes(*directory_.get_map());
+    std::erase_if(nodes, [this](NodeId node) { return node >= local_node_; });
+    for (size_t batch_size = 1; !nodes.empty(); batch_size *= 2) {
+      const auto batch_begin = nodes.end() - static_cast<ptrdiff_t>(std::min(batch_size, nodes.size()));
+      for (const auto& [node, reply] : co_await probe_nodes({batch_begin, nodes.end()})) {
+        if (reply && reply->has_quorum) co_return false;
+      }
+      nodes.erase(batch_begin, nodes.end());
+    }
+    co_return true;
+  }
+
+  // Yields those of `suspects` that nodes on two other machines cannot reach either.
+  Task<std::set<NodeId>> confirm_failures(std::set<NodeId> suspects, std::set<NodeId> unreachable_nodes) {
+    const std::shared_ptr<const ClusterMap> map = directory_.get_map();
+    std::vector<NodeId> candidates = list_present_nodes(*map);
+    std::rotate(candidates.begin(), candidates.begin() + static_cast<ptrdiff_t>(runtime_.draw_random() % candidates.size()),
+                candidates.end());
+    std::set<std::string_view> machines{map->nodes[local_node_.value].machine};
+    std::vector<NodeId> witnesses;
+    for (const NodeId node : candidates) {
+      if (witnesses.size() == kWitnessCount) break;
+      if (!unreachable_nodes.contains(node) && machines.insert(map->nodes[node.value].machine).second) witnesses.push_back(node);
+    }
+    if (witnesses.empty()) suspects.clear();
+    for (const auto& [witness, reply] : co_await probe_nodes(witnesses, {{suspects.begin(), suspects.end()}})) {
+      for (const NodeId suspect : std::set(suspects)) {
+        if (reply && reply->unreachable_nodes.contains(suspect)) continue;
+        suspects.erase(suspect);
+        if (reply) absence_start_times_.erase(suspect);
+      }
+    }
+    co_return suspects;
+  }
+
+  Task<std::set<NodeId>> find_failed_nodes(std::set<NodeId> unreachable_nodes) {
+    const std::shared_ptr<const ClusterMap> map = directory_.get_map();
+    const TimePoint time = runtime_.get_time();
+    // After a pause of this process, nothing is known about the time in between.
+    const bool was_paused = time - std::exchange(last_survey_time_, time) > (2 * idle_interval_) + (10 * kProbeTimeout);
+    std::erase_if(absence_start_times_, [&](const auto& entry) { return was_paused || !unreachable_nodes.contains(entry.first); });
+    if (repair_after_ == 0s || is_mass_outage(*map, unreachable_nodes)) {
+      absence_start_times_.clear();
+      co_return std::set<NodeId>();
+    }
+    const std::set<NodeId> holders = list_replica_holders(*map);
+    std::set<NodeId> suspects;
+    for (const NodeId node : unreachable_nodes) {
+      const TimePoint start_time = absence_start_times_.try_emplace(node, time).first->second;
+      if (time - start_time >= repair_after_ && holders.contains(node)) suspects.insert(node);
+    }
+    if (suspects.empty()) co_return suspects;
+    co_return co_await confirm_failures(std::move(suspects), std::move(unreachable_nodes));
+  }
+
+  // Yields true if it started a move.
+  Task<bool> observe_cluster() {
+    MovePolicy policy;
+    policy.unreachable_nodes = co_await find_unreachable_nodes(list_present_nodes(*directory_.get_map()));
+    policy.failed_nodes = co_await find_failed_nodes(policy.unreachable_nodes);
+    const std::shared_ptr<const ClusterMap> map = directory_.get_map();
+    if (policy.failed_nodes.empty() && !has_requested_moves(*map)) co_return false;
+    ClusterMap planned_map = *map;
+    advance_moves(planned_map, policy);
+    if (planned_map == *map) co_return false;
+
+    for (const ReplicaMove& move : plan_moves(*map, policy)) {
+      spdlog::info("moving shard {} from {}{} to {}", move.shard, map->nodes[move.source.value].name,
+                   policy.failed_nodes.contains(move.source) ? " (unreachable)" : "", map->nodes[move.target.value].name);
+    }
+    const Status status = co_await directory_.update_map([&policy](ClusterMap& stored_map) { advance_moves(stored_map, policy); });
+    if (!status) spdlog::warn("cannot start moves: {}", status.get_error().message);
+    co_return true;
+  }
+
+  Task<> run_rounds() {
+    // Spreads the nodes' rounds over the interval.
+    TimePoint round_time = runtime_.get_time() + Duration(runtime_.draw_random() % idle_interval_.count());
+    while (true) {
+      const std::shared_ptr<const ClusterMap> map = directory_.get_map();
+      co_await directory_.get_change_signal().wait_until(round_time, [&] {
+        return directory_.get_map() != map && (!absence_start_times_.empty() || has_requested_moves(*directory_.get_map()));
+      });
+      const bool is_active = (repair_after_ != 0s || has_requested_moves(*directory_.get_map())) && co_await is_observer();
+      if (!is_active) absence_start_times_.clear();
+      const bool has_moved = is_active && co_await observe_cluster();
+      const bool is_busy = has_moved || (is_active && has_requested_moves(*directory_.get_map()));
+      round_time = runtime_.get_time() + (is_busy ? std::min(kBusyInterval, idle_interval_) : idle_interval_);
+    }
+  }
+
+  NodeId local_node_;
+  Runtime& runtime_;
+  Network& network_;
+  ClusterDirectory& directory_;
+  Duration repair_after_;
+  Duration idle_interval_;
+  // On the observer only.
+  std::map<NodeId, TimePoint> absence_start_times_;
+  TimePoint last_survey_time_;
+  TaskScope tasks_;
+};
+
+SelfRepair::SelfRepair(NodeId local_node, Runtime& runtime, Network& network, ClusterDirectory& directory,
+                       SelfRepairOptions options)
+    : implementation_(std::make_unique<Implementation>(local_node, runtime, network, directory, options)) {}
+
+SelfRepair::~SelfRepair() = default;
+
+}  // namespace wintrail
