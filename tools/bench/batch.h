@@ -1,0 +1,60 @@
+// An insert request's body, with the facts about each line that the checker needs.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace wintrail::bench {
+
+using ServiceIndex = uint32_t;
+
+// kOther is a missing level or any other spelling, which the server may normalise to one of the rest.
+enum class Level : uint8_t { kTrace, kDebug, kInfo, kWarn, kError, kFatal, kOther };
+inline constexpr std::array<std::string_view, 6> kLevelNames = {"trace", "debug", "info", "warn", "error", "fatal"};
+Level parse_level(std::string_view name);
+
+// The substring that the query mix searches for.
+inline constexpr std::string_view kSearchTerm = "timeout";
+
+struct LineRecord {
+  int64_t timestamp_ns = 0;
+  uint32_t message_hash = 0;
+  ServiceIndex service = 0;
+  Level level = Level::kOther;
+  bool has_search_term = false;
+};
+
+// `message` is unescaped.
+LineRecord describe_line(ServiceIndex service, int64_t timestamp_ns, Level level, std::string_view message);
+
+struct Batch {
+  std::string body;
+  std::vector<LineRecord> records;
+  // Replayed lines that have no record, because they lack a timestamp, service or message under these names.
+  size_t unchecked_line_count = 0;
+
+  size_t get_line_count() const { return records.size() + unchecked_line_count; }
+};
+
+struct BatchRequest {
+  size_t line_count = 0;
+  // Timestamps ascend over [start_ns, end_ns).
+  int64_t start_ns = 0;
+  int64_t end_ns = 0;
+  // Empty for a mixed-service batch.
+  std::optional<ServiceIndex> service;
+};
+
+class BatchSource {
+ public:
+  virtual ~BatchSource() = default;
+  // Never blocks: returns std::nullopt if no input is available at the moment.
+  virtual std::optional<Batch> take_batch(const BatchRequest& request) = 0;
+  virtual bool is_exhausted() const { return false; }
+};
+
+}  // namespace wintrail::bench

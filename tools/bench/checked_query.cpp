@@ -1,0 +1,36 @@
+#include "bench/checked_query.h"
+
+#include <boost/json/monotonic_resource.hpp>
+#include <boost/json/parse.hpp>
+
+#include "common/json_text.h"
+
+namespace wintrail::bench {
+
+CheckResult CheckedQuery::check_response(std::string_view body) const {
+  CheckResult result;
+  try {
+    boost::json::monotonic_resource memory;
+    boost::json::parse_options options;
+    options.max_depth = 1024;
+    const boost::json::value answer = boost::json::parse(body, &memory, options);
+    if (!answer.at("positions").is_object()) result.add_problem("positions is not an object");
+    check_answer(answer, result);
+  } catch (const std::exception& exception) {
+    result.add_problem(fmt::format("malformed answer ({}): {:.200}", exception.what(), body));
+  }
+  if (!result.is_correct()) result.problem = fmt::format("{}: {}", parameters_.front().second, result.problem);
+  return result;
+}
+
+std::string quote_string(std::string_view text) {
+  std::string literal;
+  append_json_string(literal, text);
+  return literal;
+}
+
+std::string make_service_selector(std::string_view service) {
+  return fmt::format("{{service={}}}", quote_string(service));
+}
+
+}  // namespace wintrail::bench

@@ -1,0 +1,71 @@
+// Queries that know their own correct answers.
+//
+// A constructor reads the lower bounds from the ledger, so it must run before the request is sent. check_answer reads
+// the upper bounds, so it must run after the response has arrived.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "bench/ledger.h"
+#include "io/http.h"
+
+namespace boost::json {
+class value;
+}  // namespace boost::json
+
+namespace wintrail::bench {
+
+struct CheckResult {
+  // Acknowledged lines that the answer had to reflect.
+  uint64_t required_line_count = 0;
+  // Of those, the ones that it lacks: lost, or the answer is stale.
+  uint64_t missing_line_count = 0;
+  // Lines beyond what was sent: duplicated or altered.
+  uint64_t excess_line_count = 0;
+  // Describes the first discrepancy; empty if the answer is correct.
+  std::string problem;
+
+  bool is_correct() const { return problem.empty(); }
+  void add_problem(std::string description) {
+    if (problem.empty()) problem = std::move(description);
+  }
+};
+
+class CheckedQuery {
+ public:
+  virtual ~CheckedQuery() = default;
+
+  // The parameters of GET /api/v1/query.
+  const NameValuePairs& get_parameters() const { return parameters_; }
+  // `body` is that of a response with status 200. A malformed one is a wrong answer.
+  CheckResult check_response(std::string_view body) const;
+
+ protected:
+  virtual void check_answer(const boost::json::value& answer, CheckResult& result) const = 0;
+
+  NameValuePairs parameters_;
+};
+
+// Returns `text` as a LogQL string literal.
+std::string quote_string(std::string_view text);
+std::string make_service_selector(std::string_view service);
+
+// Log queries.
+std::unique_ptr<CheckedQuery> make_newest_lines_query(const Ledger& ledger, ServiceIndex service, LineFilter filter,
+                                                      int64_t now_ns);
+// Searches all services' last hour for the trace_id of the acknowledged `line`, or else for a hexadecimal id in its
+// message. Returns null if it has neither.
+std::unique_ptr<CheckedQuery> make_id_lookup_query(const Ledger& ledger, std::string_view line);
+// Fetches the acknowledged `line` by service and timestamp, and compares every field.
+std::unique_ptr<CheckedQuery> make_content_query(const Ledger& ledger, std::string_view line);
+
+// Metric queries.
+std::unique_ptr<CheckedQuery> make_level_counts_query(const Ledger& ledger, ServiceIndex service, int64_t now_ns);
+std::unique_ptr<CheckedQuery> make_substring_count_query(const Ledger& ledger, ServiceIndex service, int64_t now_ns);
+std::unique_ptr<CheckedQuery> make_top_errors_query(const Ledger& ledger, int64_t now_ns);
+// Counts the lines of every service in `bucket`. `selector` must match all of the ledger's services.
+std::unique_ptr<CheckedQuery> make_audit_query(const Ledger& ledger, std::string_view selector, Bucket bucket,
+                                               int64_t now_ns);
+
+}  // namespace wintrail::bench

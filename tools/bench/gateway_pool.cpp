@@ -1,0 +1,114 @@
+#include "bench/gateway_pool.h"
+
+#include "bench/clock.h"
+
+namespace wintrail::bench {
+namespace {
+
+constexpr Duration kProbeTimeout = 250ms;
+// Requests that wait for the same gateway share a probe of this age.
+constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kRecoveryPollInterval = 1s;
+
+HttpRequest make_probe_request() { return {.method = "GET", .path = "/ready"}; }
+
+Task<Attempt> record_end_time(Task<Result<HttpResponse>> request) {
+  Result<HttpResponse> response = co_await request;
+  co_return Attempt{std::move(response), get_now_ns()};
+}
+
+}  // namespace
+
+std::string Attempt::describe_failure() const {
+  return response ? fmt::format("status {}: {:.300}", response->status, response->body) : response.get_error().message;
+}
+
+GatewayPool::GatewayPool(Runtime& runtime, GatewayOptions options, HttpClientFactory make_client)
+    : runtime_(runtime),
+      token_(std::move(options.token)),
+      make_client_(std::move(make_client)),
+      shared_client_(make_client_()) {
+  for (std::string& url : options.urls) gateways_.emplace_back(runtime, std::move(url));
+}
+
+size_t GatewayPool::select_gateway(size_t preferred) {
+  if (!gateways_[preferred % gateways_.size()].has_failed) return preferred % gateways_.size();
+  const size_t first = runtime_.draw_random() % gateways_.size();
+  for (size_t offset = 0; offset < gateways_.size(); ++offset) {
+    if (!gateways_[(first + offset) % gateways_.size()].has_failed) return (first + offset) % gateways_.size();
+  }
+  return first;
+}
+
+Task<Attempt> GatewayPool::send_request(HttpClient& client, size_t gateway, HttpRequest request,
+                                        RequestTimeouts timeouts) {
+  if (!token_.empty()) request.headers.emplace_back("authorization", "Bearer " + token_);
+  TimePoint next_check = runtime_.get_time() + timeouts.liveness - kProbeTimeout;
+  TaskGroup<Attempt> pending(runtime_);
+  pending.spawn_task(record_end_time(client.send_request(gateways_[gateway].url, std::move(request), timeouts.total)));
+  std::optional<Attempt> attempt;
+  while (!(attempt = co_await pending.wait_for_result(next_check))) {
+    const bool is_alive = co_await check_liveness(gateway, runtime_.get_time() - kProbeInterval);
+    next_check = runtime_.get_time() + kProbeInterval;
+    if (is_alive) continue;
+    attempt = co_await pending.wait_for_result(runtime_.get_time());
+    if (attempt) break;
+    Error error = make_error(ErrorCode::kTimeout, "{} answers neither the request nor a probe", gateways_[gateway].url);
+    error.is_outcome_unknown = true;
+    attempt = Attempt{std::move(error), get_now_ns(), /*has_gateway_failed=*/true};
+    break;
+  }
+  if (attempt->has_status(503)) {
+    attempt->has_gateway_failed = attempt->response->body.find(R"("shutting_down")") != std::string::npos;
+  } else if (!attempt->response && !attempt->has_gateway_failed) {
+    attempt->has_gateway_failed = !co_await check_liveness(gateway, convert_to_time_point(attempt->end_ns));
+  }
+  if (attempt->has_gateway_failed && !gateways_[gateway].has_failed)
+    scope_.spawn_task(mark_failed_until_ready(gateway));
+  co_return std::move(*attempt);
+}
+
+Task<GatewayPool::Outcome> GatewayPool::fetch_with_failover(std::string path, NameValuePairs parameters,
+                                                            size_t preferred_gateway, RequestTimeouts timeouts) {
+  const HttpRequest request{.method = "GET", .path = std::move(path), .parameters = std::move(parameters)};
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    Attempt attempt = co_await send_request(*shared_client_, select_gateway(preferred_gateway), request, timeouts);
+    if (attempt.has_gateway_failed && attempt_count < gateways_.size()) continue;
+    co_return Outcome{std::move(attempt), attempt_count > 1};
+  }
+}
+
+Task<bool> GatewayPool::check_liveness(size_t gateway, TimePoint earliest_start) {
+  Gateway& state = gateways_[gateway];
+  while (state.probe_start < earliest_start) {
+    if (!state.is_probing) scope_.spawn_task(run_probe(gateway));
+    if (state.is_probing) co_await state.probe_ended.wait_for_notification(kNoDeadline);
+  }
+  co_return state.has_answered_probe;
+}
+
+Task<> GatewayPool::run_probe(size_t gateway) {
+  Gateway& state = gateways_[gateway];
+  state.is_probing = true;
+  const TimePoint start = runtime_.get_time();
+  // Any status will do: a node that is not ready is still alive.
+  const Result<HttpResponse> response =
+      co_await shared_client_->send_request(state.url, make_probe_request(), kProbeTimeout);
+  state.is_probing = false;
+  state.probe_start = start;
+  state.has_answered_probe = static_cast<bool>(response);
+  state.probe_ended.notify_all();
+}
+
+Task<> GatewayPool::mark_failed_until_ready(size_t gateway) {
+  Gateway& state = gateways_[gateway];
+  state.has_failed = true;
+  while (state.has_failed) {
+    co_await sleep_for(runtime_, kRecoveryPollInterval);
+    const Result<HttpResponse> response =
+        co_await shared_client_->send_request(state.url, make_probe_request(), kProbeTimeout);
+    state.has_failed = !response || response->status != 200;
+  }
+}
+
+}  // namespace wintrail::bench

@@ -1,0 +1,86 @@
+// One thread's view of the cluster's nodes, as a load balancer with health checks would have it.
+//
+// A slow response does not show whether the gateway froze or is alive and failing over to another replica. So a request
+// that has waited for its liveness timeout triggers a probe on a separate connection: a gateway that answers the probe
+// keeps the request, and one that does not has failed. Healthy runs send no probes, so they cost the servers nothing.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "io/async.h"
+#include "io/http.h"
+
+namespace wintrail::bench {
+
+using HttpClientFactory = std::function<std::unique_ptr<HttpClient>()>;
+
+struct GatewayOptions {
+  std::vector<std::string> urls;
+  std::string token;
+};
+
+struct RequestTimeouts {
+  // When a gateway that answers neither the request nor a probe is given up.
+  Duration liveness;
+  // When any gateway is given up.
+  Duration total;
+};
+
+struct Attempt {
+  Result<HttpResponse> response;
+  int64_t end_ns = 0;
+  // The gateway was dead, frozen, cut off or shutting down.
+  bool has_gateway_failed = false;
+
+  bool has_status(int status) const { return response && response->status == status; }
+  std::string describe_failure() const;
+};
+
+class GatewayPool {
+ public:
+  GatewayPool(Runtime& runtime, GatewayOptions options, HttpClientFactory make_client);
+
+  size_t get_gateway_count() const { return gateways_.size(); }
+  std::unique_ptr<HttpClient> make_client() const { return make_client_(); }
+  // Returns `preferred` modulo the gateway count, or another gateway while that one is known to have failed.
+  size_t select_gateway(size_t preferred);
+
+  // Sends one attempt on `client`.
+  Task<Attempt> send_request(HttpClient& client, size_t gateway, HttpRequest request, RequestTimeouts timeouts);
+
+  struct Outcome {
+    Attempt last_attempt;
+    bool has_any_gateway_failed = false;
+  };
+  // Sends a GET, and repeats it at another gateway only if its own gateway fails.
+  Task<Outcome> fetch_with_failover(std::string path, NameValuePairs parameters, size_t preferred_gateway,
+                                    RequestTimeouts timeouts);
+
+ private:
+  struct Gateway {
+    Gateway(Runtime& runtime, std::string base_url) : url(std::move(base_url)), probe_ended(runtime) {}
+
+    std::string url;
+    bool has_failed = false;
+    bool is_probing = false;
+    // Of the last finished probe.
+    TimePoint probe_start;
+    bool has_answered_probe = false;
+    Signal probe_ended;
+  };
+
+  // Yields whether the gateway answered a probe that was sent at or after `earliest_start`.
+  Task<bool> check_liveness(size_t gateway, TimePoint earliest_start);
+  Task<> run_probe(size_t gateway);
+  Task<> mark_failed_until_ready(size_t gateway);
+
+  Runtime& runtime_;
+  std::string token_;
+  HttpClientFactory make_client_;
+  std::unique_ptr<HttpClient> shared_client_;
+  std::deque<Gateway> gateways_;
+  TaskScope scope_;
+};
+
+}  // namespace wintrail::bench

@@ -1,0 +1,87 @@
+#include "bench/query_load.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "bench/checked_query.h"
+
+namespace wintrail::bench {
+namespace {
+
+// The total stays below the ledger's margin for expiry.
+constexpr RequestTimeouts kQueryTimeouts{.liveness = 750ms, .total = 10s};
+constexpr int kMaxSampleDraws = 20;
+
+Series draw_series(const std::vector<double>& weights, Random& random) {
+  double remaining = random.draw_fraction() * std::accumulate(weights.begin(), weights.end(), 0.0);
+  size_t index = 0;
+  while (index + 1 < kQuerySeries.size() && remaining >= weights[index]) remaining -= weights[index++];
+  return kQuerySeries[index];
+}
+
+std::unique_ptr<CheckedQuery> draw_id_lookup(const Ledger& ledger, Random& random, int64_t now_ns) {
+  for (int draw = 0; draw < kMaxSampleDraws; ++draw) {
+    const std::optional<std::string> line = ledger.draw_sampled_line(random, now_ns);
+    if (auto query = line ? make_id_lookup_query(ledger, *line) : nullptr) return query;
+  }
+  return nullptr;
+}
+
+// Returns null if nothing suitable has been sent yet.
+std::unique_ptr<CheckedQuery> draw_query(Series series, const Ledger& ledger, Random& random) {
+  const std::optional<ServiceIndex> service = ledger.draw_service(random);
+  if (!service) return nullptr;
+  const int64_t now_ns = get_now_ns();
+  switch (series) {
+    case Series::kNewestLines:
+      return make_newest_lines_query(ledger, *service, LineFilter::kAll, now_ns);
+    case Series::kNewestErrors:
+      return make_newest_lines_query(ledger, *service, LineFilter::kErrorsWithSearchTerm, now_ns);
+    case Series::kLevelCounts:
+      return make_level_counts_query(ledger, *service, now_ns);
+    case Series::kSubstringCount:
+      return make_substring_count_query(ledger, *service, now_ns);
+    case Series::kTopErrors:
+      return make_top_errors_query(ledger, now_ns);
+    default:
+      return draw_id_lookup(ledger, random, now_ns);
+  }
+}
+
+Task<Ok> run_query(LoadContext context, std::unique_ptr<CheckedQuery> query, Series series, size_t gateway,
+                   int64_t due_ns) {
+  const auto [attempt, has_any_gateway_failed] =
+      co_await context.gateways.fetch_with_failover("/api/v1/query", query->get_parameters(), gateway, kQueryTimeouts);
+  context.recorder.record_latency(has_any_gateway_failed ? Series::kQueryGatewayFailed : series, due_ns,
+                                  attempt.end_ns);
+  if (!attempt.has_status(200)) {
+    context.recorder.record_problem(
+        Counter::kFailedQueries, 1,
+        fmt::format("{}: {}", query->get_parameters().front().second, attempt.describe_failure()));
+    co_return Ok{};
+  }
+  const CheckResult result = query->check_response(attempt.response->body);
+  context.recorder.add_count(Counter::kCheckedAnswers);
+  if (!result.is_correct()) context.recorder.record_problem(Counter::kWrongAnswers, 1, result.problem);
+  co_return Ok{};
+}
+
+}  // namespace
+
+Task<> run_query_load(LoadContext context, QueryLoadOptions options) {
+  Random random(context.runtime.draw_random());
+  TaskGroup<Ok> queries(context.runtime);
+  int64_t due_ns = context.schedule.start_ns + options.delay.count();
+  while (co_await wait_until_due(context, due_ns)) {
+    const Series series = draw_series(options.weights, random);
+    if (std::unique_ptr<CheckedQuery> query = draw_query(series, context.ledger, random)) {
+      queries.spawn_task(run_query(context, std::move(query), series, random.draw_bits(), due_ns));
+    }
+    // Discards the results of finished queries.
+    while (co_await queries.wait_for_result(TimePoint::min())) continue;
+    due_ns += static_cast<int64_t>(-std::log1p(-random.draw_fraction()) / options.queries_per_second * kSecondNs);
+  }
+  while (!queries.empty()) co_await queries.wait_for_result();
+}
+
+}  // namespace wintrail::bench
