@@ -6,7 +6,6 @@
 #include "cli/client_actions.h"
 #include "cli/context_lines.h"
 #include "common/timestamp.h"
-#include "server/responses.h"
 
 namespace wintrail {
 namespace {
@@ -65,23 +64,15 @@ Task<> print_log_query(ApiClient& client, const LinePrinter& printer, LogSearch 
   }
 }
 
-Task<> follow_lines(ApiClient& client, const LinePrinter& printer, LogSearch search) {
-  // Following from the positions of this query leaves no gap and no overlap.
-  Positions positions;
-  std::vector<std::string> initial_lines;
-  co_await read_pages(client, search, [&](LinePage& page) {
-    positions = page.positions;
-    std::ranges::move(page.lines, std::back_inserter(initial_lines));
-  });
-  std::ranges::reverse(initial_lines);
-  print_lines(printer, initial_lines);
-  for (;;) {
-    HttpRequest request{
-        .method = "GET", .path = "/api/v1/tail", .parameters = {{"query", search.logql}, {"wait", "10s"}}};
-    if (!positions.empty()) request.parameters.emplace_back("after", format_positions(positions));
-    const LinePage page = parse_line_page(co_await client.send_request(std::move(request), {.retry_timeout = 24h}));
+// Any node resumes from the cursor, so a failover neither skips nor repeats a line.
+Task<> follow_lines(ApiClient& client, const LinePrinter& printer, LogSearch search, uint64_t initial_line_count) {
+  NameValuePairs parameters = {{"history", fmt::to_string(initial_line_count)}, {"start", format_rfc3339(search.start_ns)}};
+  for (RetryPolicy policy;; policy.retry_timeout = 24h) {
+    parameters.emplace_back("query", search.logql);
+    const LinePage page = parse_line_page(
+        co_await client.send_request({.method = "GET", .path = "/api/v1/tail", .parameters = parameters}, policy));
     print_lines(printer, page.lines);
-    positions = page.positions;
+    parameters = {{"cursor", page.next_cursor}, {"wait", "10s"}};
   }
 }
 
@@ -109,11 +100,8 @@ ExitCode run_tail(const ConnectionOptions& connection, const TailCommandOptions&
   EventLoop loop;
   ApiClient client(loop, connection);
   const LinePrinter printer(options.search.format, options.search.color, options.search.words);
-  LogSearch search = make_search({.search = options.search}, loop.get_unix_time_ns());
-  search.limit = options.initial_line_count;
-  // Lines stored while the first query is on its way are within its positions, so its range must cover them.
-  search.end_ns += Duration(1min).count();
-  loop.run_task(follow_lines(client, printer, search));
+  const LogSearch search = make_search({.search = options.search}, loop.get_unix_time_ns());
+  loop.run_task(follow_lines(client, printer, search, options.initial_line_count));
   return ExitCode::kSuccess;
 }
 

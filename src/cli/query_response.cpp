@@ -2,8 +2,6 @@
 
 #include <simdjson.h>
 
-#include "server/responses.h"
-
 namespace wintrail {
 namespace {
 
@@ -48,8 +46,6 @@ LinePage parse_line_page(std::string_view body) {
       for (const ondemand::value line : value.get_array()) page.lines.push_back(read_json_text(line));
     } else if (key == "next_cursor" && value.type() == ondemand::json_type::string) {
       page.next_cursor = std::string_view(value);
-    } else if (key == "positions") {
-      page.positions = parse_positions(read_json_text(value));
     } else if (key == "missing_shards") {
       page.missing_shards = read_json_text(value);
       if (page.missing_shards == "[]") page.missing_shards.clear();

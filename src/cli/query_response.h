@@ -6,7 +6,6 @@
 #include <string_view>
 #include <vector>
 
-#include "common/ids.h"
 #include "io/http.h"
 
 namespace wintrail {
@@ -14,7 +13,6 @@ namespace wintrail {
 struct LinePage {
   std::vector<std::string> lines;
   std::string next_cursor;  // Empty on the last page.
-  Positions positions;
   std::string missing_shards;  // A JSON array; empty if no shard is missing.
 };
 

@@ -15,8 +15,6 @@ namespace wintrail {
 namespace {
 
 constexpr size_t kMinSecretLength = 16;
-// Indexed by Right.
-constexpr std::array<std::string_view, 4> kRightNames = {"none", "insert", "query", "admin"};
 
 std::array<unsigned char, 32> compute_digest(std::string_view secret) {
   std::array<unsigned char, 32> digest{};

@@ -51,9 +51,7 @@ Task<HttpResponse> RequestDispatcher::handle_request(HttpRequest request) {
     spdlog::error("handler of {} failed: {}", route->path_pattern, exception.what());
     response = format_error(is_insert, {ErrorCode::kInternal, exception.what(), /*is_outcome_unknown=*/true});
   }
-  std::unique_ptr<DurationHistogram>& histogram = durations_[route->path_pattern];
-  if (!histogram) histogram = std::make_unique<DurationHistogram>();
-  histogram->add_duration(runtime_.get_time() - start_time);
+  get_route_statistics(route).durations.add_duration(runtime_.get_time() - start_time);
   co_return finish_response(route, std::move(response));
 }
 
@@ -84,7 +82,7 @@ HttpResponse RequestDispatcher::refuse_unrouted_request(const HttpRequest& reque
 }
 
 HttpResponse RequestDispatcher::finish_response(const Route* route, HttpResponse response) {
-  ++response_counts_[{route != nullptr ? std::string_view(route->path_pattern) : "none", response.status}];
+  ++get_route_statistics(route).response_counts[response.status];
   // Responses quote log text, which a browser must never render as HTML.
   if (!response.find_header("X-Content-Type-Options")) {
     response.headers.emplace_back("X-Content-Type-Options", "nosniff");
@@ -92,14 +90,21 @@ HttpResponse RequestDispatcher::finish_response(const Route* route, HttpResponse
   return response;
 }
 
+RequestDispatcher::RouteStatistics& RequestDispatcher::get_route_statistics(const Route* route) {
+  return route != nullptr ? statistics_[{route->path_pattern, route->right}] : statistics_[{"none", Right::kNone}];
+}
+
 void RequestDispatcher::collect_metrics(MetricSet& metrics) const {
-  for (const auto& [key, count] : response_counts_) {
-    metrics.add_counter("wintrail_http_responses_total", "HTTP responses", count,
-                        {{"route", std::string(key.first)}, {"status", fmt::to_string(key.second)}});
-  }
-  for (const auto& [route, histogram] : durations_) {
+  for (const auto& [key, statistics] : statistics_) {
+    MetricSet::Labels labels = {{"route", std::string(key.first)},
+                                {"right", std::string(kRightNames[static_cast<size_t>(key.second)])}};
     metrics.add_histogram("wintrail_http_request_duration_seconds", "Time from a complete request to its response",
-                          *histogram, {{"route", std::string(route)}});
+                          statistics.durations, labels);
+    labels.push_back({"status"});
+    for (const auto& [status, count] : statistics.response_counts) {
+      labels.back().value = fmt::to_string(status);
+      metrics.add_counter("wintrail_http_responses_total", "HTTP responses", count, labels);
+    }
   }
 }
 

@@ -29,6 +29,12 @@ class RequestDispatcher {
   void collect_metrics(MetricSet& metrics) const;
 
  private:
+  struct RouteStatistics {
+    std::map<int, uint64_t> response_counts;  // By HTTP status.
+    DurationHistogram durations;
+  };
+
+  RouteStatistics& get_route_statistics(const Route* route);
   const Route* select_route(const HttpRequest& request) const;
   HttpResponse refuse_unrouted_request(const HttpRequest& request);
   HttpResponse finish_response(const Route* route, HttpResponse response);
@@ -39,8 +45,7 @@ class RequestDispatcher {
   Routes startup_routes_;
   Routes service_routes_;
   // Keyed by route, never by path, so that clients cannot create series.
-  std::map<std::pair<std::string_view, int>, uint64_t> response_counts_;
-  std::map<std::string_view, std::unique_ptr<DurationHistogram>> durations_;
+  std::map<std::pair<std::string_view, Right>, RouteStatistics> statistics_;
 };
 
 }  // namespace wintrail

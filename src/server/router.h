@@ -1,6 +1,7 @@
 // Maps requests to endpoints, and states the right that each one needs.
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,9 @@
 namespace wintrail {
 
 enum class Right : uint8_t { kNone, kInsert, kQuery, kAdmin };
+
+// Indexed by Right.
+inline constexpr std::array<std::string_view, 4> kRightNames = {"none", "insert", "query", "admin"};
 
 struct Route {
   std::vector<std::string> methods;

@@ -1,0 +1,43 @@
+# Entry points. Each installs the Debian packages that it lacks.
+
+PYTHON := /usr/bin/python3
+FUZZ_SECONDS ?= 60
+
+.PHONY: build demo test lint format fuzz test-sanitizers clean test-dependencies
+
+# build/release/bin/wintrail and wintrail-bench
+build:
+	@scripts/install-dependencies
+	@scripts/build release wintrail wintrail-bench
+
+demo: build
+	@tools/demo
+
+# Builds everything, lints it, and runs the unit, simulation, cluster, client and browser tests.
+test: test-dependencies
+	@scripts/build release
+	@$(PYTHON) scripts/run_tests.py --lint release
+
+lint: test-dependencies
+	@scripts/build release
+	@scripts/lint
+
+format: test-dependencies
+	@scripts/lint reformat
+
+# Runs each fuzz target for FUZZ_SECONDS.
+fuzz: test-dependencies
+	@scripts/build fuzz
+	@scripts/fuzz $(FUZZ_SECONDS)
+
+# The C++ tests under AddressSanitizer with UndefinedBehaviorSanitizer, and under ThreadSanitizer.
+test-sanitizers: test-dependencies
+	@scripts/build asan
+	@scripts/build tsan
+	@$(PYTHON) scripts/run_tests.py --no-pytest asan tsan
+
+clean:
+	rm -rf build
+
+test-dependencies:
+	@scripts/install-dependencies test

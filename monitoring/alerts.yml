@@ -1,0 +1,99 @@
+# Prometheus alert rules for one cluster whose nodes are scraped as the job "wintrail".
+# docs/runbook.md has a section for each alert.
+groups:
+  - name: wintrail
+    rules:
+      - alert: WintrailNodeDown
+        expr: up{job="wintrail"} == 0 or wintrail_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready"
+      - alert: WintrailStoreNoQuorum
+        expr: max(wintrail_store_has_quorum) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The coordination store has no quorum, so inserts are refused"
+      - alert: WintrailStoreNeedsRestore
+        expr: max(wintrail_store_behind) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The coordination store was wiped or rolled back"
+      - alert: WintrailShardUnavailable
+        expr: >
+          scalar(max(wintrail_cluster_shards))
+          - (count(sum by (shard) (wintrail_replica_active) >= 1 and count by (shard) (wintrail_replica_active) >= 2)
+             or vector(0)) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have fewer than two running replicas, or none that serves queries"
+      - alert: WintrailShardUnderReplicated
+        expr: sum by (shard) (wintrail_replica_active) < 3
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has {{ $value }} complete replicas"
+      - alert: WintrailReplicaProblem
+        expr: wintrail_replica_problem == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The replica of shard {{ $labels.shard }} on {{ $labels.instance }} reports a problem"
+      - alert: WintrailReplicaLagging
+        expr: >
+          max by (shard) (wintrail_replica_log_position)
+          - on (shard) group_right (wintrail_replica_position and wintrail_replica_active == 1) > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} is {{ $value }} log entries behind"
+      - alert: WintrailInsertsFailing
+        expr: >
+          sum(rate(wintrail_failed_inserts_total{code!~"bad_request|too_large|unsupported"}[5m]))
+          > 0.01 * sum(rate(wintrail_inserts_total[5m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1% of inserts fail"
+      - alert: WintrailInsertsSlow
+        expr: >
+          histogram_quantile(0.99, sum by (le) (rate(wintrail_http_request_duration_seconds_bucket{right="insert"}[5m])))
+          > 2.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The 99th percentile of insert latency exceeds 2.5 seconds"
+      - alert: WintrailQueriesFailing
+        expr: >
+          sum(rate(wintrail_http_responses_total{right="query", status=~"5.."}[5m]))
+          > 0.05 * sum(rate(wintrail_http_responses_total{right="query"}[5m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 5% of queries fail"
+      - alert: WintrailTooManyParts
+        expr: max by (shard) (wintrail_replica_parts) > 5000 and max by (shard) (delta(wintrail_replica_parts[15m])) > 300
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has {{ $value }} parts, and merges are falling behind"
+      - alert: WintrailMergesPaused
+        expr: max(wintrail_merges_paused) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Merges have been paused for an hour"
+      - alert: WintrailDiskFillingUp
+        expr: wintrail_disk_free_bytes < 4 * 2^30 or predict_linear(wintrail_disk_free_bytes[1h], 12 * 3600) < 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within 12 hours"
+      - alert: WintrailDiskFaults
+        expr: increase(wintrail_corrupt_parts_total[1h]) > 0 or increase(wintrail_disk_errors_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged parts or disk errors"

@@ -1,0 +1,50 @@
+# Run with: promtool test rules monitoring/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a shard whose nodes are all down has no series, and still counts as unavailable
+    input_series:
+      - {series: 'wintrail_cluster_shards{instance="a"}', values: 2x10}
+      - {series: 'wintrail_replica_active{instance="a", shard="0"}', values: 1x10}
+      - {series: 'wintrail_replica_active{instance="b", shard="0"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: WintrailShardUnavailable
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "1 shards have fewer than two running replicas, or none that serves queries"}
+  - name: one node that is cut off from the store is not a lost quorum
+    input_series:
+      - {series: 'wintrail_store_has_quorum{instance="a"}', values: 0x10}
+      - {series: 'wintrail_store_has_quorum{instance="b"}', values: 1x4 0x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: WintrailStoreNoQuorum, exp_alerts: []}
+      - eval_time: 7m
+        alertname: WintrailStoreNoQuorum
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The coordination store has no quorum, so inserts are refused"}
+  - name: an active replica lags, and a rebuilding one does not
+    input_series:
+      - {series: 'wintrail_replica_log_position{instance="a", shard="0"}', values: 1000x10}
+      - {series: 'wintrail_replica_position{instance="b", shard="0"}', values: 500x10}
+      - {series: 'wintrail_replica_active{instance="b", shard="0"}', values: 1x10}
+      - {series: 'wintrail_replica_position{instance="c", shard="0"}', values: 0x10}
+      - {series: 'wintrail_replica_active{instance="c", shard="0"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: WintrailReplicaLagging
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b, shard: "0"}
+            exp_annotations: {summary: "Shard 0 on b is 500 log entries behind"}
+  - name: refusals count as failed inserts, and bad requests do not
+    input_series:
+      - {series: 'wintrail_inserts_total{format="ndjson"}', values: 0+1000x30}
+      - {series: 'wintrail_failed_inserts_total{code="bad_request"}', values: 0+500x30}
+      - {series: 'wintrail_failed_inserts_total{code="overloaded"}', values: 0x15 100+100x14}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: WintrailInsertsFailing, exp_alerts: []}
+      - eval_time: 28m
+        alertname: WintrailInsertsFailing
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "More than 1% of inserts fail"}

@@ -1,0 +1,109 @@
+"""Runs the tests of built CMake presets, and ends with the line "N passed, N failed".
+
+Every stage runs, even after a failure. The JUnit reports stay in build/PRESET/reports.
+"""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Iterable
+from xml.etree import ElementTree
+
+ROOT = Path(__file__).resolve().parent.parent
+PYTEST_DIRECTORIES = ["tests/cluster", "tests/clients", "tests/ui", "tests/tools", "tests/packaging"]
+# Each pytest worker runs a cluster of about ten processes.
+CORES_PER_PYTEST_WORKER = 4
+CTEST_TIMEOUT_SECONDS = 1500
+
+
+@dataclass
+class Totals:
+    passed_count: int = 0
+    skipped_count: int = 0
+    failures: list[str] = field(default_factory=list)
+
+    def add_reports(self, paths: Iterable[Path]) -> None:
+        for path in paths:
+            for case in ElementTree.parse(path).iter("testcase"):
+                if case.find("failure") is not None or case.find("error") is not None:
+                    self.failures.append(f"{case.get('classname')}.{case.get('name')}")
+                elif case.find("skipped") is not None or case.get("status") == "notrun":
+                    self.skipped_count += 1
+                else:
+                    self.passed_count += 1
+
+
+def run_stage(title: str, command: list[str], environment: dict[str, str]) -> bool:
+    print(f"== {title}", flush=True)
+    start_time = time.monotonic()
+    is_successful = subprocess.run(command, cwd=ROOT, env=os.environ | environment, check=False).returncode == 0
+    print(f"== {title}: {'ok' if is_successful else 'FAILED'} in {time.monotonic() - start_time:.0f} s", flush=True)
+    return is_successful
+
+
+def run_suite(totals: Totals, title: str, command: list[str], environment: dict[str, str], reports: Path) -> None:
+    """Runs `command`, which writes JUnit files into `reports`."""
+    shutil.rmtree(reports, ignore_errors=True)
+    reports.mkdir(parents=True)
+    earlier_failure_count = len(totals.failures)
+    is_successful = run_stage(title, command, environment)
+    totals.add_reports(sorted(reports.glob("*.xml")))
+    # A crash or a timeout leaves no report.
+    if not is_successful and len(totals.failures) == earlier_failure_count:
+        totals.failures.append(title)
+
+
+def run_ctest(totals: Totals, build_directory: Path, job_count: int) -> None:
+    reports = build_directory / "reports" / "ctest"
+    command = ["ctest", "--test-dir", str(build_directory), "--parallel", str(job_count), "--output-on-failure",
+               "--no-tests=error", "--timeout", str(CTEST_TIMEOUT_SECONDS)]
+    run_suite(totals, f"ctest ({build_directory.name})", command, {"GTEST_OUTPUT": f"xml:{reports}/"}, reports)
+
+
+def run_pytest(totals: Totals, build_directory: Path, job_count: int) -> None:
+    reports = build_directory / "reports" / "pytest"
+    worker_count = max(1, job_count // CORES_PER_PYTEST_WORKER)
+    directories = [directory for directory in PYTEST_DIRECTORIES if (ROOT / directory).is_dir()]
+    # loadfile keeps the tests that share a module's cluster on one worker.
+    command = [sys.executable, "-m", "pytest", "-q", "-ra", "--durations=10", f"--numprocesses={worker_count}",
+               "--dist=loadfile", f"--junitxml={reports}/pytest.xml", *directories]
+    run_suite(totals, "pytest", command, {"WINTRAIL_BIN_DIR": str(build_directory / "bin")}, reports)
+
+
+def run_lint(totals: Totals) -> None:
+    for check in subprocess.check_output([ROOT / "scripts/lint", "list"], text=True).split():
+        if not run_stage(check, ["scripts/lint", check], {}):
+            totals.failures.append(check)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("presets", nargs="+", metavar="PRESET")
+    parser.add_argument("--lint", action="store_true", help="also run scripts/lint; a failed check counts as a failure")
+    parser.add_argument("--no-pytest", action="store_true", help="run only the C++ tests")
+    arguments = parser.parse_args()
+
+    job_count = int(subprocess.check_output([ROOT / "scripts/count-jobs"]))
+    totals = Totals()
+    if arguments.lint:
+        run_lint(totals)
+    for preset in arguments.presets:
+        run_ctest(totals, ROOT / "build" / preset, job_count)
+        if not arguments.no_pytest:
+            run_pytest(totals, ROOT / "build" / preset, job_count)
+
+    for failure in totals.failures:
+        print(f"FAILED: {failure}")
+    if totals.skipped_count > 0:
+        print(f"{totals.skipped_count} skipped")
+    print(f"{totals.passed_count} passed, {len(totals.failures)} failed")
+    return 1 if totals.failures else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
