@@ -45,7 +45,7 @@ groups:
       - alert: WintrailReplicaLagging
         expr: >
           max by (shard) (wintrail_replica_log_position)
-          - on (shard) group_right (wintrail_replica_position and wintrail_replica_active == 1) > 300
+          - on (shard) group_right () (wintrail_replica_position and wintrail_replica_active == 1) > 300
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -2,6 +2,7 @@
 rule_files: [alerts.yml]
 tests:
   - name: a shard whose nodes are all down has no series, and still counts as unavailable
+    interval: 1m
     input_series:
       - {series: 'wintrail_cluster_shards{instance="a"}', values: 2x10}
       - {series: 'wintrail_replica_active{instance="a", shard="0"}', values: 1x10}
@@ -13,6 +14,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "1 shards have fewer than two running replicas, or none that serves queries"}
   - name: one node that is cut off from the store is not a lost quorum
+    interval: 1m
     input_series:
       - {series: 'wintrail_store_has_quorum{instance="a"}', values: 0x10}
       - {series: 'wintrail_store_has_quorum{instance="b"}', values: 1x4 0x5}
@@ -24,6 +26,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The coordination store has no quorum, so inserts are refused"}
   - name: an active replica lags, and a rebuilding one does not
+    interval: 1m
     input_series:
       - {series: 'wintrail_replica_log_position{instance="a", shard="0"}', values: 1000x10}
       - {series: 'wintrail_replica_position{instance="b", shard="0"}', values: 500x10}
@@ -37,6 +40,7 @@ tests:
           - exp_labels: {severity: warning, instance: b, shard: "0"}
             exp_annotations: {summary: "Shard 0 on b is 500 log entries behind"}
   - name: refusals count as failed inserts, and bad requests do not
+    interval: 1m
     input_series:
       - {series: 'wintrail_inserts_total{format="ndjson"}', values: 0+1000x30}
       - {series: 'wintrail_failed_inserts_total{code="bad_request"}', values: 0+500x30}

@@ -9,12 +9,6 @@
 namespace wintrail {
 namespace {
 
-void check_tls_files(const TlsOptions& tls) {
-  if (tls.ca_file.empty() != tls.certificate_file.empty() || tls.ca_file.empty() != tls.key_file.empty()) {
-    throw_failure(ErrorCode::kBadRequest, "--tls-ca-file, --tls-cert-file and --tls-key-file must be given together");
-  }
-}
-
 SupervisorOptions complete_supervisor_options(SupervisorOptions options) {
   check_tls_files(options.tls);
   for (const std::string& endpoint : options.endpoints) parse_base_url(endpoint);

@@ -66,7 +66,8 @@ Task<> print_log_query(ApiClient& client, const LinePrinter& printer, LogSearch 
 
 // Any node resumes from the cursor, so a failover neither skips nor repeats a line.
 Task<> follow_lines(ApiClient& client, const LinePrinter& printer, LogSearch search, uint64_t initial_line_count) {
-  NameValuePairs parameters = {{"history", fmt::to_string(initial_line_count)}, {"start", format_rfc3339(search.start_ns)}};
+  NameValuePairs parameters = {{"history", fmt::to_string(initial_line_count)},
+                               {"start", format_rfc3339(search.start_ns)}};
   for (RetryPolicy policy;; policy.retry_timeout = 24h) {
     parameters.emplace_back("query", search.logql);
     const LinePage page = parse_line_page(

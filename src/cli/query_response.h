@@ -12,7 +12,7 @@ namespace wintrail {
 
 struct LinePage {
   std::vector<std::string> lines;
-  std::string next_cursor;  // Empty on the last page.
+  std::string next_cursor;     // Empty on the last page.
   std::string missing_shards;  // A JSON array; empty if no shard is missing.
 };
 

@@ -2,20 +2,23 @@
 
 #include <absl/strings/ascii.h>
 #include <arpa/inet.h>
+#include <re2/re2.h>
 #include <unistd.h>
 
 #include <array>
-#include <boost/url/parse.hpp>
 #include <climits>
 
 #include "common/result.h"
 
 namespace wintrail {
 
+// Boost.URL 1.81 is unsuitable: it reads the host of 127.0.0.1.example.com as 127.0.0.1.
 std::string extract_host(std::string_view address) {
-  const std::string text = fmt::format("{}{}", address.find("://") == std::string_view::npos ? "http://" : "", address);
-  const auto url = boost::urls::parse_uri(text);
-  return url ? absl::AsciiStrToLower(url->host_address()) : "";
+  static const RE2 pattern(R"((?:[a-z]+://)?(?:\[([0-9a-f:.]+)\]|([a-z0-9._-]*))(?::[0-9]*)?(?:/.*)?)");
+  std::string ipv6_address;
+  std::string name;
+  const std::string lower_case = absl::AsciiStrToLower({address.data(), address.size()});
+  return RE2::FullMatch(lower_case, pattern, &ipv6_address, &name) ? ipv6_address + name : "";
 }
 
 bool is_loopback_host(const std::string& host) {
@@ -37,6 +40,12 @@ std::string make_advertised_address(const std::string& listen_address) {
   const std::string host = extract_host(listen_address);
   if (!host.empty() && host != "0.0.0.0" && host != "::") return listen_address;
   return get_host_name() + listen_address.substr(listen_address.rfind(':'));
+}
+
+void check_tls_files(const TlsOptions& tls) {
+  if (tls.ca_file.empty() != tls.certificate_file.empty() || tls.ca_file.empty() != tls.key_file.empty()) {
+    throw_failure(ErrorCode::kBadRequest, "--tls-ca-file, --tls-cert-file and --tls-key-file must be given together");
+  }
 }
 
 void check_listen_address(std::string_view flag, const std::string& address, bool is_secured,

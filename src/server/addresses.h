@@ -1,8 +1,10 @@
-// Listen addresses and URLs.
+// Listen addresses, URLs, and the rules for listening beyond loopback.
 #pragma once
 
 #include <string>
 #include <string_view>
+
+#include "io/tls.h"
 
 namespace wintrail {
 
@@ -14,6 +16,8 @@ bool is_loopback_host(const std::string& host);
 std::string get_host_name();
 // Replaces a wildcard host in `listen_address` with the host name.
 std::string make_advertised_address(const std::string& listen_address);
+// Throws Failure(kBadRequest) unless `tls` names all three files or none.
+void check_tls_files(const TlsOptions& tls);
 // Throws Failure(kBadRequest) unless `address` is host:port, and is on loopback or `is_secured`. The message names
 // `flag` and `required_flags`.
 void check_listen_address(std::string_view flag, const std::string& address, bool is_secured,

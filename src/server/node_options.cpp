@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "io/url.h"
 #include "server/addresses.h"
 
 namespace wintrail {
@@ -13,8 +14,7 @@ void check_option(bool is_valid, std::string_view message) {
 
 void complete_tls_options(NodeOptions& options) {
   const TlsOptions& peer = options.peer_tls;
-  check_option(peer.ca_file.empty() == peer.certificate_file.empty() && peer.ca_file.empty() == peer.key_file.empty(),
-               "--tls-ca-file, --tls-cert-file and --tls-key-file must be given together");
+  check_tls_files(peer);
   check_option(options.client_tls.certificate_file.empty() == options.client_tls.key_file.empty(),
                "--client-tls-cert-file and --client-tls-key-file must be given together");
   check_option(options.store_tls.certificate_file.empty() == options.store_tls.key_file.empty(),
@@ -32,11 +32,7 @@ NodeOptions complete_node_options(NodeOptions options) {
   check_option(options.replica.part_interval >= 1ms, "--part-interval must be at least 1ms");
   check_option(options.replica.retention >= 1s, "--retention must be at least 1s");
   check_option(options.replica.send_bytes_per_second > 0, "--send-bandwidth must be greater than 0");
-  for (const std::string& endpoint : options.store.endpoints) {
-    check_option(
-        endpoint.starts_with("http://") || endpoint.starts_with("https://"),
-        fmt::format("invalid store endpoint \"{}\": expected http://host:port or https://host:port", endpoint));
-  }
+  for (const std::string& endpoint : options.store.endpoints) parse_base_url(endpoint);
   complete_tls_options(options);
   const bool has_client_tls = !options.client_tls.certificate_file.empty();
   check_listen_address("--listen", options.listen_address, has_client_tls && !options.token_file.empty(),

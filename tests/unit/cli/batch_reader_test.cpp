@@ -1,0 +1,102 @@
+#include "cli/batch_reader.h"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+#include <sys/mman.h>
+#include <zlib.h>
+#include <zstd.h>
+
+namespace wintrail {
+namespace {
+
+std::string get_descriptor_path(const FileDescriptor& descriptor) {
+  return fmt::format("/dev/fd/{}", descriptor.get());
+}
+
+void write_bytes(const FileDescriptor& descriptor, std::string_view bytes) {
+  ASSERT_EQ(write(descriptor.get(), bytes.data(), bytes.size()), bytes.size());
+}
+
+enum class Encoding : uint8_t { kPlain, kGzip, kZstd };
+
+// Each element of `frames` is compressed separately, as by `cat a.gz b.gz`.
+FileDescriptor make_file(const std::vector<std::string>& frames, Encoding encoding) {
+  FileDescriptor file(memfd_create("input", 0));
+  for (std::string frame : frames) {
+    if (encoding == Encoding::kGzip) {
+      gzFile output = gzdopen(dup(file.get()), "wb");
+      gzwrite(output, frame.data(), frame.size());
+      gzclose(output);
+      continue;
+    }
+    if (encoding == Encoding::kZstd) {
+      std::string compressed(ZSTD_compressBound(frame.size()), '\0');
+      compressed.resize(ZSTD_compress(compressed.data(), compressed.size(), frame.data(), frame.size(), 1));
+      frame = compressed;
+    }
+    write_bytes(file, frame);
+  }
+  return file;
+}
+
+std::string read_all_batches(BatchReader& reader) {
+  std::string text;
+  while (const std::optional<LineBatch> batch = reader.read_batch(1s)) text += batch->body;
+  return text;
+}
+
+RC_GTEST_PROP(BatchReaderTest, BatchesAreWholeLinesThatAddUpToTheInput, ()) {
+  const auto text = *rc::gen::container<std::string>(rc::gen::element('a', 'b', 'c', '\n'));
+  const size_t batch_bytes = *rc::gen::inRange(1, 20);
+  const FileDescriptor file =
+      make_file({text, text}, *rc::gen::element(Encoding::kPlain, Encoding::kGzip, Encoding::kZstd));
+  BatchReader reader(get_descriptor_path(file), batch_bytes);
+  std::string output;
+  while (const std::optional<LineBatch> batch = reader.read_batch(1s)) {
+    RC_ASSERT(output.empty() || output.back() == '\n');
+    RC_ASSERT(batch->first_line_number == static_cast<uint64_t>(1 + std::ranges::count(output, '\n')));
+    RC_ASSERT(batch->body.size() <= batch_bytes || batch->body.find('\n') >= batch->body.size() - 1);
+    output += batch->body;
+  }
+  RC_ASSERT(output == text + text);
+}
+
+TEST(BatchReaderTest, ReadsHighlyCompressedLinesThatSpanManyChunks) {
+  const std::string text = std::string((1 << 20) - 1, 'a') + '\n' + std::string(1 << 20, 'b');
+  for (const Encoding encoding : {Encoding::kGzip, Encoding::kZstd}) {
+    const FileDescriptor file = make_file({text}, encoding);
+    BatchReader reader(get_descriptor_path(file), 1000);
+    EXPECT_TRUE(read_all_batches(reader) == text);
+  }
+}
+
+TEST(BatchReaderTest, TruncatedGzipYieldsItsCompleteLinesAndThenFails) {
+  const FileDescriptor file = make_file({"one\ntwo\npartial"}, Encoding::kGzip);
+  ASSERT_EQ(ftruncate(file.get(), lseek(file.get(), 0, SEEK_END) - 8), 0);
+  BatchReader reader(get_descriptor_path(file), 1000);
+  EXPECT_EQ(reader.read_batch(1s)->body, "one\ntwo\n");
+  EXPECT_THROW(reader.read_batch(1s), Failure);
+}
+
+TEST(BatchReaderTest, RefusesAnOversizedLine) {
+  const FileDescriptor file = make_file({std::string(BatchReader::kMaxLineBytes + 1, 'a')}, Encoding::kZstd);
+  BatchReader reader(get_descriptor_path(file), 1000);
+  EXPECT_THROW(read_all_batches(reader), Failure);
+}
+
+TEST(BatchReaderTest, SlowPipeYieldsCompleteLinesWithoutWaitingForMore) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  const FileDescriptor read_end(descriptors[0]);
+  FileDescriptor write_end(descriptors[1]);
+  BatchReader reader(get_descriptor_path(read_end), 1000);
+  write_bytes(write_end, "one\ntw");
+  EXPECT_EQ(reader.read_batch(200ms)->body, "one\n");
+  EXPECT_EQ(reader.read_batch(10ms)->body, "");
+  write_bytes(write_end, "o");
+  write_end = FileDescriptor();
+  EXPECT_EQ(read_all_batches(reader), "two");
+}
+
+}  // namespace
+}  // namespace wintrail

@@ -1,0 +1,56 @@
+#include <gmock/gmock.h>
+
+#include "cli/line_printer.h"
+#include "cli/log_search.h"
+
+namespace wintrail {
+namespace {
+
+TEST(QueryOutputTest, JsonLinesKeepTheirExactText) {
+  const std::string line = R"({"n":18446744073709551616123,"x":1.50,"x":[1e400,{"a":null}],"s":"\u00e9"})";
+  const LinePage page = parse_line_page(fmt::format(R"({{"lines":[{0},{0}],"next_cursor":null}})", line));
+  EXPECT_THAT(page.lines, testing::ElementsAre(line, line));
+  EXPECT_EQ(page.next_cursor, "");
+}
+
+TEST(QueryOutputTest, RejectsResponseOfAnotherServer) {
+  EXPECT_THROW(parse_line_page("<html>"), Failure);
+  EXPECT_THROW(parse_line_page("{}"), Failure);
+}
+
+TEST(QueryOutputTest, LogTextCannotControlTheTerminalOrForgeALine) {
+  const LinePrinter printer(OutputFormat::kText, ColorMode::kNever);
+  EXPECT_EQ(printer.format_line(R"({"timestamp":"2027-01-08T03:00:00.123456789Z","service":"a\nb","level":"warn",)"
+                                R"("message":"\u001b[2J\u009b\u202eé\rx\r\nnext\n","k\u0007":"v","n":{"a":"b c"}})"),
+            R"(2027-01-08T03:00:00.123Z WARN  a\u000ab \u001b[2J\u009b\u202eé\u000dx)"
+            "\n"
+            R"(    next k\u0007=v n={"a":"b c"})"
+            "\n");
+}
+
+TEST(QueryOutputTest, HighlightsWords) {
+  const LinePrinter printer(OutputFormat::kText, ColorMode::kAlways, {"out"});
+  EXPECT_THAT(printer.format_line(R"({"message":"timed out."})"), testing::HasSubstr("timed \x1b[33mout\x1b[0m."));
+}
+
+TEST(QueryOutputTest, SeriesUsePlainNumbers) {
+  const std::string body = R"({"series":[{"labels":{"level":"error"},"values":[[1799000000.0,42.5]]}]})";
+  EXPECT_EQ(LinePrinter(OutputFormat::kJson, ColorMode::kNever).format_series(body),
+            "{\"labels\":{\"level\":\"error\"},\"values\":[[1799000000,42.5]]}\n");
+}
+
+TEST(LogSearchTest, WordStaysLiteralInTheQuery) {
+  EXPECT_EQ(add_word_filters("{}", {"a.b", "\"x"}), R"({} |~ "\\ba\\.b\\b" |~ "\\\"x\\b")");
+  EXPECT_THROW(add_word_filters("rate({}[1m])", {"a"}), Failure);
+}
+
+TEST(LogSearchTest, TimeFlagTakesDurationsAndTimestamps) {
+  constexpr int64_t kNowNs = 1'800'000'000'000'000'000;
+  EXPECT_EQ(parse_time_flag("--since", "1m", kNowNs), kNowNs - 60'000'000'000);
+  EXPECT_EQ(parse_time_flag("--since", "1970-01-01T00:00:02Z", kNowNs), 2'000'000'000);
+  EXPECT_EQ(parse_time_flag("--since", "1800000000", 0), kNowNs);
+  EXPECT_THROW(parse_time_flag("--since", "15", kNowNs), Failure);
+}
+
+}  // namespace
+}  // namespace wintrail
