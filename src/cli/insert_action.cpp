@@ -152,12 +152,14 @@ class Uploader {
     }
     const json::array& warnings = response.at("warnings").as_array();
     for (size_t index = 0; index < warnings.size() && warning_count_ + index < kMaxPrintedWarnings; ++index) {
-      const uint64_t line_number = first_line_number + warnings[index].at("line").to_number<uint64_t>() - 1;
-      print_diagnostic(fmt::format("{}:{}: warning: {}", input_name, line_number,
-                                   std::string_view(warnings[index].at("message").as_string())));
+      const auto line_in_batch = warnings[index].at("line").to_number<uint64_t>();
+      const json::string& message = warnings[index].at("message").as_string();
+      const std::string prefix = fmt::format("line {}: ", line_in_batch);
+      print_diagnostic(fmt::format("{}:{}: warning: {}", input_name, first_line_number + line_in_batch - 1,
+                                   std::string_view(message).substr(message.starts_with(prefix) ? prefix.size() : 0)));
     }
-    const json::value* count = response.if_contains("warning_count");
-    warning_count_ += count != nullptr ? count->to_number<uint64_t>() : warnings.size();
+    const json::value* omitted_count = response.if_contains("omitted_warnings");
+    warning_count_ += warnings.size() + (omitted_count != nullptr ? omitted_count->to_number<uint64_t>() : 0);
   }
 
   std::string describe_throughput() const {
