@@ -32,6 +32,7 @@ bool prepare_child(const ProcessOptions& options, pid_t parent) {
     const int log = open(options.log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
     if (log < 0 || dup2(log, STDOUT_FILENO) < 0 || dup2(log, STDERR_FILENO) < 0) return false;
   }
+  prctl(PR_SET_TIMERSLACK, options.timer_slack.count());
   // Best effort: this process opens its own files with O_CLOEXEC, but may have inherited others.
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   return true;

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "common/time.h"
+
 namespace wintrail {
 
 struct ProcessOptions {
@@ -16,6 +18,8 @@ struct ProcessOptions {
   std::string log_file;
   // A detached process leads its own session. Any other is killed when the calling thread ends.
   bool is_detached = false;
+  // How much longer than requested the kernel may let the process sleep; zero for the default.
+  Duration timer_slack = 0s;
 };
 
 // This process's environment, as NAME=value.

@@ -5,6 +5,10 @@
 namespace wintrail {
 namespace {
 
+// While a Go program is busy, its monitor thread wakes every 20 us. This slack lets it sleep, and saves a third of
+// etcd's CPU. It is a tenth of the heartbeat interval.
+constexpr Duration kTimerSlack = 5ms;
+
 void append_security_flags(const SupervisorOptions& options, std::vector<std::string>& arguments) {
   if (!options.uses_tls()) {
     // Keeps web pages away from an unauthenticated member on loopback.
@@ -30,10 +34,9 @@ std::vector<std::string> make_environment(const SupervisorOptions& options) {
   // etcd refuses to start if a variable shadows a flag, and members must not reach each other through a web proxy.
   std::erase_if(environment, [](const std::string& variable) {
     return (variable.starts_with("ETCD_") && !variable.starts_with("ETCD_UNSUPPORTED_ARCH=")) ||
-           variable.starts_with("GOMAXPROCS=") || variable.starts_with("GOGC=") || variable.starts_with("NO_PROXY=");
+           variable.starts_with("GOMAXPROCS=") || variable.starts_with("NO_PROXY=");
   });
   environment.push_back(fmt::format("GOMAXPROCS={}", options.etcd_thread_count));
-  environment.emplace_back("GOGC=400");
   environment.emplace_back("NO_PROXY=*");
   return environment;
 }
@@ -69,7 +72,7 @@ ProcessOptions make_etcd_command(const SupervisorOptions& options, const Initial
   };
   append_security_flags(options, arguments);
   arguments.insert(arguments.end(), options.etcd_flags.begin(), options.etcd_flags.end());
-  return {.arguments = std::move(arguments), .environment = make_environment(options)};
+  return {.arguments = std::move(arguments), .environment = make_environment(options), .timer_slack = kTimerSlack};
 }
 
 }  // namespace wintrail

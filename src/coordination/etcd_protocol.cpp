@@ -66,8 +66,10 @@ bool is_range_touched(const Transaction& transaction, const KeyRange& range) {
 // etcd evaluates the comparisons of all nested transactions before it applies any of them, so two that depend on
 // each other would not be serializable.
 bool is_affected_by(const Transaction& transaction, const Transaction& writer) {
-  return std::ranges::any_of(writer.puts, [&](const KeyValue& put) { return is_range_touched(transaction, {put.key}); }) ||
-         std::ranges::any_of(writer.deletions, [&](const KeyRange& range) { return is_range_touched(transaction, range); });
+  return std::ranges::any_of(writer.puts,
+                             [&](const KeyValue& put) { return is_range_touched(transaction, {put.key}); }) ||
+         std::ranges::any_of(writer.deletions,
+                             [&](const KeyRange& range) { return is_range_touched(transaction, range); });
 }
 
 size_t count_operations(const Transaction& transaction) {
@@ -165,7 +167,7 @@ bool TransactionBatch::try_add_transaction(const Transaction& transaction) {
   const size_t max_operation_count = std::max(max_operation_count_, operation_count);
   const size_t byte_count = byte_count_ + estimate_bytes(transaction, key_prefix_.size());
   const size_t counted_operations =
-      has_writes(transaction) ? transactions_.size() + 1 + max_operation_count : total_operation_count_ + operation_count;
+      has_writes(transaction) ? transactions_.size() + 1 + max_operation_count : read_count_ + transaction.reads.size();
   const auto conflicts = [&](const Transaction* other) {
     return is_affected_by(transaction, *other) || is_affected_by(*other, transaction);
   };
@@ -175,7 +177,7 @@ bool TransactionBatch::try_add_transaction(const Transaction& transaction) {
   }
   transactions_.push_back(&transaction);
   byte_count_ = byte_count;
-  total_operation_count_ += operation_count;
+  read_count_ += transaction.reads.size();
   max_operation_count_ = max_operation_count;
   return true;
 }
@@ -228,8 +230,7 @@ Call TransactionBatch::encode_request() const {
       operations.push_back(fmt::format(R"({{"request_txn":{}}})", write));
       continue;
     }
-    // etcd logs any request that has a nested transaction, so these comparisons are evaluated here, from reads.
-    for (const Comparison& comparison : transaction->comparisons) operations.push_back(encode_read({comparison.key}));
+    // Not nested, because etcd logs any request that has a nested transaction.
     for (const KeyRange& range : transaction->reads) operations.push_back(encode_read(range));
   }
   return {kTransactionPath, fmt::format(R"({{"success":[{}]}})", fmt::join(operations, ",")), true};
@@ -260,17 +261,14 @@ std::vector<TransactionResult> TransactionBatch::decode_response(const boost::js
   if (is_write && transactions_.size() == 1) return {decode_conditional_write(*transactions_.front(), response)};
 
   std::vector<TransactionResult> results;
-  const auto* operation = get_responses(response, is_write ? transactions_.size() : total_operation_count_).begin();
+  const auto* operation = get_responses(response, is_write ? transactions_.size() : read_count_).begin();
   for (const Transaction* transaction : transactions_) {
     if (is_write) {
-      results.push_back(decode_conditional_write(*transaction, get_object(require_object(*operation++), "response_txn")));
+      results.push_back(
+          decode_conditional_write(*transaction, get_object(require_object(*operation++), "response_txn")));
       continue;
     }
-    TransactionResult& result = results.emplace_back(TransactionResult{.is_applied = true});
-    for (const Comparison& comparison : transaction->comparisons) {
-      const std::vector<KeyValue> pairs = decode_range(*operation++);
-      result.is_applied &= comparison.expected_value == (pairs.empty() ? std::nullopt : std::optional(pairs[0].value));
-    }
+    TransactionResult& result = results.emplace_back();
     while (result.reads.size() < transaction->reads.size()) result.reads.push_back(decode_range(*operation++));
   }
   return results;

@@ -66,7 +66,7 @@ class TransactionBatch {
   std::string key_prefix_;
   std::vector<const Transaction*> transactions_;
   size_t byte_count_ = 0;
-  size_t total_operation_count_ = 0;
+  size_t read_count_ = 0;
   size_t max_operation_count_ = 0;
 };
 

@@ -1,0 +1,130 @@
+// When EtcdStore sends its requests, against scripted members on virtual time.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <array>
+
+#include "coordination/etcd_protocol.h"
+#include "coordination/etcd_store.h"
+#include "support/simulated_runtime.h"
+
+namespace wintrail {
+namespace {
+
+// Endpoints are "0", "1" and "2". As in etcd, a write that reaches a member while its leader is frozen is never
+// answered, and a read fails when the leader changes.
+class ScriptedMembers : public HttpClient {
+ public:
+  explicit ScriptedMembers(Runtime& runtime) : runtime_(runtime), elected_(runtime) {}
+
+  Task<Result<HttpResponse>> send_request(std::string base_url, HttpRequest request, Duration timeout) override {
+    const size_t member = std::stoul(base_url);
+    const bool is_write = request.path == etcd::kTransactionPath;
+    write_counts[member] += is_write;
+    if (is_refusing[member]) co_return make_error(ErrorCode::kUnreachable, "connection refused");
+    if (!is_frozen[member] && is_frozen[leader] && request.path == etcd::kRangePath &&
+        co_await elected_.wait_for_notification(runtime_.get_time() + timeout)) {
+      co_return HttpResponse{.status = 503, .body = R"({"code":14,"message":"etcdserver: leader changed"})"};
+    }
+    if (is_frozen[member] || (is_frozen[leader] && request.path != etcd::kStatusPath)) {
+      co_await sleep_for(runtime_, timeout);
+      co_return make_error(ErrorCode::kTimeout, "no response");
+    }
+    co_await sleep_for(runtime_, is_write ? write_latency : 1ms);
+    if (is_write && write_error) co_return *write_error;
+    co_return HttpResponse{
+        .body = fmt::format(R"({{"header":{{"member_id":"{}","raft_term":"{}"}},"leader":"{}","raftTerm":"{}","succeeded":true}})",
+                            member + 1, term_, leader + 1, term_)};
+  }
+
+  void elect_leader(size_t member) {
+    leader = member;
+    ++term_;
+    elected_.notify_all();
+  }
+  int count_writes() const { return write_counts[0] + write_counts[1] + write_counts[2]; }
+
+  size_t leader = 1;
+  Duration write_latency = 2ms;
+  std::optional<HttpResponse> write_error;
+  std::array<bool, 3> is_frozen{};
+  std::array<bool, 3> is_refusing{};
+  std::array<int, 3> write_counts{};
+
+ private:
+  Runtime& runtime_;
+  uint64_t term_ = 2;
+  Signal elected_;
+};
+
+class EtcdResend : public testing::Test {
+ protected:
+  void SetUp() override {
+    measure_write();
+    runtime.run_for(2s);
+    members.write_counts = {};
+  }
+
+  Result<TransactionResult> execute_write() { return runtime.run_task(store.execute_transaction({.puts = {{"k", "v"}}}, 5s)); }
+
+  Duration measure_write() {
+    const TimePoint start_time = runtime.get_time();
+    EXPECT_TRUE(execute_write()->is_applied);
+    return runtime.get_time() - start_time;
+  }
+
+  SimulatedRuntime runtime;
+  ScriptedMembers members{runtime};
+  EtcdStore store{runtime, members, {{"0", "1", "2"}}};
+};
+
+TEST_F(EtcdResend, PrefersTheLeader) {
+  measure_write();
+  EXPECT_THAT(members.write_counts, testing::ElementsAre(0, 1, 0));
+}
+
+TEST_F(EtcdResend, CompletesAsSoonAsAnElectionEnds) {
+  for (const Duration election_time : {520ms, 750ms, 990ms, 1900ms}) {
+    const size_t old_leader = members.leader;
+    members.is_frozen[old_leader] = true;
+    runtime.schedule_timer(runtime.get_time() + election_time, [&] { members.elect_leader((old_leader + 2) % 3); });
+    members.write_counts = {};
+    EXPECT_LE(measure_write(), election_time + 10ms);
+    EXPECT_LE(members.count_writes(), 6);
+    members.is_frozen[old_leader] = false;
+    runtime.run_for(15s);
+    measure_write();
+  }
+}
+
+TEST_F(EtcdResend, RemembersTheMemberThatWorks) {
+  members.is_refusing[1] = true;
+  for (int count = 0; count < 10; ++count) EXPECT_LE(measure_write(), 5ms);
+  EXPECT_THAT(members.write_counts, testing::ElementsAre(0, 1, 10));
+}
+
+TEST_F(EtcdResend, StopsResendingToAStoreThatIsOnlySlow) {
+  members.write_latency = 600ms;
+  for (int count = 0; count < 50; ++count) EXPECT_LE(measure_write(), 601ms);
+  EXPECT_LE(members.count_writes(), 60);
+}
+
+TEST_F(EtcdResend, BacksOffAndThenReportsAnUnknownOutcome) {
+  members.is_refusing = {true, true, true};
+  const Result<TransactionResult> result = execute_write();
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.get_error().code, ErrorCode::kNoQuorum);
+  EXPECT_TRUE(result.get_error().is_outcome_unknown);
+  EXPECT_THAT(result.get_error().message, testing::HasSubstr("connection refused"));
+  runtime.run_for(1min);
+  EXPECT_LE(members.count_writes(), 21);
+}
+
+TEST_F(EtcdResend, DoesNotRepeatARequestThatCannotSucceed) {
+  members.write_error = {.status = 429, .body = R"({"code":8,"message":"etcdserver: mvcc: database space exceeded"})"};
+  EXPECT_THAT(execute_write().get_error().message, testing::HasSubstr("database space exceeded"));
+  EXPECT_EQ(members.count_writes(), 1);
+}
+
+}  // namespace
+}  // namespace wintrail

@@ -1,0 +1,152 @@
+// What EtcdStore's transactions do, against a real etcd.
+#include "coordination/etcd_store.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <boost/json/value.hpp>
+#include <filesystem>
+
+#include "coordination/etcd_command.h"
+#include "coordination/etcd_protocol.h"
+#include "coordination/store_recovery.h"
+#include "io/http_client.h"
+#include "io/socket.h"
+#include "support/simulated_store.h"
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kTimeout = 30s;
+
+std::string describe_result(const TransactionResult& result) {
+  std::string text = result.is_applied ? "applied" : "not applied";
+  for (const std::vector<KeyValue>& read : result.reads) {
+    text += " |";
+    for (const auto& [key, value] : read) text += fmt::format(" {}={}", key, value);
+  }
+  return text;
+}
+
+class RealEtcd : public testing::Test {
+ protected:
+  void SetUp() override {
+    SupervisorOptions options{.name = "member", .data_directory = directory};
+    {
+      const Listener client_listener(loop, "127.0.0.1:0");
+      const Listener peer_listener(loop, "127.0.0.1:0");
+      options.listen_address = fmt::format("127.0.0.1:{}", client_listener.get_port());
+      options.peer_listen_address = options.advertised_peer_address =
+          fmt::format("127.0.0.1:{}", peer_listener.get_port());
+    }
+    endpoint = options.advertised_url = options.make_url(options.listen_address);
+    etcd.emplace(make_etcd_command(options, {{"member=" + options.get_peer_url()}, "test"}));
+    ASSERT_TRUE(loop.run_task(ensure_store_exists(loop, *http_client, {endpoint})));
+    store.emplace(loop, *http_client, EtcdStoreOptions{{endpoint}});
+  }
+
+  void TearDown() override {
+    etcd.reset();
+    std::filesystem::remove_all(directory);
+  }
+
+  Task<std::pair<size_t, TransactionResult>> execute_indexed(size_t index, Transaction transaction) {
+    co_return std::pair(index, *co_await store->execute_transaction(std::move(transaction), kTimeout));
+  }
+
+  std::vector<TransactionResult> execute_concurrently(const std::vector<Transaction>& transactions) {
+    TaskGroup<std::pair<size_t, TransactionResult>> group(loop);
+    for (size_t index = 0; index < transactions.size(); ++index)
+      group.spawn_task(execute_indexed(index, transactions[index]));
+    std::vector<TransactionResult> results(transactions.size());
+    while (auto result = loop.run_task(group.wait_for_result())) results[result->first] = std::move(result->second);
+    return results;
+  }
+
+  uint64_t get_raft_index() {
+    return etcd::get_integer(*loop.run_task(etcd::call_member(*http_client, endpoint, {etcd::kStatusPath}, kTimeout)),
+                             "raftIndex");
+  }
+
+  EventLoop loop;
+  std::string directory = fmt::format("{}/wintrail-etcd-{:x}", testing::TempDir(), loop.draw_random());
+  std::string endpoint;
+  std::optional<ChildProcess> etcd;
+  std::unique_ptr<HttpClient> http_client = make_http_client(loop);
+  std::optional<EtcdStore> store;
+};
+
+// Each of a round's transactions has its own keys, so their order does not matter.
+TEST_F(RealEtcd, AgreesWithTheSimulatedStore) {
+  SimulatedRuntime clock;
+  SimulatedStore model(clock);
+  const auto draw_below = [&](uint64_t limit) { return clock.draw_random() % limit; };
+  const std::vector<std::string> values{"", "a", std::string("\0\xff\"", 3)};
+  for (int round = 0; round < 60; ++round) {
+    std::vector<Transaction> transactions(1 + draw_below(8));
+    for (size_t owner = 0; owner < transactions.size(); ++owner) {
+      const auto make_key = [&](uint64_t index) { return fmt::format("{}/\xfe{}", owner, index); };
+      Transaction& transaction = transactions[owner];
+      const uint64_t index = draw_below(4);
+      const auto current = model.get_image().find(make_key(index));
+      std::optional<std::string> expected_value;
+      if (current != model.get_image().end()) expected_value = current->second;
+      const bool should_hold = draw_below(3) > 0;
+      transaction.comparisons.push_back({make_key(index), should_hold ? expected_value : values[draw_below(3)]});
+      if (draw_below(3) > 0) {
+        const bool is_second_value = transaction.comparisons[0].expected_value == values[1];
+        transaction.puts = {{make_key(index), values[is_second_value ? 2 : 1]},
+                            {make_key(4 + draw_below(4)), values[draw_below(3)]}};
+        if (index < 3 && draw_below(3) == 0) transaction.deletions.push_back({make_key(index + 1), make_key(4)});
+      }
+      transaction.reads = {{make_key(draw_below(8))}, {make_key(0), make_key(9), static_cast<uint32_t>(draw_below(4))}};
+    }
+    const uint64_t resend_count = store->get_statistics().resend_count;
+    const std::vector<TransactionResult> results = execute_concurrently(transactions);
+    for (size_t index = 0; index < transactions.size(); ++index) {
+      const TransactionResult expected = *clock.run_task(model.execute_transaction(transactions[index], kTimeout));
+      // On a stalled machine, the answer may be that of a second copy.
+      if (store->get_statistics().resend_count != resend_count && !transactions[index].puts.empty()) continue;
+      ASSERT_EQ(describe_result(results[index]), describe_result(expected)) << "round " << round;
+    }
+  }
+}
+
+TEST_F(RealEtcd, SharesRequestsWithinTheOperationAndSizeLimits) {
+  std::vector<Transaction> transactions(300);
+  for (size_t index = 0; index < transactions.size(); ++index) {
+    for (size_t key = 0; key < (index % 100 == 0 ? 120 : 1); ++key) {
+      transactions[index].puts.push_back(
+          {fmt::format("{:03}/{}", index, key), std::string(index % 50 == 1 ? 700'000 : 1, 'v')});
+    }
+  }
+  const uint64_t raft_index = get_raft_index();
+  for (const TransactionResult& result : execute_concurrently(transactions)) EXPECT_TRUE(result.is_applied);
+  EXPECT_LE(get_raft_index() - raft_index - store->get_statistics().resend_count, 12U);
+  EXPECT_EQ(execute_concurrently({{.reads = {{"0", "9"}}}})[0].reads[0].size(), 297U + 360U);
+}
+
+// In one request etcd would evaluate both comparisons first, and apply both.
+TEST_F(RealEtcd, SerializesTransactionsThatDependOnEachOther) {
+  execute_concurrently(
+      {{.comparisons = {{"x"}, {"y"}}, .puts = {{"x", "1"}}}, {.comparisons = {{"x"}, {"y"}}, .puts = {{"y", "1"}}}});
+  EXPECT_THAT(execute_concurrently({{.reads = {{"a", "z"}}}})[0].reads[0], testing::SizeIs(1));
+}
+
+TEST_F(RealEtcd, KeepsReadsOffTheRaftLog) {
+  const uint64_t raft_index = get_raft_index();
+  const auto results = execute_concurrently(std::vector<Transaction>(200, {.comparisons = {{"x"}}, .reads = {{"y"}}}));
+  EXPECT_EQ(describe_result(results.back()), "not applied |");
+  EXPECT_EQ(get_raft_index(), raft_index);
+  EXPECT_LT(store->get_statistics().request_count, 20U);
+}
+
+TEST_F(RealEtcd, SeparatesKeyPrefixes) {
+  execute_concurrently({{.puts = {{"x", "1"}}}});
+  EtcdStore other_store(loop, *http_client, {{endpoint}, "/other/"});
+  EXPECT_EQ(describe_result(*loop.run_task(other_store.execute_transaction({.reads = {{"", "\xff"}}}, kTimeout))),
+            "not applied |");
+}
+
+}  // namespace
+}  // namespace wintrail

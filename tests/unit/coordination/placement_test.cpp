@@ -1,0 +1,163 @@
+#include "coordination/placement.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <map>
+
+#include "common/result.h"
+#include "unit/coordination/test_maps.h"
+
+namespace wintrail {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+size_t count_domains(const ClusterMap& map, const ShardPlacement& shard, std::string NodeRecord::* domain) {
+  std::set<std::string> domains;
+  for (const NodeId node : shard.replicas) domains.insert(map.nodes[node.value].*domain);
+  return domains.size();
+}
+
+bool has_separate_domains(const ClusterMap& map, size_t site_count) {
+  return std::ranges::all_of(map.shards, [&](const ShardPlacement& shard) {
+    return shard.replicas.size() == 3 && count_domains(map, shard, &NodeRecord::machine) == 3 &&
+           count_domains(map, shard, &NodeRecord::site) == std::clamp<size_t>(site_count, 1, 3);
+  });
+}
+
+std::vector<int> count_writers(const ClusterMap& map) {
+  std::vector<int> counts(map.nodes.size());
+  for (const ShardPlacement& shard : map.shards) ++counts[shard.replicas.front().value];
+  return counts;
+}
+
+// Returns the number of moves.
+size_t run_moves_to_completion(ClusterMap& map, const MovePolicy& policy = {}) {
+  size_t move_count = 0;
+  for (complete_moves(map); !plan_moves(map, policy).empty(); complete_moves(map)) {
+    std::map<std::string, uint32_t> incoming_counts;
+    for (const ReplicaMove& move : plan_moves(map, policy)) {
+      EXPECT_LE(++incoming_counts[map.nodes[move.target.value].machine], policy.max_moves_per_machine);
+      ++move_count;
+    }
+    advance_moves(map, policy);
+  }
+  advance_moves(map, policy);
+  return move_count;
+}
+
+RC_GTEST_PROP(Placement, SeparatesReplicasInAnyCluster, ()) {
+  const auto machine_count = *rc::gen::inRange<size_t>(3, 12);
+  const auto site_count = std::min(machine_count, *rc::gen::inRange<size_t>(0, 6));
+  const ClusterMap map = make_placed_map(*rc::gen::inRange<size_t>(machine_count, 40), machine_count,
+                                         *rc::gen::inRange<uint32_t>(1, 80), site_count);
+  RC_ASSERT(has_separate_domains(map, site_count));
+}
+
+RC_GTEST_PROP(Placement, SpreadsReplicasAndWritersOverEqualMachines, ()) {
+  const auto machine_count = *rc::gen::inRange<size_t>(3, 12);
+  const ClusterMap map = make_placed_map(machine_count * *rc::gen::inRange<size_t>(1, 6), machine_count,
+                                         *rc::gen::inRange<uint32_t>(1, 80));
+  RC_ASSERT(get_spread(count_replicas(map)) <= 1);
+  RC_ASSERT(get_spread(count_writers(map)) <= 1);
+}
+
+TEST(Placement, SpreadsPeersAndWritersOfALargeCluster) {
+  const ClusterMap map = make_placed_map(600, 30, 600, 3);
+  EXPECT_TRUE(has_separate_domains(map, 3));
+  EXPECT_THAT(count_replicas(map), testing::Each(3));
+  EXPECT_THAT(count_writers(map), testing::Each(1));
+  std::set<std::string> peer_machines;
+  for (const ShardPlacement& shard : map.shards) {
+    if (std::ranges::none_of(shard.replicas, [&](NodeId node) { return map.nodes[node.value].machine == "machine-0"; })) continue;
+    for (const NodeId node : shard.replicas) peer_machines.insert(map.nodes[node.value].machine);
+  }
+  EXPECT_EQ(peer_machines.size(), 21U) << "machine-0 must rebuild from every machine of the other two sites";
+}
+
+TEST(Placement, RefusesFewerThanThreeMachines) {
+  EXPECT_THAT([] { make_placed_map(6, 2, 4); }, ThrowsMessage<Failure>(HasSubstr("need 3 machines")));
+}
+
+RC_GTEST_PROP(Placement, DrainEmptiesTheNodeWithOneMovePerReplica, ()) {
+  const auto site_count = *rc::gen::element<size_t>(0, 3);
+  ClusterMap map = make_placed_map(*rc::gen::inRange<size_t>(6, 30), 6, *rc::gen::inRange<uint32_t>(1, 60), site_count);
+  const NodeId node(*rc::gen::inRange<uint32_t>(0, 6));
+  const size_t replica_count = count_replicas(map)[node.value];
+  drain_node(map, node);
+  RC_ASSERT(run_moves_to_completion(map) == replica_count);
+  RC_ASSERT(count_replicas(map)[node.value] == 0);
+  RC_ASSERT(has_separate_domains(map, site_count));
+  remove_node(map, node);
+  RC_ASSERT_THROWS_AS(find_node(map, map.nodes[node.value].name), Failure);
+}
+
+RC_GTEST_PROP(Placement, RebalanceEndsWithEvenCounts, ()) {
+  const auto node_count = *rc::gen::inRange<size_t>(3, 12);
+  ClusterMap map = make_placed_map(node_count, node_count, *rc::gen::inRange<uint32_t>(1, 60));
+  for (size_t index = node_count + *rc::gen::inRange<size_t>(1, 6); map.nodes.size() < index;) {
+    add_node(map, make_node_record(map.nodes.size(), map.nodes.size()));
+  }
+  RC_ASSERT(plan_moves(map, {}).empty());
+  start_rebalance(map);
+  run_moves_to_completion(map);
+  RC_ASSERT(get_spread(count_replicas(map)) <= 1);
+  RC_ASSERT(has_separate_domains(map, 0));
+  RC_ASSERT(!map.is_rebalancing);
+}
+
+TEST(Placement, RebalanceRestoresTheThirdSite) {
+  ClusterMap map = make_placed_map(4, 4, 8, 2);
+  add_node(map, {.name = "new", .machine = "new", .site = "new"});
+  start_rebalance(map);
+  run_moves_to_completion(map);
+  EXPECT_TRUE(has_separate_domains(map, 3));
+}
+
+TEST(Placement, RefusesToDrainOrRemoveANodeThatIsNeeded) {
+  ClusterMap map = make_placed_map(3, 3, 2);
+  const ClusterMap original_map = map;
+  EXPECT_THAT([&] { drain_node(map, NodeId(0)); }, ThrowsMessage<Failure>(HasSubstr("add a node first")));
+  EXPECT_THAT([&] { remove_node(map, NodeId(0)); }, ThrowsMessage<Failure>(HasSubstr("drain it first")));
+  EXPECT_EQ(map, original_map);
+}
+
+TEST(Placement, ReplacementTakesEveryReplicaInPlaceAndIsIdempotent) {
+  ClusterMap map = make_placed_map(4, 4, 8);
+  const std::vector<int> writer_counts = count_writers(map);
+  const NodeId new_node = add_node(map, make_node_record(4, 4));
+  replace_node(map, NodeId(1), new_node);
+  const ClusterMap replaced_map = map;
+  replace_node(map, NodeId(1), new_node);
+  EXPECT_EQ(map, replaced_map);
+  EXPECT_THAT(count_replicas(map), testing::ElementsAre(6, 0, 6, 6, 6));
+  EXPECT_EQ(count_writers(map)[4], writer_counts[1]);
+}
+
+TEST(Placement, OnlyTheIncomingReplicaOfAMovingShardMovesAgain) {
+  ClusterMap map = make_placed_map(6, 6, 1);
+  const ReplicaSet original_replicas = map.shards[0].replicas;
+  drain_node(map, original_replicas[0]);
+  advance_moves(map, {});
+  const NodeId incoming_node = map.shards[0].incoming_replica;
+  drain_node(map, original_replicas[1]);
+  EXPECT_THAT(plan_moves(map, {}), testing::IsEmpty());
+
+  advance_moves(map, {.failed_nodes = {incoming_node}});
+  EXPECT_THAT(map.shards[0].retiring_replicas, testing::ElementsAre(original_replicas[0], incoming_node));
+  EXPECT_THAT(map.shards[0].replicas,
+              testing::ElementsAre(map.shards[0].incoming_replica, original_replicas[1], original_replicas[2]));
+}
+
+TEST(Placement, KeepsAShardWhoseOtherReplicaIsUnreachable) {
+  const ClusterMap map = make_placed_map(6, 6, 1);
+  const ReplicaSet& replicas = map.shards[0].replicas;
+  EXPECT_THAT(plan_moves(map, {.failed_nodes = {replicas[0]}}), testing::SizeIs(1));
+  EXPECT_THAT(plan_moves(map, {.unreachable_nodes = {replicas[1]}, .failed_nodes = {replicas[0]}}), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace wintrail
