@@ -3,12 +3,16 @@
 PYTHON := /usr/bin/python3
 FUZZ_SECONDS ?= 60
 
-.PHONY: build demo test lint format fuzz test-sanitizers clean test-dependencies
+.PHONY: build deb demo test lint format fuzz test-sanitizers clean test-dependencies
 
 # build/release/bin/wintrail and wintrail-bench
 build:
 	@scripts/install-dependencies
 	@scripts/build release wintrail wintrail-bench
+
+# build/release/package/wintrail_<version>_<architecture>.deb
+deb: build
+	@cpack --config build/release/CPackConfig.cmake
 
 demo: build
 	@tools/demo

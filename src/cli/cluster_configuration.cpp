@@ -21,6 +21,8 @@ namespace fs = std::filesystem;
 
 constexpr int64_t kFormatVersion = 1;
 constexpr size_t kSecretBytes = 24;
+// Each further thread costs CPU, but one is saturated by about 500 shards. See journal/etcd-cpu.md.
+constexpr uint32_t kShardsPerEtcdThread = 200;
 
 toml::table parse_toml_file(const std::string& path) {
   try {
@@ -160,11 +162,17 @@ void ClusterConfiguration::write_process(const std::string& name, const ProcessL
     table.insert("tls_cert_file", "certificate.pem");
     table.insert("tls_key_file", "key.pem");
   }
-  if (!is_coordinator) {
+  if (is_coordinator) {
+    table.insert("etcd_threads", 1 + std::min(settings_.shard_count / kShardsPerEtcdThread, 7U));
+  } else {
     table.insert("machine", location.machine);
     if (!location.site.empty()) table.insert("site", location.site);
     if (settings_.is_secured) table.insert("token_file", "tokens.toml");
     for (const auto& [key, value] : settings_.node_defaults) table.insert_or_assign(key, value);
+  }
+  // A relocated coordinator keeps its other settings.
+  if (const std::string path = directory_ + "/" + name + "/config.toml"; is_present(directory_) && fs::exists(path)) {
+    for (const auto& [key, value] : parse_toml_file(path)) table.insert(key, value);
   }
   write_file(name + "/config.toml", format_toml(table));
   write_process_credentials(name);

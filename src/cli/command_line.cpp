@@ -66,6 +66,7 @@ int run_command_line(int argument_count, const char* const* arguments) {
   register_cluster_commands(app);
   register_coordinator_command(app);
   register_node_command(app);
+  register_completion_command(app);
   app.require_subcommand(1);
   try {
     app.parse(argument_count, arguments);

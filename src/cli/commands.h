@@ -48,6 +48,7 @@ CLI::Option* add_cluster_id_option(CLI::App& command, ClusterId& value);
 
 void register_cluster_commands(CLI::App& parent);
 void register_coordinator_command(CLI::App& parent);
+void register_completion_command(CLI::App& parent);
 void register_node_command(CLI::App& parent);
 void register_client_commands(CLI::App& parent);
 

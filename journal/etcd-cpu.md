@@ -1,0 +1,58 @@
+# etcd's CPU
+
+## Problem
+
+The goal for the whole cluster is two cores at 60 shards, which append about 65 times a second. Three etcd members with
+their default runtime settings took 0.73 cores for that.
+
+## Method
+
+`store_benchmark URLS NODES SHARDS MAX_DELAY 10` against three etcd 3.4.23 members on loopback, on a shared 32-vCPU VM.
+Each node also polls once a second. Figures are cores for all three members, lowest to highest of three runs, with
+several configurations running side by side. An idle store takes 0.07.
+
+## Settings, at 3 nodes and 60 shards without batching
+
+| Change | Before | After | |
+|---|---|---|---|
+| `GOMAXPROCS` 32 to 2 | 0.73-0.76 | 0.62-0.65 | |
+| `GOMAXPROCS` 32 to 1 | 0.73-0.76 | 0.50-0.53 | Kept |
+| `GOGC` 100 to 400 | 0.50-0.53 | 0.50-0.54 | Dropped: no gain, and twice the memory |
+| Backend commit every 1 s instead of 100 ms | 0.50-0.53 | 0.44-0.49 | Kept |
+| Timer slack 50 us to 0.5 ms | 0.46-0.50 | 0.37-0.42 | |
+| to 2 ms | 0.46-0.50 | 0.34-0.36 | |
+| to 10 ms | 0.46-0.50 | 0.30-0.33 | 5 ms kept |
+
+Garbage collection was the first guess, and wrong. A profile showed 58% of the time in the kernel, 12,000 context
+switches per CPU-second, and more time in `nanosleep` (12%) than in `fdatasync` (10%). The sleeper is Go's monitor
+thread, which polls every 20 us whenever the program has just woken up, and a raft member wakes up for every message.
+Go has no setting for it, but `PR_SET_TIMERSLACK` survives `exec`, and stretches those sleeps. The median append stayed
+at 5 to 6 ms. The price is that a goroutine can wait for up to two slacks behind a blocking system call.
+
+Logging is at the error level and compaction runs once a minute. Neither was measured by itself.
+
+## Requests are what costs
+
+| Load | Requests in 10 s | Cores | Median append |
+|---|---|---|---|
+| 3 nodes, no delay (default slack) | 700 | 0.43-0.49 | 4 ms |
+| 3 nodes, appends wait 50 ms to share a request | 350 | 0.28-0.34 | 53 ms |
+| 3 nodes, 100 ms | 250 | 0.24-0.27 | 79 ms |
+| 3 nodes, no delay (2 ms slack) | 690 | 0.34-0.36 | 6 ms |
+| 3 nodes, 50 ms | 365 | 0.23-0.25 | 54 ms |
+| 180 nodes, no delay | 3,160 | 0.62-0.67 | 6 ms |
+
+A write request costs about 3.5 ms over the three members, a further append inside it under 1 ms, and a read request
+over 1 ms. So the callers decide: appends that are due together should be issued together, and polls should be rare.
+
+## One thread does not scale
+
+At 400 nodes and 600 shards:
+
+| `GOMAXPROCS` | Cores | p50 (ms) | p99 (ms) |
+|---|---|---|---|
+| 1 | 1.4-2.0 | 25-34 | 91-602 |
+| 2 | 2.1-2.2 | 6-8 | 26-33 |
+| 4 | 2.6 | 4-6 | 18-317 |
+
+With one thread the leader is saturated. `cluster init` and `cluster up` give etcd one more thread for each 200 shards.
