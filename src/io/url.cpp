@@ -77,15 +77,14 @@ std::string format_request_target(const HttpRequest& request) {
 BaseUrl parse_base_url(std::string_view text) {
   const auto url = urls::parse_uri(text);
   if (!url || (url->scheme_id() != urls::scheme::http && url->scheme_id() != urls::scheme::https) ||
-      url->encoded_host().empty() || (url->has_port() && url->port_number() == 0)) {
+      url->encoded_host().empty()) {
     throw_failure(ErrorCode::kBadRequest, "URL '{}' is not http://host:port or https://host:port", text);
   }
   const bool is_https = url->scheme_id() == urls::scheme::https;
-  const uint16_t default_port = is_https ? 443 : 80;
-  BaseUrl base{is_https,
-               {url->host_address(), url->has_port() ? url->port_number() : default_port},
-               std::string(url->encoded_host_and_port()),
-               std::string(url->encoded_path())};
+  const std::string host_header(url->encoded_host_and_port());
+  // Boost 1.81's port_number does not detect overflow.
+  const std::string address = url->has_port() ? host_header : host_header + (is_https ? ":443" : ":80");
+  BaseUrl base{is_https, parse_host_and_port(address), host_header, std::string(url->encoded_path())};
   while (base.path_prefix.ends_with('/')) base.path_prefix.pop_back();
   return base;
 }
