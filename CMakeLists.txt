@@ -10,7 +10,7 @@ include(cmake/targets.cmake)
 
 # A module may depend only on the modules before it.
 wintrail_add_module(common fmt spdlog xxhash absl_hash absl_city absl_low_level_hash absl_raw_hash_set absl_strings
-                    absl_time absl_time_zone absl_throw_delegate pthread)
+                    absl_time absl_time_zone absl_throw_delegate absl_raw_logging_internal pthread)
 wintrail_add_module(io wintrail_common ssl crypto boost_url boost_json)
 set_source_files_properties(src/io/uninitialized_string.cpp PROPERTIES COMPILE_OPTIONS -std=c++23)
 wintrail_add_module(part wintrail_io zstd lz4 hwy)

@@ -225,6 +225,11 @@ asio::io_context& EventLoop::get_io_context() { return state_->context; }
 
 TimePoint EventLoop::get_time() const { return std::chrono::steady_clock::now(); }
 
+TimePoint EventLoop::get_deadline_after(Duration timeout) const {
+  const TimePoint now = get_time();
+  return now + std::min(timeout, kNoDeadline - now);
+}
+
 int64_t EventLoop::get_unix_time_ns() const {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
 }

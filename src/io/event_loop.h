@@ -29,6 +29,9 @@ class EventLoop final : public Runtime {
   explicit EventLoop(EventLoopOptions options = {});
   ~EventLoop() override;
 
+  // Saturates at kNoDeadline.
+  TimePoint get_deadline_after(Duration timeout) const;
+
   // Runs callbacks on the calling thread until stop_loop. May be called again afterwards.
   void run_loop();
   // Thread-safe. Makes the current run_loop return, or the next one if none is running.

@@ -31,18 +31,9 @@ Error PeerContext::make_too_large_error(size_t message_bytes) const {
                     options.max_message_bytes);
 }
 
-Task<> yield_to_loop(Runtime& runtime) {
-  const Future<Ok> resumed(runtime);
-  runtime.post_callback([resumed] { resumed.set_value({}); });
-  co_await resumed.wait_until(kNoDeadline);
-}
-
-Task<Result<SharedBytes>> wait_for_reply(Runtime& runtime, Future<Result<SharedBytes>> reply, NodeId node,
-                                         Duration timeout) {
-  const TimePoint now = runtime.get_time();
-  if (auto result = co_await reply.wait_until(now + std::min(timeout, kNoDeadline - now))) co_return std::move(*result);
-  co_return Error{ErrorCode::kTimeout, fmt::format("node {}: no reply within {} s", node, convert_to_seconds(timeout)),
-                  /*is_outcome_unknown=*/true};
+Error make_timeout_error(NodeId node, Duration timeout) {
+  return {ErrorCode::kTimeout, fmt::format("node {}: no reply within {} s", node, convert_to_seconds(timeout)),
+          /*is_outcome_unknown=*/true};
 }
 
 FrameConnection::FrameConnection(PeerContext& context, Duration idle_timeout)
@@ -80,6 +71,7 @@ Task<> FrameConnection::close_after(Task<> task) {
 Task<> FrameConnection::read_frames() {
   stream_ = co_await open_stream();
   while (!is_closed_) {
+    select_poller();
     co_await stream_->wait_until_readable(kNoDeadline);
     if (!is_closed_) read_available_frames();
   }
@@ -104,6 +96,14 @@ void FrameConnection::read_available_frames() {
   }
 }
 
+// Polling would limit a large transfer to one socket buffer per period.
+void FrameConnection::select_poller() {
+  if (!is_batched_) return;
+  const bool is_transferring =
+      parser_.get_missing_payload().size() > kMaxPolledBytes || queued_bytes_ > kMaxPolledBytes;
+  if (is_transferring || !is_flush_pending_) stream_->set_poller(is_transferring ? nullptr : &context_.poller);
+}
+
 Task<> FrameConnection::run_ticks() {
   while (!is_closed_) {
     if (!is_busy() && !co_await became_busy_.wait_for_notification(context_.loop.get_time() + idle_timeout_) &&
@@ -115,7 +115,8 @@ Task<> FrameConnection::run_ticks() {
   }
 }
 
-void FrameConnection::complete_handshake() {
+void FrameConnection::complete_handshake(bool is_batched) {
+  is_batched_ = is_batched;
   is_established_ = true;
   parser_.set_max_payload_bytes(std::max(context_.options.max_message_bytes, kMaxControlPayloadBytes));
   if (!queue_.empty()) schedule_flush(0s);
@@ -139,7 +140,7 @@ uint64_t FrameConnection::queue_frame(Frame frame, Duration max_delay) {
 
 void FrameConnection::schedule_flush(Duration max_delay) {
   if (is_flush_pending_ || !is_established_ || is_closed_) return;
-  const TimePoint deadline = max_delay > 0s ? context_.loop.get_time() + max_delay : TimePoint::min();
+  const TimePoint deadline = max_delay > 0s ? get_next_multiple(context_.loop.get_time(), max_delay) : TimePoint::min();
   if (flush_timer_ && flush_deadline_ <= deadline) return;
   cancel_flush_timer();
   if (max_delay > 0s) {

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "io/async.h"
+#include "io/batch_poller.h"
 #include "io/peer_frame.h"
 #include "io/stream.h"
 #include "io/tcp_network.h"
@@ -16,15 +17,13 @@ struct PeerContext {
   EventLoop& loop;
   const TcpNetworkOptions options;
   NetworkStatistics statistics;
+  BatchPoller poller{loop};
 
   Duration get_tick_period() const { return options.unresponsive_timeout / 4; }
   Error make_too_large_error(size_t message_bytes) const;
 };
 
-// Resumes the caller from a posted callback.
-Task<> yield_to_loop(Runtime& runtime);
-Task<Result<SharedBytes>> wait_for_reply(Runtime& runtime, Future<Result<SharedBytes>> reply, NodeId node,
-                                         Duration timeout);
+Error make_timeout_error(NodeId node, Duration timeout);
 
 class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
  public:
@@ -54,8 +53,8 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   virtual bool is_busy() const = 0;
 
   void notify_busy() { became_busy_.notify_all(); }
-  // Enables output, and lifts the payload limit.
-  void complete_handshake();
+  // Enables output, and lifts the payload limit. A batched connection is read through the BatchPoller.
+  void complete_handshake(bool is_batched);
   bool is_established() const { return is_established_; }
   bool has_partial_input() const { return parser_.has_partial_frame(); }
   size_t get_queued_frame_count() const { return queue_.size(); }
@@ -75,6 +74,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   Task<> close_after(Task<> task);
   Task<> read_frames();
   void read_available_frames();
+  void select_poller();
   Task<> run_ticks();
   void schedule_flush(Duration max_delay);
   void cancel_flush_timer();
@@ -88,6 +88,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   std::unique_ptr<Stream> stream_;
   FrameParser parser_;
   bool is_established_ = false;
+  bool is_batched_ = false;
   bool is_closed_ = false;
 
   std::deque<QueuedFrame> queue_;

@@ -30,8 +30,7 @@ class PooledHttpClient final : public HttpClient {
   PooledHttpClient(EventLoop& loop, HttpClientOptions options) : loop_(loop), options_(std::move(options)) {}
 
   Task<Result<HttpResponse>> send_request(std::string base_url, HttpRequest request, Duration timeout) override {
-    const TimePoint now = loop_.get_time();
-    const TimePoint deadline = now + std::min(timeout, kNoDeadline - now);
+    const TimePoint deadline = loop_.get_deadline_after(timeout);
     std::optional<HttpConnection> connection;
     try {
       Pool& pool = get_pool(base_url);

@@ -63,7 +63,7 @@ void HttpSession::notify_stopping() {
 
 Task<bool> HttpSession::wait_for_request(TimePoint deadline) {
   // Yields to other connections between pipelined requests.
-  if (connection_.get_unparsed_size() > 0) co_await sleep_for(server_.loop, 0s);
+  if (connection_.get_unparsed_size() > 0) co_await yield_to_sockets(server_.loop);
   while (connection_.get_unparsed_size() == 0) {
     if (server_.is_stopping) co_return connection_.read_available() > 0;
     if (!co_await connection_.get_stream().wait_until_readable(deadline) || !connection_.read_available()) {
@@ -80,7 +80,9 @@ Task<bool> HttpSession::serve_request(std::optional<Duration> idle_time) {
   exchange.request.connection_idle_time = idle_time;
   if (!co_await receive_request(exchange)) co_return false;
   exchange.body_reservation.reset();
+  const TimePoint handler_start = server_.loop.get_time();
   if (!exchange.response && !co_await run_handler_until_disconnect(exchange)) co_return false;
+  select_poller(exchange, server_.loop.get_time() - handler_start);
   if (exchange.response->drops_connection) co_return false;
   if (!exchange.response->run_web_socket) co_return co_await send_response(exchange);
   co_await run_web_socket_until_stop(exchange);
@@ -114,6 +116,7 @@ Task<> HttpSession::receive_body(Exchange& exchange) {
   const HttpMessage& message = exchange.parser->get_message();
   exchange.parser->reserve_body(message.content_length.value_or(0));
   if (message.is_done) co_return;
+  if (message.content_length.value_or(SIZE_MAX) > kMaxPolledBytes) connection_.get_stream().set_poller(nullptr);
   if (!message.is_http_1_0 &&
       is_equal_ignoring_case(exchange.request.find_header("expect").value_or(""), "100-continue")) {
     // A broken stream also fails the read below.
@@ -191,6 +194,12 @@ Task<> HttpSession::run_web_socket_until_stop(Exchange& exchange) {
                                           server_.options.limits.body_timeout),
                          ended));
   co_await ended.wait_until(kNoDeadline);
+}
+
+// A client whose upload has just waited for ten poll periods, as an insert does, will not notice one more.
+void HttpSession::select_poller(const Exchange& exchange, Duration handler_duration) const {
+  const bool tolerates_delay = exchange.request.method == "POST" && handler_duration >= 10 * kBatchPollPeriod;
+  connection_.get_stream().set_poller(tolerates_delay ? &server_.poller : nullptr);
 }
 
 TransferDeadline HttpSession::make_body_deadline() const {

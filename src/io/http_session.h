@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/fair_budget.h"
+#include "io/batch_poller.h"
 #include "io/http_connection.h"
 #include "io/http_server.h"
 
@@ -12,6 +13,7 @@ struct HttpServerContext {
   EventLoop& loop;
   const HttpServerOptions options;
   FairBudget body_budget;
+  BatchPoller poller{loop};
   size_t active_request_count = 0;
   bool is_stopping = false;
 };
@@ -40,6 +42,7 @@ class HttpSession {
   Task<> run_handler(Exchange& exchange);
   Task<> run_web_socket_until_stop(Exchange& exchange);
   void reserve_body_bytes(Exchange& exchange, size_t byte_count) const;
+  void select_poller(const Exchange& exchange, Duration handler_duration) const;
   TransferDeadline make_body_deadline() const;
 
   HttpServerContext& server_;

@@ -37,7 +37,8 @@ enum class MessageType : uint8_t {
 
 struct CallOptions {
   Duration timeout = 2s;
-  // How long the request may wait to share a socket write with later ones.
+  // How long the request may wait to share a socket write with later ones. From 10 ms on, the request and its reply
+  // may also wait up to 20 ms each to be read, which saves most of the CPU time of a small call.
   Duration max_delay = 0s;
   // Uses a second connection, so that large background transfers do not delay other messages.
   bool is_bulk = false;

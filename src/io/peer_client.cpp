@@ -8,6 +8,8 @@ namespace {
 
 // Silence is counted in ticks, not in time, so that a stall of this event loop counts as one tick however long it is.
 constexpr int kMaxSilentTicks = 5;
+// A call with at least this max_delay also accepts kBatchPollPeriod in each direction.
+constexpr Duration kMinBatchedDelay = 10ms;
 constexpr Duration kMinProbeInterval = 20ms;
 constexpr Duration kMaxProbeInterval = 500ms;
 // Probing stops this long after the last call or is_responsive.
@@ -19,8 +21,10 @@ class PeerClient::Connection final : public FrameConnection {
  public:
   using Reply = Future<Result<SharedBytes>>;
 
-  explicit Connection(PeerClient& peer)
-      : FrameConnection(peer.context_, peer.context_.options.idle_timeout), peer_(peer) {}
+  Connection(PeerClient& peer, TrafficClass traffic_class)
+      : FrameConnection(peer.context_, peer.context_.options.idle_timeout),
+        peer_(peer),
+        is_batched_(traffic_class == kBatched) {}
 
   uint64_t start_call(MessageType type, SharedBytes request, const CallOptions& options, Reply reply) {
     if (!is_busy()) silent_tick_count_ = 0;
@@ -63,7 +67,7 @@ class PeerClient::Connection final : public FrameConnection {
     silent_tick_count_ = 0;
     if (peer_.tls_) co_await stream->connect_tls(*peer_.tls_, host_and_port.host, kNoDeadline);
     silent_tick_count_ = 0;
-    const PeerHello hello{kPeerProtocolVersion, options.cluster, options.node, peer_.node_};
+    const PeerHello hello{kPeerProtocolVersion, options.cluster, options.node, peer_.node_, is_batched_};
     write_handshake_frame(*stream, {FrameKind::kHello, 0, SharedBytes(encode_value(hello))});
     co_return stream;
   }
@@ -88,7 +92,7 @@ class PeerClient::Connection final : public FrameConnection {
     if (frame.kind != FrameKind::kWelcome) {
       throw_failure(ErrorCode::kCorrupt, "expected a welcome frame, but received kind {}", int(frame.kind));
     }
-    complete_handshake();
+    complete_handshake(is_batched_);
     peer_.mark_responsive();
   }
 
@@ -107,6 +111,7 @@ class PeerClient::Connection final : public FrameConnection {
   bool is_busy() const override { return !calls_.empty() || !is_established(); }
 
   PeerClient& peer_;
+  const bool is_batched_;
   // A call stays until its reply, even if the caller has left, so that short timeouts still detect a silent node.
   absl::flat_hash_map<uint64_t, Call> calls_;
   uint64_t last_call_id_ = 0;
@@ -118,7 +123,8 @@ Task<Result<SharedBytes>> PeerClient::send_request(MessageType type, SharedBytes
   if (!is_responsive() && fails_fast_)
     co_return make_error(ErrorCode::kUnreachable, "node {}: {}", node_, *failure_reason_);
 
-  std::shared_ptr<Connection> connection = get_connection(options.is_bulk);
+  const TrafficClass foreground_class = options.max_delay >= kMinBatchedDelay ? kBatched : kInteractive;
+  std::shared_ptr<Connection> connection = get_connection(options.is_bulk ? kBulk : foreground_class);
   if (connection->is_queue_full()) {
     co_return make_error(ErrorCode::kOverloaded, "the send queue to node {} holds max_queued_bytes ({})", node_,
                          context_.options.max_queued_bytes);
@@ -130,7 +136,8 @@ Task<Result<SharedBytes>> PeerClient::send_request(MessageType type, SharedBytes
     if (const auto open_connection = weak_connection.lock()) open_connection->cancel_handler(call_id);
   };
   connection.reset();
-  co_return co_await wait_for_reply(context_.loop, reply, node_, options.timeout);
+  auto result = co_await reply.wait_until(context_.loop.get_deadline_after(options.timeout));
+  co_return result ? std::move(*result) : make_timeout_error(node_, options.timeout);
 }
 
 bool PeerClient::is_responsive() {
@@ -147,10 +154,10 @@ void PeerClient::note_incoming_frame(FrameKind kind) {
   probe_requested_.notify_all();
 }
 
-std::shared_ptr<PeerClient::Connection> PeerClient::get_connection(bool is_bulk) {
-  std::shared_ptr<Connection> connection = connections_[is_bulk].lock();
+std::shared_ptr<PeerClient::Connection> PeerClient::get_connection(TrafficClass traffic_class) {
+  std::shared_ptr<Connection> connection = connections_[traffic_class].lock();
   if (!connection || connection->is_closed()) {
-    connections_[is_bulk] = connection = std::make_shared<Connection>(*this);
+    connections_[traffic_class] = connection = std::make_shared<Connection>(*this, traffic_class);
     scope_.spawn_task(run_connection(connection));
   }
   return connection;
@@ -158,7 +165,7 @@ std::shared_ptr<PeerClient::Connection> PeerClient::get_connection(bool is_bulk)
 
 Task<> PeerClient::run_connection(std::shared_ptr<Connection> connection) {
   // A connection that fails at once must outlive the queueing of its first call.
-  co_await yield_to_loop(context_.loop);
+  co_await yield_to_sockets(context_.loop);
   const std::string reason = co_await connection->run_connection();
   if (connection->indicates_node_failure()) mark_unresponsive(reason);
   connection->fail_calls(reason);
@@ -192,10 +199,10 @@ Task<> PeerClient::probe_until_responsive() {
   for (Duration interval = kMinProbeInterval; failure_reason_ && loop.get_time() < probe_until_;
        interval = std::min(2 * interval, kMaxProbeInterval)) {
     // An idle connection receives nothing, so it cannot serve as the probe.
-    if (const auto connection = connections_[0].lock(); connection && connection->is_idle()) {
+    if (const auto connection = connections_[kInteractive].lock(); connection && connection->is_idle()) {
       connection->close_connection("replaced by a probe");
     }
-    get_connection(/*is_bulk=*/false);
+    get_connection(kInteractive);
     const TimePoint next_probe_time =
         loop.get_time() + interval - Duration(loop.draw_random() % (interval / 2).count());
     co_await sleep_for(loop, kMinProbeInterval / 2);

@@ -17,9 +17,11 @@ class PeerClient {
 
  private:
   class Connection;
+  // Each class has its own connection.
+  enum TrafficClass : uint8_t { kInteractive, kBulk, kBatched, kTrafficClassCount };
 
   // Opens the connection if necessary.
-  std::shared_ptr<Connection> get_connection(bool is_bulk);
+  std::shared_ptr<Connection> get_connection(TrafficClass traffic_class);
   Task<> run_connection(std::shared_ptr<Connection> connection);
   void mark_responsive();
   void mark_unresponsive(const std::string& reason);
@@ -29,7 +31,7 @@ class PeerClient {
   PeerContext& context_;
   const NodeId node_;
   const std::shared_ptr<const TlsContext> tls_;
-  std::array<std::weak_ptr<Connection>, 2> connections_;  // Indexed by is_bulk.
+  std::array<std::weak_ptr<Connection>, kTrafficClassCount> connections_;
 
   std::optional<std::string> failure_reason_;  // Set while the node is unresponsive.
   // The failure is recent, so calls fail without an attempt.

@@ -32,6 +32,8 @@ struct PeerHello {
   ClusterId cluster;
   NodeId sender;
   NodeId target;
+  // Every call on this connection tolerates a delay, so both sides may poll it.
+  bool is_batched = false;
 };
 
 struct Frame {

@@ -81,7 +81,7 @@ class PeerServer::Connection final : public FrameConnection {
       write_handshake_frame(get_stream(), make_error_frame(0, *refusal));
       throw Failure(*refusal);
     }
-    complete_handshake();
+    complete_handshake(hello.is_batched);
     send_frame({FrameKind::kWelcome});
     sender_ = hello.sender;
     server_.on_frame_(hello.sender, FrameKind::kHello);
@@ -179,7 +179,7 @@ Task<> PeerServer::serve_remote_call(std::weak_ptr<Connection> connection, NodeI
 
 Task<> PeerServer::serve_local_call(MessageType type, SharedBytes request, Future<Result<SharedBytes>> reply) {
   // As for a remote call, the handler does not run inside its caller.
-  co_await yield_to_loop(context_.loop);
+  co_await yield_to_sockets(context_.loop);
   reply.set_value(co_await run_handler(context_.options.node, type, std::move(request)));
 }
 
@@ -198,7 +198,8 @@ Task<Result<SharedBytes>> PeerServer::call_local_handler(MessageType type, Share
     if (cancelled) cancelled->set_value({});
   };
   handler_scope_.spawn_task(std::move(call));
-  co_return co_await wait_for_reply(context_.loop, reply, context_.options.node, options.timeout);
+  auto result = co_await reply.wait_until(context_.loop.get_deadline_after(options.timeout));
+  co_return result ? std::move(*result) : make_timeout_error(context_.options.node, options.timeout);
 }
 
 }  // namespace wintrail

@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 constexpr size_t kBlockBytes = 4096;
 // Large enough that a typical inserted part is one write; see journal/file-writes.md.
 constexpr size_t kDirectBufferBytes = size_t{2} << 20;
+// Below this size a buffered write costs no more, and leaves the bytes in the page cache.
+constexpr size_t kMinDirectWriteBytes = size_t{256} << 10;
 
 [[noreturn]] void throw_file_error(std::string_view operation, const std::string& path, int error_number = errno) {
   ErrorCode code = ErrorCode::kDiskFailure;
@@ -145,8 +147,10 @@ class DirectFile final : public WritableFile {
 
   void flush_buffer() {
     std::string_view bytes(buffer_->bytes + written_size_ % kBlockBytes, std::exchange(buffered_size_, 0));
-    write_prefix(bytes, std::min(bytes.size(), (0 - written_size_) % kBlockBytes), /*is_direct=*/false);
-    write_prefix(bytes, bytes.size() - bytes.size() % kBlockBytes, /*is_direct=*/true);
+    if (bytes.size() >= kMinDirectWriteBytes) {
+      write_prefix(bytes, (0 - written_size_) % kBlockBytes, /*is_direct=*/false);
+      write_prefix(bytes, bytes.size() - bytes.size() % kBlockBytes, /*is_direct=*/true);
+    }
     write_prefix(bytes, bytes.size(), /*is_direct=*/false);
   }
 

@@ -7,8 +7,10 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/posix/basic_stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
 
 #include "io/async.h"
+#include "io/batch_poller.h"
 
 namespace wintrail {
 namespace {
@@ -89,13 +91,66 @@ HostAndPort parse_host_and_port(std::string_view address) {
   return {std::string(host), static_cast<uint16_t>(port)};
 }
 
-struct Socket::State {
-  void resume_waiter(Direction direction) {
-    if (waiters[direction]) std::exchange(waiters[direction], {}).resume();
+Task<> yield_to_sockets(EventLoop& loop) {
+  struct Awaiter : std::suspend_always {
+    ~Awaiter() { *waiter = {}; }
+    void await_suspend(std::coroutine_handle<> handle) const {
+      *waiter = handle;
+      asio::post(context, [waiter = waiter] {
+        if (*waiter) waiter->resume();
+      });
+    }
+    asio::io_context& context;
+    std::shared_ptr<std::coroutine_handle<>> waiter = std::make_shared<std::coroutine_handle<>>();
+  };
+  co_await Awaiter{{}, loop.get_io_context()};
+}
+
+struct Socket::State : std::enable_shared_from_this<State> {
+  State(EventLoop& event_loop, FileDescriptor descriptor)
+      : loop(event_loop), file(std::move(descriptor)), registration(loop.get_io_context().get_executor(), file.get()) {}
+
+  // Returns false if there was no waiter.
+  bool resume_waiter(Direction direction) {
+    if (!waiters[direction]) return false;
+    std::exchange(waiters[direction], {}).resume();
+    return true;
+  }
+
+  // Asio completes its pending waits, so their coroutines wait again in the new way.
+  void unregister_descriptor() {
+    if (poller != nullptr) {
+      std::exchange(poller, nullptr)->remove_descriptor(file.get());
+    } else {
+      registration.release();
+    }
+  }
+
+  void set_poller(BatchPoller* new_poller) {
+    if (new_poller == poller) return;
+    unregister_descriptor();
+    const auto on_readable = [this] { return shared_from_this()->resume_waiter(kRead); };
+    if (new_poller != nullptr && new_poller->add_descriptor(file.get(), on_readable)) {
+      poller = new_poller;
+      return;
+    }
+    registration.assign(file.get());
+    if (waiters[kRead]) start_asio_wait(kRead);
+  }
+
+  void start_asio_wait(Direction direction) {
+    if (std::exchange(has_asio_wait[direction], true)) return;
+    registration.async_wait(direction == kRead ? Descriptor::wait_read : Descriptor::wait_write,
+                            [state = shared_from_this(), direction](const boost::system::error_code& /*error*/) {
+                              state->has_asio_wait[direction] = false;
+                              state->resume_waiter(direction);
+                            });
   }
 
   EventLoop& loop;
-  Descriptor descriptor;
+  FileDescriptor file;
+  Descriptor registration;  // Borrows `file` while `poller` is null.
+  BatchPoller* poller = nullptr;
   std::array<std::coroutine_handle<>, 2> waiters{};
   // An Asio wait outlives a coroutine's timeout or cancellation, and the next waiter reuses it.
   std::array<bool, 2> has_asio_wait{};
@@ -107,6 +162,7 @@ Socket::Awaiter::~Awaiter() {
 }
 
 void Socket::Awaiter::await_suspend(std::coroutine_handle<> waiter) {
+  if (direction_ == kWrite) state_->set_poller(nullptr);
   state_->waiters[direction_] = waiter;
   if (deadline_ != kNoDeadline) {
     timer_ = state_->loop.schedule_timer(deadline_, [this] {
@@ -114,25 +170,23 @@ void Socket::Awaiter::await_suspend(std::coroutine_handle<> waiter) {
       std::shared_ptr<State>(state_)->resume_waiter(direction_);
     });
   }
-  if (std::exchange(state_->has_asio_wait[direction_], true)) return;
-  state_->descriptor.async_wait(direction_ == kRead ? Descriptor::wait_read : Descriptor::wait_write,
-                                [state = state_, direction = direction_](const boost::system::error_code& /*error*/) {
-                                  state->has_asio_wait[direction] = false;
-                                  state->resume_waiter(direction);
-                                });
+  if (state_->poller == nullptr) state_->start_asio_wait(direction_);
 }
 
 Socket::Socket(EventLoop& loop, FileDescriptor descriptor)
-    : state_(std::make_shared<State>(loop, Descriptor(loop.get_io_context().get_executor(), descriptor.release()))) {}
+    : state_(std::make_shared<State>(loop, std::move(descriptor))) {}
 
 Socket::~Socket() {
-  boost::system::error_code ignored;
-  if (state_) std::ignore = state_->descriptor.close(ignored);
+  if (!state_) return;
+  state_->unregister_descriptor();
+  state_->file = {};
 }
 
 EventLoop& Socket::get_loop() const { return state_->loop; }
 
-int Socket::get_descriptor() const { return state_->descriptor.native_handle(); }
+int Socket::get_descriptor() const { return state_->file.get(); }
+
+void Socket::set_poller(BatchPoller* poller) const { state_->set_poller(poller); }
 
 void Socket::interrupt_wait(Direction direction) const {
   state_->loop.post_callback([state = state_, direction] { state->resume_waiter(direction); });

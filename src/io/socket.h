@@ -13,6 +13,8 @@
 
 namespace wintrail {
 
+class BatchPoller;
+
 struct HostAndPort {
   std::string host;  // An IPv6 address has no brackets.
   uint16_t port = 0;
@@ -20,6 +22,9 @@ struct HostAndPort {
 
 // Parses host:port or [IPv6]:port. Throws Failure(kBadRequest).
 HostAndPort parse_host_and_port(std::string_view address);
+
+// Resumes the caller in the next loop turn, after the ready sockets have been served.
+Task<> yield_to_sockets(EventLoop& loop);
 
 // One coroutine may wait in each direction. A wait may end although the socket is not ready.
 class Socket {
@@ -59,6 +64,8 @@ class Socket {
   Awaiter wait_until_ready(Direction direction, TimePoint deadline) const { return {state_, direction, deadline}; }
   // Ends the wait that is in progress when the next posted callbacks run, if any.
   void interrupt_wait(Direction direction) const;
+  // Lets `poller` report input from now on, or the reactor if it is null. A wait to write also returns to the reactor.
+  void set_poller(BatchPoller* poller) const;
 
  private:
   std::shared_ptr<State> state_;

@@ -44,6 +44,7 @@ class Stream {
   Socket::Awaiter wait_until_readable(TimePoint deadline) const;
   Socket::Awaiter wait_until_writable(TimePoint deadline) const;
   void interrupt_read_wait() const { socket_.interrupt_wait(Socket::kRead); }
+  void set_poller(BatchPoller* poller) const { socket_.set_poller(poller); }
 
   // Consumes `ranges`. Yields false if the stream broke or the deadline passed.
   Task<bool> write_all(std::span<std::string_view> ranges, TransferDeadline deadline);

@@ -7,6 +7,7 @@
 
 #include "cpu_time.h"
 #include "io/async.h"
+#include "io/batch_poller.h"
 #include "io/http_client.h"
 #include "io/http_server.h"
 
@@ -17,6 +18,7 @@ struct BenchmarkOptions {
   size_t connection_count = 4000;
   size_t requests_per_second = 4000;
   size_t body_bytes = 125'000;
+  int reply_interval_ms = 1000;
   size_t duration_s = 4;
   std::string pem_file;
 };
@@ -28,10 +30,15 @@ size_t read_resident_bytes() {
   return resident_pages * getpagesize();
 }
 
-Task<HttpResponse> answer_with_size(HttpRequest request) { co_return HttpResponse{.body = std::to_string(request.body.size())}; }
+// Like an insert, a request is answered at the end of an interval.
+Task<HttpResponse> answer_with_size(EventLoop& loop, Duration interval, size_t body_size) {
+  if (interval > 0s && body_size > 1) co_await sleep_until(loop, get_next_multiple(loop.get_time(), interval));
+  co_return HttpResponse{.body = std::to_string(body_size)};
+}
 
 Task<> post_body(HttpClient& client, std::string url, size_t body_bytes) {
-  const auto response = co_await client.send_request(url, {.method = "POST", .body = std::string(body_bytes, 'x')}, 30s);
+  const auto response =
+      co_await client.send_request(url, {.method = "POST", .body = std::string(body_bytes, 'x')}, 30s);
   WINTRAIL_CHECK(response->body == std::to_string(body_bytes), "the server answered '{}'", response->body);
 }
 
@@ -53,8 +60,12 @@ void run_benchmark(const BenchmarkOptions& options) {
   const auto server = make_http_server(
       server_loop, {.listen_address = "127.0.0.1:0",
                     .tls = uses_tls ? make_server_tls_context(tls) : nullptr,
-                    .handle_request = answer_with_size,
-                    .make_error_response = [](const HttpRequest&, const Error& error) { return HttpResponse{503, {}, error.message}; }});
+                    .handle_request =
+                        [&](HttpRequest request) {
+                          return answer_with_size(server_loop, options.reply_interval_ms * 1ms, request.body.size());
+                        },
+                    .make_error_response = [](const HttpRequest&,
+                                              const Error& error) { return HttpResponse{503, {}, error.message}; }});
   const std::string url = fmt::format("{}://127.0.0.1:{}", uses_tls ? "https" : "http", server->get_port());
   std::thread server_thread([&] { server_loop.run_loop(); });
   clockid_t server_clock{};
@@ -68,8 +79,10 @@ void run_benchmark(const BenchmarkOptions& options) {
     client = make_http_client(loop, client_options);
     loop.run_task(post_body(*client, url, 1));
   }
-  fmt::print("{} bytes per idle connection, client and server together; ", (read_resident_bytes() - initial_bytes) / clients.size());
+  fmt::print("{} bytes per idle connection, client and server together; ",
+             (read_resident_bytes() - initial_bytes) / clients.size());
 
+  loop.run_task(send_load(loop, clients, url, options));  // Warm-up.
   const double start = read_cpu_seconds(server_clock);
   loop.run_task(send_load(loop, clients, url, options));
   const double cpu_seconds = read_cpu_seconds(server_clock) - start;
@@ -88,6 +101,7 @@ int main(int argc, char** argv) {
   app.add_option("--connections", options.connection_count)->check(CLI::PositiveNumber);
   app.add_option("--rate", options.requests_per_second, "Requests per second")->check(CLI::PositiveNumber);
   app.add_option("--bytes", options.body_bytes);
+  app.add_option("--reply-interval-ms", options.reply_interval_ms, "0 answers at once");
   app.add_option("--seconds", options.duration_s)->check(CLI::PositiveNumber);
   app.add_option("--tls", options.pem_file, "A PEM file with a self-signed certificate for 127.0.0.1, and its key");
   CLI11_PARSE(app, argc, argv);

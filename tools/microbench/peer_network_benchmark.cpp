@@ -30,7 +30,8 @@ class BenchmarkNode {
  public:
   BenchmarkNode(const BenchmarkOptions& options, const TcpNetworkOptions& network_options)
       : options_(options), network_(make_tcp_network(loop_, network_options)) {
-    network_->set_handler(MessageType::kInsertPiece, [this](NodeId, SharedBytes request) { return hold_request(request); });
+    network_->set_handler(MessageType::kInsertPiece,
+                          [this](NodeId, SharedBytes request) { return hold_request(request); });
   }
   ~BenchmarkNode() {
     loop_.stop_loop();
@@ -70,9 +71,11 @@ class BenchmarkNode {
   }
 
   Task<> send_bursts() {
-    return repeat_periodically(Duration(1s) * options_.burst_size * options_.node_count / options_.calls_per_second, [this] {
-      for (size_t index = 0; index < options_.burst_size; ++index) scope_.spawn_task(send_call());
-    });
+    return repeat_periodically(Duration(1s) * options_.burst_size * options_.node_count / options_.calls_per_second,
+                               [this] {
+                                 for (size_t index = 0; index < options_.burst_size; ++index)
+                                   scope_.spawn_task(send_call());
+                               });
   }
 
   Task<> send_call() {
@@ -93,9 +96,10 @@ class BenchmarkNode {
 
 void run_benchmark(const BenchmarkOptions& options) {
   std::vector<uint16_t> ports;
-  TcpNetworkOptions network{.listen_address = "127.0.0.1:0",
-                            .resolve_address = [&](NodeId node) { return fmt::format("127.0.0.1:{}", ports[node.value]); },
-                            .unresponsive_timeout = options.unresponsive_timeout_ms * 1ms};
+  TcpNetworkOptions network{
+      .listen_address = "127.0.0.1:0",
+      .resolve_address = [&](NodeId node) { return fmt::format("127.0.0.1:{}", ports[node.value]); },
+      .unresponsive_timeout = options.unresponsive_timeout_ms * 1ms};
   if (!options.pem_file.empty()) network.tls = {options.pem_file, options.pem_file, options.pem_file};
   std::list<BenchmarkNode> nodes;
   for (; network.node.value < options.node_count; ++network.node.value) {
@@ -103,12 +107,12 @@ void run_benchmark(const BenchmarkOptions& options) {
   }
   for (BenchmarkNode& node : nodes) node.start_thread();
 
-  const auto take_sum = [&](std::atomic<size_t> BenchmarkNode::*counter) {
+  const auto take_sum = [&](std::atomic<size_t> BenchmarkNode::* counter) {
     size_t sum = 0;
     for (BenchmarkNode& node : nodes) sum += (node.*counter).exchange(0);
     return sum;
   };
-  std::this_thread::sleep_for(3s);  // Connections open.
+  std::this_thread::sleep_for(1s + options.node_count * 50ms);  // Connections open.
   take_sum(&BenchmarkNode::reply_count);
   const double start = read_cpu_seconds();
   std::this_thread::sleep_for(options.duration_s * 1s);

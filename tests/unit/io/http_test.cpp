@@ -38,8 +38,10 @@ class HttpTest : public testing::Test {
     if (request.path.starts_with("/socket")) {
       co_return HttpResponse{.run_web_socket = [this](WebSocket& socket) { return run_web_socket(socket); }};
     }
+    if (request.path == "/slow") co_await sleep_for(loop, 210ms);
     if (request.path == "/wait") co_await wait_for_release();
-    co_return HttpResponse{.headers = {{"X-Path", request.path}}, .body = request.body.empty() ? "empty" : request.body};
+    co_return HttpResponse{.headers = {{"X-Path", request.path}},
+                           .body = request.body.empty() ? "empty" : request.body};
   }
 
   Task<> run_web_socket(WebSocket& socket) {
@@ -55,7 +57,8 @@ class HttpTest : public testing::Test {
   }
 
   Task<Result<HttpResponse>> start_request(HttpRequest request, Duration timeout = kTestTimeout) {
-    return client->send_request(fmt::format("{}://{}:{}", options.tls ? "https" : "http", host, port), std::move(request), timeout);
+    return client->send_request(fmt::format("{}://{}:{}", options.tls ? "https" : "http", host, port),
+                                std::move(request), timeout);
   }
   Result<HttpResponse> post_body(std::string path, std::string body = "") {
     return loop.run_task(start_request({.method = "POST", .path = std::move(path), .body = std::move(body)}));
@@ -222,6 +225,21 @@ TEST_F(HttpTest, CancellingARequestCancelsItsHandler) {
   {
     const RunningTask request(loop, start_request({.path = "/wait"}));
     wait_for_waiting_count(1);
+  }
+  wait_for_waiting_count(0);
+}
+
+// After a slow POST, the connection is read through the BatchPoller.
+TEST_F(HttpTest, APolledConnectionCarriesEverySizeAndNoticesADisconnect) {
+  start_server();
+  for (const size_t size : {1, 400'000, 20'000'000, 1}) {
+    const std::string body = make_random_bytes(size);
+    EXPECT_TRUE(post_body("/slow", body)->body == body);
+  }
+  {
+    const RunningTask request(loop, start_request({.path = "/wait"}));
+    wait_for_waiting_count(1);
+    EXPECT_TRUE(last_request->connection_idle_time);
   }
   wait_for_waiting_count(0);
 }

@@ -56,7 +56,12 @@ class TcpNetworkTest : public testing::TestWithParam<bool> {
   Task<Result<SharedBytes>> start_call(MessageType type, std::string request = "", CallOptions call = {kTestTimeout}) {
     return client->send_request(target, type, SharedBytes(std::move(request)), call);
   }
-  Result<SharedBytes> call_echo(std::string request = "") { return loop.run_task(start_call(kEcho, std::move(request))); }
+  Result<SharedBytes> call_echo(std::string request = "") {
+    return loop.run_task(start_call(kEcho, std::move(request)));
+  }
+  Result<SharedBytes> call_echo_batched(std::string request = "") {
+    return loop.run_task(start_call(kEcho, std::move(request), {.timeout = kTestTimeout, .max_delay = 10ms}));
+  }
   void wait_for_waiting_count(int expected) {
     ASSERT_TRUE(run_until(loop, [&] { return waiting_count == expected; }));
   }
@@ -97,12 +102,13 @@ TEST_P(TcpNetworkTest, MultiplexesCallsOfEverySize) {
   std::list<std::pair<std::string, RunningTask<Result<SharedBytes>>>> calls;
   for (size_t index = 0; index < 600; ++index) {
     const std::string request = make_random_bytes(index == 300 ? 40'000'000 : index * index % 70'001, index);
-    const CallOptions call{kTestTimeout, index % 3 * 1ms, /*is_bulk=*/index % 7 == 0};
-    calls.emplace_back(std::piecewise_construct, std::tuple(request), std::forward_as_tuple(loop, start_call(kEcho, request, call)));
+    const CallOptions call{kTestTimeout, index % 3 * 6ms, /*is_bulk=*/index % 7 == 0};
+    calls.emplace_back(std::piecewise_construct, std::tuple(request),
+                       std::forward_as_tuple(loop, start_call(kEcho, request, call)));
   }
   for (auto& [request, call] : calls) ASSERT_TRUE(call.wait_for_value()->get_view() == request);
   EXPECT_EQ(last_sender, kClient);
-  EXPECT_EQ(client->get_statistics().connection_count, 2);
+  EXPECT_EQ(client->get_statistics().connection_count, 3);  // One for each traffic class.
   EXPECT_FALSE(first.is_done());
   released.notify_all();
   EXPECT_EQ(first.wait_for_value()->get_view(), "first");
@@ -137,24 +143,35 @@ TEST_P(TcpNetworkTest, CancellationReachesOnlyHandlersThatAskForIt) {
   }
 }
 
-TEST_P(TcpNetworkTest, ACallWithoutDelayFlushesDelayedCalls) {
+TEST_P(TcpNetworkTest, BatchedConnectionsCarryEverySizeAfterPollingHasStopped) {
   start_nodes();
-  EXPECT_TRUE(call_echo());
-  RunningTask delayed(loop, start_call(kEcho, "delayed", {.timeout = 2h, .max_delay = 1h}));
+  for (const size_t size : {0, 8000, 30'000'000, 8000, 400'000, 1}) {
+    const std::string request = make_random_bytes(size);
+    EXPECT_TRUE(call_echo_batched(request)->get_view() == request);
+    loop.run_task(sleep_for(loop, 120ms));
+  }
+}
+
+TEST_P(TcpNetworkTest, AShorterDelayFlushesDelayedCalls) {
+  start_nodes();
+  EXPECT_TRUE(call_echo_batched());
+  RunningTask delayed(loop, start_call(kEcho, "delayed", {.timeout = Duration::max(), .max_delay = 1'000'000h}));
   loop.run_task(sleep_for(loop, 2 * options.unresponsive_timeout));
   EXPECT_FALSE(delayed.is_done());
-  EXPECT_TRUE(call_echo());
+  EXPECT_TRUE(call_echo_batched());
   EXPECT_TRUE(delayed.wait_for_value());
 }
 
 TEST_P(TcpNetworkTest, ASlowHandlerOrAStalledCallerIsNotAFailure) {
   start_nodes();
   RunningTask call(loop, start_call(kWait));
-  wait_for_waiting_count(1);
+  RunningTask batched_call(loop, start_call(kWait, "", {.timeout = kTestTimeout, .max_delay = 10ms}));
+  wait_for_waiting_count(2);
   std::this_thread::sleep_for(2 * options.unresponsive_timeout);
   loop.run_task(sleep_for(loop, 2 * options.unresponsive_timeout));
   released.notify_all();
   EXPECT_TRUE(call.wait_for_value());
+  EXPECT_TRUE(batched_call.wait_for_value());
 }
 
 TEST_P(TcpNetworkTest, DetectsAFrozenNodeAndItsRecovery) {
@@ -231,7 +248,9 @@ TEST_P(TcpNetworkTest, ClosesIdleConnectionsAndReopensThem) {
   start_nodes();
   for (int round = 0; round < 2; ++round) {
     EXPECT_TRUE(call_echo());
-    EXPECT_TRUE(run_until(loop, [&] { return client->get_statistics().connection_count + server->get_statistics().connection_count == 0; }));
+    EXPECT_TRUE(run_until(loop, [&] {
+      return client->get_statistics().connection_count + server->get_statistics().connection_count == 0;
+    }));
     EXPECT_TRUE(client->is_responsive(kServer));
   }
 }
@@ -245,7 +264,8 @@ TEST_P(TcpNetworkTest, ChecksTheHandshakeAndSendsHeartbeatsDuringAnUpload) {
   options.tls.reset();
   start_nodes();
   const auto encode_hello = [&](uint32_t version) {
-    return encode_frame({FrameKind::kHello, 0, SharedBytes(encode_value(PeerHello{version, options.cluster, kClient, kServer}))});
+    return encode_frame(
+        {FrameKind::kHello, 0, SharedBytes(encode_value(PeerHello{version, options.cluster, kClient, kServer}))});
   };
   const std::string request = encode_frame({FrameKind::kRequest, 1, SharedBytes("payload"), kEcho});
   RawClient without_hello(loop, server->get_port());

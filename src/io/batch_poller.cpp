@@ -1,0 +1,66 @@
+#include "io/batch_poller.h"
+
+#include <fcntl.h>
+#include <sys/epoll.h>
+
+#include "io/async.h"
+#include "io/socket.h"
+
+namespace wintrail {
+namespace {
+
+// After this many periods without input, polling stops until the next input.
+constexpr int kMaxEmptyPeriods = 3;
+
+}  // namespace
+
+BatchPoller::BatchPoller(EventLoop& loop) : loop_(loop), epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+  if (!epoll_)
+    throw_failure(ErrorCode::kInternal, "cannot create an epoll set: {}", std::generic_category().message(errno));
+  scope_.spawn_task(run_polls());
+}
+
+bool BatchPoller::add_descriptor(int descriptor, std::function<bool()> on_readable) {
+  epoll_event event{.events = EPOLLIN, .data = {.fd = descriptor}};
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) return false;
+  callbacks_.emplace(descriptor, std::move(on_readable));
+  return true;
+}
+
+void BatchPoller::remove_descriptor(int descriptor) {
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  callbacks_.erase(descriptor);
+}
+
+Task<> BatchPoller::run_polls() {
+  for (;;) {
+    co_await wait_for_input();
+    for (int empty_count = 0; empty_count < kMaxEmptyPeriods; ++empty_count) {
+      while (dispatch_events()) {
+        empty_count = -1;
+        co_await yield_to_sockets(loop_);
+      }
+      co_await sleep_until(loop_, get_next_multiple(loop_.get_time(), kBatchPollPeriod));
+    }
+  }
+}
+
+// The set is registered with the reactor only for this wait, because a registered descriptor always wakes the thread.
+Task<> BatchPoller::wait_for_input() {
+  FileDescriptor duplicate(fcntl(epoll_.get(), F_DUPFD_CLOEXEC, 0));
+  if (duplicate) co_await Socket(loop_, std::move(duplicate)).wait_until_ready(Socket::kRead, kNoDeadline);
+}
+
+bool BatchPoller::dispatch_events() {
+  std::array<epoll_event, 128> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  bool has_progressed = false;
+  for (int index = 0; index < count; ++index) {
+    // A callback may remove any descriptor, including its own.
+    const auto entry = callbacks_.find(int{events[index].data.fd});
+    if (entry != callbacks_.end()) has_progressed |= std::function(entry->second)();
+  }
+  return has_progressed;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,47 @@
+// Interrupt coalescing for sockets whose traffic tolerates a delay.
+//
+// Waking a sleeping thread costs more CPU than receiving a small message. The sockets of a BatchPoller are in an epoll
+// set of their own, which is polled on a timer while they have traffic, so that an arriving packet wakes nobody.
+// See journal/transport.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "io/event_loop.h"
+#include "io/file_descriptor.h"
+
+namespace wintrail {
+
+inline constexpr Duration kBatchPollPeriod = 20ms;
+// A larger transfer returns to the reactor, so that it does not stall on full socket buffers.
+inline constexpr size_t kMaxPolledBytes = size_t{512} << 10;
+
+// Returns the first multiple of `period` after `time`. Timers on such a grid share their wake-ups.
+inline TimePoint get_next_multiple(TimePoint time, Duration period) {
+  return time + (period - time.time_since_epoch() % period);
+}
+
+// For the event loop thread. Must outlive its sockets.
+class BatchPoller {
+ public:
+  // Throws Failure.
+  explicit BatchPoller(EventLoop& loop);
+
+  // Calls `on_readable` within kBatchPollPeriod whenever `descriptor` has input. It returns whether it made progress.
+  // Returns false if the kernel refuses the descriptor.
+  bool add_descriptor(int descriptor, std::function<bool()> on_readable);
+  void remove_descriptor(int descriptor);
+
+ private:
+  Task<> run_polls();
+  Task<> wait_for_input();
+  // Returns whether any callback made progress.
+  bool dispatch_events();
+
+  EventLoop& loop_;
+  FileDescriptor epoll_;
+  absl::flat_hash_map<int, std::function<bool()>> callbacks_;
+  TaskScope scope_;
+};
+
+}  // namespace wintrail
