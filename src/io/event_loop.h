@@ -11,7 +11,7 @@
 #include "io/task.h"
 
 namespace boost::asio {
-class io_context;
+class io_context;  // NOLINT(readability-identifier-naming): the name is from Asio.
 }  // namespace boost::asio
 
 namespace wintrail {

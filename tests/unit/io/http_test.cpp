@@ -171,7 +171,7 @@ TEST_F(HttpTest, RefusesMalformedAndOversizedRequests) {
   EXPECT_THAT(exchange_bytes(chunked + "3e9\r\n" + std::string(1001, 'a')), EndsWith("[too_large]"));
   EXPECT_THAT(exchange_bytes(chunked + "1;" + std::string(100'000, 'a')), EndsWith("[too_large]"));
   // The client sends all of this before it reads.
-  EXPECT_EQ(post_body("/", std::string(30'000'000, 'a'))->body, "[too_large]");
+  EXPECT_EQ(post_body("/", make_random_bytes(30'000'000))->body, "[too_large]");
   EXPECT_FALSE(last_request);
   EXPECT_EQ(post_body("/", std::string(1000, 'a'))->status, 200);
 }

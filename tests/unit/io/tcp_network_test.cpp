@@ -182,7 +182,7 @@ TEST_P(TcpNetworkTest, DetectsAFrozenNodeAndItsRecovery) {
     EXPECT_TRUE(call_echo());
   }
   RunningTask written(loop, start_call(kEcho, "small", {1h}));
-  RunningTask truncated(loop, start_call(kEcho, std::string(100'000'000, 'x'), {1h}));
+  RunningTask truncated(loop, start_call(kEcho, make_random_bytes(100'000'000), {1h}));
   expect_error(written.wait_for_value(), ErrorCode::kTimeout, true);
   expect_error(truncated.wait_for_value(), ErrorCode::kUnreachable, false);
   EXPECT_FALSE(client->is_responsive(kServer));

@@ -1,0 +1,86 @@
+# The event loop and the peer transport
+
+## Problem
+
+At the floor load, gateways forward about 40,000 pieces of 8 KB a second, and each waits up to a second for its reply.
+The goal for the whole cluster is two cores, or 50 µs per piece for everything. A frozen node must be noticed in about
+half a second, and 600 idle nodes must cost nothing.
+
+## Method
+
+`peer_network_benchmark` runs each node as a thread with its own event loop, on loopback. Every node sends bursts of ten
+pieces to random writers (at most 60), which answer once a second. The figure is the process's CPU time per call: both
+sides, kernel included, with the server's allocator settings in `MALLOC_CONF`. Variants ran in rotation, three times, on
+a shared 32-vCPU AMD EPYC virtual machine with other builds running. Calls to the own node skip sockets, which is a third
+of them with 3 nodes. 180 nodes did not fit in one process's limit of 20,000 descriptors, so the large case is 90.
+
+| µs of CPU per call | 3 nodes | 90 nodes |
+|---|---|---|
+| One write per connection and loop turn | 20.1, 25.2, 19.0 | 102, 115, 95 |
+| `--max-delay-ms 9`: delayed writes only | 15.0, 19.8, 15.0 | 106 (one run; 104 without, beside it) |
+| `--max-delay-ms 20`: delayed writes and polled reads | 14.8, 17.2, 14.1 | 62, 66, 66 |
+| `--max-delay-ms 100` | 16.4, 17.6, 15.9 | 56, 56, 61 |
+| 20 ms, heartbeats off (`--unresponsive-timeout-ms 100000`) | | 52, 51, 56 |
+| 20 ms, with TLS | 22.9, 23.9, 23.7 | |
+
+## What we expected, and what we found
+
+We expected copies, checksums and system calls to dominate. In the first profile (3 nodes) the checksum was 1.5% and the
+three copies together 4.5%. The two largest symbols, 26% with 3 nodes and 32% with 150, were `finish_task_switch` and
+`_raw_spin_unlock_irqrestore`, which we read as the cost of sleeping and being woken in a virtual machine.
+
+**Delaying writes** gains a fifth to a quarter with 3 nodes, where one write then carries dozens of pieces. With 90 nodes
+it gains nothing: a connection carries seven pieces a second, so there is nothing to combine.
+
+**Polling reads** removes the wake-ups instead: 35 to 43% with 90 nodes. Delay-tolerant calls get their own connection,
+whose sockets are in a second epoll set that a 20 ms timer polls (`BatchPoller`). Flush, poll and heartbeat timers are
+aligned to multiples of their period, so that they share wake-ups; the alignment was not measured by itself. The price
+is up to 20 ms each way, on calls that wait a second anyway. With 3 nodes it adds little to delayed writes.
+
+We considered making the whole loop sleep for a millisecond between polls, and did not build it: it would delay every hop
+of every query.
+
+**What remains** with 90 nodes is 63% kernel (half of it `sendmsg`, with loopback delivery), and no single symbol of
+ours is above 2%. That is 2.5 cores, more than the whole goal. Only fewer messages would change it: fewer pieces per
+batch, or fewer nodes with more shards each.
+
+## Heartbeats
+
+Because a piece waits a second, nearly every gateway-to-writer connection has an unanswered call at all times, so
+"heartbeats only during calls" still means all of them. They are therefore one-way (the callee sends them unasked, which
+halves the packets of a ping and its answer), and only follow 250 ms without other output. They still cost about 11 µs
+per call, or 0.45 cores, with 90 nodes. Doubling `unresponsive_timeout` would halve their rate, and add half a second to
+a failover.
+
+The caller counts silent ticks, not elapsed time, so its own stall cannot fail a peer. The callee also sends heartbeats
+while a frame is partly received, so a slow upload is not silence. The caller's own write progress is not evidence,
+because a frozen process's kernel keeps accepting bytes.
+
+## HTTP
+
+`http_server_benchmark` reports the server thread alone. A connection whose last POST took 200 ms or more is polled in
+the same way. With `--reply-interval-ms 100` no connection qualifies, which gives the comparison (and also makes the
+bursts of responses smaller).
+
+| µs of CPU per request | Woken on arrival | Polled |
+|---|---|---|
+| 5,000 requests/s of 12 KB | 54, 51, 50 | 30, 34, 29 |
+| 4,000 requests/s of 125 KB (500 MB/s) | 59, 66, 74 | 55, 51, 60 |
+| The same with TLS | | 244, 258, 192 |
+
+A fifth of inserts are answered within 200 ms by chance, which returns their connections to the reactor. Keeping a
+connection polled until two quick answers in a row gained nothing (28, 31, 32 µs in the first row), and was dropped.
+
+An idle connection takes 2.1 KB of user memory for the client and the server together, and 43 KB with TLS. TLS reads
+and writes one 16 KB record per system call; larger buffers are the next thing to try.
+
+## Structure
+
+- **Readiness, not completion.** Coroutines are cancelled by destruction, so an Asio operation must not hold a pointer
+  into one. Asio only waits; reads and writes are synchronous. Each wait costs an `epoll_ctl` (1 to 2% of the profile).
+- **OpenSSL on the descriptor.** Asio's TLS stream allocates four 17 KB buffers per connection: 4 GB for 60,000.
+- **Payloads are copied out of one shared read buffer.** Slices would save a copy that was 1.6% of the profile, but a
+  retained message would pin its neighbours, and every connection would need a buffer. The rest of a payload is read
+  straight into its allocation when 32 KiB or more are missing.
+- **Timers are in a B-tree,** under one kernel timer that only moves earlier, so a timeout that is cancelled in time
+  usually makes no system call.
