@@ -37,12 +37,12 @@ struct Statement {
 
 constexpr Statement kStatements[] = {
     {Level::kInfo, 19, R"(<ip> "<method> /<Noun>/v3/<noun>/<id> HTTP/2.0" <status> <id> rt=<time> ua="<client>")"},
-    {Level::kInfo, 15, "handled <method> /internal/<Noun>/<Verb> code=<status> latency_ms=<time> account=<id> ok"},
+    {Level::kInfo, 15, "handled <method> /internal/<Noun>/<Verb> code=<status> latency_ms=<time> account=<id> zone=<zone>"},
     {Level::kInfo, 9,
      "rpc served package=<Noun>.v2.<Noun>Api procedure=<Verb> result=OK elapsed_ms=<time> remote=<ip>"},
-    {Level::kInfo, 7, "<Noun> <uuid> <Verb> done in zone <zone>, revision <small>"},
+    {Level::kInfo, 7, "<Noun> <uuid> <Verb> completed in zone <zone>, revision <small>"},
     {Level::kInfo, 6,
-     "committed offset <id> for <Noun>-<Noun>-changes[<small>] after <small> messages, <small> behind"},
+     "committed offset <id> for <Noun>-<Noun>-changes[<small>] after <small> messages, <small> behind the head"},
     {Level::kInfo, 5, "task <Noun>.<Verb> accepted as <hex> with <small> ahead of it, weight <small>"},
     {Level::kInfo, 4,
      "[pool-2-thread-<small>] io.example.<Noun>.<Noun>Worker : wrote <small> <noun> rows of org <id> (<time> ms)"},

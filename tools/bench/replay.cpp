@@ -5,6 +5,7 @@
 #include <simdjson.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "common/timestamp.h"
@@ -14,8 +15,12 @@ namespace wintrail::bench {
 namespace {
 
 constexpr size_t kReadSize = size_t{1} << 20;
-constexpr size_t kMaxQueuedBytes = size_t{128} << 20;
+constexpr size_t kMaxQueuedBytes = size_t{64} << 20;  // For each input.
 constexpr int kPollTimeoutMs = 100;
+
+[[noreturn]] void throw_read_failure(const std::string& path) {
+  throw_failure(ErrorCode::kBadRequest, "cannot read input {}: {}", path, std::strerror(errno));
+}
 
 }  // namespace
 
@@ -77,19 +82,17 @@ void LineParser::describe_batch(Batch& batch) {
 }
 
 ReplaySource::ReplaySource(Ledger& ledger, ReplayOptions options)
-    : ledger_(ledger), options_(std::move(options)), open_input_count_(options_.paths.size()) {
-  for (const std::string& path : options_.paths) {
-    if (path == "-" || access(path.c_str(), R_OK) == 0) continue;
-    throw_failure(ErrorCode::kBadRequest, "cannot read input {}: {}", path, std::strerror(errno));
+    : ledger_(ledger), options_(std::move(options)), inputs_(options_.paths.size()) {
+  for (size_t index = 0; index < inputs_.size(); ++index) {
+    const std::string& path = inputs_[index].path = options_.paths[index];
+    if (path != "-" && access(path.c_str(), R_OK) != 0) throw_read_failure(path);
   }
-  for (const std::string& path : options_.paths) {
-    readers_.emplace_back([this, &path] {
-      // Without O_NONBLOCK, opening a named pipe would wait for its writer and could not be interrupted.
-      const FileDescriptor input(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_NONBLOCK));
-      const Status status = capture_failure([&] { read_input(input.get(), path); });
+  for (Input& input : inputs_) {
+    readers_.emplace_back([this, &input] {
+      const Status status = capture_failure([&] { read_input(input); });
       const std::lock_guard lock(mutex_);
       if (status_) status_ = status;
-      --open_input_count_;
+      input.has_ended = true;
     });
   }
 }
@@ -97,12 +100,14 @@ ReplaySource::ReplaySource(Ledger& ledger, ReplayOptions options)
 ReplaySource::~ReplaySource() {
   const std::lock_guard lock(mutex_);
   is_stopping_ = true;
-  has_space_.notify_all();
+  for (Input& input : inputs_) input.has_space.notify_one();
 }
 
-void ReplaySource::read_input(int descriptor, const std::string& path) {
-  if (descriptor < 0) throw_failure(ErrorCode::kBadRequest, "cannot open input {}: {}", path, std::strerror(errno));
-  fcntl(descriptor, F_SETPIPE_SZ, kReadSize);  // Fewer context switches; fails harmlessly on a file.
+void ReplaySource::read_input(Input& input) {
+  // Without O_NONBLOCK, opening a named pipe would wait for its writer and could not be interrupted.
+  const FileDescriptor file(input.path == "-" ? dup(STDIN_FILENO) : open(input.path.c_str(), O_RDONLY | O_NONBLOCK));
+  if (!file) throw_read_failure(input.path);
+  fcntl(file.get(), F_SETPIPE_SZ, kReadSize);  // Fewer context switches; fails harmlessly on a file.
   LineParser parser(ledger_);
   std::vector<char> buffer(kReadSize);
   Batch batch;
@@ -112,15 +117,15 @@ void ReplaySource::read_input(int descriptor, const std::string& path) {
     parser.describe_batch(batch);
     Batch next;
     next.body.reserve(batch.body.size() * 9 / 8);
-    return push_batch(std::exchange(batch, std::move(next)));
+    return push_batch(input, std::exchange(batch, std::move(next)));
   };
   while (!is_stopping_) {
-    pollfd input{.fd = descriptor, .events = POLLIN};
-    if (poll(&input, 1, kPollTimeoutMs) <= 0) continue;
-    const ssize_t size = read(descriptor, buffer.data(), buffer.size());
+    pollfd readable{.fd = file.get(), .events = POLLIN};
+    if (poll(&readable, 1, kPollTimeoutMs) <= 0) continue;
+    const ssize_t size = read(file.get(), buffer.data(), buffer.size());
     if (size == 0) break;
     if (size < 0 && (errno == EAGAIN || errno == EINTR)) continue;
-    if (size < 0) throw_failure(ErrorCode::kBadRequest, "cannot read input {}: {}", path, std::strerror(errno));
+    if (size < 0) throw_read_failure(input.path);
     for (std::string_view rest(buffer.data(), size); !rest.empty();) {
       const size_t line_end = rest.find('\n');
       const size_t length = line_end == std::string_view::npos ? rest.size() : line_end + 1;
@@ -134,29 +139,34 @@ void ReplaySource::read_input(int descriptor, const std::string& path) {
   finish_batch();
 }
 
-bool ReplaySource::push_batch(Batch batch) {
+bool ReplaySource::push_batch(Input& input, Batch batch) {
   if (batch.get_line_count() == 0) return true;
   std::unique_lock lock(mutex_);
-  has_space_.wait(lock, [this] { return queued_byte_count_ < kMaxQueuedBytes || is_stopping_; });
-  queued_byte_count_ += batch.body.size();
-  batches_.push_back(std::move(batch));
+  input.has_space.wait(lock, [&] { return input.queued_byte_count < kMaxQueuedBytes || is_stopping_; });
+  input.queued_byte_count += batch.body.size();
+  input.batches.push_back(std::move(batch));
   return !is_stopping_;
 }
 
 std::optional<Batch> ReplaySource::take_batch(const BatchRequest& /*request*/) {
   const std::lock_guard lock(mutex_);
-  if (batches_.empty()) return std::nullopt;
-  Batch batch = std::move(batches_.front());
-  batches_.pop_front();
-  queued_byte_count_ -= batch.body.size();
-  // Waking the readers only after some slack has built up lets them work in long runs.
-  if (queued_byte_count_ < kMaxQueuedBytes * 7 / 8) has_space_.notify_all();
+  for (size_t count = 0; count < inputs_.size() && inputs_[next_input_].is_exhausted(); ++count) {
+    next_input_ = (next_input_ + 1) % inputs_.size();
+  }
+  Input& input = inputs_[next_input_];
+  if (input.batches.empty()) return std::nullopt;
+  next_input_ = (next_input_ + 1) % inputs_.size();
+  Batch batch = std::move(input.batches.front());
+  input.batches.pop_front();
+  input.queued_byte_count -= batch.body.size();
+  // Waking the reader only after some space has built up lets it work in long runs.
+  if (input.queued_byte_count < kMaxQueuedBytes * 7 / 8) input.has_space.notify_one();
   return batch;
 }
 
 bool ReplaySource::is_exhausted() const {
   const std::lock_guard lock(mutex_);
-  return open_input_count_ == 0 && batches_.empty();
+  return std::ranges::all_of(inputs_, &Input::is_exhausted);
 }
 
 void ReplaySource::throw_if_failed() const {

@@ -33,6 +33,7 @@ struct ReplayOptions {
 };
 
 // Thread-safe. It ignores the BatchRequest: a batch is consecutive lines of one input, with their own timestamps.
+// Inputs take strict turns, so that the timestamps of a fast one cannot run ahead of the others.
 class ReplaySource final : public BatchSource {
  public:
   // Throws Failure(kBadRequest) if an input cannot be opened.
@@ -45,17 +46,25 @@ class ReplaySource final : public BatchSource {
   void throw_if_failed() const;
 
  private:
-  void read_input(int descriptor, const std::string& path);
+  struct Input {
+    std::string path;
+    std::deque<Batch> batches;
+    size_t queued_byte_count = 0;
+    bool has_ended = false;
+    std::condition_variable has_space;
+
+    bool is_exhausted() const { return has_ended && batches.empty(); }
+  };
+
+  void read_input(Input& input);
   // Returns false once the source is being destroyed.
-  bool push_batch(Batch batch);
+  bool push_batch(Input& input, Batch batch);
 
   Ledger& ledger_;
   const ReplayOptions options_;
   mutable std::mutex mutex_;
-  std::condition_variable has_space_;
-  std::deque<Batch> batches_;
-  size_t queued_byte_count_ = 0;
-  size_t open_input_count_ = 0;
+  std::vector<Input> inputs_;
+  size_t next_input_ = 0;
   Status status_ = Ok{};
   std::atomic<bool> is_stopping_ = false;
   std::vector<std::jthread> readers_;

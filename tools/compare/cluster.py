@@ -1,0 +1,88 @@
+"""Starts, breaks and measures a local Wintrail cluster."""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+DEFAULT_BIN_DIRECTORY = Path(__file__).resolve().parents[2] / "build/release/bin"
+
+
+def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--bin-directory", type=Path, default=DEFAULT_BIN_DIRECTORY, help="where `wintrail` is")
+    parser.add_argument("--scratch-directory", type=Path, help="parent of the temporary data directories")
+    parser.add_argument("--base-port", type=int, default=3100)
+
+
+@contextmanager
+def make_scratch_directory(parent: Path | None) -> Iterator[Path]:
+    directory = Path(tempfile.mkdtemp(prefix="wintrail-compare-", dir=parent))
+    try:
+        yield directory
+    finally:
+        shutil.rmtree(directory, ignore_errors=True)
+
+
+def get_cpu_seconds(pid: int) -> float:
+    """Return the user and system time of all threads of a process, finished ones included."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def get_resident_bytes(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+
+
+@dataclass
+class Cluster:
+    directory: Path
+    bin_directory: Path
+
+    def run_command(self, command: str, *arguments: str) -> None:
+        subprocess.run([self.bin_directory / "wintrail", "cluster", command, "--data-dir", self.directory, *arguments],
+                       check=True, stdout=subprocess.DEVNULL)
+
+    def get_processes(self, **fields: str) -> list[Json]:
+        processes: list[Json] = json.loads((self.directory / "cluster.json").read_text())["processes"]
+        return [process for process in processes if all(process[name] == value for name, value in fields.items())]
+
+    def get_all_pids(self) -> list[int]:
+        """Return the processes' ids and those of their children, which are the etcd members."""
+        pids = [process["pid"] for process in self.get_processes()]
+        children = [path.read_text() for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/children")]
+        return pids + [int(child) for text in children for child in text.split()]
+
+    def signal_machine(self, machine: str, signal_number: int) -> None:
+        for process in self.get_processes(machine=machine):
+            os.killpg(process["pid"], signal_number)
+
+    def start_machine(self, machine: str) -> None:
+        self.run_command("start", *(process["name"] for process in self.get_processes(machine=machine)))
+
+    def make_bench_command(self, *arguments: object) -> list[str]:
+        """Always use this checkout's generator, so that two server versions get the same load."""
+        command = [DEFAULT_BIN_DIRECTORY / "wintrail-bench", "run", "--cluster-dir", self.directory, *arguments]
+        if self.get_processes(role="node")[0]["url"].startswith("https:"):
+            config = self.directory / "config"
+            command += ["--ca-file", config / "ca.pem", "--token-file", config / "admin.token"]
+        return [str(argument) for argument in command]
+
+
+@contextmanager
+def start_cluster(directory: Path, bin_directory: Path, flags: Sequence[object]) -> Iterator[Cluster]:
+    """`flags` are those of `wintrail cluster up`."""
+    cluster = Cluster(directory, bin_directory)
+    try:
+        cluster.run_command("up", "--detach", *map(str, flags))
+        yield cluster
+    finally:
+        cluster.run_command("down")
