@@ -1,0 +1,225 @@
+#include "ingest/piece_sender.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <array>
+
+namespace wintrail {
+namespace {
+
+// How long after the part interval a healthy writer has answered.
+constexpr Duration kHedgeSlack = 600ms;
+// Added to the deadlines, so that a large batch is not resent while it is still being transferred and encoded.
+constexpr Duration kTimePerByte = 40ns;
+// A piece that has waited this long is sealed at once. After a quicker refusal it joins the next regular part.
+constexpr Duration kMinResendAge = 150ms;
+constexpr Duration kAvoidanceTime = 1s;
+constexpr Duration kMinBackoff = 20ms;
+constexpr Duration kMaxBackoff = 200ms;
+// Writers notice a lost quorum at about the same time as the gateway. Their refusals make the outcome certain.
+constexpr Duration kNoQuorumGracePeriod = 500ms;
+// From this many unanswered pieces on, a small piece waits up to kCoalescingDelay to share a socket write.
+constexpr uint64_t kBusyPieceCount = 128;
+constexpr Duration kCoalescingDelay = 20ms;
+constexpr size_t kMaxCoalescedBytes = 64 << 10;
+constexpr std::array kUnavailableReplicaCodes = {ErrorCode::kReplicaStarting, ErrorCode::kReplicaLost,
+                                                 ErrorCode::kNotReplica, ErrorCode::kShuttingDown,
+                                                 ErrorCode::kDiskFull};
+
+// Reports a replica's last error in the terms of the whole shard.
+Error make_shard_error(ShardId shard, const std::optional<Error>& last_error) {
+  if (!last_error) return make_error(ErrorCode::kTimeout, "no replica of shard {} answered in time", shard);
+  constexpr std::array kClientCodes = {ErrorCode::kNoQuorum, ErrorCode::kOverloaded, ErrorCode::kLogDiverged,
+                                       ErrorCode::kDiskFull};
+  const bool keeps_code = std::ranges::count(kClientCodes, last_error->code) > 0;
+  return make_error(keeps_code ? last_error->code : ErrorCode::kNotEnoughReplicas,
+                    "shard {} did not take the insert: {}", shard, last_error->message);
+}
+
+}  // namespace
+
+// The state of one send_pieces call. All pieces share one timer, which keeps the cost of a piece low.
+class PieceSender::Delivery {
+ public:
+  Delivery(PieceSender& sender, std::vector<InsertPieceRequest> requests)
+      : sender_(sender), runtime_(sender.environment_.runtime), changed_(runtime_), unanswered_count_(requests.size()) {
+    uint64_t byte_count = 0;
+    pieces_.reserve(requests.size());
+    for (InsertPieceRequest& request : requests) {
+      byte_count += request.batch.rows.size();
+      pieces_.push_back({.request = std::move(request)});
+    }
+    const Duration transfer_time = kTimePerByte * static_cast<int64_t>(byte_count);
+    hedge_delay_ = sender.hedge_delay_ + transfer_time;
+    deadline_ = start_time_ + sender.request_timeout_ + transfer_time;
+    sender_.active_piece_count_ += pieces_.size();
+  }
+  Delivery(const Delivery&) = delete;
+  Delivery& operator=(const Delivery&) = delete;
+  ~Delivery() { sender_.active_piece_count_ -= pieces_.size(); }
+
+  // Starts the attempts that are due, and returns when to call again, or std::nullopt if the result is settled.
+  std::optional<TimePoint> advance_attempts() {
+    const TimePoint now = runtime_.get_time();
+    if (const Status quorum = sender_.check_quorum(); !quorum && !final_error_) {
+      final_error_ = quorum.get_error();
+      deadline_ = std::min(deadline_, now + kNoQuorumGracePeriod);
+    }
+    changed_ = Future<Ok>(runtime_);
+    TimePoint wake_time = deadline_;
+    for (Piece& piece : pieces_) {
+      if (piece.reply || final_error_ || now >= deadline_) continue;
+      if (piece.next_attempt_time <= now) start_attempt(piece, now);
+      wake_time = std::min(wake_time, piece.next_attempt_time);
+    }
+    const bool is_settled = unanswered_count_ == 0 || now >= deadline_ || (final_error_ && active_attempt_count_ == 0);
+    return is_settled ? std::nullopt : std::optional(wake_time);
+  }
+
+  const Future<Ok>& get_change() const { return changed_; }
+
+  Result<std::vector<InsertPieceReply>> make_result() const {
+    std::vector<InsertPieceReply> replies;
+    replies.reserve(pieces_.size());
+    for (const Piece& piece : pieces_) {
+      if (!piece.reply) {
+        Error error = final_error_ ? *final_error_ : make_shard_error(piece.request.shard, piece.last_error);
+        error.is_outcome_unknown = may_have_stored_ || active_attempt_count_ > 0;
+        return error;
+      }
+      replies.push_back(*piece.reply);
+    }
+    return replies;
+  }
+
+ private:
+  struct Piece {
+    InsertPieceRequest request;
+    std::optional<InsertPieceReply> reply;
+    std::optional<Error> last_error;
+    absl::InlinedVector<NodeId, 4> active_nodes;
+    TimePoint next_attempt_time = TimePoint::min();
+    size_t next_replica_index = 0;
+    size_t attempt_count = 0;
+  };
+
+  // Returns the next replica that is not working on `piece` yet. During a move, retiring replicas follow the others.
+  std::optional<NodeId> select_replica(Piece& piece) const {
+    const ShardPlacement& placement = get_placement(piece);
+    const size_t replica_count = placement.replicas.size();
+    const size_t node_count = replica_count + placement.retiring_replicas.size();
+    for (const bool is_last_resort : {false, true}) {
+      for (size_t offset = 0; offset < node_count; ++offset) {
+        const size_t index = (piece.next_replica_index + offset) % node_count;
+        const NodeId node =
+            index < replica_count ? placement.replicas[index] : placement.retiring_replicas[index - replica_count];
+        if (std::ranges::count(piece.active_nodes, node) > 0) continue;
+        if (!is_last_resort && !is_available(piece, node)) continue;
+        piece.next_replica_index = index + 1;
+        return node;
+      }
+    }
+    return std::nullopt;
+  }
+
+  // A retry ignores earlier refusals, so that one replica that always fails cannot hide one that has recovered.
+  bool is_available(const Piece& piece, NodeId node) const {
+    if (!is_local(node) && !sender_.environment_.network.is_responsive(node)) return false;
+    const auto avoided = sender_.avoided_replicas_.find({piece.request.shard, node});
+    return piece.attempt_count > 0 || avoided == sender_.avoided_replicas_.end() ||
+           avoided->second <= runtime_.get_time();
+  }
+
+  void start_attempt(Piece& piece, TimePoint now) {
+    const std::optional<NodeId> node = select_replica(piece);
+    piece.next_attempt_time = now + (node ? hedge_delay_ : kMaxBackoff);
+    if (!node) return;
+    sender_.resent_piece_count_ += piece.attempt_count++ > 0 ? 1 : 0;
+    piece.request.is_resent = now - start_time_ >= kMinResendAge;
+    piece.request.timeout = deadline_ - now;
+    piece.active_nodes.push_back(*node);
+    ++active_attempt_count_;
+    attempts_.spawn_task(run_attempt(piece, *node));
+  }
+
+  Task<Result<InsertPieceReply>> call_writer(const InsertPieceRequest& request, NodeId node) const {
+    if (is_local(node)) return sender_.local_writer_(request);
+    const bool is_coalesced = sender_.active_piece_count_ >= kBusyPieceCount && !request.is_resent &&
+                              !request.is_sender_waiting && request.batch.rows.size() <= kMaxCoalescedBytes;
+    return call_node(sender_.environment_.network, node, request,
+                     {.timeout = request.timeout, .max_delay = is_coalesced ? kCoalescingDelay : 0s});
+  }
+
+  Task<> run_attempt(Piece& piece, NodeId node) {
+    const Result<InsertPieceReply> reply = co_await call_writer(piece.request, node);
+    --active_attempt_count_;
+    piece.active_nodes.erase(std::ranges::find(piece.active_nodes, node));
+    may_have_stored_ |= reply || reply.get_error().is_outcome_unknown;
+    if (!piece.reply && reply) {
+      piece.reply = *reply;
+      --unanswered_count_;
+    } else if (!piece.reply) {
+      record_error(piece, node, reply.get_error());
+    }
+    if (!reply || unanswered_count_ == 0 || final_error_) changed_.set_value({});
+  }
+
+  void record_error(Piece& piece, NodeId node, const Error& error) {
+    piece.last_error = error;
+    if (std::ranges::count(kUnavailableReplicaCodes, error.code) > 0) {
+      sender_.avoided_replicas_[{piece.request.shard, node}] = runtime_.get_time() + kAvoidanceTime;
+    }
+    if (error.code == ErrorCode::kOverloaded) {
+      // Another replica would only add to the overload. An earlier attempt may still succeed, though.
+      if (piece.active_nodes.empty() && !final_error_) final_error_ = make_shard_error(piece.request.shard, error);
+      return;
+    }
+    piece.next_attempt_time = runtime_.get_time();
+    const size_t round = piece.attempt_count / get_placement(piece).replicas.size();
+    if (round == 0) return;
+    const Duration backoff = std::min(kMaxBackoff, kMinBackoff * static_cast<int64_t>(round * round));
+    piece.next_attempt_time += (backoff + Duration(runtime_.draw_random() % backoff.count())) / 2;
+  }
+
+  bool is_local(NodeId node) const { return node == sender_.environment_.node; }
+  const ShardPlacement& get_placement(const Piece& piece) const {
+    return sender_.environment_.directory.get_map()->shards[piece.request.shard.value];
+  }
+
+  PieceSender& sender_;
+  Runtime& runtime_;
+  Future<Ok> changed_;
+  std::vector<Piece> pieces_;
+  size_t unanswered_count_;
+  size_t active_attempt_count_ = 0;
+  Duration hedge_delay_{};
+  TimePoint start_time_ = runtime_.get_time();
+  TimePoint deadline_;
+  // Once set, no attempt starts. The active ones are awaited, because they decide between refused and unknown.
+  std::optional<Error> final_error_;
+  bool may_have_stored_ = false;
+  TaskScope attempts_;
+};
+
+PieceSender::PieceSender(NodeEnvironment environment, LocalWriter local_writer, Duration part_interval,
+                         Duration request_timeout)
+    : environment_(environment),
+      local_writer_(std::move(local_writer)),
+      hedge_delay_(part_interval + kHedgeSlack),
+      request_timeout_(request_timeout + std::max<Duration>(part_interval - 1s, 0s)) {}
+
+Status PieceSender::check_quorum() const {
+  if (environment_.directory.has_quorum()) return Ok{};
+  return make_error(ErrorCode::kNoQuorum, "the coordination store has no quorum, so inserts are refused");
+}
+
+Task<Result<std::vector<InsertPieceReply>>> PieceSender::send_pieces(std::vector<InsertPieceRequest> pieces) {
+  Delivery delivery(*this, std::move(pieces));
+  while (const std::optional<TimePoint> wake_time = delivery.advance_attempts()) {
+    co_await delivery.get_change().wait_until(*wake_time);
+  }
+  co_return delivery.make_result();
+}
+
+}  // namespace wintrail

@@ -1,0 +1,47 @@
+// Delivers the pieces of one batch to their shards' writers. For the event loop thread.
+//
+// A piece goes to the first responsive replica in placement order. After an error, or when a writer is slow, it also
+// goes to the next one; the batch key makes that safe. Only the injected runtime and network are used, so the simulator
+// runs this code unchanged.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "replica/replica_host.h"
+
+namespace wintrail {
+
+class PieceSender {
+ public:
+  // Calls ReplicaHost::insert_piece of this node.
+  using LocalWriter = std::function<Task<Result<InsertPieceReply>>(InsertPieceRequest)>;
+
+  // `request_timeout` applies to a `part_interval` of up to a second; a longer interval extends it.
+  PieceSender(NodeEnvironment environment, LocalWriter local_writer, Duration part_interval = 1s,
+              Duration request_timeout = 5s);
+
+  // Yields the replies in the order of `pieces`, whose `timeout` and `is_resent` are overwritten. On an error,
+  // Error::is_outcome_unknown is false only if every attempt of every piece was explicitly refused.
+  Task<Result<std::vector<InsertPieceReply>>> send_pieces(std::vector<InsertPieceRequest> pieces);
+
+  // Returns the error with which a new batch is refused at once, if there is one.
+  Status check_quorum() const;
+
+  uint64_t get_resent_piece_count() const { return resent_piece_count_; }
+
+ private:
+  class Delivery;
+
+  NodeEnvironment environment_;
+  LocalWriter local_writer_;
+  Duration hedge_delay_;
+  Duration request_timeout_;
+  // Until when each replica that could not take inserts is tried last.
+  std::map<std::pair<ShardId, NodeId>, TimePoint> avoided_replicas_;
+  uint64_t active_piece_count_ = 0;
+  uint64_t resent_piece_count_ = 0;
+};
+
+}  // namespace wintrail
