@@ -18,7 +18,7 @@ constexpr Duration kStartDelay = 300ms;
 constexpr Duration kCpuSampleInterval = 500ms;
 constexpr Duration kStorageSampleInterval = 5s;
 // What one insert thread sends at about half of a core.
-constexpr double kBytesPerThreadSecond = 200e6;
+constexpr double kBytesPerThreadSecond = 100e6;
 constexpr double kRequestsPerThreadSecond = 15'000;
 // Beyond the senders' connections.
 constexpr size_t kSpareFileCount = 256;

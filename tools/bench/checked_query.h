@@ -4,15 +4,12 @@
 // the upper bounds, so it must run after the response has arrived.
 #pragma once
 
+#include <boost/json/value.hpp>
 #include <memory>
 #include <string>
 
 #include "bench/ledger.h"
 #include "io/http.h"
-
-namespace boost::json {
-class value;
-}  // namespace boost::json
 
 namespace wintrail::bench {
 

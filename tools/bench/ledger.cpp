@@ -30,10 +30,14 @@ void count_line(LineCounts& counts, const LineRecord& record, int increment) {
 struct alignas(64) Ledger::ServiceState {
   BucketState& get_bucket_state(int64_t timestamp_ns, int64_t now_ns) {
     const Bucket bucket = get_bucket(timestamp_ns);
-    if (!buckets.empty() && buckets.back().bucket == bucket) return buckets.back();
-    const auto found = std::ranges::lower_bound(buckets, bucket, {}, &BucketState::bucket);
-    if (found != buckets.end() && found->bucket == bucket) return *found;
-    return *buckets.insert(found, {.bucket = bucket, .first_sent_ns = now_ns});
+    const BucketState* hint = last_bucket.load(std::memory_order_relaxed);
+    if (hint != nullptr && hint->bucket == bucket) return buckets[hint - buckets.data()];
+    auto found = std::ranges::lower_bound(buckets, bucket, {}, &BucketState::bucket);
+    if (found == buckets.end() || found->bucket != bucket) {
+      found = buckets.insert(found, {.bucket = bucket, .first_sent_ns = now_ns});
+    }
+    last_bucket.store(&*found, std::memory_order_relaxed);
+    return *found;
   }
 
   BucketCounts get_counts(BucketRange range, LineCounts BucketState::* member, int64_t expiry_ns) {
@@ -47,8 +51,11 @@ struct alignas(64) Ledger::ServiceState {
   }
 
   std::mutex mutex;
-  std::vector<BucketState> buckets;  // Ascending.
+  // These two are atomic so that they can be prefetched without the lock.
+  std::atomic<const BucketState*> last_bucket = nullptr;
+  std::atomic<const RecentLines::Entry*> next_entry = nullptr;
   RecentLines recent_lines;
+  std::vector<BucketState> buckets;  // Ascending.
   RecentLines recent_errors;
   std::string name;
 };
@@ -92,12 +99,18 @@ template <class Function>
 void Ledger::visit_records(const Batch& batch, Function update_service) {
   constexpr size_t kPrefetchDistance = 6;
   const std::vector<LineRecord>& records = batch.records;
+  const auto get_upcoming_state = [&](size_t index) -> const ServiceState& {
+    return *services_[records[std::min(index, records.size() - 1)].service];
+  };
   for (size_t index = 0; index < records.size();) {
-    if (index + kPrefetchDistance < records.size()) {
-      const ServiceState* upcoming = services_[records[index + kPrefetchDistance].service].get();
-      __builtin_prefetch(&upcoming->mutex, 1);
-      __builtin_prefetch(&upcoming->recent_lines, 1);
-    }
+    const ServiceState& later = get_upcoming_state(index + (2 * kPrefetchDistance));
+    __builtin_prefetch(&later.mutex, 1);
+    __builtin_prefetch(&later.buckets, 1);
+    const ServiceState& sooner = get_upcoming_state(index + kPrefetchDistance);
+    const auto* bucket = reinterpret_cast<const char*>(sooner.last_bucket.load(std::memory_order_relaxed));
+    __builtin_prefetch(bucket, 1);
+    if (bucket != nullptr) __builtin_prefetch(bucket + sizeof(BucketState) - 1, 1);
+    __builtin_prefetch(sooner.next_entry.load(std::memory_order_relaxed), 1);
     const ServiceIndex service = records[index].service;
     ServiceState& state = *services_[service];
     const std::lock_guard lock(state.mutex);
@@ -113,6 +126,7 @@ BatchId Ledger::record_sent(const Batch& batch, int64_t now_ns) {
     count_line(state.get_bucket_state(record.timestamp_ns, now_ns).sent, record, 1);
     const RecentLines::Entry entry{record.timestamp_ns, record.message_hash, id};
     state.recent_lines.add_line(entry, history_, now_ns);
+    state.next_entry.store(std::to_address(state.recent_lines.get_entries().end()), std::memory_order_relaxed);
     if (record.level == Level::kError && record.has_search_term) state.recent_errors.add_line(entry, history_, now_ns);
     newest_ns = std::max(newest_ns, std::min(record.timestamp_ns, now_ns));
   });

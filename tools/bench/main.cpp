@@ -9,6 +9,9 @@
 #include "bench/files.h"
 #include "common/timestamp.h"
 
+// Read by jemalloc. The ledger is accessed at random, so huge pages save many TLB misses.
+extern "C" const char* const malloc_conf = "thp:always";
+
 namespace wintrail::bench {
 namespace {
 

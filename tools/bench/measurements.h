@@ -2,16 +2,13 @@
 #pragma once
 
 #include <array>
+#include <boost/json/value.hpp>
 #include <map>
 #include <mutex>
 #include <string>
 #include <vector>
 
 #include "bench/histogram.h"
-
-namespace boost::json {
-class value;
-}  // namespace boost::json
 
 namespace wintrail::bench {
 

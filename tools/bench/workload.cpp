@@ -13,6 +13,7 @@ namespace {
 
 constexpr int64_t kHourNs = 3600 * kSecondNs;
 constexpr double kTraceIdFraction = 0.4;
+constexpr size_t kPrefetchDistance = 2;
 
 LineShape draw_mixed_shape(Random& random) {
   const uint64_t percentile = random.draw_below(100);
@@ -82,7 +83,8 @@ void Workload::build_alias_table() {
 
 ServiceIndex Workload::draw_service(Random& random) const {
   const ServiceIndex index = random.draw_below(alias_table_.size());
-  return random.draw_fraction() < alias_table_[index].probability ? index : alias_table_[index].alias;
+  const AliasEntry entry = alias_table_[index];
+  return __builtin_unpredictable(random.draw_fraction() < entry.probability) ? index : entry.alias;
 }
 
 double Workload::estimate_line_size() const {
@@ -95,14 +97,15 @@ std::optional<Batch> LineGenerator::take_batch(const BatchRequest& request) {
   batch.body.reserve(request.line_count * reserved_bytes_per_line_);
   batch.records.reserve(request.line_count);
   const double step_ns = static_cast<double>(request.end_ns - request.start_ns) / request.line_count;
-  const auto draw_service = [&] { return request.service ? *request.service : workload_.draw_service(random_); };
-  ServiceIndex next_service = draw_service();
+  // Drawing all services first lets their cache misses overlap.
+  std::vector<ServiceIndex> services(request.line_count + kPrefetchDistance);
+  std::ranges::generate(services, [&] { return request.service ? *request.service : workload_.draw_service(random_); });
   for (size_t index = 0; index < request.line_count; ++index) {
-    const ServiceIndex service = std::exchange(next_service, draw_service());
-    const auto* upcoming = reinterpret_cast<const char*>(&workload_.get_services()[next_service]);
+    const auto* upcoming =
+        reinterpret_cast<const char*>(&workload_.get_services()[services[index + kPrefetchDistance]]);
     for (size_t offset = 0; offset < sizeof(Workload::Service); offset += 64) __builtin_prefetch(upcoming + offset);
     const auto offset_ns = static_cast<int64_t>((index + random_.draw_fraction()) * step_ns);
-    append_line(batch, service, (request.start_ns + offset_ns + draw_skew_ns()) / 1000 * 1000);
+    append_line(batch, services[index], (request.start_ns + offset_ns + draw_skew_ns()) / 1000 * 1000);
   }
   reserved_bytes_per_line_ = batch.body.size() / std::max<size_t>(request.line_count, 1) * 9 / 8;
   return batch;

@@ -30,7 +30,7 @@ struct WorkloadOptions {
 // One generator's services, busiest first, followed by the storm service. Immutable.
 class Workload {
  public:
-  struct Service {
+  struct alignas(64) Service {
     std::string name;
     uint64_t schema_seed;
     MessageMix messages;
