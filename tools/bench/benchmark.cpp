@@ -56,13 +56,16 @@ BenchmarkOptions complete_options(BenchmarkOptions options) {
 
 double get_own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
-void check_file_limit(size_t sender_count) {
+// Returns how many requests may be pending within the open file limit.
+size_t get_max_pending_count(size_t sender_count) {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  if (sender_count + kSpareFileCount <= limit.rlim_max) return;
-  throw_failure(ErrorCode::kBadRequest,
-                "{} senders exceed the open file limit of {}: divide them among processes with --generator-count",
-                sender_count, limit.rlim_max);
+  if (sender_count + kSpareFileCount > limit.rlim_max) {
+    throw_failure(ErrorCode::kBadRequest,
+                  "{} senders exceed the open file limit of {}: divide them among processes with --generator-count",
+                  sender_count, limit.rlim_max);
+  }
+  return std::max<size_t>(sender_count, (limit.rlim_max - sender_count) / 2);
 }
 
 class Benchmark {
@@ -77,7 +80,7 @@ class Benchmark {
 
   Measurements run_benchmark() {
     const std::vector<SenderPlan> plans = plan_senders(options_.senders, workload_);
-    check_file_limit(plans.size());
+    max_pending_count_ = get_max_pending_count(plans.size());
     prepare_source(plans.front());
     loop_.run_task(check_access());
     schedule_.start_ns = options_.start_ns != 0 ? options_.start_ns : get_now_ns() + kStartDelay.count();
@@ -99,7 +102,9 @@ class Benchmark {
 
  private:
   GatewayPool make_gateway_pool(EventLoop& loop) const {
-    return {loop, options_.gateways, [&loop, tls = tls_] { return make_http_client(loop, {.tls = tls}); }};
+    return {loop, options_.gateways, [&loop, tls = tls_](size_t idle_count) {
+              return make_http_client(loop, {.tls = tls, .max_idle_connection_count = idle_count});
+            }};
   }
 
   void prepare_source(const SenderPlan& plan) {
@@ -148,6 +153,7 @@ class Benchmark {
     const size_t thread_count = choose_thread_count(plans);
     InsertOptions inserts = options_.inserts;
     inserts.max_pending_bytes /= thread_count;
+    inserts.max_pending_count = (storm ? 2 * plans.size() : max_pending_count_) / thread_count + 1;
     for (size_t thread = 0; thread < thread_count; ++thread) {
       std::vector<SenderPlan> share;
       for (size_t index = thread; index < plans.size(); index += thread_count) share.push_back(plans[index]);
@@ -207,9 +213,8 @@ class Benchmark {
   Task<> sample_cpu() {
     if (options_.cluster_directory.empty()) co_return;
     const CpuSample sample = cpu_sampler_.take_sample();
-    const std::string name = cpu_sampler_.get_name();
     recorder_.access_measurements(
-        [&](Measurements& measurements) { measurements.cpu_samples[name].push_back(sample); });
+        [&](Measurements& measurements) { measurements.cpu_samples[cpu_sampler_name_].push_back(sample); });
   }
 
   Task<> sample_storage() {
@@ -244,8 +249,10 @@ class Benchmark {
   Schedule schedule_;
   std::optional<ReplaySource> replay_;
   CpuSampler cpu_sampler_;
+  const std::string cpu_sampler_name_ = cpu_sampler_.get_name();
   EventLoop loop_;
   GatewayPool gateways_;
+  size_t max_pending_count_ = 0;
   bool is_interrupted_ = false;
   std::atomic<size_t> running_thread_count_ = 0;
   std::vector<std::jthread> threads_;

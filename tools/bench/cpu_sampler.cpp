@@ -68,7 +68,9 @@ CpuSample CpuSampler::take_sample() {
     }
   }
   CpuSample sample{.time_ns = get_now_ns()};
-  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator("/proc")) {
+  // If no file descriptor is free, the sample repeats the last one and the next makes up for it.
+  std::error_code error;
+  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator("/proc", error)) {
     const auto pid = static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
     if (pid <= 0) continue;
     // Skips most processes without the cost of reading their status.

@@ -9,6 +9,7 @@ constexpr Duration kProbeTimeout = 250ms;
 // Requests that wait for the same gateway share a probe of this age.
 constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kRecoveryPollInterval = 1s;
+constexpr size_t kSharedIdleConnectionCount = 400;
 
 HttpRequest make_probe_request() { return {.method = "GET", .path = "/ready"}; }
 
@@ -20,14 +21,16 @@ Task<Attempt> record_end_time(Task<Result<HttpResponse>> request) {
 }  // namespace
 
 std::string Attempt::describe_failure() const {
-  return response ? fmt::format("status {}: {:.300}", response->status, response->body) : response.get_error().message;
+  return response
+             ? fmt::format("status {}: {:.300}", response->status, response->body.substr(0, response->body.find('\n')))
+             : response.get_error().message;
 }
 
 GatewayPool::GatewayPool(Runtime& runtime, GatewayOptions options, HttpClientFactory make_client)
     : runtime_(runtime),
       token_(std::move(options.token)),
       make_client_(std::move(make_client)),
-      shared_client_(make_client_()) {
+      shared_client_(make_client_(kSharedIdleConnectionCount / options.urls.size() + 1)) {
   for (std::string& url : options.urls) gateways_.emplace_back(runtime, std::move(url));
 }
 

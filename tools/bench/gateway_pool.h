@@ -13,7 +13,7 @@
 
 namespace wintrail::bench {
 
-using HttpClientFactory = std::function<std::unique_ptr<HttpClient>()>;
+using HttpClientFactory = std::function<std::unique_ptr<HttpClient>(size_t max_idle_connection_count)>;
 
 struct GatewayOptions {
   std::vector<std::string> urls;
@@ -42,7 +42,10 @@ class GatewayPool {
   GatewayPool(Runtime& runtime, GatewayOptions options, HttpClientFactory make_client);
 
   size_t get_gateway_count() const { return gateways_.size(); }
-  std::unique_ptr<HttpClient> make_client() const { return make_client_(); }
+  // A sender's requests overlap at times, so it keeps two connections. It uses the shared client away from its home
+  // gateway, or retries would leave it with connections to every node.
+  std::unique_ptr<HttpClient> make_sender_client() const { return make_client_(2); }
+  HttpClient& get_shared_client() { return *shared_client_; }
   // Returns `preferred` modulo the gateway count, or another gateway while that one is known to have failed.
   size_t select_gateway(size_t preferred);
 

@@ -28,7 +28,7 @@ class InsertLoad {
         storm_(storm),
         random_(context.runtime.draw_random()),
         request_ended_(context.runtime) {
-    for (const SenderPlan& plan : plans) senders_.push_back({plan, context.gateways.make_client()});
+    for (const SenderPlan& plan : plans) senders_.push_back({plan, context.gateways.make_sender_client()});
   }
 
   Task<> run_load() {
@@ -38,7 +38,7 @@ class InsertLoad {
       while (!loops.empty()) co_await loops.wait_for_result();
     } else {
       co_await run_open_loop();
-      co_await request_ended_.wait_until(kNoDeadline, [this] { return pending_byte_count_ == 0; });
+      co_await request_ended_.wait_until(kNoDeadline, [this] { return pending_count_ == 0; });
     }
   }
 
@@ -84,8 +84,9 @@ class InsertLoad {
   // Yields the line count of the batch, or zero at the end of the input.
   Task<size_t> start_batch(Sender& sender, int64_t due_ns) {
     const TimePoint deadline = get_retry_deadline(due_ns);
-    const bool has_space = co_await request_ended_.wait_until(
-        deadline, [this] { return pending_byte_count_ < options_.max_pending_bytes; });
+    const bool has_space = co_await request_ended_.wait_until(deadline, [this] {
+      return pending_byte_count_ < options_.max_pending_bytes && pending_count_ < options_.max_pending_count;
+    });
     if (!has_space || context_.runtime.get_time() >= deadline) {
       record_unacknowledged(sender.plan.batch_line_count, "the batch could not be sent within the retry period");
       co_return sender.plan.batch_line_count;
@@ -123,6 +124,7 @@ class InsertLoad {
   TimePoint get_retry_deadline(int64_t due_ns) const { return convert_to_time_point(due_ns) + options_.retry_period; }
 
   Task<> deliver_batch(Sender& sender, Batch batch, int64_t due_ns) {
+    ++pending_count_;
     pending_byte_count_ += batch.body.size();
     const BatchId id = context_.ledger.record_sent(batch, get_now_ns());
     if (!storm_) context_.recorder.record_latency(Series::kGeneratorLag, due_ns, get_now_ns());
@@ -137,8 +139,9 @@ class InsertLoad {
     bool is_refused = true;
     for (Duration backoff = kFirstBackoff;; backoff = std::min(backoff * 2, kMaxBackoff)) {
       HttpRequest request{.method = "POST", .path = "/api/v1/insert", .headers = headers, .body = batch.body};
-      const Attempt attempt =
-          co_await context_.gateways.send_request(*sender.client, gateway, std::move(request), timeouts);
+      const bool is_home = gateway == sender.plan.home_gateway % context_.gateways.get_gateway_count();
+      HttpClient& client = is_home ? *sender.client : context_.gateways.get_shared_client();
+      const Attempt attempt = co_await context_.gateways.send_request(client, gateway, std::move(request), timeouts);
       if (attempt.has_gateway_failed && !storm_) series = Series::kInsertGatewayFailed;
       if (attempt.has_status(200)) {
         context_.ledger.record_acknowledged(id, batch, attempt.end_ns);
@@ -159,6 +162,7 @@ class InsertLoad {
       const size_t other_count = std::max<size_t>(context_.gateways.get_gateway_count(), 2) - 1;
       gateway = context_.gateways.select_gateway(gateway + 1 + random_.draw_below(other_count));
     }
+    --pending_count_;
     pending_byte_count_ -= batch.body.size();
     request_ended_.notify_all();
   }
@@ -190,6 +194,7 @@ class InsertLoad {
   std::optional<Surge> storm_;
   Random random_;
   std::vector<Sender> senders_;
+  size_t pending_count_ = 0;
   uint64_t pending_byte_count_ = 0;
   Signal request_ended_;
   TaskScope scope_;

@@ -22,6 +22,8 @@ struct InsertOptions {
   Duration retry_period = 60s;
   // Above this, due batches wait; their latency still counts.
   uint64_t max_pending_bytes = uint64_t{4} << 30;
+  // Likewise; each needs a connection.
+  size_t max_pending_count = SIZE_MAX;
   bool sends_idempotency_keys = true;
   // Each sender sends its next batch as soon as the previous one is acknowledged.
   bool is_closed_loop = false;

@@ -24,7 +24,7 @@ from scenarios import SCENARIOS, SERVICES_PER_SHARD, Producers, Scenario
 
 # Lets the producers start and the generators build their tables.
 START_DELAY_SECONDS = 6
-LINES_PER_PRODUCER_SECOND = 500_000
+LINES_PER_PRODUCER_SECOND = 250_000
 SENDERS_PER_SHARD = {"agents": 4000 / 60, "one-line": 1000}
 SENDERS_PER_GENERATOR = {"direct": 7500, "one-line": 7500}
 # Embedded ClickHouse runs one statement at a time, which limits its rate of one-line inserts.

@@ -43,7 +43,7 @@ class InsertLoadTest : public testing::Test {
   Measurements run_load(std::string first_url, int batch_count) {
     EventLoop loop;
     GatewayPool gateways(loop, {.urls = {std::move(first_url), "healthy"}},
-                         [&] { return std::make_unique<ScriptedClient>(loop, inserts_); });
+                         [&](size_t) { return std::make_unique<ScriptedClient>(loop, inserts_); });
     const Workload workload({.service_count = 1});
     LineGenerator generator(workload, 1);
     Ledger ledger;
