@@ -28,7 +28,7 @@ enum class MessageType : uint8_t {
   // query/
   kShardQuery = 32,
   kShardTail = 33,
-  kShardMetadata = 34,
+  kShardProgress = 34,
   // coordination/
   kProbeNodes = 48,
   // server/

@@ -1,5 +1,5 @@
 // A node's query engine: the gateway side, which scatters a query over shards and merges the answers, and the replica
-// side, which serves kShardQuery, kShardTail and kShardMetadata. For the event loop thread.
+// side, which serves the peer messages of query/messages.h. For the event loop thread.
 #pragma once
 
 #include <memory>
@@ -9,12 +9,15 @@
 
 namespace wintrail {
 
+class QueryGateway;
+
 class QueryEngine {
  public:
-  // `replicas` must outlive the engine, and the engine every request to it.
+  // `replicas` must outlive the engine, and the engine every request to it, from clients and from peers.
   QueryEngine(NodeEnvironment environment, ReplicaHost& replicas, QueryOptions options = {});
   ~QueryEngine();
 
+  QueryGateway& get_gateway();
   QueryStatistics get_statistics() const;
 
  private:

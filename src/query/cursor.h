@@ -1,0 +1,25 @@
+// Cursors as opaque, URL-safe text: a kind and version byte, the encoded struct and a checksum, in base64.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "query/requests.h"
+
+namespace wintrail {
+
+// Also holds the first page's time range, so that the default of "the last hour" does not move between pages.
+struct PageCursor {
+  LineKey after;
+  TimeRange time_range;
+  bool is_forward = false;
+};
+
+std::string encode_cursor(const PageCursor& cursor);
+std::string encode_cursor(const TailCursor& cursor);
+
+// These throw Failure(kBadRequest).
+PageCursor decode_page_cursor(std::string_view text);
+TailCursor decode_tail_cursor(std::string_view text);
+
+}  // namespace wintrail

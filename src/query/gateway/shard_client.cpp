@@ -1,0 +1,174 @@
+#include "query/gateway/shard_client.h"
+
+#include <algorithm>
+#include <deque>
+#include <list>
+
+namespace wintrail {
+namespace {
+
+// A frozen replica costs twice this: once before the progress request, and once for it.
+constexpr Duration kMinHedgeDelay = 10ms;
+constexpr Duration kMaxProbeInterval = 200ms;
+constexpr Duration kStallTimeout = 2s;
+constexpr Duration kSuspectPeriod = 300ms;
+constexpr Duration kSnapshotTimeout = 500ms;
+// Covers a restart's catch-up or a failover, after which every replica has refused for a good reason.
+constexpr Duration kRetryPeriod = 4s;
+constexpr Duration kPartialRetryPeriod = 200ms;
+constexpr Duration kRetryDelay = 50ms;
+
+Error combine_errors(ShardId shard, const std::vector<Error>& errors) {
+  Error combined = make_error(ErrorCode::kDataUnavailable, "no replica of shard {} can answer", shard);
+  for (const ErrorCode code : {ErrorCode::kReplicaLost, ErrorCode::kOverloaded, ErrorCode::kReplicaBehind}) {
+    if (std::ranges::count(errors, code, &Error::code) > 0) combined.code = code;
+  }
+  for (const Error& error : errors) combined.message += "; " + error.message;
+  return combined;
+}
+
+}  // namespace
+
+bool is_final_error(const Error& error) {
+  return error.code == ErrorCode::kBadRequest || error.code == ErrorCode::kUnsupported ||
+         error.code == ErrorCode::kLimitExceeded;
+}
+
+struct ShardClient::Attempt {
+  enum class State : uint8_t { kSent, kScanning, kSlow };
+
+  NodeId node;
+  State state = State::kSent;
+  std::optional<Result<ShardQueryReply>> result;
+  TaskScope tasks;
+};
+
+std::vector<NodeId> ShardClient::rank_replicas(ShardId shard) {
+  const std::shared_ptr<const ClusterMap> map = get_map_();
+  const ShardPlacement& placement = map->shards[shard.value];
+  std::vector<std::tuple<bool, bool, bool, size_t, NodeId>> ranks;
+  for (const NodeId node : placement.replicas) {
+    const bool is_rebuilding = !placement.retiring_replicas.empty() && node == placement.incoming_replica;
+    ranks.emplace_back(!context_.network.is_responsive(node), is_rebuilding,
+                       nodes_[node].suspect_until > context_.runtime.get_time(), ranks.size(), node);
+  }
+  std::ranges::sort(ranks);
+  std::vector<NodeId> replicas;
+  replicas.reserve(ranks.size());
+  for (const auto& rank : ranks) replicas.push_back(std::get<NodeId>(rank));
+  return replicas;
+}
+
+// A cheap query takes one round trip to the replica, and the replica's freshness check another.
+Duration ShardClient::get_hedge_delay(NodeId node) {
+  return kMinHedgeDelay + std::min(2 * nodes_[node].round_trip, kMaxProbeInterval);
+}
+
+Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request, const ReadOptions& options) {
+  request.timeout = context_.options.timeout;
+  request.requirement.timeout = kSnapshotTimeout;
+  if (options.is_local) {
+    request.request_id = context_.runtime.draw_random();
+    co_return co_await call_node(context_.network, context_.node, request,
+                                 {.timeout = request.timeout + 1s, .cancels_handler = true});
+  }
+  const TimePoint retry_deadline =
+      context_.runtime.get_time() + (options.allows_partial ? kPartialRetryPeriod : kRetryPeriod);
+  while (true) {
+    std::vector<Error> errors;
+    if (auto result = co_await race_replicas(request, errors)) co_return std::move(*result);
+    // Any two replicas include one that has each acknowledged position, so two refusals mean that it is in the future.
+    const bool is_future_position = options.min_positions.contains(request.shard) &&
+                                    std::ranges::count(errors, ErrorCode::kReplicaBehind, &Error::code) >= 2;
+    if (is_future_position || context_.runtime.get_time() >= retry_deadline) {
+      co_return combine_errors(request.shard, errors);
+    }
+    co_await sleep_for(context_.runtime, kRetryDelay);
+  }
+}
+
+Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQueryRequest& request,
+                                                                        std::vector<Error>& errors) {
+  const std::vector<NodeId> replicas = rank_replicas(request.shard);
+  std::deque<NodeId> untried(replicas.begin(), replicas.end());
+  Signal changed(context_.runtime);
+  std::list<Attempt> attempts;
+  while (true) {
+    for (auto attempt = attempts.begin(); attempt != attempts.end();) {
+      if (!attempt->result) {
+        ++attempt;
+        continue;
+      }
+      if (*attempt->result || is_final_error(attempt->result->get_error())) co_return std::move(attempt->result);
+      const Error& error = attempt->result->get_error();
+      errors.push_back(make_error(error.code, "{}: {}", get_map_()->nodes[attempt->node.value].name, error.message));
+      ++context_.statistics.failover_count;
+      attempt = attempts.erase(attempt);
+    }
+    // Hedges that were sent after a replica that turns out to be scanning would only repeat its work.
+    const auto scanning = std::ranges::find(attempts, Attempt::State::kScanning, &Attempt::state);
+    while (scanning != attempts.end() && &attempts.back() != &*scanning) {
+      untried.push_front(attempts.back().node);
+      attempts.pop_back();
+    }
+    if (attempts.empty() && untried.empty()) co_return std::nullopt;
+    if (!untried.empty() && std::ranges::count(attempts, Attempt::State::kSlow, &Attempt::state) == std::ssize(attempts)) {
+      if (!attempts.empty()) ++context_.statistics.hedged_request_count;
+      Attempt& attempt = attempts.emplace_back();
+      attempt.node = untried.front();
+      untried.pop_front();
+      request.request_id = context_.runtime.draw_random();
+      attempt.tasks.spawn_task(call_replica(attempt, request, changed));
+      attempt.tasks.spawn_task(monitor_attempt(attempt, request.request_id, changed));
+      if (attempt.result) continue;
+    }
+    co_await changed.wait_for_notification(kNoDeadline);
+  }
+}
+
+Task<> ShardClient::call_replica(Attempt& attempt, const ShardQueryRequest& request, Signal& changed) {
+  const TimePoint start = context_.runtime.get_time();
+  attempt.result = co_await call_node(context_.network, attempt.node, request,
+                                      {.timeout = context_.options.timeout + 1s, .cancels_handler = true});
+  if (*attempt.result) {
+    const Duration sample = std::max<Duration>(context_.runtime.get_time() - start - (*attempt.result)->service_time, 0s);
+    // The estimate falls at once and rises slowly, so that a pause or a large reply does not delay later hedges.
+    Duration& round_trip = nodes_[attempt.node].round_trip;
+    round_trip = std::min(sample, round_trip + (sample - round_trip) / 8);
+  }
+  changed.notify_all();
+}
+
+Task<> ShardClient::monitor_attempt(Attempt& attempt, uint64_t request_id, Signal& changed) {
+  Runtime& runtime = context_.runtime;
+  const Duration hedge_delay = get_hedge_delay(attempt.node);
+  uint64_t finished_slice_count = 0;
+  TimePoint last_progress = runtime.get_time();
+  for (Duration interval = hedge_delay;; interval = std::min(2 * interval, kMaxProbeInterval)) {
+    co_await sleep_for(runtime, interval);
+    TaskGroup<Result<ShardProgressReply>> probe(runtime);
+    probe.spawn_task(call_node(context_.network, attempt.node, ShardProgressRequest{request_id}));
+    auto progress = co_await probe.wait_for_result(runtime.get_time() + std::max(hedge_delay, interval / 2));
+    if (!progress) {
+      nodes_[attempt.node].suspect_until = runtime.get_time() + kSuspectPeriod;
+      attempt.state = Attempt::State::kSlow;
+      changed.notify_all();
+      progress = co_await probe.wait_for_result();
+    }
+    const ShardProgressReply reply = *progress ? **progress : ShardProgressReply{};
+    if (std::exchange(finished_slice_count, reply.finished_slice_count) != reply.finished_slice_count) {
+      last_progress = runtime.get_time();
+    }
+    const bool is_scanning = reply.is_scanning && runtime.get_time() < last_progress + kStallTimeout;
+    attempt.state = is_scanning ? Attempt::State::kScanning : Attempt::State::kSlow;
+    changed.notify_all();
+  }
+}
+
+Task<> ShardClient::wait_for_shard(ShardId shard, Position position, Duration timeout) {
+  // An error only ends the wait early; the scan that follows does the failover.
+  (void)co_await call_node(context_.network, rank_replicas(shard).front(), ShardTailRequest{shard, position, timeout},
+                           {.timeout = timeout + 1s, .cancels_handler = true});
+}
+
+}  // namespace wintrail

@@ -1,0 +1,54 @@
+// Gets one answer for a shard from whichever of its replicas can give it. For the event loop thread.
+//
+// A request goes to the first responsive replica. When it takes longer than a cheap query should, the client asks that
+// replica for its progress. If the replica does not say, has no snapshot yet, or has stalled, the request also goes to
+// the next one. If it is scanning, the query is merely expensive, and is left alone.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+
+#include "coordination/cluster_map.h"
+#include "query/requests.h"
+#include "query/shard/shard_server.h"
+
+namespace wintrail {
+
+using ClusterMapSource = std::function<std::shared_ptr<const ClusterMap>()>;
+
+// True if the query itself is at fault, so that another replica would say the same.
+bool is_final_error(const Error& error);
+
+class ShardClient {
+ public:
+  ShardClient(QueryContext& context, ClusterMapSource get_map) : context_(context), get_map_(std::move(get_map)) {}
+
+  // Sets the request's id and timeouts. `options` must outlive the call.
+  Task<Result<ShardQueryReply>> query_shard(ShardQueryRequest request, const ReadOptions& options);
+
+  // Returns once a replica of `shard` has passed `position` or failed, or after `timeout`.
+  Task<> wait_for_shard(ShardId shard, Position position, Duration timeout);
+
+ private:
+  struct Attempt;
+  struct NodeHistory {
+    Duration round_trip{};
+    // Until then the node is tried last, because it left a progress request unanswered.
+    TimePoint suspect_until;
+  };
+
+  std::vector<NodeId> rank_replicas(ShardId shard);
+  Duration get_hedge_delay(NodeId node);
+  // Tries each replica once. Yields the first answer, or nothing after adding each replica's error to `errors`.
+  Task<std::optional<Result<ShardQueryReply>>> race_replicas(ShardQueryRequest& request, std::vector<Error>& errors);
+  Task<> call_replica(Attempt& attempt, const ShardQueryRequest& request, Signal& changed);
+  Task<> monitor_attempt(Attempt& attempt, uint64_t request_id, Signal& changed);
+
+  QueryContext& context_;
+  ClusterMapSource get_map_;
+  absl::flat_hash_map<NodeId, NodeHistory> nodes_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,176 @@
+// The syntax tree of the LogQL subset that docs/query.md describes. Label names are already sanitised.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "common/time.h"
+
+namespace wintrail::logql {
+
+enum class Comparison : uint8_t {
+  kEqual,
+  kNotEqual,
+  kRegex,
+  kNotRegex,
+  kLess,
+  kLessOrEqual,
+  kGreater,
+  kGreaterOrEqual,
+};
+
+// A matcher of a selector, or a label filter stage.
+struct LabelFilter {
+  enum class Kind : uint8_t { kText, kNumber, kDuration, kBytes, kAnd, kOr };
+
+  Kind kind = Kind::kText;
+  std::string name;
+  Comparison comparison = Comparison::kEqual;
+  std::string text;                   // For kText.
+  double number = 0;                  // For kNumber, kDuration (nanoseconds) and kBytes.
+  std::vector<LabelFilter> operands;  // For kAnd and kOr.
+};
+
+// Matches a message that matches any of `alternatives`, or none of them if negated.
+struct LineFilter {
+  enum class Kind : uint8_t { kSubstring, kRegex, kPattern };
+
+  Kind kind = Kind::kSubstring;
+  bool is_negated = false;
+  std::vector<std::string> alternatives;
+};
+
+// `name="source"` in a json or logfmt stage.
+struct Extraction {
+  std::string name;
+  std::string source;
+};
+
+struct JsonStage {
+  std::vector<Extraction> extractions;  // Empty to extract everything.
+};
+
+struct LogfmtStage {
+  std::vector<Extraction> extractions;  // Empty to extract everything.
+  bool is_strict = false;
+  bool keeps_empty_values = false;
+};
+
+struct RegexpStage {
+  std::string expression;
+};
+
+struct PatternStage {
+  std::string pattern;
+};
+
+// A drop or keep stage. A bare name is represented as a matcher that accepts every value.
+struct ProjectionStage {
+  bool is_keep = false;
+  std::vector<LabelFilter> matchers;
+};
+
+struct LineFormatStage {
+  std::string template_text;
+};
+
+struct LabelFormatStage {
+  struct Assignment {
+    std::string name;
+    std::string source;  // A template, or the label to rename.
+    bool is_template = false;
+  };
+  std::vector<Assignment> assignments;
+};
+
+struct DecolorizeStage {};
+
+using Stage = std::variant<LabelFilter, LineFilter, JsonStage, LogfmtStage, RegexpStage, PatternStage, ProjectionStage,
+                           LineFormatStage, LabelFormatStage, DecolorizeStage>;
+
+struct LogQuery {
+  std::string text;           // Parses to this query; it is what shards receive.
+  std::vector<Stage> stages;  // The selector's matchers come first.
+};
+
+struct Grouping {
+  bool is_without = false;
+  std::vector<std::string> names;
+};
+
+enum class Operation : uint8_t {
+  kNumber,
+  kVector,
+  // Range aggregations.
+  kCountOverTime,
+  kRate,
+  kBytesOverTime,
+  kBytesRate,
+  // Vector aggregations.
+  kSum,
+  kMin,
+  kMax,
+  kAverage,
+  kCount,
+  kTopK,
+  kBottomK,
+  kSort,
+  kSortDescending,
+  // Binary operators.
+  kAdd,
+  kSubtract,
+  kMultiply,
+  kDivide,
+  kModulo,
+  kPower,
+  kCompare,
+  kAnd,
+  kOr,
+  kUnless,
+};
+
+struct MetricExpression {
+  Operation operation = Operation::kNumber;
+  double number = 0;  // The literal, or the k of topk and bottomk.
+  LogQuery log_query;
+  Duration range{};
+  Duration offset{};
+  // `by` or `without` of an aggregation; `on` or `ignoring` of a binary operator.
+  std::optional<Grouping> grouping;
+  Comparison comparison = Comparison::kEqual;
+  bool returns_bool = false;
+  std::vector<MetricExpression> operands;
+
+  bool is_range_aggregation() const {
+    return operation >= Operation::kCountOverTime && operation <= Operation::kBytesRate;
+  }
+  bool is_binary() const { return operation >= Operation::kAdd; }
+  bool is_scalar() const {
+    return operation == Operation::kNumber || (is_binary() && operands[0].is_scalar() && operands[1].is_scalar());
+  }
+};
+
+using Query = std::variant<LogQuery, MetricExpression>;
+
+// `comparison` must not be a regular expression match.
+inline bool compare_numbers(double left, Comparison comparison, double right) {
+  switch (comparison) {
+    case Comparison::kEqual:
+      return left == right;
+    case Comparison::kLess:
+      return left < right;
+    case Comparison::kLessOrEqual:
+      return left <= right;
+    case Comparison::kGreater:
+      return left > right;
+    case Comparison::kGreaterOrEqual:
+      return left >= right;
+    default:
+      return left != right;
+  }
+}
+
+}  // namespace wintrail::logql

@@ -1,0 +1,147 @@
+#include "query/logql/lexer.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+
+#include <algorithm>
+
+#include "common/result.h"
+
+namespace wintrail::logql {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
+bool is_name_character(char character) {
+  return absl::ascii_isalnum(character) || character == '_' || character == '.';
+}
+
+}  // namespace
+
+Lexer::Lexer(std::string_view source) : source_(source) {
+  if (source.starts_with(kByteOrderMark)) offset_ = kByteOrderMark.size();
+  scan_token();
+}
+
+Token Lexer::take_token() {
+  Token token = std::move(token_);
+  scan_token();
+  return token;
+}
+
+bool Lexer::is_next(std::string_view text) const {
+  return (token_.kind == Token::Kind::kSymbol || token_.kind == Token::Kind::kIdentifier) &&
+         absl::EqualsIgnoreCase(token_.text, {text.data(), text.size()});
+}
+
+bool Lexer::accept_token(std::string_view text) {
+  if (!is_next(text)) return false;
+  scan_token();
+  return true;
+}
+
+void Lexer::expect_token(std::string_view text) {
+  if (!accept_token(text)) throw_unexpected(fmt::format("'{}'", text));
+}
+
+std::string Lexer::expect_kind(Token::Kind kind, std::string_view description) {
+  if (token_.kind != kind) throw_unexpected(description);
+  return take_token().text;
+}
+
+void Lexer::throw_unexpected(std::string_view expected) const {
+  const std::string found = token_.kind == Token::Kind::kEnd
+                                ? "the end of the query"
+                                : fmt::format("'{}'", source_.substr(token_.offset, offset_ - token_.offset));
+  throw_syntax_error(token_.offset, fmt::format("expected {}, found {}", expected, found));
+}
+
+void Lexer::throw_syntax_error(size_t offset, std::string_view problem) const {
+  const std::string_view prefix = source_.substr(0, offset);
+  const size_t line_offset = prefix.rfind('\n') + 1;
+  throw_failure(ErrorCode::kBadRequest, "parse error at line {}, column {}: {}", std::ranges::count(prefix, '\n') + 1,
+                offset - line_offset + 1, problem);
+}
+
+void Lexer::skip_spaces_and_comments() {
+  while (offset_ < source_.size()) {
+    if (source_[offset_] == '#') {
+      offset_ = std::min(source_.find('\n', offset_), source_.size());
+    } else if (absl::ascii_isspace(source_[offset_])) {
+      ++offset_;
+    } else {
+      return;
+    }
+  }
+}
+
+void Lexer::scan_token() {
+  skip_spaces_and_comments();
+  token_ = Token{.offset = offset_};
+  if (offset_ == source_.size()) return;
+  const char first = source_[offset_];
+  if (first == '"' || first == '`') return scan_string();
+  if (absl::ascii_isdigit(first) || first == '.') return scan_quantity();
+  if (!is_name_character(first)) return scan_symbol();
+  token_.kind = Token::Kind::kIdentifier;
+  while (offset_ < source_.size() && is_name_character(source_[offset_])) token_.text.push_back(source_[offset_++]);
+}
+
+void Lexer::scan_string() {
+  const char quote = source_[offset_++];
+  const size_t start = offset_;
+  while (offset_ < source_.size() && source_[offset_] != quote) {
+    offset_ += quote == '"' && source_[offset_] == '\\' ? 2 : 1;
+  }
+  if (offset_ >= source_.size()) throw_syntax_error(token_.offset, "the string has no closing quote");
+  const std::string body(source_.substr(start, offset_++ - start));
+  token_.kind = Token::Kind::kString;
+  if (quote == '`') {
+    token_.text = body;
+    return;
+  }
+  // C gives \x any number of digits, and Go exactly two, so each escape is decoded by itself.
+  for (size_t index = 0; index < body.size();) {
+    const size_t length = body.compare(index, 2, "\\x") == 0 ? 4 : body[index] == '\\' ? 2 : 1;
+    const size_t end = length == 4 ? index + length : std::min(body.find('\\', index + length), body.size());
+    std::string decoded;
+    std::string problem;
+    if (!absl::CUnescape(body.substr(index, end - index), &decoded, &problem)) {
+      throw_syntax_error(start + index, problem + " (double the backslash, or quote the string with backticks)");
+    }
+    token_.text += decoded;
+    index = end;
+  }
+}
+
+void Lexer::scan_quantity() {
+  token_.kind = Token::Kind::kQuantity;
+  for (; offset_ < source_.size(); ++offset_) {
+    const char character = source_[offset_];
+    const bool is_exponent_sign =
+        (character == '+' || character == '-') && absl::ascii_tolower(token_.text.back()) == 'e';
+    if (!is_name_character(character) && absl::ascii_isascii(character) && !is_exponent_sign) break;
+    token_.text.push_back(character);
+  }
+}
+
+void Lexer::scan_symbol() {
+  // Longer symbols precede their prefixes.
+  static constexpr std::string_view kSymbols[] = {
+      "--strict", "--keep-empty", "|=", "|~", "|>", "!=", "!~", "!>", "=~", "==", "<=", ">=", "|", "=", "<", ">",
+      "{",        "}",            "(",  ")",  "[",  "]",  ",",  "+",  "-",  "*",  "/",  "%",  "^"};
+  for (const std::string_view symbol : kSymbols) {
+    if (!source_.substr(offset_).starts_with(symbol)) continue;
+    token_.kind = Token::Kind::kSymbol;
+    token_.text = symbol;
+    offset_ += symbol.size();
+    return;
+  }
+  const char character = source_[offset_];
+  throw_syntax_error(offset_, character == '\'' ? "strings are quoted with \" or `, not with '"
+                                                : fmt::format("unexpected character '{}'",
+                                                              absl::CHexEscape(std::string(1, character))));
+}
+
+}  // namespace wintrail::logql

@@ -1,0 +1,236 @@
+#include "query/logql/log_parser.h"
+
+#include <algorithm>
+
+#include "common/result.h"
+#include "query/logql/literals.h"
+#include "query/logql/parser.h"
+
+namespace wintrail::logql {
+namespace {
+
+constexpr std::pair<std::string_view, Comparison> kComparisons[] = {
+    {"=", Comparison::kEqual},        {"==", Comparison::kEqual},    {"!=", Comparison::kNotEqual},
+    {"=~", Comparison::kRegex},       {"!~", Comparison::kNotRegex}, {"<", Comparison::kLess},
+    {"<=", Comparison::kLessOrEqual}, {">", Comparison::kGreater},   {">=", Comparison::kGreaterOrEqual}};
+
+bool is_regex(Comparison comparison) { return comparison == Comparison::kRegex || comparison == Comparison::kNotRegex; }
+
+bool applies_to_text(Comparison comparison) { return comparison <= Comparison::kNotRegex; }
+
+LabelFilter combine_filters(LabelFilter::Kind kind, std::vector<LabelFilter> operands) {
+  if (operands.size() == 1) return std::move(operands[0]);
+  return {.kind = kind, .operands = std::move(operands)};
+}
+
+}  // namespace
+
+void LogParser::count_term() {
+  if (++term_count_ > kMaxTermCount) {
+    throw_failure(ErrorCode::kLimitExceeded, "the query has more than {} filters, stages and operators", kMaxTermCount);
+  }
+}
+
+void LogParser::increase_depth() {
+  if (++depth_ > kMaxNestingDepth) {
+    throw_failure(ErrorCode::kLimitExceeded, "the query nests deeper than {} levels", kMaxNestingDepth);
+  }
+}
+
+LogQuery LogParser::parse_log_query() {
+  LogQuery query;
+  const size_t offset = lexer_.peek_token().offset;
+  lexer_.expect_token("{");
+  while (!lexer_.accept_token("}")) {
+    query.stages.emplace_back(parse_text_matcher(parse_label_name()));
+    if (!lexer_.accept_token(",") && !lexer_.is_next("}")) lexer_.throw_unexpected("',' or '}'");
+  }
+  query.text = lexer_.get_source_since(offset);
+  parse_stages(query);
+  return query;
+}
+
+void LogParser::parse_stages(LogQuery& query) {
+  const size_t offset = lexer_.peek_token().offset;
+  while (true) {
+    if (std::optional<LineFilter> filter = accept_line_filter()) {
+      query.stages.emplace_back(std::move(*filter));
+    } else if (lexer_.accept_token("|")) {
+      query.stages.push_back(parse_piped_stage());
+    } else {
+      break;
+    }
+  }
+  query.text += lexer_.get_source_since(offset);
+}
+
+std::string LogParser::parse_label_name() {
+  count_term();
+  if (lexer_.peek_token().kind == Token::Kind::kString) return sanitize_label_name(lexer_.take_token().text);
+  return sanitize_label_name(lexer_.expect_kind(Token::Kind::kIdentifier, "a label name"));
+}
+
+std::optional<Comparison> LogParser::accept_comparison() {
+  for (const auto& [symbol, comparison] : kComparisons) {
+    if (lexer_.accept_token(symbol)) return comparison;
+  }
+  return std::nullopt;
+}
+
+std::string LogParser::parse_string() {
+  if (lexer_.is_next("ip")) throw_failure(ErrorCode::kUnsupported, "the filter function ip() is not supported");
+  return lexer_.expect_kind(Token::Kind::kString, "a quoted string");
+}
+
+std::optional<LineFilter> LogParser::accept_line_filter() {
+  using Kind = LineFilter::Kind;
+  static constexpr std::pair<std::string_view, Kind> kOperators[] = {
+      {"|=", Kind::kSubstring}, {"!=", Kind::kSubstring}, {"|~", Kind::kRegex},
+      {"!~", Kind::kRegex},     {"|>", Kind::kPattern},   {"!>", Kind::kPattern}};
+  for (const auto& [symbol, kind] : kOperators) {
+    if (!lexer_.accept_token(symbol)) continue;
+    LineFilter filter{.kind = kind, .is_negated = symbol[0] == '!'};
+    do {
+      count_term();
+      filter.alternatives.push_back(parse_string());
+    } while (lexer_.accept_token("or"));
+    return filter;
+  }
+  return std::nullopt;
+}
+
+Stage LogParser::parse_piped_stage() {
+  // A label may have the name of a stage, as in `| pattern="x"`; the operator after it tells them apart.
+  Lexer lookahead = lexer_;
+  const Token first = lookahead.take_token();
+  const bool is_label_filter =
+      first.kind != Token::Kind::kIdentifier || std::ranges::any_of(kComparisons, [&](const auto& entry) {
+        const bool may_start_line_filter = entry.first[0] == '!';
+        const bool takes_no_argument = lexer_.is_next("json") || lexer_.is_next("logfmt") ||
+                                       lexer_.is_next("decolorize") || lexer_.is_next("unpack");
+        return lookahead.is_next(entry.first) && !(may_start_line_filter && takes_no_argument);
+      });
+  if (is_label_filter) return parse_disjunction();
+  count_term();
+  if (lexer_.accept_token("json")) return JsonStage{parse_extractions()};
+  if (lexer_.accept_token("logfmt")) return parse_logfmt_stage();
+  if (lexer_.accept_token("regexp")) return RegexpStage{parse_string()};
+  if (lexer_.accept_token("pattern")) return PatternStage{parse_string()};
+  if (lexer_.accept_token("drop")) return parse_projection_stage(/*is_keep=*/false);
+  if (lexer_.accept_token("keep")) return parse_projection_stage(/*is_keep=*/true);
+  if (lexer_.accept_token("line_format")) return LineFormatStage{parse_string()};
+  if (lexer_.accept_token("label_format")) return parse_label_format_stage();
+  if (lexer_.accept_token("decolorize")) return DecolorizeStage{};
+  throw_failure(ErrorCode::kUnsupported, "the pipeline stage '{}' is not supported", first.text);
+}
+
+LabelFilter LogParser::parse_text_matcher(std::string name) {
+  const size_t offset = lexer_.peek_token().offset;
+  const std::optional<Comparison> comparison = accept_comparison();
+  if (!comparison || !applies_to_text(*comparison)) {
+    lexer_.throw_syntax_error(offset, fmt::format("expected =, !=, =~ or !~ after the label '{}'", name));
+  }
+  return {.name = std::move(name), .comparison = *comparison, .text = parse_string()};
+}
+
+LabelFilter LogParser::parse_disjunction() {
+  const auto nesting = enter_nesting();
+  std::vector<LabelFilter> operands;
+  do {
+    operands.push_back(parse_conjunction());
+  } while (lexer_.accept_token("or"));
+  return combine_filters(LabelFilter::Kind::kOr, std::move(operands));
+}
+
+LabelFilter LogParser::parse_conjunction() {
+  std::vector<LabelFilter> operands;
+  do {
+    operands.push_back(parse_label_predicate());
+  } while (lexer_.accept_token("and") || lexer_.accept_token(",") || lexer_.is_next("(") ||
+           (lexer_.peek_token().kind == Token::Kind::kIdentifier && !lexer_.is_next("or")));
+  return combine_filters(LabelFilter::Kind::kAnd, std::move(operands));
+}
+
+LabelFilter LogParser::parse_label_predicate() {
+  if (lexer_.accept_token("(")) {
+    LabelFilter filter = parse_disjunction();
+    lexer_.expect_token(")");
+    return filter;
+  }
+  LabelFilter filter{.name = parse_label_name()};
+  const std::optional<Comparison> comparison = accept_comparison();
+  if (!comparison) lexer_.throw_unexpected(fmt::format("a comparison after the label '{}'", filter.name));
+  filter.comparison = *comparison;
+  const bool is_quantity = lexer_.peek_token().kind == Token::Kind::kQuantity || lexer_.is_next("-");
+  if (!applies_to_text(*comparison) || (is_quantity && !is_regex(*comparison))) {
+    parse_quantity(filter);
+  } else {
+    filter.text = parse_string();
+  }
+  return filter;
+}
+
+void LogParser::parse_quantity(LabelFilter& filter) {
+  static constexpr std::string_view kDescription = "a number, a duration or a byte size";
+  static constexpr std::pair<LabelFilter::Kind, std::optional<double> (*)(std::string_view)> kParsers[] = {
+      {LabelFilter::Kind::kNumber, parse_number},
+      {LabelFilter::Kind::kDuration, parse_duration_ns},
+      {LabelFilter::Kind::kBytes, parse_byte_size}};
+  const double sign = lexer_.accept_token("-") ? -1 : 1;
+  for (const auto& [kind, parse_text] : kParsers) {
+    if (const std::optional<double> value = parse_text(lexer_.peek_token().text)) {
+      lexer_.expect_kind(Token::Kind::kQuantity, kDescription);
+      filter.kind = kind;
+      filter.number = sign * *value;
+      return;
+    }
+  }
+  lexer_.throw_unexpected(kDescription);
+}
+
+std::vector<Extraction> LogParser::parse_extractions() {
+  std::vector<Extraction> extractions;
+  if (lexer_.peek_token().kind != Token::Kind::kIdentifier) return extractions;
+  do {
+    std::string source = lexer_.peek_token().text;
+    std::string name = parse_label_name();
+    if (lexer_.accept_token("=")) source = parse_string();
+    extractions.push_back({std::move(name), std::move(source)});
+  } while (lexer_.accept_token(","));
+  return extractions;
+}
+
+LogfmtStage LogParser::parse_logfmt_stage() {
+  LogfmtStage stage;
+  while (lexer_.is_next("--strict") || lexer_.is_next("--keep-empty")) {
+    (lexer_.take_token().text == "--strict" ? stage.is_strict : stage.keeps_empty_values) = true;
+  }
+  stage.extractions = parse_extractions();
+  return stage;
+}
+
+ProjectionStage LogParser::parse_projection_stage(bool is_keep) {
+  ProjectionStage stage{.is_keep = is_keep};
+  do {
+    std::string name = parse_label_name();
+    if (lexer_.is_next("=") || lexer_.is_next("=~") || lexer_.is_next("!=") || lexer_.is_next("!~")) {
+      stage.matchers.push_back(parse_text_matcher(std::move(name)));
+    } else {
+      stage.matchers.push_back({.name = std::move(name), .comparison = Comparison::kRegex, .text = ".*"});
+    }
+  } while (lexer_.accept_token(","));
+  return stage;
+}
+
+LabelFormatStage LogParser::parse_label_format_stage() {
+  LabelFormatStage stage;
+  do {
+    std::string name = parse_label_name();
+    lexer_.expect_token("=");
+    const bool is_template = lexer_.peek_token().kind == Token::Kind::kString;
+    stage.assignments.push_back({std::move(name), is_template ? parse_string() : parse_label_name(), is_template});
+  } while (lexer_.accept_token(","));
+  return stage;
+}
+
+}  // namespace wintrail::logql

@@ -1,0 +1,153 @@
+// What a gateway asks of a shard's replica. A replica parses the query text itself, so no syntax tree is encoded.
+#pragma once
+
+#include <limits>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/network.h"
+#include "replica/snapshot.h"
+
+namespace wintrail {
+
+// Inclusive at both ends.
+struct TimeRange {
+  int64_t min_ns = std::numeric_limits<int64_t>::min();
+  int64_t max_ns = std::numeric_limits<int64_t>::max();
+
+  bool overlaps(int64_t other_min_ns, int64_t other_max_ns) const {
+    return min_ns <= max_ns && other_min_ns <= max_ns && other_max_ns >= min_ns;
+  }
+  bool contains(int64_t other_min_ns, int64_t other_max_ns) const {
+    return other_min_ns >= min_ns && other_max_ns <= max_ns;
+  }
+};
+
+// The total order of a query's lines. No merge or failover changes a line's key.
+struct LineKey {
+  int64_t timestamp_ns = 0;
+  ShardId shard;
+  BlockNumber block;
+  std::string service;
+  // Counts from 1, in the direction of the scan, the matching lines that are equal in the four fields above.
+  uint64_t ordinal = 0;
+};
+
+enum class LineFormat : uint8_t {
+  kNative,                // text: the line as a JSON object.
+  kNativeWithProvenance,  // Also _shard and _block.
+  kLoki,                  // text: ["<ns>","<message>"]. stream: a JSON object of all labels.
+  kLokiCategorized,       // Only service and level are in the stream, and the others in a third element.
+};
+
+struct ResultLine {
+  LineKey key;
+  SharedBytes text;
+  SharedBytes stream;
+};
+
+struct LogScan {
+  std::string query;
+  TimeRange time_range;
+  bool is_forward = false;
+  uint32_t limit = 0;
+  std::optional<LineKey> after;
+  BlockRange blocks{BlockNumber(1), BlockNumber(UINT64_MAX)};
+  LineFormat format = LineFormat::kNative;
+};
+
+struct LogScanResult {
+  std::vector<ResultLine> lines;  // In the direction of the scan.
+  bool may_have_more = false;
+};
+
+// The labels that tell series apart.
+struct LabelSelection {
+  enum class Mode : uint8_t {
+    kNamed,       // Exactly `names`.
+    kStream,      // The service, the level, the labels that stages add, and `names`.
+    kAllExcept,   // Everything but `names`.
+    kLabelNames,  // Instead of counting lines, lists label names as series keys.
+  };
+
+  Mode mode = Mode::kNamed;
+  std::vector<std::string> names;  // Sorted and distinct.
+  // kStream and kAllExcept call the service `service_name`.
+  bool uses_service_alias = false;
+};
+
+// Window i covers the `range` from time_range.min_ns + i * step. The last window ends with time_range.
+struct CountScan {
+  std::string query;
+  TimeRange time_range;
+  Duration step{1};
+  Duration range{1};
+  LabelSelection labels;
+  bool counts_bytes = false;
+  // If not 0, the scan stops early, with incomplete counts, once it has this many series.
+  uint64_t sufficient_series_count = 0;
+};
+
+struct BucketCount {
+  uint64_t bucket = 0;  // See WindowBuckets.
+  uint64_t count = 0;
+};
+
+struct SeriesCounts {
+  std::string key;                  // See series_key.h.
+  std::vector<BucketCount> counts;  // Sorted by bucket.
+};
+
+struct CountScanResult {
+  std::vector<SeriesCounts> series;
+  bool is_truncated = false;
+};
+
+struct ShardQueryReply {
+  Position position;
+  BlockNumber last_block;
+  // From the request's arrival to the reply. The rest of the call's time is the network's.
+  Duration service_time{};
+  // One encoded LogScanResult or CountScanResult for each scan, so that worker threads encode and decode them.
+  std::vector<SharedBytes> results;
+};
+
+// All scans of one request read one snapshot. A request without a scan only reports the position.
+struct ShardQueryRequest {
+  static constexpr MessageType kType = MessageType::kShardQuery;
+  using Reply = ShardQueryReply;
+
+  ShardId shard;
+  uint64_t request_id = 0;
+  ReadRequirement requirement;
+  Duration timeout{};
+  std::optional<LogScan> log_scan;
+  std::vector<CountScan> count_scans;
+};
+
+struct ShardProgressReply {
+  // The request has its snapshot.
+  bool is_scanning = false;
+  uint64_t finished_slice_count = 0;
+};
+
+// Tells an expensive request from a replica that is frozen, behind or stuck.
+struct ShardProgressRequest {
+  static constexpr MessageType kType = MessageType::kShardProgress;
+  using Reply = ShardProgressReply;
+
+  uint64_t request_id = 0;
+};
+
+// Answers once the replica has passed `position`, or fails at the timeout.
+struct ShardTailRequest {
+  static constexpr MessageType kType = MessageType::kShardTail;
+  using Reply = Position;
+
+  ShardId shard;
+  Position position;
+  Duration timeout{};
+};
+
+}  // namespace wintrail

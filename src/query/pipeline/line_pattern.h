@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace wintrail {
+
+// A pattern such as `<ip> - <_> "<method> <_>`, in which each capture extends to the next literal.
+class LinePattern {
+ public:
+  struct Capture {
+    std::string name;  // "_" for an unnamed capture.
+    std::string next_literal;
+  };
+
+  // Throws Failure(kBadRequest).
+  explicit LinePattern(std::string_view pattern);
+
+  const std::vector<Capture>& get_captures() const { return captures_; }
+
+  // Calls visit(capture, value) for each capture until a literal is missing; the capture before that literal takes
+  // the rest of the text. Returns true if the whole pattern matched the whole text, with no empty capture.
+  template <class Visitor>
+  bool match_text(std::string_view text, Visitor visit) const {
+    if (!text.starts_with(prefix_)) return false;
+    text.remove_prefix(prefix_.size());
+    bool has_empty_capture = false;
+    for (const Capture& capture : captures_) {
+      const size_t length = capture.next_literal.empty() ? text.size() : text.find(capture.next_literal);
+      visit(capture, text.substr(0, length));
+      if (length == std::string_view::npos) return false;
+      has_empty_capture |= length == 0;
+      text.remove_prefix(length + capture.next_literal.size());
+    }
+    return text.empty() && !has_empty_capture;
+  }
+
+ private:
+  std::string prefix_;
+  std::vector<Capture> captures_;
+};
+
+}  // namespace wintrail

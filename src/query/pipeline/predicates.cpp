@@ -1,0 +1,158 @@
+#include "query/pipeline/predicates.h"
+
+#include <re2/re2.h>
+
+#include <cstring>
+
+#include "common/result.h"
+#include "query/logql/literals.h"
+#include "query/pipeline/regex_analysis.h"
+
+namespace wintrail {
+namespace {
+
+using logql::Comparison;
+using FilterKind = logql::LabelFilter::Kind;
+
+constexpr int64_t kMaxRegexMemoryBytes = int64_t{2} << 20;
+
+bool is_plain_text(const std::vector<RegexBranch>& branches) {
+  return !branches.empty() && std::ranges::all_of(branches, &RegexBranch::is_plain_text);
+}
+
+std::string get_longest_literal(const RegexBranch& branch) {
+  if (branch.literals.empty()) return {};
+  return std::ranges::max(branch.literals, {}, [](const RequiredLiteral& literal) { return literal.text.size(); }).text;
+}
+
+std::vector<std::string> find_branch_id_tokens(const RegexBranch& branch) {
+  std::vector<std::string> tokens;
+  for (const RequiredLiteral& literal : branch.literals) {
+    std::ranges::move(find_required_id_tokens(literal), std::back_inserter(tokens));
+  }
+  return tokens;
+}
+
+// An alternative that requires nothing makes the others useless for narrowing.
+template <class T>
+void clear_if_any_empty(std::vector<T>& alternatives) {
+  if (std::ranges::any_of(alternatives, &T::empty)) alternatives.clear();
+}
+
+}  // namespace
+
+std::shared_ptr<const RE2> RegexCompiler::compile_regex(const std::string& expression, bool dot_matches_newline) {
+  if (++regex_count_ > kMaxRegexCount) {
+    throw_failure(ErrorCode::kLimitExceeded, "the query has more than {} regular expressions", kMaxRegexCount);
+  }
+  RE2::Options options(RE2::Quiet);
+  options.set_max_mem(kMaxRegexMemoryBytes);
+  options.set_dot_nl(dot_matches_newline);
+  auto regex = std::make_shared<const RE2>(expression, options);
+  if (!regex->ok()) {
+    throw_failure(regex->error_code() == RE2::ErrorPatternTooLarge ? ErrorCode::kLimitExceeded : ErrorCode::kBadRequest,
+                  "invalid regular expression `{}`: {}", expression, regex->error());
+  }
+  return regex;
+}
+
+LabelPredicate::LabelPredicate(const logql::LabelFilter& filter, RegexCompiler& compiler)
+    : kind_(filter.kind), name_(filter.name), comparison_(filter.comparison), number_(filter.number) {
+  for (const logql::LabelFilter& operand : filter.operands) operands_.emplace_back(operand, compiler);
+  if (kind_ == FilterKind::kText) compile_text_match(filter.text, compiler);
+}
+
+void LabelPredicate::compile_text_match(const std::string& text, RegexCompiler& compiler) {
+  if (comparison_ == Comparison::kEqual || comparison_ == Comparison::kNotEqual) {
+    values_ = {text};
+  } else if (text == ".*" || text == ".+") {
+    min_length_ = text == ".+" ? 1 : 0;
+  } else {
+    regex_ = compiler.compile_regex(text, /*dot_matches_newline=*/true);
+    const std::vector<RegexBranch> branches = analyze_regex(text);
+    if (!is_plain_text(branches)) return;
+    regex_.reset();
+    std::ranges::transform(branches, std::back_inserter(values_), get_longest_literal);
+    std::ranges::sort(values_);
+    values_.erase(std::unique(values_.begin(), values_.end()), values_.end());
+  }
+}
+
+bool LabelPredicate::is_negated() const {
+  return comparison_ == Comparison::kNotEqual || comparison_ == Comparison::kNotRegex;
+}
+
+bool LabelPredicate::matches_value(std::string_view value) const {
+  if (kind_ == FilterKind::kText) {
+    if (regex_) return RE2::FullMatch({value.data(), value.size()}, *regex_) != is_negated();
+    if (values_.size() == 1) return (values_[0] == value) != is_negated();
+    if (values_.empty()) return (value.size() >= min_length_) != is_negated();
+    return std::binary_search(values_.begin(), values_.end(), value) != is_negated();
+  }
+  const std::optional<double> number = kind_ == FilterKind::kNumber     ? logql::parse_number(value)
+                                       : kind_ == FilterKind::kDuration ? logql::parse_duration_ns(value)
+                                                                        : logql::parse_byte_size(value);
+  return number && logql::compare_numbers(*number, comparison_, number_);
+}
+
+const std::vector<std::string>* LabelPredicate::find_accepted_values() const {
+  return values_.empty() || is_negated() ? nullptr : &values_;
+}
+
+bool LabelPredicate::reads_only(LabelSource first, LabelSource last) const {
+  if (is_leaf()) return get_label_source(name_) >= first && get_label_source(name_) <= last;
+  return std::ranges::all_of(operands_, [&](const LabelPredicate& operand) { return operand.reads_only(first, last); });
+}
+
+IdTokenSets LabelPredicate::find_id_token_sets() const {
+  IdTokenSets sets;
+  for (const LabelPredicate& operand : operands_) {
+    IdTokenSets operand_sets = operand.find_id_token_sets();
+    if (is_conjunction() != operand_sets.empty()) return operand_sets;
+    std::ranges::move(operand_sets, std::back_inserter(sets));
+  }
+  if (find_accepted_values() != nullptr && reads_only(LabelSource::kField, LabelSource::kMessage)) {
+    for (const std::string& value : values_) sets.push_back(find_required_id_tokens({value, true, true}));
+  }
+  clear_if_any_empty(sets);
+  return sets;
+}
+
+MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompiler& compiler)
+    : is_negated_(filter.is_negated) {
+  for (const std::string& alternative : filter.alternatives) {
+    std::vector<RegexBranch> branches;
+    if (filter.kind == logql::LineFilter::Kind::kSubstring) {
+      branches.push_back({.literals = {{alternative}}});
+    } else if (filter.kind == logql::LineFilter::Kind::kPattern) {
+      patterns_.emplace_back(alternative);
+    } else {
+      auto regex = compiler.compile_regex(alternative, /*dot_matches_newline=*/false);
+      branches = analyze_regex(alternative);
+      if (!is_plain_text(branches)) regexes_.push_back(std::move(regex));
+    }
+    if (is_plain_text(branches)) std::ranges::transform(branches, std::back_inserter(plain_texts_), get_longest_literal);
+    if (branches.empty()) branches.emplace_back();
+    std::ranges::transform(branches, std::back_inserter(substrings_), get_longest_literal);
+    std::ranges::transform(branches, std::back_inserter(id_token_sets_), find_branch_id_tokens);
+  }
+  clear_if_any_empty(substrings_);
+  clear_if_any_empty(id_token_sets_);
+}
+
+bool MessagePredicate::matches_message(std::string_view message) const {
+  const auto contains_text = [&](const std::string& text) {
+    return text.empty() || (!message.empty() && memmem(message.data(), message.size(), text.data(), text.size()));
+  };
+  const auto matches_regex = [&](const auto& regex) {
+    return RE2::PartialMatch({message.data(), message.size()}, *regex);
+  };
+  const auto matches_pattern = [&](const LinePattern& pattern) {
+    return pattern.match_text(message, [](const auto&, std::string_view) {});
+  };
+  return is_negated_ != (std::ranges::any_of(plain_texts_, contains_text) ||
+                         std::ranges::any_of(regexes_, matches_regex) ||
+                         std::ranges::any_of(patterns_, matches_pattern));
+}
+
+}  // namespace wintrail

@@ -1,0 +1,99 @@
+// Compiled label filters and line filters. They are immutable, so threads may share them.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "query/logql/ast.h"
+#include "query/pipeline/line_pattern.h"
+#include "query/pipeline/log_line.h"
+
+namespace re2 {
+class RE2;
+}  // namespace re2
+
+namespace wintrail {
+
+// Compiles the regular expressions of one query, and bounds their number and memory.
+class RegexCompiler {
+ public:
+  static constexpr int kMaxRegexCount = 64;
+
+  // Throws Failure with kBadRequest or kLimitExceeded.
+  std::shared_ptr<const re2::RE2> compile_regex(const std::string& expression, bool dot_matches_newline);
+
+ private:
+  int regex_count_ = 0;
+};
+
+// A row that passes a filter contains every token of at least one element. Empty if nothing is known.
+using IdTokenSets = std::vector<std::vector<std::string>>;
+
+class LabelPredicate {
+ public:
+  LabelPredicate(const logql::LabelFilter& filter, RegexCompiler& compiler);
+
+  bool is_leaf() const { return operands_.empty(); }
+  bool is_conjunction() const { return kind_ == logql::LabelFilter::Kind::kAnd; }
+  const std::vector<LabelPredicate>& get_operands() const { return operands_; }
+
+  // For a leaf.
+  const std::string& get_name() const { return name_; }
+  bool matches_value(std::string_view value) const;
+  // For a leaf: all the values that match, sorted, if the filter lists them.
+  const std::vector<std::string>* find_accepted_values() const;
+
+  // `get_value` maps a label name to its value.
+  template <class Lookup>
+  bool matches_labels(const Lookup& get_value) const {
+    if (is_leaf()) return matches_value(get_value(name_));
+    const auto matches = [&](const LabelPredicate& operand) { return operand.matches_labels(get_value); };
+    return is_conjunction() ? std::ranges::all_of(operands_, matches) : std::ranges::any_of(operands_, matches);
+  }
+
+  // True if the source of every label that the predicate reads is in [first, last].
+  bool reads_only(LabelSource first, LabelSource last) const;
+  IdTokenSets find_id_token_sets() const;
+
+ private:
+  void compile_text_match(const std::string& text, RegexCompiler& compiler);
+  bool is_negated() const;
+
+  logql::LabelFilter::Kind kind_;
+  std::string name_;
+  logql::Comparison comparison_;
+  double number_;
+  // A text matches if it matches regex_, or without one if it is in values_, or without those if it is long enough.
+  std::shared_ptr<const re2::RE2> regex_;
+  std::vector<std::string> values_;
+  size_t min_length_ = 0;
+  std::vector<LabelPredicate> operands_;
+};
+
+class MessagePredicate {
+ public:
+  MessagePredicate(const logql::LineFilter& filter, RegexCompiler& compiler);
+
+  bool matches_message(std::string_view message) const;
+
+  // The rest describes the filter without its negation.
+  bool is_negated() const { return is_negated_; }
+  // A match contains one of these. Empty if nothing is known.
+  const std::vector<std::string>& get_substrings() const { return substrings_; }
+  // True if containing one of the substrings is also sufficient.
+  bool is_substring_search() const { return regexes_.empty() && patterns_.empty(); }
+  const IdTokenSets& get_id_token_sets() const { return id_token_sets_; }
+
+ private:
+  bool is_negated_;
+  std::vector<std::string> substrings_;
+  std::vector<std::string> plain_texts_;
+  std::vector<std::shared_ptr<const re2::RE2>> regexes_;
+  std::vector<LinePattern> patterns_;
+  IdTokenSets id_token_sets_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,156 @@
+#include "query/pipeline/regex_analysis.h"
+
+#include <absl/strings/ascii.h>
+
+#include <utility>
+
+#include "part/id_token.h"
+
+namespace wintrail {
+namespace {
+
+constexpr size_t kNotFound = std::string_view::npos;
+
+// Returns the offset after the character class that opens at `offset`, or kNotFound.
+size_t skip_class(std::string_view expression, size_t offset) {
+  ++offset;
+  if (expression.substr(offset).starts_with('^')) ++offset;
+  if (expression.substr(offset).starts_with(']')) ++offset;
+  for (; offset < expression.size(); ++offset) {
+    if (expression[offset] == ']') return offset + 1;
+    if (expression.substr(offset).starts_with("[:")) return kNotFound;
+    if (expression[offset] == '\\') ++offset;
+  }
+  return kNotFound;
+}
+
+// Returns the offset after the group that opens at `offset`, or kNotFound.
+size_t skip_group(std::string_view expression, size_t offset) {
+  for (int depth = 0; offset < expression.size();) {
+    const char character = expression[offset];
+    if (character == '(') ++depth;
+    if (character == ')' && --depth == 0) return offset + 1;
+    offset = character == '[' ? skip_class(expression, offset) : offset + (character == '\\' ? 2 : 1);
+  }
+  return kNotFound;
+}
+
+class RegexAnalyzer {
+ public:
+  explicit RegexAnalyzer(std::string_view expression) : expression_(expression) {}
+
+  std::vector<RegexBranch> analyze_branches() {
+    while (offset_ != expression_.size()) {
+      if (!analyze_element() || offset_ > expression_.size()) return {};
+    }
+    end_literal();
+    return std::move(branches_);
+  }
+
+ private:
+  // Returns false for unknown syntax.
+  bool analyze_element() {
+    const char character = expression_[offset_];
+    switch (character) {
+      case '|':
+        end_literal();
+        branches_.emplace_back();
+        ++offset_;
+        return true;
+      case '(':
+        // Flags such as (?i) change the meaning of what follows the group.
+        if (expression_.substr(offset_).starts_with("(?") && !expression_.substr(offset_).starts_with("(?:") &&
+            !expression_.substr(offset_).starts_with("(?P<")) {
+          return false;
+        }
+        return skip_operator(skip_group(expression_, offset_));
+      case '[':
+        return skip_operator(skip_class(expression_, offset_));
+      case '{': {
+        const size_t end = expression_.find_first_not_of("0123456789,", offset_ + 1);
+        return end != kNotFound && expression_[end] == '}' && skip_operator(end + 1);
+      }
+      case '.':
+      case '*':
+      case '+':
+      case '?':
+        return skip_operator(offset_ + 1);
+      case '^':
+      case '$':
+        return add_boundary(offset_ + 1);
+      case '\\':
+        return offset_ + 1 < expression_.size() && analyze_escape(expression_[offset_ + 1]);
+      default:
+        return add_character(offset_);
+    }
+  }
+
+  bool analyze_escape(char escaped) {
+    if (escaped == 'b') return add_boundary(offset_ + 2);
+    if (std::string_view("dDsSwWBAzntr").find(escaped) != kNotFound) return skip_operator(offset_ + 2);
+    return (absl::ascii_ispunct(escaped) || escaped == ' ') && add_character(offset_ + 1);
+  }
+
+  bool is_quantified(size_t end) const {
+    return end < expression_.size() && std::string_view("*+?{").find(expression_[end]) != kNotFound;
+  }
+
+  bool add_character(size_t start) {
+    size_t end = start + 1;
+    while (end < expression_.size() && (static_cast<uint8_t>(expression_[end]) & 0xc0) == 0x80) ++end;
+    if (is_quantified(end)) return skip_operator(end);
+    literal_.text += expression_.substr(start, end - start);
+    offset_ = end;
+    return true;
+  }
+
+  bool add_boundary(size_t end) {
+    const bool is_required = !is_quantified(end);
+    literal_.ends_at_boundary = is_required;
+    skip_operator(end);
+    literal_.starts_at_boundary = is_required;
+    return true;
+  }
+
+  bool skip_operator(size_t end) {
+    end_literal();
+    branches_.back().is_plain_text = false;
+    offset_ = end;
+    return true;
+  }
+
+  void end_literal() {
+    RequiredLiteral literal = std::exchange(literal_, {});
+    if (!literal.text.empty()) branches_.back().literals.push_back(std::move(literal));
+  }
+
+  std::string_view expression_;
+  size_t offset_ = 0;
+  RequiredLiteral literal_;
+  std::vector<RegexBranch> branches_{1};
+};
+
+}  // namespace
+
+std::vector<RegexBranch> analyze_regex(std::string_view expression) {
+  if (expression.find("\\Q") != kNotFound) return {};
+  // Grafana writes a variable with several values as (a|b).
+  if (expression.starts_with('(') && !expression.starts_with("(?") && skip_group(expression, 0) == expression.size()) {
+    expression = expression.substr(1, expression.size() - 2);
+  }
+  return RegexAnalyzer(expression).analyze_branches();
+}
+
+std::vector<std::string> find_required_id_tokens(const RequiredLiteral& literal) {
+  const std::string_view text = literal.text;
+  std::vector<std::string> tokens;
+  for (const std::string_view token : find_id_tokens(text)) {
+    if ((token.begin() != text.begin() || literal.starts_at_boundary) &&
+        (token.end() != text.end() || literal.ends_at_boundary)) {
+      tokens.emplace_back(token);
+    }
+  }
+  return tokens;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,30 @@
+// Finds the literal text that every match of a regular expression contains, so that indexes and substring search can
+// narrow the rows before RE2 sees them. The analysis is conservative: syntax that it does not know yields nothing.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace wintrail {
+
+struct RequiredLiteral {
+  std::string text;
+  // True if no word continues across that end, because of \b, ^ or $.
+  bool starts_at_boundary = false;
+  bool ends_at_boundary = false;
+};
+
+struct RegexBranch {
+  std::vector<RequiredLiteral> literals;
+  // The branch is nothing but its one literal, or is empty.
+  bool is_plain_text = true;
+};
+
+// Returns the top-level alternatives of `expression`, which RE2 has accepted, or none if nothing is known.
+std::vector<RegexBranch> analyze_regex(std::string_view expression);
+
+// Returns the id tokens that any text containing `literal` is indexed under.
+std::vector<std::string> find_required_id_tokens(const RequiredLiteral& literal);
+
+}  // namespace wintrail

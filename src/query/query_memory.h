@@ -1,0 +1,33 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+
+#include "query/options.h"
+
+namespace wintrail {
+
+// The memory that one query holds on this node, counted against its own limit and the node's. Thread-safe.
+class QueryMemory {
+ public:
+  using NodeTotal = std::shared_ptr<std::atomic<uint64_t>>;
+
+  QueryMemory(const QueryOptions& options, NodeTotal node_total)
+      : max_bytes_(options.max_query_memory_bytes),
+        max_node_bytes_(options.max_total_memory_bytes),
+        node_total_(std::move(node_total)) {}
+  ~QueryMemory() { *node_total_ -= used_bytes_; }
+
+  // Throws Failure: kLimitExceeded past the query's limit, kOverloaded past the node's.
+  void add_bytes(uint64_t byte_count);
+  void release_bytes(uint64_t byte_count);
+
+ private:
+  uint64_t max_bytes_;
+  uint64_t max_node_bytes_;
+  NodeTotal node_total_;
+  std::atomic<uint64_t> used_bytes_ = 0;
+};
+
+}  // namespace wintrail

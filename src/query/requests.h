@@ -1,0 +1,115 @@
+// What endpoints ask of the engine, and what it answers.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "query/messages.h"
+
+namespace wintrail {
+
+inline constexpr uint32_t kMaxLineLimit = 100'000;
+inline constexpr uint64_t kMaxPointCount = 11'001;
+
+struct ReadOptions {
+  Positions min_positions;
+  // Reads only this shard.
+  std::optional<ShardId> shard;
+  // Asks only this node's replica.
+  bool is_local = false;
+  bool allows_stale = false;
+  bool allows_partial = false;
+};
+
+// What an answer reflects.
+struct Coverage {
+  Positions positions;
+  std::vector<ShardId> missing_shards;  // Only with allows_partial.
+};
+
+struct LogResult {
+  std::vector<ResultLine> lines;
+  bool has_more = false;
+  Coverage coverage;
+};
+
+// Evaluates `query` at start_ns, start_ns + step, and so on, up to and including end_ns.
+struct MetricRequest {
+  std::string query;
+  int64_t start_ns = 0;
+  int64_t end_ns = 0;
+  Duration step = 1s;
+  bool uses_service_alias = false;
+};
+
+struct Sample {
+  uint32_t point_index = 0;
+  double value = 0;
+};
+
+struct Series {
+  std::string key;              // See series_key.h.
+  std::vector<Sample> samples;  // Sorted, and never empty.
+};
+
+struct MetricResult {
+  std::vector<Series> series;
+  bool is_scalar = false;
+  Coverage coverage;
+};
+
+struct LabelCount {
+  std::string key;  // A series key, or a label name for kLabelNames.
+  uint64_t line_count = 0;
+};
+
+// Counts the lines of `query` in `time_range` by label set.
+struct LabelCountRequest {
+  std::string query;
+  TimeRange time_range;
+  LabelSelection labels;
+  // If not 0, a shard stops reading once it has found this many label sets.
+  uint64_t sufficient_series_count = 0;
+};
+
+struct LabelCountResult {
+  std::vector<LabelCount> counts;  // Sorted by key.
+  bool is_truncated = false;
+  Coverage coverage;
+};
+
+// Where a tail stands. It names blocks, which mean the same on every replica and after any merge.
+struct TailCursor {
+  struct Shard {
+    ShardId shard;
+    Position position;
+    // The lines of earlier blocks have been delivered.
+    BlockNumber first_block;
+    // The last block at `position`.
+    BlockNumber last_block;
+  };
+
+  std::vector<Shard> shards;
+  // If set, the lines up to each shard's last_block have been delivered up to this key, and later blocks must wait.
+  std::optional<LineKey> after;
+};
+
+struct TailRequest {
+  std::string query;
+  LineFormat format = LineFormat::kNative;
+  // Without a cursor, the answer is the newest `history_limit` lines since `history_start_ns`, at once.
+  std::optional<TailCursor> cursor;
+  uint32_t history_limit = 0;
+  int64_t history_start_ns = 0;
+  // With a cursor, the answer is up to `limit` new lines, or none after `wait`.
+  uint32_t limit = 1000;
+  Duration wait = 10s;
+};
+
+struct TailResult {
+  std::vector<ResultLine> lines;  // Oldest first.
+  TailCursor cursor;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,24 @@
+// A label set as one string: "<name>=<value>\xff" for each label with a value, sorted by name. A name holds no '=',
+// and UTF-8 no 0xff.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace wintrail {
+
+inline void append_key_label(std::string& key, std::string_view name, std::string_view value) {
+  if (!value.empty()) key.append(name).append(1, '=').append(value).push_back('\xff');
+}
+
+// Calls visit(name, value) for each label.
+template <class Visitor>
+void visit_key_labels(std::string_view key, Visitor visit) {
+  for (size_t end = 0; (end = key.find('\xff')) != std::string_view::npos; key.remove_prefix(end + 1)) {
+    const std::string_view label = key.substr(0, end);
+    const size_t separator = label.find('=');
+    visit(label.substr(0, separator), label.substr(separator + 1));
+  }
+}
+
+}  // namespace wintrail

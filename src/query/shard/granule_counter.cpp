@@ -1,0 +1,244 @@
+#include "query/shard/granule_counter.h"
+
+#include <algorithm>
+
+#include "query/series_key.h"
+
+namespace wintrail {
+namespace {
+
+using Mode = LabelSelection::Mode;
+
+constexpr uint64_t kSeriesCostNs = 60;
+// Up to this many combinations of labels are numbered by multiplication, and more through a hash table.
+constexpr uint64_t kMaxDirectGroupCount = 1 << 16;
+
+std::string_view get_service_name(const LabelSelection& labels) {
+  return labels.uses_service_alias ? kServiceAliasLabel : kServiceLabel;
+}
+
+bool is_listed(const std::vector<std::string>& names, std::string_view name) {
+  return std::ranges::any_of(names, [&](const std::string& listed) { return resolve_label_alias(listed) == name; });
+}
+
+// Leaves out the last stages if they cannot change the result, such as the `drop __error__` that Grafana appends.
+size_t count_required_stages(const CountScan& scan, const ScanPlan& plan, const std::vector<std::string>& names) {
+  const Mode mode = scan.labels.mode;
+  if (mode == Mode::kNamed && names.empty() && !scan.counts_bytes) return plan.filtering_stage_count;
+  size_t count = plan.line_stages.size();
+  for (; count > 0 && (mode == Mode::kNamed || (mode == Mode::kStream && count == 1)); --count) {
+    const auto& changed = plan.changed_labels[count - 1];
+    if (!changed || std::ranges::any_of(*changed, [&](const std::string& name) { return is_listed(names, name); })) break;
+  }
+  return count;
+}
+
+}  // namespace
+
+GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesTable& table)
+    : scan_(scan), plan_(plan), slice_(slice), table_(table), scanner_(plan, slice), buckets_(scan) {
+  const Mode mode = scan.labels.mode;
+  if (mode != Mode::kAllExcept) names_ = scan.labels.names;
+  if (mode == Mode::kStream) {
+    names_.emplace_back(get_service_name(scan.labels));
+    names_.emplace_back(kLevelLabel);
+    std::ranges::sort(names_);
+    names_.erase(std::ranges::unique(names_).begin(), names_.end());
+  }
+  std::ranges::transform(names_, std::back_inserter(sources_), get_label_source);
+  const LabelSource widest_source = sources_.empty() ? LabelSource::kService : std::ranges::max(sources_);
+  stage_count_ = count_required_stages(scan, plan, names_);
+  needs_lines_ = stage_count_ > 0 || mode == Mode::kAllExcept || widest_source > LabelSource::kField;
+  needs_only_index_ = !needs_lines_ && !scan.counts_bytes && mode != Mode::kLabelNames &&
+                      widest_source < LabelSource::kField && plan.column_filters.empty() && plan.message_filters.empty();
+  groups_by_service_ = std::ranges::count(sources_, LabelSource::kService) > 0;
+  groups_by_level_ = std::ranges::count(sources_, LabelSource::kLevel) > 0;
+}
+
+void GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& match) {
+  if (!scanner_.open_granule(part, match, scan_.time_range)) return;
+  if (needs_only_index_) {
+    pending_counts_.resize(scanner_.get_granule().levels.size());
+    for (const ServiceRun* run : scanner_.get_runs()) count_run_from_index(*run);
+  } else if (const RowList& rows = scanner_.select_rows(); rows.empty()) {
+    return;
+  } else if (needs_lines_) {
+    count_lines(rows);
+  } else if (scan_.labels.mode == Mode::kLabelNames) {
+    list_label_names(rows);
+  } else {
+    count_selected_rows(rows);
+  }
+  flush_pending_counts();
+}
+
+void GranuleCounter::switch_service(std::string_view service) {
+  if (groups_by_service_) flush_pending_counts();
+  service_ = service;
+}
+
+void GranuleCounter::switch_bucket(int64_t timestamp_ns) {
+  if (timestamp_ns >= bucket_.min_ns && timestamp_ns <= bucket_.max_ns) return;
+  flush_pending_counts();
+  bucket_ = buckets_.find_bucket(timestamp_ns);
+}
+
+void GranuleCounter::add_pending_count(uint32_t group, uint32_t representative, uint64_t count) {
+  // A pending count is one too high, so that a group of empty messages is known to be pending.
+  if (pending_counts_[group] == 0) {
+    pending_groups_.push_back({group, representative});
+    pending_counts_[group] = 1;
+  }
+  pending_counts_[group] += count;
+}
+
+void GranuleCounter::flush_pending_counts() {
+  for (const auto [group, representative] : pending_groups_) {
+    key_.clear();
+    for (size_t index = 0; index < names_.size(); ++index) {
+      const std::string& name = names_[index];
+      if (sources_[index] == LabelSource::kService) {
+        append_key_label(key_, name, service_);
+      } else if (needs_only_index_) {
+        append_key_label(key_, name, get_level_label_value(name, scanner_.get_granule().levels[representative]));
+      } else {
+        append_key_label(key_, name, columns_[index]->values[columns_[index]->codes[representative]]);
+      }
+    }
+    table_.add_count(key_, {bucket_.index, std::exchange(pending_counts_[group], 0) - 1});
+  }
+  slice_.add_cost(kSeriesCostNs * pending_groups_.size());
+  pending_groups_.clear();
+}
+
+void GranuleCounter::count_run_from_index(const ServiceRun& run) {
+  switch_service(run.service);
+  if (scan_.time_range.contains(run.min_timestamp_ns, run.max_timestamp_ns)) {
+    switch_bucket(run.min_timestamp_ns);
+    if (run.max_timestamp_ns <= bucket_.max_ns) {
+      for (const auto [level, row_count] : run.level_counts) {
+        if (scanner_.accepts_level(level)) add_pending_count(groups_by_level_ ? level : 0, level, row_count);
+      }
+      return;
+    }
+  }
+  const int64_t* timestamps = scanner_.read_timestamps().data();
+  for (RowRange rows = scanner_.find_rows_in_time_range(run); rows.first < rows.end;) {
+    switch_bucket(timestamps[rows.first]);
+    const uint32_t end = std::upper_bound(timestamps + rows.first, timestamps + rows.end, bucket_.max_ns) - timestamps;
+    count_levels({std::exchange(rows.first, end), end});
+  }
+}
+
+void GranuleCounter::count_levels(RowRange rows) {
+  if (!groups_by_level_ && plan_.level_filters.empty()) return add_pending_count(0, 0, rows.end - rows.first);
+  const auto levels = scanner_.get_reader().read_level_indexes().subspan(rows.first, rows.end - rows.first);
+  for (uint32_t level = 0; level < scanner_.get_granule().levels.size(); ++level) {
+    if (!scanner_.accepts_level(level)) continue;
+    // A granule has few levels, and one vectorised pass for each beats a histogram's dependent increments.
+    uint32_t count = 0;
+    for (const uint8_t row_level : levels) count += row_level == static_cast<uint8_t>(level) ? 1 : 0;
+    if (count > 0) add_pending_count(groups_by_level_ ? level : 0, level, count);
+  }
+}
+
+void GranuleCounter::assign_groups(const RowList& rows) {
+  groups_.assign(rows.size(), 0);
+  columns_.assign(names_.size(), nullptr);
+  uint64_t group_count = 1;
+  for (size_t name_index = 0; name_index < names_.size(); ++name_index) {
+    if (sources_[name_index] == LabelSource::kService) continue;
+    const LabelColumn& column = *(columns_[name_index] = &scanner_.read_label_column(names_[name_index]));
+    const auto value_count = static_cast<uint32_t>(column.values.size());
+    group_count *= value_count;
+    if (group_count <= kMaxDirectGroupCount) {
+      for (size_t index = 0; index < rows.size(); ++index) {
+        groups_[index] = groups_[index] * value_count + column.codes[rows[index]];
+      }
+      continue;
+    }
+    absl::flat_hash_map<std::pair<uint32_t, uint32_t>, uint32_t> numbers;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      groups_[index] = numbers.try_emplace({groups_[index], column.codes[rows[index]]}, numbers.size()).first->second;
+    }
+    group_count = numbers.size();
+  }
+  pending_counts_.resize(std::max<size_t>(pending_counts_.size(), group_count));
+}
+
+void GranuleCounter::count_selected_rows(const RowList& rows) {
+  assign_groups(rows);
+  size_t index = 0;
+  for (const ServiceRun* run : scanner_.get_runs()) {
+    const uint32_t end_row = run->first_row + run->row_count;
+    if (index == rows.size() || rows[index] >= end_row) continue;
+    switch_service(run->service);
+    bool is_one_bucket = scan_.time_range.contains(run->min_timestamp_ns, run->max_timestamp_ns);
+    if (is_one_bucket) {
+      switch_bucket(run->min_timestamp_ns);
+      is_one_bucket = run->max_timestamp_ns <= bucket_.max_ns;
+    }
+    const int64_t* timestamps = is_one_bucket ? nullptr : scanner_.read_timestamps().data();
+    for (; index < rows.size() && rows[index] < end_row; ++index) {
+      const uint32_t row = rows[index];
+      if (timestamps != nullptr) switch_bucket(timestamps[row]);
+      add_pending_count(groups_[index], row, scan_.counts_bytes ? scanner_.read_message(row).size() : 1);
+    }
+  }
+  slice_.add_cost(2 * rows.size());
+}
+
+void GranuleCounter::count_lines(const RowList& rows) {
+  for (const uint32_t row : rows) {
+    LogLine* line = scanner_.read_line(row, stage_count_);
+    if (line == nullptr) continue;
+    if (scan_.labels.mode == Mode::kLabelNames) {
+      for (const Label& label : line->get_labels()) table_.add_count(std::string(label.name), {0, 1});
+      continue;
+    }
+    make_line_key(*line);
+    switch_bucket(line->get_timestamp_ns());
+    table_.add_count(key_, {bucket_.index, scan_.counts_bytes ? line->get_message().size() : 1});
+  }
+}
+
+void GranuleCounter::make_line_key(LogLine& line) {
+  const LabelSelection& selection = scan_.labels;
+  std::vector<std::string_view> names(names_.begin(), names_.end());
+  if (selection.mode != Mode::kNamed) {
+    for (const Label& label : line.get_labels()) {
+      if (selection.mode == Mode::kStream ? label.origin == Label::Origin::kStage : !is_listed(selection.names, label.name)) {
+        names.push_back(label.name == kServiceLabel ? get_service_name(selection) : label.name);
+      }
+    }
+    std::ranges::sort(names);
+    names.erase(std::ranges::unique(names).begin(), names.end());
+  }
+  key_.clear();
+  for (const std::string_view name : names) append_key_label(key_, name, line.get_label_value(name));
+}
+
+void GranuleCounter::list_label_names(const RowList& rows) {
+  const auto add_if_present = [&](const std::string& name) {
+    if (table_.contains_series(name)) return;
+    const LabelColumn& column = scanner_.read_label_column(name);
+    if (std::ranges::any_of(rows, [&](uint32_t row) { return !column.values[column.codes[row]].empty(); })) {
+      table_.add_count(name, {0, 1});
+    }
+  };
+  add_if_present(std::string(kServiceLabel));
+  add_if_present(std::string(kLevelLabel));
+  GranuleReader& reader = scanner_.get_reader();
+  const std::span<const FieldKey> keys = reader.read_field_keys();
+  const auto is_selected = [&](const FieldOccurrence& field) { return std::ranges::binary_search(rows, field.row); };
+  for (uint32_t index = 0; index < keys.size(); ++index) {
+    std::string buffer;
+    const std::string name(get_field_label_name(keys[index].path, buffer));
+    if (!table_.contains_series(name) && std::ranges::any_of(reader.read_field_column(index).occurrences, is_selected)) {
+      table_.add_count(name, {0, 1});
+    }
+  }
+  slice_.add_cost(kSeriesCostNs * keys.size());
+}
+
+}  // namespace wintrail

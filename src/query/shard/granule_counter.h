@@ -1,0 +1,61 @@
+// Counts the matching rows of granules by series and bucket, from the cheapest data that decides the answer: the
+// index alone, columns, or whole lines. Lives for one slice, on one thread.
+#pragma once
+
+#include "query/series_table.h"
+#include "query/shard/granule_scanner.h"
+#include "query/window_buckets.h"
+
+namespace wintrail {
+
+class GranuleCounter {
+ public:
+  GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesTable& table);
+
+  void count_granule(const ScannedPart& part, const GranuleMatch& match);
+
+ private:
+  void count_run_from_index(const ServiceRun& run);
+  void count_levels(RowRange rows);
+  void count_selected_rows(const RowList& rows);
+  void assign_groups(const RowList& rows);
+  void count_lines(const RowList& rows);
+  void make_line_key(LogLine& line);
+  void list_label_names(const RowList& rows);
+
+  // Counts are pending for one bucket and, if the series name it, one service. A group numbers a combination of the
+  // other labels within the granule.
+  void switch_service(std::string_view service);
+  void switch_bucket(int64_t timestamp_ns);
+  void add_pending_count(uint32_t group, uint32_t representative, uint64_t count);
+  void flush_pending_counts();
+
+  const CountScan& scan_;
+  const ScanPlan& plan_;
+  Slice& slice_;
+  SeriesTable& table_;
+  GranuleScanner scanner_;
+  WindowBuckets buckets_;
+
+  std::vector<std::string> names_;  // The series' labels, unless they depend on the line.
+  std::vector<LabelSource> sources_;
+  size_t stage_count_ = 0;
+  bool needs_lines_ = false;
+  bool needs_only_index_ = false;
+  bool groups_by_service_ = false;
+  bool groups_by_level_ = false;
+
+  struct PendingGroup {
+    uint32_t group = 0;
+    uint32_t representative = 0;  // A level index if needs_only_index_, and otherwise a row.
+  };
+  WindowBuckets::Bucket bucket_;
+  std::string_view service_;
+  std::vector<uint64_t> pending_counts_;  // By group.
+  std::vector<PendingGroup> pending_groups_;
+  std::vector<uint32_t> groups_;             // Parallel to the selected rows.
+  std::vector<const LabelColumn*> columns_;  // Parallel to names_.
+  std::string key_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,53 @@
+// A scan of one snapshot, cut into short steps that worker threads run in slices.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+
+#include "part/reader.h"
+#include "query/messages.h"
+#include "query/query_memory.h"
+
+namespace wintrail {
+
+// What the jobs of one request share.
+struct ScanContext {
+  std::shared_ptr<const Snapshot> snapshot;
+  std::shared_ptr<PartCache> cache;
+  FileSystem& file_system;
+  uint64_t max_series_count = 0;
+  QueryMemory memory;
+  std::atomic<bool> is_cancelled = false;
+};
+
+// One turn on a worker thread. Its length is estimated from the work done rather than read from a clock, so that a
+// simulated run repeats exactly.
+struct Slice {
+  ScanContext& context;
+  int64_t remaining_ns = 0;
+  uint64_t scanned_row_count = 0;
+  // The part to blame if a read fails.
+  std::optional<PartId> current_part;
+
+  void add_cost(uint64_t nanoseconds) { remaining_ns -= static_cast<int64_t>(nanoseconds); }
+  bool is_over() const { return remaining_ns <= 0 || context.is_cancelled.load(std::memory_order_relaxed); }
+};
+
+// Every method may throw Failure, after which the job is abandoned.
+class ScanJob {
+ public:
+  virtual ~ScanJob() = default;
+
+  // Runs steps of the current phase until the slice is over, and returns true, or until none is left to start.
+  // Several threads may call this at a time.
+  virtual bool run_steps(Slice& slice) = 0;
+  // Called alone, once every step of the phase has finished. Returns the encoded result, or starts another phase.
+  virtual std::optional<SharedBytes> finish_phase() = 0;
+};
+
+// `context` must outlive the job.
+std::unique_ptr<ScanJob> make_log_job(ScanContext& context, LogScan scan);
+std::unique_ptr<ScanJob> make_count_job(ScanContext& context, CountScan scan);
+
+}  // namespace wintrail

@@ -1,0 +1,161 @@
+#include "query/shard/shard_server.h"
+
+#include "common/units.h"
+#include "query/shard/scan_job.h"
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kFirstSliceLength = 6ms;
+constexpr Duration kLaterSliceLength = 10ms;
+// A query's slices after these queue for the node's permits, so that they cannot crowd out a medium query's slices.
+constexpr uint64_t kUnqueuedSliceCount = 4;
+constexpr size_t kLongSlicePermitCount = 16;
+constexpr size_t kMaxRunningRequestCount = 16'384;
+
+bool indicates_damage(ErrorCode code) {
+  return code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound || code == ErrorCode::kDiskFailure;
+}
+
+}  // namespace
+
+Error make_time_limit_error(const QueryOptions& options) {
+  return make_error(ErrorCode::kLimitExceeded, "the query reached the time limit of {}; narrow its selector or time range",
+                    format_duration(options.timeout));
+}
+
+struct ShardServer::SliceOutcome {
+  bool has_more_steps = false;
+  uint64_t scanned_row_count = 0;
+  std::optional<Error> error;
+  std::optional<PartId> last_part;
+};
+
+// The scans of one request, which run one after the other. Worker threads share it.
+class ShardServer::Execution {
+ public:
+  Execution(const QueryContext& node, std::shared_ptr<PartCache> cache, std::shared_ptr<const Snapshot> snapshot,
+            ShardQueryRequest request)
+      : context{std::move(snapshot), std::move(cache), node.file_system, node.options.max_series_count,
+                QueryMemory(node.options, node.memory_total)},
+        request_(std::move(request)) {}
+
+  // A slice that runs alone may also end phases and start jobs.
+  SliceOutcome run_slice(Duration length, bool is_alone) {
+    Slice slice{context, length.count()};
+    const Result<bool> has_more = capture_failure([&] { return is_alone ? run_jobs(slice) : job_->run_steps(slice); });
+    if (!has_more) return {false, slice.scanned_row_count, has_more.get_error(), slice.current_part};
+    return {*has_more, slice.scanned_row_count};
+  }
+
+  // Only while no slice is running.
+  bool is_finished() const { return results.size() == request_.count_scans.size() + (request_.log_scan ? 1 : 0); }
+
+  ScanContext context;
+  std::vector<SharedBytes> results;
+
+ private:
+  bool run_jobs(Slice& slice) {
+    while (!is_finished()) {
+      if (!job_) {
+        job_ = results.size() < request_.count_scans.size() ? make_count_job(context, request_.count_scans[results.size()])
+                                                            : make_log_job(context, *request_.log_scan);
+      }
+      if (job_->run_steps(slice)) return true;
+      if (std::optional<SharedBytes> result = job_->finish_phase()) {
+        results.push_back(std::move(*result));
+        job_.reset();
+      }
+    }
+    return false;
+  }
+
+  ShardQueryRequest request_;
+  std::unique_ptr<ScanJob> job_;
+};
+
+ShardServer::ShardServer(QueryContext& context, SnapshotSource source)
+    : context_(context),
+      source_(std::move(source)),
+      cache_(std::make_shared<PartCache>(context.options.index_cache_bytes)),
+      long_slice_permits_(context.runtime, kLongSlicePermitCount) {
+  Network& network = context.network;
+  serve_requests<ShardQueryRequest>(network, [this](NodeId, auto request) { return serve_query(std::move(request)); });
+  serve_requests<ShardProgressRequest>(network, [this](NodeId, auto request) { return serve_progress(request); });
+  serve_requests<ShardTailRequest>(network, [this](NodeId, auto request) { return serve_tail(request); });
+}
+
+Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request) {
+  if (running_requests_.size() >= kMaxRunningRequestCount) {
+    co_return make_error(ErrorCode::kOverloaded, "the node is running {} shard queries", running_requests_.size());
+  }
+  const TimePoint start = context_.runtime.get_time();
+  const TimePoint deadline = start + request.timeout;
+  ShardProgressReply progress;
+  // The network may deliver a request twice.
+  const bool is_first_copy = running_requests_.emplace(request.request_id, &progress).second;
+  const absl::Cleanup unregister = [this, is_first_copy, id = request.request_id] {
+    if (is_first_copy) running_requests_.erase(id);
+  };
+  ++context_.statistics.shard_query_count;
+
+  const auto snapshot = co_await source_.acquire_snapshot(request.shard, request.requirement);
+  if (!snapshot) co_return snapshot.get_error();
+  progress.is_scanning = true;
+  const auto execution = std::make_shared<Execution>(context_, cache_, *snapshot, std::move(request));
+  const absl::Cleanup stop_workers = [&execution] { execution->context.is_cancelled = true; };
+  if (const Status status = co_await run_slices(execution, progress, deadline); !status) co_return status.get_error();
+  co_return ShardQueryReply{(*snapshot)->position, (*snapshot)->blocks.last, context_.runtime.get_time() - start,
+                            std::move(execution->results)};
+}
+
+Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, ShardProgressReply& progress,
+                                     TimePoint deadline) {
+  TaskGroup<Result<SliceOutcome>> slices(context_.runtime);
+  uint64_t started_count = 0;
+  while (!slices.empty() || !execution->is_finished()) {
+    if (slices.empty()) slices.spawn_task(run_slice(execution, started_count++, /*is_alone=*/true));
+    const std::optional<Result<SliceOutcome>> result = co_await slices.wait_for_result(deadline);
+    if (!result) co_return make_time_limit_error(context_.options);
+    const SliceOutcome& outcome = **result;
+    ++progress.finished_slice_count;
+    context_.statistics.scanned_row_count += outcome.scanned_row_count;
+    if (outcome.error && outcome.last_part && indicates_damage(outcome.error->code)) {
+      source_.report_suspect_part(execution->context.snapshot->shard, *outcome.last_part);
+      co_return make_error(ErrorCode::kDataUnavailable, "part {:016x} is unreadable: {}", *outcome.last_part,
+                           outcome.error->message);
+    }
+    if (outcome.error) co_return *outcome.error;
+    if (!outcome.has_more_steps) continue;
+    // Parallelism grows with the work done, so a query that is about to end does not wake many threads.
+    const uint64_t target_count = std::min<uint64_t>(progress.finished_slice_count, context_.options.max_parallel_slices);
+    const bool is_alone = target_count <= 1;
+    do {
+      slices.spawn_task(run_slice(execution, started_count++, is_alone));
+    } while (started_count - progress.finished_slice_count < target_count);
+  }
+  co_return Ok{};
+}
+
+Task<Result<ShardServer::SliceOutcome>> ShardServer::run_slice(std::shared_ptr<Execution> execution,
+                                                               uint64_t slice_index, bool is_alone) {
+  Semaphore::Permit permit;
+  if (slice_index >= kUnqueuedSliceCount) permit = co_await long_slice_permits_.acquire_permit();
+  const Duration length = slice_index == 0 ? kFirstSliceLength : kLaterSliceLength;
+  co_return co_await run_work(context_.runtime, slice_index == 0 ? WorkClass::kQuery : WorkClass::kLongQuery,
+                              [execution, length, is_alone] { return execution->run_slice(length, is_alone); });
+}
+
+Task<Result<ShardProgressReply>> ShardServer::serve_progress(ShardProgressRequest request) {
+  const auto running = running_requests_.find(request.request_id);
+  co_return running == running_requests_.end() ? ShardProgressReply{} : *running->second;
+}
+
+Task<Result<Position>> ShardServer::serve_tail(ShardTailRequest request) {
+  const auto snapshot = co_await source_.acquire_snapshot(
+      request.shard, {.min_position = request.position + 1, .allows_stale = true, .timeout = request.timeout});
+  if (!snapshot) co_return snapshot.get_error();
+  co_return (*snapshot)->position;
+}
+
+}  // namespace wintrail

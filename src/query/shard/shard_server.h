@@ -1,0 +1,60 @@
+// The replica side of queries: serves the messages of query/messages.h. For the event loop thread.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+
+#include "io/async.h"
+#include "part/reader.h"
+#include "query/messages.h"
+#include "query/query_memory.h"
+
+namespace wintrail {
+
+// The part of ReplicaHost that queries use.
+struct SnapshotSource {
+  std::function<Task<Result<std::shared_ptr<const Snapshot>>>(ShardId, ReadRequirement)> acquire_snapshot;
+  std::function<void(ShardId, PartId)> report_suspect_part;
+};
+
+// What the two sides of one node's engine share.
+struct QueryContext {
+  NodeId node;
+  Runtime& runtime;
+  FileSystem& file_system;
+  Network& network;
+  QueryOptions options;
+  QueryStatistics statistics;
+  QueryMemory::NodeTotal memory_total = std::make_shared<std::atomic<uint64_t>>(0);
+};
+
+// The error of a query that has run for options.timeout.
+Error make_time_limit_error(const QueryOptions& options);
+
+class ShardServer {
+ public:
+  ShardServer(QueryContext& context, SnapshotSource source);
+
+  uint64_t get_cache_bytes() const { return cache_->get_used_bytes(); }
+
+ private:
+  class Execution;
+  struct SliceOutcome;
+
+  Task<Result<ShardQueryReply>> serve_query(ShardQueryRequest request);
+  Task<Result<ShardProgressReply>> serve_progress(ShardProgressRequest request);
+  Task<Result<Position>> serve_tail(ShardTailRequest request);
+  Task<Status> run_slices(std::shared_ptr<Execution> execution, ShardProgressReply& progress, TimePoint deadline);
+  Task<Result<SliceOutcome>> run_slice(std::shared_ptr<Execution> execution, uint64_t slice_index, bool is_alone);
+
+  QueryContext& context_;
+  SnapshotSource source_;
+  std::shared_ptr<PartCache> cache_;
+  Semaphore long_slice_permits_;
+  // By request id. The handlers' frames own the values.
+  absl::flat_hash_map<uint64_t, const ShardProgressReply*> running_requests_;
+};
+
+}  // namespace wintrail

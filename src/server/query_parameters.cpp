@@ -1,0 +1,194 @@
+#include "server/query_parameters.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "common/json_text.h"
+#include "common/timestamp.h"
+#include "common/units.h"
+#include "io/url.h"
+#include "query/logql/lexer.h"
+#include "query/logql/literals.h"
+#include "query/logql/parser.h"
+#include "query/series_key.h"
+#include "server/responses.h"
+
+namespace wintrail {
+namespace {
+
+// A field with more values than this is an id, which is not worth reading to the end.
+constexpr uint64_t kSufficientValueCount = 50'000;
+// Room for a percent-encoded query of the maximum length.
+constexpr size_t kMaxFormBytes = 4 * logql::kMaxQueryBytes;
+
+}  // namespace
+
+void add_query_route(Routes& routes, std::string path_pattern, QueryGateway& gateway, QueryHandler handler) {
+  routes.push_back({{"GET", "POST"}, std::move(path_pattern), Right::kQuery, [&gateway, handler](HttpRequest request) {
+                      if (request.body.size() > kMaxFormBytes) {
+                        throw_failure(ErrorCode::kTooLarge, "the form is longer than {} bytes", kMaxFormBytes);
+                      }
+                      std::ranges::move(parse_query_string(request.body), std::back_inserter(request.parameters));
+                      return handler(gateway, std::move(request));
+                    }});
+}
+
+std::optional<std::string_view> QueryParameters::find_text(std::string_view name) const {
+  const std::optional<std::string_view> text = request_.find_parameter(name);
+  return text && !text->empty() ? text : std::nullopt;
+}
+
+std::optional<int64_t> QueryParameters::find_time_ns(std::string_view name) const {
+  const std::optional<std::string_view> text = find_text(name);
+  if (!text) return std::nullopt;
+  if (const std::optional<int64_t> time_ns = parse_timestamp(*text)) return time_ns;
+  // The + of a zone offset that was not percent-encoded arrives as a space.
+  std::string repaired(*text);
+  if (const size_t space = repaired.rfind(' '); space != std::string::npos) repaired[space] = '+';
+  if (const std::optional<int64_t> time_ns = parse_rfc3339(repaired)) return time_ns;
+  throw_failure(ErrorCode::kBadRequest, "invalid {} \"{}\": expected RFC 3339 or Unix nanoseconds", name, *text);
+}
+
+std::optional<Duration> QueryParameters::find_duration(std::string_view name) const {
+  const std::optional<std::string_view> text = find_text(name);
+  if (!text) return std::nullopt;
+  if (const auto duration = try_parse_duration(std::string(*text) + (logql::parse_number(*text) ? "s" : ""))) {
+    return duration;
+  }
+  throw_failure(ErrorCode::kBadRequest, "invalid {} \"{}\": expected a duration such as 30s, or seconds", name, *text);
+}
+
+uint32_t QueryParameters::get_limit(std::string_view name, uint32_t default_value) const {
+  const std::optional<std::string_view> text = find_text(name);
+  const uint64_t limit = text ? parse_unsigned(name, *text, kMaxLineLimit) : default_value;
+  if (limit == 0 && default_value != 0) throw_failure(ErrorCode::kBadRequest, "{} must be at least 1", name);
+  return static_cast<uint32_t>(limit);
+}
+
+std::string QueryParameters::get_query() const {
+  if (!find_text("query"))
+    throw_failure(ErrorCode::kBadRequest, "the parameter query is missing; {{}} selects all lines");
+  return get_optional_query();
+}
+
+std::string QueryParameters::get_optional_query() const { return std::string(find_text("query").value_or("{}")); }
+
+std::string QueryParameters::get_path_label_name() const {
+  const std::string_view parent = std::string_view(request_.path).substr(0, request_.path.rfind('/'));
+  return logql::sanitize_label_name(parent.substr(parent.rfind('/') + 1));
+}
+
+int64_t QueryParameters::get_end_ns() const { return find_time_ns("end").value_or(now_ns_); }
+
+int64_t QueryParameters::get_start_ns() const {
+  if (const std::optional<int64_t> start_ns = find_time_ns("start")) return *start_ns;
+  int64_t start_ns = 0;
+  const bool overflows = __builtin_sub_overflow(get_end_ns(), find_duration("since").value_or(1h).count(), &start_ns);
+  return overflows ? INT64_MIN : start_ns;
+}
+
+TimeRange QueryParameters::get_time_range() const {
+  const int64_t start_ns = get_start_ns();
+  const int64_t end_ns = get_end_ns();
+  if (end_ns < start_ns) {
+    throw_failure(ErrorCode::kBadRequest, "end {} is before start {}", format_rfc3339(end_ns),
+                  format_rfc3339(start_ns));
+  }
+  return end_ns == start_ns ? TimeRange{1, 0} : TimeRange{start_ns, end_ns - 1};
+}
+
+std::optional<bool> QueryParameters::find_is_forward() const {
+  const std::optional<std::string_view> text = find_text("direction");
+  if (!text) return std::nullopt;
+  const std::string direction = absl::AsciiStrToLower(std::string(*text));
+  if (direction != "forward" && direction != "backward") {
+    throw_failure(ErrorCode::kBadRequest, "invalid direction \"{}\": expected forward or backward", *text);
+  }
+  return direction == "forward";
+}
+
+ReadOptions QueryParameters::get_read_options() const {
+  ReadOptions options{.is_local = get_boolean_parameter(request_, "local"),
+                      .allows_stale = get_boolean_parameter(request_, "allow_stale"),
+                      .allows_partial = get_boolean_parameter(request_, "allow_partial")};
+  if (const auto positions = find_text("min_positions")) options.min_positions = parse_positions(*positions);
+  if (const auto shard = find_text("shard")) options.shard = ShardId(parse_unsigned("shard", *shard, UINT32_MAX));
+  if (options.is_local && !options.shard) throw_failure(ErrorCode::kBadRequest, "local=true needs the parameter shard");
+  return options;
+}
+
+bool is_log_query(std::string_view query) {
+  logql::Lexer lexer(query);
+  while (lexer.accept_token("(")) {
+  }
+  return lexer.is_next("{");
+}
+
+void close_json_list(std::string& output, char bracket) {
+  if (output.back() == ',') output.pop_back();
+  output.push_back(bracket);
+}
+
+void append_labels_json(std::string& output, std::string_view series_key) {
+  output.push_back('{');
+  visit_key_labels(series_key, [&](std::string_view name, std::string_view value) {
+    append_json_string(output, name);
+    output.push_back(':');
+    append_json_string(output, value);
+    output.push_back(',');
+  });
+  close_json_list(output, '}');
+}
+
+void append_point_time(std::string& output, const MetricRequest& request, const Sample& sample) {
+  const __int128_t time_ns = request.start_ns + __int128_t{request.step.count()} * sample.point_index;
+  const auto magnitude = static_cast<uint64_t>(time_ns < 0 ? -time_ns : time_ns);
+  fmt::format_to(std::back_inserter(output), "{}{}.{:09}", time_ns < 0 ? "-" : "", magnitude / 1'000'000'000,
+                 magnitude % 1'000'000'000);
+  while (output.back() == '0' && output.end()[-2] != '.') output.pop_back();
+}
+
+size_t estimate_json_bytes(const std::vector<ResultLine>& lines) {
+  size_t byte_count = 0;
+  for (const ResultLine& line : lines) byte_count += line.text.size() + line.stream.size() + 1;
+  return byte_count;
+}
+
+size_t estimate_json_bytes(const std::vector<Series>& series) {
+  size_t byte_count = 0;
+  for (const Series& member : series) byte_count += member.key.size() + 32 * (member.samples.size() + 1);
+  return byte_count;
+}
+
+Task<LabelCountResult> count_label_values(QueryGateway& gateway, const QueryParameters& parameters, std::string name,
+                                          uint32_t limit) {
+  LabelCountResult result = co_await gateway.count_labels({.query = parameters.get_optional_query(),
+                                                           .time_range = parameters.get_time_range(),
+                                                           .labels = {.names = {std::move(name)}},
+                                                           .sufficient_series_count = kSufficientValueCount},
+                                                          parameters.get_read_options());
+  const size_t work_bytes = 100 * result.counts.size();
+  co_return co_await run_sized_work(gateway.get_runtime(), work_bytes, [result = std::move(result), limit]() mutable {
+    std::vector<LabelCount> values;
+    for (const LabelCount& count : result.counts) {
+      visit_key_labels(count.key,
+                       [&](auto, std::string_view value) { values.push_back({std::string(value), count.line_count}); });
+    }
+    std::ranges::sort(
+        values, {}, [](const LabelCount& value) { return std::pair(~value.line_count, std::string_view(value.key)); });
+    result.is_truncated |= values.size() > limit;
+    values.resize(std::min<size_t>(values.size(), limit));
+    result.counts = std::move(values);
+    return std::move(result);
+  });
+}
+
+Task<LabelCountResult> list_label_names(QueryGateway& gateway, const QueryParameters& parameters) {
+  return gateway.count_labels({.query = parameters.get_optional_query(),
+                               .time_range = parameters.get_time_range(),
+                               .labels = {.mode = LabelSelection::Mode::kLabelNames}},
+                              parameters.get_read_options());
+}
+
+}  // namespace wintrail

@@ -1,0 +1,66 @@
+// The parameters and JSON fragments that the native and the Loki query endpoints share. The parsers throw
+// Failure(kBadRequest) with the parameter's name. An empty parameter counts as absent.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "query/gateway/query_gateway.h"
+#include "server/router.h"
+
+namespace wintrail {
+
+using QueryHandler = Task<HttpResponse> (*)(QueryGateway&, HttpRequest);
+
+// Adds a GET route that also takes its parameters as a POST form, for queries that are too long for a URL.
+void add_query_route(Routes& routes, std::string path_pattern, QueryGateway& gateway, QueryHandler handler);
+
+class QueryParameters {
+ public:
+  // `request` must outlive this.
+  QueryParameters(const HttpRequest& request, QueryGateway& gateway)
+      : request_(request), now_ns_(gateway.get_runtime().get_unix_time_ns()) {}
+
+  std::optional<std::string_view> find_text(std::string_view name) const;
+  std::optional<int64_t> find_time_ns(std::string_view name) const;
+  // A duration such as 1m, or a number of seconds.
+  std::optional<Duration> find_duration(std::string_view name) const;
+  uint32_t get_limit(std::string_view name, uint32_t default_value) const;
+
+  std::string get_query() const;
+  // `query`, which defaults to {}.
+  std::string get_optional_query() const;
+  // The segment of the path before its last one, as in /fields/<name>/values.
+  std::string get_path_label_name() const;
+  // `end` defaults to now, and `start` to `since` or one hour before `end`.
+  int64_t get_end_ns() const;
+  int64_t get_start_ns() const;
+  // From `start` up to, but not including, `end`.
+  TimeRange get_time_range() const;
+  std::optional<bool> find_is_forward() const;
+  ReadOptions get_read_options() const;
+
+ private:
+  const HttpRequest& request_;
+  int64_t now_ns_;
+};
+
+bool is_log_query(std::string_view query);
+
+// Replaces a trailing comma, if there is one, with `bracket`.
+void close_json_list(std::string& output, char bracket);
+void append_labels_json(std::string& output, std::string_view series_key);
+// Appends the time of a point as exact decimal seconds.
+void append_point_time(std::string& output, const MetricRequest& request, const Sample& sample);
+// Estimates the length of the JSON.
+size_t estimate_json_bytes(const std::vector<ResultLine>& lines);
+size_t estimate_json_bytes(const std::vector<Series>& series);
+
+// Counts the lines of `query` by each value of the label `name`. The keys of the result are the non-empty values, the
+// most frequent first, and at most `limit` of them.
+Task<LabelCountResult> count_label_values(QueryGateway& gateway, const QueryParameters& parameters, std::string name,
+                                          uint32_t limit);
+Task<LabelCountResult> list_label_names(QueryGateway& gateway, const QueryParameters& parameters);
+
+}  // namespace wintrail
