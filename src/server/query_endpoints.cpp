@@ -4,6 +4,7 @@
 
 #include "common/json_text.h"
 #include "query/cursor.h"
+#include "server/loki_query_endpoints.h"
 #include "server/query_parameters.h"
 #include "server/responses.h"
 
@@ -159,6 +160,8 @@ void add_query_routes(Routes& routes, QueryEngine& engine) {
   add_query_route(routes, "/api/v1/tail", gateway, serve_tail);
   add_query_route(routes, "/api/v1/fields", gateway, serve_fields);
   add_query_route(routes, "/api/v1/fields/*/values", gateway, serve_field_values);
+  add_loki_query_routes(routes, gateway);
+  add_loki_metadata_routes(routes, gateway);
 }
 
 }  // namespace wintrail

@@ -1,0 +1,20 @@
+// The read side of Loki's HTTP API, as Grafana and logcli call it.
+#pragma once
+
+#include "query/gateway/query_gateway.h"
+#include "server/router.h"
+
+namespace wintrail {
+
+// query, query_range and tail.
+void add_loki_query_routes(Routes& routes, QueryGateway& gateway);
+// Labels, series, volumes and detected fields.
+void add_loki_metadata_routes(Routes& routes, QueryGateway& gateway);
+
+// `body` is a complete JSON document.
+HttpResponse make_loki_response(std::string body, const Coverage& coverage);
+// Formats a metric result as a "matrix", or as the "vector" or "scalar" of its one point.
+Task<HttpResponse> make_loki_metric_response(Runtime& runtime, MetricResult result, MetricRequest request,
+                                             bool is_instant);
+
+}  // namespace wintrail
