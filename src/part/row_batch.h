@@ -30,6 +30,8 @@ class RowBatchBuilder {
 
  private:
   struct State;
+  State& prepare_state();
+
   std::unique_ptr<State> state_;
   uint64_t row_count_ = 0;
   uint64_t byte_count_ = 0;

@@ -1,0 +1,195 @@
+#include "part/codec/integer_codec.h"
+
+#include <bit>
+
+#include "part/codec/prefix_code.h"
+
+namespace wintrail::columnar {
+namespace {
+
+// The tags 0 to 32 mean bit packing at that width.
+constexpr uint8_t kPrefixCodeTag = 33;
+constexpr uint8_t kSparseTag = 34;
+
+constexpr size_t kMinCodedValueCount = 32;
+// A column is sparse if at most one value in this many exceeds the minimum.
+constexpr size_t kSparseRatio = 8;
+
+struct ValueRange {
+  uint32_t min_value = UINT32_MAX;
+  uint32_t max_value = 0;
+  uint32_t min_value_count = 0;
+};
+
+WINTRAIL_MULTIVERSIONED ValueRange measure_range(std::span<const uint32_t> values) {
+  uint32_t min_value = UINT32_MAX;
+  uint32_t max_value = 0;
+  for (const uint32_t value : values) {
+    min_value = value < min_value ? value : min_value;
+    max_value = value > max_value ? value : max_value;
+  }
+  uint32_t min_value_count = 0;
+  for (const uint32_t value : values) min_value_count += static_cast<uint32_t>(value == min_value);
+  return {min_value, max_value, min_value_count};
+}
+
+size_t count_packed_bytes(size_t value_count, uint32_t bit_width) { return ((value_count * bit_width) + 7) / 8; }
+
+WINTRAIL_MULTIVERSIONED void pack_bits(std::span<const uint32_t> values, uint32_t min_value, uint32_t bit_width,
+                                       char* destination) {
+  BitWriter writer(destination);
+  for (const uint32_t value : values) writer.write_bits(value - min_value, bit_width);
+}
+
+WINTRAIL_MULTIVERSIONED void unpack_bits(const char* bytes, uint32_t min_value, uint32_t bit_width,
+                                         std::span<uint32_t> values) {
+  if (bit_width == 0) {
+    for (uint32_t& value : values) value = min_value;
+    return;
+  }
+  const uint64_t mask = make_low_mask(bit_width);
+#pragma clang loop vectorize(disable) unroll_count(4)
+  for (size_t index = 0; index < values.size(); ++index) {
+    values[index] = min_value + (load_bits(bytes, index * bit_width) & mask);
+  }
+}
+
+void write_sparse_values(ByteBuffer& output, std::span<const uint32_t> values, uint32_t min_value) {
+  Buffer<uint32_t> gaps;
+  Buffer<uint32_t> exceptions;
+  for (size_t index = 0, next_index = 0; index < values.size(); ++index) {
+    if (values[index] == min_value) continue;
+    gaps.push_back(index - std::exchange(next_index, index + 1));
+    exceptions.push_back(values[index]);
+  }
+  write_varint(output, gaps.size());
+  write_integers(output, gaps);
+  write_integers(output, exceptions);
+}
+
+void read_sparse_values(ByteReader& input, uint32_t min_value, std::span<uint32_t> values) {
+  Buffer<uint32_t> gaps(input.read_bounded_varint(values.size() / kSparseRatio));
+  Buffer<uint32_t> exceptions(gaps.size());
+  read_integers(input, gaps);
+  read_integers(input, exceptions);
+  std::ranges::fill(values, min_value);
+  for (size_t exception = 0, index = 0; exception < gaps.size(); ++exception, ++index) {
+    index += gaps[exception];
+    check_format(index < values.size(), "a sparse value passes the end of its column");
+    values[index] = exceptions[exception];
+  }
+}
+
+// Compares bit widths on a prefix of the column.
+WINTRAIL_MULTIVERSIONED bool are_differences_smaller(std::span<const uint32_t> all_values) {
+  const std::span<const uint32_t> values = all_values.first(std::min<size_t>(all_values.size(), 256));
+  uint32_t min_value = UINT32_MAX;
+  for (const uint32_t value : values) min_value = value < min_value ? value : min_value;
+  int saved_bits = 0;
+  for (size_t index = 1; index < values.size(); ++index) {
+    saved_bits += __builtin_clz(encode_zigzag(values[index] - values[index - 1]) | 1) -
+                  __builtin_clz((values[index] - min_value) | 1);
+  }
+  return saved_bits > static_cast<int>(values.size()) + 32;
+}
+
+// In both directions 0 stands for a new entry. The group's own entries follow in order of first use, and then the
+// older ones, newest first.
+uint32_t encode_dictionary_index(uint32_t index, uint32_t group_base, uint32_t& dictionary_size) {
+  const uint32_t rank = index >= group_base ? index - group_base + 1 : dictionary_size - index;
+  const auto is_new = static_cast<uint32_t>(index == dictionary_size);
+  dictionary_size += is_new;
+  return rank & (is_new - 1);
+}
+
+uint32_t decode_dictionary_index(uint32_t rank, uint32_t group_base, uint32_t& dictionary_size) {
+  check_format(rank <= dictionary_size, "a dictionary index refers to no entry");
+  const uint32_t index =
+      __builtin_unpredictable(rank - 1 < dictionary_size - group_base) ? group_base + rank - 1 : dictionary_size - rank;
+  dictionary_size += static_cast<uint32_t>(rank == 0);
+  return index;
+}
+
+// The first index is always 0, so `inputs` and `outputs` start at the second. Returns the dictionary's size.
+template <auto Convert>
+uint32_t convert_dictionary_indexes(std::span<const uint32_t> inputs, std::span<const uint32_t> group_sizes,
+                                    uint32_t* outputs) {
+  uint32_t dictionary_size = 1;
+  size_t index = 0;
+  size_t group_end = 0;
+  for (const uint32_t group_size : group_sizes) {
+    const uint32_t group_base = group_end == 0 ? 0 : dictionary_size;
+    group_end += group_size;
+    for (; index + 1 < group_end; ++index) outputs[index] = Convert(inputs[index], group_base, dictionary_size);
+  }
+  for (; index < inputs.size(); ++index) outputs[index] = Convert(inputs[index], dictionary_size, dictionary_size);
+  return dictionary_size;
+}
+
+}  // namespace
+
+void write_integers(ByteBuffer& output, std::span<const uint32_t> values) {
+  if (values.empty()) return;
+  const ValueRange range = measure_range(values);
+  const uint32_t bit_width = std::bit_width(range.max_value - range.min_value);
+  const size_t packed_byte_count = count_packed_bytes(values.size(), bit_width);
+  write_varint(output, range.min_value);
+  if (bit_width > 0 && values.size() >= kMinCodedValueCount) {
+    if (values.size() - range.min_value_count <= values.size() / kSparseRatio) {
+      write_fixed(output, kSparseTag);
+      return write_sparse_values(output, values, range.min_value);
+    }
+    const PrefixEncoder encoder(values, range.min_value, range.max_value);
+    if (encoder.estimate_byte_count() < packed_byte_count - (packed_byte_count / 32)) {
+      write_fixed(output, kPrefixCodeTag);
+      return encoder.write_values(output);
+    }
+  }
+  write_fixed<uint8_t>(output, bit_width);
+  if (bit_width > 0) pack_bits(values, range.min_value, bit_width, output.extend(packed_byte_count));
+}
+
+void read_integers(ByteReader& input, std::span<uint32_t> values) {
+  if (values.empty()) return;
+  const uint32_t min_value = input.read_bounded_varint(UINT32_MAX);
+  const uint32_t tag = input.read_bounded_varint(kSparseTag);
+  if (tag == kSparseTag) return read_sparse_values(input, min_value, values);
+  if (tag == kPrefixCodeTag) return read_prefix_coded_values(input, min_value, values);
+  unpack_bits(input.read_bytes(count_packed_bytes(values.size(), tag)).data(), min_value, tag, values);
+}
+
+void write_series(ByteBuffer& output, std::span<uint32_t> values) {
+  const bool has_differences = are_differences_smaller(values);
+  write_varint(output, static_cast<uint64_t>(has_differences));
+  if (!has_differences) return write_integers(output, values);
+  for (size_t index = values.size() - 1; index > 0; --index) {
+    values[index] = encode_zigzag(values[index] - values[index - 1]);
+  }
+  write_varint(output, values[0]);
+  write_integers(output, values.subspan(1));
+}
+
+void read_series(ByteReader& input, std::span<uint32_t> values) {
+  if (input.read_bounded_varint(values.empty() ? 0 : 1) == 0) return read_integers(input, values);
+  uint32_t previous = values[0] = input.read_bounded_varint(UINT32_MAX);
+  read_integers(input, values.subspan(1));
+  for (uint32_t& value : values.subspan(1)) value = previous += decode_zigzag(value);
+}
+
+void write_dictionary_indexes(ByteBuffer& output, std::span<const uint32_t> indexes,
+                              std::span<const uint32_t> group_sizes) {
+  if (indexes.size() <= 1) return;
+  Buffer<uint32_t> ranks(indexes.size() - 1);
+  convert_dictionary_indexes<encode_dictionary_index>(indexes.subspan(1), group_sizes, ranks.data());
+  write_integers(output, ranks);
+}
+
+uint32_t read_dictionary_indexes(ByteReader& input, std::span<uint32_t> indexes,
+                                 std::span<const uint32_t> group_sizes) {
+  if (indexes.empty()) return 0;
+  indexes[0] = 0;
+  read_integers(input, indexes.subspan(1));
+  return convert_dictionary_indexes<decode_dictionary_index>(indexes.subspan(1), group_sizes, indexes.data() + 1);
+}
+
+}  // namespace wintrail::columnar

@@ -1,0 +1,225 @@
+#include "part/codec/prefix_code.h"
+
+#include <bit>
+
+namespace wintrail::columnar {
+namespace {
+
+constexpr uint32_t kMaxCodeLength = 11;
+constexpr uint32_t kMaxMantissaBits = 7;
+// A long column is cut into lanes that are decoded together, which hides the latency of the table lookup.
+constexpr size_t kLaneCount = 4;
+constexpr size_t kMinLanedValueCount = 256;
+
+using SymbolCounts = std::array<uint32_t, kMaxSymbolCount>;
+using CodeLengths = std::array<uint8_t, kMaxSymbolCount>;
+
+uint32_t compute_symbol(uint32_t value, uint32_t mantissa_bits) {
+  const uint32_t extra_bits = 31 - __builtin_clz((value >> mantissa_bits) | 1);
+  return (extra_bits << mantissa_bits) + (value >> extra_bits);
+}
+
+uint32_t count_extra_bits(uint32_t symbol, uint32_t mantissa_bits) { return std::max(symbol >> mantissa_bits, 1U) - 1; }
+
+uint32_t compute_symbol_base(uint32_t symbol, uint32_t mantissa_bits) {
+  const uint32_t extra_bits = count_extra_bits(symbol, mantissa_bits);
+  return (symbol - (extra_bits << mantissa_bits)) << extra_bits;
+}
+
+// More symbols fit the distribution better, but each costs half a byte.
+uint32_t select_mantissa_bits(size_t value_count, uint32_t range) {
+  const size_t symbol_limit = std::clamp<size_t>(value_count / 16, 33, kMaxSymbolCount);
+  uint32_t mantissa_bits = kMaxMantissaBits;
+  while (mantissa_bits > 0 && compute_symbol(range, mantissa_bits) >= symbol_limit) --mantissa_bits;
+  return mantissa_bits;
+}
+
+WINTRAIL_MULTIVERSIONED void count_symbols(std::span<const uint32_t> values, uint32_t min_value, uint32_t mantissa_bits,
+                                           uint8_t* __restrict symbols, SymbolCounts& counts) {
+  for (size_t index = 0; index < values.size(); ++index) {
+    symbols[index] = compute_symbol(values[index] - min_value, mantissa_bits);
+  }
+  // Separate tables keep a frequent symbol from serialising the increments.
+  std::array<SymbolCounts, 4> partial_counts{};
+  size_t index = 0;
+  for (; index + 4 <= values.size(); index += 4) {
+#pragma unroll
+    for (size_t lane = 0; lane < 4; ++lane) ++partial_counts[lane][symbols[index + lane]];
+  }
+  for (; index < values.size(); ++index) ++partial_counts[0][symbols[index]];
+  for (size_t symbol = 0; symbol < kMaxSymbolCount; ++symbol) {
+    counts[symbol] =
+        partial_counts[0][symbol] + partial_counts[1][symbol] + partial_counts[2][symbol] + partial_counts[3][symbol];
+  }
+}
+
+// Rounds each symbol's share of the code space down to a power of two, then doubles the shares that lost most while
+// space remains. Unlike Huffman's algorithm, this needs no sorting and limits the length by construction.
+WINTRAIL_MULTIVERSIONED void assign_code_lengths(std::span<const uint32_t> counts, uint64_t value_count,
+                                                 CodeLengths& lengths) {
+  const uint64_t used_count = counts.size() - std::ranges::count(counts, 0U);
+  const uint32_t max_length = std::min<uint32_t>(
+      kMaxCodeLength, std::max<uint32_t>(std::bit_width(value_count) - 1, std::bit_width(used_count) + 2));
+  const uint64_t slot_count = uint64_t{1} << max_length;
+  const uint64_t scale = ((slot_count - used_count) << 32) / value_count;
+  SymbolCounts slots;
+  uint64_t free_slots = slot_count;
+  for (size_t symbol = 0; symbol < counts.size(); ++symbol) {
+    slots[symbol] = counts[symbol] == 0 ? 0 : std::bit_floor(((counts[symbol] * scale) >> 32) | 1);
+    free_slots -= slots[symbol];
+  }
+  for (const uint64_t min_ratio_eighths : {14, 12, 10, 8, 4}) {
+    for (size_t symbol = 0; symbol < counts.size() && free_slots > 0; ++symbol) {
+      const uint64_t share = slots[symbol];
+      const bool is_deserving = counts[symbol] * slot_count * 8 >= share * value_count * min_ratio_eighths;
+      const bool does_fit = share <= std::min(free_slots, slot_count / 4);
+      const uint64_t added_slots = share * static_cast<uint64_t>(is_deserving) * static_cast<uint64_t>(does_fit);
+      slots[symbol] += added_slots;
+      free_slots -= added_slots;
+    }
+  }
+  for (size_t symbol = 0; symbol < counts.size(); ++symbol) {
+    lengths[symbol] = slots[symbol] == 0 ? 0 : max_length - std::countr_zero(slots[symbol]);
+  }
+}
+
+// Returns each symbol's code, first bit lowest.
+std::array<uint16_t, kMaxSymbolCount> assign_codes(std::span<const uint8_t> lengths) {
+  std::array<uint32_t, kMaxCodeLength + 1> next_codes{};
+  for (const uint8_t length : lengths) next_codes[length] += (1U << kMaxCodeLength) >> length;
+  next_codes[0] = 0;
+  check_format(convert_counts_to_offsets(next_codes) <= 1U << kMaxCodeLength, "a prefix code is oversubscribed");
+  std::array<uint16_t, kMaxSymbolCount> codes;
+  for (size_t symbol = 0; symbol < lengths.size(); ++symbol) {
+    codes[symbol] = __builtin_bitreverse16(next_codes[lengths[symbol]] << (16 - kMaxCodeLength));
+    next_codes[lengths[symbol]] += (1U << kMaxCodeLength) >> lengths[symbol];
+  }
+  return codes;
+}
+
+struct SymbolEntry {
+  uint32_t base;
+  uint16_t code;
+  uint8_t code_length;
+  uint8_t total_length;
+};
+
+SymbolEntry make_symbol_entry(uint32_t symbol, uint16_t code, uint8_t code_length, uint32_t min_value,
+                              uint32_t mantissa_bits) {
+  return {min_value + compute_symbol_base(symbol, mantissa_bits), code, code_length,
+          static_cast<uint8_t>(code_length + count_extra_bits(symbol, mantissa_bits))};
+}
+
+WINTRAIL_MULTIVERSIONED void encode_lane(std::span<const uint32_t> values, const uint8_t* symbols,
+                                         const SymbolEntry* entries, BitWriter& shared_writer) {
+  BitWriter writer = shared_writer;
+#pragma unroll 2
+  for (size_t index = 0; index < values.size(); ++index) {
+    const SymbolEntry& entry = entries[symbols[index]];
+    writer.write_bits((uint64_t{values[index] - entry.base} << entry.code_length) | entry.code, entry.total_length);
+  }
+  shared_writer = writer;
+}
+
+struct CodedBits {
+  const char* bytes;
+  uint64_t bit_count;
+  const SymbolEntry* table;
+  uint64_t table_mask;
+
+  uint32_t decode_value(uint64_t& bit_offset) const {
+    check_format(bit_offset <= bit_count, "a prefix code passes the end of its column");
+    const uint64_t bits = load_bits(bytes, bit_offset);
+    const SymbolEntry& entry = table[bits & table_mask];
+    bit_offset += entry.total_length;
+    return entry.base + ((bits & ((uint64_t{1} << entry.total_length) - 1)) >> entry.code_length);
+  }
+};
+
+size_t get_lane_size(size_t value_count) { return value_count < kMinLanedValueCount ? 0 : value_count / kLaneCount; }
+
+WINTRAIL_MULTIVERSIONED void decode_lanes(const CodedBits& shared_bits, const uint64_t* lane_offsets,
+                                          std::span<uint32_t> values) {
+  const CodedBits bits = shared_bits;
+  std::array<uint64_t, kLaneCount> offsets;
+  std::copy_n(lane_offsets, kLaneCount, offsets.begin());
+  const size_t lane_size = get_lane_size(values.size());
+  for (size_t index = 0; index < lane_size; ++index) {
+#pragma unroll
+    for (size_t lane = 0; lane < kLaneCount; ++lane)
+      values[(lane * lane_size) + index] = bits.decode_value(offsets[lane]);
+  }
+  for (uint32_t& value : values.subspan(kLaneCount * lane_size)) value = bits.decode_value(offsets.back());
+}
+
+}  // namespace
+
+PrefixEncoder::PrefixEncoder(std::span<const uint32_t> values, uint32_t min_value, uint32_t max_value)
+    : values_(values),
+      min_value_(min_value),
+      mantissa_bits_(select_mantissa_bits(values.size(), max_value - min_value)),
+      symbol_count_(compute_symbol(max_value - min_value, mantissa_bits_) + 1),
+      symbols_(values.size()) {
+  SymbolCounts counts;
+  count_symbols(values, min_value, mantissa_bits_, symbols_.data(), counts);
+  assign_code_lengths({counts.data(), symbol_count_}, values.size(), code_lengths_);
+  for (uint32_t symbol = 0; symbol < symbol_count_; ++symbol) {
+    bit_count_ += uint64_t{counts[symbol]} * (code_lengths_[symbol] + count_extra_bits(symbol, mantissa_bits_));
+  }
+}
+
+void PrefixEncoder::write_values(ByteBuffer& output) const {
+  write_varint(output, mantissa_bits_);
+  write_varint(output, symbol_count_);
+  for (size_t symbol = 0; symbol < symbol_count_; symbol += 2) {
+    write_fixed<uint8_t>(output, code_lengths_[symbol] | (code_lengths_[symbol + 1] << 4));
+  }
+  const auto codes = assign_codes({code_lengths_.data(), symbol_count_});
+  std::array<SymbolEntry, kMaxSymbolCount> entries;
+  for (uint32_t symbol = 0; symbol < symbol_count_; ++symbol) {
+    entries[symbol] = make_symbol_entry(symbol, codes[symbol], code_lengths_[symbol], min_value_, mantissa_bits_);
+  }
+  write_varint(output, bit_count_);
+  BitWriter writer(output.extend((bit_count_ + 7) / 8));
+  const size_t lane_size = get_lane_size(values_.size());
+  std::array<uint64_t, kLaneCount> lane_offsets{};
+  for (size_t lane = 0; lane < kLaneCount; ++lane) {
+    lane_offsets[lane] = writer.get_bit_count();
+    const size_t first = lane * lane_size;
+    encode_lane(values_.subspan(first, lane + 1 < kLaneCount ? lane_size : values_.size() - first), &symbols_[first],
+                entries.data(), writer);
+  }
+  for (size_t lane = 1; lane < kLaneCount && lane_size > 0; ++lane) write_varint(output, lane_offsets[lane]);
+}
+
+void read_prefix_coded_values(ByteReader& input, uint32_t min_value, std::span<uint32_t> values) {
+  const uint32_t mantissa_bits = input.read_bounded_varint(kMaxMantissaBits);
+  const uint32_t symbol_count =
+      input.read_bounded_varint(std::min<size_t>(kMaxSymbolCount, compute_symbol(UINT32_MAX, mantissa_bits) + 1));
+  const std::string_view packed_lengths = input.read_bytes((symbol_count + 1) / 2);
+  CodeLengths lengths;
+  uint8_t max_length = 0;
+  for (size_t symbol = 0; symbol < symbol_count; ++symbol) {
+    lengths[symbol] = (static_cast<uint8_t>(packed_lengths[symbol / 2]) >> (4 * (symbol % 2))) & 15;
+    max_length = std::max(max_length, lengths[symbol]);
+  }
+  check_format(max_length <= kMaxCodeLength, "a prefix code is too long");
+  const auto codes = assign_codes({lengths.data(), symbol_count});
+  const size_t table_size = size_t{1} << max_length;
+  std::array<SymbolEntry, size_t{1} << kMaxCodeLength> table;
+  std::fill_n(table.begin(), table_size, SymbolEntry{});
+  for (uint32_t symbol = 0; symbol < symbol_count; ++symbol) {
+    if (lengths[symbol] == 0) continue;
+    const SymbolEntry entry = make_symbol_entry(symbol, codes[symbol], lengths[symbol], min_value, mantissa_bits);
+    for (size_t slot = entry.code; slot < table_size; slot += size_t{1} << entry.code_length) table[slot] = entry;
+  }
+  const uint64_t bit_count = input.read_varint();
+  const std::string_view bytes = input.read_bytes((bit_count / 8) + static_cast<uint64_t>(bit_count % 8 != 0));
+  std::array<uint64_t, kLaneCount> lane_offsets{};
+  for (size_t lane = 1; lane < kLaneCount && get_lane_size(values.size()) > 0; ++lane) {
+    lane_offsets[lane] = input.read_varint();
+  }
+  decode_lanes({bytes.data(), bit_count, table.data(), table_size - 1}, lane_offsets.data(), values);
+}
+
+}  // namespace wintrail::columnar

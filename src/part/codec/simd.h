@@ -1,0 +1,101 @@
+// Vector primitives on Clang's portable vector types. They are inlined into their caller, and so use the instruction
+// set of a caller that is marked WINTRAIL_MULTIVERSIONED. Every instruction set gives the same results.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <cstring>
+
+#include "part/codec/buffer.h"
+
+#define WINTRAIL_MULTIVERSIONED
+
+namespace wintrail::columnar {
+
+static_assert(std::endian::native == std::endian::little, "the part format is little-endian");
+
+template <class T>
+[[gnu::always_inline]] inline T load_unaligned(const void* source) {
+  T value;
+  std::memcpy(&value, source, sizeof value);
+  return value;
+}
+
+template <class T>
+[[gnu::always_inline]] inline void store_unaligned(void* destination, T value) {
+  std::memcpy(destination, &value, sizeof value);
+}
+
+// Returns a mask of the lowest min(count, 64) bits.
+[[gnu::always_inline]] inline uint64_t make_low_mask(size_t count) {
+  return count >= 64 ? ~uint64_t{0} : (uint64_t{1} << count) - 1;
+}
+
+// Both ranges must be padded.
+[[gnu::always_inline]] inline void copy_padded(void* destination, const void* source, size_t byte_count) {
+  size_t offset = 0;
+  do {
+    std::memcpy(static_cast<char*>(destination) + offset, static_cast<const char*>(source) + offset, kPaddingBytes);
+    offset += kPaddingBytes;
+  } while (offset < byte_count);
+}
+
+// 64 bytes of text. Bit i of a mask describes byte i.
+class TextWindow {
+ public:
+  static constexpr size_t kSize = 64;
+
+  [[gnu::always_inline]] explicit TextWindow(const char* text) { std::memcpy(&bytes_, text, kSize); }
+
+  [[gnu::always_inline]] uint64_t match_byte(uint8_t byte) const { return convert_to_mask(bytes_ == byte); }
+  [[gnu::always_inline]] uint64_t match_range(uint8_t first, uint8_t last) const {
+    return convert_to_mask(bytes_ - first <= static_cast<uint8_t>(last - first));
+  }
+  [[gnu::always_inline]] uint64_t match_window(const TextWindow& other) const {
+    return convert_to_mask(bytes_ == other.bytes_);
+  }
+  [[gnu::always_inline]] uint64_t match_digits() const { return match_range('0', '9'); }
+  [[gnu::always_inline]] uint64_t match_hex_digits() const { return match_digits() | match_range('a', 'f'); }
+  [[gnu::always_inline]] uint64_t match_word_bytes() const {
+    return match_digits() | convert_to_mask((bytes_ | 0x20) - 'a' <= 25) | match_byte('_');
+  }
+
+ private:
+  using Bytes = uint8_t __attribute__((ext_vector_type(kSize)));
+  using Bits = bool __attribute__((ext_vector_type(kSize)));
+
+  [[gnu::always_inline]] static uint64_t convert_to_mask(const auto& comparison) {
+    return __builtin_bit_cast(uint64_t, __builtin_convertvector(comparison, Bits));
+  }
+
+  Bytes bytes_;
+};
+
+// Returns the length of the longest prefix of padded `text` whose bytes all match.
+template <uint64_t (TextWindow::*Match)() const>
+[[gnu::always_inline]] inline size_t count_leading_matches(std::string_view text) {
+  for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
+    const uint64_t others = ~(TextWindow(text.data() + offset).*Match)();
+    if (others != 0) return std::min(text.size(), offset + std::countr_zero(others));
+  }
+  return text.size();
+}
+
+// Both texts must be padded.
+[[gnu::always_inline]] inline bool are_padded_texts_equal(std::string_view left, std::string_view right) {
+  if (left.size() != right.size()) return false;
+  for (size_t offset = 0;; offset += TextWindow::kSize) {
+    const uint64_t differences = ~TextWindow(left.data() + offset).match_window(TextWindow(right.data() + offset));
+    if (left.size() - offset <= TextWindow::kSize) return (differences & make_low_mask(left.size() - offset)) == 0;
+    if (differences != 0) return false;
+  }
+}
+
+// Bit i of the result is set if bits i to i + 7 of `mask` all are.
+[[gnu::always_inline]] inline uint64_t find_runs_of_eight(uint64_t mask) {
+  mask &= mask >> 1;
+  mask &= mask >> 2;
+  return mask & (mask >> 4);
+}
+
+}  // namespace wintrail::columnar

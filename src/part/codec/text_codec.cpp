@@ -1,0 +1,205 @@
+#include "part/codec/text_codec.h"
+
+#include <lz4.h>
+#include <zstd.h>
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "common/result.h"
+#include "part/codec/integer_codec.h"
+
+namespace wintrail::columnar {
+namespace {
+
+constexpr int kZstdLevel = 1;
+constexpr size_t kMinCompressedBytes = 96;
+// Below this size zstd's entropy tables cost more time than they save bytes.
+constexpr size_t kMinZstdBytes = 768;
+// Neither codec exceeds this ratio.
+constexpr size_t kMaxCompressionRatio = size_t{1} << 15;
+
+// Contexts are pooled rather than thread-local, so that memory follows the concurrency and not the thread count.
+template <class Context, Context* (*Create)(), size_t (*Free)(Context*)>
+class PooledContext {
+ public:
+  PooledContext() {
+    const std::scoped_lock lock(pool.mutex);
+    if (pool.contexts.empty()) {
+      context_.reset(Create());
+      if (context_ == nullptr) throw std::bad_alloc();
+    } else {
+      context_ = std::move(pool.contexts.back());
+      pool.contexts.pop_back();
+    }
+  }
+  ~PooledContext() {
+    const std::scoped_lock lock(pool.mutex);
+    pool.contexts.push_back(std::move(context_));
+  }
+  Context* get() const { return context_.get(); }
+
+ private:
+  struct Deleter {
+    void operator()(Context* context) const { Free(context); }
+  };
+  struct Pool {
+    std::mutex mutex;
+    std::vector<std::unique_ptr<Context, Deleter>> contexts;
+  };
+  [[clang::no_destroy]] static inline Pool pool;
+
+  std::unique_ptr<Context, Deleter> context_;
+};
+
+// Returns the size written to `output`, or 0 on failure.
+size_t compress_bytes(std::string_view bytes, Compression compression, ByteBuffer& output) {
+  if (compression == Compression::kLz4) {
+    output.resize(LZ4_compressBound(bytes.size()));
+    return LZ4_compress_default(bytes.data(), output.data(), bytes.size(), output.size());
+  }
+  output.resize(ZSTD_compressBound(bytes.size()));
+  const PooledContext<ZSTD_CCtx, ZSTD_createCCtx, ZSTD_freeCCtx> context;
+  const size_t size =
+      ZSTD_compressCCtx(context.get(), output.data(), output.size(), bytes.data(), bytes.size(), kZstdLevel);
+  if (ZSTD_isError(size) != 0) throw_failure(ErrorCode::kInternal, "zstd failed: {}", ZSTD_getErrorName(size));
+  return size;
+}
+
+size_t decompress_bytes(std::string_view input, Compression compression, ByteBuffer& output) {
+  if (compression == Compression::kLz4) {
+    return LZ4_decompress_safe(input.data(), output.data(), input.size(), output.size());
+  }
+  const PooledContext<ZSTD_DCtx, ZSTD_createDCtx, ZSTD_freeDCtx> context;
+  return ZSTD_decompressDCtx(context.get(), output.data(), output.size(), input.data(), input.size());
+}
+
+void write_lengths(ByteBuffer& output, const StringList& strings) {
+  Buffer<uint32_t> lengths(strings.size());
+  for (size_t index = 0; index < lengths.size(); ++index) lengths[index] = strings[index].size();
+  write_varint(output, lengths.size());
+  write_integers(output, lengths);
+}
+
+// Returns the total length.
+uint64_t read_lengths(ByteReader& input, size_t max_count, StringList& strings) {
+  const size_t count = input.read_bounded_varint(max_count);
+  strings.offsets.resize(count + 1);
+  read_integers(input, strings.offsets.get_span(0, count));
+  strings.offsets.back() = 0;
+  const uint64_t byte_count = convert_counts_to_offsets(strings.offsets);
+  check_format(byte_count <= kMaxTextBytes, "a string list is too large");
+  return byte_count;
+}
+
+WINTRAIL_MULTIVERSIONED void pack_hex_digits(const char* __restrict digits, size_t byte_count, char* __restrict bytes) {
+  for (size_t index = 0; index < byte_count; ++index) {
+    const auto pair = load_unaligned<uint16_t>(digits + (2 * index));
+    const uint16_t nibbles = (pair & 0x0f0f) + (9 * ((pair >> 6) & 0x0101));
+    bytes[index] = static_cast<char>((nibbles & 15) | (nibbles >> 4));
+  }
+}
+
+WINTRAIL_MULTIVERSIONED void unpack_hex_digits(const char* __restrict bytes, size_t byte_count,
+                                               char* __restrict digits) {
+  for (size_t index = 0; index < byte_count; ++index) {
+    const uint16_t byte = static_cast<uint8_t>(bytes[index]);
+    const uint16_t nibbles = (byte | (byte << 4)) & 0x0f0f;
+    const uint16_t letters = (static_cast<uint16_t>(nibbles + 0x0606) >> 4) & 0x0101;
+    store_unaligned<uint16_t>(digits + (2 * index), nibbles + 0x3030 + (letters * ('a' - '9' - 1)));
+  }
+}
+
+WINTRAIL_MULTIVERSIONED size_t count_leading_hex_digits(std::string_view text) {
+  return count_leading_matches<&TextWindow::match_hex_digits>(text);
+}
+
+// Compares only where the first and the last byte both match.
+WINTRAIL_MULTIVERSIONED size_t scan_for_substring(std::string_view text, std::string_view substring, size_t offset) {
+  // Repetitive text defeats the filter; memmem then keeps the time linear.
+  size_t remaining_comparisons = 256;
+  for (; offset + substring.size() <= text.size(); offset += TextWindow::kSize) {
+    uint64_t candidates = TextWindow(&text[offset]).match_byte(substring.front()) &
+                          TextWindow(&text[offset + substring.size() - 1]).match_byte(substring.back());
+    for (; candidates != 0; candidates &= candidates - 1) {
+      const size_t start = offset + std::countr_zero(candidates);
+      if (start + substring.size() > text.size()) return std::string_view::npos;
+      if (std::memcmp(&text[start], substring.data(), substring.size()) == 0) return start;
+      if (substring.size() > TextWindow::kSize && --remaining_comparisons == 0) {
+        const void* match = memmem(&text[start], text.size() - start, substring.data(), substring.size());
+        return match == nullptr ? std::string_view::npos : static_cast<const char*>(match) - text.data();
+      }
+    }
+  }
+  return std::string_view::npos;
+}
+
+}  // namespace
+
+void write_compressed(ByteBuffer& output, std::string_view bytes, Compression compression) {
+  if (bytes.size() > kMaxTextBytes) {
+    throw_failure(ErrorCode::kTooLarge, "a column of {} bytes exceeds the limit of {}", bytes.size(), kMaxTextBytes);
+  }
+  write_varint(output, bytes.size());
+  if (compression == Compression::kZstd && bytes.size() < kMinZstdBytes) compression = Compression::kLz4;
+  if (compression != Compression::kNone && bytes.size() >= kMinCompressedBytes) {
+    ByteBuffer compressed;
+    const size_t size = compress_bytes(bytes, compression, compressed);
+    if (size > 0 && size < bytes.size() - (bytes.size() / 16)) {
+      write_fixed(output, compression);
+      return write_text(output, {compressed.data(), size});
+    }
+  }
+  write_fixed(output, Compression::kNone);
+  output.append(bytes);
+}
+
+void read_compressed(ByteReader& input, ByteBuffer& bytes) {
+  const size_t size = input.read_bounded_varint(kMaxTextBytes);
+  const auto compression = static_cast<Compression>(input.read_bounded_varint(uint8_t(Compression::kZstd)));
+  bytes.clear();
+  if (compression == Compression::kNone) return bytes.append(input.read_bytes(size));
+  const std::string_view compressed = input.read_text();
+  check_format(compressed.size() < size && size <= compressed.size() * kMaxCompressionRatio,
+               "a compressed size is impossible");
+  bytes.resize(size);
+  check_format(decompress_bytes(compressed, compression, bytes) == size, "a column does not decompress");
+}
+
+void write_strings(ByteBuffer& output, const StringList& strings, Compression compression) {
+  write_lengths(output, strings);
+  write_compressed(output, strings.bytes.get_view(), compression);
+}
+
+void read_strings(ByteReader& input, size_t max_count, StringList& strings) {
+  const uint64_t byte_count = read_lengths(input, max_count, strings);
+  read_compressed(input, strings.bytes);
+  check_format(strings.bytes.size() == byte_count, "string lengths disagree with their bytes");
+}
+
+bool is_hex_text(std::string_view text) { return count_leading_hex_digits(text) == text.size(); }
+
+void write_hex_strings(ByteBuffer& output, const StringList& strings, Compression compression) {
+  write_lengths(output, strings);
+  ByteBuffer packed(strings.bytes.size() / 2);
+  pack_hex_digits(strings.bytes.data(), packed.size(), packed.data());
+  if (strings.bytes.size() % 2 != 0) packed.push_back(strings.bytes.back());
+  write_compressed(output, packed.get_view(), compression);
+}
+
+void read_hex_strings(ByteReader& input, size_t max_count, StringList& strings) {
+  const uint64_t digit_count = read_lengths(input, max_count, strings);
+  ByteBuffer packed;
+  read_compressed(input, packed);
+  check_format(packed.size() == (digit_count + 1) / 2, "hex string lengths disagree with their bytes");
+  strings.bytes.resize(digit_count);
+  unpack_hex_digits(packed.data(), digit_count / 2, strings.bytes.data());
+  if (digit_count % 2 != 0) strings.bytes.back() = packed.back();
+}
+
+size_t find_substring(std::string_view text, std::string_view substring, size_t offset) {
+  return scan_for_substring(text, substring, offset);
+}
+
+}  // namespace wintrail::columnar

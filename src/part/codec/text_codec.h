@@ -1,0 +1,31 @@
+// The encodings of byte ranges and string lists.
+#pragma once
+
+#include <string_view>
+
+#include "part/codec/byte_stream.h"
+#include "part/codec/string_list.h"
+
+namespace wintrail::columnar {
+
+// The values are part of the format.
+enum class Compression : uint8_t { kNone, kLz4, kZstd };
+
+// Stores `bytes` verbatim if `compression` does not shrink them.
+void write_compressed(ByteBuffer& output, std::string_view bytes, Compression compression);
+void read_compressed(ByteReader& input, ByteBuffer& bytes);
+
+void write_strings(ByteBuffer& output, const StringList& strings, Compression compression);
+void read_strings(ByteReader& input, size_t max_count, StringList& strings);
+
+// Whether padded `text` has only the bytes [0-9a-f].
+bool is_hex_text(std::string_view text);
+
+// For strings that pass is_hex_text. Packs two digits into a byte.
+void write_hex_strings(ByteBuffer& output, const StringList& strings, Compression compression);
+void read_hex_strings(ByteReader& input, size_t max_count, StringList& strings);
+
+// Returns the offset of the first occurrence of non-empty `substring` in padded `text` at or after `offset`, or npos.
+size_t find_substring(std::string_view text, std::string_view substring, size_t offset);
+
+}  // namespace wintrail::columnar

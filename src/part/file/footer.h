@@ -1,0 +1,57 @@
+// The last section of a part, which locates the index pages, the id index and the batch keys. Its size and a magic
+// number follow it. The structs use common/encoding.h, so fields may only be added at their ends.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "part/file/section.h"
+
+namespace wintrail::columnar {
+
+inline constexpr uint32_t kFormatVersion = 1;
+
+struct IndexPageEntry {
+  static constexpr size_t kServicePrefixBytes = 128;
+
+  FileRange range;
+  uint32_t first_granule = 0;
+  uint32_t granule_count = 0;
+  std::string first_service_prefix;
+  std::string last_service_prefix;
+  int64_t min_timestamp_ns = 0;
+  int64_t max_timestamp_ns = 0;
+};
+
+struct IdSegment {
+  // The granules that the segment describes. A granule is in at most one segment.
+  std::vector<uint32_t> granules;
+  uint64_t offset = 0;
+  // Its pages are consecutive sections. These are their sizes in the file, and their ends after read_footer.
+  std::vector<uint32_t> page_bounds;
+};
+
+struct KeyPageEntry {
+  FileRange range;
+  uint64_t last_block_index = 0;
+  int64_t max_insert_time_ns = 0;
+};
+
+struct Footer {
+  uint32_t block_count = 0;
+  int64_t last_insert_time_ns = 0;
+  uint32_t granule_count = 0;
+  std::vector<IndexPageEntry> index_pages;
+  std::vector<IdSegment> id_segments;
+  std::vector<KeyPageEntry> key_pages;
+};
+
+void write_footer(SectionWriter& output, const Footer& footer);
+
+// Throws Failure(kUnsupported) for an intact part of another version.
+Footer read_footer(const ReadableFile& file);
+
+size_t estimate_memory_bytes(const Footer& footer);
+
+}  // namespace wintrail::columnar

@@ -1,0 +1,139 @@
+#include "part/file/index_page.h"
+
+#include "part/granule/limits.h"
+
+namespace wintrail::columnar {
+namespace {
+
+constexpr size_t kFullPageBytes = 12 << 10;
+
+// Timestamps span the whole of int64_t, so their differences are unsigned.
+uint64_t subtract_timestamps(int64_t later_ns, int64_t earlier_ns) {
+  return static_cast<uint64_t>(later_ns) - static_cast<uint64_t>(earlier_ns);
+}
+
+int64_t read_later_timestamp(ByteReader& input, int64_t earlier_ns, uint64_t unit_ns) {
+  const auto later_ns = static_cast<int64_t>(static_cast<uint64_t>(earlier_ns) + (input.read_varint() * unit_ns));
+  check_format(later_ns >= earlier_ns, "a time range is inverted");
+  return later_ns;
+}
+
+}  // namespace
+
+IndexPage::IndexPage(const ReadableFile& file, const IndexPageEntry& entry) {
+  ByteBuffer section;
+  ByteReader compressed = read_section(file, entry.range, section);
+  read_compressed(compressed, bytes_);
+  check_format(entry.granule_count <= bytes_.size(), "an index page lacks granules");
+  ByteReader input(bytes_.get_view());
+  section_sizes_.read_capacity(input);
+  levels_.read_capacity(input);
+  runs_.read_capacity(input);
+  level_counts_.read_capacity(input);
+  granules_.resize(entry.granule_count);
+  locations_.resize(entry.granule_count);
+  for (size_t index = 0; index < granules_.size(); ++index) {
+    granules_[index].index = entry.first_granule + index;
+    read_granule(input, granules_[index], locations_[index]);
+  }
+}
+
+void IndexPage::read_granule(ByteReader& input, Granule& granule, GranuleLocation& location) {
+  location.offset = input.read_varint();
+  const std::span<uint32_t> section_sizes = section_sizes_.read_range(input);
+  for (uint32_t& size : section_sizes) size = input.read_bounded_varint(UINT32_MAX);
+  location.section_sizes = section_sizes;
+  location.base_block_index = input.read_bounded_varint(UINT32_MAX);
+  location.weight = input.read_bounded_varint(UINT32_MAX);
+  location.time_unit_ns = input.read_bounded_varint(UINT32_MAX);
+  granule.location = &location;
+  granule.min_timestamp_ns = granule.max_timestamp_ns = input.read_fixed<int64_t>();
+  const std::span<std::string_view> levels = levels_.read_range(input);
+  for (std::string_view& level : levels) level = input.read_text();
+  granule.levels = levels;
+  const std::span<ServiceRun> runs = runs_.read_range(input);
+  for (ServiceRun& run : runs) read_run(input, granule, run);
+  granule.runs = runs;
+  check_format(section_sizes.size() >= kFirstFieldPageSection && location.time_unit_ns > 0 &&
+                   levels.size() <= kMaxGranuleLevels && !runs.empty(),
+               "a granule's description is malformed");
+}
+
+void IndexPage::read_run(ByteReader& input, Granule& granule, ServiceRun& run) {
+  run.service = input.read_text();
+  run.min_timestamp_ns = read_later_timestamp(input, granule.min_timestamp_ns, granule.location->time_unit_ns);
+  run.max_timestamp_ns = read_later_timestamp(input, run.min_timestamp_ns, granule.location->time_unit_ns);
+  granule.max_timestamp_ns = std::max(granule.max_timestamp_ns, run.max_timestamp_ns);
+  run.first_row = granule.row_count;
+  const std::span<LevelCount> level_counts = level_counts_.read_range(input);
+  for (LevelCount& count : level_counts) {
+    count.level_index = input.read_bounded_varint(UINT32_MAX);
+    check_format(count.level_index < granule.levels.size(), "a run refers to no level");
+    count.row_count = input.read_bounded_varint(kMaxGranuleRows - granule.row_count);
+    granule.row_count += count.row_count;
+  }
+  run.level_counts = level_counts;
+  run.row_count = granule.row_count - run.first_row;
+  check_format(run.row_count > 0, "a run is empty");
+}
+
+size_t IndexPage::estimate_memory_bytes() const {
+  return sizeof *this + bytes_.size() + (granules_.size() * (sizeof(Granule) + sizeof(GranuleLocation))) +
+         section_sizes_.get_byte_count() + levels_.get_byte_count() + runs_.get_byte_count() +
+         level_counts_.get_byte_count();
+}
+
+uint32_t IndexWriter::add_granule(const Granule& granule, const GranuleLocation& location) {
+  const auto write_count = [&](size_t kind, size_t count) {
+    write_varint(records_, count);
+    element_counts_[kind] += count;
+  };
+  write_varint(records_, location.offset);
+  write_count(0, location.section_sizes.size());
+  for (const uint32_t size : location.section_sizes) write_varint(records_, size);
+  write_varint(records_, location.base_block_index);
+  write_varint(records_, location.weight);
+  write_varint(records_, location.time_unit_ns);
+  write_fixed(records_, granule.min_timestamp_ns);
+  write_count(1, granule.levels.size());
+  for (const std::string_view level : granule.levels) write_text(records_, level);
+  write_count(2, granule.runs.size());
+  for (const ServiceRun& run : granule.runs) {
+    write_text(records_, run.service);
+    write_varint(records_, subtract_timestamps(run.min_timestamp_ns, granule.min_timestamp_ns) / location.time_unit_ns);
+    write_varint(records_, subtract_timestamps(run.max_timestamp_ns, run.min_timestamp_ns) / location.time_unit_ns);
+    write_count(3, run.level_counts.size());
+    for (const LevelCount& count : run.level_counts) {
+      write_varint(records_, count.level_index);
+      write_varint(records_, count.row_count);
+    }
+  }
+
+  if (page_.granule_count++ == 0) {
+    page_.first_service_prefix = granule.runs.front().service.substr(0, IndexPageEntry::kServicePrefixBytes);
+    page_.min_timestamp_ns = page_.max_timestamp_ns = granule.min_timestamp_ns;
+  }
+  page_.last_service_prefix = granule.runs.back().service.substr(0, IndexPageEntry::kServicePrefixBytes);
+  page_.min_timestamp_ns = std::min(page_.min_timestamp_ns, granule.min_timestamp_ns);
+  page_.max_timestamp_ns = std::max(page_.max_timestamp_ns, granule.max_timestamp_ns);
+  if (records_.size() >= kFullPageBytes) write_page();
+  return get_granule_count() - 1;
+}
+
+void IndexWriter::write_page() {
+  if (page_.granule_count == 0) return;
+  ByteBuffer bytes;
+  for (const size_t count : std::exchange(element_counts_, {})) write_varint(bytes, count);
+  bytes.append(records_);
+  records_.clear();
+  write_compressed(output_.get_buffer(), bytes.get_view(), compression_);
+  page_.range = output_.end_section();
+  pages_.push_back(std::exchange(page_, {.first_granule = get_granule_count()}));
+}
+
+std::vector<IndexPageEntry> IndexWriter::finish() {
+  write_page();
+  return std::move(pages_);
+}
+
+}  // namespace wintrail::columnar

@@ -1,0 +1,96 @@
+// The sparse index: the description of every granule and run, in pages that are decoded independently.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "part/codec/text_codec.h"
+#include "part/file/footer.h"
+#include "part/reader.h"
+
+namespace wintrail {
+
+struct GranuleLocation {
+  uint64_t offset = 0;
+  std::span<const uint32_t> section_sizes;
+  // The granule stores block indexes relative to this, so a merge can copy it unchanged.
+  uint32_t base_block_index = 0;
+  uint32_t weight = 0;
+  // Divides the difference between any two of the granule's timestamps.
+  uint32_t time_unit_ns = 1;
+};
+
+namespace columnar {
+
+// The sections of a granule, in file order. The remaining ones are field pages.
+enum GranuleSection : uint8_t {
+  kTimestampSection,
+  kLevelSection,
+  kBlockSection,
+  kTemplateSection,
+  kVariableSection,
+  kShapeSection,
+  kFirstFieldPageSection,
+};
+
+// Immutable. Granules refer to the page's memory, and their texts are padded.
+class IndexPage {
+ public:
+  IndexPage(const ReadableFile& file, const IndexPageEntry& entry);
+
+  std::span<const Granule> get_granules() const { return granules_; }
+  size_t estimate_memory_bytes() const;
+
+ private:
+  void read_granule(ByteReader& input, Granule& granule, GranuleLocation& location);
+  void read_run(ByteReader& input, Granule& granule, ServiceRun& run);
+
+  // Hands out consecutive ranges of an array that never moves.
+  template <class T>
+  struct Arena {
+    void read_capacity(ByteReader& input) {
+      elements = std::vector<T>(input.read_bounded_varint(input.get_remaining_bytes().size()));
+    }
+    std::span<T> read_range(ByteReader& input) {
+      const size_t count = input.read_bounded_varint(elements.size() - used_count);
+      return std::span(elements).subspan(std::exchange(used_count, used_count + count), count);
+    }
+    size_t get_byte_count() const { return elements.size() * sizeof(T); }
+
+    std::vector<T> elements;
+    size_t used_count = 0;
+  };
+
+  ByteBuffer bytes_;
+  std::vector<Granule> granules_;
+  std::vector<GranuleLocation> locations_;
+  Arena<uint32_t> section_sizes_;
+  Arena<std::string_view> levels_;
+  Arena<ServiceRun> runs_;
+  Arena<LevelCount> level_counts_;
+};
+
+class IndexWriter {
+ public:
+  IndexWriter(SectionWriter& output, Compression compression) : output_(output), compression_(compression) {}
+
+  // Ignores granule.index and granule.location. Returns the granule's index.
+  uint32_t add_granule(const Granule& granule, const GranuleLocation& location);
+  uint32_t get_granule_count() const { return page_.first_granule + page_.granule_count; }
+  std::vector<IndexPageEntry> finish();
+
+ private:
+  void write_page();
+
+  SectionWriter& output_;
+  Compression compression_;
+  std::vector<IndexPageEntry> pages_;
+  IndexPageEntry page_;
+  ByteBuffer records_;
+  // The totals of section sizes, levels, runs and level counts.
+  std::array<size_t, 4> element_counts_{};
+};
+
+}  // namespace columnar
+}  // namespace wintrail

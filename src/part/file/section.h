@@ -1,0 +1,54 @@
+// A part file is a sequence of sections. Each is a payload and then its 8-byte checksum.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "common/checksum.h"
+#include "io/file_system.h"
+#include "part/codec/byte_stream.h"
+
+namespace wintrail::columnar {
+
+struct FileRange {
+  uint64_t offset = 0;
+  uint64_t byte_count = 0;
+};
+
+// Throws Failure(kCorrupt) unless `range` lies inside `file`.
+void check_range(const ReadableFile& file, FileRange range);
+
+// Returns a reader of the payload. Throws Failure(kCorrupt) if the checksum disagrees.
+ByteReader verify_section(std::string_view section);
+
+// Reads a section into `buffer` and verifies it.
+ByteReader read_section(const ReadableFile& file, FileRange range, ByteBuffer& buffer);
+
+class SectionWriter {
+ public:
+  // Without `output`, the whole file stays in the buffer.
+  explicit SectionWriter(WritableFile* output);
+
+  // The payload of the current section is appended to this.
+  ByteBuffer& get_buffer() { return buffer_; }
+  // Where the current section starts in the file.
+  uint64_t get_offset() const { return flushed_byte_count_ + section_start_; }
+
+  FileRange end_section();
+  // Appends bytes that need no further checksum. The current section must be empty.
+  void append_verbatim(std::string_view bytes);
+  // Returns the checksum of the whole file.
+  uint64_t finish();
+
+ private:
+  void flush_buffer(size_t min_byte_count);
+
+  WritableFile* output_;
+  std::optional<StreamingChecksum> checksum_;
+  ByteBuffer buffer_;
+  size_t section_start_ = 0;
+  uint64_t flushed_byte_count_ = 0;
+};
+
+}  // namespace wintrail::columnar

@@ -1,0 +1,135 @@
+#include "part/codec/integer_codec.h"
+#include "part/granule/field_columns.h"
+#include "part/granule/id_hash.h"
+
+namespace wintrail::columnar {
+namespace {
+
+// A page takes no column after its value bytes and occurrences reach this.
+constexpr size_t kFullPageSize = 48 << 10;
+
+// Occurrences and entries, grouped by key and otherwise in order.
+struct Columns {
+  Columns(size_t key_count, const StringDictionary& dictionary, std::span<const uint32_t> row_entries)
+      : entry_offsets(key_count + 1, 0),
+        occurrence_offsets(key_count + 1, 0),
+        byte_counts(key_count, 0),
+        entries(dictionary.size()),
+        value_indexes(row_entries.size()) {
+    const std::span<const uint32_t> keys = dictionary.get_tags();
+    const Buffer<uint32_t> entry_value_indexes(keys.size());
+    for (size_t entry = 0; entry < keys.size(); ++entry) {
+      entry_value_indexes[entry] = entry_offsets[keys[entry]]++;
+      byte_counts[keys[entry]] += dictionary.get_strings()[entry].size();
+    }
+    convert_counts_to_offsets(entry_offsets);
+    for (size_t entry = 0; entry < keys.size(); ++entry) {
+      entries[entry_offsets[keys[entry]] + entry_value_indexes[entry]] = entry;
+    }
+    // Shifted by one, so that scattering turns each column's start into its end.
+    const std::span<uint32_t> cursors = occurrence_offsets.get_span(1, key_count);
+    for (const uint32_t entry : row_entries) ++cursors[keys[entry]];
+    convert_counts_to_offsets(cursors);
+    for (const uint32_t entry : row_entries) value_indexes[cursors[keys[entry]]++] = entry_value_indexes[entry];
+  }
+
+  std::span<const uint32_t> get_entries(size_t key) const {
+    return entries.get_span(entry_offsets[key], entry_offsets[key + 1] - entry_offsets[key]);
+  }
+  std::span<const uint32_t> get_value_indexes(size_t key) const {
+    return value_indexes.get_span(occurrence_offsets[key], occurrence_offsets[key + 1] - occurrence_offsets[key]);
+  }
+
+  Buffer<uint32_t> entry_offsets;
+  Buffer<uint32_t> occurrence_offsets;
+  Buffer<uint32_t> byte_counts;
+  Buffer<uint32_t> entries;
+  Buffer<uint32_t> value_indexes;
+};
+
+// Returns the number of keys in each page.
+Buffer<uint32_t> divide_into_pages(const Columns& columns) {
+  Buffer<uint32_t> key_counts;
+  size_t page_size = kFullPageSize;
+  for (size_t key = 0; key < columns.byte_counts.size(); ++key) {
+    const size_t column_size = columns.byte_counts[key] + columns.get_value_indexes(key).size();
+    if (page_size >= kFullPageSize || column_size >= kFullPageSize) {
+      key_counts.push_back(0);
+      page_size = 0;
+    }
+    ++key_counts.back();
+    page_size += column_size;
+  }
+  return key_counts;
+}
+
+void write_page(ByteBuffer& output, const Columns& columns, const StringList& values, size_t first_key,
+                size_t key_count, Compression compression) {
+  StringList text_values;
+  StringList hex_values;
+  StringList column_values;
+  Buffer<uint32_t> hex_flags;
+  for (size_t key = first_key; key < first_key + key_count; ++key) {
+    write_dictionary_indexes(output, columns.get_value_indexes(key), {});
+    column_values.clear();
+    column_values.bytes.reserve_tail(columns.byte_counts[key]);
+    for (const uint32_t entry : columns.get_entries(key)) column_values.push_back(values[entry]);
+    const bool is_hex = is_hex_text(column_values.bytes.get_view());
+    hex_flags.push_back(static_cast<uint32_t>(is_hex));
+    (is_hex ? hex_values : text_values).append(column_values, 0, column_values.size());
+  }
+  write_integers(output, hex_flags);
+  write_strings(output, text_values, compression);
+  write_hex_strings(output, hex_values, compression == Compression::kZstd ? compression : Compression::kNone);
+}
+
+WINTRAIL_MULTIVERSIONED void intern_shapes(std::span<const uint32_t> row_ends, const uint32_t* row_entries,
+                                           const uint32_t* entry_keys, StringDictionary& shapes, uint32_t* row_shapes) {
+  // All shapes are written before the first is hashed, which keeps loads from waiting for recent stores.
+  StringList all_shapes;
+  char* output = all_shapes.bytes.extend(5 * row_ends.back());
+  uint32_t* offsets = all_shapes.offsets.extend(row_ends.size());
+  for (size_t row = 0, field = 0; row < row_ends.size(); ++row) {
+    for (; field < row_ends[row]; ++field) output = store_varint(output, entry_keys[row_entries[field]]);
+    offsets[row] = output - all_shapes.bytes.data();
+  }
+  for (size_t row = 0; row < row_ends.size(); ++row) row_shapes[row] = shapes.intern(all_shapes[row]);
+}
+
+}  // namespace
+
+void FieldEncoder::write_shapes(ByteBuffer& output, Compression compression) const {
+  write_strings(output, keys_.get_strings(), compression);
+  write_integers(output, keys_.get_tags());
+  StringDictionary shapes;
+  const Buffer<uint32_t> row_shapes(row_ends_.size());
+  intern_shapes(row_ends_, row_entries_.data(), entries_.get_tags().data(), shapes, row_shapes.data());
+  write_strings(output, shapes.get_strings(), compression);
+  write_dictionary_indexes(output, row_shapes, {});
+}
+
+void FieldEncoder::write_sections(ByteBuffer& output, Compression compression,
+                                  const std::function<void()>& end_section) const {
+  const Columns columns(keys_.size(), entries_, row_entries_);
+  const Buffer<uint32_t> key_counts = divide_into_pages(columns);
+  write_shapes(output, compression);
+  write_integers(output, key_counts);
+  end_section();
+  size_t first_key = 0;
+  for (const uint32_t key_count : key_counts) {
+    write_page(output, columns, entries_.get_strings(), first_key, key_count, compression);
+    end_section();
+    first_key += key_count;
+  }
+}
+
+void FieldEncoder::collect_ids(Buffer<uint32_t>& hashes) const { collect_id_hashes(entries_.get_strings(), hashes); }
+
+void FieldEncoder::clear() {
+  keys_.clear();
+  entries_.clear();
+  row_entries_.clear();
+  row_ends_.clear();
+}
+
+}  // namespace wintrail::columnar

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "part/file/index_page.h"
+#include "part/granule/field_columns.h"
+#include "part/granule/message_column.h"
+
+namespace wintrail::columnar {
+
+// Reads, verifies and decodes each section of a granule on first use. Results are valid until the next open_granule.
+class GranuleDecoder {
+ public:
+  // Both arguments must outlive the calls that follow.
+  void open_granule(const ReadableFile& file, const Granule& granule);
+
+  // Reads and verifies every section at once, and returns the granule's bytes.
+  std::string_view read_all_sections();
+
+  std::span<const int64_t> read_timestamps();
+  std::span<const uint8_t> read_level_indexes();
+  std::span<const uint32_t> read_block_indexes();
+
+  // Each includes the steps before it.
+  const MessageDecoder& read_templates();
+  const MessageDecoder& read_template_indexes();
+  const MessageDecoder& read_messages();
+
+  const FieldDecoder& read_field_keys();
+  const FieldDecoder& read_field_page(size_t page_index);
+  const FieldDecoder& read_all_fields();
+
+ private:
+  struct Section {
+    uint64_t offset;  // In the granule.
+    bool is_loaded;
+    bool is_decoded;
+  };
+
+  void load_sections(size_t first_index, size_t end_index);
+  template <class Decode>
+  void decode_section(size_t index, Decode decode);
+
+  const ReadableFile* file_ = nullptr;
+  const Granule* granule_ = nullptr;
+  // The last element only marks the end.
+  Buffer<Section> sections_;
+  ByteBuffer bytes_;
+
+  Buffer<int64_t> timestamps_;
+  Buffer<uint8_t> level_indexes_;
+  Buffer<uint32_t> block_indexes_;
+  MessageDecoder messages_;
+  ByteReader template_index_input_;
+  bool has_template_indexes_ = false;
+  FieldDecoder fields_;
+  bool has_field_rows_ = false;
+};
+
+}  // namespace wintrail::columnar

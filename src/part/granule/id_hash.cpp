@@ -1,0 +1,74 @@
+#include "part/granule/id_hash.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "part/id_token.h"
+
+namespace wintrail {
+namespace columnar {
+namespace {
+
+static_assert(kMinIdTokenLength == 8, "find_id_ranges looks at 8 bytes");
+
+// `text` must be padded.
+template <class Visit>
+[[gnu::always_inline]] inline void visit_id_tokens(std::string_view text, Visit visit) {
+  // Windows overlap, so that each range of 8 bytes lies inside one.
+  constexpr size_t kStride = TextWindow::kSize - kMinIdTokenLength + 1;
+  for (size_t offset = 0; offset + kMinIdTokenLength <= text.size();) {
+    const TextWindow window(&text[offset]);
+    const uint64_t word_bytes = window.match_word_bytes() & make_low_mask(text.size() - offset);
+    const uint64_t ranges = find_id_ranges(word_bytes, window.match_digits());
+    if (ranges == 0) {
+      offset += kStride;
+      continue;
+    }
+    const size_t range_start = std::countr_zero(ranges);
+    const uint64_t earlier_separators = ~word_bytes & make_low_mask(range_start);
+    size_t start = offset + std::bit_width(earlier_separators);
+    if (earlier_separators == 0) {
+      while (start > 0 && (TextWindow(&text[start - 1]).match_word_bytes() & 1) != 0) --start;
+    }
+    size_t end = offset + range_start + std::countr_one(word_bytes >> range_start);
+    if (end == offset + TextWindow::kSize)
+      end += count_leading_matches<&TextWindow::match_word_bytes>(text.substr(end));
+    visit(std::string_view(&text[start], end - start));
+    offset = end;
+  }
+}
+
+WINTRAIL_MULTIVERSIONED void hash_texts(const char* bytes, std::span<const uint32_t> offsets,
+                                        Buffer<uint32_t>& hashes) {
+  for (size_t index = 0; index + 1 < offsets.size(); ++index) {
+    visit_id_tokens({bytes + offsets[index], offsets[index + 1] - offsets[index]},
+                    [&](std::string_view token) { hashes.push_back(hash_id_token(token)); });
+  }
+}
+
+}  // namespace
+
+uint32_t hash_id_token(std::string_view token) { return XXH3_64bits(token.data(), token.size()) >> (64 - kIdHashBits); }
+
+void collect_id_hashes(std::string_view text, Buffer<uint32_t>& hashes) {
+  const uint32_t offsets[] = {0, static_cast<uint32_t>(text.size())};
+  hash_texts(text.data(), offsets, hashes);
+}
+
+void collect_id_hashes(const StringList& texts, Buffer<uint32_t>& hashes) {
+  hash_texts(texts.bytes.data(), texts.offsets, hashes);
+}
+
+}  // namespace columnar
+
+std::vector<std::string_view> find_id_tokens(std::string_view text) {
+  columnar::ByteBuffer padded;
+  padded.append(text);
+  std::vector<std::string_view> tokens;
+  columnar::visit_id_tokens(padded.get_view(), [&](std::string_view token) {
+    tokens.push_back(text.substr(token.data() - padded.data(), token.size()));
+  });
+  return tokens;
+}
+
+}  // namespace wintrail

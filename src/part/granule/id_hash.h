@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "part/codec/string_list.h"
+
+namespace wintrail::columnar {
+
+inline constexpr unsigned kIdHashBits = 24;
+
+// Part of the format.
+uint32_t hash_id_token(std::string_view token);
+
+// Appends the hash of each id token of padded `text`.
+void collect_id_hashes(std::string_view text, Buffer<uint32_t>& hashes);
+void collect_id_hashes(const StringList& texts, Buffer<uint32_t>& hashes);
+
+// Bit i of the result is set if bytes i to i + 7 are word bytes and include a digit. Every id token has such a range.
+inline uint64_t find_id_ranges(uint64_t word_bytes, uint64_t digits) {
+  return find_runs_of_eight(word_bytes) & ~find_runs_of_eight(~digits);
+}
+
+}  // namespace wintrail::columnar

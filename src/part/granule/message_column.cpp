@@ -1,0 +1,128 @@
+#include "part/granule/message_column.h"
+
+#include "part/codec/integer_codec.h"
+#include "part/granule/id_hash.h"
+#include "part/granule/number_columns.h"
+
+namespace wintrail::columnar {
+namespace {
+
+// Calls visit(index) for each template whose text contains non-empty `substring`.
+template <class Visit>
+void visit_templates_containing(const StringList& templates, std::string_view substring, Visit visit) {
+  const uint32_t* next_offset = templates.offsets.begin();
+  for (size_t offset = 0;
+       (offset = find_substring(templates.bytes.get_view(), substring, offset)) != std::string_view::npos;
+       offset = *next_offset) {
+    while (*next_offset <= offset) ++next_offset;
+    if (offset + substring.size() + MessageTemplate::kTrailerBytes <= *next_offset) {
+      visit(next_offset - templates.offsets.begin() - 1);
+    }
+  }
+}
+
+}  // namespace
+
+void MessageDecoder::read_templates(ByteReader& input, size_t row_count) {
+  read_strings(input, row_count, templates);
+  for (size_t index = 0; index < templates.size(); ++index) {
+    check_format(templates[index].size() >= MessageTemplate::kTrailerBytes, "a template lacks its trailer");
+  }
+}
+
+void MessageDecoder::read_template_indexes(ByteReader& input, size_t row_count, std::span<const uint32_t> run_sizes) {
+  template_indexes.resize(row_count);
+  check_format(read_dictionary_indexes(input, template_indexes, run_sizes) == templates.size(),
+               "template indexes disagree with their dictionary");
+}
+
+void MessageDecoder::read_variables(ByteReader input) {
+  const size_t row_count = template_indexes.size();
+  number_offsets.resize(row_count + 1);
+  hex_offsets.resize(row_count + 1);
+  uint32_t number_count = 0;
+  uint32_t hex_count = 0;
+  for (size_t row = 0; row < row_count; ++row) {
+    const MessageTemplate message_template(templates[template_indexes[row]]);
+    number_offsets[row] = std::exchange(number_count, number_count + message_template.get_number_count());
+    hex_offsets[row] = std::exchange(hex_count, hex_count + message_template.get_hex_count());
+  }
+  number_offsets.back() = number_count;
+  hex_offsets.back() = hex_count;
+  read_hex_strings(input, hex_count, hex_values);
+  check_format(hex_values.size() == hex_count, "hex values disagree with their templates");
+  numbers.resize(number_count);
+  read_numbers(input, templates, template_indexes, numbers);
+}
+
+void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes,
+                                     Compression compression) const {
+  write_strings(output, templates_.get_strings(), compression);
+  write_dictionary_indexes(output, template_indexes_, run_sizes);
+}
+
+void MessageEncoder::write_variables(ByteBuffer& output, Compression compression) const {
+  write_hex_strings(output, hex_values_, compression);
+  write_numbers(output, templates_.get_strings(), template_indexes_, numbers_, compression == Compression::kZstd);
+}
+
+void MessageEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
+  collect_id_hashes(hex_values_, hashes);
+  const StringList& templates = templates_.get_strings();
+  bool needs_rendering = false;
+  for (size_t index = 0; index < templates.size(); ++index) {
+    const MessageTemplate message_template(templates[index]);
+    if (!message_template.has_text_ids()) continue;
+    needs_rendering |= message_template.has_variables();
+    if (!message_template.has_variables()) collect_id_hashes(message_template.get_text(), hashes);
+  }
+  if (!needs_rendering) return;
+  ByteBuffer message;
+  const uint32_t* numbers = numbers_.data();
+  size_t hex_index = 0;
+  for (const uint32_t index : template_indexes_) {
+    const MessageTemplate message_template(templates[index]);
+    if (message_template.has_text_ids() && message_template.has_variables()) {
+      render_message(message_template, numbers, hex_values_, hex_index, message);
+      collect_id_hashes(message.get_view(), hashes);
+    }
+    numbers += message_template.get_number_count();
+    hex_index += message_template.get_hex_count();
+  }
+}
+
+void MessageEncoder::clear() {
+  templates_.clear();
+  template_indexes_.clear();
+  numbers_.clear();
+  hex_values_.clear();
+}
+
+Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring) {
+  // Invalid UTF-8 can equal a placeholder, so finding it in a template proves nothing.
+  const bool has_placeholder = std::ranges::any_of(
+      substring, [](uint8_t byte) { return byte == kNumberPlaceholder || byte == kHexPlaceholder; });
+  const SubstringRequirements requirements = analyze_substring(substring);
+  Buffer<TemplateMatch> matches(templates.size(), TemplateMatch::kNever);
+  const auto classify_candidate = [&](size_t index) {
+    const MessageTemplate message_template(templates[index]);
+    const auto contains = [&](std::string_view text) {
+      return find_substring(message_template.get_text(), text, 0) != std::string_view::npos;
+    };
+    if (!has_placeholder && (requirements.literal.size() == substring.size() || contains(substring))) {
+      matches[index] = TemplateMatch::kAlways;
+    } else if ((has_placeholder || message_template.has_variables()) &&
+               (requirements.hex_run.empty() || message_template.get_hex_count() > 0 ||
+                contains(requirements.hex_run))) {
+      matches[index] = TemplateMatch::kDependsOnVariables;
+    }
+  };
+  if (requirements.literal.empty()) {
+    for (size_t index = 0; index < templates.size(); ++index) classify_candidate(index);
+  } else {
+    visit_templates_containing(templates, requirements.literal, classify_candidate);
+  }
+  return matches;
+}
+
+}  // namespace wintrail::columnar

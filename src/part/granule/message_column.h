@@ -1,0 +1,82 @@
+// The messages of a granule. They take two sections: the template dictionary with each row's index into it, which
+// decides most substring searches alone, and the variables.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "part/codec/text_codec.h"
+#include "part/granule/message_template.h"
+
+namespace wintrail::columnar {
+
+inline constexpr uint32_t kUnmappedIndex = UINT32_MAX;
+
+struct MessageDecoder {
+  // The three steps of decoding, in order. The first two read the template section.
+  void read_templates(ByteReader& input, size_t row_count);
+  void read_template_indexes(ByteReader& input, size_t row_count, std::span<const uint32_t> run_sizes);
+  void read_variables(ByteReader input);
+
+  void render_row(uint32_t row, ByteBuffer& message) const {
+    render_message(MessageTemplate(templates[template_indexes[row]]), numbers.data() + number_offsets[row], hex_values,
+                   hex_offsets[row], message);
+  }
+
+  StringList templates;
+  Buffer<uint32_t> template_indexes;
+  // Each row's first variable, and then the totals.
+  Buffer<uint32_t> number_offsets;
+  Buffer<uint32_t> hex_offsets;
+  Buffer<uint32_t> numbers;
+  StringList hex_values;
+};
+
+class MessageEncoder {
+ public:
+  // `message` must be padded.
+  [[gnu::always_inline]] void add_message(std::string_view message) {
+    split_message(message, entry_, numbers_, hex_values_);
+    template_indexes_.push_back(templates_.intern(entry_.get_view()));
+  }
+
+  // Adds a row of another granule without rendering it. `template_map` caches the index here of each template of
+  // `source`; it holds kUnmappedIndex at first.
+  [[gnu::always_inline]] void copy_row(const MessageDecoder& source, uint32_t row, uint32_t* template_map) {
+    const uint32_t source_index = source.template_indexes[row];
+    if (template_map[source_index] == kUnmappedIndex) {
+      template_map[source_index] = templates_.intern(source.templates[source_index]);
+    }
+    template_indexes_.push_back(template_map[source_index]);
+    const size_t number_count = source.number_offsets[row + 1] - source.number_offsets[row];
+    copy_padded(numbers_.extend(number_count), &source.numbers[source.number_offsets[row]],
+                number_count * sizeof(uint32_t));
+    hex_values_.append(source.hex_values, source.hex_offsets[row],
+                       source.hex_offsets[row + 1] - source.hex_offsets[row]);
+  }
+
+  size_t get_weight() const {
+    return templates_.get_strings().bytes.size() + hex_values_.bytes.size() +
+           (sizeof(uint32_t) * (numbers_.size() + hex_values_.size()));
+  }
+
+  void write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes, Compression compression) const;
+  void write_variables(ByteBuffer& output, Compression compression) const;
+  void collect_ids(Buffer<uint32_t>& hashes) const;
+  void clear();
+
+ private:
+  StringDictionary templates_;
+  Buffer<uint32_t> template_indexes_;
+  Buffer<uint32_t> numbers_;
+  StringList hex_values_;
+  ByteBuffer entry_;
+};
+
+enum class TemplateMatch : uint8_t { kNever, kAlways, kDependsOnVariables };
+
+// Returns, for each template, whether its messages contain non-empty `substring`.
+Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring);
+
+}  // namespace wintrail::columnar

@@ -1,0 +1,263 @@
+#include "part/granule/message_template.h"
+
+#include <array>
+#include <bit>
+
+#include "part/granule/id_hash.h"
+
+namespace wintrail::columnar {
+namespace {
+
+constexpr size_t kMaxNumberDigits = 8;
+constexpr uint64_t kEachByte = 0x0101010101010101;
+
+// Each digit counts one more than its value, so "0" is 1, "00" is 11, and no two digit strings are equal.
+uint32_t parse_number(const char* digits, size_t digit_count) {
+  uint64_t value = ((load_unaligned<uint64_t>(digits) & (15 * kEachByte)) + kEachByte) << (64 - (8 * digit_count));
+  value = ((value * ((10 << 8) + 1)) >> 8) & 0x00ff00ff00ff00ff;
+  value = ((value * ((100 << 16) + 1)) >> 16) & 0x0000ffff0000ffff;
+  return (value * ((uint64_t{10000} << 32) + 1)) >> 32;
+}
+
+// Writes 8 bytes, and returns the end of the digits.
+char* format_number(uint32_t number, char* destination) {
+  static constexpr std::array<uint32_t, kMaxNumberDigits> kMinNumbers = {1,     11,     111,     1111,
+                                                                         11111, 111111, 1111111, 11111111};
+  size_t last_digit = 0;
+  for (size_t index = 1; index < kMaxNumberDigits; ++index)
+    last_digit += static_cast<size_t>(number >= kMinNumbers[index]);
+  const uint64_t value = number - kMinNumbers[last_digit];
+  const uint64_t quads = (value / 10000) | ((value % 10000) << 32);
+  const uint64_t high_pairs = ((quads * 10486) >> 20) & 0x0000007f0000007f;
+  const uint64_t pairs = high_pairs | ((quads - (100 * high_pairs)) << 16);
+  const uint64_t tens = ((pairs * 103) >> 10) & 0x000f000f000f000f;
+  const uint64_t digits = tens | ((pairs - (10 * tens)) << 8);
+  store_unaligned(destination, (digits + ('0' * kEachByte)) >> (56 - (8 * last_digit)));
+  return destination + last_digit + 1;
+}
+
+uint64_t match_placeholders(const TextWindow& window) {
+  return window.match_range(kHexPlaceholder, kNumberPlaceholder);
+}
+
+class MessageSplitter {
+ public:
+  MessageSplitter(std::string_view message, char* output, uint32_t* numbers, StringList& hex_values)
+      : input_(message.data()),
+        end_(message.data() + message.size()),
+        output_(output),
+        first_number_(numbers),
+        next_number_(numbers),
+        hex_values_(hex_values) {}
+
+  // Returns the end of the template.
+  [[gnu::always_inline]] char* split() {
+    while (input_ != end_ && split_window()) {
+    }
+    if (input_ != end_) {
+      has_text_ids_ = true;
+      copy_literal(end_ - input_);
+    }
+    *output_++ = static_cast<char>(get_number_count());
+    *output_++ = static_cast<char>(hex_count_ | (has_text_ids_ ? MessageTemplate::kTextIdsFlag : 0));
+    return output_;
+  }
+
+  size_t get_number_count() const { return next_number_ - first_number_; }
+
+ private:
+  // One window adds at most this many variables.
+  static constexpr size_t kMaxWindowNumbers = TextWindow::kSize;
+  static constexpr size_t kMaxWindowHexValues = 5;
+
+  std::string_view get_remaining_text() const { return {input_, end_}; }
+
+  // Consumes the text up to the window's last word boundary, or through its first long hex run. Returns false if the
+  // rest of the message must stay literal.
+  [[gnu::always_inline]] bool split_window() {
+    const size_t remaining = end_ - input_;
+    const TextWindow window(input_);
+    const uint64_t valid_bytes = make_low_mask(remaining);
+    if ((match_placeholders(window) & valid_bytes) != 0 ||
+        get_number_count() + kMaxWindowNumbers > MessageTemplate::kMaxNumberCount ||
+        hex_count_ + kMaxWindowHexValues > MessageTemplate::kMaxHexCount) [[unlikely]] {
+      return false;
+    }
+    const uint64_t word_bytes = window.match_word_bytes() & valid_bytes;
+    const uint64_t digits = window.match_digits();
+    const uint64_t hex_digits = window.match_hex_digits() & valid_bytes;
+    const uint64_t hex_runs = find_runs_of_eight(hex_digits);
+    size_t length = remaining < TextWindow::kSize ? remaining : TextWindow::kSize - std::countl_one(word_bytes);
+    if (hex_runs != 0) {
+      length = std::countr_zero(hex_runs);
+    } else if (length == 0) [[unlikely]] {
+      // Inside a long word. The next window must start at the start of a hex run.
+      has_text_ids_ = true;
+      copy_literal(TextWindow::kSize - std::countl_one(hex_digits));
+      return true;
+    }
+    const uint64_t consumed_bytes = make_low_mask(length);
+    has_text_ids_ |= (find_id_ranges(word_bytes, digits) & consumed_bytes) != 0;
+    split_numbers(digits & consumed_bytes, word_bytes, length);
+    if (hex_runs != 0) {
+      has_text_ids_ |= (((word_bytes << 1) >> length) & 1) != 0;
+      split_hex_run();
+    }
+    return true;
+  }
+
+  [[gnu::always_inline]] void split_numbers(uint64_t digits, uint64_t word_bytes, size_t length) {
+    // One or two digits after a letter, as in "v2" or "x86", are usually constant.
+    const uint64_t suffixes = digits & ((word_bytes & ~digits) << 1) & ~((digits >> 1) & (digits >> 2));
+    digits &= ~(suffixes | (suffixes << 1));
+    uint64_t starts = digits & ~(digits << 1);
+    uint64_t ends = ~digits & (digits << 1);
+    size_t literal_start = 0;
+    for (; starts != 0; starts &= starts - 1, ends &= ends - 1) {
+      const size_t start = std::countr_zero(starts);
+      const size_t end = std::countr_zero(ends);
+      std::memcpy(output_, input_ + literal_start, TextWindow::kSize);
+      output_ += start - literal_start;
+      add_number(input_ + start, end - start);
+      literal_start = end;
+    }
+    std::memcpy(output_, input_ + literal_start, TextWindow::kSize);
+    output_ += length - literal_start;
+    input_ += length;
+  }
+
+  [[gnu::always_inline]] void split_hex_run() {
+    const size_t length = count_leading_matches<&TextWindow::match_hex_digits>(get_remaining_text());
+    if (length == kMinHexValueLength && is_at_uuid()) {
+      add_hex_value(length);
+      for (const size_t group_length : {4, 4, 4, 12}) {
+        *output_++ = *input_++;
+        add_hex_value(group_length);
+      }
+    } else if (length > kMaxNumberDigits * 4 ||
+               count_leading_matches<&TextWindow::match_digits>({input_, length}) < length) {
+      add_hex_value(length);
+    } else {
+      has_text_ids_ = true;
+      size_t chunk_length = ((length - 1) % kMaxNumberDigits) + 1;
+      for (const char* run_end = input_ + length; input_ != run_end; chunk_length = kMaxNumberDigits) {
+        add_number(input_, chunk_length);
+        input_ += chunk_length;
+      }
+    }
+    has_text_ids_ |= input_ != end_ && (TextWindow(input_).match_word_bytes() & 1) != 0;
+  }
+
+  [[gnu::always_inline]] bool is_at_uuid() const {
+    constexpr uint64_t kHyphens = (1 << 8) | (1 << 13) | (1 << 18) | (1 << 23);
+    const TextWindow window(input_);
+    const uint64_t hex_digits = window.match_hex_digits() & make_low_mask(end_ - input_);
+    return (hex_digits & make_low_mask(37)) == (make_low_mask(36) & ~kHyphens) &&
+           (window.match_byte('-') & kHyphens) == kHyphens;
+  }
+
+  void copy_literal(size_t length) {
+    copy_padded(output_, input_, length);
+    output_ += length;
+    input_ += length;
+  }
+
+  void add_number(const char* digits, size_t digit_count) {
+    *output_++ = static_cast<char>(kNumberPlaceholder);
+    *next_number_++ = parse_number(digits, digit_count);
+  }
+
+  [[gnu::always_inline]] void add_hex_value(size_t length) {
+    *output_++ = static_cast<char>(kHexPlaceholder);
+    hex_values_.push_back({input_, length});
+    input_ += length;
+    ++hex_count_;
+  }
+
+  const char* input_;
+  const char* end_;
+  char* output_;
+  uint32_t* first_number_;
+  uint32_t* next_number_;
+  StringList& hex_values_;
+  uint32_t hex_count_ = 0;
+  bool has_text_ids_ = false;
+};
+
+WINTRAIL_MULTIVERSIONED void run_splitter(std::string_view message, ByteBuffer& entry, Buffer<uint32_t>& numbers,
+                                          StringList& hex_values) {
+  entry.resize(message.size() + MessageTemplate::kTrailerBytes);
+  MessageSplitter splitter(message, entry.data(), numbers.reserve_tail(MessageTemplate::kMaxNumberCount), hex_values);
+  entry.set_end(splitter.split());
+  numbers.set_end(numbers.end() + splitter.get_number_count());
+}
+
+WINTRAIL_MULTIVERSIONED char* substitute_variables(std::string_view text, std::span<const uint32_t> numbers,
+                                                   const StringList& hex_values, size_t hex_index, size_t hex_end,
+                                                   char* output) {
+  size_t literal_start = 0;
+  for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
+    uint64_t placeholders = match_placeholders(TextWindow(&text[offset])) & make_low_mask(text.size() - offset);
+    for (; placeholders != 0; placeholders &= placeholders - 1) {
+      const size_t position = offset + std::countr_zero(placeholders);
+      const bool is_number = static_cast<uint8_t>(text[position]) == kNumberPlaceholder;
+      if (is_number ? numbers.empty() : hex_index == hex_end) continue;
+      copy_padded(output, &text[literal_start], position - literal_start);
+      output += position - literal_start;
+      literal_start = position + 1;
+      if (is_number) {
+        output = format_number(numbers.front(), output);
+        numbers = numbers.subspan(1);
+      } else {
+        const std::string_view value = hex_values[hex_index++];
+        copy_padded(output, value.data(), value.size());
+        output += value.size();
+      }
+    }
+  }
+  copy_padded(output, text.data() + literal_start, text.size() - literal_start);
+  return output + text.size() - literal_start;
+}
+
+bool is_digit(char byte) { return byte >= '0' && byte <= '9'; }
+bool is_hex_digit(char byte) { return is_digit(byte) || (byte >= 'a' && byte <= 'f'); }
+
+}  // namespace
+
+void split_message(std::string_view message, ByteBuffer& entry, Buffer<uint32_t>& numbers, StringList& hex_values) {
+  run_splitter(message, entry, numbers, hex_values);
+}
+
+void render_message(MessageTemplate message_template, const uint32_t* numbers, const StringList& hex_values,
+                    size_t first_hex_index, ByteBuffer& message) {
+  const size_t hex_end = first_hex_index + message_template.get_hex_count();
+  message.resize(message_template.get_text().size() + (kMaxNumberDigits * message_template.get_number_count()) +
+                 (hex_values.offsets[hex_end] - hex_values.offsets[first_hex_index]));
+  message.set_end(substitute_variables(message_template.get_text(), {numbers, message_template.get_number_count()},
+                                       hex_values, first_hex_index, hex_end, message.data()));
+}
+
+SubstringRequirements analyze_substring(std::string_view substring) {
+  SubstringRequirements requirements;
+  size_t literal_start = 0;
+  const auto end_literal = [&](size_t end, size_t next_start) {
+    if (end - literal_start > requirements.literal.size()) {
+      requirements.literal = substring.substr(literal_start, end - literal_start);
+    }
+    literal_start = next_start;
+  };
+  for (size_t start = 0, end = 0; start < substring.size(); start = std::max(end, start + 1)) {
+    end = std::find_if_not(substring.begin() + start, substring.end(), is_hex_digit) - substring.begin();
+    const std::string_view run = substring.substr(start, end - start);
+    if (run.empty()) continue;
+    if (start == 0 || end == substring.size() || run.size() >= kMinUuidGroupLength ||
+        std::ranges::any_of(run, is_digit)) {
+      end_literal(start, end);
+    }
+    if (run.size() >= kMinHexValueLength && !std::ranges::all_of(run, is_digit)) requirements.hex_run = run;
+  }
+  end_literal(substring.size(), substring.size());
+  return requirements;
+}
+
+}  // namespace wintrail::columnar

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <mutex>
+
+#include "part/reader.h"
+
+namespace wintrail {
+
+// Evicted values stay alive for the queries that hold them.
+struct PartCache::State {
+  // The second member is the index of an index page, or kFooterSlot.
+  using Key = std::pair<PartId, uint32_t>;
+  static constexpr uint32_t kFooterSlot = UINT32_MAX;
+
+  // Returns null if absent.
+  std::shared_ptr<const void> find_value(Key key);
+  void insert_value(Key key, std::shared_ptr<const void> value, size_t byte_count);
+
+  struct Entry {
+    Key key;
+    std::shared_ptr<const void> value;
+    size_t byte_count = 0;
+  };
+
+  uint64_t capacity_bytes = 0;
+  std::mutex mutex;
+  uint64_t used_bytes = 0;
+  // Most recently used first.
+  std::list<Entry> entries;
+  absl::flat_hash_map<Key, std::list<Entry>::iterator> entries_by_key;
+};
+
+}  // namespace wintrail

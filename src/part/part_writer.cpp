@@ -1,0 +1,71 @@
+#include "part/part_writer.h"
+
+namespace wintrail::columnar {
+
+bool is_copyable(size_t run_count, size_t row_count, size_t weight) {
+  return run_count == 1 && (row_count >= kMaxGranuleRows * 3 / 4 || weight >= kFullGranuleWeight / 2);
+}
+
+PartWriter::PartWriter(WritableFile* output, const Options& options)
+    : options_(options),
+      output_(output),
+      index_(output_, options.compression),
+      id_index_(output_),
+      batch_keys_(output_) {}
+
+void PartWriter::begin_service(std::string_view service) {
+  if (encoder_.get_row_count() >= options_.min_granule_rows || encoder_.get_weight() >= options_.min_granule_weight) {
+    end_granule();
+  }
+  service_ = service;
+  is_run_open_ = false;
+}
+
+void PartWriter::end_granule() {
+  if (encoder_.get_row_count() == 0) return;
+  const bool is_final = is_copyable(encoder_.get_run_count(), encoder_.get_row_count(), encoder_.get_weight());
+  const Granule& granule = encoder_.write_granule(output_, is_final ? Compression::kZstd : options_.compression);
+  const uint32_t granule_index = record_granule(granule, *granule.location);
+  id_hashes_.clear();
+  encoder_.collect_ids(id_hashes_);
+  id_index_.add_granule(granule_index, id_hashes_);
+  encoder_.clear();
+  is_run_open_ = false;
+}
+
+uint32_t PartWriter::copy_granule(const Granule& granule, std::string_view bytes, uint32_t block_index_offset) {
+  end_granule();
+  GranuleLocation location = *granule.location;
+  location.offset = output_.get_offset();
+  location.base_block_index += block_index_offset;
+  output_.append_verbatim(bytes);
+  return record_granule(granule, location);
+}
+
+uint32_t PartWriter::record_granule(const Granule& granule, const GranuleLocation& location) {
+  if (summary_.row_count == 0) summary_.min_timestamp_ns = summary_.max_timestamp_ns = granule.min_timestamp_ns;
+  summary_.min_timestamp_ns = std::min(summary_.min_timestamp_ns, granule.min_timestamp_ns);
+  summary_.max_timestamp_ns = std::max(summary_.max_timestamp_ns, granule.max_timestamp_ns);
+  summary_.row_count += granule.row_count;
+  return index_.add_granule(granule, location);
+}
+
+BatchKeyWriter& PartWriter::begin_batch_keys() {
+  end_granule();
+  footer_.index_pages = index_.finish();
+  footer_.id_segments = id_index_.finish();
+  return batch_keys_;
+}
+
+PartSummary PartWriter::finish(uint32_t block_count, int64_t last_insert_time_ns) {
+  footer_.block_count = block_count;
+  footer_.last_insert_time_ns = last_insert_time_ns;
+  footer_.granule_count = get_granule_count();
+  footer_.key_pages = batch_keys_.finish();
+  write_footer(output_, footer_);
+  summary_.byte_count = output_.get_offset();
+  summary_.checksum = output_.finish();
+  return summary_;
+}
+
+}  // namespace wintrail::columnar

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "part/file/batch_keys.h"
+#include "part/file/id_index.h"
+#include "part/file/index_page.h"
+#include "part/granule/granule_encoder.h"
+#include "part/part.h"
+
+namespace wintrail::columnar {
+
+// Whether a merge may copy a granule instead of repacking its rows. Such a granule is worth compressing well.
+bool is_copyable(size_t run_count, size_t row_count, size_t weight);
+
+// Cuts sorted rows into granules and writes a part: first rows and copied granules, then copied id segments, then
+// batch keys.
+class PartWriter {
+ public:
+  struct Options {
+    // For index pages, and granules that are not copyable.
+    Compression compression;
+    // A granule ends at the first change of service after it reaches either of these.
+    size_t min_granule_rows;
+    size_t min_granule_weight;
+  };
+
+  // Without `output`, get_bytes returns the file after finish.
+  PartWriter(WritableFile* output, const Options& options);
+
+  // The following rows belong to `service`, which must be padded and stay valid.
+  void begin_service(std::string_view service);
+  // Returns the encoder to which exactly one row must now be added.
+  GranuleEncoder& begin_row() {
+    if (encoder_.is_full()) end_granule();
+    if (!is_run_open_) encoder_.begin_run(service_);
+    is_run_open_ = true;
+    return encoder_;
+  }
+  // Indexes that the encoder returned are valid for as long as this is unchanged.
+  uint32_t get_granule_count() const { return index_.get_granule_count(); }
+  void end_granule();
+
+  // Appends the verified `bytes` of another part's granule, and returns its index.
+  uint32_t copy_granule(const Granule& granule, std::string_view bytes, uint32_t block_index_offset);
+
+  IdIndexWriter& get_id_index() { return id_index_; }
+  // Ends the rows and the id index.
+  BatchKeyWriter& begin_batch_keys();
+
+  PartSummary finish(uint32_t block_count, int64_t last_insert_time_ns);
+  std::string_view get_bytes() { return output_.get_buffer().get_view(); }
+
+ private:
+  uint32_t record_granule(const Granule& granule, const GranuleLocation& location);
+
+  Options options_;
+  SectionWriter output_;
+  IndexWriter index_;
+  IdIndexWriter id_index_;
+  BatchKeyWriter batch_keys_;
+  Footer footer_;
+  PartSummary summary_;
+  GranuleEncoder encoder_;
+  Buffer<uint32_t> id_hashes_;
+  std::string_view service_;
+  bool is_run_open_ = false;
+};
+
+}  // namespace wintrail::columnar

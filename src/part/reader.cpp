@@ -1,0 +1,199 @@
+#include "part/reader.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/result.h"
+#include "part/file/id_index.h"
+#include "part/granule/granule_decoder.h"
+#include "part/granule/limits.h"
+#include "part/part_cache.h"
+
+namespace wintrail {
+
+using namespace columnar;
+
+namespace {
+
+class LazyFile final : public ReadableFile {
+ public:
+  explicit LazyFile(PartReader::FileOpener open_file) : open_file_(std::move(open_file)) {}
+
+  uint64_t get_size() const override { return get_file().get_size(); }
+  void read_bytes(uint64_t offset, std::span<char> buffer) const override { get_file().read_bytes(offset, buffer); }
+
+ private:
+  const ReadableFile& get_file() const {
+    const std::scoped_lock lock(mutex_);
+    if (file_ == nullptr) file_ = open_file_();
+    return *file_;
+  }
+
+  PartReader::FileOpener open_file_;
+  mutable std::mutex mutex_;
+  mutable std::unique_ptr<ReadableFile> file_;
+};
+
+bool overlaps_time_range(const auto& item, const GranuleFilter& filter) {
+  return item.min_timestamp_ns <= filter.max_timestamp_ns && item.max_timestamp_ns >= filter.min_timestamp_ns;
+}
+
+std::span<const IndexPageEntry> select_service_pages(std::span<const IndexPageEntry> pages,
+                                                     const GranuleFilter& filter) {
+  if (!filter.service) return pages;
+  const std::string_view prefix = filter.service->substr(0, IndexPageEntry::kServicePrefixBytes);
+  const auto first = std::ranges::partition_point(pages, [&](auto& page) { return page.last_service_prefix < prefix; });
+  return {first,
+          std::partition_point(first, pages.end(), [&](auto& page) { return page.first_service_prefix <= prefix; })};
+}
+
+// Returns the runs for a GranuleMatch; none if the granule does not pass `filter`.
+std::span<const ServiceRun> select_runs(const Granule& granule, const GranuleFilter& filter) {
+  if (!overlaps_time_range(granule, filter)) return {};
+  if (!filter.service) return granule.runs;
+  const auto run = std::ranges::lower_bound(granule.runs, *filter.service, {}, &ServiceRun::service);
+  if (run == granule.runs.end() || run->service != *filter.service || !overlaps_time_range(*run, filter)) return {};
+  return {run, 1};
+}
+
+}  // namespace
+
+struct PartReader::State {
+  State(PartCache::State& shared_cache, PartId part_id, FileOpener open_file)
+      : cache(shared_cache), id(part_id), file(std::move(open_file)) {}
+
+  std::shared_ptr<const Footer> load_footer() const {
+    const PartCache::State::Key key{id, PartCache::State::kFooterSlot};
+    if (auto cached = cache.find_value(key)) return std::static_pointer_cast<const Footer>(std::move(cached));
+    auto footer = std::make_shared<const Footer>(read_footer(file));
+    cache.insert_value(key, footer, estimate_memory_bytes(*footer));
+    return footer;
+  }
+
+  std::shared_ptr<const IndexPage> load_index_page(const Footer& footer, const IndexPageEntry& entry) const {
+    const PartCache::State::Key key{id, &entry - footer.index_pages.data()};
+    if (auto cached = cache.find_value(key)) return std::static_pointer_cast<const IndexPage>(std::move(cached));
+    auto page = std::make_shared<const IndexPage>(file, entry);
+    cache.insert_value(key, page, page->estimate_memory_bytes());
+    return page;
+  }
+
+  PartCache::State& cache;
+  PartId id;
+  LazyFile file;
+};
+
+PartReader::PartReader(PartCache& cache, PartId id, FileOpener open_file)
+    : state_(std::make_unique<State>(*cache.state_, id, std::move(open_file))) {}
+
+PartReader::PartReader(PartCache& cache, PartId id, FileSystem& file_system, std::string path)
+    : PartReader(cache, id, [&file_system, path = std::move(path)] { return file_system.open_file(path); }) {}
+
+PartReader::~PartReader() = default;
+
+std::vector<GranuleMatch> PartReader::find_granules(const GranuleFilter& filter) const {
+  const std::shared_ptr<const Footer> footer = state_->load_footer();
+  const std::span<const IndexPageEntry> entries = select_service_pages(footer->index_pages, filter);
+  std::vector<uint32_t> token_granules;
+  if (!filter.id_tokens.empty() && !entries.empty()) {
+    token_granules = find_token_granules(state_->file, footer->id_segments, filter.id_tokens);
+  }
+  const auto may_have_tokens = [&](uint32_t first_granule, uint32_t granule_count) {
+    const auto next = std::ranges::lower_bound(token_granules, first_granule);
+    return filter.id_tokens.empty() || (next != token_granules.end() && *next - first_granule < granule_count);
+  };
+  std::vector<GranuleMatch> matches;
+  for (const IndexPageEntry& entry : entries) {
+    if (!overlaps_time_range(entry, filter) || !may_have_tokens(entry.first_granule, entry.granule_count)) continue;
+    const std::shared_ptr<const IndexPage> page = state_->load_index_page(*footer, entry);
+    for (const Granule& granule : page->get_granules()) {
+      if (!may_have_tokens(granule.index, 1)) continue;
+      if (const auto runs = select_runs(granule, filter); !runs.empty()) matches.push_back({{page, &granule}, runs});
+    }
+  }
+  return matches;
+}
+
+struct GranuleReader::State {
+  std::shared_ptr<const Granule> granule;
+  GranuleDecoder decoder;
+  ByteBuffer message;
+  Buffer<Field> fields;
+  Buffer<uint32_t> rows;
+  // One for each call of read_field_column on this granule.
+  std::vector<Buffer<FieldOccurrence>> occurrences;
+  absl::flat_hash_map<uint32_t, FieldColumn> columns;
+};
+
+GranuleReader::GranuleReader() : state_(std::make_unique<State>()) {}
+GranuleReader::~GranuleReader() = default;
+
+void GranuleReader::open_granule(const PartReader& part, std::shared_ptr<const Granule> granule) {
+  // A reader that is reused must not keep the buffers of an exceptionally large row.
+  if (state_->granule != nullptr && state_->granule->location->weight > 4 * kFullGranuleWeight) *state_ = {};
+  state_->granule = std::move(granule);
+  state_->decoder.open_granule(part.state_->file, *state_->granule);
+  state_->occurrences.clear();
+  state_->columns.clear();
+}
+
+std::span<const int64_t> GranuleReader::read_timestamps() { return state_->decoder.read_timestamps(); }
+std::span<const uint8_t> GranuleReader::read_level_indexes() { return state_->decoder.read_level_indexes(); }
+std::span<const uint32_t> GranuleReader::read_block_indexes() { return state_->decoder.read_block_indexes(); }
+
+std::span<const uint32_t> GranuleReader::find_message_rows(std::string_view substring, uint32_t first_row,
+                                                           uint32_t end_row) {
+  WINTRAIL_CHECK(first_row <= end_row && end_row <= state_->granule->row_count, "rows {} to {} are out of range",
+                 first_row, end_row);
+  Buffer<uint32_t>& rows = state_->rows;
+  rows.resize(end_row - first_row);
+  if (substring.empty()) {
+    std::iota(rows.begin(), rows.end(), first_row);
+    return rows;
+  }
+  const Buffer<TemplateMatch> matches = match_templates(state_->decoder.read_templates().templates, substring);
+  if (std::ranges::count(matches, TemplateMatch::kNever) == std::ssize(matches)) return {};
+  const uint32_t* template_indexes = state_->decoder.read_template_indexes().template_indexes.data();
+  uint32_t* next = rows.data();
+  for (uint32_t row = first_row; row < end_row; ++row) {
+    *next = row;
+    next += static_cast<size_t>(matches[template_indexes[row]] != TemplateMatch::kNever);
+  }
+  rows.set_end(std::remove_if(rows.begin(), next, [&](uint32_t row) {
+    return matches[template_indexes[row]] == TemplateMatch::kDependsOnVariables &&
+           find_substring(read_message(row), substring, 0) == std::string_view::npos;
+  }));
+  return rows;
+}
+
+std::string_view GranuleReader::read_message(uint32_t row) {
+  WINTRAIL_CHECK(row < state_->granule->row_count, "row {} is out of range", row);
+  state_->decoder.read_messages().render_row(row, state_->message);
+  return state_->message.get_view();
+}
+
+std::span<const FieldKey> GranuleReader::read_field_keys() { return state_->decoder.read_field_keys().get_keys(); }
+
+FieldColumn GranuleReader::read_field_column(uint32_t key_index) {
+  WINTRAIL_CHECK(key_index < read_field_keys().size(), "key {} is out of range", key_index);
+  if (const auto found = state_->columns.find(key_index); found != state_->columns.end()) return found->second;
+  const FieldDecoder& fields =
+      state_->decoder.read_field_page(state_->decoder.read_field_keys().get_page_index(key_index));
+  return state_->columns[key_index] = fields.get_column(key_index, state_->occurrences.emplace_back());
+}
+
+Row GranuleReader::read_row(uint32_t row) {
+  const Granule& granule = *state_->granule;
+  const std::string_view message = read_message(row);
+  const FieldDecoder& decoder = state_->decoder.read_all_fields();
+  state_->fields.clear();
+  for (const uint32_t entry_index : decoder.get_row_entries(row)) {
+    const FieldDecoder::Entry& entry = decoder.get_entries()[entry_index];
+    const FieldKey& key = decoder.get_keys()[entry.key_index];
+    state_->fields.push_back({key.path, entry.get_value(), key.type});
+  }
+  const ServiceRun& run = std::ranges::upper_bound(granule.runs, row, {}, &ServiceRun::first_row)[-1];
+  return {read_timestamps()[row], run.service, granule.levels[read_level_indexes()[row]], message, state_->fields};
+}
+
+}  // namespace wintrail

@@ -1,0 +1,133 @@
+#include <gtest/gtest.h>
+
+#include <regex>
+
+#include "part/codec/integer_codec.h"
+#include "part/codec/radix_sort.h"
+#include "part/codec/text_codec.h"
+#include "part/granule/id_hash.h"
+#include "part/granule/message_template.h"
+#include "unit/part/random_rows.h"
+
+namespace wintrail::columnar {
+namespace {
+
+using part_model::draw_text;
+
+std::vector<uint32_t> draw_integers(SeededRandom& random) {
+  std::vector<uint32_t> values(random.draw_index(random.draw_element<size_t>({4, 70, 600, 9000})));
+  const uint64_t max_bits = random.draw_integer(0, 32);
+  const uint32_t base = random.draw_bool(0.5) ? 0 : random.draw_bits();
+  const double zero_probability = random.draw_element({0.0, 0.5, 0.95});
+  const bool is_uniform = random.draw_bool(0.3);
+  const bool is_cumulative = random.draw_bool(0.3);
+  uint32_t previous = base;
+  for (uint32_t& value : values) {
+    const uint64_t bits = random.draw_bits() & make_low_mask(is_uniform ? max_bits : random.draw_integer(0, max_bits));
+    value = previous = (is_cumulative ? previous : base) + (random.draw_bool(zero_probability) ? 0 : bits);
+  }
+  return values;
+}
+
+ByteBuffer pad_text(std::string_view text) {
+  ByteBuffer padded;
+  padded.append(text);
+  // Padding that looks like a continuation must not affect a result.
+  std::memset(padded.end(), '1', kPaddingBytes);
+  return padded;
+}
+
+TEST(IntegerCodec, RoundTripsEveryDistribution) {
+  SeededRandom random(1);
+  for (int iteration = 0; iteration < 3000; ++iteration) {
+    const std::vector<uint32_t> values = draw_integers(random);
+    ByteBuffer bytes;
+    write_integers(bytes, values);
+    std::vector<uint32_t> decoded = values;
+    write_series(bytes, decoded);
+    ByteReader input(bytes.get_view());
+    for (const auto read_values : {read_integers, read_series}) {
+      std::ranges::fill(decoded, 7);
+      read_values(input, decoded);
+      ASSERT_EQ(decoded, values) << "iteration " << iteration;
+    }
+    ASSERT_TRUE(input.empty());
+  }
+}
+
+TEST(IntegerCodec, ApproachesTheEntropyOfSkewedValues) {
+  SeededRandom random(2);
+  std::vector<uint32_t> values(8000);
+  // Geometric with ratio 1/2: two bits each.
+  for (uint32_t& value : values) value = std::countr_zero(random.draw_bits() | (1 << 20));
+  ByteBuffer bytes;
+  write_integers(bytes, values);
+  EXPECT_LT(bytes.size(), 2150);
+}
+
+TEST(RadixSort, IsStable) {
+  SeededRandom random(3);
+  for (const size_t count : {0, 1, 32, 33, 5000}) {
+    Buffer<uint64_t> items(count);
+    for (size_t index = 0; index < count; ++index) items[index] = (random.draw_bits() << 51) | index;
+    std::vector<uint64_t> expected(items.begin(), items.end());
+    std::ranges::sort(expected);
+    radix_sort(items, 13, [](uint64_t item) { return item >> 51; });
+    EXPECT_TRUE(std::ranges::equal(items, expected));
+  }
+}
+
+TEST(MessageTemplate, RendersWhatItSplit) {
+  SeededRandom random(4);
+  for (int iteration = 0; iteration < 50'000; ++iteration) {
+    const std::string message = draw_text(random, iteration % 100 == 0 ? 1500 : 14);
+    ByteBuffer entry;
+    Buffer<uint32_t> numbers;
+    StringList hex_values;
+    split_message(pad_text(message).get_view(), entry, numbers, hex_values);
+    const MessageTemplate message_template(entry.get_view());
+    ASSERT_EQ(message_template.get_number_count(), numbers.size());
+    ASSERT_EQ(message_template.get_hex_count(), hex_values.size());
+    ByteBuffer rendered;
+    render_message(message_template, numbers.data(), hex_values, 0, rendered);
+    ASSERT_EQ(rendered.get_view(), message);
+    if (message_template.has_text_ids()) continue;
+    Buffer<uint32_t> hashes;
+    collect_id_hashes(hex_values, hashes);
+    for (const std::string_view token : find_id_tokens(message)) {
+      ASSERT_EQ(std::ranges::count(hashes, hash_id_token(token)) > 0, true) << token << " in " << message;
+    }
+  }
+}
+
+TEST(IdTokens, AreLongWordsWithADigit) {
+  const std::regex word("[A-Za-z0-9_]+");
+  SeededRandom random(5);
+  for (int iteration = 0; iteration < 5000; ++iteration) {
+    const std::string text = draw_text(random, 14);
+    std::vector<std::string_view> expected;
+    for (std::sregex_iterator match(text.begin(), text.end(), word); match != std::sregex_iterator(); ++match) {
+      const std::string_view token = std::string_view(text).substr(match->position(), match->length());
+      if (token.size() >= kMinIdTokenLength && token.find_first_of("0123456789") != std::string_view::npos) {
+        expected.push_back(token);
+      }
+    }
+    ASSERT_EQ(find_id_tokens(text), expected) << text;
+  }
+}
+
+TEST(TextCodec, FindsSubstringsLikeTheStandardLibrary) {
+  SeededRandom random(6);
+  for (int iteration = 0; iteration < 5000; ++iteration) {
+    std::string text(random.draw_index(900), '1');
+    std::string substring(random.draw_integer(1, random.draw_element<size_t>({3, 100})), '1');
+    for (std::string* target : {&text, &substring}) {
+      for (char& byte : *target) byte += static_cast<char>(random.draw_bool(0.01));
+    }
+    const size_t offset = random.draw_integer(0, text.size());
+    ASSERT_EQ(find_substring(pad_text(text).get_view(), substring, offset), text.find(substring, offset));
+  }
+}
+
+}  // namespace
+}  // namespace wintrail::columnar

@@ -1,0 +1,148 @@
+// Builds and merges random blocks, and compares every way of reading the result with a model.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "common/checksum.h"
+#include "unit/part/random_rows.h"
+
+namespace wintrail::part_model {
+namespace {
+
+void check_runs(const Granule& granule, const Rows& rows) {
+  uint32_t next_row = 0;
+  for (const ServiceRun& run : granule.runs) {
+    ASSERT_EQ(run.first_row, next_row);
+    next_row += run.row_count;
+    EXPECT_EQ(run.min_timestamp_ns, rows[run.first_row].timestamp_ns);
+    EXPECT_EQ(run.max_timestamp_ns, rows[next_row - 1].timestamp_ns);
+    std::map<std::string_view, uint32_t> expected_counts;
+    for (uint32_t row = run.first_row; row < next_row; ++row) ++expected_counts[rows[row].level];
+    std::map<std::string_view, uint32_t> counts;
+    for (const LevelCount& count : run.level_counts) counts[granule.levels[count.level_index]] = count.row_count;
+    EXPECT_EQ(counts, expected_counts);
+  }
+  EXPECT_EQ(next_row, granule.row_count);
+  EXPECT_EQ(granule.min_timestamp_ns, std::ranges::min(rows, {}, &OwnedRow::timestamp_ns).timestamp_ns);
+  EXPECT_EQ(granule.max_timestamp_ns, std::ranges::max(rows, {}, &OwnedRow::timestamp_ns).timestamp_ns);
+}
+
+void check_field_columns(GranuleReader& reader, const Rows& rows) {
+  std::vector<std::vector<OwnedField>> fields(rows.size());
+  for (size_t row = 0; row < rows.size(); ++row) fields[row].resize(rows[row].fields.size(), {"missing"});
+  const std::span<const FieldKey> keys = reader.read_field_keys();
+  for (uint32_t key = 0; key < keys.size(); ++key) {
+    const FieldColumn column = reader.read_field_column(key);
+    EXPECT_EQ(std::set(column.values.begin(), column.values.end()).size(), column.values.size());
+    for (const FieldOccurrence& occurrence : column.occurrences) {
+      fields.at(occurrence.row).at(occurrence.field_index) = {
+          std::string(keys[key].path), std::string(column.values[occurrence.value_index]), keys[key].type};
+    }
+  }
+  for (size_t row = 0; row < rows.size(); ++row) ASSERT_TRUE(fields[row] == rows[row].fields) << rows[row];
+}
+
+void check_substring_search(GranuleReader& reader, const Rows& rows, SeededRandom& random) {
+  for (int iteration = 0; iteration < 12; ++iteration) {
+    const std::string source = iteration == 0 ? draw_text(random, 2) : random.draw_element(rows).message;
+    const std::string substring = source.substr(random.draw_integer(0, source.size()), random.draw_index(24));
+    const uint32_t first_row = random.draw_bool(0.8) ? 0 : random.draw_index(rows.size());
+    const uint32_t end_row = random.draw_bool(0.8) ? rows.size() : random.draw_integer(first_row, rows.size());
+    std::vector<uint32_t> expected;
+    for (uint32_t row = first_row; row < end_row; ++row) {
+      if (rows[row].message.find(substring) != std::string::npos) expected.push_back(row);
+    }
+    ASSERT_TRUE(std::ranges::equal(reader.find_message_rows(substring, first_row, end_row), expected)) << substring;
+  }
+}
+
+bool has_granule(const std::vector<GranuleMatch>& matches, uint32_t index) {
+  return std::ranges::any_of(matches, [&](const GranuleMatch& match) { return match.granule->index == index; });
+}
+
+void check_filters(const PartReader& reader, const Granule& granule, const Rows& rows, SeededRandom& random) {
+  for (int iteration = 0; iteration < 20; ++iteration) {
+    const OwnedRow& row = random.draw_element(rows);
+    std::vector<std::string_view> tokens = find_id_tokens(row.message);
+    for (const OwnedField& field : row.fields)
+      std::ranges::copy(find_id_tokens(field.value), std::back_inserter(tokens));
+    ASSERT_TRUE(has_granule(reader.find_granules({.id_tokens = tokens}), granule.index)) << row;
+    const auto matches = reader.find_granules({row.service, row.timestamp_ns, row.timestamp_ns});
+    ASSERT_TRUE(has_granule(matches, granule.index)) << row;
+    for (const GranuleMatch& match : matches) {
+      ASSERT_EQ(match.runs.size(), 1);
+      EXPECT_EQ(match.runs[0].service, row.service);
+      EXPECT_TRUE(match.runs[0].min_timestamp_ns <= row.timestamp_ns &&
+                  row.timestamp_ns <= match.runs[0].max_timestamp_ns);
+    }
+  }
+}
+
+void check_part(const BuiltPart& part, const Rows& expected, SeededRandom& random) {
+  PartSummary summary{compute_checksum(part.bytes.get_view()), part.bytes.size(), expected.size()};
+  if (!expected.empty()) {
+    summary.min_timestamp_ns = std::ranges::min_element(expected, {}, &OwnedRow::timestamp_ns)->timestamp_ns;
+    summary.max_timestamp_ns = std::ranges::max_element(expected, {}, &OwnedRow::timestamp_ns)->timestamp_ns;
+  }
+  EXPECT_EQ(part.summary, summary);
+  OpenPart open_part(part.bytes);
+  size_t row_count = 0;
+  open_part.visit_granules({}, [&](const GranuleMatch& match) {
+    ASSERT_LE(row_count + match.granule->row_count, expected.size());
+    const Rows rows(&expected[row_count], &expected[row_count] + match.granule->row_count);
+    row_count += rows.size();
+    // Lazy reads come first, while little is decoded.
+    check_substring_search(open_part.granule_reader, rows, random);
+    check_field_columns(open_part.granule_reader, rows);
+    const Rows actual = open_part.read_granule_rows(*match.granule);
+    for (size_t row = 0; row < rows.size(); ++row) ASSERT_EQ(actual[row], rows[row]);
+    check_runs(*match.granule, rows);
+    check_filters(open_part.reader, *match.granule, rows, random);
+  });
+  EXPECT_EQ(row_count, expected.size());
+}
+
+void check_merge_tree(uint64_t seed, size_t max_block_count, size_t max_row_count) {
+  SCOPED_TRACE(fmt::format("seed {}", seed));
+  SeededRandom random(seed);
+  RowGenerator generator(random);
+  std::vector<Rows> blocks(random.draw_integer(1, max_block_count));
+  std::vector<BuiltPart> parts;
+  for (Rows& block : blocks) {
+    block = generator.draw_block(random.draw_integer(0, max_row_count));
+    parts.push_back(build_block(block, random.draw_element<size_t>({1, 50, 100'000})));
+  }
+  check_part(parts.front(), compute_expected_rows(std::span(blocks).first(1)), random);
+  while (parts.size() > 1) {
+    const size_t count = random.draw_integer(2, parts.size());
+    const auto first = parts.begin() + random.draw_integer(0, parts.size() - count);
+    *first = merge_in_memory({first, count});
+    parts.erase(first + 1, first + count);
+  }
+  check_part(parts.front(), compute_expected_rows(blocks), random);
+}
+
+TEST(PartProperties, HoldForTinyParts) {
+  for (uint64_t seed = 1; seed <= 300 && !testing::Test::HasFailure(); ++seed) check_merge_tree(seed, 12, 6);
+}
+
+TEST(PartProperties, HoldForManySources) {
+  for (uint64_t seed = 1001; seed <= 1008 && !testing::Test::HasFailure(); ++seed) check_merge_tree(seed, 128, 200);
+}
+
+TEST(PartProperties, HoldForPartsWithFullGranules) {
+  for (uint64_t seed = 2001; seed <= 2012 && !testing::Test::HasFailure(); ++seed) check_merge_tree(seed, 5, 30'000);
+}
+
+// Run with --gtest_also_run_disabled_tests; --gtest_random_seed selects the seeds.
+TEST(PartProperties, DISABLED_HoldInASoak) {
+  const uint64_t first_seed = uint64_t{1000} * testing::UnitTest::GetInstance()->random_seed();
+  for (uint64_t seed = first_seed; seed < first_seed + 300 && !testing::Test::HasFailure(); ++seed) {
+    check_merge_tree(seed, 8, size_t{30'000} >> (seed % 8));
+  }
+}
+
+}  // namespace
+}  // namespace wintrail::part_model

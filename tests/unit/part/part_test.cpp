@@ -1,0 +1,187 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "part/row_batch.h"
+#include "support/string_file.h"
+#include "unit/part/random_rows.h"
+
+namespace wintrail::part_model {
+namespace {
+
+constexpr int64_t kSecondNs = 1'000'000'000;
+
+std::string make_request_id(int64_t number) { return fmt::format("a1{:016x}", number * uint64_t{0x9e3779b97f4a7c15}); }
+
+// One service, one row for each nanosecond.
+Rows make_sequential_rows(int64_t first_number, int64_t count) {
+  Rows rows;
+  for (int64_t number = first_number; number < first_number + count; ++number) {
+    rows.push_back(
+        {number, "api", "info", fmt::format("request {} took {} ms", make_request_id(number), number % 977)});
+  }
+  return rows;
+}
+
+template <class Function>
+std::optional<ErrorCode> capture_error_code(Function function) {
+  const auto result = capture_failure(function);
+  return result ? std::nullopt : std::optional(result.get_error().code);
+}
+
+std::vector<uint64_t> list_key_blocks(const BuiltPart& part, uint64_t min_block_index, int64_t min_insert_time_ns) {
+  std::vector<uint64_t> indexes;
+  for (const BlockKeys& block : read_batch_keys(StringReadableFile(part.bytes), min_block_index, min_insert_time_ns)) {
+    indexes.push_back(block.block_index);
+  }
+  return indexes;
+}
+
+TEST(RowBatch, ReturnsItsRowsAndIsReusable) {
+  RowBatchBuilder builder;
+  const Field fields[] = {{"a", "1", FieldType::kJson}, {"a", "1"}, {"", ""}};
+  for (const size_t row_count : {3, 0, 20'000, 1}) {
+    Rows expected;
+    for (size_t index = 0; index < row_count; ++index) {
+      const Row row{-static_cast<int64_t>(index), "api", "", "text", std::span(fields).subspan(index % 4)};
+      builder.add_row(row);
+      expected.push_back(copy_row(row, 0));
+    }
+    EXPECT_EQ(builder.get_row_count(), row_count);
+    const uint64_t byte_count = builder.get_byte_count();
+    const SharedBytes batch = builder.finish();
+    if (row_count > 0) EXPECT_EQ(batch.size(), byte_count);
+    Rows rows;
+    visit_batch_rows(batch, [&](const Row& row) { rows.push_back(copy_row(row, 0)); });
+    EXPECT_TRUE(rows == expected);
+  }
+}
+
+TEST(RowBatch, IsRejectedWhenTruncated) {
+  const SharedBytes batch = encode_batch(make_sequential_rows(0, 3));
+  for (size_t size = 0; size < batch.size(); ++size) {
+    const KeyedRows truncated{{}, SharedBytes(std::string(batch.get_view().substr(0, size)))};
+    EXPECT_EQ(capture_error_code([&] { build_part({&truncated, 1}, 0); }), ErrorCode::kCorrupt) << size;
+  }
+}
+
+TEST(Part, KeepsVeryLargeRows) {
+  SeededRandom random(1);
+  std::vector<Rows> blocks{make_sequential_rows(0, 100), make_sequential_rows(50, 100)};
+  while (blocks[0][60].message.size() < (8 << 20)) blocks[0][60].message += draw_text(random, 100);
+  blocks[1][20].fields = {{std::string(1 << 20, 'k'), std::string(5 << 20, 'a')}};
+  blocks[1][21].service = std::string(1 << 20, 's');
+  for (int key = 0; key < 200'000; ++key) blocks[1][22].fields.push_back({fmt::format("k{}", key), "1"});
+  blocks[1][23].fields.assign(2'000'000, {"a", ""});
+  const BuiltPart merged = merge_in_memory(std::vector{build_block(blocks[0]), build_block(blocks[1])});
+  EXPECT_TRUE(OpenPart(merged.bytes).read_all_rows() == compute_expected_rows(blocks));
+}
+
+TEST(Part, DetectsEveryFlippedByteAndTruncation) {
+  Rows rows = make_sequential_rows(0, 40);
+  rows[3].fields = {{"host", "a"}, {"trace", "0123456789abcdef"}};
+  const BuiltPart part = build_block(rows);
+  const std::string_view token = "0123456789abcdef";
+  const auto read_everything = [&](const std::string& bytes) {
+    OpenPart open_part{SharedBytes(bytes)};
+    open_part.read_all_rows();
+    open_part.reader.find_granules({.id_tokens = {&token, 1}});
+    read_batch_keys(StringReadableFile(SharedBytes(bytes)), 0, 0);
+  };
+  for (size_t offset = 0; offset < part.bytes.size(); ++offset) {
+    std::string bytes(part.bytes.get_view());
+    bytes[offset] ^= static_cast<char>(1 << (offset % 8));
+    EXPECT_EQ(capture_error_code([&] { read_everything(bytes); }), ErrorCode::kCorrupt) << offset;
+    EXPECT_EQ(capture_error_code([&] { read_everything(bytes.substr(0, offset)); }), ErrorCode::kCorrupt) << offset;
+  }
+}
+
+TEST(Merge, CopiesFullGranulesAndVerifiesThem) {
+  std::vector parts{build_block(make_sequential_rows(0, 20'000)), build_block(make_sequential_rows(20'000, 20'000))};
+  const BuiltPart merged = merge_in_memory(parts);
+  EXPECT_NE(merged.bytes.get_view().find(parts[1].bytes.get_view().substr(0, 100'000)), std::string_view::npos);
+  std::string bytes(parts[1].bytes.get_view());
+  bytes[50'000] ^= 1;
+  parts[1].bytes = SharedBytes(bytes);
+  EXPECT_EQ(capture_error_code([&] { merge_in_memory(parts); }), ErrorCode::kCorrupt);
+}
+
+TEST(Merge, StopsWhenCancelled) {
+  std::vector<std::unique_ptr<ReadableFile>> files;
+  files.push_back(std::make_unique<StringReadableFile>(build_block(make_sequential_rows(0, 10)).bytes));
+  StringWritableFile output;
+  EXPECT_EQ(capture_error_code([&] { merge_parts(files, output, std::atomic<bool>(true)); }), ErrorCode::kCancelled);
+}
+
+TEST(BatchKeys, AreSelectedByBlockOrByInsertTime) {
+  std::vector<BuiltPart> parts;
+  for (const int64_t insert_time_ns : {10, 50, 20, 30})
+    parts.push_back(build_block(make_sequential_rows(0, 5), 2, insert_time_ns));
+  const BuiltPart merged = merge_in_memory(parts);
+  EXPECT_EQ(list_key_blocks(merged, 3, 40), (std::vector<uint64_t>{1, 3}));
+  EXPECT_EQ(list_key_blocks(merged, 4, 51), std::vector<uint64_t>{});
+  const std::vector<BlockKeys> blocks = read_batch_keys(StringReadableFile(merged.bytes), 0, 0);
+  ASSERT_EQ(blocks.size(), 4);
+  EXPECT_EQ(blocks[2].insert_time_ns, 20);
+  EXPECT_EQ(blocks[2].keys, (std::vector<BatchKey>{{20, 0, 0}, {20, 0, 1}, {20, 0, 2}}));
+}
+
+TEST(BatchKeys, LeaveAMergeOnlyOutsideBothWindows) {
+  for (const auto& [interval_ns, expected_first_block] :
+       {std::pair<int64_t, uint64_t>{10 * kSecondNs, 399}, {kSecondNs / 10, 0}, {kSecondNs * 36 / 38, 199}}) {
+    std::vector<BuiltPart> parts;
+    for (int64_t block = 0; block < 4000; ++block)
+      parts.push_back(build_block(make_sequential_rows(0, 1), 1, block * interval_ns));
+    const std::vector<uint64_t> blocks = list_key_blocks(merge_in_memory(parts), 0, 0);
+    EXPECT_EQ(blocks.front(), expected_first_block);
+    EXPECT_EQ(blocks.size(), 4000 - expected_first_block);
+  }
+}
+
+TEST(IdIndex, SelectsFewGranulesAcrossSegments) {
+  constexpr int64_t kBlockRows = 400'000;
+  std::vector<BuiltPart> parts;
+  for (int64_t block = 0; block < 3; ++block)
+    parts.push_back(build_block(make_sequential_rows(block * kBlockRows, kBlockRows)));
+  const OpenPart part(merge_in_memory(parts).bytes);
+  size_t match_count = 0;
+  for (int64_t number = 0; number < 3 * kBlockRows; number += 1200) {
+    const std::string id = make_request_id(number);
+    const auto matches = part.reader.find_granules({.id_tokens = find_id_tokens(id)});
+    ASSERT_TRUE(std::ranges::any_of(matches, [&](const GranuleMatch& match) {
+      return match.granule->min_timestamp_ns <= number && number <= match.granule->max_timestamp_ns;
+    }));
+    match_count += matches.size();
+  }
+  // 1,000 lookups, each with 1.2 million chances in 2^24 of a false positive.
+  EXPECT_LT(match_count, 1120);
+}
+
+TEST(PartCache, StaysWithinItsCapacityUnderConcurrentReaders) {
+  const BuiltPart part = build_block(make_sequential_rows(0, 100));
+  PartCache cache(20'000);
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (uint64_t id = 0; id < 2000; ++id) {
+        const PartReader reader(cache, PartId(id), [&] { return std::make_unique<StringReadableFile>(part.bytes); });
+        EXPECT_EQ(reader.find_granules({"api"}).at(0).runs[0].row_count, 100);
+        EXPECT_LE(cache.get_used_bytes(), 20'000);
+      }
+    });
+  }
+}
+
+TEST(PartCache, AnswersWithoutOpeningTheFile) {
+  const BuiltPart part = build_block(make_sequential_rows(0, 100));
+  PartCache cache(1 << 20);
+  int open_count = 0;
+  const auto open_file = [&] { return ++open_count, std::make_unique<StringReadableFile>(part.bytes); };
+  for (int query = 0; query < 2; ++query)
+    EXPECT_EQ(PartReader(cache, PartId(1), open_file).find_granules({}).size(), 1);
+  EXPECT_EQ(open_count, 1);
+}
+
+}  // namespace
+}  // namespace wintrail::part_model
