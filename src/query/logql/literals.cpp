@@ -34,13 +34,4 @@ std::string sanitize_label_name(std::string_view path) {
   return name;
 }
 
-std::string quote_string(std::string_view text) {
-  std::string literal = "\"";
-  for (const char character : text) {
-    if (character == '"' || character == '\\') literal.push_back('\\');
-    literal.push_back(character);
-  }
-  return literal + '"';
-}
-
 }  // namespace wintrail::logql

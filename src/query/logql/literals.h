@@ -19,7 +19,4 @@ std::optional<double> parse_byte_size(std::string_view text);
 // digit.
 std::string sanitize_label_name(std::string_view path);
 
-// Returns `text` as a LogQL string literal.
-std::string quote_string(std::string_view text);
-
 }  // namespace wintrail::logql

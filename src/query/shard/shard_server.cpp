@@ -20,7 +20,8 @@ bool indicates_damage(ErrorCode code) {
 }  // namespace
 
 Error make_time_limit_error(const QueryOptions& options) {
-  return make_error(ErrorCode::kLimitExceeded, "the query reached the time limit of {}; narrow its selector or time range",
+  return make_error(ErrorCode::kLimitExceeded,
+                    "the query reached the time limit of {}; narrow its selector or time range",
                     format_duration(options.timeout));
 }
 
@@ -58,8 +59,9 @@ class ShardServer::Execution {
   bool run_jobs(Slice& slice) {
     while (!is_finished()) {
       if (!job_) {
-        job_ = results.size() < request_.count_scans.size() ? make_count_job(context, request_.count_scans[results.size()])
-                                                            : make_log_job(context, *request_.log_scan);
+        job_ = results.size() < request_.count_scans.size()
+                   ? make_count_job(context, request_.count_scans[results.size()])
+                   : make_log_job(context, *request_.log_scan);
       }
       if (job_->run_steps(slice)) return true;
       if (std::optional<SharedBytes> result = job_->finish_phase()) {
@@ -74,7 +76,7 @@ class ShardServer::Execution {
   std::unique_ptr<ScanJob> job_;
 };
 
-ShardServer::ShardServer(QueryContext& context, SnapshotSource source)
+ShardServer::ShardServer(QueryContext& context, ShardAccess source)
     : context_(context),
       source_(std::move(source)),
       cache_(std::make_shared<PartCache>(context.options.index_cache_bytes)),
@@ -128,7 +130,8 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Shard
     if (outcome.error) co_return *outcome.error;
     if (!outcome.has_more_steps) continue;
     // Parallelism grows with the work done, so a query that is about to end does not wake many threads.
-    const uint64_t target_count = std::min<uint64_t>(progress.finished_slice_count, context_.options.max_parallel_slices);
+    const uint64_t target_count =
+        std::min<uint64_t>(progress.finished_slice_count, context_.options.max_parallel_slices);
     const bool is_alone = target_count <= 1;
     do {
       slices.spawn_task(run_slice(execution, started_count++, is_alone));

@@ -14,7 +14,7 @@
 namespace wintrail {
 
 // The part of ReplicaHost that queries use.
-struct SnapshotSource {
+struct ShardAccess {
   std::function<Task<Result<std::shared_ptr<const Snapshot>>>(ShardId, ReadRequirement)> acquire_snapshot;
   std::function<void(ShardId, PartId)> report_suspect_part;
 };
@@ -35,7 +35,7 @@ Error make_time_limit_error(const QueryOptions& options);
 
 class ShardServer {
  public:
-  ShardServer(QueryContext& context, SnapshotSource source);
+  ShardServer(QueryContext& context, ShardAccess source);
 
   uint64_t get_cache_bytes() const { return cache_->get_used_bytes(); }
 
@@ -50,7 +50,7 @@ class ShardServer {
   Task<Result<SliceOutcome>> run_slice(std::shared_ptr<Execution> execution, uint64_t slice_index, bool is_alone);
 
   QueryContext& context_;
-  SnapshotSource source_;
+  ShardAccess source_;
   std::shared_ptr<PartCache> cache_;
   Semaphore long_slice_permits_;
   // By request id. The handlers' frames own the values.
