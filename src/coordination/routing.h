@@ -17,8 +17,9 @@ class ShardRouter {
         group_size_(std::min(map.shards_per_group, shard_count_)) {}
 
   uint32_t get_group_count() const { return shard_count_ / group_size_; }
-  uint32_t select_group(std::string_view service) const {
-    return static_cast<uint32_t>(((compute_checksum(service) >> 32) * get_group_count()) >> 32);
+  uint32_t select_group(std::string_view service) const { return select_group_by_hash(compute_checksum(service)); }
+  uint32_t select_group_by_hash(uint64_t service_hash) const {
+    return static_cast<uint32_t>(((service_hash >> 32) * get_group_count()) >> 32);
   }
 
   ShardId get_first_shard(uint32_t group) const { return ShardId(group * group_size_); }

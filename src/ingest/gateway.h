@@ -9,7 +9,7 @@
 #include <string>
 
 #include "ingest/insert_request.h"
-#include "replica/replica_host.h"
+#include "ingest/piece_sender.h"
 
 namespace wintrail {
 
@@ -46,7 +46,10 @@ struct IngestStatistics {
 
 class IngestGateway {
  public:
-  IngestGateway(NodeEnvironment environment, ReplicaHost& replicas, IngestOptions options = {});
+  // environment.directory must have a map.
+  IngestGateway(NodeEnvironment environment, PieceSender::LocalWriter local_writer, IngestOptions options = {});
+  IngestGateway(NodeEnvironment environment, ReplicaHost& replicas, IngestOptions options = {})
+      : IngestGateway(environment, std::bind_front(&ReplicaHost::insert_piece, &replicas), std::move(options)) {}
   ~IngestGateway();
 
   // Yields once every line is durable. On an error, Error::is_outcome_unknown is false only if no line of this request

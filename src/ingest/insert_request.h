@@ -26,7 +26,7 @@ enum class BodyFormat : uint8_t {
 inline constexpr std::array<std::string_view, 7> kBodyFormatNames = {
     "ndjson", "text", "otlp_protobuf", "otlp_json", "loki_protobuf", "loki_json", "elasticsearch_bulk"};
 
-enum class Compression : uint8_t { kNone, kGzip, kDeflate, kZstd };
+enum class Compression : uint8_t { kNone, kGzip, kDeflate, kZstd, kSnappy };
 
 // An empty string selects the default.
 struct DecodeParameters {

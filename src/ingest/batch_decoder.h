@@ -1,0 +1,23 @@
+// Turns a request into pieces: decompresses, decodes, routes and hashes it. For any thread; each keeps its own buffers.
+#pragma once
+
+#include <optional>
+
+#include "ingest/row_sink.h"
+
+namespace wintrail {
+
+struct DecodedBatch {
+  // Absent if an identical request would not show that it is a retry. The gateway then draws a random key.
+  std::optional<BatchKey> key;
+  std::vector<DecodedPiece> pieces;  // In group order. They depend only on the request and on the arrival time.
+  DecodeReport report;
+  uint64_t body_bytes = 0;  // After decompression.
+};
+
+// Throws Failure(kBadRequest), or Failure(kTooLarge) if the decompressed body exceeds `max_body_bytes` or the rows
+// exceed four times that. Changes only the capacity of request.body.
+DecodedBatch decode_batch(InsertRequest& request, const ShardRouter& router, int64_t arrival_time_ns,
+                          uint64_t max_body_bytes);
+
+}  // namespace wintrail

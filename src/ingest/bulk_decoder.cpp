@@ -1,0 +1,79 @@
+// Elasticsearch's bulk format: each action line is followed by a document, except for a delete.
+#include "ingest/decoders.h"
+#include "ingest/event_mapper.h"
+#include "ingest/line_reader.h"
+
+namespace wintrail {
+namespace {
+
+struct BulkAction {
+  BulkItem item = BulkItem::kIndexed;
+  std::string_view index;
+  std::string_view id;
+};
+
+std::optional<BulkItem> parse_action_name(std::string_view name) {
+  if (name == "index") return BulkItem::kIndexed;
+  if (name == "create") return BulkItem::kCreated;
+  if (name == "update") return BulkItem::kUpdateRejected;
+  if (name == "delete") return BulkItem::kDeleteRejected;
+  return std::nullopt;
+}
+
+// The result refers to `storage`, because the next line may replace this one's text.
+BulkAction read_action(LineReader& reader, std::string_view default_index, FieldList& storage) {
+  storage.clear_fields();
+  std::optional<BulkItem> item;
+  if (reader.read_object(storage) && !storage.fields.empty()) {
+    const std::string_view path = storage.fields[0].path;
+    item = parse_action_name(path.substr(0, path.find(kPathSeparator)));
+  }
+  if (!item) {
+    throw_failure(ErrorCode::kBadRequest, R"(line {} is not a bulk action such as {{"create":{{}}}})",
+                  reader.get_line_number());
+  }
+  BulkAction action{.item = *item, .index = default_index};
+  for (const Field& field : storage.fields) {
+    if (field.value == "null" && field.type == FieldType::kJson) continue;
+    if (field.path.ends_with("\xff_index")) action.index = storage.arena.store_text(field.value);
+    if (field.path.ends_with("\xff_id")) action.id = storage.arena.store_text(field.value);
+  }
+  return action;
+}
+
+void add_document(LineReader& reader, const BulkAction& action, EventMapper& mapper, DecodeContext& context) {
+  FieldList& event = context.row_fields;
+  event.clear_fields();
+  const bool is_object = reader.read_object(event);
+  if (!is_object) event.clear_fields();
+  if (!action.index.empty()) event.add_field("_index", action.index);
+  if (!action.id.empty()) event.add_field("_id", action.id);
+  const std::string_view service = is_valid_service(action.index) ? action.index : kUnknownService;
+  if (is_object) return mapper.add_event(event, reader.get_line_number(), service);
+  mapper.add_text(reader.get_line(), event.fields, service);
+  reader.warn_about_text_line();
+}
+
+}  // namespace
+
+void decode_elasticsearch_bulk(std::string_view body, const DecodeParameters& parameters, DecodeContext& context) {
+  EventMapper mapper(parameters, context.sink);
+  BulkAction action;
+  std::string action_line;
+  for (LineReader reader(body, context.cursor, context.sink); reader.advance_line();) {
+    // Shippers repeat one action line throughout a request.
+    if (reader.get_line() != action_line) {
+      action = read_action(reader, parameters.default_index, context.shared_fields);
+      action_line = reader.get_line();
+    }
+    context.sink.get_report().bulk_items.push_back(action.item);
+    if (action.item == BulkItem::kDeleteRejected) continue;
+    const uint64_t action_line_number = reader.get_line_number();
+    if (!reader.advance_line()) {
+      throw_failure(ErrorCode::kBadRequest, "the bulk action on line {} has no document", action_line_number);
+    }
+    if (action.item != BulkItem::kUpdateRejected) add_document(reader, action, mapper, context);
+  }
+}
+
+}  // namespace wintrail

@@ -1,0 +1,27 @@
+// The protocol decoders. Each reads a decompressed body, which is followed by a NUL and kBodyPadding readable bytes,
+// and adds its rows to the sink. They throw Failure(kBadRequest) for a body whose records cannot be told apart.
+#pragma once
+
+#include "ingest/field_list.h"
+#include "ingest/row_sink.h"
+
+namespace wintrail {
+
+// Buffers that a thread reuses from request to request.
+struct DecodeContext {
+  RowSink sink;
+  JsonCursor cursor;
+  JsonCursor map_cursor;  // For OTLP maps, while `cursor` is in use.
+  FieldList row_fields;
+  // What several rows have in common: a Loki stream's labels, an OTLP resource, or a bulk action.
+  FieldList shared_fields;
+};
+
+void decode_lines(std::string_view body, const DecodeParameters& parameters, bool expects_json, DecodeContext& context);
+void decode_elasticsearch_bulk(std::string_view body, const DecodeParameters& parameters, DecodeContext& context);
+void decode_otlp_protobuf(std::string_view body, const DecodeParameters& parameters, DecodeContext& context);
+void decode_otlp_json(std::string_view body, const DecodeParameters& parameters, DecodeContext& context);
+void decode_loki_protobuf(std::string_view body, const DecodeParameters& parameters, DecodeContext& context);
+void decode_loki_json(std::string_view body, const DecodeParameters& parameters, DecodeContext& context);
+
+}  // namespace wintrail

@@ -1,0 +1,98 @@
+#include "ingest/decompressor.h"
+
+#include <libdeflate.h>
+#include <snappy.h>
+#include <zstd.h>
+#include <zstd_errors.h>
+
+#include "common/result.h"
+#include "io/http.h"
+
+namespace wintrail {
+namespace {
+
+[[noreturn]] void throw_too_large(size_t max_bytes) {
+  throw_failure(ErrorCode::kTooLarge, "the request body exceeds {} bytes after decompression; send smaller batches",
+                max_bytes);
+}
+
+[[noreturn]] void throw_corrupt(std::string_view encoding) {
+  throw_failure(ErrorCode::kBadRequest, "the request body is truncated or is not valid {}", encoding);
+}
+
+// Content-Encoding: deflate means a zlib stream, but some clients omit the zlib header.
+bool has_zlib_header(std::string_view body) {
+  return body.size() >= 2 && (body[0] & 0x0f) == 8 &&
+         ((static_cast<uint8_t>(body[0]) * 256) + static_cast<uint8_t>(body[1])) % 31 == 0;
+}
+
+}  // namespace
+
+Compression detect_compression(std::string_view body) {
+  if (body.starts_with("\x1f\x8b\x08")) return Compression::kGzip;
+  return body.starts_with("\x28\xb5\x2f\xfd") ? Compression::kZstd : Compression::kNone;
+}
+
+void check_body_size(size_t byte_count, size_t max_bytes) {
+  if (byte_count > max_bytes) throw_too_large(max_bytes);
+}
+
+std::string_view Decompressor::decompress_body(std::string_view body, Compression compression, size_t max_bytes) {
+  if (buffer_ == nullptr || capacity_ < max_bytes) {
+    buffer_ = std::make_unique_for_overwrite<char[]>(max_bytes + kBodyPadding);
+    capacity_ = max_bytes;
+  }
+  size_t size = 0;
+  if (!body.empty()) {
+    size = compression == Compression::kZstd     ? decompress_zstd(body, max_bytes)
+           : compression == Compression::kSnappy ? decompress_snappy(body, max_bytes)
+                                                 : inflate_body(body, compression, max_bytes);
+  }
+  buffer_[size] = '\0';
+  return {buffer_.get(), size};
+}
+
+size_t Decompressor::inflate_body(std::string_view body, Compression compression, size_t max_bytes) {
+  if (!inflater_) inflater_.reset(libdeflate_alloc_decompressor());
+  const bool is_gzip = compression == Compression::kGzip;
+  const auto inflate_member = is_gzip                 ? libdeflate_gzip_decompress_ex
+                              : has_zlib_header(body) ? libdeflate_zlib_decompress_ex
+                                                      : libdeflate_deflate_decompress_ex;
+  size_t size = 0;
+  // Concatenated gzip files are one valid stream.
+  while (!body.empty()) {
+    size_t input_size = 0;
+    size_t output_size = 0;
+    const libdeflate_result result = inflate_member(inflater_.get(), body.data(), body.size(), &buffer_[size],
+                                                    max_bytes - size, &input_size, &output_size);
+    if (result == LIBDEFLATE_INSUFFICIENT_SPACE) throw_too_large(max_bytes);
+    if (result != LIBDEFLATE_SUCCESS) throw_corrupt(is_gzip ? "gzip" : "deflate");
+    body.remove_prefix(input_size);
+    size += output_size;
+  }
+  return size;
+}
+
+size_t Decompressor::decompress_zstd(std::string_view body, size_t max_bytes) {
+  if (!zstd_context_) zstd_context_.reset(ZSTD_createDCtx());
+  const size_t size = ZSTD_decompressDCtx(zstd_context_.get(), buffer_.get(), max_bytes, body.data(), body.size());
+  if (ZSTD_getErrorCode(size) == ZSTD_error_dstSize_tooSmall) throw_too_large(max_bytes);
+  if (ZSTD_isError(size) != 0) throw_corrupt("zstd");
+  return size;
+}
+
+size_t Decompressor::decompress_snappy(std::string_view body, size_t max_bytes) {
+  size_t size = 0;
+  if (!snappy::GetUncompressedLength(body.data(), body.size(), &size)) throw_corrupt("snappy");
+  check_body_size(size, max_bytes);
+  if (!snappy::RawUncompress(body.data(), body.size(), buffer_.get())) throw_corrupt("snappy");
+  return size;
+}
+
+void Decompressor::Deleter::operator()(libdeflate_decompressor* decompressor) const {
+  libdeflate_free_decompressor(decompressor);
+}
+
+void Decompressor::Deleter::operator()(ZSTD_DCtx_s* context) const { ZSTD_freeDCtx(context); }
+
+}  // namespace wintrail

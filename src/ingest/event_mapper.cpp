@@ -1,0 +1,261 @@
+#include "ingest/event_mapper.h"
+
+#include <charconv>
+
+#include "common/timestamp.h"
+#include "ingest/name_table.h"
+
+namespace wintrail {
+namespace {
+
+enum Role : uint8_t { kTimestamp, kService, kLevel, kMessage };
+
+}  // namespace
+
+struct FieldAlias {
+  std::string_view name;
+  Role role = kTimestamp;
+  // The name also has other meanings, so it counts only in an event that has one of these fields.
+  std::array<std::string_view, 3> required_fields;
+  // The field stays, because users query it under its own name.
+  bool is_kept = false;
+  // A service that is only inferred, and so yields to DecodeParameters::default_service.
+  bool is_inferred = false;
+};
+
+namespace {
+
+constexpr FieldAlias make_kept_service(std::string_view name) { return {name, kService, {}, true, true}; }
+
+// Within a role, an earlier alias wins. "\xff" is kPathSeparator.
+constexpr auto kAliases = std::to_array<FieldAlias>({
+    {"timestamp", kTimestamp},
+    {"@timestamp", kTimestamp},
+    {"@t", kTimestamp},
+    {"__realtime_timestamp", kTimestamp},
+    {"timereported", kTimestamp},
+    {"time", kTimestamp},
+    {"ts", kTimestamp},
+    {"_time", kTimestamp},
+    {"time_stamp", kTimestamp},
+    {"datetime", kTimestamp},
+    {"asctime", kTimestamp},
+    {"date", kTimestamp},
+    {"service", kService},
+    {"service_name", kService},
+    {"service.name", kService},
+    {"service\xffname", kService},
+    {"servicename", kService},
+    {"service-name", kService},
+    {"name", kService, {"v", "hostname", "pid"}, false, true},
+    {"_systemd_unit", kService, {}, false, true},
+    make_kept_service("app"),
+    make_kept_service("application"),
+    make_kept_service("app_name"),
+    make_kept_service("appname"),
+    make_kept_service("app-name"),
+    make_kept_service("programname"),
+    make_kept_service("syslog_identifier"),
+    make_kept_service("container_name"),
+    make_kept_service("kubernetes\xff"
+                      "container_name"),
+    {"level", kLevel},
+    {"@l", kLevel},
+    {"log.level", kLevel},
+    {"log\xfflevel", kLevel},
+    {"loglevel", kLevel},
+    {"log_level", kLevel},
+    {"levelname", kLevel},
+    {"lvl", kLevel},
+    {"severity", kLevel},
+    {"severity_text", kLevel},
+    {"severitytext", kLevel},
+    {"priority", kLevel, {"__realtime_timestamp", "_systemd_unit", "timereported"}},
+    {"message", kMessage},
+    {"msg", kMessage},
+    {"@m", kMessage},
+    {"@message", kMessage},
+    {"_msg", kMessage},
+    {"short_message", kMessage},
+    {"event", kMessage},
+    {"log", kMessage},
+    {"@mt", kMessage},
+});
+constexpr NameTable kAliasTable(kAliases);
+constexpr std::array<FieldAlias, 4> kCustomAliases = {{{{}, kTimestamp}, {{}, kService}, {{}, kLevel}, {{}, kMessage}}};
+
+// Under a name such as "time" or "date", a smaller number is a duration or a counter, and shorter text is a day.
+constexpr int64_t kMinPlausibleEpochNs = 100'000'000'000'000'000;
+constexpr size_t kDateLength = 10;
+
+// A dot in `name` also matches a path separator.
+bool matches_custom_name(std::string_view path, std::string_view name) {
+  return !name.empty() && std::ranges::equal(path, name, [](char actual, char expected) {
+    return actual == expected || (actual == kPathSeparator && expected == '.');
+  });
+}
+
+bool has_required_field(const FieldAlias& alias, const FieldList& event) {
+  return std::ranges::any_of(event.fields, [&](const Field& field) {
+    return std::ranges::any_of(alias.required_fields, [&](std::string_view name) {
+      return !name.empty() && equals_ignoring_case(field.path, name);
+    });
+  });
+}
+
+bool is_number(const Field& field) { return field.type == FieldType::kJson && field.value[0] <= '9'; }
+
+bool has_expected_type(const Field& field, Role role) {
+  const bool is_string = field.type == FieldType::kString;
+  switch (role) {
+    case kTimestamp:
+      return true;
+    case kService:
+      return is_string && is_valid_service(field.value);
+    case kLevel:
+      return is_string || is_number(field);
+    case kMessage:
+      return is_string;
+  }
+  return false;
+}
+
+std::optional<int64_t> parse_field_timestamp(const Field& field, const FieldAlias& alias) {
+  const std::optional<int64_t> timestamp_ns = parse_timestamp(field.value);
+  if (!timestamp_ns || alias.name.empty() || alias.name.ends_with("timestamp")) return timestamp_ns;
+  const bool is_day = field.value.size() == kDateLength && parse_rfc3339(field.value);
+  return *timestamp_ns < kMinPlausibleEpochNs || is_day ? std::nullopt : timestamp_ns;
+}
+
+// journald writes a message that has control characters as an array of bytes. Returns an empty string for any other
+// `json_text`.
+std::string_view decode_byte_array(std::string_view json_text, TextArena& arena) {
+  if (!json_text.starts_with('[')) return {};
+  std::string bytes;
+  for (const char* next = json_text.data() + 1; next < json_text.end();) {
+    uint8_t byte = 0;
+    const auto [end, error] = std::from_chars(next, json_text.end(), byte);
+    if (error != std::errc() || (*end != ',' && *end != ']')) return {};
+    bytes += static_cast<char>(byte);
+    next = end + 1;
+  }
+  return arena.store_text(repair_utf8(bytes));
+}
+
+// A consumed field is marked by a null path, which no decoded path has.
+std::string_view consume_field(Field& field) {
+  field.path = {};
+  return field.value;
+}
+
+}  // namespace
+
+EventMapper::EventMapper(const DecodeParameters& parameters, RowSink& sink)
+    : sink_(sink),
+      default_service_(parameters.default_service),
+      custom_names_{parameters.timestamp_field, parameters.service_field, parameters.level_field,
+                    parameters.message_field},
+      has_custom_names_(std::ranges::any_of(custom_names_, [](std::string_view name) { return !name.empty(); })) {}
+
+void EventMapper::add_event(FieldList& event, uint64_t line_number, std::string_view fallback_service) {
+  select_candidates(event);
+  Row row;
+  row.level = take_level();
+  row.message = take_message(event);
+  row.service = take_service(fallback_service);
+  const std::optional<int64_t> timestamp_ns = take_timestamp(event, line_number);
+  std::erase_if(event.fields, [](const Field& field) { return field.path.data() == nullptr; });
+  event.rename_reserved_fields();
+  row.fields = event.fields;
+  sink_.add_row(row, timestamp_ns);
+}
+
+void EventMapper::add_text(std::string_view text, std::span<const Field> fields, std::string_view fallback_service) {
+  Row row{.service = default_service_.empty() ? fallback_service : default_service_, .message = text, .fields = fields};
+  sink_.add_row(row, std::nullopt);
+}
+
+void EventMapper::select_candidates(FieldList& event) {
+  candidates_ = {};
+  // Searching for an alias's required fields reads the whole event, so a repeated key must not search again.
+  uint64_t searched_roles = 0;
+  for (Field& field : event.fields) {
+    const FieldAlias* alias = kAliasTable.find_entry(field.path);
+    if (has_custom_names_) {
+      const auto is_match = [&](std::string_view name) { return matches_custom_name(field.path, name); };
+      const size_t role = std::ranges::find_if(custom_names_, is_match) - custom_names_.begin();
+      if (role < kCustomAliases.size()) alias = &kCustomAliases[role];
+    }
+    if (alias == nullptr) continue;
+    if (!alias->required_fields[0].empty()) {
+      const uint64_t role_bit = uint64_t{1} << alias->role;
+      if ((std::exchange(searched_roles, searched_roles | role_bit) & role_bit) != 0) continue;
+      if (field.path != "PRIORITY" && !has_required_field(*alias, event)) continue;
+    }
+    consider_field(field, *alias);
+  }
+}
+
+void EventMapper::consider_field(Field& field, const FieldAlias& alias) {
+  // Between two spellings of one alias, lower case wins.
+  const size_t rank = alias.name.empty() ? 0 : 1 + (2 * kAliasTable.get_index(alias)) + (field.path[0] < 'a' ? 1 : 0);
+  Candidate& candidate = candidates_[alias.role];
+  if (rank < candidate.rank && has_expected_type(field, alias.role)) candidate = {&field, &alias, rank};
+}
+
+std::optional<int64_t> EventMapper::take_timestamp(FieldList& event, uint64_t line_number) {
+  const Candidate& candidate = candidates_[kTimestamp];
+  if (candidate.field == nullptr) return std::nullopt;
+  std::optional<int64_t> timestamp_ns = parse_field_timestamp(*candidate.field, *candidate.alias);
+  if (timestamp_ns) return consume_field(*candidate.field), timestamp_ns;
+  for (Field& field : event.fields) {
+    const FieldAlias* alias = kAliasTable.find_entry(field.path);
+    if (alias == nullptr || alias->role != kTimestamp || &field == candidate.field) continue;
+    timestamp_ns = parse_field_timestamp(field, *alias);
+    if (!timestamp_ns) continue;
+    consume_field(field);
+    break;
+  }
+  sink_.add_warning(line_number, [&] {
+    return fmt::format("unreadable timestamp \"{}\" in field \"{}\": it is kept as a field, and the line has {}",
+                       repair_utf8(candidate.field->value.substr(0, 64)), repair_utf8(candidate.field->path),
+                       timestamp_ns ? "the time of another field" : "its arrival time");
+  });
+  return timestamp_ns;
+}
+
+std::string_view EventMapper::take_service(std::string_view fallback_service) {
+  const Candidate& candidate = candidates_[kService];
+  if (candidate.field != nullptr && (!candidate.alias->is_inferred || default_service_.empty())) {
+    return candidate.alias->is_kept ? candidate.field->value : consume_field(*candidate.field);
+  }
+  return default_service_.empty() ? fallback_service : default_service_;
+}
+
+std::string_view EventMapper::take_level() {
+  if (Field* field = candidates_[kLevel].field) {
+    bool is_consumed = false;
+    const std::string_view level = FieldList::convert_level(*field, is_consumed);
+    if (is_consumed) consume_field(*field);
+    return level;
+  }
+  // Serilog omits its default level.
+  const FieldAlias* time_alias = candidates_[kTimestamp].alias;
+  return time_alias != nullptr && time_alias->name == "@t" ? "info" : "";
+}
+
+std::string_view EventMapper::take_message(FieldList& event) {
+  const Candidate& candidate = candidates_[kMessage];
+  if (candidate.field == nullptr) {
+    const size_t index = event.find_field("MESSAGE");
+    return index < event.fields.size() ? decode_byte_array(event.fields[index].value, event.arena) : "";
+  }
+  std::string_view message = consume_field(*candidate.field);
+  // Docker keeps the terminator of the container's line.
+  if (candidate.alias->name == "log" && message.ends_with('\n')) {
+    message.remove_suffix(message.ends_with("\r\n") ? 2 : 1);
+  }
+  return message;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,48 @@
+// Turns the fields of a JSON log event into a row, by finding its timestamp, service, level and message under the
+// names that loggers use. Whatever is not taken for one of those stays a field.
+#pragma once
+
+#include <array>
+
+#include "ingest/field_list.h"
+#include "ingest/row_sink.h"
+
+namespace wintrail {
+
+struct FieldAlias;
+
+class EventMapper {
+ public:
+  // Both arguments must outlive the mapper.
+  EventMapper(const DecodeParameters& parameters, RowSink& sink);
+
+  // `fallback_service` applies if neither the event nor the parameters name a service. Modifies `event`.
+  void add_event(FieldList& event, uint64_t line_number, std::string_view fallback_service = kUnknownService);
+  // Adds a line that is not a JSON object.
+  void add_text(std::string_view text, std::span<const Field> fields = {},
+                std::string_view fallback_service = kUnknownService);
+
+ private:
+  // The best field found so far for one role.
+  struct Candidate {
+    Field* field = nullptr;
+    const FieldAlias* alias = nullptr;
+    size_t rank = SIZE_MAX;
+  };
+
+  void select_candidates(FieldList& event);
+  void consider_field(Field& field, const FieldAlias& alias);
+  std::optional<int64_t> take_timestamp(FieldList& event, uint64_t line_number);
+  std::string_view take_service(std::string_view fallback_service);
+  std::string_view take_level();
+  std::string_view take_message(FieldList& event);
+
+  RowSink& sink_;
+  std::string_view default_service_;
+  // Indexed by role, like candidates_.
+  std::array<std::string_view, 4> custom_names_;
+  bool has_custom_names_ = false;
+  std::array<Candidate, 4> candidates_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,52 @@
+// The fields of one row while it is decoded, and the text that they refer to.
+#pragma once
+
+#include <vector>
+
+#include "ingest/json_cursor.h"
+#include "part/row.h"
+
+namespace wintrail {
+
+struct FieldList {
+  // Every leaf repeats its parents' path, so an object below a longer path is kept as JSON text instead.
+  static constexpr size_t kMaxParentPathBytes = 256;
+  static constexpr size_t kMaxLevelBytes = 64;
+
+  void clear_fields() {
+    fields.clear();
+    arena.clear_text();
+  }
+  void add_field(std::string_view path, std::string_view value, FieldType type = FieldType::kString) {
+    fields.push_back({path, value, type});
+  }
+  void prepend_fields(const FieldList& other) {
+    fields.insert(fields.begin(), other.fields.begin(), other.fields.end());
+  }
+
+  // Reads an object and adds a field for each of its leaves.
+  void read_object(JsonCursor& cursor);
+  // Reads any value and adds it, or its leaves, at `path`.
+  void read_value(JsonCursor& cursor, std::string_view path);
+
+  // Returns the index of the first field at `path`, or fields.size().
+  size_t find_field(std::string_view path) const;
+  // Removes the field and returns its value.
+  std::string_view take_field(size_t index);
+
+  // Returns the row's level, given the field that holds it. Renames the field to `level`, and returns in `is_consumed`
+  // whether the level says all that the field did. If not, rename_reserved_fields turns it into level_raw.
+  static std::string_view convert_level(Field& field, bool& is_consumed);
+  // The same for fields[index], which is removed if it is consumed.
+  std::string_view take_level(size_t index);
+
+  // Queries return timestamp, service, level and message beside the fields, so a field with one of these names gets
+  // the suffix _raw, as often as it takes to make the name unique. Members of a `service` object, as in the Elastic
+  // Common Schema, get a dotted name instead.
+  void rename_reserved_fields();
+
+  std::vector<Field> fields;
+  TextArena arena;
+};
+
+}  // namespace wintrail

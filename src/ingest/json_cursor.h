@@ -1,0 +1,198 @@
+// Reads JSON through simdjson's structural index, which is built with the best instruction set of the processor.
+//
+// Unlike simdjson's own front ends, it returns strings without copying them, keeps the exact text of every number,
+// validates what it skips, and can resume at the next line after an error. See journal/json-parsing.md.
+//
+// Errors are sticky: after the first, every read yields nothing and every loop ends.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "ingest/text_arena.h"
+
+namespace wintrail {
+
+enum class JsonError : uint8_t { kNone, kSyntax, kTooDeep };
+
+// True for a number of any magnitude and precision, a boolean, or null.
+bool is_json_literal(std::string_view text);
+
+class JsonCursor {
+ public:
+  static constexpr int kMaxDepth = 100;
+  using Checkpoint = const uint32_t*;
+
+  JsonCursor();
+  ~JsonCursor();
+
+  // Returns false, and fails the cursor, unless `text` is valid UTF-8 whose strings are closed and hold no control
+  // character. The byte after `text` must be a line terminator or NUL, and kBodyPadding bytes there must be readable.
+  bool index_text(std::string_view text);
+
+  // Calls `read_root` on a body that is one JSON document, after repairing any invalid UTF-8. Throws
+  // Failure(kBadRequest) unless it reads the whole body without an error.
+  void read_document(std::string_view body, const std::function<void()>& read_root);
+
+  // The first character of the next token.
+  char peek_character() const { return text_[*token_]; }
+  const char* get_token_address() const { return text_ + *token_; }
+  // A token must have been read.
+  const char* get_previous_token_address() const { return text_ + token_[-1]; }
+  bool is_at_end() const { return token_ == end_token_; }
+
+  Checkpoint get_checkpoint() const { return token_; }
+  // Does nothing after an error.
+  void restore_checkpoint(Checkpoint checkpoint) {
+    if (error_ != JsonError::kNone) return;
+    token_ = checkpoint;
+    next_backslash_ = text_;
+  }
+  // Clears the error, and moves to the first token at or after `address`, which must not decrease between calls.
+  void resume_at(const char* address) {
+    if (error_ == JsonError::kNone && get_token_address() <= address) {
+      resume_token_ = token_;
+    } else {
+      next_backslash_ = text_;
+    }
+    while (resume_token_ != end_token_ && text_ + *resume_token_ < address) ++resume_token_;
+    token_ = resume_token_;
+    error_ = JsonError::kNone;
+  }
+
+  JsonError get_error() const { return error_; }
+  std::string describe_error() const;
+  void set_error(JsonError error = JsonError::kSyntax);
+
+  // Reads an object. visit(key) must read exactly one value.
+  template <class Visitor>
+  void visit_members(TextArena& arena, Visitor visit) {
+    visit_container('{', '}', [&] {
+      const std::string_view key = read_string(arena);
+      consume_character(':') ? visit(key) : set_error();
+    });
+  }
+  // Reads an array. visit() must read exactly one value.
+  template <class Visitor>
+  void visit_elements(Visitor visit) {
+    visit_container('[', ']', visit);
+  }
+  // Reads an object. visit() must read the value of each member named `name`; the other members are skipped.
+  template <class Visitor>
+  void visit_member(std::string_view name, TextArena& arena, Visitor visit) {
+    visit_members(arena,
+                  [&](std::string_view key) { key == name&& peek_character() != 'n' ? visit() : skip_value(arena); });
+  }
+
+  // Reads the root of a request, an object whose member `name` is an array. An object that has only other members is
+  // an error, because ignoring them would acknowledge data that was not stored.
+  template <class Visitor>
+  void visit_required_list(std::string_view name, TextArena& arena, Visitor visit_element) {
+    bool has_list = is_at_empty_object();
+    visit_members(arena, [&](std::string_view key) {
+      has_list |= key == name;
+      key == name&& peek_character() != 'n' ? visit_elements(visit_element) : skip_value(arena);
+    });
+    if (!has_list) throw_missing_member(name);
+  }
+  // Reads an object with a header member and an array member, in either order. Calls read_header, if there is a header,
+  // then start_list, then visit_element for each element.
+  template <class HeaderReader, class ListStarter, class Visitor>
+  void visit_header_and_list(std::string_view header_name, std::string_view list_name, TextArena& arena,
+                             HeaderReader read_header, ListStarter start_list, Visitor visit_element) {
+    const Checkpoint start = token_;
+    bool has_header = false;
+    bool is_list_skipped = false;
+    bool is_list_started = false;
+    const auto read_list = [&] {
+      if (!std::exchange(is_list_started, true)) start_list();
+      visit_elements(visit_element);
+    };
+    visit_members(arena, [&](std::string_view key) {
+      if (consume_null()) return;
+      if (key == header_name && !std::exchange(has_header, true)) return read_header();
+      is_list_skipped |= key == list_name && !has_header;
+      key == list_name && !is_list_skipped ? read_list() : skip_value(arena);
+    });
+    if (!is_list_skipped) return;
+    restore_checkpoint(start);
+    visit_member(list_name, arena, read_list);
+  }
+
+  // Returns the unescaped text, which lies in the indexed text or in `arena`. A lone surrogate becomes U+FFFD.
+  std::string_view read_string(TextArena& arena) {
+    if (peek_character() != '"') return set_error(), std::string_view();
+    const std::string_view token = read_token();
+    const std::string_view content(token.data() + 1, token.size() - 2);
+    return content.end() <= next_backslash_ ? content : unescape_string(content, arena);
+  }
+  // Returns the text of a number, boolean or null.
+  std::string_view read_literal();
+  // Returns the JSON text of any value, without whitespace.
+  std::string_view read_json_text(TextArena& arena);
+  // Returns the content of a string, or the JSON text of any other value.
+  std::string_view read_as_text(TextArena& arena) {
+    return peek_character() == '"' ? read_string(arena) : read_json_text(arena);
+  }
+  void skip_value(TextArena& arena);
+  // Reads a null, if that is the next value.
+  bool consume_null() { return peek_character() == 'n' && !read_literal().empty(); }
+  // True if the next value is an object with no members.
+  bool is_at_empty_object() const { return peek_character() == '{' && text_[token_[1]] == '}'; }
+
+ private:
+  struct Index;
+
+  bool consume_character(char character) {
+    const bool is_match = peek_character() == character;
+    token_ += is_match ? 1 : 0;
+    return is_match;
+  }
+
+  template <class Visitor>
+  void visit_container(char opening, char closing, Visitor visit) {
+    if (depth_ == kMaxDepth) return set_error(JsonError::kTooDeep);
+    if (!consume_character(opening)) return set_error();
+    if (consume_character(closing)) return;
+    ++depth_;
+    do {
+      visit();
+    } while (peek_character() == ',' && ++token_);
+    --depth_;
+    if (!consume_character(closing)) set_error();
+  }
+
+  // Only whitespace can lie between the end of a token and the start of the next.
+  std::string_view read_token() {
+    const char* begin = text_ + token_[0];
+    const char* end = text_ + token_[1];
+    ++token_;
+    while (static_cast<uint8_t>(end[-1]) <= ' ' && is_whitespace(end[-1])) --end;
+    return {begin, end};
+  }
+  static bool is_whitespace(char character) {
+    return character == ' ' || character == '\n' || character == '\r' || character == '\t';
+  }
+
+  void throw_missing_member(std::string_view name) const;
+  std::string_view unescape_string(std::string_view content, TextArena& arena);
+  void append_value(std::string& output, TextArena& arena);
+
+  std::unique_ptr<Index> index_;
+  const char* text_ = nullptr;
+  const uint32_t* token_ = nullptr;
+  const uint32_t* end_token_ = nullptr;
+  const uint32_t* resume_token_ = nullptr;
+  // No string that is yet to be read has a backslash before this address.
+  const char* next_backslash_ = nullptr;
+  int depth_ = 0;
+  JsonError error_ = JsonError::kNone;
+  size_t error_offset_ = 0;
+  std::string json_text_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,61 @@
+#include "ingest/decoders.h"
+#include "ingest/event_mapper.h"
+#include "ingest/line_reader.h"
+#include "ingest/utf8.h"
+
+namespace wintrail {
+namespace {
+
+constexpr std::string_view kWhitespace = " \t\r\n";
+
+// Vector's and Fluent Bit's JSON encodings send one array of objects. Returns false, with no row added, for any other
+// body.
+bool decode_event_array(std::string_view body, EventMapper& mapper, DecodeContext& context) {
+  if (body.starts_with(kByteOrderMark)) body.remove_prefix(kByteOrderMark.size());
+  const size_t start = body.find_first_not_of(kWhitespace);
+  if (start == std::string_view::npos || body[start] != '[') return false;
+  const size_t element_start = body.find_first_not_of(kWhitespace, start + 1);
+  if (element_start == std::string_view::npos || body[element_start] != '{') return false;
+
+  JsonCursor& cursor = context.cursor;
+  FieldList& event = context.row_fields;
+  cursor.index_text(body);
+  const JsonCursor::Checkpoint checkpoint = cursor.get_checkpoint();
+  cursor.visit_elements([&] {
+    event.clear_fields();
+    cursor.peek_character() == '{' ? cursor.skip_value(event.arena) : cursor.set_error();
+  });
+  if (cursor.get_error() != JsonError::kNone || !cursor.is_at_end()) return false;
+
+  cursor.restore_checkpoint(checkpoint);
+  uint64_t event_number = 0;
+  cursor.visit_elements([&] {
+    event.clear_fields();
+    event.read_object(cursor);
+    mapper.add_event(event, ++event_number);
+  });
+  return true;
+}
+
+}  // namespace
+
+void decode_lines(std::string_view body, const DecodeParameters& parameters, bool expects_json,
+                  DecodeContext& context) {
+  if (body.starts_with("\xff\xfe") || body.starts_with("\xfe\xff")) {
+    throw_failure(ErrorCode::kBadRequest, "line 1 starts with a UTF-16 byte-order mark; convert the text to UTF-8");
+  }
+  EventMapper mapper(parameters, context.sink);
+  if (expects_json && decode_event_array(body, mapper, context)) return;
+  FieldList& event = context.row_fields;
+  for (LineReader reader(body, context.cursor, context.sink); reader.advance_line();) {
+    event.clear_fields();
+    if (reader.read_object(event) || (expects_json && reader.read_multiline_object(event))) {
+      mapper.add_event(event, reader.get_line_number());
+      continue;
+    }
+    mapper.add_text(reader.get_line());
+    if (expects_json) reader.warn_about_text_line();
+  }
+}
+
+}  // namespace wintrail

@@ -1,0 +1,99 @@
+#include "ingest/line_reader.h"
+
+#include "ingest/utf8.h"
+
+namespace wintrail {
+namespace {
+
+// The text and its index stay in the first- and second-level caches.
+constexpr size_t kChunkBytes = 32 << 10;
+
+const char* find_character(const char* begin, const char* end, char character) {
+  const void* address = std::memchr(begin, character, end - begin);
+  return address != nullptr ? static_cast<const char*>(address) : end;
+}
+
+std::string_view strip_leading_whitespace(std::string_view text) {
+  while (!text.empty() && (text[0] == ' ' || text[0] == '\t' || text[0] == '\r')) text.remove_prefix(1);
+  return text;
+}
+
+}  // namespace
+
+LineReader::LineReader(std::string_view body, JsonCursor& cursor, RowSink& sink)
+    : cursor_(cursor),
+      sink_(sink),
+      next_(body.begin()),
+      end_(body.end()),
+      terminator_(body.find('\n') == std::string_view::npos ? '\r' : '\n'),
+      chunk_end_(body.begin()),
+      multiline_search_end_(body.begin()) {}
+
+void LineReader::start_chunk() {
+  chunk_end_ = find_character(next_ + std::min<size_t>(kChunkBytes, end_ - next_), end_, terminator_);
+  const std::string_view chunk(next_, chunk_end_);
+  is_chunk_indexed_ = chunk.find('{') != std::string_view::npos && cursor_.index_text(chunk);
+  is_chunk_valid_utf8_ = is_chunk_indexed_ || is_valid_utf8(chunk);
+}
+
+bool LineReader::advance_line() {
+  do {
+    if (next_ == end_) return false;
+    if (next_ >= chunk_end_) start_chunk();
+    line_ = {next_, find_character(next_, chunk_end_, terminator_)};
+    next_ = line_.end() == end_ ? end_ : line_.end() + 1;
+    line_number_ = next_line_number_++;
+    while (line_.ends_with('\r')) line_.remove_suffix(1);
+    while (line_.starts_with(kByteOrderMark)) line_.remove_prefix(kByteOrderMark.size());
+    content_ = strip_leading_whitespace(line_);
+  } while (content_.empty());
+  if (!is_chunk_valid_utf8_ && !is_valid_utf8(line_)) {
+    repaired_line_ = repair_utf8(line_);
+    line_ = repaired_line_;
+    content_ = strip_leading_whitespace(line_);
+    sink_.add_warning(line_number_, [] { return "invalid UTF-8: each invalid byte is stored as U+FFFD"; });
+  }
+  return true;
+}
+
+bool LineReader::read_object(FieldList& event) {
+  if (content_[0] != '{') return false;
+  if (is_chunk_indexed_) {
+    cursor_.resume_at(content_.data());
+  } else {
+    cursor_.index_text(content_);
+  }
+  return read_indexed_object(event, content_.end());
+}
+
+bool LineReader::read_indexed_object(FieldList& event, const char* end) {
+  event.read_object(cursor_);
+  return cursor_.get_error() == JsonError::kNone && cursor_.get_previous_token_address() < end &&
+         cursor_.get_token_address() >= end;
+}
+
+bool LineReader::read_multiline_object(FieldList& event) {
+  if (line_ != "{" || line_.data() < multiline_search_end_) return false;
+  const std::string_view remainder(line_.data(), end_);
+  const size_t closing_offset = remainder.find("\n}");
+  multiline_search_end_ = closing_offset == std::string_view::npos
+                              ? end_
+                              : find_character(remainder.data() + closing_offset + 1, end_, '\n');
+  if (closing_offset == std::string_view::npos) return false;
+  const std::string_view text(line_.data(), multiline_search_end_);
+  is_chunk_indexed_ = false;
+  event.clear_fields();
+  if (!cursor_.index_text(text) || !read_indexed_object(event, text.end())) return false;
+  next_line_number_ += std::ranges::count(text, '\n');
+  next_ = text.end() == end_ ? end_ : text.end() + 1;
+  line_ = content_ = text;
+  return true;
+}
+
+void LineReader::warn_about_text_line() const {
+  sink_.add_warning(line_number_, [this] {
+    return (content_[0] == '{' ? cursor_.describe_error() : "not a JSON object") + ": the line is stored as a message";
+  });
+}
+
+}  // namespace wintrail

@@ -1,0 +1,51 @@
+// Splits a body into lines, and reads those that are JSON objects.
+//
+// It indexes many lines at once, because that is twice as fast. A chunk in which a string is unclosed or the UTF-8 is
+// invalid is indexed line by line instead, so one bad line never changes how another is read.
+#pragma once
+
+#include "ingest/field_list.h"
+#include "ingest/row_sink.h"
+
+namespace wintrail {
+
+class LineReader {
+ public:
+  // `body` must be followed by a NUL and padding. Repaired lines are reported to `sink`.
+  LineReader(std::string_view body, JsonCursor& cursor, RowSink& sink);
+
+  // Moves to the next line that is not blank. Returns false at the end of the body.
+  bool advance_line();
+  // Valid UTF-8, without a terminator or byte-order mark. Valid until the next advance_line.
+  std::string_view get_line() const { return line_; }
+  uint64_t get_line_number() const { return line_number_; }
+
+  // Adds the fields of the current line. Returns false, with `event` in any state, if it is not one JSON object.
+  bool read_object(FieldList& event);
+  // The same for an indented object whose braces are on lines of their own. On success it is the current line.
+  bool read_multiline_object(FieldList& event);
+  // Reports why the last read_object failed.
+  void warn_about_text_line() const;
+
+ private:
+  void start_chunk();
+  bool read_indexed_object(FieldList& event, const char* end);
+
+  JsonCursor& cursor_;
+  RowSink& sink_;
+  const char* next_;
+  const char* end_;
+  char terminator_;
+  const char* chunk_end_ = nullptr;
+  bool is_chunk_indexed_ = false;
+  bool is_chunk_valid_utf8_ = false;
+  // Multi-line objects that start before this address are not tried, so that no byte is searched twice.
+  const char* multiline_search_end_;
+  std::string_view line_;
+  std::string_view content_;  // line_ from its first character that is not whitespace.
+  uint64_t line_number_ = 0;
+  uint64_t next_line_number_ = 1;
+  std::string repaired_line_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,231 @@
+// Loki's push API. Labels and structured metadata become fields, and the line is the message, unparsed as in Loki.
+#include <absl/strings/escaping.h>
+
+#include "common/timestamp.h"
+#include "ingest/decoders.h"
+#include "ingest/level.h"
+#include "ingest/protobuf.h"
+
+namespace wintrail {
+namespace {
+
+// Loki's own order. These labels stay fields, because dashboards select by them.
+constexpr auto kInferredServiceLabels = std::to_array<std::string_view>(
+    {"app", "application", "app_name", "name", "app_kubernetes_io_name", "container", "container_name",
+     "k8s_container_name", "component", "workload", "job", "k8s_job_name"});
+
+// What both encodings do with a stream's labels and with each of its entries.
+class StreamWriter {
+ public:
+  StreamWriter(const DecodeParameters& parameters, DecodeContext& context)
+      : default_service_(parameters.default_service),
+        sink_(context.sink),
+        labels_(context.shared_fields),
+        entry_(context.row_fields) {}
+
+  // Call this once the labels are in shared_fields.
+  void start_stream() {
+    service_ = take_service();
+    level_ = take_level(labels_);
+    labels_.rename_reserved_fields();
+  }
+
+  // Call this once the entry's metadata is in row_fields.
+  void add_entry(std::optional<int64_t> timestamp_ns, std::string_view line) {
+    Row row{.service = service_, .level = level_, .message = line, .fields = labels_.fields};
+    if (!entry_.fields.empty()) {
+      if (level_.empty()) row.level = take_level(entry_);
+      entry_.prepend_fields(labels_);
+      entry_.rename_reserved_fields();
+      row.fields = entry_.fields;
+    }
+    sink_.add_row(row, timestamp_ns);
+  }
+
+ private:
+  std::string_view take_service() {
+    std::string_view service;
+    for (const std::string_view name : {"service_name", "service"}) {
+      const size_t index = labels_.find_field(name);
+      if (index == labels_.fields.size()) continue;
+      const std::string_view value = labels_.fields[index].value;
+      if (service.empty() ? is_valid_service(value) : value == service) service = labels_.take_field(index);
+    }
+    if (service.empty()) service = default_service_;
+    for (size_t rank = 0; rank < kInferredServiceLabels.size() && service.empty(); ++rank) {
+      const size_t index = labels_.find_field(kInferredServiceLabels[rank]);
+      if (index < labels_.fields.size() && is_valid_service(labels_.fields[index].value)) {
+        service = labels_.fields[index].value;
+      }
+    }
+    return service.empty() ? kUnknownService : service;
+  }
+
+  static std::string_view take_level(FieldList& list) {
+    if (const size_t index = list.find_field("level"); index < list.fields.size()) return list.take_level(index);
+    for (const Field& field : list.fields) {
+      if (field.path == "detected_level" || field.path == "severity") return normalize_level(field.value);
+    }
+    return {};
+  }
+
+  std::string_view default_service_;
+  RowSink& sink_;
+  FieldList& labels_;
+  FieldList& entry_;
+  std::string_view service_;
+  std::string_view level_;
+};
+
+bool consume_symbol(std::string_view& text, char symbol) {
+  while (text.starts_with(' ')) text.remove_prefix(1);
+  if (!text.starts_with(symbol)) return false;
+  text.remove_prefix(1);
+  return true;
+}
+
+// Consumes a Go string literal in double quotes.
+std::optional<std::string_view> consume_quoted(std::string_view& text, TextArena& arena) {
+  if (!consume_symbol(text, '"')) return std::nullopt;
+  size_t length = 0;
+  bool has_escape = false;
+  for (; length < text.size() && text[length] != '"'; ++length) {
+    if (text[length] != '\\') continue;
+    has_escape = true;
+    ++length;
+  }
+  if (length >= text.size()) return std::nullopt;
+  const std::string_view content = text.substr(0, length);
+  text.remove_prefix(length + 1);
+  std::string value;
+  // Some clients do not escape their values, so a backslash that starts no escape stays as it is.
+  if (!has_escape || !absl::CUnescape({content.data(), content.size()}, &value)) return content;
+  return ensure_utf8(arena.store_text(value), arena);
+}
+
+// Parses {name="value", ...}.
+bool parse_labels(std::string_view text, FieldList& labels) {
+  if (!consume_symbol(text, '{')) return text.empty();
+  while (!consume_symbol(text, '}')) {
+    std::optional<std::string_view> name;
+    if (text.starts_with('"')) {
+      name = consume_quoted(text, labels.arena);
+    } else {
+      name = text.substr(
+          0, std::ranges::find_if(text, [](char byte) { return byte == '=' || byte == ' '; }) - text.begin());
+      text.remove_prefix(name->size());
+    }
+    if (!name || !consume_symbol(text, '=')) return false;
+    const std::optional<std::string_view> value = consume_quoted(text, labels.arena);
+    if (!value || (!consume_symbol(text, ',') && !text.starts_with('}'))) return false;
+    labels.add_field(*name, *value);
+  }
+  return text.find_first_not_of(' ') == std::string_view::npos;
+}
+
+void keep_unreadable_timestamp(std::string_view text, DecodeContext& context) {
+  context.row_fields.add_field("timestamp", text);
+  context.sink.add_warning(context.sink.get_report().line_count + 1,
+                           [] { return "unreadable timestamp: the line has its arrival time"; });
+}
+
+std::optional<int64_t> read_protobuf_timestamp(std::string_view message, DecodeContext& context) {
+  int64_t seconds = 0;
+  int64_t nanoseconds = 0;
+  for (ProtobufReader reader(message.data(), message.size()); reader.next();) {
+    if (reader.tag_and_type() == make_varint_tag(1)) {
+      seconds = reader.get_int64();
+    } else if (reader.tag_and_type() == make_varint_tag(2)) {
+      nanoseconds = reader.get_int32();
+    } else {
+      reader.skip();
+    }
+  }
+  const __int128 timestamp_ns = (__int128{seconds} * 1'000'000'000) + nanoseconds;
+  if (timestamp_ns == static_cast<int64_t>(timestamp_ns)) return static_cast<int64_t>(timestamp_ns);
+  keep_unreadable_timestamp(context.row_fields.arena.store_text(fmt::format("{}", timestamp_ns)), context);
+  return std::nullopt;
+}
+
+void read_protobuf_entry(std::string_view message, StreamWriter& writer, DecodeContext& context) {
+  FieldList& metadata = context.row_fields;
+  metadata.clear_fields();
+  std::optional<int64_t> timestamp_ns;
+  std::string_view line;
+  for (ProtobufReader reader(message.data(), message.size()); reader.next();) {
+    switch (reader.tag_and_type()) {
+      case make_bytes_tag(1):
+        timestamp_ns = read_protobuf_timestamp(read_bytes(reader), context);
+        break;
+      case make_bytes_tag(2):
+        line = read_text(reader, metadata.arena);
+        break;
+      case make_bytes_tag(3): {
+        const auto [name, value] = read_bytes_pair(read_bytes(reader));
+        metadata.add_field(ensure_utf8(name, metadata.arena), ensure_utf8(value, metadata.arena));
+        break;
+      }
+      default:
+        reader.skip();
+    }
+  }
+  writer.add_entry(timestamp_ns, line);
+}
+
+// Reads ["<nanoseconds>", "line", {metadata}].
+void read_json_entry(StreamWriter& writer, DecodeContext& context) {
+  JsonCursor& cursor = context.cursor;
+  FieldList& metadata = context.row_fields;
+  metadata.clear_fields();
+  std::array<std::string_view, 2> texts;
+  size_t index = 0;
+  cursor.visit_elements([&] {
+    if (index < texts.size()) {
+      texts[index++] = cursor.read_as_text(metadata.arena);
+    } else if (cursor.peek_character() == '{') {
+      metadata.read_object(cursor);
+    } else if (!cursor.consume_null()) {
+      metadata.read_value(cursor, "metadata");
+    }
+  });
+  if (index < texts.size()) return cursor.set_error();
+  const std::optional<int64_t> timestamp_ns = parse_timestamp(texts[0]);
+  if (!timestamp_ns) keep_unreadable_timestamp(texts[0], context);
+  writer.add_entry(timestamp_ns, texts[1]);
+}
+
+void read_json_stream(StreamWriter& writer, DecodeContext& context) {
+  JsonCursor& cursor = context.cursor;
+  FieldList& labels = context.shared_fields;
+  labels.clear_fields();
+  cursor.visit_header_and_list(
+      "stream", "values", labels.arena, [&] { labels.read_object(cursor); }, [&] { writer.start_stream(); },
+      [&] { read_json_entry(writer, context); });
+}
+
+}  // namespace
+
+void decode_loki_protobuf(std::string_view body, const DecodeParameters& parameters, DecodeContext& context) {
+  StreamWriter writer(parameters, context);
+  FieldList& labels = context.shared_fields;
+  visit_bytes_fields(body, 1, [&](std::string_view stream) {
+    labels.clear_fields();
+    const std::string_view label_text = ensure_utf8(find_bytes_field(stream, 1), labels.arena);
+    if (!parse_labels(label_text, labels)) {
+      labels.add_field("labels", label_text);
+      context.sink.add_warning(context.sink.get_report().line_count + 1,
+                               [] { return "unreadable labels: their text is kept in the field \"labels\""; });
+    }
+    writer.start_stream();
+    visit_bytes_fields(stream, 2, [&](std::string_view entry) { read_protobuf_entry(entry, writer, context); });
+  });
+}
+
+void decode_loki_json(std::string_view body, const DecodeParameters& parameters, DecodeContext& context) {
+  StreamWriter writer(parameters, context);
+  TextArena arena;
+  context.cursor.read_document(
+      body, [&] { context.cursor.visit_required_list("streams", arena, [&] { read_json_stream(writer, context); }); });
+}
+
+}  // namespace wintrail

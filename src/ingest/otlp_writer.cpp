@@ -1,0 +1,112 @@
+#include "ingest/otlp_writer.h"
+
+#include "common/json_text.h"
+#include "ingest/level.h"
+#include "io/http.h"
+
+namespace wintrail {
+namespace {
+
+constexpr uint64_t kSeveritiesPerLevel = 4;
+constexpr size_t kMaxValueDepth = 32;
+
+void add_text_field(FieldList& list, std::string_view path, std::string_view value) {
+  if (!value.empty()) list.add_field(path, value);
+}
+
+void add_number_field(FieldList& list, std::string_view path, uint64_t value) {
+  if (value != 0) list.add_field(path, list.arena.store_integer(value), FieldType::kJson);
+}
+
+// The specification treats an id of all zeros as absent.
+void add_id_field(FieldList& list, std::string_view path, std::string_view id) {
+  if (id.find_first_not_of('0') != std::string_view::npos) list.add_field(path, id);
+}
+
+}  // namespace
+
+void ContainerBuilder::start_container(bool is_map) {
+  if (open_containers_.size() == kMaxValueDepth) {
+    throw_failure(ErrorCode::kBadRequest, "a value is nested deeper than {} levels", kMaxValueDepth);
+  }
+  open_containers_.emplace_back(is_map ? "{" : "[");
+}
+
+void ContainerBuilder::add_element(std::string_view key, const AnyValue& value) {
+  std::string& text = open_containers_.back();
+  if (text.size() > 1) text += ',';
+  if (text[0] == '{') {
+    append_json_string(text, key);
+    text += ':';
+  }
+  value.type == FieldType::kString ? append_json_string(text, value.text) : void(text += value.text);
+}
+
+AnyValue ContainerBuilder::finish_container(TextArena& arena) {
+  finished_container_ = std::move(open_containers_.back());
+  open_containers_.pop_back();
+  finished_container_ += finished_container_[0] == '{' ? '}' : ']';
+  return {open_containers_.empty() ? arena.store_text(finished_container_) : finished_container_};
+}
+
+void OtlpWriter::start_resource() {
+  FieldList& resource = context_.shared_fields;
+  const size_t index = resource.find_field("service.name");
+  if (index < resource.fields.size() && is_valid_service(resource.fields[index].value)) {
+    service_ = resource.take_field(index);
+  } else {
+    service_ = default_service_.empty() ? kUnknownService : default_service_;
+  }
+  resource_field_count_ = resource.fields.size();
+}
+
+void OtlpWriter::add_scope_name(std::string_view name, std::string_view version) {
+  add_text_field(context_.shared_fields, "scope_name", name);
+  add_text_field(context_.shared_fields, "scope_version", version);
+}
+
+void OtlpWriter::add_record(const OtlpRecord& record) {
+  FieldList& list = context_.row_fields;
+  list.prepend_fields(context_.shared_fields);
+  add_id_field(list, "trace_id", record.trace_id);
+  add_id_field(list, "span_id", record.span_id);
+  add_number_field(list, "trace_flags", record.flags);
+  add_text_field(list, "event_name", record.event_name);
+  const bool has_body = record.body.type == FieldType::kString || record.body.text != "null";
+  Row row{.service = service_, .level = convert_severity(record), .message = has_body ? record.body.text : ""};
+  const std::optional<int64_t> timestamp_ns = convert_times(record);
+  list.rename_reserved_fields();
+  row.fields = list.fields;
+  context_.sink.add_row(row, timestamp_ns);
+}
+
+std::string_view OtlpWriter::convert_severity(const OtlpRecord& record) {
+  FieldList& list = context_.row_fields;
+  const uint64_t offset = record.severity_number - 1;
+  const bool has_level = offset < kSeveritiesPerLevel * kLevelNames.size();
+  if (!has_level || offset % kSeveritiesPerLevel != 0)
+    add_number_field(list, "severity_number", record.severity_number);
+  const std::string_view level = has_level ? kLevelNames[offset / kSeveritiesPerLevel] : "";
+  if (record.severity_text != level) add_text_field(list, "level", record.severity_text);
+  if (has_level) return level;
+  const size_t index = record.severity_text.empty() ? list.find_field("level") : list.fields.size() - 1;
+  return index < list.fields.size() ? list.take_level(index) : "";
+}
+
+std::optional<int64_t> OtlpWriter::convert_times(const OtlpRecord& record) {
+  FieldList& list = context_.row_fields;
+  const uint64_t time_ns = record.time_ns != 0 ? record.time_ns : record.observed_time_ns;
+  if (record.observed_time_ns != time_ns) add_number_field(list, "observed_timestamp", record.observed_time_ns);
+  if (static_cast<int64_t>(time_ns) > 0) return time_ns;
+  add_number_field(list, "timestamp", time_ns);
+  return std::nullopt;
+}
+
+void OtlpWriter::add_map(FieldList& list, std::string_view path, std::string_view json_text) {
+  static const std::string kPadding(kBodyPadding, '\0');
+  const std::string_view padded_text = list.arena.store_text(json_text, kPadding);
+  JsonCursor& cursor = context_.map_cursor;
+  cursor.read_document(padded_text.substr(0, json_text.size()), [&] { list.read_value(cursor, path); });
+}
+
+}  // namespace wintrail

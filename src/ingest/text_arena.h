@@ -1,0 +1,64 @@
+// Storage for the text that decoding produces (unescaped strings, joined paths), freed all at once.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+namespace wintrail {
+
+// Text keeps its address until clear_text.
+class TextArena {
+ public:
+  // Returns room for `byte_count` bytes, which stays free until commit_bytes.
+  char* reserve_bytes(size_t byte_count) {
+    if (static_cast<size_t>(end_ - next_) < byte_count) add_block(byte_count);
+    return next_;
+  }
+  // Keeps the first `byte_count` bytes of the last reservation.
+  std::string_view commit_bytes(size_t byte_count) {
+    next_ += byte_count;
+    return {next_ - byte_count, byte_count};
+  }
+
+  // Returns a copy of the concatenation of `pieces`.
+  template <class... Pieces>
+  std::string_view store_text(const Pieces&... pieces) {
+    const size_t byte_count = (std::string_view(pieces).size() + ...);
+    char* output = reserve_bytes(byte_count);
+    ((output += std::string_view(pieces).copy(output, byte_count)), ...);
+    return commit_bytes(byte_count);
+  }
+
+  template <class Integer>
+  std::string_view store_integer(Integer value) {
+    const fmt::format_int text(value);
+    return store_text(std::string_view(text.data(), text.size()));
+  }
+
+  // Keeps the newest block, which is the largest.
+  void clear_text() {
+    if (blocks_.size() > 1) blocks_.erase(blocks_.begin(), blocks_.end() - 1);
+    next_ = end_ - block_size_;
+  }
+
+ private:
+  static constexpr size_t kMinBlockSize = 4096;
+
+  void add_block(size_t byte_count) {
+    block_size_ = std::max({kMinBlockSize, byte_count, 2 * block_size_});
+    next_ = blocks_.emplace_back(std::make_unique_for_overwrite<char[]>(block_size_)).get();
+    end_ = next_ + block_size_;
+  }
+
+  std::vector<std::unique_ptr<char[]>> blocks_;
+  size_t block_size_ = 0;
+  char* next_ = nullptr;
+  char* end_ = nullptr;
+};
+
+}  // namespace wintrail

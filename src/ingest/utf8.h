@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "ingest/text_arena.h"
+
+namespace wintrail {
+
+inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
+bool is_valid_utf8(std::string_view text);
+
+// Replaces each byte that is not part of a valid sequence with U+FFFD. The result has kBodyPadding spare capacity.
+std::string repair_utf8(std::string_view text);
+
+// Returns `text`, or a repaired copy in `arena`.
+inline std::string_view ensure_utf8(std::string_view text, TextArena& arena) {
+  return is_valid_utf8(text) ? text : arena.store_text(repair_utf8(text));
+}
+
+// Folds only ASCII letters. `lower_case_text` must have no upper-case letter.
+inline bool equals_ignoring_case(std::string_view text, std::string_view lower_case_text) {
+  return std::ranges::equal(text, lower_case_text, [](char actual, char expected) {
+    return (actual >= 'A' && actual <= 'Z' ? actual | 0x20 : actual) == expected;
+  });
+}
+
+}  // namespace wintrail

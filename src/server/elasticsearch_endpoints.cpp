@@ -1,0 +1,91 @@
+#include "server/elasticsearch_endpoints.h"
+
+#include <boost/json/value.hpp>
+
+#include "server/ingest_requests.h"
+#include "server/responses.h"
+
+namespace wintrail {
+namespace {
+
+// The official clients reject a response without this header, even after a successful write.
+HttpResponse add_product_header(HttpResponse response) {
+  response.headers.emplace_back("X-Elastic-Product", "Elasticsearch");
+  return response;
+}
+
+bool is_rejected(BulkItem item) { return item == BulkItem::kUpdateRejected || item == BulkItem::kDeleteRejected; }
+
+// Vector and Fluent Bit search the response for text, so it must be compact and in this order.
+std::string format_bulk_response(const std::vector<BulkItem>& items) {
+  static constexpr std::array<std::string_view, 4> kItemPrefixes = {R"({"index":)", R"({"create":)", R"({"update":)",
+                                                                    R"({"delete":)"};
+  static constexpr std::string_view kStored = R"({"status":201}},)";
+  static constexpr std::string_view kRejected =
+      R"({"status":400,"error":{"type":"illegal_argument_exception","reason":"stored lines are immutable"}}},)";
+  std::string body = fmt::format(R"({{"took":0,"errors":{},"items":[)", std::ranges::any_of(items, is_rejected));
+  body.reserve(body.size() + (items.size() * (kItemPrefixes[1].size() + kStored.size())) + 2);
+  for (const BulkItem item : items) {
+    body.append(kItemPrefixes[static_cast<size_t>(item)]).append(is_rejected(item) ? kRejected : kStored);
+  }
+  if (!items.empty()) body.pop_back();
+  return std::move(body.append("]}"));
+}
+
+// rsyslog 8.2302 ignores the status and resends only after a broken connection. It is the only shipper that sends
+// these headers and no User-Agent.
+bool is_rsyslog(const HttpRequest& request) {
+  return !request.find_header("user-agent") && request.find_header("accept") == "*/*" &&
+         request.find_header("content-type") == "application/json; charset=utf-8";
+}
+
+Task<HttpResponse> serve_bulk(IngestGateway& gateway, HttpRequest request) {
+  const std::string_view first_segment = std::string_view(request.path).substr(1, request.path.find('/', 1) - 1);
+  const Result<InsertResult> result = co_await insert_http_body(gateway, request, BodyFormat::kElasticsearchBulk,
+                                                                first_segment == "_bulk" ? "" : first_segment);
+  if (!result) {
+    // The whole request fails, because most shippers do not resend single items.
+    HttpResponse response = make_insert_error_response(result.get_error());
+    response.drops_connection = response.status == 503 && is_rsyslog(request);
+    co_return add_product_header(std::move(response));
+  }
+  HttpResponse response = make_json_text_response(format_bulk_response(result->report.bulk_items));
+  add_positions_header(response, result->positions);
+  co_return add_product_header(std::move(response));
+}
+
+Task<HttpResponse> serve_constant(HttpResponse response, HttpRequest /*request*/) { co_return response; }
+
+}  // namespace
+
+HttpResponse make_elasticsearch_root_response(const IngestOptions& options) {
+  const boost::json::value version = {{"number", options.elasticsearch_version}, {"build_flavor", "default"}};
+  return add_product_header(
+      make_json_response({{"name", "wintrail"}, {"cluster_name", "wintrail"}, {"version", version}}));
+}
+
+void add_elasticsearch_routes(Routes& routes, IngestGateway& gateway) {
+  for (const char* path : {"/_bulk", "/*/_bulk", "/*/*/_bulk"}) {
+    routes.push_back({{"POST", "PUT"}, path, Right::kInsert, std::bind_front(serve_bulk, std::ref(gateway))});
+  }
+  const auto add_constant = [&](std::vector<std::string> methods, const char* path, HttpResponse response) {
+    routes.push_back({std::move(methods), path, Right::kInsert,
+                      std::bind_front(serve_constant, add_product_header(std::move(response)))});
+  };
+  const auto add_probe = [&](const char* path, const char* json_text) {
+    add_constant({"GET", "HEAD"}, path, make_json_text_response(json_text));
+  };
+  add_probe("/_cluster/health", R"({"cluster_name":"wintrail","status":"green"})");
+  add_probe("/_license", R"({"license":{"status":"active","type":"basic"}})");
+  add_probe("/_xpack", R"({"features":{}})");
+  add_probe("/_nodes", R"({"nodes":{}})");
+  add_constant({"GET", "HEAD"}, "/_cat/health", make_response("wintrail green\n", "text/plain"));
+  // Shippers install mappings and lifecycle policies at start-up. Fields need no mapping here, so nothing is kept.
+  for (const char* path : {"/_ilm/policy/*", "/_index_template/*", "/_component_template/*", "/_template/*",
+                           "/_ingest/pipeline/*", "/_data_stream/*"}) {
+    add_probe(path, "{}");
+    add_constant({"PUT", "POST"}, path, make_json_text_response(R"({"acknowledged":true})"));
+  }
+}
+
+}  // namespace wintrail

@@ -1,0 +1,90 @@
+#include "server/ingest_endpoints.h"
+
+#include <protozero/pbf_writer.hpp>
+
+#include "common/json_text.h"
+#include "server/elasticsearch_endpoints.h"
+#include "server/ingest_requests.h"
+#include "server/responses.h"
+
+namespace wintrail {
+namespace {
+
+constexpr std::string_view kProtobufType = "application/x-protobuf";
+
+HttpResponse add_positions(HttpResponse response, const InsertResult& result) {
+  add_positions_header(response, result.positions);
+  return response;
+}
+
+std::string format_insert_result(const InsertResult& result) {
+  const DecodeReport& report = result.report;
+  std::string body = fmt::format(R"({{"accepted":{},"deduplicated":{},"warnings":[)", report.line_count,
+                                 result.deduplicated_line_count);
+  for (const LineWarning& warning : report.warnings) {
+    body += fmt::format(R"({}{{"line":{},"message":)", body.back() == '[' ? "" : ",", warning.line_number);
+    append_json_string(body, fmt::format("line {}: {}", warning.line_number, warning.message));
+    body += '}';
+  }
+  body += ']';
+  if (report.warning_count > report.warnings.size()) {
+    body += fmt::format(R"(,"omitted_warnings":{})", report.warning_count - report.warnings.size());
+  }
+  return body.append(R"(,"positions":)").append(format_positions_json(result.positions)).append("}\n");
+}
+
+Task<HttpResponse> serve_insert(IngestGateway& gateway, HttpRequest request) {
+  const BodyFormat format = has_content_type(request, "text/plain") ? BodyFormat::kText : BodyFormat::kLines;
+  const Result<InsertResult> result = co_await insert_http_body(gateway, request, format);
+  if (!result) co_return make_insert_error_response(result.get_error());
+  co_return add_positions(make_json_text_response(format_insert_result(*result)), *result);
+}
+
+Task<HttpResponse> serve_loki_push(IngestGateway& gateway, HttpRequest request) {
+  const BodyFormat format = has_content_type(request, "json") ? BodyFormat::kLokiJson : BodyFormat::kLokiProtobuf;
+  const Result<InsertResult> result = co_await insert_http_body(gateway, request, format);
+  co_return result ? add_positions({.status = 204}, *result) : make_insert_error_response(result.get_error());
+}
+
+// OTLP errors are a google.rpc.Status in the request's encoding. The JSON form keeps the native members beside it.
+HttpResponse make_otlp_error_response(const Error& error, bool is_json) {
+  constexpr int kInvalidArgument = 3;
+  constexpr int kUnavailable = 14;
+  HttpResponse response = make_insert_error_response(error);
+  const int code = response.status == 503 ? kUnavailable : kInvalidArgument;
+  if (is_json) {
+    std::string members = fmt::format(R"("code":{},"message":)", code);
+    append_json_string(members, error.message);
+    response.body.insert(1, members + ',');
+    return response;
+  }
+  response.body.clear();
+  protozero::pbf_writer status(response.body);
+  status.add_int32(1, code);
+  status.add_string(2, fmt::format("{}: {}", get_error_name(error.code), error.message));
+  std::ranges::find(response.headers, "Content-Type", &NameValuePairs::value_type::first)->second = kProtobufType;
+  return response;
+}
+
+Task<HttpResponse> serve_otlp_logs(IngestGateway& gateway, HttpRequest request) {
+  const bool is_json = has_content_type(request, "json");
+  const Result<InsertResult> result =
+      co_await insert_http_body(gateway, request, is_json ? BodyFormat::kOtlpJson : BodyFormat::kOtlpProtobuf);
+  if (!result) co_return make_otlp_error_response(result.get_error(), is_json);
+  co_return add_positions(is_json ? make_json_text_response("{}") : make_response("", kProtobufType), *result);
+}
+
+}  // namespace
+
+void add_ingest_routes(Routes& routes, IngestGateway& gateway) {
+  const auto add_route = [&](std::string path, auto serve) {
+    routes.push_back({{"POST"}, std::move(path), Right::kInsert, std::bind_front(serve, std::ref(gateway))});
+  };
+  add_route("/api/v1/insert", serve_insert);
+  add_route("/loki/api/v1/push", serve_loki_push);
+  add_route("/v1/logs", serve_otlp_logs);
+  add_route("/otlp/v1/logs", serve_otlp_logs);
+  add_elasticsearch_routes(routes, gateway);
+}
+
+}  // namespace wintrail

@@ -1,0 +1,79 @@
+#include "server/ingest_requests.h"
+
+#include <absl/strings/ascii.h>
+
+#include "ingest/decompressor.h"
+#include "ingest/row_sink.h"
+#include "ingest/utf8.h"
+
+namespace wintrail {
+namespace {
+
+// A client that sends again this soon after a response was waiting for it.
+constexpr Duration kMaxWaitingSenderIdleTime = 50ms;
+
+std::string get_lower_case_header(const HttpRequest& request, std::string_view name) {
+  const std::string_view value = request.find_header(name).value_or("");
+  return absl::AsciiStrToLower({value.data(), value.size()});
+}
+
+Compression select_compression(const HttpRequest& request, BodyFormat format) {
+  const std::string encoding = get_lower_case_header(request, "content-encoding");
+  if (encoding == "gzip" || encoding == "x-gzip") return Compression::kGzip;
+  if (encoding == "deflate" || encoding == "zlib") return Compression::kDeflate;
+  if (encoding == "zstd") return Compression::kZstd;
+  if (encoding == "snappy") return Compression::kSnappy;
+  if (!encoding.empty() && encoding != "identity" && encoding != "none") {
+    throw_failure(ErrorCode::kUnsupported,
+                  "Content-Encoding \"{}\" is not supported; use gzip, deflate, zstd or snappy", repair_utf8(encoding));
+  }
+  // A compressed file that is posted without the header would otherwise be stored as garbage.
+  const bool is_protobuf = format == BodyFormat::kLokiProtobuf || format == BodyFormat::kOtlpProtobuf;
+  return is_protobuf ? Compression::kNone : detect_compression(request.body);
+}
+
+std::string check_name(std::string_view parameter, std::string_view value) {
+  if (value.size() > kMaxServiceBytes || !is_valid_utf8(value)) {
+    throw_failure(ErrorCode::kBadRequest, "{} must be valid UTF-8 of at most {} bytes", parameter, kMaxServiceBytes);
+  }
+  return std::string(value);
+}
+
+DecodeParameters parse_decode_parameters(const HttpRequest& request, std::string_view default_index) {
+  const auto get_name = [&](std::string_view parameter, std::string_view other_spelling) {
+    return check_name(parameter,
+                      request.find_parameter(parameter).value_or(request.find_parameter(other_spelling).value_or("")));
+  };
+  return {.default_service = get_name("service", "service_name"),
+          .timestamp_field = get_name("timestamp_field", "time_field"),
+          .service_field = get_name("service_field", "service_name_field"),
+          .level_field = get_name("level_field", "severity_field"),
+          .message_field = get_name("message_field", "msg_field"),
+          .default_index = check_name("the index", default_index)};
+}
+
+InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::string_view default_index) {
+  InsertRequest insert{.format = format,
+                       .compression = select_compression(request, format),
+                       .parameters = parse_decode_parameters(request, default_index),
+                       .is_sender_waiting = request.connection_idle_time.value_or(0s) < kMaxWaitingSenderIdleTime};
+  if (const auto key = request.find_header("idempotency-key"); key && !key->empty()) insert.idempotency_key = *key;
+  insert.body = std::move(request.body);
+  return insert;
+}
+
+Task<Result<InsertResult>> yield_error(Error error) { co_return error; }
+
+}  // namespace
+
+bool has_content_type(const HttpRequest& request, std::string_view lower_case_text) {
+  return get_lower_case_header(request, "content-type").find(lower_case_text) != std::string::npos;
+}
+
+Task<Result<InsertResult>> insert_http_body(IngestGateway& gateway, HttpRequest& request, BodyFormat format,
+                                            std::string_view default_index) {
+  Result<InsertRequest> insert = capture_failure([&] { return make_insert_request(request, format, default_index); });
+  return insert ? gateway.insert_batch(std::move(*insert)) : yield_error(insert.get_error());
+}
+
+}  // namespace wintrail

@@ -1,0 +1,16 @@
+// What every insert endpoint does with its HTTP request.
+#pragma once
+
+#include "ingest/gateway.h"
+#include "io/http.h"
+
+namespace wintrail {
+
+// True if the request's Content-Type contains `lower_case_text`, in any letter case.
+bool has_content_type(const HttpRequest& request, std::string_view lower_case_text);
+
+// Applies the headers and parameters that all protocols share, and inserts the body, which is moved out of `request`.
+Task<Result<InsertResult>> insert_http_body(IngestGateway& gateway, HttpRequest& request, BodyFormat format,
+                                            std::string_view default_index = {});
+
+}  // namespace wintrail
