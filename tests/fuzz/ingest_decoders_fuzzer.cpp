@@ -1,0 +1,58 @@
+// The first byte selects the protocol and the compression. Whatever is accepted must yield rows that a query can write
+// as valid JSON.
+#include <snappy.h>
+
+#include <boost/json/parse.hpp>
+
+#include "ingest/batch_decoder.h"
+#include "ingest/utf8.h"
+
+namespace wintrail {
+namespace {
+
+void check_field(const Field& field) {
+  std::string path(field.path);
+  const std::string_view first_key = field.path.substr(0, field.path.find(kPathSeparator));
+  WINTRAIL_CHECK(first_key != "timestamp" && first_key != "service" && first_key != "level" && first_key != "message",
+                 "field {} collides with a core field", first_key);
+  std::ranges::replace(path, kPathSeparator, '.');
+  WINTRAIL_CHECK(is_valid_utf8(path) && is_valid_utf8(field.value), "a field is not valid UTF-8");
+  if (field.type == FieldType::kString) return;
+  boost::json::error_code error;
+  boost::json::parse(field.value, error, {}, {.max_depth = 200});
+  WINTRAIL_CHECK(!error || error == boost::json::error::exponent_overflow, "invalid JSON value {}", field.value);
+}
+
+void check_batch(const DecodedBatch& batch) {
+  uint64_t row_count = 0;
+  for (const DecodedPiece& piece : batch.pieces) {
+    visit_batch_rows(piece.rows, [&](const Row& row) {
+      ++row_count;
+      WINTRAIL_CHECK(is_valid_service(row.service), "invalid service of {} bytes", row.service.size());
+      WINTRAIL_CHECK(is_valid_utf8(row.service) && is_valid_utf8(row.level) && is_valid_utf8(row.message),
+                     "a core field is not valid UTF-8");
+      std::ranges::for_each(row.fields, check_field);
+    });
+  }
+  WINTRAIL_CHECK(row_count == batch.report.line_count, "{} rows for {} lines", row_count, batch.report.line_count);
+  for (const LineWarning& warning : batch.report.warnings) {
+    WINTRAIL_CHECK(is_valid_utf8(warning.message), "a warning is not valid UTF-8");
+  }
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  if (size == 0) return 0;
+  const std::string_view body(reinterpret_cast<const char*>(data + 1), size - 1);
+  InsertRequest request{.format = static_cast<BodyFormat>((data[0] & 7) % kBodyFormatNames.size()),
+                        .compression = data[0] < 0xe0 ? Compression::kNone : static_cast<Compression>(1 + (data[0] >> 3 & 3)),
+                        .body = std::string(body)};
+  if (request.format == BodyFormat::kLokiProtobuf) snappy::Compress(body.data(), body.size(), &request.body);
+  const ShardRouter router(ClusterMap{.shards_per_group = 1, .shards = std::vector<ShardPlacement>(2)});
+  const auto batch = capture_failure([&] { return decode_batch(request, router, 0, 1 << 16); });
+  if (batch) check_batch(*batch);
+  return 0;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,177 @@
+#include <rapidcheck/gtest.h>
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "decoding.h"
+
+namespace wintrail {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+struct LineCase {
+  std::string line;
+  std::string expected_row;
+};
+
+void expect_rows(const std::vector<LineCase>& cases) {
+  for (const auto& [line, expected_row] : cases) EXPECT_THAT(decode_rows(line), ElementsAre(expected_row)) << line;
+}
+
+TEST(LineDecoder, ReadsEachLoggersNames) {
+  expect_rows({
+      {R"({"level":30,"time":1799375856123,"pid":1,"hostname":"h","msg":"pino"})",
+       "1799375856123000000|unknown_service|info|pino|level_raw=30|pid=1|hostname='h'"},
+      {R"({"name":"api","level":50,"msg":"bunyan","time":"2027-01-08T02:37:36.123Z","v":0})",
+       "1799375856123000000|api|error|bunyan|level_raw=50|v=0"},
+      {R"({"level":"dpanic","ts":1799375856.123456,"logger":"l","msg":"zap"})",
+       "1799375856123456000|unknown_service|fatal|zap|level_raw='dpanic'|logger='l'"},
+      {R"({"level":"warning","msg":"logrus","time":"2027-01-08T03:37:36+01:00"})",
+       "1799375856000000000|unknown_service|warn|logrus|level_raw='warning'"},
+      {R"({"level":"INFO","msg":"slog","request":{"id":1}})", "arrival|unknown_service|info|slog|level_raw='INFO'|request/id=1"},
+      {R"({"event":"structlog","timestamp":1799375856.5})", "1799375856500000000|unknown_service||structlog"},
+      {R"({"@t":"2027-01-08T02:37:36Z","@mt":"{A}","@m":"1"})", "1799375856000000000|unknown_service|info|1|@mt='{A}'"},
+      {R"({"log":"docker\n","stream":"stdout","time":"2027-01-08T02:37:36.000000001Z"})",
+       "1799375856000000001|unknown_service||docker|stream='stdout'"},
+      {R"({"__REALTIME_TIMESTAMP":"1799375856000001","PRIORITY":"3","_SYSTEMD_UNIT":"a.service","MESSAGE":"journald"})",
+       "1799375856000001000|a.service|error|journald|level_raw='3'"},
+      {R"({"MESSAGE":[27,104,105]})", "arrival|unknown_service||\x1bhi|MESSAGE=[27,104,105]"},
+      {R"({"@timestamp":1799375856,"log":{"level":"debug"},"service":{"name":"a","version":"1"},"message":"ecs"})",
+       "1799375856000000000|a|debug|ecs|service.version='1'"},
+      {R"({"Timestamp":1799375856,"SERVICE":"a","Level":"info","Message":"case"})", "1799375856000000000|a|info|case"},
+  });
+}
+
+TEST(LineDecoder, LeavesAmbiguousNamesAlone) {
+  expect_rows({
+      {R"({"name":"Alice","priority":1,"date":"1990-05-01"})",
+       "arrival|unknown_service|||name='Alice'|priority=1|date='1990-05-01'"},
+      {R"({"time":35,"ts":1799375856})", "1799375856000000000|unknown_service|||time=35"},
+      {R"({"app":"shop","level":"audit"})", "arrival|shop|audit||app='shop'"},
+  });
+}
+
+TEST(LineDecoder, KeepsSecondAliasesAndUnexpectedTypesAsFields) {
+  expect_rows({
+      {R"({"msg":"b","Message":"c","message":"a","message":"d"})",
+       "arrival|unknown_service||a|msg='b'|Message='c'|message_raw='d'"},
+      {R"({"message":{"a":1,"b":2},"service":7,"level":null,"timestamp":"soon"})",
+       "arrival|unknown_service|||message_raw/a=1|message_raw/b=2|service_raw=7|level_raw=null|timestamp_raw='soon'"},
+      {R"({"level":"WARN","level_raw":"x"})", "arrival|unknown_service|warn||level_raw_raw='WARN'|level_raw='x'"},
+  });
+}
+
+TEST(LineDecoder, KeepsValuesExactly) {
+  expect_rows({
+      {R"({"a":18446744073709551615,"b":-1.50e+400,"c":123456789012345678901234567890,"d":"1","":true})",
+       "arrival|unknown_service|||a=18446744073709551615|b=-1.50e+400|c=123456789012345678901234567890|d='1'|=true"},
+      {R"( { "a" : [ 1 , { "b" : "\u00e9\n" } , [ ] ] , "c" : { } , "d.e" : { "f" : null } } )",
+       R"(arrival|unknown_service|||a=[1,{"b":"é\n"},[]]|c={}|d.e/f=null)"},
+      {R"({"m\u0073g":"\ud83d\ude00 \ud83d \\ud83d \ude00"})", R"(arrival|unknown_service||😀 � \ud83d �)"},
+  });
+}
+
+TEST(LineDecoder, ParametersNameTheServiceAndTheFields) {
+  const DecodeParameters parameters{.default_service = "shop", .timestamp_field = "at", .message_field = "data.text"};
+  EXPECT_THAT(decode_rows(R"({"at":1799375856,"time":1,"data":{"text":"a"},"message":"b","app":"c"}
+                             {"service":"own"})"
+                          "\ntext",
+                          BodyFormat::kLines, parameters),
+              ElementsAre("1799375856000000000|shop||a|time=1|message_raw='b'|app='c'", "arrival|own||",
+                          "arrival|shop||text"));
+}
+
+TEST(LineDecoder, FileConventionsDoNotChangeTheRows) {
+  const auto expected = decode_rows("{\"msg\":\"a\"}\n{\"msg\":\"b\"}\n");
+  for (const char* body :
+       {"{\"msg\":\"a\"}\r\n{\"msg\":\"b\"}\r\n", "\xef\xbb\xbf{\"msg\":\"a\"}\n\xef\xbb\xbf{\"msg\":\"b\"}",
+        "\n \t\n{\"msg\":\"a\"} \n\r\n\t{\"msg\":\"b\"}\n\n", "{\"msg\":\"a\"}\r{\"msg\":\"b\"}\r",
+        "[{\"msg\":\"a\"},\n{\"msg\":\"b\"}]\n", "{\n  \"msg\": \"a\"\n}\n{\r\n  \"msg\": \"b\"\r\n}\r\n"}) {
+    const DecodedBatch batch = decode_request({.body = body});
+    EXPECT_EQ(format_rows(batch), expected) << body;
+    EXPECT_THAT(batch.report.warnings, IsEmpty()) << body;
+  }
+}
+
+TEST(LineDecoder, StoresInvalidLinesAsMessages) {
+  const std::string too_deep = R"({"a":)" + std::string(100, '[') + std::string(100, ']') + "}";
+  for (const std::string line :
+       {"text", "[1]", "42", "{", R"({"a":)", R"({"a":"b)", R"({"a":1,})", R"({"a":1}})", R"({"a":1} x)", R"({"a":01})",
+        R"({"a":NaN})", R"({"a":[1,]})", R"({"a":"\x"})", R"({"a" 1})", R"({a:1})", "{\"a\":\"\t\"}", too_deep.c_str()}) {
+    const DecodedBatch batch = decode_request({.body = "{\"msg\":\"a\"}\n\n" + line + "\n{\"msg\":\"b\"}"});
+    EXPECT_THAT(format_rows(batch), ElementsAre("arrival|unknown_service||a", "arrival|unknown_service||" + line,
+                                                "arrival|unknown_service||b"));
+    EXPECT_THAT(batch.report.warnings, ElementsAre(FieldsAre(3, HasSubstr("stored as a message")))) << line;
+  }
+}
+
+TEST(LineDecoder, WarnsAboutInvalidUtf8AndTimestamps) {
+  const DecodedBatch batch = decode_request({.body = "{\"msg\":\"caf\xe9\"}\n{\"time\":\"noon\"}"});
+  EXPECT_THAT(format_rows(batch), ElementsAre("arrival|unknown_service||caf�", "arrival|unknown_service|||time='noon'"));
+  EXPECT_THAT(batch.report.warnings, ElementsAre(FieldsAre(1, HasSubstr("UTF-8")), FieldsAre(2, HasSubstr("\"noon\""))));
+}
+
+TEST(LineDecoder, BoundsWarningsAndOmitsThemForText) {
+  std::string body;
+  for (int index = 0; index < 1000; ++index) body += "  indented\n";
+  const DecodeReport report = decode_request({.body = body}).report;
+  EXPECT_EQ(report.warning_count, 1000U);
+  EXPECT_EQ(report.warnings.size(), DecodeReport::kMaxWarningCount);
+  const DecodedBatch text = decode_request({.format = BodyFormat::kText, .body = body});
+  EXPECT_EQ(text.report.warning_count, 0U);
+  EXPECT_EQ(format_rows(text).back(), "arrival|unknown_service||  indented");
+}
+
+TEST(LineDecoder, LongParentPathIsNotRepeatedForEachLeaf) {
+  const std::string key(300, 'k');
+  EXPECT_THAT(decode_rows(fmt::format(R"({{"{}":{{"a":1,"b":2}}}})", key)),
+              ElementsAre(fmt::format(R"(arrival|unknown_service|||{}={{"a":1,"b":2}})", key)));
+}
+
+// A valid line with up to two random edits.
+std::string draw_line() {
+  std::string line = *rc::gen::element<std::string>(
+      R"({"msg":"a \"b\" \\","n":-1.5e3,"o":{"p":[true,null,{"q":"\u00e9"}],"r":{}}})", R"({"level":"info","s":"é"})");
+  for (int count = *rc::gen::inRange(0, 3); count > 0; --count) {
+    const size_t offset = *rc::gen::resize(100, rc::gen::inRange<size_t>(1, line.size()));
+    line.replace(offset, *rc::gen::resize(100, rc::gen::inRange(0, 2)),
+                 *rc::gen::element<std::string>("", "\"", "\\", "{", "}", "[", "]", ",", ":", " ", "0", "x", "\x0c"));
+  }
+  return line;
+}
+
+RC_GTEST_PROP(LineDecoder, AcceptsTheSameLinesAsBoostJson, ()) {
+  for (int count = 0; count < 100; ++count) {
+    const std::string line = draw_line();
+    boost::json::error_code error;
+    boost::json::parse(line, error);
+    RC_ASSERT((decode_request({.body = line}).report.warning_count > 0) == error.failed());
+  }
+}
+
+RC_GTEST_PROP(LineDecoder, LinesAreIndependentAcrossChunks, ()) {
+  const std::string filler = fmt::format(R"({{"msg":"{}"}})", std::string(*rc::gen::inRange(0, 20'000), 'f'));
+  std::string body;
+  std::vector<std::string> expected;
+  for (int count = 0; count < 40; ++count) {
+    const std::string line = count % 4 == 0 ? filler : draw_line();
+    body += line + '\n';
+    expected.push_back(decode_rows(line).at(0));
+  }
+  RC_ASSERT(decode_rows(body) == expected);
+}
+
+RC_GTEST_PROP(LineDecoder, AnyTextSurvivesEscaping, (const std::vector<uint8_t>& bytes)) {
+  std::string text;
+  for (const uint8_t byte : bytes) text += byte < 0x80 ? std::string(1, static_cast<char>(byte)) : "日😀";
+  const std::string line = boost::json::serialize(boost::json::object{{"message", text}, {"k" + text, text}});
+  RC_PRE(text.find('/') == std::string::npos);
+  RC_ASSERT(decode_rows(line).at(0) == fmt::format("arrival|unknown_service||{0}|k{0}='{0}'", text));
+}
+
+}  // namespace
+}  // namespace wintrail
