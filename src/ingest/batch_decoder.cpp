@@ -10,7 +10,7 @@
 namespace wintrail {
 namespace {
 
-constexpr uint64_t kMaxRowExpansion = 4;
+constexpr uint64_t kMaxRowExpansion = 3;
 // A thread frees its buffers after a larger request.
 constexpr uint64_t kMaxRetainedBytes = uint64_t{16} << 20;
 

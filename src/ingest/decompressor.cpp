@@ -5,6 +5,8 @@
 #include <zstd.h>
 #include <zstd_errors.h>
 
+#include <boost/endian/conversion.hpp>
+
 #include "common/result.h"
 #include "io/http.h"
 
@@ -31,6 +33,21 @@ bool has_zlib_header(std::string_view body) {
 Compression detect_compression(std::string_view body) {
   if (body.starts_with("\x1f\x8b\x08")) return Compression::kGzip;
   return body.starts_with("\x28\xb5\x2f\xfd") ? Compression::kZstd : Compression::kNone;
+}
+
+uint64_t estimate_decompressed_size(std::string_view body, Compression compression) {
+  constexpr uint64_t kTypicalRatio = 8;
+  if (compression == Compression::kNone) return body.size();
+  size_t size = kTypicalRatio * body.size();
+  if (compression == Compression::kGzip && body.size() >= sizeof(uint32_t)) {
+    size = boost::endian::load_little_u32(reinterpret_cast<const uint8_t*>(body.end() - sizeof(uint32_t)));
+  } else if (compression == Compression::kSnappy) {
+    snappy::GetUncompressedLength(body.data(), body.size(), &size);
+  } else if (compression == Compression::kZstd) {
+    const uint64_t declared_size = ZSTD_getFrameContentSize(body.data(), body.size());
+    if (declared_size < ZSTD_CONTENTSIZE_ERROR) size = declared_size;
+  }
+  return std::max(size, body.size());
 }
 
 void check_body_size(size_t byte_count, size_t max_bytes) {

@@ -14,6 +14,9 @@ namespace wintrail {
 // Recognises gzip and zstd by their magic numbers, neither of which is valid UTF-8.
 Compression detect_compression(std::string_view body);
 
+// Returns the size that the body declares, or else a typical one. Nothing may rely on it being right.
+uint64_t estimate_decompressed_size(std::string_view body, Compression compression);
+
 // Throws Failure(kTooLarge) if `byte_count` exceeds `max_bytes`.
 void check_body_size(size_t byte_count, size_t max_bytes);
 

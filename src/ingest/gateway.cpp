@@ -4,20 +4,21 @@
 
 #include "common/fair_budget.h"
 #include "ingest/batch_decoder.h"
-#include "ingest/piece_sender.h"
+#include "ingest/decompressor.h"
 
 namespace wintrail {
 namespace {
 
 // Up to this size, decoding costs less than a few hand-overs to a worker thread, and cannot stall the event loop.
 constexpr uint64_t kMaxInlineBytes = 64 << 10;
-constexpr uint64_t kTypicalCompressionRatio = 8;
+// Bounds the memory of bodies that are larger than they declare. Four threads decode more than one event loop can read.
+constexpr size_t kMaxWorkerDecodeCount = 4;
 // The coroutine frames, timers and connection of a request, which outweigh the rows of a small one.
 constexpr uint64_t kPieceOverheadBytes = 1024;
 
 uint64_t estimate_body_bytes(const InsertRequest& request) {
-  const bool is_compressed = request.compression != Compression::kNone || request.format == BodyFormat::kLokiProtobuf;
-  return request.body.size() * (is_compressed ? kTypicalCompressionRatio : 1);
+  const bool is_snappy = request.compression == Compression::kNone && request.format == BodyFormat::kLokiProtobuf;
+  return estimate_decompressed_size(request.body, is_snappy ? Compression::kSnappy : request.compression);
 }
 
 Error make_overload_error(std::string_view buffer_name) {
@@ -35,7 +36,7 @@ class IngestGateway::Pipeline {
         router_(*environment.directory.get_map()),
         sender_(environment, std::move(local_writer), options.part_interval, options.request_timeout),
         body_budget_(options.buffer_bytes / 2),
-        piece_budget_(options.buffer_bytes / 2) {}
+        piece_budget_(options.buffer_bytes / 2), decode_permits_(runtime_, kMaxWorkerDecodeCount) {}
 
   Task<Result<InsertResult>> insert_batch(InsertRequest request) {
     ++statistics_.active_request_count;
@@ -100,6 +101,7 @@ class IngestGateway::Pipeline {
       InsertRequest owned_request = std::move(request);
       return decode_batch(owned_request, router, arrival_time_ns, max_bytes);
     };
+    const Semaphore::Permit permit = co_await decode_permits_.acquire_permit();
     batch.set_value(co_await run_work(runtime_, WorkClass::kDecode, std::move(decode)));
   }
 
@@ -161,6 +163,7 @@ class IngestGateway::Pipeline {
   PieceSender sender_;
   FairBudget body_budget_;
   FairBudget piece_budget_;
+  Semaphore decode_permits_;
   IngestStatistics statistics_;
   TaskScope tasks_;
 };
