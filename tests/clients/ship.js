@@ -1,0 +1,77 @@
+// Sends "line 0" to "line COUNT-1" through a real client library, with its default retry behaviour.
+// usage: node ship.js CLIENT URL SERVICE COUNT
+import { setTimeout as sleep } from "node:timers/promises";
+
+const [clientName, url, service, lineCount] = process.argv.slice(2);
+
+async function createOtelShipper(exporterPackage) {
+  const { OTLPLogExporter } = await import(exporterPackage);
+  const { resourceFromAttributes } = await import("@opentelemetry/resources");
+  const { BatchLogRecordProcessor, LoggerProvider } = await import("@opentelemetry/sdk-logs");
+  const exporter = new OTLPLogExporter({ url: `${url}/v1/logs`, compression: "gzip" });
+  const provider = new LoggerProvider({
+    resource: resourceFromAttributes({ "service.name": service }),
+    processors: [new BatchLogRecordProcessor({ exporter, scheduledDelayMillis: 200 })],
+  });
+  const logger = provider.getLogger("test");
+  return {
+    writeLine: (body, index) => logger.emit({ body, severityNumber: 13, severityText: "WARN", attributes: { index } }),
+    close: () => provider.shutdown(),
+  };
+}
+
+async function createWinstonShipper(json) {
+  const { default: winston } = await import("winston");
+  const { default: LokiTransport } = await import("winston-loki");
+  const transport = new LokiTransport({ host: url, labels: { service_name: service }, interval: 0.2, json });
+  if (transport.batcher.options.json !== json) throw new Error("winston-loki could not load snappy");
+  const logger = winston.createLogger({ transports: [transport] });
+  return {
+    writeLine: (message) => logger.warn(message),
+    close: () => new Promise((resolve) => transport.batcher.close(resolve)),
+  };
+}
+
+async function createPinoShipper() {
+  const { default: pino } = await import("pino");
+  const { default: pinoLoki } = await import("pino-loki");
+  const stream = pinoLoki({ host: url, labels: { service_name: service }, batching: { interval: 0.2 } });
+  const logger = pino(stream);
+  return { writeLine: (message) => logger.warn(message), close: () => sleep(500).then(() => stream.end()) };
+}
+
+async function createElasticsearchShipper() {
+  const { Client } = await import("@elastic/elasticsearch");
+  const { PassThrough } = await import("node:stream");
+  const client = new Client({ node: url, compression: true });
+  const lines = new PassThrough({ objectMode: true });
+  const bulk = client.helpers.bulk({
+    datasource: lines,
+    flushBytes: 10_000,
+    onDocument: () => ({ create: { _index: service } }),
+  });
+  const result = Promise.resolve(bulk);
+  return {
+    writeLine: (message) => lines.write({ "@timestamp": new Date(), level: "warn", message }),
+    close: async () => {
+      lines.end();
+      if ((await result).failed > 0) throw new Error("the bulk helper reported failed documents");
+    },
+  };
+}
+
+const shipperFactories = {
+  otlp_json: () => createOtelShipper("@opentelemetry/exporter-logs-otlp-http"),
+  otlp_protobuf: () => createOtelShipper("@opentelemetry/exporter-logs-otlp-proto"),
+  winston_protobuf: () => createWinstonShipper(false),
+  winston_json: () => createWinstonShipper(true),
+  pino: createPinoShipper,
+  elasticsearch: createElasticsearchShipper,
+};
+
+const shipper = await shipperFactories[clientName]();
+for (let index = 0; index < Number(lineCount); ++index) {
+  shipper.writeLine(`line ${index}`, index);
+  await sleep(2);
+}
+await shipper.close();
