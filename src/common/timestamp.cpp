@@ -4,7 +4,9 @@
 #include <absl/time/time.h>
 
 #include <array>
+#include <boost/endian/conversion.hpp>
 #include <chrono>
+#include <cstring>
 
 namespace wintrail {
 namespace {
@@ -55,6 +57,34 @@ int64_t consume_fraction(std::string_view& text) {
   while (length < text.size() && is_digit(text[length])) ++length;
   text.remove_prefix(length);
   return static_cast<int64_t>(fraction);
+}
+
+// Returns the value of the eight digits at `text`, or std::nullopt. The first `skipped_count` characters count as zeros.
+std::optional<uint32_t> read_eight_digits(const char* text, size_t skipped_count) {
+  constexpr uint64_t kZeros = 0x3030'3030'3030'3030;
+  const uint64_t characters = boost::endian::load_little_u64(reinterpret_cast<const uint8_t*>(text));
+  uint64_t digits = (characters ^ kZeros) & (~uint64_t{0} << (8 * skipped_count));
+  if (((digits | (digits + 0x7676'7676'7676'7676)) & 0x8080'8080'8080'8080) != 0) return std::nullopt;
+  digits = ((digits * 10) + (digits >> 8)) & 0x00ff'00ff'00ff'00ff;
+  digits = ((digits * 100) + (digits >> 16)) & 0x0000'ffff'0000'ffff;
+  return static_cast<uint32_t>((digits * 10'000) + (digits >> 32));
+}
+
+// Returns the value of the `digit_count` digits, 1 to 19, before `end`. Eight bytes before `end` must be readable.
+std::optional<uint64_t> read_digits_before(const char* end, size_t digit_count) {
+  uint64_t value = 0;
+  const char* next = end - digit_count;
+  const size_t word_count = std::max<size_t>(digit_count / 8, 1);
+  for (; next < end - (8 * word_count); ++next) {
+    if (!is_digit(*next)) return std::nullopt;
+    value = (value * 10) + (*next - '0');
+  }
+  for (const char* word = end - (8 * word_count); word < end; word += 8) {
+    const std::optional<uint32_t> digits = read_eight_digits(word, std::max<ptrdiff_t>(next - word, 0));
+    if (!digits) return std::nullopt;
+    value = (value * 100'000'000) + *digits;
+  }
+  return value;
 }
 
 // Parses "hh:mm[:ss[.fraction]][zone]" into nanoseconds after midnight UTC, which may be negative.
@@ -122,6 +152,12 @@ std::optional<int64_t> parse_rfc3339(std::string_view text) {
 }
 
 std::optional<int64_t> parse_epoch_time(std::string_view text) {
+  // Whole seconds, milliseconds, microseconds or nanoseconds of this era.
+  if (text.size() >= 10 && text.size() <= 19 && text.size() % 3 == 1 && text[0] != '0') {
+    if (const std::optional<uint64_t> value = read_digits_before(text.end(), text.size())) {
+      return narrow_nanoseconds(__int128{*value} * kPowersOfTen[19 - text.size()]);
+    }
+  }
   const bool is_negative = text.starts_with('-');
   size_t index = is_negative ? 1 : 0;
   // The value is significand * 10^exponent. Nineteen digits always reach nanoseconds.
@@ -158,6 +194,22 @@ std::optional<int64_t> parse_epoch_time(std::string_view text) {
   const __int128 magnitude =
       exponent >= 0 ? __int128{significand} * kPowersOfTen[exponent] : significand / kPowersOfTen[-exponent];
   return narrow_nanoseconds(is_negative ? -magnitude : magnitude);
+}
+
+std::optional<int64_t> TimestampParser::parse_text(std::string_view text) {
+  constexpr size_t kFractionOffset = kSecondLength + 1;
+  const size_t digit_count = text.size() - kFractionOffset - 1;
+  const bool has_usual_form = digit_count >= 1 && digit_count <= 9 && text[kSecondLength] == '.' && text.back() == 'Z';
+  const auto fraction = has_usual_form ? read_digits_before(&text.back(), digit_count) : std::nullopt;
+  if (!fraction) return parse_timestamp(text);
+  const auto fraction_ns = static_cast<int64_t>(*fraction * kPowersOfTen[9 - digit_count]);
+  if (second_ns_ == 0 || std::memcmp(text.data(), second_text_.data(), kSecondLength) != 0) {
+    const std::optional<int64_t> timestamp_ns = parse_rfc3339(text);
+    if (!timestamp_ns || *timestamp_ns < 0) return parse_timestamp(text);
+    second_ns_ = *timestamp_ns - fraction_ns;
+    text.copy(second_text_.data(), kSecondLength);
+  }
+  return narrow_nanoseconds(__int128{second_ns_} + fraction_ns);
 }
 
 std::optional<int64_t> parse_timestamp(std::string_view text) {

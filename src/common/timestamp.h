@@ -2,6 +2,7 @@
 // full, and for times that int64_t cannot hold (before 1677 or after 2262).
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -19,6 +20,18 @@ std::optional<int64_t> parse_epoch_time(std::string_view text);
 
 // Parses either of the above, or an HTTP, mail, Common Log Format, date(1) or ISO 8601 basic date.
 std::optional<int64_t> parse_timestamp(std::string_view text);
+
+// The same as parse_timestamp, but several times faster while consecutive RFC 3339 times share their second.
+class TimestampParser {
+ public:
+  std::optional<int64_t> parse_text(std::string_view text);
+
+ private:
+  static constexpr size_t kSecondLength = 19;
+
+  std::array<char, kSecondLength> second_text_{};
+  int64_t second_ns_ = 0;
+};
 
 // The length of 2027-01-08T02:37:36.000000000Z.
 inline constexpr size_t kRfc3339Length = 30;

@@ -2,7 +2,6 @@
 
 #include <charconv>
 
-#include "common/timestamp.h"
 #include "ingest/name_table.h"
 
 namespace wintrail {
@@ -120,8 +119,8 @@ bool has_expected_type(const Field& field, Role role) {
   return false;
 }
 
-std::optional<int64_t> parse_field_timestamp(const Field& field, const FieldAlias& alias) {
-  const std::optional<int64_t> timestamp_ns = parse_timestamp(field.value);
+std::optional<int64_t> parse_field_timestamp(const Field& field, const FieldAlias& alias, TimestampParser& parser) {
+  const std::optional<int64_t> timestamp_ns = parser.parse_text(field.value);
   if (!timestamp_ns || alias.name.empty() || alias.name.ends_with("timestamp")) return timestamp_ns;
   const bool is_day = field.value.size() == kDateLength && parse_rfc3339(field.value);
   return *timestamp_ns < kMinPlausibleEpochNs || is_day ? std::nullopt : timestamp_ns;
@@ -206,12 +205,12 @@ void EventMapper::consider_field(Field& field, const FieldAlias& alias) {
 std::optional<int64_t> EventMapper::take_timestamp(FieldList& event, uint64_t line_number) {
   const Candidate& candidate = candidates_[kTimestamp];
   if (candidate.field == nullptr) return std::nullopt;
-  std::optional<int64_t> timestamp_ns = parse_field_timestamp(*candidate.field, *candidate.alias);
+  std::optional<int64_t> timestamp_ns = parse_field_timestamp(*candidate.field, *candidate.alias, timestamp_parser_);
   if (timestamp_ns) return consume_field(*candidate.field), timestamp_ns;
   for (Field& field : event.fields) {
     const FieldAlias* alias = kAliasTable.find_entry(field.path);
     if (alias == nullptr || alias->role != kTimestamp || &field == candidate.field) continue;
-    timestamp_ns = parse_field_timestamp(field, *alias);
+    timestamp_ns = parse_field_timestamp(field, *alias, timestamp_parser_);
     if (!timestamp_ns) continue;
     consume_field(field);
     break;

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "common/timestamp.h"
 #include "ingest/field_list.h"
 #include "ingest/row_sink.h"
 
@@ -38,6 +39,7 @@ class EventMapper {
   std::string_view take_message(FieldList& event);
 
   RowSink& sink_;
+  TimestampParser timestamp_parser_;
   std::string_view default_service_;
   // Indexed by role, like candidates_.
   std::array<std::string_view, 4> custom_names_;

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "ingest/level.h"
+#include "ingest/utf8.h"
 
 namespace wintrail {
 namespace {
@@ -15,14 +16,14 @@ constexpr int kMaxSuffixCount = 4;
 
 bool has_first_key(std::string_view path, std::string_view key) {
   return path.size() >= key.size() && (path.size() == key.size() || path[key.size()] == kPathSeparator) &&
-         path.starts_with(key);
+         are_texts_equal({path.data(), key.size()}, key);
 }
 
 // Returns an index into kReservedNames, or its size.
 size_t find_reserved_name(std::string_view path) {
-  size_t index = 0;
-  while (index < kReservedNames.size() && !has_first_key(path, kReservedNames[index])) ++index;
-  return index;
+  if (path.empty()) return kReservedNames.size();
+  const size_t index = path[0] == 's' ? 1 : path[0] == 'l' ? 2 : path[0] == 'm' ? 3 : 0;
+  return has_first_key(path, kReservedNames[index]) ? index : kReservedNames.size();
 }
 
 std::string_view make_unique_name(FieldList& list, size_t reserved_index) {
@@ -57,7 +58,8 @@ void FieldList::read_value(JsonCursor& cursor, std::string_view path) {
 }
 
 size_t FieldList::find_field(std::string_view path) const {
-  return std::ranges::find(fields, path, &Field::path) - fields.begin();
+  const auto is_match = [&](const Field& field) { return are_texts_equal(field.path, path); };
+  return std::ranges::find_if(fields, is_match) - fields.begin();
 }
 
 std::string_view FieldList::take_field(size_t index) {
@@ -72,7 +74,7 @@ std::string_view FieldList::convert_level(Field& field, bool& is_consumed) {
   const bool is_text = field.type == FieldType::kString;
   const bool is_usable = field.value.size() <= kMaxLevelBytes && (is_text || field.value[0] <= '9');
   if (level.empty() && is_usable) level = field.value;
-  is_consumed = is_text && level == field.value;
+  is_consumed = is_text && are_texts_equal(level, field.value);
   return level;
 }
 

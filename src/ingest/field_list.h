@@ -18,7 +18,8 @@ struct FieldList {
     arena.clear_text();
   }
   void add_field(std::string_view path, std::string_view value, FieldType type = FieldType::kString) {
-    fields.push_back({path, value, type});
+    // A temporary Field would be stored in words and reloaded in vectors, which stalls store forwarding.
+    fields.emplace_back(path, value, type);
   }
   void prepend_fields(const FieldList& other) {
     fields.insert(fields.begin(), other.fields.begin(), other.fields.end());

@@ -125,10 +125,11 @@ class JsonCursor {
 
   // Returns the unescaped text, which lies in the indexed text or in `arena`. A lone surrogate becomes U+FFFD.
   std::string_view read_string(TextArena& arena) {
-    if (peek_character() != '"') return set_error(), std::string_view();
+    if (peek_character() != '"') [[unlikely]] return set_error(), std::string_view();
     const std::string_view token = read_token();
     const std::string_view content(token.data() + 1, token.size() - 2);
-    return content.end() <= next_backslash_ ? content : unescape_string(content, arena);
+    if (content.end() > next_backslash_) [[unlikely]] return unescape_string(content, arena);
+    return content;
   }
   // Returns the text of a number, boolean or null.
   std::string_view read_literal();
@@ -148,16 +149,16 @@ class JsonCursor {
   struct Index;
 
   bool consume_character(char character) {
-    const bool is_match = peek_character() == character;
-    token_ += is_match ? 1 : 0;
-    return is_match;
+    if (peek_character() != character) [[unlikely]] return false;
+    ++token_;
+    return true;
   }
 
   template <class Visitor>
   void visit_container(char opening, char closing, Visitor visit) {
     if (depth_ == kMaxDepth) return set_error(JsonError::kTooDeep);
     if (!consume_character(opening)) return set_error();
-    if (consume_character(closing)) return;
+    if (peek_character() == closing) [[unlikely]] return void(++token_);
     ++depth_;
     do {
       visit();
@@ -171,7 +172,7 @@ class JsonCursor {
     const char* begin = text_ + token_[0];
     const char* end = text_ + token_[1];
     ++token_;
-    while (static_cast<uint8_t>(end[-1]) <= ' ' && is_whitespace(end[-1])) --end;
+    while (static_cast<uint8_t>(end[-1]) <= ' ' && is_whitespace(end[-1])) [[unlikely]] --end;
     return {begin, end};
   }
   static bool is_whitespace(char character) {
