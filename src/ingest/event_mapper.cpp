@@ -1,19 +1,16 @@
 #include "ingest/event_mapper.h"
 
 #include <charconv>
+#include <ranges>
 
+#include "ingest/level.h"
 #include "ingest/name_table.h"
 
 namespace wintrail {
-namespace {
-
-enum Role : uint8_t { kTimestamp, kService, kLevel, kMessage };
-
-}  // namespace
 
 struct FieldAlias {
   std::string_view name;
-  Role role = kTimestamp;
+  CoreRole role = kTimestampRole;
   // The name also has other meanings, so it counts only in an event that has one of these fields.
   std::array<std::string_view, 3> required_fields;
   // The field stays, because users query it under its own name.
@@ -24,30 +21,30 @@ struct FieldAlias {
 
 namespace {
 
-constexpr FieldAlias make_kept_service(std::string_view name) { return {name, kService, {}, true, true}; }
+constexpr FieldAlias make_kept_service(std::string_view name) { return {name, kServiceRole, {}, true, true}; }
 
 // Within a role, an earlier alias wins. "\xff" is kPathSeparator.
 constexpr auto kAliases = std::to_array<FieldAlias>({
-    {"timestamp", kTimestamp},
-    {"@timestamp", kTimestamp},
-    {"@t", kTimestamp},
-    {"__realtime_timestamp", kTimestamp},
-    {"timereported", kTimestamp},
-    {"time", kTimestamp},
-    {"ts", kTimestamp},
-    {"_time", kTimestamp},
-    {"time_stamp", kTimestamp},
-    {"datetime", kTimestamp},
-    {"asctime", kTimestamp},
-    {"date", kTimestamp},
-    {"service", kService},
-    {"service_name", kService},
-    {"service.name", kService},
-    {"service\xffname", kService},
-    {"servicename", kService},
-    {"service-name", kService},
-    {"name", kService, {"v", "hostname", "pid"}, false, true},
-    {"_systemd_unit", kService, {}, false, true},
+    {"timestamp", kTimestampRole},
+    {"@timestamp", kTimestampRole},
+    {"@t", kTimestampRole},
+    {"__realtime_timestamp", kTimestampRole},
+    {"timereported", kTimestampRole},
+    {"time", kTimestampRole},
+    {"ts", kTimestampRole},
+    {"_time", kTimestampRole},
+    {"time_stamp", kTimestampRole},
+    {"datetime", kTimestampRole},
+    {"asctime", kTimestampRole},
+    {"date", kTimestampRole},
+    {"service", kServiceRole},
+    {"service_name", kServiceRole},
+    {"service.name", kServiceRole},
+    {"service\xffname", kServiceRole},
+    {"servicename", kServiceRole},
+    {"service-name", kServiceRole},
+    {"name", kServiceRole, {"v", "hostname", "pid"}, false, true},
+    {"_systemd_unit", kServiceRole, {}, false, true},
     make_kept_service("app"),
     make_kept_service("application"),
     make_kept_service("app_name"),
@@ -58,30 +55,30 @@ constexpr auto kAliases = std::to_array<FieldAlias>({
     make_kept_service("container_name"),
     make_kept_service("kubernetes\xff"
                       "container_name"),
-    {"level", kLevel},
-    {"@l", kLevel},
-    {"log.level", kLevel},
-    {"log\xfflevel", kLevel},
-    {"loglevel", kLevel},
-    {"log_level", kLevel},
-    {"levelname", kLevel},
-    {"lvl", kLevel},
-    {"severity", kLevel},
-    {"severity_text", kLevel},
-    {"severitytext", kLevel},
-    {"priority", kLevel, {"__realtime_timestamp", "_systemd_unit", "timereported"}},
-    {"message", kMessage},
-    {"msg", kMessage},
-    {"@m", kMessage},
-    {"@message", kMessage},
-    {"_msg", kMessage},
-    {"short_message", kMessage},
-    {"event", kMessage},
-    {"log", kMessage},
-    {"@mt", kMessage},
+    {"level", kLevelRole},
+    {"@l", kLevelRole},
+    {"log.level", kLevelRole},
+    {"log\xfflevel", kLevelRole},
+    {"loglevel", kLevelRole},
+    {"log_level", kLevelRole},
+    {"levelname", kLevelRole},
+    {"lvl", kLevelRole},
+    {"severity", kLevelRole},
+    {"severity_text", kLevelRole},
+    {"severitytext", kLevelRole},
+    {"priority", kLevelRole, {"__realtime_timestamp", "_systemd_unit", "timereported"}},
+    {"message", kMessageRole},
+    {"msg", kMessageRole},
+    {"@m", kMessageRole},
+    {"@message", kMessageRole},
+    {"_msg", kMessageRole},
+    {"short_message", kMessageRole},
+    {"event", kMessageRole},
+    {"log", kMessageRole},
+    {"@mt", kMessageRole},
 });
 constexpr NameTable kAliasTable(kAliases);
-constexpr std::array<FieldAlias, 4> kCustomAliases = {{{{}, kTimestamp}, {{}, kService}, {{}, kLevel}, {{}, kMessage}}};
+constexpr std::array<FieldAlias, 4> kCustomAliases = {{{{}, kTimestampRole}, {{}, kServiceRole}, {{}, kLevelRole}, {{}, kMessageRole}}};
 
 // Under a name such as "time" or "date", a smaller number is a duration or a counter, and shorter text is a day.
 constexpr int64_t kMinPlausibleEpochNs = 100'000'000'000'000'000;
@@ -94,7 +91,7 @@ bool matches_custom_name(std::string_view path, std::string_view name) {
   });
 }
 
-bool has_required_field(const FieldAlias& alias, const FieldList& event) {
+[[gnu::noinline]] bool has_required_field(const FieldAlias& alias, const FieldList& event) {
   return std::ranges::any_of(event.fields, [&](const Field& field) {
     return std::ranges::any_of(alias.required_fields, [&](std::string_view name) {
       return !name.empty() && equals_ignoring_case(field.path, name);
@@ -104,19 +101,18 @@ bool has_required_field(const FieldAlias& alias, const FieldList& event) {
 
 bool is_number(const Field& field) { return field.type == FieldType::kJson && field.value[0] <= '9'; }
 
-bool has_expected_type(const Field& field, Role role) {
+bool has_expected_type(const Field& field, CoreRole role) {
   const bool is_string = field.type == FieldType::kString;
   switch (role) {
-    case kTimestamp:
-      return true;
-    case kService:
+    case kServiceRole:
       return is_string && is_valid_service(field.value);
-    case kLevel:
+    case kLevelRole:
       return is_string || is_number(field);
-    case kMessage:
+    case kMessageRole:
       return is_string;
-  }
-  return false;
+ default:
+ return true;
+ }
 }
 
 std::optional<int64_t> parse_field_timestamp(const Field& field, const FieldAlias& alias, TimestampParser& parser) {
@@ -157,6 +153,26 @@ EventMapper::EventMapper(const DecodeParameters& parameters, RowSink& sink)
       has_custom_names_(std::ranges::any_of(custom_names_, [](std::string_view name) { return !name.empty(); })) {}
 
 void EventMapper::add_event(FieldList& event, uint64_t line_number, std::string_view fallback_service) {
+  if (has_custom_names_ || !add_canonical_event(event)) add_aliased_event(event, line_number, fallback_service);
+}
+
+bool EventMapper::add_canonical_event(FieldList& event) {
+  const auto& [timestamp, service, level, message] = event.core_values;
+  if (level.data() == nullptr || message.data() == nullptr || !is_valid_service(service)) return false;
+  const std::optional<int64_t> timestamp_ns = timestamp_parser_.parse_text(timestamp);
+  Row row{.service = service, .level = normalize_level(level), .message = message};
+  if (!timestamp_ns || row.level.empty()) return false;
+  if (!are_texts_equal(row.level, level)) event.add_field("level", level);
+  event.rename_reserved_fields();
+  row.fields = event.fields;
+  sink_.add_row(row, timestamp_ns);
+  return true;
+}
+
+void EventMapper::add_aliased_event(FieldList& event, uint64_t line_number, std::string_view fallback_service) {
+  for (size_t role = 0; role < kNoRole; ++role) {
+    if (event.core_values[role].data() != nullptr) event.add_field(kCoreNames[role], event.core_values[role]);
+  }
   select_candidates(event);
   Row row;
   row.level = take_level();
@@ -174,11 +190,12 @@ void EventMapper::add_text(std::string_view text, std::span<const Field> fields,
   sink_.add_row(row, std::nullopt);
 }
 
-void EventMapper::select_candidates(FieldList& event) {
+[[gnu::flatten]] void EventMapper::select_candidates(FieldList& event) {
   candidates_ = {};
   // Searching for an alias's required fields reads the whole event, so a repeated key must not search again.
   uint64_t searched_roles = 0;
-  for (Field& field : event.fields) {
+  // Backwards, so that the core values, which were added last, win over their duplicates.
+  for (Field& field : std::views::reverse(event.fields)) {
     const FieldAlias* alias = kAliasTable.find_entry(field.path);
     if (has_custom_names_) {
       const auto is_match = [&](std::string_view name) { return matches_custom_name(field.path, name); };
@@ -203,13 +220,13 @@ void EventMapper::consider_field(Field& field, const FieldAlias& alias) {
 }
 
 std::optional<int64_t> EventMapper::take_timestamp(FieldList& event, uint64_t line_number) {
-  const Candidate& candidate = candidates_[kTimestamp];
+  const Candidate& candidate = candidates_[kTimestampRole];
   if (candidate.field == nullptr) return std::nullopt;
   std::optional<int64_t> timestamp_ns = parse_field_timestamp(*candidate.field, *candidate.alias, timestamp_parser_);
   if (timestamp_ns) return consume_field(*candidate.field), timestamp_ns;
   for (Field& field : event.fields) {
     const FieldAlias* alias = kAliasTable.find_entry(field.path);
-    if (alias == nullptr || alias->role != kTimestamp || &field == candidate.field) continue;
+    if (alias == nullptr || alias->role != kTimestampRole || &field == candidate.field) continue;
     timestamp_ns = parse_field_timestamp(field, *alias, timestamp_parser_);
     if (!timestamp_ns) continue;
     consume_field(field);
@@ -224,7 +241,7 @@ std::optional<int64_t> EventMapper::take_timestamp(FieldList& event, uint64_t li
 }
 
 std::string_view EventMapper::take_service(std::string_view fallback_service) {
-  const Candidate& candidate = candidates_[kService];
+  const Candidate& candidate = candidates_[kServiceRole];
   if (candidate.field != nullptr && (!candidate.alias->is_inferred || default_service_.empty())) {
     return candidate.alias->is_kept ? candidate.field->value : consume_field(*candidate.field);
   }
@@ -232,19 +249,19 @@ std::string_view EventMapper::take_service(std::string_view fallback_service) {
 }
 
 std::string_view EventMapper::take_level() {
-  if (Field* field = candidates_[kLevel].field) {
+  if (Field* field = candidates_[kLevelRole].field) {
     bool is_consumed = false;
     const std::string_view level = FieldList::convert_level(*field, is_consumed);
     if (is_consumed) consume_field(*field);
     return level;
   }
   // Serilog omits its default level.
-  const FieldAlias* time_alias = candidates_[kTimestamp].alias;
+  const FieldAlias* time_alias = candidates_[kTimestampRole].alias;
   return time_alias != nullptr && time_alias->name == "@t" ? "info" : "";
 }
 
 std::string_view EventMapper::take_message(FieldList& event) {
-  const Candidate& candidate = candidates_[kMessage];
+  const Candidate& candidate = candidates_[kMessageRole];
   if (candidate.field == nullptr) {
     const size_t index = event.find_field("MESSAGE");
     return index < event.fields.size() ? decode_byte_array(event.fields[index].value, event.arena) : "";

@@ -17,7 +17,8 @@ class EventMapper {
   // Both arguments must outlive the mapper.
   EventMapper(const DecodeParameters& parameters, RowSink& sink);
 
-  // `fallback_service` applies if neither the event nor the parameters name a service. Modifies `event`.
+  // `event` comes from FieldList::read_event.
+  // `fallback_service` applies if neither the event nor the parameters name a service. 
   void add_event(FieldList& event, uint64_t line_number, std::string_view fallback_service = kUnknownService);
   // Adds a line that is not a JSON object.
   void add_text(std::string_view text, std::span<const Field> fields = {},
@@ -31,6 +32,9 @@ class EventMapper {
     size_t rank = SIZE_MAX;
   };
 
+  // Returns false, with `event` unchanged, unless it has all four core values in a usual form.
+  bool add_canonical_event(FieldList& event);
+  void add_aliased_event(FieldList& event, uint64_t line_number, std::string_view fallback_service);
   void select_candidates(FieldList& event);
   void consider_field(Field& field, const FieldAlias& alias);
   std::optional<int64_t> take_timestamp(FieldList& event, uint64_t line_number);
@@ -42,9 +46,9 @@ class EventMapper {
   TimestampParser timestamp_parser_;
   std::string_view default_service_;
   // Indexed by role, like candidates_.
-  std::array<std::string_view, 4> custom_names_;
+  std::array<std::string_view, kNoRole> custom_names_;
   bool has_custom_names_ = false;
-  std::array<Candidate, 4> candidates_;
+  std::array<Candidate, kNoRole> candidates_;
 };
 
 }  // namespace wintrail

@@ -9,32 +9,52 @@ namespace wintrail {
 namespace {
 
 constexpr std::string_view kSeparator(&kPathSeparator, 1);
-constexpr std::array<std::string_view, 4> kReservedNames = {"timestamp", "service", "level", "message"};
-constexpr size_t kServiceIndex = 1;
 // Beyond this many suffixes a name may repeat, which bounds the search for a unique one.
 constexpr int kMaxSuffixCount = 4;
 
-bool has_first_key(std::string_view path, std::string_view key) {
+[[gnu::always_inline]] inline bool has_first_key(std::string_view path, std::string_view key) {
   return path.size() >= key.size() && (path.size() == key.size() || path[key.size()] == kPathSeparator) &&
-         are_texts_equal({path.data(), key.size()}, key);
+         std::memcmp(path.data(), key.data(), key.size()) == 0;
 }
 
-// Returns an index into kReservedNames, or its size.
-size_t find_reserved_name(std::string_view path) {
-  if (path.empty()) return kReservedNames.size();
-  const size_t index = path[0] == 's' ? 1 : path[0] == 'l' ? 2 : path[0] == 'm' ? 3 : 0;
-  return has_first_key(path, kReservedNames[index]) ? index : kReservedNames.size();
+// Constant names let the compiler compare words instead of calling memcmp.
+template <class Predicate>
+[[gnu::always_inline]] inline CoreRole find_core_role(std::string_view path, Predicate is_match) {
+  if (path.size() < kCoreNames[kLevelRole].size()) return kNoRole;
+  if (path[0] == 't') return is_match(path, kCoreNames[kTimestampRole]) ? kTimestampRole : kNoRole;
+  if (path[0] == 's') return is_match(path, kCoreNames[kServiceRole]) ? kServiceRole : kNoRole;
+  if (path[0] == 'l') return is_match(path, kCoreNames[kLevelRole]) ? kLevelRole : kNoRole;
+  return is_match(path, kCoreNames[kMessageRole]) ? kMessageRole : kNoRole;
 }
 
-std::string_view make_unique_name(FieldList& list, size_t reserved_index) {
+std::string_view make_unique_name(FieldList& list, CoreRole role) {
   static constexpr std::array<std::string_view, 4> kRawNames = {"timestamp_raw", "service_raw", "level_raw",
                                                                 "message_raw"};
-  std::string_view name = kRawNames[reserved_index];
+  std::string_view name = kRawNames[role];
   const auto uses_name = [&](const Field& field) { return has_first_key(field.path, name); };
   for (int count = 1; count < kMaxSuffixCount && std::ranges::any_of(list.fields, uses_name); ++count) {
     name = list.arena.store_text(name, "_raw");
   }
   return name;
+}
+
+[[gnu::noinline]] void rename_fields(FieldList& list) {
+  std::array<std::string_view, kNoRole> object_names;
+  std::array<int, kNoRole> leaf_counts{};
+  for (Field& field : list.fields) {
+    const CoreRole role = find_core_role(field.path, has_first_key);
+ if (role == kNoRole) continue;
+    const std::string_view suffix = field.path.substr(kCoreNames[role].size());
+    if (suffix.empty()) {
+      field.path = ++leaf_counts[role] <= kMaxSuffixCount ? make_unique_name(list, role)
+                                                           : list.arena.store_text(field.path, "_raw");
+    } else if (role == kServiceRole) {
+      field.path = list.arena.store_text("service.", suffix.substr(1));
+    } else {
+      if (object_names[role].empty()) object_names[role] = make_unique_name(list, role);
+      field.path = list.arena.store_text(object_names[role], suffix);
+    }
+  }
 }
 
 }  // namespace
@@ -45,7 +65,18 @@ void FieldList::read_object(JsonCursor& cursor) {
   });
 }
 
-void FieldList::read_value(JsonCursor& cursor, std::string_view path) {
+[[gnu::flatten]] void FieldList::read_event(JsonCursor& cursor) {
+  core_values = {};
+  cursor.visit_members(arena, [&](std::string_view key) {
+    if (cursor.peek_character() != '"') return read_value(cursor, key);
+    const std::string_view value = cursor.read_string(arena);
+    const CoreRole role = find_core_role(key, std::equal_to());
+    if (role == kNoRole || core_values[role].data() != nullptr) return add_field(key, value);
+    core_values[role] = value;
+  });
+}
+
+[[gnu::noinline]] void FieldList::read_value(JsonCursor& cursor, std::string_view path) {
   const char first = cursor.peek_character();
   if (first == '"') {
     add_field(path, cursor.read_string(arena));
@@ -86,22 +117,9 @@ std::string_view FieldList::take_level(size_t index) {
 }
 
 void FieldList::rename_reserved_fields() {
-  std::array<std::string_view, kReservedNames.size()> object_names;
-  std::array<int, kReservedNames.size()> leaf_counts{};
-  for (Field& field : fields) {
-    const size_t index = find_reserved_name(field.path);
-    if (index == kReservedNames.size()) continue;
-    const std::string_view suffix = field.path.substr(kReservedNames[index].size());
-    if (suffix.empty()) {
-      field.path = ++leaf_counts[index] <= kMaxSuffixCount ? make_unique_name(*this, index)
-                                                           : arena.store_text(field.path, "_raw");
-    } else if (index == kServiceIndex) {
-      field.path = arena.store_text("service.", suffix.substr(1));
-    } else {
-      if (object_names[index].empty()) object_names[index] = make_unique_name(*this, index);
-      field.path = arena.store_text(object_names[index], suffix);
-    }
-  }
+  const auto is_reserved = [](const Field& field) { return find_core_role(field.path, has_first_key) != kNoRole; };
+  if (std::ranges::any_of(fields, is_reserved)) rename_fields(*this);
 }
+
 
 }  // namespace wintrail

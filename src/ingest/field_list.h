@@ -1,12 +1,20 @@
 // The fields of one row while it is decoded, and the text that they refer to.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "ingest/json_cursor.h"
 #include "part/row.h"
 
 namespace wintrail {
+
+// The parts of a row that are not fields. Indexes kCoreNames.
+enum CoreRole : uint8_t { kTimestampRole, kServiceRole, kLevelRole, kMessageRole, kNoRole };
+inline constexpr std::array<std::string_view, kNoRole> kCoreNames = {"timestamp", "service", "level", "message"};
+
+// The value of each string member that has exactly a core name. Null data if there is none.
+using CoreValues = std::array<std::string_view, kNoRole>;
 
 struct FieldList {
   // Every leaf repeats its parents' path, so an object below a longer path is kept as JSON text instead.
@@ -27,6 +35,9 @@ struct FieldList {
 
   // Reads an object and adds a field for each of its leaves.
   void read_object(JsonCursor& cursor);
+  // The same, but the first string member with each core name goes to `core_values` instead. No alias can outrank
+  // those, so this spares most events the search for aliases.
+  void read_event(JsonCursor& cursor);
   // Reads any value and adds it, or its leaves, at `path`.
   void read_value(JsonCursor& cursor, std::string_view path);
 
@@ -47,6 +58,7 @@ struct FieldList {
   void rename_reserved_fields();
 
   std::vector<Field> fields;
+  CoreValues core_values;
   TextArena arena;
 };
 

@@ -134,7 +134,20 @@ void JsonCursor::set_error(JsonError error) {
   token_ = end_token_;
 }
 
-std::string_view JsonCursor::unescape_string(std::string_view content, TextArena& arena) {
+// Only whitespace can lie between the end of a token and the start of the next.
+std::string_view JsonCursor::read_token() {
+  const char* begin = text_ + token_[0];
+  const char* end = text_ + token_[1];
+  ++token_;
+  while (end[-1] == ' ' || end[-1] == '\n' || end[-1] == '\r' || end[-1] == '\t') --end;
+  return {begin, end};
+}
+
+std::string_view JsonCursor::read_unusual_string(TextArena& arena) {
+  if (peek_character() != '"') return set_error(), std::string_view();
+  const std::string_view token = read_token();
+  const std::string_view content(token.begin() + 1, token.end() - 1);
+  if (content.end() <= next_backslash_) return content;
   if (next_backslash_ < content.data() || *next_backslash_ != '\\') {
     const size_t remaining_size = text_ + *end_token_ - content.data();
     const std::string_view window(content.data(), std::min(remaining_size, content.size() + kBackslashSearchBytes));

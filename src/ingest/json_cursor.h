@@ -125,11 +125,11 @@ class JsonCursor {
 
   // Returns the unescaped text, which lies in the indexed text or in `arena`. A lone surrogate becomes U+FFFD.
   std::string_view read_string(TextArena& arena) {
-    if (peek_character() != '"') [[unlikely]] return set_error(), std::string_view();
-    const std::string_view token = read_token();
-    const std::string_view content(token.data() + 1, token.size() - 2);
-    if (content.end() > next_backslash_) [[unlikely]] return unescape_string(content, arena);
-    return content;
+    const char* begin = text_ + token_[0];
+    const char* end = text_ + token_[1];
+    if (*begin != '"' || end[-1] != '"' || end > next_backslash_) [[unlikely]] return read_unusual_string(arena);
+    ++token_;
+    return {begin + 1, end - 1};
   }
   // Returns the text of a number, boolean or null.
   std::string_view read_literal();
@@ -167,20 +167,10 @@ class JsonCursor {
     if (!consume_character(closing)) set_error();
   }
 
-  // Only whitespace can lie between the end of a token and the start of the next.
-  std::string_view read_token() {
-    const char* begin = text_ + token_[0];
-    const char* end = text_ + token_[1];
-    ++token_;
-    while (static_cast<uint8_t>(end[-1]) <= ' ' && is_whitespace(end[-1])) [[unlikely]] --end;
-    return {begin, end};
-  }
-  static bool is_whitespace(char character) {
-    return character == ' ' || character == '\n' || character == '\r' || character == '\t';
-  }
-
+  std::string_view read_token();
+  // Handles errors, escapes, and whitespace after the string.
+  std::string_view read_unusual_string(TextArena& arena);
   void throw_missing_member(std::string_view name) const;
-  std::string_view unescape_string(std::string_view content, TextArena& arena);
   void append_value(std::string& output, TextArena& arena);
 
   std::unique_ptr<Index> index_;

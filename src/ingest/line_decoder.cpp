@@ -31,7 +31,7 @@ bool decode_event_array(std::string_view body, EventMapper& mapper, DecodeContex
   uint64_t event_number = 0;
   cursor.visit_elements([&] {
     event.clear_fields();
-    event.read_object(cursor);
+    event.read_event(cursor);
     mapper.add_event(event, ++event_number);
   });
   return true;

@@ -67,7 +67,7 @@ bool LineReader::read_object(FieldList& event) {
 }
 
 bool LineReader::read_indexed_object(FieldList& event, const char* end) {
-  event.read_object(cursor_);
+  event.read_event(cursor_);
   return cursor_.get_error() == JsonError::kNone && cursor_.get_previous_token_address() < end &&
          cursor_.get_token_address() >= end;
 }

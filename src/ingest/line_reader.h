@@ -20,7 +20,7 @@ class LineReader {
   std::string_view get_line() const { return line_; }
   uint64_t get_line_number() const { return line_number_; }
 
-  // Adds the fields of the current line. Returns false, with `event` in any state, if it is not one JSON object.
+  // Calls read_event on the current line. Returns false, with `event` in any state, if it is not one JSON object.
   bool read_object(FieldList& event);
   // The same for an indented object whose braces are on lines of their own. On success it is the current line.
   bool read_multiline_object(FieldList& event);

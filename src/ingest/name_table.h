@@ -26,7 +26,8 @@ class NameTable {
     if (name.empty()) return nullptr;
     for (size_t slot = compute_slot(name); slots_[slot] != 0; slot = (slot + 1) % kSlotCount) {
       const Entry& entry = entries_[slots_[slot] - 1];
-      if (are_texts_equal(name, entry.name) || equals_ignoring_case(name, entry.name)) return &entry;
+      if (name.size() != entry.name.size()) continue;
+ if (are_texts_equal(name, entry.name) || equals_ignoring_case(name, entry.name)) return &entry;
     }
     return nullptr;
   }
