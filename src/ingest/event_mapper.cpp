@@ -99,6 +99,11 @@ bool matches_custom_name(std::string_view path, std::string_view name) {
   });
 }
 
+// Between two spellings of one alias, lower case wins.
+bool outranks_candidate(const Field& field, const FieldAlias& alias, const Field& best, const FieldAlias& best_alias) {
+  return !best_alias.name.empty() && (&alias < &best_alias || (&alias == &best_alias && field.path > best.path));
+}
+
 bool is_number(const Field& field) { return field.type == FieldType::kJson && field.value[0] <= '9'; }
 
 bool has_expected_type(const Field& field, CoreRole role) {
@@ -190,33 +195,36 @@ void EventMapper::add_text(std::string_view text, std::span<const Field> fields,
   sink_.add_row(row, std::nullopt);
 }
 
-[[gnu::flatten]] void EventMapper::select_candidates(FieldList& event) {
+void EventMapper::select_candidates(FieldList& event) {
   candidates_ = {};
+  if (has_custom_names_) select_custom_candidates(event);
   // Searching for an alias's required fields reads the whole event, so a repeated key must not search again.
-  uint64_t searched_roles = 0;
+  std::array<bool, kNoRole> has_searched{};
   // Backwards, so that the core values, which were added last, win over their duplicates.
   for (Field& field : std::views::reverse(event.fields)) {
     const FieldAlias* alias = kAliasTable.find_entry(field.path);
-    if (has_custom_names_) {
-      const auto is_match = [&](std::string_view name) { return matches_custom_name(field.path, name); };
-      const size_t role = std::ranges::find_if(custom_names_, is_match) - custom_names_.begin();
-      if (role < kCustomAliases.size()) alias = &kCustomAliases[role];
-    }
     if (alias == nullptr) continue;
-    if (!alias->required_fields[0].empty()) {
-      const uint64_t role_bit = uint64_t{1} << alias->role;
-      if ((std::exchange(searched_roles, searched_roles | role_bit) & role_bit) != 0) continue;
-      if (field.path != "PRIORITY" && !has_required_field(*alias, event)) continue;
+    Candidate& candidate = candidates_[alias->role];
+    if (candidate.field != nullptr && !outranks_candidate(field, *alias, *candidate.field, *candidate.alias)) continue;
+    if (!has_expected_type(field, alias->role) || (has_custom_names_ && find_custom_role(field) != kNoRole)) continue;
+    if (!alias->required_fields[0].empty() && field.path != "PRIORITY" &&
+        (std::exchange(has_searched[alias->role], true) || !has_required_field(*alias, event))) {
+      continue;
     }
-    consider_field(field, *alias);
+    candidate = {&field, alias};
   }
 }
 
-void EventMapper::consider_field(Field& field, const FieldAlias& alias) {
-  // Between two spellings of one alias, lower case wins.
-  const size_t rank = alias.name.empty() ? 0 : 1 + (2 * kAliasTable.get_index(alias)) + (field.path[0] < 'a' ? 1 : 0);
-  Candidate& candidate = candidates_[alias.role];
-  if (rank < candidate.rank && has_expected_type(field, alias.role)) candidate = {&field, &alias, rank};
+CoreRole EventMapper::find_custom_role(const Field& field) const {
+  const auto is_match = [&](std::string_view name) { return matches_custom_name(field.path, name); };
+  return static_cast<CoreRole>(std::ranges::find_if(custom_names_, is_match) - custom_names_.begin());
+}
+
+void EventMapper::select_custom_candidates(FieldList& event) {
+  for (Field& field : event.fields) {
+    const CoreRole role = find_custom_role(field);
+    if (role != kNoRole && has_expected_type(field, role)) candidates_[role] = {&field, &kCustomAliases[role]};
+  }
 }
 
 std::optional<int64_t> EventMapper::take_timestamp(FieldList& event, uint64_t line_number) {

@@ -29,14 +29,14 @@ class EventMapper {
   struct Candidate {
     Field* field = nullptr;
     const FieldAlias* alias = nullptr;
-    size_t rank = SIZE_MAX;
-  };
+    };
 
   // Returns false, with `event` unchanged, unless it has all four core values in a usual form.
   bool add_canonical_event(FieldList& event);
   void add_aliased_event(FieldList& event, uint64_t line_number, std::string_view fallback_service);
   void select_candidates(FieldList& event);
-  void consider_field(Field& field, const FieldAlias& alias);
+  void select_custom_candidates(FieldList& event);
+  CoreRole find_custom_role(const Field& field) const;
   std::optional<int64_t> take_timestamp(FieldList& event, uint64_t line_number);
   std::string_view take_service(std::string_view fallback_service);
   std::string_view take_level();

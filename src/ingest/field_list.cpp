@@ -60,32 +60,31 @@ std::string_view make_unique_name(FieldList& list, CoreRole role) {
 }  // namespace
 
 void FieldList::read_object(JsonCursor& cursor) {
-  cursor.visit_members(arena, [&](std::string_view key) {
-    cursor.peek_character() == '"' ? add_field(key, cursor.read_string(arena)) : read_value(cursor, key);
-  });
+  cursor.visit_members(
+      arena, [&](std::string_view key, std::string_view value) { add_field(key, value); },
+      [&](std::string_view key) { read_value(cursor, key); });
 }
 
-[[gnu::flatten]] void FieldList::read_event(JsonCursor& cursor) {
+void FieldList::read_event(JsonCursor& cursor) {
   core_values = {};
-  cursor.visit_members(arena, [&](std::string_view key) {
-    if (cursor.peek_character() != '"') return read_value(cursor, key);
-    const std::string_view value = cursor.read_string(arena);
+  const auto add_string = [this](std::string_view key, std::string_view value) __attribute__((always_inline)) {
     const CoreRole role = find_core_role(key, std::equal_to());
     if (role == kNoRole || core_values[role].data() != nullptr) return add_field(key, value);
     core_values[role] = value;
-  });
+  };
+  cursor.visit_members(arena, add_string, [&](std::string_view key) { read_value(cursor, key); });
 }
 
-[[gnu::noinline]] void FieldList::read_value(JsonCursor& cursor, std::string_view path) {
+void FieldList::read_value(JsonCursor& cursor, std::string_view path) {
   const char first = cursor.peek_character();
-  if (first == '"') {
-    add_field(path, cursor.read_string(arena));
-  } else if (first != '{' || cursor.is_at_empty_object() || path.size() > kMaxParentPathBytes) {
-    add_field(path, cursor.read_json_text(arena), FieldType::kJson);
-  } else {
-    cursor.visit_members(arena,
-                         [&](std::string_view key) { read_value(cursor, arena.store_text(path, kSeparator, key)); });
+  if (first == '"') return add_field(path, cursor.read_string(arena));
+  if (first != '{' || cursor.is_at_empty_object() || path.size() > kMaxParentPathBytes) {
+    return add_field(path, cursor.read_json_text(arena), FieldType::kJson);
   }
+  const auto join_path = [&](std::string_view key) { return arena.store_text(path, kSeparator, key); };
+  cursor.visit_members(
+      arena, [&](std::string_view key, std::string_view value) { add_field(join_path(key), value); },
+      [&](std::string_view key) { read_value(cursor, join_path(key)); });
 }
 
 size_t FieldList::find_field(std::string_view path) const {

@@ -71,9 +71,28 @@ class JsonCursor {
   // Reads an object. visit(key) must read exactly one value.
   template <class Visitor>
   void visit_members(TextArena& arena, Visitor visit) {
+    visit_container('{', '}', [&] { read_member(arena, visit); });
+  }
+  // The same, but calls visit_string(key, value) for the members that are strings. Those are most of a log line, so
+  // runs of them without escapes are read in a loop that keeps the cursor's state in registers.
+  template <class StringVisitor, class Visitor>
+  void visit_members(TextArena& arena, StringVisitor visit_string, Visitor visit) {
     visit_container('{', '}', [&] {
-      const std::string_view key = read_string(arena);
-      consume_character(':') ? visit(key) : set_error();
+      const char* const text = text_;
+      const size_t backslash_offset = next_backslash_ - text;
+      const uint32_t* token = token_;
+      for (; text[token[0]] == '"' && text[token[1]] == ':' && text[token[2]] == '"' && token[3] <= backslash_offset &&
+             text[token[1] - 1] == '"' && text[token[3] - 1] == '"';
+           token += 4) {
+        const bool is_last = text[token[3]] != ',';
+        visit_string(std::string_view(text + token[0] + 1, text + token[1] - 1),
+                     std::string_view(text + token[2] + 1, text + token[3] - 1));
+        if (is_last) return void(token_ = token + 3);
+      }
+      token_ = token;
+      read_member(arena, [&](std::string_view key) {
+        peek_character() == '"' ? visit_string(key, read_string(arena)) : visit(key);
+      });
     });
   }
   // Reads an array. visit() must read exactly one value.
@@ -152,6 +171,12 @@ class JsonCursor {
     if (peek_character() != character) [[unlikely]] return false;
     ++token_;
     return true;
+  }
+
+  template <class Visitor>
+  void read_member(TextArena& arena, Visitor visit) {
+    const std::string_view key = read_string(arena);
+    consume_character(':') ? visit(key) : set_error();
   }
 
   template <class Visitor>

@@ -37,7 +37,7 @@ constexpr auto kSpellings = std::to_array<Spelling>({{"trace", 0},       {"trc",
 
 }  // namespace
 
-[[gnu::flatten]] std::string_view normalize_level(std::string_view text) {
+std::string_view normalize_level(std::string_view text) {
   static constexpr NameTable kTable(kSpellings);
   const Spelling* spelling = kTable.find_entry(text);
   return spelling != nullptr ? kLevelNames[spelling->level_index] : std::string_view();

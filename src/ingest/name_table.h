@@ -22,7 +22,7 @@ class NameTable {
     }
   }
 
-  const Entry* find_entry(std::string_view name) const {
+  [[gnu::always_inline]] const Entry* find_entry(std::string_view name) const {
     if (name.empty()) return nullptr;
     for (size_t slot = compute_slot(name); slots_[slot] != 0; slot = (slot + 1) % kSlotCount) {
       const Entry& entry = entries_[slots_[slot] - 1];
@@ -31,8 +31,6 @@ class NameTable {
     }
     return nullptr;
   }
-
-  size_t get_index(const Entry& entry) const { return &entry - entries_.data(); }
 
  private:
   static constexpr size_t kSlotCount = 1024;

@@ -30,7 +30,7 @@ class TextArena {
   std::string_view store_text(const Pieces&... pieces) {
     const size_t byte_count = (std::string_view(pieces).size() + ...);
     char* output = reserve_bytes(byte_count);
-    ((output += std::string_view(pieces).copy(output, byte_count)), ...);
+    ((output = copy_text(output, pieces)), ...);
     return commit_bytes(byte_count);
   }
 
@@ -48,6 +48,22 @@ class TextArena {
 
  private:
   static constexpr size_t kMinBlockSize = 4096;
+
+  // Most texts are keys, which are too short to be worth a library call.
+  static char* copy_text(char* output, std::string_view text) {
+    const auto copy_ends = [&](size_t width) {
+      std::memcpy(output, text.data(), width);
+      std::memcpy(output + text.size() - width, text.end() - width, width);
+    };
+    if (text.size() >= 8) {
+      text.size() <= 16 ? copy_ends(8) : void(std::memcpy(output, text.data(), text.size()));
+    } else if (text.size() >= 4) {
+      copy_ends(4);
+    } else if (!text.empty()) {
+      text.size() >= 2 ? copy_ends(2) : copy_ends(1);
+    }
+    return output + text.size();
+  }
 
   void add_block(size_t byte_count) {
     block_size_ = std::max({kMinBlockSize, byte_count, 2 * block_size_});

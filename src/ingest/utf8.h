@@ -20,7 +20,7 @@ inline std::string_view ensure_utf8(std::string_view text, TextArena& arena) {
 }
 
 // The same as ==, without a library call for up to 16 bytes.
-inline bool are_texts_equal(std::string_view first, std::string_view second) {
+[[gnu::always_inline]] inline bool are_texts_equal(std::string_view first, std::string_view second) {
   const size_t size = first.size();
   if (size != second.size()) return false;
   const auto are_ends_equal = [&](size_t width) {
