@@ -90,7 +90,7 @@ std::optional<uint64_t> read_digits_before(const char* end, size_t digit_count) 
 // Parses "hh:mm[:ss[.fraction]][zone]" into nanoseconds after midnight UTC, which may be negative.
 std::optional<int64_t> parse_time_of_day(std::string_view text) {
   if (text.size() < 5 || text[2] != ':') return std::nullopt;
-  const unsigned hour = read_digit_pair(text.data());
+  const unsigned hour = read_digit_pair(text.begin());
   const unsigned minute = read_digit_pair(&text[3]);
   unsigned second = 0;
   int64_t fraction = 0;
@@ -135,7 +135,7 @@ void write_digits(char* output, uint32_t value, int digit_count) {
 
 std::optional<int64_t> parse_rfc3339(std::string_view text) {
   if (text.size() < 10 || (text[4] != '-' && text[4] != '/') || text[7] != text[4]) return std::nullopt;
-  const unsigned year = (read_digit_pair(text.data()) * 100) + read_digit_pair(&text[2]);
+  const unsigned year = (read_digit_pair(text.begin()) * 100) + read_digit_pair(&text[2]);
   const unsigned month = read_digit_pair(&text[5]);
   const unsigned day = read_digit_pair(&text[8]);
   if (year > 9999 || month > 12 || day > 31) return std::nullopt;
@@ -185,7 +185,7 @@ std::optional<int64_t> parse_epoch_time(std::string_view text) {
     const int sign = digits.starts_with('-') ? -1 : 1;
     if (digits.starts_with('-') || digits.starts_with('+')) digits.remove_prefix(1);
     if (digits.empty() || digits.size() > 2 || !is_digit(digits.front()) || !is_digit(digits.back())) return {};
-    exponent += sign * static_cast<int>(digits.size() == 1 ? digits[0] - '0' : read_digit_pair(digits.data()));
+    exponent += sign * static_cast<int>(digits.size() == 1 ? digits[0] - '0' : read_digit_pair(digits.begin()));
   }
   const int64_t integer_digit_count = digit_count + exponent;
   exponent += integer_digit_count <= 11 ? 9 : integer_digit_count <= 14 ? 6 : integer_digit_count <= 17 ? 3 : 0;

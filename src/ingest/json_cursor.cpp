@@ -150,12 +150,12 @@ std::string_view JsonCursor::read_unusual_string(TextArena& arena) {
   if (content.end() <= next_backslash_) return content;
   if (next_backslash_ < content.data() || *next_backslash_ != '\\') {
     const size_t remaining_size = text_ + *end_token_ - content.data();
-    const std::string_view window(content.data(), std::min(remaining_size, content.size() + kBackslashSearchBytes));
+    const std::string_view window(content.begin(), std::min(remaining_size, content.size() + kBackslashSearchBytes));
     next_backslash_ = window.data() + std::min(window.find('\\'), window.size());
     if (content.end() <= next_backslash_) return content;
   }
   char* output = arena.reserve_bytes(content.size() + kBodyPadding);
-  const char* end = index_->unescape_content(content.data(), output);
+  const char* end = index_->unescape_content(content.begin(), output);
   if (end == nullptr) end = index_->unescape_content(replace_lone_surrogates(content).data(), output);
   if (end != nullptr) return arena.commit_bytes(end - output);
   --token_;

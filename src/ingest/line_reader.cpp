@@ -59,7 +59,7 @@ bool LineReader::advance_line() {
 bool LineReader::read_object(FieldList& event) {
   if (content_[0] != '{') return false;
   if (is_chunk_indexed_) {
-    cursor_.resume_at(content_.data());
+    cursor_.resume_at(content_.begin());
   } else {
     cursor_.index_text(content_);
   }
@@ -74,13 +74,13 @@ bool LineReader::read_indexed_object(FieldList& event, const char* end) {
 
 bool LineReader::read_multiline_object(FieldList& event) {
   if (line_ != "{" || line_.data() < multiline_search_end_) return false;
-  const std::string_view remainder(line_.data(), end_);
+  const std::string_view remainder(line_.begin(), end_);
   const size_t closing_offset = remainder.find("\n}");
   multiline_search_end_ = closing_offset == std::string_view::npos
                               ? end_
                               : find_character(remainder.data() + closing_offset + 1, end_, '\n');
   if (closing_offset == std::string_view::npos) return false;
-  const std::string_view text(line_.data(), multiline_search_end_);
+  const std::string_view text(line_.begin(), multiline_search_end_);
   is_chunk_indexed_ = false;
   event.clear_fields();
   if (!cursor_.index_text(text) || !read_indexed_object(event, text.end())) return false;
