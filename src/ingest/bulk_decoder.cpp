@@ -6,6 +6,9 @@
 namespace wintrail {
 namespace {
 
+// The response to a rejected action is several times larger than the action.
+constexpr uint64_t kMaxRejectedCount = 100'000;
+
 struct BulkAction {
   BulkItem item = BulkItem::kIndexed;
   std::string_view index;
@@ -60,6 +63,7 @@ void decode_elasticsearch_bulk(std::string_view body, const DecodeParameters& pa
   EventMapper mapper(parameters, context.sink);
   BulkAction action;
   std::string action_line;
+  uint64_t rejected_count = 0;
   for (LineReader reader(body, context.cursor, context.sink); reader.advance_line();) {
     // Shippers repeat one action line throughout a request.
     if (reader.get_line() != action_line) {
@@ -67,6 +71,9 @@ void decode_elasticsearch_bulk(std::string_view body, const DecodeParameters& pa
       action_line = reader.get_line();
     }
     context.sink.get_report().bulk_items.push_back(action.item);
+    if (is_rejected(action.item) && ++rejected_count > kMaxRejectedCount) {
+      throw_failure(ErrorCode::kTooLarge, "the request has more than {} update or delete actions", kMaxRejectedCount);
+    }
     if (action.item == BulkItem::kDeleteRejected) continue;
     const uint64_t action_line_number = reader.get_line_number();
     if (!reader.advance_line()) {

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "common/result.h"
 #include "ingest/level.h"
 #include "ingest/utf8.h"
 
@@ -86,6 +87,8 @@ void FieldList::read_value(JsonCursor& cursor, std::string_view path) {
       arena, [&](std::string_view key, std::string_view value) { add_field(join_path(key), value); },
       [&](std::string_view key) { read_value(cursor, join_path(key)); });
 }
+
+void FieldList::throw_too_many_fields() { throw_failure(ErrorCode::kTooLarge, "a line has more than {} fields", kMaxFieldCount); }
 
 size_t FieldList::find_field(std::string_view path) const {
   const auto is_match = [&](const Field& field) { return are_texts_equal(field.path, path); };

@@ -20,12 +20,15 @@ struct FieldList {
   // Every leaf repeats its parents' path, so an object below a longer path is kept as JSON text instead.
   static constexpr size_t kMaxParentPathBytes = 256;
   static constexpr size_t kMaxLevelBytes = 64;
+  // A field takes up to 60 times the memory of its JSON text.
+  static constexpr size_t kMaxFieldCount = 250'000;
 
   void clear_fields() {
     fields.clear();
     arena.clear_text();
   }
   void add_field(std::string_view path, std::string_view value, FieldType type = FieldType::kString) {
+    if (fields.size() >= kMaxFieldCount) throw_too_many_fields();
     // A temporary Field would be stored in words and reloaded in vectors, which stalls store forwarding.
     fields.emplace_back(path, value, type);
   }
@@ -56,6 +59,8 @@ struct FieldList {
   // the suffix _raw, as often as it takes to make the name unique. Members of a `service` object, as in the Elastic
   // Common Schema, get a dotted name instead.
   void rename_reserved_fields();
+
+  [[noreturn]] static void throw_too_many_fields();
 
   std::vector<Field> fields;
   CoreValues core_values;

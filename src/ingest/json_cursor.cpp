@@ -17,6 +17,7 @@ static_assert(kBodyPadding >= simdjson::SIMDJSON_PADDING);
 
 // Bounds the search for a backslash, so that restoring checkpoints does not make it quadratic.
 constexpr size_t kBackslashSearchBytes = 4096;
+constexpr size_t kMinIndexCapacity = 64 << 10;
 
 bool consume_prefix(std::string_view& text, char character) {
   const bool is_match = text.starts_with(character);
@@ -89,8 +90,9 @@ JsonCursor::~JsonCursor() = default;
 bool JsonCursor::index_text(std::string_view text) {
   auto& parser = index_->parser;
   if (!parser || parser->capacity() < text.size()) {
+    const size_t capacity = std::max(text.size(), kMinIndexCapacity);
     const simdjson::error_code error =
-        simdjson::get_active_implementation()->create_dom_parser_implementation(2 * text.size() + 1, 1, parser);
+        simdjson::get_active_implementation()->create_dom_parser_implementation(capacity, 1, parser);
     WINTRAIL_CHECK(error == simdjson::SUCCESS, "cannot allocate an index for {} bytes of JSON", text.size());
   }
   const bool is_indexed = parser->stage1(reinterpret_cast<const uint8_t*>(text.data()), text.size(),

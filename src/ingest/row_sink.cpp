@@ -1,13 +1,19 @@
 #include "ingest/row_sink.h"
 
 namespace wintrail {
+namespace {
+
+// A repeated path is encoded as an index, but comparing it still takes time.
+constexpr uint64_t kPathBytesPerEncodedByte = 8;
+
+}  // namespace
 
 void RowSink::start_batch(const ShardRouter& router, int64_t arrival_time_ns, uint64_t max_encoded_bytes) {
   router_ = router;
   groups_.resize(router.get_group_count());
   arrival_time_ns_ = arrival_time_ns;
   max_encoded_bytes_ = max_encoded_bytes;
-  encoded_bytes_ = 0;
+  encoded_bytes_ = path_bytes_ = 0;
   report_ = {};
   own_timestamp_count_ = 0;
   has_fine_timestamps_ = false;
@@ -32,7 +38,8 @@ void RowSink::add_row(Row& row, std::optional<int64_t> own_timestamp_ns) {
 
   // Shared labels and parent paths are repeated in every row, so rows can be far larger than their body.
   encoded_bytes_ += row_bytes;
-  if (encoded_bytes_ > max_encoded_bytes_) {
+  for (const Field& field : row.fields) path_bytes_ += field.path.size();
+  if (encoded_bytes_ > max_encoded_bytes_ || path_bytes_ > kPathBytesPerEncodedByte * max_encoded_bytes_) {
     throw_failure(ErrorCode::kTooLarge, "the request expands to more than {} bytes of rows; send smaller batches",
                   max_encoded_bytes_);
   }

@@ -59,6 +59,7 @@ class RowSink {
   int64_t arrival_time_ns_ = 0;
   uint64_t max_encoded_bytes_ = 0;
   uint64_t encoded_bytes_ = 0;
+  uint64_t path_bytes_ = 0;
   DecodeReport report_;
   uint64_t own_timestamp_count_ = 0;
   int64_t first_timestamp_ns_ = 0;

@@ -14,8 +14,6 @@ HttpResponse add_product_header(HttpResponse response) {
   return response;
 }
 
-bool is_rejected(BulkItem item) { return item == BulkItem::kUpdateRejected || item == BulkItem::kDeleteRejected; }
-
 // Vector and Fluent Bit search the response for text, so it must be compact and in this order.
 std::string format_bulk_response(const std::vector<BulkItem>& items) {
   static constexpr std::array<std::string_view, 4> kItemPrefixes = {R"({"index":)", R"({"create":)", R"({"update":)",

@@ -30,10 +30,10 @@ TEST(LineDecoder, ReadsEachLoggersNames) {
       {R"({"name":"api","level":50,"msg":"bunyan","time":"2027-01-08T02:37:36.123Z","v":0})",
        "1799375856123000000|api|error|bunyan|level_raw=50|v=0"},
       {R"({"level":"dpanic","ts":1799375856.123456,"logger":"l","msg":"zap"})",
-       "1799375856123456000|unknown_service|fatal|zap|level_raw='dpanic'|logger='l'"},
+       "1799375856123456000|unknown_service|fatal|zap|logger='l'|level_raw='dpanic'"},
       {R"({"level":"warning","msg":"logrus","time":"2027-01-08T03:37:36+01:00"})",
        "1799375856000000000|unknown_service|warn|logrus|level_raw='warning'"},
-      {R"({"level":"INFO","msg":"slog","request":{"id":1}})", "arrival|unknown_service|info|slog|level_raw='INFO'|request/id=1"},
+      {R"({"level":"INFO","msg":"slog","request":{"id":1}})", "arrival|unknown_service|info|slog|request/id=1|level_raw='INFO'"},
       {R"({"event":"structlog","timestamp":1799375856.5})", "1799375856500000000|unknown_service||structlog"},
       {R"({"@t":"2027-01-08T02:37:36Z","@mt":"{A}","@m":"1"})", "1799375856000000000|unknown_service|info|1|@mt='{A}'"},
       {R"({"log":"docker\n","stream":"stdout","time":"2027-01-08T02:37:36.000000001Z"})",
@@ -62,7 +62,7 @@ TEST(LineDecoder, KeepsSecondAliasesAndUnexpectedTypesAsFields) {
        "arrival|unknown_service||a|msg='b'|Message='c'|message_raw='d'"},
       {R"({"message":{"a":1,"b":2},"service":7,"level":null,"timestamp":"soon"})",
        "arrival|unknown_service|||message_raw/a=1|message_raw/b=2|service_raw=7|level_raw=null|timestamp_raw='soon'"},
-      {R"({"level":"WARN","level_raw":"x"})", "arrival|unknown_service|warn||level_raw_raw='WARN'|level_raw='x'"},
+      {R"({"level":"WARN","level_raw":"x"})", "arrival|unknown_service|warn||level_raw='x'|level_raw_raw='WARN'"},
   });
 }
 
@@ -82,7 +82,7 @@ TEST(LineDecoder, ParametersNameTheServiceAndTheFields) {
                              {"service":"own"})"
                           "\ntext",
                           BodyFormat::kLines, parameters),
-              ElementsAre("1799375856000000000|shop||a|time=1|message_raw='b'|app='c'", "arrival|own||",
+              ElementsAre("1799375856000000000|shop||a|time=1|app='c'|message_raw='b'", "arrival|own||",
                           "arrival|shop||text"));
 }
 
@@ -131,6 +131,12 @@ TEST(LineDecoder, LongParentPathIsNotRepeatedForEachLeaf) {
   const std::string key(300, 'k');
   EXPECT_THAT(decode_rows(fmt::format(R"({{"{}":{{"a":1,"b":2}}}})", key)),
               ElementsAre(fmt::format(R"(arrival|unknown_service|||{}={{"a":1,"b":2}})", key)));
+}
+
+TEST(LineDecoder, RefusesALineWithTooManyFields) {
+  std::string line = "{";
+  for (int count = 0; count < 250'000; ++count) line += R"("a":1,)";
+  EXPECT_THAT(get_decode_error({.body = line + R"("b":1})"}).message, HasSubstr("250000 fields"));
 }
 
 // A valid line with up to two random edits.

@@ -101,6 +101,7 @@ TEST(OtlpDecoder, LimitsNestingAndExpansion) {
   for (int count = 0; count < 1000; ++count) records += encode_bytes(2, "");
   EXPECT_EQ(get_decode_error(make_request(encode_pair(1, "a", encode_bytes(1, std::string(1 << 20, 'a'))), records)).code,
             ErrorCode::kTooLarge);
+  EXPECT_EQ(get_decode_error(make_request(encode_pair(1, std::string(1 << 20, 'a'), ""), records)).code, ErrorCode::kTooLarge);
 }
 
 const std::vector<std::string> kLokiRows = {"1799375856000000001|shop|warn|a|job='\"j\"'|level_raw='WARN'|trace_id='t'",
