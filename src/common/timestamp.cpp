@@ -59,7 +59,8 @@ int64_t consume_fraction(std::string_view& text) {
   return static_cast<int64_t>(fraction);
 }
 
-// Returns the value of the eight digits at `text`, or std::nullopt. The first `skipped_count` characters count as zeros.
+// Returns the value of the eight digits at `text`, or std::nullopt. The first `skipped_count` characters count as
+// zeros.
 std::optional<uint32_t> read_eight_digits(const char* text, size_t skipped_count) {
   constexpr uint64_t kZeros = 0x3030'3030'3030'3030;
   const uint64_t characters = boost::endian::load_little_u64(reinterpret_cast<const uint8_t*>(text));

@@ -78,7 +78,8 @@ constexpr auto kAliases = std::to_array<FieldAlias>({
     {"@mt", kMessageRole},
 });
 constexpr NameTable kAliasTable(kAliases);
-constexpr std::array<FieldAlias, 4> kCustomAliases = {{{{}, kTimestampRole}, {{}, kServiceRole}, {{}, kLevelRole}, {{}, kMessageRole}}};
+constexpr std::array<FieldAlias, 4> kCustomAliases = {
+    {{{}, kTimestampRole}, {{}, kServiceRole}, {{}, kLevelRole}, {{}, kMessageRole}}};
 
 // Under a name such as "time" or "date", a smaller number is a duration or a counter, and shorter text is a day.
 constexpr int64_t kMinPlausibleEpochNs = 100'000'000'000'000'000;
@@ -115,9 +116,9 @@ bool has_expected_type(const Field& field, CoreRole role) {
       return is_string || is_number(field);
     case kMessageRole:
       return is_string;
- default:
- return true;
- }
+    default:
+      return true;
+  }
 }
 
 std::optional<int64_t> parse_field_timestamp(const Field& field, const FieldAlias& alias, TimestampParser& parser) {

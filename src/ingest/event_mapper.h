@@ -18,7 +18,7 @@ class EventMapper {
   EventMapper(const DecodeParameters& parameters, RowSink& sink);
 
   // `event` comes from FieldList::read_event.
-  // `fallback_service` applies if neither the event nor the parameters name a service. 
+  // `fallback_service` applies if neither the event nor the parameters name a service.
   void add_event(FieldList& event, uint64_t line_number, std::string_view fallback_service = kUnknownService);
   // Adds a line that is not a JSON object.
   void add_text(std::string_view text, std::span<const Field> fields = {},
@@ -29,7 +29,7 @@ class EventMapper {
   struct Candidate {
     Field* field = nullptr;
     const FieldAlias* alias = nullptr;
-    };
+  };
 
   // Returns false, with `event` unchanged, unless it has all four core values in a usual form.
   bool add_canonical_event(FieldList& event);

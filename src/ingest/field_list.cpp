@@ -44,11 +44,11 @@ std::string_view make_unique_name(FieldList& list, CoreRole role) {
   std::array<int, kNoRole> leaf_counts{};
   for (Field& field : list.fields) {
     const CoreRole role = find_core_role(field.path, has_first_key);
- if (role == kNoRole) continue;
+    if (role == kNoRole) continue;
     const std::string_view suffix = field.path.substr(kCoreNames[role].size());
     if (suffix.empty()) {
       field.path = ++leaf_counts[role] <= kMaxSuffixCount ? make_unique_name(list, role)
-                                                           : list.arena.store_text(field.path, "_raw");
+                                                          : list.arena.store_text(field.path, "_raw");
     } else if (role == kServiceRole) {
       field.path = list.arena.store_text("service.", suffix.substr(1));
     } else {
@@ -88,7 +88,9 @@ void FieldList::read_value(JsonCursor& cursor, std::string_view path) {
       [&](std::string_view key) { read_value(cursor, join_path(key)); });
 }
 
-void FieldList::throw_too_many_fields() { throw_failure(ErrorCode::kTooLarge, "a line has more than {} fields", kMaxFieldCount); }
+void FieldList::throw_too_many_fields() {
+  throw_failure(ErrorCode::kTooLarge, "a line has more than {} fields", kMaxFieldCount);
+}
 
 size_t FieldList::find_field(std::string_view path) const {
   const auto is_match = [&](const Field& field) { return are_texts_equal(field.path, path); };
@@ -122,6 +124,5 @@ void FieldList::rename_reserved_fields() {
   const auto is_reserved = [](const Field& field) { return find_core_role(field.path, has_first_key) != kNoRole; };
   if (std::ranges::any_of(fields, is_reserved)) rename_fields(*this);
 }
-
 
 }  // namespace wintrail

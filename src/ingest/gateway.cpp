@@ -36,7 +36,8 @@ class IngestGateway::Pipeline {
         router_(*environment.directory.get_map()),
         sender_(environment, std::move(local_writer), options.part_interval, options.request_timeout),
         body_budget_(options.buffer_bytes / 2),
-        piece_budget_(options.buffer_bytes / 2), decode_permits_(runtime_, kMaxWorkerDecodeCount) {}
+        piece_budget_(options.buffer_bytes / 2),
+        decode_permits_(runtime_, kMaxWorkerDecodeCount) {}
 
   Task<Result<InsertResult>> insert_batch(InsertRequest request) {
     ++statistics_.active_request_count;

@@ -59,7 +59,9 @@ struct LineWarning {
 // The result of one action of an Elasticsearch bulk request.
 enum class BulkItem : uint8_t { kIndexed, kCreated, kUpdateRejected, kDeleteRejected };
 
-inline bool is_rejected(BulkItem item) { return item == BulkItem::kUpdateRejected || item == BulkItem::kDeleteRejected; }
+inline bool is_rejected(BulkItem item) {
+  return item == BulkItem::kUpdateRejected || item == BulkItem::kDeleteRejected;
+}
 
 // What the decoder has to tell the client.
 struct DecodeReport {

@@ -146,7 +146,8 @@ class JsonCursor {
   std::string_view read_string(TextArena& arena) {
     const char* begin = text_ + token_[0];
     const char* end = text_ + token_[1];
-    if (*begin != '"' || end[-1] != '"' || end > next_backslash_) [[unlikely]] return read_unusual_string(arena);
+    if (*begin != '"' || end[-1] != '"' || end > next_backslash_) [[unlikely]]
+      return read_unusual_string(arena);
     ++token_;
     return {begin + 1, end - 1};
   }
@@ -168,7 +169,8 @@ class JsonCursor {
   struct Index;
 
   bool consume_character(char character) {
-    if (peek_character() != character) [[unlikely]] return false;
+    if (peek_character() != character) [[unlikely]]
+      return false;
     ++token_;
     return true;
   }
@@ -183,7 +185,8 @@ class JsonCursor {
   void visit_container(char opening, char closing, Visitor visit) {
     if (depth_ == kMaxDepth) return set_error(JsonError::kTooDeep);
     if (!consume_character(opening)) return set_error();
-    if (peek_character() == closing) [[unlikely]] return void(++token_);
+    if (peek_character() == closing) [[unlikely]]
+      return void(++token_);
     ++depth_;
     do {
       visit();

@@ -27,7 +27,7 @@ class NameTable {
     for (size_t slot = compute_slot(name); slots_[slot] != 0; slot = (slot + 1) % kSlotCount) {
       const Entry& entry = entries_[slots_[slot] - 1];
       if (name.size() != entry.name.size()) continue;
- if (are_texts_equal(name, entry.name) || equals_ignoring_case(name, entry.name)) return &entry;
+      if (are_texts_equal(name, entry.name) || equals_ignoring_case(name, entry.name)) return &entry;
     }
     return nullptr;
   }

@@ -45,9 +45,10 @@ void check_batch(const DecodedBatch& batch) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size == 0) return 0;
   const std::string_view body(reinterpret_cast<const char*>(data + 1), size - 1);
-  InsertRequest request{.format = static_cast<BodyFormat>((data[0] & 7) % kBodyFormatNames.size()),
-                        .compression = data[0] < 0xe0 ? Compression::kNone : static_cast<Compression>(1 + (data[0] >> 3 & 3)),
-                        .body = std::string(body)};
+  InsertRequest request{
+      .format = static_cast<BodyFormat>((data[0] & 7) % kBodyFormatNames.size()),
+      .compression = data[0] < 0xe0 ? Compression::kNone : static_cast<Compression>(1 + (data[0] >> 3 & 3)),
+      .body = std::string(body)};
   if (request.format == BodyFormat::kLokiProtobuf) snappy::Compress(body.data(), body.size(), &request.body);
   const ShardRouter router(ClusterMap{.shards_per_group = 1, .shards = std::vector<ShardPlacement>(2)});
   const auto batch = capture_failure([&] { return decode_batch(request, router, 0, 1 << 16); });

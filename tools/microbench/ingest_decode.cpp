@@ -24,7 +24,9 @@ using protozero::pbf_writer;
 constexpr uint64_t kMaxBodyBytes = uint64_t{64} << 20;
 constexpr int kRunCount = 7;
 
-ShardRouter make_router(size_t shard_count) { return ShardRouter({.shards = std::vector<ShardPlacement>(shard_count)}); }
+ShardRouter make_router(size_t shard_count) {
+  return ShardRouter({.shards = std::vector<ShardPlacement>(shard_count)});
+}
 
 std::string make_flat_name(std::string_view path) {
   std::string name(path);
@@ -81,8 +83,10 @@ void append_record(std::string& output, const Row& row, BodyFormat format) {
                                   quote_text(make_flat_name(field.path)), quote_text(field.value)));
   }
   output += fmt::format(
-      fmt::runtime(is_otlp ? R"({0}{{"timeUnixNano":"{1}","severityNumber":{4},"body":{{"stringValue":{2}}},"attributes":[{3}]}})"
-                           : R"({0}["{1}",{2},{{{3}}}])"),
+      fmt::runtime(
+          is_otlp
+              ? R"({0}{{"timeUnixNano":"{1}","severityNumber":{4},"body":{{"stringValue":{2}}},"attributes":[{3}]}})"
+              : R"({0}["{1}",{2},{{{3}}}])"),
       output.empty() ? "" : ",", row.timestamp_ns, quote_text(row.message), fmt::join(members, ","),
       get_severity_number(row));
 }
@@ -122,7 +126,8 @@ std::string encode_streams(const std::string& ndjson, BodyFormat format) {
   std::string body;
   for (const auto& [labels, records] : streams) append_stream(body, labels.first, labels.second, records, format);
   if (format == BodyFormat::kOtlpProtobuf) return body;
-  if (format != BodyFormat::kLokiProtobuf) return fmt::format(R"({{"{}":[{}]}})", is_loki ? "streams" : "resourceLogs", body);
+  if (format != BodyFormat::kLokiProtobuf)
+    return fmt::format(R"({{"{}":[{}]}})", is_loki ? "streams" : "resourceLogs", body);
   std::string compressed;
   snappy::Compress(body.data(), body.size(), &compressed);
   return compressed;
@@ -141,7 +146,8 @@ std::vector<InsertRequest> make_requests(const std::string& path, size_t lines_p
   std::string line;
   for (size_t index = 0; std::getline(input, line); ++index) {
     if (index % lines_per_request == 0) requests.push_back({.format = format});
-    requests.back().body.append(format == BodyFormat::kElasticsearchBulk ? "{\"create\":{}}\n" : "").append(line) += '\n';
+    requests.back().body.append(format == BodyFormat::kElasticsearchBulk ? "{\"create\":{}}\n" : "").append(line) +=
+        '\n';
   }
   if (format == BodyFormat::kLines || format == BodyFormat::kElasticsearchBulk) return requests;
   for (InsertRequest& request : requests) request.body = encode_streams(request.body, format);
@@ -194,7 +200,8 @@ void run_benchmark(const std::vector<std::string>& arguments) {
     measure_requests(name, requests);
     if (arguments.size() > 3) write_bodies(std::filesystem::path(arguments[3]) / name, requests);
     if (format != BodyFormat::kLines || selection != "all") continue;
-    for (InsertRequest& request : requests) request = {.compression = Compression::kGzip, .body = compress_gzip(request.body)};
+    for (InsertRequest& request : requests)
+      request = {.compression = Compression::kGzip, .body = compress_gzip(request.body)};
     measure_requests(name + " with gzip", requests);
   }
 }

@@ -54,8 +54,10 @@ TEST(Timestamp, RejectsInvalidAndUnrepresentableTimes) {
 
 TEST(Timestamp, ParserAgreesWithTheFunction) {
   TimestampParser parser;
-  for (const std::string second : {"2027-01-08T02:37:36", "2027-01-08T02:37:37", "2027-02-30T02:37:37", "2262-04-11T23:47:16"}) {
-    for (const char* suffix : {".1Z", ".012Z", ".12345678Z", ".987654321Z", ".1234567891Z", ".12:Z", ".x23456789Z", ".Z", "Z", ".5+01"}) {
+  for (const std::string second :
+       {"2027-01-08T02:37:36", "2027-01-08T02:37:37", "2027-02-30T02:37:37", "2262-04-11T23:47:16"}) {
+    for (const char* suffix :
+         {".1Z", ".012Z", ".12345678Z", ".987654321Z", ".1234567891Z", ".12:Z", ".x23456789Z", ".Z", "Z", ".5+01"}) {
       EXPECT_EQ(parser.parse_text(second + suffix), parse_timestamp(second + suffix)) << second << suffix;
     }
   }

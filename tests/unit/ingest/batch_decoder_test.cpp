@@ -89,7 +89,8 @@ TEST(BatchKey, CoversTheHeaderTheParametersAndTheBody) {
 TEST(Routing, PutsEachServiceInItsGroupAndChargesTheMajority) {
   constexpr size_t kShardCount = 8;
   std::string body;
-  for (int index = 0; index < 100; ++index) body += fmt::format("{{\"service\":\"s{}\"}}\n{{\"service\":\"hot\"}}\n", index);
+  for (int index = 0; index < 100; ++index)
+    body += fmt::format("{{\"service\":\"s{}\"}}\n{{\"service\":\"hot\"}}\n", index);
   const ShardRouter router = make_router(kShardCount);
   const DecodedBatch batch = decode_request({.body = body}, kShardCount);
   ASSERT_EQ(batch.pieces.size(), router.get_group_count());

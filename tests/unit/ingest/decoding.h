@@ -22,8 +22,9 @@ inline DecodedBatch decode_request(InsertRequest request, size_t shard_count = 1
 // "timestamp|service|level|message|path='string'|path=json". A slash stands for the path separator, and "arrival" for
 // kArrivalTimeNs.
 inline std::string format_row(const Row& row) {
-  std::string text = fmt::format("{}|{}|{}|{}", row.timestamp_ns == kArrivalTimeNs ? "arrival" : std::to_string(row.timestamp_ns),
-                                 row.service, row.level, row.message);
+  std::string text =
+      fmt::format("{}|{}|{}|{}", row.timestamp_ns == kArrivalTimeNs ? "arrival" : std::to_string(row.timestamp_ns),
+                  row.service, row.level, row.message);
   for (const Field& field : row.fields) {
     std::string path(field.path);
     std::ranges::replace(path, kPathSeparator, '/');

@@ -29,7 +29,9 @@ class Gateway : public testing::Test {
  protected:
   Gateway() {
     const ShardPlacement placement{.replicas = {NodeId(0), NodeId(1), NodeId(2)}};
-    const ClusterMap map{.cluster_id = ClusterId(1), .shards_per_group = 1, .nodes = std::vector<NodeRecord>(4),
+    const ClusterMap map{.cluster_id = ClusterId(1),
+                         .shards_per_group = 1,
+                         .nodes = std::vector<NodeRecord>(4),
                          .shards = {placement, placement}};
     runtime.run_task(initialize_cluster(store, map)).throw_if_error();
     disk.create_directories("/data");

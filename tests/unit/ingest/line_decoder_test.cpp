@@ -33,7 +33,8 @@ TEST(LineDecoder, ReadsEachLoggersNames) {
        "1799375856123456000|unknown_service|fatal|zap|logger='l'|level_raw='dpanic'"},
       {R"({"level":"warning","msg":"logrus","time":"2027-01-08T03:37:36+01:00"})",
        "1799375856000000000|unknown_service|warn|logrus|level_raw='warning'"},
-      {R"({"level":"INFO","msg":"slog","request":{"id":1}})", "arrival|unknown_service|info|slog|request/id=1|level_raw='INFO'"},
+      {R"({"level":"INFO","msg":"slog","request":{"id":1}})",
+       "arrival|unknown_service|info|slog|request/id=1|level_raw='INFO'"},
       {R"({"event":"structlog","timestamp":1799375856.5})", "1799375856500000000|unknown_service||structlog"},
       {R"({"@t":"2027-01-08T02:37:36Z","@mt":"{A}","@m":"1"})", "1799375856000000000|unknown_service|info|1|@mt='{A}'"},
       {R"({"log":"docker\n","stream":"stdout","time":"2027-01-08T02:37:36.000000001Z"})",
@@ -78,12 +79,12 @@ TEST(LineDecoder, KeepsValuesExactly) {
 
 TEST(LineDecoder, ParametersNameTheServiceAndTheFields) {
   const DecodeParameters parameters{.default_service = "shop", .timestamp_field = "at", .message_field = "data.text"};
-  EXPECT_THAT(decode_rows(R"({"at":1799375856,"time":1,"data":{"text":"a"},"message":"b","app":"c"}
+  EXPECT_THAT(
+      decode_rows(R"({"at":1799375856,"time":1,"data":{"text":"a"},"message":"b","app":"c"}
                              {"service":"own"})"
-                          "\ntext",
-                          BodyFormat::kLines, parameters),
-              ElementsAre("1799375856000000000|shop||a|time=1|app='c'|message_raw='b'", "arrival|own||",
-                          "arrival|shop||text"));
+                  "\ntext",
+                  BodyFormat::kLines, parameters),
+      ElementsAre("1799375856000000000|shop||a|time=1|app='c'|message_raw='b'", "arrival|own||", "arrival|shop||text"));
 }
 
 TEST(LineDecoder, FileConventionsDoNotChangeTheRows) {
@@ -100,9 +101,9 @@ TEST(LineDecoder, FileConventionsDoNotChangeTheRows) {
 
 TEST(LineDecoder, StoresInvalidLinesAsMessages) {
   const std::string too_deep = R"({"a":)" + std::string(100, '[') + std::string(100, ']') + "}";
-  for (const std::string line :
-       {"text", "[1]", "42", "{", R"({"a":)", R"({"a":"b)", R"({"a":1,})", R"({"a":1}})", R"({"a":1} x)", R"({"a":01})",
-        R"({"a":NaN})", R"({"a":[1,]})", R"({"a":"\x"})", R"({"a" 1})", R"({a:1})", "{\"a\":\"\t\"}", too_deep.c_str()}) {
+  for (const std::string line : {"text", "[1]", "42", "{", R"({"a":)", R"({"a":"b)", R"({"a":1,})", R"({"a":1}})",
+                                 R"({"a":1} x)", R"({"a":01})", R"({"a":NaN})", R"({"a":[1,]})", R"({"a":"\x"})",
+                                 R"({"a" 1})", R"({a:1})", "{\"a\":\"\t\"}", too_deep.c_str()}) {
     const DecodedBatch batch = decode_request({.body = "{\"msg\":\"a\"}\n\n" + line + "\n{\"msg\":\"b\"}"});
     EXPECT_THAT(format_rows(batch), ElementsAre("arrival|unknown_service||a", "arrival|unknown_service||" + line,
                                                 "arrival|unknown_service||b"));
@@ -112,8 +113,10 @@ TEST(LineDecoder, StoresInvalidLinesAsMessages) {
 
 TEST(LineDecoder, WarnsAboutInvalidUtf8AndTimestamps) {
   const DecodedBatch batch = decode_request({.body = "{\"msg\":\"caf\xe9\"}\n{\"time\":\"noon\"}"});
-  EXPECT_THAT(format_rows(batch), ElementsAre("arrival|unknown_service||caf�", "arrival|unknown_service|||time='noon'"));
-  EXPECT_THAT(batch.report.warnings, ElementsAre(FieldsAre(1, HasSubstr("UTF-8")), FieldsAre(2, HasSubstr("\"noon\""))));
+  EXPECT_THAT(format_rows(batch),
+              ElementsAre("arrival|unknown_service||caf�", "arrival|unknown_service|||time='noon'"));
+  EXPECT_THAT(batch.report.warnings,
+              ElementsAre(FieldsAre(1, HasSubstr("UTF-8")), FieldsAre(2, HasSubstr("\"noon\""))));
 }
 
 TEST(LineDecoder, BoundsWarningsAndOmitsThemForText) {

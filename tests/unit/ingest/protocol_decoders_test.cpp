@@ -19,8 +19,12 @@ std::string encode_field(uint32_t number, Value value) {
   (writer.*kAddField)(number, value);
   return field;
 }
-std::string encode_varint(uint32_t number, int64_t value) { return encode_field<&protozero::pbf_writer::add_int64>(number, value); }
-std::string encode_fixed64(uint32_t number, uint64_t value) { return encode_field<&protozero::pbf_writer::add_fixed64>(number, value); }
+std::string encode_varint(uint32_t number, int64_t value) {
+  return encode_field<&protozero::pbf_writer::add_int64>(number, value);
+}
+std::string encode_fixed64(uint32_t number, uint64_t value) {
+  return encode_field<&protozero::pbf_writer::add_fixed64>(number, value);
+}
 std::string encode_bytes(uint32_t number, const std::string& bytes) {
   std::string field;
   protozero::pbf_writer(field).add_bytes(number, bytes);
@@ -43,15 +47,16 @@ const std::vector<std::string> kOtlpRows = {
     "1799375856000000003|shop|info|{\"a\":1}|host.name='h'"};
 
 TEST(OtlpDecoder, ReadsProtobuf) {
-  const std::string tags = encode_bytes(1, encode_varint(2, 1)) + encode_bytes(1, encode_bytes(1, "a")) + encode_bytes(1, "");
+  const std::string tags =
+      encode_bytes(1, encode_varint(2, 1)) + encode_bytes(1, encode_bytes(1, "a")) + encode_bytes(1, "");
   const std::string user = encode_pair(1, "id", encode_bytes(1, "7")) + encode_pair(1, "tags", encode_bytes(5, tags));
   const std::string first_record =
       encode_fixed64(1, 1799375856000000001) + encode_fixed64(11, 1799375856000000002) + encode_varint(2, 14) +
       encode_bytes(3, "Warning") + encode_bytes(5, encode_bytes(1, "paid")) +
       encode_pair(6, "count", encode_varint(3, -9007199254740993)) +
-      encode_pair(6, "ratio", encode_fixed64(4, std::bit_cast<uint64_t>(0.5))) + encode_pair(6, "user", encode_bytes(6, user)) +
-      encode_pair(6, "message", encode_bytes(7, "\1\2")) + encode_bytes(9, "\xab\1") + encode_bytes(10, "\0\0"s) +
-      encode_varint(99, 1);
+      encode_pair(6, "ratio", encode_fixed64(4, std::bit_cast<uint64_t>(0.5))) +
+      encode_pair(6, "user", encode_bytes(6, user)) + encode_pair(6, "message", encode_bytes(7, "\1\2")) +
+      encode_bytes(9, "\xab\1") + encode_bytes(10, "\0\0"s) + encode_varint(99, 1);
   const std::string second_record = encode_fixed64(11, 1799375856000000003) + encode_bytes(3, "info") +
                                     encode_bytes(5, encode_bytes(6, encode_pair(1, "a", encode_varint(3, 1))));
   const std::string resource =
@@ -99,9 +104,11 @@ TEST(OtlpDecoder, LimitsNestingAndExpansion) {
   EXPECT_THAT(get_decode_error(make_request(encode_pair(1, "a", value), "")).message, HasSubstr("nested"));
   std::string records;
   for (int count = 0; count < 1000; ++count) records += encode_bytes(2, "");
-  EXPECT_EQ(get_decode_error(make_request(encode_pair(1, "a", encode_bytes(1, std::string(1 << 20, 'a'))), records)).code,
+  EXPECT_EQ(
+      get_decode_error(make_request(encode_pair(1, "a", encode_bytes(1, std::string(1 << 20, 'a'))), records)).code,
+      ErrorCode::kTooLarge);
+  EXPECT_EQ(get_decode_error(make_request(encode_pair(1, std::string(1 << 20, 'a'), ""), records)).code,
             ErrorCode::kTooLarge);
-  EXPECT_EQ(get_decode_error(make_request(encode_pair(1, std::string(1 << 20, 'a'), ""), records)).code, ErrorCode::kTooLarge);
 }
 
 const std::vector<std::string> kLokiRows = {"1799375856000000001|shop|warn|a|job='\"j\"'|level_raw='WARN'|trace_id='t'",
@@ -111,8 +118,8 @@ const std::vector<std::string> kLokiRows = {"1799375856000000001|shop|warn|a|job
 TEST(LokiDecoder, ReadsSnappyProtobuf) {
   const std::string seconds = encode_varint(1, 1799375856);
   const std::string first_stream = encode_bytes(1, R"({job="\"j\"", level="WARN",service_name = "shop"})") +
-                                   encode_bytes(2, encode_bytes(1, seconds + encode_varint(2, 1)) + encode_bytes(2, "a") +
-                                                       encode_pair(3, "trace_id", "t")) +
+                                   encode_bytes(2, encode_bytes(1, seconds + encode_varint(2, 1)) +
+                                                       encode_bytes(2, "a") + encode_pair(3, "trace_id", "t")) +
                                    encode_pair(2, seconds, "b\xff");
   const std::string second_stream =
       encode_bytes(2, encode_bytes(1, seconds) + encode_bytes(2, "c") + encode_pair(3, "level", "error")) +
@@ -124,7 +131,9 @@ TEST(LokiDecoder, ReadsSnappyProtobuf) {
 
 TEST(LokiDecoder, ReadsJson) {
   const std::string body = R"({"streams":[{"stream":{"job":"\"j\"","level":"WARN","service_name":"shop"},
-    "values":[["1799375856000000001","a",{"trace_id":"t"}],["1799375856000000000","b)" "\xff" R"("]]},
+    "values":[["1799375856000000001","a",{"trace_id":"t"}],["1799375856000000000","b)"
+                           "\xff"
+                           R"("]]},
     {"values":[["1799375856000000000","c",{"level":"error"}]],"stream":{"app":"web"}}]})";
   EXPECT_EQ(decode_rows(body, BodyFormat::kLokiJson), kLokiRows);
 }
@@ -158,7 +167,8 @@ not json
 
 TEST(BulkDecoder, NamesTheLineOfABrokenAction) {
   for (const char* body : {"\n{\"message\":\"a\"}\n", "\n{\"index\":{}}\n"}) {
-    EXPECT_THAT(get_decode_error({.format = BodyFormat::kElasticsearchBulk, .body = body}).message, HasSubstr("line 2"));
+    EXPECT_THAT(get_decode_error({.format = BodyFormat::kElasticsearchBulk, .body = body}).message,
+                HasSubstr("line 2"));
   }
 }
 
