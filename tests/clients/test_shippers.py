@@ -1,8 +1,6 @@
 """Real shippers against a real cluster, with a node killed in the middle of the stream."""
 
 import itertools
-import os
-import signal
 import socket
 import subprocess
 import time
@@ -13,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from failover_proxy import run_proxy
-from node_api import query_lines, send_request, wait_until
+from local_cluster import LocalCluster, wait_until
 
 BASE_PORT = 6100
 SYSLOG_PORT = 6099
@@ -27,14 +25,24 @@ EXACTLY_ONCE_CLIENTS = ["otlp_json", "otlp_protobuf", "elasticsearch"]
 AT_LEAST_ONCE_CLIENTS = ["winston_protobuf", "winston_json", "rsyslog"]
 ALL_CLIENTS = [*EXACTLY_ONCE_CLIENTS, *AT_LEAST_ONCE_CLIENTS, "pino"]
 
-pytestmark = pytest.mark.usefixtures("installed_clients")
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    subprocess.run([CLIENTS_DIRECTORY / "install.sh"], check=True)
+    with LocalCluster(tmp_path_factory.mktemp("shippers") / "cluster", BASE_PORT) as started_cluster:
+        yield started_cluster
 
 
-def count_stored_lines(url, service):
+def count_stored_lines(cluster, service):
     """Return how often each line index is stored."""
-    lines = query_lines(url, service)
+    lines = cluster.export_lines(service)
     assert {line["level"] for line in lines} <= {"warn"}
     return Counter(int(line["message"].partition("line ")[2].split('"')[0]) for line in lines)
+
+
+def is_syslog_port_open():
+    with socket.socket() as connection:
+        return connection.connect_ex(("127.0.0.1", SYSLOG_PORT)) == 0
 
 
 @contextmanager
@@ -45,7 +53,7 @@ def run_rsyslog(port, work_directory):
                work_directory / "rsyslog.pid", "-M", library_directory / "rsyslog"]
     with subprocess.Popen(command, env=environment) as process:
         try:
-            wait_until(lambda: socket.create_connection(("127.0.0.1", SYSLOG_PORT)).close() is None)
+            wait_until(is_syslog_port_open, "rsyslog listens")
             yield
         finally:
             process.kill()
@@ -59,26 +67,29 @@ def send_syslog_lines(service):
             time.sleep(0.002)
 
 
-def ship_lines(client, port, service, query_url, work_directory):
+def wait_until_all_stored(cluster, service):
+    wait_until(lambda: len(count_stored_lines(cluster, service)) == LINE_COUNT, "every line is stored")
+
+
+def ship_lines(cluster, client, port, service, work_directory):
     if client != "rsyslog":
         command = ["node", CLIENTS_DIRECTORY / "ship.js", client, f"http://127.0.0.1:{port}", service, str(LINE_COUNT)]
         subprocess.run(command, check=True, timeout=60)
         return
     with run_rsyslog(port, work_directory):
         send_syslog_lines(service)
-        wait_until(lambda: len(count_stored_lines(query_url, service)) == LINE_COUNT)
+        wait_until_all_stored(cluster, service)
 
 
 def restart_processes(cluster, processes):
     for process in processes:
-        cluster.run_command("start", process["name"])
-    for node in cluster.get_processes(role="node"):
-        wait_until(lambda: send_request(f"{node['url']}/ready")[0] == 200)
+        cluster.run_cluster_command("start", process["name"])
+    cluster.wait_until_healthy()
 
 
 def ship_with_a_kill(cluster, client, kills_gateway, work_directory):
     """Kill a node when the second batch is stored. If it is the gateway, the client never gets that response."""
-    gateway, other_node, survivor = cluster.get_processes(role="node")
+    gateway, other_node, survivor = cluster.list_processes("node")
     victim = gateway if kills_gateway else other_node
     service = f"{client}-{victim['name']}"
     response_counter = itertools.count(1)
@@ -86,16 +97,16 @@ def ship_with_a_kill(cluster, client, kills_gateway, work_directory):
     def on_insert_response(status):
         if status >= 300 or next(response_counter) != 2:
             return
-        os.killpg(victim["pid"], signal.SIGKILL)
+        cluster.kill_process(victim["name"])
         if kills_gateway:
             proxy.upstream_url = survivor["url"]
             raise ConnectionResetError
 
     with run_proxy(gateway["url"], on_insert_response) as proxy:
         try:
-            ship_lines(client, proxy.server_port, service, survivor["url"], work_directory)
+            ship_lines(cluster, client, proxy.server_port, service, work_directory)
             assert next(response_counter) > 3, "the stream ended before the kill"
-            return count_stored_lines(survivor["url"], service)
+            return count_stored_lines(cluster, service)
         finally:
             restart_processes(cluster, [victim])
 
@@ -118,15 +129,15 @@ def test_no_line_is_lost_when_the_gateway_dies(cluster, client, tmp_path):
 
 
 def test_rsyslog_loses_nothing_while_inserts_are_refused(cluster, tmp_path):
-    url = cluster.get_processes(role="node")[0]["url"]
-    coordinators = cluster.get_processes(role="coordinator")[:2]
+    url = cluster.list_processes("node")[0]["url"]
+    coordinators = cluster.list_processes("coordinator")[:2]
     with run_rsyslog(url.rpartition(":")[2], tmp_path):
         for coordinator in coordinators:
-            os.killpg(coordinator["pid"], signal.SIGKILL)
+            cluster.kill_process(coordinator["name"])
         try:
-            wait_until(lambda: b'"refused"' in send_request(f"{url}/api/v1/insert", b"probe")[2])
+            wait_until(lambda: cluster.send_request("POST", "/api/v1/insert").status == 503, "inserts are refused")
             send_syslog_lines("refused")
         finally:
             restart_processes(cluster, coordinators)
-        wait_until(lambda: len(count_stored_lines(url, "refused")) == LINE_COUNT)
-    assert count_stored_lines(url, "refused") == Counter(range(LINE_COUNT))
+        wait_until_all_stored(cluster, "refused")
+    assert count_stored_lines(cluster, "refused") == Counter(range(LINE_COUNT))
