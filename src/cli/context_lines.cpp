@@ -37,7 +37,7 @@ Task<> print_lines_with_context(ApiClient& client, const LinePrinter& printer, L
   const std::set<std::string> match_set(matches.begin(), matches.end());
   std::map<std::pair<int64_t, std::string>, std::set<std::string>> matches_by_time_and_service;
   for (const std::string& match : matches) {
-    const LogLine line = parse_log_line(match);
+    const ParsedResultLine line = parse_result_line(match);
     matches_by_time_and_service[{parse_rfc3339(line.timestamp).value_or(0), line.service}].insert(match);
   }
 

@@ -79,7 +79,7 @@ std::string LinePrinter::format_line(std::string_view json_text, bool is_context
     if (is_context) text.insert(1, R"("_context":true,)");
     return text + '\n';
   }
-  const LogLine line = parse_log_line(json_text);
+  const ParsedResultLine line = parse_result_line(json_text);
   const auto select_style = [&](Style style) { return is_context ? Style::kDim : style; };
   const std::string message = format_message(line.message, select_style(Style::kPlain));
   if (format_ == OutputFormat::kRaw) return (is_terminal_ ? message : line.message) + '\n';

@@ -30,7 +30,7 @@ HttpRequest make_page_request(const LogSearch& search, uint64_t line_count, cons
 
 }  // namespace
 
-bool is_log_query(std::string_view logql) {
+bool starts_with_selector(std::string_view logql) {
   static const RE2 pattern(R"((?:[\s(]|#.*\n)*\{)");
   re2::StringPiece input(logql.data(), logql.size());
   return RE2::Consume(&input, pattern);
@@ -38,7 +38,7 @@ bool is_log_query(std::string_view logql) {
 
 std::string add_word_filters(std::string logql, const std::vector<std::string>& words) {
   for (const std::string& word : words) {
-    if (word.empty() || !is_log_query(logql)) {
+    if (word.empty() || !starts_with_selector(logql)) {
       throw_failure(ErrorCode::kBadRequest, "--word needs a word and a log query, such as '{{service=\"api\"}}'");
     }
     logql += logql.find('#') == std::string::npos ? " |~ " : "\n|~ ";

@@ -84,7 +84,7 @@ ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOption
   ApiClient client(loop, connection);
   const LinePrinter printer(options.search.format, options.search.color, options.search.words);
   const LogSearch search = make_search(options, loop.get_unix_time_ns());
-  if (!is_log_query(search.logql)) {
+  if (!starts_with_selector(search.logql)) {
     loop.run_task(print_metric_query(client, printer, options, search));
   } else if (options.before_count > 0 || options.after_count > 0) {
     loop.run_task(print_lines_with_context(client, printer, search, options.before_count, options.after_count));
@@ -95,7 +95,7 @@ ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOption
 }
 
 ExitCode run_tail(const ConnectionOptions& connection, const TailCommandOptions& options) {
-  if (!is_log_query(options.search.logql)) {
+  if (!starts_with_selector(options.search.logql)) {
     throw_failure(ErrorCode::kBadRequest, "tail needs a log query, such as '{{service=\"api\"}} |= \"timeout\"'");
   }
   EventLoop loop;

@@ -28,7 +28,7 @@ void visit_members(std::string_view json_text, Visitor visit_member) {
   }
 }
 
-std::string* find_core_field(LogLine& line, std::string_view key) {
+std::string* find_core_field(ParsedResultLine& line, std::string_view key) {
   if (key == "timestamp") return &line.timestamp;
   if (key == "service") return &line.service;
   if (key == "level") return &line.level;
@@ -55,8 +55,8 @@ LinePage parse_line_page(std::string_view body) {
   return page;
 }
 
-LogLine parse_log_line(std::string_view json_text) {
-  LogLine line;
+ParsedResultLine parse_result_line(std::string_view json_text) {
+  ParsedResultLine line;
   visit_members(json_text, [&](std::string_view key, ondemand::value value) {
     std::string* core_field = find_core_field(line, key);
     if (core_field != nullptr && core_field->empty() && value.type() == ondemand::json_type::string) {

@@ -16,7 +16,7 @@ struct LinePage {
   std::string missing_shards;  // A JSON array; empty if no shard is missing.
 };
 
-struct LogLine {
+struct ParsedResultLine {
   std::string timestamp;
   std::string service;
   std::string level;
@@ -27,6 +27,6 @@ struct LogLine {
 
 // Both throw Failure(kInternal) for text in another format.
 LinePage parse_line_page(std::string_view body);
-LogLine parse_log_line(std::string_view json_text);
+ParsedResultLine parse_result_line(std::string_view json_text);
 
 }  // namespace wintrail
