@@ -1,0 +1,212 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "query/series_key.h"
+#include "unit/query/test_cluster.h"
+
+namespace wintrail {
+namespace {
+
+using testing::HasSubstr;
+
+// A regular expression without a literal, so that every message is read.
+const LogScan kExpensiveScan{.query = R"({} |~ `\d{9}`)", .limit = 10};
+
+void insert_lines(TestCluster& cluster, int batch_count, int row_count) {
+  for (int batch = 0; batch < batch_count; ++batch) {
+    std::vector<TestRow> rows;
+    rows.reserve(row_count);
+    for (int index = 0; index < row_count; ++index) {
+      rows.push_back({index,
+                      fmt::format("service-{}", index % 8),
+                      "info",
+                      std::string(100, 'x'),
+                      {{"id", std::to_string(index)}}});
+    }
+    cluster.insert_rows(std::move(rows));
+  }
+}
+
+Result<LogResult> query_all_lines(TestCluster& cluster, ReadOptions options = {}) {
+  return cluster.run_query(cluster.get_gateway().query_logs({.query = "{}", .limit = 1000}, std::move(options)));
+}
+
+class GatewayTest : public testing::Test {
+ protected:
+  GatewayTest() { insert_lines(cluster, 6, 16); }
+
+  Duration get_elapsed_time() const { return cluster.clock.get_time() - start_time; }
+
+  TestCluster cluster;
+  TimePoint start_time = cluster.clock.get_time();
+};
+
+TEST_F(GatewayTest, ServiceSelectorReadsOneGroup) {
+  const auto result =
+      cluster.run_query(cluster.get_gateway().query_logs({.query = R"({service="service-1"})", .limit = 99}, {}));
+  EXPECT_EQ(result->lines.size(), 12);
+  EXPECT_EQ(result->coverage.positions.size(), 2);
+}
+
+TEST_F(GatewayTest, FrozenReplicaCostsLessThan50Milliseconds) {
+  cluster.freeze_node(0);
+  EXPECT_EQ(query_all_lines(cluster)->lines.size(), 96);
+  EXPECT_LT(get_elapsed_time(), 50ms);
+  // The next query avoids the frozen node.
+  const uint64_t hedge_count = cluster.get_gateway_statistics().hedged_request_count;
+  EXPECT_EQ(query_all_lines(cluster)->lines.size(), 96);
+  EXPECT_EQ(cluster.get_gateway_statistics().hedged_request_count, hedge_count);
+}
+
+TEST_F(GatewayTest, ExpensiveQueryIsNotHedged) {
+  insert_lines(cluster, 4, 30'000);
+  cluster.get_node(0).runtime.set_work_delays({.max_delay = 100ms});
+  EXPECT_TRUE(cluster.run_query(cluster.get_gateway().query_logs(kExpensiveScan, {}))->lines.empty());
+  EXPECT_GT(get_elapsed_time(), 100ms);
+  EXPECT_EQ(cluster.get_gateway_statistics().hedged_request_count, 0);
+}
+
+TEST_F(GatewayTest, StalledReplicaIsHedged) {
+  cluster.get_node(0).runtime.set_work_delays({.stall_probability = 1, .max_stall = 1000h});
+  EXPECT_EQ(query_all_lines(cluster)->lines.size(), 96);
+}
+
+TEST_F(GatewayTest, CancellationStopsTheScan) {
+  insert_lines(cluster, 8, 30'000);
+  cluster.get_node(0).runtime.set_work_delays({.max_delay = 100ms});
+  {
+    TaskGroup<LogResult> client(cluster.clock);
+    client.spawn_task(cluster.get_gateway().query_logs(kExpensiveScan, {}));
+    cluster.clock.run_for(5ms);
+  }
+  cluster.clock.run_for(1min);
+  EXPECT_EQ(cluster.get_node(0).context.statistics.scanned_row_count, 0);
+  EXPECT_EQ(cluster.get_gateway_statistics().cancelled_query_count, 1);
+  EXPECT_EQ(cluster.get_gateway_statistics().running_query_count, 0);
+}
+
+TEST_F(GatewayTest, CorruptPartIsReportedAndAnotherReplicaAnswers) {
+  TestNode& node = cluster.get_node(0);
+  node.file_system.truncate_file("parts/1", 10);
+  EXPECT_EQ(query_all_lines(cluster)->lines.size(), 96);
+  EXPECT_THAT(node.suspect_parts, testing::ElementsAre(PartId(1)));
+}
+
+TEST_F(GatewayTest, UnavailableShardFailsTheQueryUnlessPartialAnswersAreAllowed) {
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
+    cluster.get_node(index).file_system.remove_path("parts/1");
+  EXPECT_EQ(query_all_lines(cluster).get_error().code, ErrorCode::kDataUnavailable);
+  const LogResult partial = *query_all_lines(cluster, {.allows_partial = true});
+  ASSERT_EQ(partial.coverage.missing_shards.size(), 1);
+  EXPECT_FALSE(partial.coverage.positions.contains(partial.coverage.missing_shards[0]));
+  EXPECT_LT(partial.lines.size(), 96);
+}
+
+TEST_F(GatewayTest, ReplicasThatAreBrieflyBehindAreRiddenOut) {
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
+    cluster.get_node(index).refusal = ErrorCode::kReplicaBehind;
+  cluster.clock.schedule_timer(start_time + 2s, [&] { cluster.get_node(1).refusal.reset(); });
+  EXPECT_EQ(query_all_lines(cluster)->lines.size(), 96);
+}
+
+TEST_F(GatewayTest, FuturePositionIsRefusedWithinASecond) {
+  const ReadOptions options{
+      .min_positions = {{ShardId(1), Position(99)}}, .allows_stale = true, .allows_partial = true};
+  EXPECT_EQ(query_all_lines(cluster, options).get_error().code, ErrorCode::kReplicaBehind);
+  EXPECT_LT(get_elapsed_time(), 1s);
+}
+
+TEST_F(GatewayTest, LocalQueryDoesNotFailOver) {
+  cluster.get_node(2).refusal = ErrorCode::kReplicaLost;
+  EXPECT_EQ(query_all_lines(cluster, {.shard = ShardId(0), .is_local = true}).get_error().code,
+            ErrorCode::kReplicaLost);
+  EXPECT_EQ(query_all_lines(cluster, {.shard = ShardId(0)})->coverage.positions.size(), 1);
+  EXPECT_EQ(query_all_lines(cluster, {.shard = ShardId(4)}).get_error().code, ErrorCode::kBadRequest);
+}
+
+TEST_F(GatewayTest, TailWakesForANewBlock) {
+  TailRequest request{.query = "{}", .history_limit = 5, .wait = 30s};
+  const TailResult history = *cluster.run_query(cluster.get_gateway().tail_logs(request));
+  EXPECT_EQ(history.lines.size(), 5);
+  request.cursor = history.cursor;
+  cluster.clock.schedule_timer(start_time + 3s, [&] { insert_lines(cluster, 1, 1); });
+  EXPECT_EQ(cluster.run_query(cluster.get_gateway().tail_logs(request))->lines.size(), 1);
+  EXPECT_LT(get_elapsed_time(), 3300ms);
+}
+
+TEST(LimitTest, EachLimitIsNamed) {
+  const auto run_with = [](const QueryOptions& options, const std::string& query, Duration step = 1s) {
+    TestCluster cluster(1, options);
+    insert_lines(cluster, 1, 5000);
+    const Error error =
+        cluster.run_query(cluster.get_gateway().query_metric({query, 0, 1'000'000'000, step}, {})).get_error();
+    cluster.clock.run_for(1s);
+    for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
+      EXPECT_EQ(*cluster.get_node(index).context.memory_total, 0);
+    }
+    return fmt::format("{}: {}", get_error_name(error.code), error.message);
+  };
+  const std::string query = "sum by (id) (count_over_time({}[1h]))";
+  EXPECT_THAT(run_with({.max_series_count = 100}, query),
+              HasSubstr("limit_exceeded: the query has more than the limit of 100 series"));
+  EXPECT_THAT(run_with({.max_query_memory_bytes = 100'000}, query), HasSubstr("limit_exceeded: the query needs more"));
+  EXPECT_THAT(run_with({.max_total_memory_bytes = 1}, query), HasSubstr("overloaded"));
+  EXPECT_THAT(run_with({.timeout = 10us}, query), HasSubstr("limit_exceeded: the query reached the time limit"));
+  EXPECT_THAT(run_with({.max_concurrent_queries = 0}, query), HasSubstr("overloaded"));
+  EXPECT_THAT(run_with({}, query, 1us), HasSubstr("limit_exceeded: the time range has 1000000 steps"));
+}
+
+// Returns "name=value,:sample sample; ..." at the times 10 s and 20 s.
+std::string evaluate_query(TestCluster& cluster, const std::string& query, int64_t start_ns = 10'000'000'000) {
+  const MetricResult result =
+      *cluster.run_query(cluster.get_gateway().query_metric({query, start_ns, 20'000'000'000, 10s}, {}));
+  std::vector<std::string> texts;
+  for (const Series& series : result.series) {
+    std::string& text = texts.emplace_back();
+    visit_key_labels(series.key, [&](auto name, auto value) { text += fmt::format("{}={} ", name, value); });
+    for (const Sample& sample : series.samples) text += fmt::format("[{}]{}", sample.point_index, sample.value);
+  }
+  return fmt::to_string(fmt::join(texts, "; "));
+}
+
+TEST(MetricTest, OperatorsFollowLoki) {
+  constexpr int64_t kSecond = 1'000'000'000;
+  TestCluster cluster;
+  cluster.insert_rows({{0, "a", "info", "outside every window"},
+                       {1 * kSecond, "a", "info", "n=1", {{"host", "x"}}},
+                       {10 * kSecond, "a", "error", "n=2", {{"host", "y"}}},
+                       {10 * kSecond, "b", "info", "n=2"},
+                       {11 * kSecond, "b", "info", "n=1"},
+                       {12 * kSecond, "b", "info", "n=1"}});
+  const std::string all = "count_over_time({}[10s])";
+  const std::string by_service = "sum by (service) (" + all + ")";
+  const std::string errors = R"(sum by (service) (count_over_time({level="error"}[10s])))";
+  const std::pair<std::string, std::string> cases[] = {
+      {all, "level=error service=a [0]1; level=info service=a [0]1; level=info service=b [0]1[1]2"},
+      {"sum(rate({}[10s]))", "[0]0.3[1]0.2"},
+      {"sum(" + all + ") by (service_name)", "service_name=a [0]2; service_name=b [0]1[1]2"},
+      {"sum without (level, service_name) (" + all + ")", "[0]1[1]2; host=x [0]1; host=y [0]1"},
+      {"max by (host) (" + all + ")", "[0]1[1]2; host=x [0]1; host=y [0]1"},
+      {"sum by (n) (count_over_time({}[10s] | logfmt))", "n=1 [0]1[1]2; n=2 [0]2"},
+      {"sum by (level) (count_over_time({} | drop level [10s]))", "[0]3[1]2"},
+      {"count_over_time({service=`a`} | keep host [10s])", "host=x [0]1; host=y [0]1"},
+      {"topk(1, " + by_service + ")", "service=a [0]2; service=b [1]2"},
+      {"bottomk(1, " + by_service + ")", "service=b [0]1[1]2"},
+      {"avg(" + by_service + ")", "[0]1.5[1]2"},
+      {"min(" + by_service + ")", "[0]1[1]2"},
+      {"count(" + by_service + ")", "[0]2[1]1"},
+      {"100 * " + errors + " / " + by_service, "service=a [0]50"},
+      {by_service + " > 1", "service=a [0]2; service=b [1]2"},
+      {"1 < bool " + by_service, "service=a [0]1; service=b [0]0[1]1"},
+      {by_service + " unless " + errors, "service=b [0]1[1]2"},
+      {all + " and on (service) " + errors, "level=error service=a [0]1; level=info service=a [0]1"},
+      {"sum(" + errors + ") or vector(0)", "[0]1[1]0"},
+      {"vector(1)+vector(1)", "[0]2[1]2"},
+      {"1 + 2 * 2 ^ 3 ^ 0 - -1", "[0]6[1]6"}};
+  for (const auto& [query, expected] : cases) EXPECT_EQ(evaluate_query(cluster, query), expected) << query;
+  EXPECT_EQ(evaluate_query(cluster, "topk(2, sum by (level) (count_over_time({}[1m])))", 20 * kSecond),
+            "level=info [0]5; level=error [0]1");
+}
+
+}  // namespace
+}  // namespace wintrail

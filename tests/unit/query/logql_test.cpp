@@ -1,0 +1,196 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <re2/re2.h>
+
+#include "query/cursor.h"
+#include "query/logql/parser.h"
+#include "query/pipeline/regex_analysis.h"
+#include "query/pipeline/scan_plan.h"
+#include "query/shard/line_renderer.h"
+#include "unit/query/test_cluster.h"
+
+namespace wintrail {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+ScanPlan compile_query(std::string_view query) { return make_scan_plan(logql::parse_log_query(query)); }
+
+std::string repeat_text(std::string_view text, int count) {
+  std::string repeated;
+  for (int index = 0; index < count; ++index) repeated += text;
+  return repeated;
+}
+
+// Returns the line after `stages`, without its timestamp, or "discarded".
+std::string render_line(std::string_view stages, const TestRow& row, LineFormat format = LineFormat::kNative) {
+  // The first two stages keep all filters among the line stages.
+  const ScanPlan plan = compile_query(fmt::format("{{}} | decolorize | drop absent {}", stages));
+  std::string text;
+  visit_as_row(row, [&](const Row& view) {
+    LogLine line;
+    line.load_row(view);
+    if (!plan.run_stages(line, plan.line_stages.size())) return;
+    append_line_stream(text, line, format);
+    append_line_text(text, line, {}, format);
+  });
+  RE2::Replace(&text, R"(^\{"timestamp":"[^"]*",(.*)\}$)", R"(\1)");
+  return text.empty() ? "discarded" : text;
+}
+
+TEST(ParserTest, RefusalsNameTheCause) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"", "bad_request: parse error at line 1, column 1"},
+      {"{a=\"b\"\n,c}", "line 2, column 3: expected =, !=, =~ or !~ after the label 'c'"},
+      {"{a='b'}", "strings are quoted with"},
+      {R"({a="b)", "no closing quote"},
+      {R"({} |~ "\d")", "double the backslash"},
+      {"{} |~ `(`", "bad_request: invalid regular expression `(`"},
+      {"{} trailing", "expected the end of the query, found 'trailing'"},
+      {"{} | a > `1`", "expected a number"},
+      {"{} | unpack", "unsupported: the pipeline stage 'unpack'"},
+      {"{} |= ip(`10.0.0.0/8`)", "unsupported: the filter function ip()"},
+      {"sum(rate({} | unwrap x [1m]))", "unsupported: the pipeline stage 'unwrap'"},
+      {"quantile_over_time(0.9, {}[1m])", "unsupported: the function 'quantile_over_time'"},
+      {"vector(1) / on (a) group_left vector(1)", "unsupported: the modifier 'group_left'"},
+      {"{} | line_format `{{ printf }}`",
+       "unsupported: in the template `{{ printf }}`: the template function or keyword 'printf'"},
+      {"{} | line_format `{{ if .a }}`", "'if' has no 'end'"},
+      {"{} | regexp `(a)`", "no named capture"},
+      {"{} | pattern `<a><b>`", "no literal between"},
+      {"sum({})", "expected a range aggregation"},
+      {"rate({}[0s])", "the range must be positive"},
+      {"topk(0, rate({}[1s]))", "k must be a positive integer"},
+      {repeat_text("(", 10'000) + "{}", "limit_exceeded: the query nests deeper than 64"},
+      {"{} | " + repeat_text("(", 10'000), "limit_exceeded: the query nests deeper than 64"},
+      {"1" + repeat_text("+1", 10'000), "limit_exceeded: the query has more than 64 binary operators"},
+      {"{}" + repeat_text("|=`a`", 1001), "limit_exceeded: the query has more than 1000 filters"},
+      {"{}" + repeat_text("|~`a.`", 65), "limit_exceeded: the query has more than 64 regular expressions"},
+      {repeat_text(" ", 70'000), "limit_exceeded: the query has 70000 bytes"}};
+  for (const auto& [query, expected] : cases) {
+    const Error error = capture_failure([&] { compile_query(query); }).get_error();
+    EXPECT_THAT(fmt::format("{}: {}", get_error_name(error.code), error.message), HasSubstr(expected));
+  }
+}
+
+TEST(ParserTest, AcceptsQueriesAsUsersSaveThem) {
+  const ScanPlan plan =
+      compile_query("\xef\xbb\xbf# comment\r\n{ service.name = \"\\x61b\\u00e9\", }\r\n | a=`1` OR pattern=`2`");
+  EXPECT_THAT(*plan.services, ElementsAre("abé"));
+  EXPECT_EQ(plan.column_filters.size(), 1);
+}
+
+TEST(PlanTest, OnlyWholeWordsUseTheIdIndex) {
+  const auto get_token_sets = [](std::string_view query) { return compile_query(query).id_token_sets; };
+  EXPECT_THAT(get_token_sets("{id=`abcd1234`}"), ElementsAre(ElementsAre("abcd1234")));
+  EXPECT_THAT(get_token_sets(R"({} |~ `\babcd1234\-efgh5678\b`)"), ElementsAre(ElementsAre("abcd1234", "efgh5678")));
+  EXPECT_THAT(get_token_sets("{} |= `id=abcd1234,efgh5678`"), ElementsAre(ElementsAre("abcd1234")));
+  EXPECT_EQ(get_token_sets("{} | a=`abcd1234` or b=`efgh5678`").size(), 2);
+  for (const char* query :
+       {"{} |= `abcd1234`", "{id!=`abcd1234`}", "{service=`abcd1234`}", "{} | json | id=`abcd1234`",
+        R"({} |~ `(?i)\babcd1234\b`)", "{} | a=`abcd1234` or b=`x`", "{} | decolorize |= ` abcd1234 `"}) {
+    EXPECT_THAT(get_token_sets(query), IsEmpty()) << query;
+  }
+}
+
+TEST(RegexAnalysisTest, EveryMatchContainsTheLiteralsOfABranch) {
+  SeededRandom random(1);
+  const std::vector<std::string> pieces = {"a",   "b",   "é", " ",    "|",     "*",  "?", "+",    "{2}", "{0,1}",
+                                           "{",   "(",   ")", "(?i)", "(?:",   "[",  "]", "[^a]", ".",   "\\b",
+                                           "\\.", "\\d", "^", "$",    "\\x61", "\\", ",", "}"};
+  int checked_count = 0;
+  for (int round = 0; round < 30'000; ++round) {
+    std::string expression;
+    for (uint64_t count = random.draw_integer(1, 6); count > 0; --count) expression += random.draw_element(pieces);
+    const RE2 regex(expression, RE2::Quiet);
+    const std::vector<RegexBranch> branches = regex.ok() ? analyze_regex(expression) : std::vector<RegexBranch>();
+    for (int attempt = 0; attempt < 20 && !branches.empty(); ++attempt) {
+      std::string text;
+      for (uint64_t count = random.draw_index(6); count > 0; --count)
+        text += random.draw_element({"a", "b", "A", "é", " ", "."});
+      const bool has_literals = std::ranges::any_of(branches, [&](const RegexBranch& branch) {
+        return std::ranges::all_of(branch.literals,
+                                   [&](const auto& literal) { return text.find(literal.text) != std::string::npos; });
+      });
+      const bool matches = RE2::PartialMatch(text, regex);
+      const bool is_exact = std::ranges::all_of(branches, &RegexBranch::is_plain_text);
+      ASSERT_TRUE(is_exact ? matches == has_literals : !matches || has_literals) << expression << " on " << text;
+      ++checked_count;
+    }
+  }
+  EXPECT_GT(checked_count, 100'000);
+}
+
+TEST(StageTest, StagesChangeTheLine) {
+  struct Case {
+    std::string stages;
+    std::string message;
+    std::string expected;
+  };
+  const Case cases[] = {
+      {"| json | line_format ``", R"({"a":{"b c":1.50 ,"d":"é\n"},"e":[1],"f":null,"host":true,"level":"x"})",
+       R"("service":"s","level":"x","message":"","host":"h","a_b_c":"1.50","a_d":"é\n","host_extracted":"true")"},
+      {R"(| json x="a[1].b", y=`["c/d"]`, z | keep x, y, z | line_format ``)", R"({"a":[0,{"b":2}],"c/d":{"e":1}})",
+       R"("message":"","x":"2","y":"{\"e\":1}")"},
+      {"| json | line_format `{{.message}}` | keep none", R"({"message":"inner"})", R"("message":"inner")"},
+      {"| json | keep none", "text", R"("message":"text","__error__":"JSONParserErr")"},
+      {"| json | __error__=``", R"({"a":)", "discarded"},
+      {"| logfmt | drop service, host | line_format ``", R"(a=1 word b="x \"y\"" c= d.e=2)",
+       R"("message":"","a":"1","b":"x \"y\"","d_e":"2")"},
+      {"| logfmt --strict x=`b` | keep x", "b=1 =2", R"("message":"b=1 =2","x":"1","__error__":"LogfmtParserErr")"},
+      {"| logfmt | t > 1s and s < 1KiB, n == 5 | keep none", "t=1.5s s=1kb n=5.0", R"("message":"t=1.5s s=1kb n=5.0")"},
+      {"| logfmt | n != 5", "n=text", "discarded"},
+      {"| pattern `<m> <_> (<n>)` | keep m, n", "GET / (7)", R"x("message":"GET / (7)","m":"GET","n":"7")x"},
+      {"|> `<_> / <_>` !> `POST<_>` | keep none", "GET / 7", R"("message":"GET / 7")"},
+      {R"(| regexp `(\w+) (?P<n>\d+)` | keep n)", "a 12", R"("message":"a 12","n":"12")"},
+      {R"(| regexp `(?P<n>\C)` | keep n)", "é", R"("message":"é","n":"?")"},
+      {"| drop host=`other`, service_name", "", R"("message":"","host":"h")"},
+      {"| label_format a=host, b=`{{.a | upper}}-{{.service}}` | drop service", "",
+       R"("message":"","a":"h","b":"H-s")"},
+      {R"(| line_format `{{if eq .host "x"}}1{{else if .host -}} {{trunc -2 __line__}}{{else}}3{{end}}` | keep none)",
+       "aéb", R"("message":"éb")"},
+      {R"(| line_format `{{.no | default "d" | alignRight 3}}{{replace "a" "bb" (trim __line__)}}` |= `dbb` | keep none)",
+       " a ", R"("message":"  dbb")"},
+      {"| keep none", "\x1b[31;1mred\x1b[0m", R"("message":"red")"}};
+  for (const auto& [stages, message, expected] : cases) {
+    EXPECT_EQ(render_line(stages, {0, "s", "", message, {{"host", "h"}}}), expected) << stages;
+  }
+}
+
+TEST(StageTest, UnboundedGrowthIsRefused) {
+  const std::string stages = repeat_text("| line_format `{{__line__}}{{__line__}}`", 60);
+  EXPECT_EQ(capture_failure([&] { render_line(stages, {0, "s", "", "x"}); }).get_error().code,
+            ErrorCode::kLimitExceeded);
+}
+
+TEST(RendererTest, FieldsKeepTheirNestingTypesAndOrder) {
+  const auto make_path = [](std::string path) { return std::ranges::replace(path, '/', kPathSeparator), path; };
+  const TestRow row{5,
+                    "s",
+                    "info",
+                    "m",
+                    {{make_path("a/b/c"), "18446744073709551615", FieldType::kJson},
+                     {make_path("a/"), "x"},
+                     {make_path("ab/c"), "[1]", FieldType::kJson},
+                     {"d.e", "y"}}};
+  EXPECT_EQ(
+      render_line("", row),
+      R"("service":"s","level":"info","message":"m","a":{"b":{"c":18446744073709551615},"":"x"},"ab":{"c":[1]},"d.e":"y")");
+  EXPECT_EQ(render_line("| drop a_, a_b_c", row, LineFormat::kLoki),
+            R"({"ab_c":"[1]","d_e":"y","detected_level":"info","level":"info","service_name":"s"}["5","m"])");
+  EXPECT_EQ(render_line("| keep service, d_e | label_format p=`q`", row, LineFormat::kLokiCategorized),
+            R"({"service_name":"s"}["5","m",{"structuredMetadata":{"d_e":"y"},"parsed":{"p":"q"}}])");
+}
+
+TEST(CursorTest, DamagedOrForeignCursorIsRefused) {
+  const std::string cursor = encode_cursor(PageCursor{{5, ShardId(1), BlockNumber(2), "api", 3}});
+  EXPECT_EQ(decode_page_cursor(cursor).after.service, "api");
+  for (const std::string& text : {cursor.substr(0, cursor.size() - 4), std::string("!"), encode_cursor(TailCursor{})}) {
+    EXPECT_EQ(capture_failure([&] { decode_page_cursor(text); }).get_error().code, ErrorCode::kBadRequest);
+  }
+}
+
+}  // namespace
+}  // namespace wintrail

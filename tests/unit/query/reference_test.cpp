@@ -1,0 +1,293 @@
+// Random data and random queries, against an evaluator that looks at every row and shares no code with the engine's
+// parser, planner or scanner.
+#include <gtest/gtest.h>
+#include <re2/re2.h>
+
+#include <algorithm>
+#include <boost/json/parse.hpp>
+#include <set>
+
+#include "query/cursor.h"
+#include "query/series_key.h"
+#include "unit/query/test_cluster.h"
+
+namespace wintrail {
+namespace {
+
+constexpr int64_t kTimeSpanNs = 1000;
+const std::vector<std::string> kServices = {"api", "auth", "billing", "db", "édge", "web"};
+const std::vector<std::string> kLevels = {"info", "info", "info", "error", "warn", ""};
+const std::vector<std::string> kIds = {"4bf92f3577b34da6", "4bf92f3577b34da6a", "req_00012345", "12345678"};
+const std::vector<std::string> kWords = {"timeout", "Timeout", "retry", "ok", "10.0.0.1", "took=25ms", "é", "a.b"};
+
+std::string draw_id(SeededRandom& random) {
+  return random.draw_bool(0.02) ? random.draw_element(kIds) : fmt::format("{:016x}", random.draw_bits());
+}
+
+TestRow draw_row(SeededRandom& random, int64_t base_ns, uint64_t number) {
+  TestRow row{base_ns + static_cast<int64_t>(random.draw_index(random.draw_bool(0.05) ? kTimeSpanNs : 20)),
+              random.draw_bool(0.6) ? kServices[0] : random.draw_element(kServices), random.draw_element(kLevels)};
+  for (uint64_t count = random.draw_index(4); count > 0; --count) {
+    row.message +=
+        (random.draw_bool(0.3) ? draw_id(random) : random.draw_element(kWords)) + random.draw_element({" ", "", "-"});
+  }
+  row.fields.push_back({"number", std::to_string(number), FieldType::kJson});
+  if (random.draw_bool(0.8)) row.fields.push_back({"host", fmt::format("h{}", random.draw_index(4))});
+  if (random.draw_bool(0.4)) row.fields.push_back({"trace_id", draw_id(random)});
+  // Several paths and types with one label name.
+  for (const char* path : {"http\xffstatus", "http.status", "http\xffstatus"}) {
+    const std::string status = random.draw_element({"200", "404", "500", "null"});
+    if (random.draw_bool(0.3))
+      row.fields.push_back({path, status, random.draw_element({FieldType::kJson, FieldType::kString})});
+  }
+  return row;
+}
+
+void insert_random_batch(TestCluster& cluster, uint64_t max_row_count) {
+  const auto base_ns = static_cast<int64_t>(cluster.random.draw_index(kTimeSpanNs));
+  std::vector<TestRow> rows(cluster.random.draw_integer(1, max_row_count));
+  uint64_t number = cluster.get_rows().size();
+  for (TestRow& row : rows) row = draw_row(cluster.random, base_ns, number++);
+  cluster.insert_rows(std::move(rows));
+  if (cluster.random.draw_bool(0.3)) cluster.merge_random_parts();
+}
+
+// Every fourth seed has enough rows for several granules and slices.
+void fill_cluster(TestCluster& cluster, uint64_t seed) {
+  for (int batch = 0; batch < 12; ++batch) insert_random_batch(cluster, seed % 4 == 0 ? 12'000 : 150);
+}
+
+std::string get_label(const TestRow& row, const std::string& name) {
+  if (name == "service" || name == "service_name") return row.service;
+  if (name == "level") return row.level;
+  if (name == "detected_level") return row.level.empty() ? "unknown" : row.level;
+  if (name == "message") return row.message;
+  std::string value;
+  for (const TestField& field : row.fields) {
+    if (field.path == name || (name == "http_status" && field.path.starts_with("http"))) value = field.value;
+  }
+  return value;
+}
+
+struct Filter {
+  std::string text;
+  std::function<bool(const TestRow&)> matches;
+};
+
+Filter draw_matcher(SeededRandom& random) {
+  static const std::vector<std::pair<std::string, std::vector<std::string>>> kChoices = {
+      {"service", {"api", "db", "api|web", "a.*", "absent"}},
+      {"service_name", {"édge", "(auth|db)", ".+"}},
+      {"level", {"error", "", "error|warn", ".*"}},
+      {"detected_level", {"unknown", "info"}},
+      {"host", {"h1", "", "h[12]", "h0|"}},
+      {"http_status", {"500", "null", "[45].."}},
+      {"message", {"ok ", "4bf92f3577b34da6", ".*retry.*"}},
+      {"trace_id", {kIds[0], kIds[2], kIds[0] + "|" + kIds[3], kIds[0] + "|"}}};
+  const auto& [name, values] = random.draw_element(kChoices);
+  const std::string value = random.draw_element(values);
+  const std::string symbol = random.draw_element({"=", "=", "=~", "=~", "!=", "!~"});
+  return {fmt::format("{}{}`{}`", name, symbol, value), [=, regex = std::make_shared<RE2>(value)](const TestRow& row) {
+            const std::string actual = get_label(row, name);
+            return (symbol.ends_with('~') ? RE2::FullMatch(actual, *regex) : actual == value) !=
+                   symbol.starts_with('!');
+          }};
+}
+
+Filter draw_label_filter(SeededRandom& random, int depth) {
+  if (random.draw_bool(0.15)) {
+    return {"http_status >= 404",
+            [](const TestRow& row) { return std::atoi(get_label(row, "http_status").c_str()) >= 404; }};
+  }
+  if (depth == 0 || random.draw_bool(0.5)) return draw_matcher(random);
+  const Filter left = draw_label_filter(random, depth - 1);
+  const Filter right = draw_label_filter(random, depth - 1);
+  const bool is_and = random.draw_bool(0.4);
+  return {fmt::format("({} {} {})", left.text, is_and ? "and" : "or", right.text), [=](const TestRow& row) {
+            return is_and ? left.matches(row) && right.matches(row) : left.matches(row) || right.matches(row);
+          }};
+}
+
+Filter draw_line_filter(SeededRandom& random) {
+  static const std::vector<std::string> kTexts = {"timeout",           "",   "out re", "0.0", "é", kIds[0],
+                                                  " " + kIds[0] + " ", "345"};
+  static const std::vector<std::string> kRegexes = {R"(\b4bf92f3577b34da6\b)",
+                                                    R"(\b12345678\b|\breq_00012345\b)",
+                                                    "(?i)timeout",
+                                                    "retry|ok",
+                                                    R"(took=\d+ms)",
+                                                    "^ok",
+                                                    "times?out",
+                                                    R"(a\.b$)",
+                                                    "a.b",
+                                                    "(?i)TOOK=25|retry",
+                                                    "(?i)É",
+                                                    "x*",
+                                                    "-12345678-?"};
+  const bool is_regex = random.draw_bool(0.5);
+  const bool is_negated = random.draw_bool(0.3);
+  std::vector<std::string> alternatives(random.draw_integer(1, 2));
+  std::vector<std::shared_ptr<RE2>> regexes;
+  for (std::string& alternative : alternatives) {
+    alternative = random.draw_element(is_regex ? kRegexes : kTexts);
+    regexes.push_back(std::make_shared<RE2>(is_regex ? alternative : RE2::QuoteMeta(alternative)));
+  }
+  return {fmt::format(" {}{} `{}`", is_negated ? '!' : '|', is_regex ? '~' : '=', fmt::join(alternatives, "` or `")),
+          [=](const TestRow& row) {
+            return is_negated != std::ranges::any_of(regexes, [&](const auto& regex) {
+                     return RE2::PartialMatch(row.message, *regex);
+                   });
+          }};
+}
+
+Filter draw_log_query(SeededRandom& random) {
+  std::vector<Filter> filters;
+  std::string text = "{";
+  for (uint64_t count = random.draw_index(3); count > 0; --count) {
+    text += filters.emplace_back(draw_matcher(random)).text + (count > 1 ? "," : "");
+  }
+  text += '}';
+  for (uint64_t count = random.draw_index(3); count > 0; --count) {
+    // These stages change nothing, but keep later filters from running on columns.
+    if (random.draw_bool(0.25)) text += random.draw_element({" | drop absent | drop x=`y`", " | decolorize"});
+    text += random.draw_bool(0.5) ? filters.emplace_back(draw_line_filter(random)).text
+                                  : " | " + filters.emplace_back(draw_label_filter(random, 2)).text;
+  }
+  return {text, [=](const TestRow& row) {
+            return std::ranges::all_of(filters, [&](const Filter& filter) { return filter.matches(row); });
+          }};
+}
+
+// Returns the field "number" of each matching row, in the order of a forward scan.
+std::vector<std::string> find_expected_numbers(std::span<const TestRow> rows, const Filter& query, TimeRange range) {
+  std::vector<const TestRow*> matches;
+  for (const TestRow& row : rows) {
+    if (range.contains(row.timestamp_ns, row.timestamp_ns) && query.matches(row)) matches.push_back(&row);
+  }
+  std::ranges::sort(matches, {}, [](const TestRow* row) {
+    return std::tie(row->timestamp_ns, row->shard, row->block, row->service, row->input_index);
+  });
+  std::vector<std::string> numbers;
+  numbers.reserve(matches.size());
+  for (const TestRow* row : matches) numbers.push_back(row->fields[0].value);
+  return numbers;
+}
+
+void append_numbers(std::vector<std::string>& numbers, const std::vector<ResultLine>& lines) {
+  for (const ResultLine& line : lines) {
+    numbers.push_back(std::to_string(boost::json::parse(line.text.get_view()).at("number").as_int64()));
+  }
+}
+
+// Makes another replica answer from now on.
+void change_replica(TestCluster& cluster) {
+  for (const uint32_t index : {0, 1}) {
+    cluster.get_node(index).refusal =
+        cluster.random.draw_bool(0.5) ? std::optional(ErrorCode::kReplicaLost) : std::nullopt;
+  }
+}
+
+class ReferenceTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  ReferenceTest() { fill_cluster(cluster_, GetParam()); }
+
+  int get_query_count() const { return GetParam() % 4 == 0 ? 10 : 60; }
+
+  TestCluster cluster_{GetParam()};  // NOLINT(readability-identifier-naming)
+};
+
+TEST_P(ReferenceTest, PagesListEachMatchOnceAcrossMergesAndFailovers) {
+  SeededRandom& random = cluster_.random;
+  for (int index = 0; index < get_query_count(); ++index) {
+    const Filter query = draw_log_query(random);
+    LogScan scan{.query = query.text, .is_forward = random.draw_bool(0.5)};
+    if (random.draw_bool(0.5)) {
+      scan.time_range.min_ns = static_cast<int64_t>(random.draw_index(kTimeSpanNs));
+      scan.time_range.max_ns = scan.time_range.min_ns + static_cast<int64_t>(random.draw_index(kTimeSpanNs));
+    }
+    std::vector<std::string> expected = find_expected_numbers(cluster_.get_rows(), query, scan.time_range);
+    if (!scan.is_forward) std::ranges::reverse(expected);
+    std::vector<std::string> actual;
+    for (bool has_more = true; has_more;) {
+      scan.limit = random.draw_integer(1, expected.size() / 3 + 2);
+      const LogResult page = *cluster_.run_query(cluster_.get_gateway().query_logs(scan, {}));
+      ASSERT_EQ(page.lines.size(), std::min<size_t>(scan.limit, expected.size() - actual.size())) << query.text;
+      append_numbers(actual, page.lines);
+      has_more = page.has_more;
+      ASSERT_EQ(has_more, actual.size() < expected.size()) << query.text;
+      if (has_more) scan.after = decode_page_cursor(encode_cursor(PageCursor{page.lines.back().key})).after;
+      if (random.draw_bool(0.02)) cluster_.merge_random_parts();
+      change_replica(cluster_);
+    }
+    ASSERT_EQ(actual, expected) << query.text;
+  }
+}
+
+TEST_P(ReferenceTest, WindowsCountTheirRows) {
+  SeededRandom& random = cluster_.random;
+  for (int index = 0; index < 2 * get_query_count(); ++index) {
+    const Filter query = draw_log_query(random);
+    std::set<std::string> names;
+    for (uint64_t count = random.draw_index(4); count > 0; --count) {
+      names.insert(random.draw_element({"service", "level", "level", "detected_level", "host", "trace_id", "number"}));
+    }
+    const auto range_ns = random.draw_element<int64_t>({1, 7, 100, 250, 5000});
+    const auto step_ns = random.draw_element<int64_t>({30, 100, 250, 5000});
+    const auto offset_ns = random.draw_element<int64_t>({0, 0, 13});
+    const bool counts_bytes = random.draw_bool(0.15);
+    const auto start_ns = static_cast<int64_t>(random.draw_index(kTimeSpanNs));
+    const MetricRequest request{fmt::format("sum by ({}) ({}_over_time({} [{}ns] offset {}ns))", fmt::join(names, ","),
+                                            counts_bytes ? "bytes" : "count", query.text, range_ns, offset_ns),
+                                start_ns, start_ns + static_cast<int64_t>(random.draw_index(kTimeSpanNs)),
+                                Duration(step_ns)};
+    std::map<std::pair<std::string, uint32_t>, double> expected;
+    for (const TestRow& row : cluster_.get_rows()) {
+      if (!query.matches(row)) continue;
+      std::string key;
+      for (const std::string& name : names) append_key_label(key, name, get_label(row, name));
+      for (uint32_t point = 0; start_ns + point * step_ns <= request.end_ns; ++point) {
+        const int64_t age_ns = start_ns + point * step_ns - offset_ns - row.timestamp_ns;
+        if (age_ns >= 0 && age_ns < range_ns) expected[{key, point}] += counts_bytes ? row.message.size() : 1;
+      }
+    }
+    std::map<std::pair<std::string, uint32_t>, double> actual;
+    const MetricResult result = *cluster_.run_query(cluster_.get_gateway().query_metric(request, {}));
+    for (const Series& series : result.series) {
+      for (const Sample& sample : series.samples) actual[{series.key, sample.point_index}] += sample.value;
+    }
+    ASSERT_EQ(actual, expected) << request.query;
+    change_replica(cluster_);
+  }
+}
+
+TEST_P(ReferenceTest, TailDeliversEachNewMatchOnce) {
+  SeededRandom& random = cluster_.random;
+  const Filter query = GetParam() % 2 == 0 ? Filter{"{}", [](const TestRow&) { return true; }} : draw_log_query(random);
+  const size_t old_row_count = cluster_.get_rows().size();
+  TailRequest request{.query = query.text, .wait = 1s};
+  std::vector<std::string> actual;
+  for (int round = 0;; ++round) {
+    request.limit = random.draw_integer(1, 200);
+    const TailResult result = *cluster_.run_query(cluster_.get_gateway().tail_logs(request));
+    append_numbers(actual, result.lines);
+    // A lost answer leaves the client with its old cursor.
+    if (request.cursor && random.draw_bool(0.2)) {
+      actual.resize(actual.size() - result.lines.size());
+      continue;
+    }
+    request.cursor = decode_tail_cursor(encode_cursor(result.cursor));
+    if (round < 20) insert_random_batch(cluster_, 300);
+    if (round > 20 && result.lines.empty()) break;
+    change_replica(cluster_);
+  }
+  std::vector<std::string> expected =
+      find_expected_numbers(std::span(cluster_.get_rows()).subspan(old_row_count), query, {});
+  std::ranges::sort(expected);
+  std::ranges::sort(actual);
+  EXPECT_EQ(actual, expected) << query.text;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReferenceTest, testing::Range<uint64_t>(1, 13));
+
+}  // namespace
+}  // namespace wintrail

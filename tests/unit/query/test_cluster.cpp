@@ -1,0 +1,126 @@
+#include "unit/query/test_cluster.h"
+
+#include "coordination/routing.h"
+#include "part/row_batch.h"
+
+namespace wintrail {
+namespace {
+
+std::shared_ptr<const PartFile> make_part_file(PartId id) {
+  return std::make_shared<const PartFile>(fmt::format("parts/{}", id));
+}
+
+std::shared_ptr<const ClusterMap> make_map() {
+  ClusterMap map{.shards_per_group = 2};
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
+    map.nodes.push_back({fmt::format("node-{}", index)});
+  map.shards.assign(TestCluster::kShardCount, {.replicas = {NodeId(0), NodeId(1), NodeId(2)}});
+  return std::make_shared<const ClusterMap>(std::move(map));
+}
+
+}  // namespace
+
+void visit_as_row(const TestRow& row, const std::function<void(const Row&)>& visit) {
+  std::vector<Field> fields;
+  fields.reserve(row.fields.size());
+  for (const TestField& field : row.fields) fields.push_back({field.path, field.value, field.type});
+  visit({row.timestamp_ns, row.service, row.level, row.message, fields});
+}
+
+TestNode::TestNode(NodeId id, SimulatedRuntime& clock, SimulatedNetwork& simulated_network, const QueryOptions& options,
+                   const std::shared_ptr<const ClusterMap>& map)
+    : runtime(clock, id.value + 1),
+      network(simulated_network.attach_node(id, runtime)),
+      context{id, runtime, file_system, *network, options},
+      server(context, {std::bind_front(&TestNode::acquire_snapshot, this),
+                       [this](ShardId, PartId part) { suspect_parts.push_back(part); }}),
+      gateway(context, [map] { return map; }) {
+  file_system.create_directories("parts");
+  for (uint32_t shard = 0; shard < map->shards.size(); ++shard) snapshots.push_back({ShardId(shard)});
+}
+
+Task<Result<std::shared_ptr<const Snapshot>>> TestNode::acquire_snapshot(ShardId shard, ReadRequirement requirement) {
+  const auto is_ready = [&] { return !refusal && snapshots[shard.value].position >= requirement.min_position; };
+  if (!co_await changed.wait_until(runtime.get_time() + requirement.timeout, is_ready)) {
+    co_return Error{refusal.value_or(ErrorCode::kReplicaBehind), "refused by the test"};
+  }
+  co_return std::make_shared<const Snapshot>(snapshots[shard.value]);
+}
+
+TestCluster::TestCluster(uint64_t seed, const QueryOptions& options) : clock(seed), random(seed), map_(make_map()) {
+  for (uint32_t index = 0; index < kNodeCount; ++index) {
+    nodes_.push_back(std::make_unique<TestNode>(NodeId(index), clock, network_, options, map_));
+  }
+}
+
+TestCluster::~TestCluster() {
+  // Lets cancelled handlers end while the nodes that they refer to still exist.
+  for (uint32_t index = 0; index < kNodeCount; ++index) {
+    network_.set_silent(NodeId(index), false);
+    nodes_[index]->runtime.resume_process();
+  }
+  clock.run_for(1min);
+}
+
+void TestCluster::freeze_node(uint32_t index) {
+  nodes_[index]->runtime.halt_process();
+  network_.set_silent(NodeId(index), true);
+}
+
+void TestCluster::insert_rows(std::vector<TestRow> rows) {
+  const ShardRouter router(*map_);
+  const BatchKey key{.middle = static_cast<uint32_t>(random.draw_bits())};
+  std::map<ShardId, std::vector<TestRow>> pieces;
+  for (TestRow& row : rows)
+    pieces[router.select_shard(router.select_group(row.service), key)].push_back(std::move(row));
+  for (auto& [shard, piece] : pieces) add_block(shard, std::move(piece));
+}
+
+void TestCluster::add_block(ShardId shard, std::vector<TestRow> rows) {
+  const BlockNumber block = nodes_[0]->snapshots[shard.value].blocks.last + 1;
+  RowBatchBuilder builder;
+  for (TestRow& row : rows) {
+    visit_as_row(row, [&](const Row& view) { builder.add_row(view); });
+    std::tie(row.shard, row.block, row.input_index) = std::tuple(shard, block, rows_.size());
+    rows_.push_back(std::move(row));
+  }
+  const KeyedRows batch{{}, builder.finish()};
+  const BuiltPart part = build_part({&batch, 1}, 0);
+  const PartId id(++last_part_id_);
+  const VisiblePart visible{{id, part.summary, {block, block}}, make_part_file(id)};
+  for (const auto& node : nodes_) {
+    const auto file = node->file_system.create_file(visible.file->path, WriteMode::kBulk);
+    file->append_bytes(part.bytes.get_view());
+    file->sync_data();
+    Snapshot& snapshot = node->snapshots[shard.value];
+    snapshot.parts.push_back(visible);
+    snapshot.blocks.last = block;
+    snapshot.position = snapshot.position + 1;
+    node->changed.notify_all();
+  }
+}
+
+void TestCluster::merge_random_parts() {
+  for (const auto& node : nodes_) {
+    for (Snapshot& snapshot : node->snapshots) {
+      if (snapshot.parts.size() >= 2) merge_on_node(*node, snapshot);
+    }
+  }
+}
+
+void TestCluster::merge_on_node(TestNode& node, Snapshot& snapshot) {
+  std::vector<VisiblePart>& parts = snapshot.parts;
+  const auto first = parts.begin() + static_cast<ptrdiff_t>(random.draw_index(parts.size() - 1));
+  const auto end = first + static_cast<ptrdiff_t>(random.draw_integer(2, parts.end() - first));
+  std::vector<std::unique_ptr<ReadableFile>> sources;
+  for (const VisiblePart& source : std::span(first, end))
+    sources.push_back(node.file_system.open_file(source.file->path));
+  const PartId id(++last_part_id_);
+  VisiblePart merged{{id, {}, {first->part.blocks.first, end[-1].part.blocks.last}}, make_part_file(id)};
+  const auto output = node.file_system.create_file(merged.file->path, WriteMode::kBulk);
+  merged.part.summary = merge_parts(sources, *output, std::atomic<bool>(false));
+  output->sync_data();
+  parts.insert(parts.erase(first, end), merged);
+}
+
+}  // namespace wintrail
