@@ -29,7 +29,7 @@ class SortedRows {
     for (const KeyedRows& batch : batches) byte_count += batch.rows.size();
     entries_.reserve_tail(byte_count / 128);
     sort_keys_.reserve_tail(byte_count / 128);
-    for (const KeyedRows& batch : batches) add_batch(batch.rows);
+    for (const KeyedRows& batch : batches) run_kernel<&SortedRows::add_batch>(this, batch.rows);
     if (entries_.size() >= UINT32_MAX) throw_failure(ErrorCode::kTooLarge, "a block has {} rows", entries_.size());
     sort_by_timestamp();
     group_by_service();
@@ -60,7 +60,7 @@ class SortedRows {
     uint32_t service;
   };
 
-  WINTRAIL_MULTIVERSIONED void add_batch(const SharedBytes& batch) {
+  WINTRAIL_KERNEL void add_batch(const SharedBytes& batch) {
     const auto batch_index = static_cast<uint32_t>(key_map_offsets_.size() - 1);
     ByteReader rows = open_row_batch(batch, batch_keys_);
     for (const FieldKey& key : batch_keys_)
@@ -115,8 +115,8 @@ struct GranuleKey {
   uint32_t key_index = 0;
 };
 
-WINTRAIL_MULTIVERSIONED void write_rows(const SortedRows& rows, std::span<const SortedRows::Entry> entries,
-                                        GranuleKey* granule_keys, PartWriter& writer) {
+WINTRAIL_KERNEL void write_rows(const SortedRows& rows, std::span<const SortedRows::Entry> entries,
+                                GranuleKey* granule_keys, PartWriter& writer) {
   constexpr ptrdiff_t kPrefetchDistance = 8;
   for (const SortedRows::Entry& entry : entries) {
     if (rows.get_end() - &entry > kPrefetchDistance) {
@@ -154,7 +154,7 @@ BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns)
   const Buffer<GranuleKey> granule_keys(rows.get_keys().size(), {});
   rows.visit_services([&](std::string_view service, std::span<const SortedRows::Entry> entries) {
     writer.begin_service(service);
-    write_rows(rows, entries, granule_keys.data(), writer);
+    run_kernel<write_rows>(rows, entries, granule_keys.data(), writer);
   });
   BlockKeys block{0, insert_time_ns, {}};
   block.keys.reserve(batches.size());

@@ -58,7 +58,7 @@ void MergeSource::reset_maps(uint32_t output_granule) {
   decoded_.entry_map.assign(decoded_.fields->get_entries().size(), kUnmappedIndex);
 }
 
-WINTRAIL_MULTIVERSIONED void MergeSource::copy_rows(int64_t max_timestamp_ns, PartWriter& writer) {
+WINTRAIL_KERNEL void MergeSource::copy_rows(int64_t max_timestamp_ns, PartWriter& writer) {
   const uint32_t end_row = run_->first_row + run_->row_count;
   uint32_t row = row_;
   do {
@@ -87,7 +87,7 @@ bool MergeSource::move_rows(int64_t max_timestamp_ns, PartWriter& writer) {
     }
     decode_granule();
   }
-  copy_rows(max_timestamp_ns, writer);
+  run_kernel<&MergeSource::copy_rows>(this, max_timestamp_ns, writer);
   if (row_ == run_->first_row + run_->row_count) return advance_run();
   timestamp_ns_ = decoded_.timestamps[row_];
   return true;

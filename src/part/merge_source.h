@@ -51,7 +51,7 @@ class MergeSource {
 
   void decode_granule();
   void reset_maps(uint32_t output_granule);
-  WINTRAIL_MULTIVERSIONED void copy_rows(int64_t max_timestamp_ns, PartWriter& writer);
+  WINTRAIL_KERNEL void copy_rows(int64_t max_timestamp_ns, PartWriter& writer);
   bool advance_run();
   void advance_granule();
 

@@ -1,7 +1,8 @@
 #include "part/row_batch.h"
 
+#include <array>
+
 #include "common/result.h"
-#include "part/codec/string_list.h"
 #include "part/row_batch_format.h"
 
 namespace wintrail {
@@ -32,28 +33,69 @@ char* store_text(char* destination, std::string_view text) {
   return store_bytes(store_varint(destination, text.size()), text);
 }
 
+// Samples the start, the middle and the end of unpadded `path`.
+uint64_t hash_path(std::string_view path) {
+  const size_t size = path.size();
+  uint64_t sample = size;
+  if (size >= 8) {
+    sample += load_unaligned<uint64_t>(path.data()) + (3 * load_unaligned<uint64_t>(&path[(size - 8) / 2])) +
+              std::rotl(load_unaligned<uint64_t>(&path[size - 8]), 29);
+  } else if (size >= 4) {
+    sample += (uint64_t{load_unaligned<uint32_t>(path.data())} << 32) + load_unaligned<uint32_t>(&path[size - 4]);
+  } else if (size > 0) {
+    sample += (uint8_t(path.front()) << 8) + (uint8_t(path[size / 2]) << 16) + (uint64_t{uint8_t(path.back())} << 24);
+  }
+  return sample * 0x9e3779b97f4a7c15;
+}
+
 }  // namespace
 
+// Keys are deduplicated by a small direct-mapped cache. A key that it has evicted is listed again, which costs fewer
+// cycles than a dictionary for each piece would when there are thousands.
 struct RowBatchBuilder::State {
-  // Rows mostly repeat the order of their keys, so the key that last followed the previous one is tried before hashing.
-  // `previous_slot` is one more than the previous key's index, or 0 at the start of a row.
-  uint32_t find_key(const Field& field, uint32_t previous_slot) {
-    const auto type = static_cast<uint32_t>(field.type);
-    const uint32_t predicted = next_keys[previous_slot];
-    if (predicted < keys.size() && keys.get_tags()[predicted] == type && keys.get_strings()[predicted] == field.path) {
-      return predicted;
+  static constexpr unsigned kCacheBits = 9;
+
+  struct CachedKey {
+    uint32_t index = UINT32_MAX;
+    uint32_t path_offset = 0;
+    uint32_t path_size = 0;
+    uint16_t hash = 0;
+    FieldType type = FieldType::kString;
+  };
+
+  uint32_t find_key(const Field& field) {
+    const uint64_t hash = hash_path(field.path) + (uint64_t{static_cast<uint8_t>(field.type)} << 63);
+    const auto short_hash = static_cast<uint16_t>(hash >> 32);
+    const size_t slot = hash >> (64 - kCacheBits);
+    CachedKey& cached = cache[slot];
+    if (cached.hash == short_hash && cached.index < key_count && cached.type == field.type &&
+        std::string_view(keys.data() + cached.path_offset, cached.path_size) == field.path) {
+      return cached.index;
     }
-    padded_path.clear();
-    padded_path.append(field.path);
-    const uint32_t key_index = keys.intern(padded_path.get_view(), type);
-    if (next_keys.size() == keys.size()) next_keys.push_back(keys.size());
-    return next_keys[previous_slot] = key_index;
+    if (keys.size() + field.path.size() > kMaxTextBytes) {
+      throw_failure(ErrorCode::kTooLarge, "field names exceed the limit of {} bytes", kMaxTextBytes);
+    }
+    char* output = keys.reserve_tail(1 + kMaxVarintBytes + field.path.size());
+    *output = static_cast<char>(field.type);
+    keys.set_end(store_text(output + 1, field.path));
+    if (cached.index == UINT32_MAX) used_slots.push_back(slot);
+    cached = {key_count, static_cast<uint32_t>(keys.size() - field.path.size()),
+              static_cast<uint32_t>(field.path.size()), short_hash, field.type};
+    return key_count++;
+  }
+
+  void clear_keys() {
+    for (const uint16_t slot : used_slots) cache[slot] = {};
+    used_slots.clear();
+    keys.clear();
+    key_count = 0;
   }
 
   ByteBuffer bytes;
-  StringDictionary keys;
-  Buffer<uint32_t> next_keys{1, 0};
-  ByteBuffer padded_path;
+  ByteBuffer keys;
+  uint32_t key_count = 0;
+  Buffer<uint16_t> used_slots;
+  std::array<CachedKey, size_t{1} << kCacheBits> cache;
 };
 
 RowBatchBuilder::RowBatchBuilder() = default;
@@ -80,25 +122,19 @@ void RowBatchBuilder::add_row(const Row& row) {
   State& state = prepare_state();
   size_t max_size = (5 * kMaxVarintBytes) + row.service.size() + row.level.size() + row.message.size();
   for (const Field& field : row.fields) max_size += kMaxVarintBytes + field.value.size();
-  if (max_size + state.keys.get_strings().bytes.size() > kMaxTextBytes / 2) {
-    throw_failure(ErrorCode::kTooLarge, "a row and its field names exceed the limit of {} bytes", kMaxTextBytes / 2);
+  if (max_size > kMaxTextBytes / 2) {
+    throw_failure(ErrorCode::kTooLarge, "a row exceeds the limit of {} bytes", kMaxTextBytes / 2);
   }
   char* const start = state.bytes.reserve_tail(max_size);
   store_unaligned(start + sizeof(uint32_t), row.timestamp_ns);
   char* output = store_text(start + sizeof(uint32_t) + sizeof(int64_t), row.service);
   output = store_varint(store_text(output, row.level), row.fields.size());
-  uint32_t previous_slot = 0;
-  for (const Field& field : row.fields) {
-    const uint32_t key_index = state.find_key(field, previous_slot);
-    output = store_text(store_varint(output, key_index), field.value);
-    previous_slot = key_index + 1;
-  }
+  for (const Field& field : row.fields) output = store_text(store_varint(output, state.find_key(field)), field.value);
   output = std::copy_n(row.message.data(), row.message.size(), output);
   store_unaligned<uint32_t>(start, output - start - sizeof(uint32_t));
   state.bytes.set_end(output);
   ++row_count_;
-  byte_count_ =
-      state.bytes.size() + state.keys.get_strings().bytes.size() + (2 * state.keys.size()) + 1 + kPaddingBytes;
+  byte_count_ = state.bytes.size() + 1 + state.keys.size() + kPaddingBytes;
 }
 
 SharedBytes RowBatchBuilder::finish() {
@@ -106,14 +142,10 @@ SharedBytes RowBatchBuilder::finish() {
   ByteBuffer& bytes = state.bytes;
   bytes[0] = kRowBatchVersion;
   store_unaligned<uint64_t>(&bytes[1], bytes.size());
-  write_varint(bytes, state.keys.size());
-  for (size_t index = 0; index < state.keys.size(); ++index) {
-    write_varint(bytes, state.keys.get_tags()[index]);
-    write_text(bytes, state.keys.get_strings()[index]);
-  }
+  write_varint(bytes, state.key_count);
+  bytes.append(state.keys);
   std::memset(bytes.extend(kPaddingBytes), 0, kPaddingBytes);
-  state.keys.clear();
-  state.next_keys.assign(1, 0);
+  state.clear_keys();
   row_count_ = 0;
   byte_count_ = 0;
   if (bytes.size() > kMaxCopiedBytes) {

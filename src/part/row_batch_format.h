@@ -3,7 +3,7 @@
 //   batch   version (1 byte), offset of the keys (8 bytes), rows, keys, kPaddingBytes zeros
 //   row     size of the rest (4 bytes), timestamp (8 bytes), service, level, field count, fields, message bytes
 //   field   key index, value
-//   keys    count, and for each its type and path
+//   keys    count, and for each its type and path. A key may be listed more than once.
 //
 // Other integers are varints, and other texts have a varint length.
 #pragma once

@@ -31,6 +31,11 @@ class StringWritableFile final : public WritableFile {
   void append_bytes(std::string_view bytes) override { bytes_.append(bytes); }
   void sync_data() override {}
 
+  // Also touches the memory, so that later appends take no page faults.
+  void reserve_bytes(size_t byte_count) {
+    bytes_.resize(byte_count);
+    bytes_.clear();
+  }
   SharedBytes take_bytes() { return SharedBytes(std::move(bytes_)); }
 
  private:

@@ -21,7 +21,7 @@ struct ValueRange {
   uint32_t min_value_count = 0;
 };
 
-WINTRAIL_MULTIVERSIONED ValueRange measure_range(std::span<const uint32_t> values) {
+WINTRAIL_KERNEL ValueRange measure_range(std::span<const uint32_t> values) {
   uint32_t min_value = UINT32_MAX;
   uint32_t max_value = 0;
   for (const uint32_t value : values) {
@@ -35,14 +35,14 @@ WINTRAIL_MULTIVERSIONED ValueRange measure_range(std::span<const uint32_t> value
 
 size_t count_packed_bytes(size_t value_count, uint32_t bit_width) { return ((value_count * bit_width) + 7) / 8; }
 
-WINTRAIL_MULTIVERSIONED void pack_bits(std::span<const uint32_t> values, uint32_t min_value, uint32_t bit_width,
-                                       char* destination) {
+WINTRAIL_KERNEL void pack_bits(std::span<const uint32_t> values, uint32_t min_value, uint32_t bit_width,
+                               char* destination) {
   BitWriter writer(destination);
   for (const uint32_t value : values) writer.write_bits(value - min_value, bit_width);
 }
 
-WINTRAIL_MULTIVERSIONED void unpack_bits(const char* bytes, uint32_t min_value, uint32_t bit_width,
-                                         std::span<uint32_t> values) {
+WINTRAIL_KERNEL void unpack_bits(const char* bytes, uint32_t min_value, uint32_t bit_width,
+                                 std::span<uint32_t> values) {
   if (bit_width == 0) {
     for (uint32_t& value : values) value = min_value;
     return;
@@ -81,7 +81,7 @@ void read_sparse_values(ByteReader& input, uint32_t min_value, std::span<uint32_
 }
 
 // Compares bit widths on a prefix of the column.
-WINTRAIL_MULTIVERSIONED bool are_differences_smaller(std::span<const uint32_t> all_values) {
+WINTRAIL_KERNEL bool are_differences_smaller(std::span<const uint32_t> all_values) {
   const std::span<const uint32_t> values = all_values.first(std::min<size_t>(all_values.size(), 256));
   uint32_t min_value = UINT32_MAX;
   for (const uint32_t value : values) min_value = value < min_value ? value : min_value;
@@ -130,7 +130,7 @@ uint32_t convert_dictionary_indexes(std::span<const uint32_t> inputs, std::span<
 
 void write_integers(ByteBuffer& output, std::span<const uint32_t> values) {
   if (values.empty()) return;
-  const ValueRange range = measure_range(values);
+  const ValueRange range = run_kernel<measure_range>(values);
   const uint32_t bit_width = std::bit_width(range.max_value - range.min_value);
   const size_t packed_byte_count = count_packed_bytes(values.size(), bit_width);
   write_varint(output, range.min_value);
@@ -146,7 +146,7 @@ void write_integers(ByteBuffer& output, std::span<const uint32_t> values) {
     }
   }
   write_fixed<uint8_t>(output, bit_width);
-  if (bit_width > 0) pack_bits(values, range.min_value, bit_width, output.extend(packed_byte_count));
+  if (bit_width > 0) run_kernel<pack_bits>(values, range.min_value, bit_width, output.extend(packed_byte_count));
 }
 
 void read_integers(ByteReader& input, std::span<uint32_t> values) {
@@ -155,11 +155,11 @@ void read_integers(ByteReader& input, std::span<uint32_t> values) {
   const uint32_t tag = input.read_bounded_varint(kSparseTag);
   if (tag == kSparseTag) return read_sparse_values(input, min_value, values);
   if (tag == kPrefixCodeTag) return read_prefix_coded_values(input, min_value, values);
-  unpack_bits(input.read_bytes(count_packed_bytes(values.size(), tag)).data(), min_value, tag, values);
+  run_kernel<unpack_bits>(input.read_bytes(count_packed_bytes(values.size(), tag)).data(), min_value, tag, values);
 }
 
 void write_series(ByteBuffer& output, std::span<uint32_t> values) {
-  const bool has_differences = are_differences_smaller(values);
+  const bool has_differences = run_kernel<are_differences_smaller>(values);
   write_varint(output, static_cast<uint64_t>(has_differences));
   if (!has_differences) return write_integers(output, values);
   for (size_t index = values.size() - 1; index > 0; --index) {

@@ -34,8 +34,8 @@ uint32_t select_mantissa_bits(size_t value_count, uint32_t range) {
   return mantissa_bits;
 }
 
-WINTRAIL_MULTIVERSIONED void count_symbols(std::span<const uint32_t> values, uint32_t min_value, uint32_t mantissa_bits,
-                                           uint8_t* __restrict symbols, SymbolCounts& counts) {
+WINTRAIL_KERNEL void count_symbols(std::span<const uint32_t> values, uint32_t min_value, uint32_t mantissa_bits,
+                                   uint8_t* __restrict symbols, SymbolCounts& counts) {
   for (size_t index = 0; index < values.size(); ++index) {
     symbols[index] = compute_symbol(values[index] - min_value, mantissa_bits);
   }
@@ -55,8 +55,7 @@ WINTRAIL_MULTIVERSIONED void count_symbols(std::span<const uint32_t> values, uin
 
 // Rounds each symbol's share of the code space down to a power of two, then doubles the shares that lost most while
 // space remains. Unlike Huffman's algorithm, this needs no sorting and limits the length by construction.
-WINTRAIL_MULTIVERSIONED void assign_code_lengths(std::span<const uint32_t> counts, uint64_t value_count,
-                                                 CodeLengths& lengths) {
+WINTRAIL_KERNEL void assign_code_lengths(std::span<const uint32_t> counts, uint64_t value_count, CodeLengths& lengths) {
   const uint64_t used_count = counts.size() - std::ranges::count(counts, 0U);
   const uint32_t max_length = std::min<uint32_t>(
       kMaxCodeLength, std::max<uint32_t>(std::bit_width(value_count) - 1, std::bit_width(used_count) + 2));
@@ -110,8 +109,8 @@ SymbolEntry make_symbol_entry(uint32_t symbol, uint16_t code, uint8_t code_lengt
           static_cast<uint8_t>(code_length + count_extra_bits(symbol, mantissa_bits))};
 }
 
-WINTRAIL_MULTIVERSIONED void encode_lane(std::span<const uint32_t> values, const uint8_t* symbols,
-                                         const SymbolEntry* entries, BitWriter& shared_writer) {
+WINTRAIL_KERNEL void encode_lane(std::span<const uint32_t> values, const uint8_t* symbols, const SymbolEntry* entries,
+                                 BitWriter& shared_writer) {
   BitWriter writer = shared_writer;
 #pragma unroll 2
   for (size_t index = 0; index < values.size(); ++index) {
@@ -138,8 +137,8 @@ struct CodedBits {
 
 size_t get_lane_size(size_t value_count) { return value_count < kMinLanedValueCount ? 0 : value_count / kLaneCount; }
 
-WINTRAIL_MULTIVERSIONED void decode_lanes(const CodedBits& shared_bits, const uint64_t* lane_offsets,
-                                          std::span<uint32_t> values) {
+WINTRAIL_KERNEL void decode_lanes(const CodedBits& shared_bits, const uint64_t* lane_offsets,
+                                  std::span<uint32_t> values) {
   const CodedBits bits = shared_bits;
   std::array<uint64_t, kLaneCount> offsets;
   std::copy_n(lane_offsets, kLaneCount, offsets.begin());
@@ -161,8 +160,8 @@ PrefixEncoder::PrefixEncoder(std::span<const uint32_t> values, uint32_t min_valu
       symbol_count_(compute_symbol(max_value - min_value, mantissa_bits_) + 1),
       symbols_(values.size()) {
   SymbolCounts counts;
-  count_symbols(values, min_value, mantissa_bits_, symbols_.data(), counts);
-  assign_code_lengths({counts.data(), symbol_count_}, values.size(), code_lengths_);
+  run_kernel<count_symbols>(values, min_value, mantissa_bits_, symbols_.data(), counts);
+  run_kernel<assign_code_lengths>(std::span(counts).first(symbol_count_), values.size(), code_lengths_);
   for (uint32_t symbol = 0; symbol < symbol_count_; ++symbol) {
     bit_count_ += uint64_t{counts[symbol]} * (code_lengths_[symbol] + count_extra_bits(symbol, mantissa_bits_));
   }
@@ -186,8 +185,8 @@ void PrefixEncoder::write_values(ByteBuffer& output) const {
   for (size_t lane = 0; lane < kLaneCount; ++lane) {
     lane_offsets[lane] = writer.get_bit_count();
     const size_t first = lane * lane_size;
-    encode_lane(values_.subspan(first, lane + 1 < kLaneCount ? lane_size : values_.size() - first), &symbols_[first],
-                entries.data(), writer);
+    run_kernel<encode_lane>(values_.subspan(first, lane + 1 < kLaneCount ? lane_size : values_.size() - first),
+                            &symbols_[first], entries.data(), writer);
   }
   for (size_t lane = 1; lane < kLaneCount && lane_size > 0; ++lane) write_varint(output, lane_offsets[lane]);
 }
@@ -219,7 +218,8 @@ void read_prefix_coded_values(ByteReader& input, uint32_t min_value, std::span<u
   for (size_t lane = 1; lane < kLaneCount && get_lane_size(values.size()) > 0; ++lane) {
     lane_offsets[lane] = input.read_varint();
   }
-  decode_lanes({bytes.data(), bit_count, table.data(), table_size - 1}, lane_offsets.data(), values);
+  run_kernel<decode_lanes>(CodedBits{bytes.data(), bit_count, table.data(), table_size - 1}, lane_offsets.data(),
+                           values);
 }
 
 }  // namespace wintrail::columnar

@@ -1,18 +1,71 @@
 // Vector primitives on Clang's portable vector types. They are inlined into their caller, and so use the instruction
-// set of a caller that is marked WINTRAIL_MULTIVERSIONED. Every instruction set gives the same results.
+// set of the kernel that calls them. Every instruction set gives the same results.
 #pragma once
 
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <type_traits>
+#include <utility>
 
 #include "part/codec/buffer.h"
 
-#define WINTRAIL_MULTIVERSIONED
+// Marks a function that run_kernel compiles once for each instruction set.
+#define WINTRAIL_KERNEL [[gnu::always_inline]] inline
 
 namespace wintrail::columnar {
 
 static_assert(std::endian::native == std::endian::little, "the part format is little-endian");
+
+enum class InstructionSet : uint8_t { kBaseline, kAvx2, kAvx512 };
+
+// The best that the processor supports. Tests lower it while no kernel runs.
+extern InstructionSet selected_instruction_set;
+
+namespace kernels {
+
+template <auto Kernel, class First, class... Rest>
+[[gnu::always_inline]] inline auto invoke_inline(First&& first, Rest&&... rest) {
+  if constexpr (std::is_member_function_pointer_v<decltype(Kernel)>) {
+    return (first->*Kernel)(std::forward<Rest>(rest)...);
+  } else {
+    return Kernel(std::forward<First>(first), std::forward<Rest>(rest)...);
+  }
+}
+
+#if defined(__x86_64__)
+template <auto Kernel, class... Arguments>
+[[gnu::target("arch=x86-64-v4"), clang::min_vector_width(512)]] auto run_avx512(Arguments&&... arguments) {
+  return invoke_inline<Kernel>(std::forward<Arguments>(arguments)...);
+}
+
+template <auto Kernel, class... Arguments>
+[[gnu::target("arch=x86-64-v3")]] auto run_avx2(Arguments&&... arguments) {
+  return invoke_inline<Kernel>(std::forward<Arguments>(arguments)...);
+}
+#endif
+
+template <auto Kernel, class... Arguments>
+[[gnu::noinline]] auto run_baseline(Arguments&&... arguments) {
+  return invoke_inline<Kernel>(std::forward<Arguments>(arguments)...);
+}
+
+}  // namespace kernels
+
+// Calls a WINTRAIL_KERNEL function; for a method, the first argument points to the object. The target_clones attribute
+// would do the same, but Clang 19 omits the inline constructors that a clone uses.
+template <auto Kernel, class... Arguments>
+[[gnu::always_inline]] inline auto run_kernel(Arguments&&... arguments) {
+#if defined(__x86_64__)
+  if (selected_instruction_set == InstructionSet::kAvx512) {
+    return kernels::run_avx512<Kernel>(std::forward<Arguments>(arguments)...);
+  }
+  if (selected_instruction_set == InstructionSet::kAvx2) {
+    return kernels::run_avx2<Kernel>(std::forward<Arguments>(arguments)...);
+  }
+#endif
+  return kernels::run_baseline<Kernel>(std::forward<Arguments>(arguments)...);
+}
 
 template <class T>
 [[gnu::always_inline]] inline T load_unaligned(const void* source) {

@@ -93,7 +93,7 @@ uint64_t read_lengths(ByteReader& input, size_t max_count, StringList& strings) 
   return byte_count;
 }
 
-WINTRAIL_MULTIVERSIONED void pack_hex_digits(const char* __restrict digits, size_t byte_count, char* __restrict bytes) {
+WINTRAIL_KERNEL void pack_hex_digits(const char* __restrict digits, size_t byte_count, char* __restrict bytes) {
   for (size_t index = 0; index < byte_count; ++index) {
     const auto pair = load_unaligned<uint16_t>(digits + (2 * index));
     const uint16_t nibbles = (pair & 0x0f0f) + (9 * ((pair >> 6) & 0x0101));
@@ -101,8 +101,7 @@ WINTRAIL_MULTIVERSIONED void pack_hex_digits(const char* __restrict digits, size
   }
 }
 
-WINTRAIL_MULTIVERSIONED void unpack_hex_digits(const char* __restrict bytes, size_t byte_count,
-                                               char* __restrict digits) {
+WINTRAIL_KERNEL void unpack_hex_digits(const char* __restrict bytes, size_t byte_count, char* __restrict digits) {
   for (size_t index = 0; index < byte_count; ++index) {
     const uint16_t byte = static_cast<uint8_t>(bytes[index]);
     const uint16_t nibbles = (byte | (byte << 4)) & 0x0f0f;
@@ -111,12 +110,12 @@ WINTRAIL_MULTIVERSIONED void unpack_hex_digits(const char* __restrict bytes, siz
   }
 }
 
-WINTRAIL_MULTIVERSIONED size_t count_leading_hex_digits(std::string_view text) {
+WINTRAIL_KERNEL size_t count_leading_hex_digits(std::string_view text) {
   return count_leading_matches<&TextWindow::match_hex_digits>(text);
 }
 
 // Compares only where the first and the last byte both match.
-WINTRAIL_MULTIVERSIONED size_t scan_for_substring(std::string_view text, std::string_view substring, size_t offset) {
+WINTRAIL_KERNEL size_t scan_for_substring(std::string_view text, std::string_view substring, size_t offset) {
   // Repetitive text defeats the filter; memmem then keeps the time linear.
   size_t remaining_comparisons = 256;
   for (; offset + substring.size() <= text.size(); offset += TextWindow::kSize) {
@@ -178,12 +177,12 @@ void read_strings(ByteReader& input, size_t max_count, StringList& strings) {
   check_format(strings.bytes.size() == byte_count, "string lengths disagree with their bytes");
 }
 
-bool is_hex_text(std::string_view text) { return count_leading_hex_digits(text) == text.size(); }
+bool is_hex_text(std::string_view text) { return run_kernel<count_leading_hex_digits>(text) == text.size(); }
 
 void write_hex_strings(ByteBuffer& output, const StringList& strings, Compression compression) {
   write_lengths(output, strings);
   ByteBuffer packed(strings.bytes.size() / 2);
-  pack_hex_digits(strings.bytes.data(), packed.size(), packed.data());
+  run_kernel<pack_hex_digits>(strings.bytes.data(), packed.size(), packed.data());
   if (strings.bytes.size() % 2 != 0) packed.push_back(strings.bytes.back());
   write_compressed(output, packed.get_view(), compression);
 }
@@ -194,12 +193,12 @@ void read_hex_strings(ByteReader& input, size_t max_count, StringList& strings) 
   read_compressed(input, packed);
   check_format(packed.size() == (digit_count + 1) / 2, "hex string lengths disagree with their bytes");
   strings.bytes.resize(digit_count);
-  unpack_hex_digits(packed.data(), digit_count / 2, strings.bytes.data());
+  run_kernel<unpack_hex_digits>(packed.data(), digit_count / 2, strings.bytes.data());
   if (digit_count % 2 != 0) strings.bytes.back() = packed.back();
 }
 
 size_t find_substring(std::string_view text, std::string_view substring, size_t offset) {
-  return scan_for_substring(text, substring, offset);
+  return run_kernel<scan_for_substring>(text, substring, offset);
 }
 
 }  // namespace wintrail::columnar

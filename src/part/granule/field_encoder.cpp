@@ -83,8 +83,8 @@ void write_page(ByteBuffer& output, const Columns& columns, const StringList& va
   write_hex_strings(output, hex_values, compression == Compression::kZstd ? compression : Compression::kNone);
 }
 
-WINTRAIL_MULTIVERSIONED void intern_shapes(std::span<const uint32_t> row_ends, const uint32_t* row_entries,
-                                           const uint32_t* entry_keys, StringDictionary& shapes, uint32_t* row_shapes) {
+WINTRAIL_KERNEL void intern_shapes(std::span<const uint32_t> row_ends, const uint32_t* row_entries,
+                                   const uint32_t* entry_keys, StringDictionary& shapes, uint32_t* row_shapes) {
   // All shapes are written before the first is hashed, which keeps loads from waiting for recent stores.
   StringList all_shapes;
   char* output = all_shapes.bytes.extend(5 * row_ends.back());
@@ -103,7 +103,7 @@ void FieldEncoder::write_shapes(ByteBuffer& output, Compression compression) con
   write_integers(output, keys_.get_tags());
   StringDictionary shapes;
   const Buffer<uint32_t> row_shapes(row_ends_.size());
-  intern_shapes(row_ends_, row_entries_.data(), entries_.get_tags().data(), shapes, row_shapes.data());
+  run_kernel<intern_shapes>(row_ends_, row_entries_.data(), entries_.get_tags().data(), shapes, row_shapes.data());
   write_strings(output, shapes.get_strings(), compression);
   write_dictionary_indexes(output, row_shapes, {});
 }

@@ -6,7 +6,7 @@ namespace wintrail::columnar {
 namespace {
 
 // Divides each offset by 1,000 if all are multiples of it.
-WINTRAIL_MULTIVERSIONED bool divide_by_thousand(std::span<uint64_t> offsets) {
+WINTRAIL_KERNEL bool divide_by_thousand(std::span<uint64_t> offsets) {
   // Multiplying by the inverse of 125 and rotating divides multiples exactly, and maps all others above any quotient.
   const auto divide = [](uint64_t offset) { return std::rotr(offset * 0x1cac083126e978d5, 3); };
   uint64_t max_quotient = 0;
@@ -52,7 +52,8 @@ void GranuleEncoder::write_timestamps(ByteBuffer& output) {
     offsets[row] = static_cast<uint64_t>(timestamps_[row]) - static_cast<uint64_t>(granule_.min_timestamp_ns);
   }
   location_.time_unit_ns = 1;
-  while (location_.time_unit_ns < 1'000'000'000 && divide_by_thousand(offsets)) location_.time_unit_ns *= 1000;
+  while (location_.time_unit_ns < 1'000'000'000 && run_kernel<divide_by_thousand>(offsets))
+    location_.time_unit_ns *= 1000;
   const Buffer<uint32_t> low_halves(get_row_count() - runs_.size());
   const Buffer<uint32_t> high_halves(low_halves.size());
   size_t gap_index = 0;

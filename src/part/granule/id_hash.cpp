@@ -38,8 +38,7 @@ template <class Visit>
   }
 }
 
-WINTRAIL_MULTIVERSIONED void hash_texts(const char* bytes, std::span<const uint32_t> offsets,
-                                        Buffer<uint32_t>& hashes) {
+WINTRAIL_KERNEL void hash_texts(const char* bytes, std::span<const uint32_t> offsets, Buffer<uint32_t>& hashes) {
   for (size_t index = 0; index + 1 < offsets.size(); ++index) {
     visit_id_tokens({bytes + offsets[index], offsets[index + 1] - offsets[index]},
                     [&](std::string_view token) { hashes.push_back(hash_id_token(token)); });
@@ -52,11 +51,11 @@ uint32_t hash_id_token(std::string_view token) { return XXH3_64bits(token.data()
 
 void collect_id_hashes(std::string_view text, Buffer<uint32_t>& hashes) {
   const uint32_t offsets[] = {0, static_cast<uint32_t>(text.size())};
-  hash_texts(text.data(), offsets, hashes);
+  run_kernel<hash_texts>(text.data(), offsets, hashes);
 }
 
 void collect_id_hashes(const StringList& texts, Buffer<uint32_t>& hashes) {
-  hash_texts(texts.bytes.data(), texts.offsets, hashes);
+  run_kernel<hash_texts>(texts.bytes.data(), texts.offsets, hashes);
 }
 
 }  // namespace columnar

@@ -184,17 +184,17 @@ class MessageSplitter {
   bool has_text_ids_ = false;
 };
 
-WINTRAIL_MULTIVERSIONED void run_splitter(std::string_view message, ByteBuffer& entry, Buffer<uint32_t>& numbers,
-                                          StringList& hex_values) {
+WINTRAIL_KERNEL void run_splitter(std::string_view message, ByteBuffer& entry, Buffer<uint32_t>& numbers,
+                                  StringList& hex_values) {
   entry.resize(message.size() + MessageTemplate::kTrailerBytes);
   MessageSplitter splitter(message, entry.data(), numbers.reserve_tail(MessageTemplate::kMaxNumberCount), hex_values);
   entry.set_end(splitter.split());
   numbers.set_end(numbers.end() + splitter.get_number_count());
 }
 
-WINTRAIL_MULTIVERSIONED char* substitute_variables(std::string_view text, std::span<const uint32_t> numbers,
-                                                   const StringList& hex_values, size_t hex_index, size_t hex_end,
-                                                   char* output) {
+WINTRAIL_KERNEL char* substitute_variables(std::string_view text, std::span<const uint32_t> numbers,
+                                           const StringList& hex_values, size_t hex_index, size_t hex_end,
+                                           char* output) {
   size_t literal_start = 0;
   for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
     uint64_t placeholders = match_placeholders(TextWindow(&text[offset])) & make_low_mask(text.size() - offset);
@@ -225,7 +225,7 @@ bool is_hex_digit(char byte) { return is_digit(byte) || (byte >= 'a' && byte <= 
 }  // namespace
 
 void split_message(std::string_view message, ByteBuffer& entry, Buffer<uint32_t>& numbers, StringList& hex_values) {
-  run_splitter(message, entry, numbers, hex_values);
+  run_kernel<run_splitter>(message, entry, numbers, hex_values);
 }
 
 void render_message(MessageTemplate message_template, const uint32_t* numbers, const StringList& hex_values,
@@ -233,8 +233,9 @@ void render_message(MessageTemplate message_template, const uint32_t* numbers, c
   const size_t hex_end = first_hex_index + message_template.get_hex_count();
   message.resize(message_template.get_text().size() + (kMaxNumberDigits * message_template.get_number_count()) +
                  (hex_values.offsets[hex_end] - hex_values.offsets[first_hex_index]));
-  message.set_end(substitute_variables(message_template.get_text(), {numbers, message_template.get_number_count()},
-                                       hex_values, first_hex_index, hex_end, message.data()));
+  message.set_end(run_kernel<substitute_variables>(message_template.get_text(),
+                                                   std::span(numbers, message_template.get_number_count()), hex_values,
+                                                   first_hex_index, hex_end, message.data()));
 }
 
 SubstringRequirements analyze_substring(std::string_view substring) {

@@ -23,8 +23,8 @@ struct NumberLayout {
   Buffer<uint32_t> column_sizes;
 };
 
-WINTRAIL_MULTIVERSIONED void assign_columns(const StringList& templates, std::span<const uint32_t> template_indexes,
-                                            size_t number_count, NumberLayout& layout) {
+WINTRAIL_KERNEL void assign_columns(const StringList& templates, std::span<const uint32_t> template_indexes,
+                                    size_t number_count, NumberLayout& layout) {
   Buffer<uint32_t> use_counts(templates.size(), 0);
   for (const uint32_t index : template_indexes) ++use_counts[index];
 
@@ -84,7 +84,7 @@ void write_numbers(ByteBuffer& output, const StringList& templates, std::span<co
   write_varint(output, static_cast<uint64_t>(splits_by_context));
   if (!splits_by_context) return write_integers(output, numbers);
   NumberLayout layout;
-  assign_columns(templates, template_indexes, numbers.size(), layout);
+  run_kernel<assign_columns>(templates, template_indexes, numbers.size(), layout);
   const Buffer<uint32_t> values(numbers.size());
   const Buffer<uint32_t> cursors = compute_column_offsets(layout);
   for (size_t index = 0; index < numbers.size(); ++index) values[cursors[layout.columns[index]]++] = numbers[index];
@@ -97,7 +97,7 @@ void read_numbers(ByteReader& input, const StringList& templates, std::span<cons
                   std::span<uint32_t> numbers) {
   if (input.read_bounded_varint(numbers.empty() ? 0 : 1) == 0) return read_integers(input, numbers);
   NumberLayout layout;
-  assign_columns(templates, template_indexes, numbers.size(), layout);
+  run_kernel<assign_columns>(templates, template_indexes, numbers.size(), layout);
   const Buffer<uint32_t> values(numbers.size());
   const Buffer<uint32_t> cursors = compute_column_offsets(layout);
   for (size_t column = 0; column < cursors.size(); ++column) {

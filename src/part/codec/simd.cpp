@@ -1,0 +1,19 @@
+#include "part/codec/simd.h"
+
+namespace wintrail::columnar {
+namespace {
+
+InstructionSet detect_instruction_set() {
+#if defined(__x86_64__)
+  __builtin_cpu_init();
+  if (__builtin_cpu_supports("x86-64-v4")) return InstructionSet::kAvx512;
+  if (__builtin_cpu_supports("x86-64-v3")) return InstructionSet::kAvx2;
+#endif
+  return InstructionSet::kBaseline;
+}
+
+}  // namespace
+
+InstructionSet selected_instruction_set = detect_instruction_set();
+
+}  // namespace wintrail::columnar

@@ -1,0 +1,279 @@
+// Feeds one shard's lines through row batches, build_part and every merge level, then reads the result.
+// Prints CPU time and bytes per line for each stage.
+#include <simdjson.h>
+
+#include <CLI/CLI.hpp>
+#include <deque>
+#include <iostream>
+#include <memory_resource>
+
+#include "common/checksum.h"
+#include "common/timestamp.h"
+#include "cpu_time.h"
+#include "part/file/index_page.h"
+#include "part/part.h"
+#include "part/row_batch.h"
+#include "support/string_file.h"
+
+namespace wintrail {
+namespace {
+
+struct Options {
+  size_t block_rows = 33'333;
+  size_t piece_rows = 50;
+  std::vector<size_t> fan_ins = {24, 24};
+  uint64_t group_count = 1;
+  std::string substring = "timeout";
+};
+
+struct Stage {
+  double cpu_ns = 0;
+  double byte_count = 0;
+};
+
+template <class Function>
+double measure_cpu_ns(Function function) {
+  const double start_seconds = read_cpu_seconds();
+  function();
+  return (read_cpu_seconds() - start_seconds) * 1e9;
+}
+
+// Parses lines into rows that stay valid until clear. A line that is not a JSON object becomes a message.
+class LineParser {
+ public:
+  const std::vector<Row>& get_rows() const { return rows_; }
+
+  void add_line(const std::string& line, int64_t line_number) {
+    Row& row = rows_.emplace_back(Row{line_number * 1000, "text", ""});
+    std::vector<Field>& fields = fields_.emplace_back();
+    simdjson::dom::object object;
+    if (parser_.parse(line).get(object) != simdjson::SUCCESS) {
+      row.message = store_text(line);
+      return;
+    }
+    for (const auto [key, value] : object) {
+      std::string_view text;
+      const bool is_text = value.get(text) == simdjson::SUCCESS;
+      if (is_text && key == "timestamp") {
+        row.timestamp_ns = parse_timestamp(text).value_or(0);
+      } else if (is_text && (key == "service" || key == "level" || key == "message")) {
+        (key == "service" ? row.service : key == "level" ? row.level : row.message) = store_text(text);
+      } else {
+        add_fields(std::string(key), value, fields);
+      }
+    }
+    row.fields = fields;
+  }
+
+  void clear() {
+    rows_.clear();
+    fields_.clear();
+    texts_.release();
+  }
+
+ private:
+  std::string_view store_text(std::string_view text) {
+    auto* copy = static_cast<char*>(texts_.allocate(text.size() + 1, 1));
+    return {copy, text.copy(copy, text.size())};
+  }
+
+  void add_fields(const std::string& path, simdjson::dom::element value, std::vector<Field>& fields) {
+    if (simdjson::dom::object object; value.get(object) == simdjson::SUCCESS && object.size() > 0) {
+      for (const auto [key, child] : object) add_fields(path + kPathSeparator + std::string(key), child, fields);
+    } else if (std::string_view text; value.get(text) == simdjson::SUCCESS) {
+      fields.push_back({store_text(path), store_text(text)});
+    } else {
+      fields.push_back({store_text(path), store_text(simdjson::minify(value)), FieldType::kJson});
+    }
+  }
+
+  simdjson::dom::parser parser_;
+  std::pmr::monotonic_buffer_resource texts_;
+  std::deque<std::vector<Field>> fields_;
+  std::vector<Row> rows_;
+};
+
+class ShardBenchmark {
+ public:
+  explicit ShardBenchmark(const Options& options)
+      : options_(options),
+        senders_(std::max<size_t>(1, options.block_rows / options.piece_rows)),
+        levels_(options.fan_ins.size() + 1),
+        stages_(levels_.size()) {}
+
+  // Senders take lines at random and flush in turn, so a piece spans one block interval and blocks overlap in time.
+  void add_line(std::string line) {
+    input_byte_count_ += static_cast<double>(line.size() + 1);
+    senders_[compute_checksum(line) % senders_.size()].emplace_back(std::move(line), line_count_);
+    if (++line_count_ % options_.piece_rows != 0) return;
+    flush_sender(next_sender_++);
+    if (next_sender_ == senders_.size()) seal_block();
+  }
+
+  void finish() {
+    for (size_t sender = 0; sender < senders_.size(); ++sender) flush_sender(sender);
+    seal_block();
+    for (size_t level = 0; level + 1 < levels_.size(); ++level) merge_level(level);
+  }
+
+  void print_write_report() const {
+    const auto line_count = static_cast<double>(line_count_);
+    fmt::print("{} lines of {:.1f} B\n", line_count_, input_byte_count_ / line_count);
+    double total_ns = 0;
+    const auto print_stage = [&](const std::string& name, const Stage& stage) {
+      fmt::print("{:<10} {:8.1f} ns/line {:8.2f} B/line\n", name, stage.cpu_ns / line_count,
+                 stage.byte_count / line_count);
+      total_ns += stage.cpu_ns;
+    };
+    print_stage("add_row", batching_);
+    for (size_t level = 0; level < stages_.size(); ++level) {
+      print_stage(level == 0 ? "build_part" : fmt::format("merge {}", level), stages_[level]);
+    }
+    fmt::print("total      {:8.1f} ns/line {:8.2f} ns/B\n", total_ns / line_count, total_ns / input_byte_count_);
+  }
+
+  const std::vector<BuiltPart>& get_final_parts() const { return levels_.back(); }
+
+ private:
+  void flush_sender(size_t sender) {
+    if (senders_[sender].empty()) return;
+    parser_.clear();
+    for (const auto& [line, line_number] : std::exchange(senders_[sender], {})) parser_.add_line(line, line_number);
+    // Reading the thread's CPU clock is a system call, which would be a large share of one piece.
+    const auto start = std::chrono::steady_clock::now();
+    for (const Row& row : parser_.get_rows()) builder_.add_row(row);
+    pieces_.push_back({{static_cast<uint32_t>(sender), 1, static_cast<uint32_t>(line_count_)}, builder_.finish()});
+    batching_.cpu_ns += std::chrono::duration<double, std::nano>(std::chrono::steady_clock::now() - start).count();
+    batching_.byte_count += static_cast<double>(pieces_.back().rows.size());
+  }
+
+  void seal_block() {
+    next_sender_ = 0;
+    BuiltPart part;
+    stages_[0].cpu_ns += measure_cpu_ns([&] { part = build_part(pieces_, 0); });
+    pieces_.clear();
+    add_part(0, std::move(part));
+  }
+
+  void add_part(size_t level, BuiltPart part) {
+    stages_[level].byte_count += static_cast<double>(part.bytes.size());
+    levels_[level].push_back(std::move(part));
+    if (level + 1 < levels_.size() && levels_[level].size() == options_.fan_ins[level]) merge_level(level);
+  }
+
+  void merge_level(size_t level) {
+    if (levels_[level].empty()) return;
+    std::vector<std::unique_ptr<ReadableFile>> files;
+    size_t byte_count = 0;
+    for (const BuiltPart& part : std::exchange(levels_[level], {})) {
+      files.push_back(std::make_unique<StringReadableFile>(part.bytes));
+      byte_count += part.bytes.size();
+    }
+    StringWritableFile output;
+    output.reserve_bytes(byte_count);
+    PartSummary summary;
+    stages_[level + 1].cpu_ns +=
+        measure_cpu_ns([&] { summary = merge_parts(files, output, std::atomic<bool>(false)); });
+    add_part(level + 1, {summary, output.take_bytes()});
+  }
+
+  Options options_;
+  std::vector<std::vector<std::pair<std::string, int64_t>>> senders_;
+  size_t next_sender_ = 0;
+  LineParser parser_;
+  RowBatchBuilder builder_;
+  std::vector<KeyedRows> pieces_;
+  std::vector<std::vector<BuiltPart>> levels_;
+  Stage batching_;
+  std::vector<Stage> stages_;
+  int64_t line_count_ = 0;
+  double input_byte_count_ = 0;
+};
+
+void print_read_report(const BuiltPart& part, const Options& options) {
+  PartCache cache(64 << 20);
+  const PartReader reader(cache, PartId(1), [&] { return std::make_unique<StringReadableFile>(part.bytes); });
+  const auto row_count = static_cast<double>(part.summary.row_count);
+  std::vector<GranuleMatch> matches;
+  const double index_ns = measure_cpu_ns([&] { matches = reader.find_granules({}); });
+  std::array<double, columnar::kFirstFieldPageSection + 1> section_bytes{};
+  auto other_bytes = static_cast<double>(part.bytes.size());
+  for (const GranuleMatch& match : matches) {
+    for (size_t section = 0; const uint32_t size : match.granule->location->section_sizes) {
+      section_bytes[std::min(section++, section_bytes.size() - 1)] += size / row_count;
+      other_bytes -= size;
+    }
+  }
+  fmt::print("first final part: {} rows, {} granules, index decoded in {:.0f} us\n", row_count, matches.size(),
+             index_ns / 1e3);
+  fmt::print(
+      "B/line of timestamps, levels, blocks, templates, variables, shapes, fields: {:.2f}; indexes and keys: {:.2f}\n",
+      fmt::join(section_bytes, " "), other_bytes / row_count);
+
+  GranuleReader granule_reader;
+  const auto print_scan = [&](std::string_view name, auto count_rows) {
+    size_t count = 0;
+    const double cpu_ns = measure_cpu_ns([&] {
+      for (const GranuleMatch& match : matches) {
+        granule_reader.open_granule(reader, match.granule);
+        count += count_rows(match.granule->row_count);
+      }
+    });
+    fmt::print("{:<22} {:6.1f} ns/line (result {})\n", name, cpu_ns / row_count, count);
+  };
+  print_scan("find " + options.substring,
+             [&](uint32_t end) { return granule_reader.find_message_rows(options.substring, 0, end).size(); });
+  print_scan("find a hex id",
+             [&](uint32_t end) { return granule_reader.find_message_rows("00605130d69dfe64", 0, end).size(); });
+  print_scan("read timestamps", [&](uint32_t) { return granule_reader.read_timestamps().size(); });
+  print_scan("read a row per granule", [&](uint32_t) { return granule_reader.read_row(0).message.size(); });
+  print_scan("read all messages", [&](uint32_t end) {
+    size_t byte_count = 0;
+    for (uint32_t row = 0; row < end; ++row) byte_count += granule_reader.read_message(row).size();
+    return byte_count;
+  });
+
+  constexpr int kLookupCount = 1000;
+  double match_count = 0;
+  const double lookup_ns = measure_cpu_ns([&] {
+    for (int lookup = 0; lookup < kLookupCount; ++lookup) {
+      const std::string token = fmt::format("absent_{}", lookup);
+      match_count += static_cast<double>(reader.find_granules({.id_tokens = find_id_tokens(token)}).size());
+    }
+  });
+  fmt::print("id lookup: {:.1f} us, {:.2f} false positives\n", lookup_ns / kLookupCount / 1e3,
+             match_count / kLookupCount);
+}
+
+// Whether the line's service hashes to the first of `group_count` shard groups.
+bool is_in_first_group(std::string_view line, uint64_t group_count) {
+  constexpr std::string_view kKey = R"("service":")";
+  const size_t key_offset = line.find(kKey);
+  if (group_count == 1 || key_offset == std::string_view::npos) return true;
+  line.remove_prefix(key_offset + kKey.size());
+  return compute_checksum(line.substr(0, line.find('"'))) % group_count == 0;
+}
+
+}  // namespace
+}  // namespace wintrail
+
+int main(int argument_count, char** arguments) {
+  wintrail::Options options;
+  CLI::App app("Measures the part format on NDJSON or plain lines from standard input");
+  app.add_option("--block-rows", options.block_rows, "Rows in an inserted part")->check(CLI::PositiveNumber);
+  app.add_option("--piece-rows", options.piece_rows, "Rows in a row batch")->check(CLI::PositiveNumber);
+  app.add_option("--fan-in", options.fan_ins, "Sources of a merge, for each level");
+  app.add_option("--groups", options.group_count, "Keep the services of one of this many groups")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--substring", options.substring, "Text to search for");
+  CLI11_PARSE(app, argument_count, arguments);
+
+  std::ios::sync_with_stdio(false);
+  wintrail::ShardBenchmark benchmark(options);
+  for (std::string line; std::getline(std::cin, line);) {
+    if (wintrail::is_in_first_group(line, options.group_count)) benchmark.add_line(line);
+  }
+  benchmark.finish();
+  benchmark.print_write_report();
+  wintrail::print_read_report(benchmark.get_final_parts().front(), options);
+}
