@@ -13,7 +13,8 @@
 namespace wintrail {
 namespace {
 
-constexpr uint64_t kPageLineCount = 20'000;
+// The API's maximum: each page decodes the granules that span its time range again.
+constexpr uint64_t kPageLineCount = 100'000;
 
 std::string_view select_word_boundary(char edge) { return absl::ascii_isalnum(edge) || edge == '_' ? "\\b" : ""; }
 

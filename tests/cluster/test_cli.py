@@ -142,7 +142,7 @@ def test_pausing_merges_reaches_every_node_before_it_returns(cluster):
 
 
 @pytest.mark.parametrize("arguments, expected_message", [
-    (["query", "{service="], b"position"),
+    (["query", "{service="], b"line 1, column 10"),
     (["query", "--since", "15"], b"such as 15m"),
     (["insert", "missing.ndjson"], b"cannot open missing.ndjson"),
     (["admin", "drain", "node-9"], b"node-9"),
