@@ -60,26 +60,37 @@ void add_local_node(ClusterConfiguration& configuration, const LocalClusterOptio
                           .peer_port = check_port(peer_port)});
 }
 
+bool has_data_directories(const std::string& directory) {
+  return std::filesystem::exists(directory) &&
+         std::ranges::any_of(std::filesystem::directory_iterator(directory), [](const auto& entry) {
+           const std::string name = entry.path().filename();
+           return entry.is_directory() && (name.starts_with("node-") || name.starts_with("coordinator-"));
+         });
+}
+
 // From the base port: the nodes' client ports, their peer ports, the coordinators' client ports, their peer ports.
 ClusterConfiguration create_configuration(const std::string& directory, const LocalClusterOptions& options) {
-  const uint32_t node_count = options.node_count.value_or(std::max(kDefaultNodeCount, options.machine_count.value_or(0)));
+  const uint32_t node_count =
+      options.node_count.value_or(std::max(kDefaultNodeCount, options.machine_count.value_or(0)));
   const uint32_t machine_count = std::min(node_count, options.machine_count.value_or(node_count));
   if (machine_count < kCoordinatorCount) {
     throw_failure(ErrorCode::kBadRequest,
-                  "a shard's 3 replicas need 3 machines, so --nodes and --machines must be at least 3, not {}", machine_count);
+                  "a shard's 3 replicas need 3 machines, so --nodes and --machines must be at least 3, not {}",
+                  machine_count);
   }
   const uint32_t base_port = options.base_port.value_or(kDefaultBasePort);
   const uint32_t store_port = base_port + (2 * node_count);
   check_port(store_port + (2 * kCoordinatorCount) - 1);
   // Fresh identities on old data would only be refused later, one process at a time.
-  if (std::filesystem::exists(directory + "/node-0")) {
-    throw_failure(ErrorCode::kBadRequest, "{0} has data directories, but {0}/config/cluster.toml is missing", directory);
+  if (has_data_directories(directory)) {
+    throw_failure(ErrorCode::kBadRequest, "{0} has data directories, but {0}/config/cluster.toml is missing",
+                  directory);
   }
-  ClusterConfiguration configuration(directory + "/config",
-                                     {.shard_count = options.shard_count.value_or(kDefaultShardCount),
-                                      .shards_per_group = options.shards_per_group.value_or(ClusterMap().shards_per_group),
-                                      .is_secured = options.is_secured,
-                                      .data_root = "../.."});
+  ClusterConfiguration configuration(
+      directory + "/config", {.shard_count = options.shard_count.value_or(kDefaultShardCount),
+                              .shards_per_group = options.shards_per_group.value_or(ClusterMap().shards_per_group),
+                              .is_secured = options.is_secured,
+                              .data_root = "../.."});
   for (uint32_t index = 0; index < kCoordinatorCount; ++index) {
     configuration.add_coordinator({.host = kHost,
                                    .port = check_port(store_port + index),
@@ -94,7 +105,8 @@ ClusterConfiguration create_configuration(const std::string& directory, const Lo
 template <class T>
 void check_unchanged(std::string_view flag, std::optional<T> value, T current_value) {
   if (value && *value != current_value) {
-    throw_failure(ErrorCode::kBadRequest, "this cluster was created with {} {}, which cannot change", flag, current_value);
+    throw_failure(ErrorCode::kBadRequest, "this cluster was created with {} {}, which cannot change", flag,
+                  current_value);
   }
 }
 
@@ -108,7 +120,8 @@ ClusterConfiguration extend_configuration(const std::string& directory, const Lo
   check_unchanged("--base-port", options.base_port, get_port(configuration.read_process("node-0").listen_address));
   check_unchanged("--secure", options.is_secured ? std::optional(true) : std::nullopt, settings.is_secured);
   if (options.node_count.value_or(UINT32_MAX) < settings.node_names.size()) {
-    throw_failure(ErrorCode::kBadRequest, "this cluster has {} nodes; --nodes can only add more", settings.node_names.size());
+    throw_failure(ErrorCode::kBadRequest, "this cluster has {} nodes; --nodes can only add more",
+                  settings.node_names.size());
   }
   uint32_t last_port = 0;
   for (const std::string& name : configuration.list_process_names()) {
@@ -124,6 +137,7 @@ Task<> wait_until_listening(EventLoop& loop, const LocalProcesses& processes, Pr
                             TimePoint deadline) {
   while (loop.get_time() < deadline) {
     processes.check_running({process.record.name});
+    if (!processes.is_running(process.record.name)) co_return;
     try {
       co_await connect_socket(loop, parse_host_and_port(process.listen_address), deadline);
       co_return;
@@ -150,7 +164,8 @@ Readiness read_readiness(const boost::json::object& status, size_t node_count) {
     readiness.refusing_shard_count += !etcd::get_flag(shard, "accepts_inserts");
     for (const boost::json::value& replica : etcd::get_array(shard, "replicas")) {
       readiness.is_settled &= etcd::get_text(etcd::require_object(replica), "state") == "active";
-      readiness.needs_restore |= etcd::get_text(replica.get_object(), "problem").find("restore-log") != std::string::npos;
+      readiness.needs_restore |=
+          etcd::get_text(replica.get_object(), "problem").find("restore-log") != std::string::npos;
     }
   }
   return readiness;
@@ -176,11 +191,13 @@ Task<bool> wait_until_ready(EventLoop& loop, const ClusterConfiguration& configu
     const TimePoint start_time = loop.get_time();
     const std::string url = configuration.read_process(node_names[attempt % node_names.size()]).direct_url;
     const Result<HttpResponse> response = co_await client->send_request(url, request, kStatusTimeout);
-    const auto readiness = capture_failure([&] { return read_readiness(etcd::parse_response(*response), node_names.size()); });
+    const auto readiness = capture_failure(
+        [&] { return read_readiness(etcd::parse_response(*response), processes.count_running(node_names)); });
     if (readiness && (readiness->refusing_shard_count == 0 || readiness->needs_restore)) {
       settle_deadline = std::min(settle_deadline, loop.get_time() + kSettleTimeout);
       if (readiness->is_settled || loop.get_time() >= settle_deadline) co_return !readiness->needs_restore;
-    } else if (attempt % 20 == 19 && co_await is_store_lost(loop, *store_client, configuration.list_store_endpoints())) {
+    } else if (attempt % 20 == 19 &&
+               co_await is_store_lost(loop, *store_client, configuration.list_store_endpoints())) {
       co_return false;
     }
     if (loop.get_time() >= deadline) {
@@ -214,12 +231,41 @@ void print_summary(const std::string& directory, const ClusterConfiguration& con
   const std::string url = configuration.read_process(settings.node_names.front()).direct_url;
   fmt::print("{} nodes with {} shards are up at {}; {}/cluster.json lists the processes.\n", settings.node_names.size(),
              settings.shard_count, url, directory);
-  if (settings.is_secured) fmt::print("Clients need {0}/config/ca.pem and a token, such as {0}/config/admin.token.\n", directory);
+  if (settings.is_secured)
+    fmt::print("Clients need {0}/config/ca.pem and a token, such as {0}/config/admin.token.\n", directory);
   if (!takes_inserts) {
-    fmt::print(stderr, "The coordination store is lost or rolled back. Inserts are refused until you run:\n"
-               "  wintrail admin restore-log --url {}\n", url);
+    fmt::print(stderr,
+               "The coordination store is lost or rolled back. Inserts are refused until you run:\n"
+               "  wintrail admin restore-log --url {}\n",
+               url);
   }
   std::fflush(stdout);
+}
+
+// Keeps the logs.
+void remove_cluster(const std::filesystem::path& directory, const ClusterConfiguration& configuration) {
+  for (const std::string& name : configuration.list_process_names()) std::filesystem::remove_all(directory / name);
+  std::filesystem::remove_all(configuration.get_directory());
+  std::filesystem::remove(directory / "cluster.json");
+}
+
+// Until a signal stops the loop, or no process is left, as after `cluster down`.
+void run_in_foreground(EventLoop& loop, const std::string& directory) {
+  fmt::print("Press Ctrl-C to stop the cluster.\n");
+  std::fflush(stdout);
+  loop.set_signal_handler(SIGCHLD, [&] {
+    while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
+    const Result<size_t> running_count = capture_failure([&] {
+      const ClusterConfiguration configuration = load_configuration(directory);
+      return LocalProcesses(loop, directory, configuration).count_running(configuration.list_process_names());
+    });
+    if (running_count && *running_count == 0) loop.stop_loop();
+  });
+  loop.run_loop();
+  // Other commands may have added or restarted processes.
+  const ClusterConfiguration configuration = load_configuration(directory);
+  LocalProcesses processes(loop, directory, configuration);
+  stop_cluster(configuration, processes);
 }
 
 }  // namespace
@@ -236,46 +282,29 @@ void run_cluster_up(const LocalClusterOptions& options) {
   configuration.save_settings();
 
   EventLoop loop;
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) loop.set_signal_handler(signal_number, [&loop] { loop.stop_loop(); });
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    loop.set_signal_handler(signal_number, [&loop] { loop.stop_loop(); });
+  }
   LocalProcesses processes(loop, directory, configuration);
-  std::vector<std::string> started_names;
-  const Status status = capture_failure([&] {
+  const bool was_running = processes.count_running(configuration.list_process_names()) > 0;
+  bool may_hold_lines = !is_new;
+  try {
+    std::vector<std::string> started_names;
     start_and_wait(loop, configuration, processes, settings.coordinator_names, started_names);
     if (!settings.is_bootstrapped) bootstrap_cluster(loop, configuration);
     start_and_wait(loop, configuration, processes, settings.node_names, started_names);
+    may_hold_lines = true;
     print_summary(directory, configuration,
                   loop.run_task(wait_until_ready(loop, configuration, processes, started_names, options.timeout)));
-  });
-  if (!status) {
+  } catch (const Failure&) {
     // Leaves nothing behind that would make the corrected command fail.
-    const bool was_down = std::ranges::none_of(configuration.list_process_names(), [&](const std::string& name) {
-      return processes.is_running(name) && std::ranges::count(started_names, name) == 0;
-    });
-    if (is_new || was_down) stop_cluster(configuration, processes);
+    if (!was_running) stop_cluster(configuration, processes);
     settings.node_flags = previous_node_flags;
     configuration.save_settings();
-    if (is_new && !settings.is_bootstrapped) {
-      for (const std::string& name : settings.coordinator_names) std::filesystem::remove_all(directory + "/" + name);
-      std::filesystem::remove_all(configuration.get_directory());
-      std::filesystem::remove(directory + "/cluster.json");
-    }
-    status.throw_if_error();
+    if (!may_hold_lines) remove_cluster(directory, configuration);
+    throw;
   }
-  if (options.detaches) return;
-
-  fmt::print("Press Ctrl-C to stop the cluster.\n");
-  std::fflush(stdout);
-  // Ends with the last child, as after `cluster down`.
-  loop.set_signal_handler(SIGCHLD, [&] {
-    while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
-    const LocalProcesses current_processes(loop, directory, configuration);
-    if (std::ranges::none_of(configuration.list_process_names(),
-                             [&](const std::string& name) { return current_processes.is_running(name); })) {
-      loop.stop_loop();
-    }
-  });
-  loop.run_loop();
-  stop_cluster(load_configuration(directory), processes);
+  if (!options.detaches) run_in_foreground(loop, directory);
 }
 
 void run_cluster_start(const std::string& directory, const std::vector<std::string>& names) {

@@ -45,32 +45,47 @@ std::string read_stream(const std::string& path) {
   return contents.str();
 }
 
-// The process groups that have a member other than a zombie.
+// The process groups that have a thread other than a zombie.
 std::set<pid_t> list_live_groups() {
   std::set<pid_t> groups;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-    // pid (name) state parent group ...
+    // pid (name) state parent group, 14 other fields, thread count
     const std::string status = read_stream(entry.path() / "stat");
-    const std::vector<std::string> fields = absl::StrSplit(status.substr(status.rfind(')') + 1), ' ', absl::SkipEmpty());
+    const std::vector<std::string> fields =
+        absl::StrSplit(status.substr(status.rfind(')') + 1), ' ', absl::SkipEmpty());
     pid_t group = 0;
-    if (fields.size() > 2 && fields[0] != "Z" && absl::SimpleAtoi(fields[2], &group)) groups.insert(group);
+    if (fields.size() <= 17 || !absl::SimpleAtoi(fields[2], &group)) continue;
+    if (fields[0] != "Z" || fields[17] != "1") groups.insert(group);
   }
   return groups;
 }
+
+// Removes from `groups` those that end. Returns false if any is left at the timeout.
+bool wait_for_groups(std::set<pid_t>& groups, Duration timeout) {
+  return groups.empty() || poll_until(timeout, [&] {
+           const std::set<pid_t> live_groups = list_live_groups();
+           std::erase_if(groups, [&](pid_t group) { return !live_groups.contains(group); });
+           return groups.empty();
+         });
+}
+
+std::string read_command_line(pid_t pid) { return read_stream(fmt::format("/proc/{}/cmdline", pid)); }
 
 bool is_being_killed(pid_t pid) {
   const std::string status = read_stream(fmt::format("/proc/{}/status", pid));
   constexpr std::string_view kField = "ShdPnd:\t";
   const size_t offset = status.find(kField);
   uint64_t pending_signals = 0;
-  return offset != std::string::npos && absl::SimpleHexAtoi(status.substr(offset + kField.size(), 16), &pending_signals) &&
+  return offset != std::string::npos &&
+         absl::SimpleHexAtoi(status.substr(offset + kField.size(), 16), &pending_signals) &&
          (pending_signals >> (SIGKILL - 1) & 1) != 0;
 }
 
 // Serialises the commands that write cluster.json.
 FileDescriptor wait_for_lock(const std::string& directory) {
   FileDescriptor lock;
-  if (!poll_until(kLockTimeout, [&] { return static_cast<bool>(capture_failure([&] { lock = lock_directory(directory); })); })) {
+  if (!poll_until(kLockTimeout,
+                  [&] { return static_cast<bool>(capture_failure([&] { lock = lock_directory(directory); })); })) {
     lock = lock_directory(directory);
   }
   return lock;
@@ -129,8 +144,11 @@ bool LocalProcesses::is_running(const std::string& name) const {
   if (entry == process_ids_.end()) return false;
   // The command line tells this process from a later one with its id. A zombie has none.
   const std::string argument = fmt::format("{}/{}/config.toml", configuration_.get_directory(), name);
-  return read_stream(fmt::format("/proc/{}/cmdline", entry->second)).find(argument) != std::string::npos &&
-         !is_being_killed(entry->second);
+  return read_command_line(entry->second).find(argument) != std::string::npos && !is_being_killed(entry->second);
+}
+
+size_t LocalProcesses::count_running(const std::vector<std::string>& names) const {
+  return std::ranges::count_if(names, [this](const std::string& name) { return is_running(name); });
 }
 
 void LocalProcesses::check_running(const std::vector<std::string>& names) const {
@@ -138,6 +156,10 @@ void LocalProcesses::check_running(const std::vector<std::string>& names) const 
     if (is_running(name)) continue;
     const std::vector<std::string> lines = absl::StrSplit(read_stream(get_log_file(name)), '\n', absl::SkipEmpty());
     const auto first_line = lines.end() - static_cast<ptrdiff_t>(std::min(lines.size(), kQuotedLogLineCount));
+    const auto reports_removal = [](const std::string& line) {
+      return line.find("removed from the cluster") != std::string::npos;
+    };
+    if (std::any_of(lines.end() - std::min<ptrdiff_t>(2, std::ssize(lines)), lines.end(), reports_removal)) continue;
     throw_failure(ErrorCode::kInternal, "{} has exited. The end of {}:\n{}", name, get_log_file(name),
                   fmt::join(first_line, lines.end(), "\n"));
   }
@@ -167,7 +189,8 @@ void LocalProcesses::start_process(const std::string& name) {
                                      process.config_file,
                                      "--data-dir",
                                      data_directory};
-  if (!process.is_coordinator) std::ranges::copy(configuration_.get_settings().node_flags, std::back_inserter(arguments));
+  if (!process.is_coordinator)
+    std::ranges::copy(configuration_.get_settings().node_flags, std::back_inserter(arguments));
   const pid_t pid = spawn_process({std::move(arguments), list_environment(), get_log_file(name), /*is_detached=*/true});
   process_ids_[name] = pid;
   // The kernel publishes the new command line a moment after exec can no longer fail.
@@ -194,24 +217,26 @@ std::vector<std::string> LocalProcesses::start_processes(const std::vector<std::
 void LocalProcesses::stop_processes(const std::vector<std::string>& names) {
   const FileDescriptor lock = wait_for_lock(directory_);
   load_process_ids();
-  std::set<pid_t> groups;
+  std::set<pid_t> signalled_groups;
+  // Something else has killed these. They are awaited but never signalled, because their ids may have been reused.
+  std::set<pid_t> ending_groups;
   for (const std::string& name : names) {
-    if (!is_running(name)) continue;
+    if (!process_ids_.contains(name)) continue;
     const pid_t pid = process_ids_.at(name);
-    groups.insert(pid);
-    kill(pid, SIGTERM);
-    kill(-pid, SIGCONT);
+    if (is_running(name)) {
+      signalled_groups.insert(pid);
+      kill(pid, SIGTERM);
+      kill(-pid, SIGCONT);
+    } else if (is_being_killed(pid) || read_command_line(pid).empty()) {
+      ending_groups.insert(pid);
+    }
   }
-  const auto have_all_ended = [&] {
-    while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
-    const std::set<pid_t> live_groups = list_live_groups();
-    std::erase_if(groups, [&](pid_t group) { return !live_groups.contains(group); });
-    return groups.empty();
-  };
-  if (poll_until(kStopTimeout, have_all_ended)) return;
-  for (const pid_t group : groups) kill(-group, SIGKILL);
-  if (!poll_until(kStopTimeout, have_all_ended)) {
-    throw_failure(ErrorCode::kInternal, "process groups {} did not end after SIGKILL", fmt::join(groups, ", "));
+  wait_for_groups(ending_groups, kExitTimeout);
+  if (wait_for_groups(signalled_groups, kStopTimeout)) return;
+  for (const pid_t group : signalled_groups) kill(-group, SIGKILL);
+  if (!wait_for_groups(signalled_groups, kStopTimeout)) {
+    throw_failure(ErrorCode::kInternal, "process groups {} did not end after SIGKILL",
+                  fmt::join(signalled_groups, ", "));
   }
 }
 

@@ -22,11 +22,12 @@ class LocalProcesses {
   LocalProcesses(EventLoop& loop, std::string directory, const ClusterConfiguration& configuration);
 
   bool is_running(const std::string& name) const;
+  size_t count_running(const std::vector<std::string>& names) const;
   // Starts those of `names` that are not running, and returns their names.
   std::vector<std::string> start_processes(const std::vector<std::string>& names);
   // Sends SIGTERM, then SIGKILL if need be, and returns when the process groups have ended.
   void stop_processes(const std::vector<std::string>& names);
-  // Throws, with the end of its log, if one of `names` has ended.
+  // Throws, with the end of its log, if one of `names` has ended, unless it is a node that `admin remove-node` removed.
   void check_running(const std::vector<std::string>& names) const;
 
  private:

@@ -1,0 +1,174 @@
+"""Coordinators that return with an empty, old or damaged disk, alone and together."""
+
+import os
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from local_cluster import wait_until
+from operated_cluster import COORDINATORS, NODES, OperatedCluster, call_etcd
+
+BASE_PORT = 8100
+VICTIM = "coordinator-1"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, ["--shards", 2]) as cluster:
+        cluster.insert_lines(4)
+        yield cluster
+        cluster.insert_lines(4)
+        cluster.check_lines()
+
+
+def get_voter_ids(cluster, witness="coordinator-0"):
+    try:
+        members = call_etcd(cluster.get_process(witness)["url"], "/v3/cluster/member/list")["members"]
+    except OSError:
+        return {}
+    return {member["name"]: member["ID"] for member in members if "name" in member and not member.get("isLearner")}
+
+
+def wait_for_new_member(cluster, name, old_ids):
+    wait_until(lambda: get_voter_ids(cluster).get(name, old_ids[name]) != old_ids[name], f"{name} votes under a new id")
+
+
+def copy_disk(cluster, name):
+    """Takes a snapshot of the running member."""
+    pid = cluster.get_process(name)["pid"]
+    os.killpg(pid, signal.SIGSTOP)
+    time.sleep(0.05)
+    shutil.copytree(cluster.directory / name, cluster.directory / f"{name}.copy")
+    os.killpg(pid, signal.SIGCONT)
+
+
+def restore_disk(cluster, name):
+    cluster.erase_disks(name)
+    (cluster.directory / f"{name}.copy").rename(cluster.directory / name)
+
+
+def overwrite_files(directory, pattern):
+    paths = list(directory.glob(pattern))
+    assert paths
+    for path in paths:
+        with path.open("r+b") as file:
+            file.write(b"\xa5" * min(path.stat().st_size, 16384))
+
+
+DISK_FAULTS = {
+    "empty": lambda cluster: cluster.erase_disks(VICTIM),
+    "old": lambda cluster: restore_disk(cluster, VICTIM),
+    "damaged log": lambda cluster: overwrite_files(cluster.directory / VICTIM, "etcd/member/wal/*.wal"),
+    "damaged database": lambda cluster: overwrite_files(cluster.directory / VICTIM, "etcd/member/snap/db"),
+    "damaged marker": lambda cluster: overwrite_files(cluster.directory / VICTIM, "marker"),
+}
+
+
+@pytest.mark.parametrize("fault", DISK_FAULTS)
+def test_member_with_a_bad_disk_rejoins_under_a_new_id(cluster, fault):
+    old_ids = get_voter_ids(cluster)
+    if fault == "old":
+        copy_disk(cluster, VICTIM)
+        marker = (cluster.directory / VICTIM / "marker").read_bytes()
+        wait_until(lambda: (cluster.directory / VICTIM / "marker").read_bytes() != marker, "the marker advances")
+        cluster.insert_lines(2)
+    cluster.kill_processes(VICTIM)
+    DISK_FAULTS[fault](cluster)
+    cluster.run_cluster_command("start", VICTIM)
+    cluster.insert_lines(2)
+    wait_for_new_member(cluster, VICTIM, old_ids)
+    # The fixture's last inserts now need the new member's vote.
+    cluster.kill_processes("coordinator-0")
+
+
+def test_etcd_and_its_supervisor_end_together_and_an_intact_member_keeps_its_id(cluster):
+    def list_children():
+        pid = cluster.get_process(VICTIM)["pid"]
+        return [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+
+    old_ids = get_voter_ids(cluster)
+    [first_pid] = list_children()
+    os.kill(first_pid, signal.SIGKILL)
+    wait_until(lambda: list_children() != [first_pid] and get_voter_ids(cluster, VICTIM), "etcd runs again")
+    os.kill(cluster.get_process(VICTIM)["pid"], signal.SIGKILL)
+    wait_until(lambda: not get_voter_ids(cluster, VICTIM), "etcd has ended")
+    cluster.run_cluster_command("start", VICTIM)
+    wait_until(lambda: get_voter_ids(cluster, VICTIM) == old_ids, "the member is back")
+
+
+def test_empty_member_does_not_form_a_quorum_with_a_stale_one(cluster):
+    old_ids = get_voter_ids(cluster)
+    cluster.kill_processes("coordinator-2")
+    cluster.insert_lines(4)
+    cluster.kill_processes("coordinator-0", VICTIM)
+    cluster.erase_disks(VICTIM)
+    cluster.run_cluster_command("start", VICTIM, "coordinator-2")
+    cluster.check_inserts_are_refused()
+    cluster.check_lines()
+    assert not (cluster.directory / VICTIM / "etcd/member").exists()
+    cluster.run_cluster_command("start", "coordinator-0")
+    wait_for_new_member(cluster, VICTIM, old_ids)
+    assert cluster.get_status()["epoch"] == 1
+
+
+def test_cluster_returns_unaided_after_every_process_is_killed(cluster):
+    old_ids = get_voter_ids(cluster)
+    cluster.kill_processes(*NODES, *COORDINATORS)
+    cluster.run_cluster_command("up", "--detach")
+    wait_until(lambda: get_voter_ids(cluster) == old_ids, "the same members vote")
+
+
+@pytest.mark.parametrize("restart", ["start", "up"])
+def test_restore_log_forms_a_store_from_three_empty_members(cluster, restart):
+    cluster.kill_processes(*COORDINATORS, *(NODES if restart == "up" else []))
+    cluster.erase_disks(*COORDINATORS)
+    if restart == "start":
+        cluster.run_cluster_command("start", *COORDINATORS)
+    else:
+        assert "restore-log" in cluster.run_cluster_command("up", "--detach").stderr
+    cluster.check_inserts_are_refused()
+    assert not list(cluster.directory.glob("coordinator-*/etcd/member"))
+    cluster.run_text_command("admin", "restore-log")
+    assert cluster.get_status()["epoch"] == 2
+
+
+def test_restore_log_needs_only_a_majority_and_the_survivor_joins_the_new_store(cluster):
+    old_ids = get_voter_ids(cluster)
+    cluster.kill_processes("coordinator-0", "coordinator-2")
+    cluster.erase_disks("coordinator-0", "coordinator-2")
+    cluster.run_cluster_command("start", "coordinator-0", "coordinator-2")
+    cluster.run_text_command("admin", "restore-log")
+    wait_for_new_member(cluster, VICTIM, old_ids)
+
+
+def test_three_old_copies_start_and_restore_log_recovers_the_lines(cluster):
+    for name in COORDINATORS:
+        copy_disk(cluster, name)
+    cluster.insert_lines(16)
+    cluster.kill_processes(*COORDINATORS)
+    for name in COORDINATORS:
+        restore_disk(cluster, name)
+    cluster.run_cluster_command("start", *COORDINATORS)
+    wait_until(lambda: len(get_voter_ids(cluster)) == 3, "the old store runs")
+    cluster.check_inserts_are_refused()
+    cluster.check_lines()
+    cluster.run_text_command("admin", "restore-log")
+
+
+def test_coordinator_refuses_unsafe_settings_and_keeps_its_disk(cluster):
+    old_ids = get_voter_ids(cluster)
+    cluster.run_cluster_command("stop", VICTIM)
+    for flags, expected_message in [(["--listen", "0.0.0.0:8120"], "not a loopback address"),
+                                    (["--peer-listen", "0.0.0.0:8120"], "not a loopback address"),
+                                    (["--cluster-id", "1"], "belongs to"),
+                                    (["--name", "coordinator-0"], "belongs to"),
+                                    (["--etcd-flag=--no-such-flag"], "etcd rejects"),
+                                    (["--etcd-program", "no-such-etcd"], "cannot run no-such-etcd")]:
+        result = cluster.run_text_command("coordinator", "--config", cluster.get_process(VICTIM)["config_file"], *flags,
+                                          check=False)
+        assert result.returncode == 2 and expected_message in result.stderr, result.stderr
+    cluster.run_cluster_command("start", VICTIM)
+    wait_until(lambda: get_voter_ids(cluster, VICTIM) == old_ids, "the member is back")

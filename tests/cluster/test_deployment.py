@@ -1,0 +1,230 @@
+"""docs/deployment.md, with loopback addresses as the machines."""
+
+import json
+import os
+import shutil
+import socket
+import ssl
+import subprocess
+import urllib.error
+import urllib.request
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from local_cluster import WINTRAIL, wait_until
+from operated_cluster import COORDINATORS, NODES, OperatedCluster, call_etcd
+
+HOSTS = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
+
+
+class Deployment(OperatedCluster):
+    """Uses four ports from `base_port`: clients, peers, the store, and the store's peers."""
+
+    def __init__(self, directory, base_port, exit_stack):
+        super().__init__(directory, base_port)
+        self.environment["WINTRAIL_URL"] = ",".join(f"https://{host}:{base_port}" for host in HOSTS)
+        self.config_directory = directory / "production"
+        self.base_port = base_port
+        self.exit_stack = exit_stack
+        self.processes = {}
+        self.node_port_flags = ["--port", base_port, "--peer-port", base_port + 1]
+        self.store_port_flags = ["--store-port", base_port + 2, "--store-peer-port", base_port + 3]
+
+    def run_cluster_command(self, command, *arguments, check=True):
+        return self.run_text_command("cluster", command, "--config-dir", self.config_directory, *arguments, check=check)
+
+    def initialize(self, *flags):
+        description = self.directory / "description.toml"
+        description.write_text(f"hosts = {json.dumps(HOSTS)}\nshards = 4\ndata_root = '{self.directory}/data'\n")
+        self.run_cluster_command("init", "--config", description, *self.node_port_flags, *self.store_port_flags, *flags)
+        self.environment |= {"WINTRAIL_CA_FILE": str(self.config_directory / "ca.pem"),
+                             "WINTRAIL_TOKEN": self.read_secret("admin")}
+
+    def read_secret(self, name):
+        return (self.config_directory / f"{name}.token").read_text().strip()
+
+    def spawn_process(self, name, command):
+        with open(self.directory / f"{name}.log", "a") as log:
+            process = self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
+        self.exit_stack.callback(process.wait)
+        self.exit_stack.callback(process.kill)
+
+    def start_processes(self, *names):
+        """Each runs from a copy of its own directory alone, as on its machine."""
+        for name in names:
+            copy = shutil.copytree(self.config_directory / name, self.directory / "machines" / name, dirs_exist_ok=True)
+            self.spawn_process(name, [WINTRAIL, name.split("-")[0], "--config", copy / "config.toml"])
+
+    def kill_process(self, name):
+        self.processes[name].kill()
+        self.processes[name].wait()
+
+    def make_tls_context(self, credentials_directory=None):
+        context = ssl.create_default_context(cafile=self.config_directory / "ca.pem")
+        if credentials_directory:
+            context.load_cert_chain(credentials_directory / "certificate.pem", credentials_directory / "key.pem")
+        return context
+
+
+@contextmanager
+def make_deployment(directory, base_port):
+    directory.mkdir(exist_ok=True)
+    with ExitStack() as exit_stack:
+        yield Deployment(directory, base_port, exit_stack)
+
+
+@contextmanager
+def run_deployment(directory, base_port):
+    with make_deployment(directory, base_port) as deployment:
+        deployment.initialize()
+        deployment.start_processes(*COORDINATORS, *NODES)
+        deployment.run_cluster_command("bootstrap")
+        deployment.wait_until_settled()
+        deployment.insert_lines(4)
+        yield deployment
+
+
+@pytest.fixture(scope="module")
+def deployment(tmp_path_factory):
+    with run_deployment(tmp_path_factory.mktemp("secured"), 8300) as deployment:
+        yield deployment
+
+
+@pytest.fixture(scope="module")
+def foreign_credentials(tmp_path_factory):
+    with make_deployment(tmp_path_factory.mktemp("foreign"), 8310) as foreign_deployment:
+        foreign_deployment.initialize()
+    return foreign_deployment.config_directory / "node-0"
+
+
+def is_connection_accepted(port, context):
+    """In TLS 1.3 the server judges the client's certificate after the client's handshake has ended."""
+    with socket.create_connection((HOSTS[0], port), timeout=10) as plain_socket:
+        try:
+            with context.wrap_socket(plain_socket, server_hostname=HOSTS[0]) as tls_socket:
+                tls_socket.settimeout(0.5)
+                return tls_socket.recv(1) != b""
+        except TimeoutError:
+            return True
+        except OSError:
+            return False
+
+
+def check_port_needs_a_cluster_certificate(deployment, port, foreign_credentials):
+    assert is_connection_accepted(port, deployment.make_tls_context(deployment.config_directory / "node-1"))
+    assert not is_connection_accepted(port, deployment.make_tls_context())
+    assert not is_connection_accepted(port, deployment.make_tls_context(foreign_credentials))
+    with pytest.raises(OSError):
+        call_etcd(f"http://{HOSTS[0]}:{port}", "/version")
+
+
+@pytest.mark.parametrize("port_offset", [1, 2, 3], ids=["peer", "store", "store peer"])
+def test_internal_port_refuses_missing_and_foreign_certificates(deployment, foreign_credentials, port_offset):
+    check_port_needs_a_cluster_certificate(deployment, deployment.base_port + port_offset, foreign_credentials)
+
+
+def test_coordinator_without_a_store_refuses_them_too(tmp_path, foreign_credentials):
+    with make_deployment(tmp_path, 8320) as deployment:
+        deployment.initialize()
+        deployment.start_processes("coordinator-0")
+        wait_until(lambda: "waiting" in (tmp_path / "coordinator-0.log").read_text(), "the coordinator waits")
+        check_port_needs_a_cluster_certificate(deployment, deployment.base_port + 2, foreign_credentials)
+
+
+@pytest.mark.parametrize("path, body, allowed_tokens", [
+    ("/api/v1/insert", b"line", {"insert", "admin"}),
+    ("/api/v1/query?query=%7B%7D", None, {"query", "admin"}),
+    ("/api/v1/admin/merges/resume", b"", {"admin"}),
+])
+def test_client_port_needs_a_token_with_the_right(deployment, path, body, allowed_tokens):
+    def get_http_status(url, secret):
+        request = urllib.request.Request(url + path, body, {"Authorization": f"Bearer {secret}"} if secret else {})
+        try:
+            return urllib.request.urlopen(request, timeout=30, context=deployment.make_tls_context()).status
+        except urllib.error.HTTPError as error:
+            return error.code
+
+    url = deployment.list_urls()[0]
+    assert get_http_status(url, None) == 401
+    assert get_http_status(url, "0" * 48) == 401
+    for name in ["insert", "query", "admin"]:
+        assert get_http_status(url, deployment.read_secret(name)) == (200 if name in allowed_tokens else 403)
+    with pytest.raises(OSError):
+        urllib.request.urlopen(url.replace("https", "http") + path, body, timeout=30)
+
+
+def test_secrets_stay_in_private_files(deployment):
+    deployment.check_lines()
+    visible_text = "".join(path.read_text() for path in deployment.directory.glob("*.log"))
+    visible_text += "".join(path.read_text() for path in deployment.config_directory.glob("*/config.toml"))
+    assert not any(deployment.read_secret(name) in visible_text for name in ["insert", "query", "admin"])
+    assert all(path.stat().st_mode & 0o077 == 0 for path in deployment.config_directory.rglob("*"))
+    assert not list(deployment.config_directory.glob("*/ca-key.pem"))
+
+
+def test_init_and_bootstrap_refuse_to_run_twice(deployment):
+    assert "is not empty" in deployment.run_cluster_command("init", "--hosts", "a,b,c", check=False).stderr
+    assert "has been bootstrapped" in deployment.run_cluster_command("bootstrap", check=False).stderr
+
+
+@pytest.mark.parametrize("flags, expected_message", [
+    (["--hosts", "a,b"], "need 3 machines"),
+    (["--hosts", "a,b,A"], "lists a twice"),
+    (["--hosts", "a,b,c:3100"], "without a port"),
+    (["--hosts", "a,b,c", "--sites", "x"], "one for each"),
+    (["--hosts", "a,b,c", "--set", "node-7.retention=1d"], "no process named"),
+])
+def test_init_refuses_a_bad_description_and_writes_nothing(tmp_path, flags, expected_message):
+    with make_deployment(tmp_path, 8350) as deployment:
+        result = deployment.run_cluster_command("init", *flags, check=False)
+    assert result.returncode == 2 and expected_message in result.stderr
+    assert not os.listdir(tmp_path)
+
+
+def test_dead_machine_is_replaced_by_one_at_a_new_address(tmp_path):
+    new_host = "127.0.0.4"
+    with run_deployment(tmp_path, 8330) as deployment:
+        def read_log(name):
+            return (tmp_path / f"{name}.log").read_text()
+
+        for name in ["node-2", "coordinator-2"]:
+            deployment.kill_process(name)
+        old_config = shutil.copytree(tmp_path / "machines/coordinator-2", tmp_path / "old-config")
+        old_data = (tmp_path / "data/coordinator-2").rename(tmp_path / "old-data")
+        (tmp_path / "coordinator-2.log").unlink()
+        deployment.run_cluster_command("add-node", "--hosts", new_host, *deployment.node_port_flags)
+        deployment.run_cluster_command("replace-coordinator", "coordinator-2", "--host", new_host,
+                                       *deployment.store_port_flags)
+        deployment.run_cluster_command("refresh-credentials")
+        deployment.start_processes("node-3", "coordinator-2")
+        wait_until(lambda: len(deployment.get_status()["nodes"]) == 4, "node-3 has joined")
+        deployment.run_text_command("admin", "replace-node", "node-2", "node-3")
+        deployment.wait_until_settled()
+        wait_until(lambda: ": voting" in read_log("coordinator-2"), "the new coordinator votes")
+
+        deployment.spawn_process("old", [WINTRAIL, "coordinator", "--config",
+                                         old_config / "config.toml", "--data-dir", old_data])
+        wait_until(lambda: "another member named coordinator-2" in read_log("old"), "the old coordinator stays out")
+        for name in ["node-0", "coordinator-0"]:
+            deployment.kill_process(name)
+        deployment.insert_lines(4)
+        deployment.check_lines()
+
+
+def test_nodes_use_an_etcd_that_the_operator_runs(tmp_path):
+    store_url, peer_url = "http://127.0.0.1:8342", "http://127.0.0.1:8343"
+    with make_deployment(tmp_path, 8340) as deployment:
+        deployment.spawn_process("etcd", [
+            "etcd", "--data-dir", tmp_path / "etcd", "--listen-client-urls", store_url, "--advertise-client-urls",
+            store_url, "--listen-peer-urls", peer_url, "--initial-advertise-peer-urls", peer_url, "--initial-cluster",
+            f"default={peer_url}"])
+        deployment.initialize("--store-endpoints", store_url, "--set", "node.store_prefix=/logs/")
+        assert not list(deployment.config_directory.glob("coordinator-*"))
+        deployment.run_cluster_command("bootstrap")
+        deployment.start_processes(*NODES)
+        deployment.wait_until_settled()
+        deployment.insert_lines(4)
+        deployment.check_lines()
+        all_keys = call_etcd(store_url, "/v3/kv/range", {"key": "AA==", "range_end": "AA=="})["kvs"]
+        assert {pair["key"][:8] for pair in all_keys} == {"L2xvZ3Mv"}, "every key must start with /logs/ (in base64)"
