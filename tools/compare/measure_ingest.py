@@ -71,10 +71,11 @@ class Comparison:
             if clickhouse:
                 tasks["clickhouse"] = executor.submit(clickhouse.measure_load, self.produce_shard_batches(),
                                                       self.start_time, self.scenario.clients == "one-line")
+            faults = executor.submit(self.inject_faults, cluster) if arguments.faults else None
             if arguments.profile:
                 self.record_profile(cluster)
-            if arguments.faults:
-                self.inject_faults(cluster)
+            if faults:
+                faults.result()
         return {name: task.result() for name, task in tasks.items()}
 
     def produce_shard_batches(self) -> Iterator[bytes]:
