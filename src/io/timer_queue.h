@@ -1,45 +1,85 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
+#include <algorithm>
+#include <functional>
+#include <utility>
+#include <vector>
 
+#include "common/result.h"
 #include "io/runtime.h"
 
 namespace wintrail {
 
 // Timers ordered by deadline, then by creation. For one thread.
+//
+// Nearly every timer is a timeout that is cancelled about a second later, when its memory has left the cache. So a
+// cancellation touches only the timer's slot, and the heap drops stale entries later, in one sequential pass.
 class TimerQueue {
  public:
   TimerId add_timer(TimePoint deadline, Callback callback) {
-    order_.emplace(deadline, ++last_id_);
-    timers_.emplace(last_id_, Timer{deadline, std::move(callback)});
-    return last_id_;
+    if (heap_.size() > (2 * size()) + kMinStaleCount) remove_stale_entries();
+    if (free_slots_.empty()) {
+      WINTRAIL_CHECK(ids_.size() < kSlotMask, "{} timers are queued", ids_.size());
+      free_slots_.push_back(ids_.size());
+      ids_.emplace_back();
+      callbacks_.emplace_back();
+    }
+    const uint32_t slot = free_slots_.back();
+    free_slots_.pop_back();
+    ids_[slot] = (ids_[slot] | kSlotMask) + 1 + slot;
+    callbacks_[slot] = std::move(callback);
+    heap_.push_back({deadline, ++last_sequence_, ids_[slot]});
+    std::ranges::push_heap(heap_, std::greater());
+    return ids_[slot];
   }
 
   // Returns the timer's callback, or an empty one if the timer is not queued.
   Callback remove_timer(TimerId id) {
-    const auto entry = timers_.find(id);
-    if (entry == timers_.end()) return nullptr;
-    Timer timer = std::move(entry->second);
-    timers_.erase(entry);
-    order_.erase({timer.deadline, id});
-    return std::move(timer.callback);
+    if (!is_queued(id)) return nullptr;
+    const uint32_t slot = get_slot(id);
+    ids_[slot] |= kSlotMask;
+    free_slots_.push_back(slot);
+    while (!heap_.empty() && !is_queued(heap_.front().id)) {
+      std::ranges::pop_heap(heap_, std::greater());
+      heap_.pop_back();
+    }
+    return std::exchange(callbacks_[slot], nullptr);
   }
 
-  TimePoint get_next_deadline() const { return order_.empty() ? kNoDeadline : order_.begin()->first; }
+  TimePoint get_next_deadline() const { return heap_.empty() ? kNoDeadline : heap_.front().deadline; }
   // The queue must not be empty.
-  Callback remove_next_timer() { return remove_timer(order_.begin()->second); }
-  size_t size() const { return timers_.size(); }
+  Callback remove_next_timer() { return remove_timer(heap_.front().id); }
+  size_t size() const { return ids_.size() - free_slots_.size(); }
 
  private:
-  struct Timer {
+  // An id is the number of times that its slot has been used, above the slot's index.
+  static constexpr int kSlotBits = 24;
+  static constexpr TimerId kSlotMask = (TimerId{1} << kSlotBits) - 1;
+  static constexpr size_t kMinStaleCount = 256;
+
+  struct Entry {
     TimePoint deadline;
-    Callback callback;
+    uint64_t sequence;
+    TimerId id;
+
+    auto operator<=>(const Entry&) const = default;
   };
 
-  absl::btree_set<std::pair<TimePoint, TimerId>> order_;
-  absl::flat_hash_map<TimerId, Timer> timers_;
-  TimerId last_id_ = 0;
+  static uint32_t get_slot(TimerId id) { return id & kSlotMask; }
+  bool is_queued(TimerId id) const { return get_slot(id) < ids_.size() && ids_[get_slot(id)] == id; }
+
+  void remove_stale_entries() {
+    std::erase_if(heap_, [this](const Entry& entry) { return !is_queued(entry.id); });
+    std::ranges::make_heap(heap_, std::greater());
+  }
+
+  // The first entry is never stale.
+  std::vector<Entry> heap_;
+  // By slot. A free slot keeps its use count, with kSlotMask as the index.
+  std::vector<TimerId> ids_;
+  std::vector<Callback> callbacks_;
+  std::vector<uint32_t> free_slots_;
+  uint64_t last_sequence_ = 0;
 };
 
 }  // namespace wintrail
