@@ -1,10 +1,23 @@
 #include "query/engine.h"
 
+#include <algorithm>
 #include <functional>
 
 #include "query/gateway/query_gateway.h"
 
 namespace wintrail {
+namespace {
+
+QueryOptions scale_index_cache(QueryOptions options, const NodeEnvironment& environment) {
+  const auto is_held = [&](const ShardPlacement& shard) {
+    return std::ranges::count(shard.replicas, environment.node) > 0;
+  };
+  options.index_cache_bytes *=
+      std::max<uint64_t>(std::ranges::count_if(environment.directory.get_map()->shards, is_held), 1);
+  return options;
+}
+
+}  // namespace
 
 struct QueryEngine::State {
   State(NodeEnvironment environment, ReplicaHost& replicas, QueryOptions options)
@@ -19,7 +32,7 @@ struct QueryEngine::State {
 };
 
 QueryEngine::QueryEngine(NodeEnvironment environment, ReplicaHost& replicas, QueryOptions options)
-    : state_(std::make_unique<State>(environment, replicas, options)) {}
+    : state_(std::make_unique<State>(environment, replicas, scale_index_cache(options, environment))) {}
 
 QueryEngine::~QueryEngine() = default;
 

@@ -13,7 +13,8 @@ class QueryGateway;
 
 class QueryEngine {
  public:
-  // `replicas` must outlive the engine, and the engine every request to it, from clients and from peers.
+  // environment.directory must have a map. `replicas` must outlive the engine, and the engine every request to it, from
+  // clients and from peers.
   QueryEngine(NodeEnvironment environment, ReplicaHost& replicas, QueryOptions options = {});
   ~QueryEngine();
 

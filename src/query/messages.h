@@ -55,6 +55,8 @@ struct LogScan {
   std::optional<LineKey> after;
   BlockRange blocks{BlockNumber(1), BlockNumber(UINT64_MAX)};
   LineFormat format = LineFormat::kNative;
+  // Once a shard knows this many of its first lines, it reads no further granules to reach `limit`.
+  uint32_t sufficient_line_count = UINT32_MAX;
 };
 
 struct LogScanResult {

@@ -19,7 +19,7 @@ struct QueryOptions {
   uint32_t max_concurrent_queries = 1024;
   // Live tails that one gateway runs at a time.
   uint32_t max_concurrent_tails = 256;
-  // Indexes of open parts, which are evicted in least-recently-used order.
+  // Indexes of parts, for each replica that the node holds when it starts. Its replicas share one cache.
   uint64_t index_cache_bytes = uint64_t{64} << 20;
   // Slices of one shard query that may run at a time.
   uint32_t max_parallel_slices = 8;

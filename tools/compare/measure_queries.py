@@ -9,11 +9,13 @@ import collections
 import http.client
 import json
 import os
+import shlex
 import statistics
 import subprocess
 import time
 import urllib.parse
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -44,26 +46,24 @@ class Query:
     expected: object
 
 
-def load_lines(cluster: Cluster, generator: Path, line_count: int, directory: Path) -> None:
+def run_on_lines(generator: Path, line_count: int, script: str, output_path: Path) -> None:
+    """Pipe the generator into `script`, unless an earlier run has written `output_path`."""
+    if output_path.exists():
+        return
     generate = [str(generator), "--lines", str(line_count), "--services", "500", "--rate", str(LINES_PER_SECOND),
                 "--start-ns", str(START_SECONDS * 10**9)]
-    commands = {name: ["sh", "-c", script] for name, script in EXTRACTS.items()}
-    commands["insert"] = [str(cluster.bin_directory / "wintrail"), "insert", "--quiet", "--url",
-                          cluster.get_processes(role="node")[0]["url"]]
-    readers = []
-    for name, command in commands.items():
-        with (directory / name).open("w") as output:
-            readers.append(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output,
-                                            env=os.environ | {"LC_ALL": "C"}))
-    pipes = [reader.stdin for reader in readers if reader.stdin]
-    descriptors = [pipe.fileno() for pipe in pipes]
-    with subprocess.Popen(generate, stdout=subprocess.PIPE) as source:
-        subprocess.run(["tee", *(f"/dev/fd/{descriptor}" for descriptor in descriptors)], stdin=source.stdout,
-                       stdout=subprocess.DEVNULL, pass_fds=descriptors, check=True)
-    for pipe in pipes:
-        pipe.close()
-    if any(process.wait() != 0 for process in [source, *readers]):
-        raise SystemExit("the generator, an extract or the insert failed")
+    with subprocess.Popen(generate, stdout=subprocess.PIPE, pipesize=1 << 20) as source:
+        output = subprocess.check_output(["sh", "-c", script], stdin=source.stdout, env=os.environ | {"LC_ALL": "C"})
+    output_path.write_bytes(output)
+
+
+def load_lines(cluster: Cluster, generator: Path, line_count: int, directory: Path) -> None:
+    url = cluster.get_processes(role="node")[0]["url"]
+    scripts = {directory / name: script for name, script in EXTRACTS.items()}
+    scripts[cluster.directory / "insert.json"] = shlex.join(
+        [str(cluster.bin_directory / "wintrail"), "insert", "--json", "--url", url])
+    with ThreadPoolExecutor(len(scripts)) as pool:
+        list(pool.map(lambda path: run_on_lines(generator, line_count, scripts[path], path), scripts))
 
 
 def summarize_lines(lines: list[Json]) -> list[tuple[str, str]]:
@@ -135,15 +135,14 @@ def get_node_cpu_seconds(pids: list[int]) -> float:
     return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
 
 
-def wait_until_idle(cluster: Cluster) -> list[Json]:
-    """Return the shard's parts once no merge has run for longer than the merge policy's idle time."""
+def wait_until_idle(cluster: Cluster) -> None:
+    """Return once no merge has run for longer than the merge policy's idle time."""
     pids = [node["pid"] for node in cluster.get_processes(role="node")]
     while True:
         cpu_seconds = get_node_cpu_seconds(pids)
         time.sleep(12)
         if get_node_cpu_seconds(pids) - cpu_seconds < 0.5:
-            parts: list[Json] = get_json(open_connection(cluster), "/api/v1/shards/0", {})["parts"]
-            return parts
+            return
 
 
 def measure_query(cluster: Cluster, query: Query, min_seconds: float) -> tuple[float, float]:
@@ -188,10 +187,12 @@ def main() -> None:
         directory.mkdir(parents=True, exist_ok=True)
         with start_cluster(directory / "cluster", arguments.bin_directory,
                            ["--shards", 1, "--base-port", arguments.base_port]) as cluster:
-            if not (directory / "insert").exists():
-                load_lines(cluster, arguments.generator, arguments.lines, directory)
+            is_loaded = (cluster.directory / "insert.json").exists()
+            load_lines(cluster, arguments.generator, arguments.lines, directory)
+            if not is_loaded:
+                wait_until_idle(cluster)
             queries = make_queries(directory, arguments.lines)
-            parts = wait_until_idle(cluster)
+            parts = get_json(open_connection(cluster), "/api/v1/shards/0", {})["parts"]
             print(f"{arguments.lines} lines in {len(parts)} parts of {sum(part['bytes'] for part in parts)} bytes\n")
             print("| Query | Warm CPU, ms | Warm latency, ms | Cold CPU, ms | Cold latency, ms |\n" + "|---" * 5 + "|")
             for query in queries:

@@ -1,11 +1,12 @@
 #include "query/gateway/line_merger.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace wintrail {
 namespace {
 
-// A page of 100 lines, with the one that shows whether more follow, always takes one round.
+// A shard that has all of a page of 100 lines in one granule can return it in one round.
 constexpr size_t kMinRequestLines = 128;
 constexpr size_t kMaxRequestLines = 16'384;
 
@@ -19,6 +20,9 @@ LineMerger::LineMerger(std::vector<ShardQueryRequest> requests, uint32_t limit, 
   for (ShardQueryRequest& request : next_requests_) {
     const size_t share = std::clamp(capacity_ * 3 / (2 * next_requests_.size()), kMinRequestLines, kMaxRequestLines);
     request.log_scan->limit = limit == 0 ? 0 : std::min(capacity_, share);
+    // Two standard deviations above the mean, if the lines are spread over the shards at random.
+    const double mean = static_cast<double>(capacity_) / static_cast<double>(next_requests_.size());
+    request.log_scan->sufficient_line_count = static_cast<uint32_t>(mean + 2 * std::sqrt(mean)) + 1;
     requests_[request.shard] = request;
   }
 }
@@ -36,7 +40,8 @@ void LineMerger::merge_lines(std::vector<ResultLine> lines) {
   auto old_line = lines_.begin();
   auto new_line = lines.begin();
   while (merged.size() < capacity_ && (old_line != lines_.end() || new_line != lines.end())) {
-    const bool takes_new = old_line == lines_.end() || (new_line != lines.end() && precedes(new_line->key, old_line->key));
+    const bool takes_new =
+        old_line == lines_.end() || (new_line != lines.end() && precedes(new_line->key, old_line->key));
     merged.push_back(std::move(takes_new ? *new_line++ : *old_line++));
   }
   lines_ = std::move(merged);
@@ -64,6 +69,7 @@ void LineMerger::add_replies(const std::vector<std::pair<ShardId, ShardQueryRepl
     const size_t settled_count = std::ranges::partition_point(lines_, is_settled) - lines_.begin();
     if (settled_count == capacity_) continue;
     scan.limit = std::min({capacity_ - settled_count, size_t{4} * scan.limit, kMaxRequestLines});
+    scan.sufficient_line_count = scan.limit;
     if (lines_.size() == capacity_) {
       (is_forward_ ? scan.time_range.max_ns : scan.time_range.min_ns) = lines_.back().key.timestamp_ns;
     }

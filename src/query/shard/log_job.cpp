@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <utility>
 
 #include "query/logql/parser.h"
 #include "query/shard/granule_scanner.h"
@@ -109,7 +110,8 @@ class LogJob : public ScanJob {
   // Rows that equal the cursor stay, because their ordinals are known only once all of them are.
   bool precedes_cursor(int64_t timestamp_ns, BlockNumber block, std::string_view service) const {
     if (!scan_.after || timestamp_ns != scan_.after->timestamp_ns) return false;
-    const auto order = std::pair(block, service) <=> std::pair(scan_.after->block, std::string_view(scan_.after->service));
+    const auto order =
+        std::pair(block, service) <=> std::pair(scan_.after->block, std::string_view(scan_.after->service));
     return scan_.is_forward ? order < 0 : order > 0;
   }
 
@@ -118,11 +120,23 @@ class LogJob : public ScanJob {
     std::ranges::push_heap(candidates_, std::greater(), &Candidate::best_time_rank);
   }
 
+  // True if no remaining candidate can hold a row that precedes `hit`.
+  bool is_settled(const Hit& hit) const {
+    return candidates_.empty() || hit.rank.time < candidates_.front().best_time_rank;
+  }
+
+  bool has_sufficient_hits() const {
+    const size_t sufficient_count = capacity_ - scan_.limit + scan_.sufficient_line_count;
+    return sufficient_count < capacity_ && hits_.size() >= sufficient_count &&
+           std::cmp_greater_equal(
+               std::ranges::count_if(hits_, [this](const Hit& hit) { return is_settled(hit); }), sufficient_count);
+  }
+
   bool search_next_candidate(GranuleScanner& scanner, Slice& slice) {
     std::unique_lock lock(mutex_);
     const bool is_full = !hits_.empty() && hits_.size() == capacity_;
     const Rank worst = is_full ? hits_.front().rank : Rank{INT64_MAX, UINT64_MAX, UINT64_MAX};
-    if (candidates_.empty() || candidates_.front().best_time_rank > worst.time) return false;
+    if (candidates_.empty() || candidates_.front().best_time_rank > worst.time || has_sufficient_hits()) return false;
     std::ranges::pop_heap(candidates_, std::greater(), &Candidate::best_time_rank);
     Candidate candidate = std::move(candidates_.back());
     candidates_.pop_back();
@@ -144,7 +158,8 @@ class LogJob : public ScanJob {
     std::vector<GranuleMatch> matches = find_candidate_granules(*part, plan_, time_range, slice);
     const std::scoped_lock lock(mutex_);
     for (GranuleMatch& match : matches) {
-      const int64_t rank = match.runs.size() == 1 ? get_best_time_rank(match.runs[0]) : get_best_time_rank(*match.granule);
+      const int64_t rank =
+          match.runs.size() == 1 ? get_best_time_rank(match.runs[0]) : get_best_time_rank(*match.granule);
       push_candidate({rank, nullptr, part, std::move(match)});
     }
   }
@@ -156,18 +171,20 @@ class LogJob : public ScanJob {
     if (rows.empty()) return;
     const BlockRange blocks = candidate->part->logged.blocks;
     const std::span<const int64_t> timestamps = scanner.read_timestamps();
-    const std::span<const uint32_t> block_indexes = scanner.get_reader().read_block_indexes();
+    const uint32_t* block_indexes =
+        blocks.first == blocks.last ? nullptr : scanner.get_reader().read_block_indexes().data();
     const uint64_t granule_location = uint64_t{scanner.get_granule().index} << 32;
 
     std::vector<Hit> hits;
     auto run_end = rows.begin();
     for (const ServiceRun* run : scanner.get_runs()) {
-      const auto run_begin = std::exchange(run_end, std::lower_bound(run_end, rows.end(), run->first_row + run->row_count));
+      const auto run_begin =
+          std::exchange(run_end, std::lower_bound(run_end, rows.end(), run->first_row + run->row_count));
       // A run is in rank order, so only its first capacity_ matches can count.
       const size_t max_hit_count = hits.size() + capacity_;
       for (ptrdiff_t index = 0; index < run_end - run_begin && hits.size() < max_hit_count; ++index) {
         const uint32_t row = scan_.is_forward ? run_begin[index] : run_end[-1 - index];
-        const BlockNumber block = blocks.first + block_indexes[row];
+        const BlockNumber block = blocks.first + (block_indexes == nullptr ? 0 : block_indexes[row]);
         const Rank rank{orient_value(timestamps[row]), orient_value(block.value), orient_value(granule_location | row)};
         if (rank > worst) break;
         if (scan_.blocks.contains({block, block}) && !precedes_cursor(timestamps[row], block, run->service) &&
@@ -197,12 +214,14 @@ class LogJob : public ScanJob {
 
   // Gives each hit after the cursor a line with its key, and groups the hits by granule.
   void prepare_rendering() {
+    result_.may_have_more = !candidates_.empty() || (capacity_ > 0 && hits_.size() == capacity_);
+    std::erase_if(hits_, [this](const Hit& hit) { return !is_settled(hit); });
     candidates_.clear();
-    result_.may_have_more = capacity_ > 0 && hits_.size() == capacity_;
     std::ranges::sort(hits_, {}, &Hit::rank);
     LineKey key{.shard = context_.snapshot->shard};
     for (const Hit& hit : hits_) {
-      const auto identity = std::tuple(orient_value(hit.rank.time), BlockNumber(orient_value(hit.rank.block)), hit.run->service);
+      const auto identity =
+          std::tuple(orient_value(hit.rank.time), BlockNumber(orient_value(hit.rank.block)), hit.run->service);
       key.ordinal = identity == std::tie(key.timestamp_ns, key.block, key.service) ? key.ordinal + 1 : 1;
       std::tie(key.timestamp_ns, key.block, key.service) = identity;
       const std::optional<LineKey>& cursor = scan_.after;
@@ -230,7 +249,8 @@ class LogJob : public ScanJob {
     const Candidate& candidate = *first->hit->candidate;
     const std::span tasks(first, std::find_if(first, render_tasks_.end(), [&](const RenderTask& task) {
                             const Candidate& other = *task.hit->candidate;
-                            return other.part != candidate.part || other.match.granule->index != candidate.match.granule->index;
+                            return other.part != candidate.part ||
+                                   other.match.granule->index != candidate.match.granule->index;
                           }));
     started_task_count_ += tasks.size();
     lock.unlock();
