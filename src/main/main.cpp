@@ -5,7 +5,7 @@
 //   under steady load. A node returns them in release_free_memory instead.
 // - narenas: a buffer freed by one thread pool is reused by the others, instead of staying resident in each arena.
 extern "C" {
-const char* malloc_conf = "oversize_threshold:0,dirty_decay_ms:-1,muzzy_decay_ms:0,narenas:4";
+const char* malloc_conf = "oversize_threshold:0,dirty_decay_ms:-1,muzzy_decay_ms:0,narenas:2";
 }
 
 int main(int argument_count, char** arguments) { return wintrail::run_command_line(argument_count, arguments); }

@@ -1,0 +1,51 @@
+# Allocator settings
+
+A node allocates and frees buffers of megabytes for every insert: the body, the encoded rows, the part, the peer frames.
+If the allocator returns them to the kernel, each reuse costs a page fault for every 4 KiB. If it never does, a node keeps
+its peak for ever, and many nodes share a machine. The goals were reuse without faults, under 256 MiB for a node with
+one replica, and under 0.2% of a core when idle.
+
+## Method
+
+Three nodes, one shard, `wintrail insert` of 8 million lines (2 GB, eight 8 MiB batches in flight), with the setting in
+`MALLOC_CONF`. Minor faults and CPU are summed over the nodes from `/proc/PID/stat`; the peak is the largest `VmHWM`.
+jemalloc 5.3 on a shared 32-vCPU AMD EPYC VM. Each cell is the range of three runs (two where marked), mostly alternated.
+
+First series. Each row adds to the one above it, down to the background thread; the rest each change that row.
+
+| Setting | Faults (thousands) | CPU (s) | Peak (MiB) |
+|---|---|---|---|
+| jemalloc's defaults | 937 to 941 | 15.1 to 16.6 | 171 to 179 |
+| `oversize_threshold:0` | 630 to 634 | 14.2 to 15.1 | 254 to 270 |
+| `narenas:4` | 655 to 857 | 14.3 to 16.8 | 171 to 221 |
+| `background_thread:true` | 715 to 762 | 15.5 to 18.5 | 190 to 228 |
+| with `narenas:1` | 988 to 1,055 | 16.3 to 17.6 | 146 to 153 |
+| with `lg_extent_max_active_fit:64` (two runs) | 660 to 754 | 15.4 to 15.6 | 193 to 207 |
+| with `dirty_decay_ms:60000` | 700 to 719 | 16.0 to 16.4 | 206 to 255 |
+| with `thp:always` (two runs) | 39 to 54 | 14.3 to 15.4 | 242 to 256 |
+| with `dirty_decay_ms:-1` | 60 to 63 | 13.5 to 14.5 | 214 to 226 |
+
+Second series, on a later build, with `oversize_threshold:0,dirty_decay_ms:-1`:
+
+| Setting | Faults (thousands) | CPU (s) | Peak (MiB) |
+|---|---|---|---|
+| jemalloc's defaults instead | 938 to 1,016 | 14.7 to 15.8 | 170 to 186 |
+| `narenas:4` | 62 to 74 | 11.5 to 12.7 | 221 to 272 |
+| **`narenas:2`** | 57 to 62 | 11.4 to 12.3 | 201 to 223 |
+| `narenas:1` | 49 to 51 | 11.4 to 12.9 | 174 to 182 |
+
+## What was wrong
+
+The first guess was that the oversize arena, which unmaps buffers of 8 MiB at once, caused the faults, and that a
+10-second decay would keep the rest. It explained only a third. The next guesses, fragmentation and too short a decay,
+changed nothing: 60 seconds faults as much as 10. Any decay purges pages that are about to be reused. Huge pages hide the
+faults, but the kernel still zeroes the memory, and they saved less CPU.
+
+## Decision
+
+No decay, two arenas, and one purge of all arenas every 30 seconds (`server/allocator.cpp`). That saves about 22% of the
+nodes' CPU on this load for about 35 MiB of peak. A purge costs one refault of the working set, and needs no thread of
+its own. One arena is smaller still, but every thread would share its lock with low-priority merges; that contention was
+not measured, so two is a precaution.
+
+An idle node with one replica held 14.5 MB and used 0.06% of a core over 20 seconds (measured with the background thread).
