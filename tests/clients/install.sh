@@ -2,7 +2,9 @@
 # Installs the clients that these tests run. rsyslog is only unpacked, so that it does not become the system's logger.
 set -eu
 cd "$(dirname "$0")"
-[ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --no-audit --no-fund --ignore-scripts
+if command -v npm >/dev/null && [ ! node_modules/.package-lock.json -nt package-lock.json ]; then
+  npm ci --no-audit --no-fund --ignore-scripts
+fi
 
 rsyslog_directory=../../build/clients/rsyslog
 [ -x "$rsyslog_directory/usr/sbin/rsyslogd" ] && exit 0

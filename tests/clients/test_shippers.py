@@ -1,6 +1,8 @@
 """Real shippers against a real cluster, with a node killed in the middle of the stream."""
 
 import itertools
+import re
+import shutil
 import socket
 import subprocess
 import time
@@ -37,7 +39,7 @@ def count_stored_lines(cluster, service):
     """Return how often each line index is stored."""
     lines = cluster.export_lines(service)
     assert {line["level"] for line in lines} <= {"warn"}
-    return Counter(int(line["message"].partition("line ")[2].split('"')[0]) for line in lines)
+    return Counter(int(re.search(r"line (\d+)", line["message"])[1]) for line in lines)
 
 
 def is_syslog_port_open():
@@ -87,8 +89,16 @@ def restart_processes(cluster, processes):
     cluster.wait_until_healthy()
 
 
+def has_javascript_runtime():
+    """The clients need Node.js 20, which is newer than Debian 12's."""
+    check = "process.exit(parseInt(process.versions.node) < 20 ? 1 : 0)"
+    return shutil.which("npm") is not None and subprocess.run(["node", "-e", check]).returncode == 0
+
+
 def ship_with_a_kill(cluster, client, kills_gateway, work_directory):
     """Kill a node when the second batch is stored. If it is the gateway, the client never gets that response."""
+    if client != "rsyslog" and not has_javascript_runtime():
+        pytest.skip("Node.js 20 or later and npm are not installed")
     gateway, other_node, survivor = cluster.list_processes("node")
     victim = gateway if kills_gateway else other_node
     service = f"{client}-{victim['name']}"
