@@ -52,3 +52,5 @@ few instructions but removed the reloads of the cursor after each store; it also
 - Debian's snappy calls `memmove` for each copy, which is a quarter of the Loki protobuf path.
 - On 2 KB nested events with thousands of keys the stage took 6,500 ns, against 670 for simdjson alone. 60% of that was
   the row batch's key dictionary: ten groups have ten cold tables, and most keys are new to their piece.
+- In three nodes with 60 shards at 1M lines/s, on the loaded machine, decoding was 11% of the nodes' CPU (about 310 ns per
+  line) and sending pieces 7%, with ten pieces of 25 lines for each request.
