@@ -29,7 +29,10 @@ class SortedRows {
     for (const KeyedRows& batch : batches) byte_count += batch.rows.size();
     entries_.reserve_tail(byte_count / 128);
     sort_keys_.reserve_tail(byte_count / 128);
-    for (const KeyedRows& batch : batches) run_kernel<&SortedRows::add_batch>(this, batch.rows);
+    for (size_t index = 0; index < batches.size(); ++index) {
+      run_kernel<&SortedRows::add_batch>(this, batches[index].rows,
+                                         batches[std::min(index + 1, batches.size() - 1)].rows);
+    }
     if (entries_.size() >= UINT32_MAX) throw_failure(ErrorCode::kTooLarge, "a block has {} rows", entries_.size());
     sort_by_timestamp();
     group_by_service();
@@ -60,7 +63,11 @@ class SortedRows {
     uint32_t service;
   };
 
-  WINTRAIL_KERNEL void add_batch(const SharedBytes& batch) {
+  // Batches have left the cache since they arrived, and each row's size locates the next row, so `next_batch` is
+  // prefetched at the same pace.
+  WINTRAIL_KERNEL void add_batch(const SharedBytes& batch, const SharedBytes& next_batch) {
+    const bool is_small = batch.size() < (64 << 10);
+    if (!next_batch.empty()) __builtin_prefetch(&next_batch.get_view().back() - kPaddingBytes);
     const auto batch_index = static_cast<uint32_t>(key_map_offsets_.size() - 1);
     ByteReader rows = open_row_batch(batch, batch_keys_);
     for (const FieldKey& key : batch_keys_)
@@ -68,6 +75,10 @@ class SortedRows {
     key_map_offsets_.push_back(key_maps_.size());
     while (!rows.empty()) {
       const std::string_view row = read_batch_row(rows);
+      const char* ahead = is_small ? next_batch.data() + std::min<size_t>(row.data() - batch.data(), next_batch.size())
+                                   : row.data() + std::min<size_t>(4096, rows.get_remaining_bytes().size());
+#pragma unroll
+      for (size_t offset = 0; offset < 256; offset += 64) __builtin_prefetch(ahead + offset);
       const BatchRowParser parser(row);
       sort_keys_.push_back(
           {parser.get_timestamp(), static_cast<uint32_t>(entries_.size()), services_.intern(parser.get_service())});
@@ -121,7 +132,11 @@ WINTRAIL_KERNEL void write_rows(const SortedRows& rows, std::span<const SortedRo
   for (const SortedRows::Entry& entry : entries) {
     if (rows.get_end() - &entry > kPrefetchDistance) {
       const SortedRows::Entry& later = (&entry)[kPrefetchDistance];
-      for (const uint32_t offset : {0, 64, 128, 192}) __builtin_prefetch(later.data + std::min(offset, later.size));
+      // Vector loads reach into the padding.
+#pragma unroll
+      for (uint32_t offset = 0; offset <= 320; offset += 64) {
+        __builtin_prefetch(later.data + std::min<uint32_t>(offset, later.size + kPaddingBytes));
+      }
     }
     // A large row starts a granule, which merges then copy instead of holding it decoded.
     if (entry.size >= kFullGranuleWeight / 2) writer.end_granule();

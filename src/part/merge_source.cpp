@@ -88,6 +88,7 @@ bool MergeSource::move_rows(int64_t max_timestamp_ns, PartWriter& writer) {
     decode_granule();
   }
   run_kernel<&MergeSource::copy_rows>(this, max_timestamp_ns, writer);
+  if (row_ == granule_->row_count) writer.resolve_queues();
   if (row_ == run_->first_row + run_->row_count) return advance_run();
   timestamp_ns_ = decoded_.timestamps[row_];
   return true;

@@ -23,6 +23,7 @@ void PartWriter::begin_service(std::string_view service) {
 
 void PartWriter::end_granule() {
   if (encoder_.get_row_count() == 0) return;
+  encoder_.resolve_queues();
   const bool is_final = is_copyable(encoder_.get_run_count(), encoder_.get_row_count(), encoder_.get_weight());
   const Granule& granule = encoder_.write_granule(output_, is_final ? Compression::kZstd : options_.compression);
   const uint32_t granule_index = record_granule(granule, *granule.location);

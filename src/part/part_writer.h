@@ -32,8 +32,11 @@ class PartWriter {
   // The following rows belong to `service`, which must be padded and stay valid.
   void begin_service(std::string_view service);
   // Returns the encoder to which exactly one row must now be added.
-  GranuleEncoder& begin_row() {
-    if (encoder_.is_full()) end_granule();
+  [[gnu::always_inline]] GranuleEncoder& begin_row() {
+    if (encoder_.is_full()) [[unlikely]] {
+      encoder_.resolve_queues();
+      if (encoder_.is_full()) end_granule();
+    }
     if (!is_run_open_) encoder_.begin_run(service_);
     is_run_open_ = true;
     return encoder_;
@@ -41,6 +44,8 @@ class PartWriter {
   // Indexes that the encoder returned are valid for as long as this is unchanged.
   uint32_t get_granule_count() const { return index_.get_granule_count(); }
   void end_granule();
+  // Must be called before the memory of an added row is released.
+  void resolve_queues() { encoder_.resolve_queues(); }
 
   // Appends the verified `bytes` of another part's granule, and returns its index.
   uint32_t copy_granule(const Granule& granule, std::string_view bytes, uint32_t block_index_offset);

@@ -28,7 +28,7 @@ inline std::string_view read_batch_row(ByteReader& rows) { return rows.read_byte
 // Parses a result of read_batch_row. The methods must be called in order.
 class BatchRowParser {
  public:
-  explicit BatchRowParser(std::string_view row)
+  [[gnu::always_inline]] explicit BatchRowParser(std::string_view row)
       : input_(row), timestamp_ns_(input_.read_fixed<int64_t>()), service_(input_.read_text()) {}
 
   int64_t get_timestamp() const { return timestamp_ns_; }

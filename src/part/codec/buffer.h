@@ -34,6 +34,7 @@ class Buffer {
   T* begin() const { return data_; }
   T* end() const { return data_ + size_; }
   size_t size() const { return size_; }
+  size_t get_spare_capacity() const { return capacity_ - size_; }
   bool empty() const { return size_ == 0; }
   T& operator[](size_t index) const { return data_[index]; }
   T& back() const { return data_[size_ - 1]; }

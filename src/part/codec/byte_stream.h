@@ -71,12 +71,13 @@ class ByteReader {
     return load_unaligned<T>(read_bytes(sizeof(T)).data());
   }
 
-  uint64_t read_varint() {
+  [[gnu::always_inline]] uint64_t read_varint() {
     uint64_t value = read_fixed<uint8_t>();
     if (value < 0x80) [[likely]] {
       return value;
     }
     value &= 0x7f;
+#pragma nounroll
     for (int shift = 7; shift < 64; shift += 7) {
       const uint64_t byte = read_fixed<uint8_t>();
       value |= (byte & 0x7f) << shift;
@@ -91,7 +92,7 @@ class ByteReader {
     return static_cast<uint32_t>(value);
   }
 
-  std::string_view read_text() { return read_bytes(read_varint()); }
+  [[gnu::always_inline]] std::string_view read_text() { return read_bytes(read_varint()); }
 
  private:
   const char* position_ = nullptr;

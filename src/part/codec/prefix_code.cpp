@@ -61,21 +61,36 @@ WINTRAIL_KERNEL void assign_code_lengths(std::span<const uint32_t> counts, uint6
       kMaxCodeLength, std::max<uint32_t>(std::bit_width(value_count) - 1, std::bit_width(used_count) + 2));
   const uint64_t slot_count = uint64_t{1} << max_length;
   const uint64_t scale = ((slot_count - used_count) << 32) / value_count;
+  // A symbol's loss is the next four bits of its exact share.
   SymbolCounts slots;
-  uint64_t free_slots = slot_count;
+  SymbolCounts losses;
   for (size_t symbol = 0; symbol < counts.size(); ++symbol) {
-    slots[symbol] = counts[symbol] == 0 ? 0 : std::bit_floor(((counts[symbol] * scale) >> 32) | 1);
-    free_slots -= slots[symbol];
+    const auto share_sixteenths = static_cast<uint32_t>((counts[symbol] * scale) >> 28);
+    const uint32_t exponent = 31 - __builtin_clz((share_sixteenths >> 4) | 1);
+    slots[symbol] = counts[symbol] == 0 ? 0 : 1U << exponent;
+    losses[symbol] = share_sixteenths < 16 || exponent + 1 >= max_length ? 0 : (share_sixteenths >> exponent) - 15;
   }
-  for (const uint64_t min_ratio_eighths : {14, 12, 10, 8, 4}) {
-    for (size_t symbol = 0; symbol < counts.size() && free_slots > 0; ++symbol) {
-      const uint64_t share = slots[symbol];
-      const bool is_deserving = counts[symbol] * slot_count * 8 >= share * value_count * min_ratio_eighths;
-      const bool does_fit = share <= std::min(free_slots, slot_count / 4);
-      const uint64_t added_slots = share * static_cast<uint64_t>(is_deserving) * static_cast<uint64_t>(does_fit);
-      slots[symbol] += added_slots;
-      free_slots -= added_slots;
-    }
+  uint32_t free_slots = slot_count;
+  std::array<uint32_t, 17> slots_by_loss{};
+  for (size_t symbol = 0; symbol < counts.size(); ++symbol) {
+    free_slots -= slots[symbol];
+    slots_by_loss[losses[symbol]] += slots[symbol];
+  }
+  // Every class of loss gets a budget, the greatest first. What remains goes to any symbol that fits.
+  std::array<uint32_t, 17> budgets{};
+  for (size_t loss = 16; loss > 0; --loss) {
+    budgets[loss] = std::min(free_slots, slots_by_loss[loss]);
+    free_slots -= budgets[loss];
+  }
+  const auto double_share = [&](size_t symbol, uint32_t& budget) {
+    const uint32_t added_slots = slots[symbol] <= budget ? slots[symbol] : 0;
+    slots[symbol] += added_slots;
+    budget -= added_slots;
+  };
+  for (size_t symbol = 0; symbol < counts.size(); ++symbol) double_share(symbol, budgets[losses[symbol]]);
+  for (const uint32_t budget : budgets) free_slots += budget;
+  for (size_t symbol = 0; symbol < counts.size() && free_slots > 0; ++symbol) {
+    if (slots[symbol] <= slot_count / 4) double_share(symbol, free_slots);
   }
   for (size_t symbol = 0; symbol < counts.size(); ++symbol) {
     lengths[symbol] = slots[symbol] == 0 ? 0 : max_length - std::countr_zero(slots[symbol]);
@@ -109,14 +124,31 @@ SymbolEntry make_symbol_entry(uint32_t symbol, uint16_t code, uint8_t code_lengt
           static_cast<uint8_t>(code_length + count_extra_bits(symbol, mantissa_bits))};
 }
 
-WINTRAIL_KERNEL void encode_lane(std::span<const uint32_t> values, const uint8_t* symbols, const SymbolEntry* entries,
-                                 BitWriter& shared_writer) {
+struct SymbolEncoding {
+  // Turns a value that is shifted left by code_length into its code and extra bits.
+  uint64_t addend;
+  uint32_t code_length;
+  uint32_t total_length;
+};
+
+// Joins kGroupSize values, which must fit 56 bits, for each store.
+template <size_t kGroupSize>
+WINTRAIL_KERNEL void encode_lane(std::span<const uint32_t> values, const uint8_t* symbols,
+                                 const SymbolEncoding* encodings, BitWriter& shared_writer) {
   BitWriter writer = shared_writer;
-#pragma unroll 2
-  for (size_t index = 0; index < values.size(); ++index) {
-    const SymbolEntry& entry = entries[symbols[index]];
-    writer.write_bits((uint64_t{values[index] - entry.base} << entry.code_length) | entry.code, entry.total_length);
-  }
+  const auto write_group = [&](size_t first, size_t count) __attribute__((always_inline)) {
+    uint64_t bits = 0;
+    uint64_t bit_count = 0;
+    for (size_t index = first; index < first + count; ++index) {
+      const SymbolEncoding& encoding = encodings[symbols[index]];
+      bits |= ((uint64_t{values[index]} << encoding.code_length) + encoding.addend) << bit_count;
+      bit_count += encoding.total_length;
+    }
+    writer.write_bits(bits, bit_count);
+  };
+  size_t index = 0;
+  for (; index + kGroupSize <= values.size(); index += kGroupSize) write_group(index, kGroupSize);
+  for (; index < values.size(); ++index) write_group(index, 1);
   shared_writer = writer;
 }
 
@@ -174,9 +206,14 @@ void PrefixEncoder::write_values(ByteBuffer& output) const {
     write_fixed<uint8_t>(output, code_lengths_[symbol] | (code_lengths_[symbol + 1] << 4));
   }
   const auto codes = assign_codes({code_lengths_.data(), symbol_count_});
-  std::array<SymbolEntry, kMaxSymbolCount> entries;
+  std::array<SymbolEncoding, kMaxSymbolCount> encodings;
+  uint32_t max_length = 0;
   for (uint32_t symbol = 0; symbol < symbol_count_; ++symbol) {
-    entries[symbol] = make_symbol_entry(symbol, codes[symbol], code_lengths_[symbol], min_value_, mantissa_bits_);
+    const SymbolEntry entry =
+        make_symbol_entry(symbol, codes[symbol], code_lengths_[symbol], min_value_, mantissa_bits_);
+    encodings[symbol] = {entry.code - (uint64_t{entry.base} << entry.code_length), entry.code_length,
+                         entry.total_length};
+    max_length = std::max<uint32_t>(max_length, entry.total_length);
   }
   write_varint(output, bit_count_);
   BitWriter writer(output.extend((bit_count_ + 7) / 8));
@@ -185,8 +222,14 @@ void PrefixEncoder::write_values(ByteBuffer& output) const {
   for (size_t lane = 0; lane < kLaneCount; ++lane) {
     lane_offsets[lane] = writer.get_bit_count();
     const size_t first = lane * lane_size;
-    run_kernel<encode_lane>(values_.subspan(first, lane + 1 < kLaneCount ? lane_size : values_.size() - first),
-                            &symbols_[first], entries.data(), writer);
+    const auto values = values_.subspan(first, lane + 1 < kLaneCount ? lane_size : values_.size() - first);
+    if (max_length <= 14) {
+      run_kernel<encode_lane<4>>(values, &symbols_[first], encodings.data(), writer);
+    } else if (max_length <= 28) {
+      run_kernel<encode_lane<2>>(values, &symbols_[first], encodings.data(), writer);
+    } else {
+      run_kernel<encode_lane<1>>(values, &symbols_[first], encodings.data(), writer);
+    }
   }
   for (size_t lane = 1; lane < kLaneCount && lane_size > 0; ++lane) write_varint(output, lane_offsets[lane]);
 }

@@ -184,7 +184,7 @@ void write_hex_strings(ByteBuffer& output, const StringList& strings, Compressio
   ByteBuffer packed(strings.bytes.size() / 2);
   run_kernel<pack_hex_digits>(strings.bytes.data(), packed.size(), packed.data());
   if (strings.bytes.size() % 2 != 0) packed.push_back(strings.bytes.back());
-  write_compressed(output, packed.get_view(), compression);
+  write_compressed(output, packed.get_view(), compression == Compression::kZstd ? compression : Compression::kNone);
 }
 
 void read_hex_strings(ByteReader& input, size_t max_count, StringList& strings) {

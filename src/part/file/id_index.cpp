@@ -88,7 +88,8 @@ void IdIndexWriter::copy_segment(const ReadableFile& file, const IdSegment& segm
 
 void IdIndexWriter::write_segment() {
   if (granules_.empty()) return;
-  radix_sort(entries_, 32, [](uint32_t entry) { return entry; });
+  // Entries with one hash were added in granule order.
+  radix_sort(entries_, kIdHashBits, [](uint32_t entry) { return entry >> kGranuleBits; });
   entries_.set_end(std::unique(entries_.begin(), entries_.end()));
   IdSegment& segment = segments_.emplace_back(IdSegment{std::exchange(granules_, {}), output_.get_offset(), {}});
   const auto compute_key = [granule_count = static_cast<uint32_t>(segment.granules.size())](uint32_t entry) {

@@ -10,8 +10,8 @@
 #include <string_view>
 #include <vector>
 
+#include "part/codec/dictionary_column.h"
 #include "part/codec/text_codec.h"
-#include "part/granule/message_column.h"
 #include "part/reader.h"
 
 namespace wintrail::columnar {
@@ -81,30 +81,27 @@ class FieldEncoder {
   // Texts must be padded.
   uint32_t intern_key(FieldKey key) { return keys_.intern(key.path, static_cast<uint32_t>(key.type)); }
   [[gnu::always_inline]] void add_field(uint32_t key_index, std::string_view value) {
-    row_entries_.push_back(entries_.intern(value, key_index));
+    entries_.add_text(value, key_index);
   }
-  void end_row() { row_ends_.push_back(row_entries_.size()); }
+  void end_row() { row_ends_.push_back(entries_.size()); }
 
   // Adds and ends a row of another granule. The maps cache the indexes here of the keys and entries of `source`; they
   // hold kUnmappedIndex at first.
   [[gnu::always_inline]] void copy_row(const FieldDecoder& source, uint32_t row, uint32_t* key_map,
                                        uint32_t* entry_map) {
     for (const uint32_t source_index : source.get_row_entries(row)) {
-      if (entry_map[source_index] == kUnmappedIndex) {
-        const FieldDecoder::Entry& entry = source.get_entries()[source_index];
-        uint32_t& key_index = key_map[entry.key_index];
-        if (key_index == kUnmappedIndex) key_index = intern_key(source.get_keys()[entry.key_index]);
-        entry_map[source_index] = entries_.intern(entry.get_value(), key_index);
-      }
-      row_entries_.push_back(entry_map[source_index]);
+      const FieldDecoder::Entry& entry = source.get_entries()[source_index];
+      uint32_t& key_index = key_map[entry.key_index];
+      if (key_index == kUnmappedIndex) key_index = intern_key(source.get_keys()[entry.key_index]);
+      entries_.add_cached_text(entry.get_value(), key_index, entry_map[source_index]);
     }
     end_row();
   }
 
-  size_t get_weight() const {
-    return keys_.get_strings().bytes.size() + (48 * keys_.size()) + entries_.get_strings().bytes.size() +
-           (32 * entries_.size()) + (8 * row_entries_.size());
-  }
+  // Ends every reference to a value or a map, and must precede writing.
+  void resolve_queue() { entries_.resolve_queue(); }
+
+  size_t get_weight() const { return keys_.get_strings().bytes.size() + (48 * keys_.size()) + entries_.get_weight(); }
 
   // Calls `end_section` after the shapes and after each page.
   void write_sections(ByteBuffer& output, Compression compression, const std::function<void()>& end_section) const;
@@ -115,8 +112,7 @@ class FieldEncoder {
   void write_shapes(ByteBuffer& output, Compression compression) const;
 
   StringDictionary keys_;     // Tagged with the type.
-  StringDictionary entries_;  // Tagged with the key index.
-  Buffer<uint32_t> row_entries_;
+  DictionaryColumn entries_;  // Tagged with the key index.
   Buffer<uint32_t> row_ends_;
 };
 

@@ -80,20 +80,31 @@ void write_page(ByteBuffer& output, const Columns& columns, const StringList& va
   }
   write_integers(output, hex_flags);
   write_strings(output, text_values, compression);
-  write_hex_strings(output, hex_values, compression == Compression::kZstd ? compression : Compression::kNone);
+  write_hex_strings(output, hex_values, compression);
 }
 
-WINTRAIL_KERNEL void intern_shapes(std::span<const uint32_t> row_ends, const uint32_t* row_entries,
-                                   const uint32_t* entry_keys, StringDictionary& shapes, uint32_t* row_shapes) {
-  // All shapes are written before the first is hashed, which keeps loads from waiting for recent stores.
-  StringList all_shapes;
-  char* output = all_shapes.bytes.extend(5 * row_ends.back());
-  uint32_t* offsets = all_shapes.offsets.extend(row_ends.size());
-  for (size_t row = 0, field = 0; row < row_ends.size(); ++row) {
-    for (; field < row_ends[row]; ++field) output = store_varint(output, entry_keys[row_entries[field]]);
-    offsets[row] = output - all_shapes.bytes.data();
+// Returns each row's keys as varints.
+StringList encode_row_shapes(std::span<const uint32_t> row_ends, std::span<const uint32_t> row_entries,
+                             const uint32_t* entry_keys, size_t key_count) {
+  StringList shapes;
+  if (key_count <= 0x80) {
+    char* output = shapes.bytes.extend(row_entries.size());
+    for (const uint32_t entry : row_entries) *output++ = static_cast<char>(entry_keys[entry]);
+    shapes.offsets.append(row_ends);
+    return shapes;
   }
-  for (size_t row = 0; row < row_ends.size(); ++row) row_shapes[row] = shapes.intern(all_shapes[row]);
+  char* const start = shapes.bytes.extend(5 * row_entries.size());
+  char* output = start;
+  for (size_t field = 0; const uint32_t row_end : row_ends) {
+    for (; field < row_end; ++field) output = store_varint(output, entry_keys[row_entries[field]]);
+    shapes.offsets.push_back(output - start);
+  }
+  return shapes;
+}
+
+WINTRAIL_KERNEL void intern_shapes(const StringList& all_shapes, StringDictionary& shapes, uint32_t* row_shapes) {
+  ShortTextCache cache;
+  for (size_t row = 0; row < all_shapes.size(); ++row) row_shapes[row] = cache.intern(all_shapes[row], shapes);
 }
 
 }  // namespace
@@ -103,32 +114,35 @@ void FieldEncoder::write_shapes(ByteBuffer& output, Compression compression) con
   write_integers(output, keys_.get_tags());
   StringDictionary shapes;
   const Buffer<uint32_t> row_shapes(row_ends_.size());
-  run_kernel<intern_shapes>(row_ends_, row_entries_.data(), entries_.get_tags().data(), shapes, row_shapes.data());
+  run_kernel<intern_shapes>(
+      encode_row_shapes(row_ends_, entries_.get_indexes(), entries_.get_dictionary().get_tags().data(), keys_.size()),
+      shapes, row_shapes.data());
   write_strings(output, shapes.get_strings(), compression);
   write_dictionary_indexes(output, row_shapes, {});
 }
 
 void FieldEncoder::write_sections(ByteBuffer& output, Compression compression,
                                   const std::function<void()>& end_section) const {
-  const Columns columns(keys_.size(), entries_, row_entries_);
+  const Columns columns(keys_.size(), entries_.get_dictionary(), entries_.get_indexes());
   const Buffer<uint32_t> key_counts = divide_into_pages(columns);
   write_shapes(output, compression);
   write_integers(output, key_counts);
   end_section();
   size_t first_key = 0;
   for (const uint32_t key_count : key_counts) {
-    write_page(output, columns, entries_.get_strings(), first_key, key_count, compression);
+    write_page(output, columns, entries_.get_dictionary().get_strings(), first_key, key_count, compression);
     end_section();
     first_key += key_count;
   }
 }
 
-void FieldEncoder::collect_ids(Buffer<uint32_t>& hashes) const { collect_id_hashes(entries_.get_strings(), hashes); }
+void FieldEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
+  collect_id_hashes(entries_.get_dictionary().get_strings(), hashes);
+}
 
 void FieldEncoder::clear() {
   keys_.clear();
   entries_.clear();
-  row_entries_.clear();
   row_ends_.clear();
 }
 

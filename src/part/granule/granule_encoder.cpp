@@ -109,6 +109,7 @@ void GranuleEncoder::clear() {
   services_.clear();
   run_starts_.clear();
   levels_.clear();
+  level_cache_.clear();
   timestamps_.clear();
   block_indexes_.clear();
   level_indexes_.clear();

@@ -17,7 +17,7 @@ class GranuleEncoder {
   size_t get_row_count() const { return timestamps_.size(); }
   size_t get_run_count() const { return run_starts_.size(); }
   size_t get_weight() const {
-    return (32 * get_row_count()) + services_.bytes.size() + levels_.get_strings().bytes.size() +
+    return (24 * get_row_count()) + services_.bytes.size() + levels_.get_strings().bytes.size() +
            messages_.get_weight() + fields_.get_weight();
   }
   bool is_full() const {
@@ -25,12 +25,18 @@ class GranuleEncoder {
            get_weight() >= kFullGranuleWeight;
   }
 
+  // Ends every reference to the rows that were added. It may lower the weight.
+  void resolve_queues() {
+    messages_.resolve_queue();
+    fields_.resolve_queue();
+  }
+
   // At least one row must follow.
   void begin_run(std::string_view service) {
     services_.push_back(service);
     run_starts_.push_back(get_row_count());
   }
-  [[gnu::always_inline]] uint32_t intern_level(std::string_view level) { return levels_.intern(level); }
+  [[gnu::always_inline]] uint32_t intern_level(std::string_view level) { return level_cache_.intern(level, levels_); }
   void add_row_key(int64_t timestamp_ns, uint32_t block_index, uint32_t level_index) {
     timestamps_.push_back(timestamp_ns);
     block_indexes_.push_back(block_index);
@@ -52,6 +58,7 @@ class GranuleEncoder {
   StringList services_;
   Buffer<uint32_t> run_starts_;
   StringDictionary levels_;
+  ShortTextCache level_cache_;
   Buffer<int64_t> timestamps_;
   Buffer<uint32_t> block_indexes_;
   Buffer<uint32_t> level_indexes_;

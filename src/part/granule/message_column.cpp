@@ -57,18 +57,19 @@ void MessageDecoder::read_variables(ByteReader input) {
 
 void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes,
                                      Compression compression) const {
-  write_strings(output, templates_.get_strings(), compression);
-  write_dictionary_indexes(output, template_indexes_, run_sizes);
+  write_strings(output, templates_.get_dictionary().get_strings(), compression);
+  write_dictionary_indexes(output, templates_.get_indexes(), run_sizes);
 }
 
 void MessageEncoder::write_variables(ByteBuffer& output, Compression compression) const {
   write_hex_strings(output, hex_values_, compression);
-  write_numbers(output, templates_.get_strings(), template_indexes_, numbers_, compression == Compression::kZstd);
+  write_numbers(output, templates_.get_dictionary().get_strings(), templates_.get_indexes(), numbers_,
+                compression == Compression::kZstd);
 }
 
 void MessageEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
   collect_id_hashes(hex_values_, hashes);
-  const StringList& templates = templates_.get_strings();
+  const StringList& templates = templates_.get_dictionary().get_strings();
   bool needs_rendering = false;
   for (size_t index = 0; index < templates.size(); ++index) {
     const MessageTemplate message_template(templates[index]);
@@ -80,7 +81,7 @@ void MessageEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
   ByteBuffer message;
   const uint32_t* numbers = numbers_.data();
   size_t hex_index = 0;
-  for (const uint32_t index : template_indexes_) {
+  for (const uint32_t index : templates_.get_indexes()) {
     const MessageTemplate message_template(templates[index]);
     if (message_template.has_text_ids() && message_template.has_variables()) {
       render_message(message_template, numbers, hex_values_, hex_index, message);
@@ -93,7 +94,6 @@ void MessageEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
 
 void MessageEncoder::clear() {
   templates_.clear();
-  template_indexes_.clear();
   numbers_.clear();
   hex_values_.clear();
 }

@@ -6,12 +6,11 @@
 #include <span>
 #include <string_view>
 
+#include "part/codec/dictionary_column.h"
 #include "part/codec/text_codec.h"
 #include "part/granule/message_template.h"
 
 namespace wintrail::columnar {
-
-inline constexpr uint32_t kUnmappedIndex = UINT32_MAX;
 
 struct MessageDecoder {
   // The three steps of decoding, in order. The first two read the template section.
@@ -37,18 +36,21 @@ class MessageEncoder {
  public:
   // `message` must be padded.
   [[gnu::always_inline]] void add_message(std::string_view message) {
-    split_message(message, entry_, numbers_, hex_values_);
-    template_indexes_.push_back(templates_.intern(entry_.get_view()));
+    // Queued templates point into the buffer, so it may grow only while there are none.
+    if (message.size() + MessageTemplate::kTrailerBytes >= queued_templates_.get_spare_capacity()) [[unlikely]] {
+      resolve_queue();
+      queued_templates_.reserve_tail(kQueuedTemplateBytes);
+    }
+    const size_t start = queued_templates_.size();
+    split_message(message, queued_templates_, numbers_, hex_values_);
+    templates_.add_text({&queued_templates_[start], queued_templates_.end()}, 0);
   }
 
   // Adds a row of another granule without rendering it. `template_map` caches the index here of each template of
   // `source`; it holds kUnmappedIndex at first.
   [[gnu::always_inline]] void copy_row(const MessageDecoder& source, uint32_t row, uint32_t* template_map) {
     const uint32_t source_index = source.template_indexes[row];
-    if (template_map[source_index] == kUnmappedIndex) {
-      template_map[source_index] = templates_.intern(source.templates[source_index]);
-    }
-    template_indexes_.push_back(template_map[source_index]);
+    templates_.add_cached_text(source.templates[source_index], 0, template_map[source_index]);
     const size_t number_count = source.number_offsets[row + 1] - source.number_offsets[row];
     copy_padded(numbers_.extend(number_count), &source.numbers[source.number_offsets[row]],
                 number_count * sizeof(uint32_t));
@@ -56,8 +58,14 @@ class MessageEncoder {
                        source.hex_offsets[row + 1] - source.hex_offsets[row]);
   }
 
+  // Ends every reference to a source or a map, and must precede writing.
+  void resolve_queue() {
+    templates_.resolve_queue();
+    queued_templates_.clear();
+  }
+
   size_t get_weight() const {
-    return templates_.get_strings().bytes.size() + hex_values_.bytes.size() +
+    return templates_.get_weight() + hex_values_.bytes.size() +
            (sizeof(uint32_t) * (numbers_.size() + hex_values_.size()));
   }
 
@@ -67,11 +75,12 @@ class MessageEncoder {
   void clear();
 
  private:
-  StringDictionary templates_;
-  Buffer<uint32_t> template_indexes_;
+  static constexpr size_t kQueuedTemplateBytes = 12 << 10;
+
+  DictionaryColumn templates_;
   Buffer<uint32_t> numbers_;
   StringList hex_values_;
-  ByteBuffer entry_;
+  ByteBuffer queued_templates_;
 };
 
 enum class TemplateMatch : uint8_t { kNever, kAlways, kDependsOnVariables };

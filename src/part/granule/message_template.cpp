@@ -186,8 +186,8 @@ class MessageSplitter {
 
 WINTRAIL_KERNEL void run_splitter(std::string_view message, ByteBuffer& entry, Buffer<uint32_t>& numbers,
                                   StringList& hex_values) {
-  entry.resize(message.size() + MessageTemplate::kTrailerBytes);
-  MessageSplitter splitter(message, entry.data(), numbers.reserve_tail(MessageTemplate::kMaxNumberCount), hex_values);
+  MessageSplitter splitter(message, entry.reserve_tail(message.size() + MessageTemplate::kTrailerBytes),
+                           numbers.reserve_tail(MessageTemplate::kMaxNumberCount), hex_values);
   entry.set_end(splitter.split());
   numbers.set_end(numbers.end() + splitter.get_number_count());
 }

@@ -44,7 +44,7 @@ class MessageTemplate {
   std::string_view text_;
 };
 
-// Sets `entry` to the template of padded `message`, and appends its variables.
+// Appends the template of padded `message` to `entry`, and its variables to the others.
 void split_message(std::string_view message, ByteBuffer& entry, Buffer<uint32_t>& numbers, StringList& hex_values);
 
 // The inverse. The variables start at `numbers` and at hex_values[first_hex_index]. Sets `message`.
