@@ -8,12 +8,14 @@
 namespace wintrail {
 namespace {
 
-QueryOptions scale_index_cache(QueryOptions options, const NodeEnvironment& environment) {
+QueryOptions scale_caches(QueryOptions options, const NodeEnvironment& environment) {
   const auto is_held = [&](const ShardPlacement& shard) {
     return std::ranges::count(shard.replicas, environment.node) > 0;
   };
-  options.index_cache_bytes *=
+  const auto replica_count =
       std::max<uint64_t>(std::ranges::count_if(environment.directory.get_map()->shards, is_held), 1);
+  options.index_cache_bytes *= replica_count;
+  options.count_cache_bytes *= replica_count;
   return options;
 }
 
@@ -32,7 +34,7 @@ struct QueryEngine::State {
 };
 
 QueryEngine::QueryEngine(NodeEnvironment environment, ReplicaHost& replicas, QueryOptions options)
-    : state_(std::make_unique<State>(environment, replicas, scale_index_cache(options, environment))) {}
+    : state_(std::make_unique<State>(environment, replicas, scale_caches(options, environment))) {}
 
 QueryEngine::~QueryEngine() = default;
 

@@ -21,6 +21,8 @@ struct QueryOptions {
   uint32_t max_concurrent_tails = 256;
   // Indexes of parts, for each replica that the node holds when it starts. Its replicas share one cache.
   uint64_t index_cache_bytes = uint64_t{64} << 20;
+  // Counts of decoded granules, likewise for each replica; 0 turns the cache off.
+  uint64_t count_cache_bytes = uint64_t{16} << 20;
   // Slices of one shard query that may run at a time.
   uint32_t max_parallel_slices = 8;
 };

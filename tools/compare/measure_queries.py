@@ -185,8 +185,9 @@ def main() -> None:
     with make_scratch_directory(arguments.scratch_directory) as scratch_directory:
         directory = arguments.keep_directory or scratch_directory
         directory.mkdir(parents=True, exist_ok=True)
-        with start_cluster(directory / "cluster", arguments.bin_directory,
-                           ["--shards", 1, "--base-port", arguments.base_port]) as cluster:
+        # Without the count cache, a repeated query does all its work again, as it does on the peers.
+        flags = ["--shards", 1, "--base-port", arguments.base_port, "--", "--count-cache", 0]
+        with start_cluster(directory / "cluster", arguments.bin_directory, flags) as cluster:
             is_loaded = (cluster.directory / "insert.json").exists()
             load_lines(cluster, arguments.generator, arguments.lines, directory)
             if not is_loaded:

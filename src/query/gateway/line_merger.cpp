@@ -8,7 +8,6 @@ namespace {
 
 // A shard that has all of a page of 100 lines in one granule can return it in one round.
 constexpr size_t kMinRequestLines = 128;
-constexpr size_t kMaxRequestLines = 16'384;
 
 }  // namespace
 
@@ -18,7 +17,7 @@ LineMerger::LineMerger(std::vector<ShardQueryRequest> requests, uint32_t limit, 
       is_forward_(!next_requests_.empty() && next_requests_[0].log_scan->is_forward),
       memory_(std::move(memory)) {
   for (ShardQueryRequest& request : next_requests_) {
-    const size_t share = std::clamp(capacity_ * 3 / (2 * next_requests_.size()), kMinRequestLines, kMaxRequestLines);
+    const size_t share = std::max(capacity_ * 5 / (4 * next_requests_.size()), kMinRequestLines);
     request.log_scan->limit = limit == 0 ? 0 : std::min(capacity_, share);
     // Two standard deviations above the mean, if the lines are spread over the shards at random.
     const double mean = static_cast<double>(capacity_) / static_cast<double>(next_requests_.size());
@@ -68,7 +67,7 @@ void LineMerger::add_replies(const std::vector<std::pair<ShardId, ShardQueryRepl
     const auto is_settled = [&](const ResultLine& line) { return !precedes(*scan.after, line.key); };
     const size_t settled_count = std::ranges::partition_point(lines_, is_settled) - lines_.begin();
     if (settled_count == capacity_) continue;
-    scan.limit = std::min({capacity_ - settled_count, size_t{4} * scan.limit, kMaxRequestLines});
+    scan.limit = std::min(capacity_ - settled_count, size_t{4} * scan.limit);
     scan.sufficient_line_count = scan.limit;
     if (lines_.size() == capacity_) {
       (is_forward_ ? scan.time_range.max_ns : scan.time_range.min_ns) = lines_.back().key.timestamp_ns;

@@ -27,7 +27,8 @@ std::string project_key(std::string_view key, const logql::Grouping& grouping) {
   };
   if (grouping.is_without) {
     visit_key_labels(key, [&](std::string_view name, std::string_view value) {
-      if (std::ranges::none_of(grouping.names, [&](const std::string& listed) { return is_same_label(listed, name); })) {
+      if (std::ranges::none_of(grouping.names,
+                               [&](const std::string& listed) { return is_same_label(listed, name); })) {
         append_key_label(projected, name, value);
       }
     });

@@ -51,7 +51,8 @@ std::set<ShardId> find_shards(const std::vector<std::string>& queries, const Sha
 
 void check_shard(ShardId shard, const ClusterMap& map) {
   if (shard.value >= map.shards.size()) {
-    throw_failure(ErrorCode::kBadRequest, "shard {} does not exist; the cluster has {} shards", shard, map.shards.size());
+    throw_failure(ErrorCode::kBadRequest, "shard {} does not exist; the cluster has {} shards", shard,
+                  map.shards.size());
   }
 }
 
@@ -94,7 +95,8 @@ template <class T>
 Task<T> QueryGateway::admit_query(Task<T> query) {
   QueryStatistics& statistics = context_.statistics;
   ++statistics.query_count;
-  const auto slot = take_slot(statistics.running_query_count, context_.options.max_concurrent_queries, "queries", statistics);
+  const auto slot =
+      take_slot(statistics.running_query_count, context_.options.max_concurrent_queries, "queries", statistics);
   absl::Cleanup count_cancellation = [&statistics] { ++statistics.cancelled_query_count; };
   try {
     T result = co_await query;
@@ -114,7 +116,8 @@ QueryGateway::Operation QueryGateway::start_operation(ReadOptions options) const
           std::make_shared<QueryMemory>(context_.options, context_.memory_total)};
 }
 
-Task<std::vector<ShardQueryRequest>> QueryGateway::route_request(ShardQueryRequest request, const ReadOptions& options) {
+Task<std::vector<ShardQueryRequest>> QueryGateway::route_request(ShardQueryRequest request,
+                                                                 const ReadOptions& options) {
   const std::shared_ptr<const ClusterMap> map = get_map_();
   std::vector<std::string> queries;
   if (request.log_scan) queries.push_back(request.log_scan->query);
@@ -141,7 +144,8 @@ Task<std::vector<ShardQueryRequest>> QueryGateway::route_request(ShardQueryReque
   co_return requests;
 }
 
-Task<QueryGateway::Replies> QueryGateway::gather_replies(std::vector<ShardQueryRequest> requests, Operation& operation) {
+Task<QueryGateway::Replies> QueryGateway::gather_replies(std::vector<ShardQueryRequest> requests,
+                                                         Operation& operation) {
   TaskGroup<ShardResult> calls(context_.runtime);
   for (ShardQueryRequest& request : requests) {
     const ShardId shard = request.shard;
@@ -167,7 +171,8 @@ Task<QueryGateway::Replies> QueryGateway::gather_replies(std::vector<ShardQueryR
   co_return replies;
 }
 
-Task<LogResult> QueryGateway::gather_lines(std::vector<ShardQueryRequest> requests, uint32_t limit, Operation& operation) {
+Task<LogResult> QueryGateway::gather_lines(std::vector<ShardQueryRequest> requests, uint32_t limit,
+                                           Operation& operation) {
   const auto merger = std::make_shared<LineMerger>(std::move(requests), limit, operation.memory);
   while (!(requests = merger->take_requests()).empty()) {
     Replies replies = co_await gather_replies(std::move(requests), operation);
@@ -185,7 +190,8 @@ Task<LogResult> QueryGateway::gather_lines(std::vector<ShardQueryRequest> reques
 
 Task<LogResult> QueryGateway::run_log_query(LogScan scan, Operation& operation) {
   const uint32_t limit = scan.limit;
-  co_return co_await gather_lines(co_await route_request({.log_scan = std::move(scan)}, operation.options), limit, operation);
+  co_return co_await gather_lines(co_await route_request({.log_scan = std::move(scan)}, operation.options), limit,
+                                  operation);
 }
 
 Task<LogResult> QueryGateway::query_logs(LogScan scan, ReadOptions options) {
@@ -236,7 +242,8 @@ Task<LabelCountResult> QueryGateway::run_label_count(LabelCountRequest request, 
       [replies = std::move(replies), memory = operation.memory, max_count = context_.options.max_series_count] {
         CountScanResult sum = sum_replies(replies, 0, *memory, max_count);
         LabelCountResult counts{.is_truncated = sum.is_truncated};
-        for (SeriesCounts& series : sum.series) counts.counts.push_back({std::move(series.key), series.counts.at(0).count});
+        for (SeriesCounts& series : sum.series)
+          counts.counts.push_back({std::move(series.key), series.counts.at(0).count});
         std::ranges::sort(counts.counts, {}, &LabelCount::key);
         return counts;
       });
@@ -246,7 +253,8 @@ Task<LabelCountResult> QueryGateway::run_label_count(LabelCountRequest request, 
 
 Task<TailResult> QueryGateway::tail_logs(TailRequest request) {
   QueryStatistics& statistics = context_.statistics;
-  const auto slot = take_slot(statistics.running_tail_count, context_.options.max_concurrent_tails, "tails", statistics);
+  const auto slot =
+      take_slot(statistics.running_tail_count, context_.options.max_concurrent_tails, "tails", statistics);
   if (!request.cursor) co_return co_await start_tail(std::move(request));
   Runtime& runtime = context_.runtime;
   const TimePoint deadline = runtime.get_time() + request.wait;

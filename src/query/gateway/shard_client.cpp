@@ -17,6 +17,8 @@ constexpr Duration kSnapshotTimeout = 500ms;
 constexpr Duration kRetryPeriod = 4s;
 constexpr Duration kPartialRetryPeriod = 200ms;
 constexpr Duration kRetryDelay = 50ms;
+// A longer reply would hold up inserts and cheap queries on the connection that they share.
+constexpr uint32_t kMaxInteractiveLineCount = 2048;
 
 Error combine_errors(ShardId shard, const std::vector<Error>& errors) {
   Error combined = make_error(ErrorCode::kDataUnavailable, "no replica of shard {} can answer", shard);
@@ -112,7 +114,8 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       attempts.pop_back();
     }
     if (attempts.empty() && untried.empty()) co_return std::nullopt;
-    if (!untried.empty() && std::ranges::count(attempts, Attempt::State::kSlow, &Attempt::state) == std::ssize(attempts)) {
+    if (!untried.empty() &&
+        std::ranges::count(attempts, Attempt::State::kSlow, &Attempt::state) == std::ssize(attempts)) {
       if (!attempts.empty()) ++context_.statistics.hedged_request_count;
       Attempt& attempt = attempts.emplace_back();
       attempt.node = untried.front();
@@ -128,10 +131,13 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
 
 Task<> ShardClient::call_replica(Attempt& attempt, const ShardQueryRequest& request, Signal& changed) {
   const TimePoint start = context_.runtime.get_time();
-  attempt.result = co_await call_node(context_.network, attempt.node, request,
-                                      {.timeout = context_.options.timeout + 1s, .cancels_handler = true});
+  const bool is_bulk = request.log_scan && request.log_scan->limit > kMaxInteractiveLineCount;
+  attempt.result =
+      co_await call_node(context_.network, attempt.node, request,
+                         {.timeout = context_.options.timeout + 1s, .is_bulk = is_bulk, .cancels_handler = true});
   if (*attempt.result) {
-    const Duration sample = std::max<Duration>(context_.runtime.get_time() - start - (*attempt.result)->service_time, 0s);
+    const Duration sample =
+        std::max<Duration>(context_.runtime.get_time() - start - (*attempt.result)->service_time, 0s);
     // The estimate falls at once and rises slowly, so that a pause or a large reply does not delay later hedges.
     Duration& round_trip = nodes_[attempt.node].round_trip;
     round_trip = std::min(sample, round_trip + (sample - round_trip) / 8);

@@ -128,9 +128,21 @@ void Lexer::scan_quantity() {
 
 void Lexer::scan_symbol() {
   // Longer symbols precede their prefixes.
-  static constexpr std::string_view kSymbols[] = {
-      "--strict", "--keep-empty", "|=", "|~", "|>", "!=", "!~", "!>", "=~", "==", "<=", ">=", "|", "=", "<", ">",
-      "{",        "}",            "(",  ")",  "[",  "]",  ",",  "+",  "-",  "*",  "/",  "%",  "^"};
+  static constexpr std::string_view kSymbols[] = {"--strict", "--keep-empty",
+                                                  "|=",       "|~",
+                                                  "|>",       "!=",
+                                                  "!~",       "!>",
+                                                  "=~",       "==",
+                                                  "<=",       ">=",
+                                                  "|",        "=",
+                                                  "<",        ">",
+                                                  "{",        "}",
+                                                  "(",        ")",
+                                                  "[",        "]",
+                                                  ",",        "+",
+                                                  "-",        "*",
+                                                  "/",        "%",
+                                                  "^"};
   for (const std::string_view symbol : kSymbols) {
     if (!source_.substr(offset_).starts_with(symbol)) continue;
     token_.kind = Token::Kind::kSymbol;

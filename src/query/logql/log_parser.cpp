@@ -84,9 +84,9 @@ std::string LogParser::parse_string() {
 
 std::optional<LineFilter> LogParser::accept_line_filter() {
   using Kind = LineFilter::Kind;
-  static constexpr std::pair<std::string_view, Kind> kOperators[] = {
-      {"|=", Kind::kSubstring}, {"!=", Kind::kSubstring}, {"|~", Kind::kRegex},
-      {"!~", Kind::kRegex},     {"|>", Kind::kPattern},   {"!>", Kind::kPattern}};
+  static constexpr std::pair<std::string_view, Kind> kOperators[] = {{"|=", Kind::kSubstring}, {"!=", Kind::kSubstring},
+                                                                     {"|~", Kind::kRegex},     {"!~", Kind::kRegex},
+                                                                     {"|>", Kind::kPattern},   {"!>", Kind::kPattern}};
   for (const auto& [symbol, kind] : kOperators) {
     if (!lexer_.accept_token(symbol)) continue;
     LineFilter filter{.kind = kind, .is_negated = symbol[0] == '!'};

@@ -38,9 +38,9 @@ std::string_view get_level_label_value(std::string_view name, std::string_view l
 }
 
 std::string_view get_field_label_name(std::string_view path, std::string& buffer) {
-  const bool is_clean =
-      !path.empty() && !absl::ascii_isdigit(path[0]) &&
-      std::ranges::all_of(path, [](char character) { return absl::ascii_isalnum(character) || character == '_'; });
+  const bool is_clean = !path.empty() && !absl::ascii_isdigit(path[0]) && std::ranges::all_of(path, [](char character) {
+    return absl::ascii_isalnum(character) || character == '_';
+  });
   if (is_clean && get_label_source(path) == LabelSource::kField) return path;
   buffer = logql::sanitize_label_name(path);
   if (get_label_source(buffer) != LabelSource::kField) buffer += kConflictSuffix;

@@ -131,7 +131,8 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
       branches = analyze_regex(alternative);
       if (!is_plain_text(branches)) regexes_.push_back(std::move(regex));
     }
-    if (is_plain_text(branches)) std::ranges::transform(branches, std::back_inserter(plain_texts_), get_longest_literal);
+    if (is_plain_text(branches))
+      std::ranges::transform(branches, std::back_inserter(plain_texts_), get_longest_literal);
     if (branches.empty()) branches.emplace_back();
     std::ranges::transform(branches, std::back_inserter(substrings_), get_longest_literal);
     std::ranges::transform(branches, std::back_inserter(id_token_sets_), find_branch_id_tokens);
@@ -150,9 +151,9 @@ bool MessagePredicate::matches_message(std::string_view message) const {
   const auto matches_pattern = [&](const LinePattern& pattern) {
     return pattern.match_text(message, [](const auto&, std::string_view) {});
   };
-  return is_negated_ != (std::ranges::any_of(plain_texts_, contains_text) ||
-                         std::ranges::any_of(regexes_, matches_regex) ||
-                         std::ranges::any_of(patterns_, matches_pattern));
+  return is_negated_ !=
+         (std::ranges::any_of(plain_texts_, contains_text) || std::ranges::any_of(regexes_, matches_regex) ||
+          std::ranges::any_of(patterns_, matches_pattern));
 }
 
 }  // namespace wintrail

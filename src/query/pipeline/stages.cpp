@@ -40,7 +40,8 @@ struct StageCompiler {
       const std::string_view message = line.get_message();
       if (regex->Match({message.data(), message.size()}, 0, message.size(), RE2::UNANCHORED, groups.data(),
                        static_cast<int>(groups.size()))) {
-        for (const auto& [index, name] : names) line.add_parsed_label(name, {groups[index].data(), groups[index].size()});
+        for (const auto& [index, name] : names)
+          line.add_parsed_label(name, {groups[index].data(), groups[index].size()});
       }
       return true;
     };
@@ -105,7 +106,8 @@ struct StageCompiler {
     return [](LogLine& line) {
       static const re2::LazyRE2 kControlSequence = {R"((?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~])"};
       std::string message(line.get_message());
-      if (RE2::GlobalReplace(&message, *kControlSequence, "") > 0) line.set_message(line.store_text(std::move(message)));
+      if (RE2::GlobalReplace(&message, *kControlSequence, "") > 0)
+        line.set_message(line.store_text(std::move(message)));
       return true;
     };
   }

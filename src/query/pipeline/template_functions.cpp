@@ -87,7 +87,8 @@ constexpr TemplateFunction kFunctions[] = {
      [](Arguments& values, const LogLine&) { return format_condition(absl::StrContains(values[1], values[0])); }},
     {"hasPrefix", 2,
      [](Arguments& values, const LogLine&) { return format_condition(values[1].starts_with(values[0])); }},
-    {"hasSuffix", 2, [](Arguments& values, const LogLine&) { return format_condition(values[1].ends_with(values[0])); }},
+    {"hasSuffix", 2,
+     [](Arguments& values, const LogLine&) { return format_condition(values[1].ends_with(values[0])); }},
 };
 
 }  // namespace

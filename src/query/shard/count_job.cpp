@@ -2,8 +2,8 @@
 
 #include <mutex>
 
-#include "query/logql/parser.h"
 #include "query/shard/granule_counter.h"
+#include "query/shard/plan_pool.h"
 
 namespace wintrail {
 namespace {
@@ -16,7 +16,7 @@ class CountJob : public ScanJob {
   CountJob(ScanContext& context, CountScan scan)
       : context_(context),
         scan_(std::move(scan)),
-        plan_(make_scan_plan(logql::parse_log_query(scan_.query))),
+        plans_(scan_.query),
         table_(context.memory, context.max_series_count) {
     int64_t length_ns = 0;
     if (scan_.step <= 0s || scan_.range <= 0s ||
@@ -31,9 +31,10 @@ class CountJob : public ScanJob {
 
   bool run_steps(Slice& slice) override {
     SeriesTable table(context_.memory, context_.max_series_count);
-    GranuleCounter counter(scan_, plan_, slice, table);
+    const PlanPool::Lease plan = plans_.lease_plan();
+    GranuleCounter counter(scan_, *plan, slice, table);
     bool has_more = true;
-    while (has_more && !slice.is_over()) has_more = run_step(counter, slice, table);
+    while (has_more && !slice.is_over()) has_more = run_step(counter, table);
     const std::scoped_lock lock(table_mutex_);
     table_.add_series(table.take_series());
     series_count_ = table_.get_series_count();
@@ -59,7 +60,7 @@ class CountJob : public ScanJob {
            std::max<uint64_t>(series_count_, slice_table.get_series_count()) >= scan_.sufficient_series_count;
   }
 
-  bool run_step(GranuleCounter& counter, Slice& slice, const SeriesTable& slice_table) {
+  bool run_step(GranuleCounter& counter, const SeriesTable& slice_table) {
     std::unique_lock lock(queue_mutex_);
     if (open_parts_.empty() && parts_.empty()) return false;
     is_truncated_ = is_truncated_ || has_enough(slice_table);
@@ -68,7 +69,7 @@ class CountJob : public ScanJob {
       const auto opened = std::make_shared<OpenPart>(context_, *parts_.back());
       parts_.pop_back();
       lock.unlock();
-      opened->matches = find_candidate_granules(opened->part, plan_, scan_.time_range, slice);
+      opened->matches = counter.find_candidate_granules(opened->part);
       lock.lock();
       if (!opened->matches.empty()) open_parts_.push_back(opened);
       return true;
@@ -84,7 +85,7 @@ class CountJob : public ScanJob {
 
   ScanContext& context_;
   CountScan scan_;
-  ScanPlan plan_;
+  PlanPool plans_;
 
   std::mutex queue_mutex_;
   std::vector<const VisiblePart*> parts_;  // Not opened yet.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/checksum.h"
 #include "query/series_key.h"
 
 namespace wintrail {
@@ -10,8 +11,23 @@ namespace {
 using Mode = LabelSelection::Mode;
 
 constexpr uint64_t kSeriesCostNs = 60;
+constexpr uint64_t kCacheHitCostNs = 300;
+constexpr size_t kMaxCachedSeriesCount = 32;
 // Up to this many combinations of labels are numbered by multiplication, and more through a hash table.
 constexpr uint64_t kMaxDirectGroupCount = 1 << 16;
+
+// Sums of at most 255 fit a byte, which lets the compiler count a whole vector of bytes in two instructions.
+uint32_t count_equal_bytes(std::span<const uint8_t> bytes, uint8_t value) {
+  constexpr size_t kChunkSize = 224;
+  uint32_t count = 0;
+  for (size_t offset = 0; offset < bytes.size(); offset += kChunkSize) {
+    uint8_t chunk_count = 0;
+    for (const uint8_t byte : bytes.subspan(offset, std::min(kChunkSize, bytes.size() - offset)))
+      chunk_count += byte == value ? 1 : 0;
+    count += chunk_count;
+  }
+  return count;
+}
 
 std::string_view get_service_name(const LabelSelection& labels) {
   return labels.uses_service_alias ? kServiceAliasLabel : kServiceLabel;
@@ -28,7 +44,8 @@ size_t count_required_stages(const CountScan& scan, const ScanPlan& plan, const 
   size_t count = plan.line_stages.size();
   for (; count > 0 && (mode == Mode::kNamed || (mode == Mode::kStream && count == 1)); --count) {
     const auto& changed = plan.changed_labels[count - 1];
-    if (!changed || std::ranges::any_of(*changed, [&](const std::string& name) { return is_listed(names, name); })) break;
+    if (!changed || std::ranges::any_of(*changed, [&](const std::string& name) { return is_listed(names, name); }))
+      break;
   }
   return count;
 }
@@ -50,9 +67,13 @@ GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slic
   stage_count_ = count_required_stages(scan, plan, names_);
   needs_lines_ = stage_count_ > 0 || mode == Mode::kAllExcept || widest_source > LabelSource::kField;
   needs_only_index_ = !needs_lines_ && !scan.counts_bytes && mode != Mode::kLabelNames &&
-                      widest_source < LabelSource::kField && plan.column_filters.empty() && plan.message_filters.empty();
+                      widest_source < LabelSource::kField && plan.column_filters.empty() &&
+                      plan.message_filters.empty();
   groups_by_service_ = std::ranges::count(sources_, LabelSource::kService) > 0;
   groups_by_level_ = std::ranges::count(sources_, LabelSource::kLevel) > 0;
+  if (!needs_only_index_ && mode != Mode::kLabelNames && slice.context.caches->counts.is_enabled()) {
+    query_hash_ = compute_batch_key(encode_value(std::pair(scan.labels, scan.counts_bytes)), scan.query);
+  }
 }
 
 void GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& match) {
@@ -60,9 +81,52 @@ void GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& 
   if (needs_only_index_) {
     pending_counts_.resize(scanner_.get_granule().levels.size());
     for (const ServiceRun* run : scanner_.get_runs()) count_run_from_index(*run);
-  } else if (const RowList& rows = scanner_.select_rows(); rows.empty()) {
+    flush_pending_counts();
     return;
-  } else if (needs_lines_) {
+  }
+  const Granule& granule = *match.granule;
+  const bool is_one_run = match.runs.size() == 1;
+  if (query_hash_ && enter_only_bucket(is_one_run ? match.runs[0].min_timestamp_ns : granule.min_timestamp_ns,
+                                       is_one_run ? match.runs[0].max_timestamp_ns : granule.max_timestamp_ns)) {
+    count_through_cache({*query_hash_, part.logged.id, granule.index, match.runs[0].first_row});
+  } else {
+    count_decoded_rows();
+  }
+}
+
+void GranuleCounter::count_through_cache(const CountCache::Key& key) {
+  using Counts = std::map<std::string, uint64_t>;
+  CountCache& cache = slice_.context.caches->counts;
+  if (const std::optional<std::string> cached = cache.find_value(key)) {
+    for (const auto& [series_key, count] : decode_value<Counts>(*cached))
+      table_.add_count(series_key, {bucket_.index, count});
+    slice_.add_cost(kCacheHitCostNs);
+    return;
+  }
+  recorded_counts_.emplace();
+  count_decoded_rows();
+  if (!recorded_counts_) return;
+  std::string value = encode_value(*std::exchange(recorded_counts_, std::nullopt));
+  if (value.size() <= CountCache::kMaxValueBytes) cache.insert_value(key, std::move(value));
+}
+
+void GranuleCounter::add_series_count(uint64_t count) {
+  table_.add_count(key_, {bucket_.index, count});
+  if (!recorded_counts_) return;
+  (*recorded_counts_)[key_] += count;
+  if (recorded_counts_->size() > kMaxCachedSeriesCount) recorded_counts_.reset();
+}
+
+bool GranuleCounter::enter_only_bucket(int64_t min_timestamp_ns, int64_t max_timestamp_ns) {
+  if (!scan_.time_range.contains(min_timestamp_ns, max_timestamp_ns)) return false;
+  switch_bucket(min_timestamp_ns);
+  return max_timestamp_ns <= bucket_.max_ns;
+}
+
+void GranuleCounter::count_decoded_rows() {
+  const RowList& rows = scanner_.select_rows();
+  if (rows.empty()) return;
+  if (needs_lines_) {
     count_lines(rows);
   } else if (scan_.labels.mode == Mode::kLabelNames) {
     list_label_names(rows);
@@ -105,7 +169,7 @@ void GranuleCounter::flush_pending_counts() {
         append_key_label(key_, name, columns_[index]->values[columns_[index]->codes[representative]]);
       }
     }
-    table_.add_count(key_, {bucket_.index, std::exchange(pending_counts_[group], 0) - 1});
+    add_series_count(std::exchange(pending_counts_[group], 0) - 1);
   }
   slice_.add_cost(kSeriesCostNs * pending_groups_.size());
   pending_groups_.clear();
@@ -113,14 +177,11 @@ void GranuleCounter::flush_pending_counts() {
 
 void GranuleCounter::count_run_from_index(const ServiceRun& run) {
   switch_service(run.service);
-  if (scan_.time_range.contains(run.min_timestamp_ns, run.max_timestamp_ns)) {
-    switch_bucket(run.min_timestamp_ns);
-    if (run.max_timestamp_ns <= bucket_.max_ns) {
-      for (const auto [level, row_count] : run.level_counts) {
-        if (scanner_.accepts_level(level)) add_pending_count(groups_by_level_ ? level : 0, level, row_count);
-      }
-      return;
+  if (enter_only_bucket(run.min_timestamp_ns, run.max_timestamp_ns)) {
+    for (const auto [level, row_count] : run.level_counts) {
+      if (scanner_.accepts_level(level)) add_pending_count(groups_by_level_ ? level : 0, level, row_count);
     }
+    return;
   }
   const int64_t* timestamps = scanner_.read_timestamps().data();
   for (RowRange rows = scanner_.find_rows_in_time_range(run); rows.first < rows.end;) {
@@ -136,8 +197,7 @@ void GranuleCounter::count_levels(RowRange rows) {
   for (uint32_t level = 0; level < scanner_.get_granule().levels.size(); ++level) {
     if (!scanner_.accepts_level(level)) continue;
     // A granule has few levels, and one vectorised pass for each beats a histogram's dependent increments.
-    uint32_t count = 0;
-    for (const uint8_t row_level : levels) count += row_level == static_cast<uint8_t>(level) ? 1 : 0;
+    const uint32_t count = count_equal_bytes(levels, level);
     if (count > 0) add_pending_count(groups_by_level_ ? level : 0, level, count);
   }
 }
@@ -173,11 +233,7 @@ void GranuleCounter::count_selected_rows(const RowList& rows) {
     const uint32_t end_row = run->first_row + run->row_count;
     if (index == rows.size() || rows[index] >= end_row) continue;
     switch_service(run->service);
-    bool is_one_bucket = scan_.time_range.contains(run->min_timestamp_ns, run->max_timestamp_ns);
-    if (is_one_bucket) {
-      switch_bucket(run->min_timestamp_ns);
-      is_one_bucket = run->max_timestamp_ns <= bucket_.max_ns;
-    }
+    const bool is_one_bucket = enter_only_bucket(run->min_timestamp_ns, run->max_timestamp_ns);
     const int64_t* timestamps = is_one_bucket ? nullptr : scanner_.read_timestamps().data();
     for (; index < rows.size() && rows[index] < end_row; ++index) {
       const uint32_t row = rows[index];
@@ -198,7 +254,7 @@ void GranuleCounter::count_lines(const RowList& rows) {
     }
     make_line_key(*line);
     switch_bucket(line->get_timestamp_ns());
-    table_.add_count(key_, {bucket_.index, scan_.counts_bytes ? line->get_message().size() : 1});
+    add_series_count(scan_.counts_bytes ? line->get_message().size() : 1);
   }
 }
 
@@ -207,7 +263,8 @@ void GranuleCounter::make_line_key(LogLine& line) {
   std::vector<std::string_view> names(names_.begin(), names_.end());
   if (selection.mode != Mode::kNamed) {
     for (const Label& label : line.get_labels()) {
-      if (selection.mode == Mode::kStream ? label.origin == Label::Origin::kStage : !is_listed(selection.names, label.name)) {
+      if (selection.mode == Mode::kStream ? label.origin == Label::Origin::kStage
+                                          : !is_listed(selection.names, label.name)) {
         names.push_back(label.name == kServiceLabel ? get_service_name(selection) : label.name);
       }
     }
@@ -234,7 +291,8 @@ void GranuleCounter::list_label_names(const RowList& rows) {
   for (uint32_t index = 0; index < keys.size(); ++index) {
     std::string buffer;
     const std::string name(get_field_label_name(keys[index].path, buffer));
-    if (!table_.contains_series(name) && std::ranges::any_of(reader.read_field_column(index).occurrences, is_selected)) {
+    if (!table_.contains_series(name) &&
+        std::ranges::any_of(reader.read_field_column(index).occurrences, is_selected)) {
       table_.add_count(name, {0, 1});
     }
   }

@@ -2,6 +2,9 @@
 // index alone, columns, or whole lines. Lives for one slice, on one thread.
 #pragma once
 
+#include <map>
+#include <optional>
+
 #include "query/series_table.h"
 #include "query/shard/granule_scanner.h"
 #include "query/window_buckets.h"
@@ -12,9 +15,18 @@ class GranuleCounter {
  public:
   GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesTable& table);
 
+  std::vector<GranuleMatch> find_candidate_granules(const ScannedPart& part) {
+    return scanner_.find_candidate_granules(part, scan_.time_range);
+  }
   void count_granule(const ScannedPart& part, const GranuleMatch& match);
 
  private:
+  void count_decoded_rows();
+  void count_through_cache(const CountCache::Key& key);
+  // Switches to the bucket of the rows and returns true if they are all in the time range, and in one bucket.
+  bool enter_only_bucket(int64_t min_timestamp_ns, int64_t max_timestamp_ns);
+  // Adds to the series key_ in the current bucket.
+  void add_series_count(uint64_t count);
   void count_run_from_index(const ServiceRun& run);
   void count_levels(RowRange rows);
   void count_selected_rows(const RowList& rows);
@@ -56,6 +68,10 @@ class GranuleCounter {
   std::vector<uint32_t> groups_;             // Parallel to the selected rows.
   std::vector<const LabelColumn*> columns_;  // Parallel to names_.
   std::string key_;
+
+  std::optional<BatchKey> query_hash_;  // Set if the cache applies.
+  // While a granule is counted for the cache: its series keys and their counts.
+  std::optional<std::map<std::string, uint64_t>> recorded_counts_;
 };
 
 }  // namespace wintrail

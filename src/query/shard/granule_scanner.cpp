@@ -52,22 +52,22 @@ bool accepts_value(const std::vector<LabelPredicate>& filters, std::string_view 
 
 }  // namespace
 
-std::vector<GranuleMatch> find_candidate_granules(const ScannedPart& part, const ScanPlan& plan, TimeRange time_range,
-                                                  Slice& slice) {
-  slice.current_part = part.logged.id;
-  const size_t token_set_count = std::max<size_t>(plan.id_token_sets.size(), 1);
-  const bool looks_up_services = plan.services && plan.services->size() * token_set_count <= kMaxLookupCount;
+std::vector<GranuleMatch> GranuleScanner::find_candidate_granules(const ScannedPart& part, TimeRange time_range) {
+  slice_.current_part = part.logged.id;
+  const size_t token_set_count = std::max<size_t>(plan_.id_token_sets.size(), 1);
+  const bool looks_up_services = plan_.services && plan_.services->size() * token_set_count <= kMaxLookupCount;
   std::vector<GranuleMatch> matches;
-  for (size_t index = 0; index < token_set_count * (looks_up_services ? plan.services->size() : 1); ++index) {
+  for (size_t index = 0; index < token_set_count * (looks_up_services ? plan_.services->size() : 1); ++index) {
     std::vector<std::string_view> tokens;
-    if (!plan.id_token_sets.empty()) {
-      const std::vector<std::string>& token_set = plan.id_token_sets[index % token_set_count];
+    if (!plan_.id_token_sets.empty()) {
+      const std::vector<std::string>& token_set = plan_.id_token_sets[index % token_set_count];
       tokens.assign(token_set.begin(), token_set.end());
     }
-    GranuleFilter filter{.min_timestamp_ns = time_range.min_ns, .max_timestamp_ns = time_range.max_ns, .id_tokens = tokens};
-    if (looks_up_services) filter.service = (*plan.services)[index / token_set_count];
+    GranuleFilter filter{
+        .min_timestamp_ns = time_range.min_ns, .max_timestamp_ns = time_range.max_ns, .id_tokens = tokens};
+    if (looks_up_services) filter.service = (*plan_.services)[index / token_set_count];
     std::vector<GranuleMatch> found = part.reader.find_granules(filter);
-    slice.add_cost(kLookupCostNs + kRunCostNs * found.size());
+    slice_.add_cost(kLookupCostNs + kRunCostNs * found.size());
     if (matches.empty()) {
       matches = std::move(found);
     } else {
@@ -75,7 +75,9 @@ std::vector<GranuleMatch> find_candidate_granules(const ScannedPart& part, const
     }
   }
   if (token_set_count > 1) {
-    const auto get_key = [](const GranuleMatch& match) { return std::pair(match.granule->index, match.runs[0].first_row); };
+    const auto get_key = [](const GranuleMatch& match) {
+      return std::pair(match.granule->index, match.runs[0].first_row);
+    };
     std::ranges::sort(matches, {}, get_key);
     matches.erase(std::ranges::unique(matches, {}, get_key).begin(), matches.end());
   }
@@ -180,7 +182,8 @@ const LabelColumn& GranuleScanner::read_label_column(const std::string& name) {
     }
   } else if (source == LabelSource::kLevel) {
     column.values.clear();
-    for (const std::string_view level : get_granule().levels) column.values.push_back(get_level_label_value(name, level));
+    for (const std::string_view level : get_granule().levels)
+      column.values.push_back(get_level_label_value(name, level));
     std::ranges::copy(get_reader().read_level_indexes(), column.codes.begin());
   } else {
     load_field_column(column);
@@ -230,8 +233,8 @@ void GranuleScanner::select_by_time_and_level() {
   }
   slice_.add_cost(rows_.size());
   if (rows_.empty() || std::ranges::find(accepted_levels_, 0) == accepted_levels_.end()) return;
-  keep_rows(rows_, [levels = get_reader().read_level_indexes().data(), accepted = accepted_levels_.data()](
-                       uint32_t row) { return accepted[levels[row]] != 0; });
+  keep_rows(rows_, [levels = get_reader().read_level_indexes().data(),
+                    accepted = accepted_levels_.data()](uint32_t row) { return accepted[levels[row]] != 0; });
 }
 
 void GranuleScanner::apply_label_filter(const LabelPredicate& predicate, RowList& rows) {
@@ -254,7 +257,8 @@ void GranuleScanner::apply_label_filter(const LabelPredicate& predicate, RowList
     keep_rows(rows, [&](uint32_t row) {
       Decision& decision = decisions[column.codes[row]];
       if (decision == Decision::kUnknown) {
-        decision = predicate.matches_value(column.values[column.codes[row]]) ? Decision::kAccepted : Decision::kRejected;
+        decision =
+            predicate.matches_value(column.values[column.codes[row]]) ? Decision::kAccepted : Decision::kRejected;
       }
       return decision == Decision::kAccepted;
     });

@@ -15,15 +15,11 @@ namespace wintrail {
 
 struct ScannedPart {
   ScannedPart(ScanContext& context, const VisiblePart& visible)
-      : logged(visible.part), reader(*context.cache, visible.part.id, context.file_system, visible.file->path) {}
+      : logged(visible.part), reader(context.caches->parts, visible.part.id, context.file_system, visible.file->path) {}
 
   const LoggedPart& logged;
   PartReader reader;
 };
-
-// Returns the granules of `part` that may hold a match. No run is returned twice.
-std::vector<GranuleMatch> find_candidate_granules(const ScannedPart& part, const ScanPlan& plan, TimeRange time_range,
-                                                  Slice& slice);
 
 struct RowRange {
   uint32_t first = 0;
@@ -43,6 +39,10 @@ using RowList = std::vector<uint32_t>;
 class GranuleScanner {
  public:
   GranuleScanner(const ScanPlan& plan, Slice& slice);
+
+  const ScanPlan& get_plan() const { return plan_; }
+  // Returns the granules of `part` that may hold a match. No run is returned twice.
+  std::vector<GranuleMatch> find_candidate_granules(const ScannedPart& part, TimeRange time_range);
 
   // Uses only the index. Returns false if no run can match. The arguments must outlive the calls that follow.
   bool open_granule(const ScannedPart& part, const GranuleMatch& match, TimeRange time_range);

@@ -6,15 +6,15 @@
 #include <mutex>
 #include <utility>
 
-#include "query/logql/parser.h"
 #include "query/shard/granule_scanner.h"
 #include "query/shard/line_renderer.h"
+#include "query/shard/plan_pool.h"
 
 namespace wintrail {
 namespace {
 
-// A longer reply would hold up other messages on its connection. The gateway asks again for the rest.
-constexpr size_t kMaxReplyBytes = size_t{8} << 20;
+// Well inside the limit of a peer message. The gateway asks again for the rest.
+constexpr size_t kMaxReplyBytes = size_t{64} << 20;
 
 // A part that has not been opened yet, or a granule of an opened one.
 struct Candidate {
@@ -43,8 +43,7 @@ struct Hit {
 
 class LogJob : public ScanJob {
  public:
-  LogJob(ScanContext& context, LogScan scan)
-      : context_(context), scan_(std::move(scan)), plan_(make_scan_plan(logql::parse_log_query(scan_.query))) {
+  LogJob(ScanContext& context, LogScan scan) : context_(context), scan_(std::move(scan)), plans_(scan_.query) {
     if (scan_.limit == 0 || (scan_.after && !start_after_cursor())) return;
     for (const VisiblePart& visible : context.snapshot->parts) {
       const LoggedPart& part = visible.part;
@@ -56,9 +55,10 @@ class LogJob : public ScanJob {
   }
 
   bool run_steps(Slice& slice) override {
-    GranuleScanner scanner(plan_, slice);
+    const PlanPool::Lease plan = plans_.lease_plan();
+    GranuleScanner scanner(*plan, slice);
     while (!slice.is_over()) {
-      if (!(is_rendering_ ? render_next_granule(scanner) : search_next_candidate(scanner, slice))) return false;
+      if (!(is_rendering_ ? render_next_granule(scanner) : search_next_candidate(scanner))) return false;
     }
     return true;
   }
@@ -132,7 +132,7 @@ class LogJob : public ScanJob {
                std::ranges::count_if(hits_, [this](const Hit& hit) { return is_settled(hit); }), sufficient_count);
   }
 
-  bool search_next_candidate(GranuleScanner& scanner, Slice& slice) {
+  bool search_next_candidate(GranuleScanner& scanner) {
     std::unique_lock lock(mutex_);
     const bool is_full = !hits_.empty() && hits_.size() == capacity_;
     const Rank worst = is_full ? hits_.front().rank : Rank{INT64_MAX, UINT64_MAX, UINT64_MAX};
@@ -146,16 +146,16 @@ class LogJob : public ScanJob {
     int64_t& last_ns = scan_.is_forward ? time_range.max_ns : time_range.min_ns;
     last_ns = orient_value(std::min(orient_value(last_ns), worst.time));
     if (candidate.visible_part != nullptr) {
-      expand_part(*candidate.visible_part, time_range, slice);
+      expand_part(*candidate.visible_part, time_range, scanner);
     } else {
       search_granule(std::make_shared<const Candidate>(std::move(candidate)), time_range, worst, scanner);
     }
     return true;
   }
 
-  void expand_part(const VisiblePart& visible, TimeRange time_range, Slice& slice) {
+  void expand_part(const VisiblePart& visible, TimeRange time_range, GranuleScanner& scanner) {
     const auto part = std::make_shared<const ScannedPart>(context_, visible);
-    std::vector<GranuleMatch> matches = find_candidate_granules(*part, plan_, time_range, slice);
+    std::vector<GranuleMatch> matches = scanner.find_candidate_granules(*part, time_range);
     const std::scoped_lock lock(mutex_);
     for (GranuleMatch& match : matches) {
       const int64_t rank =
@@ -175,6 +175,8 @@ class LogJob : public ScanJob {
         blocks.first == blocks.last ? nullptr : scanner.get_reader().read_block_indexes().data();
     const uint64_t granule_location = uint64_t{scanner.get_granule().index} << 32;
 
+    const size_t stage_count = scanner.get_plan().filtering_stage_count;
+
     std::vector<Hit> hits;
     auto run_end = rows.begin();
     for (const ServiceRun* run : scanner.get_runs()) {
@@ -188,7 +190,7 @@ class LogJob : public ScanJob {
         const Rank rank{orient_value(timestamps[row]), orient_value(block.value), orient_value(granule_location | row)};
         if (rank > worst) break;
         if (scan_.blocks.contains({block, block}) && !precedes_cursor(timestamps[row], block, run->service) &&
-            (plan_.filtering_stage_count == 0 || scanner.read_line(row, plan_.filtering_stage_count) != nullptr)) {
+            (stage_count == 0 || scanner.read_line(row, stage_count) != nullptr)) {
           hits.push_back({rank, nullptr, run, row});
         }
       }
@@ -259,7 +261,7 @@ class LogJob : public ScanJob {
     std::string buffer;
     std::vector<size_t> offsets = {0};
     for (const RenderTask& task : tasks) {
-      const LogLine* line = scanner.read_line(task.hit->row, plan_.line_stages.size());
+      const LogLine* line = scanner.read_line(task.hit->row, scanner.get_plan().line_stages.size());
       if (line == nullptr) throw_failure(ErrorCode::kInternal, "the pipeline discarded a line that it had accepted");
       append_line_text(buffer, *line, result_.lines[task.line_index].key, scan_.format);
       offsets.push_back(buffer.size());
@@ -285,7 +287,7 @@ class LogJob : public ScanJob {
 
   ScanContext& context_;
   LogScan scan_;
-  ScanPlan plan_;
+  PlanPool plans_;
   // The limit, plus the rows that equal the cursor and have been returned.
   size_t capacity_ = scan_.limit;
   bool is_rendering_ = false;

@@ -8,13 +8,23 @@
 #include "part/reader.h"
 #include "query/messages.h"
 #include "query/query_memory.h"
+#include "query/shard/count_cache.h"
 
 namespace wintrail {
+
+// What all the queries of a node share.
+struct ScanCaches {
+  explicit ScanCaches(const QueryOptions& options)
+      : parts(options.index_cache_bytes), counts(options.count_cache_bytes) {}
+
+  PartCache parts;
+  CountCache counts;
+};
 
 // What the jobs of one request share.
 struct ScanContext {
   std::shared_ptr<const Snapshot> snapshot;
-  std::shared_ptr<PartCache> cache;
+  std::shared_ptr<ScanCaches> caches;
   FileSystem& file_system;
   uint64_t max_series_count = 0;
   QueryMemory memory;

@@ -1,7 +1,6 @@
 #include "query/shard/shard_server.h"
 
 #include "common/units.h"
-#include "query/shard/scan_job.h"
 
 namespace wintrail {
 namespace {
@@ -35,9 +34,9 @@ struct ShardServer::SliceOutcome {
 // The scans of one request, which run one after the other. Worker threads share it.
 class ShardServer::Execution {
  public:
-  Execution(const QueryContext& node, std::shared_ptr<PartCache> cache, std::shared_ptr<const Snapshot> snapshot,
+  Execution(const QueryContext& node, std::shared_ptr<ScanCaches> caches, std::shared_ptr<const Snapshot> snapshot,
             ShardQueryRequest request)
-      : context{std::move(snapshot), std::move(cache), node.file_system, node.options.max_series_count,
+      : context{std::move(snapshot), std::move(caches), node.file_system, node.options.max_series_count,
                 QueryMemory(node.options, node.memory_total)},
         request_(std::move(request)) {}
 
@@ -79,7 +78,7 @@ class ShardServer::Execution {
 ShardServer::ShardServer(QueryContext& context, ShardAccess source)
     : context_(context),
       source_(std::move(source)),
-      cache_(std::make_shared<PartCache>(context.options.index_cache_bytes)),
+      caches_(std::make_shared<ScanCaches>(context.options)),
       long_slice_permits_(context.runtime, kLongSlicePermitCount) {
   Network& network = context.network;
   serve_requests<ShardQueryRequest>(network, [this](NodeId, auto request) { return serve_query(std::move(request)); });
@@ -104,7 +103,7 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
   const auto snapshot = co_await source_.acquire_snapshot(request.shard, request.requirement);
   if (!snapshot) co_return snapshot.get_error();
   progress.is_scanning = true;
-  const auto execution = std::make_shared<Execution>(context_, cache_, *snapshot, std::move(request));
+  const auto execution = std::make_shared<Execution>(context_, caches_, *snapshot, std::move(request));
   const absl::Cleanup stop_workers = [&execution] { execution->context.is_cancelled = true; };
   if (const Status status = co_await run_slices(execution, progress, deadline); !status) co_return status.get_error();
   co_return ShardQueryReply{(*snapshot)->position, (*snapshot)->blocks.last, context_.runtime.get_time() - start,

@@ -7,9 +7,7 @@
 #include <memory>
 
 #include "io/async.h"
-#include "part/reader.h"
-#include "query/messages.h"
-#include "query/query_memory.h"
+#include "query/shard/scan_job.h"
 
 namespace wintrail {
 
@@ -37,7 +35,7 @@ class ShardServer {
  public:
   ShardServer(QueryContext& context, ShardAccess source);
 
-  uint64_t get_cache_bytes() const { return cache_->get_used_bytes(); }
+  uint64_t get_cache_bytes() const { return caches_->parts.get_used_bytes(); }
 
  private:
   class Execution;
@@ -51,7 +49,7 @@ class ShardServer {
 
   QueryContext& context_;
   ShardAccess source_;
-  std::shared_ptr<PartCache> cache_;
+  std::shared_ptr<ScanCaches> caches_;
   Semaphore long_slice_permits_;
   // By request id. The handlers' frames own the values.
   absl::flat_hash_map<uint64_t, const ShardProgressReply*> running_requests_;

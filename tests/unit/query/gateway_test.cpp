@@ -134,6 +134,17 @@ TEST_F(GatewayTest, TailWakesForANewBlock) {
   EXPECT_LT(get_elapsed_time(), 3300ms);
 }
 
+TEST_F(GatewayTest, RepeatedCountDecodesOnlyNewGranules) {
+  const auto count_lines = [&] {
+    const MetricRequest request{"sum(count_over_time({} |= `xx` [1h]))", 1000, 1000};
+    return cluster.run_query(cluster.get_gateway().query_metric(request, {}))->series[0].samples[0].value;
+  };
+  EXPECT_EQ(count_lines(), 96);
+  insert_lines(cluster, 1, 4);
+  EXPECT_EQ(count_lines(), 100);
+  EXPECT_EQ(cluster.get_node(0).context.statistics.scanned_row_count, 100);
+}
+
 TEST(LimitTest, EachLimitIsNamed) {
   const auto run_with = [](const QueryOptions& options, const std::string& query, Duration step = 1s) {
     TestCluster cluster(1, options);

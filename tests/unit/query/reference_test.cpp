@@ -225,10 +225,12 @@ TEST_P(ReferenceTest, PagesListEachMatchOnceAcrossMergesAndFailovers) {
 
 TEST_P(ReferenceTest, WindowsCountTheirRows) {
   SeededRandom& random = cluster_.random;
-  for (int index = 0; index < 2 * get_query_count(); ++index) {
-    const Filter query = draw_log_query(random);
-    std::set<std::string> names;
-    for (uint64_t count = random.draw_index(4); count > 0; --count) {
+  Filter query;
+  std::set<std::string> names;
+  for (int index = 0; index < 4 * get_query_count(); ++index) {
+    // A query that is repeated over other windows, or with more labels, meets the counts that it left in the cache.
+    if (index % 4 == 0) std::tie(query, names) = std::pair(draw_log_query(random), std::set<std::string>());
+    for (uint64_t count = random.draw_bool(0.4) ? random.draw_index(3) : 0; count > 0; --count) {
       names.insert(random.draw_element({"service", "level", "level", "detected_level", "host", "trace_id", "number"}));
     }
     const auto range_ns = random.draw_element<int64_t>({1, 7, 100, 250, 5000});
