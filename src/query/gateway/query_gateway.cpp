@@ -214,6 +214,7 @@ Task<MetricResult> QueryGateway::run_metric_query(MetricRequest request, ReadOpt
       context_.runtime, work_bytes,
       [plan, replies = std::move(replies), memory = operation.memory, max_count = context_.options.max_series_count] {
         std::vector<std::vector<SeriesCounts>> counts;
+        counts.reserve(plan->scans.size());
         for (size_t index = 0; index < plan->scans.size(); ++index) {
           counts.push_back(sum_replies(replies, index, *memory, max_count).series);
         }

@@ -141,16 +141,23 @@ std::span<const int64_t> GranuleScanner::read_timestamps() {
   return timestamps_;
 }
 
-std::string_view GranuleScanner::read_message(uint32_t row) {
-  const std::string_view message = get_reader().read_message(row);
+void GranuleScanner::begin_row_read() {
+  // A slice ends only between granules, and a long pipeline can spend seconds on one.
+  if (slice_.context.is_cancelled.load(std::memory_order_relaxed))
+    throw_failure(ErrorCode::kCancelled, "the query was cancelled");
   if (!std::exchange(are_rows_loaded_, true)) slice_.add_cost(kDecodeRowCostNs * get_granule().row_count);
+}
+
+std::string_view GranuleScanner::read_message(uint32_t row) {
+  begin_row_read();
+  const std::string_view message = get_reader().read_message(row);
   slice_.add_cost(kLineCostNs + message.size());
   return message;
 }
 
 LogLine* GranuleScanner::read_line(uint32_t row, size_t stage_count) {
+  begin_row_read();
   line_.load_row(get_reader().read_row(row));
-  if (!std::exchange(are_rows_loaded_, true)) slice_.add_cost(kDecodeRowCostNs * get_granule().row_count);
   slice_.add_cost((stage_count + 1) * (kLineCostNs + line_.get_message().size()));
   return plan_.run_stages(line_, stage_count) ? &line_ : nullptr;
 }

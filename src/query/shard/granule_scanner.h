@@ -66,6 +66,7 @@ class GranuleScanner {
 
  private:
   bool accepts_service(std::string_view service);
+  void begin_row_read();
   void load_field_column(LabelColumn& column);
   void select_by_time_and_level();
   void apply_label_filter(const LabelPredicate& predicate, RowList& rows);

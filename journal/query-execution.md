@@ -1,0 +1,48 @@
+# Executing a query on a shard
+
+## Problem
+
+A shard-hour is 120M lines. The cheap queries must cost a few milliseconds, the expensive ones must not delay them, and
+the same code must run in the seeded simulator.
+
+## Design
+
+**Three depths.** The planner moves every filter that it can ahead of the pipeline's stages, and sorts them by what they
+need: the index (service, level, time, ids), single columns (fields, message substrings), or whole lines. A count takes
+the shallowest path that decides it. Grafana appends `| drop __error__` to its volume histogram, which would force whole
+lines, so trailing stages that cannot change the result are left out.
+
+**Log queries search, then render.** A heap orders unopened parts and granules by their best possible timestamp. The
+search keeps only row locations, and stops when no candidate can beat the worst hit. Only the winners' granules are
+decoded in full.
+
+**Windows are sums of buckets.** The time range is cut at each window's start and end, which takes at most two buckets
+per step. Each line is counted once however the windows overlap, and shards send sparse integer counts, so the sum does
+not depend on the order of replies.
+
+**Slices are measured in estimated work**, not by a clock, so that a simulated run repeats. The estimates are rough, and
+ignore disk waits. Parallelism starts at one slice and grows by one with each finished slice, up to 8.
+
+## What each change gained
+
+CPU time of all nodes on a shared, busy 32-vCPU machine. These are single runs, so only the large ratios mean much.
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| A compiled plan for each running slice | `\|~ "(?i)timeout"` over 17.7M lines, 8 threads | 21.5 s | 6.4 s |
+| Count levels in chunks with byte-wide sums | Per-minute histogram by level of 120M lines | 744 ms | 632 ms |
+| No cap of 16,384 lines on a shard's reply | Export of 1M lines of 500 services, wall time | 12.7 s | 4.5 s |
+| The same | Export of 1M lines of one service, wall time | 2.8 s | 2.6 s |
+
+**A wrong guess:** that sharing one immutable `RE2` between threads is free. It takes a reader lock on its DFA cache for
+each match, and `pthread_rwlock` was 73% of the profile.
+
+**Why small replies were slow:** parts are sorted by service, so a page across 500 services decodes 500 granules whatever
+its size. The cap was meant to protect the peer connection; large replies now use the bulk connection instead.
+
+## Not tried
+
+- A per-part histogram by second and level. The cross-service histogram spends its time decoding the timestamps and
+  levels of small services, whose runs span many minutes. It would make that query as cheap as a count by service.
+- A cache of open files. `openat` is 5% of the query threads' time in the main job's mix, and open descriptors would pin
+  deleted parts.

@@ -1,0 +1,35 @@
+# Merging pages from shards
+
+## Problem
+
+A page must never skip or repeat a line, although many lines share a timestamp, parts merge between pages, and the next
+page may come from another replica. And `limit` times the shard count must not be what a page costs.
+
+## The order
+
+(timestamp, shard, block, service, ordinal among equal rows). A row's offset in its part would be simpler, but merges
+change it. Rows that are equal in the first four fields belong to one block, so they are all present or all gone, and
+the part format keeps their input order. The cursor therefore only needs to count them. The cost is that a page inside a
+run of n equal rows locates the earlier ones again, without rendering them.
+
+Tail uses the same scan, restricted to a range of blocks. Following timestamps would lose late lines, and a position
+alone cannot resume inside a block that is larger than a page.
+
+## How much to ask of each shard
+
+In the main job's mix, a service's newest 100 lines lie on six shards, in one-second parts that each hold a line or two
+of it, and each such line costs the decoding of a granule.
+
+| Option | Result |
+|---|---|
+| Every shard returns a whole page | 8.2 ms of query-thread CPU for each query of the mix. Five sixths of the rendered lines are discarded. |
+| Keys first, then render only the winners | Not built. It saves the rendering but not the search, and adds a round trip to every query. |
+| A hard share for each shard, with refills | Used for large pages (1.25 times the even share). For small ones it would take a second round whenever one batch holds the whole page, as it does for a busy service. |
+| **A soft share** | **5.8 ms.** A shard stops opening granules once it knows its first `mean + 2 sqrt(mean)` lines, but returns all that the granules it did open settle. |
+
+Measured with `wintrail-bench` on 12 shards at 400,000 lines/s of 6,000 services and 100 queries/s, which gives each shard
+the main job's load; one run each, 20 s into the run. The second binary also skipped the block column of one-block parts,
+and had the larger index cache.
+
+A refill reads only the blocks of the shard's first reply, so the reported position is exact even if another replica
+answers it.
