@@ -13,7 +13,7 @@ namespace {
 
 // An inserted part lives for seconds, and queries for a service's newest lines decode one granule of each. So its
 // granules are small and cheaply compressed.
-constexpr PartWriter::Options kBuildOptions{Compression::kLz4, 1024, 192 << 10};
+constexpr PartWriter::Options kBuildOptions{Compression::kLz4, 1024};
 
 // The rows of a block's batches, in sort order.
 class SortedRows {
@@ -120,6 +120,12 @@ class SortedRows {
   Buffer<uint32_t> key_map_offsets_{1, 0};
 };
 
+// Covers what the prefetch of a row's first lines leaves out.
+void prefetch_long_row(const SortedRows::Entry& entry) {
+  for (size_t offset = 384; offset < std::min<size_t>(entry.size, 4096); offset += 64)
+    __builtin_prefetch(entry.data + offset);
+}
+
 // A key's index in the granule with index `granule`.
 struct GranuleKey {
   uint32_t granule = kUnmappedIndex;
@@ -138,6 +144,7 @@ WINTRAIL_KERNEL void write_rows(const SortedRows& rows, std::span<const SortedRo
         __builtin_prefetch(later.data + std::min<uint32_t>(offset, later.size + kPaddingBytes));
       }
     }
+    if (&entry + 1 != rows.get_end()) prefetch_long_row((&entry)[1]);
     // A large row starts a granule, which merges then copy instead of holding it decoded.
     if (entry.size >= kFullGranuleWeight / 2) writer.end_granule();
     GranuleEncoder& encoder = writer.begin_row();
@@ -149,7 +156,8 @@ WINTRAIL_KERNEL void write_rows(const SortedRows& rows, std::span<const SortedRo
       const uint32_t key = key_map[batch_key];
       if (granule_keys[key].granule != writer.get_granule_count()) {
         const auto type = static_cast<FieldType>(rows.get_keys().get_tags()[key]);
-        granule_keys[key] = {writer.get_granule_count(), fields.intern_key({rows.get_keys().get_strings()[key], type})};
+        granule_keys[key] = {writer.get_granule_count(),
+                             fields.add_distinct_key({rows.get_keys().get_strings()[key], type})};
       }
       fields.add_field(granule_keys[key].key_index, value);
     };

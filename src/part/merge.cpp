@@ -11,7 +11,7 @@ namespace wintrail {
 namespace columnar {
 namespace {
 
-constexpr PartWriter::Options kMergeOptions{Compression::kZstd, 4096, kFullGranuleWeight / 2};
+constexpr PartWriter::Options kMergeOptions{Compression::kZstd, 4096};
 
 // A block keeps its batch keys while it is within either distance of the part's last block.
 constexpr uint64_t kKeyWindowBlocks = 3600;

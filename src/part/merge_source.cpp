@@ -47,6 +47,7 @@ void MergeSource::decode_granule() {
   decoded_.block_indexes = decoded_.decoder.read_block_indexes();
   decoded_.messages = &decoded_.decoder.read_messages();
   decoded_.fields = &decoded_.decoder.read_all_fields();
+  decoded_.decoder.keep_only_rows();
   decoded_.mapped_granule = kUnmappedIndex;
 }
 
@@ -72,6 +73,7 @@ WINTRAIL_KERNEL void MergeSource::copy_rows(int64_t max_timestamp_ns, PartWriter
     encoder.get_fields().copy_row(*decoded_.fields, row, decoded_.key_map.data(), decoded_.entry_map.data());
   } while (++row < end_row && decoded_.timestamps[row] <= max_timestamp_ns);
   row_ = row;
+  __builtin_prefetch(decoded_.timestamps.data() + row + 8);
 }
 
 bool MergeSource::move_rows(int64_t max_timestamp_ns, PartWriter& writer) {

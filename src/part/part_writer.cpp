@@ -14,7 +14,8 @@ PartWriter::PartWriter(WritableFile* output, const Options& options)
       batch_keys_(output_) {}
 
 void PartWriter::begin_service(std::string_view service) {
-  if (encoder_.get_row_count() >= options_.min_granule_rows || encoder_.get_weight() >= options_.min_granule_weight) {
+  if (encoder_.get_row_count() >= options_.min_granule_rows ||
+      (encoder_.get_run_count() == 1 && encoder_.get_weight() >= kFullGranuleWeight / 2)) {
     end_granule();
   }
   service_ = service;

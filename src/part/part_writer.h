@@ -21,9 +21,8 @@ class PartWriter {
   struct Options {
     // For index pages, and granules that are not copyable.
     Compression compression;
-    // A granule ends at the first change of service after it reaches either of these.
+    // A granule ends at the first change of service after it has this many rows.
     size_t min_granule_rows;
-    size_t min_granule_weight;
   };
 
   // Without `output`, get_bytes returns the file after finish.

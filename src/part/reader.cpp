@@ -118,6 +118,7 @@ struct GranuleReader::State {
   std::shared_ptr<const Granule> granule;
   GranuleDecoder decoder;
   ByteBuffer message;
+  ByteBuffer folded_message;
   Buffer<Field> fields;
   Buffer<uint32_t> rows;
   // One for each call of read_field_column on this granule.
@@ -142,7 +143,7 @@ std::span<const uint8_t> GranuleReader::read_level_indexes() { return state_->de
 std::span<const uint32_t> GranuleReader::read_block_indexes() { return state_->decoder.read_block_indexes(); }
 
 std::span<const uint32_t> GranuleReader::find_message_rows(std::string_view substring, uint32_t first_row,
-                                                           uint32_t end_row) {
+                                                           uint32_t end_row, bool ignores_ascii_case) {
   WINTRAIL_CHECK(first_row <= end_row && end_row <= state_->granule->row_count, "rows {} to {} are out of range",
                  first_row, end_row);
   Buffer<uint32_t>& rows = state_->rows;
@@ -151,17 +152,24 @@ std::span<const uint32_t> GranuleReader::find_message_rows(std::string_view subs
     std::iota(rows.begin(), rows.end(), first_row);
     return rows;
   }
-  const Buffer<TemplateMatch> matches = match_templates(state_->decoder.read_templates().templates, substring);
+  const Buffer<TemplateMatch> matches = match_templates(
+      state_->decoder.read_templates().templates, substring, ignores_ascii_case, [&](std::string_view text) {
+        return find_substring(state_->decoder.read_hex_text().get_view(), text, 0) != std::string_view::npos;
+      });
   if (std::ranges::count(matches, TemplateMatch::kNever) == std::ssize(matches)) return {};
   const uint32_t* template_indexes = state_->decoder.read_template_indexes().template_indexes.data();
   uint32_t* next = rows.data();
+#pragma unroll 4
   for (uint32_t row = first_row; row < end_row; ++row) {
     *next = row;
     next += static_cast<size_t>(matches[template_indexes[row]] != TemplateMatch::kNever);
   }
   rows.set_end(std::remove_if(rows.begin(), next, [&](uint32_t row) {
-    return matches[template_indexes[row]] == TemplateMatch::kDependsOnVariables &&
-           find_substring(read_message(row), substring, 0) == std::string_view::npos;
+    if (matches[template_indexes[row]] == TemplateMatch::kAlways) return false;
+    const std::string_view message = read_message(row);
+    if (ignores_ascii_case) fold_ascii_case(message, state_->folded_message);
+    return find_substring(ignores_ascii_case ? state_->folded_message.get_view() : message, substring, 0) ==
+           std::string_view::npos;
   }));
   return rows;
 }

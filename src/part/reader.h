@@ -140,7 +140,9 @@ class GranuleReader {
 
   // Returns, in ascending order, the rows in [first_row, end_row) whose message contains the bytes of `substring`.
   // Far cheaper than read_message on each row, above all if `substring` has no digit. Valid until the next call.
-  std::span<const uint32_t> find_message_rows(std::string_view substring, uint32_t first_row, uint32_t end_row);
+  // With `ignores_ascii_case`, `substring` must have no upper-case ASCII letter.
+  std::span<const uint32_t> find_message_rows(std::string_view substring, uint32_t first_row, uint32_t end_row,
+                                              bool ignores_ascii_case = false);
   // Rows may be read in any order. Valid until the next read_message, read_row or find_message_rows.
   std::string_view read_message(uint32_t row);
 

@@ -117,8 +117,15 @@ uint32_t convert_dictionary_indexes(std::span<const uint32_t> inputs, std::span<
   uint32_t dictionary_size = 1;
   size_t index = 0;
   size_t group_end = 0;
+  if (!group_sizes.empty()) {
+    // A constant base of 0 makes this loop much shorter, and most rows are in a granule's only group.
+    group_end = group_sizes.front();
+    group_sizes = group_sizes.subspan(1);
+#pragma unroll 4
+    for (; index + 1 < group_end; ++index) outputs[index] = Convert(inputs[index], 0, dictionary_size);
+  }
   for (const uint32_t group_size : group_sizes) {
-    const uint32_t group_base = group_end == 0 ? 0 : dictionary_size;
+    const uint32_t group_base = dictionary_size;
     group_end += group_size;
     for (; index + 1 < group_end; ++index) outputs[index] = Convert(inputs[index], group_base, dictionary_size);
   }

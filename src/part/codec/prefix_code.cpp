@@ -158,29 +158,53 @@ struct CodedBits {
   const SymbolEntry* table;
   uint64_t table_mask;
 
-  uint32_t decode_value(uint64_t& bit_offset) const {
+  // kGroupSize values must fit 57 bits.
+  template <size_t kGroupSize>
+  [[gnu::always_inline]] void decode_group(uint64_t& bit_offset, uint32_t* values) const {
     check_format(bit_offset <= bit_count, "a prefix code passes the end of its column");
-    const uint64_t bits = load_bits(bytes, bit_offset);
-    const SymbolEntry& entry = table[bits & table_mask];
-    bit_offset += entry.total_length;
-    return entry.base + ((bits & ((uint64_t{1} << entry.total_length) - 1)) >> entry.code_length);
+    uint64_t bits = load_bits(bytes, bit_offset);
+#pragma unroll
+    for (size_t index = 0; index < kGroupSize; ++index) {
+      const SymbolEntry& entry = table[bits & table_mask];
+      const uint64_t length = entry.total_length;
+      values[index] = entry.base + ((bits & ((uint64_t{1} << length) - 1)) >> entry.code_length);
+      bits >>= length;
+      bit_offset += length;
+    }
   }
 };
 
 size_t get_lane_size(size_t value_count) { return value_count < kMinLanedValueCount ? 0 : value_count / kLaneCount; }
 
+template <size_t kGroupSize>
 WINTRAIL_KERNEL void decode_lanes(const CodedBits& shared_bits, const uint64_t* lane_offsets,
                                   std::span<uint32_t> values) {
   const CodedBits bits = shared_bits;
   std::array<uint64_t, kLaneCount> offsets;
   std::copy_n(lane_offsets, kLaneCount, offsets.begin());
   const size_t lane_size = get_lane_size(values.size());
-  for (size_t index = 0; index < lane_size; ++index) {
+  size_t index = 0;
+  for (; index + kGroupSize <= lane_size; index += kGroupSize) {
 #pragma unroll
-    for (size_t lane = 0; lane < kLaneCount; ++lane)
-      values[(lane * lane_size) + index] = bits.decode_value(offsets[lane]);
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      bits.decode_group<kGroupSize>(offsets[lane], &values[(lane * lane_size) + index]);
+    }
   }
-  for (uint32_t& value : values.subspan(kLaneCount * lane_size)) value = bits.decode_value(offsets.back());
+#pragma unroll
+  for (size_t lane = 0; lane < kLaneCount; ++lane) {
+    const size_t end = lane + 1 < kLaneCount ? (lane + 1) * lane_size : values.size();
+    size_t rest = (lane * lane_size) + index;
+    for (; rest + kGroupSize <= end; rest += kGroupSize) bits.decode_group<kGroupSize>(offsets[lane], &values[rest]);
+    for (; rest < end; ++rest) bits.decode_group<1>(offsets[lane], &values[rest]);
+  }
+}
+
+// Calls `function` with the number of values, as a constant, that fit one 64-bit load or store.
+template <class Function>
+void select_group_size(uint32_t max_value_bits, Function function) {
+  if (max_value_bits <= 14) return function(std::integral_constant<size_t, 4>());
+  if (max_value_bits <= 28) return function(std::integral_constant<size_t, 2>());
+  function(std::integral_constant<size_t, 1>());
 }
 
 }  // namespace
@@ -223,13 +247,9 @@ void PrefixEncoder::write_values(ByteBuffer& output) const {
     lane_offsets[lane] = writer.get_bit_count();
     const size_t first = lane * lane_size;
     const auto values = values_.subspan(first, lane + 1 < kLaneCount ? lane_size : values_.size() - first);
-    if (max_length <= 14) {
-      run_kernel<encode_lane<4>>(values, &symbols_[first], encodings.data(), writer);
-    } else if (max_length <= 28) {
-      run_kernel<encode_lane<2>>(values, &symbols_[first], encodings.data(), writer);
-    } else {
-      run_kernel<encode_lane<1>>(values, &symbols_[first], encodings.data(), writer);
-    }
+    select_group_size(max_length, [&](auto group_size) {
+      run_kernel<encode_lane<group_size()>>(values, &symbols_[first], encodings.data(), writer);
+    });
   }
   for (size_t lane = 1; lane < kLaneCount && lane_size > 0; ++lane) write_varint(output, lane_offsets[lane]);
 }
@@ -250,9 +270,11 @@ void read_prefix_coded_values(ByteReader& input, uint32_t min_value, std::span<u
   const size_t table_size = size_t{1} << max_length;
   std::array<SymbolEntry, size_t{1} << kMaxCodeLength> table;
   std::fill_n(table.begin(), table_size, SymbolEntry{});
+  uint8_t max_value_bits = 0;
   for (uint32_t symbol = 0; symbol < symbol_count; ++symbol) {
     if (lengths[symbol] == 0) continue;
     const SymbolEntry entry = make_symbol_entry(symbol, codes[symbol], lengths[symbol], min_value, mantissa_bits);
+    max_value_bits = std::max(max_value_bits, entry.total_length);
     for (size_t slot = entry.code; slot < table_size; slot += size_t{1} << entry.code_length) table[slot] = entry;
   }
   const uint64_t bit_count = input.read_varint();
@@ -261,8 +283,10 @@ void read_prefix_coded_values(ByteReader& input, uint32_t min_value, std::span<u
   for (size_t lane = 1; lane < kLaneCount && get_lane_size(values.size()) > 0; ++lane) {
     lane_offsets[lane] = input.read_varint();
   }
-  run_kernel<decode_lanes>(CodedBits{bytes.data(), bit_count, table.data(), table_size - 1}, lane_offsets.data(),
-                           values);
+  select_group_size(max_value_bits, [&](auto group_size) {
+    run_kernel<decode_lanes<group_size()>>(CodedBits{bytes.data(), bit_count, table.data(), table_size - 1},
+                                           lane_offsets.data(), values);
+  });
 }
 
 }  // namespace wintrail::columnar

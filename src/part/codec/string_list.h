@@ -67,9 +67,7 @@ class StringDictionary {
       Slot& slot = slots_[slot_index & slot_mask];
       if (slot.index == kEmptySlot.index) {
         slot = {hash, static_cast<uint32_t>(size())};
-        strings_.push_back(text);
-        tags_.push_back(tag);
-        return size() - 1;
+        return add_unindexed(text, tag);
       }
       if (slot.hash == hash && tags_[slot.index] == tag && are_padded_texts_equal(strings_[slot.index], text)) {
         return slot.index;
@@ -92,6 +90,13 @@ class StringDictionary {
     for (; text.size() > 32; text.remove_prefix(32)) mix_chunk(text.data(), 32);
     mix_chunk(text.data(), text.size());
     return multiply_and_fold(hash, 0x9e3779b97f4a7c15);
+  }
+
+  // Adds a pair that intern will not find.
+  [[gnu::always_inline]] uint32_t add_unindexed(std::string_view text, uint32_t tag) {
+    strings_.push_back(text);
+    tags_.push_back(tag);
+    return size() - 1;
   }
 
   void prefetch_slot(uint32_t hash) const {

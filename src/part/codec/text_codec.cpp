@@ -13,7 +13,9 @@
 namespace wintrail::columnar {
 namespace {
 
-constexpr int kZstdLevel = 1;
+// Level 1's hash table is too small for large inputs, on which level 3 is as fast and smaller.
+int select_zstd_level(size_t byte_count) { return byte_count > (384 << 10) ? 3 : 1; }
+
 constexpr size_t kMinCompressedBytes = 96;
 // Below this size zstd's entropy tables cost more time than they save bytes.
 constexpr size_t kMinZstdBytes = 768;
@@ -61,8 +63,8 @@ size_t compress_bytes(std::string_view bytes, Compression compression, ByteBuffe
   }
   output.resize(ZSTD_compressBound(bytes.size()));
   const PooledContext<ZSTD_CCtx, ZSTD_createCCtx, ZSTD_freeCCtx> context;
-  const size_t size =
-      ZSTD_compressCCtx(context.get(), output.data(), output.size(), bytes.data(), bytes.size(), kZstdLevel);
+  const size_t size = ZSTD_compressCCtx(context.get(), output.data(), output.size(), bytes.data(), bytes.size(),
+                                        select_zstd_level(bytes.size()));
   if (ZSTD_isError(size) != 0) throw_failure(ErrorCode::kInternal, "zstd failed: {}", ZSTD_getErrorName(size));
   return size;
 }
@@ -110,8 +112,10 @@ WINTRAIL_KERNEL void unpack_hex_digits(const char* __restrict bytes, size_t byte
   }
 }
 
-WINTRAIL_KERNEL size_t count_leading_hex_digits(std::string_view text) {
-  return count_leading_matches<&TextWindow::match_hex_digits>(text);
+WINTRAIL_KERNEL void fold_bytes(std::string_view text, char* __restrict folded) {
+  for (size_t index = 0; index < text.size(); ++index) {
+    folded[index] = static_cast<char>(text[index] + (static_cast<uint8_t>(text[index] - 'A') <= 25 ? 0x20 : 0));
+  }
 }
 
 // Compares only where the first and the last byte both match.
@@ -177,8 +181,6 @@ void read_strings(ByteReader& input, size_t max_count, StringList& strings) {
   check_format(strings.bytes.size() == byte_count, "string lengths disagree with their bytes");
 }
 
-bool is_hex_text(std::string_view text) { return run_kernel<count_leading_hex_digits>(text) == text.size(); }
-
 void write_hex_strings(ByteBuffer& output, const StringList& strings, Compression compression) {
   write_lengths(output, strings);
   ByteBuffer packed(strings.bytes.size() / 2);
@@ -195,6 +197,11 @@ void read_hex_strings(ByteReader& input, size_t max_count, StringList& strings) 
   strings.bytes.resize(digit_count);
   run_kernel<unpack_hex_digits>(packed.data(), digit_count / 2, strings.bytes.data());
   if (digit_count % 2 != 0) strings.bytes.back() = packed.back();
+}
+
+void fold_ascii_case(std::string_view text, ByteBuffer& folded) {
+  folded.resize(text.size());
+  run_kernel<fold_bytes>(text, folded.data());
 }
 
 size_t find_substring(std::string_view text, std::string_view substring, size_t offset) {

@@ -19,11 +19,16 @@ void write_strings(ByteBuffer& output, const StringList& strings, Compression co
 void read_strings(ByteReader& input, size_t max_count, StringList& strings);
 
 // Whether padded `text` has only the bytes [0-9a-f].
-bool is_hex_text(std::string_view text);
+[[gnu::always_inline]] inline bool is_hex_text(std::string_view text) {
+  return count_leading_matches<&TextWindow::match_hex_digits>(text) == text.size();
+}
 
 // For strings that pass is_hex_text. Packs two digits into a byte.
 void write_hex_strings(ByteBuffer& output, const StringList& strings, Compression compression);
 void read_hex_strings(ByteReader& input, size_t max_count, StringList& strings);
+
+// Sets `folded` to `text` with A to Z in lower case.
+void fold_ascii_case(std::string_view text, ByteBuffer& folded);
 
 // Returns the offset of the first occurrence of non-empty `substring` in padded `text` at or after `offset`, or npos.
 size_t find_substring(std::string_view text, std::string_view substring, size_t offset);

@@ -22,6 +22,8 @@ class FieldDecoder {
   void read_shapes(ByteReader input, size_t row_count, size_t page_count);
   void read_page(ByteReader input, size_t page_index);
   void assemble_rows();
+  // After assemble_rows, frees what only get_column needs.
+  void release_columns();
 
   std::span<const FieldKey> get_keys() const { return keys_; }
   size_t get_page_index(uint32_t key_index) const { return columns_[key_index].page_index; }
@@ -79,7 +81,11 @@ class FieldDecoder {
 class FieldEncoder {
  public:
   // Texts must be padded.
-  uint32_t intern_key(FieldKey key) { return keys_.intern(key.path, static_cast<uint32_t>(key.type)); }
+  [[gnu::always_inline]] uint32_t intern_key(FieldKey key) {
+    return keys_.intern(key.path, static_cast<uint32_t>(key.type));
+  }
+  // For a caller that knows the key to be new, and does not call intern_key for this granule.
+  uint32_t add_distinct_key(FieldKey key) { return keys_.add_unindexed(key.path, static_cast<uint32_t>(key.type)); }
   [[gnu::always_inline]] void add_field(uint32_t key_index, std::string_view value) {
     entries_.add_text(value, key_index);
   }
@@ -91,6 +97,7 @@ class FieldEncoder {
                                        uint32_t* entry_map) {
     for (const uint32_t source_index : source.get_row_entries(row)) {
       const FieldDecoder::Entry& entry = source.get_entries()[source_index];
+      __builtin_prefetch(&entry + 4);
       uint32_t& key_index = key_map[entry.key_index];
       if (key_index == kUnmappedIndex) key_index = intern_key(source.get_keys()[entry.key_index]);
       entries_.add_cached_text(entry.get_value(), key_index, entry_map[source_index]);

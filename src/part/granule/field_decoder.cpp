@@ -123,6 +123,14 @@ void FieldDecoder::assemble_rows() {
   }
 }
 
+void FieldDecoder::release_columns() {
+  shape_keys_ = {};
+  row_shapes_ = {};
+  columns_ = {};
+  value_indexes_ = {};
+  for (Page& page : pages_) page.values = {};
+}
+
 FieldColumn FieldDecoder::get_column(uint32_t key_index, Buffer<FieldOccurrence>& occurrences) const {
   // The positions of the key in each shape.
   Buffer<uint32_t> positions;

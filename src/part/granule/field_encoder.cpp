@@ -63,24 +63,33 @@ Buffer<uint32_t> divide_into_pages(const Columns& columns) {
   return key_counts;
 }
 
+// Appends the dictionary of each column to one of the lists, and a flag that says which.
+WINTRAIL_KERNEL void gather_values(const Columns& columns, const StringList& values, size_t first_key, size_t key_count,
+                                   StringList& text_values, StringList& hex_values, Buffer<uint32_t>& hex_flags) {
+  for (size_t key = first_key; key < first_key + key_count; ++key) {
+    const std::span<const uint32_t> entries = columns.get_entries(key);
+    bool is_hex = true;
+    for (size_t index = 0; index < entries.size() && is_hex; ++index) is_hex = is_hex_text(values[entries[index]]);
+    hex_flags.push_back(static_cast<uint32_t>(is_hex));
+    StringList& list = is_hex ? hex_values : text_values;
+    list.bytes.reserve_tail(columns.byte_counts[key]);
+    for (const uint32_t entry : entries) list.push_back(values[entry]);
+  }
+}
+
 void write_page(ByteBuffer& output, const Columns& columns, const StringList& values, size_t first_key,
                 size_t key_count, Compression compression) {
-  StringList text_values;
-  StringList hex_values;
-  StringList column_values;
-  Buffer<uint32_t> hex_flags;
   for (size_t key = first_key; key < first_key + key_count; ++key) {
     write_dictionary_indexes(output, columns.get_value_indexes(key), {});
-    column_values.clear();
-    column_values.bytes.reserve_tail(columns.byte_counts[key]);
-    for (const uint32_t entry : columns.get_entries(key)) column_values.push_back(values[entry]);
-    const bool is_hex = is_hex_text(column_values.bytes.get_view());
-    hex_flags.push_back(static_cast<uint32_t>(is_hex));
-    (is_hex ? hex_values : text_values).append(column_values, 0, column_values.size());
   }
+  StringList text_values;
+  StringList hex_values;
+  Buffer<uint32_t> hex_flags;
+  run_kernel<gather_values>(columns, values, first_key, key_count, text_values, hex_values, hex_flags);
   write_integers(output, hex_flags);
   write_strings(output, text_values, compression);
-  write_hex_strings(output, hex_values, compression);
+  // Distinct hex values have little in common, so a compressor would rarely shrink them.
+  write_hex_strings(output, hex_values, Compression::kNone);
 }
 
 // Returns each row's keys as varints.

@@ -29,11 +29,15 @@ void GranuleDecoder::load_sections(size_t first_index, size_t end_index) {
   }
 }
 
+ByteReader GranuleDecoder::load_section(size_t index) {
+  load_sections(index, index + 1);
+  return ByteReader({&bytes_[sections_[index].offset], granule_->location->section_sizes[index] - sizeof(uint64_t)});
+}
+
 template <class Decode>
 void GranuleDecoder::decode_section(size_t index, Decode decode) {
   if (sections_[index].is_decoded) return;
-  load_sections(index, index + 1);
-  decode(ByteReader({&bytes_[sections_[index].offset], granule_->location->section_sizes[index] - sizeof(uint64_t)}));
+  decode(load_section(index));
   sections_[index].is_decoded = true;
 }
 
@@ -117,6 +121,13 @@ const MessageDecoder& GranuleDecoder::read_messages() {
   read_template_indexes();
   decode_section(kVariableSection, [&](ByteReader input) { messages_.read_variables(input); });
   return messages_;
+}
+
+ByteBuffer GranuleDecoder::read_hex_text() {
+  ByteReader input = load_section(kVariableSection);
+  StringList hex_values;
+  read_hex_strings(input, size_t{granule_->row_count} * MessageTemplate::kMaxHexCount, hex_values);
+  return std::move(hex_values.bytes);
 }
 
 const FieldDecoder& GranuleDecoder::read_field_keys() {

@@ -27,9 +27,18 @@ class GranuleDecoder {
   const MessageDecoder& read_template_indexes();
   const MessageDecoder& read_messages();
 
+  // The concatenation of the messages' hex values. Far cheaper than read_messages.
+  ByteBuffer read_hex_text();
+
   const FieldDecoder& read_field_keys();
   const FieldDecoder& read_field_page(size_t page_index);
   const FieldDecoder& read_all_fields();
+
+  // Frees everything but the decoded rows. The next call must be open_granule.
+  void keep_only_rows() {
+    bytes_ = {};
+    fields_.release_columns();
+  }
 
  private:
   struct Section {
@@ -39,6 +48,7 @@ class GranuleDecoder {
   };
 
   void load_sections(size_t first_index, size_t end_index);
+  ByteReader load_section(size_t index);
   template <class Decode>
   void decode_section(size_t index, Decode decode);
 

@@ -9,14 +9,14 @@ namespace {
 
 // Calls visit(index) for each template whose text contains non-empty `substring`.
 template <class Visit>
-void visit_templates_containing(const StringList& templates, std::string_view substring, Visit visit) {
-  const uint32_t* next_offset = templates.offsets.begin();
-  for (size_t offset = 0;
-       (offset = find_substring(templates.bytes.get_view(), substring, offset)) != std::string_view::npos;
+void visit_templates_containing(std::string_view bytes, std::span<const uint32_t> offsets, std::string_view substring,
+                                Visit visit) {
+  const uint32_t* next_offset = offsets.data();
+  for (size_t offset = 0; (offset = find_substring(bytes, substring, offset)) != std::string_view::npos;
        offset = *next_offset) {
     while (*next_offset <= offset) ++next_offset;
     if (offset + substring.size() + MessageTemplate::kTrailerBytes <= *next_offset) {
-      visit(next_offset - templates.offsets.begin() - 1);
+      visit(next_offset - offsets.data() - 1);
     }
   }
 }
@@ -98,21 +98,31 @@ void MessageEncoder::clear() {
   hex_values_.clear();
 }
 
-Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring) {
+Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring, bool ignores_ascii_case,
+                                      const std::function<bool(std::string_view)>& do_hex_values_contain) {
   // Invalid UTF-8 can equal a placeholder, so finding it in a template proves nothing.
   const bool has_placeholder = std::ranges::any_of(
       substring, [](uint8_t byte) { return byte == kNumberPlaceholder || byte == kHexPlaceholder; });
-  const SubstringRequirements requirements = analyze_substring(substring);
+  SubstringRequirements requirements = analyze_substring(substring);
+  ByteBuffer folded_bytes;
+  if (ignores_ascii_case) {
+    fold_ascii_case(templates.bytes.get_view(), folded_bytes);
+    // Upper-case hex digits do not form hex values.
+    requirements.hex_run = {};
+  }
+  const std::string_view bytes = ignores_ascii_case ? folded_bytes.get_view() : templates.bytes.get_view();
   Buffer<TemplateMatch> matches(templates.size(), TemplateMatch::kNever);
+  const bool may_be_in_hex_value = !requirements.hex_run.empty() && do_hex_values_contain(requirements.hex_run);
   const auto classify_candidate = [&](size_t index) {
     const MessageTemplate message_template(templates[index]);
     const auto contains = [&](std::string_view text) {
-      return find_substring(message_template.get_text(), text, 0) != std::string_view::npos;
+      return find_substring(bytes.substr(templates.offsets[index], message_template.get_text().size()), text, 0) !=
+             std::string_view::npos;
     };
     if (!has_placeholder && (requirements.literal.size() == substring.size() || contains(substring))) {
       matches[index] = TemplateMatch::kAlways;
     } else if ((has_placeholder || message_template.has_variables()) &&
-               (requirements.hex_run.empty() || message_template.get_hex_count() > 0 ||
+               (requirements.hex_run.empty() || (may_be_in_hex_value && message_template.get_hex_count() > 0) ||
                 contains(requirements.hex_run))) {
       matches[index] = TemplateMatch::kDependsOnVariables;
     }
@@ -120,7 +130,7 @@ Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_v
   if (requirements.literal.empty()) {
     for (size_t index = 0; index < templates.size(); ++index) classify_candidate(index);
   } else {
-    visit_templates_containing(templates, requirements.literal, classify_candidate);
+    visit_templates_containing(bytes, templates.offsets, requirements.literal, classify_candidate);
   }
   return matches;
 }

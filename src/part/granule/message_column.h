@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string_view>
 
@@ -49,6 +50,9 @@ class MessageEncoder {
   // Adds a row of another granule without rendering it. `template_map` caches the index here of each template of
   // `source`; it holds kUnmappedIndex at first.
   [[gnu::always_inline]] void copy_row(const MessageDecoder& source, uint32_t row, uint32_t* template_map) {
+    // A merge reads more streams than the processor's prefetcher follows.
+    __builtin_prefetch(&source.numbers[source.number_offsets[row]] + 40);
+    __builtin_prefetch(source.hex_values.bytes.data() + source.hex_values.offsets[source.hex_offsets[row]] + 128);
     const uint32_t source_index = source.template_indexes[row];
     templates_.add_cached_text(source.templates[source_index], 0, template_map[source_index]);
     const size_t number_count = source.number_offsets[row + 1] - source.number_offsets[row];
@@ -85,7 +89,9 @@ class MessageEncoder {
 
 enum class TemplateMatch : uint8_t { kNever, kAlways, kDependsOnVariables };
 
-// Returns, for each template, whether its messages contain non-empty `substring`.
-Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring);
+// Returns, for each template, whether its messages contain non-empty `substring`. `do_hex_values_contain` says whether
+// a text may occur in a hex value of the granule.
+Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring, bool ignores_ascii_case,
+                                      const std::function<bool(std::string_view)>& do_hex_values_contain);
 
 }  // namespace wintrail::columnar

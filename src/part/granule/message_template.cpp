@@ -52,7 +52,8 @@ class MessageSplitter {
 
   // Returns the end of the template.
   [[gnu::always_inline]] char* split() {
-    while (input_ != end_ && split_window()) {
+    const char* const split_end = input_ + std::min(get_remaining_text().size(), kMaxSplitBytes);
+    while (input_ < split_end && split_window()) {
     }
     if (input_ != end_) {
       has_text_ids_ = true;
@@ -66,6 +67,8 @@ class MessageSplitter {
   size_t get_number_count() const { return next_number_ - first_number_; }
 
  private:
+  // The rest of a long message is typically a stack trace, whose numbers repeat with the text around them.
+  static constexpr size_t kMaxSplitBytes = 320;
   // One window adds at most this many variables.
   static constexpr size_t kMaxWindowNumbers = TextWindow::kSize;
   static constexpr size_t kMaxWindowHexValues = 5;

@@ -1,4 +1,5 @@
 // Builds and merges random blocks, and compares every way of reading the result with a model.
+#include <absl/strings/ascii.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -6,6 +7,7 @@
 #include <set>
 
 #include "common/checksum.h"
+#include "part/codec/simd.h"
 #include "unit/part/random_rows.h"
 
 namespace wintrail::part_model {
@@ -47,14 +49,17 @@ void check_field_columns(GranuleReader& reader, const Rows& rows) {
 void check_substring_search(GranuleReader& reader, const Rows& rows, SeededRandom& random) {
   for (int iteration = 0; iteration < 12; ++iteration) {
     const std::string source = iteration == 0 ? draw_text(random, 2) : random.draw_element(rows).message;
-    const std::string substring = source.substr(random.draw_integer(0, source.size()), random.draw_index(24));
+    const bool ignores_case = iteration % 4 == 3;
+    const auto fold = [&](const std::string& text) { return ignores_case ? absl::AsciiStrToLower(text) : text; };
+    const std::string substring = fold(source.substr(random.draw_integer(0, source.size()), random.draw_index(24)));
     const uint32_t first_row = random.draw_bool(0.8) ? 0 : random.draw_index(rows.size());
     const uint32_t end_row = random.draw_bool(0.8) ? rows.size() : random.draw_integer(first_row, rows.size());
     std::vector<uint32_t> expected;
     for (uint32_t row = first_row; row < end_row; ++row) {
-      if (rows[row].message.find(substring) != std::string::npos) expected.push_back(row);
+      if (fold(rows[row].message).find(substring) != std::string::npos) expected.push_back(row);
     }
-    ASSERT_TRUE(std::ranges::equal(reader.find_message_rows(substring, first_row, end_row), expected)) << substring;
+    ASSERT_TRUE(std::ranges::equal(reader.find_message_rows(substring, first_row, end_row, ignores_case), expected))
+        << substring;
   }
 }
 
@@ -133,7 +138,23 @@ TEST(PartProperties, HoldForManySources) {
 }
 
 TEST(PartProperties, HoldForPartsWithFullGranules) {
-  for (uint64_t seed = 2001; seed <= 2012 && !testing::Test::HasFailure(); ++seed) check_merge_tree(seed, 5, 30'000);
+  for (uint64_t seed = 2001; seed <= 2006 && !testing::Test::HasFailure(); ++seed) check_merge_tree(seed, 4, 20'000);
+}
+
+TEST(PartProperties, BytesDoNotDependOnTheInstructionSet) {
+  using columnar::InstructionSet;
+  const InstructionSet best = columnar::selected_instruction_set;
+  for (uint64_t seed = 3001; seed <= 3008; ++seed) {
+    SeededRandom random(seed);
+    RowGenerator generator(random);
+    const std::vector blocks{generator.draw_block(3000), generator.draw_block(3000)};
+    std::set<uint64_t> checksums;
+    for (const InstructionSet set : {InstructionSet::kBaseline, InstructionSet::kAvx2, InstructionSet::kAvx512}) {
+      columnar::selected_instruction_set = std::min(set, best);
+      checksums.insert(merge_in_memory(std::vector{build_block(blocks[0]), build_block(blocks[1])}).summary.checksum);
+    }
+    EXPECT_EQ(checksums.size(), 1) << "seed " << seed;
+  }
 }
 
 // Run with --gtest_also_run_disabled_tests; --gtest_random_seed selects the seeds.

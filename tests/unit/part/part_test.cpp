@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <algorithm>
 #include <thread>
@@ -105,6 +106,36 @@ TEST(Merge, CopiesFullGranulesAndVerifiesThem) {
   bytes[50'000] ^= 1;
   parts[1].bytes = SharedBytes(bytes);
   EXPECT_EQ(capture_error_code([&] { merge_in_memory(parts); }), ErrorCode::kCorrupt);
+}
+
+// Discards the bytes, and records the largest growth of the heap that it sees.
+class HeapSamplingFile final : public WritableFile {
+ public:
+  void append_bytes(std::string_view) override { peak_bytes_ = std::max(peak_bytes_, measure_heap_bytes()); }
+  void sync_data() override {}
+  size_t get_peak_growth_mib() const { return (peak_bytes_ - initial_bytes_) >> 20; }
+
+ private:
+  static size_t measure_heap_bytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+
+  size_t initial_bytes_ = measure_heap_bytes();
+  size_t peak_bytes_ = initial_bytes_;
+};
+
+TEST(Merge, NeedsBoundedMemoryWhenAllSourcesHaveAFullGranuleOpen) {
+  Rows rows = make_sequential_rows(0, 400);
+  for (OwnedRow& row : rows) {
+    for (int field = 0; field < 60; ++field) {
+      row.fields.push_back(
+          {fmt::format("key{}", (row.timestamp_ns * 7 + field) % 1000), std::to_string(row.timestamp_ns)});
+    }
+  }
+  const BuiltPart part = build_block(rows);
+  std::vector<std::unique_ptr<ReadableFile>> files(128);
+  for (auto& file : files) file = std::make_unique<StringReadableFile>(part.bytes);
+  HeapSamplingFile output;
+  EXPECT_EQ(merge_parts(files, output, std::atomic<bool>(false)).row_count, 128 * rows.size());
+  EXPECT_LT(output.get_peak_growth_mib(), 140);
 }
 
 TEST(Merge, StopsWhenCancelled) {

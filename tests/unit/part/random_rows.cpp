@@ -26,7 +26,8 @@ std::string draw_piece(SeededRandom& random) {
       return uuid;
     }
     case 5:
-      return draw_string(random, "abcxyzABZ_019", random.draw_integer(1, random.draw_bool(0.1) ? 150 : 12));
+      return draw_string(random, random.draw_bool(0.5) ? "abcxyzABZ_019" : "0123456789ABCDEF",
+                         random.draw_integer(1, random.draw_bool(0.1) ? 150 : 12));
     case 6:
       return random.draw_element<std::string>({"é", "日本語", "🙂", std::string(1, '\0'), "\n\t", "\"\\"});
     case 7:
