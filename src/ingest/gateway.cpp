@@ -9,8 +9,9 @@
 namespace wintrail {
 namespace {
 
-// Up to this size, decoding costs less than a few hand-overs to a worker thread, and cannot stall the event loop.
-constexpr uint64_t kMaxInlineBytes = 64 << 10;
+// Up to this size, decoding holds the event loop for about 0.2 ms, and finds the body still in this core's cache. A
+// worker would add two wake-ups and the cache misses. See journal/ingest-roofline.md.
+constexpr uint64_t kMaxInlineBytes = 256 << 10;
 // Bounds the memory of bodies that are larger than they declare. Four threads decode more than one event loop can read.
 constexpr size_t kMaxWorkerDecodeCount = 4;
 // The coroutine frames, timers and connection of a request, which outweigh the rows of a small one.
