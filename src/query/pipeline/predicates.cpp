@@ -6,7 +6,6 @@
 
 #include "common/result.h"
 #include "query/logql/literals.h"
-#include "query/pipeline/regex_analysis.h"
 
 namespace wintrail {
 namespace {
@@ -16,13 +15,20 @@ using FilterKind = logql::LabelFilter::Kind;
 
 constexpr int64_t kMaxRegexMemoryBytes = int64_t{2} << 20;
 
-bool is_plain_text(const std::vector<RegexBranch>& branches) {
-  return !branches.empty() && std::ranges::all_of(branches, &RegexBranch::is_plain_text);
+RequiredLiteral get_longest_literal(const RegexBranch& branch) {
+  if (branch.literals.empty()) return {};
+  return std::ranges::max(branch.literals, {}, [](const RequiredLiteral& literal) { return literal.text.size(); });
 }
 
-std::string get_longest_literal(const RegexBranch& branch) {
-  if (branch.literals.empty()) return {};
-  return std::ranges::max(branch.literals, {}, [](const RequiredLiteral& literal) { return literal.text.size(); }).text;
+// Returns the texts of the branches if the expression is nothing but those, byte for byte, and none otherwise.
+std::vector<std::string> list_exact_texts(const std::vector<RegexBranch>& branches) {
+  std::vector<std::string> texts;
+  for (const RegexBranch& branch : branches) {
+    RequiredLiteral literal = get_longest_literal(branch);
+    if (!branch.is_plain_text || literal.ignores_case) return {};
+    texts.push_back(std::move(literal.text));
+  }
+  return texts;
 }
 
 std::vector<std::string> find_branch_id_tokens(const RegexBranch& branch) {
@@ -34,9 +40,8 @@ std::vector<std::string> find_branch_id_tokens(const RegexBranch& branch) {
 }
 
 // An alternative that requires nothing makes the others useless for narrowing.
-template <class T>
-void clear_if_any_empty(std::vector<T>& alternatives) {
-  if (std::ranges::any_of(alternatives, &T::empty)) alternatives.clear();
+void clear_if_any_empty(IdTokenSets& alternatives) {
+  if (std::ranges::any_of(alternatives, &std::vector<std::string>::empty)) alternatives.clear();
 }
 
 }  // namespace
@@ -69,10 +74,8 @@ void LabelPredicate::compile_text_match(const std::string& text, RegexCompiler& 
     min_length_ = text == ".+" ? 1 : 0;
   } else {
     regex_ = compiler.compile_regex(text, /*dot_matches_newline=*/true);
-    const std::vector<RegexBranch> branches = analyze_regex(text);
-    if (!is_plain_text(branches)) return;
-    regex_.reset();
-    std::ranges::transform(branches, std::back_inserter(values_), get_longest_literal);
+    values_ = list_exact_texts(analyze_regex(text));
+    if (!values_.empty()) regex_.reset();
     std::ranges::sort(values_);
     values_.erase(std::unique(values_.begin(), values_.end()), values_.end());
   }
@@ -129,15 +132,15 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
     } else {
       auto regex = compiler.compile_regex(alternative, /*dot_matches_newline=*/false);
       branches = analyze_regex(alternative);
-      if (!is_plain_text(branches)) regexes_.push_back(std::move(regex));
+      if (list_exact_texts(branches).empty()) regexes_.push_back(std::move(regex));
     }
-    if (is_plain_text(branches))
-      std::ranges::transform(branches, std::back_inserter(plain_texts_), get_longest_literal);
-    if (branches.empty()) branches.emplace_back();
+    std::ranges::move(list_exact_texts(branches), std::back_inserter(plain_texts_));
+    if (branches.empty()) branches.push_back({.is_plain_text = false});
+    is_substring_search_ &= std::ranges::all_of(branches, &RegexBranch::is_plain_text);
     std::ranges::transform(branches, std::back_inserter(substrings_), get_longest_literal);
     std::ranges::transform(branches, std::back_inserter(id_token_sets_), find_branch_id_tokens);
   }
-  clear_if_any_empty(substrings_);
+  if (std::ranges::count(substrings_, "", &RequiredLiteral::text) > 0) substrings_.clear();
   clear_if_any_empty(id_token_sets_);
 }
 

@@ -10,6 +10,7 @@
 #include "query/logql/ast.h"
 #include "query/pipeline/line_pattern.h"
 #include "query/pipeline/log_line.h"
+#include "query/pipeline/regex_analysis.h"
 
 namespace re2 {
 class RE2;
@@ -82,14 +83,15 @@ class MessagePredicate {
   // The rest describes the filter without its negation.
   bool is_negated() const { return is_negated_; }
   // A match contains one of these. Empty if nothing is known.
-  const std::vector<std::string>& get_substrings() const { return substrings_; }
+  const std::vector<RequiredLiteral>& get_substrings() const { return substrings_; }
   // True if containing one of the substrings is also sufficient.
-  bool is_substring_search() const { return regexes_.empty() && patterns_.empty(); }
+  bool is_substring_search() const { return is_substring_search_; }
   const IdTokenSets& get_id_token_sets() const { return id_token_sets_; }
 
  private:
   bool is_negated_;
-  std::vector<std::string> substrings_;
+  bool is_substring_search_ = true;
+  std::vector<RequiredLiteral> substrings_;
   std::vector<std::string> plain_texts_;
   std::vector<std::shared_ptr<const re2::RE2>> regexes_;
   std::vector<LinePattern> patterns_;

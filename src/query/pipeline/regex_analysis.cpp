@@ -37,7 +37,8 @@ size_t skip_group(std::string_view expression, size_t offset) {
 
 class RegexAnalyzer {
  public:
-  explicit RegexAnalyzer(std::string_view expression) : expression_(expression) {}
+  RegexAnalyzer(std::string_view expression, bool ignores_case)
+      : expression_(expression), ignores_case_(ignores_case) {}
 
   std::vector<RegexBranch> analyze_branches() {
     while (offset_ != expression_.size()) {
@@ -99,7 +100,15 @@ class RegexAnalyzer {
     size_t end = start + 1;
     while (end < expression_.size() && (static_cast<uint8_t>(expression_[end]) & 0xc0) == 0x80) ++end;
     if (is_quantified(end)) return skip_operator(end);
-    literal_.text += expression_.substr(start, end - start);
+    if (ignores_case_) {
+      // RE2 folds by Unicode, in which k and s also have a form outside ASCII.
+      const char lower_case = absl::ascii_tolower(expression_[start]);
+      if (!absl::ascii_isascii(lower_case) || lower_case == 'k' || lower_case == 's') return skip_operator(end);
+      literal_.ignores_case |= absl::ascii_isalpha(lower_case);
+      literal_.text.push_back(lower_case);
+    } else {
+      literal_.text += expression_.substr(start, end - start);
+    }
     offset_ = end;
     return true;
   }
@@ -125,6 +134,7 @@ class RegexAnalyzer {
   }
 
   std::string_view expression_;
+  bool ignores_case_;
   size_t offset_ = 0;
   RequiredLiteral literal_;
   std::vector<RegexBranch> branches_{1};
@@ -134,14 +144,18 @@ class RegexAnalyzer {
 
 std::vector<RegexBranch> analyze_regex(std::string_view expression) {
   if (expression.find("\\Q") != kNotFound) return {};
+  constexpr std::string_view kIgnoreCaseFlag = "(?i)";
+  const bool ignores_case = expression.starts_with(kIgnoreCaseFlag);
+  if (ignores_case) expression.remove_prefix(kIgnoreCaseFlag.size());
   // Grafana writes a variable with several values as (a|b).
   if (expression.starts_with('(') && !expression.starts_with("(?") && skip_group(expression, 0) == expression.size()) {
     expression = expression.substr(1, expression.size() - 2);
   }
-  return RegexAnalyzer(expression).analyze_branches();
+  return RegexAnalyzer(expression, ignores_case).analyze_branches();
 }
 
 std::vector<std::string> find_required_id_tokens(const RequiredLiteral& literal) {
+  if (literal.ignores_case) return {};
   const std::string_view text = literal.text;
   std::vector<std::string> tokens;
   for (const std::string_view token : find_id_tokens(text)) {

@@ -13,6 +13,8 @@ struct RequiredLiteral {
   // True if no word continues across that end, because of \b, ^ or $.
   bool starts_at_boundary = false;
   bool ends_at_boundary = false;
+  // The text is in lower case, and a match contains it in any ASCII case.
+  bool ignores_case = false;
 };
 
 struct RegexBranch {

@@ -275,8 +275,9 @@ void GranuleScanner::apply_label_filter(const LabelPredicate& predicate, RowList
 RowList GranuleScanner::find_substring_rows(const MessagePredicate& predicate, const RowList& rows) {
   RowList found;
   const uint32_t span_length = rows.back() + 1 - rows.front();
-  for (const std::string& substring : predicate.get_substrings()) {
-    add_rows(found, get_reader().find_message_rows(substring, rows.front(), rows.back() + 1));
+  for (const RequiredLiteral& substring : predicate.get_substrings()) {
+    add_rows(found,
+             get_reader().find_message_rows(substring.text, rows.front(), rows.back() + 1, substring.ignores_case));
     slice_.add_cost(kSearchRowCostNs * span_length);
   }
   if (span_length > rows.size()) keep_rows(found, [&](uint32_t row) { return std::ranges::binary_search(rows, row); });

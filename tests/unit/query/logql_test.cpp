@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <re2/re2.h>
@@ -97,22 +98,23 @@ TEST(PlanTest, OnlyWholeWordsUseTheIdIndex) {
 
 TEST(RegexAnalysisTest, EveryMatchContainsTheLiteralsOfABranch) {
   SeededRandom random(1);
-  const std::vector<std::string> pieces = {"a",   "b",   "é", " ",    "|",     "*",  "?", "+",    "{2}", "{0,1}",
-                                           "{",   "(",   ")", "(?i)", "(?:",   "[",  "]", "[^a]", ".",   "\\b",
-                                           "\\.", "\\d", "^", "$",    "\\x61", "\\", ",", "}"};
+  const std::vector<std::string> pieces = {"A",   "k",     "a",   "b",   "é", " ",    "|",     "*",  "?", "+",
+                                           "{2}", "{0,1}", "{",   "(",   ")", "(?i)", "(?:",   "[",  "]", "[^a]",
+                                           ".",   "\\b",   "\\.", "\\d", "^", "$",    "\\x61", "\\", ",", "}"};
   int checked_count = 0;
   for (int round = 0; round < 30'000; ++round) {
-    std::string expression;
+    std::string expression = random.draw_bool(0.2) ? "(?i)" : "";
     for (uint64_t count = random.draw_integer(1, 6); count > 0; --count) expression += random.draw_element(pieces);
     const RE2 regex(expression, RE2::Quiet);
     const std::vector<RegexBranch> branches = regex.ok() ? analyze_regex(expression) : std::vector<RegexBranch>();
     for (int attempt = 0; attempt < 20 && !branches.empty(); ++attempt) {
       std::string text;
       for (uint64_t count = random.draw_index(6); count > 0; --count)
-        text += random.draw_element({"a", "b", "A", "é", " ", "."});
+        text += random.draw_element({"a", "b", "A", "é", "É", "\u212a", " ", "."});
       const bool has_literals = std::ranges::any_of(branches, [&](const RegexBranch& branch) {
-        return std::ranges::all_of(branch.literals,
-                                   [&](const auto& literal) { return text.find(literal.text) != std::string::npos; });
+        return std::ranges::all_of(branch.literals, [&](const auto& literal) {
+          return (literal.ignores_case ? absl::AsciiStrToLower(text) : text).find(literal.text) != std::string::npos;
+        });
       });
       const bool matches = RE2::PartialMatch(text, regex);
       const bool is_exact = std::ranges::all_of(branches, &RegexBranch::is_plain_text);

@@ -122,6 +122,8 @@ Filter draw_line_filter(SeededRandom& random) {
                                                     "a.b",
                                                     "(?i)TOOK=25|retry",
                                                     "(?i)É",
+                                                    "(?i)4BF92F3577",
+                                                    "(?i)(OK|retry)-",
                                                     "x*",
                                                     "-12345678-?"};
   const bool is_regex = random.draw_bool(0.5);
