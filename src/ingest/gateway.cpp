@@ -12,6 +12,11 @@ namespace {
 // Up to this size, decoding holds the event loop for about 0.2 ms, and finds the body still in this core's cache. A
 // worker would add two wake-ups and the cache misses. See journal/ingest-roofline.md.
 constexpr uint64_t kMaxInlineBytes = 256 << 10;
+// Inline decoding gets a quarter of the event loop's time, in bursts of up to kMaxInlineDebt / 4, so that a backlog of
+// requests cannot delay heartbeats. Beyond that, only requests that cost less than a hand-over stay inline.
+constexpr int kInlineTimeDivisor = 4;
+constexpr Duration kMaxInlineDebt = 40ms;
+constexpr uint64_t kAlwaysInlineBytes = 16 << 10;
 // Bounds the memory of bodies that are larger than they declare. Four threads decode more than one event loop can read.
 constexpr size_t kMaxWorkerDecodeCount = 4;
 // The coroutine frames, timers and connection of a request, which outweigh the rows of a small one.
@@ -74,11 +79,16 @@ class IngestGateway::Pipeline {
   using DecodeFuture = Future<Result<DecodedBatch>>;
 
   // Returns std::nullopt if the request is too large for the event loop thread.
-  std::optional<Result<DecodedBatch>> decode_inline(InsertRequest& request) const {
-    if (estimate_body_bytes(request) > kMaxInlineBytes) return std::nullopt;
+  std::optional<Result<DecodedBatch>> decode_inline(InsertRequest& request) {
+    const TimePoint start = runtime_.get_time();
+    const bool has_inline_time = inline_debt_end_ <= start + kMaxInlineDebt;
+    if (estimate_body_bytes(request) > (has_inline_time ? kMaxInlineBytes : kAlwaysInlineBytes)) return std::nullopt;
     const uint64_t max_bytes = std::min(max_request_bytes_, 4 * kMaxInlineBytes);
     Result<DecodedBatch> batch =
         capture_failure([&] { return decode_batch(request, router_, runtime_.get_unix_time_ns(), max_bytes); });
+    if (has_inline_time) {
+      inline_debt_end_ = std::max(inline_debt_end_, start) + (kInlineTimeDivisor * (runtime_.get_time() - start));
+    }
     if (!batch && batch.get_error().code == ErrorCode::kTooLarge) return std::nullopt;
     return batch;
   }
@@ -166,6 +176,8 @@ class IngestGateway::Pipeline {
   FairBudget body_budget_;
   FairBudget piece_budget_;
   Semaphore decode_permits_;
+  // When the time spent on inline decoding so far falls back to its share.
+  TimePoint inline_debt_end_;
   IngestStatistics statistics_;
   TaskScope tasks_;
 };
