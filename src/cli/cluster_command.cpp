@@ -25,7 +25,8 @@ void add_shard_options(CLI::App& command, Count& shard_count, Count& shards_per_
   command.add_option("--shards", shard_count, "Number of shards; cannot change later")
       ->check(CLI::Range(1U, kMaxShardCount))
       ->default_str(std::to_string(default_shard_count));
-  command.add_option("--shards-per-group", shards_per_group, "Shards that one service spreads over; cannot change later")
+  command
+      .add_option("--shards-per-group", shards_per_group, "Shards that one service spreads over; cannot change later")
       ->check(CLI::Range(1U, kMaxShardCount))
       ->default_str(std::to_string(ClusterMap().shards_per_group));
 }
@@ -104,14 +105,16 @@ void register_deployment_commands(CLI::App& cluster) {
   CLI::App& init = add_command("init", "Create credentials and one configuration directory for each process");
   add_node_location_options(init, *options);
   add_shard_options(init, options->shard_count, options->shards_per_group, options->shard_count);
-  CLI::Option* coordinator_hosts =
-      init.add_option("--coordinator-hosts", options->coordinator_hosts, "Three hosts (default: the first of each site)")
-          ->delimiter(',');
+  CLI::Option* coordinator_hosts = init.add_option("--coordinator-hosts", options->coordinator_hosts,
+                                                   "Three hosts (default: the first of each site)")
+                                       ->delimiter(',');
   add_store_port_options(init, *options);
-  init.add_option("--store-endpoints", options->store_endpoints, "URLs of an etcd that you run, instead of coordinators")
+  init.add_option("--store-endpoints", options->store_endpoints,
+                  "URLs of an etcd that you run, instead of coordinators")
       ->delimiter(',')
       ->excludes(coordinator_hosts);
-  init.add_option("--data-root", options->data_root, "Parent of the data directories on the machines")->capture_default_str();
+  init.add_option("--data-root", options->data_root, "Parent of the data directories on the machines")
+      ->capture_default_str();
   add_set_option(init, options->assignments);
   set_simple_action(init, [options] { initialize_deployment(*options); });
 
@@ -131,10 +134,12 @@ void register_deployment_commands(CLI::App& cluster) {
   replace.add_option("NAME", *coordinator_name, "Such as coordinator-2")->required();
   replace.add_option("--host", options->hosts, "Its new machine")->expected(1)->allow_extra_args(false)->required();
   add_store_port_options(replace, *options);
-  set_simple_action(replace, [options, coordinator_name] { replace_deployment_coordinator(*options, *coordinator_name); });
+  set_simple_action(replace,
+                    [options, coordinator_name] { replace_deployment_coordinator(*options, *coordinator_name); });
 
-  set_simple_action(add_command("refresh-credentials", "Renew every certificate, and copy tokens.toml to every node's directory"),
-                    [options] { ClusterConfiguration(options->directory).refresh_credentials(); });
+  set_simple_action(
+      add_command("refresh-credentials", "Renew every certificate, and copy tokens.toml to every node's directory"),
+      [options] { ClusterConfiguration(options->directory).refresh_credentials(); });
 }
 
 }  // namespace

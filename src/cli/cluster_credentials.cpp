@@ -58,16 +58,17 @@ Credentials create_credentials(const std::string& common_name, long valid_days, 
   if (issuer == nullptr) std::tie(issuer, issuer_key) = std::pair(certificate, key.get());
 
   // It is valid from yesterday, for machines whose clocks are behind.
-  check_openssl(X509_set_version(certificate, X509_VERSION_3) == 1 &&
-                    BN_rand(serial_number.get(), kSerialNumberBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1 &&
-                    BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate)) != nullptr &&
-                    X509_gmtime_adj(X509_getm_notBefore(certificate), -kSecondsPerDay) != nullptr &&
-                    X509_gmtime_adj(X509_getm_notAfter(certificate), valid_days * kSecondsPerDay) != nullptr &&
-                    X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_UTF8,
-                                               reinterpret_cast<const unsigned char*>(common_name.c_str()), -1, -1, 0) == 1 &&
-                    X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) == 1 &&
-                    X509_set_pubkey(certificate, key.get()) == 1,
-                "create the certificate of " + common_name);
+  check_openssl(
+      X509_set_version(certificate, X509_VERSION_3) == 1 &&
+          BN_rand(serial_number.get(), kSerialNumberBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1 &&
+          BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate)) != nullptr &&
+          X509_gmtime_adj(X509_getm_notBefore(certificate), -kSecondsPerDay) != nullptr &&
+          X509_gmtime_adj(X509_getm_notAfter(certificate), valid_days * kSecondsPerDay) != nullptr &&
+          X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_UTF8,
+                                     reinterpret_cast<const unsigned char*>(common_name.c_str()), -1, -1, 0) == 1 &&
+          X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) == 1 &&
+          X509_set_pubkey(certificate, key.get()) == 1,
+      "create the certificate of " + common_name);
   X509V3_CTX context{};
   X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
   for (const auto& [identifier, value] : extensions) {
@@ -76,7 +77,8 @@ Credentials create_credentials(const std::string& common_name, long valid_days, 
     check_openssl(X509_add_ext(certificate, extension.get(), -1) == 1, "add " + value);
   }
   check_openssl(X509_sign(certificate, issuer_key, EVP_sha256()) > 0, "sign the certificate of " + common_name);
-  return {write_text([&](BIO* output) { return PEM_write_bio_X509(output, certificate); }), write_text([&](BIO* output) {
+  return {write_text([&](BIO* output) { return PEM_write_bio_X509(output, certificate); }),
+          write_text([&](BIO* output) {
             return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
           })};
 }

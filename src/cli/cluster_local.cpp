@@ -321,6 +321,11 @@ void run_cluster_start(const std::string& directory, const std::vector<std::stri
 
 void run_cluster_stop(const std::string& directory, const std::vector<std::string>& names) {
   const std::string canonical_directory = resolve_directory(directory);
+  // A failed first `up` leaves only its logs, and nothing to stop.
+  if (names.empty() && !ClusterConfiguration::is_present(canonical_directory + "/config") &&
+      std::filesystem::exists(canonical_directory + "/logs")) {
+    return;
+  }
   const ClusterConfiguration configuration = load_configuration(canonical_directory);
   // Refuses an unknown name.
   for (const std::string& name : names) configuration.read_process(name);

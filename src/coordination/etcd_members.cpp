@@ -139,7 +139,8 @@ Task<> MemberSet::wait_for_election(size_t member_index) {
 
 void MemberSet::record_response(size_t member_index, const boost::json::object& response) {
   members_[member_index].last_error.clear();
-  const Result<uint64_t> term = capture_failure([&] { return get_integer(get_object(response, "header"), "raft_term"); });
+  const Result<uint64_t> term =
+      capture_failure([&] { return get_integer(get_object(response, "header"), "raft_term"); });
   if (!term || *term == raft_term_) return;
   // A lower term is that of a late response or of a new store; either way the next higher one is an election.
   const uint64_t previous_term = std::exchange(raft_term_, *term);
@@ -171,7 +172,8 @@ Task<> MemberSet::find_leader(Duration delay) {
 
 Task<std::optional<size_t>> MemberSet::check_leadership(size_t member_index) {
   ++request_count_;
-  const auto status = co_await call_member(http_client_, members_[member_index].endpoint, {kStatusPath}, kStatusTimeout);
+  const auto status =
+      co_await call_member(http_client_, members_[member_index].endpoint, {kStatusPath}, kStatusTimeout);
   const Result<bool> is_leader = capture_failure([&] {
     return get_integer(*status, "leader") == get_integer(get_object(*status, "header"), "member_id") &&
            get_integer(*status, "raftTerm") >= raft_term_;

@@ -59,7 +59,8 @@ Task<bool> has_diverged(HttpClient& http_client, std::string local_endpoint, std
   std::vector<boost::json::array> other_answers;
   for (const std::string& endpoint : endpoints) {
     const auto response = co_await call_member(http_client, endpoint, read, kMembershipTimeout);
-    if (response && get_member_id(*response) != get_member_id(local)) other_answers.push_back(get_array(*response, "kvs"));
+    if (response && get_member_id(*response) != get_member_id(local))
+      other_answers.push_back(get_array(*response, "kvs"));
   }
   co_return other_answers.size() >= 2 && other_answers[0] != get_array(local, "kvs") &&
       std::ranges::all_of(other_answers, [&](const auto& answer) { return answer == other_answers[0]; });

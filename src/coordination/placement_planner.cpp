@@ -34,11 +34,11 @@ PlacementPlanner::PlacementPlanner(ClusterMap map, MovePolicy policy)
   for (const NodeRecord& record : map_.nodes) {
     const NodeId id(nodes_.size());
     const bool has_failed = policy_.failed_nodes.contains(id);
-    const NodeLoad& node = nodes_.emplace_back(NodeLoad{
-        .machine = machine_indexes.try_emplace(record.machine, machine_indexes.size()).first->second,
-        .site = site_indexes.try_emplace(record.site, site_indexes.size()).first->second,
-        .is_usable = record.state == NodeState::kActive && !has_failed,
-        .is_reachable = !has_failed && !policy_.unreachable_nodes.contains(id)});
+    const NodeLoad& node = nodes_.emplace_back(
+        NodeLoad{.machine = machine_indexes.try_emplace(record.machine, machine_indexes.size()).first->second,
+                 .site = site_indexes.try_emplace(record.site, site_indexes.size()).first->second,
+                 .is_usable = record.state == NodeState::kActive && !has_failed,
+                 .is_reachable = !has_failed && !policy_.unreachable_nodes.contains(id)});
     machines_.resize(machine_indexes.size());
     if (!node.is_usable) continue;
     ++machines_[node.machine].usable_node_count;
@@ -93,7 +93,8 @@ bool PlacementPlanner::can_take(const ShardPlacement& shard, const ReplicaSet& p
 bool PlacementPlanner::can_start_move(const ShardPlacement& shard, NodeId source) const {
   if (!contains_node(shard.replicas, source)) return false;
   if (!shard.retiring_replicas.empty() && shard.incoming_replica != source) return false;
-  return std::ranges::all_of(shard.replicas, [&](NodeId node) { return node == source || nodes_[node.value].is_reachable; });
+  return std::ranges::all_of(shard.replicas,
+                             [&](NodeId node) { return node == source || nodes_[node.value].is_reachable; });
 }
 
 bool PlacementPlanner::is_throttled(NodeId node) const {
@@ -134,9 +135,12 @@ std::vector<ShardPlacement> PlacementPlanner::place_shards(uint32_t shard_count)
     // Shards with adjacent numbers form a group, so writers alternate between machines from the start.
     const auto count_writers = [&](NodeId node) {
       const NodeLoad& load = nodes_[node.value];
-      return std::pair(load.writer_count, std::ranges::count_if(map_.shards, [&](const ShardPlacement& shard) {
-                                            return nodes_[shard.replicas.front().value].machine == load.machine;
-                                          }) * 1024 / machines_[load.machine].usable_node_count);
+      return std::pair(load.writer_count, std::ranges::count_if(map_.shards,
+                                                                [&](const ShardPlacement& shard) {
+                                                                  return nodes_[shard.replicas.front().value].machine ==
+                                                                         load.machine;
+                                                                }) *
+                                              1024 / machines_[load.machine].usable_node_count);
     };
     std::ranges::rotate(replicas, std::ranges::min_element(replicas, {}, count_writers));
     count_replicas(replicas, 1);
@@ -231,7 +235,8 @@ bool PlacementPlanner::plan_rebalancing_move(NodeId source) {
     const NodeLoad& target_load = nodes_[target->value];
     const std::pair cost(target_load.replica_count,
                          is_writer ? target_load.writer_count + 1 - source_load.writer_count : 0);
-    if (!best_move || cost < best_cost) std::tie(best_move, best_cost) = std::pair(ReplicaMove{id, source, *target}, cost);
+    if (!best_move || cost < best_cost)
+      std::tie(best_move, best_cost) = std::pair(ReplicaMove{id, source, *target}, cost);
   }
   if (best_move) plan_move(*best_move);
   return best_move.has_value();
@@ -243,7 +248,8 @@ void PlacementPlanner::plan_rebalance() {
     if (nodes_[node.value].is_usable && nodes_[node.value].is_reachable) sources.push_back(node);
   }
   while (!sources.empty()) {
-    const auto source = std::ranges::max_element(sources, {}, [&](NodeId node) { return nodes_[node.value].replica_count; });
+    const auto source =
+        std::ranges::max_element(sources, {}, [&](NodeId node) { return nodes_[node.value].replica_count; });
     if (!plan_rebalancing_move(*source)) sources.erase(source);
   }
 }

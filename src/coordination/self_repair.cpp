@@ -85,7 +85,8 @@ class SelfRepair::Implementation {
         repair_after_(options.repair_after),
         idle_interval_(repair_after_ == 0s ? kMaxIdleInterval
                                            : std::clamp(repair_after_ / 10, kMinIdleInterval, kMaxIdleInterval)) {
-    serve_requests<ProbeRequest>(network, [this](NodeId, ProbeRequest request) { return answer_probe(std::move(request)); });
+    serve_requests<ProbeRequest>(network,
+                                 [this](NodeId, ProbeRequest request) { return answer_probe(std::move(request)); });
     tasks_.spawn_task(run_rounds());
   }
 
@@ -137,13 +138,15 @@ class SelfRepair::Implementation {
   Task<std::set<NodeId>> confirm_failures(std::set<NodeId> suspects, std::set<NodeId> unreachable_nodes) {
     const std::shared_ptr<const ClusterMap> map = directory_.get_map();
     std::vector<NodeId> candidates = list_present_nodes(*map);
-    std::rotate(candidates.begin(), candidates.begin() + static_cast<ptrdiff_t>(runtime_.draw_random() % candidates.size()),
+    std::rotate(candidates.begin(),
+                candidates.begin() + static_cast<ptrdiff_t>(runtime_.draw_random() % candidates.size()),
                 candidates.end());
     std::set<std::string_view> machines{map->nodes[local_node_.value].machine};
     std::vector<NodeId> witnesses;
     for (const NodeId node : candidates) {
       if (witnesses.size() == kWitnessCount) break;
-      if (!unreachable_nodes.contains(node) && machines.insert(map->nodes[node.value].machine).second) witnesses.push_back(node);
+      if (!unreachable_nodes.contains(node) && machines.insert(map->nodes[node.value].machine).second)
+        witnesses.push_back(node);
     }
     if (witnesses.empty()) suspects.clear();
     for (const auto& [witness, reply] : co_await probe_nodes(witnesses, {{suspects.begin(), suspects.end()}})) {
@@ -161,7 +164,8 @@ class SelfRepair::Implementation {
     const TimePoint time = runtime_.get_time();
     // After a pause of this process, nothing is known about the time in between.
     const bool was_paused = time - std::exchange(last_survey_time_, time) > (2 * idle_interval_) + (10 * kProbeTimeout);
-    std::erase_if(absence_start_times_, [&](const auto& entry) { return was_paused || !unreachable_nodes.contains(entry.first); });
+    std::erase_if(absence_start_times_,
+                  [&](const auto& entry) { return was_paused || !unreachable_nodes.contains(entry.first); });
     if (repair_after_ == 0s || is_mass_outage(*map, unreachable_nodes)) {
       absence_start_times_.clear();
       co_return std::set<NodeId>();
@@ -189,9 +193,11 @@ class SelfRepair::Implementation {
 
     for (const ReplicaMove& move : plan_moves(*map, policy)) {
       spdlog::info("moving shard {} from {}{} to {}", move.shard, map->nodes[move.source.value].name,
-                   policy.failed_nodes.contains(move.source) ? " (unreachable)" : "", map->nodes[move.target.value].name);
+                   policy.failed_nodes.contains(move.source) ? " (unreachable)" : "",
+                   map->nodes[move.target.value].name);
     }
-    const Status status = co_await directory_.update_map([&policy](ClusterMap& stored_map) { advance_moves(stored_map, policy); });
+    const Status status =
+        co_await directory_.update_map([&policy](ClusterMap& stored_map) { advance_moves(stored_map, policy); });
     if (!status) spdlog::warn("cannot start moves: {}", status.get_error().message);
     co_return true;
   }
@@ -202,9 +208,11 @@ class SelfRepair::Implementation {
     while (true) {
       const std::shared_ptr<const ClusterMap> map = directory_.get_map();
       co_await directory_.get_change_signal().wait_until(round_time, [&] {
-        return directory_.get_map() != map && (!absence_start_times_.empty() || has_requested_moves(*directory_.get_map()));
+        return directory_.get_map() != map &&
+               (!absence_start_times_.empty() || has_requested_moves(*directory_.get_map()));
       });
-      const bool is_active = (repair_after_ != 0s || has_requested_moves(*directory_.get_map())) && co_await is_observer();
+      const bool is_active =
+          (repair_after_ != 0s || has_requested_moves(*directory_.get_map())) && co_await is_observer();
       if (!is_active) absence_start_times_.clear();
       const bool has_moved = is_active && co_await observe_cluster();
       const bool is_busy = has_moved || (is_active && has_requested_moves(*directory_.get_map()));

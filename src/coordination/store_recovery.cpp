@@ -35,8 +35,8 @@ Task<Result<std::string>> probe_quorum(HttpClient& http_client, std::string endp
 }
 
 Task<Result<EmptyMember>> describe_empty_member(HttpClient& http_client, std::string endpoint) {
-  const auto response =
-      co_await http_client.send_request(endpoint, {.method = "GET", .path = std::string(kEmptyMemberPath)}, kCallTimeout);
+  const auto response = co_await http_client.send_request(
+      endpoint, {.method = "GET", .path = std::string(kEmptyMemberPath)}, kCallTimeout);
   if (!response) co_return make_error(ErrorCode::kNoQuorum, "{}: {}", endpoint, response.get_error().message);
   if (response->status != 200) co_return make_error(ErrorCode::kNoQuorum, "{} has data but no quorum", endpoint);
   co_return capture_failure([&] {
@@ -67,11 +67,13 @@ Task<Survey> survey_members(Runtime& runtime, HttpClient& http_client, std::vect
 Task<Status> form_store(Runtime& runtime, HttpClient& http_client, std::vector<EmptyMember> members) {
   boost::json::array peers;
   for (const EmptyMember& member : members) peers.emplace_back(fmt::format("{}={}", member.name, member.peer_url));
-  const std::string body = boost::json::serialize(boost::json::object{{"cluster_id", members.front().cluster_id},
-                                                                      {"token", fmt::format("{:016x}", runtime.draw_random())},
-                                                                      {"members", std::move(peers)}});
+  const std::string body =
+      boost::json::serialize(boost::json::object{{"cluster_id", members.front().cluster_id},
+                                                 {"token", fmt::format("{:016x}", runtime.draw_random())},
+                                                 {"members", std::move(peers)}});
   for (const EmptyMember& member : members) {
-    const auto response = co_await etcd::call_member(http_client, member.endpoint, {kEmptyMemberPath, body}, kCallTimeout);
+    const auto response =
+        co_await etcd::call_member(http_client, member.endpoint, {kEmptyMemberPath, body}, kCallTimeout);
     if (response) continue;
     if (&member == &members.front()) co_return response.get_error();
     spdlog::warn("{} was not told to form the store: {}", member.name, response.get_error().message);
@@ -108,8 +110,10 @@ Task<Status> ensure_store_exists(Runtime& runtime, HttpClient& http_client, std:
   bool is_formed = false;
   while (!co_await find_quorum_member(runtime, http_client, endpoints)) {
     Survey survey = co_await survey_members(runtime, http_client, endpoints);
-    const bool accepts_majority = rule == EmptyMemberRule::kMajority && runtime.get_time() > start_time + kStragglerTimeout;
-    if (!is_formed && survey.empty_members.size() >= (accepts_majority ? (endpoints.size() / 2) + 1 : endpoints.size())) {
+    const bool accepts_majority =
+        rule == EmptyMemberRule::kMajority && runtime.get_time() > start_time + kStragglerTimeout;
+    if (!is_formed &&
+        survey.empty_members.size() >= (accepts_majority ? (endpoints.size() / 2) + 1 : endpoints.size())) {
       const Status formation = co_await form_store(runtime, http_client, std::move(survey.empty_members));
       is_formed = static_cast<bool>(formation);
       if (is_formed) deadline = runtime.get_time() + kFormationTimeout;

@@ -149,7 +149,8 @@ class Supervisor {
     for (const auto& [name, value] : result.reads[0]) {
       const MemberMarker marker = decode_marker(value);
       if (marker.cluster_id != options_.cluster_id) {
-        throw_failure(ErrorCode::kConflict, "the store at --store-endpoints belongs to cluster {:016x}", marker.cluster_id);
+        throw_failure(ErrorCode::kConflict, "the store at --store-endpoints belongs to cluster {:016x}",
+                      marker.cluster_id);
       }
       stored.is_store_identified = true;
       if (name == options_.name) std::tie(stored.value, stored.sequence) = std::pair(value, marker.sequence);
@@ -162,7 +163,8 @@ class Supervisor {
     marker_.sequence = stored.sequence + 1;
     save_marker(*file_system_, options_.data_directory, marker_);
     (co_await markers_.execute_transaction(
-         {.comparisons = {{options_.name, stored.value}}, .puts = {{options_.name, encode_marker(marker_)}}}, kStoreTimeout))
+         {.comparisons = {{options_.name, stored.value}}, .puts = {{options_.name, encode_marker(marker_)}}},
+         kStoreTimeout))
         .throw_if_error();
   }
 
@@ -344,7 +346,8 @@ class Supervisor {
 
 void run_supervisor(EventLoop& loop, SupervisorOptions options) {
   Supervisor supervisor(loop, std::move(options));
-  for (const int signal_number : {SIGTERM, SIGINT}) loop.set_signal_handler(signal_number, [&loop] { loop.stop_loop(); });
+  for (const int signal_number : {SIGTERM, SIGINT})
+    loop.set_signal_handler(signal_number, [&loop] { loop.stop_loop(); });
   const Status status = capture_failure([&] { loop.run_task(supervisor.supervise_member()); });
   if (!status && status.get_error().code != ErrorCode::kCancelled) status.throw_if_error();
   for (const int signal_number : {SIGTERM, SIGINT}) loop.set_signal_handler(signal_number, [] {});

@@ -33,6 +33,10 @@ WorkerPoolOptions get_pool_options(WorkClass work_class, const EventLoopOptions&
   const size_t cores = options.thread_count > 0 ? options.thread_count : count_usable_cores();
   const Duration timeout = options.worker_idle_timeout;
   switch (work_class) {
+    case WorkClass::kHandshake:
+      return {"handshake", cores, 0, timeout};
+    case WorkClass::kClientHandshake:
+      return {"tls-accept", (cores + 1) / 2, 4, timeout};
     case WorkClass::kDecode:
       return {"decode", cores, 0, timeout};
     case WorkClass::kSeal:

@@ -39,7 +39,7 @@ Task<> HttpSession::serve_requests() {
   const TimePoint header_deadline = server_.loop.get_time() + limits.header_timeout;
   if (server_.options.tls) {
     try {
-      co_await connection_.get_stream().accept_tls(*server_.options.tls, header_deadline);
+      co_await connection_.get_stream().accept_tls(*server_.options.tls, header_deadline, WorkClass::kClientHandshake);
     } catch (const Failure&) {
       co_return;  // OpenSSL has sent the client an alert.
     }

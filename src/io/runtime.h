@@ -17,14 +17,16 @@ using TimerId = uint64_t;
 
 // Each class has its own threads, so that one kind of work cannot queue behind another.
 enum class WorkClass : uint8_t {
-  kDecode,      // Parsing of insert requests.
-  kSeal,        // Encoding of inserted parts, and loading of batch keys.
-  kDisk,        // Writes and fsyncs that an acknowledgement waits for.
-  kQuery,       // The first slice of each query.
-  kLongQuery,   // Later slices of expensive queries, at a lower priority.
-  kTransfer,    // File reads and writes of fetches and clones; file deletion.
-  kSmallMerge,  // Reserved, so that large merges cannot let small parts pile up.
-  kLargeMerge,  // Large merges and the scrub, at the lowest priority.
+  kHandshake,        // TLS handshakes, other than those of incoming HTTP connections.
+  kClientHandshake,  // Those, which arrive in thousands after a restart.
+  kDecode,           // Parsing of insert requests.
+  kSeal,             // Encoding of inserted parts, and loading of batch keys.
+  kDisk,             // Writes and fsyncs that an acknowledgement waits for.
+  kQuery,            // The first slice of each query.
+  kLongQuery,        // Later slices of expensive queries, at a lower priority.
+  kTransfer,         // File reads and writes of fetches and clones; file deletion.
+  kSmallMerge,       // Reserved, so that large merges cannot let small parts pile up.
+  kLargeMerge,       // Large merges and the scrub, at the lowest priority.
 };
 
 // Every method must be called on the event loop thread, unless it says otherwise.

@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <system_error>
 
+#include "io/async.h"
+
 namespace wintrail {
 namespace {
 
@@ -49,10 +51,10 @@ void Stream::create_tls_session(const TlsContext& context) {
   }
 }
 
-Task<> Stream::accept_tls(const TlsContext& context, TimePoint deadline) {
+Task<> Stream::accept_tls(const TlsContext& context, TimePoint deadline, WorkClass work_class) {
   create_tls_session(context);
   SSL_set_accept_state(tls_.get());
-  return run_tls_handshake(deadline);
+  return run_tls_handshake(deadline, work_class);
 }
 
 Task<> Stream::connect_tls(const TlsContext& context, std::string host, TimePoint deadline) {
@@ -66,20 +68,42 @@ Task<> Stream::connect_tls(const TlsContext& context, std::string host, TimePoin
       throw_failure(ErrorCode::kUnreachable, "'{}' is not a valid TLS host name", host);
     }
   }
-  return run_tls_handshake(deadline);
+  return run_tls_handshake(deadline, WorkClass::kHandshake);
 }
 
-Task<> Stream::run_tls_handshake(TimePoint deadline) {
-  for (;;) {
-    ERR_clear_error();
-    const int result = SSL_do_handshake(tls_.get());
-    if (result == 1) break;
-    const std::optional<Socket::Direction> direction = classify_tls_error(result);
-    if (!direction) throw_failure(ErrorCode::kUnreachable, "TLS handshake failed: {}", close_reason_);
-    if (!co_await socket_.wait_until_ready(*direction, deadline)) {
+// On a worker thread, because OpenSSL's error queue belongs to the thread that made the call.
+Stream::HandshakeStep Stream::advance_handshake() {
+  ERR_clear_error();
+  const int result = SSL_do_handshake(tls_.get());
+  if (result == 1) return {.is_complete = true};
+  return {.direction = classify_tls_error(result)};
+}
+
+void Stream::end_handshake_loan() {
+  if (const std::shared_ptr<HandshakeLoan> loan = std::move(handshake_loan_)) {
+    const std::scoped_lock lock(loan->mutex);
+    loan->stream = nullptr;
+  }
+}
+
+Task<> Stream::run_tls_handshake(TimePoint deadline, WorkClass work_class) {
+  handshake_loan_ = std::make_shared<HandshakeLoan>();
+  handshake_loan_->stream = this;
+  HandshakeStep step{.direction = SSL_is_server(tls_.get()) == 1 ? Socket::kRead : Socket::kWrite};
+  while (!step.is_complete) {
+    if (!step.direction) throw_failure(ErrorCode::kUnreachable, "TLS handshake failed: {}", close_reason_);
+    if (!co_await socket_.wait_until_ready(*step.direction, deadline)) {
       throw_failure(ErrorCode::kUnreachable, "TLS handshake timed out");
     }
+    step = *co_await run_work(get_loop(), work_class, [loan = handshake_loan_, deadline] {
+      const std::scoped_lock lock(loan->mutex);
+      // After a long wait in the queue, the CPU is better spent on a connection whose deadline has not passed.
+      if (std::chrono::steady_clock::now() >= deadline)
+        throw_failure(ErrorCode::kUnreachable, "TLS handshake timed out");
+      return loan->stream == nullptr ? HandshakeStep() : loan->stream->advance_handshake();
+    });
   }
+  end_handshake_loan();
   has_buffered_input_ = SSL_has_pending(tls_.get()) == 1;
 }
 

@@ -2,6 +2,7 @@
 // hold four 17 KB buffers for each idle connection.
 #pragma once
 
+#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -30,9 +31,12 @@ class Stream {
   static constexpr size_t kMaxRangeCount = 256;
 
   explicit Stream(Socket socket) : socket_(std::move(socket)) {}
+  Stream(const Stream&) = delete;
+  Stream& operator=(const Stream&) = delete;
+  ~Stream() { end_handshake_loan(); }
 
-  // Both throw Failure(kUnreachable).
-  Task<> accept_tls(const TlsContext& context, TimePoint deadline);
+  // Both throw Failure(kUnreachable). A handshake can take milliseconds of CPU, so it runs on worker threads.
+  Task<> accept_tls(const TlsContext& context, TimePoint deadline, WorkClass work_class = WorkClass::kHandshake);
   Task<> connect_tls(const TlsContext& context, std::string host, TimePoint deadline);
 
   // These never block. They return the number of bytes transferred, possibly 0, or std::nullopt if the stream is closed
@@ -56,12 +60,24 @@ class Stream {
   const std::string& get_close_reason() const { return close_reason_; }
 
  private:
+  // Lends the session and its descriptor to a worker thread. Null once the stream is gone.
+  struct HandshakeLoan {
+    std::mutex mutex;
+    Stream* stream = nullptr;
+  };
+  struct HandshakeStep {
+    bool is_complete = false;
+    std::optional<Socket::Direction> direction;  // Unless it is complete or has failed.
+  };
   struct TlsDeleter {
     void operator()(ssl_st* session) const;
   };
 
   void create_tls_session(const TlsContext& context);
-  Task<> run_tls_handshake(TimePoint deadline);
+  Task<> run_tls_handshake(TimePoint deadline, WorkClass work_class);
+  HandshakeStep advance_handshake();
+  // Waits for a step that is running, and voids one that is queued.
+  void end_handshake_loan();
   std::optional<size_t> read_tls(std::span<char> buffer);
   std::optional<size_t> write_tls(std::span<const std::string_view> ranges);
   // Returns the direction in which the failed OpenSSL call must wait, or std::nullopt after setting close_reason_.
@@ -74,6 +90,7 @@ class Stream {
   bool has_buffered_input_ = false;
   bool is_tls_closed_ = false;
   std::string close_reason_;
+  std::shared_ptr<HandshakeLoan> handshake_loan_;
 };
 
 // `tls` may be null. Throws Failure(kUnreachable).

@@ -2,10 +2,14 @@
 
 import json
 import os
+import select
 import signal
 import socket
+import socketserver
 import subprocess
+import threading
 from collections import Counter
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -95,6 +99,47 @@ def test_rolling_restart_fails_no_request(tmp_path):
                     wait_until(lambda: cluster.read_log(name).count(": voting") > vote_count, f"{name} votes")
                 cluster.wait_until_settled()
         check_no_request_failed(tmp_path / "report.json")
+
+
+class ProxyHandler(socketserver.BaseRequestHandler):
+    def handle(self):
+        with suppress(OSError), socket.create_connection(("127.0.0.1", self.server.target_port)) as target:
+            destinations = {self.request: target, target: self.request}
+            while data := (source := select.select(destinations, [], [])[0][0]).recv(65536):
+                destinations[source].sendall(data)
+                self.server.byte_count += len(data)
+
+
+class Proxy(socketserver.ThreadingTCPServer):
+    daemon_threads = True
+    byte_count = 0
+
+    def __init__(self, target_port):
+        super().__init__(("127.0.0.1", 0), ProxyHandler)
+        self.target_port = target_port
+        self.address = f"127.0.0.1:{self.server_address[1]}"
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+
+def test_every_kind_of_link_can_pass_through_a_proxy(tmp_path):
+    # In port order, after the three client ports.
+    keys = [f"node-{index}.peer_advertise=" for index in range(3)]
+    keys += [f"coordinator-{index}.advertise_url=http://" for index in range(3)]
+    keys += [f"coordinator-{index}.peer_advertise=" for index in range(3)]
+    with ExitStack() as exit_stack:
+        proxies = [exit_stack.enter_context(Proxy(BASE_PORT + 3 + index)) for index in range(len(keys))]
+        for proxy in proxies:
+            exit_stack.callback(proxy.shutdown)
+        with make_cluster(tmp_path, *(f"--set={key}{proxy.address}" for key, proxy in zip(keys, proxies))) as cluster:
+            cluster.kill_processes("coordinator-0")
+            cluster.erase_disks("coordinator-0")
+            cluster.run_cluster_command("start", "coordinator-0")
+            wait_until(lambda: "rejoining" in cluster.read_log("coordinator-0"), "coordinator-0 rejoins")
+            cluster.insert_lines()
+            cluster.check_lines()
+            assert [node["peer_address"] for node in cluster.get_status()["nodes"]] == [
+                proxy.address for proxy in proxies[:3]]
+            wait_until(lambda: all(proxy.byte_count for proxy in proxies), "every proxy has carried traffic")
 
 
 def test_cluster_json_describes_process_groups_and_down_ends_them(tmp_path):

@@ -18,7 +18,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const auto results = capture_failure([&] { return batch.decode_response(etcd::parse_response({.body = bytes})); });
     WINTRAIL_CHECK(!results || results->size() == transactions.size(), "a transaction has no result");
   }
-  WINTRAIL_CHECK(!capture_failure([&] { etcd::parse_response({.status = 503, .body = bytes}); }), "an error was accepted");
+  WINTRAIL_CHECK(!capture_failure([&] { etcd::parse_response({.status = 503, .body = bytes}); }),
+                 "an error was accepted");
   static_cast<void>(capture_failure([&] { return decode_marker(bytes); }));
   return 0;
 }

@@ -33,8 +33,9 @@ class ScriptedMembers : public HttpClient {
     co_await sleep_for(runtime_, is_write ? write_latency : 1ms);
     if (is_write && write_error) co_return *write_error;
     co_return HttpResponse{
-        .body = fmt::format(R"({{"header":{{"member_id":"{}","raft_term":"{}"}},"leader":"{}","raftTerm":"{}","succeeded":true}})",
-                            member + 1, term_, leader + 1, term_)};
+        .body = fmt::format(
+            R"({{"header":{{"member_id":"{}","raft_term":"{}"}},"leader":"{}","raftTerm":"{}","succeeded":true}})",
+            member + 1, term_, leader + 1, term_)};
   }
 
   void elect_leader(size_t member) {
@@ -65,7 +66,9 @@ class EtcdResend : public testing::Test {
     members.write_counts = {};
   }
 
-  Result<TransactionResult> execute_write() { return runtime.run_task(store.execute_transaction({.puts = {{"k", "v"}}}, 5s)); }
+  Result<TransactionResult> execute_write() {
+    return runtime.run_task(store.execute_transaction({.puts = {{"k", "v"}}}, 5s));
+  }
 
   Duration measure_write() {
     const TimePoint start_time = runtime.get_time();

@@ -72,7 +72,8 @@ TEST(Placement, SpreadsPeersAndWritersOfALargeCluster) {
   EXPECT_THAT(count_writers(map), testing::Each(1));
   std::set<std::string> peer_machines;
   for (const ShardPlacement& shard : map.shards) {
-    if (std::ranges::none_of(shard.replicas, [&](NodeId node) { return map.nodes[node.value].machine == "machine-0"; })) continue;
+    if (std::ranges::none_of(shard.replicas, [&](NodeId node) { return map.nodes[node.value].machine == "machine-0"; }))
+      continue;
     for (const NodeId node : shard.replicas) peer_machines.insert(map.nodes[node.value].machine);
   }
   EXPECT_EQ(peer_machines.size(), 21U) << "machine-0 must rebuild from every machine of the other two sites";

@@ -13,9 +13,11 @@ inline NodeRecord make_node_record(size_t index, size_t machine, size_t site_cou
           .site = site_count == 0 ? "" : fmt::format("site-{}", machine % site_count)};
 }
 
-inline ClusterMap make_placed_map(size_t node_count, size_t machine_count, uint32_t shard_count, size_t site_count = 0) {
+inline ClusterMap make_placed_map(size_t node_count, size_t machine_count, uint32_t shard_count,
+                                  size_t site_count = 0) {
   ClusterMap map{.cluster_id = ClusterId(7)};
-  for (size_t index = 0; index < node_count; ++index) add_node(map, make_node_record(index, index % machine_count, site_count));
+  for (size_t index = 0; index < node_count; ++index)
+    add_node(map, make_node_record(index, index % machine_count, site_count));
   place_shards(map, shard_count);
   return map;
 }
