@@ -120,10 +120,13 @@ class SortedRows {
   Buffer<uint32_t> key_map_offsets_{1, 0};
 };
 
-// Covers what the prefetch of a row's first lines leaves out.
-void prefetch_long_row(const SortedRows::Entry& entry) {
-  for (size_t offset = 384; offset < std::min<size_t>(entry.size, 4096); offset += 64)
+// Covers what the prefetch of a row's first lines leaves out, and its batch's key map.
+void prefetch_long_row(const SortedRows& rows, const SortedRows::Entry& entry) {
+  for (size_t offset = 384; offset < std::min<size_t>(entry.size, 4096); offset += 64) {
     __builtin_prefetch(entry.data + offset);
+  }
+  const std::span<const uint32_t> key_map = rows.get_key_map(entry.batch_index);
+  for (size_t index = 0; index < std::min<size_t>(key_map.size(), entry.size); index += 16) __builtin_prefetch(&key_map[index]);
 }
 
 // A key's index in the granule with index `granule`.
@@ -144,7 +147,7 @@ WINTRAIL_KERNEL void write_rows(const SortedRows& rows, std::span<const SortedRo
         __builtin_prefetch(later.data + std::min<uint32_t>(offset, later.size + kPaddingBytes));
       }
     }
-    if (&entry + 1 != rows.get_end()) prefetch_long_row((&entry)[1]);
+    if (&entry + 1 != rows.get_end() && (&entry)[1].size > 384) prefetch_long_row(rows, (&entry)[1]);
     // A large row starts a granule, which merges then copy instead of holding it decoded.
     if (entry.size >= kFullGranuleWeight / 2) writer.end_granule();
     GranuleEncoder& encoder = writer.begin_row();

@@ -4,7 +4,10 @@ namespace wintrail::columnar {
 
 WINTRAIL_KERNEL void DictionaryColumn::intern_queue() {
   const std::span<QueuedText> queue(queue_.data(), queue_size_);
-  for (const QueuedText& text : queue) __builtin_prefetch(text.data);
+  for (const QueuedText& text : queue) {
+    __builtin_prefetch(text.data);
+    __builtin_prefetch(text.data + kPaddingBytes - 1);
+  }
   for (QueuedText& text : queue) {
     text.hash = dictionary_.compute_hash({text.data, text.size}, text.tag);
     dictionary_.prefetch_slot(text.hash);

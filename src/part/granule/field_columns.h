@@ -95,7 +95,9 @@ class FieldEncoder {
   // hold kUnmappedIndex at first.
   [[gnu::always_inline]] void copy_row(const FieldDecoder& source, uint32_t row, uint32_t* key_map,
                                        uint32_t* entry_map) {
-    for (const uint32_t source_index : source.get_row_entries(row)) {
+    const std::span<const uint32_t> source_indexes = source.get_row_entries(row);
+    if (source_indexes.size() >= kMinPrefetchedFields) prefetch_fields(source, source_indexes, key_map, entry_map);
+    for (const uint32_t source_index : source_indexes) {
       const FieldDecoder::Entry& entry = source.get_entries()[source_index];
       __builtin_prefetch(&entry + 4);
       uint32_t& key_index = key_map[entry.key_index];
@@ -116,6 +118,10 @@ class FieldEncoder {
   void clear();
 
  private:
+  static constexpr size_t kMinPrefetchedFields = 6;
+
+  // The sources of a wide merge exceed the cache, and each field of a row is a chain of three dependent misses.
+  static void prefetch_fields(const FieldDecoder& source, std::span<const uint32_t> source_indexes, const uint32_t* key_map, const uint32_t* entry_map);
   void write_shapes(ByteBuffer& output, Compression compression) const;
 
   StringDictionary keys_;     // Tagged with the type.

@@ -118,6 +118,24 @@ WINTRAIL_KERNEL void intern_shapes(const StringList& all_shapes, StringDictionar
 
 }  // namespace
 
+void FieldEncoder::prefetch_fields(const FieldDecoder& source, std::span<const uint32_t> source_indexes, const uint32_t* key_map, const uint32_t* entry_map) {
+  for (const uint32_t index : source_indexes) {
+    __builtin_prefetch(&source.get_entries()[index]);
+    __builtin_prefetch(&entry_map[index]);
+  }
+  for (const uint32_t index : source_indexes) {
+    const FieldDecoder::Entry& entry = source.get_entries()[index];
+    __builtin_prefetch(&key_map[entry.key_index]);
+    __builtin_prefetch(&source.get_keys()[entry.key_index]);
+    __builtin_prefetch(entry.value_data);
+  }
+  for (const uint32_t index : source_indexes) {
+    const char* path = source.get_keys()[source.get_entries()[index].key_index].path.data();
+    __builtin_prefetch(path);
+    __builtin_prefetch(path + kPaddingBytes - 1);
+  }
+}
+
 void FieldEncoder::write_shapes(ByteBuffer& output, Compression compression) const {
   write_strings(output, keys_.get_strings(), compression);
   write_integers(output, keys_.get_tags());
