@@ -71,7 +71,8 @@ WINTRAIL_KERNEL void MergeSource::copy_rows(int64_t max_timestamp_ns, PartWriter
     encoder.add_row_key(decoded_.timestamps[row], decoded_.block_indexes[row] + block_index_offset_, level_index);
     encoder.get_messages().copy_row(*decoded_.messages, row, decoded_.template_map.data());
     encoder.get_fields().copy_row(*decoded_.fields, row, decoded_.key_map.data(), decoded_.entry_map.data());
-  } while (++row < end_row && decoded_.timestamps[row] <= max_timestamp_ns);
+    ++row;
+  } while (row < end_row && decoded_.timestamps[row] <= max_timestamp_ns);
   row_ = row;
   __builtin_prefetch(decoded_.timestamps.data() + row + 8);
 }

@@ -24,7 +24,7 @@ char* store_bytes(char* destination, std::string_view text) {
     std::memcpy(destination, text.data(), 4);
     std::memcpy(destination + size - 4, text.data() + size - 4, 4);
   } else {
-    std::copy_n(text.data(), size, destination);
+    text.copy(destination, size);
   }
   return destination + size;
 }

@@ -153,7 +153,7 @@ WINTRAIL_KERNEL void encode_lane(std::span<const uint32_t> values, const uint8_t
 }
 
 struct CodedBits {
-  const char* bytes;
+  std::string_view bytes;
   uint64_t bit_count;
   const SymbolEntry* table;
   uint64_t table_mask;
@@ -162,7 +162,7 @@ struct CodedBits {
   template <size_t kGroupSize>
   [[gnu::always_inline]] void decode_group(uint64_t& bit_offset, uint32_t* values) const {
     check_format(bit_offset <= bit_count, "a prefix code passes the end of its column");
-    uint64_t bits = load_bits(bytes, bit_offset);
+    uint64_t bits = load_bits(bytes.begin(), bit_offset);
 #pragma unroll
     for (size_t index = 0; index < kGroupSize; ++index) {
       const SymbolEntry& entry = table[bits & table_mask];
@@ -284,7 +284,7 @@ void read_prefix_coded_values(ByteReader& input, uint32_t min_value, std::span<u
     lane_offsets[lane] = input.read_varint();
   }
   select_group_size(max_value_bits, [&](auto group_size) {
-    run_kernel<decode_lanes<group_size()>>(CodedBits{bytes.data(), bit_count, table.data(), table_size - 1},
+    run_kernel<decode_lanes<group_size()>>(CodedBits{bytes, bit_count, table.data(), table_size - 1},
                                            lane_offsets.data(), values);
   });
 }

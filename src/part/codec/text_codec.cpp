@@ -19,8 +19,6 @@ int select_zstd_level(size_t byte_count) { return byte_count > (384 << 10) ? 3 :
 constexpr size_t kMinCompressedBytes = 96;
 // Below this size zstd's entropy tables cost more time than they save bytes.
 constexpr size_t kMinZstdBytes = 768;
-// Neither codec exceeds this ratio.
-constexpr size_t kMaxCompressionRatio = size_t{1} << 15;
 
 // Contexts are pooled rather than thread-local, so that memory follows the concurrency and not the thread count.
 template <class Context, Context* (*Create)(), size_t (*Free)(Context*)>

@@ -11,6 +11,9 @@ namespace wintrail::columnar {
 // The values are part of the format.
 enum class Compression : uint8_t { kNone, kLz4, kZstd };
 
+// Neither codec exceeds this.
+inline constexpr size_t kMaxCompressionRatio = size_t{1} << 15;
+
 // Stores `bytes` verbatim if `compression` does not shrink them.
 void write_compressed(ByteBuffer& output, std::string_view bytes, Compression compression);
 void read_compressed(ByteReader& input, ByteBuffer& bytes);

@@ -5,8 +5,8 @@
 namespace wintrail::columnar {
 
 void FieldDecoder::read_keys(ByteReader& input) {
-  // Distinct keys cannot be compressed to less than a bit each.
-  read_strings(input, (8 * input.get_remaining_bytes().size()) + 8, paths_);
+  // Each key takes at least a byte of the shapes, before compression.
+  read_strings(input, kMaxCompressionRatio * input.get_remaining_bytes().size(), paths_);
   const Buffer<uint32_t> types(paths_.size());
   read_integers(input, types);
   keys_.resize(paths_.size());

@@ -162,8 +162,10 @@ TEST(BatchKeys, LeaveAMergeOnlyOutsideBothWindows) {
   for (const auto& [interval_ns, expected_first_block] :
        {std::pair<int64_t, uint64_t>{10 * kSecondNs, 399}, {kSecondNs / 10, 0}, {kSecondNs * 36 / 38, 199}}) {
     std::vector<BuiltPart> parts;
-    for (int64_t block = 0; block < 4000; ++block)
+    parts.reserve(4000);
+    for (int64_t block = 0; block < 4000; ++block) {
       parts.push_back(build_block(make_sequential_rows(0, 1), 1, block * interval_ns));
+    }
     const std::vector<uint64_t> blocks = list_key_blocks(merge_in_memory(parts), 0, 0);
     EXPECT_EQ(blocks.front(), expected_first_block);
     EXPECT_EQ(blocks.size(), 4000 - expected_first_block);
@@ -173,8 +175,10 @@ TEST(BatchKeys, LeaveAMergeOnlyOutsideBothWindows) {
 TEST(IdIndex, SelectsFewGranulesAcrossSegments) {
   constexpr int64_t kBlockRows = 400'000;
   std::vector<BuiltPart> parts;
-  for (int64_t block = 0; block < 3; ++block)
+  parts.reserve(3);
+  for (int64_t block = 0; block < 3; ++block) {
     parts.push_back(build_block(make_sequential_rows(block * kBlockRows, kBlockRows)));
+  }
   const OpenPart part(merge_in_memory(parts).bytes);
   size_t match_count = 0;
   for (int64_t number = 0; number < 3 * kBlockRows; number += 1200) {

@@ -1,0 +1,36 @@
+# Merge fan-in
+
+## Problem
+
+Every merge that repacks a row costs about as much as building it, and sends it to three disks again. Every part that is
+left unmerged costs each query a lookup, and is 60% larger.
+
+## Measurements
+
+`part_benchmark --fan-in F 24` on 4.8M reference lines of 3,000 services, which is 144 inserted parts. The second merge
+joins all results of the first. Single runs, side by side on a busy machine: `build_part`, which does the same work in
+each, measured 341 to 408 ns. Part counts are calculated: the mean for one shard's last hour at a part a second, with
+the same fan-in at each level and the cap of 1 GiB.
+
+| Fan-in | First merge | Bytes a line after it | Second merge | Rewrites to reach the cap | Parts in an hour |
+|---|---|---|---|---|---|
+| 12 | 326 ns | 22.2 | 246 ns | 3 | about 19 |
+| 24 | 368 ns | 21.6 | 220 ns | 2, stopping at 400 MB | about 30 |
+| 48 | 287 ns | 21.1 | 137 ns | 2 | about 42 |
+| 72 | 364 ns | 20.9 | 172 ns | 2 | about 48 |
+| 144 | 283 ns | 20.6 | 103 ns, with one source | 2 | about 80 |
+
+- The first merge costs the same at any fan-in, because it repacks nearly every row.
+- The second gets cheaper as its sources grow, because more services then fill whole granules, which are copied.
+  Neighbouring parts overlap in time, so each service's first and last granule are always repacked.
+- Beyond about 32 the cap decides when the second merge happens: after 25 minutes of data, against 10 at a fan-in of 24.
+- Wide rows go the other way. Their open granules exceed the cache, and 48 sources took 23.6 µs a row against 13.4 for
+  25, until merges prefetched their fields (11.2 µs).
+
+## Choice
+
+48. It is where the second merge has become cheap, and a merged part is under 22 B a line with room for the inserted
+parts that wait. Above it only the part count grows. An idle shard merges at a low fan-in after 10 seconds.
+
+Not tried: cutting small granules at each service's time boundaries, so that the second merge could copy about 60% of
+rows instead of 30%. It would cost a template dictionary for each extra granule.

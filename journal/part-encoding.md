@@ -1,0 +1,95 @@
+# Encoding rows in a part
+
+## Problem
+
+The budget for batching, building and all merges was 500 ns and 22 bytes a line. zstd 1 on the message column alone
+costs about 240 ns and 18.5 B, and a merge that decompresses and compresses again pays most of it once more.
+
+The entropy of the reference lines, worked out by hand, is about 17 B: 6.5 for the trace id, 7.1 for the variables of
+the message, 1.7 for the timestamp, and the rest for the host, template and block. So 22 B needs typed variables, an
+entropy coder, and an id index of at most 2 B.
+
+A shard sees 3,000 services in 33,000 rows, so nearly every granule of an inserted part mixes services and cannot be
+copied. The first merge repacks almost every row; what can be avoided is tokenizing it again.
+
+## Method
+
+`part_benchmark --fan-in 48 24` on 1.6M reference lines of 3,000 services. The machine had a load average of 15 to 70 on
+32 vCPUs, and no cycle counters. Variants ran side by side, and each time is the best of three to five runs.
+**Differences under 30% in time are within the noise**; sizes are exact.
+
+## What each choice gains
+
+Each row removes one thing from the final design.
+
+| Variant | Build ns | Merge 1 ns | Merge 2 ns | Inserted B | Merged B | Search ns |
+|---|---|---|---|---|---|---|
+| Final | 470 | 506 | 167 | 33.4 | 21.1 | 13.8 |
+| No variables: a dictionary of whole messages under zstd | 571 | 860 | 384 | 47.3 | 30.3 | 74.7 |
+| One column for all numbers, no contexts | 431 | 322 | 153 | 33.4 | 23.0 | 14.1 |
+| Bit packing only, no prefix code | 437 | 369 | 149 | 46.8 | 23.9 | 14.1 |
+| zstd instead of LZ4 in inserted parts | 580 | 488 | 178 | 28.1 | 21.1 | 13.7 |
+| No compression in inserted parts | 414 | 397 | 165 | 76.2 | 21.1 | 13.6 |
+| No id index | 429 | 406 | 175 | 32.0 | 19.9 | 18.3 |
+| SSE2 only | 559 | 516 | 270 | 33.4 | 21.1 | 18.9 |
+
+The final design's first merge measured 280 to 400 ns in other runs; the profile puts contexts at about 30 ns a merge,
+and the prefix code at about 40 ns for each encode and decode. Inserted parts go to three disks and two sockets, so LZ4
+(43 B saved for about 60 ns) pays, and zstd (5 B more for 110 ns) does not.
+
+To reproduce a row, change `kMaxSplitBytes`, `splits_by_context`, `kMinCodedValueCount` or `kBuildOptions`.
+
+## Steps, in order
+
+| Change | Effect |
+|---|---|
+| First version | Build 550 to 640 ns, first merge 430 to 530 ns. I had estimated 200 and 140: these vCPUs retire about half the instructions a nanosecond that I assumed, and the sources do not stay in cache. |
+| Prefetch the next piece, and each row through its padding | Build 550 to 500. The tokenizer's 64-byte loads had missed on the line after each row. |
+| Code lengths in three passes without sorting; several values for each store; a cache for shapes and levels | Build 500 to 464 |
+| Queue texts and intern them 128 at a time | Build 499 to 458, first merge 483 to 406 |
+| Several values for each load in the decoder, and prefetches in merges | Search 18.4 to 13.4, second merge 247 to 180 |
+| Search the hex values before decoding numbers | Search for a hex id 87 to 21 |
+| A direct-mapped key cache in the row batch instead of a dictionary | The dictionary had been 60% of the gateway's time on nested events. Not timed by itself. |
+| Wide rows fill a granule instead of stopping at 192 KiB | Nested events: inserted parts 663 to 448 B, build 10.5 to 7.9 µs, first merge 10.6 to 13.4 µs |
+| Prefetch a wide row's entries, keys and paths in three passes | Nested events, 48 sources: first merge 23.6 to 11.2 µs |
+| Free column buffers once a merge has assembled the rows | 128 sources of wide rows: 203 to 119 MiB |
+| Extract no variables after 320 bytes | Stack traces 262 to 249 B |
+| zstd 3 above 384 KiB | Stack traces 249 to 222 B, no slower. zstd 2 gave 291 B. |
+
+## What failed
+
+- **`target_clones`.** Clang 19 leaves out the inline constructors that a clone uses, so nothing linked, and it refuses
+  `flatten` with it. `run_kernel` replaces it, and lets one test compare all instruction sets.
+- **LZ4 acceleration 6 with zstd −1:** no measurable time, and 1.7 B more in inserted parts.
+- **Columns of at least 128 numbers instead of 48:** no measurable time, 0.1 B more.
+- **Transparent huge pages:** nothing beyond the noise.
+- **Granules of 2 MiB:** nested events 271 to 247 B at the same CPU, but twice the memory for each merge source.
+- **Inserted granules of 2,048 rows instead of 1,024:** 1 B less, but each newest-lines query decodes twice as much.
+
+## Other inputs
+
+Bytes a line after merging, id index included, against `zstd -1` on the raw file, which has no index and no sorting.
+The CPU column adds `add_row`, the build and the first merge for generated inputs, and the last two for files.
+
+| Input | Line | Ours | zstd 1 | CPU, ns per input byte |
+|---|---|---|---|---|
+| Container logs | 490 B | 36 | 93 | 4.5 |
+| Nested events, thousands of keys | 2,009 B | 276 | 509 | 11 |
+| Stack traces | 3,082 B | 222 | 431 | 3.6 |
+| PostgreSQL | 129 B | 4.2 | 11.5 | 2.6 |
+| strace | 92 B | 8.3 | 12.5 | 7.1 |
+| etcd | 142 B | 16.8 | 18.2 | 7.3 |
+| nginx | 136 B | 17.3 | 17.0 | 8.4 |
+| g++ warnings, 3,000 lines | 102 B | 14.0 | 10.7 | 12 |
+| dpkg and apt, 11,000 lines | 70 B | 12.8 | 7.6 | 14 |
+
+Templates lose where messages are nearly all distinct and the numbers repeat with the text, as package versions do.
+There is no fallback to unsplit text: the choice would have to be made in inserted parts, where the reference lines
+also have nearly distinct templates, and become repetitive only after merging.
+
+## Where it stands
+
+Size meets the goal. CPU does not: 970 to 1,170 ns a line on the loaded machine, and 760 in the quietest run, against
+500. The profile is flat; the largest items are the tokenizer, LZ4, interning, the merge's row copy and zstd, at 10 to 15%
+each. Nested events are the worst input, because every granule stores and interns a thousand paths for a few hundred
+rows. A key dictionary for the whole part would fix that, but granules could then not be copied.
