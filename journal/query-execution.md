@@ -30,6 +30,10 @@ CPU time of all nodes on a shared, busy 32-vCPU machine. These are single runs, 
 | Change | Workload | Before | After |
 |---|---|---|---|
 | A compiled plan for each running slice | `\|~ "(?i)timeout"` over 17.7M lines, 8 threads | 21.5 s | 6.4 s |
+| Search the literals of a `(?i)` expression in folded templates. `k`, `s` and non-ASCII letters end a literal, since RE2 folds by Unicode | The same | 6.4 s | 0.30 s |
+| Look for a hex id among a granule's hex values before rendering its rows | `\|= "<id>"` over 120M lines | 9.0 s | 2.0 s |
+| The same, with a faster decoder of template indexes | Q5, whose false-positive granules were rendered | 4.2 ms | 2.5 ms |
+| Cache of counts by granule | Q6, repeated | 1.4 s | 11 ms |
 | Count levels in chunks with byte-wide sums | Per-minute histogram by level of 120M lines | 744 ms | 632 ms |
 | No cap of 16,384 lines on a shard's reply | Export of 1M lines of 500 services, wall time | 12.7 s | 4.5 s |
 | The same | Export of 1M lines of one service, wall time | 2.8 s | 2.6 s |
@@ -39,6 +43,13 @@ each match, and `pthread_rwlock` was 73% of the profile.
 
 **Why small replies were slow:** parts are sorted by service, so a page across 500 services decodes 500 granules whatever
 its size. The cap was meant to protect the peer connection; large replies now use the bulk connection instead.
+
+**Why cache counts.** In the main job's mix, 8% of queries count a substring in a service drawn by its traffic. That is
+about 100M lines on average, so by extrapolation 40 such queries a second would need some 50 cores, far more than ingest.
+Decoding is nearly all of it (44% zstd, under 3% in the query layer), so no tuning closes that gap. But incident queries
+repeat over sliding windows, and parts are immutable. A cache of whole answers would miss as soon as the window moved, and
+one by part would miss on the large part at the window's edge; one by granule misses only at the edges of buckets. It does
+nothing for a first query, so the published Q1 to Q7 are measured with it off.
 
 ## Not tried
 
