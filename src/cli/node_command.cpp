@@ -4,6 +4,8 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
+#include "common/units.h"
+#include "part/key_window.h"
 #include "server/node.h"
 
 namespace wintrail {
@@ -56,8 +58,14 @@ void add_replica_options(CLI::App& command, NodeOptions& options) {
   add_size_option(command, "--scrub-bandwidth", replica.scrub_bytes_per_second, "Per second, to verify stored parts");
   add_size_option(command, "--insert-buffer", replica.insert_buffer_bytes, "Unacknowledged rows in this node's shards");
   add_size_option(command, "--reserved-disk", replica.reserved_disk_bytes, "Free space that parts must leave");
-  add_duration_option(command, "--deduplication-time", replica.deduplication_time, "How long retries are recognised");
-  command.add_option("--deduplication-blocks", replica.deduplication_blocks, "The same in blocks; the longer applies");
+  add_duration_option(command, "--deduplication-time", replica.deduplication_time, "How long retries are recognised")
+      ->check([](const std::string& text) -> std::string {
+        if (try_parse_duration(text).value_or(0s) <= kKeyWindowTime) return "";
+        return fmt::format("{} exceeds {}, after which parts discard batch keys", text,
+                           format_duration(kKeyWindowTime));
+      });
+  command.add_option("--deduplication-blocks", replica.deduplication_blocks, "The same in blocks; the longer applies")
+      ->check(CLI::Range(uint64_t{0}, kKeyWindowBlocks));
   command.add_option("--merge-fan-in", replica.merge_policy.fan_in, "Size of a merge relative to its largest source")
       ->check(CLI::Range(2, 1000));
   add_size_option(command, "--max-part-size", replica.merge_policy.max_part_bytes, "Largest result of a merge");

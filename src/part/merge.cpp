@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "common/result.h"
+#include "part/key_window.h"
 #include "part/merge_source.h"
 #include "part/part.h"
 
@@ -13,9 +14,7 @@ namespace {
 
 constexpr PartWriter::Options kMergeOptions{Compression::kZstd, 4096};
 
-// A block keeps its batch keys while it is within either distance of the part's last block.
-constexpr uint64_t kKeyWindowBlocks = 3600;
-constexpr int64_t kKeyWindowNs = int64_t{3600} * 1'000'000'000;
+constexpr int64_t kKeyWindowNs = kKeyWindowTime.count();
 
 class Merger {
  public:
