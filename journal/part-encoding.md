@@ -55,6 +55,7 @@ To reproduce a row, change `kMaxSplitBytes`, `splits_by_context`, `kMinCodedValu
 | Free column buffers once a merge has assembled the rows | 128 sources of wide rows: 203 to 119 MiB |
 | Extract no variables after 320 bytes | Stack traces 262 to 249 B |
 | zstd 3 above 384 KiB | Stack traces 249 to 222 B, no slower. zstd 2 gave 291 B. |
+| Scan a long message's literal tail for ids once, instead of rendering it at every packing | Stack traces, build and first merge together: 11.9 to 9.2 µs |
 
 ## What failed
 

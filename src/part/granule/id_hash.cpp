@@ -14,14 +14,12 @@ static_assert(kMinIdTokenLength == 8, "find_id_ranges looks at 8 bytes");
 // `text` must be padded.
 template <class Visit>
 [[gnu::always_inline]] inline void visit_id_tokens(std::string_view text, Visit visit) {
-  // Windows overlap, so that each range of 8 bytes lies inside one.
-  constexpr size_t kStride = TextWindow::kSize - kMinIdTokenLength + 1;
   for (size_t offset = 0; offset + kMinIdTokenLength <= text.size();) {
     const TextWindow window(&text[offset]);
     const uint64_t word_bytes = window.match_word_bytes() & make_low_mask(text.size() - offset);
     const uint64_t ranges = find_id_ranges(word_bytes, window.match_digits());
     if (ranges == 0) {
-      offset += kStride;
+      offset += kIdScanStride;
       continue;
     }
     const size_t range_start = std::countr_zero(ranges);

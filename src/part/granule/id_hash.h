@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "part/codec/string_list.h"
+#include "part/id_token.h"
 
 namespace wintrail::columnar {
 
@@ -19,6 +20,19 @@ void collect_id_hashes(const StringList& texts, Buffer<uint32_t>& hashes);
 // Bit i of the result is set if bytes i to i + 7 are word bytes and include a digit. Every id token has such a range.
 inline uint64_t find_id_ranges(uint64_t word_bytes, uint64_t digits) {
   return find_runs_of_eight(word_bytes) & ~find_runs_of_eight(~digits);
+}
+
+// Windows overlap, so that each range of 8 bytes lies inside one.
+inline constexpr size_t kIdScanStride = TextWindow::kSize - kMinIdTokenLength + 1;
+
+// `text` must be padded.
+[[gnu::always_inline]] inline bool has_id_token(std::string_view text) {
+  for (size_t offset = 0; offset < text.size(); offset += kIdScanStride) {
+    const TextWindow window(&text[offset]);
+    if (find_id_ranges(window.match_word_bytes() & make_low_mask(text.size() - offset), window.match_digits()) != 0)
+      return true;
+  }
+  return false;
 }
 
 }  // namespace wintrail::columnar

@@ -56,7 +56,7 @@ class MessageSplitter {
     while (input_ < split_end && split_window()) {
     }
     if (input_ != end_) {
-      has_text_ids_ = true;
+      has_text_ids_ = has_text_ids_ || has_id_token(get_remaining_text());
       copy_literal(end_ - input_);
     }
     *output_++ = static_cast<char>(get_number_count());
