@@ -13,7 +13,7 @@ parsed, and those are the expensive steps. The choices below come from worst-cas
   majority vote, which needs no table.
 - Bodies are shared by the `service` parameter and the power of two of their size. Guessing the service from the first
   line was rejected, because it needs a partial inflate and a parser for each protocol. Bodies up to 256 KiB are decoded on
-  the event loop and never queue.
+  the event loop, for at most a quarter of its time, and then never queue.
 - The first version charged eight times the compressed size and let every core decode. On 32 cores, 64 KB gzip bombs could
   have held 2 GiB while charged 16 MiB. Bodies are now charged by their declared size, and four decode at once, which
   bounds those that lie.
