@@ -50,7 +50,9 @@ WorkerPoolOptions get_pool_options(WorkClass work_class, const EventLoopOptions&
     case WorkClass::kTransfer:
       return {"transfer", std::max<size_t>(8, cores), 4, timeout};
     case WorkClass::kSmallMerge:
-      return {"small-merge", (cores + 1) / 2, 4, timeout};
+      // A node's shards reach their fan-in together. One thread merges faster than the event loop can take in rows, and
+      // spreads the burst of CPU and of transfers that would otherwise delay queries. See journal/ingest-roofline.md.
+      return {"small-merge", 1 + (cores / 64), 4, timeout};
     case WorkClass::kLargeMerge:
       return {"large-merge", (cores + 1) / 2, 12, timeout};
   }
