@@ -41,3 +41,11 @@ the same gateway. Requests to failed gateways are excused only when the run anno
 The changes were measured only together. Writing the text alone takes 0.52 µs, against 0.98 µs for the reference
 generator. The first guess of 200 MB/s per thread was wrong by a factor of two, and showed up as seconds of insert
 latency, which is why the report lists `generator_lag` by itself.
+
+Against a real cluster the lag came back, at 106 ms, and we first blamed the busy machine. It stayed when the machine was
+quiet: a second's 4,000 acknowledgements arrive together, and counting their lines delayed both the next batches and the
+reading of the other responses. Letting each count take turns with the sockets brought it to 12 ms, and the measured
+acknowledgement p99 from 1,315 to 1,260 ms (one run each, the second without a merge in it).
+
+The first overloaded run ended the generator with "too many open files", because retries left each sender with an idle
+connection to every node. Senders now share a client away from their home gateway, and pending requests are capped.

@@ -12,6 +12,7 @@ constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kInputPollInterval = 1ms;
 // A generator that is behind schedule must still read its responses.
 constexpr int64_t kMaxBusyNs = 500'000;
+constexpr size_t kMinDeferredLineCount = 50;
 
 bool is_refusal(const Attempt& attempt) {
   if (!attempt.response) return attempt.response.get_error().code == ErrorCode::kUnreachable;
@@ -27,7 +28,8 @@ class InsertLoad {
         source_(source),
         storm_(storm),
         random_(context.runtime.draw_random()),
-        request_ended_(context.runtime) {
+        request_ended_(context.runtime),
+        ledger_turn_(context.runtime, 1) {
     for (const SenderPlan& plan : plans) senders_.push_back({plan, context.gateways.make_sender_client()});
   }
 
@@ -144,7 +146,7 @@ class InsertLoad {
       const Attempt attempt = co_await context_.gateways.send_request(client, gateway, std::move(request), timeouts);
       if (attempt.has_gateway_failed && !storm_) series = Series::kInsertGatewayFailed;
       if (attempt.has_status(200)) {
-        context_.ledger.record_acknowledged(id, batch, attempt.end_ns);
+        co_await record_in_ledger(id, batch, attempt.end_ns);
         context_.recorder.record_latency(series, due_ns, attempt.end_ns);
         check_acknowledgement(batch, attempt);
         break;
@@ -165,6 +167,17 @@ class InsertLoad {
     --pending_count_;
     pending_byte_count_ -= batch.body.size();
     request_ended_.notify_all();
+  }
+
+  // A second's acknowledgements arrive together. Counting their lines at once would delay the reading of the others,
+  // and the next batches, by about 100 ms, so they take turns with the sockets and timers.
+  Task<> record_in_ledger(BatchId id, const Batch& batch, int64_t acknowledged_ns) {
+    if (batch.records.size() >= kMinDeferredLineCount) {
+      context_.ledger.mark_acknowledged(id, acknowledged_ns);
+      const Semaphore::Permit turn = co_await ledger_turn_.acquire_permit();
+      co_await sleep_for(context_.runtime, 0s);
+    }
+    context_.ledger.record_acknowledged(id, batch, acknowledged_ns);
   }
 
   void check_acknowledgement(const Batch& batch, const Attempt& attempt) {
@@ -197,6 +210,7 @@ class InsertLoad {
   size_t pending_count_ = 0;
   uint64_t pending_byte_count_ = 0;
   Signal request_ended_;
+  Semaphore ledger_turn_;
   TaskScope scope_;
 };
 

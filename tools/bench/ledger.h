@@ -79,6 +79,8 @@ class Ledger {
 
   // Must be called before the batch's first byte leaves.
   BatchId record_sent(const Batch& batch, int64_t now_ns);
+  // The cheap part of record_acknowledged, which may precede it: makes the batch's lines required in log queries.
+  void mark_acknowledged(BatchId id, int64_t now_ns) { history_.acknowledge_batch(id, now_ns); }
   void record_acknowledged(BatchId id, const Batch& batch, int64_t now_ns);
   // For a batch whose every attempt was refused, and which will not be sent again.
   void record_refused(const Batch& batch);

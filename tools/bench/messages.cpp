@@ -37,7 +37,8 @@ struct Statement {
 
 constexpr Statement kStatements[] = {
     {Level::kInfo, 19, R"(<ip> "<method> /<Noun>/v3/<noun>/<id> HTTP/2.0" <status> <id> rt=<time> ua="<client>")"},
-    {Level::kInfo, 15, "handled <method> /internal/<Noun>/<Verb> code=<status> latency_ms=<time> account=<id> zone=<zone>"},
+    {Level::kInfo, 15,
+     "handled <method> /internal/<Noun>/<Verb> code=<status> latency_ms=<time> account=<id> zone=<zone>"},
     {Level::kInfo, 9,
      "rpc served package=<Noun>.v2.<Noun>Api procedure=<Verb> result=OK elapsed_ms=<time> remote=<ip>"},
     {Level::kInfo, 7, "<Noun> <uuid> <Verb> completed in zone <zone>, revision <small>"},
