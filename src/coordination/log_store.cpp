@@ -109,11 +109,12 @@ Task<Status> LogStore::replace_log(std::optional<StoreHead> expected_head, Check
     transaction.puts.push_back({make_entry_key(std::exchange(position, position + 1)), bytes});
   }
   return execute_and_parse(store_, std::move(transaction), [epoch = checkpoint.epoch](const TransactionResult& result) {
-    if (result.is_applied) return;
+    if (result.is_applied) return Ok{};
     // The comparison also fails after an earlier copy of this transaction, or another restore, has succeeded.
     const auto head = parse_head(result.reads.at(0));
     if (!head || head->epoch < epoch)
       throw_failure(ErrorCode::kConflict, "the store's head changed during the restore");
+    return Ok{};
   });
 }
 
