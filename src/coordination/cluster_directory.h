@@ -35,6 +35,10 @@ class ClusterDirectory {
   // True if the store answers but its map is missing or older than this node's: it needs restore-log.
   bool is_store_behind() const { return is_store_behind_; }
 
+  // Returns once a second, at the time of the poll. Reads issued then, with kPollDelay, share the poll's request.
+  Task<> wait_for_tick();
+  static constexpr Duration kPollDelay = 5ms;
+
   // Applies `change` to the store's map by compare-and-swap, calling it again after each conflict. `change` must be
   // idempotent, and may throw Failure to give up.
   Task<Status> update_map(std::function<void(ClusterMap&)> change);
@@ -51,6 +55,7 @@ class ClusterDirectory {
 
   Task<> poll_store();
   Task<Status> refresh_map();
+  Task<> load_map();
   Task<> save_maps();
   Task<Result<StoredMap>> read_stored_map();
   Task<Result<bool>> swap_stored_map(std::optional<std::string> expected_version_value, ClusterMap map);
@@ -61,6 +66,9 @@ class ClusterDirectory {
   ClusterId cluster_id_;
   std::string data_directory_;
   std::shared_ptr<const ClusterMap> map_;
+  std::string version_value_;
+  // Random, so that the nodes' polls do not reach the store together.
+  Duration tick_phase_;
   bool has_quorum_ = true;
   bool is_store_behind_ = false;
   Signal changed_;

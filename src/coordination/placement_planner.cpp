@@ -10,8 +10,6 @@
 namespace wintrail {
 namespace {
 
-bool contains_node(const std::vector<NodeId>& nodes, NodeId node) { return std::ranges::count(nodes, node) > 0; }
-
 ReplicaSet list_peers(const ShardPlacement& shard, NodeId node) {
   ReplicaSet peers = shard.replicas;
   std::erase(peers, node);

@@ -12,7 +12,7 @@ struct ReplicaOptions {
   uint64_t log_retention_entries = 1000;
   Duration retention = std::chrono::days(30);
   uint64_t send_bytes_per_second = 100'000'000;
-  uint64_t scrub_bytes_per_second = 4'000'000;
+  uint64_t scrub_bytes_per_second = 2'000'000;
   // Encoded rows that all of a node's shards may hold between arrival and acknowledgement.
   uint64_t insert_buffer_bytes = uint64_t{512} << 20;
   // Parts are not written below this much free space, which is left to the local logs.

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,7 @@
 namespace wintrail {
 
 class Replica;
+struct ClusterMapRequest;
 struct NodeContext;
 
 // Everything that a node's components share. The referenced objects outlive the components.
@@ -57,16 +59,26 @@ class ReplicaHost {
   Task<> drain_inserts();
 
  private:
-  template <class Request, class Method>
-  void serve_shard_requests(Method method);
+  template <class Request>
+  Task<Result<typename Request::Reply>> serve_shard_request(NodeId sender, Request request);
+  template <class... Requests>
+  void serve_shard_requests();
+  Task<Result<ClusterMap>> serve_cluster_map(ClusterMapRequest request);
   Result<std::shared_ptr<Replica>> find_replica(ShardId shard) const;
-  void open_replica(ShardId shard);
+  bool is_placed_here(ShardId shard) const;
+  void open_placed_replicas();
   Task<> follow_cluster_map();
+  Task<> open_leftover_replicas();
+  Task<bool> is_replaced(ShardId shard);
   Task<> remove_retired_replicas();
+  Task<> send_ticks();
+  Task<> delete_files();
   Task<> scrub_parts();
 
   std::shared_ptr<NodeContext> context_;
   std::map<ShardId, std::shared_ptr<Replica>> replicas_;
+  // The shard whose directory is being deleted. It is not opened again until that has ended.
+  std::optional<ShardId> removed_shard_;
   TaskScope tasks_;
 };
 

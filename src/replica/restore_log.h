@@ -21,7 +21,7 @@ struct ShardRestoreReport {
 // that have a local log. With `allows_data_loss`, any one local log will do.
 Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment environment, bool allows_data_loss);
 
-// Adopts the newest cluster map that any reachable node holds.
+// Offers this node's cluster map to every reachable node, and adopts the newest one that any of them holds.
 Task<> collect_cluster_maps(NodeEnvironment environment);
 
 }  // namespace wintrail

@@ -34,6 +34,8 @@ struct LogEntry {
   LoggedPart part;
   // kChangeReplicas: the new set. An entry that repeats the current set completes the change before it.
   ReplicaSet replicas;
+  // kChangeReplicas: the version of the cluster map that asked for it, so that an older map cannot undo it.
+  uint64_t map_version = 0;
 };
 
 // An entry with its stored form. The hash covers those bytes, so they are passed on unchanged, never encoded again.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -39,5 +40,13 @@ inline std::string format_part_name(const LoggedPart& part) {
 
 // A shard's three replicas. Their order is the order of preference for writing, merging and reading.
 using ReplicaSet = std::vector<NodeId>;
+
+inline bool contains_node(const ReplicaSet& replicas, NodeId node) {
+  return std::ranges::find(replicas, node) != replicas.end();
+}
+
+inline bool have_same_nodes(const ReplicaSet& left, const ReplicaSet& right) {
+  return std::ranges::is_permutation(left, right);
+}
 
 }  // namespace wintrail

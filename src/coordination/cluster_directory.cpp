@@ -1,0 +1,226 @@
+#include "coordination/cluster_directory.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/checksum.h"
+#include "common/encoding.h"
+#include "common/record.h"
+#include "coordination/log_store.h"
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kTickInterval = 1s;
+// A poll that fails after this long means that the store has no quorum; an election takes half as long.
+constexpr Duration kQuorumTimeout = 1800ms;
+constexpr Duration kUpdateTimeout = 5s;
+constexpr int kMaxUpdateAttempts = 200;
+constexpr size_t kShardsPerCreation = 30;
+constexpr char kMapFormatVersion = 1;
+// The map can be tens of kilobytes, so nodes poll a small key that changes with it.
+constexpr const char* kVersionKey = "map_version";
+constexpr const char* kMapKey = "map";
+constexpr const char* kMapFileName = "cluster_map";
+
+std::string encode_map(const ClusterMap& map) { return kMapFormatVersion + encode_value(map); }
+
+ClusterMap decode_map(std::string_view bytes) {
+  if (!bytes.starts_with(kMapFormatVersion)) {
+    throw_failure(ErrorCode::kUnsupported, "the cluster map's format version is not {}", int{kMapFormatVersion});
+  }
+  return decode_value<ClusterMap>(bytes.substr(1));
+}
+
+std::string format_version(const ClusterMap& map) {
+  return fmt::format("{} {} {} {:016x}", map.cluster_id, map.epoch, map.version, compute_checksum(encode_map(map)));
+}
+
+bool is_older(const ClusterMap& left, const ClusterMap& right) {
+  return std::pair(left.epoch, left.version) < std::pair(right.epoch, right.version);
+}
+
+Transaction make_map_swap(std::optional<std::string> expected_version_value, const ClusterMap& map) {
+  return {.comparisons = {{kVersionKey, std::move(expected_version_value)}},
+          .puts = {{kVersionKey, format_version(map)}, {kMapKey, encode_map(map)}},
+          .reads = {{kVersionKey}}};
+}
+
+}  // namespace
+
+Task<Status> initialize_cluster(KeyValueStore& store, ClusterMap map) {
+  // The map goes first and claims the store, so that logs are never created inside another cluster.
+  const auto claim = co_await store.execute_transaction(make_map_swap(std::nullopt, map), kUpdateTimeout);
+  if (!claim) co_return claim.get_error();
+  if (!claim->is_applied && !claim->reads.at(0).at(0).value.starts_with(fmt::format("{} ", map.cluster_id))) {
+    co_return make_error(ErrorCode::kConflict, "the store already holds a cluster other than {}", map.cluster_id);
+  }
+  for (size_t first = 0; first < map.shards.size(); first += kShardsPerCreation) {
+    Transaction transaction;
+    for (size_t index = first; index < std::min(first + kShardsPerCreation, map.shards.size()); ++index) {
+      LogStore(store, ShardId(index)).add_creation(transaction, map.cluster_id, map.shards[index].replicas);
+    }
+    const auto created = co_await store.execute_transaction(std::move(transaction), kUpdateTimeout);
+    if (!created) co_return created.get_error();
+  }
+  co_return Ok{};
+}
+
+ClusterDirectory::ClusterDirectory(Runtime& runtime, FileSystem& file_system, KeyValueStore& store,
+                                   ClusterId cluster_id, std::string data_directory)
+    : runtime_(runtime),
+      file_system_(file_system),
+      store_(store),
+      cluster_id_(cluster_id),
+      data_directory_(std::move(data_directory)),
+      tick_phase_(runtime.draw_random() % kTickInterval.count()),
+      changed_(runtime) {}
+
+void ClusterDirectory::start_polling() { tasks_.spawn_task(poll_store()); }
+
+Task<> ClusterDirectory::wait_for_tick() {
+  const TimePoint now = runtime_.get_time();
+  return sleep_until(runtime_, now + kTickInterval - (now.time_since_epoch() + tick_phase_) % kTickInterval);
+}
+
+void ClusterDirectory::adopt_map(ClusterMap map) {
+  if (map.cluster_id != cluster_id_ || (map_ && !is_older(*map_, map))) return;
+  map_ = std::make_shared<const ClusterMap>(std::move(map));
+  version_value_ = format_version(*map_);
+  changed_.notify_all();
+}
+
+Task<Status> ClusterDirectory::update_map(std::function<void(ClusterMap&)> change) {
+  for (int attempt = 1; attempt <= kMaxUpdateAttempts; ++attempt) {
+    const auto known_map = map_;
+    auto stored = co_await read_stored_map();
+    if (!stored) co_return stored.get_error();
+    if (!stored->map || (known_map && is_older(*stored->map, *known_map))) {
+      co_return make_error(ErrorCode::kLogDiverged,
+                           "the store has lost the cluster map; run wintrail admin restore-log");
+    }
+    adopt_map(*stored->map);
+    ClusterMap map = *stored->map;
+    if (const Status changed = capture_failure([&] { change(map); }); !changed) co_return changed;
+    if (map == *stored->map) co_return Ok{};
+    ++map.version;
+    const auto swapped = co_await swap_stored_map(stored->version_value, std::move(map));
+    if (!swapped) co_return swapped.get_error();
+    if (*swapped) co_return Ok{};
+    co_await sleep_for(runtime_, 1ms * (runtime_.draw_random() % (10 * std::min(attempt, 50))));
+  }
+  co_return make_error(ErrorCode::kOverloaded, "the cluster map changed during {} attempts", kMaxUpdateAttempts);
+}
+
+Task<Status> ClusterDirectory::restore_map() {
+  const auto stored = co_await read_stored_map();
+  if (!stored) co_return stored.get_error();
+  if (stored->map) adopt_map(*stored->map);
+  if (!map_) co_return make_error(ErrorCode::kNotFound, "this node has no copy of the cluster map; use another node");
+  if (stored->map == *map_) co_return Ok{};
+  ClusterMap map = *map_;
+  map.epoch = map.epoch + 1;
+  ++map.version;
+  const auto swapped = co_await swap_stored_map(stored->version_value, std::move(map));
+  if (!swapped) co_return swapped.get_error();
+  if (!*swapped) co_return make_error(ErrorCode::kConflict, "the store's cluster map changed during the restore");
+  co_return Ok{};
+}
+
+Task<> ClusterDirectory::poll_store() {
+  co_await load_map();
+  tasks_.spawn_task(save_maps());
+  while (true) {
+    const Status status = co_await refresh_map();
+    const bool has_quorum = status || status.get_error().code != ErrorCode::kNoQuorum;
+    if (has_quorum != has_quorum_) {
+      spdlog::warn("the coordination store {}", has_quorum ? "has a quorum again" : "has no quorum");
+      has_quorum_ = has_quorum;
+      changed_.notify_all();
+    }
+    if (!status && has_quorum) spdlog::error("cannot read the cluster map: {}", status.get_error().message);
+    co_await (map_ && has_quorum ? wait_for_tick() : sleep_for(runtime_, 200ms));
+  }
+}
+
+Task<Status> ClusterDirectory::refresh_map() {
+  const auto polled =
+      co_await store_.execute_transaction({.reads = {{kVersionKey}}, .max_delay = kPollDelay}, kQuorumTimeout);
+  if (!polled) co_return polled.get_error();
+  if (const auto& values = polled->reads.at(0); !values.empty() && values[0].value == version_value_) {
+    is_store_behind_ = false;
+    co_return Ok{};
+  }
+  const auto known_map = map_;
+  const auto stored = co_await read_stored_map();
+  if (!stored) co_return stored.get_error();
+  if (stored->map) adopt_map(*stored->map);
+  is_store_behind_ = known_map && (!stored->map || (!is_older(*known_map, *stored->map) && *known_map != *stored->map));
+  co_return Ok{};
+}
+
+Task<> ClusterDirectory::load_map() {
+  auto map = co_await run_work(runtime_, WorkClass::kDisk, [&file_system = file_system_, directory = data_directory_] {
+    const std::string contents = read_whole_file(file_system, directory + "/" + kMapFileName);
+    std::string_view input = contents;
+    const auto payload = consume_record(input);
+    if (!payload) throw_failure(ErrorCode::kCorrupt, "{}/{} fails its checksum", directory, kMapFileName);
+    return decode_map(*payload);
+  });
+  if (map) {
+    adopt_map(std::move(*map));
+  } else if (map.get_error().code != ErrorCode::kNotFound) {
+    spdlog::warn("cannot load the saved cluster map: {}", map.get_error().message);
+  }
+}
+
+Task<> ClusterDirectory::save_maps() {
+  std::shared_ptr<const ClusterMap> saved_map;
+  while (true) {
+    co_await changed_.wait_until(kNoDeadline, [&] { return map_ != saved_map; });
+    const auto map = map_;
+    const Status status =
+        co_await run_work(runtime_, WorkClass::kDisk, [&file_system = file_system_, directory = data_directory_, map] {
+          std::string contents;
+          append_record(contents, encode_map(*map));
+          file_system.create_directories(directory);
+          replace_file(file_system, directory, kMapFileName, contents);
+        });
+    if (status) {
+      saved_map = map;
+    } else {
+      spdlog::warn("cannot save the cluster map: {}", status.get_error().message);
+      co_await sleep_for(runtime_, 5s);
+    }
+  }
+}
+
+Task<Result<ClusterDirectory::StoredMap>> ClusterDirectory::read_stored_map() {
+  const auto result = co_await store_.execute_transaction({.reads = {{kVersionKey}, {kMapKey}}}, kUpdateTimeout);
+  if (!result) co_return result.get_error();
+  co_return capture_failure([&] {
+    StoredMap stored;
+    if (!result->reads.at(0).empty()) stored.version_value = result->reads[0][0].value;
+    if (!result->reads.at(1).empty()) stored.map = decode_map(result->reads[1][0].value);
+    if (stored.map && stored.map->cluster_id != cluster_id_) {
+      throw_failure(ErrorCode::kConflict, "the store holds cluster {}, but this node belongs to cluster {}",
+                    stored.map->cluster_id, cluster_id_);
+    }
+    return stored;
+  });
+}
+
+Task<Result<bool>> ClusterDirectory::swap_stored_map(std::optional<std::string> expected_version_value,
+                                                     ClusterMap map) {
+  const auto result =
+      co_await store_.execute_transaction(make_map_swap(std::move(expected_version_value), map), kUpdateTimeout);
+  if (!result) co_return result.get_error();
+  const bool is_swapped =
+      result->is_applied || (!result->reads.at(0).empty() && result->reads[0][0].value == format_version(map));
+  if (is_swapped) {
+    adopt_map(std::move(map));
+    is_store_behind_ = false;
+  }
+  co_return is_swapped;
+}
+
+}  // namespace wintrail

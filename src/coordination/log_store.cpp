@@ -1,0 +1,131 @@
+#include "coordination/log_store.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <limits>
+
+#include "common/encoding.h"
+
+namespace wintrail {
+namespace {
+
+// Long enough to ride out an election.
+constexpr Duration kStoreTimeout = 2500ms;
+constexpr uint32_t kSliceEntryCount = 512;
+// Fits one transaction, and one slice, so that a replica that enters the new epoch reaches the restored head at once.
+constexpr size_t kRestoredEntryCount = 100;
+constexpr Position kEndPosition{std::numeric_limits<uint64_t>::max()};
+
+std::string format_head(const StoreHead& head) {
+  return fmt::format("1 {} {} {}", head.epoch, head.point.position, head.point.hash);
+}
+
+std::optional<StoreHead> parse_head(const std::vector<KeyValue>& values) {
+  if (values.empty()) return std::nullopt;
+  const std::vector<std::string> fields = absl::StrSplit(values[0].value, ' ');
+  StoreHead head;
+  if (fields.size() != 4 || fields[0] != "1" || !absl::SimpleAtoi(fields[1], &head.epoch.value) ||
+      !absl::SimpleAtoi(fields[2], &head.point.position.value) ||
+      !absl::SimpleAtoi(fields[3], &head.point.hash.value)) {
+    throw_failure(ErrorCode::kCorrupt, "store key {} has the unreadable value \"{}\"", values[0].key, values[0].value);
+  }
+  return head;
+}
+
+LogSlice parse_slice(const TransactionResult& result) {
+  LogSlice slice{parse_head(result.reads.at(0))};
+  for (const KeyValue& pair : result.reads.at(1)) slice.entries.push_back(decode_entry(pair.value));
+  return slice;
+}
+
+// Runs `transaction` and converts its result with `parse`, which may throw Failure.
+template <class Parse>
+auto execute_and_parse(KeyValueStore& store, Transaction transaction, Parse parse)
+    -> Task<Result<decltype(parse(TransactionResult{}))>> {
+  const auto result = co_await store.execute_transaction(std::move(transaction), kStoreTimeout);
+  if (!result) co_return result.get_error();
+  co_return capture_failure([&] { return parse(*result); });
+}
+
+}  // namespace
+
+ChainRelation LogSlice::relate_point(ChainPoint point) const {
+  if (point.position > head->point.position) return ChainRelation::kAhead;
+  const ChainPoint oldest_point = entries.empty() ? head->point : entries.front().entry.previous;
+  if (point.position != oldest_point.position) return ChainRelation::kTooOld;
+  return point == oldest_point ? ChainRelation::kContained : ChainRelation::kForked;
+}
+
+void LogStore::add_creation(Transaction& transaction, ClusterId cluster, const ReplicaSet& replicas) const {
+  transaction.comparisons.push_back({make_key("head"), std::nullopt});
+  transaction.puts.push_back({make_key("head"), format_head({Epoch(1), make_genesis_point(cluster, shard_)})});
+  transaction.puts.push_back({make_key("genesis"), encode_value(replicas)});
+}
+
+Task<Result<std::optional<StoreHead>>> LogStore::read_head(Duration max_delay) const {
+  return execute_and_parse(store_, {.reads = {{make_key("head")}}, .max_delay = max_delay},
+                           [](const TransactionResult& result) { return parse_head(result.reads.at(0)); });
+}
+
+Task<Result<LogSlice>> LogStore::read_entries_after(Position position) const {
+  return execute_and_parse(store_, {.reads = make_slice_reads(position)}, parse_slice);
+}
+
+Task<Result<std::optional<ReplicaSet>>> LogStore::read_genesis_replicas() const {
+  return execute_and_parse(store_, {.reads = {{make_key("genesis")}}}, [](const TransactionResult& result) {
+    const auto& values = result.reads.at(0);
+    return values.empty() ? std::nullopt : std::optional(decode_value<ReplicaSet>(values[0].value));
+  });
+}
+
+Task<Result<std::optional<LogSlice>>> LogStore::append_entry(Epoch epoch, EncodedEntry entry, Position trim_position,
+                                                             Duration max_delay) const {
+  Transaction transaction{.comparisons = {{make_key("head"), format_head({epoch, entry.entry.previous})}},
+                          .puts = {{make_key("head"), format_head({epoch, entry.point})},
+                                   {make_entry_key(entry.point.position), entry.bytes}},
+                          .reads = make_slice_reads(entry.entry.previous.position),
+                          .max_delay = max_delay};
+  if (trim_position > Position(0)) {
+    transaction.deletions.push_back({make_entry_key(Position(0)), make_entry_key(trim_position + 1)});
+  }
+  return execute_and_parse(store_, std::move(transaction), [](const TransactionResult& result) {
+    return result.is_applied ? std::nullopt : std::optional(parse_slice(result));
+  });
+}
+
+Task<Status> LogStore::replace_log(std::optional<StoreHead> expected_head, Checkpoint checkpoint) const {
+  const Position head_position = checkpoint.state.head.position;
+  const size_t entry_count = std::min(checkpoint.recent_entries.size(), kRestoredEntryCount);
+  const Position first_position = head_position + 1 - entry_count;
+  Transaction transaction{
+      .comparisons = {{make_key("head"), expected_head ? std::optional(format_head(*expected_head)) : std::nullopt}},
+      .puts = {{make_key("head"), format_head({checkpoint.epoch, checkpoint.state.head})}},
+      .deletions = {{make_entry_key(Position(0)), make_entry_key(first_position)},
+                    {make_entry_key(head_position + 1), make_entry_key(kEndPosition)}},
+      .reads = {{make_key("head")}}};
+  Position position = first_position;
+  for (const std::string& bytes : std::span(checkpoint.recent_entries).last(entry_count)) {
+    transaction.puts.push_back({make_entry_key(std::exchange(position, position + 1)), bytes});
+  }
+  return execute_and_parse(store_, std::move(transaction), [epoch = checkpoint.epoch](const TransactionResult& result) {
+    if (result.is_applied) return Ok{};
+    // The comparison also fails after an earlier copy of this transaction, or another restore, has succeeded.
+    const auto head = parse_head(result.reads.at(0));
+    if (!head || head->epoch < epoch)
+      throw_failure(ErrorCode::kConflict, "the store's head changed during the restore");
+    return Ok{};
+  });
+}
+
+std::string LogStore::make_key(std::string_view kind) const { return fmt::format("{}/{:06}", kind, shard_); }
+
+std::string LogStore::make_entry_key(Position position) const {
+  return fmt::format("{}/{:020}", make_key("log"), position);
+}
+
+std::vector<KeyRange> LogStore::make_slice_reads(Position position) const {
+  return {{make_key("head")}, {make_entry_key(position + 1), make_entry_key(kEndPosition), kSliceEntryCount}};
+}
+
+}  // namespace wintrail

@@ -1,0 +1,64 @@
+// One shard's log in the coordination store.
+//
+//   head/<shard>             "1 <epoch> <position> <chain hash>"; the leading 1 is the format version
+//   log/<shard>/<position>   an entry; old ones are trimmed
+//   genesis/<shard>          the replica set at position 0
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordination/key_value_store.h"
+#include "replication/log_chain.h"
+
+namespace wintrail {
+
+struct StoreHead {
+  Epoch epoch;
+  ChainPoint point;
+
+  bool operator==(const StoreHead&) const = default;
+};
+
+// Read atomically.
+struct LogSlice {
+  // Absent if the store has lost the shard, which is an error and never an empty log.
+  std::optional<StoreHead> head;
+  // The first entries after the requested position that the store still has.
+  std::vector<EncodedEntry> entries;
+
+  // Where `point` lies relative to the store's chain. The slice must have been read after point.position, with a head.
+  ChainRelation relate_point(ChainPoint point) const;
+};
+
+class LogStore {
+ public:
+  LogStore(KeyValueStore& store, ShardId shard) : store_(store), shard_(shard) {}
+
+  // Adds to `transaction` the writes that create the empty log.
+  void add_creation(Transaction& transaction, ClusterId cluster, const ReplicaSet& replicas) const;
+
+  Task<Result<std::optional<StoreHead>>> read_head(Duration max_delay) const;
+  Task<Result<LogSlice>> read_entries_after(Position position) const;
+  Task<Result<std::optional<ReplicaSet>>> read_genesis_replicas() const;
+
+  // Appends `entry` if the head is still its predecessor in `epoch`, and trims the entries up to `trim_position`.
+  // Yields std::nullopt if it did, or else what follows the predecessor, which may be `entry` itself. After an error
+  // the entry may still be appended.
+  Task<Result<std::optional<LogSlice>>> append_entry(Epoch epoch, EncodedEntry entry, Position trim_position,
+                                                     Duration max_delay) const;
+
+  // Replaces the log with the end of `checkpoint`, unless the head differs from `expected_head`.
+  Task<Status> replace_log(std::optional<StoreHead> expected_head, Checkpoint checkpoint) const;
+
+ private:
+  std::string make_key(std::string_view kind) const;
+  std::string make_entry_key(Position position) const;
+  std::vector<KeyRange> make_slice_reads(Position position) const;
+
+  KeyValueStore& store_;
+  ShardId shard_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,172 @@
+#include "replica/deduplicator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kReadKeysTimeout = 3s;
+
+struct KeyRead {
+  VisiblePart part;
+  BlockRange blocks;
+};
+
+void append_part_keys(FileSystem& file_system, const KeyRead& read, const KeyWindow& window,
+                      std::vector<BlockKeys>& blocks) {
+  const BlockNumber part_first = read.part.part.blocks.first;
+  const BlockNumber min_block = std::max({read.blocks.first, window.min_block, part_first});
+  const int64_t min_time_ns =
+      read.blocks.first < window.min_block ? window.min_insert_time_ns : std::numeric_limits<int64_t>::max();
+  const auto file = file_system.open_file(read.part.file->path);
+  for (BlockKeys& block : read_batch_keys(*file, min_block.value - part_first.value, min_time_ns)) {
+    block.block_index += part_first.value;
+    const BlockNumber number(block.block_index);
+    if (read.blocks.contains({number, number})) blocks.push_back(std::move(block));
+  }
+}
+
+}  // namespace
+
+bool Deduplicator::is_complete() const {
+  return index_ && index_->generation == core_.log.get_generation() &&
+         index_->last_block == core_.log.get_state().blocks.last;
+}
+
+Task<Status> Deduplicator::complete_index() {
+  while (!is_complete()) {
+    if (!index_ || index_->generation != core_.log.get_generation()) {
+      index_ = std::make_shared<Index>(core_.log.get_generation());
+    }
+    const auto index = index_;
+    const BlockRange range{index->last_block + 1, core_.log.get_state().blocks.last};
+    const KeyWindow window = get_window();
+    auto blocks = co_await collect_keys(list_window_ranges(range, window), window);
+    if (!blocks) co_return blocks.get_error();
+    // Millions of keys would stall the event loop. Nothing else touches the index meanwhile.
+    (void)co_await run_work(core_.context.runtime, WorkClass::kSeal, [index, blocks = std::move(*blocks)]() mutable {
+      std::ranges::sort(blocks, {}, &BlockKeys::block_index);
+      for (const BlockKeys& block : blocks) {
+        index->keys.add_keys(BlockNumber(block.block_index), block.keys);
+        index->insert_times.emplace_back(block.block_index, block.insert_time_ns);
+      }
+    });
+    index->last_block = range.last;
+    if (index == index_) expire_keys();
+  }
+  co_return Ok{};
+}
+
+std::optional<BlockNumber> Deduplicator::find_block(const BatchKey& key) const {
+  const auto block = index_->keys.find_block(key);
+  // The rows of a dropped block are gone, so a retry must store them again.
+  return block && *block >= core_.log.get_state().blocks.first ? block : std::nullopt;
+}
+
+void Deduplicator::add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys) {
+  if (!index_ || index_->generation != core_.log.get_generation() || index_->last_block + 1 != block) return;
+  index_->keys.add_keys(block, keys);
+  index_->insert_times.emplace_back(block, insert_time_ns);
+  index_->last_block = block;
+  expire_keys();
+}
+
+Task<Result<HeldKeys>> Deduplicator::serve_keys(NodeId sender, ReadKeysRequest request) {
+  if (const Status status = co_await core_.follower.catch_up_with(sender, request.log); !status) {
+    co_return status.get_error();
+  }
+  co_return co_await read_held_keys(std::move(request.ranges), request.window);
+}
+
+KeyWindow Deduplicator::get_window() const {
+  const ShardState& state = core_.log.get_state();
+  const ReplicaOptions& options = core_.context.options;
+  // Time counts from the newest part unless the clock is earlier, so that neither an outage nor a jump ages keys out.
+  int64_t time_ns = core_.context.runtime.get_unix_time_ns();
+  if (!state.parts.empty()) time_ns = std::min(time_ns, state.parts.back().max_insert_time_ns);
+  return {state.blocks.last + 1 - options.deduplication_blocks, time_ns - options.deduplication_time.count()};
+}
+
+std::vector<BlockRange> Deduplicator::list_window_ranges(BlockRange range, const KeyWindow& window) const {
+  std::vector<BlockRange> ranges;
+  for (const LoggedPart& part : find_target_parts(core_.log.get_state(), range)) {
+    if (part.blocks.last < window.min_block && part.max_insert_time_ns < window.min_insert_time_ns) continue;
+    if (ranges.empty() || ranges.back().last + 1 != part.blocks.first) {
+      ranges.push_back({std::max(range.first, part.blocks.first)});
+    }
+    ranges.back().last = std::min(range.last, part.blocks.last);
+  }
+  return ranges;
+}
+
+Task<Result<HeldKeys>> Deduplicator::read_held_keys(std::vector<BlockRange> ranges, KeyWindow window) {
+  HeldKeys held;
+  std::vector<KeyRead> reads;
+  for (const BlockRange range : ranges) {
+    for (VisiblePart& part : core_.parts.find_cover(range)) reads.push_back({std::move(part), range});
+    std::ranges::copy(core_.parts.find_gaps(range), std::back_inserter(held.missing_ranges));
+  }
+  if (reads.empty()) co_return held;
+  const auto current_part = std::make_shared<PartId>();
+  auto blocks = co_await run_work(core_.context.runtime, WorkClass::kSeal,
+                                  [&file_system = core_.context.file_system, reads, window, current_part] {
+                                    std::vector<BlockKeys> keys;
+                                    for (const KeyRead& read : reads) {
+                                      *current_part = read.part.part.id;
+                                      append_part_keys(file_system, read, window, keys);
+                                    }
+                                    return keys;
+                                  });
+  if (!blocks) {
+    core_.verifier.report_suspect_part(*current_part);
+    co_return blocks.get_error();
+  }
+  held.blocks = std::move(*blocks);
+  co_return held;
+}
+
+Task<Result<std::vector<BlockKeys>>> Deduplicator::collect_keys(std::vector<BlockRange> ranges, KeyWindow window) {
+  std::vector<BlockKeys> blocks;
+  std::optional<Error> error;
+  ReplicaSet holders = core_.log.list_peers();
+  holders.insert(holders.begin(), core_.context.node);
+  for (const NodeId node : core_.context.get_placement(core_.shard).retiring_replicas) {
+    if (!contains_node(holders, node) && core_.context.network.is_responsive(node)) holders.push_back(node);
+  }
+  for (const NodeId node : holders) {
+    if (ranges.empty()) break;
+    const ReadKeysRequest request{core_.shard, core_.log.make_request_exchange(node), ranges, window};
+    auto held = co_await (node == core_.context.node
+                              ? read_held_keys(ranges, window)
+                              : call_node(core_.context.network, node, request, {.timeout = kReadKeysTimeout}));
+    if (!held) {
+      error = held.get_error();
+      continue;
+    }
+    std::ranges::move(held->blocks, std::back_inserter(blocks));
+    ranges = std::move(held->missing_ranges);
+  }
+  if (ranges.empty()) co_return blocks;
+  if (error) {
+    co_return make_error(ErrorCode::kNotEnoughReplicas, "cannot read the batch keys of blocks {} to {} of shard {}: {}",
+                         ranges.front().first, ranges.front().last, core_.shard, error->message);
+  }
+  // Every replica says that it lacks them. Such blocks leave the window, or nobody could ever append again.
+  spdlog::error("shard {}: no replica holds blocks {} to {}", core_.shard, ranges.front().first, ranges.front().last);
+  co_return blocks;
+}
+
+void Deduplicator::expire_keys() {
+  const KeyWindow window = get_window();
+  auto& times = index_->insert_times;
+  while (times.size() > 1 && times.front().first < window.min_block &&
+         times.front().second < window.min_insert_time_ns) {
+    times.pop_front();
+  }
+  if (!times.empty()) index_->keys.expire_some_keys(times.front().first);
+}
+
+}  // namespace wintrail

@@ -1,0 +1,51 @@
+// Knows the batch keys of a shard's deduplication window. Only a replica that is writing builds the index, from the
+// keys inside the parts; it asks its peers for the keys of parts that it lacks.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "replica/part_messages.h"
+#include "replica/shard_core.h"
+#include "replication/key_index.h"
+
+namespace wintrail {
+
+// Apart from serve_keys and reset_index, for one coroutine at a time.
+class Deduplicator {
+ public:
+  explicit Deduplicator(ShardCore& core) : core_(core) {}
+
+  // True if the index covers the window up to the log's head.
+  bool is_complete() const;
+  Task<Status> complete_index();
+  // The index must be complete.
+  std::optional<BlockNumber> find_block(const BatchKey& key) const;
+  // Spares reading back the keys of a block that this replica has just appended.
+  void add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys);
+  // Frees the index; the next complete_index builds it again.
+  void reset_index() { index_.reset(); }
+
+  Task<Result<HeldKeys>> serve_keys(NodeId sender, ReadKeysRequest request);
+
+ private:
+  struct Index {
+    uint64_t generation = 0;
+    BlockNumber last_block;
+    KeyIndex keys;
+    // The insert time of each indexed block, in block order.
+    std::deque<std::pair<BlockNumber, int64_t>> insert_times;
+  };
+
+  KeyWindow get_window() const;
+  std::vector<BlockRange> list_window_ranges(BlockRange range, const KeyWindow& window) const;
+  Task<Result<HeldKeys>> read_held_keys(std::vector<BlockRange> ranges, KeyWindow window);
+  Task<Result<std::vector<BlockKeys>>> collect_keys(std::vector<BlockRange> ranges, KeyWindow window);
+  void expire_keys();
+
+  ShardCore& core_;
+  std::shared_ptr<Index> index_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,63 @@
+// The write path of a replica: buffer, seal, stage on two machines, append, confirm on two replicas, answer.
+// Any replica may do this at any time; two at once cost a conflict, never a wrong result.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "replica/deduplicator.h"
+#include "replica/insert_messages.h"
+#include "replica/quorum.h"
+#include "replication/seal_policy.h"
+
+namespace wintrail {
+
+class Inserter {
+ public:
+  Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator);
+
+  Task<Result<InsertPieceReply>> insert_piece(InsertPieceRequest request);
+  // Fails with the reason for which a piece would be refused now.
+  Status check_acceptance() const;
+  // Refuses new pieces, and seals the buffered ones at once.
+  void start_draining();
+  Task<> wait_until_drained();
+
+ private:
+  struct Piece {
+    KeyedRows batch;
+    TimePoint deadline;
+    Future<Result<InsertPieceReply>> reply;
+    FairBudget::Reservation node_reservation;
+    FairBudget::Reservation shard_reservation;
+    // An earlier piece of the same seal has the same key.
+    bool is_repeated = false;
+  };
+  using Pieces = std::vector<Piece>;
+
+  Task<> seal_buffers();
+  Task<> commit_pieces(Pieces pieces);
+  // Answers the pieces that are stored already, and keeps the rest. Returns true if it removed any.
+  bool remove_duplicates(Pieces& pieces);
+  Task<Result<Proposal>> build_proposal(const Pieces& pieces);
+  // Yields false after a conflict, or if the proposal must be checked or staged again.
+  Task<Result<bool>> append_proposal(Proposal& proposal, const Pieces& pieces, BlockNumber checked_block);
+  Task<> confirm_pieces(Pieces pieces, BlockRange blocks, bool are_duplicates);
+  void fail_pieces(Pieces pieces, const Error& error);
+  size_t count_unmerged_parts() const;
+
+  ShardCore& core_;
+  Quorum& quorum_;
+  Deduplicator& deduplicator_;
+  FairBudget shard_budget_;
+  SealPolicy seal_policy_;
+  Pieces buffer_;
+  size_t unmerged_part_count_ = 0;
+  // When seal_buffers will next wake by itself.
+  TimePoint wake_time_ = kNoDeadline;
+  Signal seal_needed_;
+  bool is_draining_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

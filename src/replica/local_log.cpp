@@ -1,0 +1,47 @@
+#include "replica/local_log.h"
+
+#include "common/encoding.h"
+#include "common/record.h"
+
+namespace wintrail {
+namespace {
+
+// The first byte of the header record. The checksum covers it, so damage cannot pass for a newer version.
+constexpr char kLogFileFormatVersion = 1;
+constexpr const char* kLogFileName = "log";
+
+}  // namespace
+
+LogFileContents parse_log_file(std::string_view bytes) {
+  LogFileContents contents;
+  const auto header = consume_record(bytes);
+  if (!header) return contents;
+  if (!header->starts_with(kLogFileFormatVersion)) {
+    throw_failure(ErrorCode::kUnsupported, "the local log's format version is not {}", int{kLogFileFormatVersion});
+  }
+  contents.header = decode_value<LogFileHeader>(header->substr(1));
+  while (const auto entry = consume_record(bytes)) contents.entries.emplace_back(*entry);
+  return contents;
+}
+
+LogFileContents LocalLog::read_file() const {
+  const auto bytes = capture_failure([&] { return read_whole_file(file_system_, directory_ + "/" + kLogFileName); });
+  if (!bytes && bytes.get_error().code == ErrorCode::kNotFound) return {};
+  return parse_log_file(*bytes);
+}
+
+void LocalLog::rewrite_file(const LogFileHeader& header) {
+  std::string bytes;
+  append_record(bytes, kLogFileFormatVersion + encode_value(header));
+  file_.reset();
+  file_ = replace_file(file_system_, directory_, kLogFileName, bytes);
+}
+
+void LocalLog::append_entries(const std::vector<std::string>& entries) {
+  std::string bytes;
+  for (const std::string& entry : entries) append_record(bytes, entry);
+  file_->append_bytes(bytes);
+  file_->sync_data();
+}
+
+}  // namespace wintrail

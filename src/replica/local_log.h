@@ -1,0 +1,51 @@
+// A replica's log file: a LogFileHeader record, then one record for each later entry (see common/record.h).
+// It blocks, for worker threads, and throws Failure.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/file_system.h"
+#include "replication/log_chain.h"
+
+namespace wintrail {
+
+struct LogFileHeader {
+  Checkpoint checkpoint;
+  // See FenceLogRequest.
+  Epoch fenced_epoch;
+  bool is_lost = true;
+  // Held parts that have left the target set. They serve until the part that covers them is here.
+  std::vector<LoggedPart> superseded_parts;
+};
+
+struct LogFileContents {
+  LogFileHeader header;
+  std::vector<std::string> entries;
+};
+
+// Stops at the first damaged record: what is lost with it is recovered like any old disk, by catching up. Throws
+// Failure(kUnsupported) for a newer format version, so that the file is never overwritten.
+LogFileContents parse_log_file(std::string_view bytes);
+
+class LocalLog {
+ public:
+  LocalLog(FileSystem& file_system, std::string directory)
+      : file_system_(file_system), directory_(std::move(directory)) {}
+
+  // Needs no free space. A missing file reads as an empty log.
+  LogFileContents read_file() const;
+  // Atomic and durable.
+  void rewrite_file(const LogFileHeader& header);
+  // Durable. Allowed only after rewrite_file, with no failure since.
+  void append_entries(const std::vector<std::string>& entries);
+
+ private:
+  FileSystem& file_system_;
+  std::string directory_;
+  std::unique_ptr<WritableFile> file_;
+};
+
+}  // namespace wintrail

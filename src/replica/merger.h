@@ -1,0 +1,35 @@
+// Selects and runs a shard's merges, and logs each result once it is staged on two machines.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "replica/quorum.h"
+
+namespace wintrail {
+
+class Merger {
+ public:
+  Merger(ShardCore& core, Quorum& quorum);
+
+  // False if the next replica in the order of preference should take over.
+  bool can_merge() const;
+
+ private:
+  // Small and large merges run side by side, so that a large one cannot let small parts pile up.
+  enum Lane : uint8_t { kSmallLane, kLargeLane, kLaneCount };
+
+  Task<> run_lane(Lane lane);
+  std::vector<VisiblePart> select_sources(Lane lane) const;
+  Task<bool> is_elected();
+  Task<Status> merge_sources(std::vector<VisiblePart> sources);
+  Task<Status> commit_merge(Proposal proposal);
+
+  ShardCore& core_;
+  Quorum& quorum_;
+  std::array<BlockRange, kLaneCount> busy_ranges_;
+  TimePoint retry_time_;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

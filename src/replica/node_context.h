@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "common/fair_budget.h"
+#include "replica/part_file.h"
+#include "replica/replica_host.h"
+#include "replica/send_budget.h"
+
+namespace wintrail {
+
+// What all of a node's replicas share.
+struct NodeContext : NodeEnvironment {
+  // Bounds the memory of fetches when many shards rebuild onto one node.
+  static constexpr size_t kMaxChunksInFlight = 16;
+
+  NodeContext(NodeEnvironment environment, ReplicaOptions replica_options, std::string directory_path)
+      : NodeEnvironment(environment),
+        options(replica_options),
+        shards_directory(std::move(directory_path)),
+        send_budget(runtime, options.send_bytes_per_second),
+        insert_budget(options.insert_buffer_bytes),
+        chunk_permits(runtime, kMaxChunksInFlight),
+        tick(runtime) {}
+
+  TimePoint get_time() const { return runtime.get_time(); }
+  const ShardPlacement& get_placement(ShardId shard) const { return directory.get_map()->shards.at(shard.value); }
+
+  ReplicaOptions options;
+  std::string shards_directory;
+  ReplicaStatistics statistics;
+  SendBudget send_budget;
+  FairBudget insert_budget;
+  Semaphore chunk_permits;
+  // Notified once a second. One timer for all periodic work keeps an idle node asleep, and lets polls share a request.
+  Signal tick;
+  std::shared_ptr<DeletionQueue> deletions = std::make_shared<DeletionQueue>();
+};
+
+}  // namespace wintrail

@@ -1,0 +1,67 @@
+#include "replica/part_directory.h"
+
+#include <charconv>
+#include <optional>
+
+namespace wintrail {
+namespace {
+
+constexpr std::string_view kPartExtension = ".part";
+constexpr std::string_view kTemporaryExtension = ".tmp";
+
+struct FileName {
+  PartId id;
+  uint64_t sequence_number = 0;
+  std::string_view extension;
+};
+
+std::optional<FileName> parse_file_name(std::string_view text) {
+  FileName name;
+  const char* const end = text.data() + text.size();
+  const auto id = std::from_chars(text.data(), end, name.id.value, 16);
+  if (id.ec != std::errc() || id.ptr == end || *id.ptr != '-') return std::nullopt;
+  const auto number = std::from_chars(id.ptr + 1, end, name.sequence_number, 16);
+  name.extension = {number.ptr, end};
+  if (number.ec != std::errc() || (name.extension != kPartExtension && name.extension != kTemporaryExtension)) {
+    return std::nullopt;
+  }
+  return name;
+}
+
+}  // namespace
+
+Task<Result<FoundFiles>> PartDirectory::scan_files() {
+  const auto entries =
+      co_await run_work(context_.runtime, WorkClass::kDisk, [&file_system = context_.file_system, path = path_] {
+        file_system.create_directories(path);
+        // A process that was killed may have renamed a file without syncing the directory.
+        file_system.sync_directory(path);
+        return file_system.list_directory(path);
+      });
+  if (!entries) co_return entries.get_error();
+  FoundFiles found;
+  // Sequence numbers have a fixed width, so the listing gives each id's files from oldest to newest.
+  for (const DirectoryEntry& entry : *entries) {
+    const auto name = parse_file_name(entry.name);
+    if (!name) continue;
+    next_sequence_number_ = std::max(next_sequence_number_, name->sequence_number + 1);
+    FoundFile& slot = (name->extension == kPartExtension ? found.complete : found.partial)[name->id];
+    if (slot.file) slot.file->is_kept = false;
+    slot = {std::make_shared<OwnedFile>(path_ + "/" + entry.name, context_.deletions, true), entry.byte_count};
+  }
+  co_return found;
+}
+
+std::shared_ptr<PartFileWriter> PartDirectory::make_writer(PartId id, const FoundFile& partial) {
+  auto temporary_file = partial.file ? partial.file : make_file(id, kTemporaryExtension);
+  return std::make_shared<PartFileWriter>(context_.file_system, std::move(temporary_file),
+                                          make_file(id, kPartExtension), partial.byte_count,
+                                          context_.options.reserved_disk_bytes);
+}
+
+std::shared_ptr<OwnedFile> PartDirectory::make_file(PartId id, std::string_view extension) {
+  return std::make_shared<OwnedFile>(fmt::format("{}/{:016x}-{:012x}{}", path_, id, next_sequence_number_++, extension),
+                                     context_.deletions, false);
+}
+
+}  // namespace wintrail

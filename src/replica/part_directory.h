@@ -1,0 +1,39 @@
+// The names of a replica's part files: "<id>-<sequence number>.part", and ".tmp" while one is being written.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "replica/node_context.h"
+
+namespace wintrail {
+
+struct FoundFile {
+  std::shared_ptr<OwnedFile> file;
+  uint64_t byte_count = 0;
+};
+
+struct FoundFiles {
+  std::map<PartId, FoundFile> complete;
+  std::map<PartId, FoundFile> partial;
+};
+
+class PartDirectory {
+ public:
+  PartDirectory(NodeContext& context, std::string path) : context_(context), path_(std::move(path)) {}
+
+  // Creates the directory if needed. Of several files for one id, only the newest is kept.
+  Task<Result<FoundFiles>> scan_files();
+  // The writer continues `partial` if that has a file. Its files are deleted unless they are marked as kept.
+  std::shared_ptr<PartFileWriter> make_writer(PartId id, const FoundFile& partial = {});
+
+ private:
+  std::shared_ptr<OwnedFile> make_file(PartId id, std::string_view extension);
+
+  NodeContext& context_;
+  std::string path_;
+  uint64_t next_sequence_number_ = 0;
+};
+
+}  // namespace wintrail

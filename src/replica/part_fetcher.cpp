@@ -1,0 +1,291 @@
+#include "replica/part_fetcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/part_merge.h"
+
+namespace wintrail {
+namespace {
+
+constexpr size_t kMaxBackgroundFetches = 4;
+// Inserted parts this close to the head hold up confirmations and reads, so they have their own slots and priority.
+constexpr uint64_t kUrgentBlockCount = 16;
+constexpr size_t kMaxUrgentFetches = 2;
+constexpr Duration kRetryDelay = 500ms;
+// The progress deadline: a chunk takes a fraction of a second at the sender's budget.
+constexpr Duration kChunkTimeout = 4s;
+// A proposer repeats its request every second, so after this long it has given up.
+constexpr Duration kStageRequestTimeout = 5s;
+
+bool is_disk_error(const Error& error) {
+  return error.code == ErrorCode::kDiskFull || error.code == ErrorCode::kDiskFailure;
+}
+
+}  // namespace
+
+void PartFetcher::start_fetching(std::map<PartId, FoundFile> partial_files) {
+  for (const auto& [id, found] : partial_files) transfers_[id].writer = core_.directory.make_writer(id, found);
+  tasks_.spawn_task(schedule_fetches());
+}
+
+Task<Status> PartFetcher::store_pushed_part(LoggedPart part, SharedBytes bytes, Position last_position) {
+  if (core_.parts.extend_stage(part.id, last_position)) co_return Ok{};
+  const auto registration = pushed_parts_.insert(part.id);
+  const absl::Cleanup deregister = [this, registration] {
+    pushed_parts_.erase(registration);
+    core_.changed.notify_all();
+  };
+  const auto writer = core_.directory.make_writer(part.id);
+  const Status status = co_await run_work(core_.context.runtime, WorkClass::kDisk, [writer, bytes, part] {
+    writer->append_bytes(bytes.get_view());
+    writer->commit_file(part.summary);
+  });
+  if (status) {
+    core_.parts.add_unlogged_part(part.id, {writer->get_final_file(), bytes.size()}, last_position);
+  } else {
+    ++core_.context.statistics.disk_error_count;
+  }
+  co_return status;
+}
+
+void PartFetcher::pull_merged_part(const LoggedPart& part, NodeId source, Position last_position) {
+  Transfer& transfer = transfers_[part.id];
+  if (transfer.stage) last_position = std::max(last_position, transfer.stage->last_position);
+  transfer.stage = Stage{source, last_position, core_.context.get_time()};
+  if (!std::exchange(transfer.is_running, true)) tasks_.spawn_task(run_pull(part));
+}
+
+void PartFetcher::remove_abandoned_transfers() {
+  const auto& missing_parts = core_.parts.get_missing_parts();
+  if (missing_parts.empty()) problem_.clear();
+  if (transfers_.empty() || !core_.log.is_current()) return;
+  std::set<PartId> missing_ids;
+  for (const auto& [block, missing] : missing_parts) missing_ids.insert(missing.part.id);
+  std::erase_if(transfers_, [&](const auto& entry) {
+    const Transfer& transfer = entry.second;
+    const bool is_requested =
+        transfer.stage && core_.context.get_time() < transfer.stage->request_time + kStageRequestTimeout;
+    if (transfer.is_running || is_requested || missing_ids.contains(entry.first)) return false;
+    if (transfer.writer) transfer.writer->get_temporary_file().is_kept = false;
+    return true;
+  });
+}
+
+Task<> PartFetcher::schedule_fetches() {
+  while (true) co_await core_.changed.wait_for_notification(start_due_fetches());
+}
+
+TimePoint PartFetcher::start_due_fetches() {
+  const auto& missing_parts = core_.parts.get_missing_parts();
+  // A stale log would name parts that were merged away long ago.
+  if (missing_parts.empty() || !core_.log.is_current()) return kNoDeadline;
+  const TimePoint now = core_.context.get_time();
+  TimePoint due_time = kNoDeadline;
+  std::vector<std::pair<LoggedPart, bool>> selected_parts;
+  // Newest first: those are the parts that merges, confirmations and incident queries wait for.
+  for (auto entry = missing_parts.rbegin(); entry != missing_parts.rend(); ++entry) {
+    const auto& [part, next_attempt_time] = entry->second;
+    const bool is_near_head = part.blocks.last + kUrgentBlockCount > core_.log.get_state().blocks.last;
+    if (!is_near_head && background_count_ == kMaxBackgroundFetches) break;
+    if (next_attempt_time > now) {
+      due_time = std::min(due_time, next_attempt_time);
+      continue;
+    }
+    const bool is_urgent = is_near_head && part.level == 0;
+    size_t& running_count = is_urgent ? urgent_count_ : background_count_;
+    if (running_count == (is_urgent ? kMaxUrgentFetches : kMaxBackgroundFetches) || pushed_parts_.contains(part.id) ||
+        std::exchange(transfers_[part.id].is_running, true)) {
+      continue;
+    }
+    ++running_count;
+    selected_parts.emplace_back(part, is_urgent);
+  }
+  for (const auto& [part, is_urgent] : selected_parts) tasks_.spawn_task(fetch_missing_part(part, is_urgent));
+  return due_time;
+}
+
+Task<> PartFetcher::fetch_missing_part(LoggedPart part, bool is_urgent) {
+  transfers_.at(part.id).logged_generation = core_.log.get_generation();
+  TransferPurpose purpose = part.level == 0 ? TransferPurpose::kCatchUp : TransferPurpose::kMerge;
+  if (core_.log.is_lost() && !is_urgent) purpose = TransferPurpose::kClone;
+  const Status status = co_await obtain_part(part, purpose);
+  if (!status && core_.parts.is_missing(part)) {
+    problem_ = fmt::format("cannot obtain part {}: {}", format_part_name(part), status.get_error().message);
+    core_.parts.get_missing_parts().at(part.blocks.first).next_attempt_time = core_.context.get_time() + kRetryDelay;
+    // Holding the slot for a moment keeps thousands of missing parts from spinning against dead peers.
+    co_await sleep_for(core_.context.runtime, kRetryDelay / 10);
+  } else {
+    if (!status) ++core_.context.statistics.redirected_fetch_count;
+    // The scheduler may not be waiting yet if nothing above suspended.
+    co_await sleep_for(core_.context.runtime, 0s);
+  }
+  --(is_urgent ? urgent_count_ : background_count_);
+  finish_transfer(part.id);
+}
+
+Task<> PartFetcher::run_pull(LoggedPart part) {
+  if (const Status status = co_await obtain_part(part, TransferPurpose::kMerge); !status) {
+    spdlog::info("shard {}: cannot stage part {}: {}", core_.shard, format_part_name(part), status.get_error().message);
+  }
+  finish_transfer(part.id);
+}
+
+Task<Status> PartFetcher::obtain_part(LoggedPart part, TransferPurpose purpose) {
+  if (core_.context.options.reproduces_merges && co_await reproduce_merge(part)) co_return Ok{};
+  std::vector<LoggedPart> smaller_parts;
+  const Status status = co_await download_part(part, purpose, smaller_parts);
+  if (status || !core_.parts.is_missing(part) || status.get_error().code != ErrorCode::kDataUnavailable) {
+    co_return status;
+  }
+  co_return co_await recover_part(part, std::move(smaller_parts), purpose) ? Status(Ok{}) : status;
+}
+
+// No reachable peer has the part.
+Task<Status> PartFetcher::recover_part(LoggedPart part, std::vector<LoggedPart> smaller_parts,
+                                       TransferPurpose purpose) {
+  const uint64_t generation = core_.log.get_generation();
+  // A read error can be transient, and the quarantined file may be the last copy.
+  if (const auto file = core_.parts.find_quarantined_file(part.id)) {
+    if (co_await core_.verifier.verify_file({part, file})) {
+      install_part(part, file);
+      co_return Ok{};
+    }
+  }
+  for (const LoggedPart& smaller_part : smaller_parts) {
+    if (core_.parts.holds_blocks(smaller_part.blocks) || transfers_[smaller_part.id].is_running) continue;
+    transfers_[smaller_part.id].is_running = true;
+    transfers_[smaller_part.id].logged_generation = generation;
+    std::vector<LoggedPart> ignored_parts;
+    (void)co_await download_part(smaller_part, purpose, ignored_parts);
+    finish_transfer(smaller_part.id);
+  }
+  if (co_await reproduce_merge(part)) co_return Ok{};
+  co_return Error{ErrorCode::kDataUnavailable};
+}
+
+Task<bool> PartFetcher::reproduce_merge(LoggedPart part) {
+  auto sources = core_.parts.find_cover(part.blocks);
+  if (sources.size() < 2 || !core_.parts.holds_blocks(part.blocks) ||
+      std::exchange(transfers_.at(part.id).has_tried_merging, true)) {
+    co_return false;
+  }
+  const auto merged = co_await write_merged_file(core_, part.id, std::move(sources));
+  // Other bytes mean other sources or another release, and would be the same next time. A disk error may pass.
+  if (!merged) transfers_.at(part.id).has_tried_merging = false;
+  if (!merged || merged->summary != part.summary) co_return false;
+  ++core_.context.statistics.reproduced_merge_count;
+  install_part(part, merged->file);
+  co_return true;
+}
+
+// Every copy of a part has the same bytes, so a transfer continues from the same offset at another source.
+Task<Status> PartFetcher::download_part(LoggedPart part, TransferPurpose purpose,
+                                        std::vector<LoggedPart>& smaller_parts) {
+  NodeContext& context = core_.context;
+  // The entry stays while is_running is set.
+  Transfer& transfer = transfers_.at(part.id);
+  if (transfer.writer && transfer.writer->get_byte_count() >= part.summary.byte_count) {
+    if (co_await store_chunk(part, {}, purpose)) co_return Ok{};
+  }
+  Error error = make_error(ErrorCode::kDataUnavailable, "no reachable replica holds it");
+  ReplicaSet used_sources;
+  for (const NodeId source : list_sources(transfer)) {
+    while (true) {
+      Semaphore::Permit permit;
+      if (purpose != TransferPurpose::kCatchUp) permit = co_await context.chunk_permits.acquire_permit();
+      if (!is_needed(part)) co_return make_error(ErrorCode::kCancelled, "the part is no longer needed");
+      FetchPartRequest request{core_.shard, core_.log.make_request_exchange(source), part,
+                               transfer.writer ? transfer.writer->get_byte_count() : 0, purpose};
+      const CallOptions options{.timeout = kChunkTimeout, .is_bulk = purpose != TransferPurpose::kCatchUp};
+      auto reply = co_await call_node(context.network, source, request, options);
+      if (!reply) {
+        if (reply.get_error().code == ErrorCode::kOverloaded) error = reply.get_error();
+        break;
+      }
+      const auto relation = core_.log.absorb_exchange(source, reply->log);
+      if (reply->bytes.empty()) {
+        // A peer's word on which blocks a part holds is good only if its log is a prefix of this one.
+        if (relation == ChainRelation::kContained) {
+          smaller_parts.insert(smaller_parts.end(), reply->smaller_parts.begin(), reply->smaller_parts.end());
+        }
+        break;
+      }
+      if (!contains_node(used_sources, source)) used_sources.push_back(source);
+      const Status stored = co_await store_chunk(part, reply->bytes, purpose);
+      if (stored && transfer.writer) continue;
+      if (stored || is_disk_error(stored.get_error())) co_return stored;
+      request.is_suspect = true;
+      for (const NodeId suspect : std::exchange(used_sources, {})) {
+        (void)co_await call_node(context.network, suspect, request);
+      }
+      break;
+    }
+  }
+  co_return error;
+}
+
+// Leaves the transfer without a writer if the part is now installed, or on an error.
+Task<Status> PartFetcher::store_chunk(LoggedPart part, SharedBytes bytes, TransferPurpose purpose) {
+  Transfer& transfer = transfers_.at(part.id);
+  if (!transfer.writer) transfer.writer = core_.directory.make_writer(part.id);
+  const auto writer = transfer.writer;
+  // A shutdown must not delete what has arrived.
+  writer->get_temporary_file().is_kept = true;
+  core_.context.statistics.received_bytes[static_cast<size_t>(purpose)] += bytes.size();
+  const bool is_last = writer->get_byte_count() + bytes.size() >= part.summary.byte_count;
+  const Status status = co_await run_work(core_.context.runtime, WorkClass::kTransfer, [writer, bytes, part, is_last] {
+    writer->append_bytes(bytes.get_view());
+    if (is_last) writer->commit_file(part.summary);
+  });
+  if (!status) {
+    if (is_disk_error(status.get_error())) ++core_.context.statistics.disk_error_count;
+    writer->get_temporary_file().is_kept = false;
+    transfer.writer.reset();
+  } else if (is_last) {
+    ++core_.context.statistics.fetched_part_count;
+    transfer.writer.reset();
+    install_part(part, writer->get_final_file());
+  }
+  co_return status;
+}
+
+ReplicaSet PartFetcher::list_sources(const Transfer& transfer) {
+  ReplicaSet sources = core_.log.list_peers();
+  std::rotate(sources.begin(), sources.begin() + next_source_index_++ % sources.size(), sources.end());
+  if (transfer.stage) std::ranges::partition(sources, [&](NodeId node) { return node == transfer.stage->source; });
+  // A replica that is being replaced may hold one of a part's two copies.
+  for (const NodeId node : core_.context.get_placement(core_.shard).retiring_replicas) {
+    if (node != core_.context.node && !contains_node(sources, node)) sources.push_back(node);
+  }
+  return sources;
+}
+
+bool PartFetcher::is_needed(const LoggedPart& part) const {
+  if (core_.parts.is_missing(part)) return true;
+  if (core_.parts.find_file(part.id)) return false;
+  const Transfer& transfer = transfers_.at(part.id);
+  if (transfer.logged_generation == core_.log.get_generation()) {
+    // The part has left the target set. Finishing it still adds blocks, so merges cannot starve a slow replica.
+    return !core_.parts.holds_blocks(part.blocks);
+  }
+  return transfer.stage && core_.context.get_time() < transfer.stage->request_time + kStageRequestTimeout;
+}
+
+void PartFetcher::install_part(const LoggedPart& part, std::shared_ptr<OwnedFile> file) {
+  const Transfer& transfer = transfers_.at(part.id);
+  if (transfer.logged_generation == core_.log.get_generation() || core_.parts.is_missing(part)) {
+    core_.parts.add_logged_part(part, std::move(file));
+  } else {
+    core_.parts.add_unlogged_part(part.id, {std::move(file), part.summary.byte_count},
+                                  transfer.stage ? std::optional(transfer.stage->last_position) : std::nullopt);
+  }
+}
+
+void PartFetcher::finish_transfer(PartId id) {
+  Transfer& transfer = transfers_.at(id);
+  transfer.is_running = false;
+  if (!transfer.writer && core_.parts.find_file(id)) transfers_.erase(id);
+  core_.changed.notify_all();
+}
+
+}  // namespace wintrail

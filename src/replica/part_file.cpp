@@ -1,0 +1,87 @@
+#include "replica/part_file.h"
+
+#include <algorithm>
+
+#include "common/result.h"
+
+namespace wintrail {
+namespace {
+
+constexpr uint64_t kReadBufferBytes = uint64_t{256} << 10;
+constexpr uint64_t kFreeSpaceCheckBytes = uint64_t{4} << 20;
+
+std::string get_parent_directory(const std::string& path) { return path.substr(0, path.rfind('/')); }
+
+}  // namespace
+
+void DeletionQueue::add_path(std::string path) {
+  const std::lock_guard lock(mutex_);
+  paths_.push_back(std::move(path));
+}
+
+std::vector<std::string> DeletionQueue::take_paths() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(paths_, {});
+}
+
+PartFileWriter::PartFileWriter(FileSystem& file_system, std::shared_ptr<OwnedFile> temporary_file,
+                               std::shared_ptr<OwnedFile> final_file, uint64_t kept_byte_count,
+                               uint64_t reserved_disk_bytes)
+    : file_system_(file_system),
+      temporary_file_(std::move(temporary_file)),
+      final_file_(std::move(final_file)),
+      byte_count_(kept_byte_count),
+      reserved_disk_bytes_(reserved_disk_bytes) {}
+
+void PartFileWriter::append_bytes(std::string_view bytes) {
+  if (byte_count_ + bytes.size() > checked_byte_count_) {
+    const std::string directory = get_parent_directory(temporary_file_->path);
+    const uint64_t free_bytes = file_system_.get_free_bytes(directory);
+    if (free_bytes < reserved_disk_bytes_ + bytes.size()) {
+      throw_failure(ErrorCode::kDiskFull, "{} has {} free bytes; writing {} would leave less than the reserve of {}",
+                    directory, free_bytes, bytes.size(), reserved_disk_bytes_);
+    }
+    checked_byte_count_ = byte_count_ + bytes.size() + kFreeSpaceCheckBytes;
+  }
+  open_output().append_bytes(bytes);
+  checksum_.append(bytes);
+  byte_count_ += bytes.size();
+}
+
+void PartFileWriter::sync_data() { open_output().sync_data(); }
+
+void PartFileWriter::commit_file(const PartSummary& summary) {
+  open_output();
+  if (byte_count_ != summary.byte_count || checksum_.get_value() != summary.checksum) {
+    throw_failure(ErrorCode::kCorrupt, "{} has {} bytes with checksum {:016x}; expected {} bytes with checksum {:016x}",
+                  temporary_file_->path, byte_count_, checksum_.get_value(), summary.byte_count, summary.checksum);
+  }
+  sync_data();
+  output_.reset();
+  file_system_.rename_file(temporary_file_->path, final_file_->path);
+  // The temporary name is gone, so there is nothing to delete.
+  temporary_file_->is_kept = true;
+  file_system_.sync_directory(get_parent_directory(final_file_->path));
+}
+
+WritableFile& PartFileWriter::open_output() {
+  if (output_) return *output_;
+  if (byte_count_ == 0) {
+    output_ = file_system_.create_file(temporary_file_->path, WriteMode::kBulk);
+  } else {
+    checksum_file_range(*file_system_.open_file(temporary_file_->path), 0, byte_count_, checksum_);
+    output_ = file_system_.reopen_file(temporary_file_->path, byte_count_, WriteMode::kBulk);
+  }
+  return *output_;
+}
+
+void checksum_file_range(const ReadableFile& file, uint64_t begin, uint64_t end, StreamingChecksum& checksum) {
+  std::string buffer;
+  for (uint64_t offset = begin; offset < end; offset += buffer.size()) {
+    buffer.resize(std::min(kReadBufferBytes, end - offset));
+    file.read_bytes(offset, buffer);
+    checksum.append(buffer);
+  }
+}
+
+}  // namespace wintrail

@@ -1,0 +1,72 @@
+// Part files on disk: how they are pinned, written and verified. The functions here block, for worker threads.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "common/checksum.h"
+#include "replica/snapshot.h"
+
+namespace wintrail {
+
+// Paths to delete. Thread-safe, because the last reader of a file may be on any thread.
+class DeletionQueue {
+ public:
+  void add_path(std::string path);
+  std::vector<std::string> take_paths();
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::string> paths_;
+};
+
+// Queues the file for deletion when the last reference goes, unless it is kept. A path is never used twice, so a late
+// deletion cannot hit a newer copy of the same part.
+struct OwnedFile : PartFile {
+  OwnedFile(std::string file_path, std::shared_ptr<DeletionQueue> queue, bool is_initially_kept)
+      : PartFile{std::move(file_path)}, deletions(std::move(queue)), is_kept(is_initially_kept) {}
+  ~OwnedFile() {
+    if (!is_kept) deletions->add_path(std::move(path));
+  }
+
+  std::shared_ptr<DeletionQueue> deletions;
+  std::atomic<bool> is_kept;
+};
+
+// Writes a part under a temporary name and then renames it, so that a file with the final name is always complete.
+class PartFileWriter : public WritableFile {
+ public:
+  // Continues after the first `kept_byte_count` bytes of `temporary_file`. Does no I/O yet.
+  PartFileWriter(FileSystem& file_system, std::shared_ptr<OwnedFile> temporary_file,
+                 std::shared_ptr<OwnedFile> final_file, uint64_t kept_byte_count, uint64_t reserved_disk_bytes);
+
+  void append_bytes(std::string_view bytes) override;
+  void sync_data() override;
+  // Makes the file durable under its final name. Throws Failure(kCorrupt) if it does not match `summary`.
+  void commit_file(const PartSummary& summary);
+
+  uint64_t get_byte_count() const { return byte_count_; }
+  OwnedFile& get_temporary_file() const { return *temporary_file_; }
+  const std::shared_ptr<OwnedFile>& get_final_file() const { return final_file_; }
+
+ private:
+  WritableFile& open_output();
+
+  FileSystem& file_system_;
+  std::shared_ptr<OwnedFile> temporary_file_;
+  std::shared_ptr<OwnedFile> final_file_;
+  uint64_t byte_count_;
+  uint64_t reserved_disk_bytes_;
+  // Free space is checked again when byte_count_ passes this.
+  uint64_t checked_byte_count_ = 0;
+  std::unique_ptr<WritableFile> output_;
+  StreamingChecksum checksum_;
+};
+
+// Adds the bytes of `file` in [begin, end) to `checksum`.
+void checksum_file_range(const ReadableFile& file, uint64_t begin, uint64_t end, StreamingChecksum& checksum);
+
+}  // namespace wintrail

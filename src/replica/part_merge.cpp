@@ -1,0 +1,33 @@
+#include "replica/part_merge.h"
+
+namespace wintrail {
+
+Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vector<VisiblePart> sources) {
+  uint64_t source_bytes = 0;
+  for (const VisiblePart& source : sources) source_bytes += source.part.summary.byte_count;
+  const auto writer = core.directory.make_writer(id);
+  const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
+  const absl::Cleanup cancel_merge = [&] { *is_cancelled = true; };
+  const auto summary = co_await run_work(
+      core.context.runtime, source_bytes <= kSmallMergeBytes ? WorkClass::kSmallMerge : WorkClass::kLargeMerge,
+      [&file_system = core.context.file_system, sources, writer, is_cancelled, path = core.path,
+       required_bytes = 2 * source_bytes + core.context.options.reserved_disk_bytes] {
+        // Inserts have the first claim on a disk that is nearly full.
+        if (file_system.get_free_bytes(path) < required_bytes) {
+          throw_failure(ErrorCode::kDiskFull, "a merge in {} needs {} free bytes", path, required_bytes);
+        }
+        std::vector<std::unique_ptr<ReadableFile>> files;
+        files.reserve(sources.size());
+        for (const VisiblePart& source : sources) files.push_back(file_system.open_file(source.file->path));
+        const PartSummary merged = merge_parts(files, *writer, *is_cancelled);
+        writer->commit_file(merged);
+        return merged;
+      });
+  if (summary) co_return MergedFile{*summary, writer->get_final_file()};
+  if (summary.get_error().code != ErrorCode::kDiskFull) {
+    for (const VisiblePart& source : sources) co_await core.verifier.verify_held_part(source.part.id);
+  }
+  co_return summary.get_error();
+}
+
+}  // namespace wintrail

@@ -1,0 +1,249 @@
+#include "replica/part_set.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace wintrail {
+namespace {
+
+// A new entry usually races the push of its part, so a fetch at once would move the bytes twice.
+constexpr Duration kPushGraceTime = 50ms;
+// Not needed for safety: it spares a proposer whose stage has just lapsed from sending the bytes again.
+constexpr Duration kMinStageTime = 3s;
+constexpr BlockNumber kMaxBlock{std::numeric_limits<uint64_t>::max()};
+
+}  // namespace
+
+void PartSet::on_entry_applied(const LogEntry& entry) {
+  if (entry.type != EntryType::kChangeReplicas) erase_missing_parts(entry.part.blocks);
+  if (entry.type == EntryType::kDropRange) {
+    cleanups_.push_back({log_.get_position(), {BlockNumber(0), entry.part.blocks.last}});
+  } else if (entry.type != EntryType::kChangeReplicas && !promote_unlogged_part(entry.part)) {
+    missing_.emplace(entry.part.blocks.first, MissingPart{entry.part, context_.get_time() + kPushGraceTime});
+  }
+  record_change();
+}
+
+void PartSet::on_state_replaced(const std::vector<LoggedPart>& superseded_parts) {
+  for (auto& [blocks, held] : logged_) unlogged_[held.part.id] = {{std::move(held.file), held.part.summary.byte_count}};
+  for (auto& [id, unlogged] : unlogged_) unlogged.last_position.reset();
+  logged_.clear();
+  logged_ranges_.clear();
+  missing_.clear();
+  cleanups_.clear();
+  const ShardState& state = log_.get_state();
+  for (const LoggedPart& part : superseded_parts) promote_unlogged_part(part);
+  for (const LoggedPart& part : state.parts) {
+    if (!promote_unlogged_part(part)) missing_.emplace(part.blocks.first, MissingPart{part});
+  }
+  cleanups_.push_back({log_.get_position(), {BlockNumber(0), state.blocks.first - 1}});
+  record_change();
+}
+
+std::vector<LoggedPart> PartSet::list_superseded_parts() const {
+  std::vector<LoggedPart> parts;
+  for (const auto& [blocks, held] : logged_) {
+    const auto targets = find_target_parts(log_.get_state(), blocks);
+    if (targets.empty() || targets.front().id != held.part.id) parts.push_back(held.part);
+  }
+  return parts;
+}
+
+void PartSet::add_unlogged_part(PartId id, FoundFile file, std::optional<Position> last_position) {
+  if (find_file(id)) {
+    if (last_position) extend_stage(id, *last_position);
+    return;
+  }
+  file.file->is_kept = true;
+  unlogged_[id] = {std::move(file), last_position, context_.get_time()};
+  // The entry may have arrived first. It is then among the newest, unless a merge result took long.
+  const auto missing = std::find_if(missing_.rbegin(), missing_.rend(),
+                                    [id](const auto& candidate) { return candidate.second.part.id == id; });
+  if (missing != missing_.rend()) promote_unlogged_part(LoggedPart(missing->second.part));
+  changed_.notify_all();
+}
+
+void PartSet::add_logged_part(const LoggedPart& part, std::shared_ptr<OwnedFile> file) {
+  if (part.blocks.first < log_.get_state().blocks.first || logged_.contains(part.blocks)) return;
+  file->is_kept = true;
+  discard_unlogged_part(part.id);
+  if (const auto quarantined = quarantined_.extract(part.id); quarantined && quarantined.mapped() != file) {
+    quarantined.mapped()->is_kept = false;
+  }
+  logged_.emplace(part.blocks, HeldPart{part, std::move(file)});
+  logged_ranges_.emplace(part.id, part.blocks);
+  if (is_missing(part)) missing_.erase(part.blocks.first);
+  // Either this part covers others, or it arrived late and is covered itself.
+  const BlockRange target_blocks = find_target_parts(log_.get_state(), part.blocks).front().blocks;
+  if (part.level > 0 || target_blocks != part.blocks) cleanups_.push_back({log_.get_position(), target_blocks});
+  record_change();
+}
+
+bool PartSet::extend_stage(PartId id, Position last_position) {
+  const auto unlogged = unlogged_.find(id);
+  if (unlogged == unlogged_.end()) return logged_ranges_.contains(id);
+  std::optional<Position>& known_position = unlogged->second.last_position;
+  known_position = std::max(known_position.value_or(log_.get_position() + kMergeStagePositions), last_position);
+  unlogged->second.stage_time = context_.get_time();
+  return true;
+}
+
+void PartSet::discard_unlogged_part(PartId id) {
+  if (const auto unlogged = unlogged_.extract(id)) unlogged.mapped().found.file->is_kept = false;
+}
+
+void PartSet::quarantine_part(const VisiblePart& part) {
+  const auto held = logged_.find(part.part.blocks);
+  if (held == logged_.end() || held->second.file != part.file) return;
+  quarantined_[part.part.id] = held->second.file;
+  logged_ranges_.erase(part.part.id);
+  logged_.erase(held);
+  const auto targets = find_target_parts(log_.get_state(), part.part.blocks);
+  if (!targets.empty() && targets.front().id == part.part.id) {
+    missing_.emplace(part.part.blocks.first, MissingPart{part.part});
+  }
+  record_change();
+}
+
+std::shared_ptr<OwnedFile> PartSet::find_quarantined_file(PartId id) const {
+  const auto quarantined = quarantined_.find(id);
+  return quarantined == quarantined_.end() ? nullptr : quarantined->second;
+}
+
+void PartSet::remove_obsolete_files(bool has_matched_store) {
+  for (; !cleanups_.empty() && cleanups_.front().position <= log_.get_settled_position(); cleanups_.pop_front()) {
+    remove_covered_parts(cleanups_.front());
+  }
+  if (!missing_.empty() || !log_.is_current()) return;
+  remove_unlogged_parts(has_matched_store);
+  for (const auto& [id, file] : std::exchange(quarantined_, {})) file->is_kept = false;
+}
+
+std::shared_ptr<OwnedFile> PartSet::find_file(PartId id) const {
+  if (const auto range = logged_ranges_.find(id); range != logged_ranges_.end()) return logged_.at(range->second).file;
+  const auto unlogged = unlogged_.find(id);
+  return unlogged == unlogged_.end() ? nullptr : unlogged->second.found.file;
+}
+
+std::optional<VisiblePart> PartSet::find_logged_part(PartId id) const {
+  const auto range = logged_ranges_.find(id);
+  if (range == logged_ranges_.end()) return std::nullopt;
+  const HeldPart& held = logged_.at(range->second);
+  return VisiblePart{held.part, held.file};
+}
+
+bool PartSet::is_missing(const LoggedPart& part) const {
+  const auto missing = missing_.find(part.blocks.first);
+  return missing != missing_.end() && missing->second.part.id == part.id;
+}
+
+std::vector<VisiblePart> PartSet::find_cover(BlockRange range) const {
+  std::vector<VisiblePart> cover;
+  const auto targets = find_target_parts(log_.get_state(), range);
+  if (targets.empty()) return cover;
+  BlockNumber next_block = range.first;
+  for (auto held = logged_.lower_bound({targets.front().blocks.first, kMaxBlock});
+       held != logged_.end() && held->first.first <= range.last; ++held) {
+    if (held->first.last < next_block) continue;
+    cover.push_back({held->second.part, held->second.file});
+    next_block = held->first.last + 1;
+  }
+  return cover;
+}
+
+std::vector<BlockRange> PartSet::find_gaps(BlockRange range, size_t max_count) const {
+  std::vector<BlockRange> gaps;
+  const auto add_gap = [&](BlockRange gap) {
+    if (gap.empty()) return;
+    if (!gaps.empty() && gaps.back().last + 1 == gap.first) {
+      gaps.back().last = gap.last;
+    } else if (gaps.size() < max_count) {
+      gaps.push_back(gap);
+    }
+  };
+  const ShardState& state = log_.get_state();
+  const auto targets = find_target_parts(state, range);
+  for (auto missing = targets.empty() ? missing_.end() : missing_.lower_bound(targets.front().blocks.first);
+       missing != missing_.end() && missing->first <= range.last && gaps.size() < max_count; ++missing) {
+    BlockRange rest{std::max(missing->first, range.first), std::min(missing->second.part.blocks.last, range.last)};
+    for (const VisiblePart& held : find_cover(rest)) {
+      add_gap({rest.first, held.part.blocks.first - 1});
+      rest.first = held.part.blocks.last + 1;
+    }
+    add_gap(rest);
+  }
+  add_gap({std::max(range.first, state.blocks.last + 1), range.last});
+  return gaps;
+}
+
+std::vector<PartFileStatus> PartSet::list_files() const {
+  std::vector<PartFileStatus> files;
+  files.reserve(logged_.size() + unlogged_.size());
+  for (const auto& [blocks, held] : logged_) {
+    files.push_back({held.file->path, held.part.id, held.part.summary.byte_count, true});
+  }
+  for (const auto& [id, unlogged] : unlogged_) {
+    files.push_back({unlogged.found.file->path, id, unlogged.found.byte_count, false});
+  }
+  return files;
+}
+
+bool PartSet::promote_unlogged_part(const LoggedPart& part) {
+  const auto unlogged = unlogged_.extract(part.id);
+  if (!unlogged) return false;
+  const FoundFile& found = unlogged.mapped().found;
+  if (found.byte_count != part.summary.byte_count) {
+    ++context_.statistics.corrupt_part_count;
+    quarantined_[part.id] = found.file;
+    return false;
+  }
+  // An expired part is not taken, and must not stay on disk.
+  found.file->is_kept = false;
+  add_logged_part(part, found.file);
+  return true;
+}
+
+void PartSet::erase_missing_parts(BlockRange range) {
+  missing_.erase(missing_.lower_bound(range.first), missing_.upper_bound(range.last));
+}
+
+PartSet::HeldParts::iterator PartSet::delete_part(HeldParts::iterator held) {
+  held->second.file->is_kept = false;
+  logged_ranges_.erase(held->second.part.id);
+  ++revision_;
+  return logged_.erase(held);
+}
+
+void PartSet::remove_covered_parts(const Cleanup& cleanup) {
+  // Block 0 does not exist, so a range that starts there stands for a drop, which covers everything in it.
+  BlockNumber covered_through = cleanup.blocks.first == BlockNumber(0) ? cleanup.blocks.last : BlockNumber(0);
+  for (auto held = logged_.lower_bound(cleanup.blocks);
+       held != logged_.end() && held->first.first <= cleanup.blocks.last;) {
+    if (held->first.last <= covered_through) {
+      held = delete_part(held);
+    } else {
+      covered_through = held->first.last;
+      ++held;
+    }
+  }
+}
+
+void PartSet::remove_unlogged_parts(bool has_matched_store) {
+  for (auto entry = unlogged_.begin(); entry != unlogged_.end();) {
+    auto& [id, unlogged] = *entry++;
+    if (!unlogged.last_position) {
+      // Whoever staged it was then at or before the head that the store has shown since.
+      if (has_matched_store) unlogged.last_position = log_.get_position() + kMergeStagePositions;
+    } else if (log_.get_settled_position() >= *unlogged.last_position &&
+               context_.get_time() >= unlogged.stage_time + kMinStageTime) {
+      discard_unlogged_part(id);
+    }
+  }
+}
+
+void PartSet::record_change() {
+  ++revision_;
+  changed_.notify_all();
+}
+
+}  // namespace wintrail

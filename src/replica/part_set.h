@@ -1,0 +1,113 @@
+// The part files that a replica holds, related to its log. It does no I/O: every file that it is given is durable.
+//
+// A held part is either logged (the log names it, now or before a merge covered it) or unlogged (staged, or of unknown
+// origin). Logged parts never overlap partially: they are disjoint or nested.
+//
+// A file is deleted only for one of these reasons, and only on the strength of settled entries:
+// - a held logged part covers it, or the log dropped its blocks;
+// - it is unlogged, the log has passed the last position at which it could be committed, and no target part is missing.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "replica/part_directory.h"
+#include "replica/shard_log.h"
+
+namespace wintrail {
+
+// How many positions past its proposer's head a staged part may be committed.
+inline constexpr uint64_t kInsertStagePositions = 8;
+inline constexpr uint64_t kMergeStagePositions = 64;
+
+struct MissingPart {
+  LoggedPart part;
+  TimePoint next_attempt_time;
+};
+
+class PartSet : public LogObserver {
+ public:
+  PartSet(NodeContext& context, const ShardLog& log, Signal& changed)
+      : context_(context), log_(log), changed_(changed) {}
+
+  void on_entry_applied(const LogEntry& entry) override;
+  void on_state_replaced(const std::vector<LoggedPart>& superseded_parts) override;
+  std::vector<LoggedPart> list_superseded_parts() const override;
+
+  // Without `last_position`, the part may have been staged for any position.
+  void add_unlogged_part(PartId id, FoundFile file, std::optional<Position> last_position);
+  // The current chain must name `part`.
+  void add_logged_part(const LoggedPart& part, std::shared_ptr<OwnedFile> file);
+  // Returns false if the part is not held.
+  bool extend_stage(PartId id, Position last_position);
+  // For a part that this replica staged and will certainly never propose.
+  void discard_unlogged_part(PartId id);
+  // Treats the part as missing. Its file stays until a good copy arrives.
+  void quarantine_part(const VisiblePart& part);
+  // Takes the quarantined file of a part back, to verify it again.
+  std::shared_ptr<OwnedFile> find_quarantined_file(PartId id) const;
+
+  // Deletes what the rules above allow. `has_matched_store`: no append in flight can be far past the log's head.
+  void remove_obsolete_files(bool has_matched_store);
+
+  std::shared_ptr<OwnedFile> find_file(PartId id) const;
+  std::optional<VisiblePart> find_logged_part(PartId id) const;
+  // The target parts that are not held, by first block.
+  std::map<BlockNumber, MissingPart>& get_missing_parts() { return missing_; }
+  const std::map<BlockNumber, MissingPart>& get_missing_parts() const { return missing_; }
+  bool is_missing(const LoggedPart& part) const;
+  // The outermost held logged parts that overlap `range`, in block order.
+  std::vector<VisiblePart> find_cover(BlockRange range) const;
+  // The unexpired blocks of `range` that no held logged part covers, up to `max_count` ranges.
+  std::vector<BlockRange> find_gaps(BlockRange range, size_t max_count = SIZE_MAX) const;
+  bool holds_blocks(BlockRange range) const { return find_gaps(range, 1).empty(); }
+  std::vector<PartFileStatus> list_files() const;
+  // Changes whenever the log or the logged parts do.
+  uint64_t get_revision() const { return revision_; }
+
+ private:
+  struct HeldPart {
+    LoggedPart part;
+    std::shared_ptr<OwnedFile> file;
+  };
+  struct UnloggedPart {
+    FoundFile found;
+    std::optional<Position> last_position;
+    TimePoint stage_time;
+  };
+  // Orders by first block, and an enclosing range before the ranges inside it.
+  struct RangeOrder {
+    bool operator()(const BlockRange& left, const BlockRange& right) const {
+      return left.first != right.first ? left.first < right.first : left.last > right.last;
+    }
+  };
+  using HeldParts = std::map<BlockRange, HeldPart, RangeOrder>;
+  // Once `position` is settled, the parts strictly inside `blocks` may go.
+  struct Cleanup {
+    Position position;
+    BlockRange blocks;
+  };
+
+  // Returns false if no file of the right size is waiting under the part's id.
+  bool promote_unlogged_part(const LoggedPart& part);
+  void erase_missing_parts(BlockRange range);
+  HeldParts::iterator delete_part(HeldParts::iterator held);
+  void remove_covered_parts(const Cleanup& cleanup);
+  void remove_unlogged_parts(bool has_matched_store);
+  void record_change();
+
+  NodeContext& context_;
+  const ShardLog& log_;
+  Signal& changed_;
+  HeldParts logged_;
+  std::map<PartId, BlockRange> logged_ranges_;
+  std::map<PartId, UnloggedPart> unlogged_;
+  std::map<PartId, std::shared_ptr<OwnedFile>> quarantined_;
+  std::map<BlockNumber, MissingPart> missing_;
+  std::deque<Cleanup> cleanups_;
+  uint64_t revision_ = 1;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,54 @@
+#include "replica/part_verifier.h"
+
+#include <spdlog/spdlog.h>
+
+namespace wintrail {
+namespace {
+
+constexpr uint64_t kVerifiedChunkBytes = uint64_t{4} << 20;
+
+}  // namespace
+
+void PartVerifier::report_suspect_part(PartId id) {
+  if (suspects_.insert(id).second) tasks_.spawn_task(verify_suspect_part(id));
+}
+
+Task<> PartVerifier::verify_held_part(PartId id, Throttle throttle) {
+  const auto part = parts_.find_logged_part(id);
+  if (!part) co_return;
+  const Status status = co_await verify_file(*part, std::move(throttle));
+  if (status) co_return;
+  spdlog::error("part {} is damaged and will be fetched again: {}", format_part_name(part->part),
+                status.get_error().message);
+  ++context_.statistics.corrupt_part_count;
+  parts_.quarantine_part(*part);
+}
+
+Task<Status> PartVerifier::verify_file(VisiblePart part, Throttle throttle) {
+  const PartSummary& summary = part.part.summary;
+  const auto checksum = std::make_shared<StreamingChecksum>();
+  for (uint64_t begin = 0; begin < summary.byte_count; begin += kVerifiedChunkBytes) {
+    const uint64_t end = std::min(begin + kVerifiedChunkBytes, summary.byte_count);
+    if (throttle) co_await throttle(end - begin);
+    const Status status = co_await run_work(
+        context_.runtime, WorkClass::kTransfer, [&file_system = context_.file_system, part, begin, end, checksum] {
+          const auto file = file_system.open_file(part.file->path);
+          if (file->get_size() != part.part.summary.byte_count) {
+            throw_failure(ErrorCode::kCorrupt, "{} has {} bytes; expected {}", part.file->path, file->get_size(),
+                          part.part.summary.byte_count);
+          }
+          checksum_file_range(*file, begin, end, *checksum);
+        });
+    if (!status) co_return status;
+  }
+  if (checksum->get_value() == summary.checksum) co_return Ok{};
+  co_return make_error(ErrorCode::kCorrupt, "{} has checksum {:016x}; expected {:016x}", part.file->path,
+                       checksum->get_value(), summary.checksum);
+}
+
+Task<> PartVerifier::verify_suspect_part(PartId id) {
+  co_await verify_held_part(id);
+  suspects_.erase(id);
+}
+
+}  // namespace wintrail

@@ -1,0 +1,33 @@
+// Checks part files against their logged checksums, and quarantines the damaged ones so that they are fetched again.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "replica/part_set.h"
+
+namespace wintrail {
+
+class PartVerifier {
+ public:
+  // Awaited before each read, with its size.
+  using Throttle = std::function<Task<>(uint64_t byte_count)>;
+
+  PartVerifier(NodeContext& context, PartSet& parts) : context_(context), parts_(parts) {}
+
+  // Verifies a held logged part in the background.
+  void report_suspect_part(PartId id);
+  // Verifies a held logged part, and quarantines it on a failure.
+  Task<> verify_held_part(PartId id, Throttle throttle = {});
+  Task<Status> verify_file(VisiblePart part, Throttle throttle = {});
+
+ private:
+  Task<> verify_suspect_part(PartId id);
+
+  NodeContext& context_;
+  PartSet& parts_;
+  std::set<PartId> suspects_;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,195 @@
+#include "replica/quorum.h"
+
+namespace wintrail {
+namespace {
+
+constexpr size_t kQuorumSize = 2;
+// How long a replica holds a request open while it works on it.
+constexpr Duration kServeTime = 1s;
+constexpr Duration kCallTimeout = 2s;
+constexpr Duration kRetryDelay = 100ms;
+// A peer that is slower than the shard's ingest is left to catch up by fetching, which bounds the pushes in memory.
+constexpr size_t kMaxPushesPerPeer = 4;
+
+uint64_t get_stage_positions(const Proposal& proposal) {
+  return proposal.bytes.empty() ? kMergeStagePositions : kInsertStagePositions;
+}
+
+}  // namespace
+
+Task<Status> Quorum::stage_part(Proposal& proposal, TimePoint deadline) {
+  if (const Status status = core_.check_proposal(); !status) co_return status;
+  proposal.last_position = core_.log.get_position() + get_stage_positions(proposal);
+  proposal.replicas = core_.log.get_state().replicas;
+  proposal.generation = core_.log.get_generation();
+  const auto round = std::make_shared<Round>(core_.context.runtime);
+  for (const NodeId node : proposal.replicas) {
+    tasks_.spawn_task(record_answer(
+        round, node,
+        node == core_.context.node ? stage_locally(proposal) : stage_on_peer(round, node, proposal, deadline)));
+  }
+  const Status status = co_await wait_for_two_answers(round, deadline, "stage a part");
+  proposal.unix_time_ns = std::max(round->unix_time_ns, core_.context.runtime.get_unix_time_ns());
+  co_return status;
+}
+
+bool Quorum::is_staged(const Proposal& proposal) const {
+  return core_.log.get_position() < proposal.last_position && proposal.generation == core_.log.get_generation() &&
+         have_same_nodes(proposal.replicas, core_.log.get_state().replicas);
+}
+
+Task<Status> Quorum::confirm_blocks(BlockRange blocks, TimePoint deadline) {
+  const ShardLog& log = core_.log;
+  const uint64_t generation = log.get_generation();
+  while (true) {
+    // Until two of the old replicas know of a change, two of them could answer a read without the new one.
+    co_await core_.changed.wait_until(deadline, [&] { return log.get_state().previous_replicas.empty(); });
+    const ReplicaSet replicas = log.get_state().replicas;
+    const Epoch epoch = log.get_epoch();
+    const auto round = std::make_shared<Round>(core_.context.runtime);
+    if (log.get_state().previous_replicas.empty()) {
+      for (const NodeId node : replicas) {
+        tasks_.spawn_task(record_answer(round, node,
+                                        node == core_.context.node
+                                            ? confirm_locally(log.get_state().head, blocks, deadline)
+                                            : confirm_on_peer(round, node, blocks, deadline)));
+      }
+    }
+    const Status status = co_await wait_for_two_answers(round, deadline, "confirm a part");
+    if (log.get_generation() != generation) {
+      co_return make_error(ErrorCode::kReplicaLost, "shard {} lost its log during a confirmation", core_.shard);
+    }
+    if (!status || (have_same_nodes(replicas, log.get_state().replicas) && epoch == log.get_epoch())) co_return status;
+  }
+}
+
+void Quorum::announce_entries() {
+  for (const NodeId peer : core_.log.list_peers()) tasks_.spawn_task(announce_to_peer(peer));
+}
+
+Task<Result<StagePartReply>> Quorum::serve_stage(NodeId sender, StagePartRequest request) {
+  NodeContext& context = core_.context;
+  if (const Status status = co_await admit_request(sender, request.log); !status) co_return status.get_error();
+  // A writer that is behind may not know that the store was rolled back.
+  if (const Status status = core_.follower.check_store(); !status && status.get_error().code != ErrorCode::kNoQuorum) {
+    co_return status.get_error();
+  }
+  const PartId id = request.part.id;
+  if (!request.bytes.empty()) {
+    context.statistics.received_bytes[static_cast<size_t>(TransferPurpose::kStage)] += request.bytes.size();
+    const Status status = co_await fetcher_.store_pushed_part(request.part, request.bytes, request.last_position);
+    if (!status) co_return status.get_error();
+  } else if (!core_.parts.find_file(id)) {
+    fetcher_.pull_merged_part(request.part, sender, request.last_position);
+    co_await core_.changed.wait_until(context.get_time() + kServeTime,
+                                      [&] { return core_.parts.find_file(id) != nullptr; });
+  }
+  co_return StagePartReply{core_.log.make_reply_exchange(request.log),
+                           core_.parts.extend_stage(id, request.last_position), context.runtime.get_unix_time_ns()};
+}
+
+Task<Result<LogExchange>> Quorum::serve_confirm(NodeId sender, ConfirmRequest request) {
+  Status status = co_await admit_request(sender, request.log);
+  if (status)
+    status = co_await confirm_locally(request.log.head, request.blocks, core_.context.get_time() + kServeTime);
+  if (!status) co_return status.get_error();
+  co_return core_.log.make_reply_exchange(request.log);
+}
+
+Task<> Quorum::record_answer(std::shared_ptr<Round> round, NodeId node, Task<Status> answer) {
+  ++round->pending_count;
+  if (const Status status = co_await answer) {
+    round->successful_nodes.push_back(node);
+  } else {
+    round->errors += fmt::format("; node {}: {}", node, status.get_error().message);
+  }
+  --round->pending_count;
+  round->answered.notify_all();
+}
+
+Task<Status> Quorum::wait_for_two_answers(std::shared_ptr<Round> round, TimePoint deadline, std::string_view action) {
+  const absl::Cleanup finish_round = [&] { round->is_finished = true; };
+  co_await round->answered.wait_until(deadline, [&] {
+    const size_t success_count = round->successful_nodes.size();
+    return success_count >= kQuorumSize || success_count + round->pending_count < kQuorumSize;
+  });
+  if (round->successful_nodes.size() >= kQuorumSize) co_return Ok{};
+  co_return make_error(ErrorCode::kNotEnoughReplicas, "shard {} needs {} replicas to {}, and {} did{}", core_.shard,
+                       kQuorumSize, action, round->successful_nodes.size(), round->errors);
+}
+
+Task<Status> Quorum::stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Proposal proposal, TimePoint deadline) {
+  NodeContext& context = core_.context;
+  const size_t push_count = proposal.bytes.empty() ? 0 : 1;
+  if (push_count > 0 && push_counts_[peer] >= kMaxPushesPerPeer) {
+    co_return make_error(ErrorCode::kOverloaded, "{} earlier pushes are unanswered", kMaxPushesPerPeer);
+  }
+  push_counts_[peer] += push_count;
+  const absl::Cleanup end_push = [&] { push_counts_[peer] -= push_count; };
+  do {
+    if (context.network.is_responsive(peer)) {
+      context.send_budget.charge_push(proposal.bytes.size());
+      context.statistics.sent_bytes[static_cast<size_t>(TransferPurpose::kStage)] += proposal.bytes.size();
+    }
+    // A long transfer of a merge result outlasts the proposal's positions; later ones keep the bytes for the next
+    // round.
+    const Position last_position =
+        std::max(proposal.last_position, core_.log.get_position() + get_stage_positions(proposal));
+    const StagePartRequest request{core_.shard, core_.log.make_request_exchange(peer), proposal.part, last_position,
+                                   proposal.bytes};
+    const Duration timeout = push_count > 0 ? std::max(kCallTimeout, deadline - context.get_time()) : kCallTimeout;
+    const auto reply = co_await call_node(context.network, peer, request, {.timeout = timeout});
+    if (!reply) co_return reply.get_error();
+    if (core_.log.absorb_exchange(peer, reply->log).value_or(ChainRelation::kForked) == ChainRelation::kForked) {
+      co_return make_error(ErrorCode::kLogDiverged, "its log disagrees");
+    }
+    if (reply->is_staged) {
+      round->unix_time_ns = std::max(round->unix_time_ns, reply->unix_time_ns);
+      co_return Ok{};
+    }
+    core_.parts.extend_stage(proposal.part.id, last_position);
+  } while (!round->is_finished && push_count == 0);
+  co_return make_error(ErrorCode::kTimeout, "it has not obtained the part");
+}
+
+Task<Status> Quorum::stage_locally(Proposal proposal) {
+  if (!proposal.bytes.empty()) {
+    co_return co_await fetcher_.store_pushed_part(proposal.part, proposal.bytes, proposal.last_position);
+  }
+  if (core_.parts.extend_stage(proposal.part.id, proposal.last_position)) co_return Ok{};
+  co_return make_error(ErrorCode::kNotFound, "the merge result was deleted");
+}
+
+Task<Status> Quorum::confirm_on_peer(std::shared_ptr<Round> round, NodeId peer, BlockRange blocks, TimePoint deadline) {
+  NodeContext& context = core_.context;
+  while (true) {
+    const ConfirmRequest request{core_.shard, core_.log.make_request_exchange(peer), blocks};
+    const auto reply = co_await call_node(context.network, peer, request, {.timeout = kCallTimeout});
+    if (reply) {
+      core_.log.absorb_exchange(peer, *reply);
+      co_return Ok{};
+    }
+    co_await sleep_for(context.runtime, kRetryDelay);
+    if (round->is_finished || context.get_time() >= deadline) co_return reply.get_error();
+  }
+}
+
+Task<Status> Quorum::confirm_locally(ChainPoint point, BlockRange blocks, TimePoint deadline) {
+  const ShardLog& log = core_.log;
+  const auto history = std::pair(log.get_epoch(), log.get_generation());
+  const bool is_durable = co_await core_.changed.wait_until(
+      deadline, [&] { return log.get_durable_position() >= point.position && core_.parts.holds_blocks(blocks); });
+  if (const Status status = log.check_participation(); !status) co_return status;
+  if (is_durable && history == std::pair(log.get_epoch(), log.get_generation())) co_return Ok{};
+  co_return make_error(ErrorCode::kReplicaBehind, "position {} or blocks {} to {} are not on its disk", point.position,
+                       blocks.first, blocks.last);
+}
+
+Task<Status> Quorum::admit_request(NodeId sender, LogExchange exchange) {
+  const Status status = co_await core_.follower.catch_up_with(sender, std::move(exchange));
+  co_return status ? core_.log.check_participation() : status;
+}
+
+Task<> Quorum::announce_to_peer(NodeId peer) { (void)co_await core_.follower.sync_with_peer(peer); }
+
+}  // namespace wintrail

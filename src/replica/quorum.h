@@ -1,0 +1,67 @@
+// The two rounds that need two of a shard's three replicas: staging a part before its entry is appended, and confirming
+// entry and part before an insert is acknowledged. Both sides of each round are here.
+#pragma once
+
+#include <memory>
+
+#include "replica/part_fetcher.h"
+
+namespace wintrail {
+
+// A part on its way into the log.
+struct Proposal {
+  LoggedPart part;
+  // The file of an inserted part. A merge result must already be in the PartSet.
+  SharedBytes bytes;
+  // Set by stage_part: the conditions under which the part may be appended.
+  Position last_position;
+  ReplicaSet replicas;
+  uint64_t generation = 0;
+  // The latest wall-clock time among the replicas that staged it.
+  int64_t unix_time_ns = 0;
+};
+
+class Quorum {
+ public:
+  Quorum(ShardCore& core, PartFetcher& fetcher) : core_(core), fetcher_(fetcher) {}
+
+  // Succeeds once two replicas have fsynced the part. The third goes on in the background.
+  Task<Status> stage_part(Proposal& proposal, TimePoint deadline);
+  // True if the part may be appended after the current head.
+  bool is_staged(const Proposal& proposal) const;
+  // Succeeds once two current replicas have fsynced the log up to the current head, and parts that cover `blocks`.
+  Task<Status> confirm_blocks(BlockRange blocks, TimePoint deadline);
+  // Sends the newest entries to the peers in the background.
+  void announce_entries();
+
+  Task<Result<StagePartReply>> serve_stage(NodeId sender, StagePartRequest request);
+  Task<Result<LogExchange>> serve_confirm(NodeId sender, ConfirmRequest request);
+
+ private:
+  // The answers of one round, which outlives its caller if the third replica is slow.
+  struct Round {
+    explicit Round(Runtime& runtime) : answered(runtime) {}
+    Signal answered;
+    size_t pending_count = 0;
+    ReplicaSet successful_nodes;
+    std::string errors;
+    int64_t unix_time_ns = 0;
+    bool is_finished = false;
+  };
+
+  Task<> record_answer(std::shared_ptr<Round> round, NodeId node, Task<Status> answer);
+  Task<Status> wait_for_two_answers(std::shared_ptr<Round> round, TimePoint deadline, std::string_view action);
+  Task<Status> stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Proposal proposal, TimePoint deadline);
+  Task<Status> stage_locally(Proposal proposal);
+  Task<Status> confirm_on_peer(std::shared_ptr<Round> round, NodeId peer, BlockRange blocks, TimePoint deadline);
+  Task<Status> confirm_locally(ChainPoint point, BlockRange blocks, TimePoint deadline);
+  Task<Status> admit_request(NodeId sender, LogExchange exchange);
+  Task<> announce_to_peer(NodeId peer);
+
+  ShardCore& core_;
+  PartFetcher& fetcher_;
+  std::map<NodeId, size_t> push_counts_;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,155 @@
+#include "replica/replica.h"
+
+#include <spdlog/spdlog.h>
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kOpenRetryDelay = 1s;
+constexpr Duration kFenceSaveTimeout = 3s;
+
+}  // namespace
+
+Replica::Replica(std::shared_ptr<NodeContext> context, ShardId shard)
+    : context_(std::move(context)),
+      core_(*context_, shard),
+      sender_(core_),
+      fetcher_(core_),
+      quorum_(core_, fetcher_),
+      deduplicator_(core_),
+      inserter_(core_, quorum_, deduplicator_),
+      merger_(core_, quorum_),
+      maintenance_(core_, quorum_),
+      snapshots_(core_),
+      open_status_(make_error(ErrorCode::kReplicaStarting, "node {} is opening shard {}", context_->node, shard)) {
+  tasks_.spawn_task(run_replica());
+}
+
+Status Replica::check_open() const { return open_status_; }
+
+Task<Result<LogExchange>> Replica::serve_request(NodeId sender, SyncLogRequest request) {
+  core_.log.absorb_exchange(sender, request.log);
+  co_return core_.log.make_reply_exchange(request.log);
+}
+
+Task<Result<LogExchange>> Replica::serve_request(NodeId sender, ConfirmRequest request) {
+  return quorum_.serve_confirm(sender, std::move(request));
+}
+
+Task<Result<StagePartReply>> Replica::serve_request(NodeId sender, StagePartRequest request) {
+  return quorum_.serve_stage(sender, std::move(request));
+}
+
+Task<Result<FetchPartReply>> Replica::serve_request(NodeId sender, FetchPartRequest request) {
+  return sender_.serve_fetch(sender, std::move(request));
+}
+
+Task<Result<HeldKeys>> Replica::serve_request(NodeId sender, ReadKeysRequest request) {
+  return deduplicator_.serve_keys(sender, std::move(request));
+}
+
+Task<Result<Checkpoint>> Replica::serve_request(NodeId /*sender*/, ReadCheckpointRequest /*request*/) {
+  co_return core_.log.get_chain().make_checkpoint();
+}
+
+Task<Result<FenceLogReply>> Replica::serve_request(NodeId /*sender*/, FenceLogRequest request) {
+  core_.log.fence_epoch(request.epoch);
+  if (request.epoch != Epoch(0) && !co_await core_.log.wait_for_save(context_->get_time() + kFenceSaveTimeout)) {
+    co_return make_error(ErrorCode::kDiskFailure, "cannot write the local log: {}", core_.log.get_disk_problem());
+  }
+  co_return FenceLogReply{core_.log.get_chain().make_checkpoint(), core_.log.get_fenced_epoch()};
+}
+
+Task<Result<ReplicaStatus>> Replica::serve_request(NodeId /*sender*/, ReplicaStatusRequest request) {
+  co_return get_status(request.detail);
+}
+
+Task<Result<InsertPieceReply>> Replica::serve_request(NodeId /*sender*/, InsertPieceRequest request) {
+  return inserter_.insert_piece(std::move(request));
+}
+
+ReplicaStatus Replica::get_status(StatusDetail detail) {
+  const ShardLog& log = core_.log;
+  const ShardState& state = log.get_state();
+  ReplicaStatus status{.shard = core_.shard,
+                       .epoch = log.get_epoch(),
+                       .log_position = log.get_position(),
+                       .replicas = state.replicas,
+                       .target_part_count = state.parts.size(),
+                       .pending_part_count = core_.parts.get_missing_parts().size(),
+                       .accepts_inserts = static_cast<bool>(inserter_.check_acceptance()),
+                       .can_merge = merger_.can_merge(),
+                       .problem = describe_problem(),
+                       .unix_time_ns = context_->runtime.get_unix_time_ns()};
+  for (const LoggedPart& part : state.parts) {
+    status.target_byte_count += part.summary.byte_count;
+    status.target_row_count += part.summary.row_count;
+  }
+  for (const auto& [block, missing] : core_.parts.get_missing_parts()) {
+    status.pending_byte_count += missing.part.summary.byte_count;
+  }
+  if (detail == StatusDetail::kFiles) status.files = core_.parts.list_files();
+  if (log.is_lost() && open_status_) {
+    status.state = ReplicaState::kLost;
+  } else if (const auto snapshot = log.is_current() ? snapshots_.get_snapshot() : Error{}) {
+    status.state = ReplicaState::kActive;
+    status.position = (*snapshot)->position;
+    status.blocks = (*snapshot)->blocks;
+    status.visible_part_count = (*snapshot)->parts.size();
+    if (detail != StatusDetail::kSummary) {
+      for (const VisiblePart& visible : (*snapshot)->parts) status.parts.push_back(visible.part);
+    }
+  } else if (log.is_current()) {
+    // It has no complete cover at any position, so it is rebuilding part of its data.
+    status.state = ReplicaState::kLost;
+  }
+  return status;
+}
+
+Task<> Replica::run_replica() {
+  while (true) {
+    const Status status = co_await open_files();
+    if (status) break;
+    spdlog::error("cannot open shard {}: {}", core_.shard, status.get_error().message);
+    open_status_ = Error{ErrorCode::kReplicaStarting, status.get_error().message};
+    co_await sleep_for(context_->runtime, kOpenRetryDelay);
+  }
+  open_status_ = Ok{};
+  core_.follower.start_following();
+  tasks_.spawn_task(clear_lost_when_complete());
+  while (true) {
+    co_await context_->tick.wait_for_notification(kNoDeadline);
+    core_.parts.remove_obsolete_files(core_.follower.has_matched_store());
+    fetcher_.remove_abandoned_transfers();
+    sender_.release_idle_pins();
+    snapshots_.release_stale_snapshot();
+  }
+}
+
+Task<Status> Replica::open_files() {
+  auto found = co_await core_.directory.scan_files();
+  if (!found) co_return found.get_error();
+  for (auto& [id, file] : found->complete) core_.parts.add_unlogged_part(id, std::move(file), std::nullopt);
+  const Status status = co_await core_.log.open_log(core_.parts);
+  if (status) fetcher_.start_fetching(std::move(found->partial));
+  co_return status;
+}
+
+Task<> Replica::clear_lost_when_complete() {
+  while (true) {
+    co_await core_.changed.wait_until(kNoDeadline, [this] {
+      return core_.log.is_lost() && core_.log.is_current() && core_.parts.holds_blocks(core_.log.get_state().blocks);
+    });
+    if (core_.log.get_position() > Position(0)) spdlog::info("shard {}: rebuild complete", core_.shard);
+    core_.log.clear_lost();
+  }
+}
+
+std::string Replica::describe_problem() const {
+  if (!open_status_) return open_status_.get_error().message;
+  if (const Status store = core_.follower.check_store(); !store) return store.get_error().message;
+  if (core_.log.is_fenced()) return core_.log.check_participation().get_error().message;
+  return core_.log.get_disk_problem().empty() ? fetcher_.get_problem() : core_.log.get_disk_problem();
+}
+
+}  // namespace wintrail

@@ -1,0 +1,55 @@
+// One node's replica of one shard: its components, its start, and its periodic clean-up.
+#pragma once
+
+#include <memory>
+
+#include "replica/inserter.h"
+#include "replica/merger.h"
+#include "replica/part_sender.h"
+#include "replica/shard_maintenance.h"
+#include "replica/snapshot_source.h"
+
+namespace wintrail {
+
+class Replica {
+ public:
+  Replica(std::shared_ptr<NodeContext> context, ShardId shard);
+
+  // Fails until the local log and the part files have been read. The serve_request methods require it.
+  Status check_open() const;
+  Task<Result<LogExchange>> serve_request(NodeId sender, SyncLogRequest request);
+  Task<Result<LogExchange>> serve_request(NodeId sender, ConfirmRequest request);
+  Task<Result<StagePartReply>> serve_request(NodeId sender, StagePartRequest request);
+  Task<Result<FetchPartReply>> serve_request(NodeId sender, FetchPartRequest request);
+  Task<Result<HeldKeys>> serve_request(NodeId sender, ReadKeysRequest request);
+  Task<Result<Checkpoint>> serve_request(NodeId sender, ReadCheckpointRequest request);
+  Task<Result<FenceLogReply>> serve_request(NodeId sender, FenceLogRequest request);
+  Task<Result<ReplicaStatus>> serve_request(NodeId sender, ReplicaStatusRequest request);
+  Task<Result<InsertPieceReply>> serve_request(NodeId sender, InsertPieceRequest request);
+
+  ReplicaStatus get_status(StatusDetail detail);
+  ShardCore& get_core() { return core_; }
+  Inserter& get_inserter() { return inserter_; }
+  SnapshotSource& get_snapshots() { return snapshots_; }
+
+ private:
+  Task<> run_replica();
+  Task<Status> open_files();
+  Task<> clear_lost_when_complete();
+  std::string describe_problem() const;
+
+  std::shared_ptr<NodeContext> context_;
+  ShardCore core_;
+  PartSender sender_;
+  PartFetcher fetcher_;
+  Quorum quorum_;
+  Deduplicator deduplicator_;
+  Inserter inserter_;
+  Merger merger_;
+  ShardMaintenance maintenance_;
+  SnapshotSource snapshots_;
+  Status open_status_;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

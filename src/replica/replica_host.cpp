@@ -1,0 +1,240 @@
+#include "replica/replica_host.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include "replica/replica.h"
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kRetirementCheckInterval = 2s;
+// Lets file operations that a removed replica left on worker threads finish before its directory goes.
+constexpr Duration kRemovalDelay = 2s;
+constexpr Duration kScrubStartDelay = 2s;
+constexpr Duration kScrubPause = 30s;
+// Damage is likeliest after a crash, so the first bytes after a start are verified without throttling.
+constexpr uint64_t kUnthrottledScrubBytes = uint64_t{64} << 20;
+// What opening a file costs, so that many tiny parts are throttled too.
+constexpr uint64_t kMinScrubChargeBytes = uint64_t{64} << 10;
+
+Task<> throttle_scrub(NodeContext& context, uint64_t& charged_bytes, uint64_t byte_count) {
+  context.statistics.scrubbed_byte_count += byte_count;
+  byte_count = std::max(byte_count, kMinScrubChargeBytes);
+  charged_bytes += byte_count;
+  if (charged_bytes <= kUnthrottledScrubBytes) co_return;
+  co_await sleep_for(context.runtime, 1us * (byte_count * 1'000'000 / context.options.scrub_bytes_per_second));
+}
+
+}  // namespace
+
+ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, std::string data_directory)
+    : context_(std::make_shared<NodeContext>(environment, options, std::move(data_directory) + "/shards")) {
+  serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
+                       ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPieceRequest>();
+  serve_requests<ClusterMapRequest>(context_->network, [this](NodeId /*sender*/, ClusterMapRequest request) {
+    return serve_cluster_map(std::move(request));
+  });
+  tasks_.spawn_task(follow_cluster_map());
+  tasks_.spawn_task(remove_retired_replicas());
+  tasks_.spawn_task(send_ticks());
+  tasks_.spawn_task(delete_files());
+  if (options.scrub_bytes_per_second > 0) tasks_.spawn_task(scrub_parts());
+}
+
+ReplicaHost::~ReplicaHost() = default;
+
+Task<Result<InsertPieceReply>> ReplicaHost::insert_piece(InsertPieceRequest request) {
+  return serve_shard_request(context_->node, std::move(request));
+}
+
+Task<Result<std::shared_ptr<const Snapshot>>> ReplicaHost::acquire_snapshot(ShardId shard,
+                                                                            ReadRequirement requirement) {
+  const auto replica = find_replica(shard);
+  if (!replica) co_return replica.get_error();
+  co_return co_await (*replica)->get_snapshots().acquire_snapshot(requirement);
+}
+
+void ReplicaHost::report_suspect_part(ShardId shard, PartId part) {
+  if (const auto replica = find_replica(shard)) (*replica)->get_core().verifier.report_suspect_part(part);
+}
+
+std::vector<ShardId> ReplicaHost::list_shards() const {
+  std::vector<ShardId> shards;
+  shards.reserve(replicas_.size());
+  for (const auto& [shard, replica] : replicas_) shards.push_back(shard);
+  return shards;
+}
+
+Result<ReplicaStatus> ReplicaHost::get_replica_status(ShardId shard, StatusDetail detail) const {
+  const auto replica = find_replica(shard);
+  if (!replica) return replica.get_error();
+  return (*replica)->get_status(detail);
+}
+
+Result<std::vector<EncodedEntry>> ReplicaHost::list_log_entries(ShardId shard) const {
+  const auto replica = find_replica(shard);
+  if (!replica) return replica.get_error();
+  const auto& entries = (*replica)->get_core().log.get_chain().get_recent_entries();
+  return std::vector<EncodedEntry>(entries.begin(), entries.end());
+}
+
+const ReplicaStatistics& ReplicaHost::get_statistics() const { return context_->statistics; }
+
+Task<> ReplicaHost::drain_inserts() {
+  const auto replicas = replicas_;
+  for (const auto& [shard, replica] : replicas) replica->get_inserter().start_draining();
+  for (const auto& [shard, replica] : replicas) co_await replica->get_inserter().wait_until_drained();
+}
+
+template <class Request>
+Task<Result<typename Request::Reply>> ReplicaHost::serve_shard_request(NodeId sender, Request request) {
+  // The reference keeps the replica alive if it is removed meanwhile.
+  const auto replica = find_replica(request.shard);
+  if (!replica) co_return replica.get_error();
+  if (const Status status = (*replica)->check_open(); !status) co_return status.get_error();
+  co_return co_await (*replica)->serve_request(sender, std::move(request));
+}
+
+template <class... Requests>
+void ReplicaHost::serve_shard_requests() {
+  (serve_requests<Requests>(
+       context_->network,
+       [this](NodeId sender, Requests request) { return serve_shard_request(sender, std::move(request)); }),
+   ...);
+}
+
+Task<Result<ClusterMap>> ReplicaHost::serve_cluster_map(ClusterMapRequest request) {
+  if (request.map) context_->directory.adopt_map(std::move(*request.map));
+  co_return *context_->directory.get_map();
+}
+
+Result<std::shared_ptr<Replica>> ReplicaHost::find_replica(ShardId shard) const {
+  const auto replica = replicas_.find(shard);
+  if (replica != replicas_.end()) return replica->second;
+  return make_error(ErrorCode::kNotReplica, "node {} holds no replica of shard {}", context_->node, shard);
+}
+
+bool ReplicaHost::is_placed_here(ShardId shard) const {
+  const ShardPlacement& placement = context_->get_placement(shard);
+  return contains_node(placement.replicas, context_->node) ||
+         contains_node(placement.retiring_replicas, context_->node);
+}
+
+void ReplicaHost::open_placed_replicas() {
+  for (ShardId shard; shard.value < context_->directory.get_map()->shards.size(); shard = shard + 1) {
+    if (is_placed_here(shard) && shard != removed_shard_ && !replicas_.contains(shard)) {
+      replicas_.emplace(shard, std::make_shared<Replica>(context_, shard));
+    }
+  }
+}
+
+Task<> ReplicaHost::follow_cluster_map() {
+  while (true) {
+    open_placed_replicas();
+    co_await context_->directory.get_change_signal().wait_for_notification(kNoDeadline);
+  }
+}
+
+// A directory that the map does not list may still hold the only copies, if the map was rolled back.
+Task<> ReplicaHost::open_leftover_replicas() {
+  const auto entries = co_await run_work(context_->runtime, WorkClass::kDisk,
+                                         [&file_system = context_->file_system, path = context_->shards_directory] {
+                                           return file_system.list_directory(path);
+                                         });
+  if (!entries) co_return;
+  for (const DirectoryEntry& entry : *entries) {
+    ShardId shard;
+    if (absl::SimpleAtoi(entry.name, &shard.value) && shard.value < context_->directory.get_map()->shards.size() &&
+        !replicas_.contains(shard)) {
+      replicas_.emplace(shard, std::make_shared<Replica>(context_, shard));
+    }
+  }
+}
+
+// The map alone never justifies a deletion: each of the three replicas must say that it is complete without this node.
+Task<bool> ReplicaHost::is_replaced(ShardId shard) {
+  const ReplicaSet replicas = context_->get_placement(shard).replicas;
+  for (const NodeId node : replicas) {
+    const Position own_position = replicas_.at(shard)->get_core().log.get_position();
+    const auto status = co_await call_node(context_->network, node, ReplicaStatusRequest{shard});
+    if (!status || status->state != ReplicaState::kActive || status->position < own_position ||
+        !have_same_nodes(status->replicas, replicas)) {
+      co_return false;
+    }
+  }
+  co_return !is_placed_here(shard);
+}
+
+Task<> ReplicaHost::remove_retired_replicas() {
+  co_await open_leftover_replicas();
+  while (true) {
+    co_await context_->tick.wait_for_notification(kNoDeadline);
+    for (const ShardId shard : list_shards()) {
+      if (is_placed_here(shard)) continue;
+      if (!co_await is_replaced(shard)) {
+        co_await sleep_for(context_->runtime, kRetirementCheckInterval);
+        continue;
+      }
+      spdlog::info("shard {}: deleting the replica, which has been replaced", shard);
+      removed_shard_ = shard;
+      const std::string path = replicas_.at(shard)->get_core().path;
+      const std::weak_ptr<Replica> replica = replicas_.extract(shard).mapped();
+      do {
+        co_await sleep_for(context_->runtime, kRemovalDelay);
+      } while (!replica.expired());
+      (void)co_await run_work(context_->runtime, WorkClass::kTransfer,
+                              [&file_system = context_->file_system, path] { file_system.remove_path(path); });
+      removed_shard_.reset();
+      open_placed_replicas();
+    }
+  }
+}
+
+Task<> ReplicaHost::send_ticks() {
+  while (true) {
+    co_await context_->directory.wait_for_tick();
+    context_->tick.notify_all();
+  }
+}
+
+// A deletion that fails or is lost in a crash leaves an unlogged file, which the next start removes.
+Task<> ReplicaHost::delete_files() {
+  while (true) {
+    co_await context_->tick.wait_for_notification(kNoDeadline);
+    // Yields to the replicas, whose clean-up runs on the same tick.
+    co_await sleep_for(context_->runtime, 0s);
+    auto paths = context_->deletions->take_paths();
+    if (paths.empty()) continue;
+    (void)co_await run_work(context_->runtime, WorkClass::kTransfer,
+                            [&file_system = context_->file_system, paths = std::move(paths)] {
+                              for (const std::string& path : paths) {
+                                (void)capture_failure([&] { file_system.remove_path(path); });
+                              }
+                            });
+  }
+}
+
+Task<> ReplicaHost::scrub_parts() {
+  uint64_t charged_bytes = 0;
+  const PartVerifier::Throttle throttle = [&](uint64_t byte_count) {
+    return throttle_scrub(*context_, charged_bytes, byte_count);
+  };
+  co_await sleep_for(context_->runtime, kScrubStartDelay);
+  while (true) {
+    std::vector<ShardId> shards = list_shards();
+    // A pass over a large node takes days, so restarts must not always begin it at the same shard.
+    if (!shards.empty()) std::ranges::rotate(shards, shards.begin() + context_->runtime.draw_random() % shards.size());
+    for (const ShardId shard : shards) {
+      const auto status = get_replica_status(shard, StatusDetail::kFiles);
+      if (!status) continue;
+      for (auto file = status->files.rbegin(); file != status->files.rend(); ++file) {
+        const auto replica = find_replica(shard);
+        if (replica) co_await (*replica)->get_core().verifier.verify_held_part(file->id, throttle);
+      }
+    }
+    co_await sleep_for(context_->runtime, kScrubPause);
+  }
+}
+
+}  // namespace wintrail

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+
+#include "replica/log_follower.h"
+#include "replica/part_verifier.h"
+
+namespace wintrail {
+
+// A replica's log and files, on which its other components work.
+struct ShardCore {
+  ShardCore(NodeContext& node_context, ShardId shard_id)
+      : context(node_context),
+        shard(shard_id),
+        path(fmt::format("{}/{}", context.shards_directory, shard)),
+        changed(context.runtime),
+        log(context, shard, path, changed),
+        directory(context, path),
+        parts(context, log, changed),
+        verifier(context, parts),
+        follower(context, log) {}
+
+  // The position of this node in the order of preference; the replica count if the map does not list it.
+  size_t get_rank() const {
+    const ReplicaSet& replicas = context.get_placement(shard).replicas;
+    return std::ranges::find(replicas, context.node) - replicas.begin();
+  }
+
+  // Fails unless the replica may propose an entry now.
+  Status check_proposal() const {
+    if (Status status = log.check_participation(); !status) return status;
+    return follower.check_store();
+  }
+
+  NodeContext& context;
+  ShardId shard;
+  std::string path;
+  // Notified after every change of the log or the parts.
+  Signal changed;
+  ShardLog log;
+  PartDirectory directory;
+  PartSet parts;
+  PartVerifier verifier;
+  LogFollower follower;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,216 @@
+#include "replica/shard_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace wintrail {
+namespace {
+
+// A request guesses what the peer lacks, so it carries few entries; a reply knows.
+constexpr size_t kMaxRequestEntryCount = 8;
+constexpr size_t kMaxReplyEntryCount = 1024;
+constexpr uint64_t kMinKeptEntryCount = 8;
+constexpr Duration kSaveRetryDelay = 500ms;
+
+}  // namespace
+
+ShardLog::ShardLog(NodeContext& context, ShardId shard, const std::string& directory, Signal& changed)
+    : context_(context),
+      shard_(shard),
+      changed_(changed),
+      file_(std::make_shared<LocalLog>(context.file_system, directory)) {}
+
+Task<Status> ShardLog::open_log(LogObserver& observer) {
+  auto contents = co_await run_work(context_.runtime, WorkClass::kDisk, [file = file_] { return file->read_file(); });
+  if (!contents) co_return contents.get_error();
+  observer_ = &observer;
+  const Status replayed = capture_failure([&] {
+    chain_ = LogChain(contents->header.checkpoint);
+    observer.on_state_replaced(contents->header.superseded_parts);
+    for (std::string& bytes : contents->entries) apply_committed_entry(decode_entry(std::move(bytes)));
+  });
+  if (!replayed) co_return replayed;
+  fenced_epoch_ = contents->header.fenced_epoch;
+  is_lost_ = contents->header.is_lost;
+  // The file may end in a torn record, or hold bytes that were never synced, so nothing is durable until a rewrite.
+  request_rewrite();
+  tasks_.spawn_task(save_changes());
+  co_return Ok{};
+}
+
+size_t ShardLog::count_durable_copies(const ReplicaSet& nodes, Position position) const {
+  return std::ranges::count_if(nodes, [&](NodeId node) {
+    if (node == context_.node) return durable_position_ >= position;
+    const auto peer = peers_.find(node);
+    return peer != peers_.end() && peer->second.durable_position >= position;
+  });
+}
+
+Status ShardLog::check_participation() const {
+  if (!is_current_) {
+    return make_error(ErrorCode::kReplicaStarting, "node {} has not caught up with the log of shard {}", context_.node,
+                      shard_);
+  }
+  if (!is_member()) return make_error(ErrorCode::kNotReplica, "shard {} is not on node {}", shard_, context_.node);
+  if (is_fenced()) {
+    return make_error(ErrorCode::kLogDiverged, "shard {} awaits epoch {}; if restore-log has ended, run it again",
+                      shard_, fenced_epoch_);
+  }
+  return Ok{};
+}
+
+ReplicaSet ShardLog::list_peers() const {
+  ReplicaSet peers = get_state().replicas;
+  std::erase(peers, context_.node);
+  return peers;
+}
+
+void ShardLog::mark_current() {
+  is_current_ = true;
+  changed_.notify_all();
+}
+
+void ShardLog::mark_lost() {
+  is_current_ = false;
+  if (!std::exchange(is_lost_, true)) request_rewrite();
+  changed_.notify_all();
+}
+
+void ShardLog::clear_lost() {
+  is_lost_ = false;
+  request_rewrite();
+}
+
+void ShardLog::enter_epoch(Epoch epoch) {
+  chain_.set_epoch(epoch);
+  // A copy counts in the new epoch only once the file names that epoch.
+  durable_position_ = Position(0);
+  peers_.clear();
+  request_rewrite();
+}
+
+void ShardLog::replace_chain(LogChain chain) {
+  chain_ = std::move(chain);
+  ++generation_;
+  agreed_position_ = Position(0);
+  enter_epoch(chain_.get_epoch());
+  observer_->on_state_replaced({});
+}
+
+void ShardLog::fence_epoch(Epoch epoch) {
+  if (epoch <= fenced_epoch_) return;
+  fenced_epoch_ = epoch;
+  request_rewrite();
+}
+
+void ShardLog::apply_committed_entry(EncodedEntry entry) {
+  if (entry.entry.previous != get_state().head || is_fenced() || get_epoch() == Epoch(0)) return;
+  // Proposers validate, so an invalid entry comes from a newer release or from a damaged store.
+  if (const Status valid = validate_entry(get_state(), entry.entry); !valid) {
+    spdlog::error("shard {}: {}", shard_, valid.get_error().message);
+    return;
+  }
+  chain_.append_entry(std::move(entry), std::max(context_.options.log_retention_entries, kMinKeptEntryCount));
+  ++revision_;
+  last_entry_time_ = context_.get_time();
+  observer_->on_entry_applied(chain_.get_recent_entries().back().entry);
+  changed_.notify_all();
+}
+
+LogExchange ShardLog::make_request_exchange(NodeId peer) const {
+  const auto progress = peers_.find(peer);
+  const Position peer_position = progress == peers_.end() ? Position(0) : progress->second.position;
+  return make_exchange(std::max(peer_position, get_position() - kMaxRequestEntryCount), kMaxRequestEntryCount);
+}
+
+LogExchange ShardLog::make_reply_exchange(const LogExchange& request) const {
+  return make_exchange(request.head.position, request.epoch == get_epoch() ? kMaxReplyEntryCount : 0);
+}
+
+LogExchange ShardLog::make_exchange(Position peer_position, size_t max_entry_count) const {
+  return {get_epoch(),      get_state().head, durable_position_,
+          agreed_position_, is_current_,      chain_.copy_entries_after(peer_position, max_entry_count)};
+}
+
+std::optional<ChainRelation> ShardLog::absorb_exchange(NodeId peer, const LogExchange& exchange) {
+  if (exchange.epoch != get_epoch() || get_epoch() == Epoch(0)) return std::nullopt;
+  for (const std::string& bytes : exchange.entries) {
+    auto entry = capture_failure([&] { return decode_entry(bytes); });
+    if (!entry) break;
+    if (chain_.relate_point(entry->entry.previous) == ChainRelation::kForked ||
+        chain_.relate_point(entry->point) == ChainRelation::kForked) {
+      return ChainRelation::kForked;
+    }
+    apply_committed_entry(std::move(*entry));
+  }
+  const ChainRelation relation = chain_.relate_point(exchange.head);
+  if (relation == ChainRelation::kContained) {
+    peers_[peer] = {exchange.head.position, exchange.durable_position};
+    agreed_position_ = std::max(agreed_position_, exchange.agreed_position);
+    update_agreed_position();
+  }
+  return relation;
+}
+
+Task<bool> ShardLog::wait_for_save(TimePoint deadline) {
+  return changed_.wait_until(deadline, [this, revision = revision_] { return saved_revision_ >= revision; });
+}
+
+void ShardLog::request_rewrite() {
+  needs_rewrite_ = true;
+  ++revision_;
+  changed_.notify_all();
+}
+
+void ShardLog::update_agreed_position() {
+  const auto consider = [this](Position position) {
+    if (position > agreed_position_ && count_durable_copies(get_state().replicas, position) >= 2) {
+      agreed_position_ = position;
+    }
+  };
+  consider(durable_position_);
+  for (const auto& [node, progress] : peers_) consider(progress.durable_position);
+}
+
+Task<> ShardLog::save_changes() {
+  while (true) {
+    co_await changed_.wait_until(kNoDeadline, [this] { return saved_revision_ < revision_; });
+    const uint64_t revision = revision_;
+    const Position position = get_position();
+    const Status status = co_await write_changes();
+    if (!status) {
+      if (disk_problem_.empty()) spdlog::error("shard {}: local log: {}", shard_, status.get_error().message);
+      disk_problem_ = status.get_error().message;
+      ++context_.statistics.disk_error_count;
+      // After a failed write or fsync the file's contents are undefined.
+      needs_rewrite_ = true;
+      co_await sleep_for(context_.runtime, kSaveRetryDelay);
+      continue;
+    }
+    disk_problem_.clear();
+    saved_revision_ = revision;
+    // A rewrite that was requested meanwhile may be for another chain.
+    if (!needs_rewrite_) durable_position_ = position;
+    update_agreed_position();
+    changed_.notify_all();
+  }
+}
+
+Task<Status> ShardLog::write_changes() {
+  const uint64_t unsaved_count = get_position().value - durable_position_.value;
+  auto entries = chain_.copy_entries_after(durable_position_, needs_rewrite_ ? 0 : unsaved_count);
+  // A rewrite costs as much as the state is large, so it is done after at least that many entries.
+  const uint64_t max_appended_count = 2 * context_.options.log_retention_entries + get_state().parts.size();
+  if (!needs_rewrite_ && entries.size() == unsaved_count && get_position() <= header_position_ + max_appended_count) {
+    return run_work(context_.runtime, WorkClass::kDisk,
+                    [file = file_, entries = std::move(entries)] { file->append_entries(entries); });
+  }
+  needs_rewrite_ = false;
+  header_position_ = get_position();
+  LogFileHeader header{chain_.make_checkpoint(), fenced_epoch_, is_lost_, observer_->list_superseded_parts()};
+  return run_work(context_.runtime, WorkClass::kDisk,
+                  [file = file_, header = std::move(header)] { file->rewrite_file(header); });
+}
+
+}  // namespace wintrail

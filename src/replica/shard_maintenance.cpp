@@ -1,0 +1,132 @@
+#include "replica/shard_maintenance.h"
+
+#include <spdlog/spdlog.h>
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kDelayPerRank = 300ms;
+constexpr Duration kChangeSaveTimeout = 1s;
+constexpr int kChangeSyncAttempts = 20;
+constexpr Duration kChangeSyncDelay = 20ms;
+
+}  // namespace
+
+ShardMaintenance::ShardMaintenance(ShardCore& core, Quorum& quorum) : core_(core), quorum_(quorum) {
+  tasks_.spawn_task(run_maintenance());
+}
+
+Task<> ShardMaintenance::run_maintenance() {
+  while (true) {
+    co_await core_.context.tick.wait_for_notification(kNoDeadline);
+    if (!has_work()) continue;
+    co_await sleep_for(core_.context.runtime, core_.get_rank() * kDelayPerRank);
+    co_await start_replica_change();
+    co_await complete_replica_change();
+    co_await drop_expired_parts();
+    co_await record_finished_move();
+  }
+}
+
+bool ShardMaintenance::has_work() const {
+  return core_.check_proposal() &&
+         (find_next_replicas() || !core_.log.get_state().previous_replicas.empty() || is_move_finished() ||
+          !find_expired_blocks(core_.context.runtime.get_unix_time_ns()).empty());
+}
+
+BlockRange ShardMaintenance::find_expired_blocks(int64_t now_ns) const {
+  const ShardState& state = core_.log.get_state();
+  BlockRange blocks{state.blocks.first, state.blocks.first - 1};
+  for (const LoggedPart& part : state.parts) {
+    if (now_ns - part.max_insert_time_ns < core_.context.options.retention.count()) break;
+    blocks.last = part.blocks.last;
+  }
+  return blocks;
+}
+
+// Deletion cannot be undone, so it takes the earlier of two machines' clocks.
+Task<> ShardMaintenance::drop_expired_parts() {
+  NodeContext& context = core_.context;
+  for (const NodeId peer : core_.log.list_peers()) {
+    const int64_t own_time_ns = context.runtime.get_unix_time_ns();
+    if (find_expired_blocks(own_time_ns).empty()) co_return;
+    const auto status = co_await call_node(context.network, peer, ReplicaStatusRequest{core_.shard});
+    if (!status) continue;
+    const BlockRange blocks = find_expired_blocks(std::min(own_time_ns, status->unix_time_ns));
+    if (blocks.empty()) continue;
+    co_await propose_entry(core_.log.get_state().head, {.type = EntryType::kDropRange, .part = {.blocks = blocks}});
+    co_return;
+  }
+}
+
+std::optional<ReplicaSet> ShardMaintenance::find_next_replicas() const {
+  const ShardState& state = core_.log.get_state();
+  const ReplicaSet& placed = core_.context.get_placement(core_.shard).replicas;
+  const auto leaving = std::ranges::find_if(state.replicas, [&](NodeId node) { return !contains_node(placed, node); });
+  const auto joining = std::ranges::find_if(placed, [&](NodeId node) { return !contains_node(state.replicas, node); });
+  // The node that is leaving cannot complete the change, so it leaves the start to the others too.
+  if (leaving == state.replicas.end() || joining == placed.end() || *leaving == core_.context.node ||
+      !state.previous_replicas.empty() || core_.context.directory.get_map()->version <= state.map_version) {
+    return std::nullopt;
+  }
+  ReplicaSet replicas = state.replicas;
+  std::ranges::replace(replicas, NodeId(*leaving), *joining);
+  return replicas;
+}
+
+Task<> ShardMaintenance::start_replica_change() {
+  const auto replicas = find_next_replicas();
+  if (!replicas) co_return;
+  spdlog::info("shard {}: changing replicas to nodes {}", core_.shard, fmt::join(*replicas, ", "));
+  co_await propose_entry(core_.log.get_state().head, {.type = EntryType::kChangeReplicas,
+                                                      .replicas = *replicas,
+                                                      .map_version = core_.context.directory.get_map()->version});
+}
+
+// The completing entry proves to every later reader of the log that two of the old replicas recorded the change.
+Task<> ShardMaintenance::complete_replica_change() {
+  const ShardLog& log = core_.log;
+  if (log.get_state().previous_replicas.empty()) co_return;
+  const ChainPoint head = log.get_state().head;
+  const ReplicaSet old_replicas = log.get_state().previous_replicas;
+  const auto is_recorded = [&] { return log.count_durable_copies(old_replicas, head.position) >= 2; };
+  co_await core_.log.wait_for_save(core_.context.get_time() + kChangeSaveTimeout);
+  for (int attempt = 0; attempt < kChangeSyncAttempts && !is_recorded(); ++attempt) {
+    if (attempt > 0) co_await sleep_for(core_.context.runtime, kChangeSyncDelay);
+    for (const NodeId node : old_replicas) {
+      if (node != core_.context.node && !is_recorded()) (void)co_await core_.follower.sync_with_peer(node);
+    }
+  }
+  if (!is_recorded()) co_return;
+  co_await propose_entry(head, {.type = EntryType::kChangeReplicas, .replicas = log.get_state().replicas});
+}
+
+bool ShardMaintenance::is_move_finished() const {
+  const ShardPlacement& placement = core_.context.get_placement(core_.shard);
+  const ShardState& state = core_.log.get_state();
+  return !placement.retiring_replicas.empty() && placement.incoming_replica == core_.context.node &&
+         have_same_nodes(placement.replicas, state.replicas) && state.previous_replicas.empty() &&
+         !core_.log.is_lost() && core_.parts.get_missing_parts().empty();
+}
+
+Task<> ShardMaintenance::record_finished_move() {
+  if (!is_move_finished()) co_return;
+  const Status status = co_await core_.context.directory.update_map(
+      [index = core_.shard.value, finished = core_.context.get_placement(core_.shard)](ClusterMap& map) {
+        if (map.shards.at(index) == finished) map.shards[index].retiring_replicas.clear();
+      });
+  if (!status) spdlog::warn("shard {}: cannot record the finished move: {}", core_.shard, status.get_error().message);
+}
+
+Task<> ShardMaintenance::propose_entry(ChainPoint head, LogEntry entry) {
+  const auto lock = co_await core_.follower.lock_appends();
+  // An insert may slip in while the lock is awaited. That spoils none of these entries, and append_entry validates.
+  if (core_.log.get_chain().relate_point(head) != ChainRelation::kContained ||
+      (entry.type == EntryType::kChangeReplicas && entry.map_version == 0 && core_.log.get_state().head != head)) {
+    co_return;
+  }
+  const auto is_appended = co_await core_.follower.append_entry(std::move(entry));
+  if (is_appended && *is_appended) quorum_.announce_entries();
+}
+
+}  // namespace wintrail

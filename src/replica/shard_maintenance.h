@@ -1,0 +1,33 @@
+// The log entries that follow from time and from the cluster map: DropRange and ChangeReplicas. Any replica may propose
+// them; those later in the order of preference wait a little, so that usually only the first does.
+#pragma once
+
+#include <optional>
+
+#include "replica/quorum.h"
+
+namespace wintrail {
+
+class ShardMaintenance {
+ public:
+  ShardMaintenance(ShardCore& core, Quorum& quorum);
+
+ private:
+  Task<> run_maintenance();
+  bool has_work() const;
+  BlockRange find_expired_blocks(int64_t now_ns) const;
+  Task<> drop_expired_parts();
+  std::optional<ReplicaSet> find_next_replicas() const;
+  Task<> start_replica_change();
+  Task<> complete_replica_change();
+  bool is_move_finished() const;
+  Task<> record_finished_move();
+  // Appends `entry` unless the log has moved past `head`.
+  Task<> propose_entry(ChainPoint head, LogEntry entry);
+
+  ShardCore& core_;
+  Quorum& quorum_;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

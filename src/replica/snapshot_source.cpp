@@ -1,0 +1,148 @@
+#include "replica/snapshot_source.h"
+
+namespace wintrail {
+namespace {
+
+// How long the first peer has before the other is asked too.
+constexpr Duration kProbeHedgeDelay = 10ms;
+// A probe gets this long even if the read would not wait for missing parts at all.
+constexpr Duration kMinProbeTimeout = 1500ms;
+
+}  // namespace
+
+SnapshotSource::SnapshotSource(ShardCore& core) : core_(core), probes_changed_(core.context.runtime) {
+  tasks_.spawn_task(run_probes());
+}
+
+Task<Result<std::shared_ptr<const Snapshot>>> SnapshotSource::acquire_snapshot(ReadRequirement requirement) {
+  const TimePoint start_time = core_.context.get_time();
+  if (const Status status = check_readability(); !status) co_return status.get_error();
+  const uint64_t generation = core_.log.get_generation();
+  Position required_position = requirement.min_position;
+  if (!requirement.allows_stale) {
+    const Status status = co_await wait_for_probe(start_time + std::max(requirement.timeout, kMinProbeTimeout));
+    if (!status) co_return status.get_error();
+    required_position = std::max(required_position, core_.log.get_position());
+  }
+  co_await core_.changed.wait_until(start_time + requirement.timeout, [&] {
+    const auto point = find_visible_point();
+    return !check_readability() || (point && point->position >= required_position);
+  });
+  if (const Status status = check_readability(); !status) co_return status.get_error();
+  auto snapshot = get_snapshot();
+  if (!snapshot || ((*snapshot)->position >= required_position && generation == core_.log.get_generation())) {
+    co_return snapshot;
+  }
+  const auto gaps = core_.parts.find_gaps(core_.log.get_state().blocks, 1);
+  co_return make_error(ErrorCode::kReplicaBehind, "shard {}: requested position {}, current position {}{}", core_.shard,
+                       required_position, (*snapshot)->position,
+                       gaps.empty() ? "" : fmt::format("; blocks {} to {} are missing", gaps[0].first, gaps[0].last));
+}
+
+Result<Snapshot> SnapshotSource::find_visible_point() {
+  BlockRange blocks = core_.log.get_state().blocks;
+  const uint64_t generation = core_.log.get_generation();
+  const auto gaps = core_.parts.find_gaps(blocks, 1);
+  if (!gaps.empty()) blocks.last = gaps.front().first - 1;
+  if (std::pair(generation, blocks.last) < highest_visible_) {
+    return make_error(ErrorCode::kDataUnavailable, "blocks {} to {} of shard {} are damaged on node {}",
+                      gaps.front().first, gaps.front().last, core_.shard, core_.context.node);
+  }
+  const auto position = core_.log.get_chain().find_position_of_blocks(blocks.last);
+  if (!position) {
+    return make_error(ErrorCode::kReplicaBehind, "blocks {} to {} of shard {} are missing on node {}",
+                      gaps.front().first, gaps.front().last, core_.shard, core_.context.node);
+  }
+  highest_visible_ = {generation, blocks.last};
+  return Snapshot{core_.shard, *position, blocks};
+}
+
+Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
+  release_stale_snapshot();
+  if (!snapshot_) {
+    auto snapshot = find_visible_point();
+    if (!snapshot) return snapshot.get_error();
+    snapshot->parts = core_.parts.find_cover(snapshot->blocks);
+    snapshot_ = std::make_shared<const Snapshot>(std::move(*snapshot));
+    snapshot_revision_ = core_.parts.get_revision();
+  }
+  return snapshot_;
+}
+
+void SnapshotSource::release_stale_snapshot() {
+  if (snapshot_revision_ != core_.parts.get_revision()) snapshot_.reset();
+}
+
+Status SnapshotSource::check_readability() const {
+  const ShardLog& log = core_.log;
+  if (log.is_lost() && log.get_epoch() != Epoch(0)) {
+    const auto gaps = core_.parts.find_gaps(log.get_state().blocks, 1);
+    return make_error(ErrorCode::kReplicaLost, "node {} is rebuilding shard {}{}", core_.context.node, core_.shard,
+                      gaps.empty() ? "" : fmt::format("; blocks {} to {} are missing", gaps[0].first, gaps[0].last));
+  }
+  // A fence stops the log, but what the log holds stays readable.
+  const Status status = log.check_participation();
+  return status || status.get_error().code == ErrorCode::kLogDiverged ? Status(Ok{}) : status;
+}
+
+Task<Status> SnapshotSource::wait_for_probe(TimePoint deadline) {
+  const uint64_t required_count = started_probe_count_ + 1;
+  if (std::exchange(requested_probe_count_, required_count) != required_count) probes_changed_.notify_all();
+  if (co_await probes_changed_.wait_until(deadline, [&] { return finished_probe_count_ >= required_count; })) {
+    co_return probe_status_;
+  }
+  co_return make_error(ErrorCode::kNotEnoughReplicas, "shard {} reached neither a peer nor the store in time",
+                       core_.shard);
+}
+
+Task<> SnapshotSource::run_probes() {
+  while (true) {
+    co_await probes_changed_.wait_until(kNoDeadline, [this] { return requested_probe_count_ > started_probe_count_; });
+    ++started_probe_count_;
+    probe_status_ = co_await probe_log();
+    finished_probe_count_ = started_probe_count_;
+    probes_changed_.notify_all();
+  }
+}
+
+// On success the log contains every entry that was acknowledged before the call.
+Task<Status> SnapshotSource::probe_log() {
+  while (true) {
+    const ReplicaSet replicas = core_.log.get_state().replicas;
+    Status status = co_await probe_peers();
+    if (!status && status.get_error().code != ErrorCode::kLogDiverged) {
+      if (core_.context.directory.has_quorum()) co_return co_await core_.follower.sync_with_store();
+      co_return make_error(ErrorCode::kNoQuorum, "shard {} reached no peer, and the store has no quorum: {}",
+                           core_.shard, status.get_error().message);
+    }
+    // Entries after a change are acknowledged by the new set, which the peer may not belong to.
+    if (!status || replicas == core_.log.get_state().replicas) co_return status;
+  }
+}
+
+// Any two replicas include one that knows each acknowledged entry, so one answer is enough.
+Task<Status> SnapshotSource::probe_peers() {
+  ReplicaSet peers = core_.log.list_peers();
+  std::ranges::partition(peers, [this](NodeId peer) { return peer == preferred_peer_; });
+  TaskGroup<Status> calls(core_.context.runtime);
+  Status failure = make_error(ErrorCode::kNotEnoughReplicas, "shard {} has no peer", core_.shard);
+  for (auto next_peer = peers.begin(); next_peer != peers.end() || !calls.empty();) {
+    if (next_peer != peers.end()) calls.spawn_task(probe_peer(*next_peer++));
+    const auto status = co_await calls.wait_for_result(
+        next_peer == peers.end() ? kNoDeadline : core_.context.get_time() + kProbeHedgeDelay);
+    if (!status) continue;
+    if (*status) co_return Ok{};
+    if (failure.get_error().code != ErrorCode::kLogDiverged) failure = *status;
+  }
+  co_return failure;
+}
+
+Task<Status> SnapshotSource::probe_peer(NodeId peer) {
+  const auto reply = co_await core_.follower.sync_with_peer(peer);
+  if (!reply) co_return reply.get_error();
+  if (!reply->is_current) co_return make_error(ErrorCode::kReplicaStarting, "node {} is still catching up", peer);
+  preferred_peer_ = peer;
+  co_return Ok{};
+}
+
+}  // namespace wintrail

@@ -1,0 +1,46 @@
+// The read path of a replica: learns how far it must be, waits for that, and hands out a snapshot.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "replica/shard_core.h"
+
+namespace wintrail {
+
+class SnapshotSource {
+ public:
+  explicit SnapshotSource(ShardCore& core);
+
+  Task<Result<std::shared_ptr<const Snapshot>>> acquire_snapshot(ReadRequirement requirement);
+  // The blocks and position that a snapshot would have now, without its parts.
+  Result<Snapshot> find_visible_point();
+  Result<std::shared_ptr<const Snapshot>> get_snapshot();
+  // A cached snapshot pins files, so it must not outlive a change for long.
+  void release_stale_snapshot();
+
+ private:
+  Status check_readability() const;
+  Task<Status> wait_for_probe(TimePoint deadline);
+  Task<> run_probes();
+  Task<Status> probe_log();
+  Task<Status> probe_peers();
+  Task<Status> probe_peer(NodeId peer);
+
+  ShardCore& core_;
+  std::shared_ptr<const Snapshot> snapshot_;
+  uint64_t snapshot_revision_ = 0;
+  // The last block that was ever visible, and the generation of the log then. A gap before it is damage, not lag.
+  std::pair<uint64_t, BlockNumber> highest_visible_;
+
+  // A read may use only a probe that started after it arrived.
+  uint64_t started_probe_count_ = 0;
+  uint64_t requested_probe_count_ = 0;
+  uint64_t finished_probe_count_ = 0;
+  Status probe_status_ = Ok{};
+  NodeId preferred_peer_;
+  Signal probes_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

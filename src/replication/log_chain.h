@@ -1,0 +1,59 @@
+// A shard's state together with the most recent entries that led to it.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/shard_state.h"
+
+namespace wintrail {
+
+// A LogChain in the form that is stored and sent.
+struct Checkpoint {
+  // 0 for a replica that has no log at all.
+  Epoch epoch;
+  ShardState state;
+  // Consecutive, ending at state.head.
+  std::vector<std::string> recent_entries;
+};
+
+// Where a ChainPoint lies relative to a chain.
+enum class ChainRelation : uint8_t {
+  kContained,  // The chain passes through it.
+  kAhead,      // Past the chain's head.
+  kTooOld,     // Before the oldest entry that the chain remembers.
+  kForked,     // The chain has another hash at that position.
+};
+
+class LogChain {
+ public:
+  LogChain() = default;
+  // Throws Failure(kCorrupt) if the entries do not lead to the state's head.
+  explicit LogChain(const Checkpoint& checkpoint);
+
+  Epoch get_epoch() const { return epoch_; }
+  void set_epoch(Epoch epoch) { epoch_ = epoch; }
+  const ShardState& get_state() const { return state_; }
+  const std::deque<EncodedEntry>& get_recent_entries() const { return entries_; }
+  Checkpoint make_checkpoint() const;
+
+  ChainRelation relate_point(ChainPoint point) const;
+  // Returns up to `limit` entries from `position` + 1 on; none if that entry is no longer remembered.
+  std::vector<std::string> copy_entries_after(Position position, size_t limit) const;
+  // Returns the highest position at which the blocks were exactly those from state.blocks.first to `last_block`.
+  std::optional<Position> find_position_of_blocks(BlockNumber last_block) const;
+
+  // Applies `entry`, which must be valid, and forgets all but the last `kept_entry_count` entries.
+  void append_entry(EncodedEntry entry, size_t kept_entry_count);
+
+ private:
+  Position get_oldest_position() const { return state_.head.position - entries_.size(); }
+
+  Epoch epoch_;
+  ShardState state_;
+  std::deque<EncodedEntry> entries_;
+};
+
+}  // namespace wintrail

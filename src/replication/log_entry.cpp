@@ -1,0 +1,47 @@
+#include "replication/log_entry.h"
+
+#include "common/checksum.h"
+#include "common/encoding.h"
+
+namespace wintrail {
+namespace {
+
+// The first byte of a stored entry; the rest is LogEntry in the encoding of common/encoding.h.
+constexpr char kEntryFormatVersion = 1;
+
+EncodedEntry attach_chain_point(LogEntry entry, std::string bytes) {
+  const ChainPoint point{entry.previous.position + 1, ChainHash(compute_checksum(bytes))};
+  return {std::move(entry), point, std::move(bytes)};
+}
+
+}  // namespace
+
+std::string_view get_entry_type_name(EntryType type) {
+  switch (type) {
+    case EntryType::kCreatePart:
+      return "CreatePart";
+    case EntryType::kMergeParts:
+      return "MergeParts";
+    case EntryType::kDropRange:
+      return "DropRange";
+    case EntryType::kChangeReplicas:
+      return "ChangeReplicas";
+  }
+  return "Unknown";
+}
+
+EncodedEntry encode_entry(const LogEntry& entry) {
+  return attach_chain_point(entry, kEntryFormatVersion + encode_value(entry));
+}
+
+EncodedEntry decode_entry(std::string bytes) {
+  if (bytes.empty()) throw_failure(ErrorCode::kCorrupt, "log entry is empty");
+  if (bytes[0] != kEntryFormatVersion) {
+    throw_failure(ErrorCode::kUnsupported, "log entry has format version {}; this release reads version {}",
+                  int{bytes[0]}, int{kEntryFormatVersion});
+  }
+  auto entry = decode_value<LogEntry>(std::string_view(bytes).substr(1));
+  return attach_chain_point(std::move(entry), std::move(bytes));
+}
+
+}  // namespace wintrail

@@ -1,0 +1,110 @@
+#include "replication/shard_state.h"
+
+#include <algorithm>
+
+#include "common/checksum.h"
+
+namespace wintrail {
+namespace {
+
+bool is_tiled_exactly(std::span<const LoggedPart> parts, BlockRange range) {
+  return !parts.empty() && parts.front().blocks.first == range.first && parts.back().blocks.last == range.last;
+}
+
+bool is_valid_change(const ShardState& state, const LogEntry& entry) {
+  if (!state.previous_replicas.empty()) return have_same_nodes(entry.replicas, state.replicas);
+  const auto kept_count =
+      std::ranges::count_if(state.replicas, [&](NodeId node) { return contains_node(entry.replicas, node); });
+  return entry.replicas.size() == state.replicas.size() && kept_count + 1 == std::ssize(state.replicas) &&
+         entry.map_version > state.map_version;
+}
+
+bool is_valid_merge(const ShardState& state, const LoggedPart& merged) {
+  const auto sources = find_target_parts(state, merged.blocks);
+  uint64_t row_count = 0;
+  for (const LoggedPart& source : sources) row_count += source.summary.row_count;
+  return sources.size() >= 2 && is_tiled_exactly(sources, merged.blocks) && row_count == merged.summary.row_count;
+}
+
+bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
+  if (entry.previous != state.head) return false;
+  if (entry.type == EntryType::kChangeReplicas) return is_valid_change(state, entry);
+  if (!state.previous_replicas.empty()) return false;
+  const BlockRange blocks = entry.part.blocks;
+  switch (entry.type) {
+    case EntryType::kCreatePart:
+      return blocks.first == state.blocks.last + 1 && blocks.last == blocks.first;
+    case EntryType::kMergeParts:
+      return is_valid_merge(state, entry.part);
+    case EntryType::kDropRange:
+      return blocks.first == state.blocks.first && is_tiled_exactly(find_target_parts(state, blocks), blocks);
+    default:
+      return false;
+  }
+}
+
+auto erase_target_parts(ShardState& state, BlockRange range) {
+  const auto parts = find_target_parts(state, range);
+  const auto begin = state.parts.begin() + (parts.data() - state.parts.data());
+  return state.parts.erase(begin, begin + std::ssize(parts));
+}
+
+}  // namespace
+
+ChainPoint make_genesis_point(ClusterId cluster, ShardId shard) {
+  return {Position(0), ChainHash(compute_checksum(fmt::format("{}/{}", cluster, shard)))};
+}
+
+std::span<const LoggedPart> find_target_parts(const ShardState& state, BlockRange range) {
+  if (range.empty()) return {};
+  const auto begin = std::partition_point(state.parts.begin(), state.parts.end(),
+                                          [&](const LoggedPart& part) { return part.blocks.last < range.first; });
+  const auto end = std::partition_point(begin, state.parts.end(),
+                                        [&](const LoggedPart& part) { return part.blocks.first <= range.last; });
+  return {begin, end};
+}
+
+LoggedPart describe_merged_part(std::span<const LoggedPart> sources, PartId id, const PartSummary& summary) {
+  LoggedPart merged = sources.front();
+  merged.id = id;
+  merged.summary = summary;
+  merged.blocks.last = sources.back().blocks.last;
+  for (const LoggedPart& source : sources) {
+    merged.level = std::max(merged.level, source.level + 1);
+    merged.min_insert_time_ns = std::min(merged.min_insert_time_ns, source.min_insert_time_ns);
+    merged.max_insert_time_ns = std::max(merged.max_insert_time_ns, source.max_insert_time_ns);
+  }
+  return merged;
+}
+
+Status validate_entry(const ShardState& state, const LogEntry& entry) {
+  if (is_valid_entry(state, entry)) return Ok{};
+  return make_error(ErrorCode::kConflict, "{} of blocks {} to {} is not valid after position {}",
+                    get_entry_type_name(entry.type), entry.part.blocks.first, entry.part.blocks.last,
+                    state.head.position);
+}
+
+void apply_entry(ShardState& state, const EncodedEntry& encoded) {
+  const LogEntry& entry = encoded.entry;
+  switch (entry.type) {
+    case EntryType::kCreatePart:
+      state.parts.push_back(entry.part);
+      state.blocks.last = entry.part.blocks.last;
+      break;
+    case EntryType::kMergeParts:
+      state.parts.insert(erase_target_parts(state, entry.part.blocks), entry.part);
+      break;
+    case EntryType::kDropRange:
+      erase_target_parts(state, entry.part.blocks);
+      state.blocks.first = entry.part.blocks.last + 1;
+      break;
+    case EntryType::kChangeReplicas:
+      state.previous_replicas = state.previous_replicas.empty() ? state.replicas : ReplicaSet{};
+      state.replicas = entry.replicas;
+      state.map_version = std::max(state.map_version, entry.map_version);
+      break;
+  }
+  state.head = encoded.point;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,40 @@
+// The fold of a shard's log. Every replica that has applied the same entries has the same ShardState.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/result.h"
+#include "replication/log_entry.h"
+
+namespace wintrail {
+
+struct ShardState {
+  ChainPoint head;
+  // The blocks that exist and have not expired. The next insert takes blocks.last + 1.
+  BlockRange blocks;
+  ReplicaSet replicas;
+  // Not empty while a ChangeReplicas awaits its completing entry. Until then no other entry is valid.
+  ReplicaSet previous_replicas;
+  uint64_t map_version = 0;
+  // The target part set, in block order. It covers `blocks` exactly.
+  std::vector<LoggedPart> parts;
+
+  bool operator==(const ShardState&) const = default;
+};
+
+ChainPoint make_genesis_point(ClusterId cluster, ShardId shard);
+
+// Returns the target parts that overlap `range`.
+std::span<const LoggedPart> find_target_parts(const ShardState& state, BlockRange range);
+
+// Describes the merge of `sources`, which are adjacent and in block order.
+LoggedPart describe_merged_part(std::span<const LoggedPart> sources, PartId id, const PartSummary& summary);
+
+// Fails with kConflict unless `entry` may follow state.head.
+Status validate_entry(const ShardState& state, const LogEntry& entry);
+
+// `entry` must be valid.
+void apply_entry(ShardState& state, const EncodedEntry& entry);
+
+}  // namespace wintrail
