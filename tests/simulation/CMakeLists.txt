@@ -1,5 +1,14 @@
+add_library(wintrail_simulation STATIC checked_cluster.cpp convergence.cpp disk_inventory.cpp fault_injector.cpp
+            log_model.cpp promise_checker.cpp seeded_run.cpp simulated_cluster.cpp test_pieces.cpp)
+target_link_libraries(wintrail_simulation PUBLIC wintrail_ingest wintrail_test_support)
+
+add_executable(wintrail-simulator simulator_main.cpp)
+target_link_libraries(wintrail-simulator wintrail_simulation ${WINTRAIL_ALLOCATOR})
+add_test(NAME simulator_seeds COMMAND wintrail-simulator --seeds 200 --jobs 2)
+add_test(NAME simulator_replay COMMAND wintrail-simulator --seed 1000 --seeds 20 --jobs 2 --check-replay)
+
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 add_executable(simulation_tests ${test_sources})
-target_link_libraries(simulation_tests wintrail_test_support gmock gtest_main gtest)
+target_link_libraries(simulation_tests wintrail_simulation gmock gtest_main gtest)
 target_compile_options(simulation_tests PRIVATE -O1)
 add_test(NAME simulation_tests COMMAND simulation_tests)

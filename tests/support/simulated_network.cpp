@@ -58,6 +58,11 @@ class SimulatedNetwork::Endpoint : public Network {
 
   void set_handler(MessageType type, Handler handler) override { handlers_[type] = std::move(handler); }
 
+  void stop_serving() {
+    running_handlers_.clear();
+    handlers_.clear();
+  }
+
  private:
   struct RunningHandler {
     std::shared_ptr<Call> call;
@@ -106,7 +111,7 @@ class SimulatedNetwork::Endpoint : public Network {
     } catch (const Failure& failure) {
       reply = failure.get_error();
     }
-    network_.transmit_message({node_, request.sender, request.type, true, reply ? *reply : SharedBytes()},
+    network_.transmit_message({node_, request.sender, request.type, true, reply ? *reply : SharedBytes(), reply ? std::nullopt : std::optional(reply.get_error())},
                               [call, reply] {
                                 if (call->is_caller_waiting) call->reply.set_value(reply);
                               });
@@ -124,6 +129,8 @@ class SimulatedNetwork::Endpoint : public Network {
 std::unique_ptr<Network> SimulatedNetwork::attach_node(NodeId node, Runtime& runtime) {
   return std::make_unique<Endpoint>(*this, node, runtime);
 }
+
+void SimulatedNetwork::stop_serving(NodeId node) { endpoints_.at(node)->stop_serving(); }
 
 void SimulatedNetwork::set_silent(NodeId node, bool is_silent) {
   if (is_silent) {
@@ -151,7 +158,9 @@ void SimulatedNetwork::transmit_message(const NetworkMessage& message, const std
   }
   if (random_.draw_bool(conditions_.loss_probability)) return;
   const Duration transfer_time = Duration(1s) * message.bytes.size() / conditions_.bytes_per_second;
-  for (int copy_count = random_.draw_bool(conditions_.duplication_probability) ? 2 : 1; copy_count > 0; --copy_count) {
+  // The transport never resends. A repeated piece would make a refusal of its other copy untrue.
+  const bool may_repeat = message.is_reply || message.type != MessageType::kInsertPiece;
+  for (int copy_count = may_repeat && random_.draw_bool(conditions_.duplication_probability) ? 2 : 1; copy_count > 0; --copy_count) {
     Duration delay = *extra_delay + transfer_time + random_.draw_duration(conditions_.min_delay, conditions_.max_delay);
     if (random_.draw_bool(conditions_.stall_probability)) delay += random_.draw_duration(0s, conditions_.max_stall);
     schedule_arrival(message.sender, message.receiver, delay, on_arrival);

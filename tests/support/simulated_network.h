@@ -27,7 +27,8 @@ struct NetworkMessage {
   NodeId receiver;
   MessageType type{};
   bool is_reply = false;
-  SharedBytes bytes;  // Empty for a reply that is an error.
+  SharedBytes bytes;
+  std::optional<Error> error;  // A reply has this instead of bytes.
 };
 
 class SimulatedNetwork {
@@ -42,6 +43,8 @@ class SimulatedNetwork {
 
   // `runtime` is the clock itself or the node's NodeRuntime.
   std::unique_ptr<Network> attach_node(NodeId node, Runtime& runtime);
+  // Cancels the node's running handlers and drops its handlers, so that the objects which they use can be destroyed.
+  void stop_serving(NodeId node);
 
   void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
   void set_interceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }

@@ -1,0 +1,246 @@
+#include "simulation/checked_cluster.h"
+
+#include <sstream>
+
+#include "common/checksum.h"
+#include "replica/log_messages.h"
+
+namespace wintrail {
+namespace {
+
+// This many events at one instant mean that a loop never waits.
+constexpr uint64_t kMaxSimultaneousEvents = 200'000;
+
+std::string describe_message(const NetworkMessage& message) {
+  constexpr std::array kNames = {"",         "SyncLog",        "Confirm", "StagePart", "FetchPart",   "ReadKeys",
+                                 "ReadCheckpoint", "ReplicaStatus", "FenceLog", "InsertPiece", "ClusterMap"};
+  std::string text = fmt::format("{} -> {} {}{}", message.sender, message.receiver,
+                                 kNames.at(static_cast<size_t>(message.type)), message.is_reply ? " reply" : "");
+  if (message.error) return text + ": " + message.error->message;
+  // These requests all start with the fields of SyncLogRequest.
+  if (message.is_reply || message.type > MessageType::kReadKeys) return text;
+  const auto request = decode_value<SyncLogRequest>(message.bytes);
+  return fmt::format("{} shard {} epoch {} head {} durable {}", text, request.shard, request.log.epoch,
+                     request.log.head.position, request.log.durable_position);
+}
+
+Task<InsertReplies> insert_locally(ReplicaHost& host, InsertPieceRequest request) {
+  const auto reply = co_await host.insert_piece(std::move(request));
+  if (!reply) co_return reply.get_error();
+  co_return std::vector{*reply};
+}
+
+Task<Status> restore_every_shard(NodeProcess& process) {
+  const auto reports = co_await restore_log(process.get_environment(), /*allows_data_loss=*/false);
+  if (!reports) co_return reports.get_error();
+  for (const ShardRestoreReport& report : *reports) {
+    if (!report.error.empty()) co_return make_error(ErrorCode::kInternal, "shard {}: {}", report.shard, report.error);
+  }
+  co_return Ok{};
+}
+
+}  // namespace
+
+CheckedCluster::CheckedCluster(const ClusterOptions& options, bool prints_trace)
+    : SimulatedCluster(options), checker_(*this), prints_trace_(prints_trace) {
+  get_store().set_observer(std::bind_front(&CheckedCluster::observe_writes, this));
+  get_store().set_interceptor([this](NodeId node, const Transaction& transaction) {
+    const bool reads_entries = transaction.puts.empty() && transaction.reads.back().begin.starts_with("log/");
+    if (is_store_rolled_back_ && reads_entries) rolled_back_read_times_[node] = get_time();
+    return store_interceptor_ ? store_interceptor_(node, transaction) : TransactionDelays{};
+  });
+  get_network().set_interceptor([this](const NetworkMessage& message) {
+    if (prints_trace_) print_trace_line(describe_message(message));
+    return message_interceptor_ ? message_interceptor_(message) : 0s;
+  });
+}
+
+void CheckedCluster::observe_writes(NodeId node, const Transaction& transaction) {
+  for (const KeyValue& put : transaction.puts) {
+    add_to_digest(compute_checksum(put.value));
+    if (!put.key.starts_with("log/")) {
+      if (put.key != "map") print_trace("store: node {} sets {} to {}", node, put.key, put.value);
+      continue;
+    }
+    const ShardId shard(std::stoul(put.key.substr(4)));
+    const EncodedEntry encoded = decode_entry(put.value);
+    if (is_checking_ && !checker_.check_entry(shard, encoded)) continue;
+    const LogEntry& entry = encoded.entry;
+    print_trace("store: node {} appends shard {} position {}: {} {} [{}]", node, shard, encoded.point.position,
+                get_entry_type_name(entry.type), format_part_name(entry.part), fmt::join(entry.replicas, " "));
+    count_event(fmt::format("entry {}", get_entry_type_name(entry.type)));
+    if (entry_observer_) entry_observer_(node, shard, entry);
+  }
+}
+
+bool CheckedCluster::run_until(const std::function<bool()>& is_done, Duration timeout) {
+  SimulatedRuntime& clock = get_clock();
+  const TimePoint deadline = get_time() + timeout;
+  for (uint64_t simultaneous_count = 0; !checker_.get_violation();) {
+    if (is_done()) return true;
+    const TimePoint previous_time = get_time();
+    if (!clock.run_next_event(deadline)) {
+      clock.run_for(deadline - previous_time);
+      return false;
+    }
+    add_to_digest(get_time().time_since_epoch().count());
+    simultaneous_count = get_time() == previous_time ? simultaneous_count + 1 : 0;
+    if (simultaneous_count > kMaxSimultaneousEvents) checker_.report_violation("livelock: time does not advance");
+    if (is_checking_) checker_.check_disks();
+  }
+  return false;
+}
+
+void CheckedCluster::run_for(Duration duration) {
+  run_until([] { return false; }, duration);
+}
+
+Task<InsertReplies> CheckedCluster::insert_batch(NodeId gateway, std::vector<TestPiece> pieces) {
+  std::vector<InsertPieceRequest> requests(pieces.size());
+  std::ranges::transform(pieces, requests.begin(), make_insert_request);
+  return check_insert(gateway, std::move(pieces),
+                      [requests](NodeProcess& process) { return process.sender->send_pieces(requests); });
+}
+
+Task<InsertReplies> CheckedCluster::insert_at_writer(NodeId writer, TestPiece piece) {
+  return check_insert(writer, {piece},
+                      [piece](NodeProcess& process) { return insert_locally(*process.host, make_insert_request(piece)); });
+}
+
+Task<InsertReplies> CheckedCluster::check_insert(NodeId node, std::vector<TestPiece> pieces,
+                                                 std::function<Task<InsertReplies>(NodeProcess&)> send_pieces) {
+  const TimePoint start_time = get_time();
+  for (const TestPiece& piece : pieces) {
+    print_trace("client: sends piece {} of shard {} to node {}", piece.id, piece.shard, node);
+    checker_.record_attempt(piece);
+  }
+  const InsertReplies replies = co_await run_on_node(node, std::move(send_pieces));
+  for (size_t index = 0; index < pieces.size() && is_checking_; ++index) {
+    const TestPiece& piece = pieces[index];
+    if (replies) {
+      const InsertPieceReply& reply = replies->at(index);
+      print_trace("client: piece {} is acknowledged at position {}", piece.id, reply.position);
+      count_event(reply.is_duplicate ? "insert duplicate" : "insert acknowledged");
+      checker_.check_acknowledgement(piece, reply.position, start_time);
+      continue;
+    }
+    const Error& error = replies.get_error();
+    print_trace("client: piece {} is {}: {}", piece.id, error.is_outcome_unknown ? "unknown" : "refused", error.message);
+    count_event(error.is_outcome_unknown ? "insert unknown" : fmt::format("insert refused {}", get_error_name(error.code)));
+    if (!error.is_outcome_unknown) checker_.check_refusal(piece);
+  }
+  co_return replies;
+}
+
+Task<SnapshotResult> CheckedCluster::read_shard(NodeId node, ShardId shard, ReadRequirement requirement,
+                                                Duration read_time) {
+  return run_on_node<std::shared_ptr<const Snapshot>>(
+      node, [=, this, expectation = checker_.make_expectation(shard, requirement)](NodeProcess& process) {
+        return read_in_process(process, shard, expectation, read_time);
+      });
+}
+
+Task<SnapshotResult> CheckedCluster::read_in_process(NodeProcess& process, ShardId shard, ReadExpectation expectation,
+                                                     Duration read_time) {
+  const TimePoint start_time = get_time();
+  const SnapshotResult snapshot = co_await process.host->acquire_snapshot(shard, expectation.requirement);
+  if (!snapshot) {
+    count_event(fmt::format("read refused {}", get_error_name(snapshot.get_error().code)));
+    co_return snapshot;
+  }
+  print_trace("client: reads shard {} at position {} on node {}", shard, (*snapshot)->position, process.node);
+  count_event("read answered");
+  if (!is_checking_) co_return snapshot;
+  if (expectation.last_acknowledged_block != nullptr && rolled_back_read_times_[process.node] >= start_time) {
+    count_event("read exempt from P7");
+    expectation.last_acknowledged_block = nullptr;
+  }
+  checker_.check_snapshot(process.node, **snapshot, expectation);
+  co_await sleep_for(process.runtime, read_time);
+  verify_pinned_files(process, **snapshot);
+  co_return snapshot;
+}
+
+void CheckedCluster::verify_pinned_files(NodeProcess& process, const Snapshot& snapshot) {
+  for (const auto& [part, file] : snapshot.parts) {
+    const auto contents = get_disk(process.node).find_contents(file->path);
+    if (contents && compute_checksum(*contents) == part.summary.checksum) continue;
+    process.host->report_suspect_part(snapshot.shard, part.id);
+    if (!checker_.is_damaged(process.node)) {
+      checker_.report_violation("P2: pinned file {} on node {} is {}", file->path, process.node,
+                                contents ? "damaged" : "gone");
+    }
+  }
+}
+
+void CheckedCluster::check_visible_parts() {
+  for (const NodeId node : get_nodes()) {
+    for (ShardId shard; shard.value < get_options().shard_count; shard = shard + 1) {
+      const auto status = get_replica_status(node, shard, StatusDetail::kParts);
+      if (!status || status->state != ReplicaState::kActive) continue;
+      Snapshot snapshot{shard, status->position, status->blocks};
+      for (const LoggedPart& part : status->parts) snapshot.parts.push_back({part});
+      checker_.check_snapshot(node, snapshot, {});
+    }
+  }
+}
+
+Task<Status> CheckedCluster::update_map(NodeId node, std::function<void(ClusterMap&)> change) {
+  return run_on_node<Ok>(node, [change](NodeProcess& process) { return process.directory->update_map(change); });
+}
+
+Task<Status> CheckedCluster::restore_logs(NodeId node) {
+  print_trace("operator: runs restore-log on node {}", node);
+  const Status status = co_await run_on_node<Ok>(node, restore_every_shard);
+  print_trace("operator: restore-log on node {}: {}", node, status ? "done" : status.get_error().message);
+  co_return status;
+}
+
+void CheckedCluster::replace_disk(NodeId node, const DiskImage& image) {
+  if (is_checking_) checker_.record_disk_loss(node);
+  cut_power(node);
+  get_disk(node).restore_image(image);
+}
+
+void CheckedCluster::roll_back_store(const StoreImage& image) {
+  is_store_rolled_back_ = !image.empty();
+  get_store().restore_image(image);
+}
+
+void CheckedCluster::record_repair() {
+  is_store_rolled_back_ = false;
+  checker_.record_repair();
+}
+
+ClusterMap CheckedCluster::get_newest_map() const {
+  const ClusterMap* newest = &get_initial_map();
+  for (const NodeId node : get_nodes()) {
+    const NodeProcess* const process = find_process(node);
+    const ClusterMap* const map = process != nullptr ? process->directory->get_map().get() : newest;
+    if (std::pair(map->epoch, map->version) > std::pair(newest->epoch, newest->version)) newest = map;
+  }
+  return *newest;
+}
+
+std::optional<StoreHead> CheckedCluster::get_store_head(ShardId shard) {
+  const StoreImage& image = get_store().get_image();
+  const auto value = image.find(fmt::format("head/{:06}", shard));
+  if (value == image.end()) return std::nullopt;
+  StoreHead head;
+  int format_version = 0;
+  std::istringstream(value->second) >> format_version >> head.epoch.value >> head.point.position.value >>
+      head.point.hash.value;
+  return head;
+}
+
+Result<ReplicaStatus> CheckedCluster::get_replica_status(NodeId node, ShardId shard, StatusDetail detail) const {
+  const NodeProcess* const process = find_process(node);
+  if (process == nullptr) return make_error(ErrorCode::kUnreachable, "node {} is down", node);
+  return process->host->get_replica_status(shard, detail);
+}
+
+void CheckedCluster::print_trace_line(std::string_view text) const {
+  fmt::print("{:10.6f} {}\n", convert_to_seconds(get_time() - start_time_), text);
+}
+
+}  // namespace wintrail

@@ -1,0 +1,117 @@
+#include "simulation/convergence.h"
+
+#include <algorithm>
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+
+std::optional<std::string> find_replica_divergence(CheckedCluster& cluster, NodeId node, ShardId shard,
+                                                   const ReplicaSet& replicas) {
+  const auto head = cluster.get_store_head(shard);
+  if (!head) return "has no log in the store";
+  const auto status = cluster.get_replica_status(node, shard, StatusDetail::kParts);
+  if (!status) return status.get_error().message;
+  if (status->state != ReplicaState::kActive || !status->accepts_inserts) return "is not active";
+  if (!status->problem.empty()) return status->problem;
+  if (status->epoch != head->epoch || status->position != head->point.position) return "is not at the store's head";
+  if (status->pending_part_count > 0) return "has pending parts";
+  if (!have_same_nodes(status->replicas, replicas)) return "has another replica set than the map";
+  const auto first_status = cluster.get_replica_status(replicas.front(), shard, StatusDetail::kParts);
+  if (status->parts != first_status->parts) return "has other parts than the first replica";
+
+  const DurableReplica& durable = cluster.get_checker().get_inventory().get_replica(node, shard);
+  if (durable.head != head->point) return "has no durable log up to the head";
+  const std::set durable_parts(durable.parts.begin(), durable.parts.end());
+  for (const LoggedPart& part : status->parts) {
+    if (!durable_parts.contains({part.id, part.summary.checksum})) return "has no intact " + format_part_name(part);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::string> find_divergence(CheckedCluster& cluster, std::optional<NodeId> absent_node) {
+  cluster.get_checker().check_disks();
+  const ClusterMap map = cluster.get_newest_map();
+  for (const NodeId node : cluster.get_nodes()) {
+    const NodeProcess* const process = cluster.find_process(node);
+    if (node != absent_node && (process == nullptr || *process->directory->get_map() != map ||
+                                process->directory->is_store_behind())) {
+      return fmt::format("node {} and the store do not both have the newest cluster map", node);
+    }
+  }
+  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+    const ShardPlacement& placement = map.shards[shard.value];
+    if (!placement.retiring_replicas.empty()) return fmt::format("shard {} has an unfinished move", shard);
+    for (const NodeId node : placement.replicas) {
+      if (const auto problem = find_replica_divergence(cluster, node, shard, placement.replicas)) {
+        return fmt::format("shard {} on node {}: {}", shard, node, *problem);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> find_garbage(CheckedCluster& cluster, std::optional<NodeId> absent_node) {
+  const ClusterMap map = cluster.get_newest_map();
+  for (const NodeId node : cluster.get_nodes()) {
+    if (node == absent_node) continue;
+    std::set<std::string> expected_paths{fmt::format("{}/cluster_map", kDataDirectory)};
+    for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+      const auto status = cluster.get_replica_status(node, shard, StatusDetail::kFiles);
+      if (!status || !contains_node(map.shards[shard.value].replicas, node)) continue;
+      expected_paths.insert(get_shard_directory(shard) + "/log");
+      for (const PartFileStatus& file : status->files) {
+        if (std::ranges::count(status->parts, file.id, &LoggedPart::id) > 0) expected_paths.insert(file.path);
+      }
+    }
+    for (const std::string& path : cluster.get_disk(node).list_file_paths()) {
+      if (!expected_paths.contains(path)) return fmt::format("node {} keeps {}", node, path);
+    }
+  }
+  const uint64_t retention = cluster.get_options().replica.log_retention_entries;
+  const size_t max_key_count = 2 + map.shards.size() * (2 + retention + retention / 16 + 8);
+  const size_t key_count = cluster.get_store().get_image().size();
+  if (key_count > max_key_count) return fmt::format("the store has {} keys; at most {} expected", key_count, max_key_count);
+  return std::nullopt;
+}
+
+bool wait_until_solved(CheckedCluster& cluster, const std::function<std::optional<std::string>()>& find_problem,
+                       Duration timeout) {
+  const TimePoint deadline = cluster.get_time() + timeout;
+  while (!cluster.get_checker().get_violation()) {
+    const auto problem = find_problem();
+    if (!problem) return true;
+    if (cluster.get_time() >= deadline) {
+      cluster.get_checker().report_violation("P3: after {} s, {}", convert_to_seconds(timeout), *problem);
+    }
+    cluster.run_for(kPollInterval);
+  }
+  return false;
+}
+
+std::string describe_replicas(CheckedCluster& cluster) {
+  constexpr std::array kStateNames = {"starting", "active", "lost"};
+  const ClusterMap map = cluster.get_newest_map();
+  std::string text;
+  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+    const ShardPlacement& placement = map.shards[shard.value];
+    const StoreHead head = cluster.get_store_head(shard).value_or(StoreHead{});
+    text += fmt::format("shard {}: store at {} of epoch {}; map {} of epoch {} has replicas [{}], retiring [{}]\n", shard,
+                        head.point.position, head.epoch, map.version, map.epoch, fmt::join(placement.replicas, " "),
+                        fmt::join(placement.retiring_replicas, " "));
+    for (const NodeId node : cluster.get_nodes()) {
+      const auto status = cluster.get_replica_status(node, shard);
+      text += !status ? fmt::format("  {}\n", status.get_error().message)
+                      : fmt::format("  node {}: {}, epoch {}, log {}, visible {}, replicas [{}], {} pending; {}\n", node,
+                                    kStateNames.at(static_cast<size_t>(status->state)), status->epoch,
+                                    status->log_position, status->position, fmt::join(status->replicas, " "),
+                                    status->pending_part_count, status->problem);
+    }
+  }
+  return text;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,351 @@
+#include "simulation/fault_injector.h"
+
+#include "coordination/placement.h"
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kMaxStall = 4s;
+
+// Does nothing if the rules of ShardPlacement forbid the move.
+void move_if_allowed(ClusterMap& map, const ReplicaMove& move) {
+  const ShardPlacement& placement = map.shards[move.shard.value];
+  if (contains_node(placement.replicas, move.source) && !contains_node(placement.replicas, move.target) &&
+      !contains_node(placement.retiring_replicas, move.target) &&
+      (placement.retiring_replicas.empty() || placement.incoming_replica == move.source)) {
+    start_move(map, move);
+  }
+}
+
+}  // namespace
+
+FaultInjector::FaultInjector(CheckedCluster& cluster, uint64_t seed)
+    : cluster_(cluster), random_(seed), wrong_clock_node_(draw_node()), disk_images_(cluster.get_nodes().size()) {
+  const double share = random_.draw_element({0.15, 0.3, 0.6, 1.0});
+  for (const FaultKind& kind : std::initializer_list<FaultKind>{
+           {"degrade network", &FaultInjector::degrade_network},
+           {"block links", &FaultInjector::block_links},
+           {"isolate node", &FaultInjector::isolate_node},
+           {"crash", &FaultInjector::crash_now},
+           {"crash between file operations", &FaultInjector::crash_between_file_operations},
+           {"strike after append", &FaultInjector::strike_after_next_append},
+           {"cut all power", &FaultInjector::cut_all_power},
+           {"pause", &FaultInjector::pause_node},
+           {"jump clock", &FaultInjector::jump_clock},
+           {"delay work", &FaultInjector::delay_work},
+           {"fail disk operations", &FaultInjector::fail_disk_operations},
+           {"fill disk", &FaultInjector::fill_disk},
+           {"degrade store", &FaultInjector::degrade_store},
+           {"lose quorum", &FaultInjector::lose_quorum},
+           {"cut off store", &FaultInjector::cut_off_store},
+           {"toggle merges", &FaultInjector::toggle_merges},
+           {"move replica", &FaultInjector::move_replica},
+           {"run restore-log", &FaultInjector::run_restore_log}}) {
+    if (random_.draw_bool(share)) kinds_.push_back(kind);
+  }
+}
+
+void FaultInjector::start_round() {
+  operator_tasks_.cancel_tasks();
+  if (absent_node_) cluster_.start_node(*std::exchange(absent_node_, {}));
+  is_round_running_ = true;
+  is_store_lost_ = false;
+  lost_node_ = draw_node();
+  loss_ = random_.draw_element({RoundLoss::kNone, RoundLoss::kMachine, RoundLoss::kMachine, RoundLoss::kStoreAndMachine,
+                                RoundLoss::kStoreRollback});
+  round_tasks_.spawn_task(save_images());
+  round_tasks_.spawn_task(inject_faults(kinds_, random_.draw_element<Duration>({300ms, 1s, 3s})));
+  if (loss_ == RoundLoss::kMachine || loss_ == RoundLoss::kStoreAndMachine) {
+    std::vector<FaultKind> kinds = {{"wipe disk", &FaultInjector::wipe_disk},
+                                    {"restore old disk", &FaultInjector::restore_old_disk},
+                                    {"damage files", &FaultInjector::damage_files},
+                                    {"lose machine", &FaultInjector::lose_machine}};
+    if (random_.draw_bool(0.7)) kinds = {random_.draw_element(kinds)};
+    round_tasks_.spawn_task(inject_faults(kinds, 5s));
+  }
+  if (loss_ == RoundLoss::kStoreAndMachine || loss_ == RoundLoss::kStoreRollback) {
+    const char* const name = loss_ == RoundLoss::kStoreRollback ? "roll back store" : "wipe store";
+    round_tasks_.spawn_task(inject_faults({{name, &FaultInjector::lose_store}}, 5s));
+  }
+}
+
+void FaultInjector::stop_round() {
+  cluster_.print_trace("faults stop");
+  is_round_running_ = false;
+  round_tasks_.cancel_tasks();
+  cluster_.set_entry_observer({});
+  cluster_.get_network().set_conditions({});
+  cluster_.get_network().unblock_links();
+  cluster_.get_store().set_conditions({});
+  cluster_.get_store().set_quorum(true);
+  cluster_.get_store().reconnect_nodes();
+  for (const NodeId node : cluster_.get_nodes()) {
+    MemoryFileSystem& disk = cluster_.get_disk(node);
+    if (!disk.is_halted()) disk.resume_operations();
+    disk.set_fault_hook({});
+    disk.set_capacity(std::nullopt);
+    cluster_.set_work_delays(node, {});
+    cluster_.set_wall_clock_offset(node, 0s);
+    cluster_.resume_node(node);
+    if (node != absent_node_) cluster_.start_node(node);
+  }
+  operator_tasks_.spawn_task(repair_as_operator());
+}
+
+Task<> FaultInjector::inject_faults(std::vector<FaultKind> kinds, Duration mean_gap) {
+  while (!kinds.empty()) {
+    co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 2 * mean_gap));
+    const FaultKind& kind = random_.draw_element(kinds);
+    cluster_.print_trace("fault: {}", kind.name);
+    cluster_.count_event(fmt::format("fault {}", kind.name));
+    (this->*kind.inject)();
+  }
+}
+
+Task<> FaultInjector::run_later(Duration delay, std::function<void()> action) {
+  co_await sleep_for(cluster_.get_clock(), delay);
+  action();
+}
+
+void FaultInjector::undo_later(std::function<void()> undo) {
+  const auto max_delay = random_.draw_element<Duration>({50ms, 1s, 3s, 10s});
+  round_tasks_.spawn_task(run_later(random_.draw_duration(0s, max_delay), std::move(undo)));
+}
+
+NodeId FaultInjector::draw_node() {
+  const NodeId node = random_.draw_element(cluster_.get_nodes());
+  cluster_.print_trace("fault: selects node {}", node);
+  return node;
+}
+
+void FaultInjector::start_node_later(NodeId node) {
+  const auto start_node = [this, node] {
+    cluster_.print_trace("fault: starts node {}", node);
+    if (node != absent_node_) cluster_.start_node(node);
+  };
+  if (is_round_running_) return undo_later(start_node);
+  start_node();
+}
+
+void FaultInjector::crash_node(NodeId node) {
+  const bool cuts_power = random_.draw_bool(0.5);
+  cluster_.print_trace("fault: {} node {}", cuts_power ? "cuts the power of" : "kills", node);
+  cuts_power ? cluster_.cut_power(node) : cluster_.kill_node(node);
+  start_node_later(node);
+}
+
+void FaultInjector::degrade_network() {
+  cluster_.get_network().set_conditions({.max_delay = random_.draw_element<Duration>({1ms, 20ms, 200ms}),
+                                         .loss_probability = random_.draw_element({0.0, 0.02, 0.2}),
+                                         .duplication_probability = random_.draw_element({0.0, 0.2}),
+                                         .stall_probability = random_.draw_element({0.0, 0.02, 0.2}),
+                                         .max_stall = kMaxStall});
+  if (random_.draw_bool(0.5)) undo_later([this] { cluster_.get_network().set_conditions({}); });
+}
+
+void FaultInjector::block_links() {
+  for (uint64_t count = random_.draw_integer(1, 3); count > 0; --count) {
+    const NodeId sender = draw_node();
+    cluster_.get_network().block_link(sender, draw_node());
+  }
+  undo_later([this] { cluster_.get_network().unblock_links(); });
+}
+
+void FaultInjector::isolate_node() {
+  const NodeId node = draw_node();
+  const uint64_t directions = random_.draw_integer(1, 3);
+  for (const NodeId other : cluster_.get_nodes()) {
+    if ((directions & 1) != 0) cluster_.get_network().block_link(node, other);
+    if ((directions & 2) != 0) cluster_.get_network().block_link(other, node);
+  }
+  undo_later([this] { cluster_.get_network().unblock_links(); });
+}
+
+void FaultInjector::crash_between_file_operations() {
+  const NodeId node = draw_node();
+  cluster_.get_disk(node).halt_after(random_.draw_index(30), [this, node] {
+    cluster_.halt_and_crash(node, [this, node] { crash_node(node); });
+  });
+}
+
+// The proposer is hit between the store's commit and its reply, where the outcome is in doubt.
+void FaultInjector::strike_after_next_append() {
+  cluster_.set_entry_observer([this, is_armed = true](NodeId node, ShardId, const LogEntry&) mutable {
+    if (!std::exchange(is_armed, false)) return;
+    round_tasks_.spawn_task(run_later(random_.draw_skewed_duration(5ms), [this, node] {
+      const bool may_lose_disk = loss_ == RoundLoss::kMachine || loss_ == RoundLoss::kStoreAndMachine;
+      if (may_lose_disk && node == lost_node_ && random_.draw_bool(0.5)) return wipe_disk();
+      if (random_.draw_bool(0.5)) return crash_node(node);
+      cluster_.pause_node(node);
+      undo_later([this, node] { cluster_.resume_node(node); });
+    }));
+  });
+}
+
+void FaultInjector::cut_all_power() {
+  for (const NodeId node : cluster_.get_nodes()) {
+    cluster_.cut_power(node);
+    start_node_later(node);
+  }
+}
+
+void FaultInjector::pause_node() {
+  const NodeId node = draw_node();
+  cluster_.pause_node(node);
+  undo_later([this, node] { cluster_.resume_node(node); });
+}
+
+void FaultInjector::jump_clock() {
+  // Where only time keeps a key in the deduplication window, the clocks must be right to within a part of it.
+  const ReplicaOptions& options = cluster_.get_options().replica;
+  const Duration max_jump = options.deduplication_blocks < ReplicaOptions{}.deduplication_blocks
+                                ? options.deduplication_time / 5
+                                : random_.draw_element<Duration>({10s, 2h, std::chrono::days(60)});
+  cluster_.set_wall_clock_offset(wrong_clock_node_, random_.draw_duration(0s, 2 * max_jump) - max_jump);
+}
+
+void FaultInjector::delay_work() {
+  const NodeId node = draw_node();
+  cluster_.set_work_delays(node, {.max_delay = random_.draw_element<Duration>({1ms, 30ms, 300ms}),
+                                  .stall_probability = random_.draw_element({0.0, 0.05, 0.3}),
+                                  .max_stall = kMaxStall});
+  if (random_.draw_bool(0.5)) undo_later([this, node] { cluster_.set_work_delays(node, {}); });
+}
+
+void FaultInjector::fail_disk_operations() {
+  MemoryFileSystem& disk = cluster_.get_disk(draw_node());
+  const uint64_t operations = random_.draw_bits();
+  const double probability = random_.draw_element({0.05, 0.3, 1.0});
+  disk.set_fault_hook([=, this](FileOperation operation, const std::string& path) -> std::optional<ErrorCode> {
+    if ((operations >> static_cast<int>(operation) & 1) == 0 || !random_.draw_bool(probability)) return std::nullopt;
+    cluster_.print_trace("fault: fails operation {} on {}", static_cast<int>(operation), path);
+    return ErrorCode::kDiskFailure;
+  });
+  undo_later([&disk] { disk.set_fault_hook({}); });
+}
+
+void FaultInjector::fill_disk() {
+  MemoryFileSystem& disk = cluster_.get_disk(draw_node());
+  disk.set_capacity(disk.get_used_bytes() + random_.draw_index(2 * cluster_.get_options().replica.reserved_disk_bytes + 1));
+  undo_later([&disk] { disk.set_capacity(std::nullopt); });
+}
+
+void FaultInjector::degrade_store() {
+  cluster_.get_store().set_conditions({.max_delay = random_.draw_element<Duration>({1ms, 30ms, 300ms}),
+                                       .request_loss_probability = random_.draw_element({0.0, 0.3}),
+                                       .reply_loss_probability = random_.draw_element({0.0, 0.3, 0.95}),
+                                       .stall_probability = random_.draw_element({0.0, 0.1, 0.9}),
+                                       .max_stall = 3 * kMaxStall});
+  undo_later([this] { cluster_.get_store().set_conditions({}); });
+}
+
+void FaultInjector::lose_quorum() {
+  cluster_.get_store().set_quorum(false);
+  undo_later([this] { cluster_.get_store().set_quorum(true); });
+}
+
+void FaultInjector::cut_off_store() {
+  cluster_.get_store().cut_off_node(draw_node());
+  undo_later([this] { cluster_.get_store().reconnect_nodes(); });
+}
+
+void FaultInjector::toggle_merges() {
+  const bool is_paused = random_.draw_bool(0.5);
+  round_tasks_.spawn_task(update_map([is_paused](ClusterMap& map) { map.are_merges_paused = is_paused; }));
+}
+
+void FaultInjector::move_replica() {
+  const ShardId shard(random_.draw_index(cluster_.get_options().shard_count));
+  const ReplicaMove move{shard, random_.draw_element(cluster_.get_newest_map().shards[shard.value].replicas), draw_node()};
+  if (move.target != absent_node_) round_tasks_.spawn_task(update_map([move](ClusterMap& map) { move_if_allowed(map, move); }));
+}
+
+void FaultInjector::run_restore_log() { round_tasks_.spawn_task(attempt_restore()); }
+
+void FaultInjector::wipe_disk() {
+  cluster_.print_trace("fault: wipes node {}", lost_node_);
+  cluster_.replace_disk(lost_node_);
+  start_node_later(lost_node_);
+}
+
+void FaultInjector::restore_old_disk() {
+  cluster_.print_trace("fault: gives node {} an old disk", lost_node_);
+  const std::vector<DiskImage>& images = disk_images_[lost_node_.value];
+  cluster_.replace_disk(lost_node_, random_.draw_bool(0.5) ? images.back() : random_.draw_element(images));
+  start_node_later(lost_node_);
+}
+
+void FaultInjector::damage_files() {
+  MemoryFileSystem& disk = cluster_.get_disk(lost_node_);
+  cluster_.get_checker().record_disk_damage(lost_node_);
+  const double probability = random_.draw_element({0.1, 0.5});
+  bool is_log_damaged = false;
+  for (const std::string& path : disk.list_file_paths()) {
+    if (!random_.draw_bool(probability)) continue;
+    cluster_.print_trace("fault: damages {} on node {}", path, lost_node_);
+    is_log_damaged |= path.ends_with("/log");
+    if (random_.draw_bool(0.6)) {
+      disk.flip_bit(path, random_.draw_bits());
+    } else {
+      disk.truncate_file(path, random_.draw_integer(0, disk.find_contents(path)->size()));
+    }
+  }
+  // A replica reads its log only when it starts.
+  if (is_log_damaged || random_.draw_bool(0.3)) crash_node(lost_node_);
+}
+
+void FaultInjector::lose_machine() {
+  if (cluster_.get_nodes().size() > 3) absent_node_ = lost_node_;
+  wipe_disk();
+}
+
+void FaultInjector::lose_store() {
+  if (std::exchange(is_store_lost_, true)) return;
+  const StoreImage& image = random_.draw_bool(0.6) ? store_images_.back() : random_.draw_element(store_images_);
+  cluster_.roll_back_store(loss_ == RoundLoss::kStoreRollback ? image : StoreImage{});
+  if (random_.draw_bool(0.5)) undo_later([this] { run_restore_log(); });
+}
+
+Task<> FaultInjector::save_images() {
+  while (true) {
+    store_images_.push_back(cluster_.get_store().get_image());
+    // An image of a damaged disk would carry the damage into a round in which nothing excuses it.
+    std::vector<DiskImage>& images = disk_images_[lost_node_.value];
+    if (!cluster_.get_checker().is_damaged(lost_node_)) images.push_back(cluster_.get_disk(lost_node_).take_image());
+    co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 3s));
+  }
+}
+
+Task<> FaultInjector::update_map(std::function<void(ClusterMap&)> change) {
+  (void)co_await cluster_.update_map(draw_node(), std::move(change));
+}
+
+Task<> FaultInjector::attempt_restore() { (void)co_await cluster_.restore_logs(draw_node()); }
+
+// Does what the manual tells an operator to do, and nothing else.
+Task<> FaultInjector::repair_as_operator() {
+  while (true) {
+    bool needs_restore = false;
+    for (const NodeId node : cluster_.get_nodes()) {
+      const NodeProcess* const process = cluster_.find_process(node);
+      needs_restore |= process != nullptr && process->directory->is_store_behind();
+      for (ShardId shard; shard.value < cluster_.get_options().shard_count; shard = shard + 1) {
+        const auto status = cluster_.get_replica_status(node, shard);
+        needs_restore |= status && status->problem.find("restore-log") != std::string::npos;
+      }
+    }
+    if (needs_restore && is_store_lost_) co_await attempt_restore();
+    if (absent_node_) {
+      co_await update_map([source = *absent_node_](ClusterMap& map) {
+        for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+          for (NodeId target; target.value < map.nodes.size(); target = target + 1) {
+            move_if_allowed(map, {shard, source, target});
+          }
+        }
+      });
+    }
+    co_await sleep_for(cluster_.get_clock(), 2s);
+  }
+}
+
+}  // namespace wintrail

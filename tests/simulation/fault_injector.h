@@ -1,0 +1,81 @@
+// Random faults for one round of a seed. The fault model is in docs/testing.md: any number of faults that destroy
+// nothing, and in each round at most one of these losses.
+#pragma once
+
+#include "simulation/checked_cluster.h"
+
+namespace wintrail {
+
+enum class RoundLoss : uint8_t { kNone, kMachine, kStoreAndMachine, kStoreRollback };
+
+class FaultInjector {
+ public:
+  // Selects the kinds of fault that this seed uses.
+  FaultInjector(CheckedCluster& cluster, uint64_t seed);
+
+  void start_round();
+  // Undoes every fault that is in effect. Losses stay, and an operator runs restore-log until it succeeds if needed.
+  void stop_round();
+  // A machine that was lost for good, whose replicas the operator moves. It comes back, empty, in the next round.
+  std::optional<NodeId> get_absent_node() const { return absent_node_; }
+
+ private:
+  struct FaultKind {
+    const char* name;
+    void (FaultInjector::*inject)();
+  };
+
+  Task<> inject_faults(std::vector<FaultKind> kinds, Duration mean_gap);
+  Task<> run_later(Duration delay, std::function<void()> action);
+  void undo_later(std::function<void()> undo);
+  NodeId draw_node();
+  void crash_node(NodeId node);
+  void start_node_later(NodeId node);
+
+  void degrade_network();
+  void block_links();
+  void isolate_node();
+  void crash_now() { crash_node(draw_node()); }
+  void crash_between_file_operations();
+  void strike_after_next_append();
+  void cut_all_power();
+  void pause_node();
+  void jump_clock();
+  void delay_work();
+  void fail_disk_operations();
+  void fill_disk();
+  void degrade_store();
+  void lose_quorum();
+  void cut_off_store();
+  void toggle_merges();
+  void move_replica();
+  void run_restore_log();
+
+  void wipe_disk();
+  void restore_old_disk();
+  void damage_files();
+  void lose_machine();
+  void lose_store();
+
+  Task<> save_images();
+  Task<> update_map(std::function<void(ClusterMap&)> change);
+  Task<> attempt_restore();
+  Task<> repair_as_operator();
+
+  CheckedCluster& cluster_;
+  SeededRandom random_;
+  std::vector<FaultKind> kinds_;
+  NodeId wrong_clock_node_;
+
+  RoundLoss loss_ = RoundLoss::kNone;
+  NodeId lost_node_;
+  std::optional<NodeId> absent_node_;
+  bool is_store_lost_ = false;
+  bool is_round_running_ = false;
+  std::vector<std::vector<DiskImage>> disk_images_;
+  std::vector<StoreImage> store_images_;
+  TaskScope round_tasks_;
+  TaskScope operator_tasks_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,239 @@
+#include "simulation/promise_checker.h"
+
+#include <algorithm>
+
+namespace wintrail {
+namespace {
+
+constexpr size_t kRequiredCopyCount = 2;
+
+bool was_lost_since(const std::map<NodeId, TimePoint>& loss_times, NodeId node, TimePoint since) {
+  const auto loss = loss_times.find(node);
+  return loss != loss_times.end() && loss->second >= since;
+}
+
+bool holds_part(const ModelBlock& block, NodeId node) { return (block.part_holders >> node.value & 1) != 0; }
+
+}  // namespace
+
+PromiseChecker::PromiseChecker(SimulatedCluster& cluster)
+    : cluster_(cluster), inventory_(cluster), shards_(cluster.get_options().shard_count) {}
+
+void PromiseChecker::check_disks() {
+  for (const ShardId shard : inventory_.refresh_disks()) {
+    update_part_holders(shard);
+    ShardRecord& record = shards_[shard.value];
+    bool is_entry_checked = false;
+    for (const ModelBlock* block = record.last_acknowledged_block; block != nullptr && !block->is_dropped;
+         block = block->previous) {
+      if (!block->protected_since) continue;
+      // A log that holds a block's entry holds the earlier ones too.
+      if (is_entry_checked && std::cmp_greater_equal(std::popcount(block->part_holders), kRequiredCopyCount)) continue;
+      is_entry_checked = true;
+      if (const auto problem = find_missing_copies(shard, *block, *block->protected_since)) {
+        report_violation("P1/P8: acknowledged {}", *problem);
+      }
+    }
+  }
+}
+
+void PromiseChecker::update_part_holders(ShardId shard) {
+  LogModel& model = shards_[shard.value].model;
+  for (ModelBlock& block : model.get_blocks()) block.part_holders = 0;
+  for (const NodeId node : cluster_.get_nodes()) {
+    for (const auto& [id, checksum] : inventory_.get_replica(node, shard).parts) {
+      for (const ModelPart& part : model.find_part(id)) {
+        if (part.part.summary.checksum != checksum) continue;
+        for (ModelBlock* const block : part.blocks) block->part_holders |= 1U << node.value;
+      }
+    }
+  }
+}
+
+const ModelBlock* PromiseChecker::find_last_durable_block(NodeId node, ShardId shard) const {
+  const auto& head = inventory_.get_replica(node, shard).head;
+  const ModelEntry* const entry = head ? shards_[shard.value].model.find_entry(*head) : nullptr;
+  return entry != nullptr ? entry->last_block : nullptr;
+}
+
+std::optional<std::string> PromiseChecker::find_missing_copies(ShardId shard, const ModelBlock& block,
+                                                               TimePoint since) const {
+  std::vector<NodeId> part_nodes;
+  std::vector<NodeId> entry_nodes;
+  for (const NodeId node : cluster_.get_nodes()) {
+    if (is_damaged(node) || block.is_dropped || holds_part(block, node) ||
+        was_lost_since(block.part_loss_times, node, since)) {
+      part_nodes.push_back(node);
+    }
+    if (is_damaged(node) || is_predecessor(&block, find_last_durable_block(node, shard)) ||
+        was_lost_since(block.entry_loss_times, node, since)) {
+      entry_nodes.push_back(node);
+    }
+  }
+  if (part_nodes.size() >= kRequiredCopyCount && entry_nodes.size() >= kRequiredCopyCount) return std::nullopt;
+  return fmt::format("block {} of shard {} at position {} has its rows on nodes [{}] and its entry on nodes [{}]",
+                     block.number, shard, block.entry->point.position, fmt::join(part_nodes, " "),
+                     fmt::join(entry_nodes, " "));
+}
+
+bool PromiseChecker::check_entry(ShardId shard, const EncodedEntry& entry) {
+  const ModelEntry* added = nullptr;
+  const Status status = capture_failure([&] {
+    added = shards_[shard.value].model.add_entry(entry);
+    if (added == nullptr) return;
+    if (entry.entry.type == EntryType::kCreatePart) check_created_block(*added);
+    if (entry.entry.type == EntryType::kMergeParts) check_merged_part(shard, *added);
+    if (entry.entry.type == EntryType::kDropRange) check_dropped_blocks(*added);
+    update_part_holders(shard);
+  });
+  if (!status) report_violation("P2: shard {}: {}", shard, status.get_error().message);
+  return added != nullptr;
+}
+
+std::vector<PieceId> PromiseChecker::read_logged_pieces(const LoggedPart& part) const {
+  const WrittenPart* const written = inventory_.find_written_part(part.summary.checksum);
+  if (written == nullptr) {
+    throw_failure(ErrorCode::kNotFound, "the log names part {}, which was never durable", format_part_name(part));
+  }
+  return read_part_pieces(written->contents);
+}
+
+void PromiseChecker::check_created_block(const ModelEntry& added) {
+  const ReplicaOptions& options = cluster_.get_options().replica;
+  ModelBlock& block = *added.last_block;
+  block.pieces = read_logged_pieces(added.entry.part);
+  block.write_time = inventory_.find_written_part(added.entry.part.summary.checksum)->write_time;
+  for (const PieceId id : block.pieces) {
+    PieceRecord& piece = pieces_[id];
+    if (piece.unrefused_attempt_count == 0) report_violation("P5: refused piece {} is in block {}", id, block.number);
+    for (const ModelBlock* const earlier : piece.blocks) {
+      const bool has_left_window = block.number > earlier->number + options.deduplication_blocks &&
+                                   cluster_.get_time() - earlier->write_time >= options.deduplication_time / 2;
+      if (is_predecessor(earlier, &block) && earlier->number >= added.blocks.first && !has_left_window) {
+        report_violation("P6: piece {} is in blocks {} and {}", id, earlier->number, block.number);
+      }
+    }
+    piece.blocks.push_back(&block);
+  }
+}
+
+void PromiseChecker::check_merged_part(ShardId shard, const ModelEntry& added) {
+  std::vector<PieceId> expected_pieces;
+  for (const ModelBlock* const block : shards_[shard.value].model.find_part(added.entry.part.id).back().blocks) {
+    expected_pieces.insert(expected_pieces.end(), block->pieces.begin(), block->pieces.end());
+  }
+  std::ranges::sort(expected_pieces);
+  if (read_logged_pieces(added.entry.part) != expected_pieces) {
+    report_violation("P2: part {} does not hold the rows of its blocks", format_part_name(added.entry.part));
+  }
+}
+
+void PromiseChecker::check_dropped_blocks(const ModelEntry& added) {
+  for (ModelBlock* block = added.last_block; block != nullptr; block = block->previous) {
+    if (block->number >= added.blocks.first) continue;
+    block->is_dropped = true;
+    const Duration age = cluster_.get_time() - block->write_time;
+    if (age < cluster_.get_options().replica.retention) {
+      report_violation("retention: block {} is dropped at an age of {} s", block->number, convert_to_seconds(age));
+    }
+  }
+}
+
+void PromiseChecker::check_refusal(const TestPiece& piece) {
+  PieceRecord& record = pieces_[piece.id];
+  if (--record.unrefused_attempt_count == 0 && !record.blocks.empty()) {
+    report_violation("P5: piece {} is refused, but is in block {}", piece.id, record.blocks.front()->number);
+  }
+}
+
+void PromiseChecker::check_acknowledgement(const TestPiece& piece, Position position, TimePoint start_time) {
+  ShardRecord& record = shards_[piece.shard.value];
+  std::string problem = fmt::format("no block at position {} holds it", position);
+  const std::vector<ModelBlock*>& blocks = pieces_[piece.id].blocks;
+  for (const ModelEntry* const entry : record.model.list_entries_at(position)) {
+    for (auto candidate = blocks.rbegin(); candidate != blocks.rend(); ++candidate) {
+      ModelBlock& block = **candidate;
+      if (!is_predecessor(&block, entry->last_block)) continue;
+      if (const auto missing = find_missing_copies(piece.shard, block, start_time)) {
+        problem = *missing;
+      } else if (is_predecessor(record.last_acknowledged_block, &block) ||
+                 is_predecessor(&block, record.last_acknowledged_block)) {
+        block.protected_since = std::max(block.protected_since.value_or(start_time), start_time);
+        if (is_predecessor(record.last_acknowledged_block, &block)) record.last_acknowledged_block = &block;
+        return;
+      } else {
+        problem = fmt::format("block {} is on another fork than the last acknowledged block", block.number);
+      }
+    }
+  }
+  report_violation("P1: piece {} is acknowledged, but {}", piece.id, problem);
+}
+
+ReadExpectation PromiseChecker::make_expectation(ShardId shard, const ReadRequirement& requirement) const {
+  return {requirement, requirement.allows_stale ? nullptr : shards_[shard.value].last_acknowledged_block};
+}
+
+bool PromiseChecker::matches_entry(const Snapshot& snapshot, const ModelEntry& entry) const {
+  if (snapshot.blocks != entry.blocks) return false;
+  const ModelBlock* expected_block = entry.last_block;
+  for (auto visible = snapshot.parts.rbegin(); visible != snapshot.parts.rend(); ++visible) {
+    const auto versions = shards_[snapshot.shard.value].model.find_part(visible->part.id);
+    const auto part = std::ranges::find_if(versions, [&](const ModelPart& version) {
+      return version.part == visible->part && version.blocks.back() == expected_block;
+    });
+    if (part == versions.end()) return false;
+    expected_block = part->blocks.front()->previous;
+  }
+  return (expected_block != nullptr ? expected_block->number : BlockNumber(0)) + 1 == entry.blocks.first;
+}
+
+void PromiseChecker::check_snapshot(NodeId node, const Snapshot& snapshot, const ReadExpectation& expectation) {
+  const auto describe_snapshot = [&] {
+    std::string text = fmt::format("node {} shows shard {} at position {} with blocks {} to {} in parts", node,
+                                   snapshot.shard, snapshot.position, snapshot.blocks.first, snapshot.blocks.last);
+    for (const VisiblePart& visible : snapshot.parts) text += " " + format_part_name(visible.part);
+    return text;
+  };
+  if (snapshot.position < expectation.requirement.min_position) {
+    report_violation("P4: min_position is {}, but {}", expectation.requirement.min_position, describe_snapshot());
+  }
+  static const ModelEntry genesis;
+  auto entries = snapshot.position == Position(0) ? std::vector{&genesis}
+                                                  : shards_[snapshot.shard.value].model.list_entries_at(snapshot.position);
+  std::erase_if(entries, [&](const ModelEntry* entry) { return !matches_entry(snapshot, *entry); });
+  if (entries.empty()) {
+    report_violation("P2/P4: {}, which is not an exact cover of the log there", describe_snapshot());
+  } else if (std::ranges::none_of(entries, [&](const ModelEntry* entry) {
+               return is_predecessor(expectation.last_acknowledged_block, entry->last_block);
+             })) {
+    report_violation("P7: block {} was acknowledged before the read, but {}",
+                     expectation.last_acknowledged_block->number, describe_snapshot());
+  }
+}
+
+void PromiseChecker::record_disk_loss(NodeId node) {
+  check_disks();
+  for (ShardId shard; shard.value < shards_.size(); shard = shard + 1) {
+    const ModelBlock* const last_block = find_last_durable_block(node, shard);
+    for (ModelBlock& block : shards_[shard.value].model.get_blocks()) {
+      if (holds_part(block, node)) block.part_loss_times[node] = cluster_.get_time();
+      if (is_predecessor(&block, last_block)) block.entry_loss_times[node] = cluster_.get_time();
+    }
+  }
+}
+
+void PromiseChecker::record_repair() {
+  damaged_nodes_.clear();
+  for (ShardId shard; shard.value < shards_.size(); shard = shard + 1) {
+    for (ModelBlock& block : shards_[shard.value].model.get_blocks()) {
+      block.part_loss_times.clear();
+      block.entry_loss_times.clear();
+      if (!block.protected_since || block.is_dropped) continue;
+      if (const auto problem = find_missing_copies(shard, block, cluster_.get_time())) {
+        report_violation("P1/P8: after the repair, {}", *problem);
+      }
+    }
+  }
+}
+
+}  // namespace wintrail

@@ -1,0 +1,83 @@
+// Judges a run against the promises, from what clients saw, what the store held and what the disks hold.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "replica/snapshot.h"
+#include "simulation/disk_inventory.h"
+#include "simulation/log_model.h"
+
+namespace wintrail {
+
+// What a read must reflect, fixed when it starts.
+struct ReadExpectation {
+  ReadRequirement requirement;
+  const ModelBlock* last_acknowledged_block = nullptr;
+};
+
+class PromiseChecker {
+ public:
+  explicit PromiseChecker(SimulatedCluster& cluster);
+
+  // The first broken promise.
+  const std::optional<std::string>& get_violation() const { return violation_; }
+  template <class... Arguments>
+  void report_violation(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (!violation_) violation_ = fmt::format(format, std::forward<Arguments>(arguments)...);
+  }
+
+  // P1, P8: every acknowledged block has its rows and its entry on two disks. Call this after every event.
+  void check_disks();
+  // P2, P5, P6, P9 and retention, for an entry that the store has just taken. Returns false if it is not new.
+  bool check_entry(ShardId shard, const EncodedEntry& entry);
+
+  void record_attempt(const TestPiece& piece) { ++pieces_[piece.id].unrefused_attempt_count; }
+  // P5.
+  void check_refusal(const TestPiece& piece);
+  // P1, for an attempt that started at `start_time`.
+  void check_acknowledgement(const TestPiece& piece, Position position, TimePoint start_time);
+
+  ReadExpectation make_expectation(ShardId shard, const ReadRequirement& requirement) const;
+  // P2, P4, P7.
+  void check_snapshot(NodeId node, const Snapshot& snapshot, const ReadExpectation& expectation);
+
+  // Call this just before a disk is wiped or replaced by an older image.
+  void record_disk_loss(NodeId node);
+  // Silent damage: the disk counts as holding everything, because its replicas may confirm what they cannot read.
+  void record_disk_damage(NodeId node) { damaged_nodes_.insert(node); }
+  bool is_damaged(NodeId node) const { return damaged_nodes_.contains(node); }
+  // Ends every excuse. Call this once the cluster has repaired itself.
+  void record_repair();
+
+  const DiskInventory& get_inventory() const { return inventory_; }
+
+ private:
+  struct PieceRecord {
+    // Attempts that are running, or ended in any other way than a refusal.
+    uint64_t unrefused_attempt_count = 0;
+    std::vector<ModelBlock*> blocks;
+  };
+  struct ShardRecord {
+    LogModel model;
+    const ModelBlock* last_acknowledged_block = nullptr;
+  };
+
+  std::vector<PieceId> read_logged_pieces(const LoggedPart& part) const;
+  void check_created_block(const ModelEntry& added);
+  void check_merged_part(ShardId shard, const ModelEntry& added);
+  void check_dropped_blocks(const ModelEntry& added);
+  void update_part_holders(ShardId shard);
+  const ModelBlock* find_last_durable_block(NodeId node, ShardId shard) const;
+  std::optional<std::string> find_missing_copies(ShardId shard, const ModelBlock& block, TimePoint since) const;
+  bool matches_entry(const Snapshot& snapshot, const ModelEntry& entry) const;
+
+  SimulatedCluster& cluster_;
+  DiskInventory inventory_;
+  std::vector<ShardRecord> shards_;
+  std::map<PieceId, PieceRecord> pieces_;
+  std::set<NodeId> damaged_nodes_;
+  std::optional<std::string> violation_;
+};
+
+}  // namespace wintrail

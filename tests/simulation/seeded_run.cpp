@@ -1,0 +1,197 @@
+#include "simulation/seeded_run.h"
+
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "replica/part_set.h"
+#include "simulation/convergence.h"
+#include "simulation/fault_injector.h"
+
+namespace wintrail {
+namespace {
+
+// Messages, transactions and work items that a fault delayed have all landed by then.
+constexpr Duration kSettlingTime = 12s;
+
+// Puts the product's log messages into the trace, on virtual time.
+class TraceSink : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit TraceSink(const CheckedCluster& cluster) : cluster_(cluster) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    cluster_.print_trace_line(fmt::format("log: {}", message.payload));
+  }
+  void flush_() override {}
+
+  const CheckedCluster& cluster_;
+};
+
+// Small limits, so that trimming, merges, chunked transfers, expiry and overload all occur within seconds.
+ClusterOptions draw_cluster_options(SeededRandom& random) {
+  ClusterOptions options{random.draw_bits(), random.draw_element({3U, 3U, 4U, 5U}), random.draw_element({1U, 1U, 1U, 2U})};
+  ReplicaOptions& replica = options.replica;
+  replica.part_interval = random.draw_element<Duration>({100ms, 300ms, 1s});
+  replica.log_retention_entries = random.draw_element({1, 4, 16, 1000});
+  if (random.draw_bool(0.25)) replica.retention = random.draw_duration(3s, 30s);
+  if (random.draw_bool(0.2)) replica.send_bytes_per_second = 100'000;
+  if (random.draw_bool(0.2)) replica.insert_buffer_bytes = 16'000;
+  replica.reserved_disk_bytes = random.draw_element({0, 4'000});
+  replica.fetch_chunk_bytes = random.draw_element({300, 2'000, 1 << 20});
+  if (random.draw_bool(0.3)) replica.deduplication_blocks = 4;
+  if (random.draw_bool(0.3)) replica.deduplication_time = 8s;
+  replica.merge_policy = {.fan_in = random.draw_element({2U, 3U, 6U, 24U}),
+                          .idle_time = random.draw_element<Duration>({1s, 10s}),
+                          .max_part_bytes = random.draw_element<uint64_t>({6'000, 1 << 30})};
+  replica.reproduces_merges = random.draw_bool(0.3);
+  return options;
+}
+
+class SeededRun {
+ public:
+  SeededRun(uint64_t seed, bool prints_trace)
+      : random_(seed), cluster_(draw_cluster_options(random_), prints_trace), injector_(cluster_, random_.draw_bits()) {
+    const auto logger = spdlog::default_logger();
+    logger->set_level(prints_trace ? spdlog::level::debug : spdlog::level::off);
+    logger->sinks() = {std::make_shared<TraceSink>(cluster_)};
+  }
+  ~SeededRun() { spdlog::default_logger()->sinks().clear(); }
+
+  SeedReport run_rounds() {
+    for (uint64_t count = random_.draw_integer(1, 3); count > 0 && !has_failed(); --count) run_round();
+    if (!has_failed() && random_.draw_bool(0.25)) check_garbage_collection();
+    SeedReport report{"", cluster_.get_digest(), cluster_.get_event_counts()};
+    if (has_failed()) report.failure = *cluster_.get_checker().get_violation() + "\n" + describe_replicas(cluster_);
+    for (const ReplicaStatistics& statistics : cluster_.list_statistics()) add_statistics(report.event_counts, statistics);
+    return report;
+  }
+
+ private:
+  static void add_statistics(EventCounts& counts, const ReplicaStatistics& statistics) {
+    counts["replica append conflict"] += statistics.append_conflict_count;
+    counts["replica reproduced merge"] += statistics.reproduced_merge_count;
+    counts["replica fetched part"] += statistics.fetched_part_count;
+    counts["replica redirected fetch"] += statistics.redirected_fetch_count;
+    counts["replica rebuild"] += statistics.rebuild_count;
+    counts["replica corrupt part"] += statistics.corrupt_part_count;
+    counts["replica disk error"] += statistics.disk_error_count;
+  }
+
+  bool has_failed() { return cluster_.get_checker().get_violation().has_value(); }
+  NodeId draw_node() { return random_.draw_element(cluster_.get_nodes()); }
+  ShardId draw_shard() { return ShardId(random_.draw_index(cluster_.get_options().shard_count)); }
+
+  void run_round() {
+    injector_.start_round();
+    generators_.spawn_task(generate_inserts(random_.draw_element<Duration>({100ms, 300ms, 1s})));
+    generators_.spawn_task(generate_reads(random_.draw_element<Duration>({50ms, 300ms})));
+    cluster_.run_for(random_.draw_duration(3s, 20s));
+    injector_.stop_round();
+    generators_.cancel_tasks();
+    const TimePoint stop_time = cluster_.get_time();
+    const bool has_converged = wait_until_solved(cluster_, [&]() -> std::optional<std::string> {
+      if (cluster_.get_time() < stop_time + kSettlingTime) return "the cluster is settling";
+      if (auto problem = find_divergence(cluster_, injector_.get_absent_node())) return problem;
+      if (calls_.get_task_count() > 0) return "a batch has not been acknowledged";
+      return std::nullopt;
+    });
+    if (!has_converged) return;
+    cluster_.record_repair();
+    check_service();
+  }
+
+  // Every replica must take an insert and answer a fresh read.
+  void check_service() {
+    const ClusterMap map = cluster_.get_newest_map();
+    for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+      for (const NodeId node : map.shards[shard.value].replicas) {
+        const auto reply = cluster_.run_call(cluster_.insert_at_writer(node, cluster_.make_piece(shard)));
+        const auto snapshot = cluster_.run_call(cluster_.read_shard(node, shard));
+        if (reply && snapshot) continue;
+        cluster_.get_checker().report_violation("P3: shard {} on node {} fails after convergence: {}", shard, node,
+                                                (reply ? snapshot.get_error() : reply.get_error()).message);
+      }
+    }
+  }
+
+  // A staged file goes only once the log has passed the last position at which it could be committed.
+  void check_garbage_collection() {
+    const auto find_problem = [&] { return find_garbage(cluster_, injector_.get_absent_node()); };
+    for (uint64_t count = 0; count < 2 * kMergeStagePositions && find_problem() && !has_failed(); ++count) {
+      for (ShardId shard; shard.value < cluster_.get_options().shard_count; shard = shard + 1) {
+        const NodeId writer = cluster_.get_newest_map().shards[shard.value].replicas.front();
+        (void)cluster_.run_call(cluster_.insert_at_writer(writer, cluster_.make_piece(shard)));
+      }
+    }
+    cluster_.count_event("garbage check");
+    wait_until_solved(cluster_, find_problem);
+  }
+
+  Task<> generate_inserts(Duration mean_gap) {
+    while (true) {
+      co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 2 * mean_gap));
+      if (!sent_batches_.empty() && random_.draw_bool(0.15)) {
+        calls_.spawn_task(send_batch(random_.draw_bool(0.5) ? sent_batches_.back() : random_.draw_element(sent_batches_)));
+        continue;
+      }
+      std::vector<TestPiece>& pieces = sent_batches_.emplace_back();
+      const ShardId first_shard = draw_shard();
+      for (ShardId shard; shard.value < cluster_.get_options().shard_count; shard = shard + 1) {
+        if (shard != first_shard && random_.draw_bool(0.5)) continue;
+        TestPiece& piece = pieces.emplace_back(cluster_.make_piece(shard));
+        piece.message_bytes = random_.draw_element({8, 8, 8, 300});
+        piece.service_hash = random_.draw_index(3);
+        piece.is_sender_waiting = random_.draw_bool(0.3);
+      }
+      calls_.spawn_task(send_batch(pieces));
+    }
+  }
+
+  // Some clients give up after an error, so that a refused batch must stay absent for good.
+  Task<> send_batch(std::vector<TestPiece> pieces) {
+    const bool is_persistent = random_.draw_bool(0.6);
+    for (Duration backoff = 200ms;; backoff = std::min<Duration>(2 * backoff, 4s)) {
+      const NodeId node = draw_node();
+      const bool uses_gateway = pieces.size() > 1 || random_.draw_bool(0.8);
+      const InsertReplies replies =
+          co_await (uses_gateway ? cluster_.insert_batch(node, pieces) : cluster_.insert_at_writer(node, pieces[0]));
+      if (replies) {
+        acknowledged_positions_[pieces[0].shard] = replies->front().position;
+        // A read that follows an acknowledgement at once is the likeliest to be stale.
+        if (random_.draw_bool(0.5)) co_await read_once(pieces[0].shard);
+      }
+      if (replies || !is_persistent) co_return;
+      co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, backoff));
+    }
+  }
+
+  Task<> generate_reads(Duration mean_gap) {
+    while (true) {
+      co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 2 * mean_gap));
+      calls_.spawn_task(read_once(draw_shard()));
+      if (random_.draw_bool(0.3)) cluster_.check_visible_parts();
+    }
+  }
+
+  Task<> read_once(ShardId shard) {
+    ReadRequirement requirement{.allows_stale = random_.draw_bool(0.25),
+                                .timeout = random_.draw_element<Duration>({0s, 100ms, 1s, 3s})};
+    if (random_.draw_bool(0.3)) requirement.min_position = acknowledged_positions_[shard] + random_.draw_index(3);
+    const NodeId node = draw_node();
+    (void)co_await cluster_.read_shard(node, shard, requirement, random_.draw_skewed_duration(8s));
+  }
+
+  SeededRandom random_;
+  CheckedCluster cluster_;
+  FaultInjector injector_;
+  std::vector<std::vector<TestPiece>> sent_batches_;
+  Positions acknowledged_positions_;
+  TaskScope calls_;
+  TaskScope generators_;
+};
+
+}  // namespace
+
+SeedReport run_seed(uint64_t seed, bool prints_trace) { return SeededRun(seed, prints_trace).run_rounds(); }
+
+}  // namespace wintrail

@@ -1,0 +1,120 @@
+#include "simulation/simulated_cluster.h"
+
+namespace wintrail {
+
+SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
+    : options_(options),
+      random_(options.seed),
+      clock_(random_.draw_bits()),
+      network_(clock_, random_.draw_bits()),
+      store_(clock_, random_.draw_bits()),
+      initial_map_{.cluster_id = ClusterId(1)} {
+  for (uint32_t index = 0; index < options.node_count; ++index) {
+    nodes_.emplace_back(index);
+    machines_.push_back(std::make_unique<Machine>(random_.draw_bits()));
+    machines_.back()->disk.set_discards_on_close(true);
+    initial_map_.nodes.push_back({fmt::format("node-{}", index), fmt::format("machine-{}", index)});
+  }
+  for (uint32_t shard = 0; shard < options.shard_count; ++shard) {
+    ReplicaSet& replicas = initial_map_.shards.emplace_back().replicas;
+    for (uint32_t rank = 0; rank < 3; ++rank) replicas.emplace_back((shard + rank) % options.node_count);
+  }
+  clock_.run_task(initialize_cluster(store_, initial_map_)).throw_if_error();
+  for (const NodeId node : nodes_) start_node(node);
+}
+
+SimulatedCluster::~SimulatedCluster() {
+  for (const NodeId node : nodes_) kill_node(node);
+}
+
+NodeProcess* SimulatedCluster::find_process(NodeId node) const {
+  NodeProcess* const process = machines_.at(node.value)->process.get();
+  return process != nullptr && process->host ? process : nullptr;
+}
+
+std::vector<ReplicaStatistics> SimulatedCluster::list_statistics() const {
+  std::vector<ReplicaStatistics> statistics = ended_statistics_;
+  for (const NodeId node : nodes_) {
+    if (const NodeProcess* const process = find_process(node)) statistics.push_back(process->host->get_statistics());
+  }
+  return statistics;
+}
+
+void SimulatedCluster::start_node(NodeId node) {
+  Machine& machine = *machines_.at(node.value);
+  if (machine.process) return;
+  machine.process = std::make_unique<NodeProcess>(clock_, random_.draw_bits());
+  NodeProcess& process = *machine.process;
+  process.runtime.set_work_delays(machine.work_delays);
+  process.runtime.set_wall_clock_offset(machine.wall_clock_offset);
+  process.node = node;
+  process.file_system = &machine.disk;
+  process.store = store_.connect_node(node, process.runtime);
+  process.directory = std::make_unique<ClusterDirectory>(process.runtime, machine.disk, *process.store,
+                                                         initial_map_.cluster_id, kDataDirectory);
+  network_.set_silent(node, false);
+  process.directory->start_polling();
+  process.tasks.spawn_task(open_replicas(process));
+}
+
+Task<> SimulatedCluster::open_replicas(NodeProcess& process) {
+  ClusterDirectory& directory = *process.directory;
+  co_await directory.get_change_signal().wait_until(kNoDeadline, [&] { return directory.get_map() != nullptr; });
+  process.network = network_.attach_node(process.node, process.runtime);
+  process.host = std::make_unique<ReplicaHost>(process.get_environment(), options_.replica, kDataDirectory);
+  process.sender = std::make_unique<PieceSender>(
+      process.get_environment(), std::bind_front(&ReplicaHost::insert_piece, process.host.get()),
+      options_.replica.part_interval);
+}
+
+void SimulatedCluster::kill_node(NodeId node) {
+  Machine& machine = *machines_.at(node.value);
+  if (const NodeProcess* const process = find_process(node)) {
+    ended_statistics_.push_back(process->host->get_statistics());
+    network_.stop_serving(node);
+  }
+  machine.process.reset();
+  machine.is_crashing = false;
+  machine.disk.resume_operations();
+  network_.set_silent(node, false);
+}
+
+void SimulatedCluster::cut_power(NodeId node, PowerCutMode mode) {
+  kill_node(node);
+  get_disk(node).cut_power(mode);
+  network_.set_silent(node, true);
+}
+
+void SimulatedCluster::pause_node(NodeId node) {
+  NodeProcess* const process = machines_.at(node.value)->process.get();
+  if (process == nullptr) return;
+  process->runtime.halt_process();
+  network_.set_silent(node, true);
+}
+
+void SimulatedCluster::resume_node(NodeId node) {
+  const Machine& machine = *machines_.at(node.value);
+  if (!machine.process || machine.is_crashing) return;
+  machine.process->runtime.resume_process();
+  network_.set_silent(node, false);
+}
+
+void SimulatedCluster::halt_and_crash(NodeId node, std::function<void()> crash) {
+  pause_node(node);
+  machines_.at(node.value)->is_crashing = true;
+  clock_.post_callback(std::move(crash));
+}
+
+void SimulatedCluster::set_work_delays(NodeId node, const WorkDelays& delays) {
+  Machine& machine = *machines_.at(node.value);
+  machine.work_delays = delays;
+  if (machine.process) machine.process->runtime.set_work_delays(delays);
+}
+
+void SimulatedCluster::set_wall_clock_offset(NodeId node, Duration offset) {
+  Machine& machine = *machines_.at(node.value);
+  machine.wall_clock_offset = offset;
+  if (machine.process) machine.process->runtime.set_wall_clock_offset(offset);
+}
+
+}  // namespace wintrail

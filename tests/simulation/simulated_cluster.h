@@ -1,0 +1,121 @@
+// Machines that run the production ClusterDirectory, ReplicaHost and PieceSender on one virtual clock.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "ingest/piece_sender.h"
+#include "support/memory_file_system.h"
+#include "support/node_runtime.h"
+#include "support/simulated_network.h"
+#include "support/simulated_store.h"
+
+namespace wintrail {
+
+inline constexpr const char* kDataDirectory = "/data";
+
+inline std::string get_shard_directory(ShardId shard) { return fmt::format("{}/shards/{}", kDataDirectory, shard); }
+
+struct ClusterOptions {
+  uint64_t seed = 1;
+  uint32_t node_count = 3;
+  // Shard s starts on nodes s, s + 1 and s + 2, modulo node_count.
+  uint32_t shard_count = 1;
+  ReplicaOptions replica;
+};
+
+// What one run of a node holds in memory.
+struct NodeProcess {
+  NodeProcess(SimulatedRuntime& clock, uint64_t seed) : runtime(clock, seed) {}
+
+  NodeEnvironment get_environment() { return {node, runtime, *file_system, *network, *store, *directory}; }
+
+  NodeRuntime runtime;
+  NodeId node;
+  FileSystem* file_system = nullptr;
+  std::unique_ptr<Network> network;
+  std::unique_ptr<KeyValueStore> store;
+  std::unique_ptr<ClusterDirectory> directory;
+  // Null until the directory has a map.
+  std::unique_ptr<ReplicaHost> host;
+  std::unique_ptr<PieceSender> sender;
+  TaskScope tasks;
+};
+
+class SimulatedCluster {
+ public:
+  // Initializes the store and starts every node.
+  explicit SimulatedCluster(const ClusterOptions& options);
+  ~SimulatedCluster();
+
+  const ClusterOptions& get_options() const { return options_; }
+  SimulatedRuntime& get_clock() { return clock_; }
+  TimePoint get_time() const { return clock_.get_time(); }
+  SimulatedNetwork& get_network() { return network_; }
+  SimulatedStore& get_store() { return store_; }
+  MemoryFileSystem& get_disk(NodeId node) { return machines_.at(node.value)->disk; }
+  const std::vector<NodeId>& get_nodes() const { return nodes_; }
+  const ClusterMap& get_initial_map() const { return initial_map_; }
+  // Null while the node is down, or has no cluster map yet.
+  NodeProcess* find_process(NodeId node) const;
+  // Over all processes that have ended or are running.
+  std::vector<ReplicaStatistics> list_statistics() const;
+
+  // Each of these does nothing if the node is already in that state. They must not be called from the node's own code.
+  void start_node(NodeId node);
+  // Unsynced writes stay readable, and stay unsynced.
+  void kill_node(NodeId node);
+  void cut_power(NodeId node, PowerCutMode mode = PowerCutMode::kRandom);
+  void resume_node(NodeId node);
+  // These may be called from anywhere: the node runs nothing more, and `crash` follows as the next event.
+  void pause_node(NodeId node);
+  void halt_and_crash(NodeId node, std::function<void()> crash);
+  // Both last across restarts.
+  void set_work_delays(NodeId node, const WorkDelays& delays);
+  void set_wall_clock_offset(NodeId node, Duration offset);
+
+  // Runs `start` on the node's event loop. Yields kUnreachable if it was not started, and kTimeout with an unknown
+  // outcome if the process ended first.
+  template <class T>
+  Task<Result<T>> run_on_node(NodeId node, std::function<Task<Result<T>>(NodeProcess&)> start) {
+    NodeProcess* const process = find_process(node);
+    if (process == nullptr) co_return make_error(ErrorCode::kUnreachable, "node {} is down", node);
+    const Future<Result<T>> result(clock_);
+    process->tasks.spawn_task(forward_result(*process, std::move(start), result));
+    co_return *co_await result.wait_until(kNoDeadline);
+  }
+
+ private:
+  struct Machine {
+    explicit Machine(uint64_t seed) : disk(seed) {}
+    MemoryFileSystem disk;
+    WorkDelays work_delays;
+    Duration wall_clock_offset{};
+    bool is_crashing = false;
+    std::unique_ptr<NodeProcess> process;
+  };
+
+  template <class T>
+  static Task<> forward_result(NodeProcess& process, std::function<Task<Result<T>>(NodeProcess&)> start,
+                               Future<Result<T>> result) {
+    const absl::Cleanup report_crash = [&] { result.set_value(Error{ErrorCode::kTimeout, "the node crashed", true}); };
+    // A paused process must not start the call.
+    co_await sleep_for(process.runtime, 0s);
+    result.set_value(co_await start(process));
+  }
+
+  Task<> open_replicas(NodeProcess& process);
+
+  ClusterOptions options_;
+  SeededRandom random_;
+  SimulatedRuntime clock_;
+  SimulatedNetwork network_;
+  SimulatedStore store_;
+  ClusterMap initial_map_;
+  std::vector<NodeId> nodes_;
+  std::vector<ReplicaStatistics> ended_statistics_;
+  std::vector<std::unique_ptr<Machine>> machines_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,68 @@
+#include "simulation/test_pieces.h"
+
+#include <algorithm>
+
+#include "common/checksum.h"
+#include "part/reader.h"
+#include "part/row_batch.h"
+#include "support/memory_file_system.h"
+
+namespace wintrail {
+namespace {
+
+// A row's timestamp is its piece's id times this, plus its index in the piece.
+constexpr uint64_t kMaxRowCount = 3;
+
+uint64_t count_rows(PieceId id) { return 1 + id.value % kMaxRowCount; }
+
+std::vector<int64_t> read_timestamps(std::string_view file_contents) {
+  static MemoryFileSystem disk;
+  static GranuleReader granule_reader;
+  disk.restore_image({{"", {{"part", std::string(file_contents)}}}});
+  PartCache cache(1 << 20);
+  const PartReader part(cache, PartId(1), disk, "/part");
+  std::vector<int64_t> timestamps;
+  for (const GranuleMatch& match : part.find_granules({})) {
+    granule_reader.open_granule(part, match.granule);
+    std::ranges::copy(granule_reader.read_timestamps(), std::back_inserter(timestamps));
+  }
+  return timestamps;
+}
+
+}  // namespace
+
+InsertPieceRequest make_insert_request(const TestPiece& piece) {
+  static RowBatchBuilder builder;
+  const std::string name = std::to_string(piece.id.value);
+  uint64_t bits = compute_checksum(name);
+  for (uint64_t index = 0; index < count_rows(piece.id); ++index) {
+    std::string message(piece.message_bytes, ' ');
+    for (char& character : message) {
+      bits = bits * 6364136223846793005U + 1;
+      character = static_cast<char>(':' + (bits >> 58));
+    }
+    builder.add_row({static_cast<int64_t>(piece.id.value * kMaxRowCount + index), "service", "info", message});
+  }
+  return {.shard = piece.shard,
+          .batch = {compute_batch_key("", name), builder.finish()},
+          .service_hash = piece.service_hash,
+          .is_sender_waiting = piece.is_sender_waiting};
+}
+
+std::vector<PieceId> read_part_pieces(std::string_view file_contents) {
+  std::vector<int64_t> timestamps = read_timestamps(file_contents);
+  std::vector<PieceId> pieces;
+  std::vector<int64_t> expected_timestamps;
+  for (const int64_t timestamp : timestamps) {
+    if (timestamp % kMaxRowCount != 0) continue;
+    const PieceId id = pieces.emplace_back(timestamp / kMaxRowCount);
+    for (uint64_t index = 0; index < count_rows(id); ++index) expected_timestamps.push_back(timestamp + index);
+  }
+  std::ranges::sort(timestamps);
+  std::ranges::sort(expected_timestamps);
+  if (timestamps != expected_timestamps) throw_failure(ErrorCode::kCorrupt, "a part holds only some rows of a piece");
+  std::ranges::sort(pieces);
+  return pieces;
+}
+
+}  // namespace wintrail

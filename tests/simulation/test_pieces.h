@@ -1,0 +1,28 @@
+// Rows that tell which piece they belong to.
+#pragma once
+
+#include <vector>
+
+#include "replica/insert_messages.h"
+
+namespace wintrail {
+
+using PieceId = StrongInteger<struct PieceIdTag, uint64_t>;
+
+struct TestPiece {
+  PieceId id;
+  ShardId shard;
+  // The length of each row's message, which is incompressible.
+  size_t message_bytes = 8;
+  uint64_t service_hash = 0;
+  bool is_sender_waiting = false;
+};
+
+// Equal pieces give equal requests, and each id has its own batch key.
+InsertPieceRequest make_insert_request(const TestPiece& piece);
+
+// Returns the pieces whose rows the part holds, sorted, and repeated if their rows are. Throws Failure(kCorrupt) if a
+// piece is incomplete or the file is damaged.
+std::vector<PieceId> read_part_pieces(std::string_view file_contents);
+
+}  // namespace wintrail
