@@ -151,8 +151,9 @@ Task<SnapshotResult> CheckedCluster::read_in_process(NodeProcess& process, Shard
   print_trace("client: reads shard {} at position {} on node {}", shard, (*snapshot)->position, process.node);
   count_event("read answered");
   if (!is_checking_) co_return snapshot;
-  if (expectation.last_acknowledged_block != nullptr && rolled_back_read_times_[process.node] >= start_time) {
-    count_event("read exempt from P7");
+  
+  if (const ModelBlock* const block = expectation.last_acknowledged_block; block != nullptr && rolled_back_read_times_[process.node] >= start_time) {
+    if ((*snapshot)->blocks.last < block->number) count_event("read stale from a rolled-back store");
     expectation.last_acknowledged_block = nullptr;
   }
   checker_.check_snapshot(process.node, **snapshot, expectation);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replica/part_set.h"
+
 namespace wintrail {
 namespace {
 
@@ -30,6 +32,29 @@ std::optional<std::string> find_replica_divergence(CheckedCluster& cluster, Node
   return std::nullopt;
 }
 
+std::optional<std::string> find_garbage(CheckedCluster& cluster, const std::map<NodeId, std::vector<std::string>>& old_paths) {
+  const ClusterMap map = cluster.get_newest_map();
+  for (const auto& [node, paths] : old_paths) {
+ std::set<std::string> expected_paths{fmt::format("{}/cluster_map", kDataDirectory)};
+    for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+      const auto status = cluster.get_replica_status(node, shard, StatusDetail::kFiles);
+      if (!status || !contains_node(map.shards[shard.value].replicas, node)) continue;
+      expected_paths.insert(get_shard_directory(shard) + "/log");
+      for (const PartFileStatus& file : status->files) {
+        if (std::ranges::count(status->parts, file.id, &LoggedPart::id) > 0) expected_paths.insert(file.path);
+      }
+    }
+    for (const std::string& path : paths) {
+      if (!expected_paths.contains(path) && cluster.get_disk(node).find_contents(path)) return fmt::format("node {} keeps {}", node, path);
+    }
+  }
+  const uint64_t retention = cluster.get_options().replica.log_retention_entries;
+  const size_t max_key_count = 2 + map.shards.size() * (2 + retention + retention / 16 + 8);
+  const size_t key_count = cluster.get_store().get_image().size();
+  if (key_count > max_key_count) return fmt::format("the store has {} keys; at most {} expected", key_count, max_key_count);
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<std::string> find_divergence(CheckedCluster& cluster, std::optional<NodeId> absent_node) {
@@ -54,28 +79,19 @@ std::optional<std::string> find_divergence(CheckedCluster& cluster, std::optiona
   return std::nullopt;
 }
 
-std::optional<std::string> find_garbage(CheckedCluster& cluster, std::optional<NodeId> absent_node) {
-  const ClusterMap map = cluster.get_newest_map();
+bool check_garbage_collection(CheckedCluster& cluster) {
+  std::map<NodeId, std::vector<std::string>> old_paths;
   for (const NodeId node : cluster.get_nodes()) {
-    if (node == absent_node) continue;
-    std::set<std::string> expected_paths{fmt::format("{}/cluster_map", kDataDirectory)};
-    for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
-      const auto status = cluster.get_replica_status(node, shard, StatusDetail::kFiles);
-      if (!status || !contains_node(map.shards[shard.value].replicas, node)) continue;
-      expected_paths.insert(get_shard_directory(shard) + "/log");
-      for (const PartFileStatus& file : status->files) {
-        if (std::ranges::count(status->parts, file.id, &LoggedPart::id) > 0) expected_paths.insert(file.path);
-      }
-    }
-    for (const std::string& path : cluster.get_disk(node).list_file_paths()) {
-      if (!expected_paths.contains(path)) return fmt::format("node {} keeps {}", node, path);
+    if (cluster.find_process(node) != nullptr) old_paths[node] = cluster.get_disk(node).list_file_paths();
+  }
+  const auto find_problem = [&] { return find_garbage(cluster, old_paths); };
+  for (uint64_t count = 0; count < 2 * kMergeStagePositions && find_problem(); ++count) {
+    for (ShardId shard; shard.value < cluster.get_options().shard_count; shard = shard + 1) {
+      const NodeId writer = cluster.get_newest_map().shards[shard.value].replicas.front();
+      (void)cluster.run_call(cluster.insert_at_writer(writer, cluster.make_piece(shard)));
     }
   }
-  const uint64_t retention = cluster.get_options().replica.log_retention_entries;
-  const size_t max_key_count = 2 + map.shards.size() * (2 + retention + retention / 16 + 8);
-  const size_t key_count = cluster.get_store().get_image().size();
-  if (key_count > max_key_count) return fmt::format("the store has {} keys; at most {} expected", key_count, max_key_count);
-  return std::nullopt;
+  return wait_until_solved(cluster, find_problem);
 }
 
 bool wait_until_solved(CheckedCluster& cluster, const std::function<std::optional<std::string>()>& find_problem,

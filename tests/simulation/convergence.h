@@ -11,8 +11,9 @@ inline constexpr Duration kConvergenceTimeout = 60s;
 // parts, intact and durable. `absent_node` is a machine that never comes back.
 std::optional<std::string> find_divergence(CheckedCluster& cluster, std::optional<NodeId> absent_node = {});
 
-// Returns a file that no replica needs, or an entry that the store should have trimmed.
-std::optional<std::string> find_garbage(CheckedCluster& cluster, std::optional<NodeId> absent_node = {});
+// Inserts until the log has passed every position at which a file that exists now could be committed. Then those files
+// must be visible parts or gone, and the store must be trimmed.
+bool check_garbage_collection(CheckedCluster& cluster);
 
 // Polls `find_problem`, and reports a violation of P3 if there still is one after `timeout`.
 bool wait_until_solved(CheckedCluster& cluster, const std::function<std::optional<std::string>()>& find_problem,

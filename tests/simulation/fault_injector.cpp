@@ -1,6 +1,7 @@
 #include "simulation/fault_injector.h"
 
 #include "coordination/placement.h"
+#include "simulation/convergence.h"
 
 namespace wintrail {
 namespace {
@@ -15,6 +16,14 @@ void move_if_allowed(ClusterMap& map, const ReplicaMove& move) {
       (placement.retiring_replicas.empty() || placement.incoming_replica == move.source)) {
     start_move(map, move);
   }
+}
+
+// True if a move to `node` cannot be redirected, because every other node holds the shard or is retiring from it.
+bool lacks_target(const ClusterMap& map, NodeId node) {
+  return std::ranges::any_of(map.shards, [&](const ShardPlacement& placement) {
+    return placement.incoming_replica == node && contains_node(placement.replicas, node) &&
+           placement.replicas.size() + placement.retiring_replicas.size() == map.nodes.size();
+  });
 }
 
 }  // namespace
@@ -61,6 +70,9 @@ void FaultInjector::start_round() {
                                     {"damage files", &FaultInjector::damage_files},
                                     {"lose machine", &FaultInjector::lose_machine}};
     if (random_.draw_bool(0.7)) kinds = {random_.draw_element(kinds)};
+    may_shorten_log_ = std::ranges::any_of(kinds, [](const FaultKind& kind) {
+      return kind.inject == &FaultInjector::restore_old_disk || kind.inject == &FaultInjector::damage_files;
+    });
     round_tasks_.spawn_task(inject_faults(kinds, 5s));
   }
   if (loss_ == RoundLoss::kStoreAndMachine || loss_ == RoundLoss::kStoreRollback) {
@@ -72,6 +84,7 @@ void FaultInjector::start_round() {
 void FaultInjector::stop_round() {
   cluster_.print_trace("faults stop");
   is_round_running_ = false;
+  has_formed_ = true;
   round_tasks_.cancel_tasks();
   cluster_.set_entry_observer({});
   cluster_.get_network().set_conditions({});
@@ -260,7 +273,10 @@ void FaultInjector::move_replica() {
   if (move.target != absent_node_) round_tasks_.spawn_task(update_map([move](ClusterMap& map) { move_if_allowed(map, move); }));
 }
 
-void FaultInjector::run_restore_log() { round_tasks_.spawn_task(attempt_restore()); }
+void FaultInjector::run_restore_log() {
+  // Two logs out of three suffice for restore-log. It cannot tell that one of them has silently lost its end.
+  if (loss_ != RoundLoss::kStoreAndMachine || !may_shorten_log_) round_tasks_.spawn_task(attempt_restore());
+}
 
 void FaultInjector::wipe_disk() {
   cluster_.print_trace("fault: wipes node {}", lost_node_);
@@ -300,6 +316,8 @@ void FaultInjector::lose_machine() {
 }
 
 void FaultInjector::lose_store() {
+  // A cluster that never finished forming holds no data, and is bootstrapped again.
+  if (!has_formed_ && loss_ == RoundLoss::kStoreAndMachine) return;
   if (std::exchange(is_store_lost_, true)) return;
   const StoreImage& image = random_.draw_bool(0.6) ? store_images_.back() : random_.draw_element(store_images_);
   cluster_.roll_back_store(loss_ == RoundLoss::kStoreRollback ? image : StoreImage{});
@@ -308,6 +326,7 @@ void FaultInjector::lose_store() {
 
 Task<> FaultInjector::save_images() {
   while (true) {
+    has_formed_ = has_formed_ || !find_divergence(cluster_);
     store_images_.push_back(cluster_.get_store().get_image());
     // An image of a damaged disk would carry the damage into a round in which nothing excuses it.
     std::vector<DiskImage>& images = disk_images_[lost_node_.value];
@@ -324,7 +343,7 @@ Task<> FaultInjector::attempt_restore() { (void)co_await cluster_.restore_logs(d
 
 // Does what the manual tells an operator to do, and nothing else.
 Task<> FaultInjector::repair_as_operator() {
-  while (true) {
+  for (int failure_count = 0;;) {
     bool needs_restore = false;
     for (const NodeId node : cluster_.get_nodes()) {
       const NodeProcess* const process = cluster_.find_process(node);
@@ -334,7 +353,12 @@ Task<> FaultInjector::repair_as_operator() {
         needs_restore |= status && status->problem.find("restore-log") != std::string::npos;
       }
     }
-    if (needs_restore && is_store_lost_) co_await attempt_restore();
+    if (needs_restore && is_store_lost_) failure_count += co_await cluster_.restore_logs(draw_node()) ? 0 : 1;
+    // An empty machine in its place tells restore-log that the absent one is gone for good.
+    if (absent_node_ && (failure_count > 3 || lacks_target(cluster_.get_newest_map(), *absent_node_))) {
+      cluster_.print_trace("operator: starts a new machine as node {}", *absent_node_);
+      cluster_.start_node(*std::exchange(absent_node_, {}));
+    }
     if (absent_node_) {
       co_await update_map([source = *absent_node_](ClusterMap& map) {
         for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {

@@ -70,6 +70,8 @@ class FaultInjector {
   RoundLoss loss_ = RoundLoss::kNone;
   NodeId lost_node_;
   std::optional<NodeId> absent_node_;
+  bool may_shorten_log_ = false;
+  bool has_formed_ = false;
   bool is_store_lost_ = false;
   bool is_round_running_ = false;
   std::vector<std::vector<DiskImage>> disk_images_;

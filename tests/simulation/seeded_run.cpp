@@ -3,7 +3,6 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
-#include "replica/part_set.h"
 #include "simulation/convergence.h"
 #include "simulation/fault_injector.h"
 
@@ -58,8 +57,9 @@ class SeededRun {
   ~SeededRun() { spdlog::default_logger()->sinks().clear(); }
 
   SeedReport run_rounds() {
+    if (random_.draw_bool(0.8)) cluster_.run_for(1s);
     for (uint64_t count = random_.draw_integer(1, 3); count > 0 && !has_failed(); --count) run_round();
-    if (!has_failed() && random_.draw_bool(0.25)) check_garbage_collection();
+    if (!has_failed() && random_.draw_bool(0.25) && check_garbage_collection(cluster_)) cluster_.count_event("garbage check");
     SeedReport report{"", cluster_.get_digest(), cluster_.get_event_counts()};
     if (has_failed()) report.failure = *cluster_.get_checker().get_violation() + "\n" + describe_replicas(cluster_);
     for (const ReplicaStatistics& statistics : cluster_.list_statistics()) add_statistics(report.event_counts, statistics);
@@ -112,19 +112,6 @@ class SeededRun {
                                                 (reply ? snapshot.get_error() : reply.get_error()).message);
       }
     }
-  }
-
-  // A staged file goes only once the log has passed the last position at which it could be committed.
-  void check_garbage_collection() {
-    const auto find_problem = [&] { return find_garbage(cluster_, injector_.get_absent_node()); };
-    for (uint64_t count = 0; count < 2 * kMergeStagePositions && find_problem() && !has_failed(); ++count) {
-      for (ShardId shard; shard.value < cluster_.get_options().shard_count; shard = shard + 1) {
-        const NodeId writer = cluster_.get_newest_map().shards[shard.value].replicas.front();
-        (void)cluster_.run_call(cluster_.insert_at_writer(writer, cluster_.make_piece(shard)));
-      }
-    }
-    cluster_.count_event("garbage check");
-    wait_until_solved(cluster_, find_problem);
   }
 
   Task<> generate_inserts(Duration mean_gap) {
