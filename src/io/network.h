@@ -1,4 +1,5 @@
-// Request and reply between nodes. A request may be lost, delayed, reordered or delivered twice.
+// Request and reply between nodes. A request may be lost, delayed or reordered. The transport never sends one twice,
+// which a refusal of an insert relies on; callers repeat the others, so their handlers must be idempotent.
 #pragma once
 
 #include <functional>

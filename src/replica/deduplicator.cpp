@@ -109,6 +109,8 @@ Task<Result<HeldKeys>> Deduplicator::read_held_keys(std::vector<BlockRange> rang
     for (VisiblePart& part : core_.parts.find_cover(range)) reads.push_back({std::move(part), range});
     std::ranges::copy(core_.parts.find_gaps(range), std::back_inserter(held.missing_ranges));
   }
+  held.may_recover = std::ranges::any_of(held.missing_ranges,
+                                         [this](BlockRange range) { return core_.parts.may_recover_blocks(range); });
   if (reads.empty()) co_return held;
   const auto current_part = std::make_shared<PartId>();
   auto blocks = co_await run_work(core_.context.runtime, WorkClass::kSeal,
@@ -131,13 +133,15 @@ Task<Result<HeldKeys>> Deduplicator::read_held_keys(std::vector<BlockRange> rang
 Task<Result<std::vector<BlockKeys>>> Deduplicator::collect_keys(std::vector<BlockRange> ranges, KeyWindow window) {
   std::vector<BlockKeys> blocks;
   std::optional<Error> error;
-  ReplicaSet holders = core_.log.list_peers();
-  holders.insert(holders.begin(), core_.context.node);
-  for (const NodeId node : core_.context.get_placement(core_.shard).retiring_replicas) {
-    if (!contains_node(holders, node) && core_.context.network.is_responsive(node)) holders.push_back(node);
+  if (core_.context.directory.get_map()->version < core_.log.get_state().map_version) {
+    error = make_error(ErrorCode::kReplicaBehind, "this node's cluster map may not list every node that holds them");
   }
-  for (const NodeId node : holders) {
-    if (ranges.empty()) break;
+  ReplicaSet holders = core_.list_other_holders();
+  holders.insert(holders.begin(), core_.context.node);
+  // A part may move to a node that has answered, from one that loses it before it is asked. So each is asked twice.
+  for (size_t index = 0; index < 2 * holders.size() && !ranges.empty(); ++index) {
+    if (index == holders.size() && error) break;
+    const NodeId node = holders[index % holders.size()];
     const ReadKeysRequest request{core_.shard, core_.log.make_request_exchange(node), ranges, window};
     auto held = co_await (node == core_.context.node
                               ? read_held_keys(ranges, window)
@@ -148,6 +152,7 @@ Task<Result<std::vector<BlockKeys>>> Deduplicator::collect_keys(std::vector<Bloc
     }
     std::ranges::move(held->blocks, std::back_inserter(blocks));
     ranges = std::move(held->missing_ranges);
+    if (held->may_recover) error = make_error(ErrorCode::kDiskFailure, "node {} cannot read its copy", node);
   }
   if (ranges.empty()) co_return blocks;
   if (error) {

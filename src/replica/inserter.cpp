@@ -108,6 +108,7 @@ Task<> Inserter::commit_pieces(Pieces pieces) {
   std::optional<Proposal> proposal;
   // The pieces are known not to repeat any block up to this one, in this generation of the log.
   std::optional<std::pair<uint64_t, BlockNumber>> checked;
+  has_lost_conflict_ = false;
   Status status = Ok{};
   while (status && !pieces.empty()) {
     co_await core_.changed.wait_until(deadline, [&] { return log.get_state().previous_replicas.empty(); });
@@ -134,8 +135,11 @@ Task<> Inserter::commit_pieces(Pieces pieces) {
     }
   }
   if (status) co_return;
-  if (proposal && !status.get_error().is_outcome_unknown) core_.parts.discard_unlogged_part(proposal->part.id);
-  fail_pieces(std::move(pieces), status.get_error());
+  Error error = status.get_error();
+  // An append that lost a conflict can still commit, if a late copy of it meets a store that was rolled back.
+  error.is_outcome_unknown |= has_lost_conflict_;
+  if (proposal && !error.is_outcome_unknown) core_.parts.discard_unlogged_part(proposal->part.id);
+  fail_pieces(std::move(pieces), error);
 }
 
 bool Inserter::remove_duplicates(Pieces& pieces) {
@@ -182,6 +186,7 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
   const TimePoint start_time = context.get_time();
   const auto is_appended = co_await core_.follower.append_entry({.type = EntryType::kCreatePart, .part = part});
   seal_policy_.record_append_time(context.get_time() - start_time);
+  has_lost_conflict_ |= is_appended && !*is_appended;
   if (is_appended && *is_appended) {
     std::vector<BatchKey> keys(pieces.size());
     std::ranges::transform(pieces, keys.begin(), [](const Piece& piece) { return piece.batch.key; });

@@ -57,6 +57,8 @@ class Inserter {
   TimePoint wake_time_ = kNoDeadline;
   Signal seal_needed_;
   bool is_draining_ = false;
+  // An entry for the pieces that are being committed was sent, and another took its position.
+  bool has_lost_conflict_ = false;
   TaskScope tasks_;
 };
 

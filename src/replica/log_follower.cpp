@@ -41,7 +41,8 @@ Task<Result<LogExchange>> LogFollower::sync_with_peer(NodeId peer) {
     if (relation == ChainRelation::kContained) co_return reply;
     if (relation == ChainRelation::kForked) co_return make_fork_error(log_.get_shard(), peer);
     if (relation != ChainRelation::kAhead || log_.get_position() == position) {
-      co_return make_error(ErrorCode::kReplicaBehind,
+      const bool is_peer_behind = reply->epoch < log_.get_epoch() || relation == ChainRelation::kTooOld;
+      co_return make_error(is_peer_behind ? ErrorCode::kReplicaStarting : ErrorCode::kReplicaBehind,
                            "shard {} is at position {} of epoch {}, too far from node {} at position {} of epoch {}",
                            log_.get_shard(), log_.get_position(), log_.get_epoch(), peer, reply->head.position,
                            reply->epoch);

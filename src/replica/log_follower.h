@@ -15,7 +15,8 @@ class LogFollower {
   // Catches up, marks the log current, and then polls. The log must be open.
   void start_following();
 
-  // Succeeds once this log contains the peer's head, and yields what the peer said. Fails with kLogDiverged on a fork.
+  // Succeeds once this log contains the peer's head, and yields what the peer said. Fails with kLogDiverged on a fork,
+  // and with kReplicaBehind if the peer is too far ahead to follow.
   Task<Result<LogExchange>> sync_with_peer(NodeId peer);
   // The same for a head that `peer` has just announced in `exchange`.
   Task<Status> catch_up_with(NodeId peer, LogExchange exchange);

@@ -15,10 +15,6 @@ constexpr Duration kStageTimeout = 60s;
 constexpr size_t kMaxMissingParts = 4;
 constexpr int kPartsPerRetention = 8;
 
-bool do_overlap(BlockRange left, BlockRange right) {
-  return !left.empty() && !right.empty() && left.first <= right.last && right.first <= left.last;
-}
-
 }  // namespace
 
 Merger::Merger(ShardCore& core, Quorum& quorum) : core_(core), quorum_(quorum) {
@@ -27,7 +23,7 @@ Merger::Merger(ShardCore& core, Quorum& quorum) : core_(core), quorum_(quorum) {
 }
 
 bool Merger::can_merge() const {
-  return core_.check_proposal() && !core_.log.is_lost() && core_.parts.get_missing_parts().size() <= kMaxMissingParts &&
+  return core_.check_proposal() && core_.parts.get_missing_parts().size() <= kMaxMissingParts &&
          core_.context.get_time() >= retry_time_;
 }
 
@@ -53,16 +49,35 @@ Task<> Merger::run_lane(Lane lane) {
   }
 }
 
+// A part that cannot be obtained divides the shard, so that it does not hold up the merges of its neighbours.
+std::vector<std::span<const LoggedPart>> Merger::list_runs() const {
+  const NodeContext& context = core_.context;
+  const ShardState& state = core_.log.get_state();
+  const MergeLimits limits{context.options.retention / kPartsPerRetention, context.runtime.get_unix_time_ns()};
+  std::vector<std::span<const LoggedPart>> runs;
+  const auto add_runs = [&](BlockRange blocks) {
+    std::ranges::copy(select_merges(find_target_parts(state, blocks), context.options.merge_policy, limits),
+                      std::back_inserter(runs));
+  };
+  BlockRange rest = state.blocks;
+  for (const auto& [first_block, missing] : core_.parts.get_missing_parts()) {
+    if (!missing.has_failed) continue;
+    add_runs({rest.first, first_block - 1});
+    rest.first = missing.part.blocks.last + 1;
+  }
+  add_runs(rest);
+  return runs;
+}
+
 std::vector<VisiblePart> Merger::select_sources(Lane lane) const {
   const NodeContext& context = core_.context;
   if (context.directory.get_map()->are_merges_paused || !can_merge()) return {};
-  const MergeLimits limits{context.options.retention / kPartsPerRetention, context.runtime.get_unix_time_ns()};
-  for (const auto run : select_merges(core_.log.get_state().parts, context.options.merge_policy, limits)) {
+  for (const auto run : list_runs()) {
     const BlockRange blocks{run.front().blocks.first, run.back().blocks.last};
     uint64_t byte_count = 0;
     for (const LoggedPart& part : run) byte_count += part.summary.byte_count;
     if ((byte_count <= kSmallMergeBytes) != (lane == kSmallLane) ||
-        std::ranges::any_of(busy_ranges_, [&](BlockRange busy) { return do_overlap(busy, blocks); }) ||
+        std::ranges::any_of(busy_ranges_, [&](BlockRange busy) { return busy.overlaps(blocks); }) ||
         std::ranges::any_of(run, [&](const LoggedPart& part) { return core_.parts.is_missing(part); })) {
       continue;
     }

@@ -20,6 +20,7 @@ class Merger {
   enum Lane : uint8_t { kSmallLane, kLargeLane, kLaneCount };
 
   Task<> run_lane(Lane lane);
+  std::vector<std::span<const LoggedPart>> list_runs() const;
   std::vector<VisiblePart> select_sources(Lane lane) const;
   Task<bool> is_elected();
   Task<Status> merge_sources(std::vector<VisiblePart> sources);

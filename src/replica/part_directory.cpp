@@ -30,6 +30,11 @@ std::optional<FileName> parse_file_name(std::string_view text) {
 
 }  // namespace
 
+PartDirectory::PartDirectory(NodeContext& context, std::string path)
+    : context_(context),
+      path_(std::move(path)),
+      deletions_(context.deletions.get(), [queue = context.deletions](DeletionQueue*) {}) {}
+
 Task<Result<FoundFiles>> PartDirectory::scan_files() {
   const auto entries =
       co_await run_work(context_.runtime, WorkClass::kDisk, [&file_system = context_.file_system, path = path_] {
@@ -47,21 +52,22 @@ Task<Result<FoundFiles>> PartDirectory::scan_files() {
     next_sequence_number_ = std::max(next_sequence_number_, name->sequence_number + 1);
     FoundFile& slot = (name->extension == kPartExtension ? found.complete : found.partial)[name->id];
     if (slot.file) slot.file->is_kept = false;
-    slot = {std::make_shared<OwnedFile>(path_ + "/" + entry.name, context_.deletions, true), entry.byte_count};
+    slot = {std::make_shared<OwnedFile>(path_ + "/" + entry.name, deletions_, true), entry.byte_count};
   }
+  // A deletion may still be queued for a name in an earlier directory at this path.
+  if (next_sequence_number_ == 0) next_sequence_number_ = context_.runtime.draw_random() >> 24;
   co_return found;
 }
 
 std::shared_ptr<PartFileWriter> PartDirectory::make_writer(PartId id, const FoundFile& partial) {
-  auto temporary_file = partial.file ? partial.file : make_file(id, kTemporaryExtension);
+  auto temporary_file = make_file(id, kTemporaryExtension);
   return std::make_shared<PartFileWriter>(context_.file_system, std::move(temporary_file),
-                                          make_file(id, kPartExtension), partial.byte_count,
-                                          context_.options.reserved_disk_bytes);
+                                          make_file(id, kPartExtension), partial, context_.options.reserved_disk_bytes);
 }
 
 std::shared_ptr<OwnedFile> PartDirectory::make_file(PartId id, std::string_view extension) {
   return std::make_shared<OwnedFile>(fmt::format("{}/{:016x}-{:012x}{}", path_, id, next_sequence_number_++, extension),
-                                     context_.deletions, false);
+                                     deletions_, false);
 }
 
 }  // namespace wintrail

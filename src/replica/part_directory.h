@@ -9,11 +9,6 @@
 
 namespace wintrail {
 
-struct FoundFile {
-  std::shared_ptr<OwnedFile> file;
-  uint64_t byte_count = 0;
-};
-
 struct FoundFiles {
   std::map<PartId, FoundFile> complete;
   std::map<PartId, FoundFile> partial;
@@ -21,7 +16,10 @@ struct FoundFiles {
 
 class PartDirectory {
  public:
-  PartDirectory(NodeContext& context, std::string path) : context_(context), path_(std::move(path)) {}
+  PartDirectory(NodeContext& context, std::string path);
+
+  // Expires once this object and every file that it named are gone.
+  std::weak_ptr<const void> get_usage() const { return deletions_; }
 
   // Creates the directory if needed. Of several files for one id, only the newest is kept.
   Task<Result<FoundFiles>> scan_files();
@@ -33,6 +31,8 @@ class PartDirectory {
 
   NodeContext& context_;
   std::string path_;
+  // The node's queue, with a reference count of its own.
+  std::shared_ptr<DeletionQueue> deletions_;
   uint64_t next_sequence_number_ = 0;
 };
 

@@ -66,7 +66,7 @@ void PartFetcher::remove_abandoned_transfers() {
     const bool is_requested =
         transfer.stage && core_.context.get_time() < transfer.stage->request_time + kStageRequestTimeout;
     if (transfer.is_running || is_requested || missing_ids.contains(entry.first)) return false;
-    if (transfer.writer) transfer.writer->get_temporary_file().is_kept = false;
+    if (transfer.writer) transfer.writer->set_kept(false);
     return true;
   });
 }
@@ -84,7 +84,7 @@ TimePoint PartFetcher::start_due_fetches() {
   std::vector<std::pair<LoggedPart, bool>> selected_parts;
   // Newest first: those are the parts that merges, confirmations and incident queries wait for.
   for (auto entry = missing_parts.rbegin(); entry != missing_parts.rend(); ++entry) {
-    const auto& [part, next_attempt_time] = entry->second;
+    const auto& [part, next_attempt_time, has_failed] = entry->second;
     const bool is_near_head = part.blocks.last + kUrgentBlockCount > core_.log.get_state().blocks.last;
     if (!is_near_head && background_count_ == kMaxBackgroundFetches) break;
     if (next_attempt_time > now) {
@@ -111,7 +111,8 @@ Task<> PartFetcher::fetch_missing_part(LoggedPart part, bool is_urgent) {
   const Status status = co_await obtain_part(part, purpose);
   if (!status && core_.parts.is_missing(part)) {
     problem_ = fmt::format("cannot obtain part {}: {}", format_part_name(part), status.get_error().message);
-    core_.parts.get_missing_parts().at(part.blocks.first).next_attempt_time = core_.context.get_time() + kRetryDelay;
+    core_.parts.get_missing_parts().at(part.blocks.first) = {part, core_.context.get_time() + kRetryDelay,
+                                                             /*has_failed=*/true};
     // Holding the slot for a moment keeps thousands of missing parts from spinning against dead peers.
     co_await sleep_for(core_.context.runtime, kRetryDelay / 10);
   } else {
@@ -145,12 +146,10 @@ Task<Status> PartFetcher::recover_part(LoggedPart part, std::vector<LoggedPart> 
                                        TransferPurpose purpose) {
   const uint64_t generation = core_.log.get_generation();
   // A read error can be transient, and the quarantined file may be the last copy.
-  if (const auto file = core_.parts.find_quarantined_file(part.id)) {
-    if (co_await core_.verifier.verify_file({part, file})) {
-      install_part(part, file);
-      co_return Ok{};
-    }
+  for (const HeldPart& held : core_.parts.list_quarantined_parts(part.blocks)) {
+    if (co_await core_.verifier.verify_file({held.part, held.file})) core_.parts.release_from_quarantine(held);
   }
+  if (core_.parts.find_file(part.id)) co_return Ok{};
   for (const LoggedPart& smaller_part : smaller_parts) {
     if (core_.parts.holds_blocks(smaller_part.blocks) || transfers_[smaller_part.id].is_running) continue;
     transfers_[smaller_part.id].is_running = true;
@@ -230,7 +229,7 @@ Task<Status> PartFetcher::store_chunk(LoggedPart part, SharedBytes bytes, Transf
   if (!transfer.writer) transfer.writer = core_.directory.make_writer(part.id);
   const auto writer = transfer.writer;
   // A shutdown must not delete what has arrived.
-  writer->get_temporary_file().is_kept = true;
+  writer->set_kept(true);
   core_.context.statistics.received_bytes[static_cast<size_t>(purpose)] += bytes.size();
   const bool is_last = writer->get_byte_count() + bytes.size() >= part.summary.byte_count;
   const Status status = co_await run_work(core_.context.runtime, WorkClass::kTransfer, [writer, bytes, part, is_last] {
@@ -239,7 +238,7 @@ Task<Status> PartFetcher::store_chunk(LoggedPart part, SharedBytes bytes, Transf
   });
   if (!status) {
     if (is_disk_error(status.get_error())) ++core_.context.statistics.disk_error_count;
-    writer->get_temporary_file().is_kept = false;
+    writer->set_kept(false);
     transfer.writer.reset();
   } else if (is_last) {
     ++core_.context.statistics.fetched_part_count;
@@ -250,13 +249,12 @@ Task<Status> PartFetcher::store_chunk(LoggedPart part, SharedBytes bytes, Transf
 }
 
 ReplicaSet PartFetcher::list_sources(const Transfer& transfer) {
-  ReplicaSet sources = core_.log.list_peers();
-  std::rotate(sources.begin(), sources.begin() + next_source_index_++ % sources.size(), sources.end());
-  if (transfer.stage) std::ranges::partition(sources, [&](NodeId node) { return node == transfer.stage->source; });
-  // A replica that is being replaced may hold one of a part's two copies.
-  for (const NodeId node : core_.context.get_placement(core_.shard).retiring_replicas) {
-    if (node != core_.context.node && !contains_node(sources, node)) sources.push_back(node);
-  }
+  ReplicaSet sources = core_.list_other_holders();
+  // The logged peers come first, and take turns.
+  const size_t peer_count = core_.log.list_peers().size();
+  std::rotate(sources.begin(), sources.begin() + next_source_index_++ % peer_count, sources.begin() + peer_count);
+  const auto proposer = transfer.stage ? std::ranges::find(sources, transfer.stage->source) : sources.end();
+  if (proposer != sources.end()) std::rotate(sources.begin(), proposer, proposer + 1);
   return sources;
 }
 

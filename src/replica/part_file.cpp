@@ -25,12 +25,12 @@ std::vector<std::string> DeletionQueue::take_paths() {
 }
 
 PartFileWriter::PartFileWriter(FileSystem& file_system, std::shared_ptr<OwnedFile> temporary_file,
-                               std::shared_ptr<OwnedFile> final_file, uint64_t kept_byte_count,
-                               uint64_t reserved_disk_bytes)
+                               std::shared_ptr<OwnedFile> final_file, FoundFile partial, uint64_t reserved_disk_bytes)
     : file_system_(file_system),
       temporary_file_(std::move(temporary_file)),
       final_file_(std::move(final_file)),
-      byte_count_(kept_byte_count),
+      partial_file_(std::move(partial.file)),
+      byte_count_(partial.byte_count),
       reserved_disk_bytes_(reserved_disk_bytes) {}
 
 void PartFileWriter::append_bytes(std::string_view bytes) {
@@ -66,21 +66,29 @@ void PartFileWriter::commit_file(const PartSummary& summary) {
 
 WritableFile& PartFileWriter::open_output() {
   if (output_) return *output_;
-  if (byte_count_ == 0) {
-    output_ = file_system_.create_file(temporary_file_->path, WriteMode::kBulk);
-  } else {
-    checksum_file_range(*file_system_.open_file(temporary_file_->path), 0, byte_count_, checksum_);
-    output_ = file_system_.reopen_file(temporary_file_->path, byte_count_, WriteMode::kBulk);
-  }
+  output_ = file_system_.create_file(temporary_file_->path, WriteMode::kBulk);
+  if (!partial_file_) return *output_;
+  // The old file is not continued: if an fsync of it failed, its bytes read back well, yet no fsync will write them.
+  read_file_range(*file_system_.open_file(partial_file_->path), 0, byte_count_, [this](std::string_view bytes) {
+    output_->append_bytes(bytes);
+    checksum_.append(bytes);
+  });
+  std::exchange(partial_file_, nullptr)->is_kept = false;
   return *output_;
 }
 
-void checksum_file_range(const ReadableFile& file, uint64_t begin, uint64_t end, StreamingChecksum& checksum) {
+void PartFileWriter::set_kept(bool is_kept) {
+  temporary_file_->is_kept = is_kept;
+  if (partial_file_) partial_file_->is_kept = is_kept;
+}
+
+void read_file_range(const ReadableFile& file, uint64_t begin, uint64_t end,
+                     const std::function<void(std::string_view)>& consume) {
   std::string buffer;
   for (uint64_t offset = begin; offset < end; offset += buffer.size()) {
     buffer.resize(std::min(kReadBufferBytes, end - offset));
     file.read_bytes(offset, buffer);
-    checksum.append(buffer);
+    consume(buffer);
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -36,12 +37,17 @@ struct OwnedFile : PartFile {
   std::atomic<bool> is_kept;
 };
 
+struct FoundFile {
+  std::shared_ptr<OwnedFile> file;
+  uint64_t byte_count = 0;
+};
+
 // Writes a part under a temporary name and then renames it, so that a file with the final name is always complete.
 class PartFileWriter : public WritableFile {
  public:
-  // Continues after the first `kept_byte_count` bytes of `temporary_file`. Does no I/O yet.
+  // Starts with a copy of `partial`, if that has a file. Does no I/O yet.
   PartFileWriter(FileSystem& file_system, std::shared_ptr<OwnedFile> temporary_file,
-                 std::shared_ptr<OwnedFile> final_file, uint64_t kept_byte_count, uint64_t reserved_disk_bytes);
+                 std::shared_ptr<OwnedFile> final_file, FoundFile partial, uint64_t reserved_disk_bytes);
 
   void append_bytes(std::string_view bytes) override;
   void sync_data() override;
@@ -49,7 +55,8 @@ class PartFileWriter : public WritableFile {
   void commit_file(const PartSummary& summary);
 
   uint64_t get_byte_count() const { return byte_count_; }
-  OwnedFile& get_temporary_file() const { return *temporary_file_; }
+  // Whether the bytes written so far stay on disk when the writer is destroyed.
+  void set_kept(bool is_kept);
   const std::shared_ptr<OwnedFile>& get_final_file() const { return final_file_; }
 
  private:
@@ -58,6 +65,8 @@ class PartFileWriter : public WritableFile {
   FileSystem& file_system_;
   std::shared_ptr<OwnedFile> temporary_file_;
   std::shared_ptr<OwnedFile> final_file_;
+  // Until it has been copied.
+  std::shared_ptr<OwnedFile> partial_file_;
   uint64_t byte_count_;
   uint64_t reserved_disk_bytes_;
   // Free space is checked again when byte_count_ passes this.
@@ -66,7 +75,8 @@ class PartFileWriter : public WritableFile {
   StreamingChecksum checksum_;
 };
 
-// Adds the bytes of `file` in [begin, end) to `checksum`.
-void checksum_file_range(const ReadableFile& file, uint64_t begin, uint64_t end, StreamingChecksum& checksum);
+// Passes the bytes of `file` in [begin, end) to `consume`, in chunks.
+void read_file_range(const ReadableFile& file, uint64_t begin, uint64_t end,
+                     const std::function<void(std::string_view)>& consume);
 
 }  // namespace wintrail

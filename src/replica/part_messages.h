@@ -63,6 +63,8 @@ struct HeldKeys {
   std::vector<BlockKeys> blocks;
   // The requested blocks of the window for which the replica holds no part.
   std::vector<BlockRange> missing_ranges;
+  // The replica has a file with some of those blocks, which it cannot read now.
+  bool may_recover = false;
 };
 
 struct ReadKeysRequest {

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kPushGraceTime = 50ms;
 // Not needed for safety: it spares a proposer whose stage has just lapsed from sending the bytes again.
 constexpr Duration kMinStageTime = 3s;
+// A file that has been unreadable for this long counts as lost.
+constexpr Duration kMaxReadErrorTime = 5min;
 constexpr BlockNumber kMaxBlock{std::numeric_limits<uint64_t>::max()};
 
 }  // namespace
@@ -26,6 +28,12 @@ void PartSet::on_entry_applied(const LogEntry& entry) {
 
 void PartSet::on_state_replaced(const std::vector<LoggedPart>& superseded_parts) {
   for (auto& [blocks, held] : logged_) unlogged_[held.part.id] = {{std::move(held.file), held.part.summary.byte_count}};
+  // The new chain may not name a quarantined part, or may name it for other blocks.
+  for (auto& [id, quarantined] : std::exchange(quarantined_, {})) {
+    const HeldPart& held = quarantined.held;
+    if (!unlogged_.try_emplace(id, FoundFile{held.file, held.part.summary.byte_count}).second)
+      held.file->is_kept = false;
+  }
   for (auto& [id, unlogged] : unlogged_) unlogged.last_position.reset();
   logged_.clear();
   logged_ranges_.clear();
@@ -42,10 +50,12 @@ void PartSet::on_state_replaced(const std::vector<LoggedPart>& superseded_parts)
 
 std::vector<LoggedPart> PartSet::list_superseded_parts() const {
   std::vector<LoggedPart> parts;
-  for (const auto& [blocks, held] : logged_) {
-    const auto targets = find_target_parts(log_.get_state(), blocks);
-    if (targets.empty() || targets.front().id != held.part.id) parts.push_back(held.part);
-  }
+  const auto add_if_superseded = [&](const LoggedPart& part) {
+    const auto targets = find_target_parts(log_.get_state(), part.blocks);
+    if (targets.empty() || targets.front().id != part.id) parts.push_back(part);
+  };
+  for (const auto& [blocks, held] : logged_) add_if_superseded(held.part);
+  for (const auto& [id, quarantined] : quarantined_) add_if_superseded(quarantined.held.part);
   return parts;
 }
 
@@ -67,8 +77,8 @@ void PartSet::add_logged_part(const LoggedPart& part, std::shared_ptr<OwnedFile>
   if (part.blocks.first < log_.get_state().blocks.first || logged_.contains(part.blocks)) return;
   file->is_kept = true;
   discard_unlogged_part(part.id);
-  if (const auto quarantined = quarantined_.extract(part.id); quarantined && quarantined.mapped() != file) {
-    quarantined.mapped()->is_kept = false;
+  if (const auto quarantined = quarantined_.extract(part.id); quarantined && quarantined.mapped().held.file != file) {
+    quarantined.mapped().held.file->is_kept = false;
   }
   logged_.emplace(part.blocks, HeldPart{part, std::move(file)});
   logged_ranges_.emplace(part.id, part.blocks);
@@ -92,10 +102,10 @@ void PartSet::discard_unlogged_part(PartId id) {
   if (const auto unlogged = unlogged_.extract(id)) unlogged.mapped().found.file->is_kept = false;
 }
 
-void PartSet::quarantine_part(const VisiblePart& part) {
+void PartSet::quarantine_part(const VisiblePart& part, bool may_be_intact) {
   const auto held = logged_.find(part.part.blocks);
   if (held == logged_.end() || held->second.file != part.file) return;
-  quarantined_[part.part.id] = held->second.file;
+  quarantined_[part.part.id] = {held->second, context_.get_time() + (may_be_intact ? kMaxReadErrorTime : 0s)};
   logged_ranges_.erase(part.part.id);
   logged_.erase(held);
   const auto targets = find_target_parts(log_.get_state(), part.part.blocks);
@@ -105,9 +115,24 @@ void PartSet::quarantine_part(const VisiblePart& part) {
   record_change();
 }
 
-std::shared_ptr<OwnedFile> PartSet::find_quarantined_file(PartId id) const {
-  const auto quarantined = quarantined_.find(id);
-  return quarantined == quarantined_.end() ? nullptr : quarantined->second;
+void PartSet::release_from_quarantine(const HeldPart& held) {
+  const auto quarantined = quarantined_.find(held.part.id);
+  if (quarantined != quarantined_.end() && quarantined->second.held.file == held.file)
+    add_logged_part(held.part, held.file);
+}
+
+std::vector<HeldPart> PartSet::list_quarantined_parts(BlockRange range) const {
+  std::vector<HeldPart> parts;
+  for (const auto& [id, quarantined] : quarantined_) {
+    if (range.contains(quarantined.held.part.blocks)) parts.push_back(quarantined.held);
+  }
+  return parts;
+}
+
+bool PartSet::may_recover_blocks(BlockRange range) const {
+  return std::ranges::any_of(quarantined_, [&](const auto& entry) {
+    return entry.second.held.part.blocks.overlaps(range) && context_.get_time() < entry.second.recovery_deadline;
+  });
 }
 
 void PartSet::remove_obsolete_files(bool has_matched_store) {
@@ -116,7 +141,7 @@ void PartSet::remove_obsolete_files(bool has_matched_store) {
   }
   if (!missing_.empty() || !log_.is_current()) return;
   remove_unlogged_parts(has_matched_store);
-  for (const auto& [id, file] : std::exchange(quarantined_, {})) file->is_kept = false;
+  for (const auto& [id, quarantined] : std::exchange(quarantined_, {})) quarantined.held.file->is_kept = false;
 }
 
 std::shared_ptr<OwnedFile> PartSet::find_file(PartId id) const {
@@ -194,7 +219,7 @@ bool PartSet::promote_unlogged_part(const LoggedPart& part) {
   const FoundFile& found = unlogged.mapped().found;
   if (found.byte_count != part.summary.byte_count) {
     ++context_.statistics.corrupt_part_count;
-    quarantined_[part.id] = found.file;
+    quarantined_[part.id] = {{part, found.file}};
     return false;
   }
   // An expired part is not taken, and must not stay on disk.

@@ -25,6 +25,13 @@ inline constexpr uint64_t kMergeStagePositions = 64;
 struct MissingPart {
   LoggedPart part;
   TimePoint next_attempt_time;
+  // An attempt to obtain it has failed, so it may never arrive.
+  bool has_failed = false;
+};
+
+struct HeldPart {
+  LoggedPart part;
+  std::shared_ptr<OwnedFile> file;
 };
 
 class PartSet : public LogObserver {
@@ -44,10 +51,14 @@ class PartSet : public LogObserver {
   bool extend_stage(PartId id, Position last_position);
   // For a part that this replica staged and will certainly never propose.
   void discard_unlogged_part(PartId id);
-  // Treats the part as missing. Its file stays until a good copy arrives.
-  void quarantine_part(const VisiblePart& part);
-  // Takes the quarantined file of a part back, to verify it again.
-  std::shared_ptr<OwnedFile> find_quarantined_file(PartId id) const;
+  // Treats the part as missing. Its file stays until a good copy arrives. `may_be_intact`: it failed with a read error.
+  void quarantine_part(const VisiblePart& part, bool may_be_intact);
+  // True if a file with blocks in `range` was recently quarantined for a read error, which may be transient.
+  bool may_recover_blocks(BlockRange range) const;
+  // For a quarantined file that has passed verification after all.
+  void release_from_quarantine(const HeldPart& held);
+  // Those that lie inside `range`.
+  std::vector<HeldPart> list_quarantined_parts(BlockRange range) const;
 
   // Deletes what the rules above allow. `has_matched_store`: no append in flight can be far past the log's head.
   void remove_obsolete_files(bool has_matched_store);
@@ -68,14 +79,15 @@ class PartSet : public LogObserver {
   uint64_t get_revision() const { return revision_; }
 
  private:
-  struct HeldPart {
-    LoggedPart part;
-    std::shared_ptr<OwnedFile> file;
-  };
   struct UnloggedPart {
     FoundFile found;
     std::optional<Position> last_position;
     TimePoint stage_time;
+  };
+  struct QuarantinedPart {
+    HeldPart held;
+    // Until this time the file counts as possibly intact.
+    TimePoint recovery_deadline;
   };
   // Orders by first block, and an enclosing range before the ranges inside it.
   struct RangeOrder {
@@ -104,7 +116,7 @@ class PartSet : public LogObserver {
   HeldParts logged_;
   std::map<PartId, BlockRange> logged_ranges_;
   std::map<PartId, UnloggedPart> unlogged_;
-  std::map<PartId, std::shared_ptr<OwnedFile>> quarantined_;
+  std::map<PartId, QuarantinedPart> quarantined_;
   std::map<BlockNumber, MissingPart> missing_;
   std::deque<Cleanup> cleanups_;
   uint64_t revision_ = 1;

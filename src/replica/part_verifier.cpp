@@ -21,7 +21,7 @@ Task<> PartVerifier::verify_held_part(PartId id, Throttle throttle) {
   spdlog::error("part {} is damaged and will be fetched again: {}", format_part_name(part->part),
                 status.get_error().message);
   ++context_.statistics.corrupt_part_count;
-  parts_.quarantine_part(*part);
+  parts_.quarantine_part(*part, /*may_be_intact=*/status.get_error().code == ErrorCode::kDiskFailure);
 }
 
 Task<Status> PartVerifier::verify_file(VisiblePart part, Throttle throttle) {
@@ -37,7 +37,7 @@ Task<Status> PartVerifier::verify_file(VisiblePart part, Throttle throttle) {
             throw_failure(ErrorCode::kCorrupt, "{} has {} bytes; expected {}", part.file->path, file->get_size(),
                           part.part.summary.byte_count);
           }
-          checksum_file_range(*file, begin, end, *checksum);
+          read_file_range(*file, begin, end, [&](std::string_view bytes) { checksum->append(bytes); });
         });
     if (!status) co_return status;
   }

@@ -9,8 +9,7 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kRetirementCheckInterval = 2s;
-// Lets file operations that a removed replica left on worker threads finish before its directory goes.
-constexpr Duration kRemovalDelay = 2s;
+
 constexpr Duration kScrubStartDelay = 2s;
 constexpr Duration kScrubPause = 30s;
 // Damage is likeliest after a crash, so the first bytes after a start are verified without throttling.
@@ -24,6 +23,16 @@ Task<> throttle_scrub(NodeContext& context, uint64_t& charged_bytes, uint64_t by
   charged_bytes += byte_count;
   if (charged_bytes <= kUnthrottledScrubBytes) co_return;
   co_await sleep_for(context.runtime, 1us * (byte_count * 1'000'000 / context.options.scrub_bytes_per_second));
+}
+
+// Queries and work items may still be using files of a replica that has been closed.
+Task<> remove_directory(NodeContext& context, std::string path, std::vector<std::weak_ptr<const void>> usages) {
+  while (true) {
+    co_await context.tick.wait_for_notification(kNoDeadline);
+    if (!std::ranges::all_of(usages, [](const auto& usage) { return usage.expired(); })) continue;
+    const auto remove_path = [&file_system = context.file_system, path] { file_system.remove_path(path); };
+    if (co_await run_work(context.runtime, WorkClass::kTransfer, remove_path)) co_return;
+  }
 }
 
 }  // namespace
@@ -138,11 +147,15 @@ Task<> ReplicaHost::follow_cluster_map() {
 
 // A directory that the map does not list may still hold the only copies, if the map was rolled back.
 Task<> ReplicaHost::open_leftover_replicas() {
-  const auto entries = co_await run_work(context_->runtime, WorkClass::kDisk,
-                                         [&file_system = context_->file_system, path = context_->shards_directory] {
-                                           return file_system.list_directory(path);
-                                         });
-  if (!entries) co_return;
+  const auto list_directory = [&file_system = context_->file_system, path = context_->shards_directory] {
+    return file_system.list_directory(path);
+  };
+  auto entries = co_await run_work(context_->runtime, WorkClass::kDisk, list_directory);
+  while (!entries) {
+    if (entries.get_error().code == ErrorCode::kNotFound) co_return;
+    co_await context_->tick.wait_for_notification(kNoDeadline);
+    entries = co_await run_work(context_->runtime, WorkClass::kDisk, list_directory);
+  }
   for (const DirectoryEntry& entry : *entries) {
     ShardId shard;
     if (absl::SimpleAtoi(entry.name, &shard.value) && shard.value < context_->directory.get_map()->shards.size() &&
@@ -178,13 +191,10 @@ Task<> ReplicaHost::remove_retired_replicas() {
       }
       spdlog::info("shard {}: deleting the replica, which has been replaced", shard);
       removed_shard_ = shard;
-      const std::string path = replicas_.at(shard)->get_core().path;
-      const std::weak_ptr<Replica> replica = replicas_.extract(shard).mapped();
-      do {
-        co_await sleep_for(context_->runtime, kRemovalDelay);
-      } while (!replica.expired());
-      (void)co_await run_work(context_->runtime, WorkClass::kTransfer,
-                              [&file_system = context_->file_system, path] { file_system.remove_path(path); });
+      const ShardCore& core = replicas_.at(shard)->get_core();
+      auto removal = remove_directory(*context_, core.path, {core.directory.get_usage(), core.log.get_usage()});
+      replicas_.erase(shard);
+      co_await removal;
       removed_shard_.reset();
       open_placed_replicas();
     }
@@ -198,7 +208,7 @@ Task<> ReplicaHost::send_ticks() {
   }
 }
 
-// A deletion that fails or is lost in a crash leaves an unlogged file, which the next start removes.
+// A deletion that is lost in a crash leaves an unlogged file, which the next start removes.
 Task<> ReplicaHost::delete_files() {
   while (true) {
     co_await context_->tick.wait_for_notification(kNoDeadline);
@@ -206,12 +216,13 @@ Task<> ReplicaHost::delete_files() {
     co_await sleep_for(context_->runtime, 0s);
     auto paths = context_->deletions->take_paths();
     if (paths.empty()) continue;
-    (void)co_await run_work(context_->runtime, WorkClass::kTransfer,
-                            [&file_system = context_->file_system, paths = std::move(paths)] {
-                              for (const std::string& path : paths) {
-                                (void)capture_failure([&] { file_system.remove_path(path); });
-                              }
-                            });
+    (void)co_await run_work(
+        context_->runtime, WorkClass::kTransfer,
+        [&file_system = context_->file_system, queue = context_->deletions, paths = std::move(paths)] {
+          for (const std::string& path : paths) {
+            if (!capture_failure([&] { file_system.remove_path(path); })) queue->add_path(path);
+          }
+        });
   }
 }
 

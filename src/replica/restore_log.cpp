@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "coordination/log_store.h"
 #include "replica/log_messages.h"
 #include "replication/restore_plan.h"
@@ -10,15 +12,31 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kFenceTimeout = 5s;
+// A node that has only just started must not be taken for a lost one.
+constexpr Duration kAbsenceTime = 2s;
+constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kMaxConcurrentShards = 16;
 
 struct CollectedLogs {
   std::map<NodeId, LogChain> chains;
   Epoch max_fenced_epoch;
+  // From a node that is running and has the replica, but cannot read or write its log now.
+  std::optional<Error> error;
 };
 
-Task<Ok> collect_log(Network& network, NodeId node, FenceLogRequest request, CollectedLogs& logs) {
-  const auto reply = co_await call_node(network, node, request, {.timeout = kFenceTimeout});
+Task<Ok> collect_log(NodeEnvironment environment, NodeId node, FenceLogRequest request, CollectedLogs& logs) {
+  const TimePoint deadline = environment.runtime.get_time() + kAbsenceTime;
+  auto reply = co_await call_node(environment.network, node, request, {.timeout = kFenceTimeout});
+  while (!reply && environment.runtime.get_time() < deadline) {
+    co_await sleep_for(environment.runtime, kRetryDelay);
+    reply = co_await call_node(environment.network, node, request, {.timeout = kFenceTimeout});
+  }
+  if (!reply &&
+      (reply.get_error().code == ErrorCode::kReplicaStarting || reply.get_error().code == ErrorCode::kDiskFailure)) {
+    logs.error =
+        make_error(ErrorCode::kNotEnoughReplicas, "node {} may hold acknowledged entries; repair or stop it: {}", node,
+                   reply.get_error().message);
+  }
   (void)capture_failure([&] {
     logs.chains.emplace(node, LogChain(reply->checkpoint));
     logs.max_fenced_epoch = std::max(logs.max_fenced_epoch, reply->fenced_epoch);
@@ -29,14 +47,24 @@ Task<Ok> collect_log(Network& network, NodeId node, FenceLogRequest request, Col
 Task<CollectedLogs> collect_logs(NodeEnvironment environment, ShardId shard, Epoch fence_epoch) {
   const ShardPlacement placement = environment.directory.get_map()->shards.at(shard.value);
   CollectedLogs logs;
+  std::set<NodeId> asked_nodes;
   TaskGroup<Ok> calls(environment.runtime);
-  for (const ReplicaSet& nodes : {placement.replicas, placement.retiring_replicas}) {
-    for (const NodeId node : nodes)
-      calls.spawn_task(collect_log(environment.network, node, {shard, fence_epoch}, logs));
-  }
-  while (co_await calls.wait_for_result()) {
-  }
+  ReplicaSet nodes = placement.replicas;
+  std::ranges::copy(placement.retiring_replicas, std::back_inserter(nodes));
+  do {
+    // A log may name replicas that the map has forgotten.
+    for (const auto& [node, chain] : logs.chains)
+      std::ranges::copy(chain.get_state().replicas, std::back_inserter(nodes));
+    for (const NodeId node : std::exchange(nodes, {})) {
+      if (asked_nodes.insert(node).second) calls.spawn_task(collect_log(environment, node, {shard, fence_epoch}, logs));
+    }
+  } while (co_await calls.wait_for_result());
   co_return logs;
+}
+
+Result<NodeId> select_chain(const CollectedLogs& logs, bool allows_data_loss) {
+  if (logs.error && !allows_data_loss) return *logs.error;
+  return select_restored_chain(logs.chains, allows_data_loss);
 }
 
 // The store is read after the replicas, so a healthy one is never behind them.
@@ -57,7 +85,7 @@ Task<Status> restore_shard(NodeEnvironment environment, bool allows_data_loss, S
   const LogStore store(environment.store, report.shard);
   CollectedLogs logs = co_await collect_logs(environment, report.shard, Epoch(0));
   // A fence stops the shard until the restore succeeds, so it is set only if the restore is needed and possible.
-  if (const auto node = select_restored_chain(logs.chains, allows_data_loss); !node) co_return node.get_error();
+  if (const auto node = select_chain(logs, allows_data_loss); !node) co_return node.get_error();
   const auto is_matching = co_await does_store_match(store, logs);
   if (!is_matching) co_return is_matching.get_error();
   auto head = co_await store.read_head(0s);
@@ -72,7 +100,7 @@ Task<Status> restore_shard(NodeEnvironment environment, bool allows_data_loss, S
   for (const auto& [node, chain] : logs.chains) epoch = std::max(epoch, chain.get_epoch());
   epoch = epoch + 1;
   logs = co_await collect_logs(environment, report.shard, epoch);
-  const auto node = select_restored_chain(logs.chains, allows_data_loss);
+  const auto node = select_chain(logs, allows_data_loss);
   if (!node) co_return node.get_error();
   Checkpoint checkpoint = logs.chains.at(*node).make_checkpoint();
   head = co_await store.read_head(0s);

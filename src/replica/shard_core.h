@@ -26,6 +26,19 @@ struct ShardCore {
     return std::ranges::find(replicas, context.node) - replicas.begin();
   }
 
+  // The other nodes that may hold parts: the logged peers, then those that only the map lists. A replica that is being
+  // replaced may hold one of a part's two copies.
+  ReplicaSet list_other_holders() const {
+    ReplicaSet holders = log.list_peers();
+    const ShardPlacement& placement = context.get_placement(shard);
+    for (const ReplicaSet* const nodes : {&placement.replicas, &placement.retiring_replicas}) {
+      for (const NodeId node : *nodes) {
+        if (node != context.node && !contains_node(holders, node)) holders.push_back(node);
+      }
+    }
+    return holders;
+  }
+
   // Fails unless the replica may propose an entry now.
   Status check_proposal() const {
     if (Status status = log.check_participation(); !status) return status;

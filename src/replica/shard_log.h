@@ -28,6 +28,8 @@ class ShardLog {
   // Replays the file and starts to save changes.
   Task<Status> open_log(LogObserver& observer);
 
+  // Expires once this object is gone and no write of its file is running.
+  std::weak_ptr<const void> get_usage() const { return file_; }
   ShardId get_shard() const { return shard_; }
   const LogChain& get_chain() const { return chain_; }
   const ShardState& get_state() const { return chain_.get_state(); }

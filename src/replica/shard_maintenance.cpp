@@ -10,6 +10,24 @@ constexpr Duration kChangeSaveTimeout = 1s;
 constexpr int kChangeSyncAttempts = 20;
 constexpr Duration kChangeSyncDelay = 20ms;
 
+// The logged replicas that the map does not list, so that nobody would ask them for the parts that they hold.
+ReplicaSet list_unplaced_replicas(const ClusterMap& map, ShardId shard, const ShardState& state) {
+  const ShardPlacement& placement = map.shards.at(shard.value);
+  ReplicaSet nodes = state.replicas;
+  std::erase_if(nodes, [&](NodeId node) {
+    return contains_node(placement.replicas, node) || contains_node(placement.retiring_replicas, node) ||
+           node.value >= map.nodes.size();
+  });
+  return nodes;
+}
+
+// True if the log has followed a version of the map that `map` does not descend from. A store that was wiped or rolled
+// back can take the only copy of that version with it.
+bool is_map_behind_log(const ClusterMap& map, ShardId shard, const ShardState& state) {
+  if (have_same_nodes(map.shards.at(shard.value).replicas, state.replicas)) return map.version < state.map_version;
+  return map.version <= state.map_version || !list_unplaced_replicas(map, shard, state).empty();
+}
+
 }  // namespace
 
 ShardMaintenance::ShardMaintenance(ShardCore& core, Quorum& quorum) : core_(core), quorum_(quorum) {
@@ -21,6 +39,7 @@ Task<> ShardMaintenance::run_maintenance() {
     co_await core_.context.tick.wait_for_notification(kNoDeadline);
     if (!has_work()) continue;
     co_await sleep_for(core_.context.runtime, core_.get_rank() * kDelayPerRank);
+    co_await repair_map();
     co_await start_replica_change();
     co_await complete_replica_change();
     co_await drop_expired_parts();
@@ -30,8 +49,8 @@ Task<> ShardMaintenance::run_maintenance() {
 
 bool ShardMaintenance::has_work() const {
   return core_.check_proposal() &&
-         (find_next_replicas() || !core_.log.get_state().previous_replicas.empty() || is_move_finished() ||
-          !find_expired_blocks(core_.context.runtime.get_unix_time_ns()).empty());
+         (needs_map_repair() || find_next_replicas() || !core_.log.get_state().previous_replicas.empty() ||
+          is_move_finished() || !find_expired_blocks(core_.context.runtime.get_unix_time_ns()).empty());
 }
 
 BlockRange ShardMaintenance::find_expired_blocks(int64_t now_ns) const {
@@ -59,6 +78,29 @@ Task<> ShardMaintenance::drop_expired_parts() {
   }
 }
 
+bool ShardMaintenance::needs_map_repair() const {
+  return is_map_behind_log(*core_.context.directory.get_map(), core_.shard, core_.log.get_state());
+}
+
+// Usually only this node's copy of the map is old, and reading the store's is the whole repair.
+Task<> ShardMaintenance::repair_map() {
+  if (!needs_map_repair() || !co_await core_.follower.sync_with_store()) co_return;
+  const ShardState& state = core_.log.get_state();
+  const Status status = co_await core_.context.directory.update_map(
+      [shard = core_.shard,
+       logged = ShardState{.replicas = state.replicas, .map_version = state.map_version}](ClusterMap& map) {
+        if (!is_map_behind_log(map, shard, logged)) return;
+        map.version = std::max(map.version, logged.map_version + 1);
+        ShardPlacement& placement = map.shards.at(shard.value);
+        for (const NodeId node : list_unplaced_replicas(map, shard, logged)) {
+          placement.retiring_replicas.push_back(node);
+          placement.incoming_replica = *std::ranges::find_if(
+              placement.replicas, [&](NodeId placed) { return !contains_node(logged.replicas, placed); });
+        }
+      });
+  if (!status) spdlog::warn("shard {}: cannot repair the cluster map: {}", core_.shard, status.get_error().message);
+}
+
 std::optional<ReplicaSet> ShardMaintenance::find_next_replicas() const {
   const ShardState& state = core_.log.get_state();
   const ReplicaSet& placed = core_.context.get_placement(core_.shard).replicas;
@@ -66,7 +108,7 @@ std::optional<ReplicaSet> ShardMaintenance::find_next_replicas() const {
   const auto joining = std::ranges::find_if(placed, [&](NodeId node) { return !contains_node(state.replicas, node); });
   // The node that is leaving cannot complete the change, so it leaves the start to the others too.
   if (leaving == state.replicas.end() || joining == placed.end() || *leaving == core_.context.node ||
-      !state.previous_replicas.empty() || core_.context.directory.get_map()->version <= state.map_version) {
+      !state.previous_replicas.empty() || needs_map_repair()) {
     return std::nullopt;
   }
   ReplicaSet replicas = state.replicas;

@@ -8,6 +8,12 @@ constexpr Duration kProbeHedgeDelay = 10ms;
 // A probe gets this long even if the read would not wait for missing parts at all.
 constexpr Duration kMinProbeTimeout = 1500ms;
 
+// Of two failed probes, the one that tells more about this replica's log counts.
+int get_severity(const Error& error) {
+  if (error.code == ErrorCode::kLogDiverged) return 2;
+  return error.code == ErrorCode::kReplicaBehind ? 1 : 0;
+}
+
 }  // namespace
 
 SnapshotSource::SnapshotSource(ShardCore& core) : core_(core), probes_changed_(core.context.runtime) {
@@ -111,9 +117,15 @@ Task<Status> SnapshotSource::probe_log() {
     const ReplicaSet replicas = core_.log.get_state().replicas;
     Status status = co_await probe_peers();
     if (!status && status.get_error().code != ErrorCode::kLogDiverged) {
-      if (core_.context.directory.has_quorum()) co_return co_await core_.follower.sync_with_store();
-      co_return make_error(ErrorCode::kNoQuorum, "shard {} reached no peer, and the store has no quorum: {}",
-                           core_.shard, status.get_error().message);
+      if (!core_.context.directory.has_quorum()) {
+        co_return make_error(ErrorCode::kNoQuorum, "shard {} reached no peer, and the store has no quorum: {}",
+                             core_.shard, status.get_error().message);
+      }
+      // The store may have been rolled back, so its word does not count against that of a peer that is ahead.
+      const bool is_peer_ahead = status.get_error().code == ErrorCode::kReplicaBehind;
+      status = co_await core_.follower.sync_with_store();
+      if (!status || !is_peer_ahead) co_return status;
+      status = co_await probe_peers();
     }
     // Entries after a change are acknowledged by the new set, which the peer may not belong to.
     if (!status || replicas == core_.log.get_state().replicas) co_return status;
@@ -132,7 +144,7 @@ Task<Status> SnapshotSource::probe_peers() {
         next_peer == peers.end() ? kNoDeadline : core_.context.get_time() + kProbeHedgeDelay);
     if (!status) continue;
     if (*status) co_return Ok{};
-    if (failure.get_error().code != ErrorCode::kLogDiverged) failure = *status;
+    if (get_severity(status->get_error()) >= get_severity(failure.get_error())) failure = *status;
   }
   co_return failure;
 }

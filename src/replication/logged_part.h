@@ -18,6 +18,7 @@ struct BlockRange {
   bool operator==(const BlockRange&) const = default;
   bool empty() const { return last < first; }
   bool contains(const BlockRange& other) const { return first <= other.first && other.last <= last; }
+  bool overlaps(const BlockRange& other) const { return std::max(first, other.first) <= std::min(last, other.last); }
 };
 
 // A part as the log describes it.

@@ -12,8 +12,9 @@ namespace {
 constexpr uint64_t kMaxSimultaneousEvents = 200'000;
 
 std::string describe_message(const NetworkMessage& message) {
-  constexpr std::array kNames = {"",         "SyncLog",        "Confirm", "StagePart", "FetchPart",   "ReadKeys",
-                                 "ReadCheckpoint", "ReplicaStatus", "FenceLog", "InsertPiece", "ClusterMap"};
+  constexpr std::array kNames = {"",          "SyncLog",     "Confirm",        "StagePart",
+                                 "FetchPart", "ReadKeys",    "ReadCheckpoint", "ReplicaStatus",
+                                 "FenceLog",  "InsertPiece", "ClusterMap"};
   std::string text = fmt::format("{} -> {} {}{}", message.sender, message.receiver,
                                  kNames.at(static_cast<size_t>(message.type)), message.is_reply ? " reply" : "");
   if (message.error) return text + ": " + message.error->message;
@@ -103,8 +104,9 @@ Task<InsertReplies> CheckedCluster::insert_batch(NodeId gateway, std::vector<Tes
 }
 
 Task<InsertReplies> CheckedCluster::insert_at_writer(NodeId writer, TestPiece piece) {
-  return check_insert(writer, {piece},
-                      [piece](NodeProcess& process) { return insert_locally(*process.host, make_insert_request(piece)); });
+  return check_insert(writer, {piece}, [piece](NodeProcess& process) {
+    return insert_locally(*process.host, make_insert_request(piece));
+  });
 }
 
 Task<InsertReplies> CheckedCluster::check_insert(NodeId node, std::vector<TestPiece> pieces,
@@ -125,8 +127,10 @@ Task<InsertReplies> CheckedCluster::check_insert(NodeId node, std::vector<TestPi
       continue;
     }
     const Error& error = replies.get_error();
-    print_trace("client: piece {} is {}: {}", piece.id, error.is_outcome_unknown ? "unknown" : "refused", error.message);
-    count_event(error.is_outcome_unknown ? "insert unknown" : fmt::format("insert refused {}", get_error_name(error.code)));
+    print_trace("client: piece {} is {}: {}", piece.id, error.is_outcome_unknown ? "unknown" : "refused",
+                error.message);
+    count_event(error.is_outcome_unknown ? "insert unknown"
+                                         : fmt::format("insert refused {}", get_error_name(error.code)));
     if (!error.is_outcome_unknown) checker_.check_refusal(piece);
   }
   co_return replies;
@@ -151,8 +155,9 @@ Task<SnapshotResult> CheckedCluster::read_in_process(NodeProcess& process, Shard
   print_trace("client: reads shard {} at position {} on node {}", shard, (*snapshot)->position, process.node);
   count_event("read answered");
   if (!is_checking_) co_return snapshot;
-  
-  if (const ModelBlock* const block = expectation.last_acknowledged_block; block != nullptr && rolled_back_read_times_[process.node] >= start_time) {
+
+  if (const ModelBlock* const block = expectation.last_acknowledged_block;
+      block != nullptr && rolled_back_read_times_[process.node] >= start_time) {
     if ((*snapshot)->blocks.last < block->number) count_event("read stale from a rolled-back store");
     expectation.last_acknowledged_block = nullptr;
   }

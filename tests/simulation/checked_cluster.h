@@ -45,7 +45,8 @@ class CheckedCluster : public SimulatedCluster {
   // One attempt at `writer` alone.
   Task<InsertReplies> insert_at_writer(NodeId writer, TestPiece piece);
   // Pins the snapshot for `read_time`, then verifies its files as a query would.
-  Task<SnapshotResult> read_shard(NodeId node, ShardId shard, ReadRequirement requirement = {}, Duration read_time = 0s);
+  Task<SnapshotResult> read_shard(NodeId node, ShardId shard, ReadRequirement requirement = {},
+                                  Duration read_time = 0s);
   // Checks what each replica reports as its visible parts.
   void check_visible_parts();
   Task<Status> update_map(NodeId node, std::function<void(ClusterMap&)> change);

@@ -32,10 +32,11 @@ std::optional<std::string> find_replica_divergence(CheckedCluster& cluster, Node
   return std::nullopt;
 }
 
-std::optional<std::string> find_garbage(CheckedCluster& cluster, const std::map<NodeId, std::vector<std::string>>& old_paths) {
+std::optional<std::string> find_garbage(CheckedCluster& cluster,
+                                        const std::map<NodeId, std::vector<std::string>>& old_paths) {
   const ClusterMap map = cluster.get_newest_map();
   for (const auto& [node, paths] : old_paths) {
- std::set<std::string> expected_paths{fmt::format("{}/cluster_map", kDataDirectory)};
+    std::set<std::string> expected_paths{fmt::format("{}/cluster_map", kDataDirectory)};
     for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
       const auto status = cluster.get_replica_status(node, shard, StatusDetail::kFiles);
       if (!status || !contains_node(map.shards[shard.value].replicas, node)) continue;
@@ -45,13 +46,15 @@ std::optional<std::string> find_garbage(CheckedCluster& cluster, const std::map<
       }
     }
     for (const std::string& path : paths) {
-      if (!expected_paths.contains(path) && cluster.get_disk(node).find_contents(path)) return fmt::format("node {} keeps {}", node, path);
+      if (!expected_paths.contains(path) && cluster.get_disk(node).find_contents(path))
+        return fmt::format("node {} keeps {}", node, path);
     }
   }
   const uint64_t retention = cluster.get_options().replica.log_retention_entries;
   const size_t max_key_count = 2 + map.shards.size() * (2 + retention + retention / 16 + 8);
   const size_t key_count = cluster.get_store().get_image().size();
-  if (key_count > max_key_count) return fmt::format("the store has {} keys; at most {} expected", key_count, max_key_count);
+  if (key_count > max_key_count)
+    return fmt::format("the store has {} keys; at most {} expected", key_count, max_key_count);
   return std::nullopt;
 }
 
@@ -62,8 +65,8 @@ std::optional<std::string> find_divergence(CheckedCluster& cluster, std::optiona
   const ClusterMap map = cluster.get_newest_map();
   for (const NodeId node : cluster.get_nodes()) {
     const NodeProcess* const process = cluster.find_process(node);
-    if (node != absent_node && (process == nullptr || *process->directory->get_map() != map ||
-                                process->directory->is_store_behind())) {
+    if (node != absent_node &&
+        (process == nullptr || *process->directory->get_map() != map || process->directory->is_store_behind())) {
       return fmt::format("node {} and the store do not both have the newest cluster map", node);
     }
   }
@@ -115,14 +118,14 @@ std::string describe_replicas(CheckedCluster& cluster) {
   for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
     const ShardPlacement& placement = map.shards[shard.value];
     const StoreHead head = cluster.get_store_head(shard).value_or(StoreHead{});
-    text += fmt::format("shard {}: store at {} of epoch {}; map {} of epoch {} has replicas [{}], retiring [{}]\n", shard,
-                        head.point.position, head.epoch, map.version, map.epoch, fmt::join(placement.replicas, " "),
-                        fmt::join(placement.retiring_replicas, " "));
+    text += fmt::format("shard {}: store at {} of epoch {}; map {} of epoch {} has replicas [{}], retiring [{}]\n",
+                        shard, head.point.position, head.epoch, map.version, map.epoch,
+                        fmt::join(placement.replicas, " "), fmt::join(placement.retiring_replicas, " "));
     for (const NodeId node : cluster.get_nodes()) {
       const auto status = cluster.get_replica_status(node, shard);
       text += !status ? fmt::format("  {}\n", status.get_error().message)
-                      : fmt::format("  node {}: {}, epoch {}, log {}, visible {}, replicas [{}], {} pending; {}\n", node,
-                                    kStateNames.at(static_cast<size_t>(status->state)), status->epoch,
+                      : fmt::format("  node {}: {}, epoch {}, log {}, visible {}, replicas [{}], {} pending; {}\n",
+                                    node, kStateNames.at(static_cast<size_t>(status->state)), status->epoch,
                                     status->log_position, status->position, fmt::join(status->replicas, " "),
                                     status->pending_part_count, status->problem);
     }

@@ -41,7 +41,8 @@ TEST_F(Counterexample, DuplicateIsNotAcknowledgedByTheHolderOfTheOnlyCopy) {
   schedule_after_entry(EntryType::kCreatePart, [&] { cluster->replace_disk(kNodeA); });
   const TestPiece piece = cluster->make_piece();
   EXPECT_FALSE(try_insert(kNodeA, piece));
-  wait_until([&] { return get_status(kNodeB).log_position == Position(1) && get_status(kNodeC).log_position == Position(1); });
+  wait_until(
+      [&] { return get_status(kNodeB).log_position == Position(1) && get_status(kNodeC).log_position == Position(1); });
 
   EXPECT_TRUE(try_insert(kNodeB, piece).get_error().is_outcome_unknown);
   heal_faults();

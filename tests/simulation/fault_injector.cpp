@@ -176,9 +176,8 @@ void FaultInjector::isolate_node() {
 
 void FaultInjector::crash_between_file_operations() {
   const NodeId node = draw_node();
-  cluster_.get_disk(node).halt_after(random_.draw_index(30), [this, node] {
-    cluster_.halt_and_crash(node, [this, node] { crash_node(node); });
-  });
+  cluster_.get_disk(node).halt_after(
+      random_.draw_index(30), [this, node] { cluster_.halt_and_crash(node, [this, node] { crash_node(node); }); });
 }
 
 // The proposer is hit between the store's commit and its reply, where the outcome is in doubt.
@@ -239,7 +238,8 @@ void FaultInjector::fail_disk_operations() {
 
 void FaultInjector::fill_disk() {
   MemoryFileSystem& disk = cluster_.get_disk(draw_node());
-  disk.set_capacity(disk.get_used_bytes() + random_.draw_index(2 * cluster_.get_options().replica.reserved_disk_bytes + 1));
+  disk.set_capacity(disk.get_used_bytes() +
+                    random_.draw_index(2 * cluster_.get_options().replica.reserved_disk_bytes + 1));
   undo_later([&disk] { disk.set_capacity(std::nullopt); });
 }
 
@@ -269,8 +269,10 @@ void FaultInjector::toggle_merges() {
 
 void FaultInjector::move_replica() {
   const ShardId shard(random_.draw_index(cluster_.get_options().shard_count));
-  const ReplicaMove move{shard, random_.draw_element(cluster_.get_newest_map().shards[shard.value].replicas), draw_node()};
-  if (move.target != absent_node_) round_tasks_.spawn_task(update_map([move](ClusterMap& map) { move_if_allowed(map, move); }));
+  const ReplicaMove move{shard, random_.draw_element(cluster_.get_newest_map().shards[shard.value].replicas),
+                         draw_node()};
+  if (move.target != absent_node_)
+    round_tasks_.spawn_task(update_map([move](ClusterMap& map) { move_if_allowed(map, move); }));
 }
 
 void FaultInjector::run_restore_log() {

@@ -10,7 +10,8 @@ TEST_F(InsertFailure, AppendWhoseReplyIsLostIsStoredOnce) {
   start_cluster();
   isolate_node(kNodeC);
   delay_appends(kNodeA, {.reply = std::nullopt});
-  schedule_after_entry(EntryType::kCreatePart, [&] { isolate_node(kNodeA), cluster->get_store().cut_off_node(kNodeA); });
+  schedule_after_entry(EntryType::kCreatePart,
+                       [&] { isolate_node(kNodeA), cluster->get_store().cut_off_node(kNodeA); });
   const TestPiece piece = cluster->make_piece();
   EXPECT_TRUE(try_insert(kNodeA, piece).get_error().is_outcome_unknown);
   cluster->run_for(30s);
@@ -197,7 +198,9 @@ TEST_P(Failover, AcknowledgementsTakeAtMost2500Milliseconds) {
   EXPECT_LE(std::ranges::max(acknowledgement_times), 2500ms);
 }
 
-INSTANTIATE_TEST_SUITE_P(WriterOrPeer, Failover, testing::Combine(testing::Values(kNodeA.value, kNodeB.value), testing::Bool(), testing::Range(-1, 10)));
+INSTANTIATE_TEST_SUITE_P(WriterOrPeer, Failover,
+                         testing::Combine(testing::Values(kNodeA.value, kNodeB.value), testing::Bool(),
+                                          testing::Range(-1, 10)));
 
 }  // namespace
 }  // namespace wintrail

@@ -1,5 +1,5 @@
-// Every entry that the store ever held for one shard. It is a tree, because a rolled-back store forks the log. It shares
-// no logic with src/replication, whose results it judges.
+// Every entry that the store ever held for one shard. It is a tree, because a rolled-back store forks the log. It
+// shares no logic with src/replication, whose results it judges.
 #pragma once
 
 #include <deque>

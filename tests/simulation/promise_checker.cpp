@@ -198,8 +198,9 @@ void PromiseChecker::check_snapshot(NodeId node, const Snapshot& snapshot, const
     report_violation("P4: min_position is {}, but {}", expectation.requirement.min_position, describe_snapshot());
   }
   static const ModelEntry genesis;
-  auto entries = snapshot.position == Position(0) ? std::vector{&genesis}
-                                                  : shards_[snapshot.shard.value].model.list_entries_at(snapshot.position);
+  auto entries = snapshot.position == Position(0)
+                     ? std::vector{&genesis}
+                     : shards_[snapshot.shard.value].model.list_entries_at(snapshot.position);
   std::erase_if(entries, [&](const ModelEntry* entry) { return !matches_entry(snapshot, *entry); });
   if (entries.empty()) {
     report_violation("P2/P4: {}, which is not an exact cover of the log there", describe_snapshot());

@@ -161,7 +161,8 @@ TEST_F(RecoveryFailure, PlantedCopyIsAdoptedIfValidAndReplacedIfNot) {
   cluster->get_checker().record_disk_damage(kNodeC);
   for (const uint64_t block : {3, 4}) {
     const std::string path = find_part_path(kNodeA, block);
-    replace_file(disk, get_shard_directory({}), path.substr(path.rfind('/') + 1), *cluster->get_disk(kNodeA).find_contents(path));
+    replace_file(disk, get_shard_directory({}), path.substr(path.rfind('/') + 1),
+                 *cluster->get_disk(kNodeA).find_contents(path));
   }
   disk.flip_bit(find_part_path(kNodeA, 4), 100);
   cluster->start_node(kNodeC);

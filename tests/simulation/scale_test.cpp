@@ -12,7 +12,8 @@ class Scale : public Scenario {
  protected:
   uint64_t count_parts(NodeId node) const {
     uint64_t count = 0;
-    for (ShardId shard; shard.value < options.shard_count; shard = shard + 1) count += get_status(node, shard).target_part_count;
+    for (ShardId shard; shard.value < options.shard_count; shard = shard + 1)
+      count += get_status(node, shard).target_part_count;
     return count;
   }
 
@@ -53,7 +54,8 @@ TEST_F(Scale, MergeBacklogOf50000PartsStaysBoundedAndDrains) {
   start_cluster();
   cluster->disable_checks();
   set_merges_paused(true);
-  for (ShardId shard; shard.value < options.shard_count; shard = shard + 1) start_load(NodeId(shard.value % 3), shard, 1s);
+  for (ShardId shard; shard.value < options.shard_count; shard = shard + 1)
+    start_load(NodeId(shard.value % 3), shard, 1s);
   while (count_parts(kNodeA) < 50'000 && !cluster->get_checker().get_violation()) {
     cluster->run_for(60s);
     EXPECT_LT(cluster->get_store().get_image().size(), options.shard_count * 115);
@@ -131,10 +133,12 @@ TEST_P(MergeDuringFetch, RedirectsToTheMergedPartAndMovesAtMostTwiceTheBytes) {
   ASSERT_GT(get_status(kNodeC).pending_part_count, 0);
 
   // One chunk after another, the merged part takes under 3 s.
-  wait_until([&] {
+  wait_until(
+      [&] {
         cluster->check_visible_parts();
         return get_status(kNodeC).position == get_status(kNodeA).position && get_status(kNodeC).pending_part_count == 0;
-      }, 4s);
+      },
+      4s);
   EXPECT_LE(count_received_bytes(kNodeC), 2 * lacked_bytes);
   expect_convergence();
 }

@@ -36,7 +36,8 @@ void Scenario::restart_node(NodeId node) {
 }
 
 void Scenario::set_merges_paused(bool is_paused, NodeId node) {
-  EXPECT_TRUE(cluster->run_call(cluster->update_map(node, [=](ClusterMap& map) { map.are_merges_paused = is_paused; })));
+  EXPECT_TRUE(
+      cluster->run_call(cluster->update_map(node, [=](ClusterMap& map) { map.are_merges_paused = is_paused; })));
 }
 
 void Scenario::isolate_node(NodeId node) {
@@ -129,7 +130,8 @@ Task<> Scenario::generate_load(NodeId gateway, ShardId shard, Duration interval)
 Task<> Scenario::send_load_piece(NodeId gateway, TestPiece piece) {
   const TimePoint start_time = cluster->get_time();
   const InsertReplies replies = co_await cluster->insert_batch(gateway, {piece});
-  if (!replies) cluster->get_checker().report_violation("an insert of the load failed: {}", replies.get_error().message);
+  if (!replies)
+    cluster->get_checker().report_violation("an insert of the load failed: {}", replies.get_error().message);
   acknowledged_pieces[piece.shard].insert(piece.id);
   acknowledgement_times.push_back(cluster->get_time() - start_time);
 }
@@ -139,7 +141,8 @@ Result<std::vector<PieceId>> Scenario::read_pieces(NodeId node, ShardId shard, R
   return capture_failure([&] {
     std::vector<PieceId> pieces;
     for (const VisiblePart& part : (*snapshot)->parts) {
-      std::ranges::copy(read_part_pieces(read_whole_file(cluster->get_disk(node), part.file->path)), std::back_inserter(pieces));
+      std::ranges::copy(read_part_pieces(read_whole_file(cluster->get_disk(node), part.file->path)),
+                        std::back_inserter(pieces));
     }
     std::ranges::sort(pieces);
     return pieces;
@@ -198,7 +201,8 @@ std::vector<std::string> Scenario::list_part_paths(NodeId node) {
 
 std::string Scenario::find_part_path(NodeId node, uint64_t block) const {
   const ReplicaStatus status = *cluster->get_replica_status(node, {}, StatusDetail::kFiles);
-  const auto part = std::ranges::find_if(status.parts, [&](const LoggedPart& visible) { return visible.blocks.last.value >= block; });
+  const auto part =
+      std::ranges::find_if(status.parts, [&](const LoggedPart& visible) { return visible.blocks.last.value >= block; });
   WINTRAIL_CHECK(part != status.parts.end(), "node {} does not show block {}", node, block);
   return std::ranges::find(status.files, part->id, &PartFileStatus::id)->path;
 }

@@ -28,7 +28,8 @@ class TraceSink : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
 
 // Small limits, so that trimming, merges, chunked transfers, expiry and overload all occur within seconds.
 ClusterOptions draw_cluster_options(SeededRandom& random) {
-  ClusterOptions options{random.draw_bits(), random.draw_element({3U, 3U, 4U, 5U}), random.draw_element({1U, 1U, 1U, 2U})};
+  ClusterOptions options{random.draw_bits(), random.draw_element({3U, 3U, 4U, 5U}),
+                         random.draw_element({1U, 1U, 1U, 2U})};
   ReplicaOptions& replica = options.replica;
   replica.part_interval = random.draw_element<Duration>({100ms, 300ms, 1s});
   replica.log_retention_entries = random.draw_element({1, 4, 16, 1000});
@@ -59,10 +60,12 @@ class SeededRun {
   SeedReport run_rounds() {
     if (random_.draw_bool(0.8)) cluster_.run_for(1s);
     for (uint64_t count = random_.draw_integer(1, 3); count > 0 && !has_failed(); --count) run_round();
-    if (!has_failed() && random_.draw_bool(0.25) && check_garbage_collection(cluster_)) cluster_.count_event("garbage check");
+    if (!has_failed() && random_.draw_bool(0.25) && check_garbage_collection(cluster_))
+      cluster_.count_event("garbage check");
     SeedReport report{"", cluster_.get_digest(), cluster_.get_event_counts()};
     if (has_failed()) report.failure = *cluster_.get_checker().get_violation() + "\n" + describe_replicas(cluster_);
-    for (const ReplicaStatistics& statistics : cluster_.list_statistics()) add_statistics(report.event_counts, statistics);
+    for (const ReplicaStatistics& statistics : cluster_.list_statistics())
+      add_statistics(report.event_counts, statistics);
     return report;
   }
 
@@ -118,7 +121,8 @@ class SeededRun {
     while (true) {
       co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 2 * mean_gap));
       if (!sent_batches_.empty() && random_.draw_bool(0.15)) {
-        calls_.spawn_task(send_batch(random_.draw_bool(0.5) ? sent_batches_.back() : random_.draw_element(sent_batches_)));
+        calls_.spawn_task(
+            send_batch(random_.draw_bool(0.5) ? sent_batches_.back() : random_.draw_element(sent_batches_)));
         continue;
       }
       std::vector<TestPiece>& pieces = sent_batches_.emplace_back();

@@ -62,9 +62,9 @@ Task<> SimulatedCluster::open_replicas(NodeProcess& process) {
   co_await directory.get_change_signal().wait_until(kNoDeadline, [&] { return directory.get_map() != nullptr; });
   process.network = network_.attach_node(process.node, process.runtime);
   process.host = std::make_unique<ReplicaHost>(process.get_environment(), options_.replica, kDataDirectory);
-  process.sender = std::make_unique<PieceSender>(
-      process.get_environment(), std::bind_front(&ReplicaHost::insert_piece, process.host.get()),
-      options_.replica.part_interval);
+  process.sender = std::make_unique<PieceSender>(process.get_environment(),
+                                                 std::bind_front(&ReplicaHost::insert_piece, process.host.get()),
+                                                 options_.replica.part_interval);
 }
 
 void SimulatedCluster::kill_node(NodeId node) {

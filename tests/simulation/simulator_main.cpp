@@ -112,7 +112,8 @@ int run_simulator(int argument_count, char** arguments) {
   app.add_option("--seed", options.first_seed, "The first seed")->capture_default_str();
   app.add_option("--seeds", options.seed_count, "How many consecutive seeds to run")->capture_default_str();
   app.add_option("--jobs", options.job_count, "Worker processes")->check(CLI::Range(size_t{1}, kMaxJobCount));
-  app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")->capture_default_str();
+  app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds")
+      ->capture_default_str();
   app.add_flag("--trace", options.prints_trace, "Print every fault, message, entry and client call");
   app.add_flag("--check-replay", options.checks_replay, "Run each seed twice, and require the same events");
   app.add_flag("--coverage", options.prints_coverage, "Print how often each fault and rare path occurred");
@@ -125,8 +126,8 @@ int run_simulator(int argument_count, char** arguments) {
   Progress& progress = *new (memory) Progress;
   run_jobs(options, progress);
   if (options.prints_coverage) print_coverage(progress);
-  fmt::print("{} seeds passed, {} failed; digest {:016x}\n", progress.passed_count.load(), progress.failure_count.load(),
-             progress.digest.load());
+  fmt::print("{} seeds passed, {} failed; digest {:016x}\n", progress.passed_count.load(),
+             progress.failure_count.load(), progress.digest.load());
   return progress.failure_count == 0 ? 0 : 1;
 }
 

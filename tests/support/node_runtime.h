@@ -30,7 +30,7 @@ class NodeRuntime : public Runtime {
   uint64_t draw_random() override { return random_.draw_bits(); }
   void post_callback(Callback callback) override { schedule_timer(get_time(), std::move(callback)); }
   TimerId schedule_timer(TimePoint deadline, Callback callback) override;
-  void cancel_timer(TimerId timer) override { callbacks_.erase(timer); }
+  void cancel_timer(TimerId timer) override { callbacks_.extract(timer); }
   void submit_work(WorkClass work_class, Callback work, Callback on_done) override;
 
   // Like SIGSTOP: no callback or work item runs until resume_process, while time passes.

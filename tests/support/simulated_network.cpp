@@ -111,7 +111,8 @@ class SimulatedNetwork::Endpoint : public Network {
     } catch (const Failure& failure) {
       reply = failure.get_error();
     }
-    network_.transmit_message({node_, request.sender, request.type, true, reply ? *reply : SharedBytes(), reply ? std::nullopt : std::optional(reply.get_error())},
+    network_.transmit_message({node_, request.sender, request.type, true, reply ? *reply : SharedBytes(),
+                               reply ? std::nullopt : std::optional(reply.get_error())},
                               [call, reply] {
                                 if (call->is_caller_waiting) call->reply.set_value(reply);
                               });
@@ -160,7 +161,8 @@ void SimulatedNetwork::transmit_message(const NetworkMessage& message, const std
   const Duration transfer_time = Duration(1s) * message.bytes.size() / conditions_.bytes_per_second;
   // The transport never resends. A repeated piece would make a refusal of its other copy untrue.
   const bool may_repeat = message.is_reply || message.type != MessageType::kInsertPiece;
-  for (int copy_count = may_repeat && random_.draw_bool(conditions_.duplication_probability) ? 2 : 1; copy_count > 0; --copy_count) {
+  for (int copy_count = may_repeat && random_.draw_bool(conditions_.duplication_probability) ? 2 : 1; copy_count > 0;
+       --copy_count) {
     Duration delay = *extra_delay + transfer_time + random_.draw_duration(conditions_.min_delay, conditions_.max_delay);
     if (random_.draw_bool(conditions_.stall_probability)) delay += random_.draw_duration(0s, conditions_.max_stall);
     schedule_arrival(message.sender, message.receiver, delay, on_arrival);

@@ -3,15 +3,12 @@
 namespace wintrail {
 
 TimerId SimulatedRuntime::schedule_timer(TimePoint deadline, Callback callback) {
-  deadline = std::max(deadline, time_);
-  deadlines_.emplace(next_timer_, deadline);
-  events_.emplace(std::pair(deadline, next_timer_), std::move(callback));
+  events_.emplace(std::max(deadline, time_), next_timer_);
+  callbacks_.emplace(next_timer_, std::move(callback));
   return next_timer_++;
 }
 
-void SimulatedRuntime::cancel_timer(TimerId timer) {
-  if (const auto deadline = deadlines_.extract(timer)) events_.extract({deadline.mapped(), timer});
-}
+void SimulatedRuntime::cancel_timer(TimerId timer) { callbacks_.extract(timer); }
 
 void SimulatedRuntime::submit_work(WorkClass /*work_class*/, Callback work, Callback on_done) {
   post_callback(std::move(work));
@@ -19,12 +16,16 @@ void SimulatedRuntime::submit_work(WorkClass /*work_class*/, Callback work, Call
 }
 
 bool SimulatedRuntime::run_next_event(TimePoint deadline) {
-  if (events_.empty() || events_.begin()->first.first > deadline) return false;
-  auto event = events_.extract(events_.begin());
-  deadlines_.erase(event.key().second);
-  time_ = event.key().first;
-  event.mapped()();
-  return true;
+  while (!events_.empty() && events_.top().first <= deadline) {
+    const auto [time, timer] = events_.top();
+    events_.pop();
+    if (auto callback = callbacks_.extract(timer)) {
+      time_ = time;
+      callback.mapped()();
+      return true;
+    }
+  }
+  return false;
 }
 
 void SimulatedRuntime::run_for(Duration duration) {

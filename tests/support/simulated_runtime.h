@@ -1,8 +1,11 @@
 // A deterministic, single-threaded Runtime on virtual time.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <optional>
+#include <queue>
 #include <random>
 
 #include "io/async.h"
@@ -36,6 +39,8 @@ class SimulatedRuntime : public Runtime {
   }
 
  private:
+  using Event = std::pair<TimePoint, TimerId>;
+
   static constexpr int64_t kStartUnixTimeNs = 1'800'000'000'000'000'000;
 
   template <class T>
@@ -46,8 +51,9 @@ class SimulatedRuntime : public Runtime {
   std::mt19937_64 random_;
   TimePoint time_{1h};
   TimerId next_timer_ = 1;
-  std::map<TimerId, TimePoint> deadlines_;
-  std::map<std::pair<TimePoint, TimerId>, Callback> events_;
+  // A cancelled timer stays in the queue, without a callback.
+  std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
+  absl::flat_hash_map<TimerId, Callback> callbacks_;
 };
 
 }  // namespace wintrail
