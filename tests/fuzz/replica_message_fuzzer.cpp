@@ -1,0 +1,30 @@
+// Decodes the input as each request and reply that replicas exchange. What decodes must encode to a fixed point.
+#include "replica/insert_messages.h"
+#include "replica/part_messages.h"
+
+namespace wintrail {
+namespace {
+
+template <class Message>
+void check_message(const SharedBytes& bytes) {
+  const auto message = capture_failure([&] { return decode_value<Message>(bytes); });
+  if (!message) return;
+  const std::string encoded = encode_value(*message);
+  WINTRAIL_CHECK(encode_value(decode_value<Message>(encoded)) == encoded, "a message changed in a round trip");
+}
+
+template <class... Requests>
+void check_requests(const SharedBytes& bytes) {
+  ((check_message<Requests>(bytes), check_message<typename Requests::Reply>(bytes)), ...);
+}
+
+}  // namespace
+}  // namespace wintrail
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace wintrail;
+  check_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
+                 ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPieceRequest, ClusterMapRequest>(
+      SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
+  return 0;
+}

@@ -1,0 +1,104 @@
+#include <gtest/gtest.h>
+
+#include "replication/key_index.h"
+#include "replication/merge_policy.h"
+#include "replication/seal_policy.h"
+#include "replication/shard_state.h"
+
+namespace wintrail {
+namespace {
+
+constexpr int64_t kSecondNs = 1'000'000'000;
+
+// Inserts a part each second, and applies every selected merge at once.
+struct MergeModel {
+  void insert_parts(uint64_t count, uint64_t byte_count) {
+    for (uint64_t index = 0; index < count; ++index) {
+      const BlockNumber block(++second);
+      parts.push_back({{}, {.byte_count = byte_count}, {block, block}, 0, second * kSecondNs, second * kSecondNs});
+      max_part_count = std::max(max_part_count, parts.size());
+      apply_merges();
+    }
+  }
+
+  void apply_merges() {
+    while (true) {
+      const auto runs = select_merges(parts, policy, {max_time_span, second * kSecondNs});
+      if (runs.empty()) return;
+      PartSummary summary;
+      for (const LoggedPart& source : runs[0]) summary.byte_count += source.summary.byte_count;
+      merged_bytes += summary.byte_count;
+      const auto first = parts.begin() + (runs[0].data() - parts.data());
+      *first = describe_merged_part(runs[0], {}, summary);
+      parts.erase(first + 1, first + std::ssize(runs[0]));
+    }
+  }
+
+  MergePolicy policy;
+  Duration max_time_span = std::chrono::days(4);
+  std::vector<LoggedPart> parts;
+  int64_t second = 0;
+  size_t max_part_count = 0;
+  uint64_t merged_bytes = 0;
+};
+
+TEST(MergePolicy, KeepsFewPartsAndRewritesEachByteAtMostThreeTimes) {
+  MergeModel model;
+  model.insert_parts(20'000, 10'000);
+  EXPECT_LT(model.max_part_count, 3 * model.policy.fan_in);
+  EXPECT_LE(model.merged_bytes, 3 * 20'000 * 10'000);
+}
+
+TEST(MergePolicy, RespectsTheSizeAndTimeLimits) {
+  MergeModel large;
+  large.insert_parts(2'000, 20'000'000);
+  for (const LoggedPart& part : large.parts) EXPECT_LE(part.summary.byte_count, large.policy.max_part_bytes);
+  MergeModel brief{.max_time_span = 10s};
+  brief.insert_parts(500, 100);
+  EXPECT_LT(brief.parts.size(), 100);
+  for (const LoggedPart& part : brief.parts)
+    EXPECT_LE(part.max_insert_time_ns - part.min_insert_time_ns, 10 * kSecondNs);
+}
+
+TEST(MergePolicy, MergesAShortRunOnlyOnceTheShardIsIdle) {
+  MergeModel model;
+  model.insert_parts(5, 100);
+  EXPECT_EQ(model.parts.size(), 5);
+  model.second += 10;
+  model.apply_merges();
+  EXPECT_EQ(model.parts.size(), 1);
+}
+
+TEST(SealPolicy, SealsEarlyOnlyForWaitingSendersAndFewParts) {
+  const TimePoint start_time(1h);
+  const auto get_seal_delay = [&](uint64_t byte_count, bool is_resent, bool is_sender_waiting, size_t part_count) {
+    SealPolicy policy(1s);
+    policy.record_piece(start_time, 1, false, false);
+    policy.record_seal(start_time);
+    EXPECT_EQ(policy.get_seal_time(part_count), kNoDeadline);
+    policy.record_piece(start_time + 10ms, byte_count, is_resent, is_sender_waiting);
+    return policy.get_seal_time(part_count) - start_time;
+  };
+  EXPECT_EQ(get_seal_delay(1, false, false, 0), 1s);
+  EXPECT_EQ(get_seal_delay(1, false, true, 0), 100ms);
+  EXPECT_EQ(get_seal_delay(1, true, false, 0), 100ms);
+  EXPECT_EQ(get_seal_delay(kFullBufferBytes, false, false, 0), 10ms);
+  EXPECT_EQ(get_seal_delay(1, false, true, kNoEarlySealPartCount), 1s);
+  EXPECT_GT(get_seal_delay(1, false, false, kSlowSealPartCount), 1s);
+}
+
+TEST(KeyIndex, KeepsTheLatestBlockOfAKeyAcrossThe32BitBoundary) {
+  const BlockNumber early_block(UINT32_MAX);
+  const std::vector<BatchKey> keys = {{1, 2, 3}, {4, 5, 6}};
+  KeyIndex index;
+  index.add_keys(early_block, keys);
+  index.add_keys(early_block + 5, std::span(keys).first(1));
+  EXPECT_EQ(index.find_block(keys[0]), early_block + 5);
+  EXPECT_EQ(index.find_block(keys[1]), early_block);
+  for (int table = 0; table < 256; ++table) index.expire_some_keys(early_block + 1);
+  EXPECT_EQ(index.find_block(keys[0]), early_block + 5);
+  EXPECT_EQ(index.find_block(keys[1]), std::nullopt);
+}
+
+}  // namespace
+}  // namespace wintrail
