@@ -35,7 +35,8 @@ FaultInjector::FaultInjector(CheckedCluster& cluster, uint64_t seed)
            {"degrade network", &FaultInjector::degrade_network},
            {"block links", &FaultInjector::block_links},
            {"isolate node", &FaultInjector::isolate_node},
-           {"crash", &FaultInjector::crash_now},
+           {"swap lagging node", &FaultInjector::swap_lagging_node},
+{"crash", &FaultInjector::crash_now},
            {"crash between file operations", &FaultInjector::crash_between_file_operations},
            {"strike after append", &FaultInjector::strike_after_next_append},
            {"cut all power", &FaultInjector::cut_all_power},
@@ -172,6 +173,20 @@ void FaultInjector::isolate_node() {
     if ((directions & 2) != 0) cluster_.get_network().block_link(other, node);
   }
   undo_later([this] { cluster_.get_network().unblock_links(); });
+}
+
+// One node misses entries, and comes back just as another goes, so that the two that remain know different things.
+void FaultInjector::swap_lagging_node() {
+  const NodeId lagging_node = draw_node();
+  cluster_.kill_node(lagging_node);
+  undo_later([this, lagging_node] {
+    crash_node(draw_node());
+    if (lagging_node != absent_node_) cluster_.start_node(lagging_node);
+    if (loss_ == RoundLoss::kNone || random_.draw_bool(0.5)) return;
+    cluster_.print_trace("fault: the round's loss follows");
+    if (loss_ != RoundLoss::kStoreRollback) may_shorten_log_ ? restore_old_disk() : wipe_disk();
+    if (loss_ != RoundLoss::kMachine) lose_store();
+  });
 }
 
 void FaultInjector::crash_between_file_operations() {
@@ -323,7 +338,7 @@ void FaultInjector::lose_store() {
   if (std::exchange(is_store_lost_, true)) return;
   const StoreImage& image = random_.draw_bool(0.6) ? store_images_.back() : random_.draw_element(store_images_);
   cluster_.roll_back_store(loss_ == RoundLoss::kStoreRollback ? image : StoreImage{});
-  if (random_.draw_bool(0.5)) undo_later([this] { run_restore_log(); });
+  for (uint64_t count = random_.draw_index(4); count > 0; --count) undo_later([this] { run_restore_log(); });
 }
 
 Task<> FaultInjector::save_images() {

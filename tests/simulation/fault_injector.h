@@ -35,6 +35,7 @@ class FaultInjector {
   void degrade_network();
   void block_links();
   void isolate_node();
+  void swap_lagging_node();
   void crash_now() { crash_node(draw_node()); }
   void crash_between_file_operations();
   void strike_after_next_append();

@@ -31,6 +31,8 @@ struct ModelBlock {
   std::map<NodeId, TimePoint> entry_loss_times;
   // The disks that hold the rows durably now, as a bit for each node.
   uint32_t part_holders = 0;
+  // The nodes that have shown the block in a snapshot, and so must keep it.
+  uint32_t showing_nodes = 0;
 };
 
 struct ModelEntry {

@@ -12,7 +12,9 @@ bool was_lost_since(const std::map<NodeId, TimePoint>& loss_times, NodeId node, 
   return loss != loss_times.end() && loss->second >= since;
 }
 
-bool holds_part(const ModelBlock& block, NodeId node) { return (block.part_holders >> node.value & 1) != 0; }
+uint32_t get_node_bit(NodeId node) { return 1U << node.value; }
+
+bool holds_part(const ModelBlock& block, NodeId node) { return (block.part_holders & get_node_bit(node)) != 0; }
 
 }  // namespace
 
@@ -22,6 +24,7 @@ PromiseChecker::PromiseChecker(SimulatedCluster& cluster)
 void PromiseChecker::check_disks() {
   for (const ShardId shard : inventory_.refresh_disks()) {
     update_part_holders(shard);
+    check_shown_blocks(shard);
     ShardRecord& record = shards_[shard.value];
     bool is_entry_checked = false;
     for (const ModelBlock* block = record.last_acknowledged_block; block != nullptr && !block->is_dropped;
@@ -37,6 +40,23 @@ void PromiseChecker::check_disks() {
   }
 }
 
+// Neither a merge nor a rebuild may lower the number of copies, even where two would remain.
+void PromiseChecker::check_shown_blocks(ShardId shard) {
+  uint32_t excused_nodes = 0;
+  for (const NodeId node : cluster_.get_nodes()) {
+    const NodeProcess* const process = cluster_.find_process(node);
+    const bool has_retired = process != nullptr && std::ranges::count(process->host->list_shards(), shard) == 0;
+    if (has_retired || is_damaged(node)) excused_nodes |= get_node_bit(node);
+  }
+  for (ModelBlock& block : shards_[shard.value].model.get_blocks()) {
+    block.showing_nodes &= ~excused_nodes;
+    const uint32_t losing_nodes = block.showing_nodes & ~block.part_holders;
+    if (losing_nodes != 0 && block.protected_since && !block.is_dropped) {
+      report_violation("P2: node {} has shown block {} of shard {}, but has no durable copy now", std::countr_zero(losing_nodes), block.number, shard);
+    }
+  }
+}
+
 void PromiseChecker::update_part_holders(ShardId shard) {
   LogModel& model = shards_[shard.value].model;
   for (ModelBlock& block : model.get_blocks()) block.part_holders = 0;
@@ -44,7 +64,7 @@ void PromiseChecker::update_part_holders(ShardId shard) {
     for (const auto& [id, checksum] : inventory_.get_replica(node, shard).parts) {
       for (const ModelPart& part : model.find_part(id)) {
         if (part.part.summary.checksum != checksum) continue;
-        for (ModelBlock* const block : part.blocks) block->part_holders |= 1U << node.value;
+        for (ModelBlock* const block : part.blocks) block->part_holders |= get_node_bit(node);
       }
     }
   }
@@ -209,6 +229,8 @@ void PromiseChecker::check_snapshot(NodeId node, const Snapshot& snapshot, const
              })) {
     report_violation("P7: block {} was acknowledged before the read, but {}",
                      expectation.last_acknowledged_block->number, describe_snapshot());
+  } else if (entries.size() == 1 && !is_damaged(node)) {
+    for (ModelBlock* block = entries.front()->last_block; block != nullptr; block = block->previous) block->showing_nodes |= get_node_bit(node);
   }
 }
 
@@ -217,6 +239,7 @@ void PromiseChecker::record_disk_loss(NodeId node) {
   for (ShardId shard; shard.value < shards_.size(); shard = shard + 1) {
     const ModelBlock* const last_block = find_last_durable_block(node, shard);
     for (ModelBlock& block : shards_[shard.value].model.get_blocks()) {
+      block.showing_nodes &= ~get_node_bit(node);
       if (holds_part(block, node)) block.part_loss_times[node] = cluster_.get_time();
       if (is_predecessor(&block, last_block)) block.entry_loss_times[node] = cluster_.get_time();
     }

@@ -67,6 +67,7 @@ class PromiseChecker {
   void check_created_block(const ModelEntry& added);
   void check_merged_part(ShardId shard, const ModelEntry& added);
   void check_dropped_blocks(const ModelEntry& added);
+  void check_shown_blocks(ShardId shard);
   void update_part_holders(ShardId shard);
   const ModelBlock* find_last_durable_block(NodeId node, ShardId shard) const;
   std::optional<std::string> find_missing_copies(ShardId shard, const ModelBlock& block, TimePoint since) const;
