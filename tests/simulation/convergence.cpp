@@ -78,6 +78,11 @@ std::optional<std::string> find_divergence(CheckedCluster& cluster, std::optiona
         return fmt::format("shard {} on node {}: {}", shard, node, *problem);
       }
     }
+    for (const NodeId node : cluster.get_nodes()) {
+      if (!contains_node(placement.replicas, node) && cluster.get_replica_status(node, shard)) {
+        return fmt::format("node {} keeps its retired replica of shard {}", node, shard);
+      }
+    }
   }
   return std::nullopt;
 }

@@ -8,7 +8,7 @@ namespace wintrail {
 inline constexpr Duration kConvergenceTimeout = 60s;
 
 // Returns why the cluster has not converged: every placed replica must be active at the store's head, with the same
-// parts, intact and durable. `absent_node` is a machine that never comes back.
+// parts, intact and durable, and no retired one is left. `absent_node` is a machine that never comes back.
 std::optional<std::string> find_divergence(CheckedCluster& cluster, std::optional<NodeId> absent_node = {});
 
 // Inserts until the log has passed every position at which a file that exists now could be committed. Then those files

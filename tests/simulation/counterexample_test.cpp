@@ -220,6 +220,23 @@ TEST_F(Counterexample, FileWhoseSyncFailedIsNotResumedInPlace) {
   expect_convergence();
 }
 
+TEST_F(Counterexample, RestoreDoesNotSettleForOneLaggingLog) {
+  start_cluster();
+  cluster->kill_node(kNodeC);
+  insert_pieces(kNodeA, 1);
+  cluster->kill_node(kNodeA);
+  cluster->replace_disk(kNodeB);
+  cluster->roll_back_store({});
+  cluster->start_node(kNodeB);
+  cluster->start_node(kNodeC);
+  cluster->run_for(1s);
+  EXPECT_FALSE(cluster->run_call(cluster->restore_logs(kNodeC)));
+
+  heal_faults();
+  EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC)));
+  expect_convergence();
+}
+
 TEST_F(Counterexample, RestoreWaitsForAReplicaThatIsRunningButCannotOpenItsLog) {
   start_cluster();
   insert_pieces(kNodeA, 1);
