@@ -17,8 +17,8 @@ struct FileName {
 
 std::optional<FileName> parse_file_name(std::string_view text) {
   FileName name;
-  const char* const end = text.data() + text.size();
-  const auto id = std::from_chars(text.data(), end, name.id.value, 16);
+  const char* const end = text.end();
+  const auto id = std::from_chars(text.begin(), end, name.id.value, 16);
   if (id.ec != std::errc() || id.ptr == end || *id.ptr != '-') return std::nullopt;
   const auto number = std::from_chars(id.ptr + 1, end, name.sequence_number, 16);
   name.extension = {number.ptr, end};

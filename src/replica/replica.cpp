@@ -89,9 +89,7 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
     status.pending_byte_count += missing.part.summary.byte_count;
   }
   if (detail == StatusDetail::kFiles) status.files = core_.parts.list_files();
-  if (log.is_lost() && open_status_) {
-    status.state = ReplicaState::kLost;
-  } else if (const auto snapshot = log.is_current() ? snapshots_.get_snapshot() : Error{}) {
+  if (const auto snapshot = log.is_current() && !log.is_lost() ? snapshots_.get_snapshot() : Error{}) {
     status.state = ReplicaState::kActive;
     status.position = (*snapshot)->position;
     status.blocks = (*snapshot)->blocks;
@@ -99,8 +97,8 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
     if (detail != StatusDetail::kSummary) {
       for (const VisiblePart& visible : (*snapshot)->parts) status.parts.push_back(visible.part);
     }
-  } else if (log.is_current()) {
-    // It has no complete cover at any position, so it is rebuilding part of its data.
+  } else if (log.is_current() || (log.is_lost() && open_status_)) {
+    // A current replica without a complete cover at any position is rebuilding part of its data.
     status.state = ReplicaState::kLost;
   }
   return status;

@@ -165,7 +165,7 @@ void ShardLog::request_rewrite() {
 
 void ShardLog::update_agreed_position() {
   const auto consider = [this](Position position) {
-    if (position > agreed_position_ && count_durable_copies(get_state().replicas, position) >= 2) {
+    if (position > agreed_position_ && count_durable_copies(get_voters(get_state()), position) >= 2) {
       agreed_position_ = position;
     }
   };

@@ -160,7 +160,18 @@ Task<> ShardMaintenance::record_finished_move() {
   if (!status) spdlog::warn("shard {}: cannot record the finished move: {}", core_.shard, status.get_error().message);
 }
 
+Task<bool> ShardMaintenance::find_agreeing_voter() {
+  for (const NodeId node : ReplicaSet(get_voters(core_.log.get_state()))) {
+    if (node == core_.context.node) continue;
+    const auto reply = co_await core_.follower.sync_with_peer(node);
+    if (reply && reply->is_current) co_return true;
+  }
+  co_return false;
+}
+
 Task<> ShardMaintenance::propose_entry(ChainPoint head, LogEntry entry) {
+  // These entries stage nothing, so without this a lagging replica alone could fork a rolled-back store's log.
+  if (!co_await find_agreeing_voter()) co_return;
   const auto lock = co_await core_.follower.lock_appends();
   // An insert may slip in while the lock is awaited. That spoils none of these entries, and append_entry validates.
   if (core_.log.get_chain().relate_point(head) != ChainRelation::kContained ||

@@ -24,6 +24,7 @@ class ShardMaintenance {
   Task<> complete_replica_change();
   bool is_move_finished() const;
   Task<> record_finished_move();
+  Task<bool> find_agreeing_voter();
   // Appends `entry` unless the log has moved past `head`.
   Task<> propose_entry(ChainPoint head, LogEntry entry);
 

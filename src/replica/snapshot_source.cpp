@@ -86,6 +86,10 @@ Status SnapshotSource::check_readability() const {
     return make_error(ErrorCode::kReplicaLost, "node {} is rebuilding shard {}{}", core_.context.node, core_.shard,
                       gaps.empty() ? "" : fmt::format("; blocks {} to {} are missing", gaps[0].first, gaps[0].last));
   }
+  if (log.is_member() && !contains_node(get_voters(log.get_state()), core_.context.node)) {
+    return make_error(ErrorCode::kReplicaStarting, "node {} is still joining shard {}", core_.context.node,
+                      core_.shard);
+  }
   // A fence stops the log, but what the log holds stays readable.
   const Status status = log.check_participation();
   return status || status.get_error().code == ErrorCode::kLogDiverged ? Status(Ok{}) : status;
@@ -135,6 +139,7 @@ Task<Status> SnapshotSource::probe_log() {
 // Any two replicas include one that knows each acknowledged entry, so one answer is enough.
 Task<Status> SnapshotSource::probe_peers() {
   ReplicaSet peers = core_.log.list_peers();
+  std::erase_if(peers, [this](NodeId peer) { return !contains_node(get_voters(core_.log.get_state()), peer); });
   std::ranges::partition(peers, [this](NodeId peer) { return peer == preferred_peer_; });
   TaskGroup<Status> calls(core_.context.runtime);
   Status failure = make_error(ErrorCode::kNotEnoughReplicas, "shard {} has no peer", core_.shard);

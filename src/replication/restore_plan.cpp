@@ -6,45 +6,52 @@
 namespace wintrail {
 namespace {
 
-// Returns the highest position that both chains are known to pass through with the same hash; 0 if there is none.
-Position find_shared_position(const LogChain& left, const LogChain& right) {
+// Returns the highest point that both chains are known to pass through.
+std::optional<ChainPoint> find_shared_point(const LogChain& left, const LogChain& right) {
   const auto is_shared = [&](ChainPoint point) { return right.relate_point(point) == ChainRelation::kContained; };
-  if (is_shared(left.get_state().head)) return left.get_state().head.position;
+  if (is_shared(left.get_state().head)) return left.get_state().head;
   const auto& entries = left.get_recent_entries();
   for (auto encoded = entries.rbegin(); encoded != entries.rend(); ++encoded) {
-    if (is_shared(encoded->entry.previous)) return encoded->entry.previous.position;
+    if (is_shared(encoded->entry.previous)) return encoded->entry.previous;
   }
-  return Position(0);
+  return std::nullopt;
 }
 
-// Acknowledged entries are in two logs. So the best log is the one that shares the most with another, and then the
-// longest. Entries of an older epoch were settled by the restore that ended it.
-auto rank_chain(NodeId node, const std::map<NodeId, LogChain>& chains) {
-  const LogChain& chain = chains.at(node);
-  Position shared_position;
-  bool is_contested = false;
-  for (const auto& [other_node, other] : chains) {
-    if (other_node == node || other.get_epoch() != chain.get_epoch()) continue;
-    shared_position = std::max(shared_position, find_shared_position(chain, other));
-    is_contested |= other.relate_point(chain.get_state().head) == ChainRelation::kForked;
+// Returns the highest point that two voters share in `epoch`. Other nodes follow whatever the store holds, so their
+// agreement with a fork means nothing.
+std::optional<ChainPoint> find_agreed_point(const std::map<NodeId, LogChain>& chains, Epoch epoch) {
+  std::vector<const LogChain*> voters;
+  std::optional<ChainPoint> agreed;
+  for (const auto& [node, chain] : chains) {
+    if (chain.get_epoch() != epoch || !contains_node(get_voters(chain.get_state()), node)) continue;
+    for (const LogChain* const other : voters) {
+      const auto shared = find_shared_point(chain, *other);
+      if (shared && (!agreed || shared->position > agreed->position)) agreed = shared;
+    }
+    voters.push_back(&chain);
   }
-  // A log that is far ahead of the others has no remembered entry in common with them, yet it extends them.
-  const Position head = chain.get_state().head.position;
-  const bool is_far_ahead = shared_position == Position(0) && !is_contested;
-  return std::tuple(chain.get_epoch(), is_far_ahead ? head : shared_position, head);
+  return agreed;
+}
+
+// Acknowledged entries are in two voters' logs, so the best log is the longest that does not contradict what two share.
+// Entries of an older epoch were settled by the restore that ended it.
+auto rank_chain(const LogChain& chain, const std::map<NodeId, LogChain>& chains) {
+  const auto agreed = find_agreed_point(chains, chain.get_epoch());
+  const bool is_forked = agreed && chain.relate_point(*agreed) == ChainRelation::kForked;
+  return std::tuple(chain.get_epoch(), !is_forked, chain.get_state().head.position);
 }
 
 }  // namespace
 
 Result<NodeId> select_restored_chain(const std::map<NodeId, LogChain>& chains, bool allows_data_loss) {
   const auto best =
-      std::ranges::max_element(chains, {}, [&](const auto& pair) { return rank_chain(pair.first, chains); });
+      std::ranges::max_element(chains, {}, [&](const auto& pair) { return rank_chain(pair.second, chains); });
   if (best == chains.end() || best->second.get_epoch() == Epoch(0)) {
     return make_error(ErrorCode::kNotEnoughReplicas, "no replica that answered has a local log");
   }
   if (allows_data_loss) return best->first;
 
-  const ReplicaSet& replicas = best->second.get_state().replicas;
+  const ReplicaSet& replicas = get_voters(best->second.get_state());
   size_t answer_count = 0;
   size_t log_count = 0;
   bool has_fork = false;

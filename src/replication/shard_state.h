@@ -23,6 +23,12 @@ struct ShardState {
   bool operator==(const ShardState&) const = default;
 };
 
+// The replicas whose word counts. An incoming one is excluded until the change is complete: one lagging replica can log
+// a change on a rolled-back store, and must not find a second opinion in the node that it brought in.
+inline const ReplicaSet& get_voters(const ShardState& state) {
+  return state.previous_replicas.empty() ? state.replicas : state.previous_replicas;
+}
+
 ChainPoint make_genesis_point(ClusterId cluster, ShardId shard);
 
 // Returns the target parts that overlap `range`.

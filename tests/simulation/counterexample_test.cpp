@@ -220,6 +220,40 @@ TEST_F(Counterexample, FileWhoseSyncFailedIsNotResumedInPlace) {
   expect_convergence();
 }
 
+TEST_F(Counterexample, IncomingReplicaDoesNotVouchForAForkThatBroughtItIn) {
+  options.node_count = 4;
+  start_cluster();
+  // C starts to replace B, and its append is held back while A and B acknowledge a piece and the store rolls back.
+  std::optional<StoreImage> image;
+  cluster->intercept_transactions([&](NodeId node, const Transaction& transaction) {
+    if (transaction.puts.empty() || !transaction.puts[0].key.starts_with("head/")) return TransactionDelays{};
+    if (node == kNodeC && !image) image = cluster->get_store().get_image();
+    return TransactionDelays{.request = node == kNodeC ? 500ms : 0ms};
+  });
+  cluster->get_store().cut_off_node(kNodeA);
+  EXPECT_TRUE(cluster->run_call(cluster->update_map(kNodeC, [](ClusterMap& map) {
+    if (map.shards[0].retiring_replicas.empty()) start_move(map, {ShardId(0), kNodeB, kNodeD});
+  })));
+  wait_until([&] { return image.has_value(); });
+  drop_requests(MessageType::kStagePart, kNodeC);
+  drop_requests(MessageType::kConfirm, kNodeC);
+  const TestPiece piece = cluster->make_piece();
+  insert_piece(kNodeB, piece);
+  cluster->get_store().restore_image(*image);
+  cluster->kill_node(kNodeA);
+  cluster->kill_node(kNodeB);
+  wait_until([&] { return contains_node(get_status(kNodeD).replicas, kNodeD); });
+  cluster->get_store().set_quorum(false);
+  cluster->run_for(3s);
+
+  EXPECT_FALSE(read_pieces(kNodeC));
+  EXPECT_FALSE(read_pieces(kNodeD));
+  heal_faults();
+  cluster->run_for(1s);
+  EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC)));
+  expect_convergence();
+}
+
 TEST_F(Counterexample, RestoreDoesNotSettleForOneLaggingLog) {
   start_cluster();
   cluster->kill_node(kNodeC);

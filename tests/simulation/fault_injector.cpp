@@ -36,7 +36,7 @@ FaultInjector::FaultInjector(CheckedCluster& cluster, uint64_t seed)
            {"block links", &FaultInjector::block_links},
            {"isolate node", &FaultInjector::isolate_node},
            {"swap lagging node", &FaultInjector::swap_lagging_node},
-{"crash", &FaultInjector::crash_now},
+           {"crash", &FaultInjector::crash_now},
            {"crash between file operations", &FaultInjector::crash_between_file_operations},
            {"strike after append", &FaultInjector::strike_after_next_append},
            {"cut all power", &FaultInjector::cut_all_power},
@@ -309,6 +309,8 @@ void FaultInjector::restore_old_disk() {
 }
 
 void FaultInjector::damage_files() {
+  // Nothing would repair this disk before the next round, which has a loss of its own.
+  if (lost_node_ == absent_node_) return;
   MemoryFileSystem& disk = cluster_.get_disk(lost_node_);
   cluster_.get_checker().record_disk_damage(lost_node_);
   const double probability = random_.draw_element({0.1, 0.5});

@@ -16,7 +16,7 @@ class FaultInjector {
   void start_round();
   // Undoes every fault that is in effect. Losses stay, and an operator runs restore-log until it succeeds if needed.
   void stop_round();
-  // A machine that was lost for good, whose replicas the operator moves. It comes back, empty, in the next round.
+  // A machine that was lost for good, whose replicas the operator moves. It is back in the next round.
   std::optional<NodeId> get_absent_node() const { return absent_node_; }
 
  private:

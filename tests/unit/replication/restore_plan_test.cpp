@@ -26,6 +26,15 @@ TEST(RestorePlan, PrefersTheForkThatTwoShareToALongerOne) {
   EXPECT_EQ(*select_chain({extend_chain(make_base(), 9, 2), shared, extend_chain(shared, 1)}), NodeId(2));
 }
 
+TEST(RestorePlan, IgnoresTheAgreementOfANodeThatIsNoVoter) {
+  const LogChain acknowledged = extend_chain(make_base(), 1, 1);
+  LogChain fork = extend_chain(make_base(), 1, 2);
+  EXPECT_LT(*select_chain({acknowledged, acknowledged, extend_chain(fork, 1), extend_chain(fork, 1)}), NodeId(2));
+  fork.append_entry(
+      encode_entry({fork.get_state().head, 0, EntryType::kChangeReplicas, {}, make_replicas({0, 3, 2}), 2}), 100);
+  EXPECT_LT(*select_chain({acknowledged, acknowledged, fork, fork}), NodeId(2));
+}
+
 TEST(RestorePlan, PrefersTheNewestEpoch) {
   EXPECT_EQ(*select_chain({extend_chain(make_base(), 9), extend_chain(make_empty_chain(2), 5)}), NodeId(1));
 }

@@ -1,0 +1,194 @@
+// The gateway and its piece sender on virtual time, against scripted writers.
+#include "ingest/gateway.h"
+
+#include "decoding.h"
+#include "support/memory_file_system.h"
+#include "support/simulated_network.h"
+#include "support/simulated_store.h"
+
+namespace wintrail {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+
+constexpr NodeId kGatewayNode{3};
+
+struct WriterScript {
+  Duration delay = 10ms;
+  std::optional<Error> error;
+};
+
+struct Attempt {
+  uint32_t node = 0;
+  InsertPieceRequest request;
+};
+
+// Two groups of one shard, each on nodes 0, 1 and 2.
+class Gateway : public testing::Test {
+ protected:
+  Gateway() {
+    const ShardPlacement placement{.replicas = {NodeId(0), NodeId(1), NodeId(2)}};
+    const ClusterMap map{.cluster_id = ClusterId(1),
+                         .shards_per_group = 1,
+                         .nodes = std::vector<NodeRecord>(4),
+                         .shards = {placement, placement}};
+    runtime.run_task(initialize_cluster(store, map)).throw_if_error();
+    disk.create_directories("/data");
+    directory.start_polling();
+    runtime.run_for(100ms);
+    for (uint32_t node = 0; node < scripts.size(); ++node) {
+      writers.push_back(network.attach_node(NodeId(node), runtime));
+      serve_requests<InsertPieceRequest>(*writers.back(), [this, node](NodeId, InsertPieceRequest request) {
+        return write_piece(node, std::move(request));
+      });
+    }
+    gateway.emplace(NodeEnvironment{kGatewayNode, runtime, disk, *gateway_network, store, directory},
+                    PieceSender::LocalWriter(), IngestOptions{.buffer_bytes = 4 << 20});
+  }
+
+  Task<Result<InsertPieceReply>> write_piece(uint32_t node, InsertPieceRequest request) {
+    attempts.push_back({node, request});
+    co_await sleep_for(runtime, scripts[node].delay);
+    if (scripts[node].error) co_return *scripts[node].error;
+    if (request.shard == failing_shard) co_return Error{ErrorCode::kDiskFull};
+    co_return InsertPieceReply{Position(node + 1), !stored_keys.emplace(request.shard, request.batch.key).second};
+  }
+
+  Result<InsertResult> insert_body(std::string body, std::optional<std::string> key = {}) {
+    const TimePoint start = runtime.get_time();
+    auto result = runtime.run_task(gateway->insert_batch({.body = std::move(body), .idempotency_key = std::move(key)}));
+    latency = runtime.get_time() - start;
+    return result;
+  }
+
+  std::vector<std::pair<uint32_t, bool>> list_nodes_and_resends() const {
+    std::vector<std::pair<uint32_t, bool>> pairs;
+    pairs.reserve(attempts.size());
+    for (const Attempt& attempt : attempts) pairs.emplace_back(attempt.node, attempt.request.is_resent);
+    return pairs;
+  }
+
+  static std::string make_mixed_body() {
+    std::string body;
+    for (int index = 0; index < 20; ++index) body += fmt::format("{{\"service\":\"s{}\"}}\n", index);
+    return body;
+  }
+
+  SimulatedRuntime runtime;
+  MemoryFileSystem disk;
+  SimulatedStore store{runtime};
+  SimulatedNetwork network{runtime};
+  ClusterDirectory directory{runtime, disk, store, ClusterId(1), "/data"};
+  std::array<WriterScript, 3> scripts;
+  std::optional<ShardId> failing_shard;
+  std::vector<Attempt> attempts;
+  std::set<std::pair<ShardId, BatchKey>> stored_keys;
+  std::vector<std::unique_ptr<Network>> writers;
+  std::unique_ptr<Network> gateway_network = network.attach_node(kGatewayNode, runtime);
+  std::optional<IngestGateway> gateway;
+  Duration latency{};
+};
+
+TEST_F(Gateway, ReportsPositionsAndDuplicates) {
+  EXPECT_THAT(insert_body(make_mixed_body(), "key")->positions,
+              ElementsAre(Pair(ShardId(0), Position(1)), Pair(ShardId(1), Position(1))));
+  EXPECT_EQ(insert_body(make_mixed_body(), "key")->deduplicated_line_count, 20U);
+  EXPECT_EQ(insert_body(make_mixed_body())->deduplicated_line_count, 0U);
+  EXPECT_EQ(insert_body(make_mixed_body())->deduplicated_line_count, 0U);
+  EXPECT_EQ(insert_body("\n")->report.line_count, 0U);
+  EXPECT_EQ(gateway->get_statistics().formats[0].line_count, 80U);
+  EXPECT_EQ(gateway->get_statistics().buffered_bytes, 0U);
+}
+
+TEST_F(Gateway, AvoidsAStartingReplicaForASecond) {
+  scripts[0].error = Error{ErrorCode::kReplicaStarting};
+  ASSERT_TRUE(insert_body("a"));
+  ASSERT_TRUE(insert_body("a"));
+  scripts[0].error.reset();
+  runtime.run_for(1s);
+  ASSERT_TRUE(insert_body("a"));
+  EXPECT_THAT(list_nodes_and_resends(), ElementsAre(Pair(0, false), Pair(1, false), Pair(1, false), Pair(0, false)));
+}
+
+TEST_F(Gateway, HedgesASlowWriterWithTheSameKey) {
+  scripts[0].delay = 1min;
+  ASSERT_TRUE(insert_body("a"));
+  EXPECT_THAT(list_nodes_and_resends(), ElementsAre(Pair(0, false), Pair(1, true)));
+  EXPECT_EQ(attempts[0].request.batch.key, attempts[1].request.batch.key);
+  EXPECT_LT(latency, 1700ms);
+}
+
+TEST_F(Gateway, FailsOverFromAFrozenWriterWithoutWaitingForTheHedge) {
+  scripts[0].delay = 1min;
+  network.set_silent(NodeId(0), true);
+  ASSERT_TRUE(insert_body("a"));
+  EXPECT_LT(latency, 500ms);
+  ASSERT_TRUE(insert_body("a"));
+  EXPECT_LT(latency, 20ms);
+}
+
+TEST_F(Gateway, IsRefusedOnlyIfEveryAttemptWasRefused) {
+  scripts.fill({.error = Error{ErrorCode::kReplicaStarting}});
+  const Error refused = insert_body("a").get_error();
+  EXPECT_EQ(refused.code, ErrorCode::kNotEnoughReplicas);
+  EXPECT_FALSE(refused.is_outcome_unknown);
+  EXPECT_LT(attempts.size(), 100U);
+
+  scripts[1].error->is_outcome_unknown = true;
+  EXPECT_TRUE(insert_body("a").get_error().is_outcome_unknown);
+  scripts[1] = {.delay = 1min};
+  EXPECT_TRUE(insert_body("a").get_error().is_outcome_unknown);
+  EXPECT_LT(latency, 5100ms);
+}
+
+TEST_F(Gateway, OutcomeIsUnknownIfAnotherPieceWasStored) {
+  failing_shard = ShardId(1);
+  const Error error = insert_body(make_mixed_body()).get_error();
+  EXPECT_EQ(error.code, ErrorCode::kDiskFull);
+  EXPECT_TRUE(error.is_outcome_unknown);
+}
+
+TEST_F(Gateway, ReturnsOverloadToTheClient) {
+  scripts[0].error = Error{ErrorCode::kOverloaded};
+  const Error error = insert_body("a").get_error();
+  EXPECT_EQ(error.code, ErrorCode::kOverloaded);
+  EXPECT_FALSE(error.is_outcome_unknown);
+  EXPECT_EQ(attempts.size(), 1U);
+}
+
+TEST_F(Gateway, OverloadedHedgeDoesNotFailTheFirstAttempt) {
+  scripts[0].delay = 2s;
+  scripts[1].error = Error{ErrorCode::kOverloaded};
+  EXPECT_TRUE(insert_body("a"));
+}
+
+TEST_F(Gateway, GivesUpAndThenRefusesAtOnceWithoutQuorum) {
+  store.set_quorum(false);
+  scripts.fill({.error = Error{ErrorCode::kTimeout}});
+  EXPECT_EQ(insert_body("a").get_error().code, ErrorCode::kNoQuorum);
+  EXPECT_LT(latency, 4s);
+  attempts.clear();
+  const Error error = insert_body("a").get_error();
+  EXPECT_EQ(error.code, ErrorCode::kNoQuorum);
+  EXPECT_FALSE(error.is_outcome_unknown);
+  EXPECT_TRUE(attempts.empty());
+}
+
+TEST_F(Gateway, StormOfOneServiceIsBoundedAndSparesTheOthers) {
+  scripts[0].delay = 1s;
+  TaskGroup<Result<InsertResult>> storm(runtime);
+  const auto make_line = [](const char* service) {
+    return fmt::format(R"({{"service":"{}","message":"{}"}})", service, std::string(100'000, 'a'));
+  };
+  for (int round = 0; round < 10; ++round) {
+    for (int index = 0; index < 50; ++index) storm.spawn_task(gateway->insert_batch({.body = make_line("storm")}));
+    EXPECT_LE(gateway->get_statistics().buffered_bytes, gateway->get_options().buffer_bytes);
+    runtime.run_for(20ms);
+  }
+  EXPECT_GT(gateway->get_statistics().failed_request_counts[ErrorCode::kOverloaded], 450U);
+  EXPECT_TRUE(insert_body(make_line("quiet")));
+}
+
+}  // namespace
+}  // namespace wintrail
