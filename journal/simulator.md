@@ -18,7 +18,7 @@ of the only copy. So a destroyed disk counts only if it held the block after the
 **Rounds.** A second machine may be lost only after the first is repaired, and "repaired" is hard to define while faults
 continue. Each round therefore has one loss and ends with the convergence check.
 
-**Real parts.** A fake part format would be faster, but a seed with the real one costs about 40 ms of CPU, under the
+**Real parts.** A fake part format would be faster, but a seed with the real one costs about 28 ms of CPU, under the
 100 ms that was budgeted.
 
 **Worker processes, not threads,** so that a failed `WINTRAIL_CHECK` or an endless loop is reported with its seed.

@@ -12,7 +12,7 @@ namespace wintrail {
 struct MergePolicy {
   // This many adjacent parts of one level merge into one. A wide fan-in rewrites each row fewer times, and leaves
   // queries more parts. See journal/merge-policy.md.
-  uint32_t fan_in = 24;
+  uint32_t fan_in = 48;
   // After this long without an insert, the newest parts merge at a low fan-in.
   Duration idle_time = 10s;
   // Keeps any one fetch well inside the 60 seconds in which replicas must converge.

@@ -52,7 +52,8 @@ void PromiseChecker::check_shown_blocks(ShardId shard) {
     block.showing_nodes &= ~excused_nodes;
     const uint32_t losing_nodes = block.showing_nodes & ~block.part_holders;
     if (losing_nodes != 0 && block.protected_since && !block.is_dropped) {
-      report_violation("P2: node {} has shown block {} of shard {}, but has no durable copy now", std::countr_zero(losing_nodes), block.number, shard);
+      report_violation("P2: node {} has shown block {} of shard {}, but has no durable copy now",
+                       std::countr_zero(losing_nodes), block.number, shard);
     }
   }
 }
@@ -230,7 +231,8 @@ void PromiseChecker::check_snapshot(NodeId node, const Snapshot& snapshot, const
     report_violation("P7: block {} was acknowledged before the read, but {}",
                      expectation.last_acknowledged_block->number, describe_snapshot());
   } else if (entries.size() == 1 && !is_damaged(node)) {
-    for (ModelBlock* block = entries.front()->last_block; block != nullptr; block = block->previous) block->showing_nodes |= get_node_bit(node);
+    for (ModelBlock* block = entries.front()->last_block; block != nullptr; block = block->previous)
+      block->showing_nodes |= get_node_bit(node);
   }
 }
 

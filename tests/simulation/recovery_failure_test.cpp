@@ -124,7 +124,7 @@ TEST_F(RecoveryFailure, PartsAndLogStayBoundedWhileTheMergerIsDownFor20Minutes) 
   schedule_after_entry(EntryType::kMergeParts, [&] { cluster->kill_node(kNodeA); });
   for (int minute = 0; minute < 21; ++minute) {
     cluster->run_for(1min);
-    EXPECT_LT(get_status(kNodeB).target_part_count, 60);
+    EXPECT_LT(get_status(kNodeB).target_part_count, options.replica.merge_policy.fan_in * 5 / 2);
     EXPECT_LT(cluster->get_store().get_image().size(), 120);
   }
   stop_load();

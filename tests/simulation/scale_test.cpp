@@ -65,8 +65,8 @@ TEST_F(Scale, MergeBacklogOf50000PartsStaysBoundedAndDrains) {
   set_merges_paused(false);
   cluster->run_for(120s);
   for (const NodeId node : cluster->get_nodes()) {
-    EXPECT_LT(count_parts(node), options.shard_count * 50);
-    EXPECT_LT(list_part_paths(node).size(), options.shard_count * 75);
+    EXPECT_LT(count_parts(node), options.shard_count * 2 * options.replica.merge_policy.fan_in);
+    EXPECT_LT(list_part_paths(node).size(), options.shard_count * 3 * options.replica.merge_policy.fan_in);
   }
   stop_load();
   EXPECT_LE(std::ranges::max(acknowledgement_times), 1200ms);
