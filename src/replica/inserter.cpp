@@ -31,14 +31,16 @@ Task<Result<InsertPieceReply>> Inserter::insert_piece(InsertPieceRequest request
   NodeContext& context = core_.context;
   const uint64_t byte_count = request.batch.rows.size() + kPieceOverheadBytes;
   // The slack lets a long part interval, and the commit after it, finish.
-  const TimePoint deadline = context.get_time() + std::min(request.timeout, kMaxPieceTimeout + context.options.part_interval);
+  const TimePoint deadline =
+      context.get_time() + std::min(request.timeout, kMaxPieceTimeout + context.options.part_interval);
   Piece piece{std::move(request.batch), deadline, Future<Result<InsertPieceReply>>(context.runtime),
               context.insert_budget.reserve_bytes(request.service_hash, byte_count),
               shard_budget_.reserve_bytes(request.service_hash, byte_count)};
   Status status = check_acceptance();
   if (status && !(piece.node_reservation && piece.shard_reservation)) {
-    status = make_error(ErrorCode::kOverloaded, "the insert buffer of shard {} has no room for {} more bytes of this service",
-                        core_.shard, byte_count);
+    status = make_error(ErrorCode::kOverloaded,
+                        "the insert buffer of shard {} has no room for {} more bytes of this service", core_.shard,
+                        byte_count);
   }
   if (!status) {
     ++context.statistics.refused_piece_count;
@@ -106,6 +108,7 @@ Task<> Inserter::commit_pieces(Pieces pieces) {
   std::optional<Proposal> proposal;
   // The pieces are known not to repeat any block up to this one, in this generation of the log.
   std::optional<std::pair<uint64_t, BlockNumber>> checked;
+  has_lost_conflict_ = false;
   Status status = Ok{};
   while (status && !pieces.empty()) {
     co_await core_.changed.wait_until(deadline, [&] { return log.get_state().previous_replicas.empty(); });
@@ -116,7 +119,8 @@ Task<> Inserter::commit_pieces(Pieces pieces) {
     if (!status) break;
     if (const std::pair head(log.get_generation(), log.get_state().blocks.last); checked != head) {
       checked = head;
-      if (remove_duplicates(pieces) && proposal) core_.parts.discard_unlogged_part(std::exchange(proposal, {})->part.id);
+      if (remove_duplicates(pieces) && proposal)
+        core_.parts.discard_unlogged_part(std::exchange(proposal, {})->part.id);
     } else if (!proposal) {
       auto built = co_await build_proposal(pieces);
       if (built) proposal = std::move(*built);
@@ -131,8 +135,11 @@ Task<> Inserter::commit_pieces(Pieces pieces) {
     }
   }
   if (status) co_return;
-  if (proposal && !status.get_error().is_outcome_unknown) core_.parts.discard_unlogged_part(proposal->part.id);
-  fail_pieces(std::move(pieces), status.get_error());
+  Error error = status.get_error();
+  // An append that lost a conflict can still commit, if a late copy of it meets a store that was rolled back.
+  error.is_outcome_unknown |= has_lost_conflict_;
+  if (proposal && !error.is_outcome_unknown) core_.parts.discard_unlogged_part(proposal->part.id);
+  fail_pieces(std::move(pieces), error);
 }
 
 bool Inserter::remove_duplicates(Pieces& pieces) {
@@ -158,9 +165,9 @@ Task<Result<Proposal>> Inserter::build_proposal(const Pieces& pieces) {
   for (const Piece& piece : pieces) {
     if (!piece.is_repeated) batches.push_back(piece.batch);
   }
-  auto built = co_await run_work(runtime, WorkClass::kSeal, [batches = std::move(batches), time_ns = runtime.get_unix_time_ns()] {
-    return build_part(batches, time_ns);
-  });
+  auto built = co_await run_work(
+      runtime, WorkClass::kSeal,
+      [batches = std::move(batches), time_ns = runtime.get_unix_time_ns()] { return build_part(batches, time_ns); });
   if (!built) co_return built.get_error();
   co_return Proposal{{PartId(runtime.draw_random()), built->summary}, std::move(built->bytes)};
 }
@@ -179,6 +186,7 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
   const TimePoint start_time = context.get_time();
   const auto is_appended = co_await core_.follower.append_entry({.type = EntryType::kCreatePart, .part = part});
   seal_policy_.record_append_time(context.get_time() - start_time);
+  has_lost_conflict_ |= is_appended && !*is_appended;
   if (is_appended && *is_appended) {
     std::vector<BatchKey> keys(pieces.size());
     std::ranges::transform(pieces, keys.begin(), [](const Piece& piece) { return piece.batch.key; });
@@ -191,7 +199,8 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
 
 Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_duplicates) {
   const Position position = core_.log.get_position();
-  const Status status = co_await quorum_.confirm_blocks(blocks, std::ranges::max_element(pieces, {}, &Piece::deadline)->deadline);
+  const Status status =
+      co_await quorum_.confirm_blocks(blocks, std::ranges::max_element(pieces, {}, &Piece::deadline)->deadline);
   if (!status) {
     // If the block is lost everywhere, a new index leaves its keys out, and the next retry is stored.
     if (are_duplicates && !core_.parts.holds_blocks(blocks)) deduplicator_.reset_index();

@@ -57,8 +57,8 @@ struct FenceLogReply {
   Epoch fenced_epoch;
 };
 
-// Makes the receiver promise, durably, to apply and confirm nothing more in any epoch before `epoch`. So the reply holds
-// everything that it will ever have confirmed in those. Epoch 0 only reads.
+// Makes the receiver promise, durably, to apply and confirm nothing more in any epoch before `epoch`. So the reply
+// holds everything that it will ever have confirmed in those. Epoch 0 only reads.
 struct FenceLogRequest {
   static constexpr MessageType kType = MessageType::kFenceLog;
   using Reply = FenceLogReply;

@@ -17,8 +17,8 @@ struct FileName {
 
 std::optional<FileName> parse_file_name(std::string_view text) {
   FileName name;
-  const char* const end = text.data() + text.size();
-  const auto id = std::from_chars(text.data(), end, name.id.value, 16);
+  const char* const end = text.end();
+  const auto id = std::from_chars(text.begin(), end, name.id.value, 16);
   if (id.ec != std::errc() || id.ptr == end || *id.ptr != '-') return std::nullopt;
   const auto number = std::from_chars(id.ptr + 1, end, name.sequence_number, 16);
   name.extension = {number.ptr, end};
@@ -29,6 +29,11 @@ std::optional<FileName> parse_file_name(std::string_view text) {
 }
 
 }  // namespace
+
+PartDirectory::PartDirectory(NodeContext& context, std::string path)
+    : context_(context),
+      path_(std::move(path)),
+      deletions_(context.deletions.get(), [queue = context.deletions](DeletionQueue*) {}) {}
 
 Task<Result<FoundFiles>> PartDirectory::scan_files() {
   const auto entries =
@@ -47,20 +52,22 @@ Task<Result<FoundFiles>> PartDirectory::scan_files() {
     next_sequence_number_ = std::max(next_sequence_number_, name->sequence_number + 1);
     FoundFile& slot = (name->extension == kPartExtension ? found.complete : found.partial)[name->id];
     if (slot.file) slot.file->is_kept = false;
-    slot = {std::make_shared<OwnedFile>(path_ + "/" + entry.name, context_.deletions, true), entry.byte_count};
+    slot = {std::make_shared<OwnedFile>(path_ + "/" + entry.name, deletions_, true), entry.byte_count};
   }
+  // A deletion may still be queued for a name in an earlier directory at this path.
+  if (next_sequence_number_ == 0) next_sequence_number_ = context_.runtime.draw_random() >> 24;
   co_return found;
 }
 
 std::shared_ptr<PartFileWriter> PartDirectory::make_writer(PartId id, const FoundFile& partial) {
-  auto temporary_file = partial.file ? partial.file : make_file(id, kTemporaryExtension);
-  return std::make_shared<PartFileWriter>(context_.file_system, std::move(temporary_file), make_file(id, kPartExtension),
-                                          partial.byte_count, context_.options.reserved_disk_bytes);
+  auto temporary_file = make_file(id, kTemporaryExtension);
+  return std::make_shared<PartFileWriter>(context_.file_system, std::move(temporary_file),
+                                          make_file(id, kPartExtension), partial, context_.options.reserved_disk_bytes);
 }
 
 std::shared_ptr<OwnedFile> PartDirectory::make_file(PartId id, std::string_view extension) {
   return std::make_shared<OwnedFile>(fmt::format("{}/{:016x}-{:012x}{}", path_, id, next_sequence_number_++, extension),
-                                     context_.deletions, false);
+                                     deletions_, false);
 }
 
 }  // namespace wintrail

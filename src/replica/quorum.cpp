@@ -25,7 +25,8 @@ Task<Status> Quorum::stage_part(Proposal& proposal, TimePoint deadline) {
   const auto round = std::make_shared<Round>(core_.context.runtime);
   for (const NodeId node : proposal.replicas) {
     tasks_.spawn_task(record_answer(
-        round, node, node == core_.context.node ? stage_locally(proposal) : stage_on_peer(round, node, proposal, deadline)));
+        round, node,
+        node == core_.context.node ? stage_locally(proposal) : stage_on_peer(round, node, proposal, deadline)));
   }
   const Status status = co_await wait_for_two_answers(round, deadline, "stage a part");
   proposal.unix_time_ns = std::max(round->unix_time_ns, core_.context.runtime.get_unix_time_ns());
@@ -80,7 +81,8 @@ Task<Result<StagePartReply>> Quorum::serve_stage(NodeId sender, StagePartRequest
     if (!status) co_return status.get_error();
   } else if (!core_.parts.find_file(id)) {
     fetcher_.pull_merged_part(request.part, sender, request.last_position);
-    co_await core_.changed.wait_until(context.get_time() + kServeTime, [&] { return core_.parts.find_file(id) != nullptr; });
+    co_await core_.changed.wait_until(context.get_time() + kServeTime,
+                                      [&] { return core_.parts.find_file(id) != nullptr; });
   }
   co_return StagePartReply{core_.log.make_reply_exchange(request.log),
                            core_.parts.extend_stage(id, request.last_position), context.runtime.get_unix_time_ns()};
@@ -88,7 +90,8 @@ Task<Result<StagePartReply>> Quorum::serve_stage(NodeId sender, StagePartRequest
 
 Task<Result<LogExchange>> Quorum::serve_confirm(NodeId sender, ConfirmRequest request) {
   Status status = co_await admit_request(sender, request.log);
-  if (status) status = co_await confirm_locally(request.log.head, request.blocks, core_.context.get_time() + kServeTime);
+  if (status)
+    status = co_await confirm_locally(request.log.head, request.blocks, core_.context.get_time() + kServeTime);
   if (!status) co_return status.get_error();
   co_return core_.log.make_reply_exchange(request.log);
 }
@@ -128,8 +131,10 @@ Task<Status> Quorum::stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Pr
       context.send_budget.charge_push(proposal.bytes.size());
       context.statistics.sent_bytes[static_cast<size_t>(TransferPurpose::kStage)] += proposal.bytes.size();
     }
-    // A long transfer of a merge result outlasts the proposal's positions; later ones keep the bytes for the next round.
-    const Position last_position = std::max(proposal.last_position, core_.log.get_position() + get_stage_positions(proposal));
+    // A long transfer of a merge result outlasts the proposal's positions; later ones keep the bytes for the next
+    // round.
+    const Position last_position =
+        std::max(proposal.last_position, core_.log.get_position() + get_stage_positions(proposal));
     const StagePartRequest request{core_.shard, core_.log.make_request_exchange(peer), proposal.part, last_position,
                                    proposal.bytes};
     const Duration timeout = push_count > 0 ? std::max(kCallTimeout, deadline - context.get_time()) : kCallTimeout;

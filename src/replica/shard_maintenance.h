@@ -17,11 +17,14 @@ class ShardMaintenance {
   bool has_work() const;
   BlockRange find_expired_blocks(int64_t now_ns) const;
   Task<> drop_expired_parts();
+  bool needs_map_repair() const;
+  Task<> repair_map();
   std::optional<ReplicaSet> find_next_replicas() const;
   Task<> start_replica_change();
   Task<> complete_replica_change();
   bool is_move_finished() const;
   Task<> record_finished_move();
+  Task<bool> find_agreeing_voter();
   // Appends `entry` unless the log has moved past `head`.
   Task<> propose_entry(ChainPoint head, LogEntry entry);
 

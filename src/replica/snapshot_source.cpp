@@ -8,6 +8,12 @@ constexpr Duration kProbeHedgeDelay = 10ms;
 // A probe gets this long even if the read would not wait for missing parts at all.
 constexpr Duration kMinProbeTimeout = 1500ms;
 
+// Of two failed probes, the one that tells more about this replica's log counts.
+int get_severity(const Error& error) {
+  if (error.code == ErrorCode::kLogDiverged) return 2;
+  return error.code == ErrorCode::kReplicaBehind ? 1 : 0;
+}
+
 }  // namespace
 
 SnapshotSource::SnapshotSource(ShardCore& core) : core_(core), probes_changed_(core.context.runtime) {
@@ -80,6 +86,10 @@ Status SnapshotSource::check_readability() const {
     return make_error(ErrorCode::kReplicaLost, "node {} is rebuilding shard {}{}", core_.context.node, core_.shard,
                       gaps.empty() ? "" : fmt::format("; blocks {} to {} are missing", gaps[0].first, gaps[0].last));
   }
+  if (log.is_member() && !contains_node(get_voters(log.get_state()), core_.context.node)) {
+    return make_error(ErrorCode::kReplicaStarting, "node {} is still joining shard {}", core_.context.node,
+                      core_.shard);
+  }
   // A fence stops the log, but what the log holds stays readable.
   const Status status = log.check_participation();
   return status || status.get_error().code == ErrorCode::kLogDiverged ? Status(Ok{}) : status;
@@ -111,9 +121,15 @@ Task<Status> SnapshotSource::probe_log() {
     const ReplicaSet replicas = core_.log.get_state().replicas;
     Status status = co_await probe_peers();
     if (!status && status.get_error().code != ErrorCode::kLogDiverged) {
-      if (core_.context.directory.has_quorum()) co_return co_await core_.follower.sync_with_store();
-      co_return make_error(ErrorCode::kNoQuorum, "shard {} reached no peer, and the store has no quorum: {}", core_.shard,
-                           status.get_error().message);
+      if (!core_.context.directory.has_quorum()) {
+        co_return make_error(ErrorCode::kNoQuorum, "shard {} reached no peer, and the store has no quorum: {}",
+                             core_.shard, status.get_error().message);
+      }
+      // The store may have been rolled back, so its word does not count against that of a peer that is ahead.
+      const bool is_peer_ahead = status.get_error().code == ErrorCode::kReplicaBehind;
+      status = co_await core_.follower.sync_with_store();
+      if (!status || !is_peer_ahead) co_return status;
+      status = co_await probe_peers();
     }
     // Entries after a change are acknowledged by the new set, which the peer may not belong to.
     if (!status || replicas == core_.log.get_state().replicas) co_return status;
@@ -123,6 +139,7 @@ Task<Status> SnapshotSource::probe_log() {
 // Any two replicas include one that knows each acknowledged entry, so one answer is enough.
 Task<Status> SnapshotSource::probe_peers() {
   ReplicaSet peers = core_.log.list_peers();
+  std::erase_if(peers, [this](NodeId peer) { return !contains_node(get_voters(core_.log.get_state()), peer); });
   std::ranges::partition(peers, [this](NodeId peer) { return peer == preferred_peer_; });
   TaskGroup<Status> calls(core_.context.runtime);
   Status failure = make_error(ErrorCode::kNotEnoughReplicas, "shard {} has no peer", core_.shard);
@@ -132,7 +149,7 @@ Task<Status> SnapshotSource::probe_peers() {
         next_peer == peers.end() ? kNoDeadline : core_.context.get_time() + kProbeHedgeDelay);
     if (!status) continue;
     if (*status) co_return Ok{};
-    if (failure.get_error().code != ErrorCode::kLogDiverged) failure = *status;
+    if (get_severity(status->get_error()) >= get_severity(failure.get_error())) failure = *status;
   }
   co_return failure;
 }
