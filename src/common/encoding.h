@@ -83,7 +83,7 @@ class Decoder {
   template <class T>
   void read_value(T& value) {
     if constexpr (std::is_floating_point_v<T>) {
-      std::memcpy(&value, read_bytes(sizeof value).data(), sizeof value);
+      read_bytes(sizeof value).copy(reinterpret_cast<char*>(&value), sizeof value);
     } else if constexpr (std::is_signed_v<T>) {
       const uint64_t zigzag = read_varint();
       value = static_cast<T>((zigzag >> 1) ^ (0 - (zigzag & 1)));
@@ -106,7 +106,7 @@ class Decoder {
       read_elements(value);
     } else {
       uint32_t length = 0;
-      std::memcpy(&length, read_bytes(sizeof length).data(), sizeof length);
+      read_bytes(sizeof length).copy(reinterpret_cast<char*>(&length), sizeof length);
       Decoder fields(buffer_, read_bytes(length), depth_ + 1);
       boost::pfr::for_each_field(value, [&](auto& field) {
         if (!fields.input_.empty()) fields.read_value(field);

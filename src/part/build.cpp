@@ -126,7 +126,8 @@ void prefetch_long_row(const SortedRows& rows, const SortedRows::Entry& entry) {
     __builtin_prefetch(entry.data + offset);
   }
   const std::span<const uint32_t> key_map = rows.get_key_map(entry.batch_index);
-  for (size_t index = 0; index < std::min<size_t>(key_map.size(), entry.size); index += 16) __builtin_prefetch(&key_map[index]);
+  for (size_t index = 0; index < std::min<size_t>(key_map.size(), entry.size); index += 16)
+    __builtin_prefetch(&key_map[index]);
 }
 
 // A key's index in the granule with index `granule`.

@@ -44,8 +44,9 @@ void check_frames(FuzzedDataProvider& input) {
 
   std::vector<Frame> parsed;
   const Status status = capture_failure([&] { parse_in_pieces(stream, input, parsed); });
-  WINTRAIL_CHECK(flipped_bits == 0 ? status && parsed.size() == frames.size() : !status && parsed.size() < frames.size(),
-                 "parsed {} of {} frames", parsed.size(), frames.size());
+  WINTRAIL_CHECK(
+      flipped_bits == 0 ? status && parsed.size() == frames.size() : !status && parsed.size() < frames.size(),
+      "parsed {} of {} frames", parsed.size(), frames.size());
   for (size_t index = 0; index < parsed.size(); ++index) {
     WINTRAIL_CHECK(encode_frame_header(parsed[index]) == encode_frame_header(frames[index]), "frame {} differs", index);
   }

@@ -38,7 +38,8 @@ void write_at_once(int flags, bool preallocates, const std::string& path, std::s
   const size_t size = flags == O_DIRECT ? (contents.size() / kBlockBytes + 1) * kBlockBytes : contents.size();
   WINTRAIL_CHECK((!preallocates || fallocate(file.get(), 0, 0, size) == 0) &&
                      write(file.get(), contents.data(), size) == static_cast<ssize_t>(size) &&
-                     (size == contents.size() || ftruncate(file.get(), contents.size()) == 0) && fdatasync(file.get()) == 0,
+                     (size == contents.size() || ftruncate(file.get(), contents.size()) == 0) &&
+                     fdatasync(file.get()) == 0,
                  "cannot write {}: {}", path, std::strerror(errno));
 }
 
@@ -50,10 +51,12 @@ void measure_round(FileSystem& files, Strategy& strategy, const std::string& dir
     return read_cpu_seconds() - start;
   };
   const auto start = std::chrono::steady_clock::now();
-  strategy.write_cpu_seconds += measure_cpu_seconds([&](const std::string& path) { strategy.write_file(path, contents); });
+  strategy.write_cpu_seconds +=
+      measure_cpu_seconds([&](const std::string& path) { strategy.write_file(path, contents); });
   strategy.write_wall_seconds += convert_to_seconds(std::chrono::steady_clock::now() - start);
   std::string buffer(contents.size(), '\0');
-  strategy.read_cpu_seconds += measure_cpu_seconds([&](const std::string& path) { files.open_file(path)->read_bytes(0, buffer); });
+  strategy.read_cpu_seconds +=
+      measure_cpu_seconds([&](const std::string& path) { files.open_file(path)->read_bytes(0, buffer); });
   WINTRAIL_CHECK(buffer == contents, "strategy '{}' wrote other bytes", strategy.name);
   strategy.remove_cpu_seconds += measure_cpu_seconds([&](const std::string& path) { files.remove_path(path); });
 }
@@ -62,7 +65,8 @@ void run_benchmark(const std::string& directory, size_t byte_count, size_t file_
   const auto files = make_posix_file_system();
   std::vector<char> storage(byte_count + 2 * kBlockBytes);
   for (size_t index = 0; index < storage.size(); ++index) storage[index] = static_cast<char>(index % 251);
-  const std::string_view contents(storage.data() + (0 - reinterpret_cast<uintptr_t>(storage.data())) % kBlockBytes, byte_count);
+  const std::string_view contents(storage.data() + (0 - reinterpret_cast<uintptr_t>(storage.data())) % kBlockBytes,
+                                  byte_count);
   std::vector<Strategy> strategies{
       {"kBulk", std::bind_front(write_with_file_system, std::ref(*files), WriteMode::kBulk)},
       {"buffered, 64 KiB writes", std::bind_front(write_with_file_system, std::ref(*files), WriteMode::kSmallAppends)},
@@ -77,7 +81,8 @@ void run_benchmark(const std::string& directory, size_t byte_count, size_t file_
   const double scale = 1e3 / static_cast<double>(file_count * round_count);
   for (const Strategy& strategy : strategies) {
     fmt::print("{:<26}{:>12.3f}{:>12.3f}{:>12.3f}{:>12.3f}\n", strategy.name, strategy.write_cpu_seconds * scale,
-               strategy.write_wall_seconds * scale, strategy.read_cpu_seconds * scale, strategy.remove_cpu_seconds * scale);
+               strategy.write_wall_seconds * scale, strategy.read_cpu_seconds * scale,
+               strategy.remove_cpu_seconds * scale);
   }
 }
 

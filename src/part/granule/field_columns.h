@@ -121,7 +121,8 @@ class FieldEncoder {
   static constexpr size_t kMinPrefetchedFields = 6;
 
   // The sources of a wide merge exceed the cache, and each field of a row is a chain of three dependent misses.
-  static void prefetch_fields(const FieldDecoder& source, std::span<const uint32_t> source_indexes, const uint32_t* key_map, const uint32_t* entry_map);
+  static void prefetch_fields(const FieldDecoder& source, std::span<const uint32_t> source_indexes,
+                              const uint32_t* key_map, const uint32_t* entry_map);
   void write_shapes(ByteBuffer& output, Compression compression) const;
 
   StringDictionary keys_;     // Tagged with the type.

@@ -118,7 +118,8 @@ WINTRAIL_KERNEL void intern_shapes(const StringList& all_shapes, StringDictionar
 
 }  // namespace
 
-void FieldEncoder::prefetch_fields(const FieldDecoder& source, std::span<const uint32_t> source_indexes, const uint32_t* key_map, const uint32_t* entry_map) {
+void FieldEncoder::prefetch_fields(const FieldDecoder& source, std::span<const uint32_t> source_indexes,
+                                   const uint32_t* key_map, const uint32_t* entry_map) {
   for (const uint32_t index : source_indexes) {
     __builtin_prefetch(&source.get_entries()[index]);
     __builtin_prefetch(&entry_map[index]);

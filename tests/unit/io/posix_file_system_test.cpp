@@ -60,7 +60,8 @@ TEST_F(PosixFileSystemTest, ListsAndRemovesDirectories) {
 TEST_F(PosixFileSystemTest, MissingPathsAreNotFound) {
   EXPECT_EQ(capture_failure([&] { files->open_file(path); }).get_error().code, ErrorCode::kNotFound);
   EXPECT_EQ(capture_failure([&] { files->list_directory(path); }).get_error().code, ErrorCode::kNotFound);
-  EXPECT_EQ(capture_failure([&] { files->reopen_file(path, 0, WriteMode::kBulk); }).get_error().code, ErrorCode::kNotFound);
+  EXPECT_EQ(capture_failure([&] { files->reopen_file(path, 0, WriteMode::kBulk); }).get_error().code,
+            ErrorCode::kNotFound);
 }
 
 TEST_F(PosixFileSystemTest, ADirectoryHasOneLockHolder) {

@@ -1,0 +1,146 @@
+#include "coordination/self_repair.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "support/memory_file_system.h"
+#include "support/simulated_network.h"
+#include "support/simulated_store.h"
+#include "unit/coordination/test_maps.h"
+
+namespace wintrail {
+namespace {
+
+constexpr uint32_t kNodeCount = 12;
+constexpr uint32_t kMachineCount = 6;
+
+struct RepairingNode {
+  RepairingNode(NodeId node, SimulatedRuntime& clock, SimulatedNetwork& simulated_network,
+                SimulatedStore& simulated_store, const ClusterMap& map)
+      : network(simulated_network.attach_node(node, clock)),
+        store(simulated_store.connect_node(node, clock)),
+        directory(clock, *file_system, *store, map.cluster_id, "/data") {
+    file_system->create_directories("/data");
+    directory.adopt_map(map);
+    directory.start_polling();
+    repair.emplace(node, clock, *network, directory, SelfRepairOptions());
+  }
+
+  std::shared_ptr<MemoryFileSystem> file_system = std::make_shared<MemoryFileSystem>();
+  std::unique_ptr<Network> network;
+  std::unique_ptr<KeyValueStore> store;
+  ClusterDirectory directory;
+  std::optional<SelfRepair> repair;
+};
+
+class SelfRepairTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(clock.run_task(initialize_cluster(store, initial_map)));
+    nodes.resize(kNodeCount);
+    for (uint32_t machine = 0; machine < kMachineCount; ++machine) start_machine(machine);
+    clock.run_for(1min);
+  }
+
+  void start_machine(uint32_t machine) {
+    for (uint32_t node = machine; node < kNodeCount; node += kMachineCount) {
+      nodes[node] = std::make_unique<RepairingNode>(NodeId(node), clock, network, store, initial_map);
+    }
+  }
+  void stop_machine(uint32_t machine) {
+    for (uint32_t node = machine; node < kNodeCount; node += kMachineCount) nodes[node].reset();
+  }
+
+  const ClusterMap& get_map() const { return *nodes.back()->directory.get_map(); }
+  void update_map(const std::function<void(ClusterMap&)>& change) {
+    ASSERT_TRUE(clock.run_task(nodes.back()->directory.update_map(change)));
+  }
+  void complete_moves_repeatedly() {
+    for (int round = 0; round < 10; ++round) {
+      update_map(complete_moves);
+      clock.run_for(5s);
+    }
+  }
+
+  const ClusterMap initial_map = make_placed_map(kNodeCount, kMachineCount, 32);
+  SimulatedRuntime clock;
+  SimulatedNetwork network{clock};
+  SimulatedStore store{clock};
+  std::vector<std::unique_ptr<RepairingNode>> nodes;
+};
+
+TEST_F(SelfRepairTest, RepairsTheObserversMachineAfterThirtyMinutes) {
+  stop_machine(0);
+  clock.run_for(29min);
+  EXPECT_EQ(get_map().shards, initial_map.shards);
+  clock.run_for(3min);
+  const auto is_moving = [](const ShardPlacement& shard) { return !shard.retiring_replicas.empty(); };
+  EXPECT_THAT(std::ranges::count_if(get_map().shards, is_moving), testing::AllOf(testing::Ge(8), testing::Le(10)));
+
+  complete_moves_repeatedly();
+  std::vector<int> counts = count_replicas(get_map());
+  EXPECT_EQ(std::erase(counts, 0), 2U);
+  EXPECT_EQ(count_replicas(get_map())[0] + count_replicas(get_map())[kMachineCount], 0);
+  EXPECT_LE(get_spread(counts), 2);
+}
+
+TEST_F(SelfRepairTest, IgnoresRepeatedTwentyMinuteAbsences) {
+  for (int count = 0; count < 2; ++count) {
+    stop_machine(2);
+    clock.run_for(20min);
+    start_machine(2);
+    clock.run_for(1min);
+  }
+  EXPECT_EQ(get_map().shards, initial_map.shards);
+}
+
+TEST_F(SelfRepairTest, IgnoresAMassOutageAndGivesItsLastMachineTheFullTime) {
+  stop_machine(1);
+  stop_machine(2);
+  clock.run_for(40min);
+  start_machine(1);
+  clock.run_for(25min);
+  EXPECT_EQ(get_map().shards, initial_map.shards);
+  clock.run_for(7min);
+  EXPECT_NE(get_map().shards, initial_map.shards);
+}
+
+TEST_F(SelfRepairTest, IgnoresAPartitionedObserver) {
+  for (uint32_t node = 2; node < kNodeCount; ++node) network.block_link(NodeId(0), NodeId(node));
+  clock.run_for(35min);
+  EXPECT_EQ(get_map().shards, initial_map.shards);
+}
+
+TEST_F(SelfRepairTest, IgnoresANodeThatOnlyTheObserverCannotReach) {
+  network.block_link(NodeId(0), NodeId(3));
+  clock.run_for(35min);
+  EXPECT_EQ(get_map().shards, initial_map.shards);
+}
+
+TEST_F(SelfRepairTest, CarriesADrainAndARebalanceForward) {
+  update_map([](ClusterMap& map) { drain_node(map, NodeId(4)); });
+  complete_moves_repeatedly();
+  EXPECT_EQ(count_replicas(get_map())[4], 0);
+
+  update_map([](ClusterMap& map) {
+    resume_node(map, NodeId(4));
+    start_rebalance(map);
+  });
+  complete_moves_repeatedly();
+  EXPECT_LE(get_spread(count_replicas(get_map())), 1);
+  EXPECT_FALSE(get_map().is_rebalancing);
+}
+
+TEST_F(SelfRepairTest, SendsTwoProbesPerNodeAndIntervalWhenIdle) {
+  uint32_t probe_count = 0;
+  network.set_interceptor([&](const NetworkMessage& message) {
+    probe_count += !message.is_reply;
+    return Duration(0);
+  });
+  clock.run_for(5min);
+  EXPECT_LE(probe_count, 2 * kNodeCount * 10);
+  EXPECT_GT(probe_count, 0U);
+}
+
+}  // namespace
+}  // namespace wintrail
