@@ -9,7 +9,7 @@ piece: 40,000 a second, of about 8 KB, and up to 128 MiB.
 
 1. **`common/encoding.h`** derives the encoding from each struct's declaration with Boost.PFR. A decoded byte field is a
    slice of the received buffer.
-2. **Protobuf 3.21,** in `experiments/protobuf_encoding`. The program uses structs with strong id types, so each message
+2. **Protobuf 3.21,** in `experiments/protobuf_encoding` at commit 310580e. The program uses structs with strong id types, so each message
    also needs a schema and two conversion functions, and the timings include them.
 
 ```sh

@@ -82,8 +82,9 @@ class Decoder {
 
   template <class T>
   void read_value(T& value) {
+    // NOLINTNEXTLINE(bugprone-branch-clone): discarded branches of an instantiation look alike.
     if constexpr (std::is_floating_point_v<T>) {
-      read_bytes(sizeof value).copy(reinterpret_cast<char*>(&value), sizeof value);
+      value = read_fixed<T>();
     } else if constexpr (std::is_signed_v<T>) {
       const uint64_t zigzag = read_varint();
       value = static_cast<T>((zigzag >> 1) ^ (0 - (zigzag & 1)));
@@ -105,9 +106,7 @@ class Decoder {
     } else if constexpr (Container<T>) {
       read_elements(value);
     } else {
-      uint32_t length = 0;
-      read_bytes(sizeof length).copy(reinterpret_cast<char*>(&length), sizeof length);
-      Decoder fields(buffer_, read_bytes(length), depth_ + 1);
+      Decoder fields(buffer_, read_bytes(read_fixed<uint32_t>()), depth_ + 1);
       boost::pfr::for_each_field(value, [&](auto& field) {
         if (!fields.input_.empty()) fields.read_value(field);
       });
@@ -144,6 +143,13 @@ class Decoder {
     const std::string_view bytes = input_.substr(0, length);
     input_.remove_prefix(length);
     return bytes;
+  }
+
+  template <class T>
+  T read_fixed() {
+    T value{};
+    read_bytes(sizeof value).copy(reinterpret_cast<char*>(&value), sizeof value);
+    return value;
   }
 
   uint64_t read_varint() {

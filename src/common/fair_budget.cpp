@@ -15,9 +15,9 @@ FairBudget::Reservation FairBudget::reserve_bytes(uint64_t service_hash, uint64_
 
 void FairBudget::Releaser::operator()(FairBudget* budget) const {
   budget->used_bytes_ -= byte_count;
-  if ((budget->used_bytes_by_service_[service_hash] -= byte_count) == 0) {
-    budget->used_bytes_by_service_.erase(service_hash);
-  }
+  uint64_t& service_bytes = budget->used_bytes_by_service_[service_hash];
+  service_bytes -= byte_count;
+  if (service_bytes == 0) budget->used_bytes_by_service_.erase(service_hash);
 }
 
 }  // namespace wintrail
