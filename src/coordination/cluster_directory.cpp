@@ -142,9 +142,15 @@ Task<> ClusterDirectory::poll_store() {
   }
 }
 
+Task<Result<TransactionResult>> ClusterDirectory::poll_map_version(Duration max_delay) {
+  const uint64_t revision_at_start = continuity_.get_highest_revision();
+  auto polled = co_await store_.execute_transaction({.reads = {{kVersionKey}}, .max_delay = max_delay}, kQuorumTimeout);
+  if (polled) continuity_.record_poll(runtime_.get_time(), revision_at_start, *polled);
+  co_return polled;
+}
+
 Task<Status> ClusterDirectory::refresh_map() {
-  const auto polled =
-      co_await store_.execute_transaction({.reads = {{kVersionKey}}, .max_delay = kPollDelay}, kQuorumTimeout);
+  const auto polled = co_await poll_map_version(kPollDelay);
   if (!polled) co_return polled.get_error();
   if (const auto& values = polled->reads.at(0); !values.empty() && values[0].value == version_value_) {
     is_store_behind_ = false;

@@ -8,6 +8,7 @@
 
 #include "coordination/cluster_map.h"
 #include "coordination/key_value_store.h"
+#include "coordination/store_continuity.h"
 #include "io/async.h"
 #include "io/file_system.h"
 
@@ -34,6 +35,11 @@ class ClusterDirectory {
   bool has_quorum() const { return has_quorum_; }
   // True if the store answers but its map is missing or older than this node's: it needs restore-log.
   bool is_store_behind() const { return is_store_behind_; }
+
+  // Changes whenever the store may have been rolled back; see StoreContinuity. As of the last poll.
+  uint64_t get_store_generation() const { return continuity_.get_generation(); }
+  // Polls now, so that the generation covers every store read that finished before the call.
+  Task<Result<TransactionResult>> poll_map_version(Duration max_delay = 0s);
 
   // Returns once a second, at the time of the poll. Reads issued then, with kPollDelay, share the poll's request.
   Task<> wait_for_tick();
@@ -69,6 +75,7 @@ class ClusterDirectory {
   std::string version_value_;
   // Random, so that the nodes' polls do not reach the store together.
   Duration tick_phase_;
+  StoreContinuity continuity_;
   bool has_quorum_ = true;
   bool is_store_behind_ = false;
   Signal changed_;

@@ -29,7 +29,10 @@ Task<std::pair<NodeId, Result<ReplicaStatus>>> read_peer_status(Network& network
 LogFollower::LogFollower(NodeContext& context, ShardLog& log)
     : context_(context), log_(log), store_(context.store, log.get_shard()), append_lock_(context.runtime, 1) {}
 
-void LogFollower::start_following() { tasks_.spawn_task(follow_log()); }
+void LogFollower::start_following() {
+  tasks_.spawn_task(follow_log());
+  tasks_.spawn_task(verify_store());
+}
 
 Task<Result<LogExchange>> LogFollower::sync_with_peer(NodeId peer) {
   while (true) {
@@ -63,6 +66,7 @@ Task<Status> LogFollower::catch_up_with(NodeId peer, LogExchange exchange) {
 }
 
 Task<Status> LogFollower::sync_with_store() {
+  const auto request = log_.track_store_request();
   while (true) {
     const Baseline baseline = get_baseline();
     auto slice = co_await store_.read_entries_after(baseline.head.point.position);
@@ -74,6 +78,17 @@ Task<Status> LogFollower::sync_with_store() {
       co_return record_store_problem("its next entry cannot be applied");
     }
   }
+}
+
+Task<Status> LogFollower::sync_with_verified_store() {
+  const uint64_t verified_generation = verified_store_generation_;
+  if (const Status status = co_await sync_with_store(); !status) co_return status;
+  if (const auto polled = co_await context_.directory.poll_map_version(); !polled) co_return polled.get_error();
+  if (verified_generation == context_.directory.get_store_generation()) co_return Ok{};
+  co_return make_error(ErrorCode::kNotEnoughReplicas,
+                       "shard {} reaches no peer, and cannot rule out that the store was rolled back since it last "
+                       "reached both; allow_stale=true reads what this replica has",
+                       log_.get_shard());
 }
 
 Status LogFollower::check_store() const {
@@ -92,6 +107,7 @@ Task<Result<bool>> LogFollower::append_entry(LogEntry entry, Duration max_delay)
   }
   const Baseline baseline = get_baseline();
   const EncodedEntry encoded = encode_entry(entry);
+  const auto request = log_.track_store_request();
   auto conflict = co_await store_.append_entry(baseline.head.epoch, encoded, select_trim_position(), max_delay);
   Status status = Ok{};
   if (!conflict) {
@@ -156,6 +172,32 @@ Task<> LogFollower::poll_for_entries() {
   }
 }
 
+// An entry that a rollback took from the store can be acknowledged only by a replica that knows it or is about to. So a
+// store that contains all three logs, taken while no peer awaits a reply, lacks nothing until its generation changes.
+Task<> LogFollower::verify_store() {
+  while (true) {
+    const uint64_t generation = context_.directory.get_store_generation();
+    const ReplicaSet peers = log_.list_peers();
+    if (log_.is_current() && (generation == verified_store_generation_ || !check_store())) {
+      co_await context_.tick.wait_for_notification(kNoDeadline);
+      continue;
+    }
+    bool is_verified = log_.is_current() && log_.is_member() && log_.get_state().previous_replicas.empty() &&
+                       std::ranges::all_of(peers, [this](NodeId peer) { return context_.network.is_responsive(peer); });
+    for (const NodeId peer : peers) {
+      if (!is_verified) break;
+      const auto reply = co_await sync_with_peer(peer);
+      is_verified = reply && reply->is_current && !reply->is_awaiting_store;
+    }
+    if (is_verified && co_await sync_with_store() && peers == log_.list_peers()) {
+      verified_store_generation_ = generation;
+    } else {
+      // Random, because the peers verify at the same moment and would keep finding each other busy.
+      co_await sleep_for(context_.runtime, kCatchUpRetryDelay / 2 + Duration(context_.runtime.draw_random() % kCatchUpRetryDelay.count()));
+    }
+  }
+}
+
 // Yields the number of peers whose log is now known to hold nothing that this one lacks, forks aside.
 Task<size_t> LogFollower::sync_with_peers(ReplicaSet peers) {
   TaskGroup<Result<LogExchange>> calls(context_.runtime);
@@ -200,6 +242,7 @@ Task<Status> LogFollower::rebuild_log() {
 }
 
 Task<Status> LogFollower::install_checkpoint(Checkpoint checkpoint) {
+  const auto request = log_.track_store_request();
   auto chain = capture_failure([&] { return LogChain(checkpoint); });
   if (!chain) co_return chain.get_error();
   const ChainPoint head = checkpoint.state.head;

@@ -23,6 +23,10 @@ class LogFollower {
   // Succeeds once this log contains a head that was read from the store after the call.
   Task<Status> sync_with_store();
 
+  // Like sync_with_store, and on success the log contains every entry that was acknowledged before the call. That holds
+  // only if the store cannot have been rolled back since it was compared with both peers' logs.
+  Task<Status> sync_with_verified_store();
+
   // Fails if an append is bound to fail: no quorum, or a store that disagrees with this log.
   Status check_store() const;
   // True once the store has been seen to agree with this log since it was opened or replaced.
@@ -44,6 +48,7 @@ class LogFollower {
   Task<> follow_log();
   Task<> catch_up_after_start();
   Task<> poll_for_entries();
+  Task<> verify_store();
   Task<size_t> sync_with_peers(ReplicaSet peers);
   Task<Status> rebuild_log();
   Task<Status> install_checkpoint(Checkpoint checkpoint);
@@ -59,6 +64,8 @@ class LogFollower {
   // Set while the store's log is missing, behind this one, or forked from it. A later read may clear it.
   std::optional<Error> store_problem_;
   std::optional<uint64_t> matched_generation_;
+  // The last store generation that was seen to hold every entry of all three replicas; 0 if there was none.
+  uint64_t verified_store_generation_ = 0;
   // The store's chain cannot be reached from this log.
   bool needs_checkpoint_ = false;
   TaskScope tasks_;

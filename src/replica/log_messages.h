@@ -24,6 +24,8 @@ struct LogExchange {
   bool is_current = false;
   // Consecutive entries that the receiver is thought to lack.
   std::vector<std::string> entries;
+  // It awaits a reply from the store, which may bring entries past `head`.
+  bool is_awaiting_store = false;
 };
 
 // Also serves as the freshness probe.

@@ -60,6 +60,12 @@ class ShardLog {
   // The other nodes of the logged replica set.
   ReplicaSet list_peers() const;
 
+  // Hold the result for as long as a request to the store may still bring entries.
+  [[nodiscard]] auto track_store_request() {
+    ++store_request_count_;
+    return absl::Cleanup([this] { --store_request_count_; });
+  }
+
   void mark_current();
   void mark_lost();
   void clear_lost();
@@ -102,6 +108,7 @@ class ShardLog {
   bool is_current_ = false;
   bool is_lost_ = true;
   TimePoint last_entry_time_;
+  size_t store_request_count_ = 0;
   // Only positions that were verified to lie on this chain.
   std::map<NodeId, PeerProgress> peers_;
   Position agreed_position_;

@@ -125,11 +125,12 @@ Task<Status> SnapshotSource::probe_log() {
         co_return make_error(ErrorCode::kNoQuorum, "shard {} reached no peer, and the store has no quorum: {}",
                              core_.shard, status.get_error().message);
       }
-      // The store may have been rolled back, so its word does not count against that of a peer that is ahead.
-      const bool is_peer_ahead = status.get_error().code == ErrorCode::kReplicaBehind;
+      if (status.get_error().code != ErrorCode::kReplicaBehind) {
+        co_return co_await core_.follower.sync_with_verified_store();
+      }
+      // A peer is too far ahead to follow. The store can close the distance, but the peer has the last word.
       status = co_await core_.follower.sync_with_store();
-      if (!status || !is_peer_ahead) co_return status;
-      status = co_await probe_peers();
+      if (status) status = co_await probe_peers();
     }
     // Entries after a change are acknowledged by the new set, which the peer may not belong to.
     if (!status || replicas == core_.log.get_state().replicas) co_return status;

@@ -46,8 +46,6 @@ CheckedCluster::CheckedCluster(const ClusterOptions& options, bool prints_trace)
     : SimulatedCluster(options), checker_(*this), prints_trace_(prints_trace) {
   get_store().set_observer(std::bind_front(&CheckedCluster::observe_writes, this));
   get_store().set_interceptor([this](NodeId node, const Transaction& transaction) {
-    const bool reads_entries = transaction.puts.empty() && transaction.reads.back().begin.starts_with("log/");
-    if (is_store_rolled_back_ && reads_entries) rolled_back_read_times_[node] = get_time();
     return store_interceptor_ ? store_interceptor_(node, transaction) : TransactionDelays{};
   });
   get_network().set_interceptor([this](const NetworkMessage& message) {
@@ -146,7 +144,6 @@ Task<SnapshotResult> CheckedCluster::read_shard(NodeId node, ShardId shard, Read
 
 Task<SnapshotResult> CheckedCluster::read_in_process(NodeProcess& process, ShardId shard, ReadExpectation expectation,
                                                      Duration read_time) {
-  const TimePoint start_time = get_time();
   const SnapshotResult snapshot = co_await process.host->acquire_snapshot(shard, expectation.requirement);
   if (!snapshot) {
     count_event(fmt::format("read refused {}", get_error_name(snapshot.get_error().code)));
@@ -156,11 +153,6 @@ Task<SnapshotResult> CheckedCluster::read_in_process(NodeProcess& process, Shard
   count_event("read answered");
   if (!is_checking_) co_return snapshot;
 
-  if (const ModelBlock* const block = expectation.last_acknowledged_block;
-      block != nullptr && rolled_back_read_times_[process.node] >= start_time) {
-    if ((*snapshot)->blocks.last < block->number) count_event("read stale from a rolled-back store");
-    expectation.last_acknowledged_block = nullptr;
-  }
   checker_.check_snapshot(process.node, **snapshot, expectation);
   co_await sleep_for(process.runtime, read_time);
   verify_pinned_files(process, **snapshot);
@@ -209,12 +201,10 @@ void CheckedCluster::replace_disk(NodeId node, const DiskImage& image) {
 }
 
 void CheckedCluster::roll_back_store(const StoreImage& image) {
-  is_store_rolled_back_ = !image.empty();
   get_store().restore_image(image);
 }
 
 void CheckedCluster::record_repair() {
-  is_store_rolled_back_ = false;
   checker_.record_repair();
 }
 

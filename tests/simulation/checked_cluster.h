@@ -55,8 +55,6 @@ class CheckedCluster : public SimulatedCluster {
 
   // Cuts the node's power and replaces its disk. An empty image wipes it.
   void replace_disk(NodeId node, const DiskImage& image = {});
-  // A read that reaches no peer trusts the store, and cannot tell that it was rolled back. Until the next
-  // record_repair, such reads are exempt from P7.
   void roll_back_store(const StoreImage& image);
   void record_repair();
 
@@ -97,9 +95,6 @@ class CheckedCluster : public SimulatedCluster {
   EntryObserver entry_observer_;
   SimulatedNetwork::Interceptor message_interceptor_;
   SimulatedStore::Interceptor store_interceptor_;
-  bool is_store_rolled_back_ = false;
-  // When each node last asked a rolled-back store for log entries.
-  std::map<NodeId, TimePoint> rolled_back_read_times_;
   uint64_t piece_count_ = 0;
   uint64_t digest_ = 0;
   EventCounts event_counts_;

@@ -271,6 +271,36 @@ TEST_F(Counterexample, RestoreDoesNotSettleForOneLaggingLog) {
   expect_convergence();
 }
 
+TEST_F(Counterexample, IsolatedReplicaDoesNotTrustAStoreThatWasRolledBackToItsOwnPosition) {
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  const StoreImage old_store = cluster->get_store().get_image();
+  isolate_node(kNodeC);
+  cluster->get_store().cut_off_node(kNodeC);
+  insert_pieces(kNodeA, 1);
+  cluster->roll_back_store(old_store);
+  cluster->get_store().reconnect_nodes();
+  cluster->run_for(3s);
+  EXPECT_FALSE(read_pieces(kNodeC));
+  EXPECT_EQ(read_pieces(kNodeC, {}, {.allows_stale = true})->size(), 1U);
+
+  heal_faults();
+  EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC)));
+  expect_convergence();
+}
+
+TEST_F(Counterexample, LoneSurvivorServesFreshReadsFromAStoreThatKeptRunning) {
+  start_cluster();
+  insert_pieces(kNodeA, 2);
+  expect_convergence();
+  cluster->run_for(1s);
+  cluster->kill_node(kNodeA);
+  cluster->kill_node(kNodeB);
+  cluster->run_for(1min);
+  EXPECT_EQ(read_pieces(kNodeC)->size(), 2U);
+}
+
 TEST_F(Counterexample, RestoreWaitsForAReplicaThatIsRunningButCannotOpenItsLog) {
   start_cluster();
   insert_pieces(kNodeA, 1);

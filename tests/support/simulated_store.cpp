@@ -98,7 +98,7 @@ TransactionResult SimulatedStore::apply_transaction(NodeId node, const Transacti
   const bool has_writes = !transaction.puts.empty() || !transaction.deletions.empty();
   const std::optional<StoreImage>& stale_image = stale_images_[node];
   const StoreImage& values = stale_image && !has_writes ? *stale_image : values_;
-  TransactionResult result;
+  TransactionResult result{.term = term_};
   result.is_applied =
       has_writes && std::ranges::all_of(transaction.comparisons, [&](const Comparison& comparison) {
         const auto found = values.find(comparison.key);
