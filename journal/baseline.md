@@ -1,6 +1,9 @@
 # The first figures
 
-They were taken on a working tree shortly before the first commit that builds the `wintrail` executable, on a shared
+The tag `baseline` is commit 0abe5a73f5c4d7d4f62dae61db791c95fdc06ba5, the first on the main branch that runs
+the main job. Later versions are measured against it.
+
+The figures here were taken on a working tree before that commit, and before the encoder's first speed work, on a shared
 32-vCPU AMD EPYC VM with builds and soaks running beside it. Each is a single run, without a repeat.
 
 | Run | Lines per CPU-second | Bytes per line | Acknowledgement p99, maximum |

@@ -42,14 +42,11 @@ The first 18,000 seeds had about 330 failures, nearly all of the two harmless ki
 
 ## What cannot be fixed
 
-A replica that reaches neither peer reads the store's head. If the store was rolled back, that read can be stale, and
-nothing distinguishes it from two peers that are down. Refusing such reads would close the hole and would make a shard
-with one surviving replica unreadable, so the fallback stays. The checker exempts a read only if its node asked a
-rolled-back store for entries meanwhile, and counts those that were stale in fact.
+We first put the stale read from a rolled-back store here, and exempted it. It could be fixed: see `store-rollback.md`.
 
-The `restore-log` fix is partial for the same kind of reason: an old disk next to an unreachable replica looks like an
+The `restore-log` fix is partial: an old disk next to an unreachable replica looks like an
 intact disk next to a dead one, which must be restorable. In rounds that wipe the store and shorten a log, the simulated
-operator now waits until the faults have stopped. `docs/testing.md` lists both limits.
+operator now waits until the faults have stopped. `docs/guarantees.md` lists this limit.
 
 ## Mistakes in the simulator
 

@@ -193,7 +193,8 @@ Task<> LogFollower::verify_store() {
       verified_store_generation_ = generation;
     } else {
       // Random, because the peers verify at the same moment and would keep finding each other busy.
-      co_await sleep_for(context_.runtime, kCatchUpRetryDelay / 2 + Duration(context_.runtime.draw_random() % kCatchUpRetryDelay.count()));
+      co_await sleep_for(context_.runtime, kCatchUpRetryDelay / 2 +
+                                               Duration(context_.runtime.draw_random() % kCatchUpRetryDelay.count()));
     }
   }
 }

@@ -129,8 +129,13 @@ LogExchange ShardLog::make_reply_exchange(const LogExchange& request) const {
 }
 
 LogExchange ShardLog::make_exchange(Position peer_position, size_t max_entry_count) const {
-  return {get_epoch(),      get_state().head, durable_position_,
-          agreed_position_, is_current_,      chain_.copy_entries_after(peer_position, max_entry_count), store_request_count_ > 0};
+  return {get_epoch(),
+          get_state().head,
+          durable_position_,
+          agreed_position_,
+          is_current_,
+          chain_.copy_entries_after(peer_position, max_entry_count),
+          store_request_count_ > 0};
 }
 
 std::optional<ChainRelation> ShardLog::absorb_exchange(NodeId peer, const LogExchange& exchange) {

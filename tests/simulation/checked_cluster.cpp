@@ -200,13 +200,9 @@ void CheckedCluster::replace_disk(NodeId node, const DiskImage& image) {
   get_disk(node).restore_image(image);
 }
 
-void CheckedCluster::roll_back_store(const StoreImage& image) {
-  get_store().restore_image(image);
-}
+void CheckedCluster::roll_back_store(const StoreImage& image) { get_store().restore_image(image); }
 
-void CheckedCluster::record_repair() {
-  checker_.record_repair();
-}
+void CheckedCluster::record_repair() { checker_.record_repair(); }
 
 ClusterMap CheckedCluster::get_newest_map() const {
   const ClusterMap* newest = &get_initial_map();
