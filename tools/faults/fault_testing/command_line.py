@@ -1,0 +1,83 @@
+"""The subcommands of faults.py."""
+
+import argparse
+import os
+import signal
+import threading
+from contextlib import closing
+from pathlib import Path
+
+from .checker import CONVERGENCE_LIMIT_SECONDS, check_history
+from .history import FAULT_EFFECTS, Fault, HistoryWriter, read_records
+from .http_client import HttpClient
+from .recorder import Recorder, RecorderOptions
+
+
+def run_record(arguments: argparse.Namespace) -> int:
+    stop_event = threading.Event()
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, lambda *_: stop_event.set())
+    token = arguments.token_file.read_text().strip() if arguments.token_file else os.environ.get("WINTRAIL_TOKEN", "")
+    options = RecorderOptions(arguments.writers, arguments.readers, arguments.think_time, arguments.seed)
+    client = HttpClient(token, arguments.ca_file)
+    with closing(Recorder(arguments.url.split(","), arguments.output, options, client)) as recorder:
+        recorder.start_clients()
+        stop_event.wait(arguments.duration)
+        recorder.stop_clients()
+        convergence = recorder.observer.record_convergence(2 * CONVERGENCE_LIMIT_SECONDS)
+        recorder.record_audit()
+    print(f"recorded {arguments.output}; convergence took {convergence.end_time - convergence.start_time:.1f} s")
+    return 0
+
+
+def run_add_fault(arguments: argparse.Namespace) -> int:
+    with closing(HistoryWriter(arguments.output)) as writer:
+        writer.write_record(Fault(arguments.name, arguments.start_time, arguments.end_time, arguments.effect,
+                                  arguments.affected_url))
+    return 0
+
+
+def run_check(arguments: argparse.Namespace) -> int:
+    verdict = check_history(lambda: read_records(arguments.paths))
+    print(verdict.format_report())
+    return 1 if verdict.violations else 0
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description="Records and checks client histories, and injects faults.")
+    commands = parser.add_subparsers(required=True)
+
+    record = commands.add_parser("record", help="run clients, then wait for convergence and audit every line")
+    record.set_defaults(run=run_record)
+    record.add_argument("--url", required=True, help="the URLs of all nodes, separated by commas")
+    record.add_argument("--output", type=Path, required=True, help="the history file; it is overwritten")
+    record.add_argument("--duration", type=float, default=60,
+                        help="seconds of load; SIGTERM ends it early. All faults must have stopped by then")
+    record.add_argument("--writers", type=int, default=RecorderOptions.writer_count)
+    record.add_argument("--readers", type=int, default=RecorderOptions.reader_count)
+    record.add_argument("--think-time", type=float, default=RecorderOptions.think_time,
+                        help="mean seconds between a client's operations")
+    record.add_argument("--seed", type=int, default=RecorderOptions.seed)
+    record.add_argument("--token-file", type=Path, help="a token with the insert and query rights")
+    record.add_argument("--ca-file", default=os.environ.get("WINTRAIL_CA_FILE"))
+
+    add_fault = commands.add_parser("add-fault", help="append a fault that was injected by other means to a file")
+    add_fault.set_defaults(run=run_add_fault)
+    add_fault.add_argument("name")
+    add_fault.add_argument("--output", type=Path, required=True)
+    add_fault.add_argument("--start-time", type=float, required=True, help="Unix seconds")
+    add_fault.add_argument("--end-time", type=float, required=True, help="Unix seconds")
+    add_fault.add_argument("--effect", action="append", default=[], choices=FAULT_EFFECTS,
+                           help="; ".join(f"{name}: {meaning}" for name, meaning in FAULT_EFFECTS.items()))
+    add_fault.add_argument("--affected-url", action="append", default=[], help="a gateway that need not answer")
+
+    check = commands.add_parser("check", help="judge one recorder's history; exit with 1 if a promise is violated")
+    check.set_defaults(run=run_check)
+    check.add_argument("paths", nargs="+", type=Path, metavar="FILE", help="the history, and files from add-fault")
+
+    arguments = parser.parse_args()
+    try:
+        exit_code: int = arguments.run(arguments)
+    except (OSError, ValueError) as error:
+        parser.exit(2, f"error: {error}\n")
+    return exit_code
