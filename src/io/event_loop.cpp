@@ -12,6 +12,7 @@
 #include <map>
 #include <random>
 
+#include "io/lag_monitor.h"
 #include "io/timer_queue.h"
 #include "io/worker_pool.h"
 
@@ -127,6 +128,7 @@ struct EventLoop::State {
   void arm_kernel_timer() {
     if (timers.get_next_deadline() >= armed_deadline) return;
     armed_deadline = timers.get_next_deadline();
+    expected_wake_time = std::max(armed_deadline, std::chrono::steady_clock::now());
     kernel_timer.expires_at(armed_deadline);
     kernel_timer.async_wait([this](const boost::system::error_code& error) {
       if (!error) run_due_timers();
@@ -136,6 +138,7 @@ struct EventLoop::State {
   void run_due_timers() {
     armed_deadline = TimePoint::min();  // Defers arming until the end.
     const TimePoint now = std::chrono::steady_clock::now();
+    lag_monitor.record_lag(now, now - expected_wake_time);
     // The count bounds the turn even if a callback keeps scheduling a deadline in the past.
     for (size_t count = timers.size(); count > 0 && timers.get_next_deadline() <= now; --count) {
       timers.remove_next_timer()();
@@ -173,6 +176,8 @@ struct EventLoop::State {
   TimerQueue timers;
   asio::steady_timer kernel_timer{context};
   TimePoint armed_deadline = kNoDeadline;
+  TimePoint expected_wake_time;
+  LagMonitor lag_monitor;
 
   std::vector<Callback> posted;
   std::vector<Callback> after_turn;
@@ -254,6 +259,8 @@ TimerId EventLoop::schedule_timer(TimePoint deadline, Callback callback) {
 }
 
 void EventLoop::cancel_timer(TimerId timer) { state_->timers.remove_timer(timer); }
+
+bool EventLoop::is_saturated() const { return state_->lag_monitor.is_saturated(get_time()); }
 
 void EventLoop::submit_work(WorkClass work_class, Callback work, Callback on_done) {
   if (state_->are_workers_joined) return;

@@ -69,6 +69,7 @@ class EventLoop final : public Runtime {
   void cancel_timer(TimerId timer) override;
   // `work` is destroyed on the event loop, before `on_done` runs.
   void submit_work(WorkClass work_class, Callback work, Callback on_done) override;
+  bool is_saturated() const override;
 
  private:
   struct State;

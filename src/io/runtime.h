@@ -47,6 +47,10 @@ class Runtime {
   virtual void cancel_timer(TimerId timer) = 0;
   // Runs `work` on a worker thread, then `on_done` on the event loop. Work items may run in any order.
   virtual void submit_work(WorkClass work_class, Callback work, Callback on_done) = 0;
+
+  // True while the event loop persistently runs late, because it has too much work or too little CPU. Callers refuse
+  // or defer new work then. One stall, however long, does not count.
+  virtual bool is_saturated() const { return false; }
 };
 
 }  // namespace wintrail
