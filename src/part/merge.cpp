@@ -25,6 +25,7 @@ class Merger {
       const uint32_t source_block_count = sources_.emplace_back(*file, block_count_).get_footer().block_count;
       check_format(source_block_count <= UINT32_MAX - block_count_, "the sources have too many blocks");
       block_count_ += source_block_count;
+      writer_.add_source_histogram(*file, sources_.back().get_footer());
     }
   }
 

@@ -28,6 +28,7 @@ void PartWriter::end_granule() {
   const bool is_final = is_copyable(encoder_.get_run_count(), encoder_.get_row_count(), encoder_.get_weight());
   const Granule& granule = encoder_.write_granule(output_, is_final ? Compression::kZstd : options_.compression);
   const uint32_t granule_index = record_granule(granule, *granule.location);
+  if (counts_rows_) histogram_.add_rows(encoder_.get_timestamps(), encoder_.get_level_indexes(), granule.levels);
   id_hashes_.clear();
   encoder_.collect_ids(id_hashes_);
   id_index_.add_granule(granule_index, id_hashes_);
@@ -64,6 +65,7 @@ PartSummary PartWriter::finish(uint32_t block_count, int64_t last_insert_time_ns
   footer_.last_insert_time_ns = last_insert_time_ns;
   footer_.granule_count = get_granule_count();
   footer_.key_pages = batch_keys_.finish();
+  footer_.time_histogram = histogram_.finish(output_);
   write_footer(output_, footer_);
   summary_.byte_count = output_.get_offset();
   summary_.checksum = output_.finish();

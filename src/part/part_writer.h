@@ -6,6 +6,7 @@
 #include "part/file/batch_keys.h"
 #include "part/file/id_index.h"
 #include "part/file/index_page.h"
+#include "part/file/time_histogram.h"
 #include "part/granule/granule_encoder.h"
 #include "part/part.h"
 
@@ -50,6 +51,11 @@ class PartWriter {
   uint32_t copy_granule(const Granule& granule, std::string_view bytes, uint32_t block_index_offset);
 
   IdIndexWriter& get_id_index() { return id_index_; }
+  // A merge adds its sources' histograms before its first row, and its rows are then not counted.
+  void add_source_histogram(const ReadableFile& file, const Footer& footer) {
+    histogram_.add_part(file, footer.time_histogram);
+    counts_rows_ = false;
+  }
   // Ends the rows and the id index.
   BatchKeyWriter& begin_batch_keys();
 
@@ -64,6 +70,8 @@ class PartWriter {
   IndexWriter index_;
   IdIndexWriter id_index_;
   BatchKeyWriter batch_keys_;
+  TimeHistogramWriter histogram_;
+  bool counts_rows_ = true;
   Footer footer_;
   PartSummary summary_;
   GranuleEncoder encoder_;

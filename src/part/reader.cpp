@@ -5,6 +5,7 @@
 
 #include "common/result.h"
 #include "part/file/id_index.h"
+#include "part/file/time_histogram.h"
 #include "part/granule/granule_decoder.h"
 #include "part/granule/limits.h"
 #include "part/part_cache.h"
@@ -62,12 +63,16 @@ struct PartReader::State {
   State(PartCache::State& shared_cache, PartId part_id, FileOpener open_file)
       : cache(shared_cache), id(part_id), file(std::move(open_file)) {}
 
+  template <class Read, class Value = std::invoke_result_t<Read>>
+  std::shared_ptr<const Value> load_value(uint32_t slot, Read read_value) const {
+    if (auto cached = cache.find_value({id, slot})) return std::static_pointer_cast<const Value>(std::move(cached));
+    auto value = std::make_shared<const Value>(read_value());
+    cache.insert_value({id, slot}, value, estimate_memory_bytes(*value));
+    return value;
+  }
+
   std::shared_ptr<const Footer> load_footer() const {
-    const PartCache::State::Key key{id, PartCache::State::kFooterSlot};
-    if (auto cached = cache.find_value(key)) return std::static_pointer_cast<const Footer>(std::move(cached));
-    auto footer = std::make_shared<const Footer>(read_footer(file));
-    cache.insert_value(key, footer, estimate_memory_bytes(*footer));
-    return footer;
+    return load_value(PartCache::State::kFooterSlot, [this] { return read_footer(file); });
   }
 
   std::shared_ptr<const IndexPage> load_index_page(const Footer& footer, const IndexPageEntry& entry) const {
@@ -112,6 +117,13 @@ std::vector<GranuleMatch> PartReader::find_granules(const GranuleFilter& filter)
     }
   }
   return matches;
+}
+
+std::shared_ptr<const TimeHistogram> PartReader::load_time_histogram() const {
+  const FileRange range = state_->load_footer()->time_histogram;
+  if (range.byte_count == 0) return nullptr;
+  return state_->load_value(PartCache::State::kTimeHistogramSlot,
+                            [&] { return read_time_histogram(state_->file, range); });
 }
 
 struct GranuleReader::State {

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <functional>
 #include <limits>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -68,6 +69,10 @@ struct GranuleFilter {
   std::span<const std::string_view> id_tokens;
 };
 
+// For each level, (s, the count of rows with a timestamp in (s - 1, s] Unix seconds), in ascending order of s. The
+// intervals are closed at the end because LogQL's windows are.
+using TimeHistogram = std::map<std::string, std::vector<std::pair<int64_t, uint64_t>>>;
+
 // A node's decoded part metadata, least recently used first out. Thread-safe. It holds no file descriptors, and
 // entries of deleted parts simply age out.
 class PartCache {
@@ -97,6 +102,8 @@ class PartReader {
   // Returns, in row order, every granule that may hold a row that passes `filter`. Decodes only the index pages that
   // cover the service, the time range and the granules with the tokens.
   std::vector<GranuleMatch> find_granules(const GranuleFilter& filter) const;
+  // Returns null if the part has none, because it would be too large.
+  std::shared_ptr<const TimeHistogram> load_time_histogram() const;
 
  private:
   friend class GranuleReader;

@@ -34,6 +34,7 @@ void read_part(const SharedBytes& bytes) {
     part.read_granule_rows(*match.granule);
   });
   part.reader.find_granules({.service = "b", .id_tokens = find_id_tokens("9e3779b97f4a7c15")});
+  part.reader.load_time_histogram();
   read_batch_keys(StringReadableFile(bytes), 0, 0);
 }
 

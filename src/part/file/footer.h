@@ -45,6 +45,7 @@ struct Footer {
   std::vector<IndexPageEntry> index_pages;
   std::vector<IdSegment> id_segments;
   std::vector<KeyPageEntry> key_pages;
+  FileRange time_histogram;  // Empty if the part has none.
 };
 
 void write_footer(SectionWriter& output, const Footer& footer);

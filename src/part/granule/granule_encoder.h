@@ -42,6 +42,8 @@ class GranuleEncoder {
     block_indexes_.push_back(block_index);
     level_indexes_.push_back(level_index);
   }
+  std::span<const int64_t> get_timestamps() const { return timestamps_; }
+  std::span<const uint32_t> get_level_indexes() const { return level_indexes_; }
   MessageEncoder& get_messages() { return messages_; }
   FieldEncoder& get_fields() { return fields_; }
 

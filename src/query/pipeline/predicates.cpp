@@ -85,6 +85,11 @@ bool LabelPredicate::is_negated() const {
   return comparison_ == Comparison::kNotEqual || comparison_ == Comparison::kNotRegex;
 }
 
+bool LabelPredicate::accepts_every_nonempty_value() const {
+  if (kind_ != FilterKind::kText || regex_) return false;
+  return is_negated() ? values_.size() == 1 && values_[0].empty() : values_.empty();
+}
+
 bool LabelPredicate::matches_value(std::string_view value) const {
   if (kind_ == FilterKind::kText) {
     if (regex_) return RE2::FullMatch({value.data(), value.size()}, *regex_) != is_negated();

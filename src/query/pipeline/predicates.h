@@ -44,6 +44,8 @@ class LabelPredicate {
   // For a leaf.
   const std::string& get_name() const { return name_; }
   bool matches_value(std::string_view value) const;
+  // For a leaf: true for filters such as `=~ ".+"` and `!= ""`.
+  bool accepts_every_nonempty_value() const;
   // For a leaf: all the values that match, sorted, if the filter lists them.
   const std::vector<std::string>* find_accepted_values() const;
 

@@ -38,6 +38,8 @@ class PlanBuilder {
     if (predicate.is_conjunction()) {
       for (const LabelPredicate& operand : predicate.get_operands()) add_column_filter(operand);
     } else if (predicate.reads_only(LabelSource::kService, LabelSource::kService)) {
+      // Grafana selects everything this way, and ingest gives every line a service.
+      if (predicate.accepts_every_nonempty_value()) return;
       const std::vector<std::string>* services = predicate.find_accepted_values();
       if (services != nullptr && (!plan_.services || services->size() < plan_.services->size())) {
         plan_.services = *services;

@@ -69,6 +69,7 @@ class CountJob : public ScanJob {
       const auto opened = std::make_shared<OpenPart>(context_, *parts_.back());
       parts_.pop_back();
       lock.unlock();
+      if (counter.count_from_histogram(opened->part)) return true;
       opened->matches = counter.find_candidate_granules(opened->part);
       lock.lock();
       if (!opened->matches.empty()) open_parts_.push_back(opened);

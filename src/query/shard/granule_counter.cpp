@@ -12,6 +12,7 @@ using Mode = LabelSelection::Mode;
 
 constexpr uint64_t kSeriesCostNs = 60;
 constexpr uint64_t kCacheHitCostNs = 300;
+constexpr uint64_t kHistogramEntryCostNs = 5;
 constexpr size_t kMaxCachedSeriesCount = 32;
 // Up to this many combinations of labels are numbered by multiplication, and more through a hash table.
 constexpr uint64_t kMaxDirectGroupCount = 1 << 16;
@@ -27,6 +28,15 @@ uint32_t count_equal_bytes(std::span<const uint8_t> bytes, uint8_t value) {
     count += chunk_count;
   }
   return count;
+}
+
+// Returns the timestamps in (end_second - 1, end_second] that a row of the part can have.
+TimeRange get_second_range(int64_t end_second, const PartSummary& part) {
+  constexpr __int128 kSecondNs = 1'000'000'000;
+  const auto clamp_time = [&](__int128 time_ns) {
+    return static_cast<int64_t>(std::clamp<__int128>(time_ns, part.min_timestamp_ns, part.max_timestamp_ns));
+  };
+  return {clamp_time(((end_second - 1) * kSecondNs) + 1), clamp_time(end_second * kSecondNs)};
 }
 
 std::string_view get_service_name(const LabelSelection& labels) {
@@ -74,6 +84,32 @@ GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slic
   if (!needs_only_index_ && mode != Mode::kLabelNames && slice.context.caches->counts.is_enabled()) {
     query_hash_ = compute_batch_key(encode_value(std::pair(scan.labels, scan.counts_bytes)), scan.query);
   }
+}
+
+bool GranuleCounter::count_from_histogram(const ScannedPart& part) {
+  if (!needs_only_index_ || groups_by_service_ || !plan_.service_filters.empty()) return false;
+  slice_.current_part = part.logged.id;
+  const std::shared_ptr<const TimeHistogram> histogram = part.reader.load_time_histogram();
+  if (!histogram) return false;
+  std::vector<SeriesCounts> all_series;
+  for (const auto& [level, counts] : *histogram) {
+    if (!scanner_.accepts_level_name(level)) continue;
+    SeriesCounts& series = all_series.emplace_back();
+    for (const std::string& name : names_) append_key_label(series.key, name, get_level_label_value(name, level));
+    slice_.add_cost(kSeriesCostNs + (kHistogramEntryCostNs * counts.size()));
+    for (const auto& [end_second, row_count] : counts) {
+      const TimeRange second = get_second_range(end_second, part.logged.summary);
+      if (!scan_.time_range.overlaps(second.min_ns, second.max_ns)) continue;
+      if (!enter_only_bucket(second.min_ns, second.max_ns)) return false;
+      if (series.counts.empty() || series.counts.back().bucket != bucket_.index) {
+        series.counts.push_back({bucket_.index, 0});
+      }
+      series.counts.back().count += row_count;
+    }
+    if (series.counts.empty()) all_series.pop_back();
+  }
+  table_.add_series(std::move(all_series));
+  return true;
 }
 
 void GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& match) {

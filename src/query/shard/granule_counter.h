@@ -15,6 +15,8 @@ class GranuleCounter {
  public:
   GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesTable& table);
 
+  // Counts all of `part` from its time histogram and returns true, or counts nothing if that cannot decide the result.
+  bool count_from_histogram(const ScannedPart& part);
   std::vector<GranuleMatch> find_candidate_granules(const ScannedPart& part) {
     return scanner_.find_candidate_granules(part, scan_.time_range);
   }

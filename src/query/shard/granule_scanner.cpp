@@ -98,7 +98,7 @@ bool GranuleScanner::open_granule(const ScannedPart& part, const GranuleMatch& m
 
   accepted_levels_.clear();
   for (const std::string_view level : match.granule->levels) {
-    accepted_levels_.push_back(accepts_value(plan_.level_filters, level) ? 1 : 0);
+    accepted_levels_.push_back(accepts_level_name(level) ? 1 : 0);
   }
   const auto is_accepted = [&](const LevelCount& count) { return accepts_level(count.level_index); };
   runs_.clear();
@@ -110,6 +110,10 @@ bool GranuleScanner::open_granule(const ScannedPart& part, const GranuleMatch& m
     }
   }
   return !runs_.empty();
+}
+
+bool GranuleScanner::accepts_level_name(std::string_view level) const {
+  return accepts_value(plan_.level_filters, level);
 }
 
 bool GranuleScanner::accepts_service(std::string_view service) {

@@ -50,6 +50,7 @@ class GranuleScanner {
   const Granule& get_granule() const { return *match_->granule; }
   // The runs that pass the service filters, overlap the time range and have an accepted level.
   std::span<const ServiceRun* const> get_runs() const { return runs_; }
+  bool accepts_level_name(std::string_view level) const;
   bool accepts_level(uint32_t level_index) const { return accepted_levels_[level_index] != 0; }
 
   // Returns the rows of `run` that are in the time range.

@@ -87,6 +87,7 @@ TEST(Part, DetectsEveryFlippedByteAndTruncation) {
   const auto read_everything = [&](const std::string& bytes) {
     OpenPart open_part{SharedBytes(bytes)};
     open_part.read_all_rows();
+    open_part.reader.load_time_histogram();
     open_part.reader.find_granules({.id_tokens = {&token, 1}});
     read_batch_keys(StringReadableFile(SharedBytes(bytes)), 0, 0);
   };

@@ -189,6 +189,40 @@ void change_replica(TestCluster& cluster) {
   }
 }
 
+struct CountQuery {
+  Filter filter;
+  std::set<std::string> names;
+  int64_t start_ns = 0;
+  int64_t end_ns = 0;
+  int64_t step_ns = 0;
+  int64_t range_ns = 0;
+  int64_t offset_ns = 0;
+  bool counts_bytes = false;
+};
+
+void check_counts(TestCluster& cluster, const CountQuery& query) {
+  const MetricRequest request{
+      fmt::format("sum by ({}) ({}_over_time({} [{}ns] offset {}ns))", fmt::join(query.names, ","),
+                  query.counts_bytes ? "bytes" : "count", query.filter.text, query.range_ns, query.offset_ns),
+      query.start_ns, query.end_ns, Duration(query.step_ns)};
+  std::map<std::pair<std::string, uint32_t>, double> expected;
+  for (const TestRow& row : cluster.get_rows()) {
+    if (!query.filter.matches(row)) continue;
+    std::string key;
+    for (const std::string& name : query.names) append_key_label(key, name, get_label(row, name));
+    for (uint32_t point = 0; query.start_ns + point * query.step_ns <= query.end_ns; ++point) {
+      const int64_t age_ns = query.start_ns + point * query.step_ns - query.offset_ns - row.timestamp_ns;
+      if (age_ns >= 0 && age_ns < query.range_ns) expected[{key, point}] += query.counts_bytes ? row.message.size() : 1;
+    }
+  }
+  std::map<std::pair<std::string, uint32_t>, double> actual;
+  const MetricResult result = *cluster.run_query(cluster.get_gateway().query_metric(request, {}));
+  for (const Series& series : result.series) {
+    for (const Sample& sample : series.samples) actual[{series.key, sample.point_index}] += sample.value;
+  }
+  ASSERT_EQ(actual, expected) << request.query;
+}
+
 class ReferenceTest : public testing::TestWithParam<uint64_t> {
  protected:
   ReferenceTest() { fill_cluster(cluster_, GetParam()); }
@@ -240,26 +274,9 @@ TEST_P(ReferenceTest, WindowsCountTheirRows) {
     const auto offset_ns = random.draw_element<int64_t>({0, 0, 13});
     const bool counts_bytes = random.draw_bool(0.15);
     const auto start_ns = static_cast<int64_t>(random.draw_index(kTimeSpanNs));
-    const MetricRequest request{fmt::format("sum by ({}) ({}_over_time({} [{}ns] offset {}ns))", fmt::join(names, ","),
-                                            counts_bytes ? "bytes" : "count", query.text, range_ns, offset_ns),
-                                start_ns, start_ns + static_cast<int64_t>(random.draw_index(kTimeSpanNs)),
-                                Duration(step_ns)};
-    std::map<std::pair<std::string, uint32_t>, double> expected;
-    for (const TestRow& row : cluster_.get_rows()) {
-      if (!query.matches(row)) continue;
-      std::string key;
-      for (const std::string& name : names) append_key_label(key, name, get_label(row, name));
-      for (uint32_t point = 0; start_ns + point * step_ns <= request.end_ns; ++point) {
-        const int64_t age_ns = start_ns + point * step_ns - offset_ns - row.timestamp_ns;
-        if (age_ns >= 0 && age_ns < range_ns) expected[{key, point}] += counts_bytes ? row.message.size() : 1;
-      }
-    }
-    std::map<std::pair<std::string, uint32_t>, double> actual;
-    const MetricResult result = *cluster_.run_query(cluster_.get_gateway().query_metric(request, {}));
-    for (const Series& series : result.series) {
-      for (const Sample& sample : series.samples) actual[{series.key, sample.point_index}] += sample.value;
-    }
-    ASSERT_EQ(actual, expected) << request.query;
+    const int64_t end_ns = start_ns + static_cast<int64_t>(random.draw_index(kTimeSpanNs));
+    ASSERT_NO_FATAL_FAILURE(
+        check_counts(cluster_, {query, names, start_ns, end_ns, step_ns, range_ns, offset_ns, counts_bytes}));
     change_replica(cluster_);
   }
 }
@@ -291,6 +308,42 @@ TEST_P(ReferenceTest, TailDeliversEachNewMatchOnce) {
   EXPECT_EQ(actual, expected) << query.text;
 }
 
+class HistogramTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(HistogramTest, WindowsOnWholeSecondsReadNoGranule) {
+  constexpr int64_t kSecondNs = 1'000'000'000;
+  TestCluster cluster(GetParam());
+  SeededRandom& random = cluster.random;
+  const auto draw_seconds = [&](int64_t count) { return static_cast<int64_t>(random.draw_index(count)) * kSecondNs; };
+  for (int batch = 0; batch < 12; ++batch) {
+    std::vector<TestRow> rows(random.draw_integer(1, 3000));
+    const int64_t base_ns = draw_seconds(100) - 50 * kSecondNs;
+    for (TestRow& row : rows) {
+      row = draw_row(random, 0, 0);
+      row.timestamp_ns = base_ns + draw_seconds(20) + random.draw_element<int64_t>({-1, 0, 1, kSecondNs / 2});
+      if (random.draw_bool(0.001)) row.timestamp_ns = random.draw_element({INT64_MIN / 2, INT64_MAX / 2});
+    }
+    cluster.insert_rows(std::move(rows));
+    if (random.draw_bool(0.4)) cluster.merge_random_parts();
+  }
+  const std::vector<Filter> filters = {{"{}", [](const TestRow&) { return true; }},
+                                       {"{service_name=~`.+`} | drop __error__", [](const TestRow&) { return true; }},
+                                       {"{service!=``, level=~`error|warn`}", [](const TestRow& row) {
+                                          return row.level == "error" || row.level == "warn";
+                                        }}};
+  for (const int64_t offset_ns : {int64_t{0}, int64_t{1}, kSecondNs / 2, kSecondNs - 1}) {
+    for (int index = 0; index < 10; ++index) {
+      const int64_t start_ns = draw_seconds(100) - 60 * kSecondNs;
+      const auto names = random.draw_element<std::set<std::string>>({{}, {"level"}, {"detected_level", "level"}});
+      ASSERT_NO_FATAL_FAILURE(
+          check_counts(cluster, {random.draw_element(filters), names, start_ns, start_ns + draw_seconds(100),
+                                 kSecondNs + draw_seconds(10), kSecondNs + draw_seconds(30), offset_ns}));
+    }
+    EXPECT_EQ(cluster.get_node(0).context.statistics.scanned_row_count == 0, offset_ns == 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, HistogramTest, testing::Range<uint64_t>(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, ReferenceTest, testing::Range<uint64_t>(1, 13));
 
 }  // namespace

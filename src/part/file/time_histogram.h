@@ -1,0 +1,39 @@
+// A part's row counts by level and second, which answer a histogram over all services without reading a granule.
+// One section: the encoding (common/encoding.h) of a TimeHistogram whose seconds are differences from the previous.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+
+#include "part/file/section.h"
+#include "part/reader.h"
+
+namespace wintrail::columnar {
+
+// `range` must not be empty.
+TimeHistogram read_time_histogram(const ReadableFile& file, FileRange range);
+size_t estimate_memory_bytes(const TimeHistogram& histogram);
+
+class TimeHistogramWriter {
+ public:
+  // `level_indexes` are indexes into `levels`.
+  void add_rows(std::span<const int64_t> timestamps, std::span<const uint32_t> level_indexes,
+                std::span<const std::string_view> levels);
+  // Adds the histogram of a merge source. If `range` is empty, the source has none, and neither has the result.
+  void add_part(const ReadableFile& file, FileRange range);
+  // Returns an empty range if the part gets no histogram.
+  FileRange finish(SectionWriter& output);
+
+ private:
+  void add_count(std::string_view level, int64_t end_second, uint64_t row_count);
+
+  std::map<std::string, absl::flat_hash_map<int64_t, uint64_t>, std::less<>> counts_;
+  size_t entry_count_ = 0;
+  bool is_omitted_ = false;
+};
+
+}  // namespace wintrail::columnar
