@@ -22,6 +22,9 @@ constexpr double kBytesPerThreadSecond = 100e6;
 constexpr double kRequestsPerThreadSecond = 15'000;
 // Beyond the senders' connections.
 constexpr size_t kSpareFileCount = 256;
+// Enough for a stall of several seconds. Later batches wait in the generator, and that time counts.
+constexpr size_t kSharedConnectionsPerSender = 4;
+constexpr size_t kMinSharedConnectionCount = 1024;
 
 std::string draw_service_prefix() {
   constexpr std::string_view kLetters = "abcdefghijklmnopqrstuvwxyz";
@@ -56,8 +59,9 @@ BenchmarkOptions complete_options(BenchmarkOptions options) {
 
 double get_own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
-// Returns how many requests may be pending within the open file limit.
-size_t get_max_pending_count(size_t sender_count) {
+// Returns how many connections the senders may share beyond their own. The open file limit must hold that many in use
+// and as many idle ones.
+size_t get_shared_connection_count(size_t sender_count) {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   if (sender_count + kSpareFileCount > limit.rlim_max) {
@@ -65,7 +69,8 @@ size_t get_max_pending_count(size_t sender_count) {
                   "{} senders exceed the open file limit of {}: divide them among processes with --generator-count",
                   sender_count, limit.rlim_max);
   }
-  return std::max<size_t>(sender_count, (limit.rlim_max - sender_count) / 2);
+  return std::min<size_t>(std::max(sender_count * kSharedConnectionsPerSender, kMinSharedConnectionCount),
+                          (limit.rlim_max - sender_count - kSpareFileCount) / 2);
 }
 
 class Benchmark {
@@ -76,11 +81,11 @@ class Benchmark {
         workload_(options_.workload),
         ledger_(options_.ledger),
         cpu_sampler_({.cluster_directory = options_.cluster_directory}),
-        gateways_(make_gateway_pool(loop_)) {}
+        gateways_(make_gateway_pool(loop_, options_.gateways.max_idle_connection_count)) {}
 
   Measurements run_benchmark() {
     const std::vector<SenderPlan> plans = plan_senders(options_.senders, workload_);
-    max_pending_count_ = get_max_pending_count(plans.size());
+    shared_connection_count_ = get_shared_connection_count(plans.size());
     prepare_source(plans.front());
     loop_.run_task(check_access());
     schedule_.start_ns = options_.start_ns != 0 ? options_.start_ns : get_now_ns() + kStartDelay.count();
@@ -93,7 +98,8 @@ class Benchmark {
       start_insert_threads(plan_storm_senders(options_.storm_lines_per_second, workload_), options_.storm);
     }
     if (options_.queries.queries_per_second > 0) {
-      start_thread([this](LoadContext context) { return run_query_load(context, options_.queries); });
+      start_thread(kMinSharedConnectionCount,
+                   [this](LoadContext context) { return run_query_load(context, options_.queries); });
     }
     loop_.run_task(supervise_load());
     if (replay_) replay_->throw_if_failed();
@@ -101,8 +107,10 @@ class Benchmark {
   }
 
  private:
-  GatewayPool make_gateway_pool(EventLoop& loop) const {
-    return {loop, options_.gateways, [&loop, tls = tls_](size_t idle_count) {
+  GatewayPool make_gateway_pool(EventLoop& loop, size_t max_idle_connection_count) const {
+    GatewayOptions gateways = options_.gateways;
+    gateways.max_idle_connection_count = max_idle_connection_count;
+    return {loop, std::move(gateways), [&loop, tls = tls_](size_t idle_count) {
               return make_http_client(loop, {.tls = tls, .max_idle_connection_count = idle_count});
             }};
   }
@@ -153,11 +161,13 @@ class Benchmark {
     const size_t thread_count = choose_thread_count(plans);
     InsertOptions inserts = options_.inserts;
     inserts.max_pending_bytes /= thread_count;
-    inserts.max_pending_count = (storm ? 2 * plans.size() : max_pending_count_) / thread_count + 1;
+    const size_t shared_count = (storm ? 2 * plans.size() : shared_connection_count_) / thread_count + 1;
+    inserts.max_pending_count = std::max(shared_count, (plans.size() / thread_count) + 1);
     for (size_t thread = 0; thread < thread_count; ++thread) {
       std::vector<SenderPlan> share;
       for (size_t index = thread; index < plans.size(); index += thread_count) share.push_back(plans[index]);
-      start_thread([=, this](LoadContext context) { return send_inserts(context, inserts, share, storm); });
+      start_thread(shared_count,
+                   [=, this](LoadContext context) { return send_inserts(context, inserts, share, storm); });
     }
   }
 
@@ -168,11 +178,11 @@ class Benchmark {
     co_await run_insert_load(context, inserts, std::move(plans), source, storm);
   }
 
-  void start_thread(std::function<Task<>(LoadContext)> make_task) {
+  void start_thread(size_t max_idle_connection_count, std::function<Task<>(LoadContext)> make_task) {
     ++running_thread_count_;
-    threads_.emplace_back([this, make_task = std::move(make_task)] {
+    threads_.emplace_back([this, max_idle_connection_count, make_task = std::move(make_task)] {
       EventLoop loop;
-      GatewayPool gateways = make_gateway_pool(loop);
+      GatewayPool gateways = make_gateway_pool(loop, max_idle_connection_count);
       loop.run_task(make_task({loop, gateways, ledger_, recorder_, schedule_}));
       --running_thread_count_;
     });
@@ -252,7 +262,7 @@ class Benchmark {
   const std::string cpu_sampler_name_ = cpu_sampler_.get_name();
   EventLoop loop_;
   GatewayPool gateways_;
-  size_t max_pending_count_ = 0;
+  size_t shared_connection_count_ = 0;
   bool is_interrupted_ = false;
   std::atomic<size_t> running_thread_count_ = 0;
   std::vector<std::jthread> threads_;

@@ -37,9 +37,12 @@ ExitCode publish_report(Measurements measurements, const ReportOptions& options)
   return options.enforces_limits && !report.meets_limits() ? ExitCode::kDegraded : ExitCode::kSuccess;
 }
 
-ExitCode merge_reports(const std::vector<std::string>& paths, const ReportOptions& options) {
+ExitCode merge_reports(const MergeOptions& merge, const ReportOptions& options) {
   Measurements merged;
-  for (const std::string& path : paths) merged.merge_from(read_report_file(path));
+  for (const std::string& path : merge.paths) merged.merge_from(read_report_file(path));
+  if (merge.from > 0s || merge.until > 0s) {
+    merged.restrict_to_window(merge.from, merge.until > 0s ? merge.until : Duration::max());
+  }
   return publish_report(std::move(merged), options);
 }
 

@@ -14,7 +14,15 @@ struct ReportOptions {
 
 // Prints the report of `measurements` and writes its JSON form.
 ExitCode publish_report(Measurements measurements, const ReportOptions& options);
-ExitCode merge_reports(const std::vector<std::string>& paths, const ReportOptions& options);
+
+struct MergeOptions {
+  std::vector<std::string> paths;
+  // Times from the start of the run. A zero `until` is the end of the load.
+  Duration from{};
+  Duration until{};
+};
+
+ExitCode merge_reports(const MergeOptions& merge, const ReportOptions& options);
 
 // Samples until `duration` has passed or a signal arrives. `json_path` is rewritten every few seconds, so that it
 // survives the sampler's death.

@@ -9,7 +9,6 @@ constexpr Duration kProbeTimeout = 250ms;
 // Requests that wait for the same gateway share a probe of this age.
 constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kRecoveryPollInterval = 1s;
-constexpr size_t kSharedIdleConnectionCount = 400;
 
 HttpRequest make_probe_request() { return {.method = "GET", .path = "/ready"}; }
 
@@ -30,7 +29,8 @@ GatewayPool::GatewayPool(Runtime& runtime, GatewayOptions options, HttpClientFac
     : runtime_(runtime),
       token_(std::move(options.token)),
       make_client_(std::move(make_client)),
-      shared_client_(make_client_(kSharedIdleConnectionCount / options.urls.size() + 1)) {
+      shared_client_(make_client_(options.max_idle_connection_count / options.urls.size() + 1)),
+      probe_client_(make_client_(1)) {
   for (std::string& url : options.urls) gateways_.emplace_back(runtime, std::move(url));
 }
 
@@ -61,6 +61,7 @@ Task<Attempt> GatewayPool::send_request(HttpClient& client, size_t gateway, Http
     attempt = Attempt{std::move(error), get_now_ns(), /*has_gateway_failed=*/true};
     break;
   }
+  if (attempt->response) gateways_[gateway].last_response_time = runtime_.get_time();
   if (attempt->has_status(503)) {
     attempt->has_gateway_failed = attempt->response->body.find(R"("shutting_down")") != std::string::npos;
   } else if (!attempt->response && !attempt->has_gateway_failed) {
@@ -83,11 +84,11 @@ Task<GatewayPool::Outcome> GatewayPool::fetch_with_failover(std::string path, Na
 
 Task<bool> GatewayPool::check_liveness(size_t gateway, TimePoint earliest_start) {
   Gateway& state = gateways_[gateway];
-  while (state.probe_start < earliest_start) {
+  while (state.probe_start < earliest_start && state.last_response_time < earliest_start) {
     if (!state.is_probing) scope_.spawn_task(run_probe(gateway));
     if (state.is_probing) co_await state.probe_ended.wait_for_notification(kNoDeadline);
   }
-  co_return state.has_answered_probe;
+  co_return state.has_answered_probe || state.last_response_time >= earliest_start;
 }
 
 Task<> GatewayPool::run_probe(size_t gateway) {
@@ -96,7 +97,7 @@ Task<> GatewayPool::run_probe(size_t gateway) {
   const TimePoint start = runtime_.get_time();
   // Any status will do: a node that is not ready is still alive.
   const Result<HttpResponse> response =
-      co_await shared_client_->send_request(state.url, make_probe_request(), kProbeTimeout);
+      co_await probe_client_->send_request(state.url, make_probe_request(), kProbeTimeout);
   state.is_probing = false;
   state.probe_start = start;
   state.has_answered_probe = static_cast<bool>(response);
@@ -109,7 +110,7 @@ Task<> GatewayPool::mark_failed_until_ready(size_t gateway) {
   while (state.has_failed) {
     co_await sleep_for(runtime_, kRecoveryPollInterval);
     const Result<HttpResponse> response =
-        co_await shared_client_->send_request(state.url, make_probe_request(), kProbeTimeout);
+        co_await probe_client_->send_request(state.url, make_probe_request(), kProbeTimeout);
     state.has_failed = !response || response->status != 200;
   }
 }

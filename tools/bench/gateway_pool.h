@@ -18,6 +18,8 @@ using HttpClientFactory = std::function<std::unique_ptr<HttpClient>(size_t max_i
 struct GatewayOptions {
   std::vector<std::string> urls;
   std::string token;
+  // Connections that the shared client keeps open, over all gateways.
+  size_t max_idle_connection_count = 400;
 };
 
 struct RequestTimeouts {
@@ -42,9 +44,9 @@ class GatewayPool {
   GatewayPool(Runtime& runtime, GatewayOptions options, HttpClientFactory make_client);
 
   size_t get_gateway_count() const { return gateways_.size(); }
-  // A sender's requests overlap at times, so it keeps two connections. It uses the shared client away from its home
-  // gateway, or retries would leave it with connections to every node.
-  std::unique_ptr<HttpClient> make_sender_client() const { return make_client_(2); }
+  // A sender keeps one connection. Its overlapping requests, and those away from its home gateway, use the shared
+  // client, so that a backlog or a retry does not cost a TLS handshake per request.
+  std::unique_ptr<HttpClient> make_sender_client() const { return make_client_(1); }
   HttpClient& get_shared_client() { return *shared_client_; }
   // Returns `preferred` modulo the gateway count, or another gateway while that one is known to have failed.
   size_t select_gateway(size_t preferred);
@@ -71,9 +73,10 @@ class GatewayPool {
     TimePoint probe_start;
     bool has_answered_probe = false;
     Signal probe_ended;
+    TimePoint last_response_time;
   };
 
-  // Yields whether the gateway answered a probe that was sent at or after `earliest_start`.
+  // Yields whether the gateway has answered any request since `earliest_start`, or a probe sent since then.
   Task<bool> check_liveness(size_t gateway, TimePoint earliest_start);
   Task<> run_probe(size_t gateway);
   Task<> mark_failed_until_ready(size_t gateway);
@@ -82,6 +85,8 @@ class GatewayPool {
   std::string token_;
   HttpClientFactory make_client_;
   std::unique_ptr<HttpClient> shared_client_;
+  // Separate, so that a probe finds an open connection while requests occupy all the others.
+  std::unique_ptr<HttpClient> probe_client_;
   std::deque<Gateway> gateways_;
   TaskScope scope_;
 };

@@ -48,6 +48,7 @@ class InsertLoad {
   struct Sender {
     SenderPlan plan;
     std::unique_ptr<HttpClient> client;
+    bool is_client_busy = false;
   };
   using DueSender = std::pair<int64_t, Sender*>;
 
@@ -142,8 +143,10 @@ class InsertLoad {
     for (Duration backoff = kFirstBackoff;; backoff = std::min(backoff * 2, kMaxBackoff)) {
       HttpRequest request{.method = "POST", .path = "/api/v1/insert", .headers = headers, .body = batch.body};
       const bool is_home = gateway == sender.plan.home_gateway % context_.gateways.get_gateway_count();
-      HttpClient& client = is_home ? *sender.client : context_.gateways.get_shared_client();
+      const bool uses_own_client = is_home && !std::exchange(sender.is_client_busy, true);
+      HttpClient& client = uses_own_client ? *sender.client : context_.gateways.get_shared_client();
       const Attempt attempt = co_await context_.gateways.send_request(client, gateway, std::move(request), timeouts);
+      if (uses_own_client) sender.is_client_busy = false;
       if (attempt.has_gateway_failed && !storm_) series = Series::kInsertGatewayFailed;
       if (attempt.has_status(200)) {
         co_await record_in_ledger(id, batch, attempt.end_ns);

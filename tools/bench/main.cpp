@@ -139,12 +139,14 @@ void register_run_command(CLI::App& parent) {
 }
 
 void register_merge_command(CLI::App& parent) {
-  const auto paths = std::make_shared<std::vector<std::string>>();
+  const auto merge = std::make_shared<MergeOptions>();
   const auto report = std::make_shared<ReportOptions>();
   CLI::App& command = *parent.add_subcommand("merge", "Combine the JSON reports of generators and CPU samplers");
-  command.add_option("reports", *paths, "Files written with --json")->required();
+  command.add_option("reports", merge->paths, "Files written with --json")->required();
+  add_duration_option(command, "--from", merge->from, "Report latency, rate and CPU from this time after the start");
+  add_duration_option(command, "--until", merge->until, "And until this time; 0 is the end of the load");
   add_report_options(command, *report);
-  set_command_action(command, [paths, report] { return merge_reports(*paths, *report); });
+  set_command_action(command, [merge, report] { return merge_reports(*merge, *report); });
 }
 
 void register_cpu_command(CLI::App& parent) {

@@ -50,8 +50,8 @@ Histogram tag_invoke(boost::json::value_to_tag<Histogram> /*tag*/, const boost::
 namespace {
 
 constexpr int kTotalSignificantBits = 10;
-// Coarser, so that the timeline of an hour stays small.
-constexpr int kTimelineSignificantBits = 5;
+// Coarser, so that the timeline of an hour stays small. It overstates a latency by at most 1.6%.
+constexpr int kTimelineSignificantBits = 7;
 constexpr size_t kMaxProblemsPerCounter = 5;
 constexpr int64_t kFormatVersion = 1;
 
@@ -87,6 +87,26 @@ void Measurements::merge_from(const Measurements& other) {
   }
   if (other.storage_samples.size() > storage_samples.size()) storage_samples = other.storage_samples;
   problems.insert(problems.end(), other.problems.begin(), other.problems.end());
+}
+
+void Measurements::restrict_to_window(Duration from, Duration until) {
+  const int64_t first_second = (start_ns + from.count()) / kSecondNs;
+  const int64_t end_second = (start_ns + std::min(until.count(), load_end_ns - start_ns)) / kSecondNs;
+  if (first_second >= end_second) throw_failure(ErrorCode::kBadRequest, "--from and --until select none of the load");
+  start_ns = first_second * kSecondNs;
+  load_end_ns = end_ns = end_second * kSecondNs;
+  std::erase_if(timeline, [&](const auto& entry) { return entry.first < first_second || entry.first >= end_second; });
+  std::erase_if(storage_samples, [&](const StorageSample& sample) { return sample.time_ns > end_ns; });
+  latencies.clear();
+  uint64_t line_count = 0;
+  for (const auto& [second, entry] : timeline) {
+    line_count += entry.acknowledged_line_count;
+    merge_latencies(latencies, entry.latencies);
+  }
+  const uint64_t total_line_count =
+      std::exchange(counters[static_cast<size_t>(Counter::kAcknowledgedLines)], line_count);
+  uint64_t& byte_count = counters[static_cast<size_t>(Counter::kAcknowledgedBytes)];
+  byte_count = static_cast<double>(byte_count) * line_count / std::max<uint64_t>(total_line_count, 1);
 }
 
 boost::json::value convert_to_json(const Measurements& measurements) {

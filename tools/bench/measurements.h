@@ -98,6 +98,9 @@ struct Measurements {
   uint64_t get_counter(Counter counter) const { return counters[static_cast<size_t>(counter)]; }
   Histogram get_latencies(std::initializer_list<Series> selection) const;
   void merge_from(const Measurements& other);
+  // Keeps the latencies, acknowledgements, CPU time and storage samples of the whole seconds from `from` until `until`
+  // after the start. The other counters have no timeline, and still cover the whole run. Throws Failure(kBadRequest).
+  void restrict_to_window(Duration from, Duration until);
 
   int64_t start_ns = 0;
   // When no more requests fell due.

@@ -6,6 +6,7 @@
 
 #include "bench/clock.h"
 #include "bench/cpu_sampler.h"
+#include "common/result.h"
 
 namespace wintrail::bench {
 namespace {
@@ -53,6 +54,21 @@ TEST(ReportTest, MergesGeneratorsAndSamplersThroughJson) {
   EXPECT_DOUBLE_EQ(report.at_pointer("/timeline/5/latencies/insert/max_ms").as_double(), 1300);
   EXPECT_EQ(report.at_pointer("/limits/insert_p99/passed"), false);
   EXPECT_EQ(report.at_pointer("/limits/insert_max/passed"), true);
+}
+
+TEST(ReportTest, WindowSelectsLatenciesLinesAndCpuTime) {
+  Measurements run = make_run(100ms);
+  run.timeline.at(kStartNs / kSecondNs).latencies[Series::kInsert].add_latency(9s, 10);
+  run.cpu_samples["machine"] = {{kStartNs, {{"wintrail", 0}}},
+                                {kStartNs + (50 * kSecondNs), {{"wintrail", 100}}},
+                                {kStartNs + (200 * kSecondNs), {{"wintrail", 103}}}};
+  run.restrict_to_window(50s, 150s);
+  const boost::json::value report = Report(run).convert_to_json();
+  EXPECT_EQ(report.at_pointer("/counters/acknowledged_lines"), 100'000);
+  EXPECT_DOUBLE_EQ(report.at_pointer("/figures/input_bytes_per_line").as_double(), 250);
+  EXPECT_DOUBLE_EQ(report.at_pointer("/figures/lines_per_cpu_second").as_double(), 50'000);
+  EXPECT_DOUBLE_EQ(report.at_pointer("/latencies/insert/max_ms").as_double(), 100);
+  EXPECT_THROW(run.restrict_to_window(100s, Duration::max()), Failure);
 }
 
 TEST(ReportTest, FailedGatewaysAreExcusedOnlyWhenFaultsWereAnnounced) {
