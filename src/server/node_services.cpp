@@ -8,6 +8,7 @@
 #include "server/query_endpoints.h"
 #include "server/responses.h"
 #include "server/status_endpoints.h"
+#include "server/ui_endpoints.h"
 
 namespace wintrail {
 namespace {
@@ -55,6 +56,7 @@ NodeServices::~NodeServices() { network_->stop_serving(); }
 
 Routes NodeServices::make_routes(HttpClient& store_client) {
   Routes routes = {{{"GET"}, "/", Right::kNone, std::bind_front(get_root, std::cref(options_.ingest))}};
+  add_ui_routes(routes);
   add_query_routes(routes, query_engine_);
   add_status_routes(routes, replicas_, status_collector_);
   add_admin_routes(routes, environment_, store_client, options_.store.endpoints);

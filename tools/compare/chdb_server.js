@@ -4,9 +4,14 @@
 const { createInterface } = require("node:readline");
 const chdb = require("chdb");
 
+/**
+ * @param {string} dataDirectory
+ * @param {string} configFile
+ */
 async function serveRequests(dataDirectory, configFile) {
   const session = new chdb.Session(dataDirectory, { connectionArgs: [`--config-file=${configFile}`] });
   for await (const request of createInterface({ input: process.stdin })) {
+    /** @type {{output?: string, error?: string}} */
     const response = {};
     try {
       for (const statement of JSON.parse(request)) response.output = session.query(statement, "TSV");

@@ -1,0 +1,21 @@
+import sys
+from pathlib import Path
+
+import pytest
+
+# For local_cluster, when only this directory is run.
+sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
+pytest.register_assert_rewrite("browser")
+
+
+@pytest.fixture(scope="module")
+def shared_browser():
+    from browser import Browser
+    with Browser() as instance:
+        yield instance
+
+
+@pytest.fixture
+def browser(shared_browser):
+    yield shared_browser
+    shared_browser.check_activity()

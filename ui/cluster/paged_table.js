@@ -1,0 +1,28 @@
+// A table that shows its first rows until the user asks for all of them.
+import { makeButton, makeElement, makeTable, setChildren } from "../common/dom.js";
+
+/** @import { Child } from "../common/dom.js" */
+
+const INITIAL_ROW_COUNT = 16;
+
+/** @type {WeakSet<Element>} */
+const expandedContainers = new WeakSet();
+
+/**
+ * @template T
+ * @param {HTMLElement} container
+ * @param {T[]} items
+ * @param {{headings: string[], numericColumns: number[], makeCells: (item: T) => Child[]}} layout
+ */
+export function showTable(container, items, layout) {
+  const isExpanded = expandedContainers.has(container);
+  const rows = (isExpanded ? items : items.slice(0, INITIAL_ROW_COUNT)).map(layout.makeCells);
+  const toggleExpansion = () => {
+    if (!expandedContainers.delete(container)) expandedContainers.add(container);
+    showTable(container, items, layout);
+  };
+  setChildren(container,
+    makeElement("div", { class: "table-frame" }, makeTable(layout.headings, rows, layout.numericColumns)),
+    items.length > INITIAL_ROW_COUNT && makeButton(isExpanded ? "Show fewer" : `Show all ${items.length}`,
+      toggleExpansion, { id: `expand-${container.id}`, class: "quiet" }));
+}

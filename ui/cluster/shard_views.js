@@ -1,0 +1,86 @@
+// All shards at once: a map with one tile each, and a table with the most urgent first.
+import { makeButton, makeElement, setChildren } from "../common/dom.js";
+import { formatBytes, formatCount } from "../common/format.js";
+import { showTable } from "./paged_table.js";
+import { describeReplica, getRebuildProgress, getShardSeverity } from "./status.js";
+
+/** @import { Replica, Shard, View } from "./status.js" */
+
+// Up to this many shards fit into the table, which makes the map redundant.
+const MAX_UNMAPPED_SHARD_COUNT = 16;
+
+/**
+ * @param {Shard} shard
+ * @param {View} view
+ */
+function isOnSelectedNode(shard, view) {
+  return view.node === null || shard.placement.includes(view.node);
+}
+
+/**
+ * @param {Shard} shard
+ * @param {View} view
+ */
+function makeTile(shard, view) {
+  const name = String(shard.shard);
+  const title = [`Shard ${name}: ${shard.health}`,
+    ...shard.replicas.map((replica) => `${replica.node}: ${describeReplica(replica).text}`)].join("\n");
+  const tile = makeButton(null, () => view.changeSelection({ shard: name }), {
+    id: `tile-${name}`, class: isOnSelectedNode(shard, view) ? "tile" : "tile dimmed", title, "aria-label": title,
+    // The table reaches every shard by keyboard, without hundreds of tab stops before it.
+    tabindex: -1, "data-health": shard.health, "aria-pressed": String(view.shard === name),
+  });
+  tile.append(...shard.replicas.map((replica) =>
+    makeElement("i", { "data-condition": describeReplica(replica).condition })));
+  return tile;
+}
+
+/**
+ * @param {HTMLElement} container
+ * @param {Shard[]} shards
+ * @param {View} view
+ */
+export function showShardMap(container, shards, view) {
+  const mappedShards = shards.length > MAX_UNMAPPED_SHARD_COUNT ? shards : [];
+  setChildren(container, ...mappedShards.map((shard) => makeTile(shard, view)));
+}
+
+/**
+ * @param {Replica} replica
+ * @param {Shard} shard
+ */
+export function makeReplicaCell(replica, shard) {
+  const { condition, text } = describeReplica(replica);
+  const progress = condition === "rebuilding" ? getRebuildProgress(replica) : 0;
+  return makeElement("span", { class: "replica", "data-condition": condition, style: `--progress: ${100 * progress}%` },
+    makeElement("b", {}, replica.node), shard.retiring.includes(replica.node) ? `${text}, retiring` : text);
+}
+
+/** @param {Shard} shard */
+function formatBlockRange({ replicas }) {
+  const leading = replicas.reduce((best, replica) =>
+    ((replica.position ?? -1) > (best.position ?? -1) ? replica : best));
+  return leading.part_count ? `${leading.first_block}–${leading.last_block}` : "";
+}
+
+/**
+ * @param {HTMLElement} container
+ * @param {Shard[]} shards
+ * @param {View} view
+ */
+export function showShardTable(container, shards, view) {
+  const selectedShards = shards.filter((shard) => isOnSelectedNode(shard, view))
+    .sort((left, right) => getShardSeverity(right) - getShardSeverity(left));
+  showTable(container, selectedShards, {
+    headings: ["Shard", "Health", "Replicas", "Position", "Blocks", "Parts", "Lines", "Size"],
+    numericColumns: [3, 4, 5, 6, 7],
+    makeCells: (shard) => [
+      makeButton(`Shard ${shard.shard}`, () => view.changeSelection({ shard: String(shard.shard) }),
+        { id: `shard-${shard.shard}`, class: "link" }),
+      makeElement("span", { class: "badge", "data-health": shard.health }, shard.health),
+      makeElement("div", { class: "replicas" }, ...shard.replicas.map((replica) => makeReplicaCell(replica, shard))),
+      formatCount(shard.log_position), formatBlockRange(shard), formatCount(shard.part_count), formatCount(shard.rows),
+      formatBytes(shard.bytes),
+    ],
+  });
+}

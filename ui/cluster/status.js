@@ -1,0 +1,122 @@
+// The response of /api/v1/status, which docs/http-api.md specifies, and what the page derives from it.
+import { formatBytes, formatCount } from "../common/format.js";
+
+/** @typedef {"healthy" | "degraded" | "unavailable"} Health */
+/**
+ * @typedef {object} Replica The optional fields are absent if its node did not answer.
+ * @property {string} node
+ * @property {"active" | "starting" | "lost" | "unreachable"} state
+ * @property {number} [position]
+ * @property {number} [lag]
+ * @property {number} [first_block]
+ * @property {number} [last_block]
+ * @property {number} [part_count]
+ * @property {number} [bytes]
+ * @property {number} [pending_parts]
+ * @property {number} [pending_bytes]
+ * @property {string} [problem]
+ */
+/**
+ * @typedef {object} Shard
+ * @property {number} shard
+ * @property {Health} health
+ * @property {boolean} accepts_inserts
+ * @property {boolean} serves_queries
+ * @property {number} log_position
+ * @property {number} part_count
+ * @property {number} rows
+ * @property {number} bytes
+ * @property {string[]} placement
+ * @property {string[]} retiring
+ * @property {Replica[]} replicas
+ */
+/**
+ * @typedef {object} ClusterNode The optional fields are absent if it is unreachable.
+ * @property {string} name
+ * @property {string} machine
+ * @property {string} site
+ * @property {string} url
+ * @property {"active" | "draining"} state
+ * @property {boolean} reachable
+ * @property {string} [version]
+ * @property {number} [uptime_seconds]
+ * @property {boolean} [shutting_down]
+ * @property {boolean} [store_quorum]
+ * @property {number} [stored_bytes]
+ * @property {number} [free_disk_bytes]
+ */
+/**
+ * @typedef {object} ClusterStatus
+ * @property {Health} health
+ * @property {string} cluster_id
+ * @property {number} epoch
+ * @property {boolean} store_quorum
+ * @property {boolean} store_needs_restore
+ * @property {boolean} merges_paused
+ * @property {boolean} rebalancing
+ * @property {ClusterNode[]} nodes
+ * @property {Shard[]} shards
+ */
+/**
+ * @typedef {object} View What the user has selected. The URL holds it.
+ * @property {string | null} shard
+ * @property {string | null} node
+ * @property {(change: {shard?: string | null, node?: string | null}) => void} changeSelection
+ */
+
+// Replicas answer at slightly different times, so a small lag is normal.
+const MAX_NORMAL_LAG = 3;
+
+export const REPLICA_CONDITIONS = /** @type {const} */ (["active", "behind", "rebuilding", "down"]);
+
+/**
+ * The fraction of a replica's bytes that are on its disk.
+ * @param {Replica} replica
+ */
+export function getRebuildProgress({ bytes = 0, pending_bytes: pendingBytes = 0 }) {
+  return bytes > 0 ? Math.max(1 - pendingBytes / bytes, 0) : 0;
+}
+
+/**
+ * @param {Replica} replica
+ * @returns {{condition: typeof REPLICA_CONDITIONS[number], text: string}}
+ */
+export function describeReplica(replica) {
+  const { state, lag = 0, problem } = replica;
+  if (state === "unreachable") return { condition: "down", text: "down" };
+  if (state === "lost") {
+    const percent = Math.floor(100 * getRebuildProgress(replica));
+    return { condition: "rebuilding", text: `rebuilding ${percent}%, ${formatBytes(replica.pending_bytes ?? 0)} left` };
+  }
+  if (state === "starting") return { condition: "behind", text: "starting" };
+  const text = `lag ${formatCount(lag)}${problem ? `, ${problem}` : ""}`;
+  return { condition: lag > MAX_NORMAL_LAG || problem ? "behind" : "active", text };
+}
+
+/**
+ * Higher is more urgent, and 0 needs no attention.
+ * @param {Shard} shard
+ */
+export function getShardSeverity(shard) {
+  const abnormalCount = shard.replicas.filter((replica) => describeReplica(replica).condition !== "active").length;
+  return abnormalCount + shard.retiring.length / 10 + (shard.health === "unavailable" ? 100 : 0);
+}
+
+/**
+ * @param {ClusterNode} node
+ * @returns {{health: Health, text: string}}
+ */
+export function describeNode(node) {
+  if (!node.reachable) return { health: "unavailable", text: "down" };
+  if (node.shutting_down) return { health: "degraded", text: "stopping" };
+  if (!node.store_quorum) return { health: "degraded", text: "no store" };
+  return node.state === "draining" ? { health: "degraded", text: "draining" } : { health: "healthy", text: "up" };
+}
+
+/**
+ * The cluster page on `node`, or undefined if its advertised URL is not HTTP.
+ * @param {ClusterNode} node
+ */
+export function getClusterPageUrl({ url }) {
+  return /^https?:\/\//.test(url) ? `${url.replace(/\/$/, "")}/ui/cluster.html` : undefined;
+}

@@ -1,0 +1,110 @@
+// The client of the node's HTTP API.
+import { getToken, promptForToken } from "./token.js";
+
+// Above the node's default limit on the time of a query, and above the wait of a tail.
+const REQUEST_TIMEOUT_MS = 60_000;
+
+/** @typedef {Record<string, string | number | boolean | undefined>} Parameters */
+/**
+ * @typedef {object} RequestOptions
+ * @property {Parameters} [form] Sent as a POST form, because a query may be longer than a URL.
+ * @property {AbortSignal} [signal]
+ * @property {number} [timeoutMs]
+ * @property {(text: string) => unknown} [parseBody]
+ */
+
+export class ApiError extends Error {
+  /**
+   * @param {number} status 0 if no response arrived.
+   * @param {string} code
+   * @param {string} message
+   */
+  constructor(status, code, message) {
+    super(message);
+    this.status = status;
+    this.code = code;
+  }
+
+  isTransient() {
+    return this.status === 0 || this.status > 500;
+  }
+}
+
+/**
+ * @param {number} status
+ * @param {string} body
+ */
+function parseError(status, body) {
+  try {
+    const { code, message } = JSON.parse(body).error;
+    return new ApiError(status, code, message);
+  } catch {
+    return new ApiError(status, `HTTP ${status}`, body.slice(0, 200)); // A proxy's response.
+  }
+}
+
+/** @param {Parameters} parameters Undefined and false ones are omitted. */
+export function encodeParameters(parameters) {
+  const entries = Object.entries(parameters).filter(([, value]) => value !== undefined && value !== false);
+  return new URLSearchParams(entries.map(([name, value]) => [name, String(value)]));
+}
+
+/**
+ * @param {string} path
+ * @param {string | null} token
+ * @param {RequestOptions} options
+ */
+async function sendRequest(path, token, { form, signal, timeoutMs = REQUEST_TIMEOUT_MS }) {
+  const timeout = AbortSignal.timeout(timeoutMs);
+  try {
+    const response = await fetch(`../api/v1/${path}`, {
+      method: form ? "POST" : "GET",
+      body: form && encodeParameters(form),
+      headers: token ? { Authorization: `Bearer ${token}` } : {},
+      // Otherwise a 401 opens the browser's own password prompt.
+      credentials: "omit",
+      cache: "no-store",
+      signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
+    });
+    return { status: response.status, body: await response.text() };
+  } catch {
+    const problem = timeout.aborted ? `did not answer within ${timeoutMs / 1000} s` : "is unreachable";
+    return { status: 0, body: `${location.host} ${problem}` };
+  }
+}
+
+/**
+ * Asks for a token until the node accepts one. Rejects with an ApiError, or with the reason of an aborted signal.
+ * @template T
+ * @param {string} path Relative to /api/v1/.
+ * @param {RequestOptions} options
+ * @returns {Promise<T>}
+ */
+export async function callApi(path, options = {}) {
+  for (;;) {
+    const token = getToken();
+    const { status, body } = await sendRequest(path, token, options);
+    options.signal?.throwIfAborted();
+    if (status === 200) return (options.parseBody ?? JSON.parse)(body);
+    const error = status === 0 ? new ApiError(0, "unreachable", body) : parseError(status, body);
+    const needsToken = status === 401 || (status === 403 && token !== null);
+    if (!needsToken) throw error;
+    if (getToken() === token) await promptForToken(token === null ? "" : error.message);
+  }
+}
+
+/** @param {unknown} error */
+export function getErrorMessage(error) {
+  return error instanceof Error ? error.message : String(error);
+}
+
+/**
+ * Resolves after `delayMs`, and then only once the page is visible, so that background tabs do not load the cluster.
+ * @param {number} delayMs
+ */
+export async function waitForNextPoll(delayMs) {
+  await new Promise((resolve) => setTimeout(resolve, delayMs));
+  while (document.hidden) {
+    await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+  }
+}

@@ -1,0 +1,16 @@
+// The message area below the header.
+import { getElement, makeElement, setChildren } from "./dom.js";
+
+/**
+ * @param {"error" | "warning"} severity
+ * @param {string} title
+ * @param {import("./dom.js").Child[]} details
+ */
+export function showNotice(severity, title, ...details) {
+  setChildren(getElement("notice"),
+    makeElement("div", { class: `notice ${severity}` }, makeElement("strong", {}, title), ...details));
+}
+
+export function clearNotice() {
+  setChildren(getElement("notice"));
+}

@@ -1,0 +1,57 @@
+// The lines of a search, one page at a time.
+import { getErrorMessage } from "../common/api.js";
+import { getElement, makeButton, makeElement, setChildren } from "../common/dom.js";
+import { formatQuantity } from "../common/format.js";
+import { getRangeParameters } from "../common/time.js";
+import { makeLineRow } from "./line_row.js";
+import { fetchLines } from "./log_line.js";
+
+const PAGE_LINE_COUNT = 200;
+
+/**
+ * Shows the first page, and loads the next whenever the end of the list becomes visible.
+ * @param {import("./search.js").Search} search
+ * @returns {Promise<number>} The line count of the first page.
+ */
+export async function showLinePages(search) {
+  const { form, signal } = search;
+  const list = getElement("lines");
+  const footer = getElement("results-footer");
+  const observer = new IntersectionObserver((entries) => {
+    for (const { target, isIntersecting } of entries) {
+      if (isIntersecting && target instanceof HTMLElement) target.click();
+    }
+  });
+  signal.addEventListener("abort", () => observer.disconnect());
+
+  /** @param {import("../common/api.js").Parameters} position */
+  async function appendPage(position) {
+    const startTime = performance.now();
+    const page = await fetchLines("query", { ...form, ...position, limit: PAGE_LINE_COUNT }, signal);
+    const elapsedMs = Math.round(performance.now() - startTime);
+    search.reportMissingShards(page.missing_shards);
+    list.append(...page.lines.map((line) => makeLineRow(line, search.rowOptions)));
+    setChildren(getElement("progress"), `${formatQuantity(list.childElementCount, "line")} shown · ${elapsedMs} ms`);
+    const cursor = page.next_cursor;
+    if (cursor === null) return setChildren(footer, "No more lines in this time range");
+    const button = makeButton("Load more", () => appendNextPage(cursor), { id: "load-more" });
+    setChildren(footer, button);
+    observer.observe(button);
+  }
+
+  /** @param {string} cursor */
+  async function appendNextPage(cursor) {
+    observer.disconnect();
+    setChildren(footer, "Loading…");
+    try {
+      await appendPage({ cursor });
+    } catch (error) {
+      if (signal.aborted) return;
+      setChildren(footer, makeElement("p", { class: "error-text" }, getErrorMessage(error)),
+        makeButton("Retry", () => appendNextPage(cursor)));
+    }
+  }
+
+  await appendPage({ ...getRangeParameters(search.range), direction: search.state.isForward && "forward" });
+  return list.childElementCount;
+}

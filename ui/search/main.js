@@ -1,0 +1,105 @@
+// The search page. Every change goes into the URL, and the page is then rebuilt from the URL.
+import { callApi } from "../common/api.js";
+import { copyText, getElement, getTypedElement, setChildren } from "../common/dom.js";
+import { showNotice } from "../common/notice.js";
+import { getTimeZoneName, toggleTimeZone } from "../common/time.js";
+import { showSignOutButton } from "../common/token.js";
+import { bindKeys } from "./keyboard.js";
+import { supportsExactNumbers } from "./log_line.js";
+import { Search } from "./search.js";
+import { bindForm, getQueryInput, showFormState } from "./search_form.js";
+import { formatUrl, readState, transformRange } from "./search_state.js";
+
+const LIVE_RANGE = "5m";
+
+/** @type {Search} */
+let search;
+
+function loadSearch() {
+  const { state, hasValidRange } = readState();
+  search?.abortRequests();
+  search = new Search(state, navigateTo);
+  document.title = `${state.query || "Search"} · Wintrail`;
+  showFormState(state, search.range);
+  getElement("live").setAttribute("aria-pressed", String(state.isLive));
+  getElement("order").hidden = state.isLive;
+  setChildren(getElement("order"), state.isForward ? "Oldest first" : "Newest first");
+  setChildren(getElement("time-zone"), getTimeZoneName());
+  search.showResults();
+  if (!hasValidRange) showNotice("warning", "The link has an invalid time range, so the last hour is shown");
+}
+
+/** @type {import("./search.js").Navigate} */
+function navigateTo(change) {
+  const url = formatUrl({ ...search.state, ...change });
+  if (url !== formatUrl(search.state)) history.pushState(null, "", url);
+  loadSearch();
+}
+
+/**
+ * @param {number} shift
+ * @param {number} scale
+ */
+function changeRange(shift, scale) {
+  search.zoomToRange(transformRange(search.range, shift, scale));
+}
+
+function toggleLiveTail() {
+  const { isLive, range } = search.state;
+  navigateTo({ query: getQueryInput(), isLive: !isLive, range: typeof range === "string" ? range : LIVE_RANGE });
+}
+
+function toggleWrapping() {
+  getElement("wrap").setAttribute("aria-pressed", String(document.body.classList.toggle("wraps-lines")));
+}
+
+function switchTimeZone() {
+  toggleTimeZone();
+  loadSearch();
+}
+
+// A relative range would show other lines by the time that the link is opened.
+function copyLink() {
+  copyText(formatUrl(search.state.isLive ? search.state : { ...search.state, range: search.range }));
+}
+
+async function showClusterHealth() {
+  /** @type {import("../cluster/status.js").ClusterStatus} */
+  const { health } = await callApi("status");
+  const badge = getElement("health");
+  badge.hidden = health === "healthy";
+  badge.dataset.health = health;
+  setChildren(badge, `Cluster ${health}`);
+}
+
+function bindControls() {
+  /** @type {{id?: string, key?: string, action: () => void}[]} */
+  const controls = [
+    { id: "live", key: "l", action: toggleLiveTail },
+    { id: "wrap", key: "w", action: toggleWrapping },
+    { id: "earlier", key: "[", action: () => changeRange(-1, 1) },
+    { id: "later", key: "]", action: () => changeRange(1, 1) },
+    { id: "zoom-out", key: "-", action: () => changeRange(0, 2) },
+    { key: "+", action: () => changeRange(0, 0.5) },
+    { key: "r", action: loadSearch },
+    { key: "/", action: () => getElement("query").focus() },
+    { id: "show-help", key: "?", action: () => getTypedElement("help", HTMLDialogElement).showModal() },
+    { id: "order", action: () => navigateTo({ isForward: !search.state.isForward }) },
+    { id: "share", action: copyLink },
+    { id: "time-zone", action: switchTimeZone },
+  ];
+  for (const { id, action } of controls) if (id) getElement(id).addEventListener("click", action);
+  bindKeys(Object.fromEntries(controls.flatMap(({ key, action }) => (key ? [[key, action]] : []))));
+  bindForm(navigateTo);
+  addEventListener("popstate", loadSearch);
+}
+
+if (supportsExactNumbers()) {
+  bindControls();
+  showSignOutButton();
+  loadSearch();
+  if (getQueryInput() === "") getElement("query").focus();
+  showClusterHealth().catch(() => {}); // The search reports the same failure.
+} else {
+  showNotice("error", "This browser would round 64-bit integers, because it lacks JSON.rawJSON. Use a newer one.");
+}
