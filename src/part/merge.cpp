@@ -1,9 +1,9 @@
 #include <algorithm>
 #include <deque>
 #include <queue>
-#include <tuple>
 
 #include "common/result.h"
+#include "part/codec/radix_sort.h"
 #include "part/key_window.h"
 #include "part/merge_source.h"
 #include "part/part.h"
@@ -12,9 +12,64 @@ namespace wintrail {
 namespace columnar {
 namespace {
 
-constexpr PartWriter::Options kMergeOptions{Compression::kZstd, 4096};
+constexpr PartWriter::Options kMergeOptions{Effort::kHigh, 4096};
 
 constexpr int64_t kKeyWindowNs = kKeyWindowTime.count();
+
+// The rows of one service that are due, in output order.
+class DueRows {
+ public:
+  struct Entry {
+    int64_t timestamp_ns;
+    uint32_t source_index;
+    uint32_t row;
+  };
+
+  void clear() {
+    entries_.resize(0);
+    move_budget_ = kMovesPerRow;
+  }
+
+  // Sources must be added in block order. Each overlaps mostly with the previous one, so its rows are merged in from
+  // the back. If that moves too many rows, the rest are only appended, and sort_entries orders them.
+  void add_rows(uint32_t source_index, uint32_t first_row, std::span<const int64_t> timestamps) {
+    size_t count = timestamps.size();
+    const Entry* const old_end = entries_.extend(count);
+    const auto make_entry = [&](size_t index) {
+      return Entry{timestamps[index], source_index, static_cast<uint32_t>(first_row + index)};
+    };
+    Entry* const begin = entries_.begin();
+    Entry* old = begin + (old_end - begin);
+    if (move_budget_ >= 0) {
+      while (count > 0 && old != begin) {
+        // Written without a branch, because the interleaving is random.
+        const Entry candidates[] = {make_entry(count - 1), old[-1]};
+        const auto takes_old = static_cast<size_t>(old[-1].timestamp_ns > timestamps[count - 1]);
+        old[count - 1] = candidates[takes_old];
+        old -= takes_old;
+        count -= 1 - takes_old;
+      }
+      move_budget_ += (kMovesPerRow * std::ssize(timestamps)) - (old_end - old);
+    }
+    for (size_t index = 0; index < count; ++index) old[index] = make_entry(index);
+  }
+
+  std::span<const Entry> sort_entries() {
+    if (move_budget_ >= 0) return entries_;
+    const auto [first, last] = std::ranges::minmax(entries_, {}, &Entry::timestamp_ns);
+    const auto get_offset = [&](const Entry& entry) {
+      return subtract_timestamps(entry.timestamp_ns, first.timestamp_ns);
+    };
+    radix_sort(entries_, std::bit_width(get_offset(last)), get_offset);
+    return entries_;
+  }
+
+ private:
+  static constexpr ptrdiff_t kMovesPerRow = 8;
+
+  Buffer<Entry> entries_;
+  ptrdiff_t move_budget_ = 0;
+};
 
 class Merger {
  public:
@@ -51,11 +106,6 @@ class Merger {
     }
   };
 
-  static bool has_later_row(const MergeSource* left, const MergeSource* right) {
-    return std::tuple(left->get_timestamp(), left->get_block_index_offset()) >
-           std::tuple(right->get_timestamp(), right->get_block_index_offset());
-  }
-
   void check_cancellation() const {
     if (is_cancelled_.load(std::memory_order_relaxed)) throw_failure(ErrorCode::kCancelled, "the merge was cancelled");
   }
@@ -63,34 +113,70 @@ class Merger {
   void merge_next_service() {
     service_.clear();
     service_.append(waiting_sources_.top()->get_service());
-    writer_.begin_service(service_.get_view());
+    writer_.begin_service(service_.get_view(), false);
     for (; !waiting_sources_.empty() && waiting_sources_.top()->get_service() == service_.get_view();
          waiting_sources_.pop()) {
       active_sources_.push_back(waiting_sources_.top());
     }
-    // Sources overlap mostly with their neighbours, so one that has moved sinks only a short way from the back.
-    std::ranges::sort(active_sources_, has_later_row);
+    std::ranges::sort(active_sources_, {}, &MergeSource::get_block_index_offset);
     while (!active_sources_.empty()) {
       check_cancellation();
-      MergeSource* source = active_sources_.back();
-      if (source->move_rows(compute_last_due_timestamp(), writer_)) {
-        for (auto slot = active_sources_.end() - 1; slot != active_sources_.begin() && has_later_row(*slot, slot[-1]);
-             --slot) {
-          std::iter_swap(slot, slot - 1);
-        }
-        continue;
-      }
-      active_sources_.pop_back();
-      if (!source->is_exhausted()) waiting_sources_.push(source);
+      if (!copy_first_granule()) repack_due_rows();
+      std::erase_if(active_sources_, [&](MergeSource* source) {
+        if (source->advance_cursor(writer_)) return false;
+        if (!source->is_exhausted()) waiting_sources_.push(source);
+        return true;
+      });
     }
   }
 
-  // How far the earliest source may go before another is due. Equal timestamps go in block order.
-  int64_t compute_last_due_timestamp() const {
-    if (active_sources_.size() == 1) return INT64_MAX;
-    const MergeSource& next = *active_sources_.end()[-2];
-    const bool precedes_next = active_sources_.back()->get_block_index_offset() < next.get_block_index_offset();
-    return precedes_next ? next.get_timestamp() : next.get_timestamp() - 1;
+  MergeSource& find_earliest_source() const {
+    return **std::ranges::min_element(active_sources_, {}, &MergeSource::get_next_key);
+  }
+
+  // Copies the granule with the earliest row, if it is copyable and no row of another source sorts inside it.
+  bool copy_first_granule() {
+    MergeSource& earliest = find_earliest_source();
+    if (!earliest.is_at_copyable_granule() || std::ranges::any_of(active_sources_, [&](const MergeSource* source) {
+          return source != &earliest && source->get_next_key() < earliest.get_last_key();
+        })) {
+      return false;
+    }
+    earliest.copy_granule(writer_);
+    return true;
+  }
+
+  // Moves rows up to the first granule boundary of any source, or up to a granule that may be copyable.
+  void repack_due_rows() {
+    const MergeSource& earliest = find_earliest_source();
+    RowKey end_key{INT64_MAX, UINT64_MAX};
+    for (const MergeSource* source : active_sources_) {
+      if (source != &earliest && source->is_at_copyable_granule()) {
+        end_key = std::min(end_key, source->get_next_key());
+      } else if (source->is_in_last_run()) {
+        end_key = std::min(end_key, {source->get_last_key().timestamp_ns, source->get_last_key().rank + 1});
+      }
+    }
+    due_rows_.clear();
+    for (uint32_t index = 0; index < active_sources_.size(); ++index) {
+      MergeSource& source = *active_sources_[index];
+      if (source.get_next_key() >= end_key) continue;
+      const uint32_t first_row = source.get_row();
+      due_rows_.add_rows(index, first_row, source.take_rows(end_key));
+    }
+    run_kernel<&Merger::copy_rows>(this, due_rows_.sort_entries());
+  }
+
+  WINTRAIL_KERNEL void copy_rows(std::span<const DueRows::Entry> entries) {
+    MergeSource* const* sources = active_sources_.data();
+    for (const DueRows::Entry& entry : entries) {
+      GranuleEncoder& encoder = writer_.begin_row();
+      if (encoder.get_row_count() == 0) [[unlikely]] {
+        check_cancellation();
+        encoder.limit_epoch();
+      }
+      sources[entry.source_index]->copy_row(entry.row, entry.timestamp_ns, writer_.get_granule_count(), encoder);
+    }
   }
 
   void copy_batch_keys(int64_t last_insert_time_ns) {
@@ -115,9 +201,10 @@ class Merger {
   uint32_t block_count_ = 0;
   // Sources whose next row has a later service than service_.
   std::priority_queue<MergeSource*, std::vector<MergeSource*>, HasLaterService> waiting_sources_;
-  // Sources whose next row has service_, with the earliest last.
+  // Sources whose next row has service_, in block order.
   std::vector<MergeSource*> active_sources_;
   ByteBuffer service_;
+  DueRows due_rows_;
 };
 
 }  // namespace

@@ -42,6 +42,8 @@ bool MergeSource::advance_run() {
 }
 
 void MergeSource::decode_granule() {
+  decoded_.decoder.open_granule(file_, *granule_);
+  decoded_.decoder.read_all_sections();
   decoded_.timestamps = decoded_.decoder.read_timestamps();
   decoded_.level_indexes = decoded_.decoder.read_level_indexes();
   decoded_.block_indexes = decoded_.decoder.read_block_indexes();
@@ -49,52 +51,42 @@ void MergeSource::decode_granule() {
   decoded_.fields = &decoded_.decoder.read_all_fields();
   decoded_.decoder.keep_only_rows();
   decoded_.mapped_granule = kUnmappedIndex;
+  decoded_.mapped_epoch = 0;
 }
 
-void MergeSource::reset_maps(uint32_t output_granule) {
+void MergeSource::reset_maps(uint32_t output_granule, uint64_t epoch) {
   decoded_.mapped_granule = output_granule;
   decoded_.level_map.assign(granule_->levels.size(), kUnmappedIndex);
-  decoded_.template_map.assign(decoded_.messages->templates.size(), kUnmappedIndex);
-  decoded_.key_map.assign(decoded_.fields->get_keys().size(), kUnmappedIndex);
-  decoded_.entry_map.assign(decoded_.fields->get_entries().size(), kUnmappedIndex);
+  if (std::exchange(decoded_.mapped_epoch, epoch) == epoch) return;
+  decoded_.message_map.reset(*decoded_.messages);
+  decoded_.field_map.reset(*decoded_.fields);
 }
 
-WINTRAIL_KERNEL void MergeSource::copy_rows(int64_t max_timestamp_ns, PartWriter& writer) {
-  const uint32_t end_row = run_->first_row + run_->row_count;
-  uint32_t row = row_;
-  do {
-    GranuleEncoder& encoder = writer.begin_row();
-    if (decoded_.mapped_granule != writer.get_granule_count()) reset_maps(writer.get_granule_count());
-    uint32_t& level_index = decoded_.level_map[decoded_.level_indexes[row]];
-    if (level_index == kUnmappedIndex)
-      level_index = encoder.intern_level(granule_->levels[decoded_.level_indexes[row]]);
-    encoder.add_row_key(decoded_.timestamps[row], decoded_.block_indexes[row] + block_index_offset_, level_index);
-    encoder.get_messages().copy_row(*decoded_.messages, row, decoded_.template_map.data());
-    encoder.get_fields().copy_row(*decoded_.fields, row, decoded_.key_map.data(), decoded_.entry_map.data());
-    ++row;
-  } while (row < end_row && decoded_.timestamps[row] <= max_timestamp_ns);
-  row_ = row;
-  __builtin_prefetch(decoded_.timestamps.data() + row + 8);
+void MergeSource::copy_granule(PartWriter& writer) {
+  decoded_.decoder.open_granule(file_, *granule_);
+  const std::string_view bytes = decoded_.decoder.read_all_sections();
+  granule_map_[granule_->index] = writer.copy_granule(*granule_, bytes, block_index_offset_);
+  // Every source would otherwise keep a buffer as large as its largest row.
+  if (bytes.size() > kFullGranuleWeight) decoded_ = {};
+  row_ = granule_->row_count;
 }
 
-bool MergeSource::move_rows(int64_t max_timestamp_ns, PartWriter& writer) {
-  if (row_ == 0) {
-    decoded_.decoder.open_granule(file_, *granule_);
-    const std::string_view bytes = decoded_.decoder.read_all_sections();
-    if (granule_->max_timestamp_ns <= max_timestamp_ns &&
-        is_copyable(granule_->runs.size(), granule_->row_count, granule_->location->weight)) {
-      granule_map_[granule_->index] = writer.copy_granule(*granule_, bytes, block_index_offset_);
-      // Every source would otherwise keep a buffer as large as its largest row.
-      if (bytes.size() > kFullGranuleWeight) decoded_ = {};
-      return advance_run();
-    }
-    decode_granule();
+std::span<const int64_t> MergeSource::take_rows(RowKey end_key) {
+  if (row_ == 0) decode_granule();
+  std::span<const int64_t> timestamps = decoded_.timestamps.subspan(row_, run_->first_row + run_->row_count - row_);
+  if (get_last_key() >= end_key) {
+    timestamps = {timestamps.begin(), std::ranges::partition_point(timestamps, [&](int64_t timestamp_ns) {
+                    return RowKey{timestamp_ns, block_index_offset_} < end_key;
+                  })};
+    timestamp_ns_ = decoded_.timestamps[row_ + timestamps.size()];
   }
-  run_kernel<&MergeSource::copy_rows>(this, max_timestamp_ns, writer);
+  row_ += timestamps.size();
+  return timestamps;
+}
+
+bool MergeSource::advance_cursor(PartWriter& writer) {
   if (row_ == granule_->row_count) writer.resolve_queues();
-  if (row_ == run_->first_row + run_->row_count) return advance_run();
-  timestamp_ns_ = decoded_.timestamps[row_];
-  return true;
+  return row_ < run_->first_row + run_->row_count || advance_run();
 }
 
 void MergeSource::copy_ids(IdIndexWriter& id_index) const {

@@ -10,6 +10,15 @@
 
 namespace wintrail::columnar {
 
+// Orders the rows of one service across sources.
+struct RowKey {
+  int64_t timestamp_ns;
+  // The source's block index offset.
+  uint64_t rank;
+
+  auto operator<=>(const RowKey&) const = default;
+};
+
 // A cursor over the rows of one source of a merge. It holds one index page, and decodes a granule only when a row of it
 // is due.
 class MergeSource {
@@ -21,13 +30,37 @@ class MergeSource {
   uint32_t get_block_index_offset() const { return block_index_offset_; }
 
   bool is_exhausted() const { return granule_ == nullptr; }
-  // The sort key of the next row. The service is padded, and valid until the cursor moves.
+  // Of the next row. The service is padded, and valid until advance_cursor.
   std::string_view get_service() const { return run_->service; }
-  int64_t get_timestamp() const { return timestamp_ns_; }
+  RowKey get_next_key() const { return {timestamp_ns_, block_index_offset_}; }
+  uint32_t get_row() const { return row_; }
+  // Of the current run's last row.
+  RowKey get_last_key() const { return {run_->max_timestamp_ns, block_index_offset_}; }
+  // If so, the service may continue in the next granule.
+  bool is_in_last_run() const { return run_ == &granule_->runs.back(); }
+  bool is_at_copyable_granule() const { return row_ == 0 && granule_->location->is_copyable; }
 
-  // Writes the rows of the current run up to and including `max_timestamp_ns`, which is at least get_timestamp().
+  // Each consumes rows of the current run, and advance_cursor must follow.
+  void copy_granule(PartWriter& writer);
+  // Takes the rows before `end_key`, which the next row is, for copy_row. Returns their timestamps.
+  std::span<const int64_t> take_rows(RowKey end_key);
   // Returns whether the next row has the same service.
-  bool move_rows(int64_t max_timestamp_ns, PartWriter& writer);
+  bool advance_cursor(PartWriter& writer);
+
+  // Adds a row that was taken to `encoder`, whose granule will have the index `output_granule`.
+  [[gnu::always_inline]] void copy_row(uint32_t row, int64_t timestamp_ns, uint32_t output_granule,
+                                       GranuleEncoder& encoder) {
+    if (decoded_.mapped_granule != output_granule) [[unlikely]] {
+      reset_maps(output_granule, encoder.get_epoch());
+    }
+    uint32_t& level_index = decoded_.level_map[decoded_.level_indexes[row]];
+    if (level_index == kUnmappedIndex) [[unlikely]] {
+      level_index = encoder.intern_level(granule_->levels[decoded_.level_indexes[row]]);
+    }
+    encoder.add_row_key(timestamp_ns, decoded_.block_indexes[row] + block_index_offset_, level_index);
+    encoder.get_messages().copy_row(*decoded_.messages, row, decoded_.message_map);
+    encoder.get_fields().copy_row(*decoded_.fields, row, decoded_.field_map);
+  }
 
   // Adds the id index entries of the granules that were copied.
   void copy_ids(IdIndexWriter& id_index) const;
@@ -43,15 +76,14 @@ class MergeSource {
     const FieldDecoder* fields = nullptr;
 
     uint32_t mapped_granule = kUnmappedIndex;
+    uint64_t mapped_epoch = 0;
     Buffer<uint32_t> level_map;
-    Buffer<uint32_t> template_map;
-    Buffer<uint32_t> key_map;
-    Buffer<uint32_t> entry_map;
+    MessageEncoder::SourceMap message_map;
+    FieldEncoder::SourceMap field_map;
   };
 
   void decode_granule();
-  void reset_maps(uint32_t output_granule);
-  WINTRAIL_KERNEL void copy_rows(int64_t max_timestamp_ns, PartWriter& writer);
+  void reset_maps(uint32_t output_granule, uint64_t epoch);
   bool advance_run();
   void advance_granule();
 

@@ -2,32 +2,37 @@
 
 namespace wintrail::columnar {
 
-bool is_copyable(size_t run_count, size_t row_count, size_t weight) {
-  return run_count == 1 && (row_count >= kMaxGranuleRows * 3 / 4 || weight >= kFullGranuleWeight / 2);
-}
-
 PartWriter::PartWriter(WritableFile* output, const Options& options)
     : options_(options),
       output_(output),
-      index_(output_, options.compression),
-      id_index_(output_),
+      index_(output_, options.effort),
+      id_index_(output_, options.effort),
       batch_keys_(output_) {}
 
-void PartWriter::begin_service(std::string_view service) {
+void PartWriter::begin_service(std::string_view service, bool is_overlapped) {
   if (encoder_.get_row_count() >= options_.min_granule_rows ||
       (encoder_.get_run_count() == 1 && encoder_.get_weight() >= kFullGranuleWeight / 2)) {
     end_granule();
   }
   service_ = service;
+  is_overlapped_ = is_overlapped;
   is_run_open_ = false;
+}
+
+bool PartWriter::is_granule_copyable() const {
+  const size_t row_count = encoder_.get_row_count();
+  return encoder_.get_run_count() == 1 && (!is_overlapped_ || row_count == 1) &&
+         (row_count >= kMaxGranuleRows * 3 / 4 || encoder_.get_weight() >= kFullGranuleWeight / 2);
 }
 
 void PartWriter::end_granule() {
   if (encoder_.get_row_count() == 0) return;
   encoder_.resolve_queues();
-  const bool is_final = is_copyable(encoder_.get_run_count(), encoder_.get_row_count(), encoder_.get_weight());
-  const Granule& granule = encoder_.write_granule(output_, is_final ? Compression::kZstd : options_.compression);
-  const uint32_t granule_index = record_granule(granule, *granule.location);
+  const bool is_copyable = is_granule_copyable();
+  const Granule& granule = encoder_.write_granule(output_, is_copyable ? Effort::kHigh : options_.effort);
+  GranuleLocation location = *granule.location;
+  location.is_copyable = is_copyable;
+  const uint32_t granule_index = record_granule(granule, location);
   if (counts_rows_) histogram_.add_rows(encoder_.get_timestamps(), encoder_.get_level_indexes(), granule.levels);
   id_hashes_.clear();
   encoder_.collect_ids(id_hashes_);

@@ -12,16 +12,13 @@
 
 namespace wintrail::columnar {
 
-// Whether a merge may copy a granule instead of repacking its rows. Such a granule is worth compressing well.
-bool is_copyable(size_t run_count, size_t row_count, size_t weight);
-
 // Cuts sorted rows into granules and writes a part: first rows and copied granules, then copied id segments, then
 // batch keys.
 class PartWriter {
  public:
   struct Options {
-    // For index pages, and granules that are not copyable.
-    Compression compression;
+    // For the indexes, and granules that are not copyable.
+    Effort effort;
     // A granule ends at the first change of service after it has this many rows.
     size_t min_granule_rows;
   };
@@ -29,8 +26,10 @@ class PartWriter {
   // Without `output`, get_bytes returns the file after finish.
   PartWriter(WritableFile* output, const Options& options);
 
-  // The following rows belong to `service`, which must be padded and stay valid.
-  void begin_service(std::string_view service);
+  // The following rows belong to `service`, which must be padded and stay valid. `is_overlapped` predicts that
+  // rows of neighbouring parts sort among them, so that no merge could copy their granules.
+  void begin_service(std::string_view service, bool is_overlapped);
+  GranuleEncoder& get_encoder() { return encoder_; }
   // Returns the encoder to which exactly one row must now be added.
   [[gnu::always_inline]] GranuleEncoder& begin_row() {
     if (encoder_.is_full()) [[unlikely]] {
@@ -63,6 +62,7 @@ class PartWriter {
   std::string_view get_bytes() { return output_.get_buffer().get_view(); }
 
  private:
+  bool is_granule_copyable() const;
   uint32_t record_granule(const Granule& granule, const GranuleLocation& location);
 
   Options options_;
@@ -78,6 +78,7 @@ class PartWriter {
   Buffer<uint32_t> id_hashes_;
   std::string_view service_;
   bool is_run_open_ = false;
+  bool is_overlapped_ = false;
 };
 
 }  // namespace wintrail::columnar

@@ -134,7 +134,7 @@ struct GranuleReader::State {
   Buffer<Field> fields;
   Buffer<uint32_t> rows;
   // One for each call of read_field_column on this granule.
-  std::vector<Buffer<FieldOccurrence>> occurrences;
+  std::vector<FieldDecoder::ColumnStorage> column_storage;
   absl::flat_hash_map<uint32_t, FieldColumn> columns;
 };
 
@@ -146,7 +146,7 @@ void GranuleReader::open_granule(const PartReader& part, std::shared_ptr<const G
   if (state_->granule != nullptr && state_->granule->location->weight > 4 * kFullGranuleWeight) *state_ = {};
   state_->granule = std::move(granule);
   state_->decoder.open_granule(part.state_->file, *state_->granule);
-  state_->occurrences.clear();
+  state_->column_storage.clear();
   state_->columns.clear();
 }
 
@@ -168,16 +168,26 @@ std::span<const uint32_t> GranuleReader::find_message_rows(std::string_view subs
       state_->decoder.read_templates().templates, substring, ignores_ascii_case, [&](std::string_view text) {
         return find_substring(state_->decoder.read_hex_text().get_view(), text, 0) != std::string_view::npos;
       });
-  if (std::ranges::count(matches, TemplateMatch::kNever) == std::ssize(matches)) return {};
+  const LineDecoder& lines = state_->decoder.read_templates().lines;
+  const Buffer<TemplateMatch> line_matches = match_lines(lines.get_dictionary(), substring, ignores_ascii_case);
+  const auto has_candidate = [](const Buffer<TemplateMatch>& entries) {
+    return std::ranges::count(entries, TemplateMatch::kNever) != std::ssize(entries);
+  };
+  const bool has_candidate_line = has_candidate(line_matches);
+  if (!has_candidate(matches) && !has_candidate_line) return {};
   const uint32_t* template_indexes = state_->decoder.read_template_indexes().template_indexes.data();
   uint32_t* next = rows.data();
 #pragma unroll 4
   for (uint32_t row = first_row; row < end_row; ++row) {
     *next = row;
-    next += static_cast<size_t>(matches[template_indexes[row]] != TemplateMatch::kNever);
+    next += static_cast<size_t>(has_candidate_line || matches[template_indexes[row]] != TemplateMatch::kNever);
   }
   rows.set_end(std::remove_if(rows.begin(), next, [&](uint32_t row) {
-    if (matches[template_indexes[row]] == TemplateMatch::kAlways) return false;
+    TemplateMatch match = matches[template_indexes[row]];
+    if (has_candidate_line) {
+      for (const uint32_t line : lines.get_row_lines(row)) match = std::max(match, line_matches[line]);
+    }
+    if (match != TemplateMatch::kDependsOnVariables) return match == TemplateMatch::kNever;
     const std::string_view message = read_message(row);
     if (ignores_ascii_case) fold_ascii_case(message, state_->folded_message);
     return find_substring(ignores_ascii_case ? state_->folded_message.get_view() : message, substring, 0) ==
@@ -197,21 +207,14 @@ std::span<const FieldKey> GranuleReader::read_field_keys() { return state_->deco
 FieldColumn GranuleReader::read_field_column(uint32_t key_index) {
   WINTRAIL_CHECK(key_index < read_field_keys().size(), "key {} is out of range", key_index);
   if (const auto found = state_->columns.find(key_index); found != state_->columns.end()) return found->second;
-  const FieldDecoder& fields =
-      state_->decoder.read_field_page(state_->decoder.read_field_keys().get_page_index(key_index));
-  return state_->columns[key_index] = fields.get_column(key_index, state_->occurrences.emplace_back());
+  const FieldDecoder& fields = state_->decoder.read_field_values(key_index);
+  return state_->columns[key_index] = fields.get_column(key_index, state_->column_storage.emplace_back());
 }
 
 Row GranuleReader::read_row(uint32_t row) {
   const Granule& granule = *state_->granule;
   const std::string_view message = read_message(row);
-  const FieldDecoder& decoder = state_->decoder.read_all_fields();
-  state_->fields.clear();
-  for (const uint32_t entry_index : decoder.get_row_entries(row)) {
-    const FieldDecoder::Entry& entry = decoder.get_entries()[entry_index];
-    const FieldKey& key = decoder.get_keys()[entry.key_index];
-    state_->fields.push_back({key.path, entry.get_value(), key.type});
-  }
+  state_->decoder.read_all_fields().get_row_fields(row, state_->fields);
   const ServiceRun& run = std::ranges::upper_bound(granule.runs, row, {}, &ServiceRun::first_row)[-1];
   return {read_timestamps()[row], run.service, granule.levels[read_level_indexes()[row]], message, state_->fields};
 }

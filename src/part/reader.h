@@ -124,7 +124,7 @@ struct FieldOccurrence {
 };
 
 struct FieldColumn {
-  // Distinct, so a predicate needs evaluating once for each.
+  // Each occurs at least once, and only trace and span ids are listed repeatedly.
   std::span<const std::string_view> values;
   // Sorted by (row, field_index). A row may have none or several.
   std::span<const FieldOccurrence> occurrences;
@@ -153,7 +153,7 @@ class GranuleReader {
   // Rows may be read in any order. Valid until the next read_message, read_row or find_message_rows.
   std::string_view read_message(uint32_t row);
 
-  // Distinct, in no particular order. Reads no values.
+  // In no particular order. A key is listed twice if only some of its values look like trace ids. Reads no values.
   std::span<const FieldKey> read_field_keys();
   // `key_index` is an index into read_field_keys().
   FieldColumn read_field_column(uint32_t key_index);

@@ -14,88 +14,119 @@ namespace {
 // A larger batch hands over its buffer instead of being copied.
 constexpr size_t kMaxCopiedBytes = 256 << 10;
 
-// Copies short texts inline. Neither range need be padded.
-char* store_bytes(char* destination, std::string_view text) {
-  const size_t size = text.size();
-  if (size >= 16 && size <= 32) {
-    std::memcpy(destination, text.data(), 16);
-    std::memcpy(destination + size - 16, text.data() + size - 16, 16);
-  } else if (size >= 4 && size <= 8) {
-    std::memcpy(destination, text.data(), 4);
-    std::memcpy(destination + size - 4, text.data() + size - 4, 4);
-  } else {
-    text.copy(destination, size);
-  }
-  return destination + size;
+constexpr size_t kMaxRowBytes = kMaxTextBytes / 2;
+constexpr size_t kMaxNameBytes = (size_t{1} << (32 - kNameKindBits)) - 1;
+constexpr size_t kFixedBatchBytes = sizeof(BatchTrailer) + kPaddingBytes;
+
+// Samples the start, the middle and the end of padded `name`.
+[[gnu::always_inline]] inline uint64_t hash_name(std::string_view name, uint32_t entry) {
+  const size_t last_offset = std::max(name.size(), sizeof(uint64_t)) - sizeof(uint64_t);
+  const auto load_word = [&](size_t offset) {
+    return load_unaligned<uint64_t>(name.data() + offset) & make_low_mask(8 * name.size());
+  };
+  const uint64_t sample = load_word(0) + (3 * load_word(last_offset / 2)) + std::rotl(load_word(last_offset), 29);
+  return (sample ^ (sample >> 32) ^ entry) * 0x9e3779b97f4a7c15;
 }
 
-char* store_text(char* destination, std::string_view text) {
-  return store_bytes(store_varint(destination, text.size()), text);
-}
-
-// Samples the start, the middle and the end of unpadded `path`.
-uint64_t hash_path(std::string_view path) {
-  const size_t size = path.size();
-  uint64_t sample = size;
-  if (size >= 8) {
-    sample += load_unaligned<uint64_t>(path.data()) + (3 * load_unaligned<uint64_t>(&path[(size - 8) / 2])) +
-              std::rotl(load_unaligned<uint64_t>(&path[size - 8]), 29);
-  } else if (size >= 4) {
-    sample += (uint64_t{load_unaligned<uint32_t>(path.data())} << 32) + load_unaligned<uint32_t>(&path[size - 4]);
-  } else if (size > 0) {
-    sample += (uint8_t(path.front()) << 8) + (uint8_t(path[size / 2]) << 16) + (uint64_t{uint8_t(path.back())} << 24);
-  }
-  return sample * 0x9e3779b97f4a7c15;
+template <class T>
+void append_elements(ByteBuffer& output, const Buffer<T>& elements) {
+  output.append({reinterpret_cast<const char*>(elements.data()), elements.size() * sizeof(T)});
 }
 
 }  // namespace
 
-// Keys are deduplicated by a small direct-mapped cache. A key that it has evicted is listed again, which costs fewer
+// Names are deduplicated by a small direct-mapped cache. A name that it has evicted is listed again, which costs fewer
 // cycles than a dictionary for each piece would when there are thousands.
 struct RowBatchBuilder::State {
   static constexpr unsigned kCacheBits = 9;
 
-  struct CachedKey {
-    uint32_t index = UINT32_MAX;
-    uint32_t path_offset = 0;
-    uint32_t path_size = 0;
-    uint16_t hash = 0;
-    FieldType type = FieldType::kString;
+  struct CachedName {
+    uint64_t batch_number = 0;
+    uint32_t index = 0;
+    uint32_t offset = 0;
   };
 
-  uint32_t find_key(const Field& field) {
-    const uint64_t hash = hash_path(field.path) + (uint64_t{static_cast<uint8_t>(field.type)} << 63);
-    const auto short_hash = static_cast<uint16_t>(hash >> 32);
-    const size_t slot = hash >> (64 - kCacheBits);
-    CachedKey& cached = cache[slot];
-    if (cached.hash == short_hash && cached.index < key_count && cached.type == field.type &&
-        std::string_view(keys.data() + cached.path_offset, cached.path_size) == field.path) {
+  // The name buffers must have room. `name` need not be padded.
+  [[gnu::always_inline]] uint32_t find_name(std::string_view name, uint32_t kind) {
+    char* const copy = name_bytes.end();
+    const auto count = static_cast<uint32_t>(name_entries.size());
+    const auto entry = static_cast<uint32_t>((name.size() << kNameKindBits) | kind);
+    name = {copy, copy_to_padded(copy, name)};
+    const uint64_t hash = hash_name(name, entry);
+    CachedName& cached = cache[hash >> (64 - kCacheBits)];
+    if (cached.batch_number == batch_number && name_entries[cached.index] == entry &&
+        are_padded_texts_equal({&name_bytes[cached.offset], name.size()}, name)) {
       return cached.index;
     }
-    if (keys.size() + field.path.size() > kMaxTextBytes) {
-      throw_failure(ErrorCode::kTooLarge, "field names exceed the limit of {} bytes", kMaxTextBytes);
-    }
-    char* output = keys.reserve_tail(1 + kMaxVarintBytes + field.path.size());
-    *output = static_cast<char>(field.type);
-    keys.set_end(store_text(output + 1, field.path));
-    if (cached.index == UINT32_MAX) used_slots.push_back(slot);
-    cached = {key_count, static_cast<uint32_t>(keys.size() - field.path.size()),
-              static_cast<uint32_t>(field.path.size()), short_hash, field.type};
-    return key_count++;
+    cached = {batch_number, count, static_cast<uint32_t>(name_bytes.size())};
+    name_bytes.set_end(name.end());
+    name_entries.push_back(entry);
+    return count;
   }
 
-  void clear_keys() {
-    for (const uint16_t slot : used_slots) cache[slot] = {};
-    used_slots.clear();
-    keys.clear();
-    key_count = 0;
+  // Returns a bound on the row's size.
+  size_t reserve_row(const Row& row) {
+    size_t value_byte_count = 0;
+    size_t name_byte_count = row.service.size();
+    for (const Field& field : row.fields) {
+      value_byte_count += field.value.size();
+      name_byte_count += field.path.size();
+    }
+    const size_t max_size = (4 * kMaxVarintBytes) + row.level.size() + row.message.size() + value_byte_count +
+                            ((sizeof(uint32_t) + kMaxRecordLengthBytes) * row.fields.size());
+    if (max_size > kMaxRowBytes)
+      throw_failure(ErrorCode::kTooLarge, "a row exceeds the limit of {} bytes", kMaxRowBytes);
+    if (name_bytes.size() + name_byte_count > kMaxNameBytes) {
+      throw_failure(ErrorCode::kTooLarge, "field and service names exceed the limit of {} bytes", kMaxNameBytes);
+    }
+    name_bytes.reserve_tail(name_byte_count);
+    return max_size;
+  }
+
+  WINTRAIL_KERNEL void add_row(const Row& row) {
+    char* const start = bytes.reserve_tail(reserve_row(row));
+    const uint32_t service_name_index = find_name(row.service, kServiceKind);
+    const size_t index_size = std::min<size_t>(4, (std::bit_width(name_entries.size() + row.fields.size()) + 7) / 8);
+    char* index_output =
+        store_varint(copy_to_padded(store_varint(start, row.level.size()), row.level), row.fields.size());
+    *index_output++ = static_cast<char>(index_size);
+    char* const sizes = index_output + (index_size * row.fields.size());
+    char* const record = sizes + sizeof(uint64_t);
+    char* output = record;
+    uint64_t hex_count = 0;
+    hex_values.resize(0);
+    for (const Field& field : row.fields) {
+      const size_t size = field.value.size();
+      char* const value = store_record_length(output, size);
+      copy_to_padded(value, field.value);
+      const bool is_hex = size - kMinHexFieldLength <= kMaxHexFieldLength - kMinHexFieldLength &&
+                          (~TextWindow(value).match_hex_digits() & make_low_mask(size)) == 0;
+      if (is_hex) {
+        char* const hex_output = hex_values.extend(1 + size);
+        *hex_output = static_cast<char>(size);
+        std::memcpy(hex_output + 1, value, kMaxHexFieldLength);
+        ++hex_count;
+      } else {
+        output = value + size;
+      }
+      store_unaligned(index_output,
+                      find_name(field.path, static_cast<uint32_t>(field.type) | (is_hex ? kHexKindFlag : 0)));
+      index_output += index_size;
+    }
+    store_unaligned<uint64_t>(sizes, (output - record) | (hex_count << 32));
+    output = append_padded(output, hex_values.get_view());
+    output = std::copy_n(row.message.data(), row.message.size(), output);
+    bytes.set_end(output);
+    row_entries.push_back({row.timestamp_ns, static_cast<uint32_t>(output - start), service_name_index});
   }
 
   ByteBuffer bytes;
-  ByteBuffer keys;
-  uint32_t key_count = 0;
-  Buffer<uint16_t> used_slots;
-  std::array<CachedKey, size_t{1} << kCacheBits> cache;
+  Buffer<BatchRowEntry> row_entries;
+  Buffer<uint32_t> name_entries;
+  ByteBuffer name_bytes;
+  ByteBuffer hex_values;
+  uint64_t batch_number = 1;
+  std::array<CachedName, size_t{1} << kCacheBits> cache;
 };
 
 RowBatchBuilder::RowBatchBuilder() = default;
@@ -113,39 +144,33 @@ RowBatchBuilder::State& RowBatchBuilder::prepare_state() {
   if (state_ == nullptr) state_ = std::make_unique<State>();
   if (state_->bytes.empty()) {
     state_->bytes.reserve_tail(4000);
-    state_->bytes.resize(kRowBatchHeaderBytes);
+    state_->bytes.push_back(kRowBatchVersion);
   }
   return *state_;
 }
 
 void RowBatchBuilder::add_row(const Row& row) {
   State& state = prepare_state();
-  size_t max_size = (5 * kMaxVarintBytes) + row.service.size() + row.level.size() + row.message.size();
-  for (const Field& field : row.fields) max_size += kMaxVarintBytes + field.value.size();
-  if (max_size > kMaxTextBytes / 2) {
-    throw_failure(ErrorCode::kTooLarge, "a row exceeds the limit of {} bytes", kMaxTextBytes / 2);
-  }
-  char* const start = state.bytes.reserve_tail(max_size);
-  store_unaligned(start + sizeof(uint32_t), row.timestamp_ns);
-  char* output = store_text(start + sizeof(uint32_t) + sizeof(int64_t), row.service);
-  output = store_varint(store_text(output, row.level), row.fields.size());
-  for (const Field& field : row.fields) output = store_text(store_varint(output, state.find_key(field)), field.value);
-  output = std::copy_n(row.message.data(), row.message.size(), output);
-  store_unaligned<uint32_t>(start, output - start - sizeof(uint32_t));
-  state.bytes.set_end(output);
+  run_kernel<&State::add_row>(&state, row);
   ++row_count_;
-  byte_count_ = state.bytes.size() + 1 + state.keys.size() + kPaddingBytes;
+  byte_count_ = state.bytes.size() + (row_count_ * sizeof(BatchRowEntry)) +
+                (state.name_entries.size() * sizeof(uint32_t)) + state.name_bytes.size() + kFixedBatchBytes;
 }
 
 SharedBytes RowBatchBuilder::finish() {
   State& state = prepare_state();
   ByteBuffer& bytes = state.bytes;
-  bytes[0] = kRowBatchVersion;
-  store_unaligned<uint64_t>(&bytes[1], bytes.size());
-  write_varint(bytes, state.key_count);
-  bytes.append(state.keys);
+  const BatchTrailer trailer{bytes.size() - sizeof kRowBatchVersion, static_cast<uint32_t>(row_count_),
+                             static_cast<uint32_t>(state.name_entries.size())};
+  append_elements(bytes, state.row_entries);
+  append_elements(bytes, state.name_entries);
+  bytes.append(state.name_bytes);
+  write_fixed(bytes, trailer);
   std::memset(bytes.extend(kPaddingBytes), 0, kPaddingBytes);
-  state.clear_keys();
+  state.row_entries.clear();
+  state.name_entries.clear();
+  state.name_bytes.clear();
+  ++state.batch_number;
   row_count_ = 0;
   byte_count_ = 0;
   if (bytes.size() > kMaxCopiedBytes) {
@@ -157,33 +182,44 @@ SharedBytes RowBatchBuilder::finish() {
   return batch;
 }
 
-ByteReader columnar::open_row_batch(const SharedBytes& batch, Buffer<FieldKey>& keys) {
-  check_format(batch.size() >= kPaddingBytes, "a row batch lacks its padding");
-  ByteReader input(batch.get_view().substr(0, batch.size() - kPaddingBytes));
+BatchReader::BatchReader(const SharedBytes& batch, Buffer<TaggedText>& names) {
+  check_format(batch.size() >= kFixedBatchBytes, "a row batch lacks its trailer");
+  const size_t trailer_offset = batch.size() - kFixedBatchBytes;
+  const auto trailer = load_unaligned<BatchTrailer>(batch.data() + trailer_offset);
+  ByteReader input(batch.get_view().substr(0, trailer_offset));
   check_format(input.read_fixed<uint8_t>() == kRowBatchVersion, "a row batch has an unknown version");
-  const ByteReader rows(input.read_bytes(input.read_fixed<uint64_t>() - kRowBatchHeaderBytes));
-  keys.resize(input.read_bounded_varint(input.get_remaining_bytes().size()));
-  for (FieldKey& key : keys) {
-    key.type = static_cast<FieldType>(input.read_bounded_varint(static_cast<uint8_t>(FieldType::kJson)));
-    key.path = input.read_text();
+  rows_ = input.read_bytes(trailer.row_byte_count);
+  entries_ = input.read_bytes(trailer.row_count * sizeof(BatchRowEntry));
+  const char* name_entry = input.read_bytes(trailer.name_count * sizeof(uint32_t)).begin();
+  names.resize(name_count_ = trailer.name_count);
+  for (TaggedText& name : names) {
+    const auto entry = load_unaligned<uint32_t>(std::exchange(name_entry, name_entry + sizeof(uint32_t)));
+    name = {input.read_bytes(entry >> kNameKindBits), entry % (1U << kNameKindBits)};
   }
   check_format(input.empty(), "a row batch has trailing bytes");
-  return rows;
 }
 
 void visit_batch_rows(const SharedBytes& batch, const std::function<void(const Row&)>& visit) {
-  Buffer<FieldKey> keys;
+  Buffer<TaggedText> names;
   Buffer<Field> fields;
-  for (ByteReader rows = open_row_batch(batch, keys); !rows.empty();) {
-    BatchRowParser parser(read_batch_row(rows));
-    Row row{parser.get_timestamp(), parser.get_service(), parser.read_level()};
-    fields.clear();
-    row.message = parser.read_fields(keys.size(), [&](size_t key_index, std::string_view value) {
-      fields.push_back({keys[key_index].path, value, keys[key_index].type});
-    });
-    row.fields = fields;
-    visit(row);
-  }
+  BatchReader(batch, names).visit_rows([&](const BatchRowEntry& entry, std::string_view bytes) {
+    const TaggedText& service = names[entry.service_name_index];
+    check_format(service.tag == kServiceKind, "a row's service is a key");
+    BatchRow row(bytes);
+    ByteReader record(row.record);
+    size_t hex_count = 0;
+    fields.resize(row.field_count);
+    for (size_t index = 0; index < fields.size(); ++index) {
+      const auto& [path, kind] = names[row.get_name_index(index, names.size())];
+      fields[index] = {path, is_hex_kind(kind) ? row.rest.read_text() : read_record_value(record),
+                       get_field_type(kind)};
+      hex_count += static_cast<size_t>(is_hex_kind(kind));
+      check_format(kind <= kMaxKeyKind && (!is_hex_kind(kind) || is_hex_text(fields[index].value)),
+                   "a field of a batch disagrees with its key");
+    }
+    check_format(record.empty() && hex_count == row.hex_count, "a row of a batch has more values than keys");
+    visit({entry.timestamp_ns, service.text, row.level, row.rest.get_remaining_bytes(), fields});
+  });
 }
 
 }  // namespace wintrail

@@ -1,55 +1,88 @@
 // The layout of a row batch. It is row-oriented and uncompressed, because a piece is small and is read only once.
+// The tables at its end are all that sorting reads.
 //
-//   batch   version (1 byte), offset of the keys (8 bytes), rows, keys, kPaddingBytes zeros
-//   row     size of the rest (4 bytes), timestamp (8 bytes), service, level, field count, fields, message bytes
-//   field   key index, value
-//   keys    count, and for each its type and path. A key may be listed more than once.
+//   batch   version (1 byte), rows, BatchRowEntry of each row, entry of each name, bytes of each name, BatchTrailer,
+//           kPaddingBytes zeros
+//   row     level, field count, bytes of a name index (1 byte), name index of each field, size of the record (4 bytes),
+//           count of hex values (4 bytes), record, hex values, message bytes
 //
-// Other integers are varints, and other texts have a varint length.
+// A name is a key or a service, and may be listed more than once. Its entry is 4 bytes: size << kNameKindBits | kind.
+// field_record.h defines keys, records and hex values. Other integers are varints, and other texts have a varint
+// length.
 #pragma once
 
-#include <vector>
-
 #include "common/bytes.h"
-#include "part/codec/byte_stream.h"
-#include "part/reader.h"
+#include "part/granule/field_record.h"
 
 namespace wintrail::columnar {
 
 inline constexpr uint8_t kRowBatchVersion = 1;
-inline constexpr size_t kRowBatchHeaderBytes = 1 + sizeof(uint64_t);
+inline constexpr uint32_t kServiceKind = kMaxKeyKind + 1;
+inline constexpr unsigned kNameKindBits = 3;
 
-// Sets `keys`, and returns a reader of the rows. Every text in the batch is padded.
-ByteReader open_row_batch(const SharedBytes& batch, Buffer<FieldKey>& keys);
+struct BatchRowEntry {
+  int64_t timestamp_ns;
+  uint32_t size;
+  uint32_t service_name_index;
+};
 
-// Returns the next row, without its size.
-inline std::string_view read_batch_row(ByteReader& rows) { return rows.read_bytes(rows.read_fixed<uint32_t>()); }
+struct BatchTrailer {
+  uint64_t row_byte_count;
+  uint32_t row_count;
+  uint32_t name_count;
+};
 
-// Parses a result of read_batch_row. The methods must be called in order.
-class BatchRowParser {
+// Every text in a batch is padded. All methods throw Failure(kCorrupt).
+class BatchReader {
  public:
-  [[gnu::always_inline]] explicit BatchRowParser(std::string_view row)
-      : input_(row), timestamp_ns_(input_.read_fixed<int64_t>()), service_(input_.read_text()) {}
+  // Sets `names`, which are tagged with their kind.
+  BatchReader(const SharedBytes& batch, Buffer<TaggedText>& names);
 
-  int64_t get_timestamp() const { return timestamp_ns_; }
-  std::string_view get_service() const { return service_; }
-  std::string_view read_level() { return input_.read_text(); }
+  size_t get_row_count() const { return entries_.size() / sizeof(BatchRowEntry); }
 
-  // Calls visit(key_index, value) for each field, and returns the message.
+  // Calls visit(entry, row bytes) for each row, without reading those bytes.
   template <class Visit>
-  [[gnu::always_inline]] std::string_view read_fields(size_t key_count, Visit visit) {
-    for (uint64_t count = input_.read_varint(); count > 0; --count) {
-      const uint64_t key_index = input_.read_varint();
-      check_format(key_index < key_count, "a field of a row batch refers to no key");
-      visit(key_index, input_.read_text());
+  [[gnu::always_inline]] void visit_rows(Visit visit) const {
+    ByteReader rows(rows_);
+    for (size_t offset = 0; offset < entries_.size(); offset += sizeof(BatchRowEntry)) {
+      const auto entry = load_unaligned<BatchRowEntry>(&entries_[offset]);
+      check_format(entry.service_name_index < name_count_, "a row of a batch refers to no name");
+      visit(entry, rows.read_bytes(entry.size));
     }
-    return input_.get_remaining_bytes();
   }
 
  private:
-  ByteReader input_;
-  int64_t timestamp_ns_;
-  std::string_view service_;
+  std::string_view rows_;
+  std::string_view entries_;
+  size_t name_count_ = 0;
+};
+
+struct BatchRow {
+  [[gnu::always_inline]] explicit BatchRow(std::string_view bytes) : rest(bytes), level(rest.read_text()) {
+    field_count = rest.read_varint();
+    index_size = rest.read_fixed<uint8_t>();
+    check_format(field_count <= bytes.size() && index_size - 1 < sizeof(uint32_t), "a row of a batch is malformed");
+    name_indexes = rest.read_bytes(field_count * index_size).begin();
+    const auto sizes = rest.read_fixed<uint64_t>();
+    record = rest.read_bytes(sizes & UINT32_MAX);
+    hex_count = sizes >> 32;
+  }
+
+  [[gnu::always_inline]] uint32_t get_name_index(size_t field_index, size_t name_count) const {
+    const uint32_t index =
+        load_unaligned<uint32_t>(name_indexes + (field_index * index_size)) & (UINT32_MAX >> (32 - (8 * index_size)));
+    check_format(index < name_count, "a field of a batch refers to no name");
+    return index;
+  }
+
+  // The hex values, and then the message.
+  ByteReader rest;
+  std::string_view level;
+  size_t field_count;
+  size_t index_size;
+  const char* name_indexes;
+  std::string_view record;
+  size_t hex_count;
 };
 
 }  // namespace wintrail::columnar

@@ -16,6 +16,9 @@ BuiltPart make_sample_block(int64_t row_count, int64_t first_timestamp_ns) {
         OwnedRow{first_timestamp_ns + (index * index), index % 9 == 0 ? "a" : "b", index % 20 == 0 ? "error" : "info"});
     row.message = index % 7 == 0 ? fmt::format("timeout of request {:x} in worker {}", bits, char('g' + (index % 19)))
                                  : fmt::format("offset {} took {} ms", 1000 * index, bits >> (48 + (bits >> 60)));
+    for (int frame = 0; frame < 30 && index % 50 == 2; ++frame) {
+      row.message += fmt::format("\n\tat Worker.java:{}", (bits >> frame) % 5);
+    }
     row.fields.push_back({"host", fmt::format("host-{}", bits % 31)});
     if (index % 11 == 0) row.fields.push_back({"trace", fmt::format("{:x}", ~bits), FieldType::kJson});
   }

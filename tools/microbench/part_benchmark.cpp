@@ -207,7 +207,8 @@ void print_read_report(const BuiltPart& part, const Options& options) {
   fmt::print("first final part: {} rows, {} granules, index decoded in {:.0f} us\n", row_count, matches.size(),
              index_ns / 1e3);
   fmt::print(
-      "B/line of timestamps, levels, blocks, templates, variables, shapes, fields: {:.2f}; indexes and keys: {:.2f}\n",
+      "B/line of timestamps, levels, blocks, templates, variables, shapes, hex fields, records: {:.2f}; "
+      "indexes and keys: {:.2f}\n",
       fmt::join(section_bytes, " "), other_bytes / row_count);
 
   GranuleReader granule_reader;
@@ -227,6 +228,9 @@ void print_read_report(const BuiltPart& part, const Options& options) {
              [&](uint32_t end) { return granule_reader.find_message_rows("00605130d69dfe64", 0, end).size(); });
   print_scan("read timestamps", [&](uint32_t) { return granule_reader.read_timestamps().size(); });
   print_scan("read a row per granule", [&](uint32_t) { return granule_reader.read_row(0).message.size(); });
+  print_scan("read the first field", [&](uint32_t) {
+    return granule_reader.read_field_keys().empty() ? 0 : granule_reader.read_field_column(0).occurrences.size();
+  });
   print_scan("read all messages", [&](uint32_t end) {
     size_t byte_count = 0;
     for (uint32_t row = 0; row < end; ++row) byte_count += granule_reader.read_message(row).size();

@@ -11,6 +11,8 @@ namespace wintrail::columnar {
 // Bounds every decoded text, so that offsets fit 32 bits and corrupt sizes cannot exhaust the address space.
 inline constexpr size_t kMaxTextBytes = size_t{1} << 30;
 inline constexpr size_t kMaxVarintBytes = 10;
+// Neither LZ4 nor zstd exceeds this.
+inline constexpr size_t kMaxCompressionRatio = size_t{1} << 15;
 
 [[noreturn, gnu::cold]] void throw_corrupt(const char* violation);
 
@@ -29,6 +31,11 @@ Unsigned encode_zigzag(Unsigned difference) {
 template <class Unsigned>
 Unsigned decode_zigzag(Unsigned value) {
   return (value >> 1) ^ (0 - (value & 1));
+}
+
+// Timestamps span the whole of int64_t, so their differences are unsigned.
+inline uint64_t subtract_timestamps(int64_t later_ns, int64_t earlier_ns) {
+  return static_cast<uint64_t>(later_ns) - static_cast<uint64_t>(earlier_ns);
 }
 
 // Returns the end of the varint.
@@ -50,6 +57,12 @@ void write_fixed(ByteBuffer& output, T value) {
 inline void write_text(ByteBuffer& output, std::string_view text) {
   write_varint(output, text.size());
   output.append(text);
+}
+
+// For a count of values that may take no space. Filler bytes keep a corrupt count from causing a large allocation.
+inline void write_count(ByteBuffer& output, size_t count) {
+  write_varint(output, count);
+  std::fill_n(output.extend(count / kMaxCompressionRatio), count / kMaxCompressionRatio, 0);
 }
 
 // Reads untrusted, padded bytes. Every method throws Failure(kCorrupt) rather than pass their end.
@@ -90,6 +103,12 @@ class ByteReader {
     const uint64_t value = read_varint();
     check_format(value <= max_value && value <= UINT32_MAX, "a count or index exceeds its limit");
     return static_cast<uint32_t>(value);
+  }
+
+  uint32_t read_count() {
+    const uint32_t count = read_bounded_varint(kMaxTextBytes);
+    read_bytes(count / kMaxCompressionRatio);
+    return count;
   }
 
   [[gnu::always_inline]] std::string_view read_text() { return read_bytes(read_varint()); }

@@ -3,30 +3,33 @@
 namespace wintrail::columnar {
 
 WINTRAIL_KERNEL void DictionaryColumn::intern_queue() {
-  const std::span<QueuedText> queue(queue_.data(), queue_size_);
+  const std::span<const QueuedText> queue(queue_.data(), queue_size_);
   for (const QueuedText& text : queue) {
     __builtin_prefetch(text.data);
     __builtin_prefetch(text.data + kPaddingBytes - 1);
   }
-  for (QueuedText& text : queue) {
-    text.hash = dictionary_.compute_hash({text.data, text.size}, text.tag);
-    dictionary_.prefetch_slot(text.hash);
-  }
-  for (const QueuedText& text : queue) {
-    indexes_[text.position] = *text.cached_index = dictionary_.intern({text.data, text.size}, text.tag, text.hash);
-  }
+  dictionary_.intern_all(
+      queue.size(), [&](size_t index) { return TaggedText{{queue[index].data, queue[index].size}, queue[index].tag}; },
+      handle_indexes_.extend(queue.size()));
+  const uint32_t* handle_indexes = handle_indexes_.data();
+#pragma clang loop vectorize(disable) unroll_count(4)
+  for (uint32_t& index : indexes_.get_span(resolved_count_, size() - resolved_count_)) index = handle_indexes[index];
 }
 
 void DictionaryColumn::resolve_queue() {
-  if (queue_size_ == 0) return;
+  if (resolved_count_ == size()) return;
   run_kernel<&DictionaryColumn::intern_queue>(this);
   queue_size_ = 0;
-  weight_ = dictionary_.get_strings().bytes.size() + (kEntryWeight * dictionary_.size()) + (sizeof(uint64_t) * size());
+  resolved_count_ = size();
+  weight_ = dictionary_.get_strings().bytes.size() + (kEntryWeight * dictionary_.size()) + (kIndexWeight * size());
 }
 
 void DictionaryColumn::clear() {
   dictionary_.clear();
   indexes_.clear();
+  handle_indexes_.clear();
+  first_handle_ += std::exchange(handle_count_, 0);
+  resolved_count_ = 0;
   weight_ = 0;
 }
 

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "part/codec/byte_packing.h"
 #include "part/codec/prefix_code.h"
 
 namespace wintrail::columnar {
@@ -10,8 +11,11 @@ namespace {
 // The tags 0 to 32 mean bit packing at that width.
 constexpr uint8_t kPrefixCodeTag = 33;
 constexpr uint8_t kSparseTag = 34;
+constexpr uint8_t kBytePackingTag = 35;
 
 constexpr size_t kMinCodedValueCount = 32;
+// Byte packing takes at least 10 bits a value.
+constexpr uint32_t kMinBytePackedWidth = 15;
 // A column is sparse if at most one value in this many exceeds the minimum.
 constexpr size_t kSparseRatio = 8;
 
@@ -38,7 +42,15 @@ size_t count_packed_bytes(size_t value_count, uint32_t bit_width) { return ((val
 WINTRAIL_KERNEL void pack_bits(std::span<const uint32_t> values, uint32_t min_value, uint32_t bit_width,
                                char* destination) {
   BitWriter writer(destination);
-  for (const uint32_t value : values) writer.write_bits(value - min_value, bit_width);
+  size_t index = 0;
+  // Four values fit one store.
+  for (; bit_width <= 14 && index + 4 <= values.size(); index += 4) {
+    const auto join_pair = [&](size_t first) -> uint64_t {
+      return (values[first] - min_value) | ((values[first + 1] - min_value) << bit_width);
+    };
+    writer.write_bits(join_pair(index) | (join_pair(index + 2) << (2 * bit_width)), 4 * bit_width);
+  }
+  for (; index < values.size(); ++index) writer.write_bits(values[index] - min_value, bit_width);
 }
 
 WINTRAIL_KERNEL void unpack_bits(const char* bytes, uint32_t min_value, uint32_t bit_width,
@@ -54,7 +66,7 @@ WINTRAIL_KERNEL void unpack_bits(const char* bytes, uint32_t min_value, uint32_t
   }
 }
 
-void write_sparse_values(ByteBuffer& output, std::span<const uint32_t> values, uint32_t min_value) {
+void write_sparse_values(ByteBuffer& output, std::span<const uint32_t> values, uint32_t min_value, Effort effort) {
   Buffer<uint32_t> gaps;
   Buffer<uint32_t> exceptions;
   for (size_t index = 0, next_index = 0; index < values.size(); ++index) {
@@ -63,8 +75,8 @@ void write_sparse_values(ByteBuffer& output, std::span<const uint32_t> values, u
     exceptions.push_back(values[index]);
   }
   write_varint(output, gaps.size());
-  write_integers(output, gaps);
-  write_integers(output, exceptions);
+  write_integers(output, gaps, effort);
+  write_integers(output, exceptions, effort);
 }
 
 void read_sparse_values(ByteReader& input, uint32_t min_value, std::span<uint32_t> values) {
@@ -135,7 +147,7 @@ uint32_t convert_dictionary_indexes(std::span<const uint32_t> inputs, std::span<
 
 }  // namespace
 
-void write_integers(ByteBuffer& output, std::span<const uint32_t> values) {
+void write_integers(ByteBuffer& output, std::span<const uint32_t> values, Effort effort) {
   if (values.empty()) return;
   const ValueRange range = run_kernel<measure_range>(values);
   const uint32_t bit_width = std::bit_width(range.max_value - range.min_value);
@@ -144,12 +156,17 @@ void write_integers(ByteBuffer& output, std::span<const uint32_t> values) {
   if (bit_width > 0 && values.size() >= kMinCodedValueCount) {
     if (values.size() - range.min_value_count <= values.size() / kSparseRatio) {
       write_fixed(output, kSparseTag);
-      return write_sparse_values(output, values, range.min_value);
+      return write_sparse_values(output, values, range.min_value, effort);
     }
-    const PrefixEncoder encoder(values, range.min_value, range.max_value);
-    if (encoder.estimate_byte_count() < packed_byte_count - (packed_byte_count / 32)) {
-      write_fixed(output, kPrefixCodeTag);
-      return encoder.write_values(output);
+    if (effort == Effort::kHigh) {
+      const PrefixEncoder encoder(values, range.min_value, range.max_value);
+      if (encoder.estimate_byte_count() < packed_byte_count - (packed_byte_count / 32)) {
+        write_fixed(output, kPrefixCodeTag);
+        return encoder.write_values(output);
+      }
+    } else if (bit_width >= kMinBytePackedWidth) {
+      write_fixed(output, kBytePackingTag);
+      return write_byte_packed_values(output, values, range.min_value);
     }
   }
   write_fixed<uint8_t>(output, bit_width);
@@ -159,21 +176,22 @@ void write_integers(ByteBuffer& output, std::span<const uint32_t> values) {
 void read_integers(ByteReader& input, std::span<uint32_t> values) {
   if (values.empty()) return;
   const uint32_t min_value = input.read_bounded_varint(UINT32_MAX);
-  const uint32_t tag = input.read_bounded_varint(kSparseTag);
+  const uint32_t tag = input.read_bounded_varint(kBytePackingTag);
+  if (tag == kBytePackingTag) return read_byte_packed_values(input, min_value, values);
   if (tag == kSparseTag) return read_sparse_values(input, min_value, values);
   if (tag == kPrefixCodeTag) return read_prefix_coded_values(input, min_value, values);
   run_kernel<unpack_bits>(input.read_bytes(count_packed_bytes(values.size(), tag)).data(), min_value, tag, values);
 }
 
-void write_series(ByteBuffer& output, std::span<uint32_t> values) {
-  const bool has_differences = run_kernel<are_differences_smaller>(values);
+void write_series(ByteBuffer& output, std::span<uint32_t> values, Effort effort) {
+  const bool has_differences = effort == Effort::kHigh && run_kernel<are_differences_smaller>(values);
   write_varint(output, static_cast<uint64_t>(has_differences));
-  if (!has_differences) return write_integers(output, values);
+  if (!has_differences) return write_integers(output, values, effort);
   for (size_t index = values.size() - 1; index > 0; --index) {
     values[index] = encode_zigzag(values[index] - values[index - 1]);
   }
   write_varint(output, values[0]);
-  write_integers(output, values.subspan(1));
+  write_integers(output, values.subspan(1), effort);
 }
 
 void read_series(ByteReader& input, std::span<uint32_t> values) {
@@ -184,19 +202,40 @@ void read_series(ByteReader& input, std::span<uint32_t> values) {
 }
 
 void write_dictionary_indexes(ByteBuffer& output, std::span<const uint32_t> indexes,
-                              std::span<const uint32_t> group_sizes) {
-  if (indexes.size() <= 1) return;
-  Buffer<uint32_t> ranks(indexes.size() - 1);
+                              std::span<const uint32_t> group_sizes, Effort effort) {
+  if (indexes.empty()) return;
+  const bool has_ranks = effort == Effort::kHigh;
+  write_varint(output, static_cast<uint64_t>(has_ranks));
+  if (!has_ranks) return write_integers(output, indexes.subspan(1), effort);
+  const Buffer<uint32_t> ranks(indexes.size() - 1);
   convert_dictionary_indexes<encode_dictionary_index>(indexes.subspan(1), group_sizes, ranks.data());
-  write_integers(output, ranks);
+  write_integers(output, ranks, effort);
 }
 
 uint32_t read_dictionary_indexes(ByteReader& input, std::span<uint32_t> indexes,
                                  std::span<const uint32_t> group_sizes) {
   if (indexes.empty()) return 0;
+  const bool has_ranks = input.read_bounded_varint(1) != 0;
   indexes[0] = 0;
   read_integers(input, indexes.subspan(1));
-  return convert_dictionary_indexes<decode_dictionary_index>(indexes.subspan(1), group_sizes, indexes.data() + 1);
+  if (has_ranks) {
+    return convert_dictionary_indexes<decode_dictionary_index>(indexes.subspan(1), group_sizes, indexes.data() + 1);
+  }
+  const uint32_t max_index = find_max_value(indexes);
+  check_format(max_index < indexes.size(), "a dictionary index refers to no entry");
+  return max_index + 1;
 }
+
+void convert_indexes_to_ranks(std::span<uint32_t> values) {
+  if (!values.empty()) convert_dictionary_indexes<encode_dictionary_index>(values.subspan(1), {}, values.data() + 1);
+}
+
+uint32_t convert_ranks_to_indexes(std::span<uint32_t> values) {
+  if (values.empty()) return 0;
+  values[0] = 0;
+  return convert_dictionary_indexes<decode_dictionary_index>(values.subspan(1), {}, values.data() + 1);
+}
+
+uint32_t find_max_value(std::span<const uint32_t> values) { return run_kernel<measure_range>(values).max_value; }
 
 }  // namespace wintrail::columnar

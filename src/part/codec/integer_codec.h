@@ -5,23 +5,32 @@
 #include <span>
 
 #include "part/codec/byte_stream.h"
+#include "part/codec/effort.h"
 
 namespace wintrail::columnar {
 
-// Selects bit packing, a sparse list or a prefix code, by size.
-void write_integers(ByteBuffer& output, std::span<const uint32_t> values);
+// Selects bit packing, a sparse list, and byte packing or a prefix code, by size.
+void write_integers(ByteBuffer& output, std::span<const uint32_t> values, Effort effort);
 void read_integers(ByteReader& input, std::span<uint32_t> values);
 
-// The same, but stores the differences between neighbours if they are smaller. Overwrites `values`.
-void write_series(ByteBuffer& output, std::span<uint32_t> values);
+// The same, but high effort stores the differences between neighbours if they are smaller. Overwrites `values`.
+void write_series(ByteBuffer& output, std::span<uint32_t> values, Effort effort);
 void read_series(ByteReader& input, std::span<uint32_t> values);
 
-// For indexes into a dictionary that is in order of first use. They are stored relative to the dictionary's size at
-// the start of their group, so that a group's own entries have small values. `group_sizes` may be empty, which makes
-// each index a group of its own.
+// For indexes into a dictionary that is in order of first use. High effort stores ranks: positions relative to the
+// dictionary's size at the start of the index's group, so that a group's own entries have small values. `group_sizes`
+// may be empty, which makes each index a group of its own.
 void write_dictionary_indexes(ByteBuffer& output, std::span<const uint32_t> indexes,
-                              std::span<const uint32_t> group_sizes);
+                              std::span<const uint32_t> group_sizes, Effort effort);
 // Returns the size of the dictionary. Every index is less than it.
 uint32_t read_dictionary_indexes(ByteReader& input, std::span<uint32_t> indexes, std::span<const uint32_t> group_sizes);
+
+// Convert in place, without groups. The first element of non-empty `values` is 0 in both forms.
+void convert_indexes_to_ranks(std::span<uint32_t> values);
+// Returns the size of the dictionary.
+uint32_t convert_ranks_to_indexes(std::span<uint32_t> values);
+
+// Returns 0 if `values` is empty.
+uint32_t find_max_value(std::span<const uint32_t> values);
 
 }  // namespace wintrail::columnar

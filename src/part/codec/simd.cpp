@@ -6,7 +6,10 @@ namespace {
 InstructionSet detect_instruction_set() {
 #if defined(__x86_64__)
   __builtin_cpu_init();
-  if (__builtin_cpu_supports("x86-64-v4")) return InstructionSet::kAvx512;
+  if (__builtin_cpu_supports("x86-64-v4") && __builtin_cpu_supports("avx512vbmi") &&
+      __builtin_cpu_supports("avx512vbmi2")) {
+    return InstructionSet::kAvx512;
+  }
   if (__builtin_cpu_supports("x86-64-v3")) return InstructionSet::kAvx2;
 #endif
   return InstructionSet::kBaseline;

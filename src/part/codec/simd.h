@@ -5,13 +5,21 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <string_view>
 #include <type_traits>
 #include <utility>
+
+#if defined(__x86_64__)
+#include <immintrin.h>
+#endif
 
 #include "part/codec/buffer.h"
 
 // Marks a function that run_kernel compiles once for each instruction set.
 #define WINTRAIL_KERNEL [[gnu::always_inline]] inline
+
+// Marks a function that uses intrinsics. Kernels call it if uses_avx512(), and have a portable equivalent.
+#define WINTRAIL_AVX512 [[gnu::target("arch=x86-64-v4,avx512vbmi,avx512vbmi2"), clang::min_vector_width(512)]] inline
 
 namespace wintrail::columnar {
 
@@ -21,6 +29,8 @@ enum class InstructionSet : uint8_t { kBaseline, kAvx2, kAvx512 };
 
 // The best that the processor supports. Tests lower it while no kernel runs.
 extern InstructionSet selected_instruction_set;
+
+[[gnu::always_inline]] inline bool uses_avx512() { return selected_instruction_set == InstructionSet::kAvx512; }
 
 namespace kernels {
 
@@ -35,7 +45,7 @@ template <auto Kernel, class First, class... Rest>
 
 #if defined(__x86_64__)
 template <auto Kernel, class... Arguments>
-[[gnu::target("arch=x86-64-v4"), clang::min_vector_width(512)]] auto run_avx512(Arguments&&... arguments) {
+WINTRAIL_AVX512 auto run_avx512(Arguments&&... arguments) {
   return invoke_inline<Kernel>(std::forward<Arguments>(arguments)...);
 }
 
@@ -57,7 +67,7 @@ template <auto Kernel, class... Arguments>
 template <auto Kernel, class... Arguments>
 [[gnu::always_inline]] inline auto run_kernel(Arguments&&... arguments) {
 #if defined(__x86_64__)
-  if (selected_instruction_set == InstructionSet::kAvx512) {
+  if (uses_avx512()) {
     return kernels::run_avx512<Kernel>(std::forward<Arguments>(arguments)...);
   }
   if (selected_instruction_set == InstructionSet::kAvx2) {
@@ -91,6 +101,29 @@ template <class T>
     std::memcpy(static_cast<char*>(destination) + offset, static_cast<const char*>(source) + offset, kPaddingBytes);
     offset += kPaddingBytes;
   } while (offset < byte_count);
+}
+
+// Both ranges must be padded. Returns the end of the copy.
+[[gnu::always_inline]] inline char* append_padded(char* destination, std::string_view text) {
+  copy_padded(destination, text.data(), text.size());
+  return destination + text.size();
+}
+
+#if defined(__x86_64__)
+WINTRAIL_AVX512 void copy_masked(char* destination, const char* source, size_t byte_count) {
+  _mm512_storeu_si512(destination, _mm512_maskz_loadu_epi8(_bzhi_u64(~uint64_t{0}, byte_count), source));
+}
+#endif
+
+// Only `destination` must be padded. Returns the end of the copy.
+[[gnu::always_inline]] inline char* copy_to_padded(char* destination, std::string_view text) {
+#if defined(__x86_64__)
+  if (text.size() <= kPaddingBytes && uses_avx512()) [[likely]] {
+    copy_masked(destination, text.data(), text.size());
+    return destination + text.size();
+  }
+#endif
+  return std::copy_n(text.data(), text.size(), destination);
 }
 
 // 64 bytes of text. Bit i of a mask describes byte i.

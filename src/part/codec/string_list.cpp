@@ -11,26 +11,26 @@ constexpr size_t kMinSlotCount = 32;
 
 }  // namespace
 
-const uint64_t* StringDictionary::get_process_seeds() {
-  static const auto seeds = [] {
+const uint32_t* StringDictionary::get_process_seeds() {
+  alignas(64) static const auto seeds = [] {
     std::random_device device;
-    std::array<uint64_t, 4> values{};
-    for (uint64_t& value : values) value = (uint64_t{device()} << 32) | device();
+    std::array<uint32_t, 16> values{};
+    for (uint32_t& value : values) value = device();
     return values;
   }();
   return seeds.data();
 }
 
-void StringDictionary::clear() {
-  // The next contents are likely to be about as many.
-  slots_.assign(std::max(kMinSlotCount, std::min(slots_.size(), std::bit_ceil(2 * kSlotsPerEntry * size()))),
-                kEmptySlot);
+void StringDictionary::clear(size_t expected_size) {
+  slots_.resize(std::max(kMinSlotCount, std::bit_ceil(kSlotsPerEntry * expected_size)));
+  std::memset(slots_.data(), 0xff, slots_.size() * sizeof(Slot));
   strings_.clear();
   tags_.clear();
 }
 
-void StringDictionary::grow_table() {
-  Buffer<Slot> slots(std::max(kMinSlotCount, (slots_.size() < 8192 ? 4 : 2) * slots_.size()), kEmptySlot);
+void StringDictionary::grow_table(size_t entry_count) {
+  const size_t slot_count = std::bit_ceil(kSlotsPerEntry * entry_count);
+  Buffer<Slot> slots(std::max(kMinSlotCount, slot_count < 16384 ? 2 * slot_count : slot_count), kEmptySlot);
   for (const Slot& slot : slots_) {
     if (slot.index == kEmptySlot.index) continue;
     size_t slot_index = slot.hash;

@@ -37,6 +37,10 @@ struct StringList {
       index += 8;
     } while (index < count);
   }
+  // Prefetches the text that follows the start of string `index`, which may be size().
+  [[gnu::always_inline]] void prefetch_after(size_t index) const {
+    __builtin_prefetch(bytes.data() + offsets[index] + 192);
+  }
   void clear() {
     bytes.clear();
     offsets.resize(1);
@@ -46,64 +50,65 @@ struct StringList {
   Buffer<uint32_t> offsets{1, 0};
 };
 
-// Assigns indexes to distinct (tag, text) pairs in order of first use. The hash function has a random seed against
-// flooding; no result depends on it.
+struct TaggedText {
+  std::string_view text;
+  uint32_t tag = 0;
+};
+
+// Assigns indexes to distinct (tag, text) pairs in order of first use. Texts must be padded. The hash function has a
+// random seed against flooding; no result depends on it.
 class StringDictionary {
  public:
   size_t size() const { return tags_.size(); }
   const StringList& get_strings() const { return strings_; }
   std::span<const uint32_t> get_tags() const { return tags_; }
 
-  // `text` must be padded. A new pair gets the index size().
+  // A new pair gets the index size().
   [[gnu::always_inline]] uint32_t intern(std::string_view text, uint32_t tag = 0) {
-    return intern(text, tag, compute_hash(text, tag));
+    reserve_slots(1);
+    return intern_hashed({text, tag}, compute_hash({text, tag}));
   }
-  [[gnu::always_inline]] uint32_t intern(std::string_view text, uint32_t tag, uint32_t hash) {
-    if (size() * kSlotsPerEntry >= slots_.size()) [[unlikely]] {
-      grow_table();
-    }
-    const size_t slot_mask = slots_.size() - 1;
-    for (size_t slot_index = hash;; ++slot_index) {
-      Slot& slot = slots_[slot_index & slot_mask];
-      if (slot.index == kEmptySlot.index) {
-        slot = {hash, static_cast<uint32_t>(size())};
-        return add_unindexed(text, tag);
+
+  // Sets indexes[i] to the index of get_text(i), which returns a TaggedText. Hashing first overlaps the cache misses.
+  template <class GetText>
+  [[gnu::always_inline]] void intern_all(size_t count, GetText get_text, uint32_t* indexes) {
+    constexpr size_t kGroupSize = 128;
+    for (size_t first = 0; first < count; first += kGroupSize) {
+      const size_t end = std::min(count, first + kGroupSize);
+      reserve_slots(end - first);
+      for (size_t index = first; index < end; ++index) {
+        indexes[index] = compute_hash(get_text(index));
+        __builtin_prefetch(&slots_[indexes[index] & (slots_.size() - 1)]);
       }
-      if (slot.hash == hash && tags_[slot.index] == tag && are_padded_texts_equal(strings_[slot.index], text)) {
-        return slot.index;
-      }
+      for (size_t index = first; index < end; ++index) indexes[index] = intern_hashed(get_text(index), indexes[index]);
     }
   }
 
-  // Texts of up to 32 bytes take no branch on their length.
-  [[gnu::always_inline]] uint32_t compute_hash(std::string_view text, uint32_t tag) const {
-    static constexpr uint64_t kByteMasks[8] = {~uint64_t{0}, ~uint64_t{0}, ~uint64_t{0}, ~uint64_t{0}};
-    uint64_t hash = seeds_[0] + (text.size() << 32) + tag;
-    const auto mix_chunk = [&](const char* chunk, size_t byte_count) {
-      const auto load_word = [&](size_t offset) {
-        return load_unaligned<uint64_t>(chunk + offset) &
-               load_unaligned<uint64_t>(reinterpret_cast<const char*>(kByteMasks) + 32 - byte_count + offset);
-      };
-      hash = multiply_and_fold(load_word(0) ^ seeds_[1], load_word(8) ^ hash) +
-             multiply_and_fold(load_word(16) ^ seeds_[2], load_word(24) ^ seeds_[3]);
-    };
-    for (; text.size() > 32; text.remove_prefix(32)) mix_chunk(text.data(), 32);
-    mix_chunk(text.data(), text.size());
-    return multiply_and_fold(hash, 0x9e3779b97f4a7c15);
+  // The NH hash: a sum of products of 32-bit words, which takes a few vector instructions for each 64 bytes.
+  [[gnu::always_inline]] uint32_t compute_hash(TaggedText item) const {
+    using Words = uint32_t __attribute__((ext_vector_type(16)));
+    using Pairs = uint64_t __attribute__((ext_vector_type(8)));
+    Words keys;
+    std::memcpy(&keys, seeds_, sizeof keys);
+    Pairs sums = 0;
+    for (std::string_view text = item.text;; text.remove_prefix(sizeof keys)) {
+      Words words;
+      Words mask;
+      std::memcpy(&words, text.data(), sizeof words);
+      std::memcpy(&mask, &kByteMasks[sizeof mask - std::min(text.size(), sizeof mask)], sizeof mask);
+      const auto pairs = __builtin_bit_cast(Pairs, (words & mask) + keys);
+      sums += (pairs & UINT32_MAX) * (pairs >> 32);
+      if (text.size() <= sizeof keys) break;
+      keys = (keys ^ (keys >> 15)) + 0x9e3779b9;
+    }
+    const __uint128_t product =
+        static_cast<__uint128_t>(__builtin_reduce_add(sums) + (item.text.size() << 32) + item.tag) * 0x9e3779b97f4a7c15;
+    return static_cast<uint32_t>(product >> 32) ^ static_cast<uint32_t>(product >> 64);
   }
 
-  // Adds a pair that intern will not find.
-  [[gnu::always_inline]] uint32_t add_unindexed(std::string_view text, uint32_t tag) {
-    strings_.push_back(text);
-    tags_.push_back(tag);
-    return size() - 1;
-  }
-
-  void prefetch_slot(uint32_t hash) const {
-    if (!slots_.empty()) __builtin_prefetch(&slots_[hash & (slots_.size() - 1)]);
-  }
-
-  void clear();
+  // Sizes the table for about as many entries as it has now.
+  void clear() { clear(size()); }
+  void clear(size_t expected_size);
 
  private:
   struct Slot {
@@ -112,16 +117,40 @@ class StringDictionary {
   };
   static constexpr Slot kEmptySlot{UINT32_MAX, UINT32_MAX};
   static constexpr size_t kSlotsPerEntry = 3;
+  alignas(64) static constexpr std::array<uint8_t, 128> kByteMasks = [] {
+    std::array<uint8_t, 128> masks{};
+    std::fill_n(masks.begin(), 64, 0xff);
+    return masks;
+  }();
 
-  static uint64_t multiply_and_fold(uint64_t left, uint64_t right) {
-    const __uint128_t product = static_cast<__uint128_t>(left) * right;
-    return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+  [[gnu::always_inline]] void reserve_slots(size_t count) {
+    if ((size() + count) * kSlotsPerEntry > slots_.size()) [[unlikely]] {
+      grow_table(size() + count);
+    }
   }
 
-  static const uint64_t* get_process_seeds();
-  void grow_table();
+  [[gnu::always_inline]] uint32_t intern_hashed(TaggedText item, uint32_t hash) {
+    const size_t slot_mask = slots_.size() - 1;
+    for (size_t slot_index = hash;; ++slot_index) {
+      Slot& slot = slots_[slot_index & slot_mask];
+      if (slot.index == kEmptySlot.index) {
+        const auto index = static_cast<uint32_t>(size());
+        slot = {hash, index};
+        tags_.push_back(item.tag);
+        strings_.push_back(item.text);
+        return index;
+      }
+      if (slot.hash == hash && tags_[slot.index] == item.tag &&
+          are_padded_texts_equal(strings_[slot.index], item.text)) {
+        return slot.index;
+      }
+    }
+  }
 
-  const uint64_t* seeds_ = get_process_seeds();
+  static const uint32_t* get_process_seeds();
+  void grow_table(size_t entry_count);
+
+  const uint32_t* seeds_ = get_process_seeds();
   StringList strings_;
   Buffer<uint32_t> tags_;
   Buffer<Slot> slots_;

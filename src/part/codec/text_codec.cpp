@@ -13,6 +13,9 @@
 namespace wintrail::columnar {
 namespace {
 
+// The values are part of the format.
+enum class Compression : uint8_t { kNone, kLz4, kZstd };
+
 // Level 1's hash table is too small for large inputs, on which level 3 is as fast and smaller.
 int select_zstd_level(size_t byte_count) { return byte_count > (384 << 10) ? 3 : 1; }
 
@@ -75,11 +78,13 @@ size_t decompress_bytes(std::string_view input, Compression compression, ByteBuf
   return ZSTD_decompressDCtx(context.get(), output.data(), output.size(), input.data(), input.size());
 }
 
-void write_lengths(ByteBuffer& output, const StringList& strings) {
+void write_lengths(ByteBuffer& output, const StringList& strings, Effort effort) {
   Buffer<uint32_t> lengths(strings.size());
-  for (size_t index = 0; index < lengths.size(); ++index) lengths[index] = strings[index].size();
+  for (size_t index = 0; index < lengths.size(); ++index) {
+    lengths[index] = strings.offsets[index + 1] - strings.offsets[index];
+  }
   write_varint(output, lengths.size());
-  write_integers(output, lengths);
+  write_integers(output, lengths, effort);
 }
 
 // Returns the total length.
@@ -136,24 +141,36 @@ WINTRAIL_KERNEL size_t scan_for_substring(std::string_view text, std::string_vie
   return std::string_view::npos;
 }
 
-}  // namespace
+// Returns whether `compression` shrinks `bytes`, and writes nothing otherwise.
+bool try_write_compressed(ByteBuffer& output, std::string_view bytes, Compression compression) {
+  if (bytes.size() < kMinCompressedBytes) return false;
+  ByteBuffer compressed;
+  const size_t size = compress_bytes(bytes, compression, compressed);
+  if (size == 0 || size >= bytes.size() - (bytes.size() / 16)) return false;
+  write_fixed(output, compression);
+  write_text(output, {compressed.data(), size});
+  return true;
+}
 
-void write_compressed(ByteBuffer& output, std::string_view bytes, Compression compression) {
+// With `is_likely_random`, zstd runs only if LZ4, which is much faster on such bytes, finds repetitions.
+void write_bytes(ByteBuffer& output, std::string_view bytes, Effort effort, bool is_likely_random) {
   if (bytes.size() > kMaxTextBytes) {
     throw_failure(ErrorCode::kTooLarge, "a column of {} bytes exceeds the limit of {}", bytes.size(), kMaxTextBytes);
   }
   write_varint(output, bytes.size());
-  if (compression == Compression::kZstd && bytes.size() < kMinZstdBytes) compression = Compression::kLz4;
-  if (compression != Compression::kNone && bytes.size() >= kMinCompressedBytes) {
-    ByteBuffer compressed;
-    const size_t size = compress_bytes(bytes, compression, compressed);
-    if (size > 0 && size < bytes.size() - (bytes.size() / 16)) {
-      write_fixed(output, compression);
-      return write_text(output, {compressed.data(), size});
-    }
+  const bool uses_zstd = effort == Effort::kHigh && bytes.size() >= kMinZstdBytes;
+  ByteBuffer probe;
+  if ((uses_zstd && is_likely_random && !try_write_compressed(probe, bytes, Compression::kLz4)) ||
+      !try_write_compressed(output, bytes, uses_zstd ? Compression::kZstd : Compression::kLz4)) {
+    write_fixed(output, Compression::kNone);
+    output.append(bytes);
   }
-  write_fixed(output, Compression::kNone);
-  output.append(bytes);
+}
+
+}  // namespace
+
+void write_compressed(ByteBuffer& output, std::string_view bytes, Effort effort) {
+  write_bytes(output, bytes, effort, false);
 }
 
 void read_compressed(ByteReader& input, ByteBuffer& bytes) {
@@ -168,9 +185,9 @@ void read_compressed(ByteReader& input, ByteBuffer& bytes) {
   check_format(decompress_bytes(compressed, compression, bytes) == size, "a column does not decompress");
 }
 
-void write_strings(ByteBuffer& output, const StringList& strings, Compression compression) {
-  write_lengths(output, strings);
-  write_compressed(output, strings.bytes.get_view(), compression);
+void write_strings(ByteBuffer& output, const StringList& strings, Effort effort) {
+  write_lengths(output, strings, effort);
+  write_compressed(output, strings.bytes.get_view(), effort);
 }
 
 void read_strings(ByteReader& input, size_t max_count, StringList& strings) {
@@ -179,12 +196,12 @@ void read_strings(ByteReader& input, size_t max_count, StringList& strings) {
   check_format(strings.bytes.size() == byte_count, "string lengths disagree with their bytes");
 }
 
-void write_hex_strings(ByteBuffer& output, const StringList& strings, Compression compression) {
-  write_lengths(output, strings);
+void write_hex_strings(ByteBuffer& output, const StringList& strings, Effort effort) {
+  write_lengths(output, strings, effort);
   ByteBuffer packed(strings.bytes.size() / 2);
   run_kernel<pack_hex_digits>(strings.bytes.data(), packed.size(), packed.data());
   if (strings.bytes.size() % 2 != 0) packed.push_back(strings.bytes.back());
-  write_compressed(output, packed.get_view(), compression == Compression::kZstd ? compression : Compression::kNone);
+  write_bytes(output, packed.get_view(), effort, true);
 }
 
 void read_hex_strings(ByteReader& input, size_t max_count, StringList& strings) {

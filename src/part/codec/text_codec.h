@@ -4,21 +4,16 @@
 #include <string_view>
 
 #include "part/codec/byte_stream.h"
+#include "part/codec/effort.h"
 #include "part/codec/string_list.h"
 
 namespace wintrail::columnar {
 
-// The values are part of the format.
-enum class Compression : uint8_t { kNone, kLz4, kZstd };
-
-// Neither codec exceeds this.
-inline constexpr size_t kMaxCompressionRatio = size_t{1} << 15;
-
-// Stores `bytes` verbatim if `compression` does not shrink them.
-void write_compressed(ByteBuffer& output, std::string_view bytes, Compression compression);
+// Stores `bytes` verbatim if compression does not shrink them.
+void write_compressed(ByteBuffer& output, std::string_view bytes, Effort effort);
 void read_compressed(ByteReader& input, ByteBuffer& bytes);
 
-void write_strings(ByteBuffer& output, const StringList& strings, Compression compression);
+void write_strings(ByteBuffer& output, const StringList& strings, Effort effort);
 void read_strings(ByteReader& input, size_t max_count, StringList& strings);
 
 // Whether padded `text` has only the bytes [0-9a-f].
@@ -27,7 +22,7 @@ void read_strings(ByteReader& input, size_t max_count, StringList& strings);
 }
 
 // For strings that pass is_hex_text. Packs two digits into a byte.
-void write_hex_strings(ByteBuffer& output, const StringList& strings, Compression compression);
+void write_hex_strings(ByteBuffer& output, const StringList& strings, Effort effort);
 void read_hex_strings(ByteReader& input, size_t max_count, StringList& strings);
 
 // Sets `folded` to `text` with A to Z in lower case.

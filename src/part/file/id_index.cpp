@@ -107,7 +107,7 @@ void IdIndexWriter::write_segment() {
     }
     write_varint(output_.get_buffer(), gaps.size());
     write_varint(output_.get_buffer(), gaps.empty() ? 0 : compute_key(*first));
-    write_integers(output_.get_buffer(), gaps);
+    write_integers(output_.get_buffer(), gaps, effort_);
     segment.page_bounds.push_back(output_.end_section().byte_count);
     first = end;
   }

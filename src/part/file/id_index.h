@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "part/codec/effort.h"
 #include "part/file/footer.h"
 
 namespace wintrail::columnar {
@@ -19,7 +20,7 @@ inline constexpr uint32_t kDroppedGranule = UINT32_MAX;
 
 class IdIndexWriter {
  public:
-  explicit IdIndexWriter(SectionWriter& output) : output_(output) {}
+  IdIndexWriter(SectionWriter& output, Effort effort) : output_(output), effort_(effort) {}
 
   // `hashes` may repeat.
   void add_granule(uint32_t granule, std::span<const uint32_t> hashes);
@@ -31,6 +32,7 @@ class IdIndexWriter {
   void write_segment();
 
   SectionWriter& output_;
+  Effort effort_;
   std::vector<IdSegment> segments_;
   std::vector<uint32_t> granules_;
   // The hash, and then 8 bits of index into granules_.

@@ -7,11 +7,6 @@ namespace {
 
 constexpr size_t kFullPageBytes = 12 << 10;
 
-// Timestamps span the whole of int64_t, so their differences are unsigned.
-uint64_t subtract_timestamps(int64_t later_ns, int64_t earlier_ns) {
-  return static_cast<uint64_t>(later_ns) - static_cast<uint64_t>(earlier_ns);
-}
-
 int64_t read_later_timestamp(ByteReader& input, int64_t earlier_ns, uint64_t unit_ns) {
   const auto later_ns = static_cast<int64_t>(static_cast<uint64_t>(earlier_ns) + (input.read_varint() * unit_ns));
   check_format(later_ns >= earlier_ns, "a time range is inverted");
@@ -46,6 +41,7 @@ void IndexPage::read_granule(ByteReader& input, Granule& granule, GranuleLocatio
   location.base_block_index = input.read_bounded_varint(UINT32_MAX);
   location.weight = input.read_bounded_varint(UINT32_MAX);
   location.time_unit_ns = input.read_bounded_varint(UINT32_MAX);
+  location.is_copyable = input.read_bounded_varint(1) != 0;
   granule.location = &location;
   granule.min_timestamp_ns = granule.max_timestamp_ns = input.read_fixed<int64_t>();
   const std::span<std::string_view> levels = levels_.read_range(input);
@@ -55,7 +51,7 @@ void IndexPage::read_granule(ByteReader& input, Granule& granule, GranuleLocatio
   for (ServiceRun& run : runs) read_run(input, granule, run);
   granule.runs = runs;
   check_format(section_sizes.size() >= kFirstFieldPageSection && location.time_unit_ns > 0 &&
-                   levels.size() <= kMaxGranuleLevels && !runs.empty(),
+                   levels.size() <= kMaxGranuleLevels && !runs.empty() && (runs.size() == 1 || !location.is_copyable),
                "a granule's description is malformed");
 }
 
@@ -84,25 +80,26 @@ size_t IndexPage::estimate_memory_bytes() const {
 }
 
 uint32_t IndexWriter::add_granule(const Granule& granule, const GranuleLocation& location) {
-  const auto write_count = [&](size_t kind, size_t count) {
+  const auto write_element_count = [&](size_t kind, size_t count) {
     write_varint(records_, count);
     element_counts_[kind] += count;
   };
   write_varint(records_, location.offset);
-  write_count(0, location.section_sizes.size());
+  write_element_count(0, location.section_sizes.size());
   for (const uint32_t size : location.section_sizes) write_varint(records_, size);
   write_varint(records_, location.base_block_index);
   write_varint(records_, location.weight);
   write_varint(records_, location.time_unit_ns);
+  write_varint(records_, static_cast<uint64_t>(location.is_copyable));
   write_fixed(records_, granule.min_timestamp_ns);
-  write_count(1, granule.levels.size());
+  write_element_count(1, granule.levels.size());
   for (const std::string_view level : granule.levels) write_text(records_, level);
-  write_count(2, granule.runs.size());
+  write_element_count(2, granule.runs.size());
   for (const ServiceRun& run : granule.runs) {
     write_text(records_, run.service);
     write_varint(records_, subtract_timestamps(run.min_timestamp_ns, granule.min_timestamp_ns) / location.time_unit_ns);
     write_varint(records_, subtract_timestamps(run.max_timestamp_ns, run.min_timestamp_ns) / location.time_unit_ns);
-    write_count(3, run.level_counts.size());
+    write_element_count(3, run.level_counts.size());
     for (const LevelCount& count : run.level_counts) {
       write_varint(records_, count.level_index);
       write_varint(records_, count.row_count);
@@ -126,7 +123,7 @@ void IndexWriter::write_page() {
   for (const size_t count : std::exchange(element_counts_, {})) write_varint(bytes, count);
   bytes.append(records_);
   records_.clear();
-  write_compressed(output_.get_buffer(), bytes.get_view(), compression_);
+  write_compressed(output_.get_buffer(), bytes.get_view(), effort_);
   page_.range = output_.end_section();
   pages_.push_back(std::exchange(page_, {.first_granule = get_granule_count()}));
 }

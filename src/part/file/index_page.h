@@ -19,6 +19,8 @@ struct GranuleLocation {
   uint32_t weight = 0;
   // Divides the difference between any two of the granule's timestamps.
   uint32_t time_unit_ns = 1;
+  // Whether the granule is full, has one service and is encoded with high effort, so that a merge may copy it.
+  bool is_copyable = false;
 };
 
 namespace columnar {
@@ -31,6 +33,7 @@ enum GranuleSection : uint8_t {
   kTemplateSection,
   kVariableSection,
   kShapeSection,
+  kHexFieldSection,
   kFirstFieldPageSection,
 };
 
@@ -73,7 +76,7 @@ class IndexPage {
 
 class IndexWriter {
  public:
-  IndexWriter(SectionWriter& output, Compression compression) : output_(output), compression_(compression) {}
+  IndexWriter(SectionWriter& output, Effort effort) : output_(output), effort_(effort) {}
 
   // Ignores granule.index and granule.location. Returns the granule's index.
   uint32_t add_granule(const Granule& granule, const GranuleLocation& location);
@@ -84,7 +87,7 @@ class IndexWriter {
   void write_page();
 
   SectionWriter& output_;
-  Compression compression_;
+  Effort effort_;
   std::vector<IndexPageEntry> pages_;
   IndexPageEntry page_;
   ByteBuffer records_;

@@ -1,49 +1,66 @@
-// The fields of a granule. Each key (a path and a type) has a column: a dictionary of its distinct values, and an index
-// into it for each occurrence. A row's shape is the sequence of its keys.
+// The fields of a granule, in the terms of field_record.h. Its sections hold:
 //
-// One section holds the keys and shapes. Consecutive columns share a page, which is a section of its own, so that
-// thousands of small columns are compressed together and a query for one field reads little else.
+// 1. The keys, the distinct shapes, the shape of each distinct record, and each row's record.
+// 2. The hex values, in row order.
+// 3. The records. With low effort they are one page, stored as they are. With high effort they are transposed: each key
+//    has a column, with its distinct values and an index for each occurrence in a record. Consecutive columns share a
+//    page, so that thousands of small columns are compressed together and a query for one field reads little else.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string_view>
 #include <vector>
 
 #include "part/codec/dictionary_column.h"
-#include "part/codec/text_codec.h"
+#include "part/granule/field_record.h"
 #include "part/reader.h"
 
 namespace wintrail::columnar {
 
+// The columns of a page that have fewer occurrences share one integer column, which saves building a code for each.
+inline constexpr size_t kMinSeparateColumnSize = 256;
+
+// Sequences of key indexes, end to end.
+struct ShapeList {
+  size_t size() const { return offsets.size() - 1; }
+  std::span<const uint32_t> operator[](size_t shape) const {
+    return keys.get_span(offsets[shape], offsets[shape + 1] - offsets[shape]);
+  }
+  // Returns how often each key occurs in the records, whose shapes are `record_shapes`. Hex keys do not.
+  Buffer<uint32_t> count_occurrences(std::span<const uint32_t> record_shapes, std::span<const uint32_t> kinds) const;
+
+  Buffer<uint32_t> offsets{1, 0};
+  Buffer<uint32_t> keys;
+};
+
 class FieldDecoder {
  public:
-  // The steps of decoding, in order. get_column needs only the page of its key; assemble_rows needs every page.
-  void read_shapes(ByteReader input, size_t row_count, size_t page_count);
+  // The steps of decoding. read_shapes comes first, and assemble_records last.
+  void read_shapes(ByteReader input, std::span<const uint32_t> run_sizes, size_t row_count, size_t page_count);
+  void read_hex_values(ByteReader input);
   void read_page(ByteReader input, size_t page_index);
-  void assemble_rows();
-  // After assemble_rows, frees what only get_column needs.
+  void assemble_records();
+  // After assemble_records, frees what only get_column needs.
   void release_columns();
 
   std::span<const FieldKey> get_keys() const { return keys_; }
-  size_t get_page_index(uint32_t key_index) const { return columns_[key_index].page_index; }
-  // Fills `occurrences`, to which the result refers.
-  FieldColumn get_column(uint32_t key_index, Buffer<FieldOccurrence>& occurrences) const;
+  bool is_hex_key(uint32_t key_index) const { return is_hex_kind(kinds_[key_index]); }
+  size_t get_page_index(uint32_t key_index) const { return is_transposed_ ? columns_[key_index].page_index : 0; }
 
-  // An entry is a distinct (key, value) pair. Values are padded.
-  struct Entry {
-    const char* value_data;
-    uint32_t value_size;
-    uint32_t key_index;
-
-    std::string_view get_value() const { return {value_data, value_size}; }
+  struct ColumnStorage {
+    Buffer<std::string_view> values;
+    Buffer<FieldOccurrence> occurrences;
   };
-  std::span<const Entry> get_entries() const { return entries_; }
-  std::span<const uint32_t> get_row_entries(uint32_t row) const {
-    return row_entries_.get_span(row_offsets_[row], row_offsets_[row + 1] - row_offsets_[row]);
-  }
+  // Needs the hex values for a hex key, and the key's page otherwise. The result refers to `storage`.
+  FieldColumn get_column(uint32_t key_index, ColumnStorage& storage) const;
+  // Needs every step.
+  void get_row_fields(uint32_t row, Buffer<Field>& fields) const;
 
  private:
+  friend class FieldEncoder;
+
   struct Column {
     uint32_t page_index;
     uint32_t first_occurrence;
@@ -58,76 +75,118 @@ class FieldDecoder {
     StringList hex_values;
     Buffer<std::string_view> values;
   };
+  struct KeyPositions;
 
   void read_keys(ByteReader& input);
-  void count_occurrences();
-  std::span<const uint32_t> get_shape(size_t shape) const {
-    return shape_keys_.get_span(shape_offsets_[shape], shape_offsets_[shape + 1] - shape_offsets_[shape]);
-  }
+  void read_shape_list(ByteReader& input, size_t row_count);
+  void locate_hex_values();
+  void read_page_layout(ByteReader& input, size_t page_count);
+  uint32_t read_value_indexes(ByteReader& input, std::span<Column> columns);
+  WINTRAIL_KERNEL void join_columns();
+  Buffer<uint32_t> extract_values(const KeyPositions& positions, Buffer<std::string_view>& values) const;
 
   StringList paths_;
+  Buffer<uint32_t> kinds_;
   Buffer<FieldKey> keys_;
-  Buffer<uint32_t> shape_offsets_;
-  Buffer<uint32_t> shape_keys_;
-  Buffer<uint32_t> row_shapes_;
+  ShapeList shapes_;
+  Buffer<uint32_t> record_shapes_;
+  Buffer<uint32_t> row_records_;
+  // Each row's first hex value, and then the total.
+  Buffer<uint32_t> hex_offsets_;
+  StringList hex_values_;
+  StringList records_;
+
+  bool is_transposed_ = false;
   Buffer<Column> columns_;
   std::vector<Page> pages_;
   Buffer<uint32_t> value_indexes_;  // Column by column.
-  Buffer<Entry> entries_;
-  Buffer<uint32_t> row_offsets_;
-  Buffer<uint32_t> row_entries_;
 };
 
+// All texts must be padded.
 class FieldEncoder {
  public:
-  // Texts must be padded.
-  [[gnu::always_inline]] uint32_t intern_key(FieldKey key) {
-    return keys_.intern(key.path, static_cast<uint32_t>(key.type));
-  }
-  // For a caller that knows the key to be new, and does not call intern_key for this granule.
-  uint32_t add_distinct_key(FieldKey key) { return keys_.add_unindexed(key.path, static_cast<uint32_t>(key.type)); }
-  [[gnu::always_inline]] void add_field(uint32_t key_index, std::string_view value) {
-    entries_.add_text(value, key_index);
-  }
-  void end_row() { row_ends_.push_back(entries_.size()); }
+  // What an encoder has assigned to the dictionary entries of one source granule.
+  struct SourceMap {
+    void reset(const FieldDecoder& source);
 
-  // Adds and ends a row of another granule. The maps cache the indexes here of the keys and entries of `source`; they
-  // hold kUnmappedIndex at first.
-  [[gnu::always_inline]] void copy_row(const FieldDecoder& source, uint32_t row, uint32_t* key_map,
-                                       uint32_t* entry_map) {
-    const std::span<const uint32_t> source_indexes = source.get_row_entries(row);
-    if (source_indexes.size() >= kMinPrefetchedFields) prefetch_fields(source, source_indexes, key_map, entry_map);
-    for (const uint32_t source_index : source_indexes) {
-      const FieldDecoder::Entry& entry = source.get_entries()[source_index];
-      __builtin_prefetch(&entry + 4);
-      uint32_t& key_index = key_map[entry.key_index];
-      if (key_index == kUnmappedIndex) key_index = intern_key(source.get_keys()[entry.key_index]);
-      entries_.add_cached_text(entry.get_value(), key_index, entry_map[source_index]);
+    Buffer<uint32_t> key_ids;
+    // Like the handles of a DictionaryColumn.
+    Buffer<uint32_t> shape_handles;
+    Buffer<uint32_t> record_handles;
+  };
+
+  // Tagged with the kind. Its indexes are key ids, which stay valid across granules. It may hold other names too.
+  StringDictionary& get_key_table() { return key_table_; }
+
+  // `key_ids` must be padded.
+  [[gnu::always_inline]] uint32_t intern_shape(std::span<const uint32_t> key_ids) {
+    const uint32_t shape = shapes_.intern({reinterpret_cast<const char*>(key_ids.data()), key_ids.size_bytes()});
+    if (shape == shape_hex_counts_.size()) add_shape(key_ids);
+    return shape;
+  }
+  size_t get_hex_count(uint32_t shape) const { return shape_hex_counts_[shape]; }
+  // The caller adds the row's hex values.
+  [[gnu::always_inline]] void add_row(uint32_t shape, std::string_view record) {
+    records_.add_text(record, shape);
+    weight_ += shapes_.get_strings()[shape].size() / sizeof(uint32_t);
+  }
+  [[gnu::always_inline]] void add_hex_value(std::string_view value) { hex_values_.push_back(value); }
+
+  // Adds a row of another granule.
+  [[gnu::always_inline]] void copy_row(const FieldDecoder& source, uint32_t row, SourceMap& map) {
+    const uint32_t record = source.row_records_[row];
+    const uint32_t source_shape = source.record_shapes_[record];
+    uint32_t shape = map.shape_handles[source_shape] - first_shape_handle_;
+    if (shape >= shapes_.size()) [[unlikely]] {
+      shape = copy_shape(source, source_shape, map);
     }
-    end_row();
+    records_.add_cached_text(source.records_[record], shape, map.record_handles[record]);
+    weight_ += source.shapes_[source_shape].size();
+    const uint32_t first_hex_index = source.hex_offsets_[row];
+    source.hex_values_.prefetch_after(first_hex_index);
+    hex_values_.append(source.hex_values_, first_hex_index, source.hex_offsets_[row + 1] - first_hex_index);
   }
 
-  // Ends every reference to a value or a map, and must precede writing.
-  void resolve_queue() { entries_.resolve_queue(); }
+  // Ends every reference to a record, and must precede writing.
+  void resolve_queue() { records_.resolve_queue(); }
 
-  size_t get_weight() const { return keys_.get_strings().bytes.size() + (48 * keys_.size()) + entries_.get_weight(); }
+  size_t get_weight() const {
+    return weight_ + records_.get_weight() + hex_values_.bytes.size() + (sizeof(uint32_t) * hex_values_.size());
+  }
 
-  // Calls `end_section` after the shapes and after each page.
-  void write_sections(ByteBuffer& output, Compression compression, const std::function<void()>& end_section) const;
+  // Calls `end_section` after each section. Throws Failure(kCorrupt) for a record or hex value that is malformed.
+  void write_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort,
+                      const std::function<void()>& end_section) const;
   void collect_ids(Buffer<uint32_t>& hashes) const;
   void clear();
 
+  // Whether the key table is large, or handles are about to wrap around.
+  bool needs_restart() const;
+  // Invalidates all key ids and handles. The granule must be empty.
+  void restart();
+
  private:
-  static constexpr size_t kMinPrefetchedFields = 6;
+  void add_shape(std::span<const uint32_t> key_ids);
+  uint32_t copy_shape(const FieldDecoder& source, uint32_t source_shape, SourceMap& map);
+  WINTRAIL_KERNEL uint32_t translate_shape(const FieldDecoder& source, uint32_t source_shape, uint32_t* key_ids);
+  void write_shapes(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const;
 
-  // The sources of a wide merge exceed the cache, and each field of a row is a chain of three dependent misses.
-  static void prefetch_fields(const FieldDecoder& source, std::span<const uint32_t> source_indexes,
-                              const uint32_t* key_map, const uint32_t* entry_map);
-  void write_shapes(ByteBuffer& output, Compression compression) const;
+  StringDictionary key_table_;
+  // For each key id, its index in this granule or kUnmappedIndex; and the inverse.
+  Buffer<uint32_t> key_indexes_;
+  Buffer<uint32_t> key_ids_;
+  Buffer<uint32_t> kinds_;
 
-  StringDictionary keys_;     // Tagged with the type.
-  DictionaryColumn entries_;  // Tagged with the key index.
-  Buffer<uint32_t> row_ends_;
+  StringDictionary shapes_;  // Of key ids.
+  ShapeList indexed_shapes_;
+  Buffer<uint32_t> shape_hex_counts_;
+  Buffer<uint32_t> translated_shape_;
+  uint32_t first_shape_handle_ = 0;
+
+  DictionaryColumn records_;  // Tagged with the shape.
+  StringList hex_values_;
+  // Of keys, shapes and the fields of each row.
+  size_t weight_ = 0;
 };
 
 }  // namespace wintrail::columnar

@@ -7,171 +7,231 @@ namespace {
 
 // A page takes no column after its value bytes and occurrences reach this.
 constexpr size_t kFullPageSize = 48 << 10;
+constexpr size_t kKeyWeight = 48;
+constexpr size_t kMaxKeyTableWeight = 4 << 20;
 
-// Occurrences and entries, grouped by key and otherwise in order.
-struct Columns {
-  Columns(size_t key_count, const StringDictionary& dictionary, std::span<const uint32_t> row_entries)
-      : entry_offsets(key_count + 1, 0),
-        occurrence_offsets(key_count + 1, 0),
-        byte_counts(key_count, 0),
-        entries(dictionary.size()),
-        value_indexes(row_entries.size()) {
-    const std::span<const uint32_t> keys = dictionary.get_tags();
-    const Buffer<uint32_t> entry_value_indexes(keys.size());
-    for (size_t entry = 0; entry < keys.size(); ++entry) {
-      entry_value_indexes[entry] = entry_offsets[keys[entry]]++;
-      byte_counts[keys[entry]] += dictionary.get_strings()[entry].size();
+// Calls visit(key, value) for each value of each record.
+template <class Visit>
+void visit_record_values(const StringDictionary& records, const ShapeList& shapes, std::span<const uint32_t> kinds,
+                         Visit visit) {
+  for (size_t index = 0; index < records.size(); ++index) {
+    ByteReader record(records.get_strings()[index]);
+    for (const uint32_t key : shapes[records.get_tags()[index]]) {
+      if (!is_hex_kind(kinds[key])) visit(key, read_record_value(record));
     }
-    convert_counts_to_offsets(entry_offsets);
-    for (size_t entry = 0; entry < keys.size(); ++entry) {
-      entries[entry_offsets[keys[entry]] + entry_value_indexes[entry]] = entry;
+    check_format(record.empty(), "a record has more values than its shape");
+  }
+}
+
+// Transposes records, and writes the columns in pages.
+class PageWriter {
+ public:
+  PageWriter(const StringDictionary& records, const ShapeList& shapes, std::span<const uint32_t> kinds)
+      : bytes_(records.get_strings().bytes.data()), column_ends_(shapes.count_occurrences(records.get_tags(), kinds)) {
+    values_.resize(convert_counts_to_offsets(column_ends_));
+    visit_record_values(
+        records, shapes, kinds,
+        [bytes = bytes_, values = values_.data(), ends = column_ends_.data()](uint32_t key, std::string_view value) {
+          values[ends[key]++] = {static_cast<uint32_t>(value.data() - bytes), static_cast<uint32_t>(value.size())};
+        });
+  }
+
+  // Returns the number of keys in each page.
+  Buffer<uint32_t> divide_into_pages() const {
+    Buffer<uint32_t> key_counts;
+    size_t page_size = kFullPageSize;
+    for (size_t key = 0; key < column_ends_.size(); ++key) {
+      size_t column_size = 0;
+      for (const ValueRange& value : get_column(key)) column_size += 1 + value.size;
+      if (page_size >= kFullPageSize || column_size >= kFullPageSize) {
+        key_counts.push_back(0);
+        page_size = 0;
+      }
+      ++key_counts.back();
+      page_size += column_size;
     }
-    // Shifted by one, so that scattering turns each column's start into its end.
-    const std::span<uint32_t> cursors = occurrence_offsets.get_span(1, key_count);
-    for (const uint32_t entry : row_entries) ++cursors[keys[entry]];
-    convert_counts_to_offsets(cursors);
-    for (const uint32_t entry : row_entries) value_indexes[cursors[keys[entry]]++] = entry_value_indexes[entry];
+    return key_counts;
   }
 
-  std::span<const uint32_t> get_entries(size_t key) const {
-    return entries.get_span(entry_offsets[key], entry_offsets[key + 1] - entry_offsets[key]);
-  }
-  std::span<const uint32_t> get_value_indexes(size_t key) const {
-    return value_indexes.get_span(occurrence_offsets[key], occurrence_offsets[key + 1] - occurrence_offsets[key]);
+  void write_page(ByteBuffer& output, size_t first_key, size_t key_count) {
+    Buffer<uint32_t> shared_ranks;
+    Buffer<uint32_t> hex_flags;
+    text_values_.clear();
+    hex_values_.clear();
+    for (size_t key = first_key; key < first_key + key_count; ++key) {
+      hex_flags.push_back(static_cast<uint32_t>(run_kernel<&PageWriter::intern_column>(this, get_column(key))));
+      convert_indexes_to_ranks(indexes_);
+      if (indexes_.size() < kMinSeparateColumnSize) {
+        shared_ranks.append(indexes_);
+      } else {
+        write_integers(output, indexes_, Effort::kHigh);
+      }
+    }
+    write_integers(output, shared_ranks, Effort::kHigh);
+    write_integers(output, hex_flags, Effort::kHigh);
+    write_strings(output, text_values_, Effort::kHigh);
+    write_hex_strings(output, hex_values_, Effort::kHigh);
   }
 
-  Buffer<uint32_t> entry_offsets;
-  Buffer<uint32_t> occurrence_offsets;
-  Buffer<uint32_t> byte_counts;
-  Buffer<uint32_t> entries;
-  Buffer<uint32_t> value_indexes;
+ private:
+  struct ValueRange {
+    uint32_t offset;
+    uint32_t size;
+  };
+
+  std::span<const ValueRange> get_column(size_t key) const {
+    return {values_.data() + (key == 0 ? 0 : column_ends_[key - 1]), values_.data() + column_ends_[key]};
+  }
+
+  // Sets indexes_, and appends the distinct values to one of the lists. Returns whether that is hex_values_.
+  WINTRAIL_KERNEL bool intern_column(std::span<const ValueRange> column) {
+    indexes_.resize(column.size());
+    if (column.empty()) return false;
+    dictionary_.clear(column.size());
+    dictionary_.intern_all(
+        column.size(), [&](size_t index) { return TaggedText{{bytes_ + column[index].offset, column[index].size}}; },
+        indexes_.data());
+    const bool is_hex = is_hex_text(dictionary_.get_strings().bytes.get_view());
+    (is_hex ? hex_values_ : text_values_).append(dictionary_.get_strings(), 0, dictionary_.size());
+    return is_hex;
+  }
+
+  const char* bytes_;
+  Buffer<uint32_t> column_ends_;
+  Buffer<ValueRange> values_;  // Column by column.
+  StringDictionary dictionary_;
+  Buffer<uint32_t> indexes_;
+  StringList text_values_;
+  StringList hex_values_;
 };
-
-// Returns the number of keys in each page.
-Buffer<uint32_t> divide_into_pages(const Columns& columns) {
-  Buffer<uint32_t> key_counts;
-  size_t page_size = kFullPageSize;
-  for (size_t key = 0; key < columns.byte_counts.size(); ++key) {
-    const size_t column_size = columns.byte_counts[key] + columns.get_value_indexes(key).size();
-    if (page_size >= kFullPageSize || column_size >= kFullPageSize) {
-      key_counts.push_back(0);
-      page_size = 0;
-    }
-    ++key_counts.back();
-    page_size += column_size;
-  }
-  return key_counts;
-}
-
-// Appends the dictionary of each column to one of the lists, and a flag that says which.
-WINTRAIL_KERNEL void gather_values(const Columns& columns, const StringList& values, size_t first_key, size_t key_count,
-                                   StringList& text_values, StringList& hex_values, Buffer<uint32_t>& hex_flags) {
-  for (size_t key = first_key; key < first_key + key_count; ++key) {
-    const std::span<const uint32_t> entries = columns.get_entries(key);
-    bool is_hex = true;
-    for (size_t index = 0; index < entries.size() && is_hex; ++index) is_hex = is_hex_text(values[entries[index]]);
-    hex_flags.push_back(static_cast<uint32_t>(is_hex));
-    StringList& list = is_hex ? hex_values : text_values;
-    list.bytes.reserve_tail(columns.byte_counts[key]);
-    for (const uint32_t entry : entries) list.push_back(values[entry]);
-  }
-}
-
-void write_page(ByteBuffer& output, const Columns& columns, const StringList& values, size_t first_key,
-                size_t key_count, Compression compression) {
-  for (size_t key = first_key; key < first_key + key_count; ++key) {
-    write_dictionary_indexes(output, columns.get_value_indexes(key), {});
-  }
-  StringList text_values;
-  StringList hex_values;
-  Buffer<uint32_t> hex_flags;
-  run_kernel<gather_values>(columns, values, first_key, key_count, text_values, hex_values, hex_flags);
-  write_integers(output, hex_flags);
-  write_strings(output, text_values, compression);
-  // Distinct hex values have little in common, so a compressor would rarely shrink them.
-  write_hex_strings(output, hex_values, Compression::kNone);
-}
-
-// Returns each row's keys as varints.
-StringList encode_row_shapes(std::span<const uint32_t> row_ends, std::span<const uint32_t> row_entries,
-                             const uint32_t* entry_keys, size_t key_count) {
-  StringList shapes;
-  if (key_count <= 0x80) {
-    char* output = shapes.bytes.extend(row_entries.size());
-    for (const uint32_t entry : row_entries) *output++ = static_cast<char>(entry_keys[entry]);
-    shapes.offsets.append(row_ends);
-    return shapes;
-  }
-  char* const start = shapes.bytes.extend(5 * row_entries.size());
-  char* output = start;
-  for (size_t field = 0; const uint32_t row_end : row_ends) {
-    for (; field < row_end; ++field) output = store_varint(output, entry_keys[row_entries[field]]);
-    shapes.offsets.push_back(output - start);
-  }
-  return shapes;
-}
-
-WINTRAIL_KERNEL void intern_shapes(const StringList& all_shapes, StringDictionary& shapes, uint32_t* row_shapes) {
-  ShortTextCache cache;
-  for (size_t row = 0; row < all_shapes.size(); ++row) row_shapes[row] = cache.intern(all_shapes[row], shapes);
-}
 
 }  // namespace
 
-void FieldEncoder::prefetch_fields(const FieldDecoder& source, std::span<const uint32_t> source_indexes,
-                                   const uint32_t* key_map, const uint32_t* entry_map) {
-  for (const uint32_t index : source_indexes) {
-    __builtin_prefetch(&source.get_entries()[index]);
-    __builtin_prefetch(&entry_map[index]);
-  }
-  for (const uint32_t index : source_indexes) {
-    const FieldDecoder::Entry& entry = source.get_entries()[index];
-    __builtin_prefetch(&key_map[entry.key_index]);
-    __builtin_prefetch(&source.get_keys()[entry.key_index]);
-    __builtin_prefetch(entry.value_data);
-  }
-  for (const uint32_t index : source_indexes) {
-    const char* path = source.get_keys()[source.get_entries()[index].key_index].path.data();
-    __builtin_prefetch(path);
-    __builtin_prefetch(path + kPaddingBytes - 1);
-  }
+void FieldEncoder::SourceMap::reset(const FieldDecoder& source) {
+  key_ids.assign(source.keys_.size(), kUnmappedIndex);
+  shape_handles.assign(source.shapes_.size(), kUnmappedIndex);
+  record_handles.assign(source.record_shapes_.size(), kUnmappedIndex);
 }
 
-void FieldEncoder::write_shapes(ByteBuffer& output, Compression compression) const {
-  write_strings(output, keys_.get_strings(), compression);
-  write_integers(output, keys_.get_tags());
-  StringDictionary shapes;
-  const Buffer<uint32_t> row_shapes(row_ends_.size());
-  run_kernel<intern_shapes>(
-      encode_row_shapes(row_ends_, entries_.get_indexes(), entries_.get_dictionary().get_tags().data(), keys_.size()),
-      shapes, row_shapes.data());
-  write_strings(output, shapes.get_strings(), compression);
-  write_dictionary_indexes(output, row_shapes, {});
+void FieldEncoder::add_shape(std::span<const uint32_t> key_ids) {
+  while (key_indexes_.size() < key_table_.size()) key_indexes_.push_back(kUnmappedIndex);
+  uint32_t* output = indexed_shapes_.keys.extend(key_ids.size());
+  indexed_shapes_.offsets.push_back(indexed_shapes_.keys.size());
+  const std::span<const uint32_t> kinds = key_table_.get_tags();
+  uint32_t hex_count = 0;
+  for (const uint32_t key_id : key_ids) {
+    if (key_indexes_[key_id] == kUnmappedIndex) [[unlikely]] {
+      check_format(kinds[key_id] <= kMaxKeyKind, "a field type is unknown");
+      key_indexes_[key_id] = key_ids_.size();
+      key_ids_.push_back(key_id);
+      kinds_.push_back(kinds[key_id]);
+      weight_ += kKeyWeight + key_table_.get_strings()[key_id].size();
+    }
+    *output++ = key_indexes_[key_id];
+    hex_count += static_cast<uint32_t>(is_hex_kind(kinds[key_id]));
+  }
+  shape_hex_counts_.push_back(hex_count);
+  weight_ += key_ids.size_bytes();
 }
 
-void FieldEncoder::write_sections(ByteBuffer& output, Compression compression,
+WINTRAIL_KERNEL uint32_t FieldEncoder::translate_shape(const FieldDecoder& source, uint32_t source_shape,
+                                                       uint32_t* key_ids) {
+  const std::span<const uint32_t> keys = source.shapes_[source_shape];
+  translated_shape_.resize(keys.size());
+  for (uint32_t* output = translated_shape_.data(); const uint32_t key : keys) {
+    if (key_ids[key] == kUnmappedIndex) [[unlikely]] {
+      key_ids[key] = key_table_.intern(source.paths_[key], source.kinds_[key]);
+    }
+    *output++ = key_ids[key];
+  }
+  return intern_shape(translated_shape_);
+}
+
+uint32_t FieldEncoder::copy_shape(const FieldDecoder& source, uint32_t source_shape, SourceMap& map) {
+  const uint32_t shape = run_kernel<&FieldEncoder::translate_shape>(this, source, source_shape, map.key_ids.data());
+  map.shape_handles[source_shape] = first_shape_handle_ + shape;
+  return shape;
+}
+
+void FieldEncoder::write_shapes(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const {
+  StringList paths;
+  for (const uint32_t key_id : key_ids_) paths.push_back(key_table_.get_strings()[key_id]);
+  write_count(output, paths.size());
+  write_strings(output, paths, effort);
+  write_integers(output, kinds_, effort);
+
+  Buffer<uint32_t> values(indexed_shapes_.size());
+  for (size_t shape = 0; shape < values.size(); ++shape) values[shape] = indexed_shapes_[shape].size();
+  write_varint(output, values.size());
+  write_integers(output, values, effort);
+  values.clear();
+  values.append(indexed_shapes_.keys);
+  write_count(output, values.size());
+  write_series(output, values, effort);
+
+  write_dictionary_indexes(output, records_.get_indexes(), run_sizes, effort);
+  write_dictionary_indexes(output, records_.get_dictionary().get_tags(), {}, effort);
+}
+
+void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort,
                                   const std::function<void()>& end_section) const {
-  const Columns columns(keys_.size(), entries_.get_dictionary(), entries_.get_indexes());
-  const Buffer<uint32_t> key_counts = divide_into_pages(columns);
-  write_shapes(output, compression);
-  write_integers(output, key_counts);
+  const auto write_hex_section = [&] {
+    check_format(run_kernel<is_hex_text>(hex_values_.bytes.get_view()), "a hex value has another character");
+    write_hex_strings(output, hex_values_, effort);
+    end_section();
+  };
+  write_shapes(output, run_sizes, effort);
+  const bool is_transposed = effort == Effort::kHigh;
+  write_varint(output, static_cast<uint64_t>(is_transposed));
+  if (!is_transposed) {
+    end_section();
+    write_hex_section();
+    // A malformed row batch must not give a part that no merge can read.
+    visit_record_values(records_.get_dictionary(), indexed_shapes_, kinds_, [](uint32_t, std::string_view) {});
+    write_strings(output, records_.get_dictionary().get_strings(), effort);
+    return end_section();
+  }
+  PageWriter pages(records_.get_dictionary(), indexed_shapes_, kinds_);
+  const Buffer<uint32_t> key_counts = pages.divide_into_pages();
+  write_integers(output, key_counts, effort);
   end_section();
-  size_t first_key = 0;
-  for (const uint32_t key_count : key_counts) {
-    write_page(output, columns, entries_.get_dictionary().get_strings(), first_key, key_count, compression);
+  write_hex_section();
+  for (size_t first_key = 0; const uint32_t key_count : key_counts) {
+    pages.write_page(output, first_key, key_count);
     end_section();
     first_key += key_count;
   }
 }
 
 void FieldEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
-  collect_id_hashes(entries_.get_dictionary().get_strings(), hashes);
+  collect_word_hashes(hex_values_, hashes);
+  collect_id_hashes(records_.get_dictionary().get_strings().bytes.get_view(), hashes);
 }
 
 void FieldEncoder::clear() {
-  keys_.clear();
-  entries_.clear();
-  row_ends_.clear();
+  for (const uint32_t key_id : key_ids_) key_indexes_[key_id] = kUnmappedIndex;
+  key_ids_.clear();
+  kinds_.clear();
+  first_shape_handle_ += shapes_.size();
+  shapes_.clear();
+  indexed_shapes_.keys.clear();
+  indexed_shapes_.offsets.resize(1);
+  shape_hex_counts_.clear();
+  records_.clear();
+  hex_values_.clear();
+  weight_ = 0;
+}
+
+// There are no more shapes than records, so the records' handles are exhausted first.
+bool FieldEncoder::needs_restart() const {
+  return records_.are_handles_exhausted() ||
+         key_table_.get_strings().bytes.size() + (kKeyWeight * key_table_.size()) > kMaxKeyTableWeight;
+}
+
+void FieldEncoder::restart() {
+  key_table_.clear(0);
+  first_shape_handle_ = 0;
+  records_.restart_handles();
 }
 
 }  // namespace wintrail::columnar

@@ -41,6 +41,12 @@ void GranuleDecoder::decode_section(size_t index, Decode decode) {
   sections_[index].is_decoded = true;
 }
 
+Buffer<uint32_t> GranuleDecoder::list_run_sizes() const {
+  Buffer<uint32_t> run_sizes;
+  for (const ServiceRun& run : granule_->runs) run_sizes.push_back(run.row_count);
+  return run_sizes;
+}
+
 std::string_view GranuleDecoder::read_all_sections() {
   load_sections(0, sections_.size() - 1);
   return bytes_.get_view();
@@ -75,9 +81,7 @@ std::span<const uint8_t> GranuleDecoder::read_level_indexes() {
   decode_section(kLevelSection, [&](ByteReader input) {
     const Buffer<uint32_t> indexes(granule_->row_count);
     read_integers(input, indexes);
-    uint32_t max_index = 0;
-    for (const uint32_t index : indexes) max_index = std::max(max_index, index);
-    check_format(max_index < granule_->levels.size(), "a row refers to no level");
+    check_format(find_max_value(indexes) < granule_->levels.size(), "a row refers to no level");
     level_indexes_.resize(indexes.size());
     std::ranges::copy(indexes, level_indexes_.begin());
   });
@@ -109,10 +113,8 @@ const MessageDecoder& GranuleDecoder::read_templates() {
 const MessageDecoder& GranuleDecoder::read_template_indexes() {
   if (has_template_indexes_) return messages_;
   read_templates();
-  Buffer<uint32_t> run_sizes;
-  for (const ServiceRun& run : granule_->runs) run_sizes.push_back(run.row_count);
   ByteReader input = template_index_input_;
-  messages_.read_template_indexes(input, granule_->row_count, run_sizes);
+  messages_.read_template_indexes(input, granule_->row_count, list_run_sizes());
   has_template_indexes_ = true;
   return messages_;
 }
@@ -132,14 +134,25 @@ ByteBuffer GranuleDecoder::read_hex_text() {
 
 const FieldDecoder& GranuleDecoder::read_field_keys() {
   decode_section(kShapeSection, [&](ByteReader input) {
-    fields_.read_shapes(input, granule_->row_count, sections_.size() - 1 - kFirstFieldPageSection);
+    fields_.read_shapes(input, list_run_sizes(), granule_->row_count, sections_.size() - 1 - kFirstFieldPageSection);
   });
   return fields_;
 }
 
-const FieldDecoder& GranuleDecoder::read_field_page(size_t page_index) {
-  read_field_keys();
+void GranuleDecoder::read_field_page(size_t page_index) {
   decode_section(kFirstFieldPageSection + page_index, [&](ByteReader input) { fields_.read_page(input, page_index); });
+}
+
+void GranuleDecoder::read_hex_fields() {
+  decode_section(kHexFieldSection, [&](ByteReader input) { fields_.read_hex_values(input); });
+}
+
+const FieldDecoder& GranuleDecoder::read_field_values(uint32_t key_index) {
+  if (read_field_keys().is_hex_key(key_index)) {
+    read_hex_fields();
+  } else {
+    read_field_page(fields_.get_page_index(key_index));
+  }
   return fields_;
 }
 
@@ -147,8 +160,9 @@ const FieldDecoder& GranuleDecoder::read_all_fields() {
   if (has_field_rows_) return fields_;
   load_sections(kShapeSection, sections_.size() - 1);
   read_field_keys();
+  read_hex_fields();
   for (size_t page = 0; kFirstFieldPageSection + page + 1 < sections_.size(); ++page) read_field_page(page);
-  fields_.assemble_rows();
+  fields_.assemble_records();
   has_field_rows_ = true;
   return fields_;
 }

@@ -31,7 +31,8 @@ class GranuleDecoder {
   ByteBuffer read_hex_text();
 
   const FieldDecoder& read_field_keys();
-  const FieldDecoder& read_field_page(size_t page_index);
+  // Reads what FieldDecoder::get_column needs.
+  const FieldDecoder& read_field_values(uint32_t key_index);
   const FieldDecoder& read_all_fields();
 
   // Frees everything but the decoded rows. The next call must be open_granule.
@@ -49,6 +50,9 @@ class GranuleDecoder {
 
   void load_sections(size_t first_index, size_t end_index);
   ByteReader load_section(size_t index);
+  Buffer<uint32_t> list_run_sizes() const;
+  void read_field_page(size_t page_index);
+  void read_hex_fields();
   template <class Decode>
   void decode_section(size_t index, Decode decode);
 

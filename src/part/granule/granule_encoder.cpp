@@ -46,7 +46,7 @@ void GranuleEncoder::describe_runs() {
 }
 
 // The gaps within each run, whose first timestamp is in the index, as a column of low halves and one of high halves.
-void GranuleEncoder::write_timestamps(ByteBuffer& output) {
+void GranuleEncoder::write_timestamps(ByteBuffer& output, Effort effort) {
   const Buffer<uint64_t> offsets(get_row_count());
   for (size_t row = 0; row < offsets.size(); ++row) {
     offsets[row] = static_cast<uint64_t>(timestamps_[row]) - static_cast<uint64_t>(granule_.min_timestamp_ns);
@@ -64,38 +64,38 @@ void GranuleEncoder::write_timestamps(ByteBuffer& output) {
       high_halves[gap_index] = gap >> 32;
     }
   }
-  write_integers(output, low_halves);
-  write_integers(output, high_halves);
+  write_integers(output, low_halves, effort);
+  write_integers(output, high_halves, effort);
 }
 
 // The differences within each run, which starts from the base.
-void GranuleEncoder::write_block_indexes(ByteBuffer& output) {
+void GranuleEncoder::write_block_indexes(ByteBuffer& output, Effort effort) {
   location_.base_block_index = std::ranges::min(block_indexes_);
   const Buffer<uint32_t> steps(get_row_count());
   for (size_t row = 1; row < steps.size(); ++row)
     steps[row] = encode_zigzag(block_indexes_[row] - block_indexes_[row - 1]);
   for (const uint32_t row : run_starts_) steps[row] = encode_zigzag(block_indexes_[row] - location_.base_block_index);
-  write_integers(output, steps);
+  write_integers(output, steps, effort);
 }
 
-const Granule& GranuleEncoder::write_granule(SectionWriter& output, Compression compression) {
+const Granule& GranuleEncoder::write_granule(SectionWriter& output, Effort effort) {
   describe_runs();
   location_.offset = output.get_offset();
   location_.weight = std::min<size_t>(get_weight(), UINT32_MAX);
   section_sizes_.clear();
   const auto end_section = [&] { section_sizes_.push_back(output.end_section().byte_count); };
   ByteBuffer& buffer = output.get_buffer();
-  write_timestamps(buffer);
+  write_timestamps(buffer, effort);
   end_section();
-  write_integers(buffer, level_indexes_);
+  write_integers(buffer, level_indexes_, effort);
   end_section();
-  write_block_indexes(buffer);
+  write_block_indexes(buffer, effort);
   end_section();
-  messages_.write_templates(buffer, run_sizes_, compression);
+  messages_.write_templates(buffer, run_sizes_, effort);
   end_section();
-  messages_.write_variables(buffer, compression);
+  messages_.write_variables(buffer, effort);
   end_section();
-  fields_.write_sections(buffer, compression, end_section);
+  fields_.write_sections(buffer, run_sizes_, effort, end_section);
   location_.section_sizes = section_sizes_;
   return granule_;
 }
@@ -115,6 +115,13 @@ void GranuleEncoder::clear() {
   level_indexes_.clear();
   messages_.clear();
   fields_.clear();
+}
+
+void GranuleEncoder::limit_epoch() {
+  if (!fields_.needs_restart() && !messages_.are_handles_exhausted()) return;
+  fields_.restart();
+  messages_.restart_handles();
+  ++epoch_;
 }
 
 }  // namespace wintrail::columnar

@@ -48,14 +48,19 @@ class GranuleEncoder {
   FieldEncoder& get_fields() { return fields_; }
 
   // Writes the sections, and returns a description that is valid until clear.
-  const Granule& write_granule(SectionWriter& output, Compression compression);
+  const Granule& write_granule(SectionWriter& output, Effort effort);
   void collect_ids(Buffer<uint32_t>& hashes) const;
   void clear();
 
+  // Key ids and handles stay valid for as long as this is unchanged.
+  uint64_t get_epoch() const { return epoch_; }
+  // Starts an epoch if the key table is large or handles run out. The granule must be empty.
+  void limit_epoch();
+
  private:
   void describe_runs();
-  void write_timestamps(ByteBuffer& output);
-  void write_block_indexes(ByteBuffer& output);
+  void write_timestamps(ByteBuffer& output, Effort effort);
+  void write_block_indexes(ByteBuffer& output, Effort effort);
 
   StringList services_;
   Buffer<uint32_t> run_starts_;
@@ -66,6 +71,7 @@ class GranuleEncoder {
   Buffer<uint32_t> level_indexes_;
   MessageEncoder messages_;
   FieldEncoder fields_;
+  uint64_t epoch_ = 1;
 
   Granule granule_;
   GranuleLocation location_;

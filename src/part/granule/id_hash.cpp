@@ -36,24 +36,26 @@ template <class Visit>
   }
 }
 
-WINTRAIL_KERNEL void hash_texts(const char* bytes, std::span<const uint32_t> offsets, Buffer<uint32_t>& hashes) {
-  for (size_t index = 0; index + 1 < offsets.size(); ++index) {
-    visit_id_tokens({bytes + offsets[index], offsets[index + 1] - offsets[index]},
-                    [&](std::string_view token) { hashes.push_back(hash_id_token(token)); });
-  }
+[[gnu::always_inline]] inline uint32_t compute_token_hash(std::string_view token) {
+  return XXH3_64bits(token.data(), token.size()) >> (64 - kIdHashBits);
+}
+
+WINTRAIL_KERNEL void hash_tokens(std::string_view text, Buffer<uint32_t>& hashes) {
+  visit_id_tokens(text, [&](std::string_view token) { hashes.push_back(compute_token_hash(token)); });
 }
 
 }  // namespace
 
-uint32_t hash_id_token(std::string_view token) { return XXH3_64bits(token.data(), token.size()) >> (64 - kIdHashBits); }
+uint32_t hash_id_token(std::string_view token) { return compute_token_hash(token); }
 
-void collect_id_hashes(std::string_view text, Buffer<uint32_t>& hashes) {
-  const uint32_t offsets[] = {0, static_cast<uint32_t>(text.size())};
-  run_kernel<hash_texts>(text.data(), offsets, hashes);
-}
+void collect_id_hashes(std::string_view text, Buffer<uint32_t>& hashes) { run_kernel<hash_tokens>(text, hashes); }
 
-void collect_id_hashes(const StringList& texts, Buffer<uint32_t>& hashes) {
-  run_kernel<hash_texts>(texts.bytes.data(), texts.offsets, hashes);
+[[gnu::flatten]] void collect_word_hashes(const StringList& words, Buffer<uint32_t>& hashes) {
+  uint32_t* output = hashes.reserve_tail(words.size());
+  for (size_t index = 0; index < words.size(); ++index) {
+    if (words[index].size() >= kMinIdTokenLength) *output++ = compute_token_hash(words[index]);
+  }
+  hashes.set_end(output);
 }
 
 }  // namespace columnar

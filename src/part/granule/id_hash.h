@@ -15,7 +15,8 @@ uint32_t hash_id_token(std::string_view token);
 
 // Appends the hash of each id token of padded `text`.
 void collect_id_hashes(std::string_view text, Buffer<uint32_t>& hashes);
-void collect_id_hashes(const StringList& texts, Buffer<uint32_t>& hashes);
+// The same for texts that are each one word. It also hashes those without a digit.
+void collect_word_hashes(const StringList& words, Buffer<uint32_t>& hashes);
 
 // Bit i of the result is set if bytes i to i + 7 are word bytes and include a digit. Every id token has such a range.
 inline uint64_t find_id_ranges(uint64_t word_bytes, uint64_t digits) {

@@ -7,15 +7,15 @@
 namespace wintrail::columnar {
 namespace {
 
-// Calls visit(index) for each template whose text contains non-empty `substring`.
+// Calls visit(index) for each string that contains non-empty `substring` before its last `trailer_size` bytes.
 template <class Visit>
-void visit_templates_containing(std::string_view bytes, std::span<const uint32_t> offsets, std::string_view substring,
-                                Visit visit) {
+void visit_strings_containing(std::string_view bytes, std::span<const uint32_t> offsets, size_t trailer_size,
+                              std::string_view substring, Visit visit) {
   const uint32_t* next_offset = offsets.data();
   for (size_t offset = 0; (offset = find_substring(bytes, substring, offset)) != std::string_view::npos;
        offset = *next_offset) {
     while (*next_offset <= offset) ++next_offset;
-    if (offset + substring.size() + MessageTemplate::kTrailerBytes <= *next_offset) {
+    if (offset + substring.size() + trailer_size <= *next_offset) {
       visit(next_offset - offsets.data() - 1);
     }
   }
@@ -28,12 +28,14 @@ void MessageDecoder::read_templates(ByteReader& input, size_t row_count) {
   for (size_t index = 0; index < templates.size(); ++index) {
     check_format(templates[index].size() >= MessageTemplate::kTrailerBytes, "a template lacks its trailer");
   }
+  lines.read_dictionary(input);
 }
 
 void MessageDecoder::read_template_indexes(ByteReader& input, size_t row_count, std::span<const uint32_t> run_sizes) {
   template_indexes.resize(row_count);
   check_format(read_dictionary_indexes(input, template_indexes, run_sizes) == templates.size(),
                "template indexes disagree with their dictionary");
+  lines.read_indexes(input, row_count);
 }
 
 void MessageDecoder::read_variables(ByteReader input) {
@@ -55,20 +57,21 @@ void MessageDecoder::read_variables(ByteReader input) {
   read_numbers(input, templates, template_indexes, numbers);
 }
 
-void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes,
-                                     Compression compression) const {
-  write_strings(output, templates_.get_dictionary().get_strings(), compression);
-  write_dictionary_indexes(output, templates_.get_indexes(), run_sizes);
+void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const {
+  write_strings(output, templates_.get_dictionary().get_strings(), effort);
+  lines_.write_dictionary(output, effort);
+  write_dictionary_indexes(output, templates_.get_indexes(), run_sizes, effort);
+  lines_.write_indexes(output, templates_.size());
 }
 
-void MessageEncoder::write_variables(ByteBuffer& output, Compression compression) const {
-  write_hex_strings(output, hex_values_, compression);
-  write_numbers(output, templates_.get_dictionary().get_strings(), templates_.get_indexes(), numbers_,
-                compression == Compression::kZstd);
+void MessageEncoder::write_variables(ByteBuffer& output, Effort effort) const {
+  write_hex_strings(output, hex_values_, effort);
+  write_numbers(output, templates_.get_dictionary().get_strings(), templates_.get_indexes(), numbers_, effort);
 }
 
 void MessageEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
-  collect_id_hashes(hex_values_, hashes);
+  collect_word_hashes(hex_values_, hashes);
+  lines_.collect_ids(hashes);
   const StringList& templates = templates_.get_dictionary().get_strings();
   bool needs_rendering = false;
   for (size_t index = 0; index < templates.size(); ++index) {
@@ -96,6 +99,7 @@ void MessageEncoder::clear() {
   templates_.clear();
   numbers_.clear();
   hex_values_.clear();
+  lines_.clear();
 }
 
 Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring, bool ignores_ascii_case,
@@ -130,8 +134,19 @@ Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_v
   if (requirements.literal.empty()) {
     for (size_t index = 0; index < templates.size(); ++index) classify_candidate(index);
   } else {
-    visit_templates_containing(bytes, templates.offsets, requirements.literal, classify_candidate);
+    visit_strings_containing(bytes, templates.offsets, MessageTemplate::kTrailerBytes, requirements.literal,
+                             classify_candidate);
   }
+  return matches;
+}
+
+Buffer<TemplateMatch> match_lines(const StringList& lines, std::string_view substring, bool ignores_ascii_case) {
+  if (substring.find('\n') != std::string_view::npos) return {lines.size(), TemplateMatch::kDependsOnVariables};
+  ByteBuffer folded_bytes;
+  if (ignores_ascii_case) fold_ascii_case(lines.bytes.get_view(), folded_bytes);
+  Buffer<TemplateMatch> matches(lines.size(), TemplateMatch::kNever);
+  visit_strings_containing((ignores_ascii_case ? folded_bytes : lines.bytes).get_view(), lines.offsets, 0, substring,
+                           [&](size_t index) { matches[index] = TemplateMatch::kAlways; });
   return matches;
 }
 

@@ -1,5 +1,5 @@
-// The messages of a granule. They take two sections: the template dictionary with each row's index into it, which
-// decides most substring searches alone, and the variables.
+// The messages of a granule. They take two sections: the dictionaries of templates and lines with each row's indexes
+// into them, which decide most substring searches alone, and the variables.
 #pragma once
 
 #include <cstdint>
@@ -9,6 +9,7 @@
 
 #include "part/codec/dictionary_column.h"
 #include "part/codec/text_codec.h"
+#include "part/granule/line_column.h"
 #include "part/granule/message_template.h"
 
 namespace wintrail::columnar {
@@ -22,6 +23,7 @@ struct MessageDecoder {
   void render_row(uint32_t row, ByteBuffer& message) const {
     render_message(MessageTemplate(templates[template_indexes[row]]), numbers.data() + number_offsets[row], hex_values,
                    hex_offsets[row], message);
+    if (!lines.empty()) lines.append_row_text(row, message);
   }
 
   StringList templates;
@@ -31,12 +33,27 @@ struct MessageDecoder {
   Buffer<uint32_t> hex_offsets;
   Buffer<uint32_t> numbers;
   StringList hex_values;
+  LineDecoder lines;
 };
 
 class MessageEncoder {
  public:
-  // `message` must be padded.
+  // The handles of the dictionary entries of one source granule; see DictionaryColumn.
+  struct SourceMap {
+    void reset(const MessageDecoder& source) {
+      template_handles.assign(source.templates.size(), kUnmappedIndex);
+      line_handles.assign(source.lines.get_dictionary().size(), kUnmappedIndex);
+    }
+
+    Buffer<uint32_t> template_handles;
+    Buffer<uint32_t> line_handles;
+  };
+
+  // `message` must be padded, and stay valid until resolve_queue.
   [[gnu::always_inline]] void add_message(std::string_view message) {
+    if (message.size() >= LineEncoder::kMinMessageBytes) [[unlikely]] {
+      message = lines_.add_message(templates_.size(), message);
+    }
     // Queued templates point into the buffer, so it may grow only while there are none.
     if (message.size() + MessageTemplate::kTrailerBytes >= queued_templates_.get_spare_capacity()) [[unlikely]] {
       resolve_queue();
@@ -47,14 +64,16 @@ class MessageEncoder {
     templates_.add_text({&queued_templates_[start], queued_templates_.end()}, 0);
   }
 
-  // Adds a row of another granule without rendering it. `template_map` caches the index here of each template of
-  // `source`; it holds kUnmappedIndex at first.
-  [[gnu::always_inline]] void copy_row(const MessageDecoder& source, uint32_t row, uint32_t* template_map) {
+  // Adds a row of another granule without rendering it.
+  [[gnu::always_inline]] void copy_row(const MessageDecoder& source, uint32_t row, SourceMap& map) {
+    if (!source.lines.empty()) [[unlikely]] {
+      lines_.copy_row(templates_.size(), source.lines, row, map.line_handles.data());
+    }
     // A merge reads more streams than the processor's prefetcher follows.
     __builtin_prefetch(&source.numbers[source.number_offsets[row]] + 40);
-    __builtin_prefetch(source.hex_values.bytes.data() + source.hex_values.offsets[source.hex_offsets[row]] + 128);
+    source.hex_values.prefetch_after(source.hex_offsets[row]);
     const uint32_t source_index = source.template_indexes[row];
-    templates_.add_cached_text(source.templates[source_index], 0, template_map[source_index]);
+    templates_.add_cached_text(source.templates[source_index], 0, map.template_handles[source_index]);
     const size_t number_count = source.number_offsets[row + 1] - source.number_offsets[row];
     copy_padded(numbers_.extend(number_count), &source.numbers[source.number_offsets[row]],
                 number_count * sizeof(uint32_t));
@@ -62,21 +81,30 @@ class MessageEncoder {
                        source.hex_offsets[row + 1] - source.hex_offsets[row]);
   }
 
-  // Ends every reference to a source or a map, and must precede writing.
+  // Ends every reference to a source or a message, and must precede writing.
   void resolve_queue() {
     templates_.resolve_queue();
     queued_templates_.clear();
+    lines_.get_column().resolve_queue();
   }
 
   size_t get_weight() const {
-    return templates_.get_weight() + hex_values_.bytes.size() +
+    return templates_.get_weight() + lines_.get_weight() + hex_values_.bytes.size() +
            (sizeof(uint32_t) * (numbers_.size() + hex_values_.size()));
   }
 
-  void write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes, Compression compression) const;
-  void write_variables(ByteBuffer& output, Compression compression) const;
+  void write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const;
+  void write_variables(ByteBuffer& output, Effort effort) const;
   void collect_ids(Buffer<uint32_t>& hashes) const;
   void clear();
+
+  bool are_handles_exhausted() {
+    return templates_.are_handles_exhausted() || lines_.get_column().are_handles_exhausted();
+  }
+  void restart_handles() {
+    templates_.restart_handles();
+    lines_.get_column().restart_handles();
+  }
 
  private:
   static constexpr size_t kQueuedTemplateBytes = 12 << 10;
@@ -84,14 +112,19 @@ class MessageEncoder {
   DictionaryColumn templates_;
   Buffer<uint32_t> numbers_;
   StringList hex_values_;
+  LineEncoder lines_;
   ByteBuffer queued_templates_;
 };
 
-enum class TemplateMatch : uint8_t { kNever, kAlways, kDependsOnVariables };
+// A message matches as the greatest of its template and its lines does.
+enum class TemplateMatch : uint8_t { kNever, kDependsOnVariables, kAlways };
 
 // Returns, for each template, whether its messages contain non-empty `substring`. `do_hex_values_contain` says whether
 // a text may occur in a hex value of the granule.
 Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring, bool ignores_ascii_case,
                                       const std::function<bool(std::string_view)>& do_hex_values_contain);
+
+// The same for each entry of a line dictionary. A substring with a line feed may span entries, so that none decides.
+Buffer<TemplateMatch> match_lines(const StringList& lines, std::string_view substring, bool ignores_ascii_case);
 
 }  // namespace wintrail::columnar

@@ -40,6 +40,39 @@ uint64_t match_placeholders(const TextWindow& window) {
   return window.match_range(kHexPlaceholder, kNumberPlaceholder);
 }
 
+#if defined(__x86_64__)
+// Does what the loop in MessageSplitter::split_numbers does, for eight numbers at a time. `literals` marks the bytes
+// of the window that are outside numbers, and no number has more than kMaxNumberDigits.
+WINTRAIL_AVX512 void split_window_numbers(const char* input, uint64_t literals, uint64_t starts, uint64_t ends,
+                                          char* output, uint32_t* numbers) {
+  const __m512i window = _mm512_loadu_si512(input);
+  const __m512i marked = _mm512_mask_mov_epi8(window, starts, _mm512_set1_epi8(static_cast<char>(kNumberPlaceholder)));
+  _mm512_storeu_si512(output, _mm512_maskz_compress_epi8(literals | starts, marked));
+
+  __m512i lanes = _mm512_mullo_epi64(_mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7), _mm512_set1_epi64(kEachByte));
+  const __m512i lane_offsets = _mm512_set1_epi64(0x0706050403020100);
+  const __m512i positions = _mm512_add_epi8(_mm512_slli_epi64(lanes, 3), lane_offsets);
+  const __m512i start_positions = _mm512_maskz_compress_epi8(starts, positions);
+  const __m512i end_positions = _mm512_maskz_compress_epi8(ends, positions);
+  const __m512i digit_values = _mm512_sub_epi8(window, _mm512_set1_epi8('0' - 1));
+  const uint32_t* const numbers_end = numbers + std::popcount(starts);
+  do {
+    // Each 64-bit lane takes the 8 bytes before the end of its number, and drops those before the start.
+    const __m512i sources = _mm512_add_epi8(_mm512_permutexvar_epi8(lanes, end_positions),
+                                            _mm512_sub_epi8(lane_offsets, _mm512_set1_epi8(8)));
+    const uint64_t is_digit = _mm512_cmpge_epi8_mask(sources, _mm512_permutexvar_epi8(lanes, start_positions));
+    const __m512i digits = _mm512_maskz_permutexvar_epi8(is_digit, sources, digit_values);
+    const __m512i pairs = _mm512_maddubs_epi16(digits, _mm512_set1_epi16(10 + (1 << 8)));
+    const __m512i quads = _mm512_madd_epi16(pairs, _mm512_set1_epi32(100 + (1 << 16)));
+    const __m512i values =
+        _mm512_add_epi64(_mm512_mul_epu32(quads, _mm512_set1_epi64(10000)), _mm512_srli_epi64(quads, 32));
+    _mm256_storeu_epi32(numbers, _mm512_cvtepi64_epi32(values));
+    numbers += 8;
+    lanes = _mm512_add_epi8(lanes, _mm512_set1_epi8(8));
+  } while (numbers < numbers_end);
+}
+#endif
+
 class MessageSplitter {
  public:
   MessageSplitter(std::string_view message, char* output, uint32_t* numbers, StringList& hex_values)
@@ -115,6 +148,16 @@ class MessageSplitter {
     digits &= ~(suffixes | (suffixes << 1));
     uint64_t starts = digits & ~(digits << 1);
     uint64_t ends = ~digits & (digits << 1);
+#if defined(__x86_64__)
+    if (uses_avx512()) {
+      const uint64_t literals = ~digits & make_low_mask(length);
+      split_window_numbers(input_, literals, starts, ends, output_, next_number_);
+      output_ += std::popcount(literals | starts);
+      next_number_ += std::popcount(starts);
+      input_ += length;
+      return;
+    }
+#endif
     size_t literal_start = 0;
     for (; starts != 0; starts &= starts - 1, ends &= ends - 1) {
       const size_t start = std::countr_zero(starts);

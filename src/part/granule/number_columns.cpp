@@ -79,17 +79,18 @@ Buffer<uint32_t> compute_column_offsets(const NumberLayout& layout) {
 }  // namespace
 
 void write_numbers(ByteBuffer& output, const StringList& templates, std::span<const uint32_t> template_indexes,
-                   std::span<const uint32_t> numbers, bool splits_by_context) {
-  splits_by_context &= numbers.size() >= 2 * kMinColumnSize;
+                   std::span<const uint32_t> numbers, Effort effort) {
+  const bool splits_by_context = effort == Effort::kHigh && numbers.size() >= 2 * kMinColumnSize;
   write_varint(output, static_cast<uint64_t>(splits_by_context));
-  if (!splits_by_context) return write_integers(output, numbers);
+  if (!splits_by_context) return write_integers(output, numbers, effort);
   NumberLayout layout;
   run_kernel<assign_columns>(templates, template_indexes, numbers.size(), layout);
   const Buffer<uint32_t> values(numbers.size());
   const Buffer<uint32_t> cursors = compute_column_offsets(layout);
   for (size_t index = 0; index < numbers.size(); ++index) values[cursors[layout.columns[index]]++] = numbers[index];
   for (size_t column = 0; column < cursors.size(); ++column) {
-    write_series(output, values.get_span(cursors[column] - layout.column_sizes[column], layout.column_sizes[column]));
+    write_series(output, values.get_span(cursors[column] - layout.column_sizes[column], layout.column_sizes[column]),
+                 effort);
   }
 }
 

@@ -7,13 +7,14 @@
 #include <cstdint>
 #include <span>
 
+#include "part/codec/effort.h"
 #include "part/codec/string_list.h"
 
 namespace wintrail::columnar {
 
-// Uses a single column unless `splits_by_context` is set.
+// Uses a single column with low effort.
 void write_numbers(ByteBuffer& output, const StringList& templates, std::span<const uint32_t> template_indexes,
-                   std::span<const uint32_t> numbers, bool splits_by_context);
+                   std::span<const uint32_t> numbers, Effort effort);
 void read_numbers(ByteReader& input, const StringList& templates, std::span<const uint32_t> template_indexes,
                   std::span<uint32_t> numbers);
 

@@ -42,9 +42,10 @@ TEST(IntegerCodec, RoundTripsEveryDistribution) {
   for (int iteration = 0; iteration < 3000; ++iteration) {
     const std::vector<uint32_t> values = draw_integers(random);
     ByteBuffer bytes;
-    write_integers(bytes, values);
+    const Effort effort = iteration % 2 == 0 ? Effort::kLow : Effort::kHigh;
+    write_integers(bytes, values, effort);
     std::vector<uint32_t> decoded = values;
-    write_series(bytes, decoded);
+    write_series(bytes, decoded, effort);
     ByteReader input(bytes.get_view());
     for (const auto read_values : {read_integers, read_series}) {
       std::ranges::fill(decoded, 7);
@@ -61,7 +62,7 @@ TEST(IntegerCodec, ApproachesTheEntropyOfSkewedValues) {
   // Geometric with ratio 1/2: two bits each.
   for (uint32_t& value : values) value = std::countr_zero(random.draw_bits() | (1 << 20));
   ByteBuffer bytes;
-  write_integers(bytes, values);
+  write_integers(bytes, values, Effort::kHigh);
   EXPECT_LT(bytes.size(), 2150);
 }
 
@@ -93,7 +94,7 @@ TEST(MessageTemplate, RendersWhatItSplit) {
     ASSERT_EQ(rendered.get_view(), message);
     if (message_template.has_text_ids()) continue;
     Buffer<uint32_t> hashes;
-    collect_id_hashes(hex_values, hashes);
+    collect_word_hashes(hex_values, hashes);
     for (const std::string_view token : find_id_tokens(message)) {
       ASSERT_EQ(std::ranges::count(hashes, hash_id_token(token)) > 0, true) << token << " in " << message;
     }

@@ -70,6 +70,13 @@ RowGenerator::RowGenerator(SeededRandom& random)
 }
 
 std::string RowGenerator::draw_message() {
+  if (random_.draw_bool(0.01)) {
+    std::string trace = draw_text(random_, 4);
+    for (size_t count = random_.draw_index(random_.draw_bool(0.005) ? 12'000 : 80); count > 0; --count) {
+      trace += "\n" + (random_.draw_bool(0.9) ? random_.draw_element(phrases_) : draw_text(random_, 5));
+    }
+    return trace;
+  }
   if (random_.draw_bool(0.1)) return draw_text(random_, random_.draw_bool(0.01) ? 900 : 12);
   return fmt::format("{} offset={} took {:03} {}", random_.draw_element(phrases_), clock_, random_.draw_index(2000),
                      random_.draw_bool(0.2) ? draw_piece(random_) : "");

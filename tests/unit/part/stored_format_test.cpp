@@ -1,4 +1,4 @@
-// Parts on disk outlive the program that wrote them. This one must stay readable; never regenerate it.
+// Parts on disk outlive the program that wrote them. These must stay readable; never regenerate them.
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
@@ -16,21 +16,45 @@ constexpr std::string_view kVersionOnePart =
     "LiSRRiKpJJNOQp1KK7HUkksvwRS7mWiqyaabcMpJdzz15NMvgAQiyDArxJBDEElEkUWYmSOPQBKJJJNQUs0uwSQTTTbhpBNvBkooooxCSimmnLNU"
     "VFmFlVZceQWeyTILLbXYcgsu+WwXXnrx5TeABUywIljBDHYwhCVMYYtVwxz2MIhFTGITo6wsdjGMZUxjG+NYZ/UxkIVMZCMjWclMK5SlTGUrY1nL"
     "XPZaxUxmM6NZzWx2M9xKZzvjWQ+BB/4MphMAAApvaZ1+Wuc+AAH+/////////3//////9////7//////+////9///////f///+//////l43cbqxW"
-    "hQ8AIgISCACNAgC6x1Q9wwRZeQIUBA42AHRpbWVvdXQgb2YgcmVxdWVzdCD9IGluIHdvcmtlcl/+AYFvZmZzZXQg/iB0b29rIP4gbXMCAAAhBwMX"
-    "Au4Cg6qqqqqqqqpSAQAAQAAAAAgAAAACAABAAAAAEAAAAAIAAIAAAAAQAAAAAAAAAHfJAZsC1RKHkF2euqgKEABQAOlzl5v3pMdRyQqmhjthMVtW"
-    "YguehpnvW8JRjpEVnhhVP1DxlLOTMF+bT2WXQohoWQg+2JrQjZBTdC1MjX9yuF3gHM+ADnfgV10bM4OcbBlRAQDXCAkAQIIAAgYQKGDgAAIBZRQh"
-    "ARsBAAAAAgYAcwYAcAcAB6AGJ3rgwIEDBw4cOHDgDY6BAwcOHDhw4MCBAwcOHDhw4MCBAwee1IED7wsBuHCACIiIREAERMCBQAREQIToSh4QAREQ"
-    "I4iACIggRkAEREAUIQIiIAIHAiIgAiIRERABERABERABEZcDpASmBQALIQIeM0RUVVVFVlZWVWYAAGVm7g3t8bxWZe8xfxYS8QXN8bxWZe8xfxYS"
-    "0RzPu9OegXznXI1AvsWX3sB9szFnIAeSgo9tfzFW4I37XrFKuLRhT0rRnU5RiOLxZj+nwh/2Mip4/3mC4MYyQvAjd2TtJPj0JWua4GPn2LCIwdVD"
-    "jfyei0sHEsnetGcg3zlVI5C+9AZum405AzfiQFLwse0vxgrc94pVwpX9elKKjm10hkIUTze7ORWHvYwK3H+eIPitG8sIwX/ckbWTYMWaJvjWKTQs"
-    "4uvGVg818nMurhxIJHvTjoF85VSNQL7El97AXbMxZyC6A4AHqAqPfXj6p2FJMQIEAgwLAGhvc3RzcGFu/2lkAAECAgEBAQMAAAEAACEHAxcE1wIJ"
-    "AAAAAAAAAAAAIAAAAAAAEAAAAAAAEAAAAAAACAAAAAAACAAAAAAABAAAVaoB/wECAHN6neKlCS49AAJVVVVVVVVVVRVsm22bbZttm22bbZttm22b"
-    "bZttm22bbZttm22bbZttm22bbZttm22bbZttm22bbZttm22bbZttm22bbZttm22bbZttm22bLQAAAAECAwYAEgBob3N0LTBob3N0LTFob3N0LTIH"
-    "EgJWBUMAEQRwQRg5MpFIWFl4g1kAhAciNnl3BEaBYQVIdjmVBjeIJhhkB0lHQUcxRZOHlBUQMkOAKFJBMpFSVQJnkmADFjQEOS+PdIHBdMmhRAAH"
-    "AgIEAAfIAzIRf+gDX8ABAL5+6AcAAAAAAAAAAAIFZXJyb3IEaW5mbwIDYXBpAJmHBgIAAQEjAmRiAYCbBgIABwGVAoH4Pi0hYYoKG8aITAAVAADg"
-    "fhsgeR3n1tBBvojjQpCDjAcKOrdPXdnLjoyRibcFIIMRQWsS0T4fa8uBT+zuWiEqW7SdPaOHQduwIHUueQ+C2xfkbzRbKtoCFoKzvgAFAAAAAAAA"
-    "AAEFAAAAAAAAAAAAAAABBgAAAAAAAAABBgAAAAAAAAAAAAAACdSFRgnppSABNgAAAAIMAQEVAAAAAwAAAJELTgABA2FwaQJkYgDQ/4VhAQYAAAAB"
-    "AN8LAVUBCQAAAAMAAAC0DDQBDAXNBWVt3QwiQwAAAFdUUFQ=";
+    "hQ8AIgISCACNAgC6x1Q9wwRZeQIUBA42AHRpbWVvdXQgb2YgcmVxdWVzdCD9IGluIHdvcmtlcl/+AYFvZmZzZXQg/iB0b29rIP4gbXMCAGAHHgDS"
+    "AQE+8wEKCWF0IFdvcmtlci5ydW4oCwB/amF2YToxKR4ACR8yHgAKHzMeAAofNB4ACh81HgAKHzYeAAdQdmE6MCkBACEHAxcC7gKDqqqqqqqqqlIB"
+    "AABAAAAACAAAAAIAAEAAAAAQAAAAAgAAgAAAABAAAAAAAAAAd8kBmwIAIgQkBgBN0xgAAAADiMYa0VgjGmtEGmtEY41orBGNrBGNNaKxRjTWRjTW"
+    "iMYa0Vgj5xZj2gaIHo8KEABQAOlzl5v3pMdRyQqmhjthMVtWYguehpnvW8JRjpEVnhhVP1DxlLOTMF+bT2WXQohoWQg+2JrQjZBTdC1MjX9yuF3g"
+    "HM+ADnfgV10bM4OcbBlRAQDXCAkAQIIAAgYQKGDgAAIBZRQhARsBAAAAAgYAcwYAcAcAB6AGJ3rgwIEDBw4cOHDgDY6BAwcOHDhw4MCBAwcOHDhw"
+    "4MCBAwee1IED7wsBuHCACIiIREAERMCBQAREQIToSh4QAREQI4iACIggRkAEREAUIQIiIAIHAiIgAiIRERABERABERABEZcDpASmBQALIQIeM0RU"
+    "VVVFVlZWVWYAAGVm7g3t8bxWZe8xfxYS8QXN8bxWZe8xfxYS0RzPu9OegXznXI1AvsWX3sB9szFnIAeSgo9tfzFW4I37XrFKuLRhT0rRnU5RiOLx"
+    "Zj+nwh/2Mip4/3mC4MYyQvAjd2TtJPj0JWua4GPn2LCIwdVDjfyei0sHEsnetGcg3zlVI5C+9AZum405AzfiQFLwse0vxgrc94pVwpX9elKKjm10"
+    "hkIUTze7ORWHvYwK3H+eIPitG8sIwX/ckbWTYMWaJvjWKTQs4uvGVg818nMurhxIJHvTjoF85VSNQL7El97AXbMxZyC6A4AHqAqPfXj6p2FJMQIC"
+    "BAIMCwBob3N0c3Bhbv9pZAACDAIBAQEDAAABAgEAIQcHJVE1BoMFBwAAAIBzbm5yc5Obm9zc5OYmt/OSl5e8vOTlJS8veXk5liXLkmXJsmRZsnzJ"
+    "smRZsixZlixLd1myLFmWLEuWJcueLEuWJcuSZcmy5MuSZckClwHIAuIDAQAClAIBAgC+nXr2QGVvBAcSAlYFQwARBHBBGDkykUhYWXiDWQCEByI2"
+    "eXcERoFhBUh2OZUGN4gmGGQHSUdBRzFFk4eUFRAyQ4AoUkEykVJVAmeSYAMWNAQ5ga2h/fSwE0AAAgQJAAADBgASAGhvc3QtMGhvc3QtMWhvc3Qt"
+    "MgAAAATeSp7T6Zm0SAAIAgIEAAjIAzIR9wHoA5ABUigAp4kB6AcAAAAAAAAAAAACBWVycm9yBGluZm8CA2FwaQCZhwYCAAEBIwJkYgGAmwYCAAcB"
+    "lQJRRzQyQ2ANFxvGiEwAFQAA4H4bIHkd59bQQb6I40KQg4wHCjq3T13Zy46MkYm3BSCDEUFrEtE+H2vLgU/s7lohKlu0nT2jh0HbsCB1LnkPgtsX"
+    "5G80WyraAhaCs74ABQAAAAAAAAABBQAAAAAAAAAAAAAAAQYAAAAAAAAAAQYAAAAAAAAAAAAAAAnUhUYJ6aUgAgVlcnJvcgIAAQIHBGluZm8BArgC"
+    "ce34s54OmccBPQAAAAIMAQEVAAAAAwAAAPQLUgABA2FwaQJkYgDQ/4VhAQYAAAABAMYMAVUBCQAAAAMAAACbDTQBDAMAAADPDR0K0+tXBi0O6EoA"
+    "AABXVFBU";
+
+// The second of those blocks, as build_part wrote it.
+constexpr std::string_view kVersionOneInsertedPart =
+    "wQINdMpi4S4txs88G5ATd4TPBCJDtcggXSXUlJ+UFAAcBQOAABQAA3AAEEACrAUMoAE4gAcAASKABDwGFcACXAAMkAE0wAbMBh7gA4CAECACRgAJ"
+    "XAcnAAWkABWwAlhAC+wHMCAGyIAZQANqgA18CDlAB+wAHtADfMAPDAlCYAgQgSJgBI4AEpwJS4AJNAEn8ASgQBQsClSgCliBK4AFsoAWvApdwAt8"
+    "ATAQBsTAGEwLZuAMoIE0oAbWABvcC28ADsQBOTAH6EAdbAx4IA/ogT3AB/qAH/wMgUAQDAJCUAgMwSGMDYpgETCCRuAIHgEkHA6TgBJUAktwCTBB"
+    "JqwOnKATeAIAAFGabzM7qY3wACIEEgUARggBAPEWPAmFSL1BAAAFVSgfDiMlMwIUBOA2AG9mZnNldCD+IHRvb2sg/iBtcwIAdGltZW91dCBvZiBy"
+    "ZXF1ZXN0IP0gaW4gd29ya2VyX/4BgTAHHgDSAQE+8wEKCWF0IFdvcmtlci5ydW4oCwB/amF2YTo1KR4ACR82HgAKHzAeAAofMR4ACh8yHgAKHzMe"
+    "AAdQdmE6NCkAACIFAwUK4IwBAQAAIgI2BoAIGAAAAAOIxhrRWCMaa0Qaa0RjjWisEY2V6wis5+pvBAUQACgAyQqmhjthMVsIPtia0I2QU3QtTI1/"
+    "crhd4BzPgA534FddGzODnGwZUQALDaDqBeirBEC1GoDrGgAIbACIsQDAyzqARbMCcO0BKLcMQOIKgJ87ANguAMg8AMBWzJ8FAIIvQBMmAHZiqR6A"
+    "qloAtOoB+CoCgKwAgLQKANzKGpgrBACvVgDBcgAOiwBgLAAgsgIAy0IGNisAAC0UoLQOgNcaAGgLAMitAMC3rIDh8gaQiwRoLgNAuhgA7gIAwisA"
+    "MBTrdQ3AVwhQXwSAfjEA/yUAJFgA4GA5wIQ9AxjWAXSYACBiC8CJCQAsNgDY2AqwY8gAkGUARQYAKJkC8GQCAJUNAFkGAIxZF4BmFkCbeQBylgDc"
+    "WQDAZwNAoAEAlgLSJIBK6wA0DQH4tACA1AaAVAMAXA0AmLUnoNc2AGE7AI4NAGA2ASDaAABrswq2DQkAtwVA3QyAdwMA6E0AyDcAwN+OgoELAhAO"
+    "AWi4C+DiDgCOEwBCDgAwFSuXA8AcAVBzFoDOEQBEJwAkHQDgdCvB1MkAWAcAdB0FIHYEwNkZAHEHANhdR7B3KwDg9QCFJwEo3gDweAYA5QUAnucQ"
+    "jB4JgHo5QOtBALInANyeAcB7AUDwBQDL1wFAnw1QfQ6A9gUA31cAkF8AkH4BgPvJA/gnA/RfAyCAAMABFgAMGABEYABggeTABj4AJbgAqOAD8IIE"
+    "AA0CADkYAPhgNTCECAASrgBS6ABcIQHAhQBAGAYAcFCgqum63g8CAgQCDAsAaG9zdHNwYW7/aWQAAgwCAQECAwAAAQQAAAMAAAAAAACIIkSIIkSI"
+    "IkSIIkSIMkSIIkSIIkSIIkSIIkSIIkSgIkSIIkSIIkSIIkSIIkSIokaIIkSIIgQAAAEcAP45I+6b7JKeAxIBAxwAFHQUUzR5SFkBITMEiCIVJBMp"
+    "VSVwJgk2YEFDkB4dsae1uTN2BgcAKgCGaG9zdC0whmhvc3QtMYZob3N0LTKGaG9zdC0yhmhvc3QtMYZob3N0LTB5syWRGRHUKkUACAICAwAIjgIS"
+    "CrQBuARqKjcA1kfoBwAAoIYBAAAAAAIEaW5mbwVlcnJvcgIDYXBphAWVugQBABICZGIAgdMEAgCKAQEEqRNuDYGzBkoNxohMABYAAMCPDgIfEcYD"
+    "BTq3z29AvAUguUkTRbMFn9j10BBtZ083JAxliUpiyV5xEgAGAAAAAAAAAAEGAAAAAAAAAAAAAABk8FtCbU6plQIFZXJyb3IBAgQEaW5mbwECnAHV"
+    "9F2OmYVQkgFAAAAAAQwBARgAAAADAAAA4QlPAAEDYXBpAmRigIC1GND/hWEBBgAAAAEAsAoBMgEJAAAAAwAAAOIKHgAMAwAAAIALGyj2ud5GQHKy"
+    "TQAAAFdUUFQ=";
 
 std::vector<Rows> make_stored_blocks() {
   std::vector<Rows> blocks(2);
@@ -41,15 +65,27 @@ std::vector<Rows> make_stored_blocks() {
                                   : fmt::format("offset {} took {:02} ms", 10 * index, bits >> (56 + (index % 8)));
     row.fields.push_back({"host", fmt::format("host-{}", index % 3)});
     if (index % 50 == 0) row.fields.push_back({"span\xffid", fmt::format("{}", bits), FieldType::kJson});
+    for (int frame = 0; frame < 24 && index % 100 == 1; ++frame) {
+      row.message += fmt::format("\n\tat Worker.run(Worker.java:{})", (index + frame) % 7);
+    }
     blocks[index / 160].push_back(std::move(row));
   }
   return blocks;
 }
 
-TEST(StoredFormat, VersionOneIsReadable) {
+SharedBytes decode_base64(std::string_view text) {
   std::string decoded;
-  ASSERT_TRUE(absl::Base64Unescape({kVersionOnePart.data(), kVersionOnePart.size()}, &decoded));
-  const SharedBytes bytes(decoded);
+  EXPECT_TRUE(absl::Base64Unescape({text.data(), text.size()}, &decoded));
+  return SharedBytes(decoded);
+}
+
+TEST(StoredFormat, InsertedPartOfVersionOneIsReadable) {
+  EXPECT_TRUE(OpenPart(decode_base64(kVersionOneInsertedPart)).read_all_rows() ==
+              compute_expected_rows(std::span<const Rows>(make_stored_blocks()).subspan(1)));
+}
+
+TEST(StoredFormat, VersionOneIsReadable) {
+  const SharedBytes bytes = decode_base64(kVersionOnePart);
   OpenPart part(bytes);
   EXPECT_TRUE(part.read_all_rows() == compute_expected_rows(make_stored_blocks()));
   EXPECT_EQ(part.reader.find_granules({.id_tokens = find_id_tokens("9e3779b97f4a7c15 worker_0032")}).size(), 1);

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+
+namespace wintrail::columnar {
+
+// How much time an encoder spends to save bytes. Every encoding identifies itself, so readers need not know.
+enum class Effort : uint8_t {
+  kLow,   // LZ4, and integers without entropy coding. For bytes that the next merge will repack.
+  kHigh,  // zstd and prefix codes.
+};
+
+}  // namespace wintrail::columnar

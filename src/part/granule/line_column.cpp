@@ -1,0 +1,102 @@
+#include "part/granule/line_column.h"
+
+#include "part/codec/integer_codec.h"
+#include "part/codec/text_codec.h"
+#include "part/granule/id_hash.h"
+
+namespace wintrail::columnar {
+namespace {
+
+// A shorter line shares an entry with the next one.
+constexpr size_t kMinEntryBytes = 16;
+// The last entry takes the rest of the message.
+constexpr size_t kMaxRowEntries = 4096;
+
+}  // namespace
+
+void LineDecoder::read_dictionary(ByteReader& input) {
+  index_count_ = input.read_count();
+  dictionary_.clear();
+  if (index_count_ > 0) read_strings(input, index_count_, dictionary_);
+}
+
+void LineDecoder::read_indexes(ByteReader& input, size_t row_count) {
+  if (index_count_ == 0) return;
+  row_offsets_.assign(row_count + 1, 0);
+  read_integers(input, row_offsets_.get_span(0, row_count));
+  check_format(convert_counts_to_offsets(row_offsets_) == index_count_, "line counts disagree with their total");
+  indexes_.resize(index_count_);
+  read_series(input, indexes_);
+  check_format(find_max_value(indexes_) < dictionary_.size(), "a line index refers to no entry");
+}
+
+void LineDecoder::append_row_text(uint32_t row, ByteBuffer& message) const {
+  size_t byte_count = 0;
+  for (const uint32_t index : get_row_lines(row)) byte_count += dictionary_[index].size();
+  check_format(byte_count <= kMaxTextBytes, "a message is too large");
+  char* output = message.extend(byte_count);
+  for (const uint32_t index : get_row_lines(row)) output = append_padded(output, dictionary_[index]);
+}
+
+WINTRAIL_KERNEL void LineEncoder::add_lines(std::string_view text) {
+  const size_t max_size = lines_.size() + kMaxRowEntries - 1;
+  size_t start = 0;
+  for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
+    uint64_t line_feeds = TextWindow(&text[offset]).match_byte('\n') & make_low_mask(text.size() - offset);
+    for (; line_feeds != 0; line_feeds &= line_feeds - 1) {
+      const size_t end = offset + std::countr_zero(line_feeds);
+      if (end - start < kMinEntryBytes || lines_.size() == max_size) continue;
+      lines_.add_text({&text[start], end - start}, 0);
+      start = end;
+    }
+  }
+  lines_.add_text(text.substr(start), 0);
+}
+
+void LineEncoder::set_line_count(size_t row, size_t line_count) {
+  while (line_counts_.size() < row) line_counts_.push_back(0);
+  line_counts_.push_back(line_count);
+}
+
+std::string_view LineEncoder::add_message(size_t row, std::string_view message) {
+  const size_t first_line_size = message.find('\n');
+  if (first_line_size == std::string_view::npos) return message;
+  const size_t initial_size = lines_.size();
+  run_kernel<&LineEncoder::add_lines>(this, message.substr(first_line_size));
+  set_line_count(row, lines_.size() - initial_size);
+  return message.substr(0, first_line_size);
+}
+
+void LineEncoder::copy_row(size_t row, const LineDecoder& source, uint32_t source_row, uint32_t* handles) {
+  const std::span<const uint32_t> indexes = source.get_row_lines(source_row);
+  for (const uint32_t index : indexes) lines_.add_cached_text(source.get_dictionary()[index], 0, handles[index]);
+  set_line_count(row, indexes.size());
+}
+
+void LineEncoder::write_dictionary(ByteBuffer& output, Effort effort) const {
+  write_count(output, lines_.size());
+  if (lines_.size() > 0) write_strings(output, lines_.get_dictionary().get_strings(), effort);
+}
+
+// Lines that recur together have consecutive indexes, so differences are worth coding even in an inserted part.
+void LineEncoder::write_indexes(ByteBuffer& output, size_t row_count) const {
+  if (lines_.size() == 0) return;
+  Buffer<uint32_t> values(row_count, 0);
+  std::ranges::copy(line_counts_, values.begin());
+  write_integers(output, values, Effort::kHigh);
+  values.clear();
+  values.append(lines_.get_indexes());
+  write_series(output, values, Effort::kHigh);
+}
+
+// Line feeds separate the entries, so they are scanned as one text.
+void LineEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
+  collect_id_hashes(lines_.get_dictionary().get_strings().bytes.get_view(), hashes);
+}
+
+void LineEncoder::clear() {
+  lines_.clear();
+  line_counts_.clear();
+}
+
+}  // namespace wintrail::columnar
