@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "common/fair_budget.h"
+#include "ingest/admission_window.h"
 #include "ingest/batch_decoder.h"
 #include "ingest/decompressor.h"
 
@@ -21,10 +22,33 @@ constexpr uint64_t kAlwaysInlineBytes = 16 << 10;
 constexpr size_t kMaxWorkerDecodeCount = 4;
 // The coroutine frames, timers and connection of a request, which outweigh the rows of a small one.
 constexpr uint64_t kPieceOverheadBytes = 1024;
+// The body size whose CPU time equals that of an empty request.
+constexpr uint64_t kRequestOverheadCost = 8 << 10;
+// Even a refused request costs about 100 us, and many clients retry at once. Spacing the refusals bounds the event
+// loop's share of that work, however many clients there are. See journal/overload.md.
+constexpr Duration kRefusalSpacing = 2ms;
+constexpr Duration kMaxRefusalDelay = 8s;
 
 uint64_t estimate_body_bytes(const InsertRequest& request) {
   const bool is_snappy = request.compression == Compression::kNone && request.format == BodyFormat::kLokiProtobuf;
   return estimate_decompressed_size(request.body, is_snappy ? Compression::kSnappy : request.compression);
+}
+
+// Services are unknown before decoding. A connection mostly repeats its services; on a new one, a storm's requests are
+// still alike in size, so each power of two gets a share.
+uint64_t select_share(const InsertRequest& request, uint64_t byte_count) {
+  if (request.sender_service_hash && *request.sender_service_hash != 0) return *request.sender_service_hash;
+  return compute_checksum(request.parameters.default_service) + std::bit_width(byte_count);
+}
+
+// Samples the leading service of a piece by size, so that over many mixed batches each is charged for its own bytes.
+uint64_t sample_service_hash(const DecodedBatch& batch, uint64_t row_bytes, BatchKey key) {
+  uint64_t offset = (key.low * row_bytes) >> 32;
+  for (const DecodedPiece& piece : batch.pieces) {
+    if (offset < piece.rows.size()) return piece.service_hash;
+    offset -= piece.rows.size();
+  }
+  return 0;
 }
 
 Error make_overload_error(std::string_view buffer_name) {
@@ -41,6 +65,7 @@ class IngestGateway::Pipeline {
         max_request_bytes_(options.max_request_bytes),
         router_(*environment.directory.get_map()),
         sender_(environment, std::move(local_writer), options.part_interval, options.request_timeout),
+        window_(runtime_, options.part_interval, [this] { return sender_.is_congested(); }),
         body_budget_(options.buffer_bytes / 2),
         piece_budget_(options.buffer_bytes / 2),
         decode_permits_(runtime_, kMaxWorkerDecodeCount) {}
@@ -48,29 +73,17 @@ class IngestGateway::Pipeline {
   Task<Result<InsertResult>> insert_batch(InsertRequest request) {
     ++statistics_.active_request_count;
     const absl::Cleanup end_request = [this] { --statistics_.active_request_count; };
-    if (const Status quorum = sender_.check_quorum(); !quorum) co_return record_failure(quorum.get_error());
-
-    const BodyFormat format = request.format;
-    const bool is_sender_waiting = request.is_sender_waiting;
-    std::optional<Result<DecodedBatch>> batch = decode_inline(request);
-    if (batch) {
-      std::string().swap(request.body);
-    } else {
-      batch = co_await start_worker_decode(std::move(request)).wait_until(kNoDeadline);
-    }
-    if (!*batch) co_return record_failure(batch->get_error());
-
-    std::vector<FairBudget::Reservation> reservations;
-    if (!reserve_pieces(**batch, reservations)) co_return record_failure(make_overload_error("decoded lines"));
-    const BatchKey key = (*batch)->key ? *(*batch)->key : draw_batch_key();
-    const auto replies = co_await sender_.send_pieces(make_piece_requests(**batch, key, is_sender_waiting));
-    if (!replies) co_return record_failure(replies.get_error());
-    co_return record_success(format, std::move(**batch), key, *replies);
+    Result<InsertResult> result = co_await store_batch(std::move(request));
+    if (result) co_return result;
+    ++statistics_.failed_request_counts[result.get_error().code];
+    if (result.get_error().code == ErrorCode::kOverloaded) co_await sleep_until(runtime_, reserve_refusal_time());
+    co_return result;
   }
 
   IngestStatistics get_statistics() const {
     IngestStatistics statistics = statistics_;
     statistics.resent_piece_count = sender_.get_resent_piece_count();
+    statistics.admission_limit_bytes = window_.get_limit().value_or(0);
     statistics.buffered_bytes = body_budget_.get_used_bytes() + piece_budget_.get_used_bytes();
     return statistics;
   }
@@ -78,11 +91,55 @@ class IngestGateway::Pipeline {
  private:
   using DecodeFuture = Future<Result<DecodedBatch>>;
 
+  Task<Result<InsertResult>> store_batch(InsertRequest request) {
+    if (const Status quorum = sender_.check_quorum(); !quorum) co_return quorum.get_error();
+
+    const uint64_t byte_count = std::min(estimate_body_bytes(request), max_request_bytes_);
+    const uint64_t share = select_share(request, byte_count);
+    const uint64_t cost = byte_count + kRequestOverheadCost;
+    AdmissionWindow::Permit permit = window_.try_admit(share, cost);
+    if (!permit) permit = co_await wait_for_admission(share, cost);
+    if (!permit) {
+      co_return Error{ErrorCode::kOverloaded, "the cluster is overloaded, and this sender has used its share"};
+    }
+
+    const BodyFormat format = request.format;
+    const bool is_sender_waiting = request.is_sender_waiting;
+    const std::shared_ptr<uint64_t> sender_service_hash = request.sender_service_hash;
+    std::optional<Result<DecodedBatch>> batch = decode_inline(request, byte_count);
+    if (batch) {
+      std::string().swap(request.body);
+    } else {
+      batch = co_await start_worker_decode(std::move(request), share, byte_count).wait_until(kNoDeadline);
+    }
+    if (!*batch) co_return batch->get_error();
+
+    const BatchKey key = (*batch)->key ? *(*batch)->key : draw_batch_key();
+    const FairBudget::Reservation reservation = reserve_pieces(**batch, key, sender_service_hash.get());
+    if (!reservation) co_return make_overload_error("decoded lines");
+    const auto replies = co_await sender_.send_pieces(make_piece_requests(**batch, key, is_sender_waiting));
+    if (!replies) co_return replies.get_error();
+    window_.record_acknowledgement(cost);
+    co_return record_success(format, std::move(**batch), key, *replies);
+  }
+
+  TimePoint reserve_refusal_time() {
+    const TimePoint now = runtime_.get_time();
+    last_refusal_time_ = std::clamp(last_refusal_time_ + kRefusalSpacing, now, now + kMaxRefusalDelay);
+    return last_refusal_time_;
+  }
+
+  Task<AdmissionWindow::Permit> wait_for_admission(uint64_t share, uint64_t cost) {
+    const FairBudget::Reservation reservation = body_budget_.reserve_bytes(share, cost);
+    if (!reservation) co_return AdmissionWindow::Permit();
+    co_return co_await window_.wait_for_admission(share, cost);
+  }
+
   // Returns std::nullopt if the request is too large for the event loop thread.
-  std::optional<Result<DecodedBatch>> decode_inline(InsertRequest& request) {
+  std::optional<Result<DecodedBatch>> decode_inline(InsertRequest& request, uint64_t byte_count) {
     const TimePoint start = runtime_.get_time();
     const bool has_inline_time = inline_debt_end_ <= start + kMaxInlineDebt;
-    if (estimate_body_bytes(request) > (has_inline_time ? kMaxInlineBytes : kAlwaysInlineBytes)) return std::nullopt;
+    if (byte_count > (has_inline_time ? kMaxInlineBytes : kAlwaysInlineBytes)) return std::nullopt;
     const uint64_t max_bytes = std::min(max_request_bytes_, 4 * kMaxInlineBytes);
     Result<DecodedBatch> batch =
         capture_failure([&] { return decode_batch(request, router_, runtime_.get_unix_time_ns(), max_bytes); });
@@ -93,11 +150,8 @@ class IngestGateway::Pipeline {
     return batch;
   }
 
-  DecodeFuture start_worker_decode(InsertRequest request) {
+  DecodeFuture start_worker_decode(InsertRequest request, uint64_t share, uint64_t byte_count) {
     const DecodeFuture batch(runtime_);
-    // Services are unknown before decoding. A storm's requests are alike in size, so each power of two gets a share.
-    const uint64_t byte_count = std::min(estimate_body_bytes(request), max_request_bytes_);
-    const uint64_t share = compute_checksum(request.parameters.default_service) + std::bit_width(byte_count);
     if (FairBudget::Reservation reservation = body_budget_.reserve_bytes(share, byte_count)) {
       tasks_.spawn_task(decode_on_worker(std::move(request), std::move(reservation), batch));
     } else {
@@ -117,15 +171,13 @@ class IngestGateway::Pipeline {
     batch.set_value(co_await run_work(runtime_, WorkClass::kDecode, std::move(decode)));
   }
 
-  // The pieces of a request that finds the budget empty are always admitted, so that none is refused forever.
-  bool reserve_pieces(const DecodedBatch& batch, std::vector<FairBudget::Reservation>& reservations) {
-    const bool is_alone = piece_budget_.get_used_bytes() == 0;
-    reservations.reserve(batch.pieces.size());
-    for (const DecodedPiece& piece : batch.pieces) {
-      reservations.push_back(piece_budget_.reserve_bytes(piece.service_hash, piece.rows.size() + kPieceOverheadBytes));
-      if (!reservations.back() && !is_alone) return false;
-    }
-    return true;
+  // Also sets `sender_service_hash`, unless it is null, to the service that is charged.
+  FairBudget::Reservation reserve_pieces(const DecodedBatch& batch, BatchKey key, uint64_t* sender_service_hash) {
+    uint64_t row_bytes = 0;
+    for (const DecodedPiece& piece : batch.pieces) row_bytes += piece.rows.size();
+    const uint64_t service_hash = sample_service_hash(batch, row_bytes, key);
+    if (sender_service_hash != nullptr) *sender_service_hash = service_hash;
+    return piece_budget_.reserve_bytes(service_hash, row_bytes + (kPieceOverheadBytes * (batch.pieces.size() + 1)));
   }
 
   BatchKey draw_batch_key() {
@@ -148,11 +200,6 @@ class IngestGateway::Pipeline {
     return requests;
   }
 
-  Error record_failure(const Error& error) {
-    ++statistics_.failed_request_counts[error.code];
-    return error;
-  }
-
   InsertResult record_success(BodyFormat format, DecodedBatch batch, BatchKey key,
                               const std::vector<InsertPieceReply>& replies) {
     InsertResult result{.report = std::move(batch.report)};
@@ -173,11 +220,13 @@ class IngestGateway::Pipeline {
   uint64_t max_request_bytes_;
   ShardRouter router_;
   PieceSender sender_;
+  AdmissionWindow window_;
   FairBudget body_budget_;
   FairBudget piece_budget_;
   Semaphore decode_permits_;
   // When the time spent on inline decoding so far falls back to its share.
   TimePoint inline_debt_end_;
+  TimePoint last_refusal_time_;
   IngestStatistics statistics_;
   TaskScope tasks_;
 };

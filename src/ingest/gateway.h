@@ -39,9 +39,10 @@ struct IngestStatistics {
   uint64_t deduplicated_line_count = 0;
   uint64_t warning_count = 0;
   uint64_t piece_count = 0;
-  uint64_t resent_piece_count = 0;    // Attempts after a piece's first.
-  uint64_t active_request_count = 0;  // A gauge.
-  uint64_t buffered_bytes = 0;        // A gauge.
+  uint64_t resent_piece_count = 0;     // Attempts after a piece's first.
+  uint64_t active_request_count = 0;   // A gauge.
+  uint64_t buffered_bytes = 0;         // A gauge.
+  uint64_t admission_limit_bytes = 0;  // A gauge; 0 while there is no limit.
 };
 
 class IngestGateway {
@@ -49,7 +50,7 @@ class IngestGateway {
   // environment.directory must have a map.
   IngestGateway(NodeEnvironment environment, PieceSender::LocalWriter local_writer, IngestOptions options = {});
   IngestGateway(NodeEnvironment environment, ReplicaHost& replicas, IngestOptions options = {})
-      : IngestGateway(environment, std::bind_front(&ReplicaHost::insert_piece, &replicas), std::move(options)) {}
+      : IngestGateway(environment, std::bind_front(&ReplicaHost::insert_pieces, &replicas), std::move(options)) {}
   ~IngestGateway();
 
   // Yields once every line is durable. On an error, Error::is_outcome_unknown is false only if no line of this request

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -49,6 +50,9 @@ struct InsertRequest {
   std::optional<std::string> idempotency_key;
   // The client appears to send its next request only after this one is answered.
   bool is_sender_waiting = false;
+  // The hash of a service in this sender's previous batch, or 0. It selects the share of a request that is not decoded
+  // yet, and the gateway updates it. May be null.
+  std::shared_ptr<uint64_t> sender_service_hash;
 };
 
 struct LineWarning {

@@ -19,10 +19,11 @@ constexpr Duration kMinBackoff = 20ms;
 constexpr Duration kMaxBackoff = 200ms;
 // Writers notice a lost quorum at about the same time as the gateway. Their refusals make the outcome certain.
 constexpr Duration kNoQuorumGracePeriod = 500ms;
-// From this many unanswered pieces on, a small piece waits up to kCoalescingDelay to share a socket write.
-constexpr uint64_t kBusyPieceCount = 128;
-constexpr Duration kCoalescingDelay = 20ms;
-constexpr size_t kMaxCoalescedBytes = 64 << 10;
+// How long after the part interval an attempt counts as late. Most are late once a commit takes over half a second.
+constexpr Duration kLateSlack = 100ms;
+// During congestion only one piece in this many may be hedged, so that hedges cannot multiply the load.
+constexpr uint64_t kHedgeCost = 10;
+constexpr uint64_t kMaxHedgeCredit = 32 * kHedgeCost;
 constexpr std::array kUnavailableReplicaCodes = {ErrorCode::kReplicaStarting, ErrorCode::kReplicaLost,
                                                  ErrorCode::kNotReplica, ErrorCode::kShuttingDown,
                                                  ErrorCode::kDiskFull};
@@ -39,8 +40,9 @@ Error make_shard_error(ShardId shard, const std::optional<Error>& last_error) {
 
 }  // namespace
 
-// The state of one send_pieces call. All pieces share one timer, which keeps the cost of a piece low.
-class PieceSender::Delivery {
+// The state of one send_pieces call. All pieces share one timer, which keeps the cost of a piece low. Active attempts
+// keep it alive after the call has ended.
+class PieceSender::Delivery final : public AttemptObserver, public std::enable_shared_from_this<Delivery> {
  public:
   Delivery(PieceSender& sender, std::vector<InsertPieceRequest> requests)
       : sender_(sender), runtime_(sender.environment_.runtime), changed_(runtime_), unanswered_count_(requests.size()) {
@@ -51,13 +53,33 @@ class PieceSender::Delivery {
       pieces_.push_back({.request = std::move(request)});
     }
     const Duration transfer_time = kTimePerByte * static_cast<int64_t>(byte_count);
-    hedge_delay_ = sender.hedge_delay_ + transfer_time;
+    hedge_delay_ = sender.part_interval_ + kHedgeSlack + transfer_time;
+    late_time_ = start_time_ + std::max<Duration>(sender.part_interval_, 1s) + kLateSlack + transfer_time;
     deadline_ = start_time_ + sender.request_timeout_ + transfer_time;
-    sender_.active_piece_count_ += pieces_.size();
   }
-  Delivery(const Delivery&) = delete;
-  Delivery& operator=(const Delivery&) = delete;
-  ~Delivery() { sender_.active_piece_count_ -= pieces_.size(); }
+
+  // Frees the rows. Later outcomes are ignored.
+  void finish_delivery() { pieces_.clear(); }
+
+  void record_outcome(size_t piece_index, NodeId node, const PieceOutcome& outcome, TimePoint now) override {
+    // A quick refusal says nothing about queueing.
+    if (!outcome.error || now >= late_time_) sender_.congestion_.record_attempt(now, now >= late_time_);
+    if (pieces_.empty()) return;
+    Piece& piece = pieces_[piece_index];
+    --active_attempt_count_;
+    const auto entry = std::ranges::find(piece.active_nodes, node);
+    const bool has_overtaken = entry != piece.active_nodes.begin();
+    piece.active_nodes.erase(entry);
+    may_have_stored_ |= !outcome.error || outcome.error->is_outcome_unknown;
+    if (!piece.reply && outcome.error) {
+      record_error(piece, node, *outcome.error);
+    } else if (!piece.reply) {
+      piece.reply = outcome.reply;
+      --unanswered_count_;
+      if (has_overtaken && !outcome.reply.is_duplicate) avoid_replica(piece, piece.active_nodes.front());
+    }
+    if (outcome.error || unanswered_count_ == 0 || final_error_) changed_.set_value({});
+  }
 
   // Starts the attempts that are due, and returns when to call again, or std::nullopt if the result is settled.
   std::optional<TimePoint> advance_attempts() {
@@ -131,45 +153,29 @@ class PieceSender::Delivery {
            avoided->second <= runtime_.get_time();
   }
 
+  void avoid_replica(const Piece& piece, NodeId node) {
+    sender_.avoided_replicas_[{piece.request.shard, node}] = runtime_.get_time() + kAvoidanceTime;
+  }
+
   void start_attempt(Piece& piece, TimePoint now) {
-    const std::optional<NodeId> node = select_replica(piece);
+    const bool may_start = piece.active_nodes.empty() || sender_.take_hedge_token();
+    const std::optional<NodeId> node = may_start ? select_replica(piece) : std::nullopt;
     piece.next_attempt_time = now + (node ? hedge_delay_ : kMaxBackoff);
     if (!node) return;
-    sender_.resent_piece_count_ += piece.attempt_count++ > 0 ? 1 : 0;
-    piece.request.is_resent = now - start_time_ >= kMinResendAge;
-    piece.request.timeout = deadline_ - now;
+    if (piece.attempt_count++ > 0) {
+      ++sender_.resent_piece_count_;
+    } else {
+      sender_.hedge_credit_ = std::min(sender_.hedge_credit_ + 1, kMaxHedgeCredit);
+    }
     piece.active_nodes.push_back(*node);
     ++active_attempt_count_;
-    attempts_.spawn_task(run_attempt(piece, *node));
-  }
-
-  Task<Result<InsertPieceReply>> call_writer(const InsertPieceRequest& request, NodeId node) const {
-    if (is_local(node)) return sender_.local_writer_(request);
-    const bool is_coalesced = sender_.active_piece_count_ >= kBusyPieceCount && !request.is_resent &&
-                              !request.is_sender_waiting && request.batch.rows.size() <= kMaxCoalescedBytes;
-    return call_node(sender_.environment_.network, node, request,
-                     {.timeout = request.timeout, .max_delay = is_coalesced ? kCoalescingDelay : 0s});
-  }
-
-  Task<> run_attempt(Piece& piece, NodeId node) {
-    const Result<InsertPieceReply> reply = co_await call_writer(piece.request, node);
-    --active_attempt_count_;
-    piece.active_nodes.erase(std::ranges::find(piece.active_nodes, node));
-    may_have_stored_ |= reply || reply.get_error().is_outcome_unknown;
-    if (!piece.reply && reply) {
-      piece.reply = *reply;
-      --unanswered_count_;
-    } else if (!piece.reply) {
-      record_error(piece, node, reply.get_error());
-    }
-    if (!reply || unanswered_count_ == 0 || final_error_) changed_.set_value({});
+    sender_.outbox_.send_piece(piece.request, {*node, deadline_, now - start_time_ >= kMinResendAge},
+                               {shared_from_this(), static_cast<size_t>(&piece - pieces_.data())});
   }
 
   void record_error(Piece& piece, NodeId node, const Error& error) {
     piece.last_error = error;
-    if (std::ranges::count(kUnavailableReplicaCodes, error.code) > 0) {
-      sender_.avoided_replicas_[{piece.request.shard, node}] = runtime_.get_time() + kAvoidanceTime;
-    }
+    if (std::ranges::count(kUnavailableReplicaCodes, error.code) > 0) avoid_replica(piece, node);
     if (error.code == ErrorCode::kOverloaded) {
       // Another replica would only add to the overload. An earlier attempt may still succeed, though.
       if (piece.active_nodes.empty() && !final_error_) final_error_ = make_shard_error(piece.request.shard, error);
@@ -195,19 +201,31 @@ class PieceSender::Delivery {
   size_t active_attempt_count_ = 0;
   Duration hedge_delay_{};
   TimePoint start_time_ = runtime_.get_time();
+  TimePoint late_time_;
   TimePoint deadline_;
   // Once set, no attempt starts. The active ones are awaited, because they decide between refused and unknown.
   std::optional<Error> final_error_;
   bool may_have_stored_ = false;
-  TaskScope attempts_;
 };
 
 PieceSender::PieceSender(NodeEnvironment environment, LocalWriter local_writer, Duration part_interval,
                          Duration request_timeout)
     : environment_(environment),
-      local_writer_(std::move(local_writer)),
-      hedge_delay_(part_interval + kHedgeSlack),
-      request_timeout_(request_timeout + std::max<Duration>(part_interval - 1s, 0s)) {}
+      part_interval_(part_interval),
+      request_timeout_(request_timeout + std::max<Duration>(part_interval - 1s, 0s)),
+      hedge_credit_(kMaxHedgeCredit),
+      outbox_(environment, std::move(local_writer), part_interval) {}
+
+bool PieceSender::is_congested() const {
+  return environment_.runtime.is_saturated() || congestion_.is_congested(environment_.runtime.get_time());
+}
+
+bool PieceSender::take_hedge_token() {
+  if (!is_congested()) return true;
+  if (hedge_credit_ < kHedgeCost) return false;
+  hedge_credit_ -= kHedgeCost;
+  return true;
+}
 
 Status PieceSender::check_quorum() const {
   if (environment_.directory.has_quorum()) return Ok{};
@@ -215,11 +233,12 @@ Status PieceSender::check_quorum() const {
 }
 
 Task<Result<std::vector<InsertPieceReply>>> PieceSender::send_pieces(std::vector<InsertPieceRequest> pieces) {
-  Delivery delivery(*this, std::move(pieces));
-  while (const std::optional<TimePoint> wake_time = delivery.advance_attempts()) {
-    co_await delivery.get_change().wait_until(*wake_time);
+  const auto delivery = std::make_shared<Delivery>(*this, std::move(pieces));
+  const absl::Cleanup finish_delivery = [&delivery] { delivery->finish_delivery(); };
+  while (const std::optional<TimePoint> wake_time = delivery->advance_attempts()) {
+    co_await delivery->get_change().wait_until(*wake_time);
   }
-  co_return delivery.make_result();
+  co_return delivery->make_result();
 }
 
 }  // namespace wintrail

@@ -5,43 +5,48 @@
 // runs this code unchanged.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <vector>
 
-#include "replica/replica_host.h"
+#include "ingest/congestion_monitor.h"
+#include "ingest/piece_outbox.h"
 
 namespace wintrail {
 
 class PieceSender {
  public:
-  // Calls ReplicaHost::insert_piece of this node.
-  using LocalWriter = std::function<Task<Result<InsertPieceReply>>(InsertPieceRequest)>;
+  using LocalWriter = PieceOutbox::LocalWriter;
 
   // `request_timeout` applies to a `part_interval` of up to a second; a longer interval extends it.
   PieceSender(NodeEnvironment environment, LocalWriter local_writer, Duration part_interval = 1s,
               Duration request_timeout = 5s);
 
-  // Yields the replies in the order of `pieces`, whose `timeout` and `is_resent` are overwritten. On an error,
-  // Error::is_outcome_unknown is false only if every attempt of every piece was explicitly refused.
+  // Yields the replies in the order of `pieces`. On an error, Error::is_outcome_unknown is false only if every attempt
+  // of every piece was explicitly refused.
   Task<Result<std::vector<InsertPieceReply>>> send_pieces(std::vector<InsertPieceRequest> pieces);
 
   // Returns the error with which a new batch is refused at once, if there is one.
   Status check_quorum() const;
+  // True while this node's event loop is saturated, or most pieces are answered late.
+  bool is_congested() const;
 
   uint64_t get_resent_piece_count() const { return resent_piece_count_; }
 
  private:
   class Delivery;
 
+  bool take_hedge_token();
+
   NodeEnvironment environment_;
-  LocalWriter local_writer_;
-  Duration hedge_delay_;
+  Duration part_interval_;
   Duration request_timeout_;
   // Until when each replica that could not take inserts is tried last.
   std::map<std::pair<ShardId, NodeId>, TimePoint> avoided_replicas_;
-  uint64_t active_piece_count_ = 0;
+  CongestionMonitor congestion_;
+  // One for each first attempt, up to a limit.
+  uint64_t hedge_credit_ = 0;
   uint64_t resent_piece_count_ = 0;
+  PieceOutbox outbox_;
 };
 
 }  // namespace wintrail

@@ -28,6 +28,8 @@ struct HttpRequest {
   std::string body;           // Not decompressed. On a server, capacity() >= size() + kBodyPadding.
   // Server only: the time from the previous response on this connection to this request's first byte.
   std::optional<Duration> connection_idle_time;
+  // Server only: a value that handlers keep from one request of a connection to the next. It starts at 0.
+  std::shared_ptr<uint64_t> connection_tag;
 
   std::optional<std::string_view> find_parameter(std::string_view name) const;
   std::optional<std::string_view> find_header(std::string_view lower_case_name) const;

@@ -78,6 +78,7 @@ Task<bool> HttpSession::serve_request(std::optional<Duration> idle_time) {
   const absl::Cleanup end_request = [this] { --server_.active_request_count; };
   Exchange exchange;
   exchange.request.connection_idle_time = idle_time;
+  exchange.request.connection_tag = connection_tag_;
   if (!co_await receive_request(exchange)) co_return false;
   exchange.body_reservation.reset();
   const TimePoint handler_start = server_.loop.get_time();

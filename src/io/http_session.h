@@ -48,6 +48,7 @@ class HttpSession {
   HttpServerContext& server_;
   HttpConnection connection_;
   std::optional<Error> refusal_;
+  std::shared_ptr<uint64_t> connection_tag_ = std::make_shared<uint64_t>();
   std::function<void()> on_stopping_;
 };
 

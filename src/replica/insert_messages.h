@@ -6,6 +6,16 @@
 
 namespace wintrail {
 
+// The rows of one batch that belong to one shard.
+struct InsertPieceRequest {
+  ShardId shard;
+  KeyedRows batch;
+  // Identifies the service with the most bytes in the piece, which is charged for it under overload.
+  uint64_t service_hash = 0;
+  // The client appears to send its next batch only after this one is answered, so an early seal speeds it up.
+  bool is_sender_waiting = false;
+};
+
 struct InsertPieceReply {
   // A position at which the piece is visible.
   Position position;
@@ -13,22 +23,25 @@ struct InsertPieceReply {
   bool is_duplicate = false;
 };
 
-// The reply comes once the rows are durable on two replicas and logged. On an error, Error::is_outcome_unknown tells
-// whether this request may have stored them.
-struct InsertPieceRequest {
+struct PieceOutcome {
+  // Valid without an error: the rows are durable on two replicas and logged.
+  InsertPieceReply reply;
+  // Error::is_outcome_unknown tells whether this request may have stored the rows.
+  std::optional<Error> error;
+};
+
+// Pieces of one shard, which share the cost of a call. The reply has an outcome for each, in order. An error of the
+// whole call applies to all of them.
+struct InsertPiecesRequest {
   static constexpr MessageType kType = MessageType::kInsertPiece;
-  using Reply = InsertPieceReply;
+  using Reply = std::vector<PieceOutcome>;
 
   ShardId shard;
-  KeyedRows batch;
-  // Identifies the service with the most bytes in the piece, which is charged for it under overload.
-  uint64_t service_hash = 0;
+  std::vector<InsertPieceRequest> pieces;
   // The writer answers within about this long.
   Duration timeout = 5s;
   // Another replica was tried first and may have used up the part interval, so seal without waiting.
   bool is_resent = false;
-  // The client appears to send its next batch only after this one is answered, so an early seal speeds it up.
-  bool is_sender_waiting = false;
 };
 
 }  // namespace wintrail

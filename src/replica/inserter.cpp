@@ -14,6 +14,10 @@ constexpr uint64_t kPieceOverheadBytes = 1024;
 constexpr Duration kMaxPieceTimeout = 30s;
 // After this long without a piece, the key index is freed.
 constexpr Duration kIndexIdleTime = 5min;
+// A node's regular seals start together and end within about this long. See journal/etcd-cpu.md.
+constexpr Duration kRegularAppendDelay = 15ms;
+
+uint64_t get_charged_bytes(const InsertPieceRequest& piece) { return piece.batch.rows.size() + kPieceOverheadBytes; }
 
 }  // namespace
 
@@ -27,31 +31,64 @@ Inserter::Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator)
   tasks_.spawn_task(seal_buffers());
 }
 
-Task<Result<InsertPieceReply>> Inserter::insert_piece(InsertPieceRequest request) {
+void Inserter::Piece::set_outcome(PieceOutcome outcome) const {
+  submission->outcomes[outcome_index] = std::move(outcome);
+  if (--submission->unanswered_count == 0) submission->answered.set_value({});
+}
+
+Task<Result<std::vector<PieceOutcome>>> Inserter::insert_pieces(InsertPiecesRequest request) {
   NodeContext& context = core_.context;
-  const uint64_t byte_count = request.batch.rows.size() + kPieceOverheadBytes;
+  if (const Status status = check_acceptance(); !status) {
+    context.statistics.refused_piece_count += request.pieces.size();
+    co_return status.get_error();
+  }
   // The slack lets a long part interval, and the commit after it, finish.
   const TimePoint deadline =
       context.get_time() + std::min(request.timeout, kMaxPieceTimeout + context.options.part_interval);
-  Piece piece{std::move(request.batch), deadline, Future<Result<InsertPieceReply>>(context.runtime),
-              context.insert_budget.reserve_bytes(request.service_hash, byte_count),
-              shard_budget_.reserve_bytes(request.service_hash, byte_count)};
-  Status status = check_acceptance();
-  if (status && !(piece.node_reservation && piece.shard_reservation)) {
-    status = make_error(ErrorCode::kOverloaded,
-                        "the insert buffer of shard {} has no room for {} more bytes of this service", core_.shard,
-                        byte_count);
+  const auto submission = std::make_shared<Submission>(deadline, Future<Ok>(context.runtime));
+  buffer_pieces(std::move(request), submission);
+  if (submission->unanswered_count == 0 || co_await submission->answered.wait_until(deadline)) {
+    co_return std::move(submission->outcomes);
   }
-  if (!status) {
-    ++context.statistics.refused_piece_count;
-    co_return status.get_error();
-  }
-  const auto reply = piece.reply;
-  buffer_.push_back(std::move(piece));
-  seal_policy_.record_piece(context.get_time(), byte_count, request.is_resent, request.is_sender_waiting);
-  if (seal_policy_.get_seal_time(unmerged_part_count_) < wake_time_) seal_needed_.notify_all();
-  if (auto result = co_await reply.wait_until(deadline)) co_return std::move(*result);
   co_return Error{ErrorCode::kTimeout, fmt::format("shard {} did not commit the rows in time", core_.shard), true};
+}
+
+bool Inserter::reserve_bytes(Submission& submission, uint64_t service_hash, uint64_t byte_count) {
+  auto node_reservation = core_.context.insert_budget.reserve_bytes(service_hash, byte_count);
+  auto shard_reservation = shard_budget_.reserve_bytes(service_hash, byte_count);
+  if (!node_reservation || !shard_reservation) return false;
+  submission.reservations.push_back(std::move(node_reservation));
+  submission.reservations.push_back(std::move(shard_reservation));
+  return true;
+}
+
+void Inserter::buffer_pieces(InsertPiecesRequest request, const std::shared_ptr<Submission>& submission) {
+  NodeContext& context = core_.context;
+  if (request.pieces.empty()) return;
+  uint64_t total_bytes = 0;
+  for (const InsertPieceRequest& piece : request.pieces) total_bytes += get_charged_bytes(piece);
+  // The first piece is a fair sample of the services. Each piece is charged by itself only if that one is refused.
+  const bool is_reserved = reserve_bytes(*submission, request.pieces.front().service_hash, total_bytes);
+  const TimePoint now = context.get_time();
+  const TimePoint regular_seal_time =
+      now +
+      SealSchedule(context.options.part_interval).get_seal_delay(context.runtime.get_unix_time_ns(), context.node);
+  submission->outcomes.resize(request.pieces.size());
+  for (size_t index = 0; index < request.pieces.size(); ++index) {
+    InsertPieceRequest& piece = request.pieces[index];
+    const uint64_t byte_count = get_charged_bytes(piece);
+    if (is_reserved || reserve_bytes(*submission, piece.service_hash, byte_count)) {
+      ++submission->unanswered_count;
+      buffer_.push_back({std::move(piece.batch), submission, index});
+      seal_policy_.record_piece({now, regular_seal_time, byte_count, request.is_resent, piece.is_sender_waiting});
+      continue;
+    }
+    ++context.statistics.refused_piece_count;
+    submission->outcomes[index].error = make_error(
+        ErrorCode::kOverloaded, "the insert buffer of shard {} has no room for {} more bytes of this service",
+        core_.shard, byte_count);
+  }
+  if (seal_policy_.get_seal_time(unmerged_part_count_) < wake_time_) seal_needed_.notify_all();
 }
 
 Status Inserter::check_acceptance() const {
@@ -88,6 +125,7 @@ Task<> Inserter::seal_buffers() {
       co_await seal_needed_.wait_for_notification(wake_time_);
       continue;
     }
+    append_delay_ = seal_policy_.is_regular_seal_due(context.get_time()) ? kRegularAppendDelay : 0s;
     seal_policy_.record_seal(context.get_time());
     co_await commit_pieces(std::exchange(buffer_, {}));
     unmerged_part_count_ = count_unmerged_parts();
@@ -97,11 +135,11 @@ Task<> Inserter::seal_buffers() {
 Task<> Inserter::commit_pieces(Pieces pieces) {
   NodeContext& context = core_.context;
   const ShardLog& log = core_.log;
-  std::erase_if(pieces, [now = context.get_time()](const Piece& piece) { return piece.deadline <= now; });
+  std::erase_if(pieces, [now = context.get_time()](const Piece& piece) { return piece.get_deadline() <= now; });
   TimePoint deadline;
   absl::flat_hash_set<BatchKey> keys(pieces.size());
   for (Piece& piece : pieces) {
-    deadline = std::max(deadline, piece.deadline);
+    deadline = std::max(deadline, piece.get_deadline());
     piece.is_repeated = !keys.insert(piece.batch.key).second;
   }
 
@@ -184,7 +222,8 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
   // The later of two clocks, so that one slow clock cannot make new rows expire.
   part.min_insert_time_ns = part.max_insert_time_ns = proposal.unix_time_ns;
   const TimePoint start_time = context.get_time();
-  const auto is_appended = co_await core_.follower.append_entry({.type = EntryType::kCreatePart, .part = part});
+  const auto is_appended =
+      co_await core_.follower.append_entry({.type = EntryType::kCreatePart, .part = part}, append_delay_);
   seal_policy_.record_append_time(context.get_time() - start_time);
   has_lost_conflict_ |= is_appended && !*is_appended;
   if (is_appended && *is_appended) {
@@ -199,8 +238,8 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
 
 Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_duplicates) {
   const Position position = core_.log.get_position();
-  const Status status =
-      co_await quorum_.confirm_blocks(blocks, std::ranges::max_element(pieces, {}, &Piece::deadline)->deadline);
+  const Status status = co_await quorum_.confirm_blocks(
+      blocks, std::ranges::max_element(pieces, {}, &Piece::get_deadline)->get_deadline());
   if (!status) {
     // If the block is lost everywhere, a new index leaves its keys out, and the next retry is stored.
     if (are_duplicates && !core_.parts.holds_blocks(blocks)) deduplicator_.reset_index();
@@ -210,13 +249,13 @@ Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_dupli
   for (const Piece& piece : pieces) {
     const bool is_duplicate = are_duplicates || piece.is_repeated;
     core_.context.statistics.duplicate_piece_count += is_duplicate ? 1 : 0;
-    piece.reply.set_value(InsertPieceReply{position, is_duplicate});
+    piece.set_outcome({.reply = {position, is_duplicate}});
   }
 }
 
 void Inserter::fail_pieces(Pieces pieces, const Error& error) {
   if (!error.is_outcome_unknown) core_.context.statistics.refused_piece_count += pieces.size();
-  for (const Piece& piece : pieces) piece.reply.set_value(error);
+  for (const Piece& piece : pieces) piece.set_outcome({.error = error});
 }
 
 size_t Inserter::count_unmerged_parts() const {

@@ -16,7 +16,7 @@ class Inserter {
  public:
   Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator);
 
-  Task<Result<InsertPieceReply>> insert_piece(InsertPieceRequest request);
+  Task<Result<std::vector<PieceOutcome>>> insert_pieces(InsertPiecesRequest request);
   // Fails with the reason for which a piece would be refused now.
   Status check_acceptance() const;
   // Refuses new pieces, and seals the buffered ones at once.
@@ -24,17 +24,28 @@ class Inserter {
   Task<> wait_until_drained();
 
  private:
-  struct Piece {
-    KeyedRows batch;
+  // One request. It lives until its last piece has left the write path, even if the caller has timed out.
+  struct Submission {
     TimePoint deadline;
-    Future<Result<InsertPieceReply>> reply;
-    FairBudget::Reservation node_reservation;
-    FairBudget::Reservation shard_reservation;
+    Future<Ok> answered;
+    size_t unanswered_count = 0;
+    std::vector<PieceOutcome> outcomes;
+    std::vector<FairBudget::Reservation> reservations;
+  };
+  struct Piece {
+    TimePoint get_deadline() const { return submission->deadline; }
+    void set_outcome(PieceOutcome outcome) const;
+
+    KeyedRows batch;
+    std::shared_ptr<Submission> submission;
+    size_t outcome_index = 0;
     // An earlier piece of the same seal has the same key.
     bool is_repeated = false;
   };
   using Pieces = std::vector<Piece>;
 
+  bool reserve_bytes(Submission& submission, uint64_t service_hash, uint64_t byte_count);
+  void buffer_pieces(InsertPiecesRequest request, const std::shared_ptr<Submission>& submission);
   Task<> seal_buffers();
   Task<> commit_pieces(Pieces pieces);
   // Answers the pieces that are stored already, and keeps the rest. Returns true if it removed any.
@@ -57,6 +68,8 @@ class Inserter {
   TimePoint wake_time_ = kNoDeadline;
   Signal seal_needed_;
   bool is_draining_ = false;
+  // How long the current seal's entry may wait to share a request to the store.
+  Duration append_delay_{};
   // An entry for the pieces that are being committed was sent, and another took its position.
   bool has_lost_conflict_ = false;
   TaskScope tasks_;

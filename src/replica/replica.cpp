@@ -64,8 +64,8 @@ Task<Result<ReplicaStatus>> Replica::serve_request(NodeId /*sender*/, ReplicaSta
   co_return get_status(request.detail);
 }
 
-Task<Result<InsertPieceReply>> Replica::serve_request(NodeId /*sender*/, InsertPieceRequest request) {
-  return inserter_.insert_piece(std::move(request));
+Task<Result<std::vector<PieceOutcome>>> Replica::serve_request(NodeId /*sender*/, InsertPiecesRequest request) {
+  return inserter_.insert_pieces(std::move(request));
 }
 
 ReplicaStatus Replica::get_status(StatusDetail detail) {

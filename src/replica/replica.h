@@ -25,7 +25,7 @@ class Replica {
   Task<Result<Checkpoint>> serve_request(NodeId sender, ReadCheckpointRequest request);
   Task<Result<FenceLogReply>> serve_request(NodeId sender, FenceLogRequest request);
   Task<Result<ReplicaStatus>> serve_request(NodeId sender, ReplicaStatusRequest request);
-  Task<Result<InsertPieceReply>> serve_request(NodeId sender, InsertPieceRequest request);
+  Task<Result<std::vector<PieceOutcome>>> serve_request(NodeId sender, InsertPiecesRequest request);
 
   ReplicaStatus get_status(StatusDetail detail);
   ShardCore& get_core() { return core_; }

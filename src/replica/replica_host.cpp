@@ -40,7 +40,7 @@ Task<> remove_directory(NodeContext& context, std::string path, std::vector<std:
 ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, std::string data_directory)
     : context_(std::make_shared<NodeContext>(environment, options, std::move(data_directory) + "/shards")) {
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
-                       ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPieceRequest>();
+                       ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest>();
   serve_requests<ClusterMapRequest>(context_->network, [this](NodeId /*sender*/, ClusterMapRequest request) {
     return serve_cluster_map(std::move(request));
   });
@@ -53,8 +53,16 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, st
 
 ReplicaHost::~ReplicaHost() = default;
 
-Task<Result<InsertPieceReply>> ReplicaHost::insert_piece(InsertPieceRequest request) {
+Task<Result<std::vector<PieceOutcome>>> ReplicaHost::insert_pieces(InsertPiecesRequest request) {
   return serve_shard_request(context_->node, std::move(request));
+}
+
+Task<Result<InsertPieceReply>> ReplicaHost::insert_piece(InsertPieceRequest piece) {
+  const auto outcomes = co_await insert_pieces({piece.shard, {std::move(piece)}});
+  if (!outcomes) co_return outcomes.get_error();
+  const PieceOutcome& outcome = outcomes->front();
+  if (outcome.error) co_return *outcome.error;
+  co_return outcome.reply;
 }
 
 Task<Result<std::shared_ptr<const Snapshot>>> ReplicaHost::acquire_snapshot(ShardId shard,

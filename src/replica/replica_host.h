@@ -1,5 +1,5 @@
 // All of one node's replicas, behind the only interface that gateways and endpoints use. It opens and removes replicas
-// as the cluster map changes, and serves the peer messages of this directory, InsertPieceRequest included.
+// as the cluster map changes, and serves the peer messages of this directory, InsertPiecesRequest included.
 // For the event loop thread. A method that names a shard fails with kNotReplica if the node does not hold it.
 #pragma once
 
@@ -39,7 +39,9 @@ class ReplicaHost {
   ~ReplicaHost();
 
   // The same as sending `request` to this node, without encoding it.
-  Task<Result<InsertPieceReply>> insert_piece(InsertPieceRequest request);
+  Task<Result<std::vector<PieceOutcome>>> insert_pieces(InsertPiecesRequest request);
+  // The same for one piece, with the default timeout.
+  Task<Result<InsertPieceReply>> insert_piece(InsertPieceRequest piece);
 
   // Yields kReplicaBehind, kReplicaStarting, kReplicaLost, kLogDiverged or kDataUnavailable rather than a snapshot
   // that does not meet `requirement`. To follow a shard, ask for the position after the last one, with a long timeout.

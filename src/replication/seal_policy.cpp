@@ -13,16 +13,40 @@ constexpr uint64_t kMaxEarlyPieceCount = 32;
 // Early seals are optional load, which a slow store is spared.
 constexpr Duration kSlowAppendTime = 150ms;
 
+// More periods make more calls; fewer add latency when clocks disagree or a flush is late.
+constexpr int kFlushesPerInterval = 20;
+// Coprime with kFlushesPerInterval, so that consecutive nodes use every phase and stay apart.
+constexpr int kFlushesBetweenNodes = 3;
+
+Duration get_time_to_next_multiple(Duration time, Duration period) {
+  return period - (((time % period) + period) % period);
+}
+
 }  // namespace
 
-void SealPolicy::record_piece(TimePoint now, uint64_t byte_count, bool is_resent, bool is_sender_waiting) {
-  if (piece_count_++ == 0) first_piece_time_ = now;
+Duration SealSchedule::get_flush_period() const {
+  return std::max<Duration>(part_interval_ / kFlushesPerInterval, 1ns);
+}
+
+Duration SealSchedule::get_flush_delay(int64_t unix_time_ns) const {
+  return get_time_to_next_multiple(Duration(unix_time_ns), get_flush_period());
+}
+
+Duration SealSchedule::get_seal_delay(int64_t unix_time_ns, NodeId writer) const {
+  const Duration period = get_flush_period();
+  // Half a period lets a flush reach the writer.
+  const Duration phase = (period * (writer.value % kFlushesPerInterval) * kFlushesBetweenNodes) + (period / 2);
+  return get_time_to_next_multiple(Duration(unix_time_ns) - phase, period * kFlushesPerInterval);
+}
+
+void SealPolicy::record_piece(const Arrival& arrival) {
+  if (piece_count_++ == 0) regular_seal_time_ = arrival.regular_seal_time;
   // The first piece after a long silence has nobody to wait for.
-  const bool was_idle = now - last_piece_time_ >= part_interval_;
-  last_piece_time_ = now;
-  byte_count_ += byte_count;
-  has_resent_piece_ |= is_resent;
-  are_all_senders_waiting_ &= is_sender_waiting || was_idle;
+  const bool was_idle = arrival.time - last_piece_time_ >= part_interval_;
+  last_piece_time_ = arrival.time;
+  byte_count_ += arrival.byte_count;
+  has_resent_piece_ |= arrival.is_resent;
+  are_all_senders_waiting_ &= arrival.is_sender_waiting || was_idle;
 }
 
 void SealPolicy::record_seal(TimePoint now) {
@@ -36,12 +60,10 @@ void SealPolicy::record_seal(TimePoint now) {
 TimePoint SealPolicy::get_seal_time(size_t unmerged_part_count) const {
   if (piece_count_ == 0) return kNoDeadline;
   if (byte_count_ >= kFullBufferBytes) return last_piece_time_;
-  if (unmerged_part_count >= kSlowSealPartCount) return first_piece_time_ + 3 * part_interval_;
-  // Counting from the previous seal keeps the rate at one part per interval when pieces arrive steadily.
-  const TimePoint regular_time =
-      (first_piece_time_ - last_seal_time_ < part_interval_ ? last_seal_time_ : first_piece_time_) + part_interval_;
-  const TimePoint earliest_time = last_seal_time_ + kMinSealSpacing;
-  if (has_resent_piece_) return std::min(regular_time, earliest_time);
+  if (unmerged_part_count >= kSlowSealPartCount) return regular_seal_time_ + 2 * part_interval_;
+  const TimePoint earliest_time = last_seal_time_ + std::min(kMinSealSpacing, part_interval_);
+  const TimePoint regular_time = std::max(regular_seal_time_, earliest_time);
+  if (has_resent_piece_) return earliest_time;
   if (are_all_senders_waiting_ && piece_count_ <= kMaxEarlyPieceCount && unmerged_part_count < kNoEarlySealPartCount &&
       last_append_time_ < kSlowAppendTime) {
     return std::min(regular_time, std::max(earliest_time, last_piece_time_ + kQuietTime));

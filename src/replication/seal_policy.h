@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "common/ids.h"
 #include "common/time.h"
 
 namespace wintrail {
@@ -14,15 +15,43 @@ inline constexpr size_t kRefusalPartCount = 100'000;
 // Buffered rows at which a part is sealed at once, which bounds the time and memory of one seal.
 inline constexpr uint64_t kFullBufferBytes = uint64_t{16} << 20;
 
+// Regular seals and the flushes of busy gateways follow the wall clock, so that a flush arrives just before a seal.
+// Each node has its own phase: its shards seal together and share a request to the store, while the nodes take turns.
+// Clocks that disagree cost at most one flush period of latency.
+class SealSchedule {
+ public:
+  explicit SealSchedule(Duration part_interval) : part_interval_(part_interval) {}
+
+  // Both return the time from `unix_time_ns` to the next such event.
+  Duration get_flush_delay(int64_t unix_time_ns) const;
+  Duration get_seal_delay(int64_t unix_time_ns, NodeId writer) const;
+
+ private:
+  Duration get_flush_period() const;
+
+  Duration part_interval_;
+};
+
 class SealPolicy {
  public:
   explicit SealPolicy(Duration part_interval) : part_interval_(part_interval) {}
 
-  void record_piece(TimePoint now, uint64_t byte_count, bool is_resent, bool is_sender_waiting);
+  struct Arrival {
+    TimePoint time;
+    // The next seal of the SealSchedule.
+    TimePoint regular_seal_time;
+    uint64_t byte_count = 0;
+    bool is_resent = false;
+    bool is_sender_waiting = false;
+  };
+
+  void record_piece(const Arrival& arrival);
   // Starts a new, empty buffer.
   void record_seal(TimePoint now);
   void record_append_time(Duration append_time) { last_append_time_ = append_time; }
 
+  // False for an early seal.
+  bool is_regular_seal_due(TimePoint now) const { return now >= regular_seal_time_; }
   // Returns kNoDeadline while the buffer is empty.
   TimePoint get_seal_time(size_t unmerged_part_count) const;
 
@@ -30,7 +59,7 @@ class SealPolicy {
   Duration part_interval_;
   Duration last_append_time_{};
   TimePoint last_seal_time_;
-  TimePoint first_piece_time_;
+  TimePoint regular_seal_time_;
   TimePoint last_piece_time_;
   uint64_t piece_count_ = 0;
   uint64_t byte_count_ = 0;

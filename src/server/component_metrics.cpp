@@ -103,6 +103,8 @@ void add_metrics(MetricSet& metrics, const IngestStatistics& statistics) {
   metrics.add_counter("wintrail_pieces_total", "Pieces sent to writers", statistics.piece_count);
   metrics.add_counter("wintrail_resent_pieces_total", "Attempts after a piece's first", statistics.resent_piece_count);
   metrics.add_gauge("wintrail_active_inserts", "Inserts in progress", statistics.active_request_count);
+  metrics.add_gauge("wintrail_insert_admission_limit_bytes", "Limit on inserts in progress under overload, or 0",
+                    statistics.admission_limit_bytes);
   metrics.add_gauge("wintrail_gateway_buffered_bytes", "Memory of inserts in progress", statistics.buffered_bytes);
 }
 

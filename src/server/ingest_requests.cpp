@@ -56,7 +56,8 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
   InsertRequest insert{.format = format,
                        .compression = select_compression(request, format),
                        .parameters = parse_decode_parameters(request, default_index),
-                       .is_sender_waiting = request.connection_idle_time.value_or(0s) < kMaxWaitingSenderIdleTime};
+                       .is_sender_waiting = request.connection_idle_time.value_or(0s) < kMaxWaitingSenderIdleTime,
+                       .sender_service_hash = request.connection_tag};
   if (const auto key = request.find_header("idempotency-key"); key && !key->empty()) insert.idempotency_key = *key;
   insert.body = std::move(request.body);
   return insert;

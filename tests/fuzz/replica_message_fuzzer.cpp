@@ -24,7 +24,7 @@ void check_requests(const SharedBytes& bytes) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace wintrail;
   check_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
-                 ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPieceRequest, ClusterMapRequest>(
+                 ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest, ClusterMapRequest>(
       SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }

@@ -63,7 +63,7 @@ Task<> SimulatedCluster::open_replicas(NodeProcess& process) {
   process.network = network_.attach_node(process.node, process.runtime);
   process.host = std::make_unique<ReplicaHost>(process.get_environment(), options_.replica, kDataDirectory);
   process.sender = std::make_unique<PieceSender>(process.get_environment(),
-                                                 std::bind_front(&ReplicaHost::insert_piece, process.host.get()),
+                                                 std::bind_front(&ReplicaHost::insert_pieces, process.host.get()),
                                                  options_.replica.part_interval);
 }
 

@@ -21,7 +21,7 @@ struct WriterScript {
 
 struct Attempt {
   uint32_t node = 0;
-  InsertPieceRequest request;
+  InsertPiecesRequest request;
 };
 
 // Two groups of one shard, each on nodes 0, 1 and 2.
@@ -39,20 +39,28 @@ class Gateway : public testing::Test {
     runtime.run_for(100ms);
     for (uint32_t node = 0; node < scripts.size(); ++node) {
       writers.push_back(network.attach_node(NodeId(node), runtime));
-      serve_requests<InsertPieceRequest>(*writers.back(), [this, node](NodeId, InsertPieceRequest request) {
-        return write_piece(node, std::move(request));
+      serve_requests<InsertPiecesRequest>(*writers.back(), [this, node](NodeId, InsertPiecesRequest request) {
+        return write_pieces(node, std::move(request));
       });
     }
     gateway.emplace(NodeEnvironment{kGatewayNode, runtime, disk, *gateway_network, store, directory},
                     PieceSender::LocalWriter(), IngestOptions{.buffer_bytes = 4 << 20});
   }
 
-  Task<Result<InsertPieceReply>> write_piece(uint32_t node, InsertPieceRequest request) {
+  Task<Result<std::vector<PieceOutcome>>> write_pieces(uint32_t node, InsertPiecesRequest request) {
     attempts.push_back({node, request});
     co_await sleep_for(runtime, scripts[node].delay);
     if (scripts[node].error) co_return *scripts[node].error;
     if (request.shard == failing_shard) co_return Error{ErrorCode::kDiskFull};
-    co_return InsertPieceReply{Position(node + 1), !stored_keys.emplace(request.shard, request.batch.key).second};
+    std::vector<PieceOutcome> outcomes;
+    for (const InsertPieceRequest& piece : request.pieces) {
+      if (piece.service_hash == compute_checksum("refused")) {
+        outcomes.push_back({.error = Error{ErrorCode::kOverloaded}});
+      } else {
+        outcomes.push_back({{Position(node + 1), !stored_keys.emplace(request.shard, piece.batch.key).second}});
+      }
+    }
+    co_return outcomes;
   }
 
   Result<InsertResult> insert_body(std::string body, std::optional<std::string> key = {}) {
@@ -67,6 +75,22 @@ class Gateway : public testing::Test {
     pairs.reserve(attempts.size());
     for (const Attempt& attempt : attempts) pairs.emplace_back(attempt.node, attempt.request.is_resent);
     return pairs;
+  }
+
+  void start_inserts(TaskGroup<Result<InsertResult>>& inserts, int insert_count, std::string_view service = "s") {
+    for (int index = 0; index < insert_count; ++index) {
+      inserts.spawn_task(gateway->insert_batch({.body = fmt::format(R"({{"service":"{}"}})", service)}));
+    }
+  }
+
+  // Returns the number of acknowledged inserts. Every other one must have been refused.
+  int finish_inserts(TaskGroup<Result<InsertResult>>& inserts) {
+    int acknowledged_count = 0;
+    while (const auto result = runtime.run_task(inserts.wait_for_result())) {
+      acknowledged_count += *result ? 1 : 0;
+      EXPECT_TRUE(*result || !result->get_error().is_outcome_unknown);
+    }
+    return acknowledged_count;
   }
 
   static std::string make_mixed_body() {
@@ -115,7 +139,7 @@ TEST_F(Gateway, HedgesASlowWriterWithTheSameKey) {
   scripts[0].delay = 1min;
   ASSERT_TRUE(insert_body("a"));
   EXPECT_THAT(list_nodes_and_resends(), ElementsAre(Pair(0, false), Pair(1, true)));
-  EXPECT_EQ(attempts[0].request.batch.key, attempts[1].request.batch.key);
+  EXPECT_EQ(attempts[0].request.pieces[0].batch.key, attempts[1].request.pieces[0].batch.key);
   EXPECT_LT(latency, 1700ms);
 }
 
@@ -173,6 +197,59 @@ TEST_F(Gateway, GivesUpAndThenRefusesAtOnceWithoutQuorum) {
   EXPECT_EQ(error.code, ErrorCode::kNoQuorum);
   EXPECT_FALSE(error.is_outcome_unknown);
   EXPECT_TRUE(attempts.empty());
+}
+
+TEST_F(Gateway, PiecesOfABusyGatewayShareCallsAndKeepTheirOwnOutcomes) {
+  TaskGroup<Result<InsertResult>> inserts(runtime);
+  start_inserts(inserts, 128);
+  for (int index = 0; index < 100; ++index)
+    start_inserts(inserts, 1, index % 2 == 0 ? "refused" : fmt::to_string(index));
+  EXPECT_EQ(finish_inserts(inserts), 178);
+  EXPECT_EQ(stored_keys.size(), 178U);
+  EXPECT_EQ(attempts.size(), 128U + 2);
+}
+
+TEST_F(Gateway, ResendsEveryPieceOfASharedCallToAFailedWriter) {
+  scripts[0].delay = 1min;
+  network.set_silent(NodeId(0), true);
+  TaskGroup<Result<InsertResult>> inserts(runtime);
+  const TimePoint start = runtime.get_time();
+  start_inserts(inserts, 300);
+  EXPECT_EQ(finish_inserts(inserts), 300);
+  EXPECT_LT(runtime.get_time() - start, 600ms);
+}
+
+TEST_F(Gateway, HedgesFewPiecesWhileAllWritersAreSlow) {
+  scripts.fill({.delay = 2s});
+  TaskGroup<Result<InsertResult>> inserts(runtime);
+  const auto run_load = [&] {
+    for (int round = 0; round < 50; ++round) {
+      start_inserts(inserts, 10);
+      runtime.run_for(100ms);
+    }
+    return gateway->get_statistics().resent_piece_count;
+  };
+  const uint64_t initial_count = run_load();
+  EXPECT_LE(run_load() - initial_count, 55U);
+  EXPECT_GT(gateway->get_statistics().admission_limit_bytes, 0U);
+  EXPECT_EQ(finish_inserts(inserts), 1000);
+}
+
+TEST_F(Gateway, SpacesRefusalsOnlyWhenThereAreMany) {
+  TaskGroup<Result<InsertResult>> inserts(runtime);
+  const TimePoint start = runtime.get_time();
+  start_inserts(inserts, 500, "refused");
+  EXPECT_EQ(finish_inserts(inserts), 0);
+  EXPECT_GT(runtime.get_time() - start, 900ms);
+  EXPECT_FALSE(insert_body(R"({"service":"refused"})"));
+  EXPECT_LT(latency, 20ms);
+}
+
+TEST_F(Gateway, AvoidsAWriterThatAHedgeOvertook) {
+  scripts[0].delay = 1min;
+  ASSERT_TRUE(insert_body("a"));
+  ASSERT_TRUE(insert_body("a"));
+  EXPECT_LT(latency, 20ms);
 }
 
 TEST_F(Gateway, StormOfOneServiceIsBoundedAndSparesTheOthers) {

@@ -73,10 +73,10 @@ TEST(SealPolicy, SealsEarlyOnlyForWaitingSendersAndFewParts) {
   const TimePoint start_time(1h);
   const auto get_seal_delay = [&](uint64_t byte_count, bool is_resent, bool is_sender_waiting, size_t part_count) {
     SealPolicy policy(1s);
-    policy.record_piece(start_time, 1, false, false);
+    policy.record_piece({start_time, start_time, 1});
     policy.record_seal(start_time);
     EXPECT_EQ(policy.get_seal_time(part_count), kNoDeadline);
-    policy.record_piece(start_time + 10ms, byte_count, is_resent, is_sender_waiting);
+    policy.record_piece({start_time + 10ms, start_time + 1s, byte_count, is_resent, is_sender_waiting});
     return policy.get_seal_time(part_count) - start_time;
   };
   EXPECT_EQ(get_seal_delay(1, false, false, 0), 1s);
@@ -85,6 +85,21 @@ TEST(SealPolicy, SealsEarlyOnlyForWaitingSendersAndFewParts) {
   EXPECT_EQ(get_seal_delay(kFullBufferBytes, false, false, 0), 10ms);
   EXPECT_EQ(get_seal_delay(1, false, true, kNoEarlySealPartCount), 1s);
   EXPECT_GT(get_seal_delay(1, false, false, kSlowSealPartCount), 1s);
+}
+
+TEST(SealSchedule, NodesSealInTurnShortlyAfterAFlush) {
+  const SealSchedule schedule(1s);
+  for (const int64_t now_ns : {int64_t{-7}, int64_t{0}, int64_t{1'800'000'000'123'456'789}}) {
+    std::set<Duration> delays;
+    for (NodeId node; node.value < 20; node = node + 1) {
+      const Duration delay = schedule.get_seal_delay(now_ns, node);
+      EXPECT_TRUE(delay > 0s && delay <= 1s);
+      EXPECT_EQ(schedule.get_seal_delay(now_ns + delay.count(), node), 1s);
+      EXPECT_EQ(schedule.get_flush_delay(now_ns + delay.count()), 25ms);
+      delays.insert(delay);
+    }
+    EXPECT_EQ(delays.size(), 20);
+  }
 }
 
 TEST(KeyIndex, KeepsTheLatestBlockOfAKeyAcrossThe32BitBoundary) {
