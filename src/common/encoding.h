@@ -113,6 +113,10 @@ class Decoder {
     }
   }
 
+  bool empty() const { return input_.empty(); }
+  // Reads a string without copying it.
+  std::string_view read_view() { return read_bytes(read_varint()); }
+
   template <class T>
   T read() {
     T value{};

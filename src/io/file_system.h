@@ -32,6 +32,7 @@ class WritableFile {
 
 enum class WriteMode : uint8_t {
   kSmallAppends,  // Records that are each followed by sync_data.
+  kCached,        // Part files that will soon be read.
   kBulk,          // Part files. May bypass the page cache.
 };
 

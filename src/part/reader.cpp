@@ -20,19 +20,27 @@ class LazyFile final : public ReadableFile {
  public:
   explicit LazyFile(PartReader::FileOpener open_file) : open_file_(std::move(open_file)) {}
 
-  uint64_t get_size() const override { return get_file().get_size(); }
+  uint64_t get_size() const override {
+    get_file();
+    return size_;
+  }
   void read_bytes(uint64_t offset, std::span<char> buffer) const override { get_file().read_bytes(offset, buffer); }
 
  private:
   const ReadableFile& get_file() const {
     const std::scoped_lock lock(mutex_);
-    if (file_ == nullptr) file_ = open_file_();
+    if (file_ == nullptr) {
+      std::unique_ptr<ReadableFile> file = open_file_();
+      size_ = file->get_size();
+      file_ = std::move(file);
+    }
     return *file_;
   }
 
   PartReader::FileOpener open_file_;
   mutable std::mutex mutex_;
   mutable std::unique_ptr<ReadableFile> file_;
+  mutable uint64_t size_ = 0;  // Every read is checked against it, and asking the file is a system call.
 };
 
 bool overlaps_time_range(const auto& item, const GranuleFilter& filter) {
@@ -48,6 +56,15 @@ std::span<const IndexPageEntry> select_service_pages(std::span<const IndexPageEn
           std::partition_point(first, pages.end(), [&](auto& page) { return page.first_service_prefix <= prefix; })};
 }
 
+std::span<const Granule> select_service_granules(std::span<const Granule> granules, const GranuleFilter& filter) {
+  if (!filter.service) return granules;
+  const auto first = std::ranges::partition_point(
+      granules, [&](const Granule& granule) { return granule.runs.back().service < *filter.service; });
+  // Most services are in one granule, so the end is searched for from the start.
+  return {first, std::find_if(first, granules.end(),
+                              [&](const Granule& granule) { return granule.runs[0].service > *filter.service; })};
+}
+
 // Returns the runs for a GranuleMatch; none if the granule does not pass `filter`.
 std::span<const ServiceRun> select_runs(const Granule& granule, const GranuleFilter& filter) {
   if (!overlaps_time_range(granule, filter)) return {};
@@ -58,6 +75,11 @@ std::span<const ServiceRun> select_runs(const Granule& granule, const GranuleFil
 }
 
 }  // namespace
+
+uint64_t estimate_decoded_bytes(const Granule& granule) {
+  // The weight leaves out the stored bytes and the decoders' intermediate arrays.
+  return uint64_t{granule.location->weight} * 3 / 2;
+}
 
 struct PartReader::State {
   State(PartCache::State& shared_cache, PartId part_id, FileOpener open_file)
@@ -71,12 +93,14 @@ struct PartReader::State {
     return value;
   }
 
-  std::shared_ptr<const Footer> load_footer() const {
-    return load_value(PartCache::State::kFooterSlot, [this] { return read_footer(file); });
+  const Footer& load_footer() {
+    const std::scoped_lock lock(footer_mutex);
+    if (!footer) footer = load_value(PartCache::State::kFooterSlot, [this] { return read_footer(file); });
+    return *footer;
   }
 
-  std::shared_ptr<const IndexPage> load_index_page(const Footer& footer, const IndexPageEntry& entry) const {
-    const PartCache::State::Key key{id, &entry - footer.index_pages.data()};
+  std::shared_ptr<const IndexPage> load_index_page(const IndexPageEntry& entry) const {
+    const PartCache::State::Key key{id, &entry - footer->index_pages.data()};
     if (auto cached = cache.find_value(key)) return std::static_pointer_cast<const IndexPage>(std::move(cached));
     auto page = std::make_shared<const IndexPage>(file, entry);
     cache.insert_value(key, page, page->estimate_memory_bytes());
@@ -86,6 +110,8 @@ struct PartReader::State {
   PartCache::State& cache;
   PartId id;
   LazyFile file;
+  std::mutex footer_mutex;
+  std::shared_ptr<const Footer> footer;
 };
 
 PartReader::PartReader(PartCache& cache, PartId id, FileOpener open_file)
@@ -97,11 +123,11 @@ PartReader::PartReader(PartCache& cache, PartId id, FileSystem& file_system, std
 PartReader::~PartReader() = default;
 
 std::vector<GranuleMatch> PartReader::find_granules(const GranuleFilter& filter) const {
-  const std::shared_ptr<const Footer> footer = state_->load_footer();
-  const std::span<const IndexPageEntry> entries = select_service_pages(footer->index_pages, filter);
+  const Footer& footer = state_->load_footer();
+  const std::span<const IndexPageEntry> entries = select_service_pages(footer.index_pages, filter);
   std::vector<uint32_t> token_granules;
   if (!filter.id_tokens.empty() && !entries.empty()) {
-    token_granules = find_token_granules(state_->file, footer->id_segments, filter.id_tokens);
+    token_granules = find_token_granules(state_->file, footer.id_segments, filter.id_tokens);
   }
   const auto may_have_tokens = [&](uint32_t first_granule, uint32_t granule_count) {
     const auto next = std::ranges::lower_bound(token_granules, first_granule);
@@ -110,8 +136,8 @@ std::vector<GranuleMatch> PartReader::find_granules(const GranuleFilter& filter)
   std::vector<GranuleMatch> matches;
   for (const IndexPageEntry& entry : entries) {
     if (!overlaps_time_range(entry, filter) || !may_have_tokens(entry.first_granule, entry.granule_count)) continue;
-    const std::shared_ptr<const IndexPage> page = state_->load_index_page(*footer, entry);
-    for (const Granule& granule : page->get_granules()) {
+    const std::shared_ptr<const IndexPage> page = state_->load_index_page(entry);
+    for (const Granule& granule : select_service_granules(page->get_granules(), filter)) {
       if (!may_have_tokens(granule.index, 1)) continue;
       if (const auto runs = select_runs(granule, filter); !runs.empty()) matches.push_back({{page, &granule}, runs});
     }
@@ -120,7 +146,7 @@ std::vector<GranuleMatch> PartReader::find_granules(const GranuleFilter& filter)
 }
 
 std::shared_ptr<const TimeHistogram> PartReader::load_time_histogram() const {
-  const FileRange range = state_->load_footer()->time_histogram;
+  const FileRange range = state_->load_footer().time_histogram;
   if (range.byte_count == 0) return nullptr;
   return state_->load_value(PartCache::State::kTimeHistogramSlot,
                             [&] { return read_time_histogram(state_->file, range); });

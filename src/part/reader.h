@@ -53,6 +53,9 @@ struct Granule {
   const GranuleLocation* location = nullptr;
 };
 
+// The memory of a GranuleReader that has read all of `granule` and no other.
+uint64_t estimate_decoded_bytes(const Granule& granule);
+
 struct GranuleMatch {
   // Keeps everything that it refers to alive, even after the reader is destroyed.
   std::shared_ptr<const Granule> granule;
@@ -88,8 +91,8 @@ class PartCache {
   std::unique_ptr<State> state_;
 };
 
-// Thread-safe, and cheap to construct: make one for each part that a query visits. It opens the file when the cache
-// cannot answer, and closes it when destroyed.
+// Thread-safe, and cheap to construct. It opens the file when the cache cannot answer, and holds the file and its
+// footer until it is destroyed.
 class PartReader {
  public:
   using FileOpener = std::function<std::unique_ptr<ReadableFile>()>;

@@ -1,5 +1,7 @@
 #include "query/engine.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <functional>
 
@@ -16,6 +18,11 @@ QueryOptions scale_caches(QueryOptions options, const NodeEnvironment& environme
       std::max<uint64_t>(std::ranges::count_if(environment.directory.get_map()->shards, is_held), 1);
   options.index_cache_bytes *= replica_count;
   options.count_cache_bytes *= replica_count;
+  options.granule_cache_bytes *= replica_count;
+  rlimit open_files{};
+  getrlimit(RLIMIT_NOFILE, &open_files);
+  options.max_open_part_count =
+      std::min<uint64_t>(options.max_open_part_count * replica_count, open_files.rlim_cur / 8);
   return options;
 }
 

@@ -1,6 +1,8 @@
 // What a gateway asks of a shard's replica. A replica parses the query text itself, so no syntax tree is encoded.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <limits>
 #include <optional>
 #include <string>
@@ -96,13 +98,16 @@ struct BucketCount {
   uint64_t count = 0;
 };
 
+// Sorted by bucket. An instant query has one.
+using BucketCounts = absl::InlinedVector<BucketCount, 1>;
+
 struct SeriesCounts {
-  std::string key;                  // See series_key.h.
-  std::vector<BucketCount> counts;  // Sorted by bucket.
+  std::string key;  // See series_key.h.
+  BucketCounts counts;
 };
 
 struct CountScanResult {
-  std::vector<SeriesCounts> series;
+  std::string counts;  // From SeriesTable::encode_counts.
   bool is_truncated = false;
 };
 

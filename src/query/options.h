@@ -21,7 +21,11 @@ struct QueryOptions {
   uint32_t max_concurrent_tails = 256;
   // Indexes of parts, for each replica that the node holds when it starts. Its replicas share one cache.
   uint64_t index_cache_bytes = uint64_t{64} << 20;
-  // Counts of decoded granules, likewise for each replica; 0 turns the cache off.
+  // Decoded granules of the newest parts, likewise for each replica; 0 turns the cache off.
+  uint64_t granule_cache_bytes = uint64_t{24} << 20;
+  // Part files that stay open between queries, likewise for each replica, up to an eighth of the open file limit.
+  uint64_t max_open_part_count = 128;
+  // Counts of parts and of decoded granules, likewise for each replica; 0 turns the cache off.
   uint64_t count_cache_bytes = uint64_t{16} << 20;
   // Slices of one shard query that may run at a time.
   uint32_t max_parallel_slices = 8;

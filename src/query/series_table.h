@@ -18,8 +18,13 @@ class SeriesTable {
   SeriesTable(const SeriesTable&) = delete;
   ~SeriesTable() { memory_.release_bytes(charged_bytes_); }
 
-  void add_count(const std::string& key, BucketCount count);
-  void add_series(std::vector<SeriesCounts> series);
+  void add_count(std::string_view key, BucketCount count);
+  // Empties `other`, which must count against the same memory.
+  void add_table(SeriesTable& other);
+  // Adds the result of encode_counts, with `first_bucket` added to each bucket.
+  void add_encoded_counts(std::string_view encoded, uint64_t first_bucket = 0);
+  // For each series, its key, its bucket count, and each bucket less `first_bucket` with its count.
+  std::string encode_counts(uint64_t first_bucket = 0) const;
 
   size_t get_series_count() const { return series_.size(); }
   bool contains_series(const std::string& key) const { return series_.contains(key); }
@@ -27,13 +32,14 @@ class SeriesTable {
   std::vector<SeriesCounts> take_series();
 
  private:
-  std::vector<BucketCount>& get_counts(const std::string& key);
-  void add_to_counts(std::vector<BucketCount>& counts, BucketCount count);
+  BucketCounts& get_counts(std::string_view key);
+  void clear();
+  void add_to_counts(BucketCounts& counts, BucketCount count);
   void charge_bytes(uint64_t byte_count);
 
   QueryMemory& memory_;
   uint64_t max_series_count_;
-  absl::flat_hash_map<std::string, std::vector<BucketCount>> series_;
+  absl::flat_hash_map<std::string, BucketCounts> series_;
   uint64_t used_bytes_ = 0;
   uint64_t charged_bytes_ = 0;
 };

@@ -59,10 +59,11 @@ Task<Result<FoundFiles>> PartDirectory::scan_files() {
   co_return found;
 }
 
-std::shared_ptr<PartFileWriter> PartDirectory::make_writer(PartId id, const FoundFile& partial) {
+std::shared_ptr<PartFileWriter> PartDirectory::make_writer(PartId id, const FoundFile& partial, WriteMode mode) {
   auto temporary_file = make_file(id, kTemporaryExtension);
   return std::make_shared<PartFileWriter>(context_.file_system, std::move(temporary_file),
-                                          make_file(id, kPartExtension), partial, context_.options.reserved_disk_bytes);
+                                          make_file(id, kPartExtension), partial, context_.options.reserved_disk_bytes,
+                                          mode);
 }
 
 std::shared_ptr<OwnedFile> PartDirectory::make_file(PartId id, std::string_view extension) {

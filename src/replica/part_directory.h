@@ -24,7 +24,15 @@ class PartDirectory {
   // Creates the directory if needed. Of several files for one id, only the newest is kept.
   Task<Result<FoundFiles>> scan_files();
   // The writer continues `partial` if that has a file. Its files are deleted unless they are marked as kept.
-  std::shared_ptr<PartFileWriter> make_writer(PartId id, const FoundFile& partial = {});
+  std::shared_ptr<PartFileWriter> make_writer(PartId id, const FoundFile& partial = {},
+                                              WriteMode mode = WriteMode::kBulk);
+
+  // While a replica answers queries, its inserted parts are read within milliseconds. Otherwise bypassing the page
+  // cache is cheaper; see journal/file-writes.md.
+  void record_query() { cached_until_ = context_.get_time() + 2s; }
+  WriteMode select_insert_mode() const {
+    return context_.get_time() < cached_until_ ? WriteMode::kCached : WriteMode::kBulk;
+  }
 
  private:
   std::shared_ptr<OwnedFile> make_file(PartId id, std::string_view extension);
@@ -34,6 +42,7 @@ class PartDirectory {
   // The node's queue, with a reference count of its own.
   std::shared_ptr<DeletionQueue> deletions_;
   uint64_t next_sequence_number_ = 0;
+  TimePoint cached_until_;
 };
 
 }  // namespace wintrail

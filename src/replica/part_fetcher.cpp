@@ -35,7 +35,7 @@ Task<Status> PartFetcher::store_pushed_part(LoggedPart part, SharedBytes bytes, 
     pushed_parts_.erase(registration);
     core_.changed.notify_all();
   };
-  const auto writer = core_.directory.make_writer(part.id);
+  const auto writer = core_.directory.make_writer(part.id, {}, core_.directory.select_insert_mode());
   const Status status = co_await run_work(core_.context.runtime, WorkClass::kDisk, [writer, bytes, part] {
     writer->append_bytes(bytes.get_view());
     writer->commit_file(part.summary);

@@ -25,13 +25,15 @@ std::vector<std::string> DeletionQueue::take_paths() {
 }
 
 PartFileWriter::PartFileWriter(FileSystem& file_system, std::shared_ptr<OwnedFile> temporary_file,
-                               std::shared_ptr<OwnedFile> final_file, FoundFile partial, uint64_t reserved_disk_bytes)
+                               std::shared_ptr<OwnedFile> final_file, FoundFile partial, uint64_t reserved_disk_bytes,
+                               WriteMode mode)
     : file_system_(file_system),
       temporary_file_(std::move(temporary_file)),
       final_file_(std::move(final_file)),
       partial_file_(std::move(partial.file)),
       byte_count_(partial.byte_count),
-      reserved_disk_bytes_(reserved_disk_bytes) {}
+      reserved_disk_bytes_(reserved_disk_bytes),
+      mode_(mode) {}
 
 void PartFileWriter::append_bytes(std::string_view bytes) {
   if (byte_count_ + bytes.size() > checked_byte_count_) {
@@ -66,7 +68,7 @@ void PartFileWriter::commit_file(const PartSummary& summary) {
 
 WritableFile& PartFileWriter::open_output() {
   if (output_) return *output_;
-  output_ = file_system_.create_file(temporary_file_->path, WriteMode::kBulk);
+  output_ = file_system_.create_file(temporary_file_->path, mode_);
   if (!partial_file_) return *output_;
   // The old file is not continued: if an fsync of it failed, its bytes read back well, yet no fsync will write them.
   read_file_range(*file_system_.open_file(partial_file_->path), 0, byte_count_, [this](std::string_view bytes) {

@@ -47,7 +47,8 @@ class PartFileWriter : public WritableFile {
  public:
   // Starts with a copy of `partial`, if that has a file. Does no I/O yet.
   PartFileWriter(FileSystem& file_system, std::shared_ptr<OwnedFile> temporary_file,
-                 std::shared_ptr<OwnedFile> final_file, FoundFile partial, uint64_t reserved_disk_bytes);
+                 std::shared_ptr<OwnedFile> final_file, FoundFile partial, uint64_t reserved_disk_bytes,
+                 WriteMode mode);
 
   void append_bytes(std::string_view bytes) override;
   void sync_data() override;
@@ -69,6 +70,7 @@ class PartFileWriter : public WritableFile {
   std::shared_ptr<OwnedFile> partial_file_;
   uint64_t byte_count_;
   uint64_t reserved_disk_bytes_;
+  WriteMode mode_;
   // Free space is checked again when byte_count_ passes this.
   uint64_t checked_byte_count_ = 0;
   std::unique_ptr<WritableFile> output_;

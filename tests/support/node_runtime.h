@@ -39,6 +39,8 @@ class NodeRuntime : public Runtime {
   bool is_halted() const { return is_halted_; }
 
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
+  bool is_saturated() const override { return is_saturated_; }
+  void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
   void set_work_delays(const WorkDelays& delays) { delays_ = delays; }
 
  private:
@@ -50,6 +52,7 @@ class NodeRuntime : public Runtime {
   WorkDelays delays_;
   Duration wall_clock_offset_{};
   bool is_halted_ = false;
+  bool is_saturated_ = false;
   TimerId next_timer_ = 1;
   absl::flat_hash_map<TimerId, Callback> callbacks_;
   std::deque<TimerId> due_timers_;

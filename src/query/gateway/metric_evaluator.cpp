@@ -148,7 +148,7 @@ class Evaluator {
     SeriesList result;
     for (SeriesCounts& counts : counts_[scan_index_++]) {
       Series& series = result.emplace_back(std::move(counts.key));
-      const std::vector<BucketCount> cells = std::move(counts.counts);
+      const BucketCounts cells = std::move(counts.counts);
       auto first = cells.begin();
       auto end = cells.begin();
       uint64_t sum = 0;

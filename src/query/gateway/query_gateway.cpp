@@ -19,6 +19,12 @@ constexpr Duration kMaxTailInterval = 2s;
 // What compiling a regular expression is taken to cost, in the bytes of run_sized_work.
 constexpr size_t kRegexWorkBytes = size_t{1} << 20;
 
+// The limits of concurrent queries while the event loop is saturated.
+constexpr uint64_t kMaxSaturatedQueryCount = 64;
+constexpr uint64_t kMaxSaturatedWideQueryCount = 4;
+// Queries over several shard groups get this share of max_concurrent_queries, so they cannot lock out the others.
+constexpr uint64_t kWideQueryDivisor = 4;
+
 using ShardResult = std::pair<ShardId, Result<ShardQueryReply>>;
 
 Task<ShardResult> attach_shard(ShardId shard, Task<Result<ShardQueryReply>> call) {
@@ -66,39 +72,46 @@ size_t count_bytes(const std::vector<std::pair<ShardId, ShardQueryReply>>& repli
                                [](const auto& reply) { return count_bytes(reply.second); });
 }
 
-CountScanResult sum_replies(const std::vector<std::pair<ShardId, ShardQueryReply>>& replies, size_t scan_index,
-                            QueryMemory& memory, uint64_t max_series_count) {
+struct SummedCounts {
+  std::vector<SeriesCounts> series;
+  bool is_truncated = false;
+};
+
+SummedCounts sum_replies(const std::vector<std::pair<ShardId, ShardQueryReply>>& replies, size_t scan_index,
+                         QueryMemory& memory, uint64_t max_series_count) {
   SeriesTable table(memory, max_series_count);
   bool is_truncated = false;
   for (const auto& [shard, reply] : replies) {
-    auto result = decode_value<CountScanResult>(reply.results.at(scan_index));
+    const auto result = decode_value<CountScanResult>(reply.results.at(scan_index));
     is_truncated |= result.is_truncated;
-    table.add_series(std::move(result.series));
+    table.add_encoded_counts(result.counts);
     if (result.is_truncated && table.get_series_count() > max_series_count / 2) break;
   }
   return {table.take_series(), is_truncated};
 }
 
-// Counts a running query or tail until the result is destroyed.
-auto take_slot(uint64_t& running_count, uint64_t max_count, std::string_view kind, QueryStatistics& statistics) {
+}  // namespace
+
+QueryGateway::Slot QueryGateway::take_slot(uint64_t& running_count, uint64_t max_count, uint64_t max_saturated_count,
+                                           std::string_view kind) const {
   if (running_count >= max_count) {
-    ++statistics.refused_query_count;
     throw_failure(ErrorCode::kOverloaded, "the node is running its limit of {} {}", max_count, kind);
   }
+  if (running_count >= max_saturated_count && context_.runtime.is_saturated()) {
+    throw_failure(ErrorCode::kOverloaded, "the node is short of CPU, and is running {} {}", running_count, kind);
+  }
   ++running_count;
-  return absl::Cleanup([&running_count] { --running_count; });
+  return Slot(&running_count);
 }
-
-}  // namespace
 
 template <class T>
 Task<T> QueryGateway::admit_query(Task<T> query) {
   QueryStatistics& statistics = context_.statistics;
   ++statistics.query_count;
-  const auto slot =
-      take_slot(statistics.running_query_count, context_.options.max_concurrent_queries, "queries", statistics);
   absl::Cleanup count_cancellation = [&statistics] { ++statistics.cancelled_query_count; };
   try {
+    const Slot slot = take_slot(statistics.running_query_count, context_.options.max_concurrent_queries,
+                                kMaxSaturatedQueryCount, "queries");
     T result = co_await query;
     std::move(count_cancellation).Cancel();
     co_return result;
@@ -146,6 +159,12 @@ Task<std::vector<ShardQueryRequest>> QueryGateway::route_request(ShardQueryReque
 
 Task<QueryGateway::Replies> QueryGateway::gather_replies(std::vector<ShardQueryRequest> requests,
                                                          Operation& operation) {
+  const ShardRouter router(*get_map_());
+  Slot wide_slot;
+  if (requests.size() > router.get_shard_count(router.get_group_count() - 1) && operation.coverage.positions.empty()) {
+    wide_slot = take_slot(wide_request_count_, (context_.options.max_concurrent_queries / kWideQueryDivisor) + 1,
+                          kMaxSaturatedWideQueryCount, "queries over several shard groups");
+  }
   TaskGroup<ShardResult> calls(context_.runtime);
   for (ShardQueryRequest& request : requests) {
     const ShardId shard = request.shard;
@@ -241,7 +260,7 @@ Task<LabelCountResult> QueryGateway::run_label_count(LabelCountRequest request, 
   LabelCountResult result = co_await run_sized_work(
       context_.runtime, work_bytes,
       [replies = std::move(replies), memory = operation.memory, max_count = context_.options.max_series_count] {
-        CountScanResult sum = sum_replies(replies, 0, *memory, max_count);
+        SummedCounts sum = sum_replies(replies, 0, *memory, max_count);
         LabelCountResult counts{.is_truncated = sum.is_truncated};
         for (SeriesCounts& series : sum.series)
           counts.counts.push_back({std::move(series.key), series.counts.at(0).count});
@@ -254,8 +273,10 @@ Task<LabelCountResult> QueryGateway::run_label_count(LabelCountRequest request, 
 
 Task<TailResult> QueryGateway::tail_logs(TailRequest request) {
   QueryStatistics& statistics = context_.statistics;
-  const auto slot =
-      take_slot(statistics.running_tail_count, context_.options.max_concurrent_tails, "tails", statistics);
+  absl::Cleanup count_refusal = [&statistics] { ++statistics.refused_query_count; };
+  const Slot slot =
+      take_slot(statistics.running_tail_count, context_.options.max_concurrent_tails, UINT64_MAX, "tails");
+  std::move(count_refusal).Cancel();
   if (!request.cursor) co_return co_await start_tail(std::move(request));
   Runtime& runtime = context_.runtime;
   const TimePoint deadline = runtime.get_time() + request.wait;

@@ -35,6 +35,14 @@ class QueryGateway {
     std::map<ShardId, BlockNumber> last_blocks;
   };
 
+  struct SlotReleaser {
+    void operator()(uint64_t* running_count) const { --*running_count; }
+  };
+  using Slot = std::unique_ptr<uint64_t, SlotReleaser>;
+
+  // Counts one more of `kind` until the result is destroyed, or throws Failure(kOverloaded).
+  Slot take_slot(uint64_t& running_count, uint64_t max_count, uint64_t max_saturated_count,
+                 std::string_view kind) const;
   template <class T>
   Task<T> admit_query(Task<T> query);
   Operation start_operation(ReadOptions options) const;
@@ -54,6 +62,8 @@ class QueryGateway {
   QueryContext& context_;
   ClusterMapSource get_map_;
   ShardClient client_;
+  // Running requests that ask more than one shard group.
+  uint64_t wide_request_count_ = 0;
 };
 
 // Runs `function` where its `byte_count` bytes of input do least harm: a small job on the event loop, which saves two

@@ -12,6 +12,9 @@ constexpr Duration kMinHedgeDelay = 10ms;
 constexpr Duration kMaxProbeInterval = 200ms;
 constexpr Duration kStallTimeout = 2s;
 constexpr Duration kSuspectPeriod = 300ms;
+// Beyond a burst, which covers the requests in flight when a node freezes, this many requests earn one hedge.
+constexpr uint32_t kRequestsPerHedge = 10;
+constexpr uint32_t kMaxHedgeBurst = 200;
 constexpr Duration kSnapshotTimeout = 500ms;
 // Covers a restart's catch-up or a failover, after which every replica has refused for a good reason.
 constexpr Duration kRetryPeriod = 4s;
@@ -63,7 +66,18 @@ std::vector<NodeId> ShardClient::rank_replicas(ShardId shard) {
 
 // A cheap query takes one round trip to the replica, and the replica's freshness check another.
 Duration ShardClient::get_hedge_delay(NodeId node) {
+  // A saturated node reads replies late, so silence tells it nothing.
+  if (context_.runtime.is_saturated()) return kMaxProbeInterval;
   return kMinHedgeDelay + std::min(2 * nodes_[node].round_trip, kMaxProbeInterval);
+}
+
+bool ShardClient::take_hedge_credit(TimePoint request_time) {
+  const bool has_credit = hedge_debt_ < kMaxHedgeBurst * kRequestsPerHedge && !context_.runtime.is_saturated();
+  // The transport reports a frozen node by itself, but not a replica that is stuck.
+  if (!has_credit && context_.runtime.get_time() < request_time + kStallTimeout) return false;
+  if (has_credit) hedge_debt_ += kRequestsPerHedge;
+  ++context_.statistics.hedged_request_count;
+  return true;
 }
 
 Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request, const ReadOptions& options) {
@@ -74,6 +88,7 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
     co_return co_await call_node(context_.network, context_.node, request,
                                  {.timeout = request.timeout + 1s, .cancels_handler = true});
   }
+  if (hedge_debt_ > 0) --hedge_debt_;
   const TimePoint retry_deadline =
       context_.runtime.get_time() + (options.allows_partial ? kPartialRetryPeriod : kRetryPeriod);
   while (true) {
@@ -82,7 +97,8 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
     // Any two replicas include one that has each acknowledged position, so two refusals mean that it is in the future.
     const bool is_future_position = options.min_positions.contains(request.shard) &&
                                     std::ranges::count(errors, ErrorCode::kReplicaBehind, &Error::code) >= 2;
-    if (is_future_position || context_.runtime.get_time() >= retry_deadline) {
+    const bool is_overloaded = std::ranges::count(errors, ErrorCode::kOverloaded, &Error::code) > 0;
+    if (is_future_position || is_overloaded || context_.runtime.get_time() >= retry_deadline) {
       co_return combine_errors(request.shard, errors);
     }
     co_await sleep_for(context_.runtime, kRetryDelay);
@@ -95,6 +111,7 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
   std::deque<NodeId> untried(replicas.begin(), replicas.end());
   Signal changed(context_.runtime);
   std::list<Attempt> attempts;
+  const TimePoint start_time = context_.runtime.get_time();
   while (true) {
     for (auto attempt = attempts.begin(); attempt != attempts.end();) {
       if (!attempt->result) {
@@ -115,8 +132,8 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
     }
     if (attempts.empty() && untried.empty()) co_return std::nullopt;
     if (!untried.empty() &&
-        std::ranges::count(attempts, Attempt::State::kSlow, &Attempt::state) == std::ssize(attempts)) {
-      if (!attempts.empty()) ++context_.statistics.hedged_request_count;
+        std::ranges::count(attempts, Attempt::State::kSlow, &Attempt::state) == std::ssize(attempts) &&
+        (attempts.empty() || take_hedge_credit(start_time))) {
       Attempt& attempt = attempts.emplace_back();
       attempt.node = untried.front();
       untried.pop_front();

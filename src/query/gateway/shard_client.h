@@ -2,7 +2,8 @@
 //
 // A request goes to the first responsive replica. When it takes longer than a cheap query should, the client asks that
 // replica for its progress. If the replica does not say, has no snapshot yet, or has stalled, the request also goes to
-// the next one. If it is scanning, the query is merely expensive, and is left alone.
+// the next one. If it is scanning, the query is merely expensive, and is left alone. Hedges have a budget, and
+// a request that a replica has refused as overloaded is not repeated, so that overload cannot multiply itself.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -41,6 +42,8 @@ class ShardClient {
 
   std::vector<NodeId> rank_replicas(ShardId shard);
   Duration get_hedge_delay(NodeId node);
+  // Returns false if the request must wait for its earlier attempts.
+  bool take_hedge_credit(TimePoint request_time);
   // Tries each replica once. Yields the first answer, or nothing after adding each replica's error to `errors`.
   Task<std::optional<Result<ShardQueryReply>>> race_replicas(ShardQueryRequest& request, std::vector<Error>& errors);
   Task<> call_replica(Attempt& attempt, const ShardQueryRequest& request, Signal& changed);
@@ -49,6 +52,8 @@ class ShardClient {
   QueryContext& context_;
   ClusterMapSource get_map_;
   absl::flat_hash_map<NodeId, NodeHistory> nodes_;
+  // A hedge adds kRequestsPerHedge, and each request takes one away.
+  uint32_t hedge_debt_ = 0;
 };
 
 }  // namespace wintrail

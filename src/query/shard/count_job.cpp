@@ -1,7 +1,10 @@
 // Counts a shard's matching lines by series and bucket. Each slice fills a table of its own, and adds it to the job's.
+// With the count cache, each part's counts are also kept apart until the part is complete, and are then cached.
 
+#include <array>
 #include <mutex>
 
+#include "common/checksum.h"
 #include "query/shard/granule_counter.h"
 #include "query/shard/plan_pool.h"
 
@@ -10,6 +13,10 @@ namespace {
 
 // Label names repeat, so listing them stops after this many granules, from the newest parts.
 constexpr uint64_t kMaxLabelNameGranuleCount = 2000;
+// A part that is cheaper to count than this would only evict others from the cache.
+constexpr int64_t kMinCachedPartCostNs = 8000;
+constexpr uint64_t kCachedPartCostNs = 500;
+constexpr uint64_t kCachedByteCostNs = 2;
 
 class CountJob : public ScanJob {
  public:
@@ -27,31 +34,67 @@ class CountJob : public ScanJob {
       const PartSummary& summary = visible.part.summary;
       if (scan_.time_range.overlaps(summary.min_timestamp_ns, summary.max_timestamp_ns)) parts_.push_back(&visible);
     }
+    if (context.caches->counts.is_enabled() && scan_.labels.mode != LabelSelection::Mode::kLabelNames) {
+      query_hash_ = compute_batch_key(encode_value(std::pair(scan_.labels, scan_.counts_bytes)), scan_.query);
+    }
+    // A scan that may stop early needs its series in one table.
+    caches_parts_ = query_hash_ && scan_.sufficient_series_count == 0;
   }
 
   bool run_steps(Slice& slice) override {
-    SeriesTable table(context_.memory, context_.max_series_count);
     const PlanPool::Lease plan = plans_.lease_plan();
-    GranuleCounter counter(scan_, *plan, slice, table);
+    SliceState state(*this, *plan, slice);
     bool has_more = true;
-    while (has_more && !slice.is_over()) has_more = run_step(counter, table);
+    while (has_more && !slice.is_over()) has_more = run_step(state);
+    leave_part(state);
     const std::scoped_lock lock(table_mutex_);
-    table_.add_series(table.take_series());
+    table_.add_table(state.table);
     series_count_ = table_.get_series_count();
     return has_more;
   }
 
   std::optional<SharedBytes> finish_phase() override {
-    return SharedBytes(encode_value(CountScanResult{table_.take_series(), is_truncated_}));
+    return SharedBytes(encode_value(CountScanResult{table_.encode_counts(), is_truncated_}));
   }
 
  private:
+  // Where the cache keeps a part's counts, whose buckets are numbered from `first_bucket`.
+  struct CacheSlot {
+    CountCache::Key key;
+    uint64_t first_bucket = 0;
+  };
+
   struct OpenPart {
-    OpenPart(ScanContext& context, const VisiblePart& visible) : part(context, visible) {}
+    OpenPart(ScanContext& context, const VisiblePart& visible)
+        : part(context, visible), table(context.memory, context.max_series_count) {}
 
     ScannedPart part;
+    CacheSlot slot;
     std::vector<GranuleMatch> matches;
-    size_t started_count = 0;
+    size_t started_count = 0;  // Guarded by queue_mutex_.
+
+    // Of the granules that slices have finished and left.
+    std::mutex mutex;
+    SeriesTable table;
+    size_t finished_count = 0;
+    int64_t cost_ns = 0;
+  };
+
+  struct SliceState {
+    SliceState(const CountJob& job, const ScanPlan& plan, Slice& running_slice)
+        : slice(running_slice),
+          table(job.context_.memory, job.context_.max_series_count),
+          part_table(job.context_.memory, job.context_.max_series_count),
+          counter(job.scan_, plan, slice, job.caches_parts_ ? part_table : table, job.query_hash_) {}
+
+    Slice& slice;
+    SeriesTable table;
+    // What the slice has counted in `part` since it entered it.
+    SeriesTable part_table;
+    GranuleCounter counter;
+    std::shared_ptr<OpenPart> part;
+    size_t granule_count = 0;
+    int64_t remaining_ns_at_entry = 0;
   };
 
   bool has_enough(const SeriesTable& slice_table) const {
@@ -60,19 +103,16 @@ class CountJob : public ScanJob {
            std::max<uint64_t>(series_count_, slice_table.get_series_count()) >= scan_.sufficient_series_count;
   }
 
-  bool run_step(GranuleCounter& counter, const SeriesTable& slice_table) {
+  bool run_step(SliceState& state) {
     std::unique_lock lock(queue_mutex_);
     if (open_parts_.empty() && parts_.empty()) return false;
-    is_truncated_ = is_truncated_ || has_enough(slice_table);
+    is_truncated_ = is_truncated_ || has_enough(state.table);
     if (is_truncated_) return false;
     if (open_parts_.empty()) {
-      const auto opened = std::make_shared<OpenPart>(context_, *parts_.back());
+      const VisiblePart& visible = *parts_.back();
       parts_.pop_back();
       lock.unlock();
-      if (counter.count_from_histogram(opened->part)) return true;
-      opened->matches = counter.find_candidate_granules(opened->part);
-      lock.lock();
-      if (!opened->matches.empty()) open_parts_.push_back(opened);
+      open_part(visible, state);
       return true;
     }
     const std::shared_ptr<OpenPart> open = open_parts_.back();
@@ -80,13 +120,73 @@ class CountJob : public ScanJob {
     if (open->started_count == open->matches.size()) open_parts_.pop_back();
     ++granule_count_;
     lock.unlock();
-    counter.count_granule(open->part, match);
+    if (state.part != open) enter_part(open, state);
+    state.counter.count_granule(open->part, match);
+    ++state.granule_count;
     return true;
+  }
+
+  // The key holds only the bucket boundaries that cut the part, so it stays the same while a window slides over it.
+  CacheSlot find_cache_slot(const LoggedPart& part) const {
+    const int64_t min_ns = std::max(scan_.time_range.min_ns, part.summary.min_timestamp_ns);
+    const int64_t max_ns = std::min(scan_.time_range.max_ns, part.summary.max_timestamp_ns);
+    const WindowBuckets buckets(scan_);
+    const WindowBuckets::Bucket first = buckets.find_bucket(min_ns);
+    std::array<int64_t, 5> cuts = {min_ns, max_ns};
+    if (first.max_ns < max_ns) {
+      // Boundaries repeat with the step, and a step has at most two.
+      cuts = {min_ns, max_ns, first.max_ns, std::min(buckets.find_bucket(first.max_ns + 1).max_ns, max_ns),
+              scan_.step.count()};
+    }
+    const BatchKey hash = compute_batch_key(encode_value(*query_hash_), encode_value(cuts));
+    return {{hash, part.id, CountCache::kWholePart, 0}, first.index};
+  }
+
+  void open_part(const VisiblePart& visible, SliceState& state) {
+    const CacheSlot slot = caches_parts_ ? find_cache_slot(visible.part) : CacheSlot{};
+    if (const auto cached = caches_parts_ ? context_.caches->counts.find_value(slot.key) : std::nullopt) {
+      state.table.add_encoded_counts(*cached, slot.first_bucket);
+      return state.slice.add_cost(kCachedPartCostNs + (kCachedByteCostNs * cached->size()));
+    }
+    const auto opened = std::make_shared<OpenPart>(context_, visible);
+    opened->slot = slot;
+    enter_part(opened, state);
+    if (state.counter.count_from_histogram(opened->part)) return;
+    opened->matches = state.counter.find_candidate_granules(opened->part);
+    const std::scoped_lock lock(queue_mutex_);
+    if (!opened->matches.empty()) open_parts_.push_back(opened);
+  }
+
+  void enter_part(std::shared_ptr<OpenPart> open, SliceState& state) {
+    leave_part(state);
+    state.part = std::move(open);
+    state.remaining_ns_at_entry = state.slice.remaining_ns;
+  }
+
+  // The slice that leaves a part last caches its counts.
+  void leave_part(SliceState& state) {
+    const std::shared_ptr<OpenPart> open = std::exchange(state.part, nullptr);
+    const size_t granule_count = std::exchange(state.granule_count, 0);
+    if (!open || !caches_parts_ || (granule_count == 0 && !open->matches.empty())) return;
+    const std::scoped_lock lock(open->mutex);
+    open->table.add_table(state.part_table);
+    open->cost_ns += state.remaining_ns_at_entry - state.slice.remaining_ns;
+    open->finished_count += granule_count;
+    if (open->finished_count < open->matches.size()) return;
+    if (open->cost_ns >= kMinCachedPartCostNs) {
+      std::string counts = open->table.encode_counts(open->slot.first_bucket);
+      if (counts.size() <= CountCache::kMaxPartValueBytes) {
+        context_.caches->counts.insert_value(open->slot.key, std::move(counts));
+      }
+    }
+    state.table.add_table(open->table);
   }
 
   ScanContext& context_;
   CountScan scan_;
   PlanPool plans_;
+  std::optional<BatchKey> query_hash_;  // Set if the cache applies.
+  bool caches_parts_ = false;
 
   std::mutex queue_mutex_;
   std::vector<const VisiblePart*> parts_;  // Not opened yet.

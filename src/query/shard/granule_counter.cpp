@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/checksum.h"
 #include "query/series_key.h"
 
 namespace wintrail {
@@ -12,7 +11,7 @@ using Mode = LabelSelection::Mode;
 
 constexpr uint64_t kSeriesCostNs = 60;
 constexpr uint64_t kCacheHitCostNs = 300;
-constexpr uint64_t kHistogramEntryCostNs = 5;
+constexpr uint64_t kHistogramEntryCostNs = 20;
 constexpr size_t kMaxCachedSeriesCount = 32;
 // Up to this many combinations of labels are numbered by multiplication, and more through a hash table.
 constexpr uint64_t kMaxDirectGroupCount = 1 << 16;
@@ -62,7 +61,8 @@ size_t count_required_stages(const CountScan& scan, const ScanPlan& plan, const 
 
 }  // namespace
 
-GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesTable& table)
+GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesTable& table,
+                               std::optional<BatchKey> query_hash)
     : scan_(scan), plan_(plan), slice_(slice), table_(table), scanner_(plan, slice), buckets_(scan) {
   const Mode mode = scan.labels.mode;
   if (mode != Mode::kAllExcept) names_ = scan.labels.names;
@@ -81,34 +81,28 @@ GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slic
                       plan.message_filters.empty();
   groups_by_service_ = std::ranges::count(sources_, LabelSource::kService) > 0;
   groups_by_level_ = std::ranges::count(sources_, LabelSource::kLevel) > 0;
-  if (!needs_only_index_ && mode != Mode::kLabelNames && slice.context.caches->counts.is_enabled()) {
-    query_hash_ = compute_batch_key(encode_value(std::pair(scan.labels, scan.counts_bytes)), scan.query);
-  }
+  if (!needs_only_index_) query_hash_ = query_hash;
 }
 
 bool GranuleCounter::count_from_histogram(const ScannedPart& part) {
   if (!needs_only_index_ || groups_by_service_ || !plan_.service_filters.empty()) return false;
   slice_.current_part = part.logged.id;
-  const std::shared_ptr<const TimeHistogram> histogram = part.reader.load_time_histogram();
+  const std::shared_ptr<const TimeHistogram> histogram = part.reader->load_time_histogram();
   if (!histogram) return false;
-  std::vector<SeriesCounts> all_series;
+  SeriesTable part_table(slice_.context.memory, slice_.context.max_series_count);
   for (const auto& [level, counts] : *histogram) {
     if (!scanner_.accepts_level_name(level)) continue;
-    SeriesCounts& series = all_series.emplace_back();
-    for (const std::string& name : names_) append_key_label(series.key, name, get_level_label_value(name, level));
+    key_.clear();
+    for (const std::string& name : names_) append_key_label(key_, name, get_level_label_value(name, level));
     slice_.add_cost(kSeriesCostNs + (kHistogramEntryCostNs * counts.size()));
     for (const auto& [end_second, row_count] : counts) {
       const TimeRange second = get_second_range(end_second, part.logged.summary);
       if (!scan_.time_range.overlaps(second.min_ns, second.max_ns)) continue;
       if (!enter_only_bucket(second.min_ns, second.max_ns)) return false;
-      if (series.counts.empty() || series.counts.back().bucket != bucket_.index) {
-        series.counts.push_back({bucket_.index, 0});
-      }
-      series.counts.back().count += row_count;
+      part_table.add_count(key_, {bucket_.index, row_count});
     }
-    if (series.counts.empty()) all_series.pop_back();
   }
-  table_.add_series(std::move(all_series));
+  table_.add_table(part_table);
   return true;
 }
 
@@ -131,26 +125,25 @@ void GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& 
 }
 
 void GranuleCounter::count_through_cache(const CountCache::Key& key) {
-  using Counts = std::map<std::string, uint64_t>;
   CountCache& cache = slice_.context.caches->counts;
   if (const std::optional<std::string> cached = cache.find_value(key)) {
-    for (const auto& [series_key, count] : decode_value<Counts>(*cached))
-      table_.add_count(series_key, {bucket_.index, count});
+    table_.add_encoded_counts(*cached, bucket_.index);
     slice_.add_cost(kCacheHitCostNs);
     return;
   }
-  recorded_counts_.emplace();
+  recorded_counts_.emplace(slice_.context.memory, slice_.context.max_series_count);
   count_decoded_rows();
   if (!recorded_counts_) return;
-  std::string value = encode_value(*std::exchange(recorded_counts_, std::nullopt));
-  if (value.size() <= CountCache::kMaxValueBytes) cache.insert_value(key, std::move(value));
+  std::string value = recorded_counts_->encode_counts();
+  recorded_counts_.reset();
+  if (value.size() <= CountCache::kMaxGranuleValueBytes) cache.insert_value(key, std::move(value));
 }
 
 void GranuleCounter::add_series_count(uint64_t count) {
   table_.add_count(key_, {bucket_.index, count});
   if (!recorded_counts_) return;
-  (*recorded_counts_)[key_] += count;
-  if (recorded_counts_->size() > kMaxCachedSeriesCount) recorded_counts_.reset();
+  recorded_counts_->add_count(key_, {0, count});
+  if (recorded_counts_->get_series_count() > kMaxCachedSeriesCount) recorded_counts_.reset();
 }
 
 bool GranuleCounter::enter_only_bucket(int64_t min_timestamp_ns, int64_t max_timestamp_ns) {

@@ -2,7 +2,6 @@
 // index alone, columns, or whole lines. Lives for one slice, on one thread.
 #pragma once
 
-#include <map>
 #include <optional>
 
 #include "query/series_table.h"
@@ -13,7 +12,9 @@ namespace wintrail {
 
 class GranuleCounter {
  public:
-  GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesTable& table);
+  // With `query_hash`, which identifies the query and its labels, decoded granules go through the count cache.
+  GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesTable& table,
+                 std::optional<BatchKey> query_hash);
 
   // Counts all of `part` from its time histogram and returns true, or counts nothing if that cannot decide the result.
   bool count_from_histogram(const ScannedPart& part);
@@ -73,7 +74,7 @@ class GranuleCounter {
 
   std::optional<BatchKey> query_hash_;  // Set if the cache applies.
   // While a granule is counted for the cache: its series keys and their counts.
-  std::optional<std::map<std::string, uint64_t>> recorded_counts_;
+  std::optional<SeriesTable> recorded_counts_;
 };
 
 }  // namespace wintrail

@@ -66,7 +66,7 @@ std::vector<GranuleMatch> GranuleScanner::find_candidate_granules(const ScannedP
     GranuleFilter filter{
         .min_timestamp_ns = time_range.min_ns, .max_timestamp_ns = time_range.max_ns, .id_tokens = tokens};
     if (looks_up_services) filter.service = (*plan_.services)[index / token_set_count];
-    std::vector<GranuleMatch> found = part.reader.find_granules(filter);
+    std::vector<GranuleMatch> found = part.reader->find_granules(filter);
     slice_.add_cost(kLookupCostNs + kRunCostNs * found.size());
     if (matches.empty()) {
       matches = std::move(found);
@@ -87,10 +87,11 @@ std::vector<GranuleMatch> GranuleScanner::find_candidate_granules(const ScannedP
 GranuleScanner::GranuleScanner(const ScanPlan& plan, Slice& slice) : plan_(plan), slice_(slice) {}
 
 bool GranuleScanner::open_granule(const ScannedPart& part, const GranuleMatch& match, TimeRange time_range) {
+  close_granule();
   part_ = &part;
   match_ = &match;
   time_range_ = time_range;
-  is_reader_open_ = are_rows_loaded_ = false;
+  are_rows_loaded_ = false;
   timestamps_ = {};
   column_count_ = 0;
   slice_.current_part = part.logged.id;
@@ -126,15 +127,23 @@ bool GranuleScanner::accepts_service(std::string_view service) {
   return decision->second;
 }
 
+void GranuleScanner::close_granule() {
+  reader_ = nullptr;
+  if (cache_entry_) slice_.context.caches->granules.return_entry(std::move(cache_entry_));
+}
+
 GranuleReader& GranuleScanner::get_reader() {
+  if (reader_ != nullptr) return *reader_;
+  slice_.add_cost(kGranuleReadCostNs);
+  slice_.scanned_row_count += get_granule().row_count;
+  if (part_->uses_granule_cache) {
+    cache_entry_ = slice_.context.caches->granules.take_entry(part_->logged.id, part_->reader, match_->granule);
+    return *(reader_ = &cache_entry_->reader);
+  }
   // Its buffers are worth keeping from one slice to the next.
   thread_local GranuleReader reader;
-  if (!std::exchange(is_reader_open_, true)) {
-    reader.open_granule(part_->reader, match_->granule);
-    slice_.add_cost(kGranuleReadCostNs);
-    slice_.scanned_row_count += get_granule().row_count;
-  }
-  return reader;
+  reader.open_granule(*part_->reader, match_->granule);
+  return *(reader_ = &reader);
 }
 
 std::span<const int64_t> GranuleScanner::read_timestamps() {

@@ -15,10 +15,11 @@ namespace wintrail {
 
 struct ScannedPart {
   ScannedPart(ScanContext& context, const VisiblePart& visible)
-      : logged(visible.part), reader(context.caches->parts, visible.part.id, context.file_system, visible.file->path) {}
+      : logged(visible.part), reader(context.caches->open_parts.open_part(visible)) {}
 
   const LoggedPart& logged;
-  PartReader reader;
+  std::shared_ptr<const PartReader> reader;
+  bool uses_granule_cache = false;
 };
 
 struct RowRange {
@@ -39,6 +40,9 @@ using RowList = std::vector<uint32_t>;
 class GranuleScanner {
  public:
   GranuleScanner(const ScanPlan& plan, Slice& slice);
+
+  // Keeps the open granule in the cache, if it came from there. Not to be called after a failure.
+  void close_granule();
 
   const ScanPlan& get_plan() const { return plan_; }
   // Returns the granules of `part` that may hold a match. No run is returned twice.
@@ -81,7 +85,8 @@ class GranuleScanner {
   const ScannedPart* part_ = nullptr;
   const GranuleMatch* match_ = nullptr;
   TimeRange time_range_;
-  bool is_reader_open_ = false;
+  GranuleReader* reader_ = nullptr;  // Null until the granule is first read.
+  std::unique_ptr<GranuleCache::Entry> cache_entry_;
   bool are_rows_loaded_ = false;
   std::span<const int64_t> timestamps_;
   std::vector<const ServiceRun*> runs_;

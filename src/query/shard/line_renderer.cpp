@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <forward_list>
 
 #include "common/json_text.h"
 #include "common/timestamp.h"
@@ -54,14 +55,27 @@ void append_native_line(std::string& output, const LogLine& line, const LineKey&
     if (label.origin == Origin::kStream) append_member(output, label.name, label.value);
   }
   append_member(output, kMessageLabel, line.get_message());
+  const auto is_provenance_key = [&](std::string_view name) {
+    return format == LineFormat::kNativeWithProvenance && (name == "_shard" || name == "_block");
+  };
+  std::forward_list<std::string> renamed_paths;
   std::string_view open_prefix;
   for (const Label& label : line.get_labels()) {
-    if (label.origin == Origin::kField) open_prefix = append_field(output, *label.field, open_prefix);
+    if (label.origin != Origin::kField) continue;
+    const std::string_view path = label.field->path;
+    const std::string_view name = path.substr(0, path.find(kPathSeparator));
+    if (!is_provenance_key(name)) {
+      open_prefix = append_field(output, *label.field, open_prefix);
+      continue;
+    }
+    const std::string& renamed_path =
+        renamed_paths.emplace_front(std::string(path).insert(name.size(), kConflictSuffix));
+    open_prefix = append_field(output, {renamed_path, label.field->value, label.field->type}, open_prefix);
   }
   output.append(std::ranges::count(open_prefix, kPathSeparator), '}');
   for (const Label& label : line.get_labels()) {
     if (label.origin != Origin::kStage) continue;
-    const bool is_taken = get_label_source(label.name) != LabelSource::kField;
+    const bool is_taken = get_label_source(label.name) != LabelSource::kField || is_provenance_key(label.name);
     append_member(output, std::string(label.name).append(is_taken ? kConflictSuffix : ""), label.value);
   }
   if (format == LineFormat::kNativeWithProvenance) {

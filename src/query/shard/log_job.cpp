@@ -16,6 +16,9 @@ namespace {
 // Well inside the limit of a peer message. The gateway asks again for the rest.
 constexpr size_t kMaxReplyBytes = size_t{64} << 20;
 
+// The granules of this many of the newest blocks are cached. They fill the default capacity at the floor load.
+constexpr uint64_t kCachedBlockCount = 4;
+
 // A part that has not been opened yet, or a granule of an opened one.
 struct Candidate {
   int64_t best_time_rank = 0;
@@ -57,10 +60,12 @@ class LogJob : public ScanJob {
   bool run_steps(Slice& slice) override {
     const PlanPool::Lease plan = plans_.lease_plan();
     GranuleScanner scanner(*plan, slice);
-    while (!slice.is_over()) {
-      if (!(is_rendering_ ? render_next_granule(scanner) : search_next_candidate(scanner))) return false;
+    bool has_more = true;
+    while (has_more && !slice.is_over()) {
+      has_more = is_rendering_ ? render_next_granule(scanner) : search_next_candidate(scanner);
     }
-    return true;
+    scanner.close_granule();
+    return has_more;
   }
 
   std::optional<SharedBytes> finish_phase() override {
@@ -154,7 +159,10 @@ class LogJob : public ScanJob {
   }
 
   void expand_part(const VisiblePart& visible, TimeRange time_range, GranuleScanner& scanner) {
-    const auto part = std::make_shared<const ScannedPart>(context_, visible);
+    const auto part = std::make_shared<ScannedPart>(context_, visible);
+    part->uses_granule_cache =
+        context_.caches->granules.is_enabled() &&
+        context_.snapshot->blocks.last.value - visible.part.blocks.first.value < kCachedBlockCount;
     std::vector<GranuleMatch> matches = scanner.find_candidate_granules(*part, time_range);
     const std::scoped_lock lock(mutex_);
     for (GranuleMatch& match : matches) {

@@ -9,15 +9,22 @@
 #include "query/messages.h"
 #include "query/query_memory.h"
 #include "query/shard/count_cache.h"
+#include "query/shard/granule_cache.h"
+#include "query/shard/open_parts.h"
 
 namespace wintrail {
 
 // What all the queries of a node share.
 struct ScanCaches {
-  explicit ScanCaches(const QueryOptions& options)
-      : parts(options.index_cache_bytes), counts(options.count_cache_bytes) {}
+  ScanCaches(const QueryOptions& options, FileSystem& file_system)
+      : indexes(options.index_cache_bytes),
+        open_parts(indexes, file_system, options.max_open_part_count),
+        granules(options.granule_cache_bytes),
+        counts(options.count_cache_bytes) {}
 
-  PartCache parts;
+  PartCache indexes;
+  OpenParts open_parts;
+  GranuleCache granules;
   CountCache counts;
 };
 
@@ -25,7 +32,6 @@ struct ScanCaches {
 struct ScanContext {
   std::shared_ptr<const Snapshot> snapshot;
   std::shared_ptr<ScanCaches> caches;
-  FileSystem& file_system;
   uint64_t max_series_count = 0;
   QueryMemory memory;
   std::atomic<bool> is_cancelled = false;

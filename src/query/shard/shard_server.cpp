@@ -10,6 +10,12 @@ constexpr Duration kLaterSliceLength = 10ms;
 // A query's slices after these queue for the node's permits, so that they cannot crowd out a medium query's slices.
 constexpr uint64_t kUnqueuedSliceCount = 4;
 constexpr size_t kLongSlicePermitCount = 16;
+constexpr size_t kSaturatedPermitCount = 2;
+// A request is refused while this many first slices have been unfinished for this long. It takes more than a few slow
+// disk reads, and a burst that drains sooner is served.
+constexpr size_t kMaxLateSliceCount = 32;
+constexpr Duration kMaxFirstSliceDelay = 500ms;
+constexpr Duration kIdlePartTimeout = 2s;
 constexpr size_t kMaxRunningRequestCount = 16'384;
 
 bool indicates_damage(ErrorCode code) {
@@ -36,7 +42,7 @@ class ShardServer::Execution {
  public:
   Execution(const QueryContext& node, std::shared_ptr<ScanCaches> caches, std::shared_ptr<const Snapshot> snapshot,
             ShardQueryRequest request)
-      : context{std::move(snapshot), std::move(caches), node.file_system, node.options.max_series_count,
+      : context{std::move(snapshot), std::move(caches), node.options.max_series_count,
                 QueryMemory(node.options, node.memory_total)},
         request_(std::move(request)) {}
 
@@ -78,18 +84,29 @@ class ShardServer::Execution {
 ShardServer::ShardServer(QueryContext& context, ShardAccess source)
     : context_(context),
       source_(std::move(source)),
-      caches_(std::make_shared<ScanCaches>(context.options)),
-      long_slice_permits_(context.runtime, kLongSlicePermitCount) {
+      caches_(std::make_shared<ScanCaches>(context.options, context.file_system)),
+      long_slice_permits_(context.runtime, kLongSlicePermitCount),
+      saturated_first_slice_permits_(context.runtime, kSaturatedPermitCount),
+      saturated_later_slice_permits_(context.runtime, kSaturatedPermitCount) {
   Network& network = context.network;
   serve_requests<ShardQueryRequest>(network, [this](NodeId, auto request) { return serve_query(std::move(request)); });
   serve_requests<ShardProgressRequest>(network, [this](NodeId, auto request) { return serve_progress(request); });
   serve_requests<ShardTailRequest>(network, [this](NodeId, auto request) { return serve_tail(request); });
 }
 
-Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request) {
+Status ShardServer::check_capacity() const {
   if (running_requests_.size() >= kMaxRunningRequestCount) {
-    co_return make_error(ErrorCode::kOverloaded, "the node is running {} shard queries", running_requests_.size());
+    return make_error(ErrorCode::kOverloaded, "the node is running {} shard queries", running_requests_.size());
   }
+  if (first_slice_times_.size() < kMaxLateSliceCount) return Ok{};
+  const Duration delay = context_.runtime.get_time() - *std::next(first_slice_times_.begin(), kMaxLateSliceCount - 1);
+  if (delay < kMaxFirstSliceDelay) return Ok{};
+  return make_error(ErrorCode::kOverloaded, "{} shard queries have waited {} or more for a worker thread",
+                    kMaxLateSliceCount, format_duration(kMaxFirstSliceDelay));
+}
+
+Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request) {
+  if (const Status status = check_capacity(); !status) co_return status.get_error();
   const TimePoint start = context_.runtime.get_time();
   const TimePoint deadline = start + request.timeout;
   ShardProgressReply progress;
@@ -103,6 +120,7 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
   const auto snapshot = co_await source_.acquire_snapshot(request.shard, request.requirement);
   if (!snapshot) co_return snapshot.get_error();
   progress.is_scanning = true;
+  if (idle_part_closer_.get_task_count() == 0) idle_part_closer_.spawn_task(close_idle_parts());
   const auto execution = std::make_shared<Execution>(context_, caches_, *snapshot, std::move(request));
   const absl::Cleanup stop_workers = [&execution] { execution->context.is_cancelled = true; };
   if (const Status status = co_await run_slices(execution, progress, deadline); !status) co_return status.get_error();
@@ -141,11 +159,34 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Shard
 
 Task<Result<ShardServer::SliceOutcome>> ShardServer::run_slice(std::shared_ptr<Execution> execution,
                                                                uint64_t slice_index, bool is_alone) {
+  const bool is_first = slice_index == 0;
+  const auto start_time = is_first ? first_slice_times_.insert(first_slice_times_.end(), context_.runtime.get_time())
+                                   : first_slice_times_.end();
+  const absl::Cleanup erase_start_time = [&] {
+    if (is_first) first_slice_times_.erase(start_time);
+  };
   Semaphore::Permit permit;
+  Semaphore::Permit saturated_permit;
   if (slice_index >= kUnqueuedSliceCount) permit = co_await long_slice_permits_.acquire_permit();
-  const Duration length = slice_index == 0 ? kFirstSliceLength : kLaterSliceLength;
-  co_return co_await run_work(context_.runtime, slice_index == 0 ? WorkClass::kQuery : WorkClass::kLongQuery,
+  if (context_.runtime.is_saturated()) {
+    saturated_permit =
+        co_await (is_first ? saturated_first_slice_permits_ : saturated_later_slice_permits_).acquire_permit();
+  }
+  const Duration length = is_first ? kFirstSliceLength : kLaterSliceLength;
+  co_return co_await run_work(context_.runtime, is_first ? WorkClass::kQuery : WorkClass::kLongQuery,
                               [execution, length, is_alone] { return execution->run_slice(length, is_alone); });
+}
+
+Task<> ShardServer::close_idle_parts() {
+  for (bool has_open_parts = true; has_open_parts || !running_requests_.empty();) {
+    co_await sleep_for(context_.runtime, kIdlePartTimeout);
+    const uint64_t query_count = context_.statistics.shard_query_count;
+    has_open_parts = *co_await run_work(context_.runtime, WorkClass::kTransfer, [caches = caches_] {
+      const bool has_remaining = caches->open_parts.close_idle_parts();
+      caches->granules.drop_idle_entries();
+      return has_remaining;
+    }) || query_count != context_.statistics.shard_query_count;
+  }
 }
 
 Task<Result<ShardProgressReply>> ShardServer::serve_progress(ShardProgressRequest request) {

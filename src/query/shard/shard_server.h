@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <list>
 #include <memory>
 
 #include "io/async.h"
@@ -35,7 +36,7 @@ class ShardServer {
  public:
   ShardServer(QueryContext& context, ShardAccess source);
 
-  uint64_t get_cache_bytes() const { return caches_->parts.get_used_bytes(); }
+  uint64_t get_cache_bytes() const { return caches_->indexes.get_used_bytes(); }
 
  private:
   class Execution;
@@ -47,12 +48,21 @@ class ShardServer {
   Task<Status> run_slices(std::shared_ptr<Execution> execution, ShardProgressReply& progress, TimePoint deadline);
   Task<Result<SliceOutcome>> run_slice(std::shared_ptr<Execution> execution, uint64_t slice_index, bool is_alone);
 
+  Status check_capacity() const;
+  Task<> close_idle_parts();
+
   QueryContext& context_;
   ShardAccess source_;
   std::shared_ptr<ScanCaches> caches_;
   Semaphore long_slice_permits_;
+  // While the event loop is saturated, slices also need one of these, which leaves the CPU to inserts.
+  Semaphore saturated_first_slice_permits_;
+  Semaphore saturated_later_slice_permits_;
+  // When each unfinished first slice was started, oldest first.
+  std::list<TimePoint> first_slice_times_;
   // By request id. The handlers' frames own the values.
   absl::flat_hash_map<uint64_t, const ShardProgressReply*> running_requests_;
+  TaskScope idle_part_closer_;  // Runs only while parts may be open.
 };
 
 }  // namespace wintrail

@@ -145,6 +145,90 @@ TEST_F(GatewayTest, RepeatedCountDecodesOnlyNewGranules) {
   EXPECT_EQ(cluster.get_node(0).context.statistics.scanned_row_count, 100);
 }
 
+TEST_F(GatewayTest, ProvenanceRenamesStoredFieldsOfTheSameName) {
+  cluster.insert_rows({{1000, "a", "", "m", {{"_shard", "x"}, {"_block\xffid", "y"}, {"_block\xffname", "z"}}}});
+  const LogScan scan{.query = "{}", .limit = 1, .format = LineFormat::kNativeWithProvenance};
+  const LogResult result = *cluster.run_query(cluster.get_gateway().query_logs(scan, {}));
+  EXPECT_THAT(std::string(result.lines.at(0).text.get_view()),
+              HasSubstr(R"("m","_shard_extracted":"x","_block_extracted":{"id":"y","name":"z"},"_shard":)"));
+}
+
+TEST_F(GatewayTest, PartFilesStayOpenOnlyWhileQueriesUseThem) {
+  ASSERT_EQ(query_all_lines(cluster)->lines.size(), 96);
+  TestNode& node = cluster.get_node(0);
+  node.file_system.remove_path("parts/1");
+  EXPECT_EQ(query_all_lines(cluster)->lines.size(), 96);
+  EXPECT_THAT(node.suspect_parts, testing::IsEmpty());
+  cluster.clock.run_for(5s);
+  EXPECT_EQ(query_all_lines(cluster)->lines.size(), 96);
+  EXPECT_THAT(node.suspect_parts, testing::ElementsAre(PartId(1)));
+}
+
+class OverloadTest : public GatewayTest {
+ protected:
+  void start_queries(const std::string& query, int count) {
+    for (; count > 0; --count) {
+      clients.spawn_task(
+          TestCluster::catch_failure(cluster.get_gateway().query_logs({.query = query, .limit = 1}, {})));
+    }
+  }
+
+  // Waits for every started query.
+  int count_answers() {
+    int answer_count = 0;
+    while (const auto result = cluster.clock.run_task(clients.wait_for_result())) {
+      EXPECT_TRUE(*result || result->get_error().code == ErrorCode::kOverloaded);
+      answer_count += *result ? 1 : 0;
+    }
+    return answer_count;
+  }
+
+  const std::string service_query = R"({service="service-1"})";
+  TaskGroup<Result<LogResult>> clients{cluster.clock};
+};
+
+TEST_F(OverloadTest, SaturatedGatewayRefusesWideQueriesFirst) {
+  cluster.get_node(2).runtime.set_saturated(true);
+  start_queries("{}", 20);
+  EXPECT_EQ(count_answers(), 4);
+  start_queries(service_query, 100);
+  EXPECT_EQ(count_answers(), 64);
+  EXPECT_EQ(cluster.get_gateway_statistics().refused_query_count, 52);
+}
+
+TEST_F(OverloadTest, SaturatedGatewayHedgesOnlyAfterAStall) {
+  cluster.get_node(2).runtime.set_saturated(true);
+  cluster.get_node(0).runtime.halt_process();
+  start_queries(service_query, 1);
+  cluster.clock.run_for(1s);
+  EXPECT_EQ(cluster.get_gateway_statistics().hedged_request_count, 0);
+  EXPECT_EQ(count_answers(), 1);
+}
+
+TEST_F(OverloadTest, HedgesHaveABudget) {
+  for (const uint32_t index : {0, 1}) cluster.get_node(index).refusal = ErrorCode::kReplicaBehind;
+  start_queries(service_query, 1000);
+  EXPECT_EQ(count_answers(), 1000);
+  EXPECT_EQ(cluster.get_gateway_statistics().hedged_request_count, 200);
+}
+
+TEST_F(OverloadTest, BackloggedReplicasRefuseWithoutRetries) {
+  const auto count_requests = [&] {
+    return cluster.get_node(0).context.statistics.shard_query_count + cluster.get_gateway_statistics().failover_count;
+  };
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
+    cluster.get_node(index).runtime.set_work_delays({.stall_probability = 1, .max_stall = 1000h});
+  }
+  start_queries(service_query, 20);
+  cluster.clock.run_for(10s);
+  const uint64_t request_count = count_requests();
+  start_time = cluster.clock.get_time();
+  const auto result = cluster.run_query(cluster.get_gateway().query_logs({.query = service_query, .limit = 1}, {}));
+  EXPECT_EQ(result.get_error().code, ErrorCode::kOverloaded);
+  EXPECT_LT(get_elapsed_time(), 50ms);
+  EXPECT_LE(count_requests() - request_count, 6);
+}
+
 TEST(LimitTest, EachLimitIsNamed) {
   const auto run_with = [](const QueryOptions& options, const std::string& query, Duration step = 1s) {
     TestCluster cluster(1, options);

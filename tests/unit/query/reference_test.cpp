@@ -281,6 +281,21 @@ TEST_P(ReferenceTest, WindowsCountTheirRows) {
   }
 }
 
+TEST_P(ReferenceTest, SlidingWindowsReuseOnlyEqualCutsOfAPart) {
+  SeededRandom& random = cluster_.random;
+  for (int index = 0; index < get_query_count() / 10; ++index) {
+    const auto names = random.draw_element<std::set<std::string>>({{}, {"level"}, {"service"}, {"host"}});
+    CountQuery query{draw_log_query(random), names};
+    for (int round = 0; round < 30; ++round) {
+      query.start_ns = 50 * static_cast<int64_t>(random.draw_index(10)) - 200;
+      query.step_ns = random.draw_element<int64_t>({100, 200});
+      query.range_ns = random.draw_element<int64_t>({50, 100, 150, 700});
+      query.end_ns = query.start_ns + random.draw_element<int64_t>({0, 500, 2000, 2000});
+      ASSERT_NO_FATAL_FAILURE(check_counts(cluster_, query));
+    }
+  }
+}
+
 TEST_P(ReferenceTest, TailDeliversEachNewMatchOnce) {
   SeededRandom& random = cluster_.random;
   const Filter query = GetParam() % 2 == 0 ? Filter{"{}", [](const TestRow&) { return true; }} : draw_log_query(random);

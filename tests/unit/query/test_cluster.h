@@ -79,10 +79,6 @@ class TestCluster {
     return clock.run_task(catch_failure(std::move(query)));
   }
 
-  SimulatedRuntime clock;
-  SeededRandom random;
-
- private:
   template <class T>
   static Task<Result<T>> catch_failure(Task<T> query) {
     try {
@@ -92,6 +88,10 @@ class TestCluster {
     }
   }
 
+  SimulatedRuntime clock;
+  SeededRandom random;
+
+ private:
   void add_block(ShardId shard, std::vector<TestRow> rows);
   void merge_on_node(TestNode& node, Snapshot& snapshot);
 

@@ -1,0 +1,35 @@
+#include "query/shard/open_parts.h"
+
+#include <vector>
+
+namespace wintrail {
+
+std::shared_ptr<const PartReader> OpenParts::open_part(const VisiblePart& visible) {
+  // Destroyed after the lock is released.
+  Entry replaced;
+  const std::scoped_lock lock(mutex_);
+  const auto found = entries_.find(visible.part.id);
+  if (found != entries_.end() && !found->second.file.owner_before(visible.file) &&
+      !visible.file.owner_before(found->second.file)) {
+    found->second.is_used = true;
+    return found->second.reader;
+  }
+  auto reader = std::make_shared<const PartReader>(cache_, visible.part.id, file_system_, visible.file->path);
+  if (found != entries_.end() || entries_.size() < capacity_) {
+    replaced = std::exchange(entries_[visible.part.id], {visible.file, reader, true});
+  }
+  return reader;
+}
+
+bool OpenParts::close_idle_parts() {
+  // Destroyed after the lock is released.
+  std::vector<std::shared_ptr<const PartReader>> idle_readers;
+  const std::scoped_lock lock(mutex_);
+  for (auto& [id, entry] : entries_) {
+    if (!std::exchange(entry.is_used, false)) idle_readers.push_back(std::move(entry.reader));
+  }
+  absl::erase_if(entries_, [](const auto& entry) { return entry.second.reader == nullptr; });
+  return !entries_.empty();
+}
+
+}  // namespace wintrail

@@ -1,0 +1,42 @@
+// Keeps the readers of recently queried parts, and so their file descriptors. Opening and closing a file costs more
+// than most lookups in it. Thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <mutex>
+
+#include "part/reader.h"
+#include "replica/snapshot.h"
+
+namespace wintrail {
+
+class OpenParts {
+ public:
+  // `cache` and `file_system` must outlive the readers.
+  OpenParts(PartCache& cache, FileSystem& file_system, size_t capacity)
+      : cache_(cache), file_system_(file_system), capacity_(capacity) {}
+
+  // Beyond the capacity, the reader is not kept. The caller must hold `visible` while it reads.
+  std::shared_ptr<const PartReader> open_part(const VisiblePart& visible);
+  // Drops the readers that no query has asked for since the previous call, so that deleted files release their disk
+  // space. Blocks. Returns true if any reader remains.
+  bool close_idle_parts();
+
+ private:
+  struct Entry {
+    // A part that is fetched again has the same id and another file.
+    std::weak_ptr<const PartFile> file;
+    std::shared_ptr<const PartReader> reader;
+    bool is_used = false;
+  };
+
+  PartCache& cache_;
+  FileSystem& file_system_;
+  size_t capacity_;
+  std::mutex mutex_;
+  absl::flat_hash_map<PartId, Entry> entries_;
+};
+
+}  // namespace wintrail
