@@ -50,9 +50,6 @@ class FileSystem {
   virtual std::unique_ptr<ReadableFile> open_file(const std::string& path) = 0;
   // Replaces any file at `path`.
   virtual std::unique_ptr<WritableFile> create_file(const std::string& path, WriteMode mode) = 0;
-  // Opens an existing file, truncates it to `kept_byte_count`, and appends after that.
-  virtual std::unique_ptr<WritableFile> reopen_file(const std::string& path, uint64_t kept_byte_count,
-                                                    WriteMode mode) = 0;
   // Atomically replaces any file at `new_path`. Both paths are in one directory.
   virtual void rename_file(const std::string& old_path, const std::string& new_path) = 0;
   // Removes a file, or a directory with its contents. Does nothing if `path` does not exist.

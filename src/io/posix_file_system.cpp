@@ -76,10 +76,6 @@ class OpenFile {
     return true;
   }
 
-  void truncate_file(uint64_t byte_count) {
-    if (TEMP_FAILURE_RETRY(ftruncate(file_.get(), byte_count)) != 0) throw_file_error("truncate", path_);
-  }
-
   void sync_data() {
     if (TEMP_FAILURE_RETRY(fdatasync(file_.get())) != 0) throw_file_error("sync", path_);
   }
@@ -102,7 +98,7 @@ class PosixReadableFile final : public ReadableFile {
 
 class BufferedFile final : public WritableFile {
  public:
-  BufferedFile(OpenFile file, uint64_t size) : file_(std::move(file)), size_(size) {}
+  explicit BufferedFile(OpenFile file) : file_(std::move(file)) {}
 
   void append_bytes(std::string_view bytes) override {
     file_.write_bytes(size_, bytes);
@@ -112,14 +108,14 @@ class BufferedFile final : public WritableFile {
 
  private:
   OpenFile file_;
-  uint64_t size_;
+  uint64_t size_ = 0;
 };
 
 // Writes whole blocks with O_DIRECT. Partial blocks go through the page cache rather than being padded, so that the
 // file never holds a byte that was not appended, even after a crash.
 class DirectFile final : public WritableFile {
  public:
-  DirectFile(OpenFile file, uint64_t size) : file_(std::move(file)), written_size_(size) {}
+  explicit DirectFile(OpenFile file) : file_(std::move(file)) {}
 
   void append_bytes(std::string_view bytes) override {
     if (!buffer_) buffer_ = std::make_unique_for_overwrite<Buffer>();
@@ -163,14 +159,14 @@ class DirectFile final : public WritableFile {
   }
 
   OpenFile file_;
-  uint64_t written_size_;
+  uint64_t written_size_ = 0;
   size_t buffered_size_ = 0;
   std::unique_ptr<Buffer> buffer_;
 };
 
-std::unique_ptr<WritableFile> make_writable_file(OpenFile file, uint64_t size, WriteMode mode) {
-  if (mode == WriteMode::kBulk && file.set_direct(true)) return std::make_unique<DirectFile>(std::move(file), size);
-  return std::make_unique<BufferedFile>(std::move(file), size);
+std::unique_ptr<WritableFile> make_writable_file(OpenFile file, WriteMode mode) {
+  if (mode == WriteMode::kBulk && file.set_direct(true)) return std::make_unique<DirectFile>(std::move(file));
+  return std::make_unique<BufferedFile>(std::move(file));
 }
 
 class PosixFileSystem final : public FileSystem {
@@ -182,14 +178,7 @@ class PosixFileSystem final : public FileSystem {
   std::unique_ptr<WritableFile> create_file(const std::string& path, WriteMode mode) override {
     // Unlinking rather than truncating leaves the old contents to any open reader.
     if (unlink(path.c_str()) != 0 && errno != ENOENT) throw_file_error("replace", path);
-    return make_writable_file(OpenFile(path, O_WRONLY | O_CREAT | O_EXCL), 0, mode);
-  }
-
-  std::unique_ptr<WritableFile> reopen_file(const std::string& path, uint64_t kept_byte_count,
-                                            WriteMode mode) override {
-    OpenFile file(path, O_WRONLY);
-    file.truncate_file(kept_byte_count);
-    return make_writable_file(std::move(file), kept_byte_count, mode);
+    return make_writable_file(OpenFile(path, O_WRONLY | O_CREAT | O_EXCL), mode);
   }
 
   void rename_file(const std::string& old_path, const std::string& new_path) override {

@@ -161,14 +161,6 @@ std::unique_ptr<WritableFile> MemoryFileSystem::create_file(const std::string& p
   return std::make_unique<Writer>(*this, path);
 }
 
-std::unique_ptr<WritableFile> MemoryFileSystem::reopen_file(const std::string& path, uint64_t kept_byte_count,
-                                                            WriteMode /*mode*/) {
-  const std::scoped_lock lock(mutex_);
-  begin_operation(FileOperation::kCreate, path);
-  truncate_inode(*get_inode(path), kept_byte_count);
-  return std::make_unique<Writer>(*this, path);
-}
-
 void MemoryFileSystem::rename_file(const std::string& old_path, const std::string& new_path) {
   const std::scoped_lock lock(mutex_);
   WINTRAIL_CHECK(get_parent_path(old_path) == get_parent_path(new_path), "{} and {} are in different directories",

@@ -42,7 +42,6 @@ class MemoryFileSystem : public FileSystem {
 
   std::unique_ptr<ReadableFile> open_file(const std::string& path) override;
   std::unique_ptr<WritableFile> create_file(const std::string& path, WriteMode mode) override;
-  std::unique_ptr<WritableFile> reopen_file(const std::string& path, uint64_t kept_byte_count, WriteMode mode) override;
   void rename_file(const std::string& old_path, const std::string& new_path) override;
   void remove_path(const std::string& path) override;
   void create_directories(const std::string& path) override;

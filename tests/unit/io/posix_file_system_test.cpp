@@ -14,7 +14,7 @@ class PosixFileSystemTest : public testing::Test {
   std::string path = directory.get_path() + "/file";
 };
 
-TEST_F(PosixFileSystemTest, RandomAppendsSyncsAndReopensKeepTheExactContents) {
+TEST_F(PosixFileSystemTest, RandomAppendsAndSyncsKeepTheExactContents) {
   const std::string source = make_random_bytes(size_t{5} << 20);
   for (const WriteMode mode : {WriteMode::kBulk, WriteMode::kSmallAppends}) {
     std::mt19937_64 engine(7);
@@ -28,9 +28,6 @@ TEST_F(PosixFileSystemTest, RandomAppendsSyncsAndReopensKeepTheExactContents) {
       if (engine() % 3 != 0) continue;
       file->sync_data();
       ASSERT_TRUE(read_whole_file(*files, path) == expected) << "step " << step;
-      if (engine() % 3 != 0) continue;
-      expected.resize(engine() % (expected.size() + 1));
-      file = files->reopen_file(path, expected.size(), mode);
     }
   }
 }
@@ -60,8 +57,6 @@ TEST_F(PosixFileSystemTest, ListsAndRemovesDirectories) {
 TEST_F(PosixFileSystemTest, MissingPathsAreNotFound) {
   EXPECT_EQ(capture_failure([&] { files->open_file(path); }).get_error().code, ErrorCode::kNotFound);
   EXPECT_EQ(capture_failure([&] { files->list_directory(path); }).get_error().code, ErrorCode::kNotFound);
-  EXPECT_EQ(capture_failure([&] { files->reopen_file(path, 0, WriteMode::kBulk); }).get_error().code,
-            ErrorCode::kNotFound);
 }
 
 TEST_F(PosixFileSystemTest, ADirectoryHasOneLockHolder) {
