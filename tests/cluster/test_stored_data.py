@@ -1,0 +1,104 @@
+"""Every release must open the data of every earlier one, which stored_data/ holds as whole cluster directories.
+
+To add the current release's directory: python3 tests/cluster/test_stored_data.py VERSION
+Never regenerate the archive of a released version.
+"""
+
+import json
+import shutil
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from local_cluster import LocalCluster, wait_until
+
+ARCHIVE_DIRECTORY = Path(__file__).with_name("stored_data")
+# The archives' configuration files and cluster maps name these ports.
+BASE_PORT = 3700
+SHARD_COUNT = 2
+NODE_FLAGS = ["--retention", "36500d", "--merge-fan-in", "4"]
+LEVELS = ["debug", "info", "warn", "error"]
+
+
+def make_batch(batch_index):
+    lines = []
+    for index in range(batch_index * 60, (batch_index + 1) * 60):
+        line = {"timestamp": f"2027-01-01T00:{index // 60:02}:{index % 60:02}.{index:09}Z",
+                "service": f"service-{index % 7}", "level": LEVELS[index % 4],
+                "message": f"request {index * 2654435761:016x} took {index % 97}.5 ms from 10.0.{index % 9}.1"}
+        if index % 3 == 0:
+            line |= {"trace_id": f"{index * 11400714819323198485:032x}", "big": 2**63 + index, "tags": ["a", index],
+                     "http": {"status": 200 + index % 5, "cached": index % 2 == 0, "note": None}}
+        if index % 50 == 0:
+            line["message"] += " ошибка 失败" + "".join(f"\n\tat frame{depth}(File.java:{depth})" for depth in range(40))
+        lines.append(line)
+    return lines
+
+
+def insert_batch(cluster, key, lines):
+    body = "".join(json.dumps(line) + "\n" for line in lines).encode()
+    response = cluster.send_request("POST", "/api/v1/insert", body, {"Idempotency-Key": key})
+    assert response.status == 200, response.body
+    return response.parse_json()
+
+
+def query_lines(cluster, query, name="node-0", **parameters):
+    response = cluster.send_request("GET", "/api/v1/query", name=name, query=query, start="2027-01-01T00:00:00Z",
+                                    end="2027-01-02T00:00:00Z", limit=10000, direction="forward", **parameters)
+    assert response.status == 200, response.body
+    return response.parse_json()["lines"]
+
+
+def list_part_levels(cluster):
+    replicas = [cluster.send_request("GET", f"/api/v1/shards/{shard}").parse_json() for shard in range(SHARD_COUNT)]
+    return [part["level"] for replica in replicas for part in replica["parts"]]
+
+
+@pytest.mark.parametrize("archive", sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name)
+def test_stored_cluster_opens_whole(archive, tmp_path):
+    shutil.unpack_archive(archive, tmp_path)
+    batches = json.loads((tmp_path / "batches.json").read_text())
+    expected_lines = [line for lines in batches.values() for line in lines]
+    with LocalCluster(tmp_path, BASE_PORT, ["--shards", str(SHARD_COUNT)], NODE_FLAGS) as cluster:
+        for node in cluster.list_processes("node"):
+            lines = [line for shard in range(SHARD_COUNT)
+                     for line in query_lines(cluster, "{}", node["name"], local="true", shard=shard)]
+            assert sorted(lines, key=lambda line: line["timestamp"]) == expected_lines
+        assert query_lines(cluster, f'{{trace_id="{expected_lines[3]["trace_id"]}"}}') == [expected_lines[3]]
+        for key, lines in batches.items():
+            assert insert_batch(cluster, key, lines)["deduplicated"] == len(lines)
+
+        # Old parts must also merge with new ones.
+        assert cluster.send_request("POST", "/api/v1/admin/merges/resume").status == 200
+        for index in range(len(batches), 2 * len(batches)):
+            insert_batch(cluster, f"batch-{index}", make_batch(index))
+            expected_lines += make_batch(index)
+        wait_until(lambda: len(list_part_levels(cluster)) < 16, "the parts have merged")
+        assert query_lines(cluster, "{}") == expected_lines
+
+
+def write_archive(version):
+    batches = {f"batch-{index}": make_batch(index) for index in range(24)}
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        directory = Path(temporary_directory)
+        with LocalCluster(directory, BASE_PORT, ["--shards", str(SHARD_COUNT)], NODE_FLAGS) as cluster:
+            for index, (key, lines) in enumerate(batches.items()):
+                if index == 16:
+                    wait_until(lambda: max(list_part_levels(cluster)) > 0, "a part is merged")
+                    cluster.send_request("POST", "/api/v1/admin/merges/pause")
+                insert_batch(cluster, key, lines)
+        (directory / "batches.json").write_text(json.dumps(batches))
+        # `cluster up` fills in the paths and process ids again.
+        processes = [{name: value for name, value in process.items() if str(directory) not in str(value)} | {"pid": 0}
+                     for process in cluster.list_processes()]
+        (directory / "cluster.json").write_text(json.dumps({"processes": processes}))
+        shutil.rmtree(directory / "logs")
+        with tarfile.open(ARCHIVE_DIRECTORY / f"{version}.tar.xz", "x:xz") as archive:
+            archive.add(directory, ".")
+
+
+if __name__ == "__main__":
+    write_archive(sys.argv[1])
