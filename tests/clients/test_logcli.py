@@ -105,7 +105,7 @@ def test_tail_survives_a_replica_that_dies(cluster, logcli):
         try:
             for batch in range(12):
                 if batch == 5:
-                    cluster.kill_process("node-2")
+                    cluster.kill_processes("node-2")
                 if batch > 0:
                     insert_lines(cluster, make_batch(batch))
                 expected = [line["message"] for line in make_batch(batch)]

@@ -107,7 +107,7 @@ def ship_with_a_kill(cluster, client, kills_gateway, work_directory):
     def on_insert_response(status):
         if status >= 300 or next(response_counter) != 2:
             return
-        cluster.kill_process(victim["name"])
+        cluster.kill_processes(victim["name"])
         if kills_gateway:
             proxy.upstream_url = survivor["url"]
             raise ConnectionResetError
@@ -143,7 +143,7 @@ def test_rsyslog_loses_nothing_while_inserts_are_refused(cluster, tmp_path):
     coordinators = cluster.list_processes("coordinator")[:2]
     with run_rsyslog(url.rpartition(":")[2], tmp_path):
         for coordinator in coordinators:
-            cluster.kill_process(coordinator["name"])
+            cluster.kill_processes(coordinator["name"])
         try:
             wait_until(lambda: cluster.send_request("POST", "/api/v1/insert").status == 503, "inserts are refused")
             send_syslog_lines("refused")

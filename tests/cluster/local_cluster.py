@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import shutil
 import signal
 import ssl
 import subprocess
@@ -72,8 +73,16 @@ class LocalCluster:
     def start_command(self, *arguments, **popen_options):
         return subprocess.Popen([WINTRAIL, *map(str, arguments)], env=self.environment, **popen_options)
 
-    def run_cluster_command(self, command, *arguments):
-        return self.run_command("cluster", command, "--data-dir", self.directory, *arguments)
+    def run_text_command(self, *arguments, stdin="", check=True):
+        result = self.run_command(*arguments, stdin=stdin.encode(), expected_exit_code=0 if check else None)
+        result.stdout, result.stderr = result.stdout.decode(), result.stderr.decode()
+        return result
+
+    def run_cluster_command(self, command, *arguments, check=True):
+        return self.run_text_command("cluster", command, "--data-dir", self.directory, *arguments, check=check)
+
+    def list_urls(self):
+        return self.environment["WINTRAIL_URL"].split(",")
 
     def list_processes(self, role=None):
         processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
@@ -85,9 +94,21 @@ class LocalCluster:
     def send_signal(self, name, signal_number):
         os.killpg(self.get_process(name)["pid"], signal_number)
 
-    def kill_process(self, name):
-        self.send_signal(name, signal.SIGKILL)
-        self.run_cluster_command("stop", name)  # Returns when the process is gone.
+    def kill_processes(self, *names):
+        for name in names:
+            self.send_signal(name, signal.SIGKILL)
+        self.run_cluster_command("stop", *names)  # Returns when the processes are gone.
+
+    def erase_disks(self, *names):
+        for name in names:
+            shutil.rmtree(self.directory / name)
+
+    def read_log(self, name):
+        return Path(self.get_process(name)["log_file"]).read_text()
+
+    def get_status(self):
+        """Returns None if no node answers."""
+        return json.loads(self.run_text_command("status", "--json", check=False).stdout or "null")
 
     def wait_until_healthy(self):
         wait_until(lambda: self.run_command("status", expected_exit_code=None).returncode == 0, "status is healthy")

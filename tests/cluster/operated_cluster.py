@@ -1,12 +1,10 @@
-"""What the tests of operations add to a local cluster: known lines, a checked load, and lost disks."""
+"""What the tests of operations add to a local cluster: known lines and a checked load."""
 
 import json
-import shutil
 import signal
 import subprocess
 import urllib.request
 from contextlib import contextmanager
-from pathlib import Path
 
 from local_cluster import TIMEOUT_SECONDS, WINTRAIL, LocalCluster, wait_until
 
@@ -23,33 +21,6 @@ class OperatedCluster(LocalCluster):
     def __init__(self, directory, base_port, options=(), node_flags=()):
         super().__init__(directory, base_port, options, node_flags)
         self.messages = []
-
-    def run_text_command(self, *arguments, stdin="", check=True):
-        result = self.run_command(*arguments, stdin=stdin.encode(), expected_exit_code=0 if check else None)
-        result.stdout, result.stderr = result.stdout.decode(), result.stderr.decode()
-        return result
-
-    def run_cluster_command(self, command, *arguments, check=True):
-        return self.run_text_command("cluster", command, "--data-dir", self.directory, *arguments, check=check)
-
-    def list_urls(self):
-        return self.environment["WINTRAIL_URL"].split(",")
-
-    def kill_processes(self, *names):
-        for name in names:
-            self.send_signal(name, signal.SIGKILL)
-        self.run_cluster_command("stop", *names)
-
-    def erase_disks(self, *names):
-        for name in names:
-            shutil.rmtree(self.directory / name)
-
-    def read_log(self, name):
-        return Path(self.get_process(name)["log_file"]).read_text()
-
-    def get_status(self):
-        """Returns None if no node answers."""
-        return json.loads(self.run_text_command("status", "--json", check=False).stdout or "null")
 
     def wait_until_settled(self, is_expected=lambda status: True):
         """Waits until every shard has three active replicas and none moves."""

@@ -82,7 +82,7 @@ def test_slow_pipe_is_stored_before_it_ends_and_tail_follows_across_a_node_failu
             wait_until(lambda: output_path.read_bytes().count(b"\n") >= index, f"tail prints {index} lines")
             insert.stdin.write(make_lines("piped", 1, index))
             if index == 3:
-                cluster.kill_process("node-0")
+                cluster.kill_processes("node-0")
         wait_until(lambda: output_path.read_bytes().count(b"\n") >= 7, "tail prints every line")
         insert.send_signal(signal.SIGINT)
         assert insert.wait(TIMEOUT_SECONDS) == 0

@@ -56,9 +56,10 @@ class Deployment(OperatedCluster):
             copy = shutil.copytree(self.config_directory / name, self.directory / "machines" / name, dirs_exist_ok=True)
             self.spawn_process(name, [WINTRAIL, name.split("-")[0], "--config", copy / "config.toml"])
 
-    def kill_process(self, name):
-        self.processes[name].kill()
-        self.processes[name].wait()
+    def kill_processes(self, *names):
+        for name in names:
+            self.processes[name].kill()
+            self.processes[name].wait()
 
     def make_tls_context(self, credentials_directory=None):
         context = ssl.create_default_context(cafile=self.config_directory / "ca.pem")
@@ -189,7 +190,7 @@ def test_dead_machine_is_replaced_by_one_at_a_new_address(tmp_path):
             return (tmp_path / f"{name}.log").read_text()
 
         for name in ["node-2", "coordinator-2"]:
-            deployment.kill_process(name)
+            deployment.kill_processes(name)
         old_config = shutil.copytree(tmp_path / "machines/coordinator-2", tmp_path / "old-config")
         old_data = (tmp_path / "data/coordinator-2").rename(tmp_path / "old-data")
         (tmp_path / "coordinator-2.log").unlink()
@@ -207,7 +208,7 @@ def test_dead_machine_is_replaced_by_one_at_a_new_address(tmp_path):
                                          old_config / "config.toml", "--data-dir", old_data])
         wait_until(lambda: "another member named coordinator-2" in read_log("old"), "the old coordinator stays out")
         for name in ["node-0", "coordinator-0"]:
-            deployment.kill_process(name)
+            deployment.kill_processes(name)
         deployment.insert_lines(4)
         deployment.check_lines()
 

@@ -55,7 +55,7 @@ def test_refuses_to_start_insecurely_or_in_a_directory_that_is_not_its_own(clust
 
     assert b"in use" in start_node()
     assert b"requires --token-file" in start_node("--listen", "0.0.0.0:10290")
-    cluster.kill_process("node-2")
+    cluster.kill_processes("node-2")
     assert b"another cluster or node" in start_node("--name", "node-1")
     assert b"another cluster or node" in start_node("--cluster-id", "1")
     cluster.run_cluster_command("start", "node-2")
@@ -65,7 +65,7 @@ def test_refuses_to_start_insecurely_or_in_a_directory_that_is_not_its_own(clust
 def test_restarts_from_its_cached_map_while_the_store_is_down(cluster):
     cluster.run_command("insert", stdin=make_lines("cached", 5))
     for name in ("coordinator-0", "coordinator-1", "node-0"):
-        cluster.kill_process(name)
+        cluster.kill_processes(name)
     cluster.run_cluster_command("start", "node-0")
     url = cluster.get_process("node-0")["url"]
     wait_until(lambda: cluster.run_command("query", '{service="cached"}', "--url", url,
