@@ -50,7 +50,7 @@ def capture_screenshots(cluster, browser):
     browser.find_element(".line-details")
     browser.driver.save_screenshot(str(ROOT / "docs/images/search.png"))
 
-    cluster.kill_process("node-4")
+    cluster.kill_processes("node-4")
     browser.open_page(origin, "/ui/cluster.html")
     browser.wait_for_texts("#verdict", ["degraded"])
     browser.driver.save_screenshot(str(ROOT / "docs/images/cluster.png"))

@@ -4,7 +4,7 @@ import { makeButton, makeElement, makeTable } from "../common/dom.js";
 import { formatBytes, formatCount, formatQuantity } from "../common/format.js";
 import { showTable } from "./paged_table.js";
 import { makeReplicaCell } from "./shard_views.js";
-import { describeReplica, getClusterPageUrl } from "./status.js";
+import { describeReplica, getBlockRange, getClusterPageUrl } from "./status.js";
 
 /** @import { ClusterNode, Shard, View } from "./status.js" */
 /** @typedef {{first_block: number, last_block: number}} BlockRange */
@@ -66,8 +66,7 @@ function makePartTable(parts) {
  * @param {View} view
  */
 export function makeShardDetails(shard, parts, nodes, view) {
-  const replicaRanges = shard.replicas.map(({ part_count: partCount, first_block = 0, last_block = 0 }) =>
-    (partCount ? [{ first_block, last_block }] : []));
+  const replicaRanges = shard.replicas.map((replica) => [getBlockRange(replica) ?? []].flat());
   const ranges = [...replicaRanges.flat(), ...(parts ?? [])];
   const firstBlock = Math.min(...ranges.map((range) => range.first_block));
   const blockCount = Math.max(...ranges.map((range) => range.last_block)) + 1 - firstBlock;

@@ -2,7 +2,7 @@
 import { makeButton, makeElement, setChildren } from "../common/dom.js";
 import { formatBytes, formatCount } from "../common/format.js";
 import { showTable } from "./paged_table.js";
-import { describeReplica, getRebuildProgress, getShardSeverity } from "./status.js";
+import { describeReplica, getBlockRange, getRebuildProgress, getShardSeverity } from "./status.js";
 
 /** @import { Replica, Shard, View } from "./status.js" */
 
@@ -60,7 +60,8 @@ export function makeReplicaCell(replica, shard) {
 function formatBlockRange({ replicas }) {
   const leading = replicas.reduce((best, replica) =>
     ((replica.position ?? -1) > (best.position ?? -1) ? replica : best));
-  return leading.part_count ? `${leading.first_block}–${leading.last_block}` : "";
+  const blocks = getBlockRange(leading);
+  return blocks && `${blocks.first_block}–${blocks.last_block}`;
 }
 
 /**

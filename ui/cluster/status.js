@@ -94,6 +94,14 @@ export function describeReplica(replica) {
 }
 
 /**
+ * The blocks that queries see on `replica`, or undefined if there are none.
+ * @param {Replica} replica
+ */
+export function getBlockRange({ first_block = 0, last_block = 0 }) {
+  return last_block >= Math.max(first_block, 1) ? { first_block, last_block } : undefined;
+}
+
+/**
  * Higher is more urgent, and 0 needs no attention.
  * @param {Shard} shard
  */

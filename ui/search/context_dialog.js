@@ -12,8 +12,11 @@ import { addFilter } from "./logql.js";
 /** @import { Search } from "./search.js" */
 
 const STEP_LINE_COUNT = 25;
-const FETCH_LINE_COUNT = 500;
+const MIN_PAGE_LINE_COUNT = 200;
+const MAX_PAGE_LINE_COUNT = 50_000;
 const CONTEXT_RANGE_MS = parseDuration("1d");
+
+/** @typedef {{line: LogLine, duplicateIndex: number, isForward: boolean}} Target */
 
 /** Reads lines in one direction, and buffers those that are not shown yet. */
 class LineReader {
@@ -31,9 +34,11 @@ class LineReader {
   }
 
   async fetchPage() {
-    const page = await fetchLines("query", { ...this.form, limit: FETCH_LINE_COUNT }, this.signal);
+    // Pages grow with the buffer, so that a long scan takes few requests.
+    const limit = Math.min(Math.max(3 * this.buffer.length, MIN_PAGE_LINE_COUNT), MAX_PAGE_LINE_COUNT);
+    const page = await fetchLines("query", { ...this.form, limit }, this.signal);
     if (page.missing_shards?.length) throw new Error("a shard of this service is unavailable");
-    this.buffer.push(...page.lines);
+    this.buffer = this.buffer.concat(page.lines);
     this.form.cursor = page.next_cursor ?? undefined;
     this.hasMorePages = page.next_cursor !== null;
   }
@@ -50,49 +55,52 @@ class LineReader {
 }
 
 /**
- * Many lines can share a timestamp, so `line` is located among them by its content.
- * @param {LogLine} line
+ * All lines of a plain text batch share a timestamp, so the target is located among them by its content. The scan has
+ * the direction of the search, which makes it meet identical lines in the order of the results.
+ * @param {Target} target
  * @param {Parameters} form
  * @param {AbortSignal} signal
  */
-async function locateLine(line, form, signal) {
+async function locateLine({ line, duplicateIndex, isForward }, form, signal) {
   const timeMs = Date.parse(line.timestamp);
-  const boundary = getNextTimestamp(line.timestamp);
+  const boundary = isForward ? line.timestamp : getNextTimestamp(line.timestamp);
   const older = new LineReader({ ...form, start: formatRfc3339(timeMs - CONTEXT_RANGE_MS), end: boundary }, signal);
   const newer = new LineReader(
     { ...form, start: boundary, end: formatRfc3339(timeMs + CONTEXT_RANGE_MS), direction: "forward" }, signal);
+  const [scanned, opposite] = isForward ? [newer, older] : [older, newer];
   const fields = listFields(line);
   // The query may have added or dropped fields, so only those that both lines have are compared.
-  const isSameLine = (/** @type {LogLine} */ candidate) => listFields(candidate).every(({ name, text }) =>
-    (fields.find((field) => field.name === name)?.text ?? text) === text);
+  const isSameLine = (/** @type {LogLine} */ other) => other.message === line.message &&
+    listFields(other).every(({ name, text }) => (fields.find((field) => field.name === name)?.text ?? text) === text);
   let index = -1;
   do {
-    const firstIndex = older.buffer.length;
-    await older.fetchPage();
-    index = older.buffer.findIndex((candidate, position) => position >= firstIndex && isSameLine(candidate));
-  } while (index < 0 && older.hasMorePages && older.buffer.at(-1)?.timestamp === line.timestamp);
-  newer.buffer = older.buffer.splice(0, Math.max(index, 0)).reverse();
-  // If the query rewrote the message, the stored lines at its timestamp directly precede it.
-  return { older, newer, storedLine: index < 0 ? line : older.buffer.splice(0, 1)[0] };
+    await scanned.fetchPage();
+    let matchCount = 0;
+    index = scanned.buffer.findIndex((other) => isSameLine(other) && matchCount++ === duplicateIndex);
+  } while (index < 0 && scanned.hasMorePages && scanned.buffer.at(-1)?.timestamp === line.timestamp);
+  opposite.buffer = scanned.buffer.splice(0, Math.max(index, 0)).reverse();
+  // If the query rewrote the message, the stored lines at its timestamp are shown next to it.
+  return { older, newer, storedLine: index < 0 ? line : scanned.buffer.splice(0, 1)[0] };
 }
 
 /**
  * @param {HTMLElement} container
- * @param {LogLine} line
+ * @param {Target} target
  * @param {Search} search
  * @param {string} query
  * @param {AbortSignal} signal
  */
-async function showSurroundingLines(container, line, search, query, signal) {
+async function showSurroundingLines(container, target, search, query, signal) {
   const rowOptions = { columns: search.rowOptions.columns, highlightPattern: search.rowOptions.highlightPattern };
-  const problem = makeElement("p", { class: "error-text", role: "alert" });
-  const showProblem = (/** @type {unknown} */ error) => setChildren(problem, getErrorMessage(error));
-  setChildren(container, problem);
+  const progress = makeElement("p", { class: "muted", role: "status" }, "Loading…");
+  const showProblem = (/** @type {unknown} */ error) =>
+    setChildren(progress, makeElement("span", { class: "error-text" }, getErrorMessage(error)));
+  setChildren(container, progress);
   try {
-    const { older, newer, storedLine } = await locateLine(line, { ...search.form, query }, signal);
-    const target = makeLineRow(storedLine, rowOptions);
-    target.classList.add("target");
-    const list = makeElement("div", { class: "lines" }, target);
+    const { older, newer, storedLine } = await locateLine(target, { ...search.form, query }, signal);
+    const targetRow = makeLineRow(storedLine, rowOptions);
+    targetRow.classList.add("target");
+    const list = makeElement("div", { class: "lines" }, targetRow);
     const olderButton = makeButton("Older lines", () => extendList(older, olderButton).catch(showProblem));
     const newerButton = makeButton("Newer lines", () => extendList(newer, newerButton).catch(showProblem));
 
@@ -109,9 +117,10 @@ async function showSurroundingLines(container, line, search, query, signal) {
     };
     await Promise.all([extendList(older, olderButton), extendList(newer, newerButton)]);
     signal.throwIfAborted();
-    setChildren(container, olderButton, list, newerButton, problem);
-    target.scrollIntoView({ block: "center" });
-    target.querySelector("summary")?.focus();
+    setChildren(progress);
+    setChildren(container, olderButton, list, newerButton, progress);
+    targetRow.scrollIntoView({ block: "center" });
+    targetRow.querySelector("summary")?.focus();
   } catch (error) {
     showProblem(error);
   }
@@ -119,9 +128,11 @@ async function showSurroundingLines(container, line, search, query, signal) {
 
 /**
  * @param {LogLine} line
+ * @param {number} duplicateIndex The number of identical lines above it in the results.
  * @param {Search} search
  */
-export function openContextDialog(line, search) {
+export function openContextDialog(line, duplicateIndex, search) {
+  const target = { line, duplicateIndex, isForward: search.state.isForward && !search.state.isLive };
   const serviceQuery = line.service === undefined ? "{}" : addFilter("{}", "service", "=", line.service);
   const fields = listFields(line).filter((field) => field.isScalar && !isStandardField(field));
   const container = makeElement("div", { class: "context-lines" });
@@ -135,7 +146,7 @@ export function openContextDialog(line, search) {
     controller = new AbortController();
     const field = fields[scope.selectedIndex - 1];
     const query = field ? addFilter(serviceQuery, field.label, "=", field.text) : serviceQuery;
-    showSurroundingLines(container, line, search, query, controller.signal);
+    showSurroundingLines(container, target, search, query, controller.signal);
   }
 
   const dialog = openDialog({ id: "context", "aria-label": "Surrounding lines" },

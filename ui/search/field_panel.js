@@ -75,13 +75,21 @@ function applyFieldFilter() {
   }
 }
 
+/**
+ * @param {Search} search
+ * @param {string} query
+ */
+export async function fetchLabelNames({ form, range, signal }, query) {
+  /** @type {{fields: string[]}} */
+  const { fields } = await callApi("fields", { form: { ...form, ...getRangeParameters(range), query }, signal });
+  return fields;
+}
+
 /** @param {Search} search */
 export async function showFields(search) {
   setChildren(list, ...INDEXED_LABELS.map((label) => makeFieldSection(search, label)));
   try {
-    /** @type {{fields: string[]}} */
-    const { fields } = await callApi("fields",
-      { form: { ...search.form, ...getRangeParameters(search.range) }, signal: search.signal });
+    const fields = await fetchLabelNames(search, search.form.query);
     for (const label of fields) if (!INDEXED_LABELS.includes(label)) list.append(makeFieldSection(search, label));
     applyFieldFilter();
   } catch (error) {

@@ -21,8 +21,24 @@ const MAX_INLINE_FIELD_COUNT = 12;
  * @property {string[]} columns
  * @property {RegExp} [highlightPattern]
  * @property {FieldActions} [fieldActions]
- * @property {(line: LogLine) => void} [showContext]
+ * @property {(line: LogLine, duplicateIndex: number) => void} [showContext]
  */
+
+/** @type {WeakMap<Element, LogLine>} */
+const linesByRow = new WeakMap();
+
+/**
+ * Counts the rows above `row` whose lines are identical to its own.
+ * @param {Element} row
+ */
+function countDuplicatesAbove(row) {
+  const text = JSON.stringify(linesByRow.get(row));
+  let count = 0;
+  for (let other = row.previousElementSibling; other; other = other.previousElementSibling) {
+    if (JSON.stringify(linesByRow.get(other)) === text) ++count;
+  }
+  return count;
+}
 
 /**
  * @param {Field} field
@@ -46,11 +62,12 @@ function makeFieldRow(field, actions) {
 
 /**
  * @param {LogLine} line
- * @param {RowOptions} options
+ * @param {FieldActions | undefined} fieldActions
+ * @param {(() => void) | undefined} openContext
  */
-function makeLineDetails(line, { fieldActions, showContext }) {
+function makeLineDetails(line, fieldActions, openContext) {
   const details = makeElement("div", { class: "line-details" }, makeElement("div", { class: "toolbar" },
-    showContext && makeButton("Surrounding lines", () => showContext(line), { class: "show-context" }),
+    openContext && makeButton("Surrounding lines", openContext),
     makeButton("Copy message", () => copyText(line.message)),
     makeButton("Copy JSON", () => copyText(JSON.stringify(line)), { class: "copy-json" })));
   for (const field of listFields(line)) details.append(makeFieldRow(field, fieldActions));
@@ -91,14 +108,17 @@ function makeLineSummary(line, { columns, highlightPattern }) {
 export function makeLineRow(line, options) {
   const summary = makeLineSummary(line, options);
   const row = makeElement("details", { class: "line", "data-level": getLevelStyle(line.level) }, summary);
-  row.addEventListener("toggle", () => row.append(makeLineDetails(line, options)), { once: true });
+  linesByRow.set(row, line);
+  const { fieldActions, showContext } = options;
+  const openContext = showContext && (() => showContext(line, countDuplicatesAbove(row)));
+  row.addEventListener("toggle", () => row.append(makeLineDetails(line, fieldActions, openContext)), { once: true });
   summary.addEventListener("click", (event) => {
     const selection = getSelection();
     const isSelectingText = event.detail > 0 && selection?.type === "Range" && summary.contains(selection.anchorNode);
     if (isSelectingText) event.preventDefault();
   });
   summary.addEventListener("keydown", (event) => {
-    if (event.key === "c" && !event.ctrlKey && !event.metaKey) options.showContext?.(line);
+    if (event.key === "c" && !event.ctrlKey && !event.metaKey) openContext?.();
   });
   return row;
 }

@@ -17,14 +17,30 @@ function escapeRegularExpression(text) {
 }
 
 /**
- * Turns input without a selector into LogQL: a pipeline gets one, and plain text becomes a line filter.
+ * Whether `input` has no selector and does not begin with a pipeline stage.
+ * @param {string} input
+ */
+export function isPlainText(input) {
+  return !/^\s*(\||![=~]|$)|\{/.test(input);
+}
+
+/**
+ * Turns plain text into a line filter, and adds a missing selector.
  * @param {string} input
  */
 export function completeQuery(input) {
   const text = input.trim();
-  if (text === "") return "{}";
-  if (/^(\||![=~])/.test(text)) return `{} ${text}`;
-  return text.includes("{") ? text : `{} |~ ${JSON.stringify(`(?i)${escapeRegularExpression(text)}`)}`;
+  if (isPlainText(text)) return `{} |~ ${JSON.stringify(`(?i)${escapeRegularExpression(text)}`)}`;
+  return /^(\||!|$)/.test(text) ? `{} ${text}`.trim() : text;
+}
+
+/**
+ * Selects the lines in which any of `labels` has `value`.
+ * @param {string[]} labels
+ * @param {string} value
+ */
+export function makeAnyFieldQuery(labels, value) {
+  return `{} | ${labels.map((label) => `${label}=${JSON.stringify(value)}`).join(" or ")}`;
 }
 
 /** @param {string} query */

@@ -35,7 +35,7 @@ function drawSeries({ values, style }, formatPoint) {
 
 /** @param {Series[]} series */
 function makeSeriesTable(series) {
-  return makeTable(["Series", "Last", "Minimum", "Maximum"], series.map(({ name, style, values, maxValue }) => {
+  return makeTable(["Series", "Last sample", "Minimum", "Maximum"], series.map(({ name, style, values, maxValue }) => {
     const numbers = [...values.values()];
     const statistics = [numbers[numbers.length - 1], Math.min(...numbers), maxValue];
     return [makeLegendEntry({ style }, name), ...statistics.map((value) => VALUE_FORMAT.format(value))];
@@ -44,10 +44,10 @@ function makeSeriesTable(series) {
 
 /**
  * @param {import("./search.js").Search} search
+ * @param {import("../common/time.js").TimeRange} range
  * @returns {Promise<number>} The number of series.
  */
-export async function showMetricChart(search) {
-  const { range } = search;
+export async function showMetricChart(search, range) {
   const stepMs = chooseStepMs(range, MAX_STEP_COUNT);
   const getStepIndex = (/** @type {number} */ timeMs) => Math.round((timeMs - range.startMs) / stepMs);
   const getStepTime = (/** @type {number} */ index) => range.startMs + index * stepMs;

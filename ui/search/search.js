@@ -4,11 +4,11 @@ import { getElement, makeButton, makeElement, setChildren } from "../common/dom.
 import { clearNotice, showNotice } from "../common/notice.js";
 import { parseDuration } from "../common/time.js";
 import { openContextDialog } from "./context_dialog.js";
-import { clearFields, showFields } from "./field_panel.js";
+import { clearFields, fetchLabelNames, showFields } from "./field_panel.js";
 import { showHistogram } from "./histogram.js";
 import { showLinePages } from "./line_pages.js";
 import { followLines } from "./live_tail.js";
-import { addFilter, completeQuery, isLogQuery, makeHighlightPattern } from "./logql.js";
+import { addFilter, completeQuery, isLogQuery, isPlainText, makeAnyFieldQuery, makeHighlightPattern } from "./logql.js";
 import { showMetricChart } from "./metric_chart.js";
 import { resolveRange } from "./search_state.js";
 import { clearChart } from "./time_chart.js";
@@ -58,7 +58,7 @@ export class Search {
       columns: state.columns,
       highlightPattern: makeHighlightPattern(query),
       fieldActions: this.fieldActions,
-      showContext: (line) => openContextDialog(line, this),
+      showContext: (line, duplicateIndex) => openContextDialog(line, duplicateIndex, this),
     };
   }
 
@@ -71,7 +71,7 @@ export class Search {
     const isMetric = !isLogQuery(this.form.query);
     this.#clearResults();
     page.classList.toggle("metric", isMetric);
-    page.setAttribute("aria-busy", String(isMetric || !this.state.isLive));
+    page.setAttribute("aria-busy", String(!this.state.isLive));
     setChildren(getElement("progress"), "Searching…");
     if (this.state.allowsPartial) this.reportMissingShards([]);
     try {
@@ -103,8 +103,20 @@ export class Search {
     clearFields();
   }
 
-  async #showMetricResults() {
-    if ((await showMetricChart(this)) === 0) this.#showEmptyState("No series in this time range");
+  /** @param {(range: TimeRange) => Promise<void>} showRange Runs once, or periodically in a live search. */
+  async #refreshChart(showRange) {
+    for (let range = this.range; !this.signal.aborted; range = resolveRange(this.state.range)) {
+      await showRange(range);
+      if (!this.state.isLive) return;
+      await waitForNextPoll(LIVE_CHART_INTERVAL_MS);
+    }
+  }
+
+  #showMetricResults() {
+    return this.#refreshChart(async (range) => {
+      if ((await showMetricChart(this, range)) > 0) setChildren(getElement("results-footer"));
+      else this.#showEmptyState("No series in this time range");
+    });
   }
 
   async #showLogResults() {
@@ -116,16 +128,22 @@ export class Search {
   }
 
   // Counting reads the whole range, so it can exceed a limit that the first page of lines does not.
-  async #showVolume() {
-    for (let range = this.range; !this.signal.aborted; range = resolveRange(this.state.range)) {
-      await showHistogram(this, range).catch((error) => {
-        if (this.signal.aborted) return;
-        clearChart();
-        setChildren(getElement("total"), "Line counts are unavailable");
-        setChildren(getElement("legend"), makeElement("span", { class: "error-text" }, getErrorMessage(error)));
-      });
-      if (!this.state.isLive) return;
-      await waitForNextPoll(LIVE_CHART_INTERVAL_MS);
+  #showVolume() {
+    return this.#refreshChart((range) => showHistogram(this, range).catch((error) => {
+      if (this.signal.aborted) return;
+      clearChart();
+      setChildren(getElement("total"), "Line counts are unavailable");
+      setChildren(getElement("legend"), makeElement("span", { class: "error-text" }, getErrorMessage(error)));
+    }));
+  }
+
+  // A pasted id is usually in a field, but a line filter reads only the message.
+  async #searchFieldValues() {
+    try {
+      const labels = await fetchLabelNames(this, "{}");
+      this.#navigate({ query: makeAnyFieldQuery(labels.length > 0 ? labels : ["service"], this.state.query.trim()) });
+    } catch (error) {
+      if (!this.signal.aborted) this.#showFailure(error);
     }
   }
 
@@ -137,6 +155,7 @@ export class Search {
       makeElement("h2", {}, title),
       !hasFilters && makeElement("p", {}, "To store a line, run ",
         makeElement("code", {}, `echo hello | wintrail insert --url ${location.origin}`)),
+      isPlainText(this.state.query) && makeButton("Search fields instead of messages", () => this.#searchFieldValues()),
       widerRange && makeButton(`Search the last ${widerRange}`, () => this.#navigate({ range: widerRange })),
       hasFilters && makeButton("Clear the query", () => this.#navigate({ query: "" }))));
   }

@@ -82,12 +82,14 @@ function addPointerHandlers(svg, { range, describeTime, onZoom }, { getX }) {
   svg.append(band);
   container.append(tooltip);
   const pixelMs = (range.endMs - range.startMs) / (getX(range.endMs) - MARGIN.left);
+  // Round times make readable links, and whole seconds are counted from the index.
+  const snapMs = STEPS_MS.findLast((stepMs) => stepMs <= 2 * pixelMs) ?? 1;
   let dragStartMs = 0;
 
   /** @param {PointerEvent} event */
   function getPointerTime(event) {
     const offsetMs = (event.clientX - container.getBoundingClientRect().left - MARGIN.left) * pixelMs;
-    return Math.min(Math.max(range.startMs + Math.round(offsetMs), range.startMs), range.endMs);
+    return Math.min(Math.max(Math.round((range.startMs + offsetMs) / snapMs) * snapMs, range.startMs), range.endMs);
   }
 
   /** @param {PointerEvent} event */
