@@ -71,6 +71,7 @@ PartSummary PartWriter::finish(uint32_t block_count, int64_t last_insert_time_ns
   footer_.granule_count = get_granule_count();
   footer_.key_pages = batch_keys_.finish();
   footer_.time_histogram = histogram_.finish(output_);
+  footer_.time_histogram_version = kTimeHistogramVersion;
   write_footer(output_, footer_);
   summary_.byte_count = output_.get_offset();
   summary_.checksum = output_.finish();

@@ -72,8 +72,8 @@ struct GranuleFilter {
   std::span<const std::string_view> id_tokens;
 };
 
-// For each level, (s, the count of rows with a timestamp in (s - 1, s] Unix seconds), in ascending order of s. The
-// intervals are closed at the end because LogQL's windows are.
+// For each level, (slot, row count) in ascending order. Slot 2s is exactly the Unix second s, and slot 2s + 1 is the
+// open interval (s, s + 1). So both LogQL's windows (a, b] and time ranges [a, b) on whole seconds are unions of slots.
 using TimeHistogram = std::map<std::string, std::vector<std::pair<int64_t, uint64_t>>>;
 
 // A node's decoded part metadata, least recently used first out. Thread-safe. It holds no file descriptors, and

@@ -54,6 +54,7 @@ Footer read_footer(const ReadableFile& file) {
   }
   auto footer = decode_value<Footer>(SharedBytes(nullptr, input.get_remaining_bytes()));
   check_footer(footer, size);
+  if (footer.time_histogram_version != kTimeHistogramVersion) footer.time_histogram = {};
   for (IdSegment& segment : footer.id_segments) {
     std::partial_sum(segment.page_bounds.begin(), segment.page_bounds.end(), segment.page_bounds.begin());
   }

@@ -11,6 +11,7 @@
 namespace wintrail::columnar {
 
 inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kTimeHistogramVersion = 1;
 
 struct IndexPageEntry {
   static constexpr size_t kServicePrefixBytes = 128;
@@ -46,6 +47,8 @@ struct Footer {
   std::vector<IdSegment> id_segments;
   std::vector<KeyPageEntry> key_pages;
   FileRange time_histogram;  // Empty if the part has none.
+  // Queries work without the histogram, so read_footer ignores one of another version.
+  uint32_t time_histogram_version = 0;
 };
 
 void write_footer(SectionWriter& output, const Footer& footer);

@@ -15,8 +15,9 @@ constexpr size_t kMaxLevelBytes = 256;
 
 constexpr int64_t kSecondNs = 1'000'000'000;
 
-int64_t compute_end_second(int64_t timestamp_ns) {
-  return (timestamp_ns / kSecondNs) + (timestamp_ns % kSecondNs > 0 ? 1 : 0);
+int64_t compute_slot(int64_t timestamp_ns) {
+  const int64_t fraction_ns = timestamp_ns % kSecondNs;
+  return (2 * (timestamp_ns / kSecondNs)) + (fraction_ns > 0 ? 1 : 0) - (fraction_ns < 0 ? 1 : 0);
 }
 
 }  // namespace
@@ -26,12 +27,12 @@ TimeHistogram read_time_histogram(const ReadableFile& file, FileRange range) {
   const std::string_view bytes = read_section(file, range, buffer).get_remaining_bytes();
   auto histogram = decode_value<TimeHistogram>(SharedBytes(nullptr, bytes));
   for (auto& [level, counts] : histogram) {
-    int64_t previous_second = 0;
-    for (auto& [end_second, row_count] : counts) {
-      check_format(!__builtin_add_overflow(previous_second, end_second, &end_second) &&
-                       end_second >= compute_end_second(INT64_MIN) && end_second <= compute_end_second(INT64_MAX),
-                   "a second of the time histogram is out of range");
-      previous_second = end_second;
+    int64_t previous_slot = 0;
+    for (auto& [time_slot, row_count] : counts) {
+      check_format(!__builtin_add_overflow(previous_slot, time_slot, &time_slot) &&
+                       time_slot >= compute_slot(INT64_MIN) && time_slot <= compute_slot(INT64_MAX),
+                   "a slot of the time histogram is out of range");
+      previous_slot = time_slot;
     }
   }
   return histogram;
@@ -45,11 +46,11 @@ size_t estimate_memory_bytes(const TimeHistogram& histogram) {
   return byte_count;
 }
 
-void TimeHistogramWriter::add_count(std::string_view level, int64_t end_second, uint64_t row_count) {
+void TimeHistogramWriter::add_count(std::string_view level, int64_t time_slot, uint64_t row_count) {
   if (is_omitted_ || row_count == 0) return;
   auto counts = counts_.find(level);
   if (counts == counts_.end()) counts = counts_.try_emplace(std::string(level)).first;
-  const auto [entry, is_new] = counts->second.try_emplace(end_second);
+  const auto [entry, is_new] = counts->second.try_emplace(time_slot);
   entry->second += row_count;
   entry_count_ += is_new ? 1 : 0;
   is_omitted_ = entry_count_ > kMaxEntryCount || counts_.size() > kMaxLevelCount || level.size() > kMaxLevelBytes;
@@ -57,25 +58,25 @@ void TimeHistogramWriter::add_count(std::string_view level, int64_t end_second, 
 
 void TimeHistogramWriter::add_rows(std::span<const int64_t> timestamps, std::span<const uint32_t> level_indexes,
                                    std::span<const std::string_view> levels) {
-  // A granule has few distinct (second, level) pairs, so a direct-mapped table absorbs nearly every row.
-  struct Slot {
-    int64_t end_second = 0;
+  // A granule has few distinct (slot, level) pairs, so a direct-mapped table absorbs nearly every row.
+  struct Counter {
+    int64_t time_slot = 0;
     uint32_t level_index = 0;
     uint32_t row_count = 0;
   };
-  std::array<Slot, 64> slots{};
+  std::array<Counter, 64> counters{};
   for (size_t row = 0; row < timestamps.size(); ++row) {
-    const int64_t end_second = compute_end_second(timestamps[row]);
+    const int64_t time_slot = compute_slot(timestamps[row]);
     const uint32_t level_index = level_indexes[row];
-    Slot& slot = slots[((static_cast<uint64_t>(end_second) * 8) + level_index) % slots.size()];
-    if (slot.end_second != end_second || slot.level_index != level_index) [[unlikely]] {
-      add_count(levels[slot.level_index], slot.end_second, slot.row_count);
-      slot = {end_second, level_index, 0};
+    Counter& counter = counters[((static_cast<uint64_t>(time_slot) * 7) + level_index) % counters.size()];
+    if (counter.time_slot != time_slot || counter.level_index != level_index) [[unlikely]] {
+      add_count(levels[counter.level_index], counter.time_slot, counter.row_count);
+      counter = {time_slot, level_index, 0};
     }
-    ++slot.row_count;
+    ++counter.row_count;
   }
-  for (const Slot& slot : slots) {
-    if (slot.row_count > 0) add_count(levels[slot.level_index], slot.end_second, slot.row_count);
+  for (const Counter& counter : counters) {
+    if (counter.row_count > 0) add_count(levels[counter.level_index], counter.time_slot, counter.row_count);
   }
 }
 
@@ -83,7 +84,7 @@ void TimeHistogramWriter::add_part(const ReadableFile& file, FileRange range) {
   is_omitted_ |= range.byte_count == 0;
   if (is_omitted_) return;
   for (const auto& [level, counts] : read_time_histogram(file, range)) {
-    for (const auto& [end_second, row_count] : counts) add_count(level, end_second, row_count);
+    for (const auto& [time_slot, row_count] : counts) add_count(level, time_slot, row_count);
   }
 }
 
@@ -94,10 +95,10 @@ FileRange TimeHistogramWriter::finish(SectionWriter& output) {
     auto& counts = histogram[level];
     counts.assign(unsorted_counts.begin(), unsorted_counts.end());
     std::ranges::sort(counts);
-    int64_t previous_second = 0;
-    for (auto& [end_second, row_count] : counts) {
-      const int64_t gap = end_second - previous_second;
-      previous_second = std::exchange(end_second, gap);
+    int64_t previous_slot = 0;
+    for (auto& [time_slot, row_count] : counts) {
+      const int64_t gap = time_slot - previous_slot;
+      previous_slot = std::exchange(time_slot, gap);
     }
   }
   output.get_buffer().append(encode_value(histogram));

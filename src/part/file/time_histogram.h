@@ -1,5 +1,5 @@
 // A part's row counts by level and second, which answer a histogram over all services without reading a granule.
-// One section: the encoding (common/encoding.h) of a TimeHistogram whose seconds are differences from the previous.
+// One section: the encoding (common/encoding.h) of a TimeHistogram whose slots are differences from the previous.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -29,7 +29,7 @@ class TimeHistogramWriter {
   FileRange finish(SectionWriter& output);
 
  private:
-  void add_count(std::string_view level, int64_t end_second, uint64_t row_count);
+  void add_count(std::string_view level, int64_t time_slot, uint64_t row_count);
 
   std::map<std::string, absl::flat_hash_map<int64_t, uint64_t>, std::less<>> counts_;
   size_t entry_count_ = 0;

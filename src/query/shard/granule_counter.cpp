@@ -29,13 +29,15 @@ uint32_t count_equal_bytes(std::span<const uint8_t> bytes, uint8_t value) {
   return count;
 }
 
-// Returns the timestamps in (end_second - 1, end_second] that a row of the part can have.
-TimeRange get_second_range(int64_t end_second, const PartSummary& part) {
+// Returns the timestamps in a slot of TimeHistogram that a row of the part can have.
+TimeRange get_slot_range(int64_t time_slot, const PartSummary& part) {
   constexpr __int128 kSecondNs = 1'000'000'000;
   const auto clamp_time = [&](__int128 time_ns) {
     return static_cast<int64_t>(std::clamp<__int128>(time_ns, part.min_timestamp_ns, part.max_timestamp_ns));
   };
-  return {clamp_time(((end_second - 1) * kSecondNs) + 1), clamp_time(end_second * kSecondNs)};
+  const __int128 second_ns = (time_slot >> 1) * kSecondNs;
+  if (time_slot % 2 == 0) return {clamp_time(second_ns), clamp_time(second_ns)};
+  return {clamp_time(second_ns + 1), clamp_time(second_ns + kSecondNs - 1)};
 }
 
 std::string_view get_service_name(const LabelSelection& labels) {
@@ -95,10 +97,10 @@ bool GranuleCounter::count_from_histogram(const ScannedPart& part) {
     key_.clear();
     for (const std::string& name : names_) append_key_label(key_, name, get_level_label_value(name, level));
     slice_.add_cost(kSeriesCostNs + (kHistogramEntryCostNs * counts.size()));
-    for (const auto& [end_second, row_count] : counts) {
-      const TimeRange second = get_second_range(end_second, part.logged.summary);
-      if (!scan_.time_range.overlaps(second.min_ns, second.max_ns)) continue;
-      if (!enter_only_bucket(second.min_ns, second.max_ns)) return false;
+    for (const auto& [time_slot, row_count] : counts) {
+      const TimeRange times = get_slot_range(time_slot, part.logged.summary);
+      if (!scan_.time_range.overlaps(times.min_ns, times.max_ns)) continue;
+      if (!enter_only_bucket(times.min_ns, times.max_ns)) return false;
       part_table.add_count(key_, {bucket_.index, row_count});
     }
   }

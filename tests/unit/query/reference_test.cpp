@@ -354,7 +354,7 @@ TEST_P(HistogramTest, WindowsOnWholeSecondsReadNoGranule) {
           check_counts(cluster, {random.draw_element(filters), names, start_ns, start_ns + draw_seconds(100),
                                  kSecondNs + draw_seconds(10), kSecondNs + draw_seconds(30), offset_ns}));
     }
-    EXPECT_EQ(cluster.get_node(0).context.statistics.scanned_row_count == 0, offset_ns == 0);
+    EXPECT_EQ(cluster.get_node(0).context.statistics.scanned_row_count == 0, offset_ns <= 1);
   }
 }
 
