@@ -23,6 +23,8 @@ constexpr int64_t kFormatVersion = 1;
 constexpr size_t kSecretBytes = 24;
 // Each further thread costs CPU, but one is saturated by about 500 shards. See journal/etcd-cpu.md.
 constexpr uint32_t kShardsPerEtcdThread = 200;
+// Every node polls the store, and holds TLS connections to it.
+constexpr uint32_t kNodesPerEtcdThread = 150;
 
 toml::table parse_toml_file(const std::string& path) {
   try {
@@ -61,6 +63,11 @@ std::string format_address(const std::string& host, uint16_t port) {
 std::string select_listen_host(const std::string& host) {
   if (is_loopback_host(host)) return host == "localhost" ? "127.0.0.1" : host;
   return host.find(':') == std::string::npos ? "0.0.0.0" : "::";
+}
+
+uint32_t select_etcd_thread_count(const ClusterSettings& settings) {
+  const auto node_count = static_cast<uint32_t>(settings.node_names.size());
+  return 1 + std::min(std::max(settings.shard_count / kShardsPerEtcdThread, node_count / kNodesPerEtcdThread), 7U);
 }
 
 bool contains_name(const std::vector<std::string>& names, const std::string& name) {
@@ -163,7 +170,7 @@ void ClusterConfiguration::write_process(const std::string& name, const ProcessL
     table.insert("tls_key_file", "key.pem");
   }
   if (is_coordinator) {
-    table.insert("etcd_threads", 1 + std::min(settings_.shard_count / kShardsPerEtcdThread, 7U));
+    table.insert("etcd_threads", select_etcd_thread_count(settings_));
   } else {
     table.insert("machine", location.machine);
     if (!location.site.empty()) table.insert("site", location.site);
@@ -236,6 +243,14 @@ void ClusterConfiguration::set_process_value(const std::string& name, const std:
   write_file(name + "/config.toml", format_toml(table));
   if (key == "advertise_url" || key == "peer_advertise") write_process_credentials(name);
   if (key == "advertise_url" && process.is_coordinator) update_store_endpoints(list_process_names());
+}
+
+void ClusterConfiguration::size_coordinators() const {
+  for (const std::string& name : settings_.coordinator_names) {
+    toml::table table = parse_toml_file(read_process(name).config_file);
+    table.insert_or_assign("etcd_threads", select_etcd_thread_count(settings_));
+    write_file(name + "/config.toml", format_toml(table));
+  }
 }
 
 void ClusterConfiguration::apply_assignments(const std::vector<std::string>& assignments) {

@@ -77,6 +77,8 @@ class ClusterConfiguration {
   void relocate_coordinator(const std::string& name, const ProcessLocation& location);
   // Each assignment is NAME.KEY=VALUE, where NAME is a process, or `node` or `coordinator` for all of that role.
   void apply_assignments(const std::vector<std::string>& assignments);
+  // Sets etcd_threads for the present number of nodes.
+  void size_coordinators() const;
   // Issues each process a new certificate, and copies tokens.toml into each node's directory again.
   void refresh_credentials() const;
 

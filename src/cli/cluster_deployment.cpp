@@ -139,6 +139,7 @@ void initialize_deployment(const DeploymentOptions& options) {
     configuration.add_coordinator({.host = host, .port = options.store_port, .peer_port = options.store_peer_port});
   }
   add_nodes(configuration, options, machines);
+  configuration.size_coordinators();
   configuration.apply_assignments(options.assignments);
   configuration.save_settings();
   std::move(remove_partial_output).Cancel();

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -33,6 +34,7 @@ bool prepare_child(const ProcessOptions& options, pid_t parent) {
     if (log < 0 || dup2(log, STDOUT_FILENO) < 0 || dup2(log, STDERR_FILENO) < 0) return false;
   }
   prctl(PR_SET_TIMERSLACK, options.timer_slack.count());
+  if (options.nice_value != 0) setpriority(PRIO_PROCESS, 0, options.nice_value);
   // Best effort: this process opens its own files with O_CLOEXEC, but may have inherited others.
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   return true;

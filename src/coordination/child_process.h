@@ -20,6 +20,8 @@ struct ProcessOptions {
   bool is_detached = false;
   // How much longer than requested the kernel may let the process sleep; zero for the default.
   Duration timer_slack = 0s;
+  // The nice value, if it is not zero and this process may set it.
+  int nice_value = 0;
 };
 
 // This process's environment, as NAME=value.

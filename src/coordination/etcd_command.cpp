@@ -8,6 +8,8 @@ namespace {
 // While a Go program is busy, its monitor thread wakes every 20 us. This slack lets it sleep, and saves a third of
 // etcd's CPU. It is a tenth of the heartbeat interval.
 constexpr Duration kTimerSlack = 5ms;
+// Every insert in the cluster waits for etcd, so it must not queue behind the nodes on its machine.
+constexpr int kNiceValue = -10;
 
 void append_security_flags(const SupervisorOptions& options, std::vector<std::string>& arguments) {
   if (!options.uses_tls()) {
@@ -72,7 +74,10 @@ ProcessOptions make_etcd_command(const SupervisorOptions& options, const Initial
   };
   append_security_flags(options, arguments);
   arguments.insert(arguments.end(), options.etcd_flags.begin(), options.etcd_flags.end());
-  return {.arguments = std::move(arguments), .environment = make_environment(options), .timer_slack = kTimerSlack};
+  return {.arguments = std::move(arguments),
+          .environment = make_environment(options),
+          .timer_slack = kTimerSlack,
+          .nice_value = kNiceValue};
 }
 
 }  // namespace wintrail

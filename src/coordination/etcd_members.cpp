@@ -46,12 +46,15 @@ MemberSet::MemberSet(Runtime& runtime, HttpClient& http_client, const std::vecto
   for (const std::string& endpoint : endpoints) members_.push_back({endpoint});
 }
 
-Task<Result<boost::json::object>> MemberSet::send_request(Call call, ResendTimer& timer,
+Task<Result<boost::json::object>> MemberSet::send_request(Call call, bool is_write, ResendTimer& timer,
                                                           std::function<bool()> is_abandoned) {
   Exchange exchange{std::move(call), timer};
   uint64_t seen_election_count = election_count_;
   Duration resend_delay = timer.get_delay();
   TimePoint resend_time = runtime_.get_time() + resend_delay;
+  // A read is its own probe. Every node polls, so probes for reads would multiply the load on a store that is only
+  // slow.
+  TimePoint probe_time = is_write ? runtime_.get_time() + kProbeInterval : kNoDeadline;
   // Refusals move on to the next member at once, but only once around the cluster between two timed resends.
   size_t immediate_resend_count = 0;
   const auto may_resend_immediately = [&] {
@@ -60,7 +63,7 @@ Task<Result<boost::json::object>> MemberSet::send_request(Call call, ResendTimer
   start_attempt(exchange, preferred_index_);
   while (true) {
     const bool has_progressed = co_await progressed_.wait_until(
-        std::min(resend_time, runtime_.get_time() + kProbeInterval),
+        std::min({resend_time, probe_time, runtime_.get_time() + kProbeInterval}),
         [&] { return exchange.outcome || seen_election_count != election_count_ || may_resend_immediately(); });
     if (exchange.outcome) co_return std::move(*exchange.outcome);
     if (is_abandoned()) co_return make_error(ErrorCode::kCancelled, "no caller waits for the etcd request");
@@ -76,8 +79,11 @@ Task<Result<boost::json::object>> MemberSet::send_request(Call call, ResendTimer
       ++immediate_resend_count;
       start_attempt(exchange, next_index);
     } else {
-      for (size_t index = 0; index < members_.size(); ++index) {
-        if (!members_[index].has_probe_in_flight) tasks_.spawn_task(wait_for_election(index));
+      if (runtime_.get_time() >= probe_time) {
+        probe_time = runtime_.get_time() + kProbeInterval;
+        for (size_t index = 0; index < members_.size(); ++index) {
+          if (!members_[index].has_probe_in_flight) tasks_.spawn_task(wait_for_election(index));
+        }
       }
       if (runtime_.get_time() < resend_time) continue;
       resend_delay = std::min(2 * resend_delay, kMaxResendDelay);

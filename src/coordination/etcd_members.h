@@ -30,7 +30,8 @@ class MemberSet {
   MemberSet(Runtime& runtime, HttpClient& http_client, const std::vector<std::string>& endpoints);
 
   // Yields the first response, a permanent error, or kCancelled once `is_abandoned` returns true.
-  Task<Result<boost::json::object>> send_request(Call call, ResendTimer& timer, std::function<bool()> is_abandoned);
+  Task<Result<boost::json::object>> send_request(Call call, bool is_write, ResendTimer& timer,
+                                                 std::function<bool()> is_abandoned);
 
   // What each member last failed with.
   std::string describe_failures() const;

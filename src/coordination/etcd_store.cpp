@@ -65,7 +65,8 @@ class TransactionQueue {
 
   Task<> send_batch(etcd::TransactionBatch batch, PendingList batched) {
     ++in_flight_count_;
-    const auto response = co_await members_.send_request(batch.encode_request(), resend_timer_, [&batched] {
+    const bool is_write = etcd::has_writes(batched.front()->transaction);
+    const auto response = co_await members_.send_request(batch.encode_request(), is_write, resend_timer_, [&batched] {
       return std::ranges::all_of(batched, [](const auto& pending) { return pending->is_abandoned; });
     });
     auto results = capture_failure([&] { return batch.decode_response(*response); });

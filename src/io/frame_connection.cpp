@@ -138,6 +138,11 @@ uint64_t FrameConnection::queue_frame(Frame frame, Duration max_delay) {
   return written_frame_count_ + queue_.size() - 1;
 }
 
+void FrameConnection::drop_queued_frames() {
+  queue_.clear();
+  queued_bytes_ = 0;
+}
+
 void FrameConnection::schedule_flush(Duration max_delay) {
   if (is_flush_pending_ || !is_established_ || is_closed_) return;
   const TimePoint deadline = max_delay > 0s ? get_next_multiple(context_.loop.get_time(), max_delay) : TimePoint::min();

@@ -18,6 +18,8 @@ struct PeerContext {
   const TcpNetworkOptions options;
   NetworkStatistics statistics;
   BatchPoller poller{loop};
+  // Paces the TLS handshakes for which no call waits.
+  Semaphore background_handshake{loop, 1};
 
   Duration get_tick_period() const { return options.unresponsive_timeout / 4; }
   Error make_too_large_error(size_t message_bytes) const;
@@ -35,6 +37,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   // No frame is sent or received afterwards. Only the first reason counts.
   void close_connection(std::string reason);
   bool is_closed() const { return is_closed_; }
+  bool is_established() const { return is_established_; }
   bool is_idle() const { return !is_busy(); }
 
   // Sends `frame` at the end of this loop turn, or within `max_delay`. Returns its index in the output.
@@ -55,7 +58,8 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   void notify_busy() { became_busy_.notify_all(); }
   // Enables output, and lifts the payload limit. A batched connection is read through the BatchPoller.
   void complete_handshake(bool is_batched);
-  bool is_established() const { return is_established_; }
+  // Only before the handshake has completed, when nothing has been written.
+  void drop_queued_frames();
   bool has_partial_input() const { return parser_.has_partial_frame(); }
   size_t get_queued_frame_count() const { return queue_.size(); }
   bool is_flush_delayed() const { return flush_timer_.has_value(); }

@@ -4,6 +4,7 @@
 // its connection. Every request must end or be cancelled before the client is destroyed.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "io/event_loop.h"
@@ -23,5 +24,14 @@ struct HttpClientOptions {
 };
 
 std::unique_ptr<HttpClient> make_http_client(EventLoop& loop, HttpClientOptions options = {});
+
+// For a few servers that very many clients share, where TLS handshakes could overload a server and keep it overloaded.
+// Cancellation does not close a connection or abort a handshake; the response to a request that was sent is read and
+// discarded. Each server gets one handshake at a time, and a request takes the first connection that becomes free.
+// Spare connections to every server that has answered stay open, so that a failover needs no handshake.
+// `get_client_count` estimates how many clients share the servers; the more there are, the slower each adds
+// connections.
+std::unique_ptr<HttpClient> make_persistent_http_client(EventLoop& loop, std::shared_ptr<const TlsContext> tls,
+                                                        std::function<size_t()> get_client_count);
 
 }  // namespace wintrail

@@ -3,11 +3,19 @@
 #include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace wintrail {
 namespace {
 
 // Silence is counted in ticks, not in time, so that a stall of this event loop counts as one tick however long it is.
 constexpr int kMaxSilentTicks = 5;
+// A stalled connection is closed after this many, which is 3 s; in a TLS handshake, 5 s.
+constexpr int kMaxStalledTicks = 25;
+constexpr int kMaxHandshakeTicks = 40;
+// A node opens a background connection at most once per period, and waits a limited number of periods for it.
+constexpr Duration kBackgroundConnectionPeriod = 25ms;
+constexpr int kMaxBackgroundConnectionPeriods = 20;
 // A call with at least this max_delay also accepts kBatchPollPeriod in each direction.
 constexpr Duration kMinBatchedDelay = 10ms;
 constexpr Duration kMinProbeInterval = 20ms;
@@ -48,8 +56,12 @@ class PeerClient::Connection final : public FrameConnection {
     calls_.clear();
   }
 
-  // An established connection that merely broke proves nothing: the node may have restarted already.
-  bool indicates_node_failure() const { return !is_established() || silent_tick_count_ >= kMaxSilentTicks; }
+  bool is_stalled() const { return silent_tick_count_ >= kMaxSilentTicks; }
+  // An established connection that merely broke proves nothing: the node may have restarted already. Neither does a
+  // background connection, which may precede the node's start.
+  bool indicates_node_failure() const {
+    return (last_call_id_ > 0 || peer_.failure_reason_) && (!is_established() || is_stalled());
+  }
 
  private:
   struct Call {
@@ -65,6 +77,7 @@ class PeerClient::Connection final : public FrameConnection {
     // The ticks provide the timeout, and each round trip restarts it.
     auto stream = std::make_unique<Stream>(co_await connect_socket(get_context().loop, host_and_port, kNoDeadline));
     silent_tick_count_ = 0;
+    is_worth_keeping_ = peer_.tls_ != nullptr;
     if (peer_.tls_) co_await stream->connect_tls(*peer_.tls_, host_and_port.host, kNoDeadline);
     silent_tick_count_ = 0;
     const PeerHello hello{kPeerProtocolVersion, options.cluster, options.node, peer_.node_, is_batched_};
@@ -103,9 +116,25 @@ class PeerClient::Connection final : public FrameConnection {
 
   void handle_tick() override {
     const bool is_nothing_sent = is_flush_delayed() && calls_.size() <= get_queued_frame_count();
-    if (is_nothing_sent || ++silent_tick_count_ < kMaxSilentTicks) return;
-    close_connection(
-        fmt::format("no response within {} s", convert_to_seconds(get_context().options.unresponsive_timeout)));
+    if (is_nothing_sent || ++silent_tick_count_ % kMaxSilentTicks != 0) return;
+    const std::string reason =
+        fmt::format("no response within {} s", convert_to_seconds(get_context().options.unresponsive_timeout));
+    // A request that is partly sent can be reported as undelivered only if the connection closes.
+    const bool is_sending = is_established() && get_queued_frame_count() > 0;
+    if (!is_worth_keeping_ || is_sending ||
+        silent_tick_count_ >= (is_established() ? kMaxStalledTicks : kMaxHandshakeTicks)) {
+      return close_connection(reason);
+    }
+    if (indicates_node_failure()) peer_.mark_unresponsive(reason);
+    if (is_established()) {
+      // The requests may still arrive, and their replies will show that the node has recovered.
+      const Error error{ErrorCode::kTimeout, fmt::format("node {}: {}", peer_.node_, reason),
+                        /*is_outcome_unknown=*/true};
+      for (const auto& [call_id, call] : calls_) call.reply.set_value(error);
+    } else {
+      drop_queued_frames();
+      fail_calls(reason);
+    }
   }
 
   bool is_busy() const override { return !calls_.empty() || !is_established(); }
@@ -116,6 +145,7 @@ class PeerClient::Connection final : public FrameConnection {
   absl::flat_hash_map<uint64_t, Call> calls_;
   uint64_t last_call_id_ = 0;
   int silent_tick_count_ = 0;
+  bool is_worth_keeping_ = false;  // Replacing it would repeat a TLS handshake.
 };
 
 Task<Result<SharedBytes>> PeerClient::send_request(MessageType type, SharedBytes request, CallOptions options) {
@@ -123,8 +153,7 @@ Task<Result<SharedBytes>> PeerClient::send_request(MessageType type, SharedBytes
   if (!is_responsive() && fails_fast_)
     co_return make_error(ErrorCode::kUnreachable, "node {}: {}", node_, *failure_reason_);
 
-  const TrafficClass foreground_class = options.max_delay >= kMinBatchedDelay ? kBatched : kInteractive;
-  std::shared_ptr<Connection> connection = get_connection(options.is_bulk ? kBulk : foreground_class);
+  std::shared_ptr<Connection> connection = select_connection(options);
   if (connection->is_queue_full()) {
     co_return make_error(ErrorCode::kOverloaded, "the send queue to node {} holds max_queued_bytes ({})", node_,
                          context_.options.max_queued_bytes);
@@ -149,18 +178,67 @@ void PeerClient::note_incoming_frame(FrameKind kind) {
   if (!failure_reason_) return;
   // After a new connection from the node, calls wait for the probe. Other frames do not suffice, or calls would always
   // wait on a link that works in one direction only.
-  if (kind == FrameKind::kHello) fails_fast_ = false;
+  if (kind == FrameKind::kHello) {
+    fails_fast_ = false;
+    // The node may have lost them in a reboot, which TCP would take seconds to find out.
+    for (const auto& weak_connection : connections_) {
+      const auto connection = weak_connection.lock();
+      if (connection && connection->is_established() && connection->is_stalled())
+        connection->close_connection("reconnecting");
+    }
+  }
   keep_probing();
   probe_requested_.notify_all();
 }
 
 std::shared_ptr<PeerClient::Connection> PeerClient::get_connection(TrafficClass traffic_class) {
-  std::shared_ptr<Connection> connection = connections_[traffic_class].lock();
-  if (!connection || connection->is_closed()) {
+  std::shared_ptr<Connection> connection = find_connection(traffic_class);
+  if (!connection) {
     connections_[traffic_class] = connection = std::make_shared<Connection>(*this, traffic_class);
     scope_.spawn_task(run_connection(connection));
   }
   return connection;
+}
+
+std::shared_ptr<PeerClient::Connection> PeerClient::find_connection(TrafficClass traffic_class) const {
+  std::shared_ptr<Connection> connection = connections_[traffic_class].lock();
+  return connection && !connection->is_closed() ? connection : nullptr;
+}
+
+std::shared_ptr<PeerClient::Connection> PeerClient::select_connection(const CallOptions& options) {
+  if (options.is_bulk) return get_connection(kBulk);
+  if (options.max_delay < kMinBatchedDelay) return get_connection(kInteractive);
+  if (!tls_) return get_connection(kBatched);
+  if (auto connection = find_connection(kBatched); connection && connection->is_established()) return connection;
+  // The batched connection only saves CPU, so no call waits for its handshake.
+  request_background_connection(kBatched);
+  return get_connection(kInteractive);
+}
+
+void PeerClient::request_background_connection(TrafficClass traffic_class) {
+  if (find_connection(traffic_class) || std::exchange(is_connection_requested_[traffic_class], true)) return;
+  scope_.spawn_task(open_background_connection(traffic_class));
+}
+
+Task<> PeerClient::open_background_connection(TrafficClass traffic_class) {
+  const Semaphore::Permit permit = co_await context_.background_handshake.acquire_permit();
+  is_connection_requested_[traffic_class] = false;
+  if (find_connection(traffic_class) || is_probing_) co_return;
+  get_connection(traffic_class);
+  for (int period_count = 0; period_count < kMaxBackgroundConnectionPeriods; ++period_count) {
+    co_await sleep_for(context_.loop, kBackgroundConnectionPeriod);
+    const std::shared_ptr<Connection> connection = find_connection(traffic_class);
+    if (!connection || connection->is_established()) break;
+  }
+  // Batched connections are requested when a load begins, which is the worst time for handshakes.
+  if (traffic_class == kBatched) co_await sleep_for(context_.loop, 4 * kBackgroundConnectionPeriod);
+}
+
+bool PeerClient::has_stalled_connection() const {
+  return std::ranges::any_of(std::array{kInteractive, kBulk, kBatched}, [this](TrafficClass traffic_class) {
+    const std::shared_ptr<Connection> connection = find_connection(traffic_class);
+    return connection && connection->is_stalled();
+  });
 }
 
 Task<> PeerClient::run_connection(std::shared_ptr<Connection> connection) {
@@ -193,16 +271,18 @@ void PeerClient::keep_probing() {
   if (!std::exchange(is_probing_, true)) scope_.spawn_task(probe_until_responsive());
 }
 
-// A probe is a connection attempt: the node's event loop must answer the handshake.
+// A probe is a stalled connection, or else a connection attempt: the node's event loop must answer the handshake.
 Task<> PeerClient::probe_until_responsive() {
   EventLoop& loop = context_.loop;
   for (Duration interval = kMinProbeInterval; failure_reason_ && loop.get_time() < probe_until_;
        interval = std::min(2 * interval, kMaxProbeInterval)) {
-    // An idle connection receives nothing, so it cannot serve as the probe.
-    if (const auto connection = connections_[kInteractive].lock(); connection && connection->is_idle()) {
-      connection->close_connection("replaced by a probe");
+    if (!has_stalled_connection()) {
+      // An idle connection receives nothing, so it cannot serve as the probe.
+      if (const auto connection = find_connection(kInteractive); connection && connection->is_idle()) {
+        connection->close_connection("replaced by a probe");
+      }
+      get_connection(kInteractive);
     }
-    get_connection(kInteractive);
     const TimePoint next_probe_time =
         loop.get_time() + interval - Duration(loop.draw_random() % (interval / 2).count());
     co_await sleep_for(loop, kMinProbeInterval / 2);

@@ -33,6 +33,9 @@ FileDescriptor open_socket(const Tcp::endpoint& endpoint) {
   set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
   // Bounds the time that unacknowledged bytes hold a connection to a vanished or frozen host.
   set_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, 120'000);
+  // Keeps an idle connection in the tables of firewalls, and closes it if the other machine has rebooted.
+  set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 120);
   return descriptor;
 }
 

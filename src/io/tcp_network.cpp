@@ -8,6 +8,8 @@
 namespace wintrail {
 namespace {
 
+constexpr Duration kReconnectionInterval = 10s;
+
 std::shared_ptr<const TlsContext> make_mutual_tls_context(std::optional<TlsOptions> options, bool is_server) {
   if (!options) return nullptr;
   options->requires_client_certificate = true;
@@ -23,13 +25,14 @@ class PeerNetwork final : public TcpNetwork {
                 [this](NodeId sender, FrameKind kind) {
                   const auto client = clients_.find(sender);
                   if (client != clients_.end()) client->second.note_incoming_frame(kind);
-                }) {}
+                }) {
+    if (context_.options.get_node_count) scope_.spawn_task(keep_connections());
+  }
 
   Task<Result<SharedBytes>> send_request(NodeId node, MessageType type, SharedBytes request,
                                          CallOptions options) override {
     if (node == context_.options.node) return server_.call_local_handler(type, std::move(request), options);
-    PeerClient& client = clients_.try_emplace(node, context_, node, client_tls_).first->second;
-    return client.send_request(type, std::move(request), options);
+    return get_client(node).send_request(type, std::move(request), options);
   }
 
   bool is_responsive(NodeId node) override {
@@ -43,10 +46,27 @@ class PeerNetwork final : public TcpNetwork {
   void stop_serving() override { server_.stop_serving(); }
 
  private:
+  PeerClient& get_client(NodeId node) { return clients_.try_emplace(node, context_, node, client_tls_).first->second; }
+
+  Task<> keep_connections() {
+    const TcpNetworkOptions& options = context_.options;
+    // The first pass waits for nodes that start together with this one.
+    for (Duration delay = 1s;; delay = kReconnectionInterval) {
+      co_await sleep_for(context_.loop, delay);
+      const size_t node_count = options.get_node_count();
+      // Each node starts with its successor, so that no node receives every handshake at once.
+      for (size_t offset = 1; offset < node_count; ++offset) {
+        const NodeId node{static_cast<uint32_t>((options.node.value + offset) % node_count)};
+        if (options.resolve_address(node)) get_client(node).prepare_connection();
+      }
+    }
+  }
+
   PeerContext context_;
   std::shared_ptr<const TlsContext> client_tls_;
   absl::node_hash_map<NodeId, PeerClient> clients_;
-  PeerServer server_;  // Last, because its handlers make calls.
+  PeerServer server_;  // After clients_, because its handlers make calls.
+  TaskScope scope_;
 };
 
 }  // namespace

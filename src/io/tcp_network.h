@@ -20,6 +20,9 @@ struct TcpNetworkOptions {
   std::function<std::optional<std::string>(NodeId)> resolve_address;
   // Enables TLS. Both sides must present a certificate signed by ca_file.
   std::optional<TlsOptions> tls;
+  // If set, the network keeps a connection to every node below the returned count, so that neither a first query nor
+  // a failover waits for a TLS handshake.
+  std::function<size_t()> get_node_count;
 
   // A peer with unanswered calls is unresponsive after 1 to 1.25 times this long without a received byte.
   Duration unresponsive_timeout = 500ms;

@@ -20,9 +20,11 @@ FileDescriptor create_and_lock_directory(FileSystem& file_system, const std::str
   return lock_directory(path);
 }
 
-std::unique_ptr<HttpClient> make_store_client(EventLoop& loop, const TlsOptions& tls) {
+std::unique_ptr<HttpClient> make_store_client(EventLoop& loop, const TlsOptions& tls,
+                                              std::function<size_t()> get_node_count) {
   const bool has_credentials = !tls.ca_file.empty() || !tls.certificate_file.empty();
-  return make_http_client(loop, {.tls = has_credentials ? make_client_tls_context(tls) : nullptr});
+  return make_persistent_http_client(loop, has_credentials ? make_client_tls_context(tls) : nullptr,
+                                     std::move(get_node_count));
 }
 
 }  // namespace
@@ -34,7 +36,8 @@ Node::Node(NodeOptions options)
       directory_lock_(create_and_lock_directory(*file_system_, options_.data_directory)),
       has_new_data_directory_(
           claim_data_directory(*file_system_, options_.data_directory, options_.cluster_id, options_.record.name)),
-      store_client_(make_store_client(loop_, options_.store_tls)),
+      store_client_(make_store_client(
+          loop_, options_.store_tls, [this] { return directory_.get_map() ? directory_.get_map()->nodes.size() : 1; })),
       store_(loop_, *store_client_, options_.store),
       directory_(loop_, *file_system_, store_, options_.cluster_id, options_.data_directory),
       dispatcher_(loop_, load_access_control(), make_startup_routes()),

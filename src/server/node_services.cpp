@@ -20,12 +20,17 @@ std::unique_ptr<TcpNetwork> make_network(const NodeOptions& options, NodeId node
     if (peer.value >= nodes.size() || nodes[peer.value].state == NodeState::kRemoved) return std::nullopt;
     return nodes[peer.value].peer_address;
   };
-  return make_tcp_network(
-      loop, {.node = node,
-             .cluster = options.cluster_id,
-             .listen_address = options.peer_listen_address,
-             .resolve_address = resolve_address,
-             .tls = options.peer_tls.certificate_file.empty() ? std::nullopt : std::optional(options.peer_tls)});
+  TcpNetworkOptions network{.node = node,
+                            .cluster = options.cluster_id,
+                            .listen_address = options.peer_listen_address,
+                            .resolve_address = resolve_address};
+  if (!options.peer_tls.certificate_file.empty()) {
+    network.tls = options.peer_tls;
+    // Handshakes are too expensive to make on demand, or to repeat.
+    network.get_node_count = [&directory] { return directory.get_map()->nodes.size(); };
+    network.idle_timeout = 24h;
+  }
+  return make_tcp_network(loop, std::move(network));
 }
 
 Task<HttpResponse> get_root(const IngestOptions& options, HttpRequest request) {

@@ -43,6 +43,10 @@ size_t GatewayPool::select_gateway(size_t preferred) {
   return first;
 }
 
+Task<> GatewayPool::open_connection(HttpClient& client, size_t gateway, Duration timeout) {
+  (void)co_await client.send_request(gateways_[gateway % gateways_.size()].url, make_probe_request(), timeout);
+}
+
 Task<Attempt> GatewayPool::send_request(HttpClient& client, size_t gateway, HttpRequest request,
                                         RequestTimeouts timeouts) {
   if (!token_.empty()) request.headers.emplace_back("authorization", "Bearer " + token_);

@@ -51,6 +51,9 @@ class GatewayPool {
   // Returns `preferred` modulo the gateway count, or another gateway while that one is known to have failed.
   size_t select_gateway(size_t preferred);
 
+  // Leaves `client` with an idle connection to `gateway` modulo the gateway count, if that answers in time.
+  Task<> open_connection(HttpClient& client, size_t gateway, Duration timeout);
+
   // Sends one attempt on `client`.
   Task<Attempt> send_request(HttpClient& client, size_t gateway, HttpRequest request, RequestTimeouts timeouts);
 

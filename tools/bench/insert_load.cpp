@@ -7,6 +7,7 @@ namespace wintrail::bench {
 namespace {
 
 constexpr Duration kLiveGatewayTimeout = 15s;
+constexpr Duration kMinConnectTime = 500ms;
 constexpr Duration kFirstBackoff = 20ms;
 constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kInputPollInterval = 1ms;
@@ -34,6 +35,7 @@ class InsertLoad {
   }
 
   Task<> run_load() {
+    co_await connect_senders();
     if (options_.is_closed_loop) {
       TaskGroup<Ok> loops(context_.runtime);
       for (Sender& sender : senders_) loops.spawn_task(run_closed_loop(sender));
@@ -51,6 +53,15 @@ class InsertLoad {
     bool is_client_busy = false;
   };
   using DueSender = std::pair<int64_t, Sender*>;
+
+  // Shippers stay connected, so a run should not begin with all their handshakes. Uses the time before the start.
+  Task<> connect_senders() {
+    for (Sender& sender : senders_) {
+      const Duration remaining_time(context_.schedule.start_ns - get_now_ns());
+      if (remaining_time < kMinConnectTime) co_return;
+      co_await context_.gateways.open_connection(*sender.client, sender.plan.home_gateway, kMinConnectTime);
+    }
+  }
 
   int64_t get_time_ns(Duration since_start) const { return context_.schedule.start_ns + since_start.count(); }
 

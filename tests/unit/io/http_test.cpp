@@ -104,6 +104,26 @@ TEST(UrlTest, ParsesBaseUrls) {
   }
 }
 
+TEST_F(HttpTest, PersistentClientKeepsTheConnectionOfAnAbandonedRequest) {
+  start_server();
+  client = make_persistent_http_client(loop, nullptr, [] { return 1; });
+  const Result<HttpResponse> abandoned = loop.run_task(start_request({.path = "/wait"}, 100ms));
+  ASSERT_FALSE(abandoned);
+  EXPECT_TRUE(abandoned.get_error().is_outcome_unknown);
+  // A closed connection would cancel the handler.
+  loop.run_task(sleep_for(loop, 300ms));
+  EXPECT_EQ(waiting_count, 1);
+  EXPECT_EQ(post_body("/", "second")->body, "second");
+  released.notify_all();
+  wait_for_waiting_count(0);
+  // The late response is discarded, and never mistaken for that of another request.
+  for (const char* body : {"third", "fourth", "fifth"}) EXPECT_EQ(post_body("/", body)->body, body);
+
+  server.reset();
+  loop.run_task(sleep_for(loop, 20ms));
+  EXPECT_EQ(post_body("/").get_error().code, ErrorCode::kUnreachable);
+}
+
 TEST_F(HttpTest, RoundTripsRequestsOnOneConnection) {
   start_server();
   host = "localhost";

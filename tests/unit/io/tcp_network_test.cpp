@@ -195,6 +195,36 @@ TEST_P(TcpNetworkTest, DetectsAFrozenNodeAndItsRecovery) {
   EXPECT_TRUE(call_echo());
 }
 
+TEST_P(TcpNetworkTest, RecoversFromAFreezeDuringOrAfterTheHandshake) {
+  client = start_node(kClient, loop);
+  server = start_node(kServer, other_loop);
+  const uint64_t expected_connection_count = GetParam() ? 1 : 0;
+  for (const bool is_established : {false, true}) {
+    expect_error(call_echo(), is_established ? ErrorCode::kTimeout : ErrorCode::kUnreachable, is_established);
+    EXPECT_FALSE(client->is_responsive(kServer));
+    const uint64_t sent_bytes = client->get_statistics().sent_bytes;
+    EXPECT_GE(client->get_statistics().connection_count, expected_connection_count);
+    const RunningLoop running(other_loop);
+    EXPECT_TRUE(run_until(loop, [&] { return client->is_responsive(kServer); }));
+    // A call that was reported as undelivered is not sent after the handshake.
+    loop.run_task(sleep_for(loop, 20ms));
+    EXPECT_EQ(client->get_statistics().sent_bytes, sent_bytes);
+    EXPECT_TRUE(call_echo());
+  }
+}
+
+TEST_P(TcpNetworkTest, ConnectsAheadOfCallsWithoutBlamingAbsentNodes) {
+  server = start_node(kServer, loop);
+  addresses[NodeId(2)] = addresses.at(kServer);
+  const auto last_node = start_node(NodeId(3), loop);
+  options.get_node_count = [] { return 4; };
+  client = start_node(kClient, loop);
+  EXPECT_TRUE(run_until(loop, [&] { return last_node->get_statistics().connection_count == 1; }));
+  EXPECT_TRUE(client->is_responsive(NodeId(2)));
+  EXPECT_TRUE(call_echo());
+  EXPECT_TRUE(run_until(loop, [&] { return server->get_statistics().connection_count == 1; }));
+}
+
 TEST_P(TcpNetworkTest, ARestartedNodeIsUsableAsSoonAsItCalls) {
   start_nodes();
   RunningTask call(loop, start_call(kWait));
