@@ -8,9 +8,21 @@ from contextlib import closing
 from pathlib import Path
 
 from .checker import CONVERGENCE_LIMIT_SECONDS, check_history
+from .experiment import Settings, run_scenario
+from .failover_scenario import FAILOVER
 from .history import FAULT_EFFECTS, Fault, HistoryWriter, read_records
 from .http_client import HttpClient
+from .machines import enter_private_namespaces
+from .overload_scenario import OVERLOAD
+from .random_faults import RANDOM_FAULTS
 from .recorder import Recorder, RecorderOptions
+from .recovery_scenarios import OPERATIONS, RESTORE
+from .scale_scenarios import LONG_ABSENCE, MERGE_BACKLOG, MERGE_DURING_FETCH
+from .system import ScenarioError
+
+SCENARIOS = {"random": RANDOM_FAULTS, "merge-backlog": MERGE_BACKLOG, "long-absence": LONG_ABSENCE,
+             "merge-during-fetch": MERGE_DURING_FETCH, "failover": FAILOVER, "restore": RESTORE,
+             "operations": OPERATIONS, "overload": OVERLOAD}
 
 
 def run_record(arguments: argparse.Namespace) -> int:
@@ -18,7 +30,7 @@ def run_record(arguments: argparse.Namespace) -> int:
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, lambda *_: stop_event.set())
     token = arguments.token_file.read_text().strip() if arguments.token_file else os.environ.get("WINTRAIL_TOKEN", "")
-    options = RecorderOptions(arguments.writers, arguments.readers, arguments.think_time, arguments.seed)
+    options = RecorderOptions(arguments.writers, arguments.readers, arguments.think_time, seed=arguments.seed)
     client = HttpClient(token, arguments.ca_file)
     with closing(Recorder(arguments.url.split(","), arguments.output, options, client)) as recorder:
         recorder.start_clients()
@@ -41,6 +53,17 @@ def run_check(arguments: argparse.Namespace) -> int:
     verdict = check_history(lambda: read_records(arguments.paths))
     print(verdict.format_report())
     return 1 if verdict.violations else 0
+
+
+def run_named_scenario(arguments: argparse.Namespace) -> int:
+    scenario = SCENARIOS[arguments.scenario]
+    settings = Settings(arguments.bin_dir.resolve(), arguments.output_dir.resolve(), arguments.base_port,
+                        arguments.seed, arguments.duration, arguments.short)
+    if scenario.get_layout(settings).has_machines:
+        enter_private_namespaces()
+    settings.output_directory.mkdir(parents=True)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    return 0 if run_scenario(scenario, settings) else 1
 
 
 def main() -> int:
@@ -75,9 +98,20 @@ def main() -> int:
     check.set_defaults(run=run_check)
     check.add_argument("paths", nargs="+", type=Path, metavar="FILE", help="the history, and files from add-fault")
 
+    run = commands.add_parser("run", help="start a cluster, inject a scenario's faults under load, and check it")
+    run.set_defaults(run=run_named_scenario)
+    run.add_argument("scenario", choices=SCENARIOS,
+                     help="; ".join(f"{name}: {scenario.description}" for name, scenario in SCENARIOS.items()))
+    run.add_argument("--bin-dir", type=Path, required=True, help="the directory of wintrail and wintrail-bench")
+    run.add_argument("--output-dir", type=Path, required=True, help="a new directory for the cluster and the results")
+    run.add_argument("--base-port", type=int, default=25000, help="the first of up to 20 loopback ports")
+    run.add_argument("--seed", type=int, default=1, help="selects the faults; their timing is not reproducible")
+    run.add_argument("--duration", type=float, default=3600, help="seconds of the random scenario")
+    run.add_argument("--short", action="store_true", help="use small counts, and apply no limit on speed")
+
     arguments = parser.parse_args()
     try:
         exit_code: int = arguments.run(arguments)
-    except (OSError, ValueError) as error:
+    except (OSError, ValueError, ScenarioError) as error:
         parser.exit(2, f"error: {error}\n")
     return exit_code

@@ -5,6 +5,7 @@ import json
 import ssl
 import threading
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, Mapping
 from urllib.parse import urlencode, urlsplit
 
@@ -28,9 +29,12 @@ class Response:
 class HttpClient:
     """Keeps one connection for each thread and URL."""
 
-    def __init__(self, token: str = "", ca_file: str | None = None) -> None:
+    def __init__(self, token: str = "", ca_file: str | None = None,
+                 certificate_and_key: tuple[Path, Path] | None = None) -> None:
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._tls_context = ssl.create_default_context(cafile=ca_file)
+        if certificate_and_key:
+            self._tls_context.load_cert_chain(*certificate_and_key)
         self._local = threading.local()
 
     def get(self, url: str, path: str, parameters: Mapping[str, object] | None = None,

@@ -31,6 +31,7 @@ class RecorderOptions:
     writer_count: int = 12
     reader_count: int = 4
     think_time: float = 0.4  # Mean seconds between a client's operations.
+    observation_interval: float = 0.4  # The same for the shard and log endpoints.
     seed: int = 1
 
 
@@ -64,11 +65,14 @@ class Recorder:
         self.writer.write_record(Header(FORMAT_VERSION, self._run_id, urls))
 
     def start_clients(self) -> None:
-        operations = [self._write_batch] * self._options.writer_count + [self._read_window] * self._options.reader_count
-        operations += [self._follow_tail, self._observe_replica, self._observe_log]
+        options = self._options
+        clients = [self._write_batch] * options.writer_count + [self._read_window] * options.reader_count
+        operations = [(operation, options.think_time) for operation in [*clients, self._follow_tail]]
+        operations += [(operation, options.observation_interval)
+                       for operation in (self._observe_replica, self._observe_log)]
         self._futures = [
-            self._executor.submit(self._repeat_operation, operation, random.Random(f"{self._options.seed}/{index}"))
-            for index, operation in enumerate(operations)]
+            self._executor.submit(self._repeat_operation, operation, interval, random.Random(f"{options.seed}/{index}"))
+            for index, (operation, interval) in enumerate(operations)]
 
     def stop_clients(self) -> None:
         """Raises the exception of a client that failed."""
@@ -108,8 +112,9 @@ class Recorder:
         for url, shard in replicas:
             self.observer.record_log(url, shard)
 
-    def _repeat_operation(self, operation: Callable[[random.Random], None], generator: random.Random) -> None:
-        while not self._stop_event.wait(generator.expovariate(1 / self._options.think_time)):
+    def _repeat_operation(self, operation: Callable[[random.Random], None], mean_interval: float,
+                          generator: random.Random) -> None:
+        while not self._stop_event.wait(generator.expovariate(1 / mean_interval)):
             operation(generator)
 
     def _write_batch(self, generator: random.Random) -> None:

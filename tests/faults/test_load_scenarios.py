@@ -1,0 +1,15 @@
+from scenario_runner import run_short_scenario
+
+BASE_PORT = 28000
+
+
+def test_log_and_store_stay_bounded_while_merges_are_paused(tmp_path):
+    run_short_scenario("merge-backlog", tmp_path, BASE_PORT)
+
+
+def test_replica_behind_the_trimmed_log_clones_within_the_send_budget(tmp_path):
+    run_short_scenario("long-absence", tmp_path, BASE_PORT + 20)
+
+
+def test_storm_is_refused_explicitly_and_other_services_are_served(tmp_path):
+    run_short_scenario("overload", tmp_path, BASE_PORT + 40)

@@ -1,0 +1,143 @@
+"""One scenario's cluster, recorder, background load and result."""
+
+import json
+import random
+import shutil
+import signal
+import subprocess
+import traceback
+from contextlib import closing, contextmanager
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any, Callable, Iterator
+
+from .checker import CONVERGENCE_LIMIT_SECONDS, check_history
+from .cluster import Cluster, LoopbackCluster, NamespaceCluster
+from .history import read_records
+from .injector import Injector
+from .recorder import Recorder, RecorderOptions
+from .system import ScenarioError
+
+
+@dataclass
+class Settings:
+    binary_directory: Path
+    output_directory: Path
+    base_port: int
+    seed: int
+    duration: float
+    is_short: bool  # Smaller counts, and no limit on speed.
+
+
+@dataclass
+class Layout:
+    node_count: int = 3
+    shard_count: int = 4
+    node_flags: str = ""
+    has_machines: bool = False
+    recorder_options: RecorderOptions | None = None
+
+
+class Experiment:
+    def __init__(self, settings: Settings, cluster: Cluster, recorder: Recorder) -> None:
+        self.settings = settings
+        self.cluster = cluster
+        self.recorder = recorder
+        self.generator = random.Random(settings.seed)
+        self.injector = Injector(cluster, recorder.writer, random.Random(settings.seed))
+        self.figures: dict[str, Any] = {}
+        self.failures: list[str] = []
+
+    def expect(self, condition: bool, message: str) -> None:
+        if not condition:
+            print(f"FAILED: {message}", flush=True)
+            self.failures.append(message)
+
+    def expect_at_most(self, name: str, value: float, limit: float, is_speed: bool = False) -> None:
+        self.figures[name] = round(value, 3)
+        if not (is_speed and self.settings.is_short):
+            self.expect(value <= limit, f"{name} is {value:.3f}, above the limit of {limit:.3f}")
+
+    def measure_convergence(self) -> float:
+        convergence = self.recorder.observer.record_convergence(2 * CONVERGENCE_LIMIT_SECONDS)
+        return convergence.end_time - convergence.start_time
+
+    @contextmanager
+    def run_benchmark(self, name: str, flags: str, urls: list[str] | None = None) -> Iterator[dict[str, Any]]:
+        """Runs wintrail-bench, which audits its own lines, during the block. Then fills the dict with its report."""
+        report_path = self.settings.output_directory / f"{name}.json"
+        command = [str(self.settings.binary_directory / "wintrail-bench"), "run", "--duration", "24h", "--json",
+                   str(report_path), "--url", ",".join(urls or self.cluster.urls), *self.cluster.credential_flags]
+        report: dict[str, Any] = {}
+        with report_path.with_suffix(".log").open("w") as log:
+            with subprocess.Popen(command + flags.split(), stdout=log, stderr=log) as benchmark:
+                try:
+                    yield report
+                except BaseException:
+                    benchmark.kill()
+                    raise
+                benchmark.send_signal(signal.SIGINT)
+        self.expect(benchmark.returncode == 0, f"wintrail-bench exited with {benchmark.returncode}: see {log.name}")
+        report.update(json.loads(report_path.read_text()))
+
+
+@dataclass
+class Scenario:
+    description: str
+    get_layout: Callable[[Settings], Layout]
+    run: Callable[[Experiment], None]
+
+
+def _start_cluster(settings: Settings, layout: Layout) -> Cluster:
+    directory, flags = settings.output_directory / "cluster", layout.node_flags.split()
+    if layout.has_machines:
+        return NamespaceCluster(settings.binary_directory, directory, layout.node_count, layout.shard_count, flags)
+    return LoopbackCluster(settings.binary_directory, directory, settings.base_port, layout.node_count,
+                           layout.shard_count, flags)
+
+
+def _run_under_recorder(scenario: Scenario, experiment: Experiment) -> None:
+    cluster, recorder = experiment.cluster, experiment.recorder
+    recorder.start_clients()
+    try:
+        scenario.run(experiment)
+    except ScenarioError as error:
+        traceback.print_exc()
+        experiment.expect(False, str(error))
+        (experiment.settings.output_directory / "status.json").write_text(json.dumps(cluster.get_status(), indent=1))
+        cluster.send_signal(cluster.get_processes(), signal.SIGCONT)
+        cluster.start_processes(cluster.get_processes())
+    recorder.stop_clients()
+    experiment.figures["final_convergence_seconds"] = round(experiment.measure_convergence(), 2)
+    recorder.record_audit()
+    # A clean exit lets LeakSanitizer run.
+    cluster.stop_processes(cluster.nodes, signal.SIGTERM)
+
+
+def run_scenario(scenario: Scenario, settings: Settings) -> bool:
+    """Writes history.jsonl and report.json, and returns whether everything passed. A failure keeps the disks."""
+    layout = scenario.get_layout(settings)
+    options = replace(layout.recorder_options or RecorderOptions(), seed=settings.seed)
+    history_path = settings.output_directory / "history.jsonl"
+    cluster = _start_cluster(settings, layout)
+    try:
+        cluster.wait_until_healthy()
+        with closing(Recorder(cluster.urls, history_path, options, cluster.client)) as recorder:
+            experiment = Experiment(settings, cluster, recorder)
+            _run_under_recorder(scenario, experiment)
+    finally:
+        cluster.stop_processes(cluster.get_processes())
+    verdict = check_history(lambda: read_records([history_path]))
+    failures = experiment.failures + cluster.find_process_failures()
+    failures += [f"{promise}: {len(found)} violations" for promise, found in verdict.violations.items()]
+    report = json.dumps({"figures": experiment.figures, "checks": verdict.check_counts, "failures": failures}, indent=1)
+    (settings.output_directory / "report.json").write_text(report)
+    print(verdict.format_report(), report, "FAILED" if failures else "PASSED", sep="\n")
+    if not failures:
+        for process in cluster.get_processes():
+            shutil.rmtree(process.data_directory)
+        for path in cluster.directory.glob("copy-of-*"):
+            shutil.rmtree(path)
+        for machine in cluster.machines.values():
+            machine.delete_disk()
+    return not failures

@@ -1,0 +1,57 @@
+"""One service sends far more than small buffers can hold, while the recorder's services go on."""
+
+import json
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+from .experiment import Experiment, Layout, Scenario
+from .history import Storm, get_time
+
+STORM_CLIENT_COUNT = 128
+STORM_LINE_COUNT = 4000
+BUFFER_MEBIBYTES = {"receive-buffer": 256, "gateway-buffer": 64, "insert-buffer": 32, "total-query-memory": 64}
+NODE_FLAGS = "--threads 2 " + " ".join(f"--{name} {size}MiB" for name, size in BUFFER_MEBIBYTES.items())
+# The documented bound is the sum of the buffers plus the working memory of decodes and merges.
+MEMORY_LIMIT_BYTES = (sum(BUFFER_MEBIBYTES.values()) + 512) << 20
+
+
+def run_overload(experiment: Experiment) -> None:
+    cluster = experiment.cluster
+    body = "".join(json.dumps({"service": "storm", "message": f"line {index} " + "payload " * 30}) + "\n"
+                   for index in range(STORM_LINE_COUNT)).encode()
+    start_time = get_time()
+    end_time = start_time + (10 if experiment.settings.is_short else 30)
+
+    def send_batches(client_index: int) -> list[tuple[str, str]]:
+        results: list[tuple[str, str]] = []
+        while get_time() < end_time:
+            response = cluster.client.post(cluster.urls[client_index % len(cluster.urls)], "/api/v1/insert", body,
+                                           {"Idempotency-Key": f"storm-{client_index}-{len(results)}"}, timeout=60)
+            outcome = "acknowledged" if response.is_ok else (response.body or {}).get("outcome", "unknown")
+            results.append((f"{response.request.status} {response.request.error_code}", outcome))
+            time.sleep(0.1)
+        return results
+
+    peak_resident_bytes = 0.0
+    with ThreadPoolExecutor(STORM_CLIENT_COUNT) as executor:
+        futures = [executor.submit(send_batches, index) for index in range(STORM_CLIENT_COUNT)]
+        while not all(future.done() for future in futures):
+            for url in cluster.urls:
+                resident_bytes = cluster.client.get_metrics(url).get("process_resident_memory_bytes", 0)
+                peak_resident_bytes = max(peak_resident_bytes, resident_bytes)
+            time.sleep(0.2)
+    results = [result for future in futures for result in future.result()]
+    outcomes = Counter(outcome for _, outcome in results)
+    answer = cluster.client.get(cluster.urls[0], "/api/v1/query",
+                                {"query": 'sum(count_over_time({service="storm"}[1h]))'}, timeout=60)
+    stored_line_count = sum(series["values"][0][1] for series in answer.body["series"])
+    storm = Storm(start_time, end_time, dict(Counter(status for status, _ in results)),
+                  outcomes["acknowledged"] * STORM_LINE_COUNT, outcomes["unknown"] * STORM_LINE_COUNT,
+                  stored_line_count, int(peak_resident_bytes), MEMORY_LIMIT_BYTES)
+    experiment.recorder.writer.write_record(storm)
+    experiment.figures |= vars(storm) | {"offered_bytes": len(body) * len(results)}
+    experiment.expect("503 overloaded" in storm.response_counts, "the storm did not overload the cluster")
+
+
+OVERLOAD = Scenario("one service's storm against small buffers", lambda _: Layout(node_flags=NODE_FLAGS), run_overload)
