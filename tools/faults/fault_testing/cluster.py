@@ -102,6 +102,11 @@ class Cluster(ABC):
         return wait_until(lambda: self.get_status().get("health") == "healthy" and self.is_store_complete(), timeout,
                           "the cluster is healthy and three coordinators vote")
 
+    def read_peak_memory(self) -> int:
+        """The most bytes that any running node has had resident since it started."""
+        statuses = "".join(Path(f"/proc/{node.pid}/status").read_text() for node in self.nodes if node.pid is not None)
+        return 1024 * max(map(int, re.findall(r"VmHWM:\s+(\d+) kB", statuses)), default=0)
+
     def find_process_failures(self) -> list[str]:
         failures = [f"{name} exited by itself" for name in self.unexpected_exits]
         for path in sorted(self.directory.glob("logs/*.log")):

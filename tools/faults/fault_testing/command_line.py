@@ -12,6 +12,7 @@ from .experiment import Settings, run_scenario
 from .failover_scenario import FAILOVER
 from .history import FAULT_EFFECTS, Fault, HistoryWriter, read_records
 from .http_client import HttpClient
+from .limits_scenario import LIMITS
 from .machines import enter_private_namespaces
 from .overload_scenario import OVERLOAD
 from .random_faults import RANDOM_FAULTS
@@ -22,7 +23,7 @@ from .system import ScenarioError
 
 SCENARIOS = {"random": RANDOM_FAULTS, "merge-backlog": MERGE_BACKLOG, "long-absence": LONG_ABSENCE,
              "merge-during-fetch": MERGE_DURING_FETCH, "failover": FAILOVER, "restore": RESTORE,
-             "operations": OPERATIONS, "overload": OVERLOAD}
+             "operations": OPERATIONS, "overload": OVERLOAD, "limits": LIMITS}
 
 
 def run_record(arguments: argparse.Namespace) -> int:

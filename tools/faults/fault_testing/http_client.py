@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import select
 import ssl
 import threading
 from dataclasses import dataclass
@@ -57,7 +58,11 @@ class HttpClient:
             address = urlsplit(url)
             connections[url] = (http.client.HTTPSConnection(address.netloc, context=self._tls_context)
                                 if address.scheme == "https" else http.client.HTTPConnection(address.netloc))
-        return connections[url]
+        connection = connections[url]
+        # An idle connection is readable only if the server has closed it, as a restarted node has.
+        if connection.sock is not None and select.select([connection.sock], [], [], 0)[0]:
+            connection.close()
+        return connection
 
     def _send_request(self, method: str, url: str, target: str, body: bytes | None, headers: Mapping[str, str],
                       timeout: float) -> Response:

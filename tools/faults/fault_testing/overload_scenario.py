@@ -33,22 +33,15 @@ def run_overload(experiment: Experiment) -> None:
             time.sleep(0.1)
         return results
 
-    peak_resident_bytes = 0.0
     with ThreadPoolExecutor(STORM_CLIENT_COUNT) as executor:
-        futures = [executor.submit(send_batches, index) for index in range(STORM_CLIENT_COUNT)]
-        while not all(future.done() for future in futures):
-            for url in cluster.urls:
-                resident_bytes = cluster.client.get_metrics(url).get("process_resident_memory_bytes", 0)
-                peak_resident_bytes = max(peak_resident_bytes, resident_bytes)
-            time.sleep(0.2)
-    results = [result for future in futures for result in future.result()]
+        results = [result for results in executor.map(send_batches, range(STORM_CLIENT_COUNT)) for result in results]
     outcomes = Counter(outcome for _, outcome in results)
     answer = cluster.client.get(cluster.urls[0], "/api/v1/query",
                                 {"query": 'sum(count_over_time({service="storm"}[1h]))'}, timeout=60)
     stored_line_count = sum(series["values"][0][1] for series in answer.body["series"])
     storm = Storm(start_time, end_time, dict(Counter(status for status, _ in results)),
                   outcomes["acknowledged"] * STORM_LINE_COUNT, outcomes["unknown"] * STORM_LINE_COUNT,
-                  stored_line_count, int(peak_resident_bytes), MEMORY_LIMIT_BYTES)
+                  stored_line_count, cluster.read_peak_memory(), MEMORY_LIMIT_BYTES)
     experiment.recorder.writer.write_record(storm)
     experiment.figures |= vars(storm) | {"offered_bytes": len(body) * len(results)}
     experiment.expect("503 overloaded" in storm.response_counts, "the storm did not overload the cluster")

@@ -69,26 +69,29 @@ def _wait_for_placement(experiment: Experiment, node: Process, has_replicas: boo
 
 
 def run_operations(experiment: Experiment) -> None:
-    cluster, figures = experiment.cluster, experiment.figures
+    cluster, injector, figures = experiment.cluster, experiment.injector, experiment.figures
     first, second, third, *_ = cluster.nodes
     with experiment.run_benchmark("load", LOAD_FLAGS) as report:
-        for node in cluster.nodes:
-            with experiment.injector.stop_processes([node], signal.SIGTERM):
+        for process in cluster.get_processes():
+            with injector.stop_processes([process], signal.SIGTERM):
                 pass
             cluster.wait_until_healthy()
         cluster.run_admin_command("drain", first.name)
         figures["drain_seconds"] = _wait_for_placement(experiment, first, False)
         cluster.run_admin_command("undrain", first.name)
-        with experiment.injector.stop_processes([second]):
+        with injector.stop_processes([second]):
             cluster.run_admin_command("replace-node", second.name, first.name)
             figures["replace_seconds"] = _wait_for_placement(experiment, second, False)
-        with experiment.injector.stop_processes([third]):
-            figures["self_repair_seconds"] = _wait_for_placement(experiment, third, False)
-        wait_until(lambda: not any(third.data_directory.rglob("*.part")), TIMEOUT_SECONDS,
-                   f"{third.name} deletes the replicas that have moved")
+        wait_until(lambda: not any(second.data_directory.rglob("*.part")), TIMEOUT_SECONDS,
+                   f"{second.name} deletes the replicas that have moved")
+        with injector.record_fault("destroyed machine", "disk_loss"):
+            with injector.empty_disks(cluster.get_processes(third.machine)):
+                figures["self_repair_seconds"] = _wait_for_placement(experiment, third, False)
+        cluster.wait_until_healthy()
         cluster.run_admin_command("rebalance")
         figures["rebalance_seconds"] = _wait_for_placement(experiment, third, True)
-    figures["insert_max_ms"] = report["latencies"]["insert"]["max_ms"]
+    figures["counters"] = report["counters"]
+    experiment.expect_at_most("insert_max_ms", report["latencies"]["insert"]["max_ms"], 2500, is_speed=True)
     experiment.expect_at_most("failed_queries", report["counters"]["failed_queries"], 0, is_speed=True)
 
 
