@@ -3,7 +3,7 @@
 PYTHON := /usr/bin/python3
 FUZZ_SECONDS ?= 60
 
-.PHONY: build deb demo test lint format fuzz test-sanitizers clean test-dependencies
+.PHONY: build deb demo test lint format fuzz test-sanitizers test-cluster-sanitizers clean test-dependencies
 
 # build/release/bin/wintrail and wintrail-bench
 build:
@@ -39,6 +39,12 @@ test-sanitizers: test-dependencies
 	@scripts/build asan
 	@scripts/build tsan
 	@$(PYTHON) scripts/run_tests.py --no-pytest asan tsan
+
+# The cluster and fault tests against server processes that are built with the same sanitizers.
+test-cluster-sanitizers: test-dependencies
+	@scripts/build asan wintrail wintrail-bench
+	@scripts/build tsan wintrail wintrail-bench
+	@$(PYTHON) scripts/run_tests.py --cluster-only asan tsan
 
 clean:
 	rm -rf build

@@ -49,3 +49,13 @@ its own. One arena is smaller still, but every thread would share its lock with 
 not measured, so two is a precaution.
 
 An idle node with one replica held 14.5 MB and used 0.06% of a core over 20 seconds (measured with the background thread).
+
+## A bound on free pages
+
+The `limits` fault scenario sends runaway queries and oversized inserts to one node for 60 s. With only the periodic
+purge, that node peaked at 6.6 GB, against the documented 3.6 GiB. Four clients of one query that renders 750 MB gave
+2,296 MiB, and 1,300 MiB with `dirty_decay_ms:0`; one that computes 500 million points gave 1,486 and 562 MiB. So most
+of the excess was free pages: buffers of ever different sizes are not reused, and 30 s is long enough to leave gigabytes.
+
+The node now reads its resident size every 200 ms. Above 512 MiB it asks jemalloc for its free pages, and purges if
+they exceed 512 MiB. The scenario's peak fell to 2.8 GB. A node below that size pays one read of `/proc/self/statm` per check.

@@ -16,6 +16,7 @@ from xml.etree import ElementTree
 
 ROOT = Path(__file__).resolve().parent.parent
 PYTEST_DIRECTORIES = ["tests/cluster", "tests/clients", "tests/ui", "tests/tools", "tests/packaging", "tests/faults"]
+CLUSTER_DIRECTORIES = ["tests/cluster", "tests/faults"]
 # Each pytest worker runs a cluster of about ten processes.
 CORES_PER_PYTEST_WORKER = 4
 CTEST_TIMEOUT_SECONDS = 1500
@@ -65,14 +66,17 @@ def run_ctest(totals: Totals, build_directory: Path, job_count: int) -> None:
     run_suite(totals, f"ctest ({build_directory.name})", command, {"GTEST_OUTPUT": f"xml:{reports}/"}, reports)
 
 
-def run_pytest(totals: Totals, build_directory: Path, job_count: int) -> None:
+def run_pytest(totals: Totals, build_directory: Path, job_count: int, directories: list[str]) -> None:
     reports = build_directory / "reports" / "pytest"
     worker_count = max(1, job_count // CORES_PER_PYTEST_WORKER)
-    directories = [directory for directory in PYTEST_DIRECTORIES if (ROOT / directory).is_dir()]
     # loadfile keeps the tests that share a module's cluster on one worker.
     command = [sys.executable, "-m", "pytest", "-q", "-ra", "--durations=10", f"--numprocesses={worker_count}",
                "--dist=loadfile", f"--junitxml={reports}/pytest.xml", *directories]
-    run_suite(totals, "pytest", command, {"WINTRAIL_BIN_DIR": str(build_directory / "bin")}, reports)
+    # A test need not notice a report of a server process, least of all one at its exit.
+    environment = {f"{name}_OPTIONS": f"log_path={reports}/sanitizer" for name in ("ASAN", "UBSAN", "TSAN")}
+    environment["WINTRAIL_BIN_DIR"] = str(build_directory / "bin")
+    run_suite(totals, f"pytest ({build_directory.name})", command, environment, reports)
+    totals.failures += [f"sanitizer report {path}" for path in sorted(reports.glob("sanitizer.*"))]
 
 
 def run_lint(totals: Totals) -> None:
@@ -86,6 +90,7 @@ def main() -> int:
     parser.add_argument("presets", nargs="+", metavar="PRESET")
     parser.add_argument("--lint", action="store_true", help="also run scripts/lint; a failed check counts as a failure")
     parser.add_argument("--no-pytest", action="store_true", help="run only the C++ tests")
+    parser.add_argument("--cluster-only", action="store_true", help="run only the cluster and fault tests")
     arguments = parser.parse_args()
 
     job_count = int(subprocess.check_output([ROOT / "scripts/count-jobs"]))
@@ -93,9 +98,11 @@ def main() -> int:
     if arguments.lint:
         run_lint(totals)
     for preset in arguments.presets:
-        run_ctest(totals, ROOT / "build" / preset, job_count)
+        if not arguments.cluster_only:
+            run_ctest(totals, ROOT / "build" / preset, job_count)
         if not arguments.no_pytest:
-            run_pytest(totals, ROOT / "build" / preset, job_count)
+            run_pytest(totals, ROOT / "build" / preset, job_count,
+                       CLUSTER_DIRECTORIES if arguments.cluster_only else PYTEST_DIRECTORIES)
 
     for failure in totals.failures:
         print(f"FAILED: {failure}")

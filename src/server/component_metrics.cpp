@@ -1,9 +1,8 @@
 #include "server/component_metrics.h"
 
-#include <unistd.h>
-
 #include <ctime>
-#include <fstream>
+
+#include "server/allocator.h"
 
 namespace wintrail {
 namespace {
@@ -32,12 +31,9 @@ void add_replica_metrics(MetricSet& metrics, const ReplicaStatus& replica) {
 }  // namespace
 
 void add_process_metrics(MetricSet& metrics) {
-  uint64_t virtual_pages = 0;
-  uint64_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages;
   metrics.add_counter("process_cpu_seconds_total", "User and system CPU time",
                       static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
-  metrics.add_gauge("process_resident_memory_bytes", "Resident memory", resident_pages * sysconf(_SC_PAGESIZE));
+  metrics.add_gauge("process_resident_memory_bytes", "Resident memory", read_resident_bytes());
   metrics.add_gauge("wintrail_build_info", "The version, as a label", 1, {{"version", WINTRAIL_VERSION}});
 }
 

@@ -34,7 +34,7 @@ def find_missing_support() -> str | None:
             return f"{program} is not installed"
     with tempfile.NamedTemporaryFile() as image:
         try:
-            run_command(*UNSHARE_COMMAND, "sh", "-ec", 'ip tuntap add probe mode tap; ip link add name test type bridge; '
+            run_command(*UNSHARE_COMMAND, "sh", "-ec", 'ip tuntap add t0 mode tap; ip link add net type bridge; '
                         'nft add table inet probe; mkfs.ext4 -qF "$0" 8M; mount -o loop "$0" /mnt', image.name)
         except ScenarioError as error:
             return str(error)
