@@ -9,16 +9,16 @@ include(cmake/toolchain.cmake)
 include(cmake/targets.cmake)
 
 # A module may depend only on the modules before it.
-wintrail_add_module(common fmt spdlog xxhash absl_hash absl_city absl_low_level_hash absl_raw_hash_set absl_strings
+wintrail_add_module(common fmt spdlog simdjson xxhash absl_hash absl_city absl_low_level_hash absl_raw_hash_set absl_strings
                     absl_time absl_time_zone absl_throw_delegate absl_raw_logging_internal pthread)
-wintrail_add_module(io wintrail_common ssl crypto boost_url boost_json)
+wintrail_add_module(io wintrail_common ssl crypto re2 boost_url boost_json)
 set_source_files_properties(src/io/uninitialized_string.cpp PROPERTIES COMPILE_OPTIONS -std=c++23)
 wintrail_add_module(part wintrail_io zstd lz4 hwy)
 wintrail_add_module(replication wintrail_part)
 wintrail_add_module(coordination wintrail_replication)
 wintrail_add_module(replica wintrail_coordination)
-wintrail_add_module(ingest wintrail_replica simdjson deflate z snappy)
-wintrail_add_module(query wintrail_replica simdjson re2)
+wintrail_add_module(ingest wintrail_replica deflate z snappy)
+wintrail_add_module(query wintrail_replica)
 wintrail_add_module(server wintrail_ingest wintrail_query prometheus-cpp-core)
 wintrail_add_module(cli wintrail_server)
 

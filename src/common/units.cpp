@@ -30,18 +30,21 @@ constexpr auto kDurationUnits = std::to_array<Unit>({{"y", 365 * kDay},
                                                      {"s", kSecond},
                                                      {"ms", 1'000'000},
                                                      {"us", 1000},
-                                                     {"µs", 1000},
+                                                     {"\u00b5s", 1000},
+                                                     {"\u03bcs", 1000},
                                                      {"ns", 1}});
+// Without the final "b", which is optional.
 constexpr auto kByteUnits = std::to_array<Unit>({{"", 1},
-                                                 {"b", 1},
-                                                 {"kb", 1000},
-                                                 {"mb", 1'000'000},
-                                                 {"gb", 1'000'000'000},
-                                                 {"tb", 1'000'000'000'000},
-                                                 {"kib", 1 << 10},
-                                                 {"mib", 1 << 20},
-                                                 {"gib", 1 << 30},
-                                                 {"tib", int64_t{1} << 40}});
+                                                 {"k", 1000},
+                                                 {"m", 1'000'000},
+                                                 {"g", 1'000'000'000},
+                                                 {"t", 1'000'000'000'000},
+                                                 {"p", 1'000'000'000'000'000},
+                                                 {"ki", 1 << 10},
+                                                 {"mi", 1 << 20},
+                                                 {"gi", 1 << 30},
+                                                 {"ti", int64_t{1} << 40},
+                                                 {"pi", int64_t{1} << 50}});
 
 // Removes a number and its unit from the front of `text`. Returns std::nullopt if it is malformed or overflows.
 std::optional<int64_t> consume_quantity(std::string_view& text, std::span<const Unit> units) {
@@ -75,7 +78,10 @@ std::optional<Duration> try_parse_duration(std::string_view text) {
 }
 
 Duration parse_duration(std::string_view text) {
-  if (const std::optional<Duration> duration = try_parse_duration(text)) return *duration;
+  // A capital M could mean months, so only text without one is read in any letter case.
+  std::string spelling(text);
+  if (spelling.find('M') == std::string::npos) absl::AsciiStrToLower(&spelling);
+  if (const std::optional<Duration> duration = try_parse_duration(spelling)) return *duration;
   throw_failure(ErrorCode::kBadRequest,
                 "invalid duration \"{}\": expected a value such as 500ms, 15m, 1h30m or 30d, below 292y", text);
 }
@@ -93,6 +99,7 @@ std::string format_duration(Duration duration) {
 std::optional<uint64_t> try_parse_byte_count(std::string_view text) {
   const std::string lower_case = absl::AsciiStrToLower({text.data(), text.size()});
   std::string_view remainder = lower_case;
+  if (remainder.ends_with('b')) remainder.remove_suffix(1);
   const std::optional<int64_t> byte_count = consume_quantity(remainder, kByteUnits);
   return remainder.empty() ? byte_count : std::nullopt;
 }

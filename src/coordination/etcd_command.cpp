@@ -1,6 +1,5 @@
 #include "coordination/etcd_command.h"
-
-#include <boost/url/url_view.hpp>
+#include "io/url.h"
 
 namespace wintrail {
 namespace {
@@ -15,8 +14,7 @@ void append_security_flags(const SupervisorOptions& options, std::vector<std::st
   if (!options.uses_tls()) {
     // Keeps web pages away from an unauthenticated member on loopback.
     arguments.push_back(fmt::format("--host-whitelist=localhost,127.0.0.1,::1,{},{}",
-                                    boost::urls::url_view(options.advertised_url).host_address(),
-                                    boost::urls::url_view(options.make_url(options.listen_address)).host_address()));
+                                    extract_host(options.advertised_url), extract_host(options.listen_address)));
     arguments.push_back("--cors=" + options.advertised_url);
     return;
   }

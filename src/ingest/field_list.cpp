@@ -4,7 +4,7 @@
 
 #include "common/result.h"
 #include "ingest/level.h"
-#include "ingest/utf8.h"
+#include "ingest/text.h"
 
 namespace wintrail {
 namespace {

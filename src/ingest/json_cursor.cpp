@@ -7,7 +7,7 @@
 
 #include "common/json_text.h"
 #include "common/result.h"
-#include "ingest/utf8.h"
+#include "ingest/text.h"
 #include "io/http.h"
 
 namespace wintrail {
@@ -112,7 +112,7 @@ void JsonCursor::read_document(std::string_view body, const std::function<void()
   if (body.starts_with(kByteOrderMark)) body.remove_prefix(kByteOrderMark.size());
   std::string repaired_body;
   if (!index_text(body) && !is_valid_utf8(body)) {
-    repaired_body = repair_utf8(body);
+    repaired_body = repair_utf8(body, kBodyPadding);
     index_text(repaired_body);
   }
   read_root();

@@ -119,7 +119,8 @@ class JsonCursor {
     if (!has_list) throw_missing_member(name);
   }
   // Reads an object with a header member and an array member, in either order. Calls read_header, if there is a header,
-  // then start_list, then visit_element for each element.
+  // then start_list, then visit_element for each element. Throws Failure(kBadRequest) if the object has an array only
+  // under another name, because ignoring it would acknowledge lines that are not stored.
   template <class HeaderReader, class ListStarter, class Visitor>
   void visit_header_and_list(std::string_view header_name, std::string_view list_name, TextArena& arena,
                              HeaderReader read_header, ListStarter start_list, Visitor visit_element) {
@@ -127,6 +128,7 @@ class JsonCursor {
     bool has_header = false;
     bool is_list_skipped = false;
     bool is_list_started = false;
+    bool has_array = false;
     const auto read_list = [&] {
       if (!std::exchange(is_list_started, true)) start_list();
       visit_elements(visit_element);
@@ -134,9 +136,11 @@ class JsonCursor {
     visit_members(arena, [&](std::string_view key) {
       if (consume_null()) return;
       if (key == header_name && !std::exchange(has_header, true)) return read_header();
+      has_array |= peek_character() == '[';
       is_list_skipped |= key == list_name && !has_header;
       key == list_name && !is_list_skipped ? read_list() : skip_value(arena);
     });
+    if (has_array && !is_list_started && !is_list_skipped) throw_missing_member(list_name);
     if (!is_list_skipped) return;
     restore_checkpoint(start);
     visit_member(list_name, arena, read_list);

@@ -1,7 +1,7 @@
 #include "ingest/decoders.h"
 #include "ingest/event_mapper.h"
 #include "ingest/line_reader.h"
-#include "ingest/utf8.h"
+#include "ingest/text.h"
 
 namespace wintrail {
 namespace {

@@ -1,6 +1,7 @@
 #include "ingest/line_reader.h"
 
-#include "ingest/utf8.h"
+#include "ingest/text.h"
+#include "io/http.h"
 
 namespace wintrail {
 namespace {
@@ -48,7 +49,7 @@ bool LineReader::advance_line() {
     content_ = strip_leading_whitespace(line_);
   } while (content_.empty());
   if (!is_chunk_valid_utf8_ && !is_valid_utf8(line_)) {
-    repaired_line_ = repair_utf8(line_);
+    repaired_line_ = repair_utf8(line_, kBodyPadding);
     line_ = repaired_line_;
     content_ = strip_leading_whitespace(line_);
     sink_.add_warning(line_number_, [] { return "invalid UTF-8: each invalid byte is stored as U+FFFD"; });

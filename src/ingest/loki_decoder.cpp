@@ -1,6 +1,6 @@
 // Loki's push API. Labels and structured metadata become fields, and the line is the message, unparsed as in Loki.
-#include <absl/strings/escaping.h>
 
+#include "common/go_string.h"
 #include "common/timestamp.h"
 #include "ingest/decoders.h"
 #include "ingest/level.h"
@@ -97,10 +97,10 @@ std::optional<std::string_view> consume_quoted(std::string_view& text, TextArena
   if (length >= text.size()) return std::nullopt;
   const std::string_view content = text.substr(0, length);
   text.remove_prefix(length + 1);
-  std::string value;
+  if (!has_escape) return content;
+  const Result<std::string> value = unescape_go_string(content);
   // Some clients do not escape their values, so a backslash that starts no escape stays as it is.
-  if (!has_escape || !absl::CUnescape({content.data(), content.size()}, &value)) return content;
-  return ensure_utf8(arena.store_text(value), arena);
+  return value ? ensure_utf8(arena.store_text(*value), arena) : content;
 }
 
 // Parses {name="value", ...}.

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "ingest/utf8.h"
+#include "ingest/text.h"
 
 namespace wintrail {
 

@@ -4,7 +4,7 @@
 #include <protozero/pbf_reader.hpp>
 #include <string_view>
 
-#include "ingest/utf8.h"
+#include "ingest/text.h"
 
 namespace wintrail {
 

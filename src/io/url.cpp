@@ -1,8 +1,10 @@
 #include "io/url.h"
 
+#include <absl/strings/ascii.h>
+#include <re2/re2.h>
+
 #include <boost/url/encode.hpp>
 #include <boost/url/grammar/hexdig_chars.hpp>
-#include <boost/url/parse.hpp>
 #include <boost/url/rfc/pchars.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 
@@ -33,6 +35,25 @@ std::string_view take_until(std::string_view& text, char separator) {
   const std::string_view head = text.substr(0, text.find(separator));
   text.remove_prefix(std::min(text.size(), head.size() + 1));
   return head;
+}
+
+struct UrlParts {
+  std::string scheme;  // In lower case.
+  std::string host;    // In lower case. An IPv6 address keeps its brackets.
+  std::string port;
+  std::string path;
+};
+
+// Every part is optional. Boost.URL 1.81 is unsuitable: it reads the host of 127.0.0.1.example.com as 127.0.0.1.
+std::optional<UrlParts> split_url(std::string_view text) {
+  static const RE2 pattern(R"((?:([A-Za-z]+)://)?(\[[0-9A-Fa-f:.]+\]|[A-Za-z0-9._-]*)(?::([0-9]*))?(/[!-~]*)?)");
+  UrlParts parts;
+  if (!RE2::FullMatch({text.data(), text.size()}, pattern, &parts.scheme, &parts.host, &parts.port, &parts.path)) {
+    return std::nullopt;
+  }
+  absl::AsciiStrToLower(&parts.scheme);
+  absl::AsciiStrToLower(&parts.host);
+  return parts;
 }
 
 }  // namespace
@@ -74,17 +95,21 @@ std::string format_request_target(const HttpRequest& request) {
   return target;
 }
 
+std::string extract_host(std::string_view address) {
+  const std::string host = split_url(address).value_or(UrlParts{}).host;
+  return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+}
+
 BaseUrl parse_base_url(std::string_view text) {
-  const auto url = urls::parse_uri(text);
-  if (!url || (url->scheme_id() != urls::scheme::http && url->scheme_id() != urls::scheme::https) ||
-      url->encoded_host().empty()) {
+  const UrlParts url = split_url(text).value_or(UrlParts{});
+  if ((url.scheme != "http" && url.scheme != "https") || url.host.empty() ||
+      url.path.find_first_of("?#") != std::string::npos) {
     throw_failure(ErrorCode::kBadRequest, "URL '{}' is not http://host:port or https://host:port", text);
   }
-  const bool is_https = url->scheme_id() == urls::scheme::https;
-  const std::string host_header(url->encoded_host_and_port());
-  // Boost 1.81's port_number does not detect overflow.
-  const std::string address = url->has_port() ? host_header : host_header + (is_https ? ":443" : ":80");
-  BaseUrl base{is_https, parse_host_and_port(address), host_header, std::string(url->encoded_path())};
+  const bool is_https = url.scheme == "https";
+  const std::string host_header = url.port.empty() ? url.host : url.host + ':' + url.port;
+  const std::string address = url.port.empty() ? url.host + (is_https ? ":443" : ":80") : host_header;
+  BaseUrl base{is_https, parse_host_and_port(address), host_header, url.path};
   while (base.path_prefix.ends_with('/')) base.path_prefix.pop_back();
   return base;
 }

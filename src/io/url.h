@@ -18,6 +18,9 @@ std::string format_query_string(const NameValuePairs& parameters);
 void parse_request_target(std::string_view target, HttpRequest& request);
 std::string format_request_target(const HttpRequest& request);
 
+// Takes host, host:port or a URL. The result is in lower case, without brackets, and empty if `address` is malformed.
+std::string extract_host(std::string_view address);
+
 struct BaseUrl {
   bool is_https = false;
   HostAndPort address;

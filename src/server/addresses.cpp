@@ -1,8 +1,6 @@
 #include "server/addresses.h"
 
-#include <absl/strings/ascii.h>
 #include <arpa/inet.h>
-#include <re2/re2.h>
 #include <unistd.h>
 
 #include <array>
@@ -11,15 +9,6 @@
 #include "common/result.h"
 
 namespace wintrail {
-
-// Boost.URL 1.81 is unsuitable: it reads the host of 127.0.0.1.example.com as 127.0.0.1.
-std::string extract_host(std::string_view address) {
-  static const RE2 pattern(R"((?:[a-z]+://)?(?:\[([0-9a-f:.]+)\]|([a-z0-9._-]*))(?::[0-9]*)?(?:/.*)?)");
-  std::string ipv6_address;
-  std::string name;
-  const std::string lower_case = absl::AsciiStrToLower({address.data(), address.size()});
-  return RE2::FullMatch(lower_case, pattern, &ipv6_address, &name) ? ipv6_address + name : "";
-}
 
 bool is_loopback_host(const std::string& host) {
   in_addr ipv4{};

@@ -5,11 +5,10 @@
 #include <string_view>
 
 #include "io/tls.h"
+#include "io/url.h"
 
 namespace wintrail {
 
-// Takes host, host:port or a URL. The result is in lower case, without brackets, and empty if `address` is malformed.
-std::string extract_host(std::string_view address);
 // True for "localhost" and for loopback IP addresses. Resolves no name.
 bool is_loopback_host(const std::string& host);
 

@@ -2,9 +2,9 @@
 
 #include <absl/strings/ascii.h>
 
+#include "common/utf8.h"
 #include "ingest/decompressor.h"
 #include "ingest/row_sink.h"
-#include "ingest/utf8.h"
 
 namespace wintrail {
 namespace {

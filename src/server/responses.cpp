@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include "common/utf8.h"
 
 namespace wintrail {
 namespace {
@@ -14,15 +15,8 @@ namespace {
 namespace json = boost::json;
 
 // Messages quote user input, which may not be UTF-8, and a JSON document must be.
-std::string make_valid_utf8(std::string text) {
-  json::error_code error;
-  json::parse(json::serialize(json::string_view(text)), error);
-  if (error) std::ranges::replace_if(text, [](char byte) { return (byte & 0x80) != 0; }, '?');
-  return text;
-}
-
 json::object convert_error_to_json(const Error& error) {
-  return {{"code", get_error_name(error.code)}, {"message", make_valid_utf8(error.message)}};
+  return {{"code", get_error_name(error.code)}, {"message", repair_utf8(error.message)}};
 }
 
 HttpResponse make_error_response(ErrorCode code, const json::object& body) {

@@ -5,7 +5,7 @@
 #include <boost/json/parse.hpp>
 
 #include "ingest/batch_decoder.h"
-#include "ingest/utf8.h"
+#include "ingest/text.h"
 
 namespace wintrail {
 namespace {

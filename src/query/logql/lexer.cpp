@@ -6,12 +6,12 @@
 
 #include <algorithm>
 
+#include "common/go_string.h"
 #include "common/result.h"
+#include "common/utf8.h"
 
 namespace wintrail::logql {
 namespace {
-
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 bool is_name_character(char character) {
   return absl::ascii_isalnum(character) || character == '_' || character == '.';
@@ -101,18 +101,11 @@ void Lexer::scan_string() {
     token_.text = body;
     return;
   }
-  // C gives \x any number of digits, and Go exactly two, so each escape is decoded by itself.
-  for (size_t index = 0; index < body.size();) {
-    const size_t length = body.compare(index, 2, "\\x") == 0 ? 4 : body[index] == '\\' ? 2 : 1;
-    const size_t end = length == 4 ? index + length : std::min(body.find('\\', index + length), body.size());
-    std::string decoded;
-    std::string problem;
-    if (!absl::CUnescape(body.substr(index, end - index), &decoded, &problem)) {
-      throw_syntax_error(start + index, problem + " (double the backslash, or quote the string with backticks)");
-    }
-    token_.text += decoded;
-    index = end;
+  Result<std::string> text = unescape_go_string(body);
+  if (!text) {
+    throw_syntax_error(start, text.get_error().message + " (double the backslash, or quote the string with backticks)");
   }
+  token_.text = *std::move(text);
 }
 
 void Lexer::scan_quantity() {

@@ -146,8 +146,12 @@ LabelFilter LogParser::parse_conjunction() {
   std::vector<LabelFilter> operands;
   do {
     operands.push_back(parse_label_predicate());
-  } while (lexer_.accept_token("and") || lexer_.accept_token(",") || lexer_.is_next("(") ||
-           (lexer_.peek_token().kind == Token::Kind::kIdentifier && !lexer_.is_next("or")));
+  } while (lexer_.accept_token("and"));
+  // As in Loki's grammar, a comma or a space takes everything after it as one operand: a, b or c is a and (b or c).
+  if (lexer_.accept_token(",") || lexer_.is_next("(") ||
+      (lexer_.peek_token().kind == Token::Kind::kIdentifier && !lexer_.is_next("or"))) {
+    operands.push_back(parse_disjunction());
+  }
   return combine_filters(LabelFilter::Kind::kAnd, std::move(operands));
 }
 

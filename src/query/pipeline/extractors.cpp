@@ -1,11 +1,11 @@
 #include "query/pipeline/extractors.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <re2/re2.h>
 #include <simdjson.h>
 
+#include "common/go_string.h"
 #include "common/result.h"
 #include "query/logql/literals.h"
 
@@ -110,11 +110,9 @@ void consume_quoted_value(std::string_view& text, LogLine& line, LogfmtPair& pai
   pair.is_valid &= end < text.size();
   pair.value = text.substr(1, end - 1);
   text.remove_prefix(std::min(end + 1, text.size()));
-  std::string unescaped;
-  if (pair.value.find('\\') != std::string_view::npos &&
-      absl::CUnescape({pair.value.data(), pair.value.size()}, &unescaped)) {
-    pair.value = line.store_text(std::move(unescaped));
-  }
+  if (pair.value.find('\\') == std::string_view::npos) return;
+  if (Result<std::string> unescaped = unescape_go_string(pair.value))
+    pair.value = line.store_text(*std::move(unescaped));
 }
 
 // `text` must start with a character that is not a space.

@@ -1,12 +1,12 @@
 #include "query/pipeline/log_line.h"
 
 #include <absl/strings/ascii.h>
-#include <simdjson.h>
 
 #include <algorithm>
 
 #include "common/result.h"
 #include "common/timestamp.h"
+#include "common/utf8.h"
 #include "query/logql/literals.h"
 
 namespace wintrail {
@@ -106,10 +106,7 @@ std::string_view LogLine::store_text(std::string text) {
 
 // An escape in logfmt, or \C in a regular expression, can yield bytes that a JSON response must not hold.
 std::string_view LogLine::replace_invalid_utf8(std::string_view text) {
-  if (std::ranges::all_of(text, absl::ascii_isascii) || simdjson::validate_utf8(text)) return text;
-  std::string replaced(text);
-  std::ranges::replace_if(replaced, [](char byte) { return !absl::ascii_isascii(byte); }, '?');
-  return store_text(std::move(replaced));
+  return is_valid_utf8(text) ? text : store_text(repair_utf8(text));
 }
 
 }  // namespace wintrail

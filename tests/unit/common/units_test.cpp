@@ -15,6 +15,8 @@ TEST(UnitsTest, ParsesDurations) {
   EXPECT_EQ(parse_duration("1h 30m"), 90min);
   EXPECT_EQ(parse_duration("30d"), 720h);
   EXPECT_EQ(parse_duration("2w"), 336h);
+  EXPECT_EQ(parse_duration("30D"), 720h);
+  EXPECT_EQ(parse_duration("1\u00b5s1\u03bcs"), 2us);
 }
 
 TEST(UnitsTest, RejectsMalformedAndOverflowingDurations) {
@@ -32,6 +34,9 @@ TEST(UnitsTest, ParsesSizes) {
   EXPECT_EQ(parse_byte_count("4096"), 4096);
   EXPECT_EQ(parse_byte_count("100MB"), 100'000'000);
   EXPECT_EQ(parse_byte_count("1.5 gib"), 3ULL << 29);
+  EXPECT_EQ(parse_byte_count("10K"), 10'000);
+  EXPECT_EQ(parse_byte_count("512Mi"), 512 << 20);
+  EXPECT_EQ(parse_byte_count("7 B"), 7);
   for (const char* text : {"", "MB", "-1", "1MB2", "10XB", "99999999TB"}) {
     EXPECT_THROW(parse_byte_count(text), Failure) << text;
   }

@@ -172,5 +172,20 @@ TEST(BulkDecoder, NamesTheLineOfABrokenAction) {
   }
 }
 
+TEST(LokiDecoder, ReadsTwoDigitsOfAHexadecimalEscape) {
+  const std::string stream = encode_bytes(1, R"({a="\x41bc"})") + encode_bytes(2, encode_bytes(2, "x"));
+  EXPECT_THAT(decode_rows(compress_snappy(encode_bytes(1, stream)), BodyFormat::kLokiProtobuf),
+              ElementsAre("arrival|unknown_service||x|a='Abc'"));
+}
+
+TEST(JsonEnvelopes, RefuseLinesUnderAnUnknownName) {
+  const std::string legacy_loki = R"({"streams":[{"labels":"{a=\"b\"}","entries":[{"line":"x"}]}]})";
+  EXPECT_THAT(get_decode_error({.format = BodyFormat::kLokiJson, .body = legacy_loki}).message, HasSubstr("values"));
+  const std::string snake_case = R"({"resourceLogs":[{"scopeLogs":[{"log_records":[{}]}]}]})";
+  EXPECT_THAT(get_decode_error({.format = BodyFormat::kOtlpJson, .body = snake_case}).message, HasSubstr("logRecords"));
+  const std::string extended = R"({"resourceLogs":[{"later":[1],"scopeLogs":[{"logRecords":[{}]},{"scope":{}}]}]})";
+  EXPECT_EQ(decode_rows(extended, BodyFormat::kOtlpJson).size(), 1);
+}
+
 }  // namespace
 }  // namespace wintrail

@@ -355,5 +355,15 @@ TEST_F(HttpTest, TlsCanRequireAClientCertificate) {
   EXPECT_THAT(capture_failure([&] { make_server_tls_context(tls); }).get_error().message, HasSubstr("other.pem"));
 }
 
+TEST(UrlTest, HostMayStartLikeAnIpAddress) {
+  for (const std::string host : {"127.0.0.1.example.com", "10.0.0.1x", "1.2.3.456"}) {
+    const BaseUrl url = parse_base_url("HTTP://" + host + ":3100/Prefix");
+    EXPECT_EQ(url.address.host, host);
+    EXPECT_EQ(url.address.port, 3100);
+    EXPECT_EQ(url.path_prefix, "/Prefix");
+    EXPECT_EQ(extract_host(host + ":3100"), host);
+  }
+}
+
 }  // namespace
 }  // namespace wintrail

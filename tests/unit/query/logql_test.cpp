@@ -147,7 +147,7 @@ TEST(StageTest, StagesChangeTheLine) {
       {"| pattern `<m> <_> (<n>)` | keep m, n", "GET / (7)", R"x("message":"GET / (7)","m":"GET","n":"7")x"},
       {"|> `<_> / <_>` !> `POST<_>` | keep none", "GET / 7", R"("message":"GET / 7")"},
       {R"(| regexp `(\w+) (?P<n>\d+)` | keep n)", "a 12", R"("message":"a 12","n":"12")"},
-      {R"(| regexp `(?P<n>\C)` | keep n)", "é", R"("message":"é","n":"?")"},
+      {R"(| regexp `(?P<n>\C)` | keep n)", "é", R"("message":"é","n":"�")"},
       {"| drop host=`other`, service_name", "", R"("message":"","host":"h")"},
       {"| label_format a=host, b=`{{.a | upper}}-{{.service}}` | drop service", "",
        R"("message":"","a":"h","b":"H-s")"},
@@ -192,6 +192,14 @@ TEST(CursorTest, DamagedOrForeignCursorIsRefused) {
   for (const std::string& text : {cursor.substr(0, cursor.size() - 4), std::string("!"), encode_cursor(TailCursor{})}) {
     EXPECT_EQ(capture_failure([&] { decode_page_cursor(text); }).get_error().code, ErrorCode::kBadRequest);
   }
+}
+
+TEST(ParserTest, CommaOrSpaceTakesTheRestOfTheFilter) {
+  const auto matches = [](std::string_view filter) { return render_line(filter, {.service = "s"}) != "discarded"; };
+  EXPECT_TRUE(matches("| service=`x` and service=`y` or service=`s`"));
+  EXPECT_FALSE(matches("| service=`x`, service=`y` or service=`s`"));
+  EXPECT_FALSE(matches("| service=`x` service=`y` or service=`s`"));
+  EXPECT_TRUE(matches("| service=`s` or service=`x`, service=`y`"));
 }
 
 }  // namespace

@@ -38,7 +38,7 @@ TEST(ResponsesTest, TransientInsertErrorCarriesOutcomeAndRetryAfter) {
 
 TEST(ResponsesTest, ErrorThatQuotesInvalidUtf8IsValidJson) {
   const HttpResponse response = make_error_response({ErrorCode::kBadRequest, "bad \xff\"\n"});
-  EXPECT_EQ(boost::json::parse(response.body).at("error").at("message"), "bad ?\"\n");
+  EXPECT_EQ(boost::json::parse(response.body).at("error").at("message"), "bad \ufffd\"\n");
 }
 
 TEST(ResponsesTest, ProxyErrorIsTransientWithUnknownOutcome) {

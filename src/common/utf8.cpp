@@ -1,10 +1,9 @@
-#include "ingest/utf8.h"
+#include "common/utf8.h"
 
 #include <simdjson.h>
 
 #include <boost/nowide/utf/utf.hpp>
-
-#include "io/http.h"
+#include <cstring>
 
 namespace wintrail {
 namespace {
@@ -32,7 +31,7 @@ bool is_valid_utf8(std::string_view text) {
   return (text.size() <= 128 && is_ascii(text)) || simdjson::validate_utf8(text);
 }
 
-std::string repair_utf8(std::string_view text) {
+std::string repair_utf8(std::string_view text, size_t spare_capacity) {
   namespace utf = boost::nowide::utf;
   std::string output;
   for (const char* start = text.begin(); start != text.end();) {
@@ -41,7 +40,7 @@ std::string repair_utf8(std::string_view text) {
     output += is_valid ? std::string_view(start, end) : "\xef\xbf\xbd";
     start = is_valid ? end : start + 1;
   }
-  output.reserve(output.size() + kBodyPadding);
+  output.reserve(output.size() + spare_capacity);
   return output;
 }
 

@@ -1,18 +1,13 @@
+// Small text helpers of the decoders.
 #pragma once
 
 #include <string>
 #include <string_view>
 
+#include "common/utf8.h"
 #include "ingest/text_arena.h"
 
 namespace wintrail {
-
-inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-
-bool is_valid_utf8(std::string_view text);
-
-// Replaces each byte that is not part of a valid sequence with U+FFFD. The result has kBodyPadding spare capacity.
-std::string repair_utf8(std::string_view text);
 
 // Returns `text`, or a repaired copy in `arena`.
 inline std::string_view ensure_utf8(std::string_view text, TextArena& arena) {
