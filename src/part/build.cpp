@@ -14,6 +14,46 @@ namespace {
 // granules are small and cheaply compressed.
 constexpr PartWriter::Options kBuildOptions{Effort::kLow, 1024};
 
+// The distinct shapes of a block's batches.
+class BlockShapes {
+ public:
+  explicit BlockShapes(FieldEncoder& encoder) : encoder_(encoder) {}
+
+  // Returns the shape's id.
+  [[gnu::always_inline]] uint32_t intern_shape(std::string_view text) {
+    const uint32_t id = texts_.intern(text);
+    if (id == handles_.size()) run_kernel<&BlockShapes::add_shape>(this, text);
+    return id;
+  }
+
+  // Returns the shape's index in the encoder's granule.
+  [[gnu::always_inline]] uint32_t find_granule_shape(uint32_t id) {
+    return encoder_.find_shape(handles_[id], [&] { return key_ids_[id]; });
+  }
+
+ private:
+  WINTRAIL_KERNEL void add_shape(std::string_view text) {
+    KeyTable& table = encoder_.get_key_table();
+    uint32_t parent_id = table.intern_parent(text.substr(0, 0));
+    // A key takes at least two bytes.
+    TaggedText* const keys = keys_.reserve_tail(text.size() / 2);
+    size_t key_count = 0;
+    visit_shape_keys(
+        text, [&](std::string_view parent) __attribute__((always_inline)) { parent_id = table.intern_parent(parent); },
+        [&](std::string_view leaf, uint32_t kind) { keys[key_count++] = KeyTable::make_key(parent_id, leaf, kind); });
+    table.intern_keys(key_count, [&](size_t index) { return keys[index]; }, key_ids_.keys.extend(key_count));
+    key_ids_.offsets.push_back(key_ids_.keys.size());
+    handles_.push_back(kUnmappedIndex);
+  }
+
+  FieldEncoder& encoder_;
+  StringDictionary texts_;
+  ShapeList key_ids_;
+  Buffer<uint32_t> handles_;
+  // Only its capacity is used.
+  Buffer<TaggedText> keys_;
+};
+
 // The rows of a block's batches, in sort order.
 class SortedRows {
  public:
@@ -21,68 +61,60 @@ class SortedRows {
     int64_t timestamp_ns;
     const char* data;
     uint32_t size;
-    uint32_t batch_index;
+    uint32_t shape_id;
   };
 
-  // Adds the batches' keys and services to `names`.
-  SortedRows(std::span<const KeyedRows> batches, StringDictionary& names) : names_(names) {
+  SortedRows(std::span<const KeyedRows> batches, BlockShapes& shapes) {
     size_t byte_count = 0;
     for (const KeyedRows& batch : batches) byte_count += batch.rows.size();
     entries_.reserve_tail(byte_count / 128);
-    row_services_.reserve_tail(byte_count / 128);
-    for (size_t index = 0; index < batches.size(); ++index) {
-      if (index + 1 < batches.size()) prefetch_tables(batches[index + 1].rows.get_view());
-      run_kernel<&SortedRows::add_batch>(this, batches[index].rows);
+    origins_.reserve_tail(byte_count / 128);
+    for (uint32_t index = 0; index < batches.size(); ++index) {
+      if (index + 2 < batches.size()) BatchReader::prefetch_trailer(batches[index + 2].rows.get_view());
+      if (index + 1 < batches.size()) BatchReader::prefetch_tables(batches[index + 1].rows.get_view());
+      reader_.open_batch(batches[index].rows.get_view());
+      run_kernel<&SortedRows::add_batch>(this, index, shapes);
     }
     if (entries_.size() >= UINT32_MAX) throw_failure(ErrorCode::kTooLarge, "a block has {} rows", entries_.size());
     group_by_service(sort_by_time());
   }
 
-  // Calls visit(service, row indexes) for each service, in order.
+  std::span<const Entry> get_entries() const { return entries_; }
+
+  // Calls visit(service, entries, whether they are interleaved) for each service, in order.
   template <class Visit>
   void visit_services(Visit visit) const {
     size_t first_row = 0;
     for (const uint32_t service : service_order_) {
-      visit(names_.get_strings()[service], order_.get_span(first_row, service_ends_[service] - first_row));
-      first_row = service_ends_[service];
+      const size_t row_count = service_ends_[service] - first_row;
+      visit(services_.get_strings()[service], entries_.get_span(first_row, row_count),
+            has_interleaved_batches(order_.get_span(first_row, row_count)));
+      first_row += row_count;
     }
   }
 
-  // Row indexes up to this many elements past the end of a service's are valid too.
-  static constexpr size_t kLookahead = 24;
-
-  const Entry& get_entry(uint32_t row) const { return entries_[row]; }
-  // Maps a batch's name indexes to those of the dictionary.
-  std::span<const uint32_t> get_name_map(uint32_t batch_index) const {
-    return name_maps_.get_span(name_map_offsets_[batch_index],
-                               name_map_offsets_[batch_index + 1] - name_map_offsets_[batch_index]);
-  }
-
  private:
+  struct Origin {
+    uint32_t service;
+    uint32_t batch_index;
+  };
   struct SortKey {
     uint32_t digits;
     uint32_t row;
   };
 
-  // Batches have left the cache since they arrived.
-  static void prefetch_tables(std::string_view batch) {
-    __builtin_prefetch(batch.data());
-    for (size_t offset = 64; offset < std::min<size_t>(batch.size() / 4, 4096); offset += 64) {
-      __builtin_prefetch(batch.end() - offset);
-    }
-  }
-
-  WINTRAIL_KERNEL void add_batch(const SharedBytes& batch) {
-    const auto batch_index = static_cast<uint32_t>(name_map_offsets_.size() - 1);
-    const BatchReader reader(batch, batch_names_);
-    uint32_t* const name_map = name_maps_.extend(batch_names_.size());
-    names_.intern_all(batch_names_.size(), [&](size_t index) { return batch_names_[index]; }, name_map);
-    name_map_offsets_.push_back(name_maps_.size());
-    Entry* entry = entries_.extend(reader.get_row_count());
-    uint32_t* service = row_services_.extend(reader.get_row_count());
-    reader.visit_rows([&](const BatchRowEntry& row, std::string_view bytes) {
-      *entry++ = {row.timestamp_ns, bytes.data(), row.size, batch_index};
-      *service++ = name_map[row.service_name_index];
+  WINTRAIL_KERNEL void add_batch(uint32_t batch_index, BlockShapes& shapes) {
+    const std::span<const std::string_view> services = reader_.get_services();
+    service_ids_.resize(services.size());
+    services_.intern_all(
+        services.size(), [&](size_t index) { return TaggedText{services[index]}; }, service_ids_.data());
+    shape_ids_.clear();
+    for (const std::string_view shape : reader_.get_shapes()) shape_ids_.push_back(shapes.intern_shape(shape));
+    Entry* entry = entries_.extend(reader_.get_row_count());
+    Origin* origin = origins_.extend(reader_.get_row_count());
+    reader_.visit_rows([&](const BatchRowEntry& row, std::string_view bytes) {
+      *entry++ = {row.timestamp_ns, bytes.data(), row.size, shape_ids_[row.shape_index]};
+      *origin++ = {service_ids_[row.service_index], batch_index};
     });
   }
 
@@ -108,82 +140,109 @@ class SortedRows {
   }
 
   void group_by_service(std::span<const SortKey> keys) {
-    service_ends_.assign(names_.size(), 0);
-    for (const uint32_t service : row_services_) ++service_ends_[service];
-    for (uint32_t name = 0; name < names_.size(); ++name) {
-      if (service_ends_[name] == 0) continue;
-      check_format(names_.get_tags()[name] == kServiceKind, "a row's service is a key");
-      service_order_.push_back(name);
+    service_ends_.assign(services_.size(), 0);
+    for (const Origin& origin : origins_) ++service_ends_[origin.service];
+    for (uint32_t service = 0; service < services_.size(); ++service) {
+      if (service_ends_[service] > 0) service_order_.push_back(service);
     }
-    std::ranges::sort(service_order_, {}, [&](uint32_t service) { return names_.get_strings()[service]; });
+    std::ranges::sort(service_order_, [&](uint32_t left, uint32_t right) {
+      return is_padded_text_less(services_.get_strings()[left], services_.get_strings()[right]);
+    });
     uint32_t offset = 0;
     for (const uint32_t service : service_order_) offset += std::exchange(service_ends_[service], offset);
-    order_.assign(keys.size() + kLookahead, 0);
-    for (const SortKey& key : keys) order_[service_ends_[row_services_[key.row]]++] = key.row;
-    row_services_ = {};
+    order_.resize(keys.size());
+    for (const SortKey& key : keys) order_[service_ends_[origins_[key.row].service]++] = key.row;
+    Buffer<Entry> sorted(keys.size());
+    std::ranges::transform(order_, sorted.begin(), [&](uint32_t row) { return entries_[row]; });
+    entries_.swap(sorted);
   }
 
-  StringDictionary& names_;
+  // Whether the middle rows of a service alternate between batches. It then has several senders, whose batches in
+  // neighbouring blocks overlap in time too.
+  bool has_interleaved_batches(std::span<const uint32_t> rows) const {
+    constexpr size_t kSampleSize = 64;
+    if (rows.size() < kSampleSize) return false;
+    const auto sample = rows.subspan((rows.size() - kSampleSize) / 2, kSampleSize);
+    size_t change_count = 0;
+    for (size_t index = 1; index < sample.size(); ++index) {
+      change_count +=
+          static_cast<size_t>(origins_[sample[index]].batch_index != origins_[sample[index - 1]].batch_index);
+    }
+    return change_count >= kSampleSize / 8;
+  }
+
+  // In input order until they are sorted.
   Buffer<Entry> entries_;
-  Buffer<uint32_t> row_services_;
+  // In input order.
+  Buffer<Origin> origins_;
+  // The input position of each sorted row.
   Buffer<uint32_t> order_;
+  StringDictionary services_;
   Buffer<uint32_t> service_order_;
   Buffer<uint32_t> service_ends_;
-  Buffer<TaggedText> batch_names_;
-  Buffer<uint32_t> name_maps_;
-  Buffer<uint32_t> name_map_offsets_{1, 0};
+
+  // The current batch, and the ids of the texts in its lists.
+  BatchReader reader_;
+  Buffer<uint32_t> service_ids_;
+  Buffer<uint32_t> shape_ids_;
 };
 
-// Whether the middle rows of a service alternate between batches. It then has several senders, whose batches in
-// neighbouring blocks overlap in time too.
-bool has_interleaved_batches(const SortedRows& rows, std::span<const uint32_t> order) {
-  constexpr size_t kSampleSize = 64;
-  if (order.size() < kSampleSize) return false;
-  size_t change_count = 0;
-  for (size_t index = (order.size() - kSampleSize) / 2 + 1; index < (order.size() + kSampleSize) / 2; ++index) {
-    change_count +=
-        static_cast<size_t>(rows.get_entry(order[index]).batch_index != rows.get_entry(order[index - 1]).batch_index);
-  }
-  return change_count >= kSampleSize / 8;
-}
+// Rows are scattered over thousands of pages, and a prefetch that misses the TLB stalls the processor. Prefetching a
+// group of rows at once overlaps the page walks.
+class RowPrefetcher {
+ public:
+  explicit RowPrefetcher(std::span<const SortedRows::Entry> entries)
+      : trigger_(entries.data()), next_(entries.data()), end_(entries.data() + entries.size()) {}
 
-constexpr size_t kPrefetchedRowBytes = 256;
-
-// Covers what the prefetch of a row's first lines leaves out.
-void prefetch_long_row(const SortedRows::Entry& entry) {
-  for (size_t offset = kPrefetchedRowBytes; offset < std::min<size_t>(entry.size + kPaddingBytes, 4096); offset += 64) {
-    __builtin_prefetch(entry.data + offset);
-  }
-}
-
-WINTRAIL_KERNEL void write_rows(const SortedRows& rows, std::span<const uint32_t> order, Buffer<uint32_t>& key_ids,
-                                PartWriter& writer) {
-  for (const uint32_t& row_index : order) {
-    __builtin_prefetch(&rows.get_entry((&row_index)[SortedRows::kLookahead]));
-    const SortedRows::Entry& later = rows.get_entry((&row_index)[SortedRows::kLookahead / 2]);
-    // Vector loads reach into the padding.
-#pragma unroll
-    for (uint32_t offset = 0; offset <= kPrefetchedRowBytes; offset += 64) {
-      __builtin_prefetch(later.data + std::min<uint32_t>(offset, later.size + kPaddingBytes));
+  [[gnu::always_inline]] void prefetch_after(const SortedRows::Entry& entry) {
+    if (&entry >= trigger_) [[unlikely]] {
+      prefetch_group();
     }
-    if (const auto& next = rows.get_entry((&row_index)[2]); next.size > kPrefetchedRowBytes) prefetch_long_row(next);
+    if (&entry + 1 != end_ && (&entry)[1].size > kLeadingBytes) prefetch_rest((&entry)[1]);
+  }
 
-    const SortedRows::Entry& entry = rows.get_entry(row_index);
+ private:
+  static constexpr ptrdiff_t kGroupSize = 16;
+  static constexpr size_t kLeadingBytes = 256;
+
+  void prefetch_group() {
+    const std::span group(next_, std::min(kGroupSize, end_ - next_));
+    for (const SortedRows::Entry& entry : group) __builtin_prefetch(entry.data);
+    for (const SortedRows::Entry& entry : group) {
+      // Vector loads reach into the padding.
+#pragma unroll
+      for (size_t offset = 64; offset <= kLeadingBytes; offset += 64) {
+        __builtin_prefetch(entry.data + std::min<size_t>(offset, entry.size + kPaddingBytes));
+      }
+    }
+    trigger_ = group.empty() ? end_ : next_ + (group.size() / 2);
+    next_ += group.size();
+  }
+
+  static void prefetch_rest(const SortedRows::Entry& entry) {
+    for (size_t offset = kLeadingBytes; offset < std::min<size_t>(entry.size + kPaddingBytes, 4096); offset += 64) {
+      __builtin_prefetch(entry.data + offset);
+    }
+  }
+
+  const SortedRows::Entry* trigger_;
+  const SortedRows::Entry* next_;
+  const SortedRows::Entry* end_;
+};
+
+WINTRAIL_KERNEL void write_rows(std::span<const SortedRows::Entry> entries, RowPrefetcher& prefetcher,
+                                BlockShapes& shapes, PartWriter& writer) {
+  for (const SortedRows::Entry& entry : entries) {
+    prefetcher.prefetch_after(entry);
     // A large row starts a granule, which merges then copy instead of holding it decoded.
     if (entry.size >= kFullGranuleWeight / 2) writer.end_granule();
     GranuleEncoder& encoder = writer.begin_row();
     FieldEncoder& fields = encoder.get_fields();
     BatchRow row({entry.data, entry.size});
     encoder.add_row_key(entry.timestamp_ns, 0, encoder.intern_level(row.level));
-    const std::span<const uint32_t> name_map = rows.get_name_map(entry.batch_index);
-    key_ids.resize(row.field_count);
-    for (size_t index = 0; index < row.field_count; ++index) {
-      key_ids[index] = name_map[row.get_name_index(index, name_map.size())];
-    }
-    for (size_t index = 0; index < row.hex_count; ++index) fields.add_hex_value(row.rest.read_text());
+    const uint32_t shape = shapes.find_granule_shape(entry.shape_id);
+    for (size_t count = fields.get_hex_count(shape); count > 0; --count) fields.add_hex_value(row.rest.read_text());
     encoder.get_messages().add_message(row.rest.get_remaining_bytes());
-    const uint32_t shape = fields.intern_shape(key_ids);
-    check_format(row.hex_count == fields.get_hex_count(shape), "a row's hex values disagree with its keys");
     fields.add_row(shape, row.record);
   }
 }
@@ -194,11 +253,12 @@ WINTRAIL_KERNEL void write_rows(const SortedRows& rows, std::span<const uint32_t
 BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns) {
   using namespace columnar;
   PartWriter writer(nullptr, kBuildOptions);
-  const SortedRows rows(batches, writer.get_encoder().get_fields().get_key_table());
-  Buffer<uint32_t> key_ids;
-  rows.visit_services([&](std::string_view service, std::span<const uint32_t> order) {
-    writer.begin_service(service, has_interleaved_batches(rows, order));
-    run_kernel<write_rows>(rows, order, key_ids, writer);
+  BlockShapes shapes(writer.get_encoder().get_fields());
+  const SortedRows rows(batches, shapes);
+  RowPrefetcher prefetcher(rows.get_entries());
+  rows.visit_services([&](std::string_view service, std::span<const SortedRows::Entry> entries, bool is_interleaved) {
+    writer.begin_service(service, is_interleaved);
+    run_kernel<write_rows>(entries, prefetcher, shapes, writer);
   });
   BlockKeys block{0, insert_time_ns, {}};
   block.keys.reserve(batches.size());

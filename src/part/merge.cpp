@@ -102,7 +102,7 @@ class Merger {
  private:
   struct HasLaterService {
     bool operator()(const MergeSource* left, const MergeSource* right) const {
-      return left->get_service() > right->get_service();
+      return is_padded_text_less(right->get_service(), left->get_service());
     }
   };
 

@@ -54,6 +54,16 @@ void MergeSource::decode_granule() {
   decoded_.mapped_epoch = 0;
 }
 
+// A merge reads about 20 arrays of each source, which are more streams than the processor's prefetcher follows.
+void MergeSource::prefetch_rows(uint32_t row) const {
+  if (granule_->row_count - row <= kPrefetchInterval) return;
+  prefetch_next_line(&decoded_.timestamps[row + kPrefetchInterval]);
+  prefetch_next_line(&decoded_.level_indexes[row]);
+  prefetch_next_line(&decoded_.block_indexes[row]);
+  MessageEncoder::prefetch_rows(*decoded_.messages, row, kPrefetchInterval, decoded_.message_map);
+  FieldEncoder::prefetch_rows(*decoded_.fields, row, kPrefetchInterval, decoded_.field_map);
+}
+
 void MergeSource::reset_maps(uint32_t output_granule, uint64_t epoch) {
   decoded_.mapped_granule = output_granule;
   decoded_.level_map.assign(granule_->levels.size(), kUnmappedIndex);

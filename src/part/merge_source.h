@@ -53,6 +53,9 @@ class MergeSource {
     if (decoded_.mapped_granule != output_granule) [[unlikely]] {
       reset_maps(output_granule, encoder.get_epoch());
     }
+    if (row % kPrefetchInterval == 0) [[unlikely]] {
+      prefetch_rows(row);
+    }
     uint32_t& level_index = decoded_.level_map[decoded_.level_indexes[row]];
     if (level_index == kUnmappedIndex) [[unlikely]] {
       level_index = encoder.intern_level(granule_->levels[decoded_.level_indexes[row]]);
@@ -66,6 +69,8 @@ class MergeSource {
   void copy_ids(IdIndexWriter& id_index) const;
 
  private:
+  static constexpr uint32_t kPrefetchInterval = 8;
+
   // The decoded granule, and the indexes in the writer's granule of its dictionary entries.
   struct Decoded {
     GranuleDecoder decoder;
@@ -83,6 +88,7 @@ class MergeSource {
   };
 
   void decode_granule();
+  void prefetch_rows(uint32_t row) const;
   void reset_maps(uint32_t output_granule, uint64_t epoch);
   bool advance_run();
   void advance_granule();

@@ -228,7 +228,7 @@ std::string_view GranuleReader::read_message(uint32_t row) {
   return state_->message.get_view();
 }
 
-std::span<const FieldKey> GranuleReader::read_field_keys() { return state_->decoder.read_field_keys().get_keys(); }
+std::span<const FieldKey> GranuleReader::read_field_keys() { return state_->decoder.read_field_keys().list_keys(); }
 
 FieldColumn GranuleReader::read_field_column(uint32_t key_index) {
   WINTRAIL_CHECK(key_index < read_field_keys().size(), "key {} is out of range", key_index);
@@ -240,7 +240,7 @@ FieldColumn GranuleReader::read_field_column(uint32_t key_index) {
 Row GranuleReader::read_row(uint32_t row) {
   const Granule& granule = *state_->granule;
   const std::string_view message = read_message(row);
-  state_->decoder.read_all_fields().get_row_fields(row, state_->fields);
+  state_->decoder.read_all_fields().list_row_fields(row, state_->fields);
   const ServiceRun& run = std::ranges::upper_bound(granule.runs, row, {}, &ServiceRun::first_row)[-1];
   return {read_timestamps()[row], run.service, granule.levels[read_level_indexes()[row]], message, state_->fields};
 }

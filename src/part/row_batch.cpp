@@ -1,6 +1,8 @@
 #include "part/row_batch.h"
 
 #include <array>
+#include <string>
+#include <vector>
 
 #include "common/result.h"
 #include "part/row_batch_format.h"
@@ -15,118 +17,216 @@ namespace {
 constexpr size_t kMaxCopiedBytes = 256 << 10;
 
 constexpr size_t kMaxRowBytes = kMaxTextBytes / 2;
-constexpr size_t kMaxNameBytes = (size_t{1} << (32 - kNameKindBits)) - 1;
 constexpr size_t kFixedBatchBytes = sizeof(BatchTrailer) + kPaddingBytes;
 
-// Samples the start, the middle and the end of padded `name`.
-[[gnu::always_inline]] inline uint64_t hash_name(std::string_view name, uint32_t entry) {
-  const size_t last_offset = std::max(name.size(), sizeof(uint64_t)) - sizeof(uint64_t);
-  const auto load_word = [&](size_t offset) {
-    return load_unaligned<uint64_t>(name.data() + offset) & make_low_mask(8 * name.size());
-  };
-  const uint64_t sample = load_word(0) + (3 * load_word(last_offset / 2)) + std::rotl(load_word(last_offset), 29);
-  return (sample ^ (sample >> 32) ^ entry) * 0x9e3779b97f4a7c15;
+template <class T>
+void append_elements(ByteBuffer& output, std::span<T> elements) {
+  output.append({reinterpret_cast<const char*>(elements.data()), elements.size_bytes()});
 }
 
-template <class T>
-void append_elements(ByteBuffer& output, const Buffer<T>& elements) {
-  output.append({reinterpret_cast<const char*>(elements.data()), elements.size() * sizeof(T)});
+// The services or the shapes of a batch. A small direct-mapped cache finds most repetitions. A text that it has evicted
+// is listed again, which costs fewer cycles than a dictionary for each piece would.
+class TextListWriter {
+ public:
+  size_t size() const { return ranges_.size(); }
+  size_t get_byte_count() const { return bytes_.size() + (sizeof(uint32_t) * size()); }
+
+  // Returns where the next text, of at most `max_size` bytes, must be written.
+  [[gnu::always_inline]] char* begin_text(size_t max_size) {
+    if (bytes_.size() + max_size > kMaxTextBytes) [[unlikely]] {
+      throw_too_large();
+    }
+    return bytes_.reserve_tail(max_size);
+  }
+
+  // Returns the index of the text that was written up to `end`. `hash` must depend only on that text.
+  [[gnu::always_inline]] uint32_t end_text(const char* end, uint64_t hash) {
+    const std::string_view text(bytes_.end(), end);
+    hash = (hash ^ (hash >> 32)) * 0x9e3779b97f4a7c15;
+    // With the batch number, the hints of earlier batches fail the first comparison.
+    const auto check = static_cast<uint16_t>((hash >> 32) + batch_number_);
+    Hint& hint = hints_[hash >> (64 - kHintBits)];
+    if (hint.check == check && hint.index < size() &&
+        are_padded_texts_equal({&bytes_[ranges_[hint.index].offset], ranges_[hint.index].size}, text)) {
+      return hint.index;
+    }
+    hint = {check, static_cast<uint16_t>(size())};
+    ranges_.push_back({static_cast<uint32_t>(bytes_.size()), static_cast<uint32_t>(text.size())});
+    bytes_.set_end(end);
+    return size() - 1;
+  }
+
+  // Also empties the list.
+  void write_list(ByteBuffer& output) {
+    for (const Range& range : ranges_) write_fixed(output, range.size);
+    output.append(bytes_);
+    ranges_.clear();
+    bytes_.clear();
+    ++batch_number_;
+  }
+
+ private:
+  static constexpr unsigned kHintBits = 9;
+
+  struct Range {
+    uint32_t offset;
+    uint32_t size;
+  };
+  // Every hint is verified, so none is cleared between batches.
+  struct Hint {
+    uint16_t check = 0;
+    uint16_t index = 0;
+  };
+
+  [[noreturn, gnu::noinline]] static void throw_too_large() {
+    throw_failure(ErrorCode::kTooLarge, "field and service names exceed the limit of {} bytes", kMaxTextBytes);
+  }
+
+  ByteBuffer bytes_;
+  Buffer<Range> ranges_;
+  uint32_t batch_number_ = 0;
+  std::array<Hint, size_t{1} << kHintBits> hints_;
+};
+
+// Samples the start, the middle and the end of padded `text`.
+[[gnu::always_inline]] inline uint64_t sample_text(std::string_view text) {
+  const size_t last_offset = std::max(text.size(), sizeof(uint64_t)) - sizeof(uint64_t);
+  const auto load_word = [&](size_t offset) {
+    return load_unaligned<uint64_t>(text.data() + offset) & make_low_mask(8 * text.size());
+  };
+  return load_word(0) + (3 * load_word(last_offset / 2)) + std::rotl(load_word(last_offset), 29) + text.size();
+}
+
+[[gnu::always_inline]] inline char* store_text(char* destination, std::string_view text) {
+  return copy_to_padded(store_varint(destination, text.size()), text);
+}
+
+// Writes one shape, whose paths need not be padded.
+class ShapeWriter {
+ public:
+  explicit ShapeWriter(char* output) : output_(output) {}
+
+  [[gnu::always_inline]] void add_key(std::string_view path, uint32_t kind) {
+    char* const header = output_++;
+    *header = static_cast<char>(kind);
+    if (update_parent(path)) [[unlikely]] {
+      *header = static_cast<char>(kind | kNewParentFlag);
+      output_ = store_text(output_, parent_);
+    }
+    path.remove_prefix(parent_.size());
+    output_ = store_text(output_, path);
+    hash_ = std::rotl(hash_, 7) + (path.size() << kKeyKindBits) + kind;
+  }
+
+  char* get_end() const { return output_; }
+  // Of the kinds and the sizes.
+  uint64_t get_hash() const { return hash_; }
+
+ private:
+  // Returns whether the parent has changed.
+  [[gnu::always_inline]] bool update_parent(std::string_view path) {
+    if (!uses_avx512() || std::max(path.size(), parent_.size()) > TextWindow::kSize) [[unlikely]] {
+      const std::string_view parent = path.substr(0, path.rfind(kPathSeparator) + 1);
+      if (uses_avx512()) parent_window_ = TextWindow::load_unpadded(parent.substr(0, TextWindow::kSize));
+      return std::exchange(parent_, parent) != parent;
+    }
+    const auto window = TextWindow::load_unpadded(path);
+    const size_t size = std::bit_width(window.match_byte(kPathSeparator));
+    if (size == parent_.size() && (~window.match_window(parent_window_) & make_low_mask(size)) == 0) return false;
+    parent_ = {path.data(), size};
+    parent_window_ = window;
+    return true;
+  }
+
+  // Starts with the parent, if the processor has AVX-512.
+  TextWindow parent_window_;
+  char* output_;
+  std::string_view parent_;
+  uint64_t hash_ = 0;
+};
+
+// Writes the record and the hex values of one row, whose values need not be padded.
+struct ValueWriter {
+  // Returns kHexKindFlag or 0. The value is written to both outputs and one keeps it, which avoids an unpredictable
+  // branch.
+  [[gnu::always_inline]] uint32_t add_value(std::string_view value) {
+    const size_t size = value.size();
+    char* const copy = store_record_length(record_end, size);
+    if (size > kMaxHexFieldLength || (!uses_avx512() && size < kMinHexFieldLength)) {
+      record_end = copy_to_padded(copy, value);
+      return 0;
+    }
+    const auto window = TextWindow::load_unpadded(value);
+    window.store_bytes(copy);
+    *hex_end = static_cast<char>(size);
+    window.store_bytes(hex_end + 1);
+    const size_t hex_length = std::countr_one(window.match_hex_digits());
+    const auto is_hex = static_cast<size_t>(hex_length >= std::max(size, kMinHexFieldLength));
+    hex_end += (1 + size) & (0 - is_hex);
+    record_end += (1 + size) & (is_hex - 1);
+    return is_hex * kHexKindFlag;
+  }
+
+  char* record_end;
+  char* hex_end;
+};
+
+void read_text_list(ByteReader& input, uint64_t count, Buffer<std::string_view>& texts) {
+  check_format(count <= UINT32_MAX, "a row batch has too many names");
+  ByteReader sizes(input.read_bytes(count * sizeof(uint32_t)));
+  texts.resize(count);
+  for (std::string_view& text : texts) text = input.read_bytes(sizes.read_fixed<uint32_t>());
 }
 
 }  // namespace
 
-// Names are deduplicated by a small direct-mapped cache. A name that it has evicted is listed again, which costs fewer
-// cycles than a dictionary for each piece would when there are thousands.
 struct RowBatchBuilder::State {
-  static constexpr unsigned kCacheBits = 9;
-
-  struct CachedName {
-    uint64_t batch_number = 0;
-    uint32_t index = 0;
-    uint32_t offset = 0;
+  struct SizeBounds {
+    size_t row_bytes;
+    size_t shape_bytes;
   };
 
-  // The name buffers must have room. `name` need not be padded.
-  [[gnu::always_inline]] uint32_t find_name(std::string_view name, uint32_t kind) {
-    char* const copy = name_bytes.end();
-    const auto count = static_cast<uint32_t>(name_entries.size());
-    const auto entry = static_cast<uint32_t>((name.size() << kNameKindBits) | kind);
-    name = {copy, copy_to_padded(copy, name)};
-    const uint64_t hash = hash_name(name, entry);
-    CachedName& cached = cache[hash >> (64 - kCacheBits)];
-    if (cached.batch_number == batch_number && name_entries[cached.index] == entry &&
-        are_padded_texts_equal({&name_bytes[cached.offset], name.size()}, name)) {
-      return cached.index;
-    }
-    cached = {batch_number, count, static_cast<uint32_t>(name_bytes.size())};
-    name_bytes.set_end(name.end());
-    name_entries.push_back(entry);
-    return count;
-  }
-
-  // Returns a bound on the row's size.
-  size_t reserve_row(const Row& row) {
-    size_t value_byte_count = 0;
-    size_t name_byte_count = row.service.size();
+  [[gnu::always_inline]] static SizeBounds compute_size_bounds(const Row& row) {
+    SizeBounds bounds{(2 * kMaxVarintBytes) + row.level.size() + row.message.size(), 0};
+#pragma clang loop vectorize(disable) unroll(disable)
     for (const Field& field : row.fields) {
-      value_byte_count += field.value.size();
-      name_byte_count += field.path.size();
+      bounds.row_bytes += kMaxRecordLengthBytes + field.value.size();
+      bounds.shape_bytes += 1 + (2 * kMaxVarintBytes) + field.path.size();
     }
-    const size_t max_size = (4 * kMaxVarintBytes) + row.level.size() + row.message.size() + value_byte_count +
-                            ((sizeof(uint32_t) + kMaxRecordLengthBytes) * row.fields.size());
-    if (max_size > kMaxRowBytes)
+    if (bounds.row_bytes > kMaxRowBytes) [[unlikely]] {
       throw_failure(ErrorCode::kTooLarge, "a row exceeds the limit of {} bytes", kMaxRowBytes);
-    if (name_bytes.size() + name_byte_count > kMaxNameBytes) {
-      throw_failure(ErrorCode::kTooLarge, "field and service names exceed the limit of {} bytes", kMaxNameBytes);
     }
-    name_bytes.reserve_tail(name_byte_count);
-    return max_size;
+    return bounds;
   }
 
   WINTRAIL_KERNEL void add_row(const Row& row) {
-    char* const start = bytes.reserve_tail(reserve_row(row));
-    const uint32_t service_name_index = find_name(row.service, kServiceKind);
-    const size_t index_size = std::min<size_t>(4, (std::bit_width(name_entries.size() + row.fields.size()) + 7) / 8);
-    char* index_output =
-        store_varint(copy_to_padded(store_varint(start, row.level.size()), row.level), row.fields.size());
-    *index_output++ = static_cast<char>(index_size);
-    char* const sizes = index_output + (index_size * row.fields.size());
-    char* const record = sizes + sizeof(uint64_t);
-    char* output = record;
-    uint64_t hex_count = 0;
-    hex_values.resize(0);
-    for (const Field& field : row.fields) {
-      const size_t size = field.value.size();
-      char* const value = store_record_length(output, size);
-      copy_to_padded(value, field.value);
-      const bool is_hex = size - kMinHexFieldLength <= kMaxHexFieldLength - kMinHexFieldLength &&
-                          (~TextWindow(value).match_hex_digits() & make_low_mask(size)) == 0;
-      if (is_hex) {
-        char* const hex_output = hex_values.extend(1 + size);
-        *hex_output = static_cast<char>(size);
-        std::memcpy(hex_output + 1, value, kMaxHexFieldLength);
-        ++hex_count;
-      } else {
-        output = value + size;
-      }
-      store_unaligned(index_output,
-                      find_name(field.path, static_cast<uint32_t>(field.type) | (is_hex ? kHexKindFlag : 0)));
-      index_output += index_size;
+    const SizeBounds bounds = compute_size_bounds(row);
+    char* const service = services.begin_text(row.service.size());
+    char* const service_end = copy_to_padded(service, row.service);
+    char* const shape_start = shapes.begin_text(bounds.shape_bytes);
+    char* const start = bytes.reserve_tail(bounds.row_bytes);
+    char* const record = store_text(start, row.level) + sizeof(uint32_t);
+    char* const hex_start = hex_values.reserve_tail((1 + kMaxHexFieldLength) * row.fields.size());
+    ShapeWriter shape(shape_start);
+    ValueWriter values{record, hex_start};
+    for (const Field field : row.fields) {
+      shape.add_key(field.path, static_cast<uint32_t>(field.type) | values.add_value(field.value));
     }
-    store_unaligned<uint64_t>(sizes, (output - record) | (hex_count << 32));
-    output = append_padded(output, hex_values.get_view());
-    output = std::copy_n(row.message.data(), row.message.size(), output);
-    bytes.set_end(output);
-    row_entries.push_back({row.timestamp_ns, static_cast<uint32_t>(output - start), service_name_index});
+    store_unaligned<uint32_t>(record - sizeof(uint32_t), values.record_end - record);
+    const uint32_t service_index = services.end_text(service_end, sample_text({service, service_end}));
+    char* const message = append_padded(values.record_end, {hex_start, values.hex_end});
+    bytes.set_end(std::copy_n(row.message.data(), row.message.size(), message));
+    const uint32_t shape_index =
+        shapes.end_text(shape.get_end(), shape.get_hash() + sample_text({shape_start, shape.get_end()}));
+    row_entries.push_back({row.timestamp_ns, static_cast<uint32_t>(bytes.end() - start), service_index, shape_index});
   }
 
   ByteBuffer bytes;
   Buffer<BatchRowEntry> row_entries;
-  Buffer<uint32_t> name_entries;
-  ByteBuffer name_bytes;
+  // Only its capacity is used.
   ByteBuffer hex_values;
-  uint64_t batch_number = 1;
-  std::array<CachedName, size_t{1} << kCacheBits> cache;
+  TextListWriter services;
+  TextListWriter shapes;
 };
 
 RowBatchBuilder::RowBatchBuilder() = default;
@@ -153,24 +253,21 @@ void RowBatchBuilder::add_row(const Row& row) {
   State& state = prepare_state();
   run_kernel<&State::add_row>(&state, row);
   ++row_count_;
-  byte_count_ = state.bytes.size() + (row_count_ * sizeof(BatchRowEntry)) +
-                (state.name_entries.size() * sizeof(uint32_t)) + state.name_bytes.size() + kFixedBatchBytes;
+  byte_count_ = state.bytes.size() + (row_count_ * sizeof(BatchRowEntry)) + state.services.get_byte_count() +
+                state.shapes.get_byte_count() + kFixedBatchBytes;
 }
 
 SharedBytes RowBatchBuilder::finish() {
   State& state = prepare_state();
   ByteBuffer& bytes = state.bytes;
   const BatchTrailer trailer{bytes.size() - sizeof kRowBatchVersion, static_cast<uint32_t>(row_count_),
-                             static_cast<uint32_t>(state.name_entries.size())};
-  append_elements(bytes, state.row_entries);
-  append_elements(bytes, state.name_entries);
-  bytes.append(state.name_bytes);
+                             static_cast<uint32_t>(state.services.size()), state.shapes.size()};
+  append_elements(bytes, std::span(state.row_entries));
+  state.services.write_list(bytes);
+  state.shapes.write_list(bytes);
   write_fixed(bytes, trailer);
   std::memset(bytes.extend(kPaddingBytes), 0, kPaddingBytes);
   state.row_entries.clear();
-  state.name_entries.clear();
-  state.name_bytes.clear();
-  ++state.batch_number;
   row_count_ = 0;
   byte_count_ = 0;
   if (bytes.size() > kMaxCopiedBytes) {
@@ -182,43 +279,62 @@ SharedBytes RowBatchBuilder::finish() {
   return batch;
 }
 
-BatchReader::BatchReader(const SharedBytes& batch, Buffer<TaggedText>& names) {
+void BatchReader::open_batch(std::string_view batch) {
   check_format(batch.size() >= kFixedBatchBytes, "a row batch lacks its trailer");
   const size_t trailer_offset = batch.size() - kFixedBatchBytes;
   const auto trailer = load_unaligned<BatchTrailer>(batch.data() + trailer_offset);
-  ByteReader input(batch.get_view().substr(0, trailer_offset));
+  ByteReader input(batch.substr(0, trailer_offset));
   check_format(input.read_fixed<uint8_t>() == kRowBatchVersion, "a row batch has an unknown version");
   rows_ = input.read_bytes(trailer.row_byte_count);
   entries_ = input.read_bytes(trailer.row_count * sizeof(BatchRowEntry));
-  const char* name_entry = input.read_bytes(trailer.name_count * sizeof(uint32_t)).begin();
-  names.resize(name_count_ = trailer.name_count);
-  for (TaggedText& name : names) {
-    const auto entry = load_unaligned<uint32_t>(std::exchange(name_entry, name_entry + sizeof(uint32_t)));
-    name = {input.read_bytes(entry >> kNameKindBits), entry % (1U << kNameKindBits)};
-  }
+  read_text_list(input, trailer.service_count, services_);
+  read_text_list(input, trailer.shape_count, shapes_);
   check_format(input.empty(), "a row batch has trailing bytes");
 }
 
+void BatchReader::prefetch_trailer(std::string_view batch) {
+  __builtin_prefetch(batch.data());
+  if (batch.size() >= kFixedBatchBytes) __builtin_prefetch(batch.end() - kFixedBatchBytes);
+}
+
+void BatchReader::prefetch_tables(std::string_view batch) {
+  // The processor's prefetcher follows longer tables.
+  constexpr size_t kMaxPrefetchedBytes = 8192;
+  if (batch.size() < kFixedBatchBytes) return;
+  const size_t start = load_unaligned<BatchTrailer>(batch.end() - kFixedBatchBytes).row_byte_count;
+  for (size_t offset = start; offset < std::min(batch.size(), start + kMaxPrefetchedBytes); offset += 64) {
+    __builtin_prefetch(&batch[offset]);
+  }
+}
+
 void visit_batch_rows(const SharedBytes& batch, const std::function<void(const Row&)>& visit) {
-  Buffer<TaggedText> names;
+  struct Key {
+    std::string path;
+    uint32_t kind;
+  };
+  BatchReader reader;
+  reader.open_batch(batch.get_view());
+  std::vector<std::vector<Key>> shapes;
+  for (const std::string_view shape : reader.get_shapes()) {
+    std::vector<Key>& keys = shapes.emplace_back();
+    std::string parent;
+    visit_shape_keys(
+        shape, [&](std::string_view new_parent) { parent = new_parent; },
+        [&](std::string_view leaf, uint32_t kind) { keys.push_back({parent + std::string(leaf), kind}); });
+  }
   Buffer<Field> fields;
-  BatchReader(batch, names).visit_rows([&](const BatchRowEntry& entry, std::string_view bytes) {
-    const TaggedText& service = names[entry.service_name_index];
-    check_format(service.tag == kServiceKind, "a row's service is a key");
+  reader.visit_rows([&](const BatchRowEntry& entry, std::string_view bytes) {
     BatchRow row(bytes);
     ByteReader record(row.record);
-    size_t hex_count = 0;
-    fields.resize(row.field_count);
-    for (size_t index = 0; index < fields.size(); ++index) {
-      const auto& [path, kind] = names[row.get_name_index(index, names.size())];
-      fields[index] = {path, is_hex_kind(kind) ? row.rest.read_text() : read_record_value(record),
-                       get_field_type(kind)};
-      hex_count += static_cast<size_t>(is_hex_kind(kind));
-      check_format(kind <= kMaxKeyKind && (!is_hex_kind(kind) || is_hex_text(fields[index].value)),
-                   "a field of a batch disagrees with its key");
+    fields.clear();
+    for (const auto& [path, kind] : shapes[entry.shape_index]) {
+      fields.push_back(
+          {path, is_hex_kind(kind) ? row.rest.read_text() : read_record_value(record), get_field_type(kind)});
+      check_format(!is_hex_kind(kind) || is_hex_text(fields.back().value), "a hex value has another character");
     }
-    check_format(record.empty() && hex_count == row.hex_count, "a row of a batch has more values than keys");
-    visit({entry.timestamp_ns, service.text, row.level, row.rest.get_remaining_bytes(), fields});
+    check_format(record.empty(), "a row of a batch has more values than keys");
+    visit({entry.timestamp_ns, reader.get_services()[entry.service_index], row.level, row.rest.get_remaining_bytes(),
+           fields});
   });
 }
 

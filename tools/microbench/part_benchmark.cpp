@@ -1,18 +1,13 @@
-// Feeds one shard's lines through row batches, build_part and every merge level, then reads the result.
+// Feeds one shard's lines through the decoder, build_part and every merge level, then reads the result.
 // Prints CPU time and bytes per line for each stage.
-#include <simdjson.h>
-
 #include <CLI/CLI.hpp>
-#include <deque>
 #include <iostream>
-#include <memory_resource>
 
 #include "common/checksum.h"
-#include "common/timestamp.h"
 #include "cpu_time.h"
+#include "ingest/batch_decoder.h"
 #include "part/file/index_page.h"
 #include "part/part.h"
-#include "part/row_batch.h"
 #include "support/string_file.h"
 
 namespace wintrail {
@@ -24,6 +19,7 @@ struct Options {
   std::vector<size_t> fan_ins = {24, 24};
   uint64_t group_count = 1;
   std::string substring = "timeout";
+  bool skips_reads = false;
 };
 
 struct Stage {
@@ -38,61 +34,6 @@ double measure_cpu_ns(Function function) {
   return (read_cpu_seconds() - start_seconds) * 1e9;
 }
 
-// Parses lines into rows that stay valid until clear. A line that is not a JSON object becomes a message.
-class LineParser {
- public:
-  const std::vector<Row>& get_rows() const { return rows_; }
-
-  void add_line(const std::string& line, int64_t line_number) {
-    Row& row = rows_.emplace_back(Row{line_number * 1000, "text", ""});
-    std::vector<Field>& fields = fields_.emplace_back();
-    simdjson::dom::object object;
-    if (parser_.parse(line).get(object) != simdjson::SUCCESS) {
-      row.message = store_text(line);
-      return;
-    }
-    for (const auto [key, value] : object) {
-      std::string_view text;
-      const bool is_text = value.get(text) == simdjson::SUCCESS;
-      if (is_text && key == "timestamp") {
-        row.timestamp_ns = parse_timestamp(text).value_or(0);
-      } else if (is_text && (key == "service" || key == "level" || key == "message")) {
-        (key == "service" ? row.service : key == "level" ? row.level : row.message) = store_text(text);
-      } else {
-        add_fields(std::string(key), value, fields);
-      }
-    }
-    row.fields = fields;
-  }
-
-  void clear() {
-    rows_.clear();
-    fields_.clear();
-    texts_.release();
-  }
-
- private:
-  std::string_view store_text(std::string_view text) {
-    auto* copy = static_cast<char*>(texts_.allocate(text.size() + 1, 1));
-    return {copy, text.copy(copy, text.size())};
-  }
-
-  void add_fields(const std::string& path, simdjson::dom::element value, std::vector<Field>& fields) {
-    if (simdjson::dom::object object; value.get(object) == simdjson::SUCCESS && object.size() > 0) {
-      for (const auto [key, child] : object) add_fields(path + kPathSeparator + std::string(key), child, fields);
-    } else if (std::string_view text; value.get(text) == simdjson::SUCCESS) {
-      fields.push_back({store_text(path), store_text(text)});
-    } else {
-      fields.push_back({store_text(path), store_text(simdjson::minify(value)), FieldType::kJson});
-    }
-  }
-
-  simdjson::dom::parser parser_;
-  std::pmr::monotonic_buffer_resource texts_;
-  std::deque<std::vector<Field>> fields_;
-  std::vector<Row> rows_;
-};
-
 class ShardBenchmark {
  public:
   explicit ShardBenchmark(const Options& options)
@@ -102,9 +43,9 @@ class ShardBenchmark {
         stages_(levels_.size()) {}
 
   // Senders take lines at random and flush in turn, so a piece spans one block interval and blocks overlap in time.
-  void add_line(std::string line) {
+  void add_line(std::string_view line) {
     input_byte_count_ += static_cast<double>(line.size() + 1);
-    senders_[compute_checksum(line) % senders_.size()].emplace_back(std::move(line), line_count_);
+    senders_[compute_checksum(line) % senders_.size()].append(line).push_back('\n');
     if (++line_count_ % options_.piece_rows != 0) return;
     flush_sender(next_sender_++);
     if (next_sender_ == senders_.size()) seal_block();
@@ -125,7 +66,7 @@ class ShardBenchmark {
                  stage.byte_count / line_count);
       total_ns += stage.cpu_ns;
     };
-    print_stage("add_row", batching_);
+    print_stage("decode", decoding_);
     for (size_t level = 0; level < stages_.size(); ++level) {
       print_stage(level == 0 ? "build_part" : fmt::format("merge {}", level), stages_[level]);
     }
@@ -137,14 +78,16 @@ class ShardBenchmark {
  private:
   void flush_sender(size_t sender) {
     if (senders_[sender].empty()) return;
-    parser_.clear();
-    for (const auto& [line, line_number] : std::exchange(senders_[sender], {})) parser_.add_line(line, line_number);
+    request_.body.assign(senders_[sender]);
+    senders_[sender].clear();
     // Reading the thread's CPU clock is a system call, which would be a large share of one piece.
     const auto start = std::chrono::steady_clock::now();
-    for (const Row& row : parser_.get_rows()) builder_.add_row(row);
-    pieces_.push_back({{static_cast<uint32_t>(sender), 1, static_cast<uint32_t>(line_count_)}, builder_.finish()});
-    batching_.cpu_ns += std::chrono::duration<double, std::nano>(std::chrono::steady_clock::now() - start).count();
-    batching_.byte_count += static_cast<double>(pieces_.back().rows.size());
+    const DecodedBatch batch = decode_batch(request_, router_, line_count_ * 1000, uint64_t{1} << 30);
+    decoding_.cpu_ns += std::chrono::duration<double, std::nano>(std::chrono::steady_clock::now() - start).count();
+    for (const DecodedPiece& piece : batch.pieces) {
+      pieces_.push_back({{static_cast<uint32_t>(sender), 1, static_cast<uint32_t>(line_count_)}, piece.rows});
+      decoding_.byte_count += static_cast<double>(piece.rows.size());
+    }
   }
 
   void seal_block() {
@@ -178,13 +121,13 @@ class ShardBenchmark {
   }
 
   Options options_;
-  std::vector<std::vector<std::pair<std::string, int64_t>>> senders_;
+  std::vector<std::string> senders_;
   size_t next_sender_ = 0;
-  LineParser parser_;
-  RowBatchBuilder builder_;
+  ShardRouter router_{{.shards = std::vector<ShardPlacement>(1)}};
+  InsertRequest request_;
   std::vector<KeyedRows> pieces_;
   std::vector<std::vector<BuiltPart>> levels_;
-  Stage batching_;
+  Stage decoding_;
   std::vector<Stage> stages_;
   int64_t line_count_ = 0;
   double input_byte_count_ = 0;
@@ -270,6 +213,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--groups", options.group_count, "Keep the services of one of this many groups")
       ->check(CLI::PositiveNumber);
   app.add_option("--substring", options.substring, "Text to search for");
+  app.add_flag("--skip-reads", options.skips_reads, "Measure only the write path, as for a profile");
   CLI11_PARSE(app, argument_count, arguments);
 
   std::ios::sync_with_stdio(false);
@@ -279,5 +223,5 @@ int main(int argument_count, char** arguments) {
   }
   benchmark.finish();
   benchmark.print_write_report();
-  wintrail::print_read_report(benchmark.get_final_parts().front(), options);
+  if (!options.skips_reads) wintrail::print_read_report(benchmark.get_final_parts().front(), options);
 }

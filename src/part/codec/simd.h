@@ -94,6 +94,10 @@ template <class T>
   return count >= 64 ? ~uint64_t{0} : (uint64_t{1} << count) - 1;
 }
 
+[[gnu::always_inline]] inline void prefetch_next_line(const void* address) {
+  __builtin_prefetch(static_cast<const char*>(address) + 64);
+}
+
 // Both ranges must be padded.
 [[gnu::always_inline]] inline void copy_padded(void* destination, const void* source, size_t byte_count) {
   size_t offset = 0;
@@ -115,23 +119,28 @@ WINTRAIL_AVX512 void copy_masked(char* destination, const char* source, size_t b
 }
 #endif
 
-// Only `destination` must be padded. Returns the end of the copy.
-[[gnu::always_inline]] inline char* copy_to_padded(char* destination, std::string_view text) {
-#if defined(__x86_64__)
-  if (text.size() <= kPaddingBytes && uses_avx512()) [[likely]] {
-    copy_masked(destination, text.data(), text.size());
-    return destination + text.size();
-  }
-#endif
-  return std::copy_n(text.data(), text.size(), destination);
-}
-
 // 64 bytes of text. Bit i of a mask describes byte i.
 class TextWindow {
  public:
   static constexpr size_t kSize = 64;
 
+  TextWindow() = default;
   [[gnu::always_inline]] explicit TextWindow(const char* text) { std::memcpy(&bytes_, text, kSize); }
+
+  // Reads only unpadded `text`, which has at most kSize bytes. The rest of the window is zero.
+  [[gnu::always_inline]] static TextWindow load_unpadded(std::string_view text) {
+#if defined(__x86_64__)
+    if (uses_avx512()) [[likely]] {
+      char bytes[kSize];
+      copy_masked(bytes, text.data(), text.size());
+      return TextWindow(bytes);
+    }
+#endif
+    char bytes[kSize] = {};
+    text.copy(bytes, text.size());
+    return TextWindow(bytes);
+  }
+  [[gnu::always_inline]] void store_bytes(char* destination) const { std::memcpy(destination, &bytes_, kSize); }
 
   [[gnu::always_inline]] uint64_t match_byte(uint8_t byte) const { return convert_to_mask(bytes_ == byte); }
   [[gnu::always_inline]] uint64_t match_range(uint8_t first, uint8_t last) const {
@@ -154,8 +163,16 @@ class TextWindow {
     return __builtin_bit_cast(uint64_t, __builtin_convertvector(comparison, Bits));
   }
 
-  Bytes bytes_;
+  Bytes bytes_{};
 };
+
+// Only `destination` must be padded. Returns the end of the copy.
+[[gnu::always_inline]] inline char* copy_to_padded(char* destination, std::string_view text) {
+  // A masked load from a null address takes a hundred nanoseconds, even if its mask is empty.
+  if (text.size() - 1 >= TextWindow::kSize || !uses_avx512()) return std::copy_n(text.data(), text.size(), destination);
+  TextWindow::load_unpadded(text).store_bytes(destination);
+  return destination + text.size();
+}
 
 // Returns the length of the longest prefix of padded `text` whose bytes all match.
 template <uint64_t (TextWindow::*Match)() const>
@@ -175,6 +192,20 @@ template <uint64_t (TextWindow::*Match)() const>
     if (left.size() - offset <= TextWindow::kSize) return (differences & make_low_mask(left.size() - offset)) == 0;
     if (differences != 0) return false;
   }
+}
+
+// Orders padded texts as unsigned bytes, without a call.
+inline bool is_padded_text_less(std::string_view left, std::string_view right) {
+  const size_t size = std::min(left.size(), right.size());
+  for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
+    const uint64_t differences =
+        load_unaligned<uint64_t>(left.data() + offset) ^ load_unaligned<uint64_t>(right.data() + offset);
+    if (differences == 0) continue;
+    const size_t index = offset + (std::countr_zero(differences) / 8);
+    if (index >= size) break;
+    return static_cast<uint8_t>(left[index]) < static_cast<uint8_t>(right[index]);
+  }
+  return left.size() < right.size();
 }
 
 // Bit i of the result is set if bits i to i + 7 of `mask` all are.

@@ -37,9 +37,10 @@ struct StringList {
       index += 8;
     } while (index < count);
   }
-  // Prefetches the text that follows the start of string `index`, which may be size().
+  // Prefetches the offsets and some text after those of string `index`, which may be size().
   [[gnu::always_inline]] void prefetch_after(size_t index) const {
-    __builtin_prefetch(bytes.data() + offsets[index] + 192);
+    prefetch_next_line(&offsets[index]);
+    for (size_t offset = 128; offset < 320; offset += 64) __builtin_prefetch(bytes.data() + offsets[index] + offset);
   }
   void clear() {
     bytes.clear();

@@ -15,12 +15,20 @@
 
 #include "part/codec/dictionary_column.h"
 #include "part/granule/field_record.h"
+#include "part/granule/key_table.h"
 #include "part/reader.h"
 
 namespace wintrail::columnar {
 
 // The columns of a page that have fewer occurrences share one integer column, which saves building a code for each.
 inline constexpr size_t kMinSeparateColumnSize = 256;
+
+inline uint32_t count_hex_keys(std::span<const uint32_t> keys, std::span<const uint32_t> kinds) {
+  uint32_t hex_count = 0;
+#pragma clang loop vectorize(disable) unroll_count(4)
+  for (const uint32_t key : keys) hex_count += static_cast<uint32_t>(is_hex_kind(kinds[key]));
+  return hex_count;
+}
 
 // Sequences of key indexes, end to end.
 struct ShapeList {
@@ -45,8 +53,9 @@ class FieldDecoder {
   // After assemble_records, frees what only get_column needs.
   void release_columns();
 
-  std::span<const FieldKey> get_keys() const { return keys_; }
-  bool is_hex_key(uint32_t key_index) const { return is_hex_kind(kinds_[key_index]); }
+  // Joins the paths on first use, which a merge never does.
+  std::span<const FieldKey> list_keys();
+  bool is_hex_key(uint32_t key_index) const { return is_hex_kind(keys_.kinds[key_index]); }
   size_t get_page_index(uint32_t key_index) const { return is_transposed_ ? columns_[key_index].page_index : 0; }
 
   struct ColumnStorage {
@@ -56,7 +65,7 @@ class FieldDecoder {
   // Needs the hex values for a hex key, and the key's page otherwise. The result refers to `storage`.
   FieldColumn get_column(uint32_t key_index, ColumnStorage& storage) const;
   // Needs every step.
-  void get_row_fields(uint32_t row, Buffer<Field>& fields) const;
+  void list_row_fields(uint32_t row, Buffer<Field>& fields);
 
  private:
   friend class FieldEncoder;
@@ -77,7 +86,6 @@ class FieldDecoder {
   };
   struct KeyPositions;
 
-  void read_keys(ByteReader& input);
   void read_shape_list(ByteReader& input, size_t row_count);
   void locate_hex_values();
   void read_page_layout(ByteReader& input, size_t page_count);
@@ -85,9 +93,9 @@ class FieldDecoder {
   WINTRAIL_KERNEL void join_columns();
   Buffer<uint32_t> extract_values(const KeyPositions& positions, Buffer<std::string_view>& values) const;
 
+  KeyList keys_;
   StringList paths_;
-  Buffer<uint32_t> kinds_;
-  Buffer<FieldKey> keys_;
+  Buffer<FieldKey> field_keys_;
   ShapeList shapes_;
   Buffer<uint32_t> record_shapes_;
   Buffer<uint32_t> row_records_;
@@ -109,20 +117,24 @@ class FieldEncoder {
   struct SourceMap {
     void reset(const FieldDecoder& source);
 
+    Buffer<uint32_t> parent_ids;
     Buffer<uint32_t> key_ids;
     // Like the handles of a DictionaryColumn.
     Buffer<uint32_t> shape_handles;
     Buffer<uint32_t> record_handles;
   };
 
-  // Tagged with the kind. Its indexes are key ids, which stay valid across granules. It may hold other names too.
-  StringDictionary& get_key_table() { return key_table_; }
+  // Its ids stay valid across granules.
+  KeyTable& get_key_table() { return key_table_; }
 
-  // `key_ids` must be padded.
-  [[gnu::always_inline]] uint32_t intern_shape(std::span<const uint32_t> key_ids) {
-    const uint32_t shape = shapes_.intern({reinterpret_cast<const char*>(key_ids.data()), key_ids.size_bytes()});
-    if (shape == shape_hex_counts_.size()) add_shape(key_ids);
-    return shape;
+  // Returns the index of a shape in this granule. `handle` belongs to the shape, like that of a DictionaryColumn.
+  // get_key_ids is called if the handle has expired, and returns padded ids.
+  template <class GetKeyIds>
+  [[gnu::always_inline]] uint32_t find_shape(uint32_t& handle, GetKeyIds get_key_ids) {
+    if (handle - first_shape_handle_ >= shapes_.size()) [[unlikely]] {
+      handle = first_shape_handle_ + intern_shape(get_key_ids());
+    }
+    return handle - first_shape_handle_;
   }
   size_t get_hex_count(uint32_t shape) const { return shape_hex_counts_[shape]; }
   // The caller adds the row's hex values.
@@ -132,18 +144,18 @@ class FieldEncoder {
   }
   [[gnu::always_inline]] void add_hex_value(std::string_view value) { hex_values_.push_back(value); }
 
+  // Prefetches what copy_row reads for the rows after the first `row_count` from `row`.
+  static void prefetch_rows(const FieldDecoder& source, uint32_t row, uint32_t row_count, const SourceMap& map);
+
   // Adds a row of another granule.
   [[gnu::always_inline]] void copy_row(const FieldDecoder& source, uint32_t row, SourceMap& map) {
     const uint32_t record = source.row_records_[row];
     const uint32_t source_shape = source.record_shapes_[record];
-    uint32_t shape = map.shape_handles[source_shape] - first_shape_handle_;
-    if (shape >= shapes_.size()) [[unlikely]] {
-      shape = copy_shape(source, source_shape, map);
-    }
+    const uint32_t shape =
+        find_shape(map.shape_handles[source_shape], [&] { return translate_shape(source, source_shape, map); });
     records_.add_cached_text(source.records_[record], shape, map.record_handles[record]);
     weight_ += source.shapes_[source_shape].size();
     const uint32_t first_hex_index = source.hex_offsets_[row];
-    source.hex_values_.prefetch_after(first_hex_index);
     hex_values_.append(source.hex_values_, first_hex_index, source.hex_offsets_[row + 1] - first_hex_index);
   }
 
@@ -166,12 +178,13 @@ class FieldEncoder {
   void restart();
 
  private:
+  uint32_t intern_shape(std::span<const uint32_t> key_ids);
   void add_shape(std::span<const uint32_t> key_ids);
-  uint32_t copy_shape(const FieldDecoder& source, uint32_t source_shape, SourceMap& map);
-  WINTRAIL_KERNEL uint32_t translate_shape(const FieldDecoder& source, uint32_t source_shape, uint32_t* key_ids);
+  std::span<const uint32_t> translate_shape(const FieldDecoder& source, uint32_t source_shape, SourceMap& map);
+  WINTRAIL_KERNEL void intern_source_keys(const KeyList& source, std::span<const uint32_t> keys, SourceMap& map);
   void write_shapes(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const;
 
-  StringDictionary key_table_;
+  KeyTable key_table_;
   // For each key id, its index in this granule or kUnmappedIndex; and the inverse.
   Buffer<uint32_t> key_indexes_;
   Buffer<uint32_t> key_ids_;
@@ -181,6 +194,7 @@ class FieldEncoder {
   ShapeList indexed_shapes_;
   Buffer<uint32_t> shape_hex_counts_;
   Buffer<uint32_t> translated_shape_;
+  Buffer<uint32_t> unmapped_keys_;
   uint32_t first_shape_handle_ = 0;
 
   DictionaryColumn records_;  // Tagged with the shape.

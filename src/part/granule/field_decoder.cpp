@@ -16,13 +16,12 @@ Buffer<uint32_t> ShapeList::count_occurrences(std::span<const uint32_t> record_s
   return counts;
 }
 
-void FieldDecoder::read_keys(ByteReader& input) {
-  read_strings(input, input.read_count(), paths_);
-  kinds_.resize(paths_.size());
-  read_integers(input, kinds_);
-  check_format(find_max_value(kinds_) <= kMaxKeyKind, "a field type is unknown");
-  keys_.resize(paths_.size());
-  for (size_t key = 0; key < keys_.size(); ++key) keys_[key] = {paths_[key], get_field_type(kinds_[key])};
+std::span<const FieldKey> FieldDecoder::list_keys() {
+  if (field_keys_.size() == keys_.size()) return field_keys_;
+  keys_.join_paths(paths_);
+  field_keys_.resize(keys_.size());
+  for (size_t key = 0; key < keys_.size(); ++key) field_keys_[key] = {paths_[key], get_field_type(keys_.kinds[key])};
+  return field_keys_;
 }
 
 void FieldDecoder::read_shape_list(ByteReader& input, size_t row_count) {
@@ -42,10 +41,7 @@ void FieldDecoder::locate_hex_values() {
   };
   const Buffer<Counts> shape_counts(shapes_.size());
   for (size_t shape = 0; shape < shapes_.size(); ++shape) {
-    uint32_t hex_count = 0;
-#pragma clang loop vectorize(disable)
-    for (const uint32_t key : shapes_[shape]) hex_count += static_cast<uint32_t>(is_hex_key(key));
-    shape_counts[shape] = {static_cast<uint32_t>(shapes_[shape].size()), hex_count};
+    shape_counts[shape] = {static_cast<uint32_t>(shapes_[shape].size()), count_hex_keys(shapes_[shape], keys_.kinds)};
   }
   hex_offsets_.resize(row_records_.size() + 1);
   uint32_t* hex_offset = hex_offsets_.data();
@@ -63,7 +59,7 @@ void FieldDecoder::locate_hex_values() {
 }
 
 void FieldDecoder::read_page_layout(ByteReader& input, size_t page_count) {
-  const Buffer<uint32_t> occurrence_counts = shapes_.count_occurrences(record_shapes_, kinds_);
+  const Buffer<uint32_t> occurrence_counts = shapes_.count_occurrences(record_shapes_, keys_.kinds);
   const Buffer<uint32_t> key_counts(page_count);
   read_integers(input, key_counts);
   pages_.resize(page_count);
@@ -85,7 +81,8 @@ void FieldDecoder::read_page_layout(ByteReader& input, size_t page_count) {
 
 void FieldDecoder::read_shapes(ByteReader input, std::span<const uint32_t> run_sizes, size_t row_count,
                                size_t page_count) {
-  read_keys(input);
+  field_keys_.clear();
+  keys_.read_keys(input);
   read_shape_list(input, row_count);
   row_records_.resize(row_count);
   record_shapes_.resize(read_dictionary_indexes(input, row_records_, run_sizes));
@@ -196,13 +193,14 @@ void FieldDecoder::release_columns() {
   pages_.clear();
 }
 
-void FieldDecoder::get_row_fields(uint32_t row, Buffer<Field>& fields) const {
+void FieldDecoder::list_row_fields(uint32_t row, Buffer<Field>& fields) {
+  const std::span<const FieldKey> keys = list_keys();
   ByteReader record(records_[row_records_[row]]);
   size_t hex_index = hex_offsets_[row];
   fields.clear();
   for (const uint32_t key : shapes_[record_shapes_[row_records_[row]]]) {
     fields.push_back(
-        {keys_[key].path, is_hex_key(key) ? hex_values_[hex_index++] : read_record_value(record), keys_[key].type});
+        {keys[key].path, is_hex_key(key) ? hex_values_[hex_index++] : read_record_value(record), keys[key].type});
   }
 }
 

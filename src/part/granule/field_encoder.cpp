@@ -7,7 +7,6 @@ namespace {
 
 // A page takes no column after its value bytes and occurrences reach this.
 constexpr size_t kFullPageSize = 48 << 10;
-constexpr size_t kKeyWeight = 48;
 constexpr size_t kMaxKeyTableWeight = 4 << 20;
 
 // Calls visit(key, value) for each value of each record.
@@ -108,58 +107,86 @@ class PageWriter {
 }  // namespace
 
 void FieldEncoder::SourceMap::reset(const FieldDecoder& source) {
+  parent_ids.assign(source.keys_.parents.size(), kUnmappedIndex);
   key_ids.assign(source.keys_.size(), kUnmappedIndex);
   shape_handles.assign(source.shapes_.size(), kUnmappedIndex);
   record_handles.assign(source.record_shapes_.size(), kUnmappedIndex);
 }
 
-void FieldEncoder::add_shape(std::span<const uint32_t> key_ids) {
-  while (key_indexes_.size() < key_table_.size()) key_indexes_.push_back(kUnmappedIndex);
-  uint32_t* output = indexed_shapes_.keys.extend(key_ids.size());
-  indexed_shapes_.offsets.push_back(indexed_shapes_.keys.size());
-  const std::span<const uint32_t> kinds = key_table_.get_tags();
-  uint32_t hex_count = 0;
-  for (const uint32_t key_id : key_ids) {
-    if (key_indexes_[key_id] == kUnmappedIndex) [[unlikely]] {
-      check_format(kinds[key_id] <= kMaxKeyKind, "a field type is unknown");
-      key_indexes_[key_id] = key_ids_.size();
-      key_ids_.push_back(key_id);
-      kinds_.push_back(kinds[key_id]);
-      weight_ += kKeyWeight + key_table_.get_strings()[key_id].size();
-    }
-    *output++ = key_indexes_[key_id];
-    hex_count += static_cast<uint32_t>(is_hex_kind(kinds[key_id]));
-  }
-  shape_hex_counts_.push_back(hex_count);
-  weight_ += key_ids.size_bytes();
+void FieldEncoder::prefetch_rows(const FieldDecoder& source, uint32_t row, uint32_t row_count, const SourceMap& map) {
+  prefetch_next_line(&source.row_records_[row]);
+  prefetch_next_line(&source.hex_offsets_[row]);
+  source.hex_values_.prefetch_after(source.hex_offsets_[row]);
+  const uint32_t record = std::ranges::max(source.row_records_.get_span(row, row_count));
+  prefetch_next_line(&source.record_shapes_[record]);
+  prefetch_next_line(&source.records_.offsets[record]);
+  prefetch_next_line(&map.record_handles[record]);
 }
 
-WINTRAIL_KERNEL uint32_t FieldEncoder::translate_shape(const FieldDecoder& source, uint32_t source_shape,
-                                                       uint32_t* key_ids) {
-  const std::span<const uint32_t> keys = source.shapes_[source_shape];
-  translated_shape_.resize(keys.size());
-  for (uint32_t* output = translated_shape_.data(); const uint32_t key : keys) {
-    if (key_ids[key] == kUnmappedIndex) [[unlikely]] {
-      key_ids[key] = key_table_.intern(source.paths_[key], source.kinds_[key]);
-    }
-    *output++ = key_ids[key];
-  }
-  return intern_shape(translated_shape_);
-}
-
-uint32_t FieldEncoder::copy_shape(const FieldDecoder& source, uint32_t source_shape, SourceMap& map) {
-  const uint32_t shape = run_kernel<&FieldEncoder::translate_shape>(this, source, source_shape, map.key_ids.data());
-  map.shape_handles[source_shape] = first_shape_handle_ + shape;
+uint32_t FieldEncoder::intern_shape(std::span<const uint32_t> key_ids) {
+  const std::string_view bytes(reinterpret_cast<const char*>(key_ids.data()), key_ids.size_bytes());
+  const uint32_t shape = run_kernel<&StringDictionary::intern>(&shapes_, bytes, 0);
+  if (shape == shape_hex_counts_.size()) add_shape(key_ids);
   return shape;
 }
 
-void FieldEncoder::write_shapes(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const {
-  StringList paths;
-  for (const uint32_t key_id : key_ids_) paths.push_back(key_table_.get_strings()[key_id]);
-  write_count(output, paths.size());
-  write_strings(output, paths, effort);
-  write_integers(output, kinds_, effort);
+void FieldEncoder::add_shape(std::span<const uint32_t> key_ids) {
+  while (key_indexes_.size() < key_table_.size()) key_indexes_.push_back(kUnmappedIndex);
+  const std::span<uint32_t> keys(indexed_shapes_.keys.extend(key_ids.size()), key_ids.size());
+  indexed_shapes_.offsets.push_back(indexed_shapes_.keys.size());
+  key_ids_.reserve_tail(key_ids.size());
+  uint32_t key_count = key_ids_.size();
+  for (uint32_t* key = keys.data(); const uint32_t key_id : key_ids) {
+    // Written without a branch, because new keys come at random.
+    const uint32_t index = std::min(key_indexes_[key_id], key_count);
+    *key++ = key_indexes_[key_id] = index;
+    key_ids_[key_count] = key_id;
+    key_count += static_cast<uint32_t>(index == key_count);
+  }
+  key_ids_.set_end(&key_ids_[key_count]);
+  for (const uint32_t key_id : key_ids_.get_span(kinds_.size(), key_count - kinds_.size())) {
+    kinds_.push_back(key_table_.get_kind(key_id));
+    weight_ += key_table_.get_key_weight(key_id);
+  }
+  shape_hex_counts_.push_back(count_hex_keys(keys, kinds_));
+  weight_ += key_ids.size_bytes();
+}
 
+WINTRAIL_KERNEL void FieldEncoder::intern_source_keys(const KeyList& source, std::span<const uint32_t> keys,
+                                                      SourceMap& map) {
+  for (const uint32_t key : keys) {
+    const uint32_t parent = source.parent_indexes[key];
+    if (map.parent_ids[parent] == kUnmappedIndex)
+      map.parent_ids[parent] = key_table_.intern_parent(source.parents[parent]);
+  }
+  const auto get_key = [&](size_t index) {
+    const uint32_t key = keys[index];
+    return KeyTable::make_key(map.parent_ids[source.parent_indexes[key]], source.leaves[source.leaf_indexes[key]],
+                              source.kinds[key]);
+  };
+  key_table_.intern_keys(keys.size(), get_key, translated_shape_.data());
+  for (size_t index = 0; index < keys.size(); ++index) map.key_ids[keys[index]] = translated_shape_[index];
+}
+
+std::span<const uint32_t> FieldEncoder::translate_shape(const FieldDecoder& source, uint32_t source_shape,
+                                                        SourceMap& map) {
+  const std::span<const uint32_t> keys = source.shapes_[source_shape];
+  translated_shape_.resize(keys.size());
+  unmapped_keys_.resize(keys.size());
+  size_t unmapped_count = 0;
+  for (const uint32_t key : keys) {
+    unmapped_keys_[unmapped_count] = key;
+    unmapped_count += static_cast<size_t>(map.key_ids[key] == kUnmappedIndex);
+  }
+  if (unmapped_count > 0) {
+    run_kernel<&FieldEncoder::intern_source_keys>(this, source.keys_, unmapped_keys_.get_span(0, unmapped_count), map);
+  }
+  std::ranges::transform(keys, translated_shape_.begin(), [&](uint32_t key) { return map.key_ids[key]; });
+  return translated_shape_;
+}
+
+void FieldEncoder::write_shapes(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const {
+  key_table_.write_keys(output, key_ids_, effort);
   Buffer<uint32_t> values(indexed_shapes_.size());
   for (size_t shape = 0; shape < values.size(); ++shape) values[shape] = indexed_shapes_[shape].size();
   write_varint(output, values.size());
@@ -224,12 +251,11 @@ void FieldEncoder::clear() {
 
 // There are no more shapes than records, so the records' handles are exhausted first.
 bool FieldEncoder::needs_restart() const {
-  return records_.are_handles_exhausted() ||
-         key_table_.get_strings().bytes.size() + (kKeyWeight * key_table_.size()) > kMaxKeyTableWeight;
+  return records_.are_handles_exhausted() || key_table_.get_weight() > kMaxKeyTableWeight;
 }
 
 void FieldEncoder::restart() {
-  key_table_.clear(0);
+  key_table_.clear();
   first_shape_handle_ = 0;
   records_.restart_handles();
 }

@@ -16,7 +16,8 @@ namespace wintrail::columnar {
 
 // A key's kind is its FieldType, plus this flag if its values are hex values.
 inline constexpr uint32_t kHexKindFlag = 2;
-inline constexpr uint32_t kMaxKeyKind = 3;
+inline constexpr unsigned kKeyKindBits = 2;
+inline constexpr uint32_t kMaxKeyKind = (1 << kKeyKindBits) - 1;
 
 inline FieldType get_field_type(uint32_t kind) { return static_cast<FieldType>(kind & ~kHexKindFlag); }
 inline bool is_hex_kind(uint32_t kind) { return (kind & kHexKindFlag) != 0; }

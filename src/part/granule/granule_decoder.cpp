@@ -132,7 +132,7 @@ ByteBuffer GranuleDecoder::read_hex_text() {
   return std::move(hex_values.bytes);
 }
 
-const FieldDecoder& GranuleDecoder::read_field_keys() {
+FieldDecoder& GranuleDecoder::read_field_keys() {
   decode_section(kShapeSection, [&](ByteReader input) {
     fields_.read_shapes(input, list_run_sizes(), granule_->row_count, sections_.size() - 1 - kFirstFieldPageSection);
   });
@@ -156,7 +156,7 @@ const FieldDecoder& GranuleDecoder::read_field_values(uint32_t key_index) {
   return fields_;
 }
 
-const FieldDecoder& GranuleDecoder::read_all_fields() {
+FieldDecoder& GranuleDecoder::read_all_fields() {
   if (has_field_rows_) return fields_;
   load_sections(kShapeSection, sections_.size() - 1);
   read_field_keys();

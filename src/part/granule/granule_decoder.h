@@ -30,10 +30,10 @@ class GranuleDecoder {
   // The concatenation of the messages' hex values. Far cheaper than read_messages.
   ByteBuffer read_hex_text();
 
-  const FieldDecoder& read_field_keys();
+  FieldDecoder& read_field_keys();
   // Reads what FieldDecoder::get_column needs.
   const FieldDecoder& read_field_values(uint32_t key_index);
-  const FieldDecoder& read_all_fields();
+  FieldDecoder& read_all_fields();
 
   // Frees everything but the decoded rows. The next call must be open_granule.
   void keep_only_rows() {

@@ -57,8 +57,26 @@ void MessageDecoder::read_variables(ByteReader input) {
   read_numbers(input, templates, template_indexes, numbers);
 }
 
+void MessageEncoder::prefetch_rows(const MessageDecoder& source, uint32_t row, uint32_t row_count,
+                                   const SourceMap& map) {
+  prefetch_next_line(&source.template_indexes[row]);
+  prefetch_next_line(&source.number_offsets[row]);
+  prefetch_next_line(&source.hex_offsets[row]);
+  const uint32_t* numbers = &source.numbers[source.number_offsets[row + row_count]];
+  for (size_t offset = 0; offset < 64; offset += 16) prefetch_next_line(numbers + offset);
+  source.hex_values.prefetch_after(source.hex_offsets[row]);
+  // Entries are in order of first use, so new ones follow the greatest index.
+  const uint32_t index = std::ranges::max(source.template_indexes.get_span(row, row_count));
+  prefetch_next_line(&source.templates.offsets[index]);
+  prefetch_next_line(&map.template_handles[index]);
+}
+
 void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const {
-  write_strings(output, templates_.get_dictionary().get_strings(), effort);
+  // Every search decompresses the templates. While they are few, zstd would save less than a byte for each row.
+  constexpr size_t kMinZstdBytesPerRow = 32;
+  const StringList& templates = templates_.get_dictionary().get_strings();
+  write_strings(output, templates,
+                templates.bytes.size() < kMinZstdBytesPerRow * templates_.size() ? Effort::kLow : effort);
   lines_.write_dictionary(output, effort);
   write_dictionary_indexes(output, templates_.get_indexes(), run_sizes, effort);
   lines_.write_indexes(output, templates_.size());

@@ -64,14 +64,14 @@ class MessageEncoder {
     templates_.add_text({&queued_templates_[start], queued_templates_.end()}, 0);
   }
 
+  // Prefetches what copy_row reads for the rows after the first `row_count` from `row`.
+  static void prefetch_rows(const MessageDecoder& source, uint32_t row, uint32_t row_count, const SourceMap& map);
+
   // Adds a row of another granule without rendering it.
   [[gnu::always_inline]] void copy_row(const MessageDecoder& source, uint32_t row, SourceMap& map) {
     if (!source.lines.empty()) [[unlikely]] {
       lines_.copy_row(templates_.size(), source.lines, row, map.line_handles.data());
     }
-    // A merge reads more streams than the processor's prefetcher follows.
-    __builtin_prefetch(&source.numbers[source.number_offsets[row]] + 40);
-    source.hex_values.prefetch_after(source.hex_offsets[row]);
     const uint32_t source_index = source.template_indexes[row];
     templates_.add_cached_text(source.templates[source_index], 0, map.template_handles[source_index]);
     const size_t number_count = source.number_offsets[row + 1] - source.number_offsets[row];

@@ -1,5 +1,7 @@
 #include "unit/part/random_rows.h"
 
+#include <array>
+
 namespace wintrail::part_model {
 namespace {
 
@@ -41,6 +43,16 @@ std::vector<std::string> draw_texts(SeededRandom& random, size_t count, size_t m
   std::vector<std::string> texts(count);
   for (std::string& text : texts) text = draw_text(random, max_piece_count);
   return texts;
+}
+
+// Parents are equal in size, prefixes of each other, and shorter and longer than a vector. Leaves recur among them.
+std::string make_path(size_t key) {
+  constexpr std::array<size_t, 8> kParentSizes = {3, 0, 3, 4, 62, 63, 64, 200};
+  if (key == 1) return "";
+  std::string path(kParentSizes[key % kParentSizes.size()], 'p');
+  if (!path.empty()) path.back() = static_cast<char>('a' + (key % 3));
+  path.append(key % 7 % 3, kPathSeparator);
+  return key % 11 == 2 ? path : path + std::to_string(key / 4);
 }
 
 }  // namespace
@@ -100,7 +112,7 @@ Rows RowGenerator::draw_block(size_t row_count) {
     row.fields.resize(random_.draw_integer(0, max_field_count_));
     for (OwnedField& field : row.fields) {
       const size_t key = random_.draw_index(key_count_);
-      field.path = key == 1 ? "" : fmt::format("key{}{}", kPathSeparator, key);
+      field.path = make_path(key);
       field.type = random_.draw_bool(0.1) ? FieldType::kJson : FieldType::kString;
       field.value = key % 3 == 0   ? fmt::format("{:x}", random_.draw_bits())
                     : key % 3 == 1 ? random_.draw_element(phrases_)
