@@ -135,15 +135,18 @@ Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_v
   const std::string_view bytes = ignores_ascii_case ? folded_bytes.get_view() : templates.bytes.get_view();
   Buffer<TemplateMatch> matches(templates.size(), TemplateMatch::kNever);
   const bool may_be_in_hex_value = !requirements.hex_run.empty() && do_hex_values_contain(requirements.hex_run);
+  const auto get_text = [&](size_t index) {
+    return bytes.substr(templates.offsets[index], templates[index].size() - MessageTemplate::kTrailerBytes);
+  };
   const auto classify_candidate = [&](size_t index) {
     const MessageTemplate message_template(templates[index]);
     const auto contains = [&](std::string_view text) {
-      return find_substring(bytes.substr(templates.offsets[index], message_template.get_text().size()), text, 0) !=
-             std::string_view::npos;
+      return find_substring(get_text(index), text, 0) != std::string_view::npos;
     };
     if (!has_placeholder && (requirements.literal.size() == substring.size() || contains(substring))) {
       matches[index] = TemplateMatch::kAlways;
-    } else if ((has_placeholder || message_template.has_variables()) &&
+    } else if ((has_placeholder || (message_template.has_variables() &&
+                                    can_variables_complete(get_text(index), substring, requirements.literal))) &&
                (requirements.hex_run.empty() || (may_be_in_hex_value && message_template.get_hex_count() > 0) ||
                 contains(requirements.hex_run))) {
       matches[index] = TemplateMatch::kDependsOnVariables;

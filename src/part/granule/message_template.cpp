@@ -1,7 +1,9 @@
 #include "part/granule/message_template.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
+#include <ranges>
 
 #include "part/granule/id_hash.h"
 
@@ -268,6 +270,17 @@ WINTRAIL_KERNEL char* substitute_variables(std::string_view text, std::span<cons
 bool is_digit(char byte) { return byte >= '0' && byte <= '9'; }
 bool is_hex_digit(char byte) { return is_digit(byte) || (byte >= 'a' && byte <= 'f'); }
 
+bool can_variable_contain(uint8_t placeholder, char byte) {
+  return placeholder == kHexPlaceholder ? is_hex_digit(byte) : placeholder == kNumberPlaceholder && is_digit(byte);
+}
+
+// Whether `text` starts with `remainder`, or with a part of it and then a variable that can hold its next byte.
+bool can_start_with(const auto& text, const auto& remainder) {
+  const auto [text_end, remainder_end] = std::ranges::mismatch(text, remainder);
+  return remainder_end == remainder.end() ||
+         (text_end != text.end() && can_variable_contain(*text_end, *remainder_end));
+}
+
 }  // namespace
 
 void split_message(std::string_view message, ByteBuffer& entry, Buffer<uint32_t>& numbers, StringList& hex_values) {
@@ -305,6 +318,26 @@ SubstringRequirements analyze_substring(std::string_view substring) {
   }
   end_literal(substring.size(), substring.size());
   return requirements;
+}
+
+bool can_variables_complete(std::string_view text, std::string_view substring, std::string_view literal) {
+  if (literal.empty()) {
+    return std::ranges::any_of(substring, is_digit) ||
+           text.find(static_cast<char>(kHexPlaceholder)) != std::string_view::npos;
+  }
+  const size_t literal_start = literal.data() - substring.data();
+  const std::string_view before = substring.substr(0, literal_start);
+  const std::string_view after = substring.substr(literal_start + literal.size());
+  // Repetitive text would make the comparisons quadratic, so only the first occurrences are ruled out.
+  size_t remaining_occurrences = 16;
+  for (size_t start = text.find(literal); start != std::string_view::npos; start = text.find(literal, start + 1)) {
+    if (remaining_occurrences-- == 0 ||
+        (can_start_with(std::views::reverse(text.substr(0, start)), std::views::reverse(before)) &&
+         can_start_with(text.substr(start + literal.size()), after))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace wintrail::columnar

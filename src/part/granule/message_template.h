@@ -61,4 +61,8 @@ struct SubstringRequirements {
 
 SubstringRequirements analyze_substring(std::string_view substring);
 
+// Returns false if no values of the variables make a template's `text` contain `substring`, which has no placeholder
+// byte. `literal` is from analyze_substring(substring).
+bool can_variables_complete(std::string_view text, std::string_view substring, std::string_view literal);
+
 }  // namespace wintrail::columnar
