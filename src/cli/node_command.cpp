@@ -96,6 +96,8 @@ void add_limit_options(CLI::App& command, NodeOptions& options) {
                   "Memory for counts of parts and granules, for each replica; 0 turns it off");
   add_size_option(command, "--granule-cache", query.granule_cache_bytes,
                   "Memory for decoded granules of the newest parts, for each replica; 0 turns it off");
+  add_size_option(command, "--template-cache", query.template_cache_bytes,
+                  "Memory for the message templates of busy services, for each replica; 0 turns it off");
   add_size_option(command, "--index-cache", query.index_cache_bytes,
                   "Memory for the indexes of parts, for each replica");
   command.add_option("--elasticsearch-version", options.ingest.elasticsearch_version,

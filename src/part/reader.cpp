@@ -176,6 +176,9 @@ void GranuleReader::open_granule(const PartReader& part, std::shared_ptr<const G
   state_->columns.clear();
 }
 
+const Granule& GranuleReader::get_granule() const { return *state_->granule; }
+GranuleDecoder& GranuleReader::get_decoder() { return state_->decoder; }
+
 std::span<const int64_t> GranuleReader::read_timestamps() { return state_->decoder.read_timestamps(); }
 std::span<const uint8_t> GranuleReader::read_level_indexes() { return state_->decoder.read_level_indexes(); }
 std::span<const uint32_t> GranuleReader::read_block_indexes() { return state_->decoder.read_block_indexes(); }

@@ -41,6 +41,9 @@ struct ServiceRun {
 };
 
 struct GranuleLocation;
+namespace columnar {
+class GranuleDecoder;
+}  // namespace columnar
 
 // What the index knows about a granule. Using it reads no rows.
 struct Granule {
@@ -165,6 +168,10 @@ class GranuleReader {
   Row read_row(uint32_t row);
 
  private:
+  friend class TemplateDictionary;
+  const Granule& get_granule() const;
+  columnar::GranuleDecoder& get_decoder();
+
   struct State;
   std::unique_ptr<State> state_;
 };

@@ -19,6 +19,7 @@ QueryOptions scale_caches(QueryOptions options, const NodeEnvironment& environme
   options.index_cache_bytes *= replica_count;
   options.count_cache_bytes *= replica_count;
   options.granule_cache_bytes *= replica_count;
+  options.template_cache_bytes *= replica_count;
   rlimit open_files{};
   getrlimit(RLIMIT_NOFILE, &open_files);
   options.max_open_part_count =

@@ -71,13 +71,19 @@ class CountJob : public ScanJob {
     ScannedPart part;
     CacheSlot slot;
     std::vector<GranuleMatch> matches;
-    size_t started_count = 0;  // Guarded by queue_mutex_.
 
     // Of the granules that slices have finished and left.
     std::mutex mutex;
     SeriesTable table;
     size_t finished_count = 0;
     int64_t cost_ns = 0;
+  };
+
+  // Granules that no slice has started.
+  struct PendingGranules {
+    std::shared_ptr<OpenPart> part;
+    std::span<const GranuleMatch> matches;
+    bool tries_groups = false;
   };
 
   struct SliceState {
@@ -105,24 +111,33 @@ class CountJob : public ScanJob {
 
   bool run_step(SliceState& state) {
     std::unique_lock lock(queue_mutex_);
-    if (open_parts_.empty() && parts_.empty()) return false;
+    if (pending_.empty() && parts_.empty()) return false;
     is_truncated_ = is_truncated_ || has_enough(state.table);
     if (is_truncated_) return false;
-    if (open_parts_.empty()) {
+    if (pending_.empty()) {
       const VisiblePart& visible = *parts_.back();
       parts_.pop_back();
       lock.unlock();
       open_part(visible, state);
       return true;
     }
-    const std::shared_ptr<OpenPart> open = open_parts_.back();
-    const GranuleMatch& match = open->matches[open->started_count++];
-    if (open->started_count == open->matches.size()) open_parts_.pop_back();
+    PendingGranules& pending = pending_.back();
+    const GranuleGroup group =
+        pending.tries_groups ? state.counter.find_first_group(pending.matches) : pending.matches.first(1);
+    std::shared_ptr<OpenPart> other_part = pending.part != state.part ? pending.part : nullptr;
+    pending.matches = pending.matches.subspan(group.size());
+    if (pending.matches.empty()) pending_.pop_back();
     ++granule_count_;
     lock.unlock();
-    if (state.part != open) enter_part(open, state);
-    state.counter.count_granule(open->part, match);
-    ++state.granule_count;
+    if (other_part) enter_part(std::move(other_part), state);
+    if (group.size() == 1) {
+      state.counter.count_granule(state.part->part, group.front());
+    } else if (!state.counter.count_from_templates(state.part->part, group)) {
+      lock.lock();
+      pending_.push_back({state.part, group, /*tries_groups=*/false});
+      return true;
+    }
+    state.granule_count += group.size();
     return true;
   }
 
@@ -154,7 +169,7 @@ class CountJob : public ScanJob {
     if (state.counter.count_from_histogram(opened->part)) return;
     opened->matches = state.counter.find_candidate_granules(opened->part);
     const std::scoped_lock lock(queue_mutex_);
-    if (!opened->matches.empty()) open_parts_.push_back(opened);
+    if (!opened->matches.empty()) pending_.push_back({opened, opened->matches, /*tries_groups=*/true});
   }
 
   void enter_part(std::shared_ptr<OpenPart> open, SliceState& state) {
@@ -190,7 +205,7 @@ class CountJob : public ScanJob {
 
   std::mutex queue_mutex_;
   std::vector<const VisiblePart*> parts_;  // Not opened yet.
-  std::vector<std::shared_ptr<OpenPart>> open_parts_;
+  std::vector<PendingGranules> pending_;
   uint64_t granule_count_ = 0;
   bool is_truncated_ = false;
 

@@ -78,9 +78,9 @@ GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slic
   const LabelSource widest_source = sources_.empty() ? LabelSource::kService : std::ranges::max(sources_);
   stage_count_ = count_required_stages(scan, plan, names_);
   needs_lines_ = stage_count_ > 0 || mode == Mode::kAllExcept || widest_source > LabelSource::kField;
-  needs_only_index_ = !needs_lines_ && !scan.counts_bytes && mode != Mode::kLabelNames &&
-                      widest_source < LabelSource::kField && plan.column_filters.empty() &&
-                      plan.message_filters.empty();
+  needs_only_templates_ = !needs_lines_ && !scan.counts_bytes && mode != Mode::kLabelNames &&
+                          widest_source < LabelSource::kField && plan.column_filters.empty();
+  needs_only_index_ = needs_only_templates_ && plan.message_filters.empty();
   groups_by_service_ = std::ranges::count(sources_, LabelSource::kService) > 0;
   groups_by_level_ = std::ranges::count(sources_, LabelSource::kLevel) > 0;
   if (!needs_only_index_) query_hash_ = query_hash;
@@ -94,8 +94,7 @@ bool GranuleCounter::count_from_histogram(const ScannedPart& part) {
   SeriesTable part_table(slice_.context.memory, slice_.context.max_series_count);
   for (const auto& [level, counts] : *histogram) {
     if (!scanner_.accepts_level_name(level)) continue;
-    key_.clear();
-    for (const std::string& name : names_) append_key_label(key_, name, get_level_label_value(name, level));
+    make_index_key({}, level);
     slice_.add_cost(kSeriesCostNs + (kHistogramEntryCostNs * counts.size()));
     for (const auto& [time_slot, row_count] : counts) {
       const TimeRange times = get_slot_range(time_slot, part.logged.summary);
@@ -105,6 +104,30 @@ bool GranuleCounter::count_from_histogram(const ScannedPart& part) {
     }
   }
   table_.add_table(part_table);
+  return true;
+}
+
+void GranuleCounter::make_index_key(std::string_view service, std::string_view level) {
+  key_.clear();
+  for (size_t index = 0; index < names_.size(); ++index) {
+    const std::string& name = names_[index];
+    append_key_label(key_, name,
+                     sources_[index] == LabelSource::kService ? service : get_level_label_value(name, level));
+  }
+}
+
+bool GranuleCounter::count_from_templates(const ScannedPart& part, GranuleGroup group) {
+  if (!templates_.accepts_group(group, scan_.time_range)) return false;
+  const Granule& first = *group.front().granule;
+  const auto level_counts = templates_.count_group_rows(part, group);
+  if (!level_counts) return false;
+  if (level_counts->empty()) return true;
+  if (!needs_only_templates_ || !enter_only_bucket(first.min_timestamp_ns, group.back().granule->max_timestamp_ns))
+    return false;
+  for (const auto& [level, row_count] : *level_counts) {
+    make_index_key(first.runs[0].service, level);
+    add_series_count(row_count);
+  }
   return true;
 }
 

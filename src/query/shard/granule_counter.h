@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "query/series_table.h"
-#include "query/shard/granule_scanner.h"
+#include "query/shard/template_scanner.h"
 #include "query/window_buckets.h"
 
 namespace wintrail {
@@ -22,12 +22,20 @@ class GranuleCounter {
     return scanner_.find_candidate_granules(part, scan_.time_range);
   }
   void count_granule(const ScannedPart& part, const GranuleMatch& match);
+  GranuleGroup find_first_group(std::span<const GranuleMatch> matches) const {
+    return templates_.find_first_group(matches);
+  }
+  // Counts all of `group` from its template summary and returns true, or counts nothing if that cannot decide the
+  // result.
+  bool count_from_templates(const ScannedPart& part, GranuleGroup group);
 
  private:
   void count_decoded_rows();
   void count_through_cache(const CountCache::Key& key);
   // Switches to the bucket of the rows and returns true if they are all in the time range, and in one bucket.
   bool enter_only_bucket(int64_t min_timestamp_ns, int64_t max_timestamp_ns);
+  // Sets key_, if the series have no other labels than these.
+  void make_index_key(std::string_view service, std::string_view level);
   // Adds to the series key_ in the current bucket.
   void add_series_count(uint64_t count);
   void count_run_from_index(const ServiceRun& run);
@@ -50,12 +58,14 @@ class GranuleCounter {
   Slice& slice_;
   SeriesTable& table_;
   GranuleScanner scanner_;
+  TemplateScanner templates_{scanner_, slice_};
   WindowBuckets buckets_;
 
   std::vector<std::string> names_;  // The series' labels, unless they depend on the line.
   std::vector<LabelSource> sources_;
   size_t stage_count_ = 0;
   bool needs_lines_ = false;
+  bool needs_only_templates_ = false;
   bool needs_only_index_ = false;
   bool groups_by_service_ = false;
   bool groups_by_level_ = false;

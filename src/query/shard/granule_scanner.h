@@ -54,6 +54,7 @@ class GranuleScanner {
   const Granule& get_granule() const { return *match_->granule; }
   // The runs that pass the service filters, overlap the time range and have an accepted level.
   std::span<const ServiceRun* const> get_runs() const { return runs_; }
+  bool accepts_service(std::string_view service);
   bool accepts_level_name(std::string_view level) const;
   bool accepts_level(uint32_t level_index) const { return accepted_levels_[level_index] != 0; }
 
@@ -70,7 +71,6 @@ class GranuleScanner {
   GranuleReader& get_reader();
 
  private:
-  bool accepts_service(std::string_view service);
   void begin_row_read();
   void load_field_column(LabelColumn& column);
   void select_by_time_and_level();

@@ -6,9 +6,9 @@
 #include <mutex>
 #include <utility>
 
-#include "query/shard/granule_scanner.h"
 #include "query/shard/line_renderer.h"
 #include "query/shard/plan_pool.h"
+#include "query/shard/template_scanner.h"
 
 namespace wintrail {
 namespace {
@@ -19,12 +19,17 @@ constexpr size_t kMaxReplyBytes = size_t{64} << 20;
 // The granules of this many of the newest blocks are cached. They fill the default capacity at the floor load.
 constexpr uint64_t kCachedBlockCount = 4;
 
-// A part that has not been opened yet, or a granule of an opened one.
+// A search that has read this many granules without a match consults template summaries. Building one costs
+// more than most searches do.
+constexpr uint64_t kMinFailedGranuleCount = 32;
+
+// A part that has not been opened yet, or else a group of its granules, or one granule.
 struct Candidate {
   int64_t best_time_rank = 0;
   const VisiblePart* visible_part = nullptr;
   std::shared_ptr<const ScannedPart> part;
   GranuleMatch match;
+  std::vector<GranuleMatch> group;
 };
 
 // Ascends in the direction of the scan: a backward scan complements each field. A part's rows are sorted by service,
@@ -60,9 +65,10 @@ class LogJob : public ScanJob {
   bool run_steps(Slice& slice) override {
     const PlanPool::Lease plan = plans_.lease_plan();
     GranuleScanner scanner(*plan, slice);
+    TemplateScanner templates(scanner, slice);
     bool has_more = true;
     while (has_more && !slice.is_over()) {
-      has_more = is_rendering_ ? render_next_granule(scanner) : search_next_candidate(scanner);
+      has_more = is_rendering_ ? render_next_granule(scanner) : search_next_candidate(scanner, templates);
     }
     scanner.close_granule();
     return has_more;
@@ -137,7 +143,7 @@ class LogJob : public ScanJob {
                std::ranges::count_if(hits_, [this](const Hit& hit) { return is_settled(hit); }), sufficient_count);
   }
 
-  bool search_next_candidate(GranuleScanner& scanner) {
+  bool search_next_candidate(GranuleScanner& scanner, TemplateScanner& templates) {
     std::unique_lock lock(mutex_);
     const bool is_full = !hits_.empty() && hits_.size() == capacity_;
     const Rank worst = is_full ? hits_.front().rank : Rank{INT64_MAX, UINT64_MAX, UINT64_MAX};
@@ -151,20 +157,45 @@ class LogJob : public ScanJob {
     int64_t& last_ns = scan_.is_forward ? time_range.max_ns : time_range.min_ns;
     last_ns = orient_value(std::min(orient_value(last_ns), worst.time));
     if (candidate.visible_part != nullptr) {
-      expand_part(*candidate.visible_part, time_range, scanner);
+      expand_part(*candidate.visible_part, time_range, scanner, templates);
+    } else if (!candidate.group.empty()) {
+      expand_group(candidate, templates);
     } else {
       search_granule(std::make_shared<const Candidate>(std::move(candidate)), time_range, worst, scanner);
     }
     return true;
   }
 
-  void expand_part(const VisiblePart& visible, TimeRange time_range, GranuleScanner& scanner) {
+  void expand_part(const VisiblePart& visible, TimeRange time_range, GranuleScanner& scanner,
+                   const TemplateScanner& templates) {
     const auto part = std::make_shared<ScannedPart>(context_, visible);
     part->uses_granule_cache =
         context_.caches->granules.is_enabled() &&
         context_.snapshot->blocks.last.value - visible.part.blocks.first.value < kCachedBlockCount;
     std::vector<GranuleMatch> matches = scanner.find_candidate_granules(*part, time_range);
     const std::scoped_lock lock(mutex_);
+    for (std::span remaining(matches); !remaining.empty();) {
+      const std::span group = remaining.first(templates.find_first_group(remaining).size());
+      remaining = remaining.subspan(group.size());
+      if (!templates.accepts_group(group, time_range)) {
+        push_granules(part, group);
+        continue;
+      }
+      const int64_t rank = get_best_time_rank(*(scan_.is_forward ? group.front() : group.back()).granule);
+      push_candidate({rank, nullptr, part, {}, {std::move_iterator(group.begin()), std::move_iterator(group.end())}});
+    }
+  }
+
+  void expand_group(Candidate& candidate, TemplateScanner& templates) {
+    if (failed_granule_count_ >= kMinFailedGranuleCount) {
+      const auto level_counts = templates.count_group_rows(*candidate.part, candidate.group);
+      if (level_counts && level_counts->empty()) return;
+    }
+    const std::scoped_lock lock(mutex_);
+    push_granules(candidate.part, candidate.group);
+  }
+
+  void push_granules(const std::shared_ptr<const ScannedPart>& part, std::span<GranuleMatch> matches) {
     for (GranuleMatch& match : matches) {
       const int64_t rank =
           match.runs.size() == 1 ? get_best_time_rank(match.runs[0]) : get_best_time_rank(*match.granule);
@@ -176,6 +207,7 @@ class LogJob : public ScanJob {
                       GranuleScanner& scanner) {
     if (!scanner.open_granule(*candidate->part, candidate->match, time_range)) return;
     const RowList& rows = scanner.select_rows();
+    failed_granule_count_ += rows.empty() ? 1 : 0;
     if (rows.empty()) return;
     const BlockRange blocks = candidate->part->logged.blocks;
     const std::span<const int64_t> timestamps = scanner.read_timestamps();
@@ -299,6 +331,7 @@ class LogJob : public ScanJob {
   // The limit, plus the rows that equal the cursor and have been returned.
   size_t capacity_ = scan_.limit;
   bool is_rendering_ = false;
+  std::atomic<uint64_t> failed_granule_count_ = 0;
 
   std::mutex mutex_;
   std::vector<Candidate> candidates_;  // A heap with the most promising one first.

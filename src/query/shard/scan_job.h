@@ -11,6 +11,7 @@
 #include "query/shard/count_cache.h"
 #include "query/shard/granule_cache.h"
 #include "query/shard/open_parts.h"
+#include "query/shard/template_cache.h"
 
 namespace wintrail {
 
@@ -20,12 +21,14 @@ struct ScanCaches {
       : indexes(options.index_cache_bytes),
         open_parts(indexes, file_system, options.max_open_part_count),
         granules(options.granule_cache_bytes),
-        counts(options.count_cache_bytes) {}
+        counts(options.count_cache_bytes),
+        templates(options.template_cache_bytes) {}
 
   PartCache indexes;
   OpenParts open_parts;
   GranuleCache granules;
   CountCache counts;
+  TemplateCache templates;
 };
 
 // What the jobs of one request share.

@@ -358,6 +358,108 @@ TEST_P(HistogramTest, WindowsOnWholeSecondsReadNoGranule) {
   }
 }
 
+// Few templates, as a real service has: the messages change slowly, so that some groups of granules lack a word.
+void insert_busy_service(TestCluster& cluster, int batch_count, size_t batch_row_count) {
+  SeededRandom& random = cluster.random;
+  for (int batch = 0; batch < batch_count; ++batch) {
+    std::vector<std::string> messages(random.draw_integer(1, 8));
+    for (std::string& message : messages) {
+      message = draw_row(random, 0, 0).message;
+      if (random.draw_bool(0.1)) message += std::string(600, 'x') + "\n\tat " + random.draw_element(kWords);
+    }
+    std::vector<TestRow> rows(batch_row_count);
+    uint64_t number = cluster.get_rows().size();
+    for (TestRow& row : rows) {
+      row = {(batch * kTimeSpanNs / batch_count) + static_cast<int64_t>(random.draw_index(kTimeSpanNs / batch_count)),
+             random.draw_bool(0.99) ? kServices[0] : random.draw_element(kServices),
+             random.draw_element(kLevels),
+             random.draw_element(messages) + (random.draw_bool(0.2) ? std::to_string(random.draw_index(400)) : ""),
+             {{"number", std::to_string(number++), FieldType::kJson}}};
+    }
+    cluster.insert_rows(std::move(rows));
+    if (random.draw_bool(0.2)) cluster.merge_random_parts();
+  }
+}
+
+Filter draw_search(SeededRandom& random, const Filter& selector) {
+  std::vector<Filter> filters = {selector, draw_line_filter(random)};
+  if (random.draw_bool(0.3)) filters.push_back(draw_line_filter(random));
+  if (random.draw_bool(0.3)) {
+    filters.push_back({" | level!=`info`", [](const TestRow& row) { return row.level != "info"; }});
+  }
+  std::string text;
+  for (const Filter& filter : filters) text += filter.text;
+  return {text, [=](const TestRow& row) {
+            return std::ranges::all_of(filters, [&](const Filter& filter) { return filter.matches(row); });
+          }};
+}
+
+const Filter kBusySelector{"{service=`api`}", [](const TestRow& row) { return row.service == "api"; }};
+
+class TemplateCacheTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(TemplateCacheTest, SummariesCountTheSameRowsAsGranules) {
+  // The small capacity fills, and refuses or evicts summaries.
+  TestCluster cluster(GetParam(), {.count_cache_bytes = GetParam() % 2 == 0 ? 0 : QueryOptions().count_cache_bytes,
+                                   .template_cache_bytes = GetParam() % 3 == 0 ? 4096U : 1U << 20});
+  SeededRandom& random = cluster.random;
+  insert_busy_service(cluster, 4, 30'000);
+  for (int index = 0; index < 20; ++index) {
+    const auto names =
+        random.draw_element<std::set<std::string>>({{}, {"level"}, {"service", "detected_level"}, {"host"}});
+    const auto range_ns = random.draw_element<int64_t>({300, 700, 1000});
+    const int64_t start_ns = kTimeSpanNs - static_cast<int64_t>(random.draw_index(100));
+    ASSERT_NO_FATAL_FAILURE(check_counts(
+        cluster, {draw_search(random, kBusySelector), names, start_ns - range_ns, start_ns, range_ns, range_ns}));
+    cluster.clock.run_for(3s);
+  }
+}
+
+TEST(TemplateCacheSearchTest, NewSubstringsReadFewGranules) {
+  TestCluster cluster;
+  insert_busy_service(cluster, 2, 320'000);
+  const std::vector<Filter> selectors = {kBusySelector,
+                                         {"{service!=`db`}", [](const TestRow& row) { return row.service != "db"; }},
+                                         {"{service!=`api`}", [](const TestRow& row) { return row.service != "api"; }}};
+  check_counts(cluster, {{kBusySelector.text + " |= `absent`", [](const TestRow&) { return false; }},
+                         {},
+                         kTimeSpanNs,
+                         kTimeSpanNs,
+                         1,
+                         5000});
+  const uint64_t& scanned_row_count = cluster.get_node(0).context.statistics.scanned_row_count;
+  for (const Filter& selector : selectors) {
+    for (const std::string word : {"timeout", "retry", "xx\n\tat"}) {
+      const uint64_t old_row_count = scanned_row_count;
+      const Filter search{fmt::format("{} |= `{}`", selector.text, word), [&](const TestRow& row) {
+                            return selector.matches(row) && row.message.find(word) != std::string::npos;
+                          }};
+      ASSERT_NO_FATAL_FAILURE(check_counts(cluster, {search, {"level"}, kTimeSpanNs, kTimeSpanNs, 1, 5000}));
+      EXPECT_LT(scanned_row_count - old_row_count, cluster.get_rows().size() / 4) << search.text;
+    }
+  }
+}
+
+TEST(TemplateCacheSearchTest, LogQuerySkipsGroupsWithoutTheSubstring) {
+  TestCluster cluster;
+  std::vector<TestRow> rows(1'000'000);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    rows[index] = {static_cast<int64_t>(index), "api", "info", index == 70'000 ? "panic" : "ok"};
+  }
+  cluster.insert_rows(std::move(rows));
+  const uint64_t& scanned_row_count = cluster.get_node(0).context.statistics.scanned_row_count;
+  for (const bool is_forward : {false, true}) {
+    for (const auto& [word, line_count] : {std::pair("panic", 1), std::pair("absent", 0)}) {
+      const LogScan scan{
+          .query = fmt::format("{{service=`api`}} |= `{}`", word), .is_forward = is_forward, .limit = 10};
+      const uint64_t old_row_count = scanned_row_count;
+      EXPECT_EQ((*cluster.run_query(cluster.get_gateway().query_logs(scan, {}))).lines.size(), line_count);
+      if (line_count == 0) EXPECT_LT(scanned_row_count - old_row_count, 600'000);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TemplateCacheTest, testing::Range<uint64_t>(1, 7));
 INSTANTIATE_TEST_SUITE_P(Seeds, HistogramTest, testing::Range<uint64_t>(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, ReferenceTest, testing::Range<uint64_t>(1, 13));
 
