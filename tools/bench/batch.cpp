@@ -1,9 +1,9 @@
 #include "bench/batch.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "common/checksum.h"
+#include "part/codec/text_codec.h"
 
 namespace wintrail::bench {
 
@@ -12,11 +12,20 @@ Level parse_level(std::string_view name) {
 }
 
 LineRecord describe_line(ServiceIndex service, int64_t timestamp_ns, Level level, std::string_view message) {
+  // The vectorised search may read past the end of its text.
+  thread_local columnar::ByteBuffer padded;
+  padded.clear();
+  padded.append(message);
+  uint8_t search_term_bits = 0;
+  for (size_t index = 0; index < kSearchTerms.size(); ++index) {
+    if (columnar::find_substring(padded.get_view(), kSearchTerms[index], 0) != std::string_view::npos)
+      search_term_bits |= 1U << index;
+  }
   return {.timestamp_ns = timestamp_ns,
           .message_hash = static_cast<uint32_t>(compute_checksum(message)),
           .service = service,
           .level = level,
-          .has_search_term = memmem(message.data(), message.size(), kSearchTerm.data(), kSearchTerm.size()) != nullptr};
+          .search_term_bits = search_term_bits};
 }
 
 }  // namespace wintrail::bench

@@ -17,15 +17,19 @@ enum class Level : uint8_t { kTrace, kDebug, kInfo, kWarn, kError, kFatal, kOthe
 inline constexpr std::array<std::string_view, 6> kLevelNames = {"trace", "debug", "info", "warn", "error", "fatal"};
 Level parse_level(std::string_view name);
 
-// The substring that the query mix searches for.
-inline constexpr std::string_view kSearchTerm = "timeout";
+// The substrings that the query mix counts: rare, common and absent ones. Newest errors are filtered by the first.
+inline constexpr std::array<std::string_view, 6> kSearchTerms = {"timeout",   "failed", "aborted",
+                                                                 "completed", "GET /",  "OutOfMemory"};
 
 struct LineRecord {
   int64_t timestamp_ns = 0;
   uint32_t message_hash = 0;
   ServiceIndex service = 0;
   Level level = Level::kOther;
-  bool has_search_term = false;
+  // Bit i is set if the message contains kSearchTerms[i].
+  uint8_t search_term_bits = 0;
+
+  bool has_search_term(size_t term_index) const { return ((search_term_bits >> term_index) & 1U) != 0; }
 };
 
 // `message` is unescaped.

@@ -59,7 +59,9 @@ std::unique_ptr<CheckedQuery> make_content_query(const Ledger& ledger, std::stri
 
 // Metric queries.
 std::unique_ptr<CheckedQuery> make_level_counts_query(const Ledger& ledger, ServiceIndex service, int64_t now_ns);
-std::unique_ptr<CheckedQuery> make_substring_count_query(const Ledger& ledger, ServiceIndex service, int64_t now_ns);
+// Counts kSearchTerms[term_index]. A comment makes the text unique, so that no count is reused from an earlier query.
+std::unique_ptr<CheckedQuery> make_substring_count_query(const Ledger& ledger, ServiceIndex service, size_t term_index,
+                                                         int64_t now_ns);
 std::unique_ptr<CheckedQuery> make_top_errors_query(const Ledger& ledger, int64_t now_ns);
 // Counts the lines of every service in `bucket`. `selector` must match all of the ledger's services.
 std::unique_ptr<CheckedQuery> make_audit_query(const Ledger& ledger, std::string_view selector, Bucket bucket,

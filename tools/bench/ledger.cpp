@@ -1,6 +1,7 @@
 #include "bench/ledger.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 
 namespace wintrail::bench {
@@ -22,7 +23,9 @@ struct BucketState {
 
 void count_line(LineCounts& counts, const LineRecord& record, int increment) {
   counts.by_level[static_cast<size_t>(record.level)] += increment;
-  if (record.has_search_term) counts.with_search_term += increment;
+  for (uint8_t bits = record.search_term_bits; bits != 0; bits &= bits - 1) {
+    counts.by_search_term[std::countr_zero(bits)] += increment;
+  }
 }
 
 }  // namespace
@@ -127,7 +130,8 @@ BatchId Ledger::record_sent(const Batch& batch, int64_t now_ns) {
     const RecentLines::Entry entry{record.timestamp_ns, record.message_hash, id};
     state.recent_lines.add_line(entry, history_, now_ns);
     state.next_entry.store(std::to_address(state.recent_lines.get_entries().end()), std::memory_order_relaxed);
-    if (record.level == Level::kError && record.has_search_term) state.recent_errors.add_line(entry, history_, now_ns);
+    if (record.level == Level::kError && record.has_search_term(0))
+      state.recent_errors.add_line(entry, history_, now_ns);
     newest_ns = std::max(newest_ns, std::min(record.timestamp_ns, now_ns));
   });
   // A lost update only ends the query range one bucket early, for a moment.

@@ -33,7 +33,7 @@ struct BucketRange {
 
 struct LineCounts {
   std::array<uint32_t, kLevelNames.size() + 1> by_level{};
-  uint32_t with_search_term = 0;
+  std::array<uint32_t, kSearchTerms.size()> by_search_term{};
 
   uint64_t get_total() const;
   uint32_t get_level_count(Level level) const { return by_level[static_cast<size_t>(level)]; }

@@ -33,9 +33,9 @@ class NewestLinesQuery final : public CheckedQuery {
   NewestLinesQuery(const Ledger& ledger, ServiceIndex service, LineFilter filter, int64_t now_ns)
       : ledger_(ledger), service_(service), filter_(filter), range_(ledger.get_last_hour()), query_start_ns_(now_ns) {
     const std::string& name = ledger.get_service_name(service);
-    std::string query = filter == LineFilter::kAll
-                            ? make_service_selector(name)
-                            : fmt::format(R"({{service={}, level="error"}} |= "{}")", quote_string(name), kSearchTerm);
+    std::string query = filter == LineFilter::kAll ? make_service_selector(name)
+                                                   : fmt::format(R"({{service={}, level="error"}} |= "{}")",
+                                                                 quote_string(name), kSearchTerms[0]);
     parameters_ = make_log_parameters(std::move(query), range_.get_start_ns(), range_.get_end_ns(), kNewestLineCount);
   }
 
@@ -71,7 +71,7 @@ class NewestLinesQuery final : public CheckedQuery {
       result.add_problem(fmt::format("line is out of order or out of range: {:.300}", json::serialize(line)));
     }
     if (get_text_field(line, "service") != ledger_.get_service_name(service_) ||
-        (filter_ != LineFilter::kAll && (record.level != Level::kError || !record.has_search_term))) {
+        (filter_ != LineFilter::kAll && (record.level != Level::kError || !record.has_search_term(0)))) {
       result.add_problem(fmt::format("line does not match the query: {:.300}", json::serialize(line)));
     }
     return record;

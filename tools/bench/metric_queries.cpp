@@ -133,25 +133,27 @@ class LevelCountsQuery final : public MetricQuery {
 
 class SubstringCountQuery final : public MetricQuery {
  public:
-  SubstringCountQuery(const Ledger& ledger, ServiceIndex service, int64_t now_ns)
+  SubstringCountQuery(const Ledger& ledger, ServiceIndex service, size_t term_index, int64_t now_ns)
       : MetricQuery(ledger, ledger.get_last_hour()),
         service_(service),
-        acknowledged_(
-            sum_counts(ledger.get_acknowledged_counts(service, range_, now_ns), &LineCounts::with_search_term)) {
+        select_count_([term_index](const LineCounts& counts) { return counts.by_search_term[term_index]; }),
+        acknowledged_(sum_counts(ledger.get_acknowledged_counts(service, range_, now_ns), select_count_)) {
     const std::string selector = make_service_selector(ledger.get_service_name(service));
-    parameters_ =
-        make_instant_parameters(fmt::format(R"(sum(count_over_time({} |= "{}" [1h])))", selector, kSearchTerm), range_);
+    parameters_ = make_instant_parameters(fmt::format("sum(count_over_time({} # {}\n|= {} [1h]))", selector, now_ns,
+                                                      quote_string(kSearchTerms[term_index])),
+                                          range_);
   }
 
  private:
   void check_answer(const json::value& answer, CheckResult& result) const override {
     Comparison count{.acknowledged = acknowledged_,
-                     .sent = sum_counts(ledger_.get_sent_counts(service_, range_), &LineCounts::with_search_term)};
+                     .sent = sum_counts(ledger_.get_sent_counts(service_, range_), select_count_)};
     for (const json::value& series : answer.at("series").as_array()) count.returned += get_instant_value(series);
     check_count(count, "matching lines", range_.last, result);
   }
 
   ServiceIndex service_;
+  CountSelector select_count_;
   uint64_t acknowledged_;
 };
 
@@ -228,8 +230,9 @@ std::unique_ptr<CheckedQuery> make_level_counts_query(const Ledger& ledger, Serv
   return std::make_unique<LevelCountsQuery>(ledger, service, now_ns);
 }
 
-std::unique_ptr<CheckedQuery> make_substring_count_query(const Ledger& ledger, ServiceIndex service, int64_t now_ns) {
-  return std::make_unique<SubstringCountQuery>(ledger, service, now_ns);
+std::unique_ptr<CheckedQuery> make_substring_count_query(const Ledger& ledger, ServiceIndex service, size_t term_index,
+                                                         int64_t now_ns) {
+  return std::make_unique<SubstringCountQuery>(ledger, service, term_index, now_ns);
 }
 
 std::unique_ptr<CheckedQuery> make_top_errors_query(const Ledger& ledger, int64_t now_ns) {

@@ -40,7 +40,7 @@ std::unique_ptr<CheckedQuery> draw_query(Series series, const Ledger& ledger, Ra
     case Series::kLevelCounts:
       return make_level_counts_query(ledger, *service, now_ns);
     case Series::kSubstringCount:
-      return make_substring_count_query(ledger, *service, now_ns);
+      return make_substring_count_query(ledger, *service, random.draw_below(kSearchTerms.size()), now_ns);
     case Series::kTopErrors:
       return make_top_errors_query(ledger, now_ns);
     default:

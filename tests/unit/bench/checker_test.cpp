@@ -139,7 +139,7 @@ TEST_F(CheckerTest, CountsLieBetweenAcknowledgedAndSent) {
   store_lines(make_lines(0, 10));
   store_lines(make_lines(10, 13, "api", "error"));
   const auto levels = make_level_counts_query(ledger_, 0, now_ns_);
-  const auto substring = make_substring_count_query(ledger_, 0, now_ns_);
+  const auto substring = make_substring_count_query(ledger_, 0, 0, now_ns_);
   send_lines(make_lines(13, 15, "api", "error"));
   for (int count = 2; count <= 6; ++count) {
     const bool is_correct = count >= 3 && count <= 5;

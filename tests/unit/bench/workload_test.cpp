@@ -26,7 +26,7 @@ TEST(WorkloadTest, RecordsDescribeTheLinesOfEveryShape) {
   LineParser(ledger).describe_batch(parsed);
   ASSERT_EQ(parsed.records.size(), 5000);
   const auto get_fields = [](const LineRecord& record) {
-    return std::tuple(record.timestamp_ns, record.message_hash, record.service, record.level, record.has_search_term);
+    return std::tuple(record.timestamp_ns, record.message_hash, record.service, record.level, record.search_term_bits);
   };
   EXPECT_TRUE(std::ranges::equal(parsed.records, generated.records, {}, get_fields, get_fields));
 }
