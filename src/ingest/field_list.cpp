@@ -63,6 +63,7 @@ std::string_view make_unique_name(FieldList& list, CoreRole role) {
 void FieldList::read_object(JsonCursor& cursor) {
   cursor.visit_members(
       arena, [&](std::string_view key, std::string_view value) { add_field(key, value); },
+      [&](std::string_view key, std::string_view text) { add_field(key, text, FieldType::kJson); },
       [&](std::string_view key) { read_value(cursor, key); });
 }
 
@@ -73,7 +74,9 @@ void FieldList::read_event(JsonCursor& cursor) {
     if (role == kNoRole || core_values[role].data() != nullptr) return add_field(key, value);
     core_values[role] = value;
   };
-  cursor.visit_members(arena, add_string, [&](std::string_view key) { read_value(cursor, key); });
+  cursor.visit_members(
+      arena, add_string, [&](std::string_view key, std::string_view text) { add_field(key, text, FieldType::kJson); },
+      [&](std::string_view key) { read_value(cursor, key); });
 }
 
 void FieldList::read_value(JsonCursor& cursor, std::string_view path) {
@@ -82,10 +85,13 @@ void FieldList::read_value(JsonCursor& cursor, std::string_view path) {
   if (first != '{' || cursor.is_at_empty_object() || path.size() > kMaxParentPathBytes) {
     return add_field(path, cursor.read_json_text(arena), FieldType::kJson);
   }
-  const auto join_path = [&](std::string_view key) { return arena.store_text(path, kSeparator, key); };
+  const std::string_view parent = arena.store_text(path, kSeparator);
   cursor.visit_members(
-      arena, [&](std::string_view key, std::string_view value) { add_field(join_path(key), value); },
-      [&](std::string_view key) { read_value(cursor, join_path(key)); });
+      arena, [&](std::string_view key, std::string_view value) { add_field(arena.join_padded(parent, key), value); },
+      [&](std::string_view key, std::string_view text) {
+        add_field(arena.join_padded(parent, key), text, FieldType::kJson);
+      },
+      [&](std::string_view key) { read_value(cursor, arena.join_padded(parent, key)); });
 }
 
 void FieldList::throw_too_many_fields() {

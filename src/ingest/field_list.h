@@ -27,10 +27,15 @@ struct FieldList {
     fields.clear();
     arena.clear_text();
   }
-  void add_field(std::string_view path, std::string_view value, FieldType type = FieldType::kString) {
-    if (fields.size() >= kMaxFieldCount) throw_too_many_fields();
-    // A temporary Field would be stored in words and reloaded in vectors, which stalls store forwarding.
-    fields.emplace_back(path, value, type);
+  [[gnu::always_inline]] void add_field(std::string_view path, std::string_view value,
+                                        FieldType type = FieldType::kString) {
+    // Counting bytes saves a division.
+    if (std::span(fields).size_bytes() >= kMaxFieldCount * sizeof(Field)) throw_too_many_fields();
+    // Arguments of emplace_back would be stored in words and reloaded in vectors, which stalls store forwarding.
+    Field& field = fields.emplace_back();
+    field.path = path;
+    field.value = value;
+    field.type = type;
   }
   void prepend_fields(const FieldList& other) {
     fields.insert(fields.begin(), other.fields.begin(), other.fields.end());

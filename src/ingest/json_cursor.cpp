@@ -157,7 +157,8 @@ std::string_view JsonCursor::read_unusual_string(TextArena& arena) {
     if (content.end() <= next_backslash_) return content;
   }
   char* output = arena.reserve_bytes(content.size() + kBodyPadding);
-  const char* end = index_->unescape_content(content.begin(), output);
+  const char* end = try_unescape_json(content, output);
+  if (end == nullptr) end = index_->unescape_content(content.begin(), output);
   if (end == nullptr) end = index_->unescape_content(replace_lone_surrogates(content).data(), output);
   if (end != nullptr) return arena.commit_bytes(end - output);
   --token_;

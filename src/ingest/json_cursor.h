@@ -13,6 +13,7 @@
 #include <string_view>
 #include <utility>
 
+#include "ingest/json_scalars.h"
 #include "ingest/text_arena.h"
 
 namespace wintrail {
@@ -73,20 +74,28 @@ class JsonCursor {
   void visit_members(TextArena& arena, Visitor visit) {
     visit_container('{', '}', [&] { read_member(arena, visit); });
   }
-  // The same, but calls visit_string(key, value) for the members that are strings. Those are most of a log line, so
-  // runs of them without escapes are read in a loop that keeps the cursor's state in registers.
-  template <class StringVisitor, class Visitor>
-  void visit_members(TextArena& arena, StringVisitor visit_string, Visitor visit) {
+  // The same, but calls visit_string(key, value) for the members that are strings, and visit_literal(key, text) for
+  // most numbers, booleans and nulls. Those are most of a log line, so runs of them without escapes are read in a loop
+  // that keeps the cursor's state in registers. Keys are followed by kBodyPadding readable bytes.
+  template <class StringVisitor, class LiteralVisitor, class Visitor>
+  void visit_members(TextArena& arena, StringVisitor visit_string, LiteralVisitor visit_literal, Visitor visit) {
     visit_container('{', '}', [&] {
       const char* const text = text_;
       const size_t backslash_offset = next_backslash_ - text;
       const uint32_t* token = token_;
-      for (; text[token[0]] == '"' && text[token[1]] == ':' && text[token[2]] == '"' && token[3] <= backslash_offset &&
-             text[token[1] - 1] == '"' && text[token[3] - 1] == '"';
+      for (;
+           text[token[0]] == '"' && text[token[1]] == ':' && token[3] <= backslash_offset && text[token[1] - 1] == '"';
            token += 4) {
+        const std::string_view key(text + token[0] + 1, text + token[1] - 1);
+        const std::string_view value(text + token[2], text + token[3]);
         const bool is_last = text[token[3]] != ',';
-        visit_string(std::string_view(text + token[0] + 1, text + token[1] - 1),
-                     std::string_view(text + token[2] + 1, text + token[3] - 1));
+        if (text[token[2]] == '"') {
+          if (value.back() != '"') break;
+          visit_string(key, std::string_view(value.begin() + 1, value.end() - 1));
+        } else {
+          if (!is_short_json_literal(value)) break;
+          visit_literal(key, value);
+        }
         if (is_last) return void(token_ = token + 3);
       }
       token_ = token;

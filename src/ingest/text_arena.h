@@ -11,9 +11,11 @@
 
 namespace wintrail {
 
-// Text keeps its address until clear_text.
+// Text keeps its address until clear_text. It is padded: kPaddingBytes after its end may be read.
 class TextArena {
  public:
+  static constexpr size_t kPaddingBytes = 32;
+
   // Returns room for `byte_count` bytes, which stays free until commit_bytes.
   char* reserve_bytes(size_t byte_count) {
     if (static_cast<size_t>(end_ - next_) < byte_count) add_block(byte_count);
@@ -32,6 +34,14 @@ class TextArena {
     char* output = reserve_bytes(byte_count);
     ((output = copy_text(output, pieces)), ...);
     return commit_bytes(byte_count);
+  }
+
+  // The same for two padded texts, without a branch on their exact sizes.
+  [[gnu::always_inline]] std::string_view join_padded(std::string_view first, std::string_view second) {
+    char* const output = reserve_bytes(first.size() + second.size());
+    copy_padded(copy_padded(output, first), second);
+    next_ = output + first.size() + second.size();
+    return {output, first.size() + second.size()};
   }
 
   template <class Integer>
@@ -65,9 +75,18 @@ class TextArena {
     return output + text.size();
   }
 
-  void add_block(size_t byte_count) {
+  [[gnu::always_inline]] static char* copy_padded(char* output, std::string_view text) {
+    size_t offset = 0;
+    do {
+      std::memmove(output + offset, text.data() + offset, kPaddingBytes);
+      offset += kPaddingBytes;
+    } while (offset < text.size());
+    return output + text.size();
+  }
+
+  [[gnu::noinline]] void add_block(size_t byte_count) {
     block_size_ = std::max({kMinBlockSize, byte_count, 2 * block_size_});
-    next_ = blocks_.emplace_back(std::make_unique_for_overwrite<char[]>(block_size_)).get();
+    next_ = blocks_.emplace_back(std::make_unique_for_overwrite<char[]>(block_size_ + kPaddingBytes)).get();
     end_ = next_ + block_size_;
   }
 
