@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <system_error>
 
@@ -39,6 +40,13 @@ TlsContext make_context(const SSL_METHOD* method, const TlsOptions& options, boo
 
 void load_ca_file(SSL_CTX* context, const std::string& path) {
   check_file_result(SSL_CTX_load_verify_file(context, path.c_str()), "CA", path);
+  // Otherwise the first handshakes cache each certificate's extensions, under double-checked locking that
+  // ThreadSanitizer cannot follow inside OpenSSL.
+  const auto* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
+  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
+    X509* certificate = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, index));
+    if (certificate != nullptr) X509_check_purpose(certificate, -1, 0);
+  }
 }
 
 }  // namespace
