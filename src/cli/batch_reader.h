@@ -1,10 +1,11 @@
-// Cuts an input into batches of whole lines. Blocking, and for one thread at a time.
+// Cuts an input into batches of whole lines and whole JSON objects. Blocking, and for one thread at a time.
 #pragma once
 
 #include <optional>
 #include <string>
 
 #include "cli/input_stream.h"
+#include "cli/json_array_splitter.h"
 #include "common/result.h"
 
 namespace wintrail {
@@ -32,15 +33,19 @@ class BatchReader {
 
  private:
   size_t find_full_batch_size();
+  size_t find_timed_batch_size();
   LineBatch take_batch(size_t byte_count, bool is_cut_by_time);
 
   InputStream input_;
+  JsonArraySplitter array_splitter_;
   size_t batch_bytes_;
   std::string buffer_;
   // This prefix of buffer_ contains no newline.
   size_t scanned_byte_count_ = 0;
   uint64_t next_line_number_ = 1;
   bool is_at_end_ = false;
+  // The previous timed cut left an unfinished object at the start of buffer_.
+  bool is_object_held_ = false;
   std::optional<Error> error_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -13,6 +12,7 @@
 #include "coordination/etcd_store.h"
 #include "io/posix_file_system.h"
 #include "server/addresses.h"
+#include "server/toml.h"
 
 namespace wintrail {
 namespace {
@@ -25,14 +25,6 @@ constexpr size_t kSecretBytes = 24;
 constexpr uint32_t kShardsPerEtcdThread = 200;
 // Every node polls the store, and holds TLS connections to it.
 constexpr uint32_t kNodesPerEtcdThread = 150;
-
-toml::table parse_toml_file(const std::string& path) {
-  try {
-    return toml::parse_file(path);
-  } catch (const toml::parse_error& error) {
-    throw_failure(ErrorCode::kBadRequest, "{}:{}: {}", path, error.source().begin.line, error.description());
-  }
-}
 
 std::string format_toml(const toml::table& table) {
   std::ostringstream stream;

@@ -164,8 +164,7 @@ Readiness read_readiness(const boost::json::object& status, size_t node_count) {
     readiness.refusing_shard_count += !etcd::get_flag(shard, "accepts_inserts");
     for (const boost::json::value& replica : etcd::get_array(shard, "replicas")) {
       readiness.is_settled &= etcd::get_text(etcd::require_object(replica), "state") == "active";
-      readiness.needs_restore |=
-          etcd::get_text(replica.get_object(), "problem").find("restore-log") != std::string::npos;
+      readiness.needs_restore |= etcd::get_flag(replica.get_object(), "needs_restore");
     }
   }
   return readiness;

@@ -17,6 +17,7 @@
 #include "coordination/child_process.h"
 #include "io/posix_file_system.h"
 #include "io/socket.h"
+#include "server/membership.h"
 
 namespace wintrail {
 namespace {
@@ -156,9 +157,7 @@ void LocalProcesses::check_running(const std::vector<std::string>& names) const 
     if (is_running(name)) continue;
     const std::vector<std::string> lines = absl::StrSplit(read_stream(get_log_file(name)), '\n', absl::SkipEmpty());
     const auto first_line = lines.end() - static_cast<ptrdiff_t>(std::min(lines.size(), kQuotedLogLineCount));
-    const auto reports_removal = [](const std::string& line) {
-      return line.find("removed from the cluster") != std::string::npos;
-    };
+    const auto reports_removal = [](const std::string& line) { return line.find(kRemovalNotice) != std::string::npos; };
     if (std::any_of(lines.end() - std::min<ptrdiff_t>(2, std::ssize(lines)), lines.end(), reports_removal)) continue;
     throw_failure(ErrorCode::kInternal, "{} has exited. The end of {}:\n{}", name, get_log_file(name),
                   fmt::join(first_line, lines.end(), "\n"));

@@ -1,7 +1,6 @@
 #include "cli/commands.h"
 
 #include <absl/strings/numbers.h>
-#include <toml++/toml.h>
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
@@ -9,6 +8,7 @@
 
 #include "common/result.h"
 #include "common/units.h"
+#include "server/toml.h"
 
 namespace wintrail {
 namespace {
@@ -39,12 +39,7 @@ void add_config_value(CLI::Option& option, const toml::node& value, const std::f
 
 // CLI11 converts options in the order of their definition, so it has yet to convert the values added here.
 void apply_config_file(CLI::App& command, const std::string& path) {
-  toml::table table;
-  try {
-    table = toml::parse_file(path);
-  } catch (const toml::parse_error& error) {
-    throw_failure(ErrorCode::kBadRequest, "{}:{}: {}", path, error.source().begin.line, error.description());
-  }
+  const toml::table table = parse_toml_file(path);
   for (const auto& [key, value] : table) {
     std::string flag = fmt::format("--{}", CLI::detail::to_lower(std::string(key.str())));
     std::ranges::replace(flag, '_', '-');

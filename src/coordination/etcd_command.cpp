@@ -25,7 +25,8 @@ void append_security_flags(const SupervisorOptions& options, std::vector<std::st
     arguments.push_back(fmt::format("{}client-cert-auth", prefix));
   }
   // The certificate authority identifies a member. Its source address does not, behind a proxy or NAT.
-  arguments.emplace_back("--experimental-peer-skip-client-san-verification");
+  arguments.push_back(
+      fmt::format("--{}peer-skip-client-san-verification", options.has_experimental_flags ? "experimental-" : ""));
 }
 
 // journal/etcd-cpu.md has the measurements behind the Go settings.

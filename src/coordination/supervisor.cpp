@@ -116,9 +116,10 @@ class Supervisor {
     command.log_file = "/dev/null";
     ChildProcess process(command);
     while (!process.poll_exit_status()) co_await sleep_for(loop_, 5ms);
-    if (process.poll_exit_status() != 0) {
-      throw_failure(ErrorCode::kBadRequest, "etcd rejects this command line: {}", fmt::join(command.arguments, " "));
-    }
+    if (process.poll_exit_status() == 0) co_return;
+    if (options_.uses_tls() && std::exchange(options_.has_experimental_flags, false))
+      co_return co_await check_etcd_flags();
+    throw_failure(ErrorCode::kBadRequest, "etcd rejects this command line: {}", fmt::join(command.arguments, " "));
   }
 
   bool has_write_ahead_log() const {
@@ -302,16 +303,11 @@ class Supervisor {
     }
   }
 
-  static Task<Ok> signal_completion(Task<> task) {
-    co_await task;
-    co_return Ok{};
-  }
-
   // Returns once etcd has ended.
   Task<> monitor_member(bool is_forming) {
     const TimePoint start_time = loop_.get_time();
     TaskGroup<Ok> watcher(loop_);
-    watcher.spawn_task(signal_completion(watch_member(is_forming)));
+    watcher.spawn_task(yield_ok(watch_member(is_forming)));
     while (!co_await watcher.wait_for_result(loop_.get_time() + kRetryInterval) && etcd_) {
       const std::optional<int> status = etcd_->poll_exit_status();
       if (!status) continue;

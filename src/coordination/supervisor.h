@@ -34,6 +34,8 @@ struct SupervisorOptions {
   std::string etcd_program = "etcd";
   uint32_t etcd_thread_count = 1;
   std::vector<std::string> etcd_flags;
+  // Cleared by the supervisor for an etcd that knows a flag only under its later name, without --experimental-.
+  bool has_experimental_flags = true;
 
   bool uses_tls() const { return !tls.certificate_file.empty(); }
   std::string make_url(std::string_view address) const {

@@ -195,4 +195,10 @@ class Semaphore {
   std::list<Future<Ok>> waiters_;
 };
 
+// Lets a task without a result join a TaskGroup.
+inline Task<Ok> yield_ok(Task<> task) {
+  co_await task;
+  co_return Ok{};
+}
+
 }  // namespace wintrail

@@ -40,6 +40,8 @@ class WebSocket {
  public:
   virtual ~WebSocket() = default;
   virtual Task<Status> send_text(std::string text) = 0;
+  // Keeps proxies from closing an idle connection. For one caller at a time.
+  virtual Task<Status> send_ping() = 0;
 };
 
 struct HttpResponse {

@@ -109,8 +109,11 @@ class BeastWebSocket final : public WebSocket {
   }
 
   Task<Status> send_text(std::string text) override {
-    if (co_await write_text(std::make_shared<std::string>(std::move(text)))) co_return Ok{};
-    co_return make_error(ErrorCode::kCancelled, "the WebSocket is closed");
+    co_return convert_to_status(co_await write_text(std::make_shared<std::string>(std::move(text))));
+  }
+
+  Task<Status> send_ping() override {
+    co_return convert_to_status(co_await run_operation([&](auto on_done) { socket_.async_ping({}, on_done); }));
   }
 
   // Reading also answers pings and the client's close frame.
@@ -135,6 +138,10 @@ class BeastWebSocket final : public WebSocket {
   }
 
  private:
+  static Status convert_to_status(bool is_sent) {
+    return is_sent ? Status(Ok{}) : make_error(ErrorCode::kCancelled, "the WebSocket is closed");
+  }
+
   // The operation owns `buffer_owner`, because it outlives a cancelled caller.
   template <class Start>
   Task<bool> run_operation(Start start, std::shared_ptr<void> buffer_owner = nullptr,
@@ -162,11 +169,6 @@ class BeastWebSocket final : public WebSocket {
   TaskScope writes_;
 };
 
-Task<Ok> return_ok(Task<> task) {
-  co_await task;
-  co_return Ok{};
-}
-
 }  // namespace
 
 Task<> serve_web_socket(Stream& stream, const HttpRequest& request, std::function<Task<>(WebSocket&)> handler,
@@ -174,8 +176,8 @@ Task<> serve_web_socket(Stream& stream, const HttpRequest& request, std::functio
   BeastWebSocket socket(stream, send_timeout);
   if (!co_await socket.accept_upgrade(request)) co_return;
   TaskGroup<Ok> tasks(stream.get_loop());
-  tasks.spawn_task(return_ok(socket.discard_messages()));
-  tasks.spawn_task(return_ok(socket.run_handler(std::move(handler))));
+  tasks.spawn_task(yield_ok(socket.discard_messages()));
+  tasks.spawn_task(yield_ok(socket.run_handler(std::move(handler))));
   co_await tasks.wait_for_result();
 }
 

@@ -71,16 +71,19 @@ Task<Result<std::vector<PieceOutcome>>> Replica::serve_request(NodeId /*sender*/
 ReplicaStatus Replica::get_status(StatusDetail detail) {
   const ShardLog& log = core_.log;
   const ShardState& state = log.get_state();
-  ReplicaStatus status{.shard = core_.shard,
-                       .epoch = log.get_epoch(),
-                       .log_position = log.get_position(),
-                       .replicas = state.replicas,
-                       .target_part_count = state.parts.size(),
-                       .pending_part_count = core_.parts.get_missing_parts().size(),
-                       .accepts_inserts = static_cast<bool>(inserter_.check_acceptance()),
-                       .can_merge = merger_.can_merge(),
-                       .problem = describe_problem(),
-                       .unix_time_ns = context_->runtime.get_unix_time_ns()};
+  const Status store = core_.follower.check_store();
+  ReplicaStatus status{
+      .shard = core_.shard,
+      .epoch = log.get_epoch(),
+      .log_position = log.get_position(),
+      .replicas = state.replicas,
+      .target_part_count = state.parts.size(),
+      .pending_part_count = core_.parts.get_missing_parts().size(),
+      .accepts_inserts = static_cast<bool>(inserter_.check_acceptance()),
+      .can_merge = merger_.can_merge(),
+      .needs_restore = log.is_fenced() || (!store && store.get_error().code == ErrorCode::kLogDiverged),
+      .problem = describe_problem(),
+      .unix_time_ns = context_->runtime.get_unix_time_ns()};
   for (const LoggedPart& part : state.parts) {
     status.target_byte_count += part.summary.byte_count;
     status.target_row_count += part.summary.row_count;

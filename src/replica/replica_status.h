@@ -36,6 +36,7 @@ struct ReplicaStatus {
   uint64_t pending_byte_count = 0;
   bool accepts_inserts = false;
   bool can_merge = false;
+  bool needs_restore = false;  // The store's log is missing or disagrees, or a restore did not finish.
   // Why the replica needs attention; empty if it does not.
   std::string problem;
   int64_t unix_time_ns = 0;

@@ -5,11 +5,11 @@
 #include <absl/strings/match.h>
 #include <openssl/crypto.h>
 #include <openssl/sha.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 
 #include "server/addresses.h"
+#include "server/toml.h"
 
 namespace wintrail {
 namespace {

@@ -61,6 +61,7 @@ json::object describe_replica(const std::string& node_name, const ReplicaStatus&
           {"bytes", replica.target_byte_count},
           {"pending_parts", replica.pending_part_count},
           {"pending_bytes", replica.pending_byte_count},
+          {"needs_restore", replica.needs_restore},
           {"problem", replica.problem}};
 }
 

@@ -1,7 +1,5 @@
 #include "server/loki_query_endpoints.h"
 
-#include <spdlog/spdlog.h>
-
 #include <cmath>
 #include <map>
 
@@ -137,20 +135,18 @@ Task<TailResult> poll_with_retries(QueryGateway& gateway, const TailRequest& req
   }
 }
 
+std::string format_tail_frame(const std::vector<ResultLine>& lines, LineFormat format) {
+  std::string frame = fmt::format(R"({{{}"streams":)", format == LineFormat::kLokiCategorized ? kEncodingFlags : "");
+  append_streams(frame, lines, /*keeps_order=*/true);
+  return std::move(frame.append(R"(,"dropped_entries":null})"));
+}
+
+// A Failure becomes the reason in the close frame, which clients print.
 Task<> stream_tail(QueryGateway& gateway, TailRequest request, TailResult result, WebSocket& socket) {
-  try {
-    while (true) {
-      if (!result.lines.empty()) {
-        std::string frame =
-            fmt::format(R"({{{}"streams":)", request.format == LineFormat::kLokiCategorized ? kEncodingFlags : "");
-        append_streams(frame, result.lines, /*keeps_order=*/true);
-        if (!co_await socket.send_text(std::move(frame.append(R"(,"dropped_entries":null})")))) co_return;
-      }
-      request.cursor = std::move(result.cursor);
-      result = co_await poll_with_retries(gateway, request);
-    }
-  } catch (const Failure& failure) {
-    spdlog::warn("closing a live tail: {}", failure.what());
+  while (co_await (result.lines.empty() ? socket.send_ping()
+                                        : socket.send_text(format_tail_frame(result.lines, request.format)))) {
+    request.cursor = std::move(result.cursor);
+    result = co_await poll_with_retries(gateway, request);
   }
 }
 

@@ -31,8 +31,8 @@ Task<Result<NodeId>> join_cluster(Runtime& runtime, ClusterDirectory& directory,
     const Result<NodeId> node = capture_failure([&] { return find_node(*map, record.name); });
     if (node) co_return node;
     if (!has_new_data_directory && std::ranges::count(map->nodes, record.name, &NodeRecord::name) > 0) {
-      co_return make_error(ErrorCode::kConflict, "{} was removed from the cluster; empty its data directory to rejoin",
-                           record.name);
+      co_return make_error(ErrorCode::kConflict, "{} {}; empty its data directory to rejoin", record.name,
+                           kRemovalNotice);
     }
     co_await try_map_update(runtime, directory, [&](ClusterMap& new_map) { add_node(new_map, record); });
   }

@@ -5,6 +5,9 @@
 
 namespace wintrail {
 
+// Ends the log of a node that exits because of its removal, which `wintrail cluster up` does not count as a failure.
+inline constexpr std::string_view kRemovalNotice = "was removed from the cluster";
+
 // Waits for a map, adds `record` to it if its name is missing, and yields the node's id. Yields kConflict for a node
 // that was removed, unless it has a new data directory: a restart by a supervisor must not undo the removal.
 Task<Result<NodeId>> join_cluster(Runtime& runtime, ClusterDirectory& directory, NodeRecord record,

@@ -117,7 +117,7 @@ Task<Status> Node::serve_cluster() {
   if (!status) co_return status;
   spdlog::info("serving as node {} of cluster {:016x}", *node, options_.cluster_id);
   status = co_await maintain_membership(loop_, directory_, *node, options_.record);
-  if (status) spdlog::info("this node was removed from the cluster");
+  if (status) spdlog::info("this node {}", kRemovalNotice);
   co_return status;
 }
 

@@ -172,3 +172,13 @@ def test_coordinator_refuses_unsafe_settings_and_keeps_its_disk(cluster):
         assert result.returncode == 2 and expected_message in result.stderr, result.stderr
     cluster.run_cluster_command("start", VICTIM)
     wait_until(lambda: get_voter_ids(cluster, VICTIM) == old_ids, "the member is back")
+
+
+def test_secured_cluster_starts_on_an_etcd_without_experimental_flags(tmp_path):
+    program = tmp_path / "later-etcd"
+    program.write_text('#!/bin/bash\n[[ $* == *--experimental-* ]] && exit 1\n'
+                       'exec etcd "${@/--peer-skip/--experimental-peer-skip}"\n')
+    program.chmod(0o755)
+    options = ["--shards", 1, "--secure", "--set", f"coordinator.etcd_program={program}"]
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, options) as cluster:
+        assert cluster.send_request("GET", "/ready").status == 200

@@ -1,12 +1,14 @@
 """The native query API, and the requests that Grafana's Loki data source sends, replayed."""
 
 import json
+import socket
 import urllib.parse
 
 import pytest
-from local_cluster import LocalCluster
+from local_cluster import TIMEOUT_SECONDS, LocalCluster
 
 BASE_PORT = 7200
+PING_FRAME = b"\x89\x00"
 START = 1_700_000_000
 TIME_RANGE = {"start": START, "end": START + 60}
 LINES = [{"timestamp": f"2023-11-14T22:13:{20 + index // 4}.000000000Z", "service": "api",
@@ -86,6 +88,23 @@ def test_tail_delivers_a_late_line(cluster):
     assert [line["message"] for line in answer["lines"]] == ["old"]
     answer = get_json(cluster, "/api/v1/tail", query='{service="late"}', cursor=answer["next_cursor"], wait="0.3")
     assert answer["lines"] == []
+
+
+def test_loki_tail_pings_when_idle_and_names_the_cause_of_a_failure(cluster):
+    query = urllib.parse.quote('{service="tailed"} | line_format `{{ trunc .length "abc" }}`')
+    with socket.create_connection(("127.0.0.1", BASE_PORT), TIMEOUT_SECONDS) as connection:
+        connection.sendall(f"GET /loki/api/v1/tail?query={query} HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\n"
+                           "Connection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
+                           "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n".encode())
+        stream = connection.makefile("rb")
+        while stream.readline().strip():
+            pass
+        assert stream.read(2) == PING_FRAME
+        cluster.send_request("POST", "/api/v1/insert", '{"service": "tailed", "length": "long"}')
+        while (header := stream.read(2)) == PING_FRAME:
+            pass
+        reason = stream.read(header[1])
+        assert header[0] == 0x88 and int.from_bytes(reason[:2], "big") == 1011 and b"integer length" in reason
 
 
 def test_grafana_health_check(cluster):

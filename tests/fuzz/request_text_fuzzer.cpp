@@ -1,7 +1,7 @@
 // The parsers of short texts: units, positions, addresses, paths, credentials and the token file.
-#include <algorithm>
 #include <boost/json/parse.hpp>
 
+#include "common/go_string.h"
 #include "common/units.h"
 #include "server/access_control.h"
 #include "server/responses.h"
@@ -26,8 +26,7 @@ void check_access_control(const std::string& text) {
   const HttpRequest request{.headers = {{"authorization", text}, {"host", text}}};
   WINTRAIL_CHECK(!with_tokens.authorize_request(request, Right::kAdmin), "a wrong token was accepted");
   std::ignore = without_tokens.authorize_request(request, Right::kAdmin);
-  // UndefinedBehaviorSanitizer stops toml++ 3.3 in its whitespace test on some unquoted non-ASCII characters.
-  if (std::ranges::all_of(text, isascii)) std::ignore = capture_failure([&] { return parse_token_file(text); });
+  std::ignore = capture_failure([&] { return parse_token_file(text); });
 }
 
 }  // namespace
@@ -38,6 +37,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   wintrail::check_round_trips(text);
   wintrail::check_access_control(text);
   wintrail::try_parse_byte_count(text);
+  std::ignore = wintrail::unescape_go_string(text);
   wintrail::matches_path("/api/*/log", text);
   wintrail::parse_error_response({.status = 503, .body = text});
   return 0;

@@ -98,5 +98,28 @@ TEST(BatchReaderTest, SlowPipeYieldsCompleteLinesWithoutWaitingForMore) {
   EXPECT_EQ(read_all_batches(reader), "two");
 }
 
+std::vector<std::string> read_batches(const std::string& text, size_t batch_bytes) {
+  const FileDescriptor file = make_file({text}, Encoding::kPlain);
+  BatchReader reader(get_descriptor_path(file), batch_bytes);
+  std::vector<std::string> bodies;
+  while (const std::optional<LineBatch> batch = reader.read_batch(1s)) bodies.push_back(batch->body);
+  return bodies;
+}
+
+TEST(BatchReaderTest, JsonArrayBecomesOneLineForEachObject) {
+  EXPECT_THAT(read_batches("\xef\xbb\xbf[\r\n {\"a\":[1,\n2]},{\"b\":\"\\\"],\"}]\n[{\"c\":{}}]", 1),
+              testing::ElementsAre("{\"a\":[1, 2]}\n", "{\"b\":\"\\\"],\"}\n", "{\"c\":{}}\n"));
+  for (const std::string text : {"[{main}] started, at last\n", "[", "\n[1, 2]\n[{\"a\":1}]\n"}) {
+    EXPECT_THAT(read_batches(text, 1000), testing::ElementsAre(text));
+  }
+}
+
+TEST(BatchReaderTest, DoesNotCutAnIndentedObject) {
+  const std::string object = "{\n  \"a\": {\n    \"b\": 1\n  }\n}\n";
+  for (size_t batch_bytes = object.size(); batch_bytes < 2 * object.size(); ++batch_bytes) {
+    EXPECT_THAT(read_batches(object + object + object, batch_bytes), testing::ElementsAre(object, object, object));
+  }
+}
+
 }  // namespace
 }  // namespace wintrail

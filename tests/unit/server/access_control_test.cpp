@@ -72,6 +72,7 @@ TEST(AccessControlTest, LoopbackModeRejectsForeignHostAndOrigin) {
 TEST(AccessControlTest, TokenFileErrorNamesTheLineButNotTheSecret) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"", "no [[tokens]]"},
+      {"\n\u00e9 = 1", "line 2"},
       {"[[tokens]]\nsecret = hunter2-0123456789\n", "line 2"},
       {"[[tokens]]\nsecret = 'hunter2'\nrights = []", "at least 16"},
       {"[[tokens]]\nsecret = 'hunter2-0123456789'\nrights = ['none']", "line 3"},
