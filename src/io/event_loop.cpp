@@ -45,9 +45,10 @@ WorkerPoolOptions get_pool_options(WorkClass work_class, const EventLoopOptions&
     case WorkClass::kDisk:
       return {"disk", std::max<size_t>(32, 2 * cores), 0, timeout};
     case WorkClass::kQuery:
-      return {"query", cores, 0, timeout};
+      // A slice may wait for the disk or run over its estimate, and a cheap one must not queue behind it.
+      return {"query", std::max<size_t>(8, cores), 0, timeout};
     case WorkClass::kLongQuery:
-      return {"long-query", cores, 8, timeout};
+      return {"long-query", std::max<size_t>(4, cores), 8, timeout};
     case WorkClass::kTransfer:
       return {"transfer", std::max<size_t>(8, cores), 4, timeout};
     case WorkClass::kSmallMerge:

@@ -22,7 +22,7 @@ enum class WorkClass : uint8_t {
   kDecode,           // Parsing of insert requests.
   kSeal,             // Encoding of inserted parts, and loading of batch keys.
   kDisk,             // Writes and fsyncs that an acknowledgement waits for.
-  kQuery,            // The first slice of each query.
+  kQuery,            // The first slices of each query.
   kLongQuery,        // Later slices of expensive queries, at a lower priority.
   kTransfer,         // File reads and writes of fetches and clones; file deletion.
   kSmallMerge,       // Reserved, so that large merges cannot let small parts pile up.

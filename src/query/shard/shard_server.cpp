@@ -5,7 +5,11 @@
 namespace wintrail {
 namespace {
 
-constexpr Duration kFirstSliceLength = 6ms;
+// A log query keeps the normal priority for a few slices, which cover the newest lines of even a quiet service. A count
+// has a longer latency limit, and is often expensive.
+constexpr Duration kFirstLogSliceLength = 10ms;
+constexpr Duration kFirstCountSliceLength = 3ms;
+constexpr uint64_t kUrgentLogSliceCount = 3;
 constexpr Duration kLaterSliceLength = 10ms;
 // A query's slices after these queue for the node's permits, so that they cannot crowd out a medium query's slices.
 constexpr uint64_t kUnqueuedSliceCount = 4;
@@ -54,6 +58,7 @@ class ShardServer::Execution {
     return {*has_more, slice.scanned_row_count};
   }
 
+  bool is_log_query() const { return request_.count_scans.empty(); }
   // Only while no slice is running.
   bool is_finished() const { return results.size() == request_.count_scans.size() + (request_.log_scan ? 1 : 0); }
 
@@ -172,8 +177,10 @@ Task<Result<ShardServer::SliceOutcome>> ShardServer::run_slice(std::shared_ptr<E
     saturated_permit =
         co_await (is_first ? saturated_first_slice_permits_ : saturated_later_slice_permits_).acquire_permit();
   }
-  const Duration length = is_first ? kFirstSliceLength : kLaterSliceLength;
-  co_return co_await run_work(context_.runtime, is_first ? WorkClass::kQuery : WorkClass::kLongQuery,
+  const Duration first_length = execution->is_log_query() ? kFirstLogSliceLength : kFirstCountSliceLength;
+  const Duration length = is_first ? first_length : kLaterSliceLength;
+  const bool is_urgent = is_first || (execution->is_log_query() && slice_index < kUrgentLogSliceCount);
+  co_return co_await run_work(context_.runtime, is_urgent ? WorkClass::kQuery : WorkClass::kLongQuery,
                               [execution, length, is_alone] { return execution->run_slice(length, is_alone); });
 }
 
