@@ -13,8 +13,11 @@
 namespace wintrail {
 namespace {
 
-// Well inside the limit of a peer message. The gateway asks again for the rest.
-constexpr size_t kMaxReplyBytes = size_t{64} << 20;
+// A larger reply would stall the event loops that copy it. The gateway asks again for the rest.
+constexpr size_t kMaxReplyBytes = size_t{16} << 20;
+// A page with more lines than the first renders a sample first, whose size tells how many more fit the reply.
+constexpr size_t kMaxUnsampledLineCount = 512;
+constexpr size_t kSampleLineCount = 64;
 
 // The granules of this many of the newest blocks are cached. They fill the default capacity at the floor load.
 constexpr uint64_t kCachedBlockCount = 4;
@@ -77,8 +80,16 @@ class LogJob : public ScanJob {
   std::optional<SharedBytes> finish_phase() override {
     if (!std::exchange(is_rendering_, true)) {
       prepare_rendering();
+      queue_lines(render_tasks_.size() <= kMaxUnsampledLineCount ? render_tasks_.size() : kSampleLineCount);
       return std::nullopt;
     }
+    if (queued_task_count_ < render_tasks_.size() && rendered_bytes_ < kMaxReplyBytes) {
+      // The margin saves a last phase for a few lines.
+      queue_lines(((kMaxReplyBytes - rendered_bytes_) * queued_task_count_ / rendered_bytes_ * 9 / 8) + 1);
+      return std::nullopt;
+    }
+    result_.may_have_more |= queued_task_count_ < render_tasks_.size();
+    result_.lines.resize(queued_task_count_);
     size_t byte_count = 0;
     const auto end = std::ranges::find_if(result_.lines, [&](const ResultLine& line) {
       return std::exchange(byte_count, byte_count + line.text.size() + line.stream.size()) > kMaxReplyBytes;
@@ -254,7 +265,7 @@ class LogJob : public ScanJob {
     context_.memory.add_bytes((hits_.size() - old_count) * sizeof(Hit));
   }
 
-  // Gives each hit after the cursor a line with its key, and groups the hits by granule.
+  // Gives each hit after the cursor a line with its key.
   void prepare_rendering() {
     result_.may_have_more = !candidates_.empty() || (capacity_ > 0 && hits_.size() == capacity_);
     std::erase_if(hits_, [this](const Hit& hit) { return !is_settled(hit); });
@@ -278,7 +289,15 @@ class LogJob : public ScanJob {
       render_tasks_.push_back({&hit, result_.lines.size()});
       result_.lines.push_back({key});
     }
-    std::ranges::sort(render_tasks_, {}, [](const RenderTask& task) {
+  }
+
+  // Lets the next phase render up to `line_count` more lines, grouped by granule.
+  void queue_lines(size_t line_count) {
+    const auto tasks =
+        std::span(render_tasks_)
+            .subspan(queued_task_count_, std::min(line_count, render_tasks_.size() - queued_task_count_));
+    queued_task_count_ += tasks.size();
+    std::ranges::sort(tasks, {}, [](const RenderTask& task) {
       const Hit& hit = *task.hit;
       return std::tuple(hit.candidate->part->logged.blocks.first, hit.candidate->match.granule->index, hit.row);
     });
@@ -287,9 +306,10 @@ class LogJob : public ScanJob {
   bool render_next_granule(GranuleScanner& scanner) {
     std::unique_lock lock(mutex_);
     const auto first = render_tasks_.begin() + static_cast<ptrdiff_t>(started_task_count_);
-    if (first == render_tasks_.end()) return false;
+    const auto end = render_tasks_.begin() + static_cast<ptrdiff_t>(queued_task_count_);
+    if (first == end) return false;
     const Candidate& candidate = *first->hit->candidate;
-    const std::span tasks(first, std::find_if(first, render_tasks_.end(), [&](const RenderTask& task) {
+    const std::span tasks(first, std::find_if(first, end, [&](const RenderTask& task) {
                             const Candidate& other = *task.hit->candidate;
                             return other.part != candidate.part ||
                                    other.match.granule->index != candidate.match.granule->index;
@@ -309,6 +329,7 @@ class LogJob : public ScanJob {
       context_.memory.add_bytes(buffer.size() - offsets.end()[-2]);
       offsets.push_back(buffer.size());
     }
+    rendered_bytes_ += buffer.size();
     const SharedBytes bytes(std::move(buffer));
     const auto get_piece = [&](size_t index) {
       return bytes.make_slice(bytes.get_view().substr(offsets[index], offsets[index + 1] - offsets[index]));
@@ -337,7 +358,9 @@ class LogJob : public ScanJob {
   std::vector<Candidate> candidates_;  // A heap with the most promising one first.
   std::vector<Hit> hits_;              // During the search, a heap with the worst one first.
   std::vector<RenderTask> render_tasks_;
+  size_t queued_task_count_ = 0;
   size_t started_task_count_ = 0;
+  std::atomic<size_t> rendered_bytes_ = 0;
   LogScanResult result_;
 };
 

@@ -229,6 +229,25 @@ TEST_F(OverloadTest, BackloggedReplicasRefuseWithoutRetries) {
   EXPECT_LE(count_requests() - request_count, 6);
 }
 
+TEST(LimitTest, LargePageTakesSeveralReplies) {
+  constexpr int kRowCount = 900;
+  TestCluster cluster;
+  std::vector<TestRow> rows;
+  rows.reserve(kRowCount);
+  // The sample of the newest lines underestimates the rest.
+  for (int index = 0; index < kRowCount; ++index) {
+    rows.push_back({index, "api", "info", std::string(index < 800 ? 50'000 : 30'000, 'x')});
+  }
+  cluster.insert_rows(std::move(rows));
+  const LogResult page = *cluster.run_query(cluster.get_gateway().query_logs({.query = "{}", .limit = 5000}, {}));
+  ASSERT_EQ(page.lines.size(), kRowCount);
+  for (int index = 0; index < kRowCount; ++index) {
+    ASSERT_EQ(page.lines[index].key.timestamp_ns, kRowCount - 1 - index);
+    ASSERT_GT(page.lines[index].text.size(), 30'000);
+  }
+  EXPECT_EQ(cluster.get_node(0).context.statistics.shard_query_count, TestCluster::kShardCount + 2);
+}
+
 TEST(LimitTest, EachLimitIsNamed) {
   const auto run_with = [](const QueryOptions& options, const std::string& query, Duration step = 1s) {
     TestCluster cluster(1, options);
