@@ -13,6 +13,9 @@ constexpr uint64_t kHeldPieceCountPerShard = 16;
 // A larger piece outweighs the cost of its call.
 constexpr size_t kMaxDelayedPieceBytes = 64 << 10;
 constexpr size_t kMaxMessageBytes = 256 << 10;
+constexpr size_t kInitialPieceCapacity = 16;
+// Flush times are converted from the wall clock, so those of one flush differ slightly.
+constexpr Duration kFlushTimeTolerance = 1ms;
 // An upper bound of the encoded size of a piece or a request, without the rows.
 constexpr size_t kEncodingOverheadBytes = 64;
 
@@ -42,26 +45,39 @@ void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destin
   }
   message.destination = {destination.node, std::max(message.destination.deadline, destination.deadline),
                          message.destination.is_resent || destination.is_resent};
+  if (message.pieces.empty() || destination.is_resent) {
+    message.flush_time = environment_.runtime.get_time() + select_flush_delay(piece, destination);
+    schedule_flush(message.flush_time);
+    message.pieces.reserve(kInitialPieceCapacity);
+    message.attempts.reserve(kInitialPieceCapacity);
+  }
   message.pieces.push_back(piece);
   message.attempts.push_back(std::move(attempt));
   message.byte_count += byte_count;
-  schedule_flush(destination.is_resent);
 }
 
-// An urgent flush waits only for this turn of the event loop, in which a failed writer's pieces are all resent.
-void PieceOutbox::schedule_flush(bool is_urgent) {
-  Runtime& runtime = environment_.runtime;
-  if (flush_timer_ && (is_flush_urgent_ || !is_urgent)) return;
-  if (flush_timer_) runtime.cancel_timer(*flush_timer_);
-  is_flush_urgent_ = is_urgent;
-  const Duration delay = is_urgent ? 0s : schedule_.get_flush_delay(runtime.get_unix_time_ns());
-  flush_timer_ = runtime.schedule_timer(runtime.get_time() + delay, [this] { flush_messages(); });
+// A resent piece waits only for this turn of the event loop, in which all pieces of a failed writer are resent.
+Duration PieceOutbox::select_flush_delay(const InsertPieceRequest& piece, const Destination& destination) const {
+  if (destination.is_resent) return 0s;
+  const int64_t unix_time_ns = environment_.runtime.get_unix_time_ns();
+  return piece.is_sender_waiting ? schedule_.get_flush_delay(unix_time_ns)
+                                 : schedule_.get_sparse_flush_delay(unix_time_ns, destination.node);
+}
+
+void PieceOutbox::schedule_flush(TimePoint time) {
+  if (time >= flush_time_) return;
+  if (flush_timer_) environment_.runtime.cancel_timer(*flush_timer_);
+  flush_time_ = time;
+  flush_timer_ = environment_.runtime.schedule_timer(time, [this] { flush_messages(); });
 }
 
 void PieceOutbox::flush_messages() {
   flush_timer_.reset();
+  flush_time_ = kNoDeadline;
+  const TimePoint due_time = environment_.runtime.get_time() + kFlushTimeTolerance;
   for (Message& message : held_messages_) {
-    if (!message.pieces.empty()) send_message(std::exchange(message, {}));
+    if (message.flush_time <= due_time) send_message(std::exchange(message, {}));
+    schedule_flush(message.flush_time);
   }
 }
 

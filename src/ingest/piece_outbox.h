@@ -1,7 +1,7 @@
 // Sends pieces to writers and reports each outcome. For the event loop thread.
 //
 // A call costs about 20 us, mostly in cache misses when its reply comes a second later. So a busy gateway collects each
-// shard's pieces, and sends them in one call at the next flush time of the SealSchedule. See journal/transport.md.
+// shard's pieces, and sends them in one call at a flush time of the SealSchedule. See journal/transport.md.
 #pragma once
 
 #include <functional>
@@ -50,9 +50,11 @@ class PieceOutbox {
     std::vector<InsertPieceRequest> pieces;
     std::vector<PieceAttempt> attempts;
     size_t byte_count = 0;
+    TimePoint flush_time = kNoDeadline;
   };
 
-  void schedule_flush(bool is_urgent);
+  Duration select_flush_delay(const InsertPieceRequest& piece, const Destination& destination) const;
+  void schedule_flush(TimePoint time);
   void flush_messages();
   void send_message(Message message, Duration max_delay = 0s);
   Task<> report_outcomes(Task<Result<std::vector<PieceOutcome>>> call, NodeId node, std::vector<PieceAttempt> attempts);
@@ -63,7 +65,7 @@ class PieceOutbox {
   // Indexed by shard.
   std::vector<Message> held_messages_;
   std::optional<TimerId> flush_timer_;
-  bool is_flush_urgent_ = false;
+  TimePoint flush_time_ = kNoDeadline;
   uint64_t active_attempt_count_ = 0;
   TaskScope calls_;
 };

@@ -1,6 +1,7 @@
 #include "replication/seal_policy.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace wintrail {
 namespace {
@@ -30,6 +31,13 @@ Duration SealSchedule::get_flush_period() const {
 
 Duration SealSchedule::get_flush_delay(int64_t unix_time_ns) const {
   return get_time_to_next_multiple(Duration(unix_time_ns), get_flush_period());
+}
+
+Duration SealSchedule::get_sparse_flush_delay(int64_t unix_time_ns, NodeId writer) const {
+  const Duration period = get_flush_period();
+  const Duration delay = get_flush_delay(unix_time_ns);
+  const uint64_t remaining_count = 1 + (get_seal_delay(unix_time_ns + delay.count(), writer) / period);
+  return delay + (period * static_cast<int64_t>(remaining_count - std::bit_floor(remaining_count)));
 }
 
 Duration SealSchedule::get_seal_delay(int64_t unix_time_ns, NodeId writer) const {

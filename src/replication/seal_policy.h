@@ -17,13 +17,16 @@ inline constexpr uint64_t kFullBufferBytes = uint64_t{16} << 20;
 
 // Regular seals and the flushes of busy gateways follow the wall clock, so that a flush arrives just before a seal.
 // Each node has its own phase: its shards seal together and share a request to the store, while the nodes take turns.
-// Clocks that disagree cost at most one flush period of latency.
+// Clocks that disagree cost latency, never correctness.
 class SealSchedule {
  public:
   explicit SealSchedule(Duration part_interval) : part_interval_(part_interval) {}
 
-  // Both return the time from `unix_time_ns` to the next such event.
+  // These return the time from `unix_time_ns` to the next such event.
   Duration get_flush_delay(int64_t unix_time_ns) const;
+  // Only the flushes that are 1, 2, 4, 8 and 16 periods before a seal of `writer`. Few calls then carry all pieces, yet
+  // a flush that misses the seal delays them in proportion to how late it is.
+  Duration get_sparse_flush_delay(int64_t unix_time_ns, NodeId writer) const;
   Duration get_seal_delay(int64_t unix_time_ns, NodeId writer) const;
 
  private:

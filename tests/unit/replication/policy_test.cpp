@@ -102,6 +102,17 @@ TEST(SealSchedule, NodesSealInTurnShortlyAfterAFlush) {
   }
 }
 
+TEST(SealSchedule, SparseFlushesBecomeMoreFrequentTowardsTheSeal) {
+  const SealSchedule schedule(1s);
+  for (NodeId node; node.value < 20; node = node + 1) {
+    int64_t now_ns = schedule.get_seal_delay(0, node).count();
+    for (const Duration expected_lead : {775ms, 375ms, 175ms, 75ms, 25ms, 775ms}) {
+      now_ns += schedule.get_sparse_flush_delay(now_ns, node).count();
+      EXPECT_EQ(schedule.get_seal_delay(now_ns, node), expected_lead);
+    }
+  }
+}
+
 TEST(KeyIndex, KeepsTheLatestBlockOfAKeyAcrossThe32BitBoundary) {
   const BlockNumber early_block(UINT32_MAX);
   const std::vector<BatchKey> keys = {{1, 2, 3}, {4, 5, 6}};
