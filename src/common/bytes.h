@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <string>
 #include <string_view>
@@ -31,5 +33,22 @@ class SharedBytes {
   std::shared_ptr<const void> owner_;
   std::string_view view_;
 };
+
+// The concatenation of its elements, which a gathering write sends without copying them.
+using ByteSegments = absl::InlinedVector<SharedBytes, 1>;
+
+inline size_t count_bytes(const ByteSegments& segments) {
+  size_t byte_count = 0;
+  for (const SharedBytes& segment : segments) byte_count += segment.size();
+  return byte_count;
+}
+
+inline SharedBytes join_segments(const ByteSegments& segments) {
+  if (segments.size() == 1) return segments.front();
+  std::string bytes;
+  bytes.reserve(count_bytes(segments));
+  for (const SharedBytes& segment : segments) bytes.append(segment.get_view());
+  return SharedBytes(std::move(bytes));
+}
 
 }  // namespace wintrail

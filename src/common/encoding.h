@@ -18,6 +18,7 @@
 #include <string>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 #include "common/bytes.h"
 #include "common/result.h"
@@ -38,8 +39,16 @@ inline void append_varint(std::string& output, uint64_t value) {
   output.push_back(static_cast<char>(value));
 }
 
+// The large ranges that are left out of an output, each with the offset at which it belongs.
+struct OmittedRanges {
+  static constexpr size_t kMinRangeBytes = 2048;
+
+  std::vector<std::pair<size_t, SharedBytes>> ranges;
+  size_t byte_count = 0;
+};
+
 template <class T>
-void append_value(std::string& output, const T& value) {
+void append_value(std::string& output, const T& value, OmittedRanges* omitted = nullptr) {
   if constexpr (std::is_floating_point_v<T>) {
     output.append(reinterpret_cast<const char*>(&value), sizeof value);
   } else if constexpr (std::is_signed_v<T>) {
@@ -52,23 +61,32 @@ void append_value(std::string& output, const T& value) {
     append_value(output, value.count());
   } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, SharedBytes>) {
     append_varint(output, value.size());
+    if constexpr (std::is_same_v<T, SharedBytes>) {
+      if (omitted != nullptr && value.size() >= OmittedRanges::kMinRangeBytes) {
+        omitted->ranges.emplace_back(output.size(), value);
+        omitted->byte_count += value.size();
+        return;
+      }
+    }
     // The spare capacity keeps the fields after a large range from reallocating it.
     if (value.size() > 1024) output.reserve(output.size() + value.size() + 256);
     output.append(value.data(), value.size());
   } else if constexpr (kIsInstance<T, std::optional>) {
     append_value(output, value.has_value());
-    if (value) append_value(output, *value);
+    if (value) append_value(output, *value, omitted);
   } else if constexpr (kIsInstance<T, std::pair>) {
-    append_value(output, value.first);
-    append_value(output, value.second);
+    append_value(output, value.first, omitted);
+    append_value(output, value.second, omitted);
   } else if constexpr (Container<T>) {
     append_varint(output, value.size());
-    for (const auto& element : value) append_value(output, element);
+    for (const auto& element : value) append_value(output, element, omitted);
   } else {
     const size_t length_offset = output.size();
     output.append(sizeof(uint32_t), '\0');
-    boost::pfr::for_each_field(value, [&](const auto& field) { append_value(output, field); });
-    const auto length = static_cast<uint32_t>(output.size() - length_offset - sizeof(uint32_t));
+    const auto get_encoded_size = [&] { return output.size() + (omitted != nullptr ? omitted->byte_count : 0); };
+    const size_t start_size = get_encoded_size();
+    boost::pfr::for_each_field(value, [&](const auto& field) { append_value(output, field, omitted); });
+    const auto length = static_cast<uint32_t>(get_encoded_size() - start_size);
     std::memcpy(output.data() + length_offset, &length, sizeof length);
   }
 }
@@ -178,6 +196,25 @@ std::string encode_value(const T& value) {
   std::string output;
   encoding::append_value(output, value);
   return output;
+}
+
+// The same bytes as encode_value, but large SharedBytes fields are shared instead of copied.
+template <class T>
+ByteSegments encode_segments(const T& value) {
+  std::string output;
+  encoding::OmittedRanges omitted;
+  encoding::append_value(output, value, &omitted);
+  const SharedBytes copied(std::move(output));
+  ByteSegments segments;
+  segments.reserve((2 * omitted.ranges.size()) + 1);
+  size_t start = 0;
+  for (auto& [offset, range] : omitted.ranges) {
+    segments.push_back(copied.make_slice(copied.get_view().substr(start, offset - start)));
+    segments.push_back(std::move(range));
+    start = offset;
+  }
+  segments.push_back(copied.make_slice(copied.get_view().substr(start)));
+  return segments;
 }
 
 // Throws Failure(kCorrupt). SharedBytes fields of the result are slices of `bytes`.

@@ -85,17 +85,10 @@ void PieceOutbox::send_message(Message message, Duration max_delay) {
   const auto [node, deadline, is_resent] = message.destination;
   InsertPiecesRequest request{message.pieces.front().shard, std::move(message.pieces),
                               deadline - environment_.runtime.get_time(), is_resent};
-  if (node == environment_.node) {
-    return calls_.spawn_task(report_outcomes(local_writer_(std::move(request)), node, std::move(message.attempts)));
-  }
-  // Encoded here, because growing the buffer would copy the rows again.
-  std::string bytes;
-  bytes.reserve(message.byte_count + (8 * kEncodingOverheadBytes));
-  encoding::append_value(bytes, request);
-  auto call = environment_.network.send_request(node, InsertPiecesRequest::kType, SharedBytes(std::move(bytes)),
-                                                {.timeout = request.timeout, .max_delay = max_delay});
-  calls_.spawn_task(
-      report_outcomes(decode_reply<InsertPiecesRequest::Reply>(std::move(call)), node, std::move(message.attempts)));
+  const CallOptions options{.timeout = request.timeout, .max_delay = max_delay};
+  auto call = node == environment_.node ? local_writer_(std::move(request))
+                                        : call_node(environment_.network, node, request, options);
+  calls_.spawn_task(report_outcomes(std::move(call), node, std::move(message.attempts)));
 }
 
 Task<> PieceOutbox::report_outcomes(Task<Result<std::vector<PieceOutcome>>> call, NodeId node,

@@ -131,9 +131,10 @@ void FrameConnection::write_handshake_frame(Stream& stream, const Frame& frame) 
   }
 }
 
-uint64_t FrameConnection::queue_frame(Frame frame, Duration max_delay) {
-  queued_bytes_ += kFrameHeaderBytes + frame.payload.size();
-  queue_.push_back({encode_frame_header(frame), std::move(frame.payload)});
+uint64_t FrameConnection::queue_segments(const Frame& frame, ByteSegments payload, Duration max_delay) {
+  const size_t byte_count = kFrameHeaderBytes + count_bytes(payload);
+  queued_bytes_ += byte_count;
+  queue_.push_back({encode_frame_header(frame, payload), std::move(payload), byte_count});
   schedule_flush(queued_bytes_ < kMaxDelayedBytes ? max_delay : 0s);
   return written_frame_count_ + queue_.size() - 1;
 }
@@ -180,32 +181,31 @@ Task<> FrameConnection::flush_when_writable() {
 }
 
 bool FrameConnection::write_queue_prefix() {
-  std::array<std::string_view, 128> ranges;
-  const size_t frame_count = std::min(queue_.size(), ranges.size() / 2);
-  for (size_t index = 0; index < frame_count; ++index) {
-    ranges[2 * index] = {queue_[index].header.data(), kFrameHeaderBytes};
-    ranges[2 * index + 1] = queue_[index].payload.get_view();
+  absl::InlinedVector<std::string_view, Stream::kMaxRangeCount> ranges;
+  size_t offered_bytes = 0;
+  auto offer_range = [&, skipped_bytes = front_offset_](std::string_view range) mutable {
+    const size_t written_bytes = std::min(skipped_bytes, range.size());
+    skipped_bytes -= written_bytes;
+    if (written_bytes == range.size() || ranges.size() == Stream::kMaxRangeCount) return;
+    offered_bytes += ranges.emplace_back(range.substr(written_bytes)).size();
+  };
+  for (auto frame = queue_.begin(); frame != queue_.end() && ranges.size() < Stream::kMaxRangeCount; ++frame) {
+    offer_range({frame->header.data(), kFrameHeaderBytes});
+    for (const SharedBytes& segment : frame->payload) offer_range(segment.get_view());
   }
-  const size_t header_offset = std::min(front_offset_, kFrameHeaderBytes);
-  ranges[0].remove_prefix(header_offset);
-  ranges[1].remove_prefix(front_offset_ - header_offset);
 
-  const std::optional<size_t> count = stream_->write_available(std::span(ranges).first(2 * frame_count));
+  const std::optional<size_t> count = stream_->write_available(ranges);
   if (!count) {
     close_connection(stream_->get_close_reason());
     return false;
   }
   context_.statistics.sent_bytes += *count;
-  front_offset_ += *count;
-  for (size_t index = 0; index < frame_count; ++index) {
-    const size_t frame_size = kFrameHeaderBytes + queue_.front().payload.size();
-    if (front_offset_ < frame_size) return false;
-    front_offset_ -= frame_size;
-    queued_bytes_ -= frame_size;
+  for (front_offset_ += *count; !queue_.empty() && front_offset_ >= queue_.front().byte_count; queue_.pop_front()) {
+    front_offset_ -= queue_.front().byte_count;
+    queued_bytes_ -= queue_.front().byte_count;
     ++written_frame_count_;
-    queue_.pop_front();
   }
-  return true;
+  return *count == offered_bytes;
 }
 
 }  // namespace wintrail

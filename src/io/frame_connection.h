@@ -41,7 +41,9 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   bool is_idle() const { return !is_busy(); }
 
   // Sends `frame` at the end of this loop turn, or within `max_delay`. Returns its index in the output.
-  uint64_t queue_frame(Frame frame, Duration max_delay = 0s);
+  uint64_t queue_frame(Frame frame, Duration max_delay = 0s) { return queue_segments(frame, {std::move(frame.payload)}, max_delay); }
+  // The same, with `payload` in place of frame.payload.
+  uint64_t queue_segments(const Frame& frame, ByteSegments payload, Duration max_delay);
   // Frames from this index on have not been handed to the kernel completely.
   uint64_t get_written_frame_count() const { return written_frame_count_; }
   bool is_queue_full() const { return queued_bytes_ >= context_.options.max_queued_bytes; }
@@ -72,7 +74,8 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
  private:
   struct QueuedFrame {
     EncodedFrameHeader header;
-    SharedBytes payload;
+    ByteSegments payload;
+    size_t byte_count = 0;  // Including the header.
   };
 
   Task<> close_after(Task<> task);

@@ -59,6 +59,11 @@ class Network {
   // stops answering heartbeats, which takes a few hundred milliseconds. `node` may be the local node.
   virtual Task<Result<SharedBytes>> send_request(NodeId node, MessageType type, SharedBytes request,
                                                  CallOptions options) = 0;
+  // The same for a request in segments, which an implementation may send without joining them.
+  virtual Task<Result<SharedBytes>> send_segments(NodeId node, MessageType type, ByteSegments request,
+                                                  CallOptions options) {
+    return send_request(node, type, join_segments(request), options);
+  }
   // False from a failure to reach `node` until it answers again. True for a node that has not been called.
   virtual bool is_responsive(NodeId node) = 0;
   // A Failure that escapes the handler becomes its result.
@@ -80,7 +85,7 @@ template <class Request>
 Task<Result<typename Request::Reply>> call_node(Network& network, NodeId node, const Request& request,
                                                 CallOptions options = {}) {
   return decode_reply<typename Request::Reply>(
-      network.send_request(node, Request::kType, SharedBytes(encode_value(request)), options));
+      network.send_segments(node, Request::kType, encode_segments(request), options));
 }
 
 template <class Reply>

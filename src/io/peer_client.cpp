@@ -34,10 +34,10 @@ class PeerClient::Connection final : public FrameConnection {
         peer_(peer),
         is_batched_(traffic_class == kBatched) {}
 
-  uint64_t start_call(MessageType type, SharedBytes request, const CallOptions& options, Reply reply) {
+  uint64_t start_call(MessageType type, ByteSegments request, const CallOptions& options, Reply reply) {
     if (!is_busy()) silent_tick_count_ = 0;
     const FrameKind kind = options.cancels_handler ? FrameKind::kCancellableRequest : FrameKind::kRequest;
-    const uint64_t frame_index = queue_frame({kind, ++last_call_id_, std::move(request), type}, options.max_delay);
+    const uint64_t frame_index = queue_segments({kind, ++last_call_id_, {}, type}, std::move(request), options.max_delay);
     calls_.emplace(last_call_id_, Call{std::move(reply), frame_index});
     notify_busy();
     return last_call_id_;
@@ -148,8 +148,9 @@ class PeerClient::Connection final : public FrameConnection {
   bool is_worth_keeping_ = false;  // Replacing it would repeat a TLS handshake.
 };
 
-Task<Result<SharedBytes>> PeerClient::send_request(MessageType type, SharedBytes request, CallOptions options) {
-  if (request.size() > context_.options.max_message_bytes) co_return context_.make_too_large_error(request.size());
+Task<Result<SharedBytes>> PeerClient::send_request(MessageType type, ByteSegments request, CallOptions options) {
+  const size_t byte_count = count_bytes(request);
+  if (byte_count > context_.options.max_message_bytes) co_return context_.make_too_large_error(byte_count);
   if (!is_responsive() && fails_fast_)
     co_return make_error(ErrorCode::kUnreachable, "node {}: {}", node_, *failure_reason_);
 

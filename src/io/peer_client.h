@@ -14,7 +14,7 @@ class PeerClient {
   PeerClient(PeerContext& context, NodeId node, std::shared_ptr<const TlsContext> tls)
       : context_(context), node_(node), tls_(std::move(tls)), probe_requested_(context.loop) {}
 
-  Task<Result<SharedBytes>> send_request(MessageType type, SharedBytes request, CallOptions options);
+  Task<Result<SharedBytes>> send_request(MessageType type, ByteSegments request, CallOptions options);
   bool is_responsive();
   // Opens a connection ahead of the first call, unless one is open.
   void prepare_connection() { request_background_connection(kInteractive); }

@@ -26,6 +26,13 @@ uint64_t compute_header_checksum(const FrameHeader& header) {
   return compute_checksum({reinterpret_cast<const char*>(&header), offsetof(FrameHeader, header_checksum)});
 }
 
+uint64_t compute_payload_checksum(const ByteSegments& payload) {
+  if (payload.size() == 1) return compute_checksum(payload.front().get_view());
+  StreamingChecksum checksum;
+  for (const SharedBytes& segment : payload) checksum.append(segment.get_view());
+  return checksum.get_value();
+}
+
 size_t move_prefix(std::string_view& input, std::span<char> output) {
   const size_t count = input.copy(output.data(), output.size());
   input.remove_prefix(count);
@@ -34,12 +41,12 @@ size_t move_prefix(std::string_view& input, std::span<char> output) {
 
 }  // namespace
 
-EncodedFrameHeader encode_frame_header(const Frame& frame) {
-  FrameHeader header{.payload_size = static_cast<uint32_t>(frame.payload.size()),
+EncodedFrameHeader encode_frame_header(const Frame& frame, const ByteSegments& payload) {
+  FrameHeader header{.payload_size = static_cast<uint32_t>(count_bytes(payload)),
                      .kind = frame.kind,
                      .type = frame.type,
                      .call_id = frame.call_id,
-                     .payload_checksum = compute_checksum(frame.payload.get_view())};
+                     .payload_checksum = compute_payload_checksum(payload)};
   header.header_checksum = compute_header_checksum(header);
   return std::bit_cast<EncodedFrameHeader>(header);
 }

@@ -31,7 +31,12 @@ class PeerNetwork final : public TcpNetwork {
 
   Task<Result<SharedBytes>> send_request(NodeId node, MessageType type, SharedBytes request,
                                          CallOptions options) override {
-    if (node == context_.options.node) return server_.call_local_handler(type, std::move(request), options);
+    return send_segments(node, type, {std::move(request)}, options);
+  }
+
+  Task<Result<SharedBytes>> send_segments(NodeId node, MessageType type, ByteSegments request,
+                                          CallOptions options) override {
+    if (node == context_.options.node) return server_.call_local_handler(type, join_segments(request), options);
     return get_client(node).send_request(type, std::move(request), options);
   }
 

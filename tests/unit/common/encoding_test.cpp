@@ -42,6 +42,18 @@ Outer make_outer() {
 
 TEST(Encoding, RoundTripsNestedValues) { EXPECT_EQ(decode_value<Outer>(encode_value(make_outer())), make_outer()); }
 
+TEST(Encoding, SegmentsShareLargeRangesAndJoinToTheSameBytes) {
+  struct Element {
+    std::optional<SharedBytes> bytes;
+    int number = 0;
+  };
+  const SharedBytes large(std::string(5000, 'a'));
+  const std::vector<std::vector<Element>> value = {{{large, 1}, {SharedBytes("small"), 2}}, {{}, {large, 3}}};
+  const ByteSegments segments = encode_segments(value);
+  EXPECT_EQ(join_segments(segments).get_view(), encode_value(value));
+  EXPECT_EQ(std::ranges::count(segments, large.data(), &SharedBytes::data), 2);
+}
+
 TEST(Encoding, ToleratesFieldsAddedAtTheEnd) {
   EXPECT_EQ(decode_value<ExtendedInner>(encode_value(Inner{1, "x"})).added_field, 7U);
   const std::vector<ExtendedInner> extended = {{1, "x", 2}, {3, "y", 4}};

@@ -96,6 +96,18 @@ class RunningLoop {
   std::jthread thread_;
 };
 
+TEST_P(TcpNetworkTest, SendsMoreSegmentsThanOneWriteTakes) {
+  start_nodes();
+  ByteSegments segments;
+  for (size_t index = 0; index < 1000; ++index) {
+    segments.emplace_back(make_random_bytes(index % 3 * index * 10, index));
+  }
+  for (const NodeId node : {kServer, kClient}) {
+    const auto reply = loop.run_task(client->send_segments(node, kEcho, segments, {kTestTimeout}));
+    ASSERT_TRUE(reply->get_view() == join_segments(segments).get_view());
+  }
+}
+
 TEST_P(TcpNetworkTest, MultiplexesCallsOfEverySize) {
   start_nodes();
   RunningTask first(loop, start_call(kWait, "first"));
