@@ -56,6 +56,8 @@ class FileSystem {
   virtual void remove_path(const std::string& path) = 0;
   // Durably creates `path` and its missing parents.
   virtual void create_directories(const std::string& path) = 0;
+  // The same, with a hint that the files in `path` need not be stored close to those of its siblings.
+  virtual void create_independent_directory(const std::string& path) { create_directories(path); }
   virtual void sync_directory(const std::string& path) = 0;
   // Sorted by name.
   virtual std::vector<DirectoryEntry> list_directory(const std::string& path) = 0;

@@ -1,7 +1,9 @@
 #include "io/posix_file_system.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -202,6 +204,20 @@ class PosixFileSystem final : public FileSystem {
       if (access(directory.parent_path().c_str(), R_OK | W_OK) != 0) break;
       sync_directory(directory.parent_path());
     }
+  }
+
+  // ext4 otherwise takes all inodes from one group, where each creation searches past every recently deleted inode.
+  // Other file systems refuse the flag. See journal/file-writes.md.
+  void create_independent_directory(const std::string& path) override {
+    const fs::path parent_path = fs::path(path).parent_path();
+    std::error_code ignored_error;
+    fs::create_directories(parent_path, ignored_error);
+    const FileDescriptor parent(open(parent_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (int flags = 0; ioctl(parent.get(), FS_IOC_GETFLAGS, &flags) == 0 && (flags & FS_TOPDIR_FL) == 0) {
+      flags |= FS_TOPDIR_FL;
+      ioctl(parent.get(), FS_IOC_SETFLAGS, &flags);
+    }
+    create_directories(path);
   }
 
   void sync_directory(const std::string& path) override {

@@ -38,7 +38,7 @@ PartDirectory::PartDirectory(NodeContext& context, std::string path)
 Task<Result<FoundFiles>> PartDirectory::scan_files() {
   const auto entries =
       co_await run_work(context_.runtime, WorkClass::kDisk, [&file_system = context_.file_system, path = path_] {
-        file_system.create_directories(path);
+        file_system.create_independent_directory(path);
         // A process that was killed may have renamed a file without syncing the directory.
         file_system.sync_directory(path);
         return file_system.list_directory(path);
