@@ -64,10 +64,10 @@ class IngestGateway::Pipeline {
       : runtime_(environment.runtime),
         max_request_bytes_(options.max_request_bytes),
         router_(*environment.directory.get_map()),
+        piece_budget_(options.buffer_bytes / 2),
         sender_(environment, std::move(local_writer), options.part_interval, options.request_timeout),
         window_(runtime_, options.part_interval, [this] { return sender_.is_congested(); }),
         body_budget_(options.buffer_bytes / 2),
-        piece_budget_(options.buffer_bytes / 2),
         decode_permits_(runtime_, kMaxWorkerDecodeCount) {}
 
   Task<Result<InsertResult>> insert_batch(InsertRequest request) {
@@ -115,9 +115,9 @@ class IngestGateway::Pipeline {
     if (!*batch) co_return batch->get_error();
 
     const BatchKey key = (*batch)->key ? *(*batch)->key : draw_batch_key();
-    const FairBudget::Reservation reservation = reserve_pieces(**batch, key, sender_service_hash.get());
+    FairBudget::Reservation reservation = reserve_pieces(**batch, key, sender_service_hash.get());
     if (!reservation) co_return make_overload_error("decoded lines");
-    const auto replies = co_await sender_.send_pieces(make_piece_requests(**batch, key, is_sender_waiting));
+    const auto replies = co_await sender_.send_pieces(make_piece_requests(**batch, key, is_sender_waiting), std::move(reservation));
     if (!replies) co_return replies.get_error();
     window_.record_acknowledgement(cost);
     co_return record_success(format, std::move(**batch), key, *replies);
@@ -219,10 +219,10 @@ class IngestGateway::Pipeline {
   Runtime& runtime_;
   uint64_t max_request_bytes_;
   ShardRouter router_;
+  FairBudget piece_budget_;  // Outlives sender_, which holds reservations.
   PieceSender sender_;
   AdmissionWindow window_;
   FairBudget body_budget_;
-  FairBudget piece_budget_;
   Semaphore decode_permits_;
   // When the time spent on inline decoding so far falls back to its share.
   TimePoint inline_debt_end_;

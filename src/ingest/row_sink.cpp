@@ -5,6 +5,7 @@ namespace {
 
 // A repeated path is encoded as an index, but comparing it still takes time.
 constexpr uint64_t kPathBytesPerEncodedByte = 8;
+constexpr uint64_t kMaxSharedBufferBytes = 256 << 10;
 
 }  // namespace
 
@@ -61,10 +62,12 @@ bool RowSink::has_distinctive_timestamps() const {
 std::vector<DecodedPiece> RowSink::finish_pieces() {
   std::vector<DecodedPiece> pieces;
   pieces.reserve(std::min<uint64_t>(groups_.size(), report_.line_count));
+  // The allocator's thread cache cannot hold the many pieces that are freed together, so they share one buffer.
+  SharedArena arena(encoded_bytes_ <= kMaxSharedBufferBytes ? encoded_bytes_ : 0);
   for (uint32_t index = 0; index < groups_.size(); ++index) {
     Group& group = groups_[index];
     const uint64_t row_count = group.builder.get_row_count();
-    if (row_count > 0) pieces.push_back({index, group.builder.finish(), row_count, group.leading_service_hash});
+    if (row_count > 0) pieces.push_back({index, group.builder.finish(&arena), row_count, group.leading_service_hash});
     group.lead_bytes = 0;
   }
   return pieces;

@@ -260,7 +260,7 @@ void RowBatchBuilder::add_row(const Row& row) {
                 state.shapes.get_byte_count() + kFixedBatchBytes;
 }
 
-SharedBytes RowBatchBuilder::finish() {
+SharedBytes RowBatchBuilder::finish(SharedArena* arena) {
   State& state = prepare_state();
   ByteBuffer& bytes = state.bytes;
   const BatchTrailer trailer{bytes.size() - sizeof kRowBatchVersion, static_cast<uint32_t>(row_count_),
@@ -277,7 +277,7 @@ SharedBytes RowBatchBuilder::finish() {
     const auto owner = std::make_shared<const ByteBuffer>(std::move(bytes));
     return {owner, owner->get_view()};
   }
-  SharedBytes batch{std::string(bytes.get_view())};
+  SharedBytes batch = arena != nullptr ? arena->copy_bytes(bytes.get_view()) : SharedBytes(std::string(bytes.get_view()));
   bytes.clear();
   return batch;
 }

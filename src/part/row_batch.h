@@ -25,8 +25,8 @@ class RowBatchBuilder {
   // The size of the result of finish, to within a few bytes.
   uint64_t get_byte_count() const { return byte_count_; }
 
-  // Returns the encoded rows and empties the builder.
-  SharedBytes finish();
+  // Returns the encoded rows and empties the builder. A small result goes to `arena`, if there is one.
+  SharedBytes finish(SharedArena* arena = nullptr);
 
  private:
   struct State;
