@@ -117,7 +117,8 @@ class IngestGateway::Pipeline {
     const BatchKey key = (*batch)->key ? *(*batch)->key : draw_batch_key();
     FairBudget::Reservation reservation = reserve_pieces(**batch, key, sender_service_hash.get());
     if (!reservation) co_return make_overload_error("decoded lines");
-    const auto replies = co_await sender_.send_pieces(make_piece_requests(**batch, key, is_sender_waiting), std::move(reservation));
+    const auto replies =
+        co_await sender_.send_pieces(make_piece_requests(**batch, key, is_sender_waiting), std::move(reservation));
     if (!replies) co_return replies.get_error();
     window_.record_acknowledgement(cost);
     co_return record_success(format, std::move(**batch), key, *replies);

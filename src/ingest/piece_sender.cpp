@@ -45,7 +45,11 @@ Error make_shard_error(ShardId shard, const std::optional<Error>& last_error) {
 class PieceSender::Delivery final : public AttemptObserver, public std::enable_shared_from_this<Delivery> {
  public:
   Delivery(PieceSender& sender, std::vector<InsertPieceRequest> requests, FairBudget::Reservation reservation)
-      : sender_(sender), reservation_(std::move(reservation)), runtime_(sender.environment_.runtime), changed_(runtime_), unanswered_count_(requests.size()) {
+      : sender_(sender),
+        reservation_(std::move(reservation)),
+        runtime_(sender.environment_.runtime),
+        changed_(runtime_),
+        unanswered_count_(requests.size()) {
     uint64_t byte_count = 0;
     pieces_.reserve(requests.size());
     for (InsertPieceRequest& request : requests) {
@@ -233,7 +237,8 @@ Status PieceSender::check_quorum() const {
   return make_error(ErrorCode::kNoQuorum, "the coordination store has no quorum, so inserts are refused");
 }
 
-Task<Result<std::vector<InsertPieceReply>>> PieceSender::send_pieces(std::vector<InsertPieceRequest> pieces, FairBudget::Reservation reservation) {
+Task<Result<std::vector<InsertPieceReply>>> PieceSender::send_pieces(std::vector<InsertPieceRequest> pieces,
+                                                                     FairBudget::Reservation reservation) {
   const auto delivery = std::make_shared<Delivery>(*this, std::move(pieces), std::move(reservation));
   const absl::Cleanup finish_delivery = [&delivery] { delivery->finish_delivery(); };
   while (const std::optional<TimePoint> wake_time = delivery->advance_attempts()) {

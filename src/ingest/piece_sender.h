@@ -25,7 +25,8 @@ class PieceSender {
   // Yields the replies in the order of `pieces`. On an error, Error::is_outcome_unknown is false only if every attempt
   // of every piece was explicitly refused. `reservation` is held until the last attempt ends, because an attempt keeps
   // the buffer that the pieces share.
-  Task<Result<std::vector<InsertPieceReply>>> send_pieces(std::vector<InsertPieceRequest> pieces, FairBudget::Reservation reservation = {});
+  Task<Result<std::vector<InsertPieceReply>>> send_pieces(std::vector<InsertPieceRequest> pieces,
+                                                          FairBudget::Reservation reservation = {});
 
   // Returns the error with which a new batch is refused at once, if there is one.
   Status check_quorum() const;

@@ -41,7 +41,9 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   bool is_idle() const { return !is_busy(); }
 
   // Sends `frame` at the end of this loop turn, or within `max_delay`. Returns its index in the output.
-  uint64_t queue_frame(Frame frame, Duration max_delay = 0s) { return queue_segments(frame, {std::move(frame.payload)}, max_delay); }
+  uint64_t queue_frame(Frame frame, Duration max_delay = 0s) {
+    return queue_segments(frame, {std::move(frame.payload)}, max_delay);
+  }
   // The same, with `payload` in place of frame.payload.
   uint64_t queue_segments(const Frame& frame, ByteSegments payload, Duration max_delay);
   // Frames from this index on have not been handed to the kernel completely.

@@ -37,7 +37,8 @@ class PeerClient::Connection final : public FrameConnection {
   uint64_t start_call(MessageType type, ByteSegments request, const CallOptions& options, Reply reply) {
     if (!is_busy()) silent_tick_count_ = 0;
     const FrameKind kind = options.cancels_handler ? FrameKind::kCancellableRequest : FrameKind::kRequest;
-    const uint64_t frame_index = queue_segments({kind, ++last_call_id_, {}, type}, std::move(request), options.max_delay);
+    const uint64_t frame_index =
+        queue_segments({kind, ++last_call_id_, {}, type}, std::move(request), options.max_delay);
     calls_.emplace(last_call_id_, Call{std::move(reply), frame_index});
     notify_busy();
     return last_call_id_;

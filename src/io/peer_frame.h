@@ -47,7 +47,9 @@ using EncodedFrameHeader = std::array<char, kFrameHeaderBytes>;
 
 // `payload` replaces frame.payload.
 EncodedFrameHeader encode_frame_header(const Frame& frame, const ByteSegments& payload);
-inline EncodedFrameHeader encode_frame_header(const Frame& frame) { return encode_frame_header(frame, {frame.payload}); }
+inline EncodedFrameHeader encode_frame_header(const Frame& frame) {
+  return encode_frame_header(frame, {frame.payload});
+}
 // Truncates a very long message.
 Frame make_error_frame(uint64_t call_id, Error error);
 

@@ -277,7 +277,8 @@ SharedBytes RowBatchBuilder::finish(SharedArena* arena) {
     const auto owner = std::make_shared<const ByteBuffer>(std::move(bytes));
     return {owner, owner->get_view()};
   }
-  SharedBytes batch = arena != nullptr ? arena->copy_bytes(bytes.get_view()) : SharedBytes(std::string(bytes.get_view()));
+  SharedBytes batch =
+      arena != nullptr ? arena->copy_bytes(bytes.get_view()) : SharedBytes(std::string(bytes.get_view()));
   bytes.clear();
   return batch;
 }
