@@ -21,6 +21,8 @@ class CountCache {
   using Key = std::tuple<BatchKey, PartId, uint32_t, uint32_t>;
   // In place of the granule. The hash then also covers the bucket boundaries inside the part.
   static constexpr uint32_t kWholePart = UINT32_MAX;
+  // Likewise for the sum of all merged parts in the time range. The hash then covers the key of each.
+  static constexpr uint32_t kMergedParts = UINT32_MAX - 1;
 
   // Larger values are from queries with many series, which would evict many others.
   static constexpr size_t kMaxGranuleValueBytes = 512;

@@ -1,5 +1,6 @@
 // Counts a shard's matching lines by series and bucket. Each slice fills a table of its own, and adds it to the job's.
 // With the count cache, each part's counts are also kept apart until the part is complete, and are then cached.
+// The merged parts, which change seldom, are counted in a phase of their own, and their sum is cached too.
 
 #include <array>
 #include <mutex>
@@ -39,6 +40,7 @@ class CountJob : public ScanJob {
     }
     // A scan that may stop early needs its series in one table.
     caches_parts_ = query_hash_ && scan_.sufficient_series_count == 0;
+    if (caches_parts_) start_merged_phase();
   }
 
   bool run_steps(Slice& slice) override {
@@ -54,6 +56,11 @@ class CountJob : public ScanJob {
   }
 
   std::optional<SharedBytes> finish_phase() override {
+    if (const std::optional<CountCache::Key> key = std::exchange(merged_key_, std::nullopt)) {
+      cache_counts(*key, table_.encode_counts());
+      parts_ = std::move(inserted_parts_);
+      return std::nullopt;
+    }
     return SharedBytes(encode_value(CountScanResult{table_.encode_counts(), is_truncated_}));
   }
 
@@ -102,6 +109,32 @@ class CountJob : public ScanJob {
     size_t granule_count = 0;
     int64_t remaining_ns_at_entry = 0;
   };
+
+  void start_merged_phase() {
+    const auto inserted = std::ranges::partition(
+        parts_, [](const VisiblePart* visible) { return visible->part.blocks.first != visible->part.blocks.last; });
+    if (inserted.begin() - parts_.begin() < 2) return;
+    inserted_parts_.assign(inserted.begin(), inserted.end());
+    parts_.erase(inserted.begin(), inserted.end());
+    std::string slots;
+    for (const VisiblePart* visible : parts_) {
+      const CacheSlot slot = find_cache_slot(visible->part);
+      encoding::append_value(slots, std::pair(std::get<BatchKey>(slot.key), visible->part.id));
+      encoding::append_value(slots, slot.first_bucket);
+    }
+    const CountCache::Key key{compute_batch_key(encode_value(*query_hash_), slots), PartId(), CountCache::kMergedParts,
+                              0};
+    if (const std::optional<std::string> cached = context_.caches->counts.find_value(key)) {
+      table_.add_encoded_counts(*cached);
+      parts_ = std::move(inserted_parts_);
+    } else {
+      merged_key_ = key;
+    }
+  }
+
+  void cache_counts(const CountCache::Key& key, std::string counts) {
+    if (counts.size() <= CountCache::kMaxPartValueBytes) context_.caches->counts.insert_value(key, std::move(counts));
+  }
 
   bool has_enough(const SeriesTable& slice_table) const {
     if (scan_.labels.mode == LabelSelection::Mode::kLabelNames) return granule_count_ >= kMaxLabelNameGranuleCount;
@@ -189,10 +222,7 @@ class CountJob : public ScanJob {
     open->finished_count += granule_count;
     if (open->finished_count < open->matches.size()) return;
     if (open->cost_ns >= kMinCachedPartCostNs) {
-      std::string counts = open->table.encode_counts(open->slot.first_bucket);
-      if (counts.size() <= CountCache::kMaxPartValueBytes) {
-        context_.caches->counts.insert_value(open->slot.key, std::move(counts));
-      }
+      cache_counts(open->slot.key, open->table.encode_counts(open->slot.first_bucket));
     }
     state.table.add_table(open->table);
   }
@@ -202,6 +232,9 @@ class CountJob : public ScanJob {
   PlanPool plans_;
   std::optional<BatchKey> query_hash_;  // Set if the cache applies.
   bool caches_parts_ = false;
+  // Set during the phase of the merged parts.
+  std::optional<CountCache::Key> merged_key_;
+  std::vector<const VisiblePart*> inserted_parts_;
 
   std::mutex queue_mutex_;
   std::vector<const VisiblePart*> parts_;  // Not opened yet.

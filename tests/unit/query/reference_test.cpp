@@ -292,6 +292,10 @@ TEST_P(ReferenceTest, SlidingWindowsReuseOnlyEqualCutsOfAPart) {
       query.range_ns = random.draw_element<int64_t>({50, 100, 150, 700});
       query.end_ns = query.start_ns + random.draw_element<int64_t>({0, 500, 2000, 2000});
       ASSERT_NO_FATAL_FAILURE(check_counts(cluster_, query));
+      if (random.draw_bool(0.8)) continue;
+      // The same window again, over a set of parts that has changed.
+      insert_random_batch(cluster_, 150);
+      ASSERT_NO_FATAL_FAILURE(check_counts(cluster_, query));
     }
   }
 }
