@@ -43,11 +43,8 @@ std::string normalize_url(std::string url, bool prefers_tls, bool has_token) {
   }
   if (url.find("://") == std::string::npos) url.insert(0, prefers_tls ? "https://" : "http://");
   while (url.ends_with('/')) url.pop_back();
-  const std::string host = extract_host(url);
-  if (host.empty() || !(url.starts_with("http://") || url.starts_with("https://"))) {
-    throw_failure(ErrorCode::kBadRequest, "invalid URL \"{}\": expected http://host:port or https://host:port", url);
-  }
-  if (has_token && url.starts_with("http://") && !is_loopback_host(host)) {
+  const BaseUrl base = parse_base_url(url);
+  if (has_token && !base.is_https && !is_loopback_host(base.address.host)) {
     throw_failure(ErrorCode::kBadRequest, "refusing to send a token unencrypted to {}; use https://", url);
   }
   return url;

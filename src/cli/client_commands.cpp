@@ -81,7 +81,7 @@ void register_query_command(CLI::App& parent, const SharedConnection& connection
   command.add_option("--start,--from", options->start, "The same as --since")->excludes("--since");
   command.add_option("--end,--to,--until", options->end, "End of the range, exclusive (default: now)");
   command.add_option("-n,--limit", options->limit, "Number of lines; 0 for all")
-      ->check(CLI::NonNegativeNumber)
+      ->check(CLI::Range(int64_t{0}, INT64_MAX))
       ->capture_default_str();
   command.add_flag_callback("--all", [options] { options->limit = 0; }, "Export every line")->excludes("--limit");
   command.add_flag("--forward", options->is_forward, "Oldest first, instead of newest first");

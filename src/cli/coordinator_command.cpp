@@ -49,7 +49,7 @@ void register_coordinator_command(CLI::App& parent) {
   command.add_option("--tls-key-file", options->tls.key_file, "Its private key");
   command.add_option("--etcd-program", options->etcd_program, "The etcd executable")->capture_default_str();
   command.add_option("--etcd-threads", options->etcd_thread_count, "Cores that etcd may use")
-      ->check(CLI::PositiveNumber)
+      ->check(CLI::Range(1, 1024))
       ->capture_default_str();
   command.add_option("--etcd-flag", options->etcd_flags,
                      "Passed to etcd, as in --etcd-flag=--log-level=info. Repeatable");

@@ -52,7 +52,7 @@ void add_replica_options(CLI::App& command, NodeOptions& options) {
   command.option_defaults()->group("Replication and storage");
   add_duration_option(command, "--part-interval", replica.part_interval, "How long a shard buffers lines");
   command.add_option("--log-retention-entries", replica.log_retention_entries, "Log entries that the store keeps")
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(1, INT32_MAX));
   add_duration_option(command, "--retention", replica.retention, "How long lines are kept after their insert");
   add_size_option(command, "--send-bandwidth", replica.send_bytes_per_second, "Per second, to replicas that catch up");
   add_size_option(command, "--scrub-bandwidth", replica.scrub_bytes_per_second, "Per second, to verify stored parts");
@@ -82,7 +82,8 @@ void add_limit_options(CLI::App& command, NodeOptions& options) {
   add_size_option(command, "--receive-buffer", http.max_buffered_body_bytes, "Memory for partly received bodies");
   add_size_option(command, "--gateway-buffer", options.ingest.buffer_bytes, "Memory for inserts in progress");
   add_duration_option(command, "--insert-timeout", options.ingest.request_timeout, "Time to acknowledge an insert");
-  command.add_option("--max-connections", http.max_connection_count, "Client connections")->check(CLI::PositiveNumber);
+  command.add_option("--max-connections", http.max_connection_count, "Client connections")
+      ->check(CLI::Range(1, INT32_MAX));
   add_duration_option(command, "--header-timeout", http.header_timeout, "Time to receive a request's headers");
   add_duration_option(command, "--body-timeout", http.body_timeout, "Longest stall within a body");
   add_duration_option(command, "--idle-timeout", http.idle_timeout, "Time between requests on a connection");

@@ -42,10 +42,16 @@ Task<> print_metric_query(ApiClient& client, const LinePrinter& printer, const Q
                           LogSearch search) {
   HttpRequest request{.method = "GET", .path = "/api/v1/query", .parameters = search.other_parameters};
   request.parameters.emplace_back("query", search.logql);
-  const bool is_instant = options.step.empty() && options.start.empty() && options.search.since.empty();
+  const bool is_instant = options.step.empty();
+  if (is_instant && !(options.start.empty() && options.search.since.empty())) {
+    print_diagnostic(
+        "without --step, a metric query has one value for each series, which covers the query's own [range]");
+  }
   request.parameters.emplace_back(is_instant ? "time" : "end", format_rfc3339(search.end_ns));
-  if (!is_instant) request.parameters.emplace_back("start", format_rfc3339(search.start_ns));
-  if (!options.step.empty()) request.parameters.emplace_back("step", options.step);
+  if (!is_instant) {
+    request.parameters.emplace_back("start", format_rfc3339(search.start_ns));
+    request.parameters.emplace_back("step", options.step);
+  }
   write_output(printer.format_series(co_await client.send_request(std::move(request), {})));
 }
 

@@ -1,5 +1,7 @@
 #include "ingest/level.h"
 
+#include <absl/strings/ascii.h>
+
 #include "ingest/name_table.h"
 
 namespace wintrail {
@@ -40,6 +42,11 @@ constexpr auto kSpellings = std::to_array<Spelling>({{"trace", 0},       {"trc",
 std::string_view normalize_level(std::string_view text) {
   static constexpr NameTable kTable(kSpellings);
   const Spelling* spelling = kTable.find_entry(text);
+  if (spelling == nullptr) [[unlikely]] {
+    // Layouts such as log4j's %-5level pad the name.
+    const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
+    if (stripped.size() < text.size()) spelling = kTable.find_entry({stripped.data(), stripped.size()});
+  }
   return spelling != nullptr ? kLevelNames[spelling->level_index] : std::string_view();
 }
 

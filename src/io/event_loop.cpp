@@ -226,8 +226,6 @@ void EventLoop::join_workers() {
   state_->take_delivered();
 }
 
-void EventLoop::post_from_any_thread(Callback callback) { state_->deliver_to_loop({nullptr, std::move(callback)}); }
-
 void EventLoop::post_after_turn(Callback callback) {
   state_->after_turn.push_back(std::move(callback));
   state_->schedule_turn();

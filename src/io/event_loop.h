@@ -54,8 +54,6 @@ class EventLoop final : public Runtime {
   void set_signal_handler(int signal_number, std::function<void()> handler);
   // Waits for running work, and discards queued work and every `on_done`. Later work is discarded too.
   void join_workers();
-  // Thread-safe.
-  void post_from_any_thread(Callback callback);
   // Runs `callback` after the ready sockets, due timers and posted callbacks of this loop turn, to batch their output.
   void post_after_turn(Callback callback);
   // For src/io only.

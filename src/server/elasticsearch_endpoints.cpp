@@ -30,23 +30,12 @@ std::string format_bulk_response(const std::vector<BulkItem>& items) {
   return std::move(body.append("]}"));
 }
 
-// rsyslog 8.2302 ignores the status and resends only after a broken connection. It is the only shipper that sends
-// these headers and no User-Agent.
-bool is_rsyslog(const HttpRequest& request) {
-  return !request.find_header("user-agent") && request.find_header("accept") == "*/*" &&
-         request.find_header("content-type") == "application/json; charset=utf-8";
-}
-
 Task<HttpResponse> serve_bulk(IngestGateway& gateway, HttpRequest request) {
   const std::string_view first_segment = std::string_view(request.path).substr(1, request.path.find('/', 1) - 1);
   const Result<InsertResult> result = co_await insert_http_body(gateway, request, BodyFormat::kElasticsearchBulk,
                                                                 first_segment == "_bulk" ? "" : first_segment);
-  if (!result) {
-    // The whole request fails, because most shippers do not resend single items.
-    HttpResponse response = make_insert_error_response(result.get_error());
-    response.drops_connection = response.status == 503 && is_rsyslog(request);
-    co_return add_product_header(std::move(response));
-  }
+  // The whole request fails, because most shippers do not resend single items.
+  if (!result) co_return add_product_header(make_insert_error_response(result.get_error()));
   HttpResponse response = make_json_text_response(format_bulk_response(result->report.bulk_items));
   add_positions_header(response, result->positions);
   co_return add_product_header(std::move(response));

@@ -53,6 +53,10 @@ DecodeParameters parse_decode_parameters(const HttpRequest& request, std::string
 }
 
 InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::string_view default_index) {
+  if (has_content_type(request, "multipart/")) {
+    throw_failure(ErrorCode::kUnsupported,
+                  "a multipart form is not supported; send the file itself, as curl --data-binary does");
+  }
   InsertRequest insert{.format = format,
                        .compression = select_compression(request, format),
                        .parameters = parse_decode_parameters(request, default_index),

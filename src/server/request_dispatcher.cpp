@@ -14,6 +14,14 @@ HttpResponse format_error(bool is_insert, const Error& error) {
   return is_insert ? make_insert_error_response(error) : make_error_response(error);
 }
 
+// rsyslog 8.2302 ignores the status and resends only after a broken connection. It is the only shipper that sends
+// these headers and no User-Agent.
+bool is_rsyslog(const HttpRequest& request) {
+  return request.path.ends_with("/_bulk") && !request.find_header("user-agent") &&
+         request.find_header("accept") == "*/*" &&
+         request.find_header("content-type") == "application/json; charset=utf-8";
+}
+
 }  // namespace
 
 RequestDispatcher::RequestDispatcher(Runtime& runtime, AccessControl access_control, Routes startup_routes)
@@ -42,6 +50,7 @@ Task<HttpResponse> RequestDispatcher::handle_request(HttpRequest request) {
   WINTRAIL_CHECK(route != nullptr, "a request without a route passed inspect_headers");
   const TimePoint start_time = runtime_.get_time();
   const bool is_insert = route->right == Right::kInsert;
+  const bool ignores_status = is_rsyslog(request);
   HttpResponse response;
   try {
     response = co_await route->handler(std::move(request));
@@ -51,6 +60,7 @@ Task<HttpResponse> RequestDispatcher::handle_request(HttpRequest request) {
     spdlog::error("handler of {} failed: {}", route->path_pattern, exception.what());
     response = format_error(is_insert, {ErrorCode::kInternal, exception.what(), /*is_outcome_unknown=*/true});
   }
+  response.drops_connection = response.status == 503 && ignores_status;
   get_route_statistics(route).durations.add_duration(runtime_.get_time() - start_time);
   co_return finish_response(route, std::move(response));
 }
@@ -59,7 +69,9 @@ HttpResponse RequestDispatcher::refuse_request(const HttpRequest& request, const
   const Route* route = select_route(request);
   const bool is_insert =
       route != nullptr ? route->right == Right::kInsert : service_routes_.empty() && request.method == "POST";
-  return finish_response(route, format_error(is_insert, error));
+  HttpResponse response = format_error(is_insert, error);
+  response.drops_connection = response.status == 503 && is_rsyslog(request);
+  return finish_response(route, std::move(response));
 }
 
 HttpResponse RequestDispatcher::refuse_unrouted_request(const HttpRequest& request) {

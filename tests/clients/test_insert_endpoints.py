@@ -68,6 +68,12 @@ def test_unreadable_request_stores_nothing(cluster, body, encoding, expected_sta
     assert list_messages(cluster, "nothing") == []
 
 
+def test_multipart_form_is_refused(cluster):
+    headers = {"Content-Type": "multipart/form-data; boundary=x"}
+    response = cluster.send_request("POST", "/api/v1/insert", b"--x\r\n\r\na\r\n--x--\r\n", headers)
+    assert (response.status, response.get_error_code()) == (400, "unsupported")
+
+
 def test_truncated_upload_stores_nothing(cluster):
     connection = cluster.open_connection()
     connection.request("POST", "/api/v1/insert?service=cut", b"a\nb\n", {"Content-Length": "9"})

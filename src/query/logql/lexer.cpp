@@ -143,10 +143,12 @@ void Lexer::scan_symbol() {
     offset_ += symbol.size();
     return;
   }
-  const char character = source_[offset_];
-  throw_syntax_error(offset_, character == '\'' ? "strings are quoted with \" or `, not with '"
-                                                : fmt::format("unexpected character '{}'",
-                                                              absl::CHexEscape(std::string(1, character))));
+  for (const std::string_view quote : {"'", "\u2018", "\u201c", "\u201d", "\u201e"}) {
+    if (!source_.substr(offset_).starts_with(quote)) continue;
+    throw_syntax_error(offset_, fmt::format("strings are quoted with \" or `, not with {}", quote));
+  }
+  throw_syntax_error(offset_,
+                     fmt::format("unexpected character '{}'", absl::CHexEscape(std::string(1, source_[offset_]))));
 }
 
 }  // namespace wintrail::logql

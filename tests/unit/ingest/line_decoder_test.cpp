@@ -183,5 +183,10 @@ RC_GTEST_PROP(LineDecoder, AnyTextSurvivesEscaping, (const std::vector<uint8_t>&
   RC_ASSERT(decode_rows(line).at(0) == fmt::format("arrival|unknown_service||{0}|k{0}='{0}'", text));
 }
 
+TEST(LineDecoder, NormalizesAPaddedLevel) {
+  EXPECT_THAT(decode_rows(R"({"level":"INFO ","message":"a"})", BodyFormat::kLines),
+              testing::ElementsAre("arrival|unknown_service|info|a|level_raw='INFO '"));
+}
+
 }  // namespace
 }  // namespace wintrail

@@ -46,6 +46,7 @@ TEST(ParserTest, RefusalsNameTheCause) {
       {"", "bad_request: parse error at line 1, column 1"},
       {"{a=\"b\"\n,c}", "line 2, column 3: expected =, !=, =~ or !~ after the label 'c'"},
       {"{a='b'}", "strings are quoted with"},
+      {"{a=“b”}", "not with “"},
       {R"({a="b)", "no closing quote"},
       {R"({} |~ "\d")", "double the backslash"},
       {"{} |~ `(`", "bad_request: invalid regular expression `(`"},

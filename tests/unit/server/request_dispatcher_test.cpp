@@ -46,6 +46,18 @@ TEST_F(RequestDispatcherTest, RefusesInsertsAsTransientUntilServicesStart) {
   EXPECT_EQ(send_request({.method = "POST", .path = "/a/insert", .body = "text"}).body, "text");
 }
 
+TEST_F(RequestDispatcherTest, EveryTransientRefusalOfRsyslogClosesItsConnection) {
+  HttpRequest request{"POST", "/_bulk", {}, {{"accept", "*/*"}, {"content-type", "application/json; charset=utf-8"}}};
+  EXPECT_TRUE(send_request(request).drops_connection);
+  dispatcher.add_service_routes({{{"POST"}, "/_bulk", Right::kInsert, echo_body}});
+  EXPECT_FALSE(send_request(request).drops_connection);
+  EXPECT_TRUE(dispatcher.refuse_request(request, {ErrorCode::kOverloaded, "full"}).drops_connection);
+  request.body = "throw";
+  EXPECT_TRUE(send_request(request).drops_connection);
+  request.headers.emplace_back("user-agent", "curl");
+  EXPECT_FALSE(send_request(request).drops_connection);
+}
+
 TEST_F(RequestDispatcherTest, DistinguishesUnknownPathFromWrongMethod) {
   start_services();
   EXPECT_EQ(send_request({"GET", "/missing"}).status, 404);
