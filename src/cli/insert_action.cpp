@@ -9,6 +9,7 @@
 #include "cli/client_actions.h"
 #include "common/units.h"
 #include "io/async.h"
+#include "server/positions.h"
 #include "server/responses.h"
 
 namespace wintrail {

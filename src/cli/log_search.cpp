@@ -9,6 +9,7 @@
 #include "common/json_text.h"
 #include "common/timestamp.h"
 #include "common/units.h"
+#include "query/logql/parser.h"
 
 namespace wintrail {
 namespace {
@@ -31,15 +32,9 @@ HttpRequest make_page_request(const LogSearch& search, uint64_t line_count, cons
 
 }  // namespace
 
-bool starts_with_selector(std::string_view logql) {
-  static const RE2 pattern(R"((?:[\s(]|#.*\n)*\{)");
-  re2::StringPiece input(logql.data(), logql.size());
-  return RE2::Consume(&input, pattern);
-}
-
 std::string add_word_filters(std::string logql, const std::vector<std::string>& words) {
   for (const std::string& word : words) {
-    if (word.empty() || !starts_with_selector(logql)) {
+    if (word.empty() || !logql::is_log_query(logql)) {
       throw_failure(ErrorCode::kBadRequest, "--word needs a word and a log query, such as '{{service=\"api\"}}'");
     }
     logql += logql.find('#') == std::string::npos ? " |~ " : "\n|~ ";

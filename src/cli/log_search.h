@@ -11,8 +11,6 @@
 
 namespace wintrail {
 
-// Tells a log query from a metric query. The server reports syntax errors.
-bool starts_with_selector(std::string_view logql);
 // Appends a filter for each of `words` as a whole word. Throws Failure(kBadRequest) for a metric query.
 std::string add_word_filters(std::string logql, const std::vector<std::string>& words);
 // Accepts "now", a duration before `now_ns` such as "15m", or a timestamp. Throws Failure(kBadRequest), naming `flag`.

@@ -6,6 +6,7 @@
 #include "cli/client_actions.h"
 #include "cli/context_lines.h"
 #include "common/timestamp.h"
+#include "query/logql/parser.h"
 
 namespace wintrail {
 namespace {
@@ -90,7 +91,7 @@ ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOption
   ApiClient client(loop, connection);
   const LinePrinter printer(options.search.format, options.search.color, options.search.words);
   const LogSearch search = make_search(options, loop.get_unix_time_ns());
-  if (!starts_with_selector(search.logql)) {
+  if (!logql::is_log_query(search.logql)) {
     loop.run_task(print_metric_query(client, printer, options, search));
   } else if (options.before_count > 0 || options.after_count > 0) {
     loop.run_task(print_lines_with_context(client, printer, search, options.before_count, options.after_count));
@@ -101,7 +102,7 @@ ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOption
 }
 
 ExitCode run_tail(const ConnectionOptions& connection, const TailCommandOptions& options) {
-  if (!starts_with_selector(options.search.logql)) {
+  if (!logql::is_log_query(options.search.logql)) {
     throw_failure(ErrorCode::kBadRequest, "tail needs a log query, such as '{{service=\"api\"}} |= \"timeout\"'");
   }
   EventLoop loop;

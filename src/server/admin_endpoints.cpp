@@ -5,6 +5,7 @@
 #include "coordination/placement.h"
 #include "coordination/store_recovery.h"
 #include "replica/restore_log.h"
+#include "server/parameters.h"
 #include "server/responses.h"
 
 namespace wintrail {

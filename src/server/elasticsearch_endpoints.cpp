@@ -3,6 +3,7 @@
 #include <boost/json/value.hpp>
 
 #include "server/ingest_requests.h"
+#include "server/positions.h"
 #include "server/responses.h"
 
 namespace wintrail {

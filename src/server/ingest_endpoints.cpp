@@ -5,6 +5,7 @@
 #include "common/json_text.h"
 #include "server/elasticsearch_endpoints.h"
 #include "server/ingest_requests.h"
+#include "server/positions.h"
 #include "server/responses.h"
 
 namespace wintrail {

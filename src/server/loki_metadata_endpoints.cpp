@@ -11,8 +11,10 @@
 #include "query/logql/parser.h"
 #include "query/pipeline/log_line.h"
 #include "query/series_key.h"
+#include "server/label_queries.h"
 #include "server/loki_query_endpoints.h"
 #include "server/query_parameters.h"
+#include "server/result_json.h"
 
 namespace wintrail {
 namespace {

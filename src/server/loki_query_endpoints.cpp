@@ -3,8 +3,11 @@
 #include <cmath>
 #include <map>
 
+#include "query/logql/parser.h"
+#include "server/positions.h"
 #include "server/query_parameters.h"
 #include "server/responses.h"
+#include "server/result_json.h"
 
 namespace wintrail {
 namespace {
@@ -102,7 +105,7 @@ Task<HttpResponse> serve_metric_query(QueryGateway& gateway, MetricRequest reque
 
 Task<HttpResponse> serve_range_query(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  if (is_log_query(parameters.get_query()))
+  if (logql::is_log_query(parameters.get_query()))
     co_return co_await serve_log_query(gateway, parameters, get_line_format(request));
   MetricRequest metric{parameters.get_query(), parameters.get_start_ns(), parameters.get_end_ns()};
   const Duration default_step(metric.end_ns / kDefaultPointCount - metric.start_ns / kDefaultPointCount);
@@ -114,7 +117,7 @@ Task<HttpResponse> serve_range_query(QueryGateway& gateway, HttpRequest request)
 
 Task<HttpResponse> serve_instant_query(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  if (is_log_query(parameters.get_query())) {
+  if (logql::is_log_query(parameters.get_query())) {
     throw_failure(ErrorCode::kBadRequest, "a log query cannot be an instant query; use /loki/api/v1/query_range");
   }
   const int64_t time_ns = parameters.find_time_ns("time").value_or(parameters.get_end_ns());

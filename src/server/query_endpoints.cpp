@@ -4,9 +4,14 @@
 
 #include "common/json_text.h"
 #include "query/cursor.h"
+#include "query/logql/parser.h"
+#include "server/label_queries.h"
 #include "server/loki_query_endpoints.h"
+#include "server/parameters.h"
+#include "server/positions.h"
 #include "server/query_parameters.h"
 #include "server/responses.h"
+#include "server/result_json.h"
 
 namespace wintrail {
 namespace {
@@ -91,7 +96,7 @@ MetricRequest make_metric_request(const QueryParameters& parameters) {
 Task<HttpResponse> serve_query(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
   const ReadOptions options = parameters.get_read_options();
-  if (is_log_query(parameters.get_query())) {
+  if (logql::is_log_query(parameters.get_query())) {
     const LogScan scan = make_log_scan(parameters, get_line_format(request));
     LogResult result = co_await gateway.query_logs(scan, options);
     std::optional<std::string> cursor;

@@ -4,21 +4,18 @@
 
 #include <algorithm>
 
-#include "common/json_text.h"
 #include "common/timestamp.h"
 #include "common/units.h"
 #include "io/url.h"
-#include "query/logql/lexer.h"
 #include "query/logql/literals.h"
 #include "query/logql/parser.h"
-#include "query/series_key.h"
+#include "server/parameters.h"
+#include "server/positions.h"
 #include "server/responses.h"
 
 namespace wintrail {
 namespace {
 
-// A field with more values than this is an id, which is not worth reading to the end.
-constexpr uint64_t kSufficientValueCount = 50'000;
 // Room for a percent-encoded query of the maximum length.
 constexpr size_t kMaxFormBytes = 4 * logql::kMaxQueryBytes;
 
@@ -116,79 +113,6 @@ ReadOptions QueryParameters::get_read_options() const {
   if (const auto shard = find_text("shard")) options.shard = ShardId(parse_unsigned("shard", *shard, UINT32_MAX));
   if (options.is_local && !options.shard) throw_failure(ErrorCode::kBadRequest, "local=true needs the parameter shard");
   return options;
-}
-
-bool is_log_query(std::string_view query) {
-  logql::Lexer lexer(query);
-  while (lexer.accept_token("(")) {
-  }
-  return lexer.is_next("{");
-}
-
-void close_json_list(std::string& output, char bracket) {
-  if (output.back() == ',') output.pop_back();
-  output.push_back(bracket);
-}
-
-void append_labels_json(std::string& output, std::string_view series_key) {
-  output.push_back('{');
-  visit_key_labels(series_key, [&](std::string_view name, std::string_view value) {
-    append_json_string(output, name);
-    output.push_back(':');
-    append_json_string(output, value);
-    output.push_back(',');
-  });
-  close_json_list(output, '}');
-}
-
-void append_point_time(std::string& output, const MetricRequest& request, const Sample& sample) {
-  const __int128_t time_ns = request.start_ns + __int128_t{request.step.count()} * sample.point_index;
-  const auto magnitude = static_cast<uint64_t>(time_ns < 0 ? -time_ns : time_ns);
-  fmt::format_to(std::back_inserter(output), "{}{}.{:09}", time_ns < 0 ? "-" : "", magnitude / 1'000'000'000,
-                 magnitude % 1'000'000'000);
-  while (output.back() == '0' && output.end()[-2] != '.') output.pop_back();
-}
-
-size_t estimate_json_bytes(const std::vector<ResultLine>& lines) {
-  size_t byte_count = 0;
-  for (const ResultLine& line : lines) byte_count += line.text.size() + line.stream.size() + 1;
-  return byte_count;
-}
-
-size_t estimate_json_bytes(const std::vector<Series>& series) {
-  size_t byte_count = 0;
-  for (const Series& member : series) byte_count += member.key.size() + 32 * (member.samples.size() + 1);
-  return byte_count;
-}
-
-Task<LabelCountResult> count_label_values(QueryGateway& gateway, const QueryParameters& parameters, std::string name,
-                                          uint32_t limit) {
-  LabelCountResult result = co_await gateway.count_labels({.query = parameters.get_optional_query(),
-                                                           .time_range = parameters.get_time_range(),
-                                                           .labels = {.names = {std::move(name)}},
-                                                           .sufficient_series_count = kSufficientValueCount},
-                                                          parameters.get_read_options());
-  const size_t work_bytes = 100 * result.counts.size();
-  co_return co_await run_sized_work(gateway.get_runtime(), work_bytes, [result = std::move(result), limit]() mutable {
-    std::vector<LabelCount> values;
-    for (const LabelCount& count : result.counts) {
-      visit_key_labels(count.key,
-                       [&](auto, std::string_view value) { values.push_back({std::string(value), count.line_count}); });
-    }
-    std::ranges::sort(
-        values, {}, [](const LabelCount& value) { return std::pair(~value.line_count, std::string_view(value.key)); });
-    result.is_truncated |= values.size() > limit;
-    values.resize(std::min<size_t>(values.size(), limit));
-    result.counts = std::move(values);
-    return std::move(result);
-  });
-}
-
-Task<LabelCountResult> list_label_names(QueryGateway& gateway, const QueryParameters& parameters) {
-  return gateway.count_labels({.query = parameters.get_optional_query(),
-                               .time_range = parameters.get_time_range(),
-                               .labels = {.mode = LabelSelection::Mode::kLabelNames}},
-                              parameters.get_read_options());
 }
 
 }  // namespace wintrail

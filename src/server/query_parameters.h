@@ -1,4 +1,4 @@
-// The parameters and JSON fragments that the native and the Loki query endpoints share. The parsers throw
+// The parameters that the native and the Loki query endpoints share. The parsers throw
 // Failure(kBadRequest) with the parameter's name. An empty parameter counts as absent.
 #pragma once
 
@@ -45,22 +45,5 @@ class QueryParameters {
   const HttpRequest& request_;
   int64_t now_ns_;
 };
-
-bool is_log_query(std::string_view query);
-
-// Replaces a trailing comma, if there is one, with `bracket`.
-void close_json_list(std::string& output, char bracket);
-void append_labels_json(std::string& output, std::string_view series_key);
-// Appends the time of a point as exact decimal seconds.
-void append_point_time(std::string& output, const MetricRequest& request, const Sample& sample);
-// Estimates the length of the JSON.
-size_t estimate_json_bytes(const std::vector<ResultLine>& lines);
-size_t estimate_json_bytes(const std::vector<Series>& series);
-
-// Counts the lines of `query` by each value of the label `name`. The keys of the result are the non-empty values, the
-// most frequent first, and at most `limit` of them.
-Task<LabelCountResult> count_label_values(QueryGateway& gateway, const QueryParameters& parameters, std::string name,
-                                          uint32_t limit);
-Task<LabelCountResult> list_label_names(QueryGateway& gateway, const QueryParameters& parameters);
 
 }  // namespace wintrail

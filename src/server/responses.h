@@ -5,7 +5,6 @@
 #include <string>
 #include <string_view>
 
-#include "common/ids.h"
 #include "common/result.h"
 #include "io/http.h"
 
@@ -24,20 +23,5 @@ HttpResponse make_error_response(const Error& error);
 HttpResponse make_insert_error_response(const Error& error);
 // The inverse of the two functions above. A body in another format, such as a proxy's, is judged by its status.
 Error parse_error_response(const HttpResponse& response);
-
-// "7:1042,9:77", the form of parameters and of the Wintrail-Positions header.
-std::string format_positions(const Positions& positions);
-// {"7": 1042, "9": 77}
-boost::json::value convert_positions_to_json(const Positions& positions);
-std::string format_positions_json(const Positions& positions);
-void add_positions_header(HttpResponse& response, const Positions& positions);
-// Accepts both forms, and keeps the highest position of a repeated shard. Throws Failure(kBadRequest).
-Positions parse_positions(std::string_view text);
-Positions convert_json_to_positions(const boost::json::value& value);
-
-// False if absent; true for an empty value. Throws Failure(kBadRequest).
-bool get_boolean_parameter(const HttpRequest& request, std::string_view name);
-// Throws Failure(kBadRequest) with a message that contains `name`.
-uint64_t parse_unsigned(std::string_view name, std::string_view text, uint64_t max_value = UINT64_MAX);
 
 }  // namespace wintrail

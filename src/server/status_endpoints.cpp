@@ -1,6 +1,7 @@
 #include "server/status_endpoints.h"
 
 #include "common/timestamp.h"
+#include "server/parameters.h"
 #include "server/responses.h"
 
 namespace wintrail {

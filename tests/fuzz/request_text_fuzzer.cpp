@@ -4,6 +4,7 @@
 #include "common/go_string.h"
 #include "common/units.h"
 #include "server/access_control.h"
+#include "server/positions.h"
 #include "server/responses.h"
 
 namespace wintrail {

@@ -31,11 +31,6 @@ Task<ShardResult> attach_shard(ShardId shard, Task<Result<ShardQueryReply>> call
   co_return ShardResult(shard, co_await call);
 }
 
-Task<Ok> return_when_done(Task<> task) {
-  co_await task;
-  co_return Ok{};
-}
-
 std::set<ShardId> find_shards(const std::vector<std::string>& queries, const ShardRouter& router) {
   std::set<uint32_t> groups;
   for (const std::string& query : queries) {
@@ -335,7 +330,7 @@ Task<> QueryGateway::wait_for_new_blocks(const TailCursor& cursor, TimePoint dea
   if (timeout <= 0s) co_return;
   TaskGroup<Ok> waits(context_.runtime);
   for (const TailCursor::Shard& shard : cursor.shards) {
-    waits.spawn_task(return_when_done(client_.wait_for_shard(shard.shard, shard.position, timeout)));
+    waits.spawn_task(yield_ok(client_.wait_for_shard(shard.shard, shard.position, timeout)));
   }
   co_await waits.wait_for_result(deadline);
 }

@@ -40,15 +40,18 @@ constexpr BinaryOperator kBinaryOperators[] = {
     {"+", Operation::kAdd, 4},      {"-", Operation::kSubtract, 4}, {"*", Operation::kMultiply, 5},
     {"/", Operation::kDivide, 5},   {"%", Operation::kModulo, 5},   {"^", Operation::kPower, kPowerPrecedence}};
 
+bool starts_with_selector(Lexer lexer) {
+  while (lexer.accept_token("(")) {
+  }
+  return lexer.is_next("{");
+}
+
 class QueryParser {
  public:
   explicit QueryParser(std::string_view text) : log_parser_(text), lexer_(log_parser_.get_lexer()) {}
 
   Query parse_whole_query() {
-    Lexer lookahead = lexer_;
-    while (lookahead.accept_token("(")) {
-    }
-    Query query = lookahead.is_next("{") ? Query(parse_parenthesized_log_query()) : Query(parse_expression(1));
+    Query query = starts_with_selector(lexer_) ? Query(parse_parenthesized_log_query()) : Query(parse_expression(1));
     lexer_.expect_kind(Token::Kind::kEnd, "the end of the query");
     return query;
   }
@@ -197,6 +200,8 @@ class QueryParser {
 };
 
 }  // namespace
+
+bool is_log_query(std::string_view text) { return starts_with_selector(Lexer(text)); }
 
 Query parse_query(std::string_view text) {
   if (text.size() > kMaxQueryBytes) {

@@ -13,6 +13,9 @@ inline constexpr int kMaxNestingDepth = 64;
 // Matchers, stages, filter alternatives and operators.
 inline constexpr int kMaxTermCount = 1000;
 
+// Tells a log query from a metric query by its first tokens.
+bool is_log_query(std::string_view text);
+
 Query parse_query(std::string_view text);
 
 // Also refuses a metric query.

@@ -1,0 +1,44 @@
+#include "server/label_queries.h"
+
+#include <algorithm>
+#include "query/series_key.h"
+
+namespace wintrail {
+namespace {
+
+// A field with more values than this is an id, which is not worth reading to the end.
+constexpr uint64_t kSufficientValueCount = 50'000;
+
+}  // namespace
+
+Task<LabelCountResult> count_label_values(QueryGateway& gateway, const QueryParameters& parameters, std::string name,
+                                          uint32_t limit) {
+  LabelCountResult result = co_await gateway.count_labels({.query = parameters.get_optional_query(),
+                                                           .time_range = parameters.get_time_range(),
+                                                           .labels = {.names = {std::move(name)}},
+                                                           .sufficient_series_count = kSufficientValueCount},
+                                                          parameters.get_read_options());
+  const size_t work_bytes = 100 * result.counts.size();
+  co_return co_await run_sized_work(gateway.get_runtime(), work_bytes, [result = std::move(result), limit]() mutable {
+    std::vector<LabelCount> values;
+    for (const LabelCount& count : result.counts) {
+      visit_key_labels(count.key,
+                       [&](auto, std::string_view value) { values.push_back({std::string(value), count.line_count}); });
+    }
+    std::ranges::sort(
+        values, {}, [](const LabelCount& value) { return std::pair(~value.line_count, std::string_view(value.key)); });
+    result.is_truncated |= values.size() > limit;
+    values.resize(std::min<size_t>(values.size(), limit));
+    result.counts = std::move(values);
+    return std::move(result);
+  });
+}
+
+Task<LabelCountResult> list_label_names(QueryGateway& gateway, const QueryParameters& parameters) {
+  return gateway.count_labels({.query = parameters.get_optional_query(),
+                               .time_range = parameters.get_time_range(),
+                               .labels = {.mode = LabelSelection::Mode::kLabelNames}},
+                              parameters.get_read_options());
+}
+
+}  // namespace wintrail

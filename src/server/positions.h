@@ -1,0 +1,22 @@
+// Log positions as requests and responses carry them.
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <string>
+#include <string_view>
+#include "common/ids.h"
+#include "io/http.h"
+
+namespace wintrail {
+
+// "7:1042,9:77", the form of parameters and of the Wintrail-Positions header.
+std::string format_positions(const Positions& positions);
+// {"7": 1042, "9": 77}
+boost::json::value convert_positions_to_json(const Positions& positions);
+std::string format_positions_json(const Positions& positions);
+void add_positions_header(HttpResponse& response, const Positions& positions);
+// Accepts both forms, and keeps the highest position of a repeated shard. Throws Failure(kBadRequest).
+Positions parse_positions(std::string_view text);
+Positions convert_json_to_positions(const boost::json::value& value);
+
+}  // namespace wintrail

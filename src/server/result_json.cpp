@@ -1,0 +1,44 @@
+#include "server/result_json.h"
+
+#include "common/json_text.h"
+#include "query/series_key.h"
+
+namespace wintrail {
+
+void close_json_list(std::string& output, char bracket) {
+  if (output.back() == ',') output.pop_back();
+  output.push_back(bracket);
+}
+
+void append_labels_json(std::string& output, std::string_view series_key) {
+  output.push_back('{');
+  visit_key_labels(series_key, [&](std::string_view name, std::string_view value) {
+    append_json_string(output, name);
+    output.push_back(':');
+    append_json_string(output, value);
+    output.push_back(',');
+  });
+  close_json_list(output, '}');
+}
+
+void append_point_time(std::string& output, const MetricRequest& request, const Sample& sample) {
+  const __int128_t time_ns = request.start_ns + __int128_t{request.step.count()} * sample.point_index;
+  const auto magnitude = static_cast<uint64_t>(time_ns < 0 ? -time_ns : time_ns);
+  fmt::format_to(std::back_inserter(output), "{}{}.{:09}", time_ns < 0 ? "-" : "", magnitude / 1'000'000'000,
+                 magnitude % 1'000'000'000);
+  while (output.back() == '0' && output.end()[-2] != '.') output.pop_back();
+}
+
+size_t estimate_json_bytes(const std::vector<ResultLine>& lines) {
+  size_t byte_count = 0;
+  for (const ResultLine& line : lines) byte_count += line.text.size() + line.stream.size() + 1;
+  return byte_count;
+}
+
+size_t estimate_json_bytes(const std::vector<Series>& series) {
+  size_t byte_count = 0;
+  for (const Series& member : series) byte_count += member.key.size() + 32 * (member.samples.size() + 1);
+  return byte_count;
+}
+
+}  // namespace wintrail
