@@ -18,7 +18,7 @@ inline std::string_view ensure_utf8(std::string_view text, TextArena& arena) {
 [[gnu::always_inline]] inline bool are_texts_equal(std::string_view first, std::string_view second) {
   const size_t size = first.size();
   if (size != second.size()) return false;
-  const auto are_ends_equal = [&](size_t width) {
+  const auto are_ends_equal = [&](size_t width) __attribute__((always_inline)) {
     return std::memcmp(first.data(), second.data(), width) == 0 &&
            std::memcmp(first.end() - width, second.end() - width, width) == 0;
   };

@@ -1,5 +1,3 @@
-#include <vector>
-
 #include "common/result.h"
 #include "part/codec/radix_sort.h"
 #include "part/part.h"
@@ -14,16 +12,23 @@ namespace {
 // granules are small and cheaply compressed.
 constexpr PartWriter::Options kBuildOptions{Effort::kLow, 1024};
 
-// The distinct shapes of a block's batches.
+size_t count_bytes(std::span<const KeyedRows> batches) {
+  size_t byte_count = 0;
+  for (const KeyedRows& batch : batches) byte_count += batch.rows.size();
+  return byte_count;
+}
+
+// The shapes of a block's batches.
 class BlockShapes {
  public:
   explicit BlockShapes(FieldEncoder& encoder) : encoder_(encoder) {}
 
-  // Returns the shape's id.
+  // Returns an id for the shape.
   [[gnu::always_inline]] uint32_t intern_shape(std::string_view text) {
-    const uint32_t id = texts_.intern(text);
-    if (id == handles_.size()) run_kernel<&BlockShapes::add_shape>(this, text);
-    return id;
+    if (text.size() > kMaxInternedBytes) return run_kernel<&BlockShapes::add_shape>(this, text);
+    const uint32_t index = texts_.intern(text);
+    if (index == text_ids_.size()) text_ids_.push_back(run_kernel<&BlockShapes::add_shape>(this, text));
+    return text_ids_[index];
   }
 
   // Returns the shape's index in the encoder's granule.
@@ -31,8 +36,13 @@ class BlockShapes {
     return encoder_.find_shape(handles_[id], [&] { return key_ids_[id]; });
   }
 
+  void prefetch_shape(uint32_t id) const { prefetch_bytes(key_ids_[id].data(), key_ids_[id].size_bytes()); }
+
  private:
-  WINTRAIL_KERNEL void add_shape(std::string_view text) {
+  // Longer shapes are often all distinct, and copying them costs more than parsing one again for each batch.
+  static constexpr size_t kMaxInternedBytes = 512;
+
+  WINTRAIL_KERNEL uint32_t add_shape(std::string_view text) {
     KeyTable& table = encoder_.get_key_table();
     uint32_t parent_id = table.intern_parent(text.substr(0, 0));
     // A key takes at least two bytes.
@@ -44,10 +54,12 @@ class BlockShapes {
     table.intern_keys(key_count, [&](size_t index) { return keys[index]; }, key_ids_.keys.extend(key_count));
     key_ids_.offsets.push_back(key_ids_.keys.size());
     handles_.push_back(kUnmappedIndex);
+    return handles_.size() - 1;
   }
 
   FieldEncoder& encoder_;
   StringDictionary texts_;
+  Buffer<uint32_t> text_ids_;
   ShapeList key_ids_;
   Buffer<uint32_t> handles_;
   // Only its capacity is used.
@@ -65,8 +77,7 @@ class SortedRows {
   };
 
   SortedRows(std::span<const KeyedRows> batches, BlockShapes& shapes) {
-    size_t byte_count = 0;
-    for (const KeyedRows& batch : batches) byte_count += batch.rows.size();
+    const size_t byte_count = count_bytes(batches);
     entries_.reserve_tail(byte_count / 128);
     origins_.reserve_tail(byte_count / 128);
     for (uint32_t index = 0; index < batches.size(); ++index) {
@@ -191,8 +202,8 @@ class SortedRows {
 // group of rows at once overlaps the page walks.
 class RowPrefetcher {
  public:
-  explicit RowPrefetcher(std::span<const SortedRows::Entry> entries)
-      : trigger_(entries.data()), next_(entries.data()), end_(entries.data() + entries.size()) {}
+  RowPrefetcher(std::span<const SortedRows::Entry> entries, const BlockShapes& shapes)
+      : shapes_(shapes), trigger_(entries.data()), next_(entries.data()), end_(entries.data() + entries.size()) {}
 
   [[gnu::always_inline]] void prefetch_after(const SortedRows::Entry& entry) {
     if (&entry >= trigger_) [[unlikely]] {
@@ -219,12 +230,12 @@ class RowPrefetcher {
     next_ += group.size();
   }
 
-  static void prefetch_rest(const SortedRows::Entry& entry) {
-    for (size_t offset = kLeadingBytes; offset < std::min<size_t>(entry.size + kPaddingBytes, 4096); offset += 64) {
-      __builtin_prefetch(entry.data + offset);
-    }
+  void prefetch_rest(const SortedRows::Entry& entry) const {
+    shapes_.prefetch_shape(entry.shape_id);
+    prefetch_bytes(entry.data + kLeadingBytes, entry.size - kLeadingBytes);
   }
 
+  const BlockShapes& shapes_;
   const SortedRows::Entry* trigger_;
   const SortedRows::Entry* next_;
   const SortedRows::Entry* end_;
@@ -253,9 +264,10 @@ WINTRAIL_KERNEL void write_rows(std::span<const SortedRows::Entry> entries, RowP
 BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns) {
   using namespace columnar;
   PartWriter writer(nullptr, kBuildOptions);
+  writer.reserve_bytes(count_bytes(batches) / 4);
   BlockShapes shapes(writer.get_encoder().get_fields());
   const SortedRows rows(batches, shapes);
-  RowPrefetcher prefetcher(rows.get_entries());
+  RowPrefetcher prefetcher(rows.get_entries(), shapes);
   rows.visit_services([&](std::string_view service, std::span<const SortedRows::Entry> entries, bool is_interleaved) {
     writer.begin_service(service, is_interleaved);
     run_kernel<write_rows>(entries, prefetcher, shapes, writer);
@@ -265,7 +277,7 @@ BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns)
   for (const KeyedRows& batch : batches) block.keys.push_back(batch.key);
   writer.begin_batch_keys().add_block(block);
   const PartSummary summary = writer.finish(1, insert_time_ns);
-  return {summary, SharedBytes(std::string(writer.get_bytes()))};
+  return {summary, share_bytes(writer.take_bytes())};
 }
 
 }  // namespace wintrail

@@ -23,7 +23,7 @@ class PartWriter {
     size_t min_granule_rows;
   };
 
-  // Without `output`, get_bytes returns the file after finish.
+  // Without `output`, take_bytes returns the file after finish.
   PartWriter(WritableFile* output, const Options& options);
 
   // The following rows belong to `service`, which must be padded and stay valid. `is_overlapped` predicts that
@@ -59,7 +59,8 @@ class PartWriter {
   BatchKeyWriter& begin_batch_keys();
 
   PartSummary finish(uint32_t block_count, int64_t last_insert_time_ns);
-  std::string_view get_bytes() { return output_.get_buffer().get_view(); }
+  void reserve_bytes(size_t byte_count) { output_.get_buffer().reserve_tail(byte_count); }
+  ByteBuffer take_bytes() { return std::move(output_.get_buffer()); }
 
  private:
   bool is_granule_copyable() const;

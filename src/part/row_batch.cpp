@@ -273,10 +273,7 @@ SharedBytes RowBatchBuilder::finish(SharedArena* arena) {
   state.row_entries.clear();
   row_count_ = 0;
   byte_count_ = 0;
-  if (bytes.size() > kMaxCopiedBytes) {
-    const auto owner = std::make_shared<const ByteBuffer>(std::move(bytes));
-    return {owner, owner->get_view()};
-  }
+  if (bytes.size() > kMaxCopiedBytes) return share_bytes(std::move(bytes));
   SharedBytes batch =
       arena != nullptr ? arena->copy_bytes(bytes.get_view()) : SharedBytes(std::string(bytes.get_view()));
   bytes.clear();
@@ -302,13 +299,9 @@ void BatchReader::prefetch_trailer(std::string_view batch) {
 }
 
 void BatchReader::prefetch_tables(std::string_view batch) {
-  // The processor's prefetcher follows longer tables.
-  constexpr size_t kMaxPrefetchedBytes = 8192;
   if (batch.size() < kFixedBatchBytes) return;
   const size_t start = load_unaligned<BatchTrailer>(batch.end() - kFixedBatchBytes).row_byte_count;
-  for (size_t offset = start; offset < std::min(batch.size(), start + kMaxPrefetchedBytes); offset += 64) {
-    __builtin_prefetch(&batch[offset]);
-  }
+  if (start < batch.size()) prefetch_bytes(&batch[start], batch.size() - start);
 }
 
 void visit_batch_rows(const SharedBytes& batch, const std::function<void(const Row&)>& visit) {

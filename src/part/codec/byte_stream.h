@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "common/bytes.h"
 #include "part/codec/buffer.h"
 #include "part/codec/simd.h"
 
@@ -22,6 +23,9 @@ inline void check_format(bool condition, const char* violation) {
     throw_corrupt(violation);
   }
 }
+
+// Takes over the allocation, without a copy.
+SharedBytes share_bytes(ByteBuffer bytes);
 
 template <class Unsigned>
 Unsigned encode_zigzag(Unsigned difference) {

@@ -98,6 +98,13 @@ template <class T>
   __builtin_prefetch(static_cast<const char*>(address) + 64);
 }
 
+// Includes the padding. The processor's prefetcher follows ranges of more than a page.
+inline void prefetch_bytes(const void* address, size_t byte_count) {
+  for (size_t offset = 0; offset < std::min<size_t>(byte_count + kPaddingBytes, 4096); offset += 64) {
+    __builtin_prefetch(static_cast<const char*>(address) + offset);
+  }
+}
+
 // Both ranges must be padded.
 [[gnu::always_inline]] inline void copy_padded(void* destination, const void* source, size_t byte_count) {
   size_t offset = 0;

@@ -182,6 +182,7 @@ class FieldEncoder {
   void add_shape(std::span<const uint32_t> key_ids);
   std::span<const uint32_t> translate_shape(const FieldDecoder& source, uint32_t source_shape, SourceMap& map);
   WINTRAIL_KERNEL void intern_source_keys(const KeyList& source, std::span<const uint32_t> keys, SourceMap& map);
+  void check_records() const;
   void write_shapes(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const;
 
   KeyTable key_table_;

@@ -9,39 +9,37 @@ namespace {
 constexpr size_t kFullPageSize = 48 << 10;
 constexpr size_t kMaxKeyTableWeight = 4 << 20;
 
-// Calls visit(key, value) for each value of each record.
-template <class Visit>
-void visit_record_values(const StringDictionary& records, const ShapeList& shapes, std::span<const uint32_t> kinds,
-                         Visit visit) {
-  for (size_t index = 0; index < records.size(); ++index) {
-    ByteReader record(records.get_strings()[index]);
-    for (const uint32_t key : shapes[records.get_tags()[index]]) {
-      if (!is_hex_kind(kinds[key])) visit(key, read_record_value(record));
-    }
-    check_format(record.empty(), "a record has more values than its shape");
-  }
+void check_record_end(const ByteReader& record) {
+  check_format(record.empty(), "a record has more values than its shape");
 }
 
 // Transposes records, and writes the columns in pages.
 class PageWriter {
  public:
   PageWriter(const StringDictionary& records, const ShapeList& shapes, std::span<const uint32_t> kinds)
-      : bytes_(records.get_strings().bytes.data()), column_ends_(shapes.count_occurrences(records.get_tags(), kinds)) {
+      : bytes_(records.get_strings().bytes.data()),
+        column_ends_(shapes.count_occurrences(records.get_tags(), kinds)),
+        column_sizes_(kinds.size(), 0) {
     values_.resize(convert_counts_to_offsets(column_ends_));
-    visit_record_values(
-        records, shapes, kinds,
-        [bytes = bytes_, values = values_.data(), ends = column_ends_.data()](uint32_t key, std::string_view value) {
-          values[ends[key]++] = {static_cast<uint32_t>(value.data() - bytes), static_cast<uint32_t>(value.size())};
-        });
+    ValueRange* const values = values_.data();
+    for (size_t index = 0; index < records.size(); ++index) {
+      ByteReader record(records.get_strings()[index]);
+      for (const uint32_t key : shapes[records.get_tags()[index]]) {
+        if (is_hex_kind(kinds[key])) continue;
+        const std::string_view value = read_record_value(record);
+        values[column_ends_[key]++] = {static_cast<uint32_t>(value.data() - bytes_),
+                                       static_cast<uint32_t>(value.size())};
+        column_sizes_[key] += 1 + value.size();
+      }
+      check_record_end(record);
+    }
   }
 
   // Returns the number of keys in each page.
   Buffer<uint32_t> divide_into_pages() const {
     Buffer<uint32_t> key_counts;
     size_t page_size = kFullPageSize;
-    for (size_t key = 0; key < column_ends_.size(); ++key) {
-      size_t column_size = 0;
-      for (const ValueRange& value : get_column(key)) column_size += 1 + value.size;
+    for (const uint32_t column_size : column_sizes_) {
       if (page_size >= kFullPageSize || column_size >= kFullPageSize) {
         key_counts.push_back(0);
         page_size = 0;
@@ -97,7 +95,8 @@ class PageWriter {
 
   const char* bytes_;
   Buffer<uint32_t> column_ends_;
-  Buffer<ValueRange> values_;  // Column by column.
+  Buffer<uint32_t> column_sizes_;  // One for each value, plus its bytes.
+  Buffer<ValueRange> values_;      // Column by column.
   StringDictionary dictionary_;
   Buffer<uint32_t> indexes_;
   StringList text_values_;
@@ -171,6 +170,8 @@ WINTRAIL_KERNEL void FieldEncoder::intern_source_keys(const KeyList& source, std
 std::span<const uint32_t> FieldEncoder::translate_shape(const FieldDecoder& source, uint32_t source_shape,
                                                         SourceMap& map) {
   const std::span<const uint32_t> keys = source.shapes_[source_shape];
+  // Shapes are in order of first use.
+  prefetch_bytes(keys.data() + keys.size(), keys.size_bytes());
   translated_shape_.resize(keys.size());
   unmapped_keys_.resize(keys.size());
   size_t unmapped_count = 0;
@@ -200,6 +201,18 @@ void FieldEncoder::write_shapes(ByteBuffer& output, std::span<const uint32_t> ru
   write_dictionary_indexes(output, records_.get_dictionary().get_tags(), {}, effort);
 }
 
+// A malformed row batch must not give a part that no merge can read.
+void FieldEncoder::check_records() const {
+  const StringDictionary& records = records_.get_dictionary();
+  for (size_t index = 0; index < records.size(); ++index) {
+    const uint32_t shape = records.get_tags()[index];
+    ByteReader record(records.get_strings()[index]);
+    for (size_t count = indexed_shapes_[shape].size() - shape_hex_counts_[shape]; count > 0; --count)
+      read_record_value(record);
+    check_record_end(record);
+  }
+}
+
 void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort,
                                   const std::function<void()>& end_section) const {
   const auto write_hex_section = [&] {
@@ -213,8 +226,7 @@ void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> 
   if (!is_transposed) {
     end_section();
     write_hex_section();
-    // A malformed row batch must not give a part that no merge can read.
-    visit_record_values(records_.get_dictionary(), indexed_shapes_, kinds_, [](uint32_t, std::string_view) {});
+    check_records();
     write_strings(output, records_.get_dictionary().get_strings(), effort);
     return end_section();
   }

@@ -42,17 +42,19 @@ inline constexpr size_t kMaxRecordLengthBytes = 6;
 }
 
 [[gnu::always_inline]] inline std::string_view read_record_value(ByteReader& record) {
-  uint64_t length = 0;
-#pragma nounroll
-  for (size_t index = 0; index < kMaxRecordLengthBytes; ++index) {
-    const auto byte = static_cast<uint8_t>(record.read_fixed<uint8_t>() ^ kLengthByteFlag);
-    if (byte < kLengthContinuesFlag) [[likely]] {
-      return record.read_bytes(length | (uint64_t{byte} << (6 * index)));
-    }
-    if (byte >= kLengthByteFlag) break;
-    length |= uint64_t{static_cast<uint8_t>(byte ^ kLengthContinuesFlag)} << (6 * index);
+  uint64_t length = record.read_fixed<uint8_t>() ^ kLengthByteFlag;
+  if (length < kLengthContinuesFlag) [[likely]] {
+    return record.read_bytes(length);
   }
-  throw_corrupt("a length in a record is malformed");
+  uint64_t byte = length;
+  length %= kLengthContinuesFlag;
+#pragma nounroll
+  for (size_t index = 1; byte >= kLengthContinuesFlag; ++index) {
+    check_format(byte < kLengthByteFlag && index < kMaxRecordLengthBytes, "a length in a record is malformed");
+    byte = record.read_fixed<uint8_t>() ^ kLengthByteFlag;
+    length |= (byte % kLengthContinuesFlag) << (6 * index);
+  }
+  return record.read_bytes(length);
 }
 
 }  // namespace wintrail::columnar
