@@ -21,14 +21,15 @@ void set_simple_action(CLI::App& command, std::function<void()> action) {
 }
 
 template <class Count>
-void add_shard_options(CLI::App& command, Count& shard_count, Count& shards_per_group, uint32_t default_shard_count) {
+void add_shard_options(CLI::App& command, Count& shard_count, std::optional<uint32_t>& shards_per_group,
+                       uint32_t default_shard_count) {
   command.add_option("--shards", shard_count, "Number of shards; cannot change later")
       ->check(CLI::Range(1U, kMaxShardCount))
       ->default_str(std::to_string(default_shard_count));
   command
-      .add_option("--shards-per-group", shards_per_group, "Shards that one service spreads over; cannot change later")
-      ->check(CLI::Range(1U, kMaxShardCount))
-      ->default_str(std::to_string(ClusterMap().shards_per_group));
+      .add_option("--shards-per-group", shards_per_group,
+                  "Shards that one service spreads over; cannot change later (default: 6, and more from 144 shards on)")
+      ->check(CLI::Range(1U, kMaxShardCount));
 }
 
 void add_set_option(CLI::App& command, std::vector<std::string>& assignments) {

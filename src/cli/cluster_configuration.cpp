@@ -4,6 +4,7 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <cmath>
 #include <filesystem>
 #include <sstream>
 
@@ -67,6 +68,11 @@ bool contains_name(const std::vector<std::string>& names, const std::string& nam
 }
 
 }  // namespace
+
+uint32_t select_shards_per_group(uint32_t shard_count) {
+  const uint32_t step = ClusterMap().shards_per_group;
+  return step * std::max(1U, static_cast<uint32_t>(std::sqrt(shard_count)) / step);
+}
 
 bool ClusterConfiguration::is_present(const std::string& directory) { return fs::exists(directory + "/cluster.toml"); }
 

@@ -19,6 +19,10 @@
 
 namespace wintrail {
 
+// A mixed batch makes one piece for each group, and a query asks each shard of one group. The square root of
+// `shard_count` balances the two; it is rounded down to a multiple of the smallest default.
+uint32_t select_shards_per_group(uint32_t shard_count);
+
 struct ClusterSettings {
   std::string cluster_id;  // Hexadecimal.
   uint32_t shard_count = 0;

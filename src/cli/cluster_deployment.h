@@ -20,7 +20,7 @@ struct DeploymentOptions {
   std::vector<std::string> coordinator_hosts;
   uint32_t nodes_per_host = 1;
   uint32_t shard_count = 12;
-  uint32_t shards_per_group = ClusterMap().shards_per_group;
+  std::optional<uint32_t> shards_per_group;
   uint16_t port = 3100;
   uint16_t peer_port = 3200;
   uint16_t store_port = 3379;

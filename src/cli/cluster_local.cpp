@@ -86,11 +86,13 @@ ClusterConfiguration create_configuration(const std::string& directory, const Lo
     throw_failure(ErrorCode::kBadRequest, "{0} has data directories, but {0}/config/cluster.toml is missing",
                   directory);
   }
+  const uint32_t shard_count = options.shard_count.value_or(kDefaultShardCount);
   ClusterConfiguration configuration(
-      directory + "/config", {.shard_count = options.shard_count.value_or(kDefaultShardCount),
-                              .shards_per_group = options.shards_per_group.value_or(ClusterMap().shards_per_group),
-                              .is_secured = options.is_secured,
-                              .data_root = "../.."});
+      directory + "/config",
+      {.shard_count = shard_count,
+       .shards_per_group = options.shards_per_group.value_or(select_shards_per_group(shard_count)),
+       .is_secured = options.is_secured,
+       .data_root = "../.."});
   for (uint32_t index = 0; index < kCoordinatorCount; ++index) {
     configuration.add_coordinator({.host = kHost,
                                    .port = check_port(store_port + index),

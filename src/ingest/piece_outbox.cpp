@@ -85,7 +85,11 @@ void PieceOutbox::send_message(Message message, Duration max_delay) {
   const auto [node, deadline, is_resent] = message.destination;
   InsertPiecesRequest request{message.pieces.front().shard, std::move(message.pieces),
                               deadline - environment_.runtime.get_time(), is_resent};
-  const CallOptions options{.timeout = request.timeout, .max_delay = max_delay};
+  // Heartbeats until the seal would be a third of a large cluster's packets. See journal/large-clusters.md.
+  const bool may_seal_early = is_resent || std::ranges::any_of(request.pieces, &InsertPieceRequest::is_sender_waiting);
+  const Duration reply_delay =
+      may_seal_early ? 0s : schedule_.get_seal_delay(environment_.runtime.get_unix_time_ns(), node);
+  const CallOptions options{.timeout = request.timeout, .max_delay = max_delay, .reply_delay = reply_delay};
   auto call = node == environment_.node ? local_writer_(std::move(request))
                                         : call_node(environment_.network, node, request, options);
   calls_.spawn_task(report_outcomes(std::move(call), node, std::move(message.attempts)));

@@ -2,6 +2,7 @@
 // busy. Instances are owned by std::shared_ptr.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "io/async.h"
@@ -68,6 +69,16 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   size_t get_queued_frame_count() const { return queue_.size(); }
   bool is_flush_delayed() const { return flush_timer_.has_value(); }
   PeerContext& get_context() const { return context_; }
+
+  // A call is due once its reply delay has passed. Heartbeats are sent and expected only while a call is due.
+  TimePoint get_due_time(Duration reply_delay) const {
+    return reply_delay > 0s ? context_.loop.get_time() + reply_delay : TimePoint::min();
+  }
+  template <class CallsById>
+  bool has_due_call(const CallsById& calls) const {
+    const TimePoint now = context_.loop.get_time();
+    return std::ranges::any_of(calls, [now](const auto& entry) { return entry.second.due_time <= now; });
+  }
 
   // Writes the first frame of a connection, ahead of the queue. Throws Failure.
   static void write_handshake_frame(Stream& stream, const Frame& frame);

@@ -36,6 +36,8 @@ enum class MessageType : uint8_t {
   kNodeStatus = 64,
 };
 
+inline constexpr Duration kMaxReplyDelay = 1s;
+
 struct CallOptions {
   Duration timeout = 2s;
   // How long the request may wait to share a socket write with later ones. From 10 ms on, the request and its reply
@@ -45,6 +47,9 @@ struct CallOptions {
   bool is_bulk = false;
   // Cancelling the call also cancels the handler on the other node.
   bool cancels_handler = false;
+  // How long the handler is expected to wait before it replies. No heartbeats are sent or expected during this time,
+  // of which at most kMaxReplyDelay counts.
+  Duration reply_delay = 0s;
 };
 
 // For the event loop thread.

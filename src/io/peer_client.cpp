@@ -37,9 +37,10 @@ class PeerClient::Connection final : public FrameConnection {
   uint64_t start_call(MessageType type, ByteSegments request, const CallOptions& options, Reply reply) {
     if (!is_busy()) silent_tick_count_ = 0;
     const FrameKind kind = options.cancels_handler ? FrameKind::kCancellableRequest : FrameKind::kRequest;
+    const auto reply_delay = floor<decltype(Frame::reply_delay)>(std::min(options.reply_delay, kMaxReplyDelay));
     const uint64_t frame_index =
-        queue_segments({kind, ++last_call_id_, {}, type}, std::move(request), options.max_delay);
-    calls_.emplace(last_call_id_, Call{std::move(reply), frame_index});
+        queue_segments({kind, ++last_call_id_, {}, type, reply_delay}, std::move(request), options.max_delay);
+    calls_.emplace(last_call_id_, Call{std::move(reply), frame_index, get_due_time(reply_delay)});
     notify_busy();
     return last_call_id_;
   }
@@ -68,6 +69,7 @@ class PeerClient::Connection final : public FrameConnection {
   struct Call {
     Reply reply;
     uint64_t frame_index;
+    TimePoint due_time;
   };
 
   Task<std::unique_ptr<Stream>> open_stream() override {
@@ -117,6 +119,10 @@ class PeerClient::Connection final : public FrameConnection {
 
   void handle_tick() override {
     const bool is_nothing_sent = is_flush_delayed() && calls_.size() <= get_queued_frame_count();
+    if (is_established() && !has_due_call(calls_)) {
+      silent_tick_count_ = 0;
+      return;
+    }
     if (is_nothing_sent || ++silent_tick_count_ % kMaxSilentTicks != 0) return;
     const std::string reason =
         fmt::format("no response within {} s", convert_to_seconds(get_context().options.unresponsive_timeout));

@@ -11,7 +11,7 @@ struct FrameHeader {
   uint32_t payload_size;
   FrameKind kind;
   MessageType type;
-  uint16_t reserved;
+  uint16_t reply_delay_ms;
   uint64_t call_id;
   uint64_t payload_checksum;
   // Separate, so that a corrupt size is noticed before it is allocated or waited for.
@@ -45,6 +45,7 @@ EncodedFrameHeader encode_frame_header(const Frame& frame, const ByteSegments& p
   FrameHeader header{.payload_size = static_cast<uint32_t>(count_bytes(payload)),
                      .kind = frame.kind,
                      .type = frame.type,
+                     .reply_delay_ms = frame.reply_delay.count(),
                      .call_id = frame.call_id,
                      .payload_checksum = compute_payload_checksum(payload)};
   header.header_checksum = compute_header_checksum(header);
@@ -70,7 +71,8 @@ std::optional<Frame> FrameParser::parse_frame(std::string_view& input) {
     throw_failure(ErrorCode::kCorrupt, "a frame payload of {} bytes does not match its checksum", payload_.size());
   }
   header_size_ = 0;
-  return Frame{header.kind, header.call_id, std::exchange(payload_, {}), header.type};
+  return Frame{header.kind, header.call_id, std::exchange(payload_, {}), header.type,
+               decltype(Frame::reply_delay)(header.reply_delay_ms)};
 }
 
 void FrameParser::start_payload() {

@@ -41,6 +41,8 @@ struct Frame {
   uint64_t call_id = 0;
   SharedBytes payload;
   MessageType type{};
+  // CallOptions::reply_delay of a request.
+  std::chrono::duration<uint16_t, std::milli> reply_delay{};
 };
 
 using EncodedFrameHeader = std::array<char, kFrameHeaderBytes>;

@@ -34,15 +34,15 @@ class PeerServer::Connection final : public FrameConnection {
         silence_start_(server.context_.loop.get_time()) {}
 
   ~Connection() override {
-    for (const auto& [call_id, cancelled] : running_calls_) {
-      if (cancelled) cancelled->set_value({});
+    for (const auto& [call_id, call] : running_calls_) {
+      if (call.cancelled) call.cancelled->set_value({});
     }
   }
 
   void finish_call(uint64_t call_id, Result<SharedBytes> result) {
     const auto call = running_calls_.find(call_id);
     if (call == running_calls_.end()) return;
-    if (call->second) call->second->set_value({});
+    if (call->second.cancelled) call->second.cancelled->set_value({});
     running_calls_.erase(call);
     if (result && result->size() > get_context().options.max_message_bytes) {
       Error error = get_context().make_too_large_error(result->size());
@@ -56,6 +56,12 @@ class PeerServer::Connection final : public FrameConnection {
   }
 
  private:
+  struct Call {
+    // Set for a cancellable call.
+    std::optional<Future<Ok>> cancelled;
+    TimePoint due_time;
+  };
+
   Task<std::unique_ptr<Stream>> open_stream() override {
     auto stream = std::make_unique<Stream>(std::move(socket_));
     if (server_.tls_) co_await stream->accept_tls(*server_.tls_, kNoDeadline);
@@ -90,7 +96,7 @@ class PeerServer::Connection final : public FrameConnection {
   void start_call(Frame frame) {
     std::optional<Future<Ok>> cancelled;
     if (frame.kind == FrameKind::kCancellableRequest) cancelled.emplace(get_context().loop);
-    if (!running_calls_.emplace(frame.call_id, cancelled).second) {
+    if (!running_calls_.emplace(frame.call_id, Call{cancelled, get_due_time(frame.reply_delay)}).second) {
       throw_failure(ErrorCode::kCorrupt, "call {} is already running", frame.call_id);
     }
     Task<> call =
@@ -113,6 +119,8 @@ class PeerServer::Connection final : public FrameConnection {
     const Duration silence = get_context().loop.get_time() - silence_start_;
     if (!is_established()) {
       if (silence > kHandshakeTimeout) close_connection("handshake timeout");
+    } else if (!has_partial_input() && !has_due_call(running_calls_)) {
+      silence_start_ = get_context().loop.get_time();
     } else if (silence > get_context().get_tick_period() * 3 / 2 && get_queued_frame_count() == 0) {
       send_frame({FrameKind::kHeartbeat});
     }
@@ -127,8 +135,7 @@ class PeerServer::Connection final : public FrameConnection {
   std::optional<NodeId> sender_;
   // When the client began to wait for a byte.
   TimePoint silence_start_;
-  // The value is set for a cancellable call.
-  absl::flat_hash_map<uint64_t, std::optional<Future<Ok>>> running_calls_;
+  absl::flat_hash_map<uint64_t, Call> running_calls_;
 };
 
 PeerServer::PeerServer(PeerContext& context, std::shared_ptr<const TlsContext> tls, FrameObserver on_frame)

@@ -48,6 +48,9 @@ class PeerNetwork final : public TcpNetwork {
   void set_handler(MessageType type, Handler handler) override { server_.set_handler(type, std::move(handler)); }
   uint16_t get_port() const override { return server_.get_port(); }
   NetworkStatistics get_statistics() const override { return context_.statistics; }
+  bool has_prepared_connections() const override {
+    return !context_.options.get_node_count || context_.loop.get_time() >= prepared_time_;
+  }
   void stop_serving() override { server_.stop_serving(); }
 
  private:
@@ -64,10 +67,14 @@ class PeerNetwork final : public TcpNetwork {
         const NodeId node{static_cast<uint32_t>((options.node.value + offset) % node_count)};
         if (options.resolve_address(node)) get_client(node).prepare_connection();
       }
+      // Permits are granted in order, so this one follows the handshakes above.
+      (void)co_await context_.background_handshake.acquire_permit();
+      prepared_time_ = std::min(prepared_time_, context_.loop.get_time());
     }
   }
 
   PeerContext context_;
+  TimePoint prepared_time_ = context_.loop.get_time() + kMaxConnectingTime;
   std::shared_ptr<const TlsContext> client_tls_;
   absl::node_hash_map<NodeId, PeerClient> clients_;
   PeerServer server_;  // After clients_, because its handlers make calls.

@@ -12,6 +12,8 @@
 
 namespace wintrail {
 
+inline constexpr Duration kMaxConnectingTime = 15s;
+
 struct TcpNetworkOptions {
   NodeId node;
   ClusterId cluster;
@@ -44,6 +46,9 @@ class TcpNetwork : public Network {
  public:
   virtual uint16_t get_port() const = 0;
   virtual NetworkStatistics get_statistics() const = 0;
+  // False after a start, until a connection to every node has been attempted or kMaxConnectingTime has passed. Always
+  // true without TcpNetworkOptions::get_node_count.
+  virtual bool has_prepared_connections() const = 0;
   // Stops listening, closes incoming connections and cancels the running handlers, so that the objects which the
   // handlers use can be destroyed before the network. Must not be called from a handler.
   virtual void stop_serving() = 0;

@@ -72,6 +72,10 @@ Routes NodeServices::make_routes(HttpClient& store_client) {
 
 Status NodeServices::check_readiness() const {
   if (is_shutting_down_) return make_error(ErrorCode::kShuttingDown, "this node is shutting down");
+  // Requests to a gateway would otherwise wait for its handshakes, which take over a second in a large cluster.
+  if (!network_->has_prepared_connections()) {
+    return make_error(ErrorCode::kReplicaStarting, "this node is still connecting to the other nodes");
+  }
   const NodeStatus status = get_node_status();
   // A lost replica does not count: it takes part in inserts, and its rebuild can last hours.
   const auto starting_count = std::ranges::count(status.replicas, ReplicaState::kStarting, &ReplicaStatus::state);

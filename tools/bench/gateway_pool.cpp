@@ -47,6 +47,15 @@ Task<> GatewayPool::open_connection(HttpClient& client, size_t gateway, Duration
   (void)co_await client.send_request(gateways_[gateway % gateways_.size()].url, make_probe_request(), timeout);
 }
 
+Task<> GatewayPool::open_spare_connections(size_t gateway, size_t count, Duration timeout) {
+  co_await open_connection(*probe_client_, gateway, timeout);
+  TaskGroup<Result<HttpResponse>> requests(runtime_);
+  for (size_t index = 0; index < count; ++index) {
+    requests.spawn_task(shared_client_->send_request(gateways_[gateway].url, make_probe_request(), timeout));
+  }
+  while (!requests.empty()) co_await requests.wait_for_result();
+}
+
 Task<Attempt> GatewayPool::send_request(HttpClient& client, size_t gateway, HttpRequest request,
                                         RequestTimeouts timeouts) {
   if (!token_.empty()) request.headers.emplace_back("authorization", "Bearer " + token_);
@@ -81,6 +90,8 @@ Task<GatewayPool::Outcome> GatewayPool::fetch_with_failover(std::string path, Na
   const HttpRequest request{.method = "GET", .path = std::move(path), .parameters = std::move(parameters)};
   for (size_t attempt_count = 1;; ++attempt_count) {
     Attempt attempt = co_await send_request(*shared_client_, select_gateway(preferred_gateway), request, timeouts);
+    // A connection that outlived its machine's reboot is reset at its next use, although the gateway answers probes.
+    attempt.has_gateway_failed |= !attempt.response && attempt.response.get_error().message.ends_with("reset by peer");
     if (attempt.has_gateway_failed && attempt_count < gateways_.size()) continue;
     co_return Outcome{std::move(attempt), attempt_count > 1};
   }

@@ -54,6 +54,9 @@ class GatewayPool {
   // Leaves `client` with an idle connection to `gateway` modulo the gateway count, if that answers in time.
   Task<> open_connection(HttpClient& client, size_t gateway, Duration timeout);
 
+  // Does the same for the probe client, and with `count` connections for the shared client.
+  Task<> open_spare_connections(size_t gateway, size_t count, Duration timeout);
+
   // Sends one attempt on `client`.
   Task<Attempt> send_request(HttpClient& client, size_t gateway, HttpRequest request, RequestTimeouts timeouts);
 

@@ -1,6 +1,7 @@
 #include "bench/insert_load.h"
 
 #include <boost/json/parse.hpp>
+#include <map>
 #include <queue>
 
 namespace wintrail::bench {
@@ -8,6 +9,8 @@ namespace {
 
 constexpr Duration kLiveGatewayTimeout = 15s;
 constexpr Duration kMinConnectTime = 500ms;
+// For each gateway. A sender's requests overlap whenever one takes longer than the batch interval.
+constexpr size_t kMaxSpareConnectionCount = 8;
 constexpr Duration kFirstBackoff = 20ms;
 constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kInputPollInterval = 1ms;
@@ -18,6 +21,10 @@ constexpr size_t kMinDeferredLineCount = 50;
 bool is_refusal(const Attempt& attempt) {
   if (!attempt.response) return attempt.response.get_error().code == ErrorCode::kUnreachable;
   return attempt.response->status < 500 || attempt.response->body.find(R"("outcome":"refused")") != std::string::npos;
+}
+
+bool is_overload(const Attempt& attempt) {
+  return attempt.has_status(503) && attempt.response->body.find(R"("code":"overloaded")") != std::string::npos;
 }
 
 class InsertLoad {
@@ -56,10 +63,17 @@ class InsertLoad {
 
   // Shippers stay connected, so a run should not begin with all their handshakes. Uses the time before the start.
   Task<> connect_senders() {
+    const auto has_time = [this] { return Duration(context_.schedule.start_ns - get_now_ns()) >= kMinConnectTime; };
+    std::map<size_t, size_t> sender_counts;
     for (Sender& sender : senders_) {
-      const Duration remaining_time(context_.schedule.start_ns - get_now_ns());
-      if (remaining_time < kMinConnectTime) co_return;
+      if (!has_time()) co_return;
       co_await context_.gateways.open_connection(*sender.client, sender.plan.home_gateway, kMinConnectTime);
+      ++sender_counts[sender.plan.home_gateway % context_.gateways.get_gateway_count()];
+    }
+    for (const auto& [gateway, sender_count] : sender_counts) {
+      if (!has_time()) co_return;
+      co_await context_.gateways.open_spare_connections(gateway, std::min(sender_count, kMaxSpareConnectionCount),
+                                                        kMinConnectTime);
     }
   }
 
@@ -174,7 +188,10 @@ class InsertLoad {
         break;
       }
       context_.recorder.add_count(Counter::kRetries);
+      if (is_overload(attempt)) backoff = kMaxBackoff;
       co_await sleep_for(context_.runtime, Duration(random_.draw_below(backoff.count())));
+      // Another gateway would send to the same shards, after a TLS handshake.
+      if (is_overload(attempt)) continue;
       const size_t other_count = std::max<size_t>(context_.gateways.get_gateway_count(), 2) - 1;
       gateway = context_.gateways.select_gateway(gateway + 1 + random_.draw_below(other_count));
     }

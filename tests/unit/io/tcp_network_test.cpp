@@ -171,7 +171,45 @@ TEST_P(TcpNetworkTest, AShorterDelayFlushesDelayedCalls) {
   loop.run_task(sleep_for(loop, 2 * options.unresponsive_timeout));
   EXPECT_FALSE(delayed.is_done());
   EXPECT_TRUE(call_echo_batched());
+  // With TLS, the delayed call may have used the interactive connection while the batched one was opening.
+  if (GetParam()) (void)call_echo();
   EXPECT_TRUE(delayed.wait_for_value());
+}
+
+TEST_P(TcpNetworkTest, SendsHeartbeatsOnlyAfterTheReplyDelay) {
+  start_nodes();
+  EXPECT_TRUE(call_echo());
+  const uint64_t received_bytes = client->get_statistics().received_bytes;
+  const TimePoint start_time = loop.get_time();
+  RunningTask call(loop, start_call(kWait, "", {.timeout = kTestTimeout, .reply_delay = kMaxReplyDelay}));
+  ASSERT_TRUE(run_until(loop, [&] { return client->get_statistics().received_bytes > received_bytes; }));
+  EXPECT_GE(loop.get_time() - start_time, kMaxReplyDelay);
+  loop.run_task(sleep_for(loop, 2 * options.unresponsive_timeout));
+  released.notify_all();
+  EXPECT_TRUE(call.wait_for_value());
+}
+
+TEST_P(TcpNetworkTest, ReportsWhenItsConnectionsArePrepared) {
+  server = start_node(kServer, loop);
+  EXPECT_TRUE(server->has_prepared_connections());
+  options.get_node_count = [] { return size_t{2}; };
+  client = start_node(kClient, loop);
+  EXPECT_FALSE(client->has_prepared_connections());
+  ASSERT_TRUE(run_until(loop, [&] { return client->has_prepared_connections(); }));
+  EXPECT_EQ(server->get_statistics().connection_count, 1);
+}
+
+TEST_P(TcpNetworkTest, DetectsAFrozenNodeAfterTheReplyDelay) {
+  client = start_node(kClient, loop);
+  server = start_node(kServer, other_loop);
+  {
+    const RunningLoop running(other_loop);
+    EXPECT_TRUE(call_echo());
+  }
+  const TimePoint start_time = loop.get_time();
+  expect_error(loop.run_task(start_call(kEcho, "", {.timeout = 1h, .reply_delay = 1h})), ErrorCode::kTimeout, true);
+  EXPECT_GE(loop.get_time() - start_time, kMaxReplyDelay);
+  EXPECT_FALSE(client->is_responsive(kServer));
 }
 
 TEST_P(TcpNetworkTest, ASlowHandlerOrAStalledCallerIsNotAFailure) {

@@ -60,8 +60,11 @@ class HttpClient:
                                 if address.scheme == "https" else http.client.HTTPConnection(address.netloc))
         connection = connections[url]
         # An idle connection is readable only if the server has closed it, as a restarted node has.
-        if connection.sock is not None and select.select([connection.sock], [], [], 0)[0]:
-            connection.close()
+        if connection.sock is not None:
+            poller = select.poll()  # select() rejects descriptors above 1023, which a large cluster needs.
+            poller.register(connection.sock, select.POLLIN)
+            if poller.poll(0):
+                connection.close()
         return connection
 
     def _send_request(self, method: str, url: str, target: str, body: bytes | None, headers: Mapping[str, str],
