@@ -4,7 +4,7 @@
 #include "bench/replay.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  wintrail::bench::Ledger ledger;
+  static wintrail::bench::Ledger ledger;  // Its construction takes far longer than a parse.
   wintrail::bench::Batch batch;
   batch.body.assign(reinterpret_cast<const char*>(data), size);
   wintrail::bench::LineParser(ledger).describe_batch(batch);

@@ -142,7 +142,10 @@ void extract_logfmt(LogLine& line, const logql::LogfmtStage& stage) {
       line.add_parsed_label(line.store_text(logql::sanitize_label_name(pair.key)), pair.value);
     }
     for (const logql::Extraction& extraction : stage.extractions) {
-      if (extraction.source == pair.key) line.add_parsed_label(extraction.name, pair.value);
+      const bool is_match =
+          extraction.source == pair.key ||
+          (extraction.source.size() == pair.key.size() && extraction.source == logql::sanitize_label_name(pair.key));
+      if (is_match) line.add_parsed_label(extraction.name, pair.value);
     }
   }
 }

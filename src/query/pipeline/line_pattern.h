@@ -36,6 +36,12 @@ class LinePattern {
     return text.empty() && !has_empty_capture;
   }
 
+  // The test of a line filter, in which a leading literal may start anywhere in `text`, as in Loki.
+  bool matches_line(std::string_view text) const {
+    const size_t offset = text.find(prefix_);
+    return offset != std::string_view::npos && match_text(text.substr(offset), [](const Capture&, std::string_view) {});
+  }
+
  private:
   std::string prefix_;
   std::vector<Capture> captures_;

@@ -156,9 +156,7 @@ bool MessagePredicate::matches_message(std::string_view message) const {
   const auto matches_regex = [&](const auto& regex) {
     return RE2::PartialMatch({message.data(), message.size()}, *regex);
   };
-  const auto matches_pattern = [&](const LinePattern& pattern) {
-    return pattern.match_text(message, [](const auto&, std::string_view) {});
-  };
+  const auto matches_pattern = [&](const LinePattern& pattern) { return pattern.matches_line(message); };
   return is_negated_ !=
          (std::ranges::any_of(plain_texts_, contains_text) || std::ranges::any_of(regexes_, matches_regex) ||
           std::ranges::any_of(patterns_, matches_pattern));

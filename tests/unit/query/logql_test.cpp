@@ -148,6 +148,8 @@ TEST(StageTest, StagesChangeTheLine) {
       {"| pattern `<m> <_> (<n>)` | keep m, n", "GET / (7)", R"x("message":"GET / (7)","m":"GET","n":"7")x"},
       {"|> `<_> / <_>` !> `POST<_>` | keep none", "GET / 7", R"("message":"GET / 7")"},
       {R"(| regexp `(\w+) (?P<n>\d+)` | keep n)", "a 12", R"("message":"a 12","n":"12")"},
+      {"|> `GET <_>` | keep n", "12 GET /a", R"("message":"12 GET /a")"},
+      {"| logfmt a_b | keep a_b", "a.b=1 c=2", R"("message":"a.b=1 c=2","a_b":"1")"},
       {R"(| regexp `(?P<n>\C)` | keep n)", "é", R"("message":"é","n":"�")"},
       {"| drop host=`other`, service_name", "", R"("message":"","host":"h")"},
       {"| label_format a=host, b=`{{.a | upper}}-{{.service}}` | drop service", "",
