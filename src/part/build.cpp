@@ -124,7 +124,7 @@ class SortedRows {
     Entry* entry = entries_.extend(reader_.get_row_count());
     Origin* origin = origins_.extend(reader_.get_row_count());
     reader_.visit_rows([&](const BatchRowEntry& row, std::string_view bytes) {
-      *entry++ = {row.timestamp_ns, bytes.data(), row.size, shape_ids_[row.shape_index]};
+      *entry++ = {row.timestamp_ns, bytes.begin(), row.size, shape_ids_[row.shape_index]};
       *origin++ = {service_ids_[row.service_index], batch_index};
     });
   }

@@ -8,6 +8,7 @@
 #include "part/file/time_histogram.h"
 #include "part/granule/granule_decoder.h"
 #include "part/granule/limits.h"
+#include "part/granule/message_search.h"
 #include "part/part_cache.h"
 
 namespace wintrail {

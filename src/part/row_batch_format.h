@@ -33,6 +33,8 @@ struct BatchTrailer {
   uint64_t shape_count;
 };
 
+inline constexpr size_t kFixedBatchBytes = sizeof(BatchTrailer) + kPaddingBytes;
+
 // Every text in a batch is padded. All methods throw Failure(kCorrupt).
 class BatchReader {
  public:

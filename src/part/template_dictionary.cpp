@@ -1,6 +1,7 @@
 #include "part/template_dictionary.h"
 
 #include "part/granule/granule_decoder.h"
+#include "part/granule/message_search.h"
 
 namespace wintrail {
 

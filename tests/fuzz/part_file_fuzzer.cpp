@@ -20,6 +20,7 @@ BuiltPart make_sample_block(int64_t row_count, int64_t first_timestamp_ns) {
       row.message += fmt::format("\n\tat Worker.java:{}", (bits >> frame) % 5);
     }
     row.fields.push_back({"host", fmt::format("host-{}", bits % 31)});
+    if (index % 5 == 0) row.fields.push_back({fmt::format("p{}{}k{}", bits % 2, kPathSeparator, bits % 3), "1"});
     if (index % 11 == 0) row.fields.push_back({"trace", fmt::format("{:x}", ~bits), FieldType::kJson});
   }
   return build_block(rows);

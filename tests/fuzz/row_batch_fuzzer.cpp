@@ -34,7 +34,11 @@ Rows split_into_rows(std::string_view text) {
   while (!text.empty() && rows.size() < 20) {
     const std::string line(text.substr(0, text.find('\n')));
     text.remove_prefix(std::min(text.size(), line.size() + 1));
-    rows.push_back({static_cast<int64_t>(line.size() % 3), line.substr(0, 1), "", line, {{line.substr(0, 2), line}}});
+    rows.push_back({static_cast<int64_t>(line.size() % 3),
+                    line.substr(0, 1),
+                    "",
+                    line,
+                    {{line.substr(0, line.find(' ')), line}, {line.substr(line.size() / 2), line.substr(0, 20)}}});
   }
   return rows;
 }
@@ -46,8 +50,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const Rows rows = split_into_rows(text);
   check_round_trip(rows, rows.empty() ? "" : std::string_view(rows.front().message));
 
-  std::string batch(encode_batch(split_into_rows("a 1\nb 2")).get_view());
-  batch.replace(size == 0 ? 0 : data[0] % 64, size % 8, text.substr(size / 2));
+  std::string batch(encode_batch(split_into_rows("a\xffx 1\n0123456789abcdef")).get_view());
+  batch.replace(size == 0 ? 0 : data[0] % batch.size(), size % 8, text.substr(size / 2));
   const KeyedRows hostile{{}, SharedBytes(batch)};
   Rows decoded;
   const Status status = capture_failure(

@@ -94,6 +94,7 @@ template <class T>
   return count >= 64 ? ~uint64_t{0} : (uint64_t{1} << count) - 1;
 }
 
+// Prefetches the cache line after that of `address`.
 [[gnu::always_inline]] inline void prefetch_next_line(const void* address) {
   __builtin_prefetch(static_cast<const char*>(address) + 64);
 }
@@ -194,7 +195,7 @@ template <uint64_t (TextWindow::*Match)() const>
 // Both texts must be padded.
 [[gnu::always_inline]] inline bool are_padded_texts_equal(std::string_view left, std::string_view right) {
   if (right.size() <= TextWindow::kSize) [[likely]] {
-    const uint64_t differences = ~TextWindow(left.data()).match_window(TextWindow(right.data()));
+    const uint64_t differences = ~TextWindow(left.begin()).match_window(TextWindow(right.begin()));
     return ((differences & make_low_mask(right.size())) | (left.size() ^ right.size())) == 0;
   }
   if (left.size() != right.size()) return false;

@@ -39,7 +39,7 @@ TimeHistogram read_time_histogram(const ReadableFile& file, FileRange range) {
 }
 
 size_t estimate_memory_bytes(const TimeHistogram& histogram) {
-  size_t byte_count = sizeof histogram;
+  size_t byte_count = sizeof(TimeHistogram);
   for (const auto& entry : histogram) {
     byte_count += sizeof entry + entry.first.capacity() + (entry.second.capacity() * sizeof entry.second[0]);
   }

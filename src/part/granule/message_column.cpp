@@ -5,23 +5,6 @@
 #include "part/granule/number_columns.h"
 
 namespace wintrail::columnar {
-namespace {
-
-// Calls visit(index) for each string that contains non-empty `substring` before its last `trailer_size` bytes.
-template <class Visit>
-void visit_strings_containing(std::string_view bytes, std::span<const uint32_t> offsets, size_t trailer_size,
-                              std::string_view substring, Visit visit) {
-  const uint32_t* next_offset = offsets.data();
-  for (size_t offset = 0; (offset = find_substring(bytes, substring, offset)) != std::string_view::npos;
-       offset = *next_offset) {
-    while (*next_offset <= offset) ++next_offset;
-    if (offset + substring.size() + trailer_size <= *next_offset) {
-      visit(next_offset - offsets.data() - 1);
-    }
-  }
-}
-
-}  // namespace
 
 void MessageDecoder::read_templates(ByteReader& input, size_t row_count) {
   read_strings(input, row_count, templates);
@@ -118,57 +101,6 @@ void MessageEncoder::clear() {
   numbers_.clear();
   hex_values_.clear();
   lines_.clear();
-}
-
-Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring, bool ignores_ascii_case,
-                                      const std::function<bool(std::string_view)>& do_hex_values_contain) {
-  // Invalid UTF-8 can equal a placeholder, so finding it in a template proves nothing.
-  const bool has_placeholder = std::ranges::any_of(
-      substring, [](uint8_t byte) { return byte == kNumberPlaceholder || byte == kHexPlaceholder; });
-  SubstringRequirements requirements = analyze_substring(substring);
-  ByteBuffer folded_bytes;
-  if (ignores_ascii_case) {
-    fold_ascii_case(templates.bytes.get_view(), folded_bytes);
-    // Upper-case hex digits do not form hex values.
-    requirements.hex_run = {};
-  }
-  const std::string_view bytes = ignores_ascii_case ? folded_bytes.get_view() : templates.bytes.get_view();
-  Buffer<TemplateMatch> matches(templates.size(), TemplateMatch::kNever);
-  const bool may_be_in_hex_value = !requirements.hex_run.empty() && do_hex_values_contain(requirements.hex_run);
-  const auto get_text = [&](size_t index) {
-    return bytes.substr(templates.offsets[index], templates[index].size() - MessageTemplate::kTrailerBytes);
-  };
-  const auto classify_candidate = [&](size_t index) {
-    const MessageTemplate message_template(templates[index]);
-    const auto contains = [&](std::string_view text) {
-      return find_substring(get_text(index), text, 0) != std::string_view::npos;
-    };
-    if (!has_placeholder && (requirements.literal.size() == substring.size() || contains(substring))) {
-      matches[index] = TemplateMatch::kAlways;
-    } else if ((has_placeholder || (message_template.has_variables() &&
-                                    can_variables_complete(get_text(index), substring, requirements.literal))) &&
-               (requirements.hex_run.empty() || (may_be_in_hex_value && message_template.get_hex_count() > 0) ||
-                contains(requirements.hex_run))) {
-      matches[index] = TemplateMatch::kDependsOnVariables;
-    }
-  };
-  if (requirements.literal.empty()) {
-    for (size_t index = 0; index < templates.size(); ++index) classify_candidate(index);
-  } else {
-    visit_strings_containing(bytes, templates.offsets, MessageTemplate::kTrailerBytes, requirements.literal,
-                             classify_candidate);
-  }
-  return matches;
-}
-
-Buffer<TemplateMatch> match_lines(const StringList& lines, std::string_view substring, bool ignores_ascii_case) {
-  if (substring.find('\n') != std::string_view::npos) return {lines.size(), TemplateMatch::kDependsOnVariables};
-  ByteBuffer folded_bytes;
-  if (ignores_ascii_case) fold_ascii_case(lines.bytes.get_view(), folded_bytes);
-  Buffer<TemplateMatch> matches(lines.size(), TemplateMatch::kNever);
-  visit_strings_containing((ignores_ascii_case ? folded_bytes : lines.bytes).get_view(), lines.offsets, 0, substring,
-                           [&](size_t index) { matches[index] = TemplateMatch::kAlways; });
-  return matches;
 }
 
 }  // namespace wintrail::columnar

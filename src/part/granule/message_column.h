@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <span>
 #include <string_view>
 
@@ -11,7 +10,6 @@
 #include "part/codec/text_codec.h"
 #include "part/granule/line_column.h"
 #include "part/granule/message_template.h"
-#include "part/template_match.h"
 
 namespace wintrail::columnar {
 
@@ -116,14 +114,5 @@ class MessageEncoder {
   LineEncoder lines_;
   ByteBuffer queued_templates_;
 };
-
-// Returns, for each template, whether its messages contain non-empty `substring`. `do_hex_values_contain` says whether
-// a text may occur in a hex value of the granule.
-Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring, bool ignores_ascii_case,
-                                      const std::function<bool(std::string_view)>& do_hex_values_contain);
-
-// The same for each entry of a line dictionary. A substring with a line feed may span entries, so that none decides.
-// A message matches as the greatest of its template and its lines does.
-Buffer<TemplateMatch> match_lines(const StringList& lines, std::string_view substring, bool ignores_ascii_case);
 
 }  // namespace wintrail::columnar

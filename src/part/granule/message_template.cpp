@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <ranges>
 
 #include "part/granule/id_hash.h"
 
@@ -267,20 +266,6 @@ WINTRAIL_KERNEL char* substitute_variables(std::string_view text, std::span<cons
   return output + text.size() - literal_start;
 }
 
-bool is_digit(char byte) { return byte >= '0' && byte <= '9'; }
-bool is_hex_digit(char byte) { return is_digit(byte) || (byte >= 'a' && byte <= 'f'); }
-
-bool can_variable_contain(uint8_t placeholder, char byte) {
-  return placeholder == kHexPlaceholder ? is_hex_digit(byte) : placeholder == kNumberPlaceholder && is_digit(byte);
-}
-
-// Whether `text` starts with `remainder`, or with a part of it and then a variable that can hold its next byte.
-bool can_start_with(const auto& text, const auto& remainder) {
-  const auto [text_end, remainder_end] = std::ranges::mismatch(text, remainder);
-  return remainder_end == remainder.end() ||
-         (text_end != text.end() && can_variable_contain(*text_end, *remainder_end));
-}
-
 }  // namespace
 
 void split_message(std::string_view message, ByteBuffer& entry, Buffer<uint32_t>& numbers, StringList& hex_values) {
@@ -295,49 +280,6 @@ void render_message(MessageTemplate message_template, const uint32_t* numbers, c
   message.set_end(run_kernel<substitute_variables>(message_template.get_text(),
                                                    std::span(numbers, message_template.get_number_count()), hex_values,
                                                    first_hex_index, hex_end, message.data()));
-}
-
-SubstringRequirements analyze_substring(std::string_view substring) {
-  SubstringRequirements requirements;
-  size_t literal_start = 0;
-  const auto end_literal = [&](size_t end, size_t next_start) {
-    if (end - literal_start > requirements.literal.size()) {
-      requirements.literal = substring.substr(literal_start, end - literal_start);
-    }
-    literal_start = next_start;
-  };
-  for (size_t start = 0, end = 0; start < substring.size(); start = std::max(end, start + 1)) {
-    end = std::find_if_not(substring.begin() + start, substring.end(), is_hex_digit) - substring.begin();
-    const std::string_view run = substring.substr(start, end - start);
-    if (run.empty()) continue;
-    if (start == 0 || end == substring.size() || run.size() >= kMinUuidGroupLength ||
-        std::ranges::any_of(run, is_digit)) {
-      end_literal(start, end);
-    }
-    if (run.size() >= kMinHexValueLength && !std::ranges::all_of(run, is_digit)) requirements.hex_run = run;
-  }
-  end_literal(substring.size(), substring.size());
-  return requirements;
-}
-
-bool can_variables_complete(std::string_view text, std::string_view substring, std::string_view literal) {
-  if (literal.empty()) {
-    return std::ranges::any_of(substring, is_digit) ||
-           text.find(static_cast<char>(kHexPlaceholder)) != std::string_view::npos;
-  }
-  const size_t literal_start = literal.data() - substring.data();
-  const std::string_view before = substring.substr(0, literal_start);
-  const std::string_view after = substring.substr(literal_start + literal.size());
-  // Repetitive text would make the comparisons quadratic, so only the first occurrences are ruled out.
-  size_t remaining_occurrences = 16;
-  for (size_t start = text.find(literal); start != std::string_view::npos; start = text.find(literal, start + 1)) {
-    if (remaining_occurrences-- == 0 ||
-        (can_start_with(std::views::reverse(text.substr(0, start)), std::views::reverse(before)) &&
-         can_start_with(text.substr(start + literal.size()), after))) {
-      return true;
-    }
-  }
-  return false;
 }
 
 }  // namespace wintrail::columnar

@@ -51,18 +51,4 @@ void split_message(std::string_view message, ByteBuffer& entry, Buffer<uint32_t>
 void render_message(MessageTemplate message_template, const uint32_t* numbers, const StringList& hex_values,
                     size_t first_hex_index, ByteBuffer& message);
 
-// What a template must have for one of its messages to contain a substring.
-struct SubstringRequirements {
-  // The template's text contains this, because no variable can overlap it.
-  std::string_view literal;
-  // The template's text contains this, or the template has a hex value.
-  std::string_view hex_run;
-};
-
-SubstringRequirements analyze_substring(std::string_view substring);
-
-// Returns false if no values of the variables make a template's `text` contain `substring`, which has no placeholder
-// byte. `literal` is from analyze_substring(substring).
-bool can_variables_complete(std::string_view text, std::string_view substring, std::string_view literal);
-
 }  // namespace wintrail::columnar

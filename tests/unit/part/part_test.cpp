@@ -59,6 +59,15 @@ TEST(RowBatch, ReturnsItsRowsAndIsReusable) {
   }
 }
 
+TEST(RowBatch, KeepsMoreServicesAndShapesThanItsHintsCanIndex) {
+  Rows rows;
+  for (int64_t index = 0; index < 140'000; ++index) {
+    const std::string name = std::to_string(index / 2);
+    rows.push_back({index, name, "info", "", {{fmt::format("{}{}id", name, kPathSeparator), "1"}}});
+  }
+  EXPECT_TRUE(OpenPart(build_block(rows, rows.size()).bytes).read_all_rows() == compute_expected_rows({&rows, 1}));
+}
+
 TEST(RowBatch, IsRejectedWhenTruncated) {
   const SharedBytes batch = encode_batch(make_sequential_rows(0, 3));
   for (size_t size = 0; size < batch.size(); ++size) {

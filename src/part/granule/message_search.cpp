@@ -1,0 +1,146 @@
+#include "part/granule/message_search.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "part/codec/text_codec.h"
+#include "part/granule/message_template.h"
+
+namespace wintrail::columnar {
+namespace {
+
+// What a template must have for one of its messages to contain a substring.
+struct SubstringRequirements {
+  // The template's text contains this, because no variable can overlap it.
+  std::string_view literal;
+  // The template's text contains this, or the template has a hex value.
+  std::string_view hex_run;
+};
+
+bool is_digit(char byte) { return byte >= '0' && byte <= '9'; }
+bool is_hex_digit(char byte) { return is_digit(byte) || (byte >= 'a' && byte <= 'f'); }
+
+bool can_variable_contain(uint8_t placeholder, char byte) {
+  return placeholder == kHexPlaceholder ? is_hex_digit(byte) : placeholder == kNumberPlaceholder && is_digit(byte);
+}
+
+// Whether `text` starts with `remainder`, or with a part of it and then a variable that can hold its next byte.
+bool can_start_with(const auto& text, const auto& remainder) {
+  const auto [text_end, remainder_end] = std::ranges::mismatch(text, remainder);
+  return remainder_end == remainder.end() ||
+         (text_end != text.end() && can_variable_contain(*text_end, *remainder_end));
+}
+
+SubstringRequirements analyze_substring(std::string_view substring) {
+  SubstringRequirements requirements;
+  size_t literal_start = 0;
+  const auto end_literal = [&](size_t end, size_t next_start) {
+    if (end - literal_start > requirements.literal.size()) {
+      requirements.literal = substring.substr(literal_start, end - literal_start);
+    }
+    literal_start = next_start;
+  };
+  for (size_t start = 0, end = 0; start < substring.size(); start = std::max(end, start + 1)) {
+    end = std::find_if_not(substring.begin() + start, substring.end(), is_hex_digit) - substring.begin();
+    const std::string_view run = substring.substr(start, end - start);
+    if (run.empty()) continue;
+    if (start == 0 || end == substring.size() || run.size() >= kMinUuidGroupLength ||
+        std::ranges::any_of(run, is_digit)) {
+      end_literal(start, end);
+    }
+    if (run.size() >= kMinHexValueLength && !std::ranges::all_of(run, is_digit)) requirements.hex_run = run;
+  }
+  end_literal(substring.size(), substring.size());
+  return requirements;
+}
+
+// Returns false if no values of the variables make a template's `text` contain `substring`, which has no placeholder
+// byte. `literal` is from analyze_substring(substring).
+bool can_variables_complete(std::string_view text, std::string_view substring, std::string_view literal) {
+  if (literal.empty()) {
+    return std::ranges::any_of(substring, is_digit) ||
+           text.find(static_cast<char>(kHexPlaceholder)) != std::string_view::npos;
+  }
+  const size_t literal_start = literal.data() - substring.data();
+  const std::string_view before = substring.substr(0, literal_start);
+  const std::string_view after = substring.substr(literal_start + literal.size());
+  // Repetitive text would make the comparisons quadratic, so only the first occurrences are ruled out.
+  size_t remaining_occurrences = 16;
+  for (size_t start = text.find(literal); start != std::string_view::npos; start = text.find(literal, start + 1)) {
+    if (remaining_occurrences-- == 0 ||
+        (can_start_with(std::views::reverse(text.substr(0, start)), std::views::reverse(before)) &&
+         can_start_with(text.substr(start + literal.size()), after))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Calls visit(index) for each string that contains non-empty `substring` before its last `trailer_size` bytes.
+template <class Visit>
+void visit_strings_containing(std::string_view bytes, std::span<const uint32_t> offsets, size_t trailer_size,
+                              std::string_view substring, Visit visit) {
+  const uint32_t* next_offset = offsets.data();
+  for (size_t offset = 0; (offset = find_substring(bytes, substring, offset)) != std::string_view::npos;
+       offset = *next_offset) {
+    while (*next_offset <= offset) ++next_offset;
+    if (offset + substring.size() + trailer_size <= *next_offset) {
+      visit(next_offset - offsets.data() - 1);
+    }
+  }
+}
+
+}  // namespace
+
+Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring, bool ignores_ascii_case,
+                                      const std::function<bool(std::string_view)>& do_hex_values_contain) {
+  // Invalid UTF-8 can equal a placeholder, so finding it in a template proves nothing.
+  const bool has_placeholder = std::ranges::any_of(
+      substring, [](uint8_t byte) { return byte == kNumberPlaceholder || byte == kHexPlaceholder; });
+  SubstringRequirements requirements = analyze_substring(substring);
+  ByteBuffer folded_bytes;
+  if (ignores_ascii_case) {
+    fold_ascii_case(templates.bytes.get_view(), folded_bytes);
+    // Upper-case hex digits do not form hex values.
+    requirements.hex_run = {};
+  }
+  const std::string_view bytes = ignores_ascii_case ? folded_bytes.get_view() : templates.bytes.get_view();
+  Buffer<TemplateMatch> matches(templates.size(), TemplateMatch::kNever);
+  const bool may_be_in_hex_value = !requirements.hex_run.empty() && do_hex_values_contain(requirements.hex_run);
+  const auto get_text = [&](size_t index) {
+    return bytes.substr(templates.offsets[index], templates[index].size() - MessageTemplate::kTrailerBytes);
+  };
+  const auto classify_candidate = [&](size_t index) {
+    const MessageTemplate message_template(templates[index]);
+    const auto contains = [&](std::string_view text) {
+      return find_substring(get_text(index), text, 0) != std::string_view::npos;
+    };
+    if (!has_placeholder && (requirements.literal.size() == substring.size() || contains(substring))) {
+      matches[index] = TemplateMatch::kAlways;
+    } else if ((has_placeholder || (message_template.has_variables() &&
+                                    can_variables_complete(get_text(index), substring, requirements.literal))) &&
+               (requirements.hex_run.empty() || (may_be_in_hex_value && message_template.get_hex_count() > 0) ||
+                contains(requirements.hex_run))) {
+      matches[index] = TemplateMatch::kDependsOnVariables;
+    }
+  };
+  if (requirements.literal.empty()) {
+    for (size_t index = 0; index < templates.size(); ++index) classify_candidate(index);
+  } else {
+    visit_strings_containing(bytes, templates.offsets, MessageTemplate::kTrailerBytes, requirements.literal,
+                             classify_candidate);
+  }
+  return matches;
+}
+
+Buffer<TemplateMatch> match_lines(const StringList& lines, std::string_view substring, bool ignores_ascii_case) {
+  if (substring.find('\n') != std::string_view::npos) return {lines.size(), TemplateMatch::kDependsOnVariables};
+  ByteBuffer folded_bytes;
+  if (ignores_ascii_case) fold_ascii_case(lines.bytes.get_view(), folded_bytes);
+  Buffer<TemplateMatch> matches(lines.size(), TemplateMatch::kNever);
+  visit_strings_containing((ignores_ascii_case ? folded_bytes : lines.bytes).get_view(), lines.offsets, 0, substring,
+                           [&](size_t index) { matches[index] = TemplateMatch::kAlways; });
+  return matches;
+}
+
+}  // namespace wintrail::columnar

@@ -1,0 +1,21 @@
+// Decides a substring search from the dictionaries of templates and lines, as far as they can without variables.
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "part/codec/string_list.h"
+#include "part/template_match.h"
+
+namespace wintrail::columnar {
+
+// Returns, for each template, whether its messages contain non-empty `substring`. `do_hex_values_contain` says whether
+// a text may occur in a hex value of the granule.
+Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring, bool ignores_ascii_case,
+                                      const std::function<bool(std::string_view)>& do_hex_values_contain);
+
+// The same for each entry of a line dictionary. A substring with a line feed may span entries, so that none decides.
+// A message matches as the greatest of its template and its lines does.
+Buffer<TemplateMatch> match_lines(const StringList& lines, std::string_view substring, bool ignores_ascii_case);
+
+}  // namespace wintrail::columnar
