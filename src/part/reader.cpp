@@ -6,6 +6,7 @@
 #include "common/result.h"
 #include "part/file/id_index.h"
 #include "part/file/time_histogram.h"
+#include "part/granule/digit_filter.h"
 #include "part/granule/granule_decoder.h"
 #include "part/granule/limits.h"
 #include "part/granule/message_search.h"
@@ -212,12 +213,15 @@ std::span<const uint32_t> GranuleReader::find_message_rows(std::string_view subs
     *next = row;
     next += static_cast<size_t>(has_candidate_line || matches[template_indexes[row]] != TemplateMatch::kNever);
   }
+  std::optional<DigitFilter> digits;
   rows.set_end(std::remove_if(rows.begin(), next, [&](uint32_t row) {
     TemplateMatch match = matches[template_indexes[row]];
     if (has_candidate_line) {
       for (const uint32_t line : lines.get_row_lines(row)) match = std::max(match, line_matches[line]);
     }
     if (match != TemplateMatch::kDependsOnVariables) return match == TemplateMatch::kNever;
+    if (!digits) digits.emplace(state_->decoder.read_messages(), substring, next - rows.data());
+    if (!digits->may_match_row(row)) return true;
     const std::string_view message = read_message(row);
     if (ignores_ascii_case) fold_ascii_case(message, state_->folded_message);
     return find_substring(ignores_ascii_case ? state_->folded_message.get_view() : message, substring, 0) ==

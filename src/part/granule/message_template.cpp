@@ -9,7 +9,6 @@
 namespace wintrail::columnar {
 namespace {
 
-constexpr size_t kMaxNumberDigits = 8;
 constexpr uint64_t kEachByte = 0x0101010101010101;
 
 // Each digit counts one more than its value, so "0" is 1, "00" is 11, and no two digit strings are equal.

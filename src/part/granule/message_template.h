@@ -17,6 +17,7 @@ namespace wintrail::columnar {
 inline constexpr uint8_t kNumberPlaceholder = 0xfe;
 inline constexpr uint8_t kHexPlaceholder = 0xfd;
 
+inline constexpr size_t kMaxNumberDigits = 8;
 inline constexpr size_t kMinHexValueLength = 8;
 inline constexpr size_t kMinUuidGroupLength = 4;
 

@@ -145,6 +145,29 @@ TEST(PartProperties, HoldForPartsWithFullGranules) {
   for (uint64_t seed = 2001; seed <= 2006 && !testing::Test::HasFailure(); ++seed) check_merge_tree(seed, 4, 20'000);
 }
 
+// A small alphabet makes most substrings occur in many rows, in numbers, hex values and literal text, and across them.
+TEST(PartProperties, SubstringsOfVariablesAreFound) {
+  const std::vector<std::string_view> alphabets = {"019 ",      "0019.v",     "0000000019-",
+                                                   "0019aaff ", "afed01 ilx", "09a\xfe\xfd "};
+  for (uint64_t seed = 4001; seed <= 4036 && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    SeededRandom random(seed);
+    Rows rows(500);
+    for (OwnedRow& row : rows) {
+      row.service = "api";
+      row.message.resize(random.draw_index(random.draw_bool(0.1) ? 200 : 24));
+      for (char& byte : row.message) byte = random.draw_element(alphabets[seed % alphabets.size()]);
+    }
+    const BuiltPart part = build_block(rows);
+    OpenPart open_part(part.bytes);
+    size_t granule_count = 0;
+    open_part.visit_granules({}, [&](const GranuleMatch&) {
+      ASSERT_EQ(++granule_count, 1);
+      for (int round = 0; round < 60; ++round) check_substring_search(open_part.granule_reader, rows, random);
+    });
+  }
+}
+
 TEST(PartProperties, BytesDoNotDependOnTheInstructionSet) {
   using columnar::InstructionSet;
   const InstructionSet best = columnar::selected_instruction_set;
