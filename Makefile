@@ -3,7 +3,7 @@
 PYTHON := /usr/bin/python3
 FUZZ_SECONDS ?= 60
 
-.PHONY: build deb demo test lint format fuzz test-sanitizers test-cluster-sanitizers clean test-dependencies
+.PHONY: build deb demo test lint format fuzz test-sanitizers test-cluster-sanitizers acceptance clean test-dependencies
 
 # build/release/bin/wintrail and wintrail-bench
 build:
@@ -45,6 +45,11 @@ test-cluster-sanitizers: test-dependencies
 	@scripts/build asan wintrail wintrail-bench
 	@scripts/build tsan wintrail wintrail-bench
 	@$(PYTHON) scripts/run_tests.py --cluster-only asan tsan
+
+# The black-box check of docs/promises.md. Needs root, for namespaces and loop devices.
+acceptance: test-dependencies build
+	@PYTHONPATH=tools $(PYTHON) -m acceptance run --binary build/release/bin/wintrail --output-directory build/acceptance
+	@PYTHONPATH=tools $(PYTHON) -m acceptance doctor build/acceptance/cut_power_everywhere/record.ndjson
 
 clean:
 	rm -rf build

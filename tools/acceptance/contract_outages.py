@@ -1,0 +1,49 @@
+"""docs/guarantees.md: what a shard does beyond the faults that it tolerates."""
+
+import os
+import signal
+import time
+
+from .batches import create_bulk_body
+from .client import wait_until
+from .local_cluster import LocalCluster
+from .scenario import Environment, register_scenario
+
+
+@register_scenario
+def query_lone_survivor(environment: Environment) -> None:
+    cluster = LocalCluster(environment)
+    for index in range(20):
+        cluster.insert(b"line\n", service=f"s{index}")
+    time.sleep(5)
+    for name in ["node-0", "node-2"]:
+        os.killpg(cluster.find_process(name)["pid"], signal.SIGKILL)
+    for _ in range(5):
+        cluster.expect_equal("AV2", "lines from the survivor", len(cluster.read_lines("{}")), 20)
+        time.sleep(1)
+    cluster.expect_equal("AV2", "an insert at the survivor", cluster.insert(b"line\n", node=1).status, 503)
+
+
+@register_scenario
+def damage_every_copy(environment: Environment) -> None:
+    cluster = LocalCluster(environment, "", "--shards 1")
+    cluster.insert(create_bulk_body(1000), service="damaged")
+    time.sleep(3)
+    cluster.run_cluster_command("stop", "node-0", "node-1", "node-2")
+    originals = {path: path.read_bytes() for path in cluster.directory.rglob("*.part")}
+    for path, content in originals.items():
+        path.write_bytes(content[:5000] + bytes([content[5000] ^ 1]) + content[5001:])
+    for name in ["node-0", "node-1", "node-2"]:
+        cluster.run_cluster_command("start", name)
+    time.sleep(2)
+    for _ in range(2):
+        response = cluster.query("{}", limit=1000)
+        cluster.expect_equal("OP16", f"a read: {response.body[:600]!r}", [response.status, b"block" in response.body],
+                             [503, True])
+    path, content = next(iter(originals.items()))
+    name = path.relative_to(cluster.directory).parts[0]
+    cluster.run_cluster_command("stop", name)
+    path.write_bytes(content)
+    cluster.run_cluster_command("start", name)
+    cluster.expect_at_most("OP16", "seconds until a returned copy is served",
+                           wait_until(lambda: len(cluster.read_service("damaged")) == 1000, 60), 60)

@@ -1,0 +1,61 @@
+"""A cluster from `wintrail cluster up` on loopback, with shortcuts for the checks of single requests."""
+
+import json
+import subprocess
+import urllib.parse
+from typing import Any, Mapping
+
+from .client import Client, Response
+from .machine import run_command
+from .scenario import Environment
+
+ALL_TIME = {"start": "1971-01-01T00:00:00Z", "end": "2200-01-01T00:00:00Z"}
+
+
+class LocalCluster:
+    def __init__(self, environment: Environment, node_flags: str = "", cluster_flags: str = "") -> None:
+        self.binary = environment.binary
+        self.directory = environment.scratch_directory / "cluster"
+        self.client = Client()
+        self.expect_equal = environment.recorder.expect_equal
+        self.expect_at_most = environment.recorder.expect_at_most
+        self.expect_at_least = environment.recorder.expect_at_least
+        self.run_cluster_command("up", "--detach", *cluster_flags.split(), "--", "--threads", "2", *node_flags.split())
+        self.urls = [process["url"] for process in self.list_processes() if process["role"] == "node"]
+
+    def run_cluster_command(self, command: str, *arguments: str) -> None:
+        run_command(self.binary, "cluster", command, "--data-dir", self.directory, *arguments)
+
+    def list_processes(self) -> list[dict[str, Any]]:
+        return list(json.loads((self.directory / "cluster.json").read_text())["processes"])
+
+    def find_process(self, name: str) -> dict[str, Any]:
+        return next(process for process in self.list_processes() if process["name"] == name)
+
+    def post(self, path: str, body: bytes, headers: Mapping[str, str] | None = None, node: int = 0,
+             **parameters: str) -> Response:
+        return self.client.send("POST", self.urls[node], f"{path}?{urllib.parse.urlencode(parameters)}".rstrip("?"),
+                                body, headers, timeout=40)
+
+    def insert(self, body: bytes, headers: Mapping[str, str] | None = None, node: int = 0,
+               **parameters: str) -> Response:
+        return self.post("/api/v1/insert", body, headers, node, **parameters)
+
+    def query(self, query: str, **parameters: Any) -> Response:
+        return self.client.get(self.urls[1], "/api/v1/query", timeout=40, query=query, **parameters)
+
+    def read_lines(self, query: str, **parameters: Any) -> list[dict[str, Any]]:
+        """Returns the lines oldest first, or the error in place of a line."""
+        response = self.query(query, **{**ALL_TIME, "limit": 100000, "direction": "forward", **parameters})
+        return list(response.parse_json()["lines"]) if response.status == 200 else [response.get_error()]
+
+    def read_service(self, service: str) -> list[dict[str, Any]]:
+        return self.read_lines(f"{{service={json.dumps(service, ensure_ascii=False)}}}")
+
+    def count_lines(self, selector: str) -> int:
+        return sum(series["values"][0][1] for series in self.query(
+            f"sum(count_over_time({selector}[1h]))").parse_json()["series"])
+
+    def run_client(self, *arguments: str, stdin: bytes = b"") -> subprocess.CompletedProcess[bytes]:
+        return subprocess.run([self.binary, *arguments], input=stdin, capture_output=True, timeout=150,
+                              env={"WINTRAIL_URL": ",".join(self.urls)})

@@ -1,0 +1,98 @@
+"""The registry of scenarios, and what each receives."""
+
+import random
+import signal
+import time
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Callable, Iterator
+
+from .deployment import Deployment
+from .record import Recorder
+from .workload import Workload
+
+# Keeps the next fault away from a window's last requests, until they have either met the limit or missed it.
+_SETTLE_SECONDS = 2.6
+
+
+@dataclass
+class Environment:
+    binary: Path
+    scratch_directory: Path
+    log_directory: Path
+    recorder: Recorder
+    seed: int
+
+    def create_deployment(self, machine_count: int, shard_count: int, node_flags: str = "") -> Deployment:
+        cluster = Deployment(self.binary, self.scratch_directory, self.log_directory, self.recorder)
+        cluster.create(machine_count, shard_count, node_flags)
+        return cluster
+
+
+@dataclass
+class FaultRun:
+    cluster: Deployment
+    workload: Workload
+    recorder: Recorder
+    generator: random.Random
+
+    @contextmanager
+    def expect_service(self, subject: str, *failed_indexes: int) -> Iterator[None]:
+        """Inside the block no query may fail and no insert may take over 2.5 s, except at the failed machines."""
+        with self.recorder.open_window(subject, ["queries_succeed", "inserts_fast"],
+                                       [self.cluster.get_url(index) for index in failed_indexes]):
+            yield
+        time.sleep(_SETTLE_SECONDS)
+
+    def observe(self, subject: str, seconds: float, expectations: list[str], *failed_indexes: int) -> None:
+        with self.recorder.open_window(subject, expectations,
+                                       [self.cluster.get_url(index) for index in failed_indexes]):
+            time.sleep(seconds)
+        time.sleep(_SETTLE_SECONDS if "inserts_succeed" in expectations else 0)
+
+    def run_admin(self, promise: str, *arguments: str) -> None:
+        result = self.cluster.run_client("admin", *arguments)
+        self.recorder.expect_equal(promise, f"admin {' '.join(arguments)}: {result.stderr}", result.returncode, 0)
+
+    def recover(self) -> None:
+        """Waits for full redundancy, and lets the clients' retries drain."""
+        self.cluster.wait_until_healthy()
+        time.sleep(2)
+
+
+Scenario = Callable[[Environment], None]
+FaultScript = Callable[[FaultRun], None]
+SCENARIOS: dict[str, Scenario] = {}
+
+
+def register_scenario(function: Scenario) -> Scenario:
+    SCENARIOS[function.__name__] = function
+    return function
+
+
+def register_faults(promises: str, machine_count: int = 3, shard_count: int = 6,
+                    node_flags: str = "--merge-fan-in 6") -> Callable[[FaultScript], FaultScript]:
+    """Runs the script under the standard workload. `promises` fail if the record shows a wrong answer."""
+    def register(script: FaultScript) -> FaultScript:
+        def run_scenario(environment: Environment) -> None:
+            recorder = environment.recorder
+            recorder.add("scenario", promises=promises.split())
+            cluster = environment.create_deployment(machine_count, shard_count, node_flags)
+            workload = Workload(recorder, cluster.client, cluster.urls, environment.seed)
+            workload.start()
+            try:
+                time.sleep(4)
+                script(FaultRun(cluster, workload, recorder, random.Random(environment.seed)))
+                workload.stop_and_audit()
+                cluster.record_crashes()
+                recorder.expect_equal("NOCRASH", "processes that have exited", [
+                    name for name, process in cluster.processes.items() if process.poll() is not None], [])
+            finally:
+                cluster.send_signal(signal.SIGKILL, *cluster.processes)
+                workload.stop(0)
+
+        SCENARIOS[script.__name__] = run_scenario
+        return script
+
+    return register
