@@ -28,6 +28,7 @@ their specifications and by requests to a running node.
 | The level `"INFO "`, as log4j's `%-5level` pads it, was not `info` | Normalised, with the original in `level_raw`. |
 | `wintrail insert` stored a JSON array as plain text, without a warning | The same rows as over HTTP. It now rewrites the array as lines while it streams, so the size is not limited. |
 | `wintrail insert` cut an indented JSON object between two batches | It cuts before the object. |
+| An OTLP JSON time or severity written `1.8e18` or `9.0` became a field | Protobuf's JSON mapping allows both for an integer. |
 | `curl -F` stored the multipart boundaries as lines | 400, naming `--data-binary`. |
 
 ## Libraries and peers
@@ -56,7 +57,7 @@ their specifications and by requests to a running node.
 | gzip, zstd | Concatenated members and frames are read, and truncation is a 400. |
 | Prometheus | `promtool check metrics` accepts the output. |
 | Provenance | A user's field `_shard` comes back as `_shard_extracted` when `provenance=true`. |
-| Input forms | 22 to 55 variants of each sample (line ends, byte-order marks, encodings, letter case, date forms) through the four endpoints, the client and the configuration file. The JSON array above was the only silent misreading. |
+| Input forms | 22 to 55 variants of each sample (line ends, byte-order marks, encodings, letter case, date forms) through the four endpoints, the client and the configuration file. The JSON array and the OTLP numbers above were the silent misreadings. |
 
 ## Left as it is
 

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <charconv>
+#include <cmath>
 
 #include "ingest/level.h"
 #include "ingest/otlp_writer.h"
@@ -98,7 +99,12 @@ class JsonDecoder {
   static std::optional<uint64_t> parse_unsigned(std::string_view text) {
     uint64_t value = 0;
     const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-    return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
+    if (error == std::errc() && end == text.end()) return value;
+    // Protobuf's JSON mapping also allows 9.0 and 1.8e18. The significand of long double holds any uint64_t.
+    long double number = -1;
+    const bool is_number = std::from_chars(text.begin(), text.end(), number).ptr == text.end();
+    const bool is_unsigned = is_number && number >= 0 && number < 0x1p64L && number == std::floor(number);
+    return is_unsigned ? std::optional(static_cast<uint64_t>(number)) : std::nullopt;
   }
 
   static uint64_t parse_severity(std::string_view text) {

@@ -116,8 +116,9 @@ TEST(BatchReaderTest, JsonArrayBecomesOneLineForEachObject) {
 
 TEST(BatchReaderTest, DoesNotCutAnIndentedObject) {
   const std::string object = "{\n  \"a\": {\n    \"b\": 1\n  }\n}\n";
+  const std::string text = object + object + object;
   for (size_t batch_bytes = object.size(); batch_bytes < 2 * object.size(); ++batch_bytes) {
-    EXPECT_THAT(read_batches(object + object + object, batch_bytes), testing::ElementsAre(object, object, object));
+    EXPECT_THAT(read_batches(text, batch_bytes), testing::ElementsAre(object, object, object));
   }
 }
 

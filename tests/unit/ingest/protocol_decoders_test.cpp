@@ -94,6 +94,12 @@ TEST(OtlpDecoder, AcceptsEmptyRequestsAndRefusesForeignOnes) {
               HasSubstr("byte 17"));
 }
 
+TEST(OtlpDecoder, ReadsIntegersInFloatingPointNotation) {
+  const std::string body =
+      R"({"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":1.799375856e+18,"severityNumber":9.0}]}]}]})";
+  EXPECT_THAT(decode_rows(body, BodyFormat::kOtlpJson), ElementsAre("1799375856000000000|unknown_service|info|"));
+}
+
 TEST(OtlpDecoder, LimitsNestingAndExpansion) {
   const auto make_request = [](const std::string& resource, const std::string& records) {
     return InsertRequest{.format = BodyFormat::kOtlpProtobuf,
