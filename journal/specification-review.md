@@ -16,6 +16,12 @@ their specifications and by requests to a running node.
 | rsyslog lost a batch that a starting or overloaded node refused | It resends only after a broken connection. The bulk handler closed the connection instead of answering 503, but refusals from before the handler did not. | The rule moved to the dispatcher, which every 503 passes. |
 | A Loki push with `entries`, or OTLP with `log_records`, got a success and stored nothing | Unknown members are ignored, as both protocols ask. | An object that has an array, but not the expected one, is a 400. |
 
+## Crashes
+
+A Loki push with an unquoted level, `{"level":info}`, dereferenced a null pointer: the JSON cursor returned empty text for
+the bad value, and the row was processed before the error was checked. The cursor now returns `null`. The fuzz target found
+it only in a second run on a kept corpus, so a single run of a minute proves little.
+
 ## Wrong answers
 
 | Found | Expected |

@@ -173,7 +173,7 @@ std::string_view JsonCursor::read_literal() {
     --token_;
   }
   set_error();
-  return {};
+  return "null";
 }
 
 std::string_view JsonCursor::read_json_text(TextArena& arena) {

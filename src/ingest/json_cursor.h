@@ -164,7 +164,8 @@ class JsonCursor {
     ++token_;
     return {begin + 1, end - 1};
   }
-  // Returns the text of a number, boolean or null.
+  // Returns the text of a number, boolean or null. It is valid JSON even after an error, because the enveloped formats
+  // process a row before they check for one.
   std::string_view read_literal();
   // Returns the JSON text of any value, without whitespace.
   std::string_view read_json_text(TextArena& arena);

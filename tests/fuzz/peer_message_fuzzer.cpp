@@ -1,7 +1,7 @@
 // Decodes the input as each request and reply that nodes exchange. What decodes must encode to a fixed point.
+#include "query/messages.h"
 #include "replica/insert_messages.h"
 #include "replica/part_messages.h"
-#include "query/messages.h"
 #include "server/node_status.h"
 
 namespace wintrail {
@@ -26,7 +26,8 @@ void check_requests(const SharedBytes& bytes) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace wintrail;
   check_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
-                 ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest, ClusterMapRequest, ShardQueryRequest, ShardProgressRequest, ShardTailRequest, NodeStatusRequest>(
+                 ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest, ClusterMapRequest,
+                 ShardQueryRequest, ShardProgressRequest, ShardTailRequest, NodeStatusRequest>(
       SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }

@@ -144,6 +144,11 @@ TEST(LokiDecoder, ReadsJson) {
   EXPECT_EQ(decode_rows(body, BodyFormat::kLokiJson), kLokiRows);
 }
 
+TEST(LokiDecoder, RefusesAMalformedLevel) {
+  const std::string body = R"({"streams":[{"stream":{},"values":[["1","a",{"level":info}]]}]})";
+  EXPECT_EQ(get_decode_error({.format = BodyFormat::kLokiJson, .body = body}).code, ErrorCode::kBadRequest);
+}
+
 TEST(LokiDecoder, KeepsUnreadableLabelsAndTimestamps) {
   const std::string stream = encode_bytes(1, "{a=b}") + encode_pair(2, encode_varint(1, 1'000'000'000'000), "x");
   EXPECT_THAT(decode_rows(compress_snappy(encode_bytes(1, stream)), BodyFormat::kLokiProtobuf),
