@@ -1,12 +1,15 @@
 #!/usr/bin/python3
 """Measures the server CPU time and latency of the reference queries on one shard-hour, and checks their answers.
 
-The expected answers come from grep and awk over the generator's output.
+The expected answers come from grep and awk over the generator's output. With --clickhouse, ClickHouse gets the same
+lines, with its indexes on trace ids and on the words of messages, and runs each query right after Wintrail.
 """
 
 import argparse
 import collections
+import contextlib
 import http.client
+import itertools
 import json
 import os
 import shlex
@@ -14,12 +17,16 @@ import statistics
 import subprocess
 import time
 import urllib.parse
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
+from clickhouse import ClickHouse, start_clickhouse
 from cluster import Cluster, Json, add_cluster_arguments, make_scratch_directory, start_cluster
+
+T = TypeVar("T")
 
 LINES_PER_SECOND = 33333
 START_SECONDS = 1_799_323_200
@@ -37,6 +44,12 @@ EXTRACTS = {
     "timeouts": "grep -cF timeout || true",
 }
 
+CLICKHOUSE_INDEXES = ["INDEX traces trace_id TYPE bloom_filter(0.001) GRANULARITY 1",
+                      "INDEX words message TYPE text(tokenizer = 'splitByNonAlpha')"]
+CLICKHOUSE_BATCH_LINE_COUNT = 1_000_000
+# One thread takes the least CPU time.
+CLICKHOUSE_SETTINGS = "max_threads = 1, use_query_cache = 0, use_query_condition_cache = 0"
+
 
 @dataclass
 class Query:
@@ -44,15 +57,22 @@ class Query:
     parameters: Json
     summarize_answer: Callable[[Json], object]
     expected: object
+    sql: str
+    summarize_sql_rows: Callable[[list[Json]], object]
+    expected_from_sql: object
+
+
+def start_generator(generator: Path, line_count: int) -> subprocess.Popen[bytes]:
+    return subprocess.Popen([str(generator), "--lines", str(line_count), "--services", "500", "--rate",
+                             str(LINES_PER_SECOND), "--start-ns", str(START_SECONDS * 10**9)],
+                            stdout=subprocess.PIPE, pipesize=1 << 20)
 
 
 def run_on_lines(generator: Path, line_count: int, script: str, output_path: Path) -> None:
     """Pipe the generator into `script`, unless an earlier run has written `output_path`."""
     if output_path.exists():
         return
-    generate = [str(generator), "--lines", str(line_count), "--services", "500", "--rate", str(LINES_PER_SECOND),
-                "--start-ns", str(START_SECONDS * 10**9)]
-    with subprocess.Popen(generate, stdout=subprocess.PIPE, pipesize=1 << 20) as source:
+    with start_generator(generator, line_count) as source:
         output = subprocess.check_output(["sh", "-c", script], stdin=source.stdout, env=os.environ | {"LC_ALL": "C"})
     output_path.write_bytes(output)
 
@@ -66,20 +86,42 @@ def load_lines(cluster: Cluster, generator: Path, line_count: int, directory: Pa
         list(pool.map(lambda path: run_on_lines(generator, line_count, scripts[path], path), scripts))
 
 
+def load_clickhouse(clickhouse: ClickHouse, generator: Path, line_count: int) -> None:
+    clickhouse.create_table(indexes=CLICKHOUSE_INDEXES)
+    with start_generator(generator, line_count) as source:
+        assert source.stdout
+        while batch := b"".join(itertools.islice(source.stdout, CLICKHOUSE_BATCH_LINE_COUNT)):
+            clickhouse.insert_batch(batch)
+    clickhouse.wait_for_merges()
+
+
 def summarize_lines(lines: list[Json]) -> list[tuple[str, str]]:
     """The input has microseconds, and the output nanoseconds."""
-    return sorted((line["timestamp"][:26], line["message"]) for line in lines)
+    return sorted((line["timestamp"][:26].replace(" ", "T"), line["message"]) for line in lines)
 
 
-def make_log_query(name: str, text: str, end_seconds: int, matches: list[Json]) -> Query:
+def make_log_query(name: str, text: str, condition: str, end_seconds: int, matches: list[Json]) -> Query:
+    expected = summarize_lines(matches)[-100:]
+    order = " ORDER BY timestamp DESC LIMIT 100" if len(matches) > 1 else ""
     return Query(name, {"query": text, "start": START_SECONDS - 60, "end": end_seconds, "limit": 100},
-                 lambda answer: summarize_lines(answer["lines"]), summarize_lines(matches)[-100:])
+                 lambda answer: summarize_lines(answer["lines"]), expected,
+                 f"SELECT * FROM logs.lines WHERE {condition}{order}", summarize_lines, expected)
 
 
-def make_metric_query(name: str, parameters: Json, expected: dict[tuple[str, int], int]) -> Query:
-    return Query(name, parameters, lambda answer: {
-        ("".join(series["labels"].values()), int(seconds)): value
-        for series in answer["series"] for seconds, value in series["values"]}, expected)
+def sum_by_label(counts: Iterable[tuple[str, int]]) -> collections.Counter[str]:
+    totals: collections.Counter[str] = collections.Counter()
+    for label, count in counts:
+        totals[label] += count
+    return totals
+
+
+def make_metric_query(name: str, parameters: Json, sql: str, expected: dict[tuple[str, int], int]) -> Query:
+    """SQL puts a line on a whole minute into the next one, so only its total for each label is checked."""
+    return Query(name, parameters,
+                 lambda answer: {("".join(series["labels"].values()), int(seconds)): value
+                                 for series in answer["series"] for seconds, value in series["values"]},
+                 expected, sql, lambda rows: sum_by_label((row["label"], int(row["total"])) for row in rows),
+                 sum_by_label((label, count) for (label, _), count in expected.items()))
 
 
 def make_queries(directory: Path, line_count: int) -> list[Query]:
@@ -101,19 +143,28 @@ def make_queries(directory: Path, line_count: int) -> list[Query]:
         minute_counts[level, START_SECONDS // 86400 * 86400 + int(hour) * 3600 + int(minute) * 60] += int(count)
     newest = [json.loads(text) for text in (directory / "newest").read_text().splitlines()]
     window = f"[{end_seconds - START_SECONDS + 60}s]"
+    trace_id, word = needle["trace_id"], needle["message"].split()[-3]
     return [
-        make_log_query("Q1", f'{{service="{BUSIEST_SERVICE}"}}', end_seconds, newest),
-        *(make_log_query(f"Q2 {name}", f'{{service="{service}", level="error"}} |= "timeout"', end_seconds,
-                         timeouts[service])
+        make_log_query("Q1", f'{{service="{BUSIEST_SERVICE}"}}', f"service = '{BUSIEST_SERVICE}'", end_seconds, newest),
+        # LIKE would go through the text index, which is much slower here.
+        *(make_log_query(f"Q2 {name}", f'{{service="{service}", level="error"}} |= "timeout"',
+                         f"service = '{service}' AND level = 'error' AND position(message, 'timeout') > 0",
+                         end_seconds, timeouts[service])
           for name, service in [("busiest", BUSIEST_SERVICE), ("median", MEDIAN_SERVICE)]),
         make_metric_query("Q3", {"query": f'sum by (level) (count_over_time({{service="{BUSIEST_SERVICE}"}}[1m]))',
-                                 "start": START_SECONDS, "end": end_seconds, "step": "1m"}, dict(minute_counts)),
-        make_log_query("Q4", f'{{trace_id="{needle["trace_id"]}"}}', end_seconds, [needle]),
-        make_log_query("Q5", f'{{}} |~ `\\b{needle["message"].split()[-3]}\\b`', end_seconds, [needle]),
+                                 "start": START_SECONDS, "end": end_seconds, "step": "1m"},
+                          "SELECT toStartOfMinute(timestamp) AS minute, level AS label, count() AS total "
+                          f"FROM logs.lines WHERE service = '{BUSIEST_SERVICE}' GROUP BY minute, label",
+                          dict(minute_counts)),
+        make_log_query("Q4", f'{{trace_id="{trace_id}"}}', f"trace_id = '{trace_id}'", end_seconds, [needle]),
+        make_log_query("Q5", f"{{}} |~ `\\b{word}\\b`", f"hasToken(message, '{word}')", end_seconds, [needle]),
         make_metric_query("Q6", {"query": f'sum(count_over_time({{}} |= "timeout" {window}))', "time": end_seconds},
+                          "SELECT '' AS label, count() AS total FROM logs.lines WHERE message LIKE '%timeout%'",
                           {("", end_seconds): int((directory / "timeouts").read_text())}),
         make_metric_query("Q7", {"query": f'topk(10, sum by (service) (count_over_time({{level="error"}}{window})))',
                                  "time": end_seconds},
+                          "SELECT service AS label, count() AS total FROM logs.lines WHERE level = 'error' "
+                          "GROUP BY label ORDER BY total DESC LIMIT 10",
                           {(service, end_seconds): count for service, count in error_counts.most_common(10)})]
 
 
@@ -130,7 +181,7 @@ def open_connection(cluster: Cluster) -> http.client.HTTPConnection:
     return http.client.HTTPConnection(urllib.parse.urlsplit(cluster.get_processes(role="node")[0]["url"]).netloc)
 
 
-def get_node_cpu_seconds(pids: list[int]) -> float:
+def get_precise_cpu_seconds(pids: list[int]) -> float:
     """/proc counts in 10 ms ticks, so this reads the clock that clock_getcpuclockid(3) names."""
     return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
 
@@ -139,25 +190,46 @@ def wait_until_idle(cluster: Cluster) -> None:
     """Return once no merge has run for longer than the merge policy's idle time."""
     pids = [node["pid"] for node in cluster.get_processes(role="node")]
     while True:
-        cpu_seconds = get_node_cpu_seconds(pids)
+        cpu_seconds = get_precise_cpu_seconds(pids)
         time.sleep(12)
-        if get_node_cpu_seconds(pids) - cpu_seconds < 0.5:
+        if get_precise_cpu_seconds(pids) - cpu_seconds < 0.5:
             return
 
 
-def measure_query(cluster: Cluster, query: Query, min_seconds: float) -> tuple[float, float]:
-    """Return the mean CPU time of all nodes and the median latency, in ms, over at least one run."""
-    pids = [node["pid"] for node in cluster.get_processes(role="node")]
-    connection = open_connection(cluster)
+def measure_calls(pids: list[int], run_query: Callable[[], T], check_answer: Callable[[T], None],
+                  min_seconds: float) -> tuple[float, float]:
+    """Return the mean CPU time of the processes and the median latency, in ms, over at least one call."""
     latencies: list[float] = []
-    cpu_seconds = get_node_cpu_seconds(pids)
+    cpu_seconds = get_precise_cpu_seconds(pids)
     while not latencies or sum(latencies) < min_seconds:
         start_time = time.perf_counter()
-        answer = get_json(connection, "/api/v1/query", query.parameters)
+        answer = run_query()
         latencies.append(time.perf_counter() - start_time)
-        if query.summarize_answer(answer) != query.expected:
-            raise SystemExit(f"{query.name}: expected {query.expected}, got {query.summarize_answer(answer)}")
-    return 1000 * (get_node_cpu_seconds(pids) - cpu_seconds) / len(latencies), 1000 * statistics.median(latencies)
+        check_answer(answer)
+    return 1000 * (get_precise_cpu_seconds(pids) - cpu_seconds) / len(latencies), 1000 * statistics.median(latencies)
+
+
+def check_summary(name: str, actual: object, expected: object) -> None:
+    if actual != expected:
+        raise SystemExit(f"{name}: expected {expected}, got {actual}")
+
+
+def measure_query(cluster: Cluster, query: Query, min_seconds: float) -> tuple[float, float]:
+    connection = open_connection(cluster)
+    return measure_calls([node["pid"] for node in cluster.get_processes(role="node")],
+                         lambda: get_json(connection, "/api/v1/query", query.parameters),
+                         lambda answer: check_summary(query.name, query.summarize_answer(answer), query.expected),
+                         min_seconds)
+
+
+def measure_sql(clickhouse: ClickHouse, query: Query, min_seconds: float) -> tuple[float, float]:
+    def check_output(output: str) -> None:
+        rows = [json.loads(line) for line in output.splitlines()]
+        check_summary(f"{query.name} on ClickHouse", query.summarize_sql_rows(rows), query.expected_from_sql)
+
+    statement = f"{query.sql} SETTINGS {CLICKHOUSE_SETTINGS} FORMAT JSONEachRow"
+    return measure_calls([clickhouse.process.pid], lambda: clickhouse.execute_statements(statement), check_output,
+                         min_seconds)
 
 
 def drop_caches(cluster: Cluster) -> None:
@@ -174,35 +246,51 @@ def format_runs(runs: list[tuple[float, float]]) -> str:
                       for values in zip(*runs))
 
 
+def print_query_row(cluster: Cluster, clickhouse: ClickHouse | None, query: Query, cold_run_count: int) -> None:
+    cold_runs = []
+    for _ in range(cold_run_count):
+        drop_caches(cluster)
+        cold_runs.append(measure_query(cluster, query, 0))
+    warm_runs, sql_runs = [], []
+    for _ in range(4):
+        warm_runs.append(measure_query(cluster, query, 0.3))
+        sql_runs += [measure_sql(clickhouse, query, 0.3)] if clickhouse else []
+    columns = filter(None, map(format_runs, [warm_runs[1:], cold_runs, sql_runs[1:]]))
+    print(f"| {query.name} | {' | '.join(columns)} |", flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("generator", type=Path, help="the generate_logs executable")
     parser.add_argument("--lines", type=int, default=120_000_000)
-    parser.add_argument("--keep-directory", type=Path, help="keeps the data here, and reuses it if it exists")
+    parser.add_argument("--keep-directory", type=Path, help="keeps Wintrail's data here, and reuses it if it exists")
     parser.add_argument("--cold-runs", type=int, default=3)
+    parser.add_argument("--template-cache", default="32MiB", help="the nodes' flag of that name")
+    parser.add_argument("--clickhouse", action="store_true", help="takes 8 GB of disk for 120M lines")
     add_cluster_arguments(parser)
     arguments = parser.parse_args()
-    with make_scratch_directory(arguments.scratch_directory) as scratch_directory:
+    with make_scratch_directory(arguments.scratch_directory) as scratch_directory, contextlib.ExitStack() as stack:
         directory = arguments.keep_directory or scratch_directory
         directory.mkdir(parents=True, exist_ok=True)
         # Without the count cache, a repeated query does all its work again, as it does on the peers.
-        flags = ["--shards", 1, "--base-port", arguments.base_port, "--", "--count-cache", 0]
-        with start_cluster(directory / "cluster", arguments.bin_directory, flags) as cluster:
-            is_loaded = (cluster.directory / "insert.json").exists()
-            load_lines(cluster, arguments.generator, arguments.lines, directory)
-            if not is_loaded:
-                wait_until_idle(cluster)
-            queries = make_queries(directory, arguments.lines)
-            parts = get_json(open_connection(cluster), "/api/v1/shards/0", {})["parts"]
-            print(f"{arguments.lines} lines in {len(parts)} parts of {sum(part['bytes'] for part in parts)} bytes\n")
-            print("| Query | Warm CPU, ms | Warm latency, ms | Cold CPU, ms | Cold latency, ms |\n" + "|---" * 5 + "|")
-            for query in queries:
-                cold_runs = []
-                for _ in range(arguments.cold_runs):
-                    drop_caches(cluster)
-                    cold_runs.append(measure_query(cluster, query, 0))
-                warm_runs = [measure_query(cluster, query, 0.3) for _ in range(4)][1:]
-                print(f"| {query.name} | {format_runs(warm_runs)} | {format_runs(cold_runs)} |", flush=True)
+        flags = ["--shards", 1, "--base-port", arguments.base_port, "--", "--count-cache", 0,
+                 "--template-cache", arguments.template_cache]
+        cluster = stack.enter_context(start_cluster(directory / "cluster", arguments.bin_directory, flags))
+        is_loaded = (cluster.directory / "insert.json").exists()
+        load_lines(cluster, arguments.generator, arguments.lines, directory)
+        clickhouse = None
+        if arguments.clickhouse:
+            clickhouse = stack.enter_context(start_clickhouse(scratch_directory / "clickhouse"))
+            load_clickhouse(clickhouse, arguments.generator, arguments.lines)
+        if not is_loaded:
+            wait_until_idle(cluster)
+        parts = get_json(open_connection(cluster), "/api/v1/shards/0", {})["parts"]
+        print(f"{arguments.lines} lines in {len(parts)} parts of {sum(part['bytes'] for part in parts)} bytes\n")
+        runs = ["Warm"] + ["Cold"] * (arguments.cold_runs > 0) + ["ClickHouse"] * arguments.clickhouse
+        print("| Query |" + "".join(f" {run} CPU, ms | {run} latency, ms |" for run in runs))
+        print("|---" * (1 + 2 * len(runs)) + "|")
+        for query in make_queries(directory, arguments.lines):
+            print_query_row(cluster, clickhouse, query, arguments.cold_runs)
 
 
 if __name__ == "__main__":
