@@ -12,6 +12,8 @@ constexpr Duration kMinHedgeDelay = 10ms;
 constexpr Duration kMaxProbeInterval = 200ms;
 constexpr Duration kStallTimeout = 2s;
 constexpr Duration kSuspectPeriod = 300ms;
+// A rebuilding node is busy, so its refusals are slow.
+constexpr Duration kRebuildSuspectPeriod = 3s;
 // Beyond a burst, which covers the requests in flight when a node freezes, this many requests earn one hedge.
 constexpr uint32_t kRequestsPerHedge = 10;
 constexpr uint32_t kMaxHedgeBurst = 200;
@@ -122,6 +124,9 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       const Error& error = attempt->result->get_error();
       errors.push_back(make_error(error.code, "{}: {}", get_map_()->nodes[attempt->node.value].name, error.message));
       ++context_.statistics.failover_count;
+      if (error.code == ErrorCode::kReplicaLost) {
+        nodes_[attempt->node].suspect_until = context_.runtime.get_time() + kRebuildSuspectPeriod;
+      }
       attempt = attempts.erase(attempt);
     }
     // Hedges that were sent after a replica that turns out to be scanning would only repeat its work.

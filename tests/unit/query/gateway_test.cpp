@@ -58,6 +58,15 @@ TEST_F(GatewayTest, FrozenReplicaCostsLessThan50Milliseconds) {
   EXPECT_EQ(cluster.get_gateway_statistics().hedged_request_count, hedge_count);
 }
 
+TEST_F(GatewayTest, RebuildingNodeIsAskedLastForAWhile) {
+  cluster.get_node(0).refusal = ErrorCode::kReplicaLost;
+  EXPECT_EQ(query_all_lines(cluster)->lines.size(), 96);
+  const uint64_t failover_count = cluster.get_gateway_statistics().failover_count;
+  EXPECT_GT(failover_count, 0);
+  EXPECT_EQ(query_all_lines(cluster)->lines.size(), 96);
+  EXPECT_EQ(cluster.get_gateway_statistics().failover_count, failover_count);
+}
+
 TEST_F(GatewayTest, ExpensiveQueryIsNotHedged) {
   insert_lines(cluster, 4, 30'000);
   cluster.get_node(0).runtime.set_work_delays({.max_delay = 100ms});

@@ -19,9 +19,11 @@ from typing import Iterator
 from .system import ScenarioError, run_command, wait_until
 
 UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
-CLIENT_ADDRESS = "10.77.0.254"
+CLIENT_ADDRESS = "192.0.2.254"
 LINK_DELAY_MILLISECONDS = 1  # A packet between two machines crosses two links.
 LOSS_PERCENT = 1
+# On a busy host, the processes that forward packets would otherwise add far more than the stated delay.
+LINK_PRIORITY_COMMAND = ["nice", "-n", "-15"]
 DISK_BYTES = 4 << 30
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
@@ -57,7 +59,7 @@ class Machine:
 
     def __init__(self, index: int, directory: Path) -> None:
         self.name = f"machine-{index}"
-        self.address = f"10.77.0.{index + 1}"
+        self.address = f"192.0.2.{index + 1}"
         self.disk_directory = directory / self.name
         # `ip netns exec` would copy the mounts, and so keep the other machines' disks mounted through a power cut.
         self.command_prefix = ["nsenter", f"--net=/run/netns/{self.name}"]
@@ -119,9 +121,10 @@ class Machine:
         with (directory / f"{self.name}-link.log").open("w") as log:
             # Both exit at the end of their standard input, so the objects keep the pipes open.
             self._switch = subprocess.Popen(
-                ["vde_switch", "--hub", "--tap", f"inner{index}", "--sock", socket_directory],
+                [*LINK_PRIORITY_COMMAND, "vde_switch", "--hub", "--tap", f"inner{index}", "--sock", socket_directory],
                 stdin=subprocess.PIPE, stdout=log, stderr=log)
             wait_until((socket_directory / "ctl").exists, 30, "vde_switch listens")
             self._filter = subprocess.Popen(
-                ["wirefilter", "-v", f"{socket_directory}:tap://outer{index}", "-d", str(LINK_DELAY_MILLISECONDS)],
+                [*LINK_PRIORITY_COMMAND, "wirefilter", "-v", f"{socket_directory}:tap://outer{index}",
+                 "-d", str(LINK_DELAY_MILLISECONDS)],
                 stdin=subprocess.PIPE, stdout=log, stderr=log)

@@ -7,7 +7,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
-from typing import Callable
+from typing import Any, Callable, ContextManager
 
 from .cluster import Cluster, Process
 from .experiment import Experiment, Layout, Scenario, Settings
@@ -19,6 +19,7 @@ from .system import wait_until
 
 NORMAL_PARTS_PER_SHARD = 100  # Two levels of the default merge fan-in of 48.
 BACKLOG_LOG_RETENTION = 200  # With the default of 1,000, the log of a shard would never be trimmed in S1.
+NEWEST_LINES_ONLY = "--query-mix 1 0 0 0 0 0"
 # Descriptions of thousands of parts are large, so they are recorded rarely.
 RECORDER_OPTIONS = RecorderOptions(writer_count=4, reader_count=2, observation_interval=2)
 
@@ -162,7 +163,8 @@ class LongAbsence:
                 cluster.stop_processes([self._absent])
                 experiment.injector.copy_disks([self._absent])
                 _wait_for_new_parts(cluster, *((300, 15) if self._is_short else (5000, 1200)))
-        with experiment.run_benchmark("clone-load", f"{flags} {500 if self._is_short else 15000}", urls):
+        with experiment.run_benchmark("clone-load", f"{flags} {500 if self._is_short else 15000} --query-rate 10 "
+                                      f"{NEWEST_LINES_ONLY}", urls):
             self._clone_from_both_peers()
             for _ in range(1 if self._is_short else 3):
                 self._clone_from_one_peer()
@@ -191,21 +193,37 @@ class LongAbsence:
         sent_bytes = self._clone([self._survivor, self._peer], "both_peers").sent_bytes[-1]
         self._experiment.expect(min(sent_bytes) > 0.1 * sum(sent_bytes), f"a peer was hardly used: {sent_bytes}")
 
+    def _run_probe(self, name: str, query_delay: int | None) -> ContextManager[dict[str, Any]]:
+        flags = "--rate 1000 --senders 100 --services 30"
+        if query_delay is not None:
+            flags += f" --query-rate 100 {NEWEST_LINES_ONLY} --query-delay {query_delay}s"
+        return self._experiment.run_benchmark(name, flags, [self._survivor.url])
+
     def _clone_from_one_peer(self) -> None:
         experiment, figures = self._experiment, self._experiment.figures
         name = f"one_peer_{sum(key.endswith('_latencies') for key in figures)}"
-        flags = "--rate 1000 --senders 100 --services 30 --query-rate 100 --query-mix 1 0 0 0 0 0 --query-delay 0s"
+        # A benchmark has new services, whose first queries would dominate its p99. So its queries start late.
+        window, query_delay = (1, 3) if self._is_short else (15, 21)
         self._return_to_old_disk()
-        with experiment.run_benchmark(f"{name}_before", flags, [self._survivor.url]) as before:
-            time.sleep(2 if self._is_short else 15)
-        with experiment.injector.record_fault("rebuild from one peer", "disk_loss"):
-            with experiment.injector.stop_processes([self._peer]):
-                time.sleep(1)  # The failover of its writers is measured by the failover scenario.
-                with experiment.run_benchmark(f"{name}_during", flags, [self._survivor.url]) as during:
-                    transfer = self._clone([self._survivor], name)
+        with ExitStack() as during_stack:
+            with self._run_probe(f"{name}_before_queries", query_delay) as before_queries:
+                time.sleep(query_delay)
+                during_queries = during_stack.enter_context(self._run_probe(f"{name}_during_queries", query_delay))
+                clone_time = get_time() + query_delay
+                with self._run_probe(f"{name}_before_inserts", None) as before_inserts:
+                    time.sleep(window)
+            time.sleep(max(0, clone_time - 1 - get_time()))
+            with experiment.injector.record_fault("rebuild from one peer", "disk_loss"):
+                with experiment.injector.stop_processes([self._peer]):
+                    time.sleep(1)  # The failover of its writers is measured by the failover scenario.
+                    with self._run_probe(f"{name}_during_inserts", None) as during:
+                        transfer = self._clone([self._survivor], name)
+                        during_stack.close()
         experiment.measure_convergence()
-        figures[f"{name}_latencies"] = {kind: {"before": before["latencies"][kind], "during": during["latencies"][kind]}
-                                        for kind in ("insert", "newest_lines")}
+        figures[f"{name}_latencies"] = {
+            kind: {"before": first["latencies"][kind], "during": second["latencies"][kind]}
+            for kind, first, second in [("insert", before_inserts, during),
+                                        ("newest_lines", before_queries, during_queries)]}
         for kind, latencies in figures[f"{name}_latencies"].items():
             experiment.expect_at_most(f"{name}_{kind}_p99_ratio",
                                       latencies["during"]["p99_ms"] / latencies["before"]["p99_ms"], 1.2, is_speed=True)
