@@ -26,6 +26,7 @@ struct LogExchange {
   std::vector<std::string> entries;
   // It awaits a reply from the store, which may bring entries past `head`.
   bool is_awaiting_store = false;
+  int64_t unix_time_ns = 0;
 };
 
 // Also serves as the freshness probe.

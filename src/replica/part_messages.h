@@ -13,7 +13,6 @@ struct StagePartReply {
   LogExchange log;
   // False while the receiver is still obtaining a merge result; ask again.
   bool is_staged = false;
-  int64_t unix_time_ns = 0;
 };
 
 // Asks the receiver to hold a part durably until it has applied past `last_position`.

@@ -85,7 +85,7 @@ Task<Result<StagePartReply>> Quorum::serve_stage(NodeId sender, StagePartRequest
                                       [&] { return core_.parts.find_file(id) != nullptr; });
   }
   co_return StagePartReply{core_.log.make_reply_exchange(request.log),
-                           core_.parts.extend_stage(id, request.last_position), context.runtime.get_unix_time_ns()};
+                           core_.parts.extend_stage(id, request.last_position)};
 }
 
 Task<Result<LogExchange>> Quorum::serve_confirm(NodeId sender, ConfirmRequest request) {
@@ -144,7 +144,7 @@ Task<Status> Quorum::stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Pr
       co_return make_error(ErrorCode::kLogDiverged, "its log disagrees");
     }
     if (reply->is_staged) {
-      round->unix_time_ns = std::max(round->unix_time_ns, reply->unix_time_ns);
+      round->unix_time_ns = std::max(round->unix_time_ns, reply->log.unix_time_ns);
       co_return Ok{};
     }
     core_.parts.extend_stage(proposal.part.id, last_position);

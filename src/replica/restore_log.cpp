@@ -129,6 +129,7 @@ Task<ShardRestoreReport> report_restore(NodeEnvironment environment, ShardId sha
 
 Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment environment, bool allows_data_loss) {
   co_await collect_cluster_maps(environment);
+  const auto known_map = environment.directory.get_map();
   if (const Status status = co_await environment.directory.restore_map(); !status) co_return status.get_error();
   co_await collect_cluster_maps(environment);
   std::vector<ShardRestoreReport> reports(environment.directory.get_map()->shards.size());
@@ -138,6 +139,13 @@ Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment enviro
     shards.spawn_task(report_restore(environment, ShardId(index), allows_data_loss, permits));
   }
   while (auto report = co_await shards.wait_for_result()) reports[report->shard.value] = *report;
+  if (known_map && std::ranges::any_of(reports, &ShardRestoreReport::is_restored)) {
+    // A rollback can leave the map intact, and the cluster's epoch must show that restore too.
+    const Status status = co_await environment.directory.update_map(
+        [epoch = known_map->epoch + 1](ClusterMap& map) { map.epoch = std::max(map.epoch, epoch); });
+    if (!status) co_return status.get_error();
+    co_await collect_cluster_maps(environment);
+  }
   co_return reports;
 }
 

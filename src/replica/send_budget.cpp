@@ -10,7 +10,7 @@ constexpr Duration kBurstTime = 10ms;
 // Pushes in excess of the budget are not held against the other purposes for longer than this.
 constexpr Duration kMaxDebtTime = 1s;
 constexpr uint64_t kReservedRateDivisor = 4;
-constexpr uint64_t kOtherBytesPerCloneByte = 4;
+constexpr uint64_t kMaxBypassingBytesPerByte = 4;
 
 }  // namespace
 
@@ -26,7 +26,8 @@ void SendBudget::charge_push(uint64_t byte_count) {
 
 Task<bool> SendBudget::acquire_bytes(TransferPurpose purpose, uint64_t byte_count, TimePoint deadline) {
   auto& queue = waiters_.at(static_cast<size_t>(purpose));
-  const auto waiter = queue.insert(queue.end(), Waiter{byte_count, false, Future<Ok>(runtime_)});
+  const auto waiter =
+      queue.insert(queue.end(), Waiter{static_cast<size_t>(purpose), byte_count, false, Future<Ok>(runtime_)});
   const absl::Cleanup leave_queue = [&queue, waiter] { queue.erase(waiter); };
   waiter_added_.notify_all();
   co_await waiter->granted.wait_until(deadline);
@@ -41,8 +42,8 @@ Task<> SendBudget::grant_waiters() {
       continue;
     }
     Waiter* const waiter = select_waiter();
-    const bool is_clone = std::ranges::any_of(waiters_.back(), [&](const Waiter& clone) { return &clone == waiter; });
-    bytes_since_clone_ = is_clone ? 0 : bytes_since_clone_ + waiter->byte_count;
+    for (uint64_t& byte_count : bypassing_bytes_) byte_count += waiter->byte_count;
+    bypassing_bytes_.at(waiter->purpose_index) = 0;
     advance_time(free_time_, waiter->byte_count);
     reserved_free_time_ = std::min(reserved_free_time_, runtime_.get_time());
     advance_time(reserved_free_time_, waiter->byte_count * kReservedRateDivisor);
@@ -52,16 +53,15 @@ Task<> SendBudget::grant_waiters() {
 }
 
 SendBudget::Waiter* SendBudget::select_waiter() {
-  const auto find_first = [](std::list<Waiter>& queue) {
-    const auto waiter = std::ranges::find(queue, false, &Waiter::is_granted);
-    return waiter == queue.end() ? nullptr : &*waiter;
-  };
-  Waiter* const clone = find_first(waiters_.back());
-  if (clone != nullptr && bytes_since_clone_ >= clone->byte_count * kOtherBytesPerCloneByte) return clone;
+  Waiter* selected = nullptr;
   for (auto& queue : waiters_) {
-    if (Waiter* const waiter = find_first(queue)) return waiter;
+    const auto waiter = std::ranges::find(queue, false, &Waiter::is_granted);
+    if (waiter == queue.end()) continue;
+    const bool is_starved =
+        bypassing_bytes_.at(waiter->purpose_index) >= waiter->byte_count * kMaxBypassingBytesPerByte;
+    if (selected == nullptr || is_starved) selected = &*waiter;
   }
-  return nullptr;
+  return selected;
 }
 
 void SendBudget::advance_time(TimePoint& free_time, uint64_t byte_count) const {

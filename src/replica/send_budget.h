@@ -2,7 +2,7 @@
 //
 // Staged pushes never wait, because acknowledgements wait for them; they are charged, and the other purposes share
 // what is left in priority order. Two reservations prevent starvation: the other purposes together get a quarter of the
-// budget even if pushes alone exceed it, and clones get a fifth of that traffic.
+// budget even if pushes alone exceed it, and each of them gets about a fifth of that traffic.
 #pragma once
 
 #include <array>
@@ -23,6 +23,7 @@ class SendBudget {
 
  private:
   struct Waiter {
+    size_t purpose_index;
     uint64_t byte_count;
     bool is_granted;
     Future<Ok> granted;
@@ -37,7 +38,8 @@ class SendBudget {
   // When everything charged so far has been sent, at the full rate and at the reserved rate.
   TimePoint free_time_;
   TimePoint reserved_free_time_;
-  uint64_t bytes_since_clone_ = 0;
+  // For each purpose, the bytes granted to others since its last grant.
+  std::array<uint64_t, kTransferPurposeCount> bypassing_bytes_{};
   std::array<std::list<Waiter>, kTransferPurposeCount> waiters_;
   Signal waiter_added_;
   TaskScope tasks_;

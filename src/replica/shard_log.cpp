@@ -135,10 +135,12 @@ LogExchange ShardLog::make_exchange(Position peer_position, size_t max_entry_cou
           agreed_position_,
           is_current_,
           chain_.copy_entries_after(peer_position, max_entry_count),
-          store_request_count_ > 0};
+          store_request_count_ > 0,
+          context_.runtime.get_unix_time_ns()};
 }
 
 std::optional<ChainRelation> ShardLog::absorb_exchange(NodeId peer, const LogExchange& exchange) {
+  peer_times_ns_[peer] = exchange.unix_time_ns;
   if (exchange.epoch != get_epoch() || get_epoch() == Epoch(0)) return std::nullopt;
   for (const std::string& bytes : exchange.entries) {
     auto entry = capture_failure([&] { return decode_entry(bytes); });
@@ -156,6 +158,16 @@ std::optional<ChainRelation> ShardLog::absorb_exchange(NodeId peer, const LogExc
     update_agreed_position();
   }
   return relation;
+}
+
+int64_t ShardLog::get_confirmed_time_ns() const {
+  int64_t latest_ns = context_.runtime.get_unix_time_ns();
+  int64_t second_latest_ns = 0;
+  for (const auto& [peer, time_ns] : peer_times_ns_) {
+    second_latest_ns = std::max(second_latest_ns, std::min(latest_ns, time_ns));
+    latest_ns = std::max(latest_ns, time_ns);
+  }
+  return second_latest_ns;
 }
 
 Task<bool> ShardLog::wait_for_save(TimePoint deadline) {

@@ -98,6 +98,19 @@ TEST_F(InsertFailure, RetryPastTheWindowIsStoredAgainRatherThanDropped) {
   EXPECT_FALSE(try_insert(kNodeC, piece)->front().is_duplicate);
 }
 
+TEST_F(InsertFailure, RetryIsRecognizedAfterTheWritersClockJumpsForward) {
+  options.replica.deduplication_blocks = 4;
+  start_cluster();
+  const TestPiece piece = cluster->make_piece();
+  insert_piece(kNodeA, piece);
+  cluster->set_wall_clock_offset(kNodeA, 5h);
+  insert_pieces(kNodeA, 10);
+  EXPECT_TRUE(try_insert(kNodeA, piece)->front().is_duplicate);
+  restart_node(kNodeA);
+  expect_convergence();
+  EXPECT_TRUE(try_insert(kNodeA, piece)->front().is_duplicate);
+}
+
 TEST_F(InsertFailure, RetryIsRecognizedAfterAMergeATrimAndARestart) {
   options.replica.log_retention_entries = 4;
   options.replica.merge_policy.fan_in = 3;
