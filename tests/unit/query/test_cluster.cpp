@@ -40,6 +40,7 @@ TestNode::TestNode(NodeId id, SimulatedRuntime& clock, SimulatedNetwork& simulat
 }
 
 Task<Result<std::shared_ptr<const Snapshot>>> TestNode::acquire_snapshot(ShardId shard, ReadRequirement requirement) {
+  if (refusal == ErrorCode::kReplicaLost) co_return Error{*refusal, "refused by the test"};
   const auto is_ready = [&] { return !refusal && snapshots[shard.value].position >= requirement.min_position; };
   if (!co_await changed.wait_until(runtime.get_time() + requirement.timeout, is_ready)) {
     co_return Error{refusal.value_or(ErrorCode::kReplicaBehind), "refused by the test"};
