@@ -13,6 +13,7 @@
 #include <protozero/pbf_writer.hpp>
 
 #include "common/json_text.h"
+#include "cpu_time.h"
 #include "ingest/batch_decoder.h"
 #include "ingest/level.h"
 
@@ -164,17 +165,17 @@ void measure_requests(std::string_view name, const std::vector<InsertRequest>& r
   InsertRequest request;
   for (int run = 0; run < kRunCount; ++run) {
     line_count = body_bytes = row_bytes = 0;
-    std::chrono::nanoseconds elapsed{};
+    double cpu_seconds = 0;
     for (const InsertRequest& original : requests) {
       request = original;
-      const auto start = std::chrono::steady_clock::now();
+      const double start_seconds = read_cpu_seconds();
       const DecodedBatch batch = decode_batch(request, router, 0, kMaxBodyBytes);
-      elapsed += std::chrono::steady_clock::now() - start;
+      cpu_seconds += read_cpu_seconds() - start_seconds;
       line_count += batch.report.line_count;
       body_bytes += batch.body_bytes;
       for (const DecodedPiece& piece : batch.pieces) row_bytes += piece.rows.size();
     }
-    run_ns.push_back(static_cast<double>(elapsed.count()) / static_cast<double>(line_count));
+    run_ns.push_back(cpu_seconds * 1e9 / static_cast<double>(line_count));
   }
   std::ranges::sort(run_ns);
   fmt::print("{:24} ns/line best {:7.1f} median {:7.1f} worst {:7.1f}  body B/line {:5}  row B/line {:5}\n", name,

@@ -80,10 +80,8 @@ class ShardBenchmark {
     if (senders_[sender].empty()) return;
     request_.body.assign(senders_[sender]);
     senders_[sender].clear();
-    // Reading the thread's CPU clock is a system call, which would be a large share of one piece.
-    const auto start = std::chrono::steady_clock::now();
-    const DecodedBatch batch = decode_batch(request_, router_, line_count_ * 1000, uint64_t{1} << 30);
-    decoding_.cpu_ns += std::chrono::duration<double, std::nano>(std::chrono::steady_clock::now() - start).count();
+    DecodedBatch batch;
+    decoding_.cpu_ns += measure_cpu_ns([&] { batch = decode_batch(request_, router_, line_count_ * 1000, 1 << 30); });
     for (const DecodedPiece& piece : batch.pieces) {
       pieces_.push_back({{static_cast<uint32_t>(sender), 1, static_cast<uint32_t>(line_count_)}, piece.rows});
       decoding_.byte_count += static_cast<double>(piece.rows.size());
@@ -195,8 +193,8 @@ void print_read_report(const BuiltPart& part, const Options& options) {
 // Whether the line's service hashes to the first of `group_count` shard groups.
 bool is_in_first_group(std::string_view line, uint64_t group_count) {
   constexpr std::string_view kKey = R"("service":")";
-  const size_t key_offset = line.find(kKey);
-  if (group_count == 1 || key_offset == std::string_view::npos) return true;
+  const size_t key_offset = group_count == 1 ? std::string_view::npos : line.find(kKey);
+  if (key_offset == std::string_view::npos) return true;
   line.remove_prefix(key_offset + kKey.size());
   return compute_checksum(line.substr(0, line.find('"'))) % group_count == 0;
 }
