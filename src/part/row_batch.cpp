@@ -40,18 +40,18 @@ class TextListWriter {
   // Returns the index of the text that was written up to `end`. `hash` must depend only on that text.
   [[gnu::always_inline]] uint32_t end_text(const char* end, uint64_t hash) {
     const std::string_view text(bytes_.end(), end);
-    const auto new_index = static_cast<uint32_t>(size());
-    // Whether a text is new is unpredictable, so it is appended in any case, and compared with itself without a hint.
+    hash = (hash ^ (hash >> 32)) * 0x9e3779b97f4a7c15;
+    // With the batch number, the hints of earlier batches fail the first comparison.
+    const auto check = static_cast<uint16_t>((hash >> 32) + batch_number_);
+    Hint& hint = hints_[hash >> (64 - kHintBits)];
+    if (hint.check == check && hint.index < size() &&
+        are_padded_texts_equal({&bytes_[ranges_[hint.index].offset], ranges_[hint.index].size}, text)) {
+      return hint.index;
+    }
+    hint = {check, static_cast<uint16_t>(size())};
     ranges_.push_back({static_cast<uint32_t>(bytes_.size()), static_cast<uint32_t>(text.size())});
-    uint16_t& hint = hints_[((hash ^ (hash >> 32)) * 0x9e3779b97f4a7c15) >> (64 - kHintBits)];
-    const uint32_t candidate = std::min<uint32_t>(hint, new_index);
-    const bool is_equal = are_padded_texts_equal({&bytes_[ranges_[candidate].offset], ranges_[candidate].size}, text);
-    const uint32_t index = std::max(candidate, new_index * static_cast<uint32_t>(!is_equal));
-    const auto is_new = static_cast<size_t>(index == new_index);
-    ranges_.set_end(&ranges_[new_index + is_new]);
-    bytes_.set_end(text.data() + (text.size() & (0 - is_new)));
-    hint = index;
-    return index;
+    bytes_.set_end(end);
+    return size() - 1;
   }
 
   // Also empties the list.
@@ -60,14 +60,20 @@ class TextListWriter {
     output.append(bytes_);
     ranges_.clear();
     bytes_.clear();
+    ++batch_number_;
   }
 
  private:
-  static constexpr unsigned kHintBits = 10;
+  static constexpr unsigned kHintBits = 9;
 
   struct Range {
     uint32_t offset;
     uint32_t size;
+  };
+  // Every hint is verified, so none is cleared between batches.
+  struct Hint {
+    uint16_t check = 0;
+    uint16_t index = 0;
   };
 
   [[noreturn, gnu::noinline]] static void throw_too_large() {
@@ -76,8 +82,8 @@ class TextListWriter {
 
   ByteBuffer bytes_;
   Buffer<Range> ranges_;
-  // Every hint is verified, so none is cleared between batches.
-  std::array<uint16_t, size_t{1} << kHintBits> hints_{};
+  uint32_t batch_number_ = 0;
+  std::array<Hint, size_t{1} << kHintBits> hints_;
 };
 
 // Samples the start, the middle and the end of padded `text`.
@@ -91,15 +97,6 @@ class TextListWriter {
 
 [[gnu::always_inline]] inline char* store_text(char* destination, std::string_view text) {
   return copy_to_padded(store_varint(destination, text.size()), text);
-}
-
-// Most messages fit two windows, which are copied without a branch on the exact size.
-[[gnu::always_inline]] inline char* copy_message(char* destination, std::string_view message) {
-  if (message.size() - 1 >= 2 * TextWindow::kSize || !uses_avx512()) return std::ranges::copy(message, destination).out;
-  const size_t half_size = message.size() / 2;
-  TextWindow::load_unpadded({message.begin(), &message[half_size]}).store_bytes(destination);
-  TextWindow::load_unpadded({&message[half_size], message.end()}).store_bytes(destination + half_size);
-  return destination + message.size();
 }
 
 // Writes one shape, whose paths need not be padded.
@@ -209,7 +206,7 @@ struct RowBatchBuilder::State {
     store_unaligned<uint32_t>(record - sizeof(uint32_t), values.record_end - record);
     const uint32_t service_index = services.end_text(service_end, sample_text({service, service_end}));
     char* const message = append_padded(values.record_end, {hex_start, values.hex_end});
-    bytes.set_end(copy_message(message, row.message));
+    bytes.set_end(std::copy_n(row.message.data(), row.message.size(), message));
     const uint32_t shape_index =
         shapes.end_text(shape.get_end(), shape.get_hash() + sample_text({shape_start, shape.get_end()}));
     row_entries.push_back({row.timestamp_ns, static_cast<uint32_t>(bytes.end() - start), service_index, shape_index});

@@ -194,10 +194,6 @@ template <uint64_t (TextWindow::*Match)() const>
 
 // Both texts must be padded.
 [[gnu::always_inline]] inline bool are_padded_texts_equal(std::string_view left, std::string_view right) {
-  if (right.size() <= TextWindow::kSize) [[likely]] {
-    const uint64_t differences = ~TextWindow(left.begin()).match_window(TextWindow(right.begin()));
-    return ((differences & make_low_mask(right.size())) | (left.size() ^ right.size())) == 0;
-  }
   if (left.size() != right.size()) return false;
   for (size_t offset = 0;; offset += TextWindow::kSize) {
     const uint64_t differences = ~TextWindow(left.data() + offset).match_window(TextWindow(right.data() + offset));

@@ -136,11 +136,12 @@ void FieldEncoder::add_shape(std::span<const uint32_t> key_ids) {
   key_ids_.reserve_tail(key_ids.size());
   uint32_t key_count = key_ids_.size();
   for (uint32_t* key = keys.data(); const uint32_t key_id : key_ids) {
-    // Written without a branch, because new keys come at random.
-    const uint32_t index = std::min(key_indexes_[key_id], key_count);
-    *key++ = key_indexes_[key_id] = index;
-    key_ids_[key_count] = key_id;
-    key_count += static_cast<uint32_t>(index == key_count);
+    uint32_t index = key_indexes_[key_id];
+    if (index == kUnmappedIndex) [[unlikely]] {
+      key_ids_[key_count] = key_id;
+      index = key_indexes_[key_id] = key_count++;
+    }
+    *key++ = index;
   }
   key_ids_.set_end(&key_ids_[key_count]);
   for (const uint32_t key_id : key_ids_.get_span(kinds_.size(), key_count - kinds_.size())) {
@@ -173,15 +174,18 @@ std::span<const uint32_t> FieldEncoder::translate_shape(const FieldDecoder& sour
   // Shapes are in order of first use.
   prefetch_bytes(keys.data() + keys.size(), keys.size_bytes());
   translated_shape_.resize(keys.size());
-  unmapped_keys_.resize(keys.size());
-  size_t unmapped_count = 0;
-  for (const uint32_t key : keys) {
-    unmapped_keys_[unmapped_count] = key;
-    unmapped_count += static_cast<size_t>(map.key_ids[key] == kUnmappedIndex);
+  unmapped_keys_.clear();
+  uint32_t* ids = translated_shape_.data();
+  uint32_t max_id = 0;
+  for (const uint32_t key : keys) max_id = std::max(max_id, *ids++ = map.key_ids[key]);
+  if (max_id != kUnmappedIndex) return translated_shape_;
+  uint32_t* unmapped = unmapped_keys_.reserve_tail(keys.size());
+  for (size_t index = 0; index < keys.size(); ++index) {
+    *unmapped = keys[index];
+    unmapped += static_cast<size_t>(translated_shape_[index] == kUnmappedIndex);
   }
-  if (unmapped_count > 0) {
-    run_kernel<&FieldEncoder::intern_source_keys>(this, source.keys_, unmapped_keys_.get_span(0, unmapped_count), map);
-  }
+  unmapped_keys_.set_end(unmapped);
+  run_kernel<&FieldEncoder::intern_source_keys>(this, source.keys_, unmapped_keys_, map);
   std::ranges::transform(keys, translated_shape_.begin(), [&](uint32_t key) { return map.key_ids[key]; });
   return translated_shape_;
 }
