@@ -53,6 +53,16 @@ class PooledContext {
   std::unique_ptr<Context, Deleter> context_;
 };
 
+// Dictionaries have few short repetitions worth coding, and a small hash table stays in the cache. On large ones the
+// double hash table costs no more, and gives fewer sequences to decode. See journal/part-encoding.md.
+void configure_zstd(ZSTD_CCtx* context, size_t byte_count) {
+  ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_minMatch, 7);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_windowLog, 20);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_hashLog, byte_count > (128 << 10) ? 15 : 12);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_strategy, byte_count > (384 << 10) ? ZSTD_dfast : ZSTD_fast);
+}
+
 // Returns the size written to `output`, or 0 on failure.
 size_t compress_bytes(std::string_view bytes, Compression compression, ByteBuffer& output) {
   if (compression == Compression::kLz4) {
@@ -61,12 +71,7 @@ size_t compress_bytes(std::string_view bytes, Compression compression, ByteBuffe
   }
   output.resize(ZSTD_compressBound(bytes.size()));
   const PooledContext<ZSTD_CCtx, ZSTD_createCCtx, ZSTD_freeCCtx> context;
-  // Level 1 with longer matches takes a quarter less time on dictionaries for the same size, and with a larger hash
-  // table it serves large ones in half the time of level 3.
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch, 7);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_hashLog, bytes.size() > (128 << 10) ? 15 : 12);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_windowLog, 20);
+  configure_zstd(context.get(), bytes.size());
   const size_t size = ZSTD_compress2(context.get(), output.data(), output.size(), bytes.data(), bytes.size());
   if (ZSTD_isError(size) != 0) throw_failure(ErrorCode::kInternal, "zstd failed: {}", ZSTD_getErrorName(size));
   return size;
