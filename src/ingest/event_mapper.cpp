@@ -105,8 +105,6 @@ bool outranks_candidate(const Field& field, const FieldAlias& alias, const Field
   return !best_alias.name.empty() && (&alias < &best_alias || (&alias == &best_alias && field.path > best.path));
 }
 
-bool is_number(const Field& field) { return field.type == FieldType::kJson && field.value[0] <= '9'; }
-
 bool has_expected_type(const Field& field, CoreRole role) {
   const bool is_string = field.type == FieldType::kString;
   switch (role) {

@@ -113,7 +113,7 @@ std::string_view FieldList::convert_level(Field& field, bool& is_consumed) {
   field.path = "level";
   std::string_view level = normalize_level(field.value);
   const bool is_text = field.type == FieldType::kString;
-  const bool is_usable = field.value.size() <= kMaxLevelBytes && (is_text || field.value[0] <= '9');
+  const bool is_usable = field.value.size() <= kMaxLevelBytes && (is_text || is_number(field));
   if (level.empty() && is_usable) level = field.value;
   is_consumed = is_text && are_texts_equal(level, field.value);
   return level;

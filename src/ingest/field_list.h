@@ -16,6 +16,11 @@ inline constexpr std::array<std::string_view, kNoRole> kCoreNames = {"timestamp"
 // The value of each string member that has exactly a core name. Null data if there is none.
 using CoreValues = std::array<std::string_view, kNoRole>;
 
+// A value is empty if the cursor failed while reading it.
+inline bool is_number(const Field& field) {
+  return field.type == FieldType::kJson && !field.value.empty() && field.value[0] <= '9';
+}
+
 struct FieldList {
   // Every leaf repeats its parents' path, so an object below a longer path is kept as JSON text instead.
   static constexpr size_t kMaxParentPathBytes = 256;
