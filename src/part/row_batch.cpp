@@ -123,20 +123,20 @@ class ShapeWriter {
  private:
   // Returns whether the parent has changed.
   [[gnu::always_inline]] bool update_parent(std::string_view path) {
-    if (!uses_avx512() || std::max(path.size(), parent_.size()) > TextWindow::kSize) [[unlikely]] {
+    if (path.size() > TextWindow::kSize) [[unlikely]] {
       const std::string_view parent = path.substr(0, path.rfind(kPathSeparator) + 1);
-      if (uses_avx512()) parent_window_ = TextWindow::load_unpadded(parent.substr(0, TextWindow::kSize));
+      parent_window_ = TextWindow(path.begin());
       return std::exchange(parent_, parent) != parent;
     }
     const auto window = TextWindow::load_unpadded(path);
-    const size_t size = std::bit_width(window.match_byte(kPathSeparator));
+    const size_t size = std::bit_width(window.match_byte(kPathSeparator) & make_low_mask(path.size()));
     if (size == parent_.size() && (~window.match_window(parent_window_) & make_low_mask(size)) == 0) return false;
     parent_ = {path.begin(), path.begin() + size};
     parent_window_ = window;
     return true;
   }
 
-  // Starts with the parent, if the processor has AVX-512.
+  // Starts with the parent, as far as it fits.
   TextWindow parent_window_;
   char* output_;
   std::string_view parent_;
@@ -145,21 +145,23 @@ class ShapeWriter {
 
 // Writes the record and the hex values of one row, whose values need not be padded.
 struct ValueWriter {
+  static_assert(kMaxHexFieldLength <= ShortTextWindow::kSize);
+
   // Returns kHexKindFlag or 0. The value is written to both outputs and one keeps it, which avoids an unpredictable
   // branch.
   [[gnu::always_inline]] uint32_t add_value(std::string_view value) {
     const size_t size = value.size();
     char* const copy = store_record_length(record_end, size);
-    if (size > kMaxHexFieldLength || (!uses_avx512() && size < kMinHexFieldLength)) {
+    if (size > kMaxHexFieldLength) {
       record_end = copy_to_padded(copy, value);
       return 0;
     }
-    const auto window = TextWindow::load_unpadded(value);
+    const auto window = ShortTextWindow::load_unpadded(value);
     window.store_bytes(copy);
     *hex_end = static_cast<char>(size);
     window.store_bytes(hex_end + 1);
     const size_t hex_length = std::countr_one(window.match_hex_digits());
-    const auto is_hex = static_cast<size_t>(hex_length >= std::max(size, kMinHexFieldLength));
+    const size_t is_hex = static_cast<size_t>(size >= kMinHexFieldLength) & static_cast<size_t>(hex_length >= size);
     hex_end += (1 + size) & (0 - is_hex);
     record_end += (1 + size) & (is_hex - 1);
     return is_hex * kHexKindFlag;

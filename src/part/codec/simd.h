@@ -121,32 +121,40 @@ inline void prefetch_bytes(const void* address, size_t byte_count) {
   return destination + text.size();
 }
 
-#if defined(__x86_64__)
-WINTRAIL_AVX512 void copy_masked(char* destination, const char* source, size_t byte_count) {
-  _mm512_storeu_si512(destination, _mm512_maskz_loadu_epi8(_bzhi_u64(~uint64_t{0}, byte_count), source));
+// Whether `size` bytes at the start of unpadded `text` can be loaded without a fault, because they lie in a page that
+// holds a byte of it or the byte before it. Sanitizers would report such a load.
+[[gnu::always_inline]] inline bool can_load_past_end([[maybe_unused]] std::string_view text,
+                                                     [[maybe_unused]] size_t size) {
+#if defined(__x86_64__) && !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)
+  constexpr uintptr_t kPageSize = 4096;
+  return (reinterpret_cast<uintptr_t>(text.data()) - 1) % kPageSize < kPageSize - size;
+#else
+  return false;
+#endif
 }
-#endif
 
-// 64 bytes of text. Bit i of a mask describes byte i.
-class TextWindow {
+// kWindowSize bytes of text. Bit i of a mask describes byte i.
+template <size_t kWindowSize>
+class BasicTextWindow {
  public:
-  static constexpr size_t kSize = 64;
+  static constexpr size_t kSize = kWindowSize;
 
-  TextWindow() = default;
-  [[gnu::always_inline]] explicit TextWindow(const char* text) { std::memcpy(&bytes_, text, kSize); }
+  BasicTextWindow() = default;
+  [[gnu::always_inline]] explicit BasicTextWindow(const char* text) { std::memcpy(&bytes_, text, kSize); }
 
-  // Reads only unpadded `text`, which has at most kSize bytes. The rest of the window is zero.
-  [[gnu::always_inline]] static TextWindow load_unpadded(std::string_view text) {
-#if defined(__x86_64__)
-    if (uses_avx512()) [[likely]] {
-      char bytes[kSize];
-      copy_masked(bytes, text.data(), text.size());
-      return TextWindow(bytes);
+  // For unpadded `text` of at most kSize bytes. The rest of the window is unspecified.
+  [[gnu::always_inline]] static BasicTextWindow load_unpadded(std::string_view text) {
+    if (can_load_past_end(text, kSize)) [[likely]] {
+      const char* address = text.begin();
+      // Hides the object's size from the compiler.
+      asm("" : "+r"(address));
+      return BasicTextWindow(address);
     }
-#endif
-    char bytes[kSize] = {};
-    text.copy(bytes, text.size());
-    return TextWindow(bytes);
+    char bytes[kSize];
+    // Not zeros, so that tests under a sanitizer catch code that relies on these bytes.
+    std::memset(bytes, text.size() % 2 == 0 ? 'a' : 0xff, kSize);
+    std::ranges::copy(text, bytes);
+    return BasicTextWindow(bytes);
   }
   [[gnu::always_inline]] void store_bytes(char* destination) const { std::memcpy(destination, &bytes_, kSize); }
 
@@ -154,7 +162,7 @@ class TextWindow {
   [[gnu::always_inline]] uint64_t match_range(uint8_t first, uint8_t last) const {
     return convert_to_mask(bytes_ - first <= static_cast<uint8_t>(last - first));
   }
-  [[gnu::always_inline]] uint64_t match_window(const TextWindow& other) const {
+  [[gnu::always_inline]] uint64_t match_window(const BasicTextWindow& other) const {
     return convert_to_mask(bytes_ == other.bytes_);
   }
   [[gnu::always_inline]] uint64_t match_digits() const { return match_range('0', '9'); }
@@ -165,20 +173,26 @@ class TextWindow {
 
  private:
   using Bytes = uint8_t __attribute__((ext_vector_type(kSize)));
+  using Mask = std::conditional_t<kSize == 64, uint64_t, uint32_t>;
   using Bits = bool __attribute__((ext_vector_type(kSize)));
 
   [[gnu::always_inline]] static uint64_t convert_to_mask(const auto& comparison) {
-    return __builtin_bit_cast(uint64_t, __builtin_convertvector(comparison, Bits));
+    return __builtin_bit_cast(Mask, __builtin_convertvector(comparison, Bits));
   }
 
   Bytes bytes_{};
 };
 
+using TextWindow = BasicTextWindow<kPaddingBytes>;
+// One register with AVX2. Most names and values fit.
+using ShortTextWindow = BasicTextWindow<32>;
+
 // Only `destination` must be padded. Returns the end of the copy.
 [[gnu::always_inline]] inline char* copy_to_padded(char* destination, std::string_view text) {
-  // A masked load from a null address takes a hundred nanoseconds, even if its mask is empty.
-  if (text.size() - 1 >= TextWindow::kSize || !uses_avx512()) return std::copy_n(text.data(), text.size(), destination);
-  TextWindow::load_unpadded(text).store_bytes(destination);
+  if (text.size() > ShortTextWindow::kSize || !can_load_past_end(text, ShortTextWindow::kSize)) [[unlikely]] {
+    return std::ranges::copy(text, destination).out;
+  }
+  ShortTextWindow::load_unpadded(text).store_bytes(destination);
   return destination + text.size();
 }
 

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <thread>
@@ -66,6 +68,30 @@ TEST(RowBatch, KeepsMoreServicesAndShapesThanItsHintsCanIndex) {
     rows.push_back({index, name, "info", "", {{fmt::format("{}{}id", name, kPathSeparator), "1"}}});
   }
   EXPECT_TRUE(OpenPart(build_block(rows, rows.size()).bytes).read_all_rows() == compute_expected_rows({&rows, 1}));
+}
+
+TEST(RowBatch, ReadsNoPageAfterOrBeforeItsTexts) {
+  const size_t page_size = sysconf(_SC_PAGESIZE);
+  auto* const pages = static_cast<char*>(mmap(nullptr, 3 * page_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  ASSERT_EQ(mprotect(pages + page_size, page_size, PROT_READ | PROT_WRITE), 0);
+  std::fill_n(pages + page_size, page_size, 'a');
+  const std::string_view page(pages + page_size, page_size);
+  RowBatchBuilder builder;
+  Rows expected;
+  for (size_t size = 0; size <= 70; ++size) {
+    for (size_t gap = 0; gap <= 70; ++gap) {
+      for (const std::string_view text : {page.substr(gap, size), page.substr(page_size - gap - size, size)}) {
+        const Field field{text, text};
+        const Row row{0, text, text, text, {&field, 1}};
+        builder.add_row(row);
+        expected.push_back(copy_row(row, 0));
+      }
+    }
+  }
+  munmap(pages, 3 * page_size);
+  Rows rows;
+  visit_batch_rows(builder.finish(), [&](const Row& row) { rows.push_back(copy_row(row, 0)); });
+  EXPECT_TRUE(rows == expected);
 }
 
 TEST(RowBatch, IsRejectedWhenTruncated) {
