@@ -35,6 +35,7 @@ it only in a second run on a kept corpus, so a single run of a minute proves lit
 | `wintrail insert` stored a JSON array as plain text, without a warning | The same rows as over HTTP. It now rewrites the array as lines while it streams, so the size is not limited. |
 | `wintrail insert` cut an indented JSON object between two batches | It cuts before the object. |
 | An OTLP JSON time or severity written `1.8e18` or `9.0` became a field | Protobuf's JSON mapping allows both for an integer. |
+| `--sites "a, b, a"` named three sites | Spaces around the elements of a list are removed. |
 | `curl -F` stored the multipart boundaries as lines | 400, naming `--data-binary`. |
 
 ## Libraries and peers

@@ -78,8 +78,8 @@ void register_local_commands(CLI::App& cluster) {
 }
 
 void add_node_location_options(CLI::App& command, DeploymentOptions& options) {
-  command.add_option("--hosts", options.hosts, "DNS names or IP addresses of the machines")->delimiter(',')->required();
-  command.add_option("--sites", options.sites, "The site of each host")->delimiter(',');
+  add_list_option(command, "--hosts", options.hosts, "DNS names or IP addresses of the machines")->required();
+  add_list_option(command, "--sites", options.sites, "The site of each host");
   command.add_option("--nodes-per-host", options.nodes_per_host, "Nodes on each machine")
       ->check(CLI::Range(1, 100))
       ->capture_default_str();
@@ -106,13 +106,11 @@ void register_deployment_commands(CLI::App& cluster) {
   CLI::App& init = add_command("init", "Create credentials and one configuration directory for each process");
   add_node_location_options(init, *options);
   add_shard_options(init, options->shard_count, options->shards_per_group, options->shard_count);
-  CLI::Option* coordinator_hosts = init.add_option("--coordinator-hosts", options->coordinator_hosts,
-                                                   "Three hosts (default: the first of each site)")
-                                       ->delimiter(',');
+  CLI::Option* coordinator_hosts = add_list_option(init, "--coordinator-hosts", options->coordinator_hosts,
+                                                   "Three hosts (default: the first of each site)");
   add_store_port_options(init, *options);
-  init.add_option("--store-endpoints", options->store_endpoints,
+  add_list_option(init, "--store-endpoints", options->store_endpoints,
                   "URLs of an etcd that you run, instead of coordinators")
-      ->delimiter(',')
       ->excludes(coordinator_hosts);
   init.add_option("--data-root", options->data_root, "Parent of the data directories on the machines")
       ->capture_default_str();

@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
 #include <CLI/CLI.hpp>
@@ -77,6 +78,12 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
   return add_parsed_option(command, name, help, [&value](const std::string& text) { value = parse_byte_count(text); })
       ->type_name("SIZE")
       ->default_str(value % kMebibyte == 0 ? fmt::format("{} MiB", value / kMebibyte) : format_byte_count(value));
+}
+
+CLI::Option* add_list_option(CLI::App& command, const std::string& name, std::vector<std::string>& values,
+                             const std::string& help) {
+  const auto strip_spaces = [](const std::string& text) { return std::string(absl::StripAsciiWhitespace(text)); };
+  return command.add_option(name, values, help)->delimiter(',')->transform(strip_spaces);
 }
 
 CLI::Option* add_cluster_id_option(CLI::App& command, ClusterId& value) {

@@ -14,6 +14,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "common/ids.h"
 #include "common/time.h"
@@ -43,6 +44,9 @@ void add_config_option(CLI::App& command);
 // These show the current `value` as the default. See common/units.h for the syntax.
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& help);
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& value, const std::string& help);
+// Takes elements separated by commas, with optional spaces, and may be repeated.
+CLI::Option* add_list_option(CLI::App& command, const std::string& name, std::vector<std::string>& values,
+                             const std::string& help);
 // Adds --cluster-id, which takes up to 16 hexadecimal digits.
 CLI::Option* add_cluster_id_option(CLI::App& command, ClusterId& value);
 

@@ -41,8 +41,7 @@ void register_coordinator_command(CLI::App& parent) {
   command.add_option("--advertise-url", options->advertised_url, "URL at which nodes reach this member");
   command.add_option("--peer-listen", options->peer_listen_address, "IP:port for other members")->capture_default_str();
   command.add_option("--peer-advertise", options->advertised_peer_address, "host:port that other members dial");
-  command.add_option("--store-endpoints", options->endpoints, "URLs of all members, this one included")
-      ->delimiter(',')
+  add_list_option(command, "--store-endpoints", options->endpoints, "URLs of all members, this one included")
       ->required();
   command.add_option("--tls-ca-file", options->tls.ca_file, "The cluster's certificate authority");
   command.add_option("--tls-cert-file", options->tls.certificate_file, "This member's certificate");

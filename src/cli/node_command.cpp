@@ -27,8 +27,7 @@ void add_address_options(CLI::App& command, NodeOptions& options) {
   command.add_option("--advertise-url", options.record.url, "URL at which clients reach this node");
   command.add_option("--peer-listen", options.peer_listen_address, "host:port for other nodes");
   command.add_option("--peer-advertise", options.record.peer_address, "host:port that other nodes dial");
-  command.add_option("--store-endpoints", options.store.endpoints, "URLs of the etcd members")
-      ->delimiter(',')
+  add_list_option(command, "--store-endpoints", options.store.endpoints, "URLs of the etcd members")
       ->default_str("")
       ->required();
   command.add_option("--store-prefix", options.store.key_prefix, "Prefix of every key in etcd");

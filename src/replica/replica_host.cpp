@@ -57,14 +57,6 @@ Task<Result<std::vector<PieceOutcome>>> ReplicaHost::insert_pieces(InsertPiecesR
   return serve_shard_request(context_->node, std::move(request));
 }
 
-Task<Result<InsertPieceReply>> ReplicaHost::insert_piece(InsertPieceRequest piece) {
-  const auto outcomes = co_await insert_pieces({piece.shard, {std::move(piece)}});
-  if (!outcomes) co_return outcomes.get_error();
-  const PieceOutcome& outcome = outcomes->front();
-  if (outcome.error) co_return *outcome.error;
-  co_return outcome.reply;
-}
-
 Task<Result<std::shared_ptr<const Snapshot>>> ReplicaHost::acquire_snapshot(ShardId shard,
                                                                             ReadRequirement requirement) {
   const auto replica = find_replica(shard);

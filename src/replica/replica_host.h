@@ -40,8 +40,6 @@ class ReplicaHost {
 
   // The same as sending `request` to this node, without encoding it.
   Task<Result<std::vector<PieceOutcome>>> insert_pieces(InsertPiecesRequest request);
-  // The same for one piece, with the default timeout.
-  Task<Result<InsertPieceReply>> insert_piece(InsertPieceRequest piece);
 
   // Yields kReplicaBehind, kReplicaStarting, kReplicaLost, kLogDiverged or kDataUnavailable rather than a snapshot
   // that does not meet `requirement`. To follow a shard, ask for the position after the last one, with a long timeout.

@@ -171,7 +171,7 @@ def test_init_and_bootstrap_refuse_to_run_twice(deployment):
 
 @pytest.mark.parametrize("flags, expected_message", [
     (["--hosts", "a,b"], "need 3 machines"),
-    (["--hosts", "a,b,A"], "lists a twice"),
+    (["--hosts", "a, b, A"], "lists a twice"),
     (["--hosts", "a,b,c:3100"], "without a port"),
     (["--hosts", "a,b,c", "--sites", "x"], "one for each"),
     (["--hosts", "a,b,c", "--set", "node-7.retention=1d"], "no process named"),

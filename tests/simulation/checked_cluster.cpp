@@ -26,7 +26,7 @@ std::string describe_message(const NetworkMessage& message) {
 }
 
 Task<InsertReplies> insert_locally(ReplicaHost& host, InsertPieceRequest request) {
-  const auto reply = co_await host.insert_piece(std::move(request));
+  const auto reply = co_await insert_one_piece(host, std::move(request));
   if (!reply) co_return reply.get_error();
   co_return std::vector{*reply};
 }

@@ -79,7 +79,7 @@ TEST_F(InsertFailure, EqualRowsUnderTwoKeysAreBothStored) {
     InsertPieceRequest request = make_insert_request(piece);
     request.batch.key = {.high = key};
     const auto reply = cluster->run_call(cluster->run_on_node<InsertPieceReply>(
-        kNodeA, [&](NodeProcess& process) { return process.host->insert_piece(request); }));
+        kNodeA, [&](NodeProcess& process) { return insert_one_piece(*process.host, request); }));
     EXPECT_FALSE(reply->is_duplicate);
   }
   EXPECT_EQ(*read_pieces(kNodeB), (std::vector{piece.id, piece.id}));

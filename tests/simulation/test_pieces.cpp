@@ -65,4 +65,12 @@ std::vector<PieceId> read_part_pieces(std::string_view file_contents) {
   return pieces;
 }
 
+Task<Result<InsertPieceReply>> insert_one_piece(ReplicaHost& host, InsertPieceRequest piece) {
+  const auto outcomes = co_await host.insert_pieces({piece.shard, {std::move(piece)}});
+  if (!outcomes) co_return outcomes.get_error();
+  const PieceOutcome& outcome = outcomes->front();
+  if (outcome.error) co_return *outcome.error;
+  co_return outcome.reply;
+}
+
 }  // namespace wintrail

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "replica/insert_messages.h"
+#include "replica/replica_host.h"
 
 namespace wintrail {
 
@@ -24,5 +25,7 @@ InsertPieceRequest make_insert_request(const TestPiece& piece);
 // Returns the pieces whose rows the part holds, sorted, and repeated if their rows are. Throws Failure(kCorrupt) if a
 // piece is incomplete or the file is damaged.
 std::vector<PieceId> read_part_pieces(std::string_view file_contents);
+
+Task<Result<InsertPieceReply>> insert_one_piece(ReplicaHost& host, InsertPieceRequest piece);
 
 }  // namespace wintrail
