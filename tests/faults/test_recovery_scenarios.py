@@ -5,3 +5,7 @@ BASE_PORT = 28100
 
 def test_restarts_and_replica_moves_lose_nothing(tmp_path):
     run_short_scenario("operations", tmp_path, BASE_PORT)
+
+
+def test_restore_log_brings_back_every_line_after_a_wipe_and_a_rollback(tmp_path):
+    run_short_scenario("restore", tmp_path, BASE_PORT + 20)

@@ -5,6 +5,7 @@ import json
 import select
 import ssl
 import threading
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Mapping
@@ -79,7 +80,8 @@ class HttpClient:
             else:
                 connection.sock.settimeout(timeout)
             was_sent = True
-            connection.request(method, target, body, self._headers | dict(headers))
+            with suppress(BrokenPipeError, ConnectionResetError):  # A refusal may precede the end of a large body.
+                connection.request(method, target, body, self._headers | dict(headers))
             response = connection.getresponse()
             content = response.read()
         except (OSError, http.client.HTTPException) as error:

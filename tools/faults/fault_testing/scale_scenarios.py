@@ -144,6 +144,11 @@ def _watch_transfer(cluster: Cluster, senders: list[Process], is_done: Callable[
     return transfer
 
 
+def _list_query_p99s(report: dict[str, Any]) -> list[float]:
+    seconds = (second["latencies"] for second in report["timeline"])
+    return [round(latencies["newest_lines"]["p99_ms"], 1) for latencies in seconds if "newest_lines" in latencies]
+
+
 class LongAbsence:
     """One node, with a replica of every shard, is absent. Each variant starts from the disk that left."""
 
@@ -224,6 +229,8 @@ class LongAbsence:
             kind: {"before": first["latencies"][kind], "during": second["latencies"][kind]}
             for kind, first, second in [("insert", before_inserts, during),
                                         ("newest_lines", before_queries, during_queries)]}
+        figures[f"{name}_query_p99_ms_by_second"] = {"before": _list_query_p99s(before_queries),
+                                                     "during": _list_query_p99s(during_queries)}
         for kind, latencies in figures[f"{name}_latencies"].items():
             experiment.expect_at_most(f"{name}_{kind}_p99_ratio",
                                       latencies["during"]["p99_ms"] / latencies["before"]["p99_ms"], 1.2, is_speed=True)
