@@ -51,6 +51,18 @@ def _check_commands_through_failures(cluster: LocalCluster) -> None:
     cluster.expect_equal("CLI1", "stored lines", cluster.count_lines('{service="pipe"}'), 150000)
 
 
+def _check_interrupted_pipe(cluster: LocalCluster) -> None:
+    insert = subprocess.Popen([cluster.binary, "insert", "--service", "interrupted", "--flush-interval", "1m"],
+                              stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, env={"WINTRAIL_URL": cluster.urls[0]})
+    assert insert.stdin
+    insert.stdin.write(b"line\n" * 10)
+    insert.stdin.flush()
+    time.sleep(1)
+    insert.terminate()
+    insert.wait(30)
+    cluster.expect_equal("CLI1", "lines read before SIGTERM", len(cluster.read_service("interrupted")), 10)
+
+
 @register_scenario
 def run_commands(environment: Environment) -> None:
     cluster = LocalCluster(environment)
@@ -79,6 +91,7 @@ def run_commands(environment: Environment) -> None:
                                   "\x1b]0;": "\x07", "kind": "terminal"}]))
     text = cluster.run_client("query", '{kind="terminal"}', "--output", "text", "--color", "never").stdout.decode()
     cluster.expect_equal("CLI5", text, [bool(text), sorted(set(text) & set("\x1b\u202e\x9b\x07"))], [True, []])
+    _check_interrupted_pipe(cluster)
     _check_commands_through_failures(cluster)
     status = cluster.run_client("status")
     cluster.expect_equal("CLI4", "status, one node down", [status.returncode, b"DEGRADED" in status.stdout], [5, True])

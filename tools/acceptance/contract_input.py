@@ -67,6 +67,11 @@ def _check_names_and_formats(cluster: LocalCluster) -> None:
                            ("2100-01-01T00:00:00Z", 4102444800 * 10**9), ("1999-01-01T00:00:00Z", 915148800 * 10**9)]:
         cluster.expect_equal("IN3", f"time {form}", _store_line(cluster, {"timestamp": form})[0].get("timestamp"),
                              format_timestamp(expected))
+    for nanoseconds in [2**63 - 1, 2**63 - 2, -2**63]:
+        cluster.insert(encode_lines([{"timestamp": nanoseconds}]), service=str(nanoseconds))
+        cluster.expect_equal("IN3", f"lines with the time {nanoseconds} in the widest ranges", sum(
+            len(cluster.read_lines(f'{{service="{nanoseconds}"}}', start=start, end=end)) for start, end in [
+                (-2**63, 0), (0, 2**63 - 1)]), 1)
     for form in _BAD_TIMES:
         before = format_timestamp(time.time_ns())
         stored, warnings = _store_line(cluster, {"timestamp": form})

@@ -17,10 +17,6 @@ from .scenario import Environment, register_scenario
 _MIB = 2**20
 
 
-def _open_socket(cluster: LocalCluster) -> socket.socket:
-    return socket.create_connection(("127.0.0.1", urllib.parse.urlsplit(cluster.urls[0]).port or 0), timeout=15)
-
-
 def _get_peak_memory(cluster: LocalCluster, name: str) -> float:
     """Returns the peak resident size in MiB."""
     status = Path(f"/proc/{cluster.find_process(name)['pid']}/status").read_text()
@@ -48,7 +44,7 @@ def _check_insert_limits(cluster: LocalCluster) -> None:
         cluster.expect_equal("L1", f"{name} {response.body[:200]!r}", [response.status, cluster.count_lines(selector)],
                              [200, count])
     for framing in [b"Content-Length: 999\r\n\r\n", b"Transfer-Encoding: chunked\r\n\r\n400\r\n"]:
-        with _open_socket(cluster) as connection:
+        with cluster.open_socket() as connection:
             connection.sendall(b"POST /api/v1/insert?service=cut HTTP/1.1\r\nHost: localhost\r\n" + framing)
             connection.sendall(b"a\n" * 9)
             connection.shutdown(socket.SHUT_WR)
@@ -62,10 +58,10 @@ def _check_connection_limits(cluster: LocalCluster) -> None:
         "GET", cluster.urls[0], "/ready", headers={"X": "x" * 70000}).get_status_and_code(), [431, "too_large"])
     for name, start in [("headers", b"GET /ready HTTP/1.1\r\n"),
                         ("body", b"POST /api/v1/insert HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\na")]:
-        with _open_socket(cluster) as connection:
+        with cluster.open_socket() as connection:
             connection.sendall(start)
             cluster.expect_equal("L2", f"stalled {name}", connection.recv(12).decode(), "HTTP/1.1 503")
-    connections = [_open_socket(cluster) for _ in range(60)]
+    connections = [cluster.open_socket() for _ in range(60)]
     connections[-1].sendall(b"GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\n")
     cluster.expect_equal("L2", "--max-connections", connections[-1].recv(12).decode(), "HTTP/1.1 503")
     for connection in connections:

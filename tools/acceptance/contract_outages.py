@@ -4,7 +4,7 @@ import os
 import signal
 import time
 
-from .batches import create_bulk_body
+from .batches import create_bulk_body, encode_lines
 from .client import wait_until
 from .local_cluster import LocalCluster
 from .scenario import Environment, register_scenario
@@ -47,3 +47,20 @@ def damage_every_copy(environment: Environment) -> None:
     cluster.run_cluster_command("start", name)
     cluster.expect_at_most("OP16", "seconds until a returned copy is served",
                            wait_until(lambda: len(cluster.read_service("damaged")) == 1000, 60), 60)
+
+
+@register_scenario
+def keep_replicas_on_three_machines(environment: Environment) -> None:
+    """Two nodes share each machine, and the operator asks for moves that would put two replicas on one."""
+    cluster = LocalCluster(environment, "", "--nodes 6 --machines 3 --shards 12")
+    machines = {process["name"]: process["machine"] for process in cluster.list_processes()}
+    cluster.insert(encode_lines([{"service": f"s{index}"} for index in range(100)]))
+    cluster.expect_equal("OP8", "remove-node of a node with replicas",
+                         cluster.run_client("admin", "remove-node", "node-0").returncode != 0, True)
+    for command in ["rebalance", "replace-node node-0 node-1", "drain node-3", "drain node-0", "rebalance"]:
+        cluster.run_client("admin", *command.split())
+        time.sleep(4)
+        shards = cluster.client.get(cluster.urls[2], "/api/v1/status").parse_json()["shards"]
+        cluster.expect_equal("OP17", f"machines of each shard after {command}",
+                             [len({machines[name] for name in shard["placement"]}) for shard in shards], [3] * 12)
+    cluster.expect_equal("OP17", "lines after the moves", cluster.count_lines("{}"), 100)

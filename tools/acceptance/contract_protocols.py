@@ -75,6 +75,22 @@ def _check_loki_queries(cluster: LocalCluster, now: int) -> None:
                              bool(cluster.client.get(cluster.urls[0], path).get_positions()), True)
 
 
+def _check_loki_tail(cluster: LocalCluster) -> None:
+    """The server's frames are not masked, so each message can be counted in the raw stream."""
+    with cluster.open_socket() as connection:
+        connection.sendall(b"GET /loki/api/v1/tail?query=%7Bservice%3D%22ws%22%7D HTTP/1.1\r\nHost: localhost\r\n"
+                           b"Upgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
+                           b"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
+        stream = connection.recv(65536)
+        time.sleep(1)
+        for index in range(10):
+            cluster.insert(encode_lines([{"message": f"<{index}>", "timestamp": "2001-01-01T00:00:00Z"}]), service="ws")
+        time.sleep(2)
+        stream += connection.recv(65536)
+    cluster.expect_equal("PR4", "late lines on the WebSocket", [stream.count(b"<%d>" % index) for index in range(10)],
+                         [1] * 10)
+
+
 def _check_freshness_options(cluster: LocalCluster) -> None:
     for options in [{"limit": "1"}, {"allow_stale": "true"}, {"allow_partial": "true"},
                     {"local": "true", "shard": "0"}]:
@@ -108,6 +124,7 @@ def speak_protocols(environment: Environment) -> None:
         [next(iter(item.values()))["status"] for item in answer.parse_json()["items"]], len(cluster.read_service("e"))],
         [[201, 400, 400, 201], 2])
     _check_loki_queries(cluster, now)
+    _check_loki_tail(cluster)
     _check_freshness_options(cluster)
     for method, path, expected in [("GET", "/api/v1/nothing", [404, "not_found"]), ("GET", "/api/v1/query", [
             400, "bad_request"]), ("DELETE", "/api/v1/query", [405, "bad_request"])]:
@@ -124,6 +141,9 @@ def speak_protocols(environment: Environment) -> None:
         response = cluster.post(path, body, headers)
         cluster.expect_equal("API2", f"{name} without a quorum", [response.status, "retry-after" in response.headers],
                              [503, True])
+    error = cluster.insert(b"line\n").get_error()
+    cluster.expect_equal("P5", "an insert 3 s after the loss of the quorum", [error.get("code"), error.get("outcome")],
+                         ["no_quorum", "refused"])
     cluster.run_cluster_command("stop", "node-0", "node-2")
     cluster.run_cluster_command("stop", "node-1")
     cluster.run_cluster_command("start", "node-1")

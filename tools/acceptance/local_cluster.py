@@ -1,6 +1,7 @@
 """A cluster from `wintrail cluster up` on loopback, with shortcuts for the checks of single requests."""
 
 import json
+import socket
 import subprocess
 import urllib.parse
 from typing import Any, Mapping
@@ -31,6 +32,9 @@ class LocalCluster:
 
     def find_process(self, name: str) -> dict[str, Any]:
         return next(process for process in self.list_processes() if process["name"] == name)
+
+    def open_socket(self) -> socket.socket:
+        return socket.create_connection(("127.0.0.1", urllib.parse.urlsplit(self.urls[0]).port or 0), timeout=15)
 
     def post(self, path: str, body: bytes, headers: Mapping[str, str] | None = None, node: int = 0,
              **parameters: str) -> Response:
