@@ -220,7 +220,10 @@ std::span<const uint32_t> GranuleReader::find_message_rows(std::string_view subs
       for (const uint32_t line : lines.get_row_lines(row)) match = std::max(match, line_matches[line]);
     }
     if (match != TemplateMatch::kDependsOnVariables) return match == TemplateMatch::kNever;
-    if (!digits) digits.emplace(state_->decoder.read_messages(), substring, next - rows.data());
+    if (!digits) {
+      const std::string_view hex_run = find_hex_run(substring, ignores_ascii_case);
+      digits.emplace(state_->decoder.read_messages(), substring, hex_run, next - rows.data());
+    }
     if (!digits->may_match_row(row)) return true;
     const std::string_view message = read_message(row);
     if (ignores_ascii_case) fold_ascii_case(message, state_->folded_message);

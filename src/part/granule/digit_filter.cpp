@@ -69,7 +69,8 @@ uint8_t unite_bits(const Buffer<uint8_t>& bits, size_t first, size_t end) {
 
 }  // namespace
 
-DigitFilter::DigitFilter(const MessageDecoder& messages, std::string_view substring, size_t candidate_count)
+DigitFilter::DigitFilter(const MessageDecoder& messages, std::string_view substring, std::string_view hex_run,
+                         size_t candidate_count)
     : messages_(messages),
       template_bits_(messages.templates.size(), kUnknownBits),
       // The extra element allocates the padding of an empty list.
@@ -77,7 +78,8 @@ DigitFilter::DigitFilter(const MessageDecoder& messages, std::string_view substr
       hex_bits_(messages.hex_values.size() + 1, 0) {
   // A substring with a line feed may continue in the lines of a message.
   if (substring.find('\n') != std::string_view::npos) return;
-  std::vector<DigitRun> runs = find_digit_runs(substring);
+  // A long hex run rules out more rows than its digits would, and is in no number.
+  std::vector<DigitRun> runs = hex_run.empty() ? find_digit_runs(substring) : std::vector{DigitRun{hex_run}};
   std::ranges::sort(runs, {}, &DigitRun::pass_count);
   size_t pass_budget = kMinPassCount + (kComparisonsPerRow * candidate_count / number_bits_.size());
   for (const DigitRun& run : runs) {

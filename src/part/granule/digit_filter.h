@@ -16,8 +16,10 @@ namespace wintrail::columnar {
 class DigitFilter {
  public:
   // The arguments must outlive the filter, and the variables of `messages` must have been read. The filter does less
-  // work, and rules out fewer rows, the lower the `candidate_count` of rows that would otherwise be rendered.
-  DigitFilter(const MessageDecoder& messages, std::string_view substring, size_t candidate_count);
+  // work, and rules out fewer rows, the lower the `candidate_count` of rows that would otherwise be rendered. `hex_run`
+  // is from find_hex_run.
+  DigitFilter(const MessageDecoder& messages, std::string_view substring, std::string_view hex_run,
+              size_t candidate_count);
 
   // Returns false only if the template and variables of `row` do not contain the substring.
   bool may_match_row(uint32_t row);

@@ -133,6 +133,10 @@ Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_v
   return matches;
 }
 
+std::string_view find_hex_run(std::string_view substring, bool ignores_ascii_case) {
+  return ignores_ascii_case ? std::string_view() : analyze_substring(substring).hex_run;
+}
+
 Buffer<TemplateMatch> match_lines(const StringList& lines, std::string_view substring, bool ignores_ascii_case) {
   if (substring.find('\n') != std::string_view::npos) return {lines.size(), TemplateMatch::kDependsOnVariables};
   ByteBuffer folded_bytes;

@@ -14,8 +14,11 @@ namespace wintrail::columnar {
 Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring, bool ignores_ascii_case,
                                       const std::function<bool(std::string_view)>& do_hex_values_contain);
 
-// The same for each entry of a line dictionary. A substring with a line feed may span entries, so that none decides.
-// A message matches as the greatest of its template and its lines does.
+// Returns a part of `substring` that lies within one hex value or within the template wherever it occurs, or nothing.
+std::string_view find_hex_run(std::string_view substring, bool ignores_ascii_case);
+
+// The same as match_templates for each entry of a line dictionary. A substring with a line feed may span entries, so
+// that none decides. A message matches as the greatest of its template and its lines does.
 Buffer<TemplateMatch> match_lines(const StringList& lines, std::string_view substring, bool ignores_ascii_case);
 
 }  // namespace wintrail::columnar

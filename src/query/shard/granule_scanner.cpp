@@ -18,6 +18,17 @@ constexpr uint64_t kSearchRowCostNs = 10;
 constexpr uint64_t kDecodeRowCostNs = 30;
 constexpr uint64_t kLineCostNs = 150;
 
+// Their buffers are worth keeping from one slice to the next.
+struct ThreadReaders {
+  std::unique_ptr<GranuleReader> current = std::make_unique<GranuleReader>();
+  std::unique_ptr<GranuleReader> kept = std::make_unique<GranuleReader>();
+};
+
+ThreadReaders& get_thread_readers() {
+  thread_local ThreadReaders readers;
+  return readers;
+}
+
 // Keeps the rows for which `is_kept` holds, without a branch that depends on the data.
 template <class Predicate>
 void keep_rows(RowList& rows, Predicate is_kept) {
@@ -140,10 +151,20 @@ GranuleReader& GranuleScanner::get_reader() {
     cache_entry_ = slice_.context.caches->granules.take_entry(part_->logged.id, part_->reader, match_->granule);
     return *(reader_ = &cache_entry_->reader);
   }
-  // Its buffers are worth keeping from one slice to the next.
-  thread_local GranuleReader reader;
-  reader.open_granule(*part_->reader, match_->granule);
-  return *(reader_ = &reader);
+  const ThreadReaders& readers = get_thread_readers();
+  if (slice_.kept_part == part_->reader && slice_.kept_granule == match_->granule.get())
+    return *(reader_ = readers.kept.get());
+  readers.current->open_granule(*part_->reader, match_->granule);
+  return *(reader_ = readers.current.get());
+}
+
+void GranuleScanner::keep_granule() {
+  if (ThreadReaders& readers = get_thread_readers(); reader_ == readers.current.get()) {
+    std::swap(readers.current, readers.kept);
+    slice_.kept_part = part_->reader;
+    slice_.kept_granule = match_->granule.get();
+  }
+  close_granule();
 }
 
 std::span<const int64_t> GranuleScanner::read_timestamps() {

@@ -43,6 +43,8 @@ class GranuleScanner {
 
   // Keeps the open granule in the cache, if it came from there. Not to be called after a failure.
   void close_granule();
+  // Closes the granule, and keeps its decoded columns until the slice ends or keeps another.
+  void keep_granule();
 
   const ScanPlan& get_plan() const { return plan_; }
   // Returns the granules of `part` that may hold a match. No run is returned twice.

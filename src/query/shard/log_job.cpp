@@ -246,6 +246,8 @@ class LogJob : public ScanJob {
         }
       }
     }
+    // Rendering often reads only this granule.
+    if (!hits.empty()) scanner.keep_granule();
     keep_best_hits(hits, candidate);
   }
 

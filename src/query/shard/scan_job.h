@@ -48,6 +48,9 @@ struct Slice {
   uint64_t scanned_row_count = 0;
   // The part to blame if a read fails.
   std::optional<PartId> current_part;
+  // What GranuleScanner::keep_granule has kept decoded on this thread.
+  std::shared_ptr<const PartReader> kept_part;
+  const Granule* kept_granule = nullptr;
 
   void add_cost(uint64_t nanoseconds) { remaining_ns -= static_cast<int64_t>(nanoseconds); }
   bool is_over() const { return remaining_ns <= 0 || context.is_cancelled.load(std::memory_order_relaxed); }
