@@ -22,7 +22,7 @@ wintrail_add_module(query wintrail_replica)
 wintrail_add_module(server wintrail_ingest wintrail_query prometheus-cpp-core)
 wintrail_add_module(cli wintrail_server)
 
-wintrail_add_optional_subdirectories(src/main ui tools/bench tools/microbench packaging)
+wintrail_add_optional_subdirectories(src/main ui tools/bench tools/microbench tools/scale packaging)
 if(BUILD_TESTING)
   enable_testing()
   add_subdirectory(tests)

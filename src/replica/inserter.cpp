@@ -16,6 +16,9 @@ constexpr Duration kMaxPieceTimeout = 30s;
 constexpr Duration kIndexIdleTime = 5min;
 // A node's regular seals start together and end within about this long. See journal/etcd-cpu.md.
 constexpr Duration kRegularAppendDelay = 15ms;
+// A late writer's pieces are hedged one after another, and each hedge that commits invalidates its part. It then
+// refuses the rest, because its next buffer would otherwise be late too, without end. See journal/large-clusters.md.
+constexpr size_t kMaxDiscardedProposals = 2;
 
 uint64_t get_charged_bytes(const InsertPieceRequest& piece) { return piece.batch.rows.size() + kPieceOverheadBytes; }
 
@@ -146,6 +149,7 @@ Task<> Inserter::commit_pieces(Pieces pieces) {
   std::optional<Proposal> proposal;
   // The pieces are known not to repeat any block up to this one, in this generation of the log.
   std::optional<std::pair<uint64_t, BlockNumber>> checked;
+  size_t discarded_count = 0;
   has_lost_conflict_ = false;
   Status status = Ok{};
   while (status && !pieces.empty()) {
@@ -157,8 +161,11 @@ Task<> Inserter::commit_pieces(Pieces pieces) {
     if (!status) break;
     if (const std::pair head(log.get_generation(), log.get_state().blocks.last); checked != head) {
       checked = head;
-      if (remove_duplicates(pieces) && proposal)
-        core_.parts.discard_unlogged_part(std::exchange(proposal, {})->part.id);
+      if (!remove_duplicates(pieces) || !proposal) continue;
+      core_.parts.discard_unlogged_part(std::exchange(proposal, {})->part.id);
+      if (++discarded_count == kMaxDiscardedProposals && !pieces.empty()) {
+        status = make_error(ErrorCode::kConflict, "another replica of shard {} is storing the same rows", core_.shard);
+      }
     } else if (!proposal) {
       auto built = co_await build_proposal(pieces);
       if (built) proposal = std::move(*built);

@@ -193,6 +193,30 @@ TEST_F(InsertFailure, StormOfOneServiceIsBoundedAndStarvesNoOther) {
   expect_convergence();
 }
 
+// Each gateway sends so rarely that it has stopped avoiding the writer by its next piece, as in a large cluster.
+TEST_F(InsertFailure, SlowWriterRecoversAfterItsPiecesWereHedged) {
+  constexpr uint32_t kGatewayCount = 40;
+  constexpr Duration kInterval = 3s;
+  options.node_count = 3 + kGatewayCount;
+  options.replica.part_interval = 1s;
+  start_cluster();
+  cluster->set_work_delays(kNodeA, {.disk_delay = 20ms});
+  delay_appends(kNodeA, {.request = 120ms});
+  for (uint32_t index = 0; index < kGatewayCount; ++index) {
+    start_load(NodeId(3 + index), {}, kInterval);
+    cluster->run_for(kInterval / kGatewayCount);
+  }
+  delay_appends(kNodeA, {.request = 1500ms});
+  cluster->run_for(2s);
+  delay_appends(kNodeA, {.request = 120ms});
+  cluster->run_for(10s);
+  acknowledgement_times.clear();
+  cluster->run_for(5s);
+  stop_load();
+  EXPECT_LT(std::ranges::max(acknowledgement_times), 1500ms);
+  expect_convergence();
+}
+
 // The victim, whether it freezes or loses its power, and when: in tenths of the part interval, or -1 for the moment
 // between an append and its acknowledgement.
 class Failover : public Scenario, public testing::WithParamInterface<std::tuple<uint32_t, bool, int>> {};

@@ -23,7 +23,8 @@ def sample_processes() -> dict[str, dict[str, float]]:
         if name in PROCESS_NAMES:
             total = totals.setdefault(name, dict.fromkeys(("cpu_seconds", "resident_bytes", "max_resident_bytes"), 0))
             resident_bytes = int(fields[21]) * os.sysconf("SC_PAGE_SIZE")
-            total["cpu_seconds"] = round(total["cpu_seconds"] + (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND, 2)
+            cpu_seconds = (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
+            total["cpu_seconds"] = round(total["cpu_seconds"] + cpu_seconds, 2)
             total["resident_bytes"] += resident_bytes
             total["max_resident_bytes"] = max(total["max_resident_bytes"], resident_bytes)
     return totals
@@ -50,7 +51,7 @@ def main() -> None:
         print(json.dumps({"time": round(time.time(), 1), **sample_processes(),
                           "busy_seconds": (sum(cpu[:7]) - cpu[3] - cpu[4]) / TICKS_PER_SECOND,
                           "steal_seconds": cpu[7] / TICKS_PER_SECOND,
-                          "received_bytes": network[0], "sent_bytes": network[8],
+                          "received_bytes": network[0], "sent_bytes": network[8], "sent_packets": network[9],
                           "opened_connections": tcp[4], "connections": tcp[8], "retransmissions": tcp[11],
                           "disk_read_bytes": disk[2] * 512, "disk_writes": disk[4], "disk_written_bytes": disk[6] * 512,
                           "disk_write_ms": disk[7], "free_disk_bytes": shutil.disk_usage(arguments.data_root).free}),

@@ -86,7 +86,8 @@ def main() -> int:
                 results = pool.map(client.check_part_sets, [status] * len(shards), shards)
             converged_shards.update(shard["shard"] for shard, is_converged in zip(shards, results) if is_converged)
             if len(converged_shards) == len(status["shards"]):
-                print(json.dumps({"time": round(time.time(), 1), "converged_after": round(time.time() - start_time, 1)}))
+                end_time = time.time()
+                print(json.dumps({"time": round(end_time, 1), "converged_after": round(end_time - start_time, 1)}))
                 return 0
         time.sleep(0.4 if arguments.until_converged else 2)
     return int(arguments.until_converged)

@@ -116,13 +116,14 @@ class Cluster(ABC):
 
 
 class LoopbackCluster(Cluster):
-    """`wintrail cluster up`, with one node on each machine."""
+    """`wintrail cluster up`."""
 
     def __init__(self, binary_directory: Path, directory: Path, base_port: int, node_count: int, shard_count: int,
-                 node_flags: list[str]) -> None:
+                 node_flags: list[str], machine_count: int) -> None:
         super().__init__(binary_directory, directory)
         run_command(self.wintrail, "cluster", "up", "--data-dir", directory, "--nodes", node_count, "--shards",
-                    shard_count, "--base-port", base_port, "--detach", *(["--", *node_flags] if node_flags else []))
+                    shard_count, "--machines", machine_count, "--base-port", base_port, "--detach",
+                    *(["--", *node_flags] if node_flags else []))
         for entry in self._read_process_list():
             process = Process(entry["name"], entry["machine"], entry["url"], Path(entry["data_dir"]), entry["pid"])
             (self.nodes if entry["role"] == "node" else self.coordinators).append(process)

@@ -12,6 +12,7 @@ from .experiment import Settings, run_scenario
 from .failover_scenario import FAILOVER
 from .history import FAULT_EFFECTS, Fault, HistoryWriter, read_records
 from .http_client import HttpClient
+from .large_cluster_scenarios import FLOOR, MANY_NODES
 from .limits_scenario import LIMITS
 from .machines import enter_private_namespaces
 from .overload_scenario import OVERLOAD
@@ -23,7 +24,8 @@ from .system import ScenarioError
 
 SCENARIOS = {"random": RANDOM_FAULTS, "merge-backlog": MERGE_BACKLOG, "long-absence": LONG_ABSENCE,
              "merge-during-fetch": MERGE_DURING_FETCH, "failover": FAILOVER, "restore": RESTORE,
-             "operations": OPERATIONS, "overload": OVERLOAD, "limits": LIMITS}
+             "operations": OPERATIONS, "overload": OVERLOAD, "limits": LIMITS, "floor": FLOOR,
+             "many-nodes": MANY_NODES}
 
 
 def run_record(arguments: argparse.Namespace) -> int:
@@ -60,7 +62,8 @@ def run_named_scenario(arguments: argparse.Namespace) -> int:
     scenario = SCENARIOS[arguments.scenario]
     settings = Settings(arguments.bin_dir.resolve(), arguments.output_dir.resolve(), arguments.base_port,
                         arguments.seed, arguments.duration, arguments.short)
-    if scenario.get_layout(settings).has_machines:
+    layout = scenario.get_layout(settings)
+    if layout.has_machines or layout.packed_machine_count:
         enter_private_namespaces()
     settings.output_directory.mkdir(parents=True)
     signal.signal(signal.SIGTERM, signal.default_int_handler)

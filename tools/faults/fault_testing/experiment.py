@@ -36,6 +36,7 @@ class Layout:
     node_flags: str = ""
     has_machines: bool = False
     recorder_options: RecorderOptions | None = None
+    packed_machine_count: int = 0  # If set, the nodes share this many machines on a private loopback network.
 
 
 class Experiment:
@@ -93,7 +94,7 @@ def _start_cluster(settings: Settings, layout: Layout) -> Cluster:
     if layout.has_machines:
         return NamespaceCluster(settings.binary_directory, directory, layout.node_count, layout.shard_count, flags)
     return LoopbackCluster(settings.binary_directory, directory, settings.base_port, layout.node_count,
-                           layout.shard_count, flags)
+                           layout.shard_count, flags, layout.packed_machine_count or layout.node_count)
 
 
 def _run_under_recorder(scenario: Scenario, experiment: Experiment) -> None:
