@@ -1,5 +1,7 @@
 #include "part/codec/byte_packing.h"
 
+#include <array>
+
 namespace wintrail::columnar {
 namespace {
 
@@ -28,28 +30,59 @@ const char* unpack_group(const char* bytes, uint32_t codes, uint32_t min_value, 
 }
 
 #if defined(__x86_64__)
-// A byte mask has four bits for each value.
-constexpr uint64_t kEachValue = 0x1111111111111111;
+// Byte shuffles between four values and their packed bytes.
+struct alignas(64) QuadShuffles {
+  std::array<int8_t, 16> pack;
+  std::array<int8_t, 16> unpack;
+  uint8_t byte_count;
+};
 
-WINTRAIL_AVX512 char* pack_full_group(const uint32_t* values, uint32_t min_value, uint32_t& codes, char* output) {
-  const __m512i offsets = _mm512_sub_epi32(_mm512_loadu_si512(values), _mm512_set1_epi32(min_value));
-  uint64_t kept = _mm512_test_epi8_mask(offsets, offsets) | kEachValue;
-  kept |= (kept >> 1) & (7 * kEachValue);
-  kept |= (kept >> 2) & (3 * kEachValue);
-  const uint64_t low_bits = ((kept >> 1) ^ (kept >> 2) ^ (kept >> 3)) & kEachValue;
-  codes = _pext_u64(low_bits | ((kept >> 1) & (2 * kEachValue)), 3 * kEachValue);
-  _mm512_storeu_si512(output, _mm512_maskz_compress_epi8(kept, offsets));
-  return output + std::popcount(kept);
+// Indexed by the codes of the four values.
+constexpr auto kQuadShuffles = [] {
+  std::array<QuadShuffles, 256> table{};
+  for (size_t codes = 0; codes < table.size(); ++codes) {
+    QuadShuffles& shuffles = table[codes];
+    for (size_t byte = 0; byte < shuffles.unpack.size(); ++byte) {
+      const bool is_kept = byte % 4 <= ((codes >> (2 * (byte / 4))) & 3);
+      shuffles.unpack[byte] = static_cast<int8_t>(is_kept ? shuffles.byte_count : -1);
+      if (is_kept) shuffles.pack[shuffles.byte_count++] = static_cast<int8_t>(byte);
+    }
+  }
+  return table;
+}();
+
+WINTRAIL_AVX2 char* pack_full_group(const uint32_t* values, uint32_t min_value, uint32_t& codes, char* output) {
+  const auto match_zero_bytes = [&](size_t first) __attribute__((target("arch=x86-64-v3"))) -> uint64_t {
+    const __m256i offsets = _mm256_sub_epi32(_mm256_loadu_si256(reinterpret_cast<const __m256i_u*>(values + first)),
+                                             _mm256_set1_epi32(min_value));
+    return static_cast<uint32_t>(_mm256_movemask_epi8(_mm256_cmpeq_epi8(offsets, _mm256_setzero_si256())));
+  };
+  // The mask has four bits for each value. Its highest set one gives the code.
+  constexpr uint64_t kEachValue = 0x1111111111111111;
+  const uint64_t used = ~(match_zero_bytes(0) | (match_zero_bytes(8) << 32));
+  const uint64_t high_bits = ((used >> 3) | (used >> 2)) & kEachValue;
+  const uint64_t low_bits = ((used >> 3) | ((used >> 1) & ~(used >> 2))) & kEachValue;
+  codes = _pext_u64(low_bits | (high_bits << 1), 3 * kEachValue);
+#pragma unroll
+  for (size_t first = 0; first < kGroupSize; first += 4) {
+    const QuadShuffles& shuffles = kQuadShuffles[(codes >> (2 * first)) & 0xff];
+    const __m128i offsets = _mm_sub_epi32(load_unaligned<__m128i>(values + first), _mm_set1_epi32(min_value));
+    store_unaligned(output, _mm_shuffle_epi8(offsets, load_unaligned<__m128i>(shuffles.pack.data())));
+    output += shuffles.byte_count;
+  }
+  return output;
 }
 
-WINTRAIL_AVX512 const char* unpack_full_group(const char* bytes, uint32_t codes, uint32_t min_value, uint32_t* values) {
-  const uint64_t spread = _pdep_u64(codes, 3 * kEachValue);
-  const uint64_t low_bits = spread & kEachValue;
-  const uint64_t high_bits = (spread >> 1) & kEachValue;
-  const uint64_t kept = kEachValue | ((low_bits | high_bits) << 1) | (high_bits << 2) | ((low_bits & high_bits) << 3);
-  const __m512i offsets = _mm512_maskz_expand_epi8(kept, _mm512_loadu_si512(bytes));
-  _mm512_storeu_si512(values, _mm512_add_epi32(offsets, _mm512_set1_epi32(min_value)));
-  return bytes + std::popcount(kept);
+WINTRAIL_AVX2 const char* unpack_full_group(const char* bytes, uint32_t codes, uint32_t min_value, uint32_t* values) {
+#pragma unroll
+  for (size_t first = 0; first < kGroupSize; first += 4) {
+    const QuadShuffles& shuffles = kQuadShuffles[(codes >> (2 * first)) & 0xff];
+    const __m128i offsets =
+        _mm_shuffle_epi8(load_unaligned<__m128i>(bytes), load_unaligned<__m128i>(shuffles.unpack.data()));
+    store_unaligned(values + first, _mm_add_epi32(offsets, _mm_set1_epi32(min_value)));
+    bytes += shuffles.byte_count;
+  }
+  return bytes;
 }
 #endif
 
@@ -61,7 +94,7 @@ WINTRAIL_KERNEL char* pack_values(std::span<const uint32_t> values, uint32_t min
     const std::span<const uint32_t> group = values.subspan(index, std::min(kGroupSize, values.size() - index));
     uint32_t codes = 0;
 #if defined(__x86_64__)
-    if (group.size() == kGroupSize && uses_avx512()) {
+    if (group.size() == kGroupSize && uses_avx2()) {
       output = pack_full_group(group.data(), min_value, codes, output);
     } else
 #endif
@@ -82,7 +115,7 @@ WINTRAIL_KERNEL size_t unpack_values(const char* code_input, std::string_view by
     const std::span<uint32_t> group = values.subspan(index, std::min(kGroupSize, values.size() - index));
     const auto codes = load_unaligned<uint32_t>(code_input);
 #if defined(__x86_64__)
-    if (group.size() == kGroupSize && uses_avx512()) {
+    if (group.size() == kGroupSize && uses_avx2()) {
       input = unpack_full_group(input, codes, min_value, group.data());
       continue;
     }

@@ -18,7 +18,9 @@
 // Marks a function that run_kernel compiles once for each instruction set.
 #define WINTRAIL_KERNEL [[gnu::always_inline]] inline
 
-// Marks a function that uses intrinsics. Kernels call it if uses_avx512(), and have a portable equivalent.
+// Mark functions that use intrinsics. Kernels call them if uses_avx2() or uses_avx512(), and have a portable
+// equivalent.
+#define WINTRAIL_AVX2 [[gnu::target("arch=x86-64-v3")]] inline
 #define WINTRAIL_AVX512 [[gnu::target("arch=x86-64-v4,avx512vbmi,avx512vbmi2"), clang::min_vector_width(512)]] inline
 
 namespace wintrail::columnar {
@@ -30,6 +32,7 @@ enum class InstructionSet : uint8_t { kBaseline, kAvx2, kAvx512 };
 // The best that the processor supports. Tests lower it while no kernel runs.
 extern InstructionSet selected_instruction_set;
 
+[[gnu::always_inline]] inline bool uses_avx2() { return selected_instruction_set >= InstructionSet::kAvx2; }
 [[gnu::always_inline]] inline bool uses_avx512() { return selected_instruction_set == InstructionSet::kAvx512; }
 
 namespace kernels {
@@ -50,7 +53,7 @@ WINTRAIL_AVX512 auto run_avx512(Arguments&&... arguments) {
 }
 
 template <auto Kernel, class... Arguments>
-[[gnu::target("arch=x86-64-v3")]] auto run_avx2(Arguments&&... arguments) {
+WINTRAIL_AVX2 auto run_avx2(Arguments&&... arguments) {
   return invoke_inline<Kernel>(std::forward<Arguments>(arguments)...);
 }
 #endif
@@ -70,7 +73,7 @@ template <auto Kernel, class... Arguments>
   if (uses_avx512()) {
     return kernels::run_avx512<Kernel>(std::forward<Arguments>(arguments)...);
   }
-  if (selected_instruction_set == InstructionSet::kAvx2) {
+  if (uses_avx2()) {
     return kernels::run_avx2<Kernel>(std::forward<Arguments>(arguments)...);
   }
 #endif
