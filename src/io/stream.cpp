@@ -1,5 +1,7 @@
 #include "io/stream.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
@@ -25,6 +27,11 @@ std::string_view gather_record(std::span<const std::string_view> ranges, size_t 
     size += ranges[index].copy(buffer.data() + size, buffer.size() - size, std::exchange(offset, 0));
   }
   return {buffer.data(), size};
+}
+
+// OpenSSL writes each record by itself. While the socket is corked, those writes share packets.
+void set_cork(int descriptor, int is_corked) {
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CORK, &is_corked, sizeof is_corked);
 }
 
 // Drops the ranges that `byte_count` covers, and returns the rest of the count.
@@ -176,9 +183,14 @@ std::optional<size_t> Stream::write_available(std::span<const std::string_view> 
 std::optional<size_t> Stream::write_tls(std::span<const std::string_view> ranges) {
   std::array<char, kTlsRecordBytes> buffer;
   size_t size = 0;
+  bool is_corked = false;
+  const absl::Cleanup uncork = [&] {
+    if (is_corked) set_cork(socket_.get_descriptor(), 0);
+  };
   ERR_clear_error();
   for (size_t offset = drop_covered_ranges(ranges, 0); !ranges.empty();) {
     const std::string_view record = gather_record(ranges, offset, buffer);
+    if (record.size() == kTlsRecordBytes && !std::exchange(is_corked, true)) set_cork(socket_.get_descriptor(), 1);
     size_t count = 0;
     if (SSL_write_ex(tls_.get(), record.data(), record.size(), &count) != 1) {
       // The caller must learn of the records that were sent; the next call reports the error again.

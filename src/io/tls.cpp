@@ -27,6 +27,8 @@ TlsContext make_context(const SSL_METHOD* method, const TlsOptions& options, boo
   SSL_CTX_set_mode(context,
                    SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER | SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(context, 1);
+  // Each read also sends an acknowledgement, so one should take several records.
+  SSL_CTX_set_default_read_buffer_len(context, size_t{64} << 10);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   if (has_certificate) {
     check_file_result(SSL_CTX_use_certificate_chain_file(context, options.certificate_file.c_str()), "certificate",
