@@ -21,6 +21,7 @@ static_assert(sizeof(FrameHeader) == kFrameHeaderBytes && std::endian::native ==
 
 // Readable bytes after each payload, for vectorised parsers.
 constexpr size_t kPayloadPadding = 64;
+constexpr size_t kMaxPrefetchedBytes = 32 << 10;
 
 uint64_t compute_header_checksum(const FrameHeader& header) {
   return compute_checksum({reinterpret_cast<const char*>(&header), offsetof(FrameHeader, header_checksum)});
@@ -29,7 +30,13 @@ uint64_t compute_header_checksum(const FrameHeader& header) {
 uint64_t compute_payload_checksum(const ByteSegments& payload) {
   if (payload.size() == 1) return compute_checksum(payload.front().get_view());
   StreamingChecksum checksum;
-  for (const SharedBytes& segment : payload) checksum.append(segment.get_view());
+  for (const SharedBytes& segment : payload) {
+    // Held segments have left the cache, and are too short for the processor's prefetcher.
+    for (size_t offset = 0; offset < std::min(segment.size(), kMaxPrefetchedBytes); offset += 64) {
+      __builtin_prefetch(segment.data() + offset, 0, 2);
+    }
+    checksum.append(segment.get_view());
+  }
   return checksum.get_value();
 }
 
