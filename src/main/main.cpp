@@ -4,8 +4,9 @@
 // - oversize_threshold, dirty_decay_ms: by default, freed buffers are unmapped and fault in again at each reuse, even
 //   under steady load. A node returns them in release_free_memory instead.
 // - narenas: a buffer freed by one thread pool is reused by the others, instead of staying resident in each arena.
+// - thp: rows wait a second in hundreds of megabytes, and huge pages spare their readers most TLB misses.
 extern "C" {
-const char* malloc_conf = "oversize_threshold:0,dirty_decay_ms:-1,muzzy_decay_ms:0,narenas:2";
+const char* malloc_conf = "oversize_threshold:0,dirty_decay_ms:-1,muzzy_decay_ms:0,narenas:2,thp:always";
 }
 
 int main(int argument_count, char** arguments) { return wintrail::run_command_line(argument_count, arguments); }
