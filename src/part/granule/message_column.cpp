@@ -81,13 +81,14 @@ void MessageEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
     needs_rendering |= message_template.has_variables();
     if (!message_template.has_variables()) collect_id_hashes(message_template.get_text(), hashes);
   }
+  if (scanned_row_count_ == templates_.size()) return hashes.append(scanned_id_hashes_);
   if (!needs_rendering) return;
   ByteBuffer message;
   const uint32_t* numbers = numbers_.data();
   size_t hex_index = 0;
   for (const uint32_t index : templates_.get_indexes()) {
     const MessageTemplate message_template(templates[index]);
-    if (message_template.has_text_ids() && message_template.has_variables()) {
+    if (needs_scan(message_template)) {
       render_message(message_template, numbers, hex_values_, hex_index, message);
       collect_id_hashes(message.get_view(), hashes);
     }
@@ -101,6 +102,8 @@ void MessageEncoder::clear() {
   numbers_.clear();
   hex_values_.clear();
   lines_.clear();
+  scanned_id_hashes_.clear();
+  scanned_row_count_ = 0;
 }
 
 }  // namespace wintrail::columnar

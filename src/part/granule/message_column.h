@@ -8,6 +8,7 @@
 
 #include "part/codec/dictionary_column.h"
 #include "part/codec/text_codec.h"
+#include "part/granule/id_hash.h"
 #include "part/granule/line_column.h"
 #include "part/granule/message_template.h"
 
@@ -60,7 +61,10 @@ class MessageEncoder {
     }
     const size_t start = queued_templates_.size();
     split_message(message, queued_templates_, numbers_, hex_values_);
-    templates_.add_text({&queued_templates_[start], queued_templates_.end()}, 0);
+    const std::string_view entry(&queued_templates_[start], queued_templates_.end());
+    templates_.add_text(entry, 0);
+    if (needs_scan(MessageTemplate(entry))) collect_id_hashes(message, scanned_id_hashes_);
+    ++scanned_row_count_;
   }
 
   // Prefetches what copy_row reads for the rows after the first `row_count` from `row`.
@@ -108,11 +112,19 @@ class MessageEncoder {
  private:
   static constexpr size_t kQueuedTemplateBytes = 12 << 10;
 
+  // Whether a message may have an id that is neither a hex value nor in its template's text.
+  static bool needs_scan(MessageTemplate message_template) {
+    return message_template.has_text_ids() && message_template.has_variables();
+  }
+
   DictionaryColumn templates_;
   Buffer<uint32_t> numbers_;
   StringList hex_values_;
   LineEncoder lines_;
   ByteBuffer queued_templates_;
+  // From the rows of add_message, which therefore need not be rendered.
+  Buffer<uint32_t> scanned_id_hashes_;
+  size_t scanned_row_count_ = 0;
 };
 
 }  // namespace wintrail::columnar
