@@ -46,11 +46,23 @@ one, so the stage was bound by its instruction count, and a third of that was th
 few instructions but removed the reloads of the cursor after each store; it also took lines with other names (`time`,
 `msg`) from 3,214 to 2,992 instructions, and from 236 to 211 ns.
 
+## Literals, paths and escapes
+
+Nested events spent their time outside the loop for string members: in the number grammar's byte loops, and in joining
+paths with three copies of exact size. These changes were measured together, by the shared-processor method of
+[part-encoding.md](part-encoding.md), as a share of the whole stage:
+
+| Change | Input that it serves | Gain |
+|---|---|---|
+| Check a literal of up to 16 bytes with vector masks inside that loop, and join paths with padded copies | Nested events | −25% |
+| Unescape 64 bytes at a time with AVX-512, leaving `\u` and other processors to simdjson | Stack traces | −7% |
+| Both | Reference lines, real logs | −3% |
+| Assign a field's members instead of passing them to `emplace_back`, which had reloaded them from the stack | Container logs | −3%, by itself |
+
 ## What is left
 
 - gzip adds about 270 ns in libdeflate, more than everything else together.
 - Debian's snappy calls `memmove` for each copy, which is a quarter of the Loki protobuf path.
-- On 2 KB nested events with thousands of keys the stage took 6,500 ns, against 670 for simdjson alone. 60% of that was
-  the row batch's key dictionary: ten groups have ten cold tables, and most keys are new to their piece.
+- Nested events still cost several times simdjson's own parser; see [field-encoding.md](field-encoding.md).
 - In three nodes with 60 shards at 1M lines/s, on the loaded machine, decoding was 11% of the nodes' CPU (about 310 ns per
   line) and sending pieces 7%, with ten pieces of 25 lines for each request.

@@ -20,7 +20,8 @@ copied. The first merge repacks almost every row; what can be avoided is tokeniz
 
 ## What each choice gains
 
-Each row removes one thing from the final design.
+Each row removes one thing from the first complete design, called final here. [field-encoding.md](field-encoding.md) and
+"Second round" below continue from it.
 
 | Variant | Build ns | Merge 1 ns | Merge 2 ns | Inserted B | Merged B | Search ns |
 |---|---|---|---|---|---|---|
@@ -37,7 +38,7 @@ The final design's first merge measured 280 to 400 ns in other runs; the profile
 and the prefix code at about 40 ns for each encode and decode. Inserted parts go to three disks and two sockets, so LZ4
 (43 B saved for about 60 ns) pays, and zstd (5 B more for 110 ns) does not.
 
-To reproduce a row, change `kMaxSplitBytes`, `splits_by_context`, `kMinCodedValueCount` or `kBuildOptions`.
+To reproduce a row, change `kMaxSplitBytes`, `splits_by_context`, `kMinCodedValueCount` or `kBuildOptions` at 601c25a.
 
 ## Steps, in order
 
@@ -88,9 +89,69 @@ Templates lose where messages are nearly all distinct and the numbers repeat wit
 There is no fallback to unsplit text: the choice would have to be made in inserted parts, where the reference lines
 also have nearly distinct templates, and become repetitive only after merging.
 
+## Second round
+
+### A method that resolves 2%
+
+Side by side on different vCPUs, one build differed from itself by 25%, depending on what its core's other thread did.
+That made us keep changes that were losses. Commit 5f89632 claims a tenth off decoding, and was in fact 4 to 8% slower.
+
+Now all builds run at once **on one processor** (`taskset -c N`), and report CPU time. They see the same neighbour, and
+their ratios repeat within about 2%. Time slicing inflates the absolute times and overstates the cost of a cold cache.
+Each ratio below is from two or three such runs, on different processors.
+
+### Roofline
+
+Nanoseconds a reference line, from a profile of the whole cluster at df31d01, with AVX-512.
+
+| Stage | Measured | Work that this design cannot avoid |
+|---|---|---|
+| Decode | 270 | 55: the structural index 32, hashing the body 8, two copies 15 |
+| Seal | 370 | 170: reading the cold row 30, the tokenizer 55, LZ4 51, two dictionary lookups 35 |
+| First merge | 226 | 100: LZ4 13, zstd 23, dictionary lookups 16, moving the row through the cache about 20, entropy coding about 30 |
+
+The rest is spread over some forty functions of under 30 ns each.
+
+### What each change gains
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| Prefetch rows in groups of 16, sort the entries instead of an index to them, compare services inline | Seal −9% on reference lines, −13% on real logs | |
+| Prefetch the 20 arrays of each merge source every 8 rows; LZ4 for templates under 32 bytes a row (measured together) | Reference first merge −16%, search 12 to 9 ns | 0.56 B a line, all from LZ4 |
+| zstd level 1 with a minimum match of 7 and a small hash table, instead of levels 1 and 3 | First merge −19% on real logs, −7% on stack traces | 2 and 5% more bytes, and stack traces searched 16% slower |
+| Its double hash table above 384 KiB | Restores the stack traces' size and search time | Real logs' merge +2% |
+| Load short texts directly unless they end near a page boundary, instead of masked loads or `memcpy` | Decode with AVX2: nested −35%, container −14%, reference −6%. With AVX-512: −4% | Reads past the text, so sanitizer builds take the slow path, and a test uses guard pages |
+| Byte packing with AVX2 shuffles instead of AVX-512 compression | With AVX2, seal and merge −1 to −3%. With AVX-512, nothing | |
+| Scan a message for ids when it is split, instead of rendering it again | Real logs' seal −5% | |
+
+The AVX2 path had never been timed, and a machine without AVX-512 showed it. With those two changes it is within 8% of
+AVX-512 in every stage here, apart from simdjson's own first stage (87 ns against 32).
+
+### What failed
+
+| Attempt | Result |
+|---|---|
+| List a batch's services without a branch (5f89632) | Decode +3% |
+| Copy messages as two masked halves (5f89632) | Decode +5% on real logs |
+| Hash, compare and copy two overlapping windows, so that 64 to 128 bytes take no branch | Nothing; nested events +5% |
+| A scalar hash for texts of up to 16 bytes | Nothing |
+| Five hash slots for each entry instead of three | Seal +2%, merge −1% |
+| Sort 22 bits of the time in two passes, then fix ties by insertion | Nothing |
+| Queues of 32 texts instead of 128; prefetch groups of 32 rows; merge prefetches every 16 rows | 0 to +4% |
+| Prefetch line indexes in merges | −2%, at the limit of the method |
+| Probe only 8 KiB of hex values for repetitions, with smaller zstd tables | Merge −2%, 0.3% more bytes |
+| zstd hash tables four times as large | Real logs' merge +15%, same size |
+| LZ4's five-byte hash on small inputs | Nothing |
+| LZ4 acceleration 8 | Seal −1 to −5%, but 2 to 12% more inserted bytes |
+| Inserted granules of 2,048 rows | Nothing, 0.6 B less |
+| Granules of 2 MiB | Nested seal −2%, stack traces +8% |
+| `-O3` without frame pointers | −1 to −2%, and no call graphs in profiles |
+| An inlined hash of the service for routing | Decode −1.5% |
+
+Removing branches was the repeated wrong guess. A likely reason is that a core with two busy threads hides a
+misprediction behind the other thread, but not extra instructions.
+
 ## Where it stands
 
-Size meets the goal. CPU does not: 970 to 1,170 ns a line on the loaded machine, and 760 in the quietest run, against
-500. The profile is flat; the largest items are the tokenizer, LZ4, interning, the merge's row copy and zstd, at 10 to 15%
-each. Nested events are the worst input, because every granule stores and interns a thousand paths for a few hundred
-rows. A key dictionary for the whole part would fix that, but granules could then not be copied.
+Size meets the goal. CPU is about twice the roofline of this design, and most of the last twenty experiments gained 2%
+or less. The current figures are in `docs/part-format.md`.
