@@ -1,5 +1,6 @@
 #include "ingest/admission_window.h"
 
+#include <algorithm>
 #include <numeric>
 
 namespace wintrail {
@@ -42,7 +43,7 @@ void AdmissionWindow::Releaser::operator()(AdmissionWindow* window) const {
 
 AdmissionWindow::Permit AdmissionWindow::try_admit(uint64_t share, uint64_t cost) {
   update_limit();
-  return has_room() ? grant_permit(share, cost) : Permit();
+  return has_room(cost) ? grant_permit(share, cost) : Permit();
 }
 
 Task<AdmissionWindow::Permit> AdmissionWindow::wait_for_admission(uint64_t share, uint64_t cost) {
@@ -60,6 +61,16 @@ Task<AdmissionWindow::Permit> AdmissionWindow::wait_for_admission(uint64_t share
   co_return std::move(waiter.permit);
 }
 
+void AdmissionWindow::begin_decoding(uint64_t cost) {
+  if (cost <= kMaxSmallCost) return;
+  large_decoding_cost_ += cost;
+  admit_waiters();
+}
+
+void AdmissionWindow::end_decoding(uint64_t cost) {
+  if (cost > kMaxSmallCost) large_decoding_cost_ -= cost;
+}
+
 void AdmissionWindow::record_acknowledgement(uint64_t cost) {
   update_limit();
   acknowledged_costs_[epoch_ % kEpochCount] += cost;
@@ -71,8 +82,11 @@ AdmissionWindow::Permit AdmissionWindow::grant_permit(uint64_t share, uint64_t c
 }
 
 void AdmissionWindow::admit_waiters() {
-  while (has_room() && !waiting_shares_.empty()) {
-    const uint64_t share = waiting_shares_.begin()->second;
+  while (has_room(0)) {
+    const auto next = std::ranges::find_if(
+        waiting_shares_, [this](const auto& entry) { return has_room(shares_.at(entry.second).waiters.back()->cost); });
+    if (next == waiting_shares_.end()) return;
+    const uint64_t share = next->second;
     Waiter& waiter = *shares_.at(share).waiters.back();
     waiter.permit = grant_permit(share, waiter.cost);
     waiter.admitted.set_value({});

@@ -30,6 +30,8 @@ class AdmissionWindow {
 
   // Costs are in bytes of request body. The limit never falls below this.
   static constexpr uint64_t kMinLimit = uint64_t{8} << 20;
+  // A request up to this cost does not wait for larger ones that may still turn out to be invalid.
+  static constexpr uint64_t kMaxSmallCost = uint64_t{1} << 20;
   // Waiting, rather than being refused at once, rides out a failover and paces clients that retry without a backoff.
   static constexpr Duration kMaxWaitTime = 1s;
 
@@ -40,6 +42,9 @@ class AdmissionWindow {
   // Yields null after kMaxWaitTime. The share with the least admitted work goes first, and within it the newest
   // request, whose client is the least likely to time out.
   Task<Permit> wait_for_admission(uint64_t share, uint64_t cost);
+  // Bracket the decoding of an admitted request.
+  void begin_decoding(uint64_t cost);
+  void end_decoding(uint64_t cost);
   void record_acknowledgement(uint64_t cost);
 
   std::optional<uint64_t> get_limit() const { return limit_; }
@@ -57,7 +62,9 @@ class AdmissionWindow {
 
   static constexpr size_t kEpochCount = 8;
 
-  bool has_room() const { return !limit_ || admitted_cost_ < *limit_; }
+  bool has_room(uint64_t cost) const {
+    return !limit_ || admitted_cost_ < *limit_ + (cost <= kMaxSmallCost ? large_decoding_cost_ : 0);
+  }
   // Applies `change` to the share, and keeps the totals and the order of waiting shares consistent with it.
   template <class Change>
   void change_share(uint64_t key, Change change);
@@ -70,6 +77,8 @@ class AdmissionWindow {
   std::function<bool()> is_congested_;
   std::optional<uint64_t> limit_;
   uint64_t admitted_cost_ = 0;
+  // The part of admitted_cost_ that belongs to large requests which are not decoded yet.
+  uint64_t large_decoding_cost_ = 0;
   absl::node_hash_map<uint64_t, Share> shares_;
   // The admitted cost and the key of each share that has waiters.
   std::set<std::pair<uint64_t, uint64_t>> waiting_shares_;

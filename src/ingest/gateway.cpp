@@ -19,6 +19,7 @@ constexpr int kInlineTimeDivisor = 4;
 constexpr Duration kMaxInlineDebt = 40ms;
 constexpr uint64_t kAlwaysInlineBytes = 16 << 10;
 // Bounds the memory of bodies that are larger than they declare. Four threads decode more than one event loop can read.
+// Small and large bodies each have this many permits, so that the small do not queue behind the large.
 constexpr size_t kMaxWorkerDecodeCount = 4;
 // The coroutine frames, timers and connection of a request, which outweigh the rows of a small one.
 constexpr uint64_t kPieceOverheadBytes = 1024;
@@ -68,7 +69,8 @@ class IngestGateway::Pipeline {
         sender_(environment, std::move(local_writer), options.part_interval, options.request_timeout),
         window_(runtime_, options.part_interval, [this] { return sender_.is_congested(); }),
         body_budget_(options.buffer_bytes / 2),
-        decode_permits_(runtime_, kMaxWorkerDecodeCount) {}
+        decode_permits_(runtime_, kMaxWorkerDecodeCount),
+        small_decode_permits_(runtime_, kMaxWorkerDecodeCount) {}
 
   Task<Result<InsertResult>> insert_batch(InsertRequest request) {
     ++statistics_.active_request_count;
@@ -110,6 +112,8 @@ class IngestGateway::Pipeline {
     if (batch) {
       std::string().swap(request.body);
     } else {
+      window_.begin_decoding(cost);
+      const absl::Cleanup end_decoding = [this, cost] { window_.end_decoding(cost); };
       batch = co_await start_worker_decode(std::move(request), share, byte_count).wait_until(kNoDeadline);
     }
     if (!*batch) co_return batch->get_error();
@@ -154,7 +158,8 @@ class IngestGateway::Pipeline {
   DecodeFuture start_worker_decode(InsertRequest request, uint64_t share, uint64_t byte_count) {
     const DecodeFuture batch(runtime_);
     if (FairBudget::Reservation reservation = body_budget_.reserve_bytes(share, byte_count)) {
-      tasks_.spawn_task(decode_on_worker(std::move(request), std::move(reservation), batch));
+      Semaphore& permits = byte_count <= AdmissionWindow::kMaxSmallCost ? small_decode_permits_ : decode_permits_;
+      tasks_.spawn_task(decode_on_worker(std::move(request), std::move(reservation), permits, batch));
     } else {
       batch.set_value(make_overload_error("request bodies"));
     }
@@ -162,13 +167,14 @@ class IngestGateway::Pipeline {
   }
 
   // Outlives a cancelled request, so that its body stays charged for as long as the work queue holds it.
-  Task<> decode_on_worker(InsertRequest request, FairBudget::Reservation /*reservation*/, DecodeFuture batch) {
+  Task<> decode_on_worker(InsertRequest request, FairBudget::Reservation /*reservation*/, Semaphore& permits,
+                          DecodeFuture batch) {
     auto decode = [request = std::move(request), router = router_, arrival_time_ns = runtime_.get_unix_time_ns(),
                    max_bytes = max_request_bytes_]() mutable {
       InsertRequest owned_request = std::move(request);
       return decode_batch(owned_request, router, arrival_time_ns, max_bytes);
     };
-    const Semaphore::Permit permit = co_await decode_permits_.acquire_permit();
+    const Semaphore::Permit permit = co_await permits.acquire_permit();
     batch.set_value(co_await run_work(runtime_, WorkClass::kDecode, std::move(decode)));
   }
 
@@ -225,6 +231,7 @@ class IngestGateway::Pipeline {
   AdmissionWindow window_;
   FairBudget body_budget_;
   Semaphore decode_permits_;
+  Semaphore small_decode_permits_;
   // When the time spent on inline decoding so far falls back to its share.
   TimePoint inline_debt_end_;
   TimePoint last_refusal_time_;

@@ -80,6 +80,19 @@ TEST_F(Admission, KeepsGoodputAtCapacitySparesAQuietShareAndRecovers) {
   EXPECT_EQ(window.get_limit(), std::nullopt);
 }
 
+TEST_F(Admission, LargeRequestThatIsStillDecodingHoldsUpOnlyLargeOnes) {
+  constexpr uint64_t kLargeCost = 64 * kCost;
+  AdmissionWindow congested_window(runtime, 1s, [] { return true; });
+  runtime.run_for(1s);
+  const AdmissionWindow::Permit large_permit = congested_window.try_admit(kStormShare, kLargeCost);
+  ASSERT_TRUE(large_permit);
+  congested_window.begin_decoding(kLargeCost);
+  EXPECT_TRUE(congested_window.try_admit(kQuietShare, kCost));
+  EXPECT_FALSE(congested_window.try_admit(kQuietShare, kLargeCost));
+  congested_window.end_decoding(kLargeCost);
+  EXPECT_FALSE(congested_window.try_admit(kQuietShare, kCost));
+}
+
 TEST_F(Admission, CancelledRequestsReturnTheirRoom) {
   run_load(10s, 400);
   requests.cancel_tasks();

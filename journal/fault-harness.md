@@ -1,0 +1,72 @@
+# The fault harness for real processes
+
+The simulator replaces HTTP, TCP, TLS, etcd, the file system and threads with models, and does not run queries. A bug
+in any of those, or a wrong assumption in a model, is invisible to it. The harness exists to find those.
+
+## Design
+
+**The recorder judges nothing, and the checker sees only the history.** So one checker serves every scenario and any
+cluster, a failure can be judged again offline, and the checker itself is testable with planted violations. Each line
+names its body and index, and reads ask for provenance. That turns P4 into an exact test, with no search over
+orderings: a read at a position must hold precisely the lines whose blocks the log has at that position.
+
+**Delay and loss are applied to packets, not to byte streams.** A TCP proxy can delay, but cannot lose a packet, so it
+shows no retransmission timeouts, and those are what meet the 500 ms failure detector. Each machine is a network
+namespace. nftables drops 1% of the packets, and `wirefilter` delays them in user space, which needs no `netem` module.
+The measured round trip is 5.2 ms at the median, against the nominal 4 ms, and 19 of 1,000 pings are lost.
+
+**A power cut must lose unsynced data.** SIGKILL leaves the page cache intact, so it tests no fsync at all. Each machine
+has ext4 on a loop device, and a cut is `EXT4_IOC_SHUTDOWN` without a journal flush, then a new mount. The same file
+system gives a real ENOSPC.
+
+**The load is `wintrail-bench`, beside the recorder.** Python records a few hundred lines a second, which is enough for
+ordering but not for load. The benchmark adds volume and open-loop latencies, and audits its own lines.
+
+**`--short` drops every limit on speed**, so that CI does not depend on its machine. Everything else is judged alike.
+
+## What it found
+
+| Finding | Cause | Fix |
+|---|---|---|
+| `epoch` in the status stayed after a rollback and `restore-log` | Only the shards' epochs were raised | The cluster's epoch is raised too |
+| A merge of 128 parts never committed while a replica caught up at `--send-bandwidth 500KB` | Merge results had a lower priority than catch-up, and no reserved share of the budget | They have a share |
+| A node held 6.6 GB under runaway queries, against a documented 3.6 GiB | Free pages were purged only every 30 s | A bound on them; see `allocator.md` |
+| Four queries for 100,000 lines of 3 KB stalled event loops for 140 ms, and held 1.2 GB on each peer | Each shard rendered up to 256 MiB into one reply before the gateway could refuse | Replies of at most 16 MiB |
+| On a busy host, ordinary inserts were refused 631 times and took up to 7.1 s beside compression bombs | Once congestion set an admission limit, one bomb's 64 MiB filled it while the bomb queued to be decoded; small bodies also queued behind large ones for a decode permit | Requests up to 1 MiB ignore large ones that are still undecoded, and have their own permits. Both changes together: no refusal, and at most 1.8 s, at a somewhat lower host load. |
+| Queries were twice as slow for most of a clone | Each asked the rebuilding replica first, whose busy event loop refused slowly | That node is asked last for 3 s |
+| ThreadSanitizer reported a race inside OpenSSL in concurrent handshakes | The CA certificate's extensions are cached on first use, with atomics that it cannot see in an uninstrumented library | They are cached at load time, so no suppression is needed |
+
+## Mistakes in the harness
+
+- A scenario died for lack of a metric that does exist. The request had gone to a keep-alive connection that a restarted
+  node had closed, and an error was read as an empty set of metrics. The client now checks an idle connection first.
+- The probe for namespace support ran `ip link add b type bridge`. `ip` reads `b` as `broadcast`, so the probe failed
+  everywhere and three tests were skipped. It was noticed only because a skip prints its reason.
+- On a host with twice as many runnable threads as cores, one run of `merge-during-fetch` acknowledged almost nothing for
+  40 s, with one node down. The two remaining nodes kept declaring each other unresponsive, and etcd timed out too. No
+  line was lost. The likely cause is that the user-space link was starved of CPU while the client's retries multiplied
+  the traffic, but that was not proved, and it did not recur. The link processes now run at a higher priority.
+
+## Query latency during a clone
+
+The requirement is that the only live peer's p99 rises by at most 20%. The first full run gave ratios of 1.5, 9.6 and
+2.7 for queries, and 1.03 for inserts. A per-second timeline of one continuous benchmark separated four causes:
+
+| Cause | Median, and longest, query in a second | Outcome |
+|---|---|---|
+| None: two live peers, 6,000 unmerged parts | 3 to 4 ms; 10 to 20 ms | |
+| A new benchmark's services are empty, so its first queries search every part | 40 to 75 ms; 200 ms | A defect of the test, on both sides of the ratio. Queries now start 21 s after their benchmark. |
+| Neither peer answers the freshness probe, so each query reads etcd twice | 10 ms; 25 ms | Lasts only until the returning replica follows the log, about 0.3 s after its start |
+| The rebuilding replica is asked first, and refuses | 5 to 8 ms; 30 ms | Fixed: 3 to 4 ms; 20 ms |
+| The survivor takes over the dead peer's shards, and opens their 1,400 parts each | 80 ms; 250 ms, for one second | Remains |
+
+A second reader checked that the changed test is as strict: the start-up spike had inflated the baseline. The baseline
+window does carry 1,000 more lines a second, of about 18,000, which slightly favours passing.
+
+The first guess was work on the rebuilding node that grows with its missing parts. A profile showed none: both event
+loops were about a quarter busy, mostly in socket calls.
+
+The last cause belongs to the peer's death, not to the clone, but the scenario kills that peer one second before the
+clone, and one second is 10% of the window. Killing it earlier would make the check pass by making it weaker, so it
+stays, and the report lists the p99 of each second beside it. Keeping standby replicas' indexes warm would cost memory and
+CPU on every insert, for a state (thousands of unmerged parts) that needs merges to be paused.
