@@ -16,7 +16,7 @@ about interleavings; they have no benchmark unless one is named. `simulator.md` 
 | Sending a merge result | Push in chunks; ask the peers to pull | Pull, so that resumption, budgets and checksums exist once, in catch-up. |
 | Width of a batch key | 64, 96 or 128 bits | 96. With 2.4 million keys in a window and 40,000 pieces a second, 64 bits collide about once in six years, and a collision discards a batch. 96 bits and a block number fill a 16-byte slot. |
 | Who keeps the key index | Every replica; only the writer | Only the writer, which loads it from the parts when it takes over. An hour's keys are tens of megabytes per shard. |
-| A clock jumps forward | Trust it; ask a peer | `DropRange` uses the earlier of two machines' clocks, and an insert's time is the later of two. The deduplication window first used the writer's clock alone, so a jump shrank it to 3,600 blocks; it now ends at the second latest of the clocks in the log exchanges. |
+| A clock jumps forward | Trust it; ask a peer | `DropRange` uses the earlier of two machines' clocks, and an insert's time is the later of two. The deduplication window first used the writer's clock alone, so a jump shrank it to 3,600 blocks; it now ends at the second latest of the clocks in the log exchanges. That alone failed 10 of 1,556 seeds, because the keys in a part still carried the writer's time. They now carry the second earliest. |
 | Merges stopped while a peer caught up | Strict priorities with a share for clones; a share for every purpose | The second. With `--send-bandwidth 500KB`, a merge of 128 parts timed out every 2 s until the catch-up ended, because catch-up outranks merge results. |
 | A late deletion hits a part that was fetched again | Lock; never reuse a name | File names carry a sequence number. |
 | Merge selection | Size ratios, as in ClickHouse; counts by level | Counts by level. Write amplification is then the number of levels whatever the sizes, and one large batch cannot fence off its small neighbours. The fan-in is measured in `merge-policy.md`. |

@@ -37,6 +37,10 @@ NodeId find_node(const ClusterMap& map, std::string_view name) {
   return *node;
 }
 
+bool is_node_removed(const ClusterMap& map, std::string_view name) {
+  return !search_node(map, name) && std::ranges::count(map.nodes, name, &NodeRecord::name) > 0;
+}
+
 NodeId add_node(ClusterMap& map, const NodeRecord& record) {
   const std::optional<NodeId> node = search_node(map, record.name);
   if (!node) {

@@ -20,6 +20,8 @@ void place_shards(ClusterMap& map, uint32_t shard_count);
 
 // Throws kNotFound unless a node that has not been removed has this name.
 NodeId find_node(const ClusterMap& map, std::string_view name);
+// True if a node had this name, and none has it now.
+bool is_node_removed(const ClusterMap& map, std::string_view name);
 // Adds a node without replicas, or updates the addresses of the node with that name.
 NodeId add_node(ClusterMap& map, const NodeRecord& record);
 // Marks the node as draining. Throws kBadRequest if one of its replicas has nowhere to go.

@@ -261,7 +261,7 @@ WINTRAIL_KERNEL void write_rows(std::span<const SortedRows::Entry> entries, RowP
 }  // namespace
 }  // namespace columnar
 
-BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns) {
+BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns, std::optional<int64_t> window_end_ns) {
   using namespace columnar;
   PartWriter writer(nullptr, kBuildOptions);
   writer.reserve_bytes(count_bytes(batches) / 4);
@@ -276,7 +276,7 @@ BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns)
   block.keys.reserve(batches.size());
   for (const KeyedRows& batch : batches) block.keys.push_back(batch.key);
   writer.begin_batch_keys().add_block(block);
-  const PartSummary summary = writer.finish(1, insert_time_ns);
+  const PartSummary summary = writer.finish(1, window_end_ns.value_or(insert_time_ns));
   return {summary, share_bytes(writer.take_bytes())};
 }
 

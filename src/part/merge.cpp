@@ -94,9 +94,9 @@ class Merger {
       check_cancellation();
       source.copy_ids(writer_.get_id_index());
     }
-    const int64_t last_insert_time_ns = sources_.back().get_footer().last_insert_time_ns;
-    copy_batch_keys(last_insert_time_ns);
-    return writer_.finish(block_count_, last_insert_time_ns);
+    const int64_t key_window_end_ns = sources_.back().get_footer().key_window_end_ns;
+    copy_batch_keys(key_window_end_ns);
+    return writer_.finish(block_count_, key_window_end_ns);
   }
 
  private:
@@ -179,10 +179,10 @@ class Merger {
     }
   }
 
-  void copy_batch_keys(int64_t last_insert_time_ns) {
+  void copy_batch_keys(int64_t key_window_end_ns) {
     BatchKeyWriter& keys = writer_.begin_batch_keys();
     const uint64_t min_block_index = block_count_ - std::min<uint64_t>(block_count_, kKeyWindowBlocks + 1);
-    const int64_t min_insert_time_ns = std::max(last_insert_time_ns, INT64_MIN + kKeyWindowNs) - kKeyWindowNs;
+    const int64_t min_insert_time_ns = std::max(key_window_end_ns, INT64_MIN + kKeyWindowNs) - kKeyWindowNs;
     for (size_t index = 0; index < sources_.size(); ++index) {
       const uint64_t offset = sources_[index].get_block_index_offset();
       visit_batch_keys(*files_[index], sources_[index].get_footer(), std::max(min_block_index, offset) - offset,

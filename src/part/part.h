@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -38,7 +39,9 @@ struct BuiltPart {
 };
 
 // Encodes one block. Rows with equal service and timestamp keep their input order.
-BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns);
+// Merges count the age of batch keys from `window_end_ns`, which is earlier if the time is uncertain.
+BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
+                     std::optional<int64_t> window_end_ns = std::nullopt);
 
 // Streams the merge of `sources`, which are adjacent and in block order, to `output` in bounded memory, without
 // syncing it. The bytes depend only on the sources' bytes, on every processor. Throws Failure(kCancelled) soon after

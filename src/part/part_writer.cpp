@@ -65,9 +65,9 @@ BatchKeyWriter& PartWriter::begin_batch_keys() {
   return batch_keys_;
 }
 
-PartSummary PartWriter::finish(uint32_t block_count, int64_t last_insert_time_ns) {
+PartSummary PartWriter::finish(uint32_t block_count, int64_t key_window_end_ns) {
   footer_.block_count = block_count;
-  footer_.last_insert_time_ns = last_insert_time_ns;
+  footer_.key_window_end_ns = key_window_end_ns;
   footer_.granule_count = get_granule_count();
   footer_.key_pages = batch_keys_.finish();
   footer_.time_histogram = histogram_.finish(output_);

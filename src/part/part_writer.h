@@ -58,7 +58,7 @@ class PartWriter {
   // Ends the rows and the id index.
   BatchKeyWriter& begin_batch_keys();
 
-  PartSummary finish(uint32_t block_count, int64_t last_insert_time_ns);
+  PartSummary finish(uint32_t block_count, int64_t key_window_end_ns);
   void reserve_bytes(size_t byte_count) { output_.get_buffer().reserve_tail(byte_count); }
   ByteBuffer take_bytes() { return std::move(output_.get_buffer()); }
 

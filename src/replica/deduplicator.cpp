@@ -38,7 +38,7 @@ bool Deduplicator::is_complete() const {
 
 Task<Status> Deduplicator::complete_index() {
   while (!is_complete()) {
-    if (const Status status = co_await refresh_confirmed_time(); !status) co_return status;
+    if (const Status status = co_await read_peer_clock(); !status) co_return status;
     if (!index_ || index_->generation != core_.log.get_generation()) {
       index_ = std::make_shared<Index>(core_.log.get_generation());
     }
@@ -82,18 +82,12 @@ Task<Result<HeldKeys>> Deduplicator::serve_keys(NodeId sender, ReadKeysRequest r
   co_return co_await read_held_keys(std::move(request.ranges), request.window);
 }
 
-// An old confirmed time is safe, but would widen the window to all the keys since then.
-Task<Status> Deduplicator::refresh_confirmed_time() {
-  const ShardState& state = core_.log.get_state();
-  const KeyWindow window = get_window();
-  const int64_t max_window_ns = 2 * core_.context.options.deduplication_time.count();
-  if (state.parts.empty() || state.blocks.first >= window.min_block ||
-      state.parts.back().max_insert_time_ns - window.min_insert_time_ns <= max_window_ns) {
-    co_return Ok{};
-  }
+// Neither the window nor a new part's time may rest on this machine's clock alone.
+Task<Status> Deduplicator::read_peer_clock() {
   for (const NodeId peer : core_.log.list_peers()) {
-    if (co_await core_.follower.sync_with_peer(peer)) co_return Ok{};
+    if (!core_.log.knows_peer_clock()) (void)co_await core_.follower.sync_with_peer(peer);
   }
+  if (core_.log.knows_peer_clock()) co_return Ok{};
   co_return make_error(ErrorCode::kNotEnoughReplicas, "shard {} reaches no peer", core_.shard);
 }
 
@@ -101,7 +95,7 @@ KeyWindow Deduplicator::get_window() const {
   const ShardState& state = core_.log.get_state();
   const ReplicaOptions& options = core_.context.options;
   // Time counts from the newest part unless the clocks are earlier, so that neither an outage nor a jump ages keys out.
-  int64_t time_ns = core_.log.get_confirmed_time_ns();
+  int64_t time_ns = core_.log.get_time_bounds().min_time_ns;
   if (!state.parts.empty()) time_ns = std::min(time_ns, state.parts.back().max_insert_time_ns);
   return {state.blocks.last + 1 - options.deduplication_blocks, time_ns - options.deduplication_time.count()};
 }

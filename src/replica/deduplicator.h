@@ -38,7 +38,7 @@ class Deduplicator {
     std::deque<std::pair<BlockNumber, int64_t>> insert_times;
   };
 
-  Task<Status> refresh_confirmed_time();
+  Task<Status> read_peer_clock();
   KeyWindow get_window() const;
   std::vector<BlockRange> list_window_ranges(BlockRange range, const KeyWindow& window) const;
   Task<Result<HeldKeys>> read_held_keys(std::vector<BlockRange> ranges, KeyWindow window);

@@ -1,5 +1,7 @@
 #include "replica/local_log.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/encoding.h"
 #include "common/record.h"
 
@@ -9,6 +11,7 @@ namespace {
 // The first byte of the header record. The checksum covers it, so damage cannot pass for a newer version.
 constexpr char kLogFileFormatVersion = 1;
 constexpr const char* kLogFileName = "log";
+constexpr const char* kForeignLogFileName = "log.foreign";
 
 }  // namespace
 
@@ -27,10 +30,16 @@ LogFileContents parse_log_file(std::string_view bytes) {
 LogFileContents LocalLog::read_file() const {
   const auto bytes = capture_failure([&] { return read_whole_file(file_system_, directory_ + "/" + kLogFileName); });
   if (!bytes && bytes.get_error().code == ErrorCode::kNotFound) return {};
-  return parse_log_file(*bytes);
+  LogFileContents contents = parse_log_file(*bytes);
+  if (contents.header.checkpoint.epoch == Epoch(0) || contents.header.genesis == genesis_) return contents;
+  spdlog::error("{}/{} belongs to another shard or cluster; keeping it as {}", directory_, kLogFileName,
+                kForeignLogFileName);
+  replace_file(file_system_, directory_, kForeignLogFileName, *bytes);
+  return {};
 }
 
-void LocalLog::rewrite_file(const LogFileHeader& header) {
+void LocalLog::rewrite_file(LogFileHeader header) {
+  header.genesis = genesis_;
   std::string bytes;
   append_record(bytes, kLogFileFormatVersion + encode_value(header));
   file_.reset();

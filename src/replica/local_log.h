@@ -19,6 +19,8 @@ struct LogFileHeader {
   bool is_lost = true;
   // Held parts that have left the target set. They serve until the part that covers them is here.
   std::vector<LoggedPart> superseded_parts;
+  // Identifies the cluster and the shard.
+  ChainPoint genesis;
 };
 
 struct LogFileContents {
@@ -32,19 +34,21 @@ LogFileContents parse_log_file(std::string_view bytes);
 
 class LocalLog {
  public:
-  LocalLog(FileSystem& file_system, std::string directory)
-      : file_system_(file_system), directory_(std::move(directory)) {}
+  LocalLog(FileSystem& file_system, std::string directory, ChainPoint genesis)
+      : file_system_(file_system), directory_(std::move(directory)), genesis_(genesis) {}
 
-  // Needs no free space. A missing file reads as an empty log.
+  // A missing file reads as an empty log. So does another shard's, which is kept as `log.foreign`; only that needs free
+  // space.
   LogFileContents read_file() const;
   // Atomic and durable.
-  void rewrite_file(const LogFileHeader& header);
+  void rewrite_file(LogFileHeader header);
   // Durable. Allowed only after rewrite_file, with no failure since.
   void append_entries(const std::vector<std::string>& entries);
 
  private:
   FileSystem& file_system_;
   std::string directory_;
+  ChainPoint genesis_;
   std::unique_ptr<WritableFile> file_;
 };
 

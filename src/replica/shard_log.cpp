@@ -19,7 +19,8 @@ ShardLog::ShardLog(NodeContext& context, ShardId shard, const std::string& direc
     : context_(context),
       shard_(shard),
       changed_(changed),
-      file_(std::make_shared<LocalLog>(context.file_system, directory)) {}
+      file_(std::make_shared<LocalLog>(context.file_system, directory,
+                                       make_genesis_point(context.directory.get_map()->cluster_id, shard))) {}
 
 Task<Status> ShardLog::open_log(LogObserver& observer) {
   auto contents = co_await run_work(context_.runtime, WorkClass::kDisk, [file = file_] { return file->read_file(); });
@@ -140,7 +141,7 @@ LogExchange ShardLog::make_exchange(Position peer_position, size_t max_entry_cou
 }
 
 std::optional<ChainRelation> ShardLog::absorb_exchange(NodeId peer, const LogExchange& exchange) {
-  peer_times_ns_[peer] = exchange.unix_time_ns;
+  peer_clocks_.record_time(peer, exchange.unix_time_ns, context_.get_time());
   if (exchange.epoch != get_epoch() || get_epoch() == Epoch(0)) return std::nullopt;
   for (const std::string& bytes : exchange.entries) {
     auto entry = capture_failure([&] { return decode_entry(bytes); });
@@ -160,14 +161,8 @@ std::optional<ChainRelation> ShardLog::absorb_exchange(NodeId peer, const LogExc
   return relation;
 }
 
-int64_t ShardLog::get_confirmed_time_ns() const {
-  int64_t latest_ns = context_.runtime.get_unix_time_ns();
-  int64_t second_latest_ns = 0;
-  for (const auto& [peer, time_ns] : peer_times_ns_) {
-    second_latest_ns = std::max(second_latest_ns, std::min(latest_ns, time_ns));
-    latest_ns = std::max(latest_ns, time_ns);
-  }
-  return second_latest_ns;
+TimeBounds ShardLog::get_time_bounds() const {
+  return peer_clocks_.get_bounds(context_.runtime.get_unix_time_ns(), context_.get_time());
 }
 
 Task<bool> ShardLog::wait_for_save(TimePoint deadline) {
@@ -227,7 +222,7 @@ Task<Status> ShardLog::write_changes() {
   header_position_ = get_position();
   LogFileHeader header{chain_.make_checkpoint(), fenced_epoch_, is_lost_, observer_->list_superseded_parts()};
   return run_work(context_.runtime, WorkClass::kDisk,
-                  [file = file_, header = std::move(header)] { file->rewrite_file(header); });
+                  [file = file_, header = std::move(header)]() mutable { file->rewrite_file(std::move(header)); });
 }
 
 }  // namespace wintrail

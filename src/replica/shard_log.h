@@ -8,6 +8,7 @@
 #include "replica/local_log.h"
 #include "replica/log_messages.h"
 #include "replica/node_context.h"
+#include "replication/peer_clocks.h"
 
 namespace wintrail {
 
@@ -46,9 +47,9 @@ class ShardLog {
   // The number of `nodes` that are known to have fsynced the log up to `position`.
   size_t count_durable_copies(const ReplicaSet& nodes, Position position) const;
   TimePoint get_last_entry_time() const { return last_entry_time_; }
-  // A wall-clock time that two machines have passed, so that one wrong clock cannot put it in the future. It is as old
-  // as the last exchange with a peer, and 0 before the first.
-  int64_t get_confirmed_time_ns() const;
+  // The wall-clock time, by this machine's clock and those in the peers' exchanges.
+  TimeBounds get_time_bounds() const;
+  bool knows_peer_clock() const { return peer_clocks_.has_reading(); }
   // Why the local log cannot be written; empty if it can.
   const std::string& get_disk_problem() const { return disk_problem_; }
 
@@ -115,7 +116,7 @@ class ShardLog {
   // Only positions that were verified to lie on this chain.
   std::map<NodeId, PeerProgress> peers_;
   Position agreed_position_;
-  std::map<NodeId, int64_t> peer_times_ns_;
+  PeerClocks peer_clocks_;
 
   Position durable_position_;
   // Counts changes that belong in the file.

@@ -71,7 +71,9 @@ void add_admin_routes(Routes& routes, NodeEnvironment environment, HttpClient& s
   add_edit("rebalance", [](ClusterMap& map, const HttpRequest&) { start_rebalance(map); });
   add_edit("drain", make_node_edit(drain_node));
   add_edit("undrain", make_node_edit(resume_node));
-  add_edit("remove-node", make_node_edit(remove_node));
+  add_edit("remove-node", [](ClusterMap& map, const HttpRequest& request) {
+    if (!is_node_removed(map, request.find_parameter("node").value_or(""))) make_node_edit(remove_node)(map, request);
+  });
   add_edit("replace-node", [](ClusterMap& map, const HttpRequest& request) {
     replace_node(map, find_node_parameter(map, request, "old"), find_node_parameter(map, request, "new"));
   });

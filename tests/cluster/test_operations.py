@@ -63,6 +63,7 @@ def test_drained_node_deletes_its_replicas_and_can_be_removed(tmp_path):
             wait_until(lambda: not list(cluster.directory.glob("node-3/shards/*")), "node-3 has deleted its files")
             assert "add a node first" in cluster.run_text_command("admin", "drain", "node-2", check=False).stderr
             cluster.run_text_command("admin", "remove-node", "node-3")
+            cluster.run_text_command("admin", "remove-node", "node-3")  # A retry succeeds too.
             wait_until(lambda: not is_group_alive(cluster.get_process("node-3")), "node-3 has exited")
         check_no_request_failed(tmp_path / "report.json")
         cluster.run_cluster_command("down")

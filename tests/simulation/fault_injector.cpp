@@ -223,11 +223,7 @@ void FaultInjector::pause_node() {
 }
 
 void FaultInjector::jump_clock() {
-  // Where only time keeps a key in the deduplication window, the clocks must be right to within a part of it.
-  const ReplicaOptions& options = cluster_.get_options().replica;
-  const Duration max_jump = options.deduplication_blocks < ReplicaOptions{}.deduplication_blocks
-                                ? options.deduplication_time / 5
-                                : random_.draw_element<Duration>({10s, 2h, std::chrono::days(60)});
+  const auto max_jump = random_.draw_element<Duration>({10s, 2h, std::chrono::days(60)});
   cluster_.set_wall_clock_offset(wrong_clock_node_, random_.draw_duration(0s, 2 * max_jump) - max_jump);
 }
 

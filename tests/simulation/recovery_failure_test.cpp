@@ -171,6 +171,20 @@ TEST_F(RecoveryFailure, PlantedCopyIsAdoptedIfValidAndReplacedIfNot) {
   EXPECT_EQ(get_statistics(kNodeC).fetched_part_count, 9);
 }
 
+TEST_F(RecoveryFailure, LogOfAnotherShardIsKeptAndTheReplicaIsRebuilt) {
+  options.shard_count = 2;
+  start_cluster();
+  insert_pieces(kNodeA, 5);
+  cluster->kill_node(kNodeC);
+  cluster->get_checker().record_disk_damage(kNodeC);
+  MemoryFileSystem& disk = cluster->get_disk(kNodeC);
+  const std::string foreign_log(*disk.find_contents(get_shard_directory(ShardId(0)) + "/log"));
+  replace_file(disk, get_shard_directory(ShardId(1)), "log", foreign_log);
+  cluster->start_node(kNodeC);
+  expect_convergence();
+  EXPECT_EQ(*disk.find_contents(get_shard_directory(ShardId(1)) + "/log.foreign"), foreign_log);
+}
+
 TEST_F(RecoveryFailure, FetchFromASenderThatStallsMovesToTheOtherPeer) {
   options.replica.fetch_chunk_bytes = 1000;
   lose_node_c(10, 3000);

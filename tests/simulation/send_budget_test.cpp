@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kBytesPerSecond = 1'000'000;
 constexpr uint64_t kChunkBytes = 10'000;
+constexpr double kToleranceBytes = 250'000;
 
 Task<> send_chunks(SendBudget& budget, TransferPurpose purpose, uint64_t& sent_byte_count) {
   while (co_await budget.acquire_bytes(purpose, kChunkBytes, kNoDeadline)) sent_byte_count += kChunkBytes;
@@ -27,9 +28,9 @@ TEST(SendBudget, CatchUpGetsMostAndStarvesNoOtherPurpose) {
   tasks.spawn_task(send_chunks(budget, TransferPurpose::kMerge, merge_bytes));
   tasks.spawn_task(send_chunks(budget, TransferPurpose::kClone, clone_bytes));
   runtime.run_for(10s);
-  EXPECT_NEAR(catch_up_bytes, 6 * kBytesPerSecond, kBytesPerSecond / 4);
-  EXPECT_NEAR(merge_bytes, 2 * kBytesPerSecond, kBytesPerSecond / 4);
-  EXPECT_NEAR(clone_bytes, 2 * kBytesPerSecond, kBytesPerSecond / 4);
+  EXPECT_NEAR(catch_up_bytes, 6 * kBytesPerSecond, kToleranceBytes);
+  EXPECT_NEAR(merge_bytes, 2 * kBytesPerSecond, kToleranceBytes);
+  EXPECT_NEAR(clone_bytes, 2 * kBytesPerSecond, kToleranceBytes);
 }
 
 }  // namespace

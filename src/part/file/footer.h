@@ -41,7 +41,7 @@ struct KeyPageEntry {
 
 struct Footer {
   uint32_t block_count = 0;
-  int64_t last_insert_time_ns = 0;
+  int64_t key_window_end_ns = 0;
   uint32_t granule_count = 0;
   std::vector<IndexPageEntry> index_pages;
   std::vector<IdSegment> id_segments;
