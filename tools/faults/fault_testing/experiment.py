@@ -1,6 +1,7 @@
 """One scenario's cluster, recorder, background load and result."""
 
 import json
+import os
 import random
 import shutil
 import signal
@@ -108,6 +109,7 @@ def _run_under_recorder(scenario: Scenario, experiment: Experiment) -> None:
         (experiment.settings.output_directory / "status.json").write_text(json.dumps(cluster.get_status(), indent=1))
         cluster.send_signal(cluster.get_processes(), signal.SIGCONT)
         cluster.start_processes(cluster.get_processes())
+    experiment.figures["host_load_averages"] = [round(load) for load in os.getloadavg()]
     recorder.stop_clients()
     experiment.figures["final_convergence_seconds"] = round(experiment.measure_convergence(), 2)
     recorder.record_audit()
