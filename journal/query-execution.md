@@ -51,9 +51,36 @@ repeat over sliding windows, and parts are immutable. A cache of whole answers w
 one by part would miss on the large part at the window's edge; one by granule misses only at the edges of buckets. It does
 nothing for a first query, so the published Q1 to Q7 are measured with it off.
 
+A new search term is the subject of `query-template-cache.md`.
+
+## Later changes
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| A histogram by second and level in each part | Per-minute histogram by level of 120M lines | 632 ms | HISTOGRAM |
+| Keep files open, keep the decoded granules of the four newest parts, cache the counts of whole parts, and write inserted parts through the page cache on a replica that answers queries | Query threads' CPU for each query of a mix on 12 shards with a minute of data; the four were measured only together | 10.1 ms | 5.6 to 6.3 ms |
+| Cache the sum of a shard's merged parts | Repeated top errors of 3,000 services, 40 merged parts | 8.5 ms | 3.5 ms |
+| Keep the last granule with a match decoded for rendering, and compare a hex id with the hex values of each row | Q5, four alternating runs | 2.66 to 3.15 ms | 1.80 to 2.44 ms |
+
+## Where the main job's query CPU goes
+
+CPU milliseconds on one shard with an hour of 3,000 services in 50 parts, through HTTP, with unique query texts. The
+ranges run over services of 26M to 1,800 lines.
+
+| Query | Shard requests a second in the cluster | CPU, ms |
+|---|---|---|
+| Newest lines | 1,650 | 0.6 to 1.3 |
+| Newest errors | 450 | 0.6 to 9 |
+| Count by level | 540 | 2.6 to 6.6 |
+| Substring count | 240 | 6 to 12 |
+| Top errors | 300 | 3.5 repeated, 120 the first time in each minute |
+| Id lookup | 900 | 2.4 to 2.9 |
+
+That is about 12 cores. What is left is flat: no function has more than a few percent, and the event loops take about
+0.4 ms of each shard request, mostly in the kernel, for the call, the freshness probe and the two thread switches. A
+quiet service costs as much as a busy one, because its few lines in each merged part share a granule with 8,000 others.
+
 ## Not tried
 
-- A per-part histogram by second and level. The cross-service histogram spends its time decoding the timestamps and
-  levels of small services, whose runs span many minutes. It would make that query as cheap as a count by service.
-- A cache of open files. `openat` is 5% of the query threads' time in the main job's mix, and open descriptors would pin
-  deleted parts.
+- Smaller granules for quiet services in merged parts. Each would need its own template dictionary.
+- One request, and one probe, for all the shards that two nodes share. It helps only clusters with many shards on a node.
