@@ -38,6 +38,11 @@ While the event loop is saturated, a gateway admits 64 queries, of which 4 may s
 Otherwise hedges have a budget of one for ten requests: on an oversubscribed machine 7% of requests were hedged, each
 adding to the load that delayed it. A refusal for overload is not retried. These were not measured one by one.
 
+Overload by scans of many slices is not refused quickly: they share the threads until the time limit or the gateway's
+limit of concurrent queries. With merges paused a scan costs 20 to 24 µs for each tiny part, so 25 scans a second over
+12,000 parts need up to 7 cores. Refusing them was not built, because a scan shows its length only after about 35 ms, and
+spending that on each of three replicas would add more load than the refusal sheds.
+
 ## A wrong guess
 
 We suspected that fresh reads wait for parts that a peer has committed and the replica has not yet written. Of 3,244
