@@ -15,7 +15,7 @@ from typing import Iterable
 from xml.etree import ElementTree
 
 ROOT = Path(__file__).resolve().parent.parent
-PYTEST_DIRECTORIES = ["tests/cluster", "tests/clients", "tests/ui", "tests/tools", "tests/packaging", "tests/faults"]
+PYTEST_DIRECTORIES = ["tests"]
 CLUSTER_DIRECTORIES = ["tests/cluster", "tests/faults"]
 # Each pytest worker runs a cluster of about ten processes.
 CORES_PER_PYTEST_WORKER = 4
