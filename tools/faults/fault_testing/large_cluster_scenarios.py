@@ -12,6 +12,7 @@ from .system import ScenarioError, run_command
 DELAY_MICROSECONDS = 1000  # In each direction.
 LOSS_PERCENT = 0.5
 OUTAGE_SECONDS = 8
+LINES_PER_BATCH = 500
 
 
 @contextmanager
@@ -25,7 +26,9 @@ def _delay_internal_traffic(experiment: Experiment) -> Iterator[None]:
     for setting, value in [("delay/route_localnet", 1), ("delay/accept_local", 1), ("delay/rp_filter", 0),
                            ("all/rp_filter", 0)]:
         Path("/proc/sys/net/ipv4/conf", setting).write_text(str(value))
-    command = [experiment.settings.binary_directory / "delay_packets", "delay", DELAY_MICROSECONDS, LOSS_PERCENT]
+    # A real network does not wait for a core behind the nodes.
+    command = ["nice", "-n", "-20", experiment.settings.binary_directory / "delay_packets", "delay",
+               DELAY_MICROSECONDS, LOSS_PERCENT]
     with subprocess.Popen(list(map(str, command))) as forwarder:
         # `iif lo` matches what this host sends, but not what returns from the device.
         run_command("ip", "-batch", "-", input_text="\n".join([
@@ -45,7 +48,8 @@ def _delay_internal_traffic(experiment: Experiment) -> Iterator[None]:
 
 def _kill_machines(experiment: Experiment, lines_per_second: float) -> None:
     cluster = experiment.cluster
-    flags = f"--rate {lines_per_second} --query-rate 50 --faults --cluster-dir {cluster.directory}"
+    flags = (f"--rate {lines_per_second} --senders {lines_per_second / LINES_PER_BATCH:.0f} --query-rate 50 --faults "
+             f"--cluster-dir {cluster.directory}")
     with _delay_internal_traffic(experiment), experiment.run_benchmark("load", flags) as report:
         time.sleep(20)
         leader = cluster.find_store_leader()
