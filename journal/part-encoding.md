@@ -123,6 +123,7 @@ The rest is spread over some forty functions of under 30 ns each.
 | Load short texts directly unless they end near a page boundary, instead of masked loads or `memcpy` | Decode with AVX2: nested −35%, container −14%, reference −6%. With AVX-512: −4% | Reads past the text, so sanitizer builds take the slow path, and a test uses guard pages |
 | Byte packing with AVX2 shuffles instead of AVX-512 compression | With AVX2, seal and merge −1 to −3%. With AVX-512, nothing | |
 | Scan a message for ids when it is split, instead of rendering it again | Real logs' seal −5% | |
+| Search for line ends inline; prefetch the builder's buffer; 256 hints instead of 512; a short test for top-level keys | Decode with AVX2 −4% on reference lines. The first three alone: −1%, 0 to −2%, and −2% with 128 hints | 0.04 B a line in pieces |
 
 The AVX2 path had never been timed, and a machine without AVX-512 showed it. With those two changes it is within 8% of
 AVX-512 in every stage here, apart from simdjson's own first stage (87 ns against 32).
@@ -146,6 +147,8 @@ AVX-512 in every stage here, apart from simdjson's own first stage (87 ns agains
 | Inserted granules of 2,048 rows | Nothing, 0.6 B less |
 | Granules of 2 MiB | Nested seal −2%, stack traces +8% |
 | `-O3` without frame pointers | −1 to −2%, and no call graphs in profiles |
+| Index 8 KiB of JSON at a time instead of 32 | Decode +2% |
+| Copy 32 bytes before each number instead of 64; join byte classes before making masks (both AVX2) | Nothing |
 | An inlined hash of the service for routing | Decode −1.5% |
 
 Removing branches was the repeated wrong guess. A likely reason is that a core with two busy threads hides a

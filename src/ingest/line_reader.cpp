@@ -2,6 +2,7 @@
 
 #include "ingest/text.h"
 #include "io/http.h"
+#include "part/codec/simd.h"
 
 namespace wintrail {
 namespace {
@@ -10,6 +11,11 @@ namespace {
 constexpr size_t kChunkBytes = 32 << 10;
 
 const char* find_character(const char* begin, const char* end, char character) {
+  // For a text as short as a line, this is faster than the call.
+  for (const char* last = begin + std::min<ptrdiff_t>(end - begin, 512); last - begin >= 64; begin += 64) {
+    const uint64_t matches = columnar::TextWindow(begin).match_byte(character);
+    if (matches != 0) return begin + std::countr_zero(matches);
+  }
   const void* address = std::memchr(begin, character, end - begin);
   return address != nullptr ? static_cast<const char*>(address) : end;
 }

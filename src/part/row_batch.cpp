@@ -64,7 +64,7 @@ class TextListWriter {
   }
 
  private:
-  static constexpr unsigned kHintBits = 9;
+  static constexpr unsigned kHintBits = 8;
 
   struct Range {
     uint32_t offset;
@@ -123,6 +123,11 @@ class ShapeWriter {
  private:
   // Returns whether the parent has changed.
   [[gnu::always_inline]] bool update_parent(std::string_view path) {
+    // Most keys are short and at the top level.
+    if (parent_.empty() && path.size() <= ShortTextWindow::kSize &&
+        (ShortTextWindow::load_unpadded(path).match_byte(kPathSeparator) & make_low_mask(path.size())) == 0) {
+      return false;
+    }
     if (path.size() > TextWindow::kSize) [[unlikely]] {
       const std::string_view parent = path.substr(0, path.rfind(kPathSeparator) + 1);
       parent_window_ = TextWindow(path.begin());
@@ -198,6 +203,8 @@ struct RowBatchBuilder::State {
     char* const service_end = copy_to_padded(service, row.service);
     char* const shape_start = shapes.begin_text(bounds.shape_bytes);
     char* const start = bytes.reserve_tail(bounds.row_bytes);
+    // Several builders take turns, so their buffers leave the first-level cache.
+    for (size_t offset = 256; offset < 448; offset += 64) __builtin_prefetch(start + offset, 1);
     char* const record = store_text(start, row.level) + sizeof(uint32_t);
     char* const hex_start = hex_values.reserve_tail((1 + kMaxHexFieldLength) * row.fields.size());
     ShapeWriter shape(shape_start);
@@ -233,7 +240,7 @@ RowBatchBuilder& RowBatchBuilder::operator=(RowBatchBuilder&& other) noexcept {
   return *this;
 }
 
-RowBatchBuilder::State& RowBatchBuilder::prepare_state() {
+[[gnu::always_inline]] inline RowBatchBuilder::State& RowBatchBuilder::prepare_state() {
   if (state_ == nullptr) state_ = std::make_unique<State>();
   if (state_->bytes.empty()) {
     state_->bytes.reserve_tail(4000);
