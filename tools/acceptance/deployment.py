@@ -116,7 +116,8 @@ class Deployment:
         self.send_signal(signal.SIGSTOP, *self.get_names(*indexes))
         self.note_action("cut_power", indexes)
         for index in indexes:
-            (self.machines[index].disk / "unsynced").write_text("written without fsync")
+            if not (self.machines[index].disk / "filler").exists():
+                (self.machines[index].disk / "unsynced").write_text("written without fsync")
             self.machines[index].fail_disk()
         for index in indexes:
             self.machines[index].drop_packets([""], [""])
