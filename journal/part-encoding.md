@@ -125,7 +125,7 @@ The rest is spread over some forty functions of under 30 ns each.
 | Scan a message for ids when it is split, instead of rendering it again | Real logs' seal −5% | |
 | Search for line ends inline; prefetch the builder's buffer; 256 hints instead of 512; a short test for top-level keys | Decode with AVX2 −4% on reference lines. The first three alone: −1%, 0 to −2%, and −2% with 128 hints | 0.04 B a line in pieces |
 
-The AVX2 path had never been timed, and a machine without AVX-512 showed it. With those two changes it is within 8% of
+The AVX2 path had never been timed, and a machine without AVX-512 showed it. With those two changes it is within 12% of
 AVX-512 in every stage here, apart from simdjson's own first stage (87 ns against 32).
 
 ### What failed
@@ -149,6 +149,7 @@ AVX-512 in every stage here, apart from simdjson's own first stage (87 ns agains
 | `-O3` without frame pointers | −1 to −2%, and no call graphs in profiles |
 | Index 8 KiB of JSON at a time instead of 32 | Decode +2% |
 | Copy 32 bytes before each number instead of 64; join byte classes before making masks (both AVX2) | Nothing |
+| Split numbers with AVX2 shuffles, four at a time, instead of the scalar loop | Seal +1%; the AVX-512 form gains 7 to 10% |
 | An inlined hash of the service for routing | Decode −1.5% |
 
 Removing branches was the repeated wrong guess. A likely reason is that a core with two busy threads hides a
