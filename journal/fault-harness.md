@@ -47,6 +47,14 @@ ordering but not for load. The benchmark adds volume and open-loop latencies, an
   line was lost. The likely cause is that the user-space link was starved of CPU while the client's retries multiplied
   the traffic, but that was not proved, and it did not recur. The link processes now run at a higher priority.
 
+## An unexplained timeout
+
+Under ThreadSanitizer, on a host with 60 runnable threads, `random --short` once failed P5: with three of four nodes
+frozen, one insert had no answer after 10 s, against the documented 5 s. Its TLS handshake had taken 1.8 s on the
+client's side, and inserts on established connections were refused after 5.05 s. In TLS 1.3 the server has one more step
+after the client has finished, and that step queues again in a low-priority pool, which the benchmark's retries had
+filled. That would explain it, but the history cannot prove it. No release build has shown it.
+
 ## Query latency during a clone
 
 The requirement is that the only live peer's p99 rises by at most 20%. The first full run gave ratios of 1.5, 9.6 and

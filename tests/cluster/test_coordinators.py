@@ -181,4 +181,4 @@ def test_secured_cluster_starts_on_an_etcd_without_experimental_flags(tmp_path):
     program.chmod(0o755)
     options = ["--shards", 1, "--secure", "--set", f"coordinator.etcd_program={program}"]
     with OperatedCluster(tmp_path / "cluster", BASE_PORT, options) as cluster:
-        assert cluster.send_request("GET", "/ready").status == 200
+        wait_until(lambda: cluster.send_request("GET", "/ready").status == 200, "node-0 is ready")
