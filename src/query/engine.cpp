@@ -20,10 +20,11 @@ QueryOptions scale_caches(QueryOptions options, const NodeEnvironment& environme
   options.count_cache_bytes *= replica_count;
   options.granule_cache_bytes *= replica_count;
   options.template_cache_bytes *= replica_count;
+  options.max_open_large_part_count *= replica_count;
   rlimit open_files{};
   getrlimit(RLIMIT_NOFILE, &open_files);
   options.max_open_part_count =
-      std::min<uint64_t>(options.max_open_part_count * replica_count, open_files.rlim_cur / 8);
+      std::min<uint64_t>(options.max_open_part_count * replica_count, open_files.rlim_cur / 4);
   return options;
 }
 

@@ -23,8 +23,10 @@ struct QueryOptions {
   uint64_t index_cache_bytes = uint64_t{64} << 20;
   // Decoded granules of the newest parts, likewise for each replica; 0 turns the cache off.
   uint64_t granule_cache_bytes = uint64_t{24} << 20;
-  // Part files that stay open between queries, likewise for each replica, up to an eighth of the open file limit.
-  uint64_t max_open_part_count = 128;
+  // Part files that stay open between queries, likewise for each replica, up to a quarter of the open file limit.
+  uint64_t max_open_part_count = 4096;
+  // Of those, the parts of several MiB, whose footers take memory outside the index cache.
+  uint64_t max_open_large_part_count = 128;
   // Counts of parts and of decoded granules, likewise for each replica; 0 turns the cache off.
   uint64_t count_cache_bytes = uint64_t{16} << 20;
   // Row counts by message template of busy services, likewise for each replica; 0 turns the cache off.

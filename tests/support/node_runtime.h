@@ -18,6 +18,8 @@ struct WorkDelays {
   Duration max_stall = 3s;
   // Added before the start of each kDisk and kTransfer item.
   Duration disk_delay = 0s;
+  // Added before the start of each kLongQuery item.
+  Duration long_query_delay = 0s;
 };
 
 class NodeRuntime : public Runtime {

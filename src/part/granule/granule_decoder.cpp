@@ -3,6 +3,12 @@
 #include "part/codec/integer_codec.h"
 
 namespace wintrail::columnar {
+namespace {
+
+// Reading all of a granule this small costs less than a second system call.
+constexpr size_t kMaxSingleReadBytes = 8 << 10;
+
+}  // namespace
 
 void GranuleDecoder::open_granule(const ReadableFile& file, const Granule& granule) {
   file_ = &file;
@@ -18,6 +24,7 @@ void GranuleDecoder::load_sections(size_t first_index, size_t end_index) {
   if (bytes_.empty()) {
     check_range(*file_, {granule_->location->offset, sections_.back().offset});
     bytes_.resize(sections_.back().offset);
+    if (bytes_.size() <= kMaxSingleReadBytes) std::tie(first_index, end_index) = std::pair(0, sections_.size() - 1);
   }
   while (first_index < end_index && sections_[first_index].is_loaded) ++first_index;
   if (first_index == end_index) return;

@@ -164,7 +164,8 @@ class CountJob : public ScanJob {
     lock.unlock();
     if (other_part) enter_part(std::move(other_part), state);
     if (group.size() == 1) {
-      state.counter.count_granule(state.part->part, group.front());
+      // The entry of a part with one granule makes that of the granule redundant.
+      state.counter.count_granule(state.part->part, group.front(), !caches_parts_ || state.part->matches.size() > 1);
     } else if (!state.counter.count_from_templates(state.part->part, group)) {
       lock.lock();
       pending_.push_back({state.part, group, /*tries_groups=*/false});

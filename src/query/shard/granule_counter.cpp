@@ -131,7 +131,7 @@ bool GranuleCounter::count_from_templates(const ScannedPart& part, GranuleGroup 
   return true;
 }
 
-void GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& match) {
+void GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& match, bool uses_cache) {
   if (!scanner_.open_granule(part, match, scan_.time_range)) return;
   if (needs_only_index_) {
     pending_counts_.resize(scanner_.get_granule().levels.size());
@@ -141,7 +141,7 @@ void GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& 
   }
   const Granule& granule = *match.granule;
   const bool is_one_run = match.runs.size() == 1;
-  if (query_hash_ && enter_only_bucket(is_one_run ? match.runs[0].min_timestamp_ns : granule.min_timestamp_ns,
+  if (uses_cache && query_hash_ && enter_only_bucket(is_one_run ? match.runs[0].min_timestamp_ns : granule.min_timestamp_ns,
                                        is_one_run ? match.runs[0].max_timestamp_ns : granule.max_timestamp_ns)) {
     count_through_cache({*query_hash_, part.logged.id, granule.index, match.runs[0].first_row});
   } else {

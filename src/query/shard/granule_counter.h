@@ -21,7 +21,7 @@ class GranuleCounter {
   std::vector<GranuleMatch> find_candidate_granules(const ScannedPart& part) {
     return scanner_.find_candidate_granules(part, scan_.time_range);
   }
-  void count_granule(const ScannedPart& part, const GranuleMatch& match);
+  void count_granule(const ScannedPart& part, const GranuleMatch& match, bool uses_cache);
   GranuleGroup find_first_group(std::span<const GranuleMatch> matches) const {
     return templates_.find_first_group(matches);
   }

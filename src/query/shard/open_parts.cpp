@@ -3,6 +3,11 @@
 #include <vector>
 
 namespace wintrail {
+namespace {
+
+constexpr uint64_t kMinLargePartBytes = uint64_t{4} << 20;
+
+}  // namespace
 
 std::shared_ptr<const PartReader> OpenParts::open_part(const VisiblePart& visible) {
   // Destroyed after the lock is released.
@@ -15,8 +20,10 @@ std::shared_ptr<const PartReader> OpenParts::open_part(const VisiblePart& visibl
     return found->second.reader;
   }
   auto reader = std::make_shared<const PartReader>(cache_, visible.part.id, file_system_, visible.file->path);
-  if (found != entries_.end() || entries_.size() < capacity_) {
-    replaced = std::exchange(entries_[visible.part.id], {visible.file, reader, true});
+  const bool is_large = visible.part.summary.byte_count >= kMinLargePartBytes;
+  if (found != entries_.end() || (entries_.size() < capacity_ && (!is_large || large_count_ < large_capacity_))) {
+    replaced = std::exchange(entries_[visible.part.id], {visible.file, reader, true, is_large});
+    if (is_large && !replaced.is_large) ++large_count_;
   }
   return reader;
 }
@@ -26,7 +33,9 @@ bool OpenParts::close_idle_parts() {
   std::vector<std::shared_ptr<const PartReader>> idle_readers;
   const std::scoped_lock lock(mutex_);
   for (auto& [id, entry] : entries_) {
-    if (!std::exchange(entry.is_used, false)) idle_readers.push_back(std::move(entry.reader));
+    if (std::exchange(entry.is_used, false)) continue;
+    idle_readers.push_back(std::move(entry.reader));
+    if (entry.is_large) --large_count_;
   }
   absl::erase_if(entries_, [](const auto& entry) { return entry.second.reader == nullptr; });
   return !entries_.empty();

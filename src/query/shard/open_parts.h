@@ -15,10 +15,10 @@ namespace wintrail {
 class OpenParts {
  public:
   // `cache` and `file_system` must outlive the readers.
-  OpenParts(PartCache& cache, FileSystem& file_system, size_t capacity)
-      : cache_(cache), file_system_(file_system), capacity_(capacity) {}
+  OpenParts(PartCache& cache, FileSystem& file_system, size_t capacity, size_t large_capacity)
+      : cache_(cache), file_system_(file_system), capacity_(capacity), large_capacity_(large_capacity) {}
 
-  // Beyond the capacity, the reader is not kept. The caller must hold `visible` while it reads.
+  // Beyond either capacity, the reader is not kept. The caller must hold `visible` while it reads.
   std::shared_ptr<const PartReader> open_part(const VisiblePart& visible);
   // Drops the readers that no query has asked for since the previous call, so that deleted files release their disk
   // space. Blocks. Returns true if any reader remains.
@@ -30,12 +30,15 @@ class OpenParts {
     std::weak_ptr<const PartFile> file;
     std::shared_ptr<const PartReader> reader;
     bool is_used = false;
+    bool is_large = false;
   };
 
   PartCache& cache_;
   FileSystem& file_system_;
   size_t capacity_;
+  size_t large_capacity_;
   std::mutex mutex_;
+  size_t large_count_ = 0;
   absl::flat_hash_map<PartId, Entry> entries_;
 };
 

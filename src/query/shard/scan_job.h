@@ -19,7 +19,7 @@ namespace wintrail {
 struct ScanCaches {
   ScanCaches(const QueryOptions& options, FileSystem& file_system)
       : indexes(options.index_cache_bytes),
-        open_parts(indexes, file_system, options.max_open_part_count),
+        open_parts(indexes, file_system, options.max_open_part_count, options.max_open_large_part_count),
         granules(options.granule_cache_bytes),
         counts(options.count_cache_bytes),
         templates(options.template_cache_bytes) {}

@@ -5,20 +5,23 @@
 namespace wintrail {
 namespace {
 
+constexpr Duration kSliceLength = 10ms;
 // A log query keeps the normal priority for a few slices, which cover the newest lines of even a quiet service. A count
 // has a longer latency limit, and is often expensive.
-constexpr Duration kFirstLogSliceLength = 10ms;
-constexpr Duration kFirstCountSliceLength = 3ms;
 constexpr uint64_t kUrgentLogSliceCount = 3;
-constexpr Duration kLaterSliceLength = 10ms;
+constexpr uint64_t kUrgentCountSliceCount = 1;
 // A query's slices after these queue for the node's permits, so that they cannot crowd out a medium query's slices.
 constexpr uint64_t kUnqueuedSliceCount = 4;
 constexpr size_t kLongSlicePermitCount = 16;
 constexpr size_t kSaturatedPermitCount = 2;
-// A request is refused while this many first slices have been unfinished for this long. It takes more than a few slow
-// disk reads, and a burst that drains sooner is served.
+// A request is refused when it needs its first slice of a class in which this many have been unfinished for this long.
+// It takes more than a few slow disk reads, and a burst that drains sooner is served.
 constexpr size_t kMaxLateSliceCount = 32;
-constexpr Duration kMaxFirstSliceDelay = 500ms;
+constexpr Duration kMaxUrgentSliceDelay = 500ms;
+constexpr Duration kMaxMediumSliceDelay = 1s;
+// A long query has several slices waiting, and a replica that takes over with cold caches has many such queries.
+constexpr size_t kMaxLateLongSliceCount = 128;
+constexpr Duration kMaxLongSliceDelay = 2s;
 constexpr Duration kIdlePartTimeout = 2s;
 constexpr size_t kMaxRunningRequestCount = 16'384;
 
@@ -92,7 +95,8 @@ ShardServer::ShardServer(QueryContext& context, ShardAccess source)
       caches_(std::make_shared<ScanCaches>(context.options, context.file_system)),
       long_slice_permits_(context.runtime, kLongSlicePermitCount),
       saturated_first_slice_permits_(context.runtime, kSaturatedPermitCount),
-      saturated_later_slice_permits_(context.runtime, kSaturatedPermitCount) {
+      saturated_later_slice_permits_(context.runtime, kSaturatedPermitCount),
+urgent_slices_(kMaxLateSliceCount, kMaxUrgentSliceDelay), medium_slices_(kMaxLateSliceCount, kMaxMediumSliceDelay), long_slices_(kMaxLateLongSliceCount, kMaxLongSliceDelay) {
   Network& network = context.network;
   serve_requests<ShardQueryRequest>(network, [this](NodeId, auto request) { return serve_query(std::move(request)); });
   serve_requests<ShardProgressRequest>(network, [this](NodeId, auto request) { return serve_progress(request); });
@@ -103,11 +107,7 @@ Status ShardServer::check_capacity() const {
   if (running_requests_.size() >= kMaxRunningRequestCount) {
     return make_error(ErrorCode::kOverloaded, "the node is running {} shard queries", running_requests_.size());
   }
-  if (first_slice_times_.size() < kMaxLateSliceCount) return Ok{};
-  const Duration delay = context_.runtime.get_time() - *std::next(first_slice_times_.begin(), kMaxLateSliceCount - 1);
-  if (delay < kMaxFirstSliceDelay) return Ok{};
-  return make_error(ErrorCode::kOverloaded, "{} shard queries have waited {} or more for a worker thread",
-                    kMaxLateSliceCount, format_duration(kMaxFirstSliceDelay));
+  return urgent_slices_.check_capacity(context_.runtime.get_time());
 }
 
 Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request) {
@@ -165,11 +165,14 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Shard
 Task<Result<ShardServer::SliceOutcome>> ShardServer::run_slice(std::shared_ptr<Execution> execution,
                                                                uint64_t slice_index, bool is_alone) {
   const bool is_first = slice_index == 0;
-  const auto start_time = is_first ? first_slice_times_.insert(first_slice_times_.end(), context_.runtime.get_time())
-                                   : first_slice_times_.end();
-  const absl::Cleanup erase_start_time = [&] {
-    if (is_first) first_slice_times_.erase(start_time);
-  };
+  const uint64_t urgent_count = execution->is_log_query() ? kUrgentLogSliceCount : kUrgentCountSliceCount;
+  const bool is_urgent = slice_index < urgent_count;
+  SliceBacklog& backlog = is_urgent ? urgent_slices_ : slice_index < kUnqueuedSliceCount ? medium_slices_ : long_slices_;
+  const TimePoint now = context_.runtime.get_time();
+  if (slice_index == urgent_count || slice_index == kUnqueuedSliceCount) {
+    if (const Status status = backlog.check_capacity(now); !status) co_return SliceOutcome{.error = status.get_error()};
+  }
+  const SliceBacklog::Entry backlog_entry(backlog, now);
   Semaphore::Permit permit;
   Semaphore::Permit saturated_permit;
   if (slice_index >= kUnqueuedSliceCount) permit = co_await long_slice_permits_.acquire_permit();
@@ -177,11 +180,8 @@ Task<Result<ShardServer::SliceOutcome>> ShardServer::run_slice(std::shared_ptr<E
     saturated_permit =
         co_await (is_first ? saturated_first_slice_permits_ : saturated_later_slice_permits_).acquire_permit();
   }
-  const Duration first_length = execution->is_log_query() ? kFirstLogSliceLength : kFirstCountSliceLength;
-  const Duration length = is_first ? first_length : kLaterSliceLength;
-  const bool is_urgent = is_first || (execution->is_log_query() && slice_index < kUrgentLogSliceCount);
   co_return co_await run_work(context_.runtime, is_urgent ? WorkClass::kQuery : WorkClass::kLongQuery,
-                              [execution, length, is_alone] { return execution->run_slice(length, is_alone); });
+                              [execution, is_alone] { return execution->run_slice(kSliceLength, is_alone); });
 }
 
 Task<> ShardServer::close_idle_parts() {

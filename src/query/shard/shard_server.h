@@ -4,11 +4,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
-#include <list>
 #include <memory>
 
 #include "io/async.h"
 #include "query/shard/scan_job.h"
+#include "query/shard/slice_backlog.h"
 
 namespace wintrail {
 
@@ -58,8 +58,10 @@ class ShardServer {
   // While the event loop is saturated, slices also need one of these, which leaves the CPU to inserts.
   Semaphore saturated_first_slice_permits_;
   Semaphore saturated_later_slice_permits_;
-  // When each unfinished first slice was started, oldest first.
-  std::list<TimePoint> first_slice_times_;
+  // Slices at the normal priority, at the low priority, and those of the latter that need a permit.
+  SliceBacklog urgent_slices_;
+  SliceBacklog medium_slices_;
+  SliceBacklog long_slices_;
   // By request id. The handlers' frames own the values.
   absl::flat_hash_map<uint64_t, const ShardProgressReply*> running_requests_;
   TaskScope idle_part_closer_;  // Runs only while parts may be open.

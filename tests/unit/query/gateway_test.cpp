@@ -238,6 +238,25 @@ TEST_F(OverloadTest, BackloggedReplicasRefuseWithoutRetries) {
   EXPECT_LE(count_requests() - request_count, 6);
 }
 
+TEST_F(OverloadTest, BacklogOfScansRefusesOnlyScans) {
+  cluster.insert_rows(std::vector<TestRow>(60'000, {0, "service-1", "info", std::string(100, 'x')}));
+  TestNode& node = cluster.get_node(0);
+  node.runtime.set_work_delays({.long_query_delay = 1h});
+  // The expressions differ, so no count comes from the cache.
+  const auto start_scan = [&](int index, ReadOptions options) {
+    const std::string query = fmt::format("sum(count_over_time({} |~ `[0-9]{{{}}}` [1s]))", service_query, index + 1);
+    return node.gateway.query_metric({query, 0, 0, 1s}, std::move(options));
+  };
+  TaskGroup<Result<MetricResult>> scans(cluster.clock);
+  for (int index = 0; index < 32; ++index) scans.spawn_task(TestCluster::catch_failure(start_scan(index, {.is_local = true})));
+  cluster.clock.run_for(1100ms);
+  start_time = cluster.clock.get_time();
+  EXPECT_EQ(cluster.run_query(start_scan(32, {.is_local = true})).get_error().code, ErrorCode::kOverloaded);
+  EXPECT_TRUE(cluster.run_query(node.gateway.query_logs({.query = service_query, .limit = 1}, {.is_local = true})));
+  EXPECT_TRUE(cluster.run_query(start_scan(33, {})));  // Another replica answers.
+  EXPECT_LT(get_elapsed_time(), 100ms);
+}
+
 TEST(LimitTest, LargePageTakesSeveralReplies) {
   constexpr int kRowCount = 900;
   TestCluster cluster;
