@@ -42,7 +42,8 @@ Duration NodeRuntime::draw_work_delay() {
 
 void NodeRuntime::submit_work(WorkClass work_class, Callback work, Callback on_done) {
   const bool uses_disk = work_class == WorkClass::kDisk || work_class == WorkClass::kTransfer;
-  schedule_timer(get_time() + draw_work_delay() + (uses_disk ? delays_.disk_delay : 0s) + (work_class == WorkClass::kLongQuery ? delays_.long_query_delay : 0s),
+  schedule_timer(get_time() + draw_work_delay() + (uses_disk ? delays_.disk_delay : 0s) +
+                     (work_class == WorkClass::kLongQuery ? delays_.long_query_delay : 0s),
                  [this, work = std::move(work), on_done = std::move(on_done)]() mutable {
                    work();
                    schedule_timer(get_time() + draw_work_delay(), std::move(on_done));

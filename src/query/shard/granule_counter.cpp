@@ -141,8 +141,9 @@ void GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& 
   }
   const Granule& granule = *match.granule;
   const bool is_one_run = match.runs.size() == 1;
-  if (uses_cache && query_hash_ && enter_only_bucket(is_one_run ? match.runs[0].min_timestamp_ns : granule.min_timestamp_ns,
-                                       is_one_run ? match.runs[0].max_timestamp_ns : granule.max_timestamp_ns)) {
+  if (uses_cache && query_hash_ &&
+      enter_only_bucket(is_one_run ? match.runs[0].min_timestamp_ns : granule.min_timestamp_ns,
+                        is_one_run ? match.runs[0].max_timestamp_ns : granule.max_timestamp_ns)) {
     count_through_cache({*query_hash_, part.logged.id, granule.index, match.runs[0].first_row});
   } else {
     count_decoded_rows();

@@ -96,7 +96,9 @@ ShardServer::ShardServer(QueryContext& context, ShardAccess source)
       long_slice_permits_(context.runtime, kLongSlicePermitCount),
       saturated_first_slice_permits_(context.runtime, kSaturatedPermitCount),
       saturated_later_slice_permits_(context.runtime, kSaturatedPermitCount),
-urgent_slices_(kMaxLateSliceCount, kMaxUrgentSliceDelay), medium_slices_(kMaxLateSliceCount, kMaxMediumSliceDelay), long_slices_(kMaxLateLongSliceCount, kMaxLongSliceDelay) {
+      urgent_slices_(kMaxLateSliceCount, kMaxUrgentSliceDelay),
+      medium_slices_(kMaxLateSliceCount, kMaxMediumSliceDelay),
+      long_slices_(kMaxLateLongSliceCount, kMaxLongSliceDelay) {
   Network& network = context.network;
   serve_requests<ShardQueryRequest>(network, [this](NodeId, auto request) { return serve_query(std::move(request)); });
   serve_requests<ShardProgressRequest>(network, [this](NodeId, auto request) { return serve_progress(request); });
@@ -167,7 +169,9 @@ Task<Result<ShardServer::SliceOutcome>> ShardServer::run_slice(std::shared_ptr<E
   const bool is_first = slice_index == 0;
   const uint64_t urgent_count = execution->is_log_query() ? kUrgentLogSliceCount : kUrgentCountSliceCount;
   const bool is_urgent = slice_index < urgent_count;
-  SliceBacklog& backlog = is_urgent ? urgent_slices_ : slice_index < kUnqueuedSliceCount ? medium_slices_ : long_slices_;
+  SliceBacklog& backlog = is_urgent                           ? urgent_slices_
+                          : slice_index < kUnqueuedSliceCount ? medium_slices_
+                                                              : long_slices_;
   const TimePoint now = context_.runtime.get_time();
   if (slice_index == urgent_count || slice_index == kUnqueuedSliceCount) {
     if (const Status status = backlog.check_capacity(now); !status) co_return SliceOutcome{.error = status.get_error()};

@@ -2,7 +2,6 @@
 
 #include <list>
 
-
 #include "common/result.h"
 #include "common/time.h"
 #include "common/units.h"

@@ -248,7 +248,8 @@ TEST_F(OverloadTest, BacklogOfScansRefusesOnlyScans) {
     return node.gateway.query_metric({query, 0, 0, 1s}, std::move(options));
   };
   TaskGroup<Result<MetricResult>> scans(cluster.clock);
-  for (int index = 0; index < 32; ++index) scans.spawn_task(TestCluster::catch_failure(start_scan(index, {.is_local = true})));
+  for (int index = 0; index < 32; ++index)
+    scans.spawn_task(TestCluster::catch_failure(start_scan(index, {.is_local = true})));
   cluster.clock.run_for(1100ms);
   start_time = cluster.clock.get_time();
   EXPECT_EQ(cluster.run_query(start_scan(32, {.is_local = true})).get_error().code, ErrorCode::kOverloaded);
