@@ -172,6 +172,19 @@ Readiness read_readiness(const boost::json::object& status, size_t node_count) {
   return readiness;
 }
 
+// A script may probe /ready as soon as the command returns.
+Task<> wait_for_ready_endpoints(EventLoop& loop, HttpClient& client, const ClusterConfiguration& configuration,
+                                TimePoint deadline) {
+  for (const std::string& name : configuration.get_settings().node_names) {
+    const std::string url = configuration.read_process(name).direct_url;
+    while (loop.get_time() < deadline) {
+      const auto response = co_await client.send_request(url, {.method = "GET", .path = "/ready"}, kStatusTimeout);
+      if (!response || response->status == 200) break;
+      co_await sleep_for(loop, kPollInterval);
+    }
+  }
+}
+
 // Yields true when every shard takes inserts, or false if that needs restore-log.
 Task<bool> wait_until_ready(EventLoop& loop, const ClusterConfiguration& configuration, const LocalProcesses& processes,
                             std::vector<std::string> started_names, Duration timeout) {
@@ -196,7 +209,10 @@ Task<bool> wait_until_ready(EventLoop& loop, const ClusterConfiguration& configu
         [&] { return read_readiness(etcd::parse_response(*response), processes.count_running(node_names)); });
     if (readiness && (readiness->refusing_shard_count == 0 || readiness->needs_restore)) {
       settle_deadline = std::min(settle_deadline, loop.get_time() + kSettleTimeout);
-      if (readiness->is_settled || loop.get_time() >= settle_deadline) co_return !readiness->needs_restore;
+      if (readiness->is_settled || loop.get_time() >= settle_deadline) {
+        co_await wait_for_ready_endpoints(loop, *client, configuration, settle_deadline);
+        co_return !readiness->needs_restore;
+      }
     } else if (attempt % 20 == 19 &&
                co_await is_store_lost(loop, *store_client, configuration.list_store_endpoints())) {
       co_return false;

@@ -126,7 +126,7 @@ def test_secured_cluster_checks_tokens_and_reloads_them(tmp_path):
 
         # The declared body is never sent, so this answer proves that the check precedes it.
         assert cluster.send_request("POST", "/api/v1/insert", headers={"Content-Length": "1000000"}).status == 401
-        wait_until(lambda: cluster.send_request("GET", "/ready").status == 200, "/ready needs no token")
+        assert cluster.send_request("GET", "/ready").status == 200
         assert cluster.send_request("GET", "/metrics").status == 401
         basic = {"Authorization": "Basic " + base64.b64encode(f"grafana:{tokens['query']}".encode()).decode()}
         assert cluster.send_request("GET", "/metrics", headers=basic).status == 200
