@@ -4,7 +4,7 @@ import json
 import os
 import subprocess
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -19,6 +19,18 @@ LOW_CARDINALITY_COLUMNS = ("service", "level", "host")
 STRING_COLUMNS = ("trace_id", "message")
 # Threads and parallel parsing shorten an insert but cost more CPU.
 INSERT_SETTINGS = "max_threads = 1, max_insert_threads = 1, input_format_parallel_parsing = 0"
+
+
+def describe_load(execute_statement: Callable[[str], str], cpu_seconds: float, line_count: int,
+                  byte_count: int) -> Json:
+    """Check that the table `lines` holds every line, and return the figures of the load."""
+    row_count, stored_bytes = map(int, execute_statement(
+        "SELECT sum(rows), sum(bytes_on_disk) FROM system.parts WHERE active AND table = 'lines'").split())
+    if row_count != line_count:
+        raise RuntimeError(f"ClickHouse stored {row_count} rows, expected {line_count}")
+    return {"version": execute_statement("SELECT version()"), "line_count": line_count, "cpu_seconds": cpu_seconds,
+            "lines_per_cpu_second": line_count / cpu_seconds, "stored_bytes_per_line": stored_bytes / line_count,
+            "megabytes_per_cpu_second": byte_count / 1e6 / cpu_seconds}
 
 
 class ClickHouse:
@@ -59,37 +71,25 @@ class ClickHouse:
                                 f"'{self.input_structure}') SETTINGS {INSERT_SETTINGS}")
         path.unlink()
 
-    def insert_each_line(self, ndjson: bytes) -> None:
-        """Each line becomes a part: embedded ClickHouse ignores async_insert, with which a server would be cheaper."""
-        prefix = "INSERT INTO logs.lines SETTINGS date_time_input_format = 'best_effort' FORMAT JSONEachRow "
-        self.execute_statements(*(prefix + line for line in ndjson.decode().splitlines()))
-
     def wait_for_merges(self, idle_seconds: int = 3) -> None:
         idle_count = 0
         while idle_count < idle_seconds:
             time.sleep(1)
             idle_count = idle_count + 1 if self.execute_statements("SELECT count() FROM system.merges") == "0" else 0
 
-    def measure_load(self, batches: Iterable[bytes], start_time: float, inserts_each_line: bool = False) -> Json:
+    def measure_load(self, batches: Iterable[bytes], start_time: float) -> Json:
         """Insert one batch a second from the Unix time `start_time`, and count CPU until the merges have finished."""
         time.sleep(max(start_time - time.time(), 0))
         start_cpu_seconds = self.get_cpu_seconds()
         line_count = byte_count = 0
         for index, batch in enumerate(batches):
             time.sleep(max(start_time + index - time.time(), 0))
-            (self.insert_each_line if inserts_each_line else self.insert_batch)(batch)
+            self.insert_batch(batch)
             line_count += batch.count(b"\n")
             byte_count += len(batch)
         self.wait_for_merges()
         cpu_seconds = self.get_cpu_seconds() - start_cpu_seconds
-        row_count, stored_bytes = map(int, self.execute_statements(
-            "SELECT sum(rows), sum(bytes_on_disk) FROM system.parts WHERE active AND database = 'logs'").split())
-        if row_count != line_count:
-            raise RuntimeError(f"ClickHouse stored {row_count} rows, expected {line_count}")
-        return {"version": self.execute_statements("SELECT version()"), "line_count": line_count,
-                "cpu_seconds": cpu_seconds, "lines_per_cpu_second": line_count / cpu_seconds,
-                "megabytes_per_cpu_second": byte_count / 1e6 / cpu_seconds,
-                "stored_bytes_per_line": stored_bytes / line_count}
+        return describe_load(self.execute_statements, cpu_seconds, line_count, byte_count)
 
 
 @contextmanager

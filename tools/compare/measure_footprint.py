@@ -12,6 +12,8 @@ from cluster import Cluster, Json, add_cluster_arguments, get_cpu_seconds, get_r
 from cluster import make_scratch_directory, start_cluster
 
 MEBIBYTE = 1 << 20
+# A shard merges its newest parts ten seconds after the last insert.
+IDLE_MERGE_SECONDS = 25
 # The share of one of 60 shards at 2M lines/s.
 SHARD_LOAD = ("--rate", 33_334, "--services", 500, "--senders", 67, "--query-rate", 8)
 
@@ -69,7 +71,7 @@ def main() -> None:
             figures = run_load(cluster, "--clients", "shipper", "--services", 500, "--duration", "10s")
             print(f"lone shipper with 1 MiB requests: {figures['megabytes_per_second'] * 1e6 / MEBIBYTE:.1f} MiB/s")
             measure_memory(cluster, arguments.duration)
-            time.sleep(10)
+            time.sleep(IDLE_MERGE_SECONDS)
             measure_idle_cpu(cluster, arguments.duration)
 
 

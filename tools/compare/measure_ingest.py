@@ -2,7 +2,8 @@
 """Measure the ingest CPU of a whole Wintrail cluster and of ClickHouse, side by side and at the same time.
 
 Wintrail takes the load of all its shards over HTTP. ClickHouse takes one shard's share of the same kind of lines, as
-one insert a second from a local file, which is its cheapest form. Both include their merges.
+one insert a second from a local file, which is its cheapest form. Both include their merges. One-line requests go to
+a ClickHouse server instead.
 """
 
 import argparse
@@ -18,7 +19,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from clickhouse import start_clickhouse
+from clickhouse import ClickHouse, start_clickhouse
+from clickhouse_server import ClickHouseServer, start_clickhouse_server
 from cluster import DEFAULT_BIN_DIRECTORY, Cluster, Json, add_cluster_arguments, make_scratch_directory, start_cluster
 from scenarios import SCENARIOS, SERVICES_PER_SHARD, Producers, Scenario
 
@@ -27,8 +29,6 @@ START_DELAY_SECONDS = 6
 LINES_PER_PRODUCER_SECOND = 250_000
 SENDERS_PER_SHARD = {"agents": 4000 / 60, "one-line": 1000}
 SENDERS_PER_GENERATOR = {"direct": 7500, "one-line": 7500}
-# Embedded ClickHouse runs one statement at a time, which limits its rate of one-line inserts.
-CLICKHOUSE_ONE_LINE_RATE = 100
 FAULT_SECONDS = 15
 
 
@@ -61,16 +61,15 @@ class Comparison:
                  *arguments.node_flags.split()]
         with ExitStack() as stack:
             cluster = stack.enter_context(start_cluster(self.directory / "cluster", arguments.bin_directory, flags))
-            clickhouse = None
-            if not arguments.without_clickhouse:
-                clickhouse = stack.enter_context(start_clickhouse(self.directory / "clickhouse"))
+            clickhouse = None if arguments.without_clickhouse else self.start_peer(stack)
+            if clickhouse:
                 clickhouse.create_table(self.scenario.extra_columns)
             self.start_time = math.ceil(time.time()) + START_DELAY_SECONDS
             executor = stack.enter_context(ThreadPoolExecutor())
             tasks = {"wintrail": executor.submit(self.load_wintrail, cluster)}
             if clickhouse:
                 tasks["clickhouse"] = executor.submit(clickhouse.measure_load, self.produce_shard_batches(),
-                                                      self.start_time, self.scenario.clients == "one-line")
+                                                      self.start_time)
             faults = executor.submit(self.inject_faults, cluster) if arguments.faults else None
             if arguments.profile:
                 self.record_profile(cluster)
@@ -78,8 +77,14 @@ class Comparison:
                 faults.result()
         return {name: task.result() for name, task in tasks.items()}
 
+    def start_peer(self, stack: ExitStack) -> ClickHouse | ClickHouseServer:
+        directory = self.directory / "clickhouse"
+        if self.scenario.clients == "one-line":
+            return stack.enter_context(start_clickhouse_server(directory, self.arguments.base_port - 1))
+        return stack.enter_context(start_clickhouse(directory))
+
     def produce_shard_batches(self) -> Iterator[bytes]:
-        rate = CLICKHOUSE_ONE_LINE_RATE if self.scenario.clients == "one-line" else self.shard_rate
+        rate = self.shard_rate
         command = self.producers.make_command(self.scenario, rate, self.arguments.duration, SERVICES_PER_SHARD,
                                               self.start_time, stream_index=0)
         with start_process(command, subprocess.PIPE) as producer:
