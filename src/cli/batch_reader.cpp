@@ -5,6 +5,8 @@
 namespace wintrail {
 namespace {
 
+constexpr Duration kStopCheckInterval = 100ms;
+
 // `lines` ends with a newline. Returns the offset of an indented JSON object that it ends inside of, or else its size.
 size_t find_unfinished_object(std::string_view lines) {
   for (std::string_view rest = lines; !rest.empty();) {
@@ -65,7 +67,9 @@ std::optional<LineBatch> BatchReader::read_batch(Duration timeout) {
     const Duration remaining_time = deadline - std::chrono::steady_clock::now();
     if (remaining_time < 1ms && !input_.is_regular_file()) return take_batch(find_timed_batch_size(), true);
     const size_t old_size = buffer_.size();
-    const Result<bool> has_more = capture_failure([&] { return input_.append_bytes(buffer_, remaining_time); });
+    const Result<bool> has_more = capture_failure([&] {
+      return !is_stop_requested_ && input_.append_bytes(buffer_, std::min(remaining_time, kStopCheckInterval));
+    });
     is_at_end_ = !has_more || !*has_more;
     array_splitter_.rewrite_suffix(buffer_, old_size, is_at_end_);
     if (!has_more) {

@@ -1,6 +1,7 @@
 // Cuts an input into batches of whole lines and whole JSON objects. Blocking, and for one thread at a time.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <string>
 
@@ -27,8 +28,8 @@ class BatchReader {
   // Returns std::nullopt at the end. From a pipe, it returns after about `timeout` with the complete lines so
   // far, which may be none. Throws Failure(kBadRequest), after it has returned the lines before the fault.
   std::optional<LineBatch> read_batch(Duration timeout);
-  // Makes read_batch return what is buffered, then end.
-  void stop_reading() { is_at_end_ = true; }
+  // Makes read_batch, also one that is waiting on another thread, return what is buffered, then end.
+  void stop_reading() { is_stop_requested_ = true; }
   const InputStream& get_input() const { return input_; }
 
  private:
@@ -44,6 +45,7 @@ class BatchReader {
   size_t scanned_byte_count_ = 0;
   uint64_t next_line_number_ = 1;
   bool is_at_end_ = false;
+  std::atomic<bool> is_stop_requested_ = false;
   // The previous timed cut left an unfinished object at the start of buffer_.
   bool is_object_held_ = false;
   std::optional<Error> error_;

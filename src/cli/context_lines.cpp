@@ -20,9 +20,10 @@ Task<std::vector<std::string>> read_window(ApiClient& client, LogSearch search, 
   selector += '}';
   const int64_t min_ns = std::max(time_ns, INT64_MIN + kContextRangeNs) - kContextRangeNs;
   const int64_t max_ns = std::min(time_ns, INT64_MAX - kContextRangeNs) + kContextRangeNs;
+  const int64_t next_ns = std::min(time_ns, INT64_MAX - 1) + 1;
   const std::vector<LogSearch> ranges = {{selector, min_ns, time_ns, false, before_count, search.other_parameters},
-                                         {selector, time_ns, time_ns + 1, true, UINT64_MAX, search.other_parameters},
-                                         {selector, time_ns + 1, max_ns, true, after_count, search.other_parameters}};
+                                         {selector, time_ns, next_ns, true, UINT64_MAX, search.other_parameters},
+                                         {selector, next_ns, max_ns, true, after_count, search.other_parameters}};
   std::vector<std::string> window;
   for (const LogSearch& range : ranges)
     std::ranges::move(co_await read_lines(client, range), std::back_inserter(window));

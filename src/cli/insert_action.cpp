@@ -54,6 +54,7 @@ class Uploader {
   // The first signal ends the input, so that `tail -f FILE | wintrail insert` loses nothing that it has read.
   void handle_interrupt() {
     if (std::exchange(is_interrupted_, true)) std::quick_exit(128 + SIGINT);
+    if (reader_ && !reader_->get_input().is_regular_file()) reader_->stop_reading();
   }
 
  private:
@@ -71,14 +72,13 @@ class Uploader {
     const auto opened = capture_failure(
         [&] { return std::make_shared<BatchReader>(options_.paths[input_index], options_.batch_bytes); });
     if (!opened) co_return record_error(opened.get_error());
-    const std::shared_ptr<BatchReader>& reader = *opened;
+    const std::shared_ptr<BatchReader> reader = reader_ = *opened;
     const uint64_t earlier_input_bytes = read_input_bytes_;
     const auto read_batch = [reader, timeout = options_.flush_interval] { return reader->read_batch(timeout); };
     while (!error_) {
       if (is_interrupted_ && reader->get_input().is_regular_file()) {
         co_return record_error({ErrorCode::kInternal, "interrupted"});
       }
-      if (is_interrupted_) reader->stop_reading();
       Result<std::optional<LineBatch>> batch = co_await run_work(loop_, WorkClass::kDecode, read_batch);
       if (!batch) co_return record_error(batch.get_error());
       if (!*batch) co_return;
@@ -206,6 +206,7 @@ class Uploader {
   ApiClient client_;
   InsertCommandOptions options_;
   TimePoint start_time_;
+  std::shared_ptr<BatchReader> reader_;  // Of the current input.
   uint64_t total_input_bytes_ = 0;
   uint64_t read_input_bytes_ = 0;
   uint64_t stored_byte_count_ = 0;

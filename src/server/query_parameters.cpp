@@ -44,7 +44,9 @@ std::optional<int64_t> QueryParameters::find_time_ns(std::string_view name) cons
   std::string repaired(*text);
   if (const size_t space = repaired.rfind(' '); space != std::string::npos) repaired[space] = '+';
   if (const std::optional<int64_t> time_ns = parse_rfc3339(repaired)) return time_ns;
-  throw_failure(ErrorCode::kBadRequest, "invalid {} \"{}\": expected RFC 3339 or Unix nanoseconds", name, *text);
+  throw_failure(ErrorCode::kBadRequest,
+                "invalid {} \"{}\": expected RFC 3339 or Unix nanoseconds, between the years 1678 and 2262", name,
+                *text);
 }
 
 std::optional<Duration> QueryParameters::find_duration(std::string_view name) const {
@@ -92,6 +94,8 @@ TimeRange QueryParameters::get_time_range() const {
     throw_failure(ErrorCode::kBadRequest, "end {} is before start {}", format_rfc3339(end_ns),
                   format_rfc3339(start_ns));
   }
+  // No later end could include the largest timestamp.
+  if (end_ns == INT64_MAX) return {start_ns, end_ns};
   return end_ns == start_ns ? TimeRange{1, 0} : TimeRange{start_ns, end_ns - 1};
 }
 

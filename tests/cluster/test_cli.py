@@ -159,3 +159,16 @@ def test_unreachable_cluster_exits_with_3(cluster):
         url = f"127.0.0.1:{unused_socket.getsockname()[1]}"
         result = cluster.run_command("insert", "--url", url, stdin=b"text\n", expected_exit_code=3)
     assert b"was not stored" in result.stderr and b"WINTRAIL_URL" in result.stderr
+
+
+def test_signal_stores_the_lines_of_an_open_pipe_before_the_flush_interval(cluster):
+    with cluster.start_command("insert", "--flush-interval", "1h", stdin=subprocess.PIPE) as process:
+        try:
+            # More than a pipe holds, so the write ends only once the command is reading.
+            process.stdin.write(make_lines("signalled", 5000) + b"\n" * 2_000_000)
+            process.stdin.flush()
+            process.send_signal(signal.SIGTERM)
+            assert process.wait(TIMEOUT_SECONDS) == 0
+        finally:
+            process.kill()
+    assert list_indexes(cluster.export_lines("signalled")) == list(range(5000))

@@ -90,6 +90,14 @@ def test_tail_delivers_a_late_line(cluster):
     assert answer["lines"] == []
 
 
+def test_largest_timestamp_can_be_queried(cluster):
+    cluster.send_request("POST", "/api/v1/insert", json.dumps({"timestamp": 2**63 - 1, "service": "last"}))
+    answer = get_json(cluster, "/api/v1/query", query='{service="last"}', start=-2**63, end=2**63 - 1)
+    assert [line["timestamp"] for line in answer["lines"]] == ["2262-04-11T23:47:16.854775807Z"]
+    response = cluster.send_request("GET", "/api/v1/query", query="{}", start="0001-01-01T00:00:00Z")
+    assert response.status == 400 and b"1678 and 2262" in response.body
+
+
 def test_loki_tail_pings_when_idle_and_names_the_cause_of_a_failure(cluster):
     query = urllib.parse.quote('{service="tailed"} | line_format `{{ trunc .length "abc" }}`')
     with socket.create_connection(("127.0.0.1", BASE_PORT), TIMEOUT_SECONDS) as connection:
