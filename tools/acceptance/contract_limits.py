@@ -153,5 +153,8 @@ def expire_lines(environment: Environment) -> None:
     cluster.expect_equal("OP13", "lines that expired before their retention", early, [])
     cluster.expect_at_most("OP13", "seconds until every line and file is gone", wait_until(
         lambda: not cluster.read_lines("{}") and not list(cluster.directory.rglob("*.part")), 120), 120)
+    cluster.expect_equal("OP13", "files that the replicas hold", [
+        cluster.client.get(url, "/api/v1/shards/0", files="true").parse_json()["files"] for url in cluster.urls],
+        [[]] * 3)
     cluster.insert(b"new\n")
     cluster.expect_equal("OP13", "an insert after everything has expired", len(cluster.read_lines("{}")), 1)

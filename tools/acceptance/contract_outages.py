@@ -6,7 +6,7 @@ import time
 
 from .batches import create_bulk_body, encode_lines
 from .client import wait_until
-from .local_cluster import LocalCluster
+from .local_cluster import ALL_TIME, LocalCluster
 from .scenario import Environment, register_scenario
 
 
@@ -64,3 +64,37 @@ def keep_replicas_on_three_machines(environment: Environment) -> None:
         cluster.expect_equal("OP17", f"machines of each shard after {command}",
                              [len({machines[name] for name in shard["placement"]}) for shard in shards], [3] * 12)
     cluster.expect_equal("OP17", "lines after the moves", cluster.count_lines("{}"), 100)
+
+
+def _misplace_part(environment: Environment, is_running: bool) -> None:
+    """One file of node-0 gets the content of another intact part, of the same size, row count and time range."""
+    cluster = LocalCluster(environment, "--scrub-bandwidth 1 --merge-fan-in 2", "--shards 1")
+    cluster.post("/api/v1/admin/merges/pause", b"")
+    for message in "abcd":
+        cluster.insert(encode_lines([{"timestamp": "2026-03-04T05:06:07Z", "message": message}]))
+    time.sleep(3)
+    if not is_running:
+        cluster.run_cluster_command("stop", "node-0")
+    paths = sorted((cluster.directory / "node-0").rglob("*.part"), key=lambda path: path.stat().st_mtime_ns)
+    paths[-1].write_bytes(paths[-2].read_bytes())
+    if not is_running:
+        cluster.run_cluster_command("start", "node-0")
+        time.sleep(2)
+    for stage in ["before", "after"]:
+        for url in cluster.urls:
+            response = cluster.client.get(url, "/api/v1/query", 8, query="{}", local="true", shard=0, **ALL_TIME)
+            if response.status != 503 or url != cluster.urls[0]:
+                cluster.expect_equal("OP3", f"messages on {url} {stage} merges, is_running={is_running}", sorted(
+                    line["message"] for line in response.parse_json().get("lines", [])), list("abcd"))
+        cluster.post("/api/v1/admin/merges/resume", b"")
+        time.sleep(6)
+
+
+@register_scenario
+def misplace_part_of_running_node(environment: Environment) -> None:
+    _misplace_part(environment, is_running=True)
+
+
+@register_scenario
+def misplace_part_of_stopped_node(environment: Environment) -> None:
+    _misplace_part(environment, is_running=False)

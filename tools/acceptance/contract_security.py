@@ -34,6 +34,7 @@ def _check_rights(cluster: Deployment, recorder: Recorder) -> None:
         for endpoint in endpoints:
             recorder.expect_equal("SEC1", endpoint, [get_status(endpoint, authorization) for authorization in [
                 None, "Bearer ", f"Bearer {token[:-1]}", f"Bearer {token}x", f"Bearer {other}"]], [401] * 4 + [403])
+    wait_until(lambda: get_status("GET /ready", None) == 200, 15)  # The documented time for TLS connections to peers.
     basic = "Basic " + base64.b64encode(f"user:{cluster.read_token('query')}".encode()).decode()
     recorder.expect_equal("SEC1", "basic authentication, then from another origin", [
         get_status("GET /metrics", basic), get_status("GET /metrics", basic, Origin="https://other.example") // 100,
