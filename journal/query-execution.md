@@ -57,7 +57,7 @@ A new search term is the subject of `query-template-cache.md`.
 
 | Change | Workload | Before | After |
 |---|---|---|---|
-| A histogram by second and level in each part | Per-minute histogram by level of 120M lines | 632 ms | see `docs/query-performance.md` |
+| A histogram by second and level in each part | Per-minute histogram by level of 120M lines | 632 ms | 0.9 ms |
 | Keep files open, keep the decoded granules of the four newest parts, cache the counts of whole parts, and write inserted parts through the page cache on a replica that answers queries | Query threads' CPU for each query of a mix on 12 shards with a minute of data; the four were measured only together | 10.1 ms | 5.6 to 6.3 ms |
 | Cache the sum of a shard's merged parts | Repeated top errors of 3,000 services, 40 merged parts | 8.5 ms | 3.5 ms |
 | Keep the last granule with a match decoded for rendering, and compare a hex id with the hex values of each row | Q5, four alternating runs | 2.66 to 3.15 ms | 1.80 to 2.44 ms |

@@ -12,7 +12,7 @@ errors of a quiet service take about 9 ms, so that query joined the queue of the
 |---|---|
 | Classify queries by their text | Not built. The same text costs 0.2 ms or 10 s, depending on the data. |
 | End slices by the clock | Not built. A simulated run would no longer repeat, and a disk read cannot be interrupted. |
-| **More threads than cores, and a longer head start for log queries** | The kernel's scheduler already prefers a thread that has just woken. At least 8 threads run first slices. A log query keeps the normal priority for 30 ms, and a count for 3 ms. |
+| **More threads than cores, and a longer head start for log queries** | The kernel's scheduler already prefers a thread that has just woken. At least 8 threads run first slices. A log query keeps the normal priority for 30 ms, and a count for 10 ms (3 ms in the runs below; raised so that a count from the indexes of 2,000 parts stays ahead of a backlog). |
 
 ## Result
 
@@ -38,10 +38,15 @@ While the event loop is saturated, a gateway admits 64 queries, of which 4 may s
 Otherwise hedges have a budget of one for ten requests: on an oversubscribed machine 7% of requests were hedged, each
 adding to the load that delayed it. A refusal for overload is not retried. These were not measured one by one.
 
-Overload by scans of many slices is not refused quickly: they share the threads until the time limit or the gateway's
-limit of concurrent queries. With merges paused a scan costs 20 to 24 µs for each tiny part, so 25 scans a second over
-12,000 parts need up to 7 cores. Refusing them was not built, because a scan shows its length only after about 35 ms, and
-spending that on each of three replicas would add more load than the refusal sheds.
+Only first slices counted towards overload at first. With merges paused, a scan cost 20 to 24 µs for each tiny part, so
+25 scans a second over 12,000 parts needed up to 7 cores, and their later slices queued until the clients timed out.
+Refusing at arrival would refuse cheap queries too, and refusing late wastes the work done on each of three replicas. So
+a query is refused when it needs its first slice of a class that has a backlog. Long scans have a higher threshold, because
+a replica that takes over with cold caches must not refuse the searches that fill them.
+
+The same change keeps 4,096 small parts open instead of 128 (opening was 14% of that profile), reads a granule of up to
+8 KiB with one call, and caches a one-granule part's counts once instead of twice. The scenario then passed; the three
+were not measured separately.
 
 ## A wrong guess
 

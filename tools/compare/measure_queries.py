@@ -12,6 +12,7 @@ import http.client
 import itertools
 import json
 import os
+import re
 import shlex
 import statistics
 import subprocess
@@ -24,21 +25,22 @@ from pathlib import Path
 from typing import TypeVar
 
 from clickhouse import ClickHouse, start_clickhouse
-from cluster import Cluster, Json, add_cluster_arguments, make_scratch_directory, start_cluster
+from cluster import DEFAULT_BIN_DIRECTORY, Cluster, Json, add_cluster_arguments, make_scratch_directory, start_cluster
 
 T = TypeVar("T")
 
 LINES_PER_SECOND = 33333
 START_SECONDS = 1_799_323_200
-BUSIEST_SERVICE = "svc-00000-identity"
-MEDIAN_SERVICE = "svc-00249-campaign"
+# Both generators put the rank of a service in its name.
+BUSIEST_RANK = "-00000-"
+MEDIAN_RANK = "-00249-"
 
 # Each reads the generator's output, and writes the file of its name.
 EXTRACTS = {
     "errors": """grep -F '"level":"error"'""",
-    "newest": f"""grep -F '"service":"{BUSIEST_SERVICE}"' | tail -n 50000""",
+    "newest": f"""grep -F -e {BUSIEST_RANK} | tail -n 50000""",
     # A line exactly on a minute belongs to the window that ends there.
-    "minutes": f"""grep -F '"service":"{BUSIEST_SERVICE}"' | cut -c 1-100 | awk -F '"' '
+    "minutes": f"""grep -F -e {BUSIEST_RANK} | cut -c 1-100 | awk -F '"' '
         {{ ++counts[substr($4, 15, 2) + (substr($4, 18) != "00.000000Z") " " substr($4, 12, 2) " " $12] }}
         END {{ for (key in counts) print key, counts[key] }}'""",
     "timeouts": "grep -cF timeout || true",
@@ -62,13 +64,14 @@ class Query:
     expected_from_sql: object
 
 
-def start_generator(generator: Path, line_count: int) -> subprocess.Popen[bytes]:
-    return subprocess.Popen([str(generator), "--lines", str(line_count), "--services", "500", "--rate",
-                             str(LINES_PER_SECOND), "--start-ns", str(START_SECONDS * 10**9)],
-                            stdout=subprocess.PIPE, pipesize=1 << 20)
+def start_generator(generator: Path | None, line_count: int) -> subprocess.Popen[bytes]:
+    command = ([generator, "--start-ns", START_SECONDS * 10**9] if generator
+               else [DEFAULT_BIN_DIRECTORY / "wintrail-bench", "generate", "--start-time", START_SECONDS])
+    command += ["--lines", line_count, "--services", 500, "--rate", LINES_PER_SECOND]
+    return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, pipesize=1 << 20)
 
 
-def run_on_lines(generator: Path, line_count: int, script: str, output_path: Path) -> None:
+def run_on_lines(generator: Path | None, line_count: int, script: str, output_path: Path) -> None:
     """Pipe the generator into `script`, unless an earlier run has written `output_path`."""
     if output_path.exists():
         return
@@ -77,7 +80,7 @@ def run_on_lines(generator: Path, line_count: int, script: str, output_path: Pat
     output_path.write_bytes(output)
 
 
-def load_lines(cluster: Cluster, generator: Path, line_count: int, directory: Path) -> None:
+def load_lines(cluster: Cluster, generator: Path | None, line_count: int, directory: Path) -> None:
     url = cluster.get_processes(role="node")[0]["url"]
     scripts = {directory / name: script for name, script in EXTRACTS.items()}
     scripts[cluster.directory / "insert.json"] = shlex.join(
@@ -86,7 +89,7 @@ def load_lines(cluster: Cluster, generator: Path, line_count: int, directory: Pa
         list(pool.map(lambda path: run_on_lines(generator, line_count, scripts[path], path), scripts))
 
 
-def load_clickhouse(clickhouse: ClickHouse, generator: Path, line_count: int) -> None:
+def load_clickhouse(clickhouse: ClickHouse, generator: Path | None, line_count: int) -> None:
     clickhouse.create_table(indexes=CLICKHOUSE_INDEXES)
     with start_generator(generator, line_count) as source:
         assert source.stdout
@@ -127,34 +130,35 @@ def make_metric_query(name: str, parameters: Json, sql: str, expected: dict[tupl
 def make_queries(directory: Path, line_count: int) -> list[Query]:
     end_seconds = START_SECONDS + (line_count // LINES_PER_SECOND // 60 + 1) * 60
     error_counts: collections.Counter[str] = collections.Counter()
-    timeouts: dict[str, list[Json]] = {BUSIEST_SERVICE: [], MEDIAN_SERVICE: []}
+    timeouts: dict[str, list[Json]] = collections.defaultdict(list)
     lines_with_ids = []
     with (directory / "errors").open() as errors:
         for text in errors:
             service = text.split('"', 8)[7]
             error_counts[service] += 1
-            if service in timeouts and "timeout" in text:
+            if (BUSIEST_RANK in service or MEDIAN_RANK in service) and "timeout" in text:
                 timeouts[service].append(json.loads(text))
-            if service == BUSIEST_SERVICE and "trace_id" in text and "transaction" in text:
+            if BUSIEST_RANK in service and "trace_id" in text and "transaction" in text:
                 lines_with_ids.append(text)
+    busiest, median = sorted(timeouts)
     needle = json.loads(lines_with_ids[len(lines_with_ids) // 2])
     minute_counts: collections.Counter[tuple[str, int]] = collections.Counter()
     for minute, hour, level, count in map(str.split, (directory / "minutes").read_text().splitlines()):
         minute_counts[level, START_SECONDS // 86400 * 86400 + int(hour) * 3600 + int(minute) * 60] += int(count)
     newest = [json.loads(text) for text in (directory / "newest").read_text().splitlines()]
     window = f"[{end_seconds - START_SECONDS + 60}s]"
-    trace_id, word = needle["trace_id"], needle["message"].split()[-3]
+    trace_id, word = needle["trace_id"], re.findall("[0-9a-f]{16}", needle["message"])[0]
     return [
-        make_log_query("Q1", f'{{service="{BUSIEST_SERVICE}"}}', f"service = '{BUSIEST_SERVICE}'", end_seconds, newest),
+        make_log_query("Q1", f'{{service="{busiest}"}}', f"service = '{busiest}'", end_seconds, newest),
         # LIKE would go through the text index, which is much slower here.
         *(make_log_query(f"Q2 {name}", f'{{service="{service}", level="error"}} |= "timeout"',
                          f"service = '{service}' AND level = 'error' AND position(message, 'timeout') > 0",
                          end_seconds, timeouts[service])
-          for name, service in [("busiest", BUSIEST_SERVICE), ("median", MEDIAN_SERVICE)]),
-        make_metric_query("Q3", {"query": f'sum by (level) (count_over_time({{service="{BUSIEST_SERVICE}"}}[1m]))',
+          for name, service in [("busiest", busiest), ("median", median)]),
+        make_metric_query("Q3", {"query": f'sum by (level) (count_over_time({{service="{busiest}"}}[1m]))',
                                  "start": START_SECONDS, "end": end_seconds, "step": "1m"},
                           "SELECT toStartOfMinute(timestamp) AS minute, level AS label, count() AS total "
-                          f"FROM logs.lines WHERE service = '{BUSIEST_SERVICE}' GROUP BY minute, label",
+                          f"FROM logs.lines WHERE service = '{busiest}' GROUP BY minute, label",
                           dict(minute_counts)),
         make_log_query("Q4", f'{{trace_id="{trace_id}"}}', f"trace_id = '{trace_id}'", end_seconds, [needle]),
         make_log_query("Q5", f"{{}} |~ `\\b{word}\\b`", f"hasToken(message, '{word}')", end_seconds, [needle]),
@@ -261,7 +265,8 @@ def print_query_row(cluster: Cluster, clickhouse: ClickHouse | None, query: Quer
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("generator", type=Path, help="the generate_logs executable")
+    parser.add_argument("generator", type=Path, nargs="?",
+                        help="the reference workload's generate_logs; by default `wintrail-bench generate`")
     parser.add_argument("--lines", type=int, default=120_000_000)
     parser.add_argument("--keep-directory", type=Path, help="keeps Wintrail's data here, and reuses it if it exists")
     parser.add_argument("--cold-runs", type=int, default=3)
