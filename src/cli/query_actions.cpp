@@ -90,8 +90,10 @@ ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOption
   EventLoop loop;
   ApiClient client(loop, connection);
   const LinePrinter printer(options.search.format, options.search.color, options.search.words);
-  const LogSearch search = make_search(options, loop.get_unix_time_ns());
-  if (!logql::is_log_query(search.logql)) {
+  LogSearch search = make_search(options, loop.get_unix_time_ns());
+  const bool is_log_query = logql::is_log_query(search.logql);
+  if (is_log_query && options.end.empty()) search.end_ns += kClockSkewAllowance.count();
+  if (!is_log_query) {
     loop.run_task(print_metric_query(client, printer, options, search));
   } else if (options.before_count > 0 || options.after_count > 0) {
     loop.run_task(print_lines_with_context(client, printer, search, options.before_count, options.after_count));

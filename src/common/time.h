@@ -12,6 +12,8 @@ using Duration = std::chrono::nanoseconds;
 using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
 inline constexpr TimePoint kNoDeadline = TimePoint::max();
+// A search without an end reaches this far past the present, because another machine's clock stamped the newest lines.
+inline constexpr Duration kClockSkewAllowance = 5s;
 
 inline double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 

@@ -2,7 +2,7 @@
 //
 // A TLS handshake costs milliseconds of CPU, and a cluster needs one for each pair of nodes. So that handshakes cannot
 // feed an overload, a silent connection fails its calls quickly but stays open for a few seconds, and connections for
-// which no call has to wait are opened one at a time. See journal/scale.md.
+// which no call has to wait are opened one at a time. See journal/large-clusters.md.
 #pragma once
 
 #include "io/frame_connection.h"

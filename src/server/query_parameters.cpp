@@ -89,7 +89,7 @@ int64_t QueryParameters::get_start_ns() const {
 
 TimeRange QueryParameters::get_time_range() const {
   const int64_t start_ns = get_start_ns();
-  const int64_t end_ns = get_end_ns();
+  const int64_t end_ns = find_time_ns("end").value_or(now_ns_ + kClockSkewAllowance.count());
   if (end_ns < start_ns) {
     throw_failure(ErrorCode::kBadRequest, "end {} is before start {}", format_rfc3339(end_ns),
                   format_rfc3339(start_ns));

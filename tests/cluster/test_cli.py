@@ -134,6 +134,12 @@ def test_since_limit_and_metric_queries(cluster):
     assert series["labels"] == {"service": "aged"} and series["values"][0][1] == 3
 
 
+def test_a_search_without_an_end_shows_lines_from_a_clock_that_is_slightly_ahead(cluster):
+    lines = [{"service": "ahead", "timestamp": time.time() + lead, "message": str(lead)} for lead in (4, 3600)]
+    cluster.run_command("insert", stdin="\n".join(map(json.dumps, lines)).encode())
+    assert cluster.run_command("query", '{service="ahead"}', "-o", "raw").stdout.split() == [b"4"]
+
+
 def test_pausing_merges_reaches_every_node_before_it_returns(cluster):
     for operation, expected_value in (("pause", 1), ("resume", 0)):
         cluster.run_command("admin", "merges", operation)

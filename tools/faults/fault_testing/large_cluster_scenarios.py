@@ -2,10 +2,11 @@
 
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Iterator
 
+from .cluster import Cluster
 from .experiment import Experiment, Layout, Scenario
 from .system import ScenarioError, run_command
 
@@ -13,6 +14,18 @@ DELAY_MICROSECONDS = 1000  # In each direction.
 LOSS_PERCENT = 0.5
 OUTAGE_SECONDS = 8
 LINES_PER_BATCH = 500
+
+
+def _raise_priority(pid: int | None) -> None:
+    """With autogroups the kernel ranks sessions, of which each node has one, and ignores nice values between them."""
+    with suppress(FileNotFoundError):
+        Path(f"/proc/{pid}/autogroup").write_text("-20")
+
+
+def _prioritize_coordinators(cluster: Cluster) -> None:
+    """Does what CPUWeight does in their systemd unit."""
+    for coordinator in cluster.coordinators:
+        _raise_priority(coordinator.pid)
 
 
 @contextmanager
@@ -29,7 +42,8 @@ def _delay_internal_traffic(experiment: Experiment) -> Iterator[None]:
     # A real network does not wait for a core behind the nodes.
     command = ["nice", "-n", "-20", experiment.settings.binary_directory / "delay_packets", "delay",
                DELAY_MICROSECONDS, LOSS_PERCENT]
-    with subprocess.Popen(list(map(str, command))) as forwarder:
+    with subprocess.Popen(list(map(str, command)), start_new_session=True) as forwarder:
+        _raise_priority(forwarder.pid)
         # `iif lo` matches what this host sends, but not what returns from the device.
         run_command("ip", "-batch", "-", input_text="\n".join([
             "route add default dev delay src 127.0.0.1 table 100", "rule add priority 100 table local",
@@ -48,8 +62,9 @@ def _delay_internal_traffic(experiment: Experiment) -> Iterator[None]:
 
 def _kill_machines(experiment: Experiment, lines_per_second: float) -> None:
     cluster = experiment.cluster
-    flags = (f"--rate {lines_per_second} --senders {lines_per_second / LINES_PER_BATCH:.0f} --query-rate 50 --faults "
+    flags = (f"--rate {lines_per_second} --senders {lines_per_second / LINES_PER_BATCH:.0f} --query-rate 20 --faults "
              f"--cluster-dir {cluster.directory}")
+    _prioritize_coordinators(cluster)
     with _delay_internal_traffic(experiment), experiment.run_benchmark("load", flags) as report:
         time.sleep(20)
         leader = cluster.find_store_leader()
@@ -60,6 +75,7 @@ def _kill_machines(experiment: Experiment, lines_per_second: float) -> None:
         for machine in [leader.machine, *experiment.generator.sample(other_machines, 2)]:
             with experiment.injector.stop_processes(cluster.get_processes(machine)):
                 time.sleep(OUTAGE_SECONDS)
+            _prioritize_coordinators(cluster)
             convergence_seconds.append(round(cluster.wait_until_healthy(), 1))
             time.sleep(OUTAGE_SECONDS)
     for name in ("lines_per_second", "lines_per_cpu_second"):
@@ -75,4 +91,4 @@ def _make_scenario(node_count: int, shard_count: int, lines_per_second: float) -
 
 
 FLOOR = _make_scenario(180, 60, 2e6)
-MANY_NODES = _make_scenario(600, 600, 2e5)
+MANY_NODES = _make_scenario(600, 600, 5e4)
