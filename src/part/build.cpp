@@ -258,12 +258,23 @@ WINTRAIL_KERNEL void write_rows(std::span<const SortedRows::Entry> entries, RowP
   }
 }
 
+// The pieces of one batch share its key, so their sizes and the time count too.
+uint64_t derive_salt(std::span<const KeyedRows> batches, int64_t insert_time_ns) {
+  ByteBuffer identity;
+  write_fixed(identity, insert_time_ns);
+  for (const KeyedRows& batch : batches) {
+    write_fixed(identity, batch.key);
+    write_fixed<uint64_t>(identity, batch.rows.size());
+  }
+  return compute_checksum(identity.get_view());
+}
+
 }  // namespace
 }  // namespace columnar
 
 BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns, std::optional<int64_t> window_end_ns) {
   using namespace columnar;
-  PartWriter writer(nullptr, kBuildOptions);
+  PartWriter writer(nullptr, derive_salt(batches, insert_time_ns), kBuildOptions);
   writer.reserve_bytes(count_bytes(batches) / 4);
   BlockShapes shapes(writer.get_encoder().get_fields());
   const SortedRows rows(batches, shapes);

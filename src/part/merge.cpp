@@ -71,11 +71,16 @@ class DueRows {
   ptrdiff_t move_budget_ = 0;
 };
 
+uint64_t derive_salt(std::span<const std::unique_ptr<PartInput>> files) {
+  ByteBuffer identity;
+  for (const auto& file : files) write_fixed(identity, file->get_salt());
+  return compute_checksum(identity.get_view());
+}
+
 class Merger {
  public:
-  Merger(std::span<const std::unique_ptr<ReadableFile>> files, WritableFile& output,
-         const std::atomic<bool>& is_cancelled)
-      : files_(files), writer_(&output, kMergeOptions), is_cancelled_(is_cancelled) {
+  Merger(std::span<const std::unique_ptr<PartInput>> files, WritableFile& output, const std::atomic<bool>& is_cancelled)
+      : files_(files), writer_(&output, derive_salt(files), kMergeOptions), is_cancelled_(is_cancelled) {
     for (const auto& file : files) {
       const uint32_t source_block_count = sources_.emplace_back(*file, block_count_).get_footer().block_count;
       check_format(source_block_count <= UINT32_MAX - block_count_, "the sources have too many blocks");
@@ -194,7 +199,7 @@ class Merger {
     }
   }
 
-  std::span<const std::unique_ptr<ReadableFile>> files_;
+  std::span<const std::unique_ptr<PartInput>> files_;
   PartWriter writer_;
   const std::atomic<bool>& is_cancelled_;
   std::deque<MergeSource> sources_;
@@ -210,7 +215,7 @@ class Merger {
 }  // namespace
 }  // namespace columnar
 
-PartSummary merge_parts(std::span<const std::unique_ptr<ReadableFile>> sources, WritableFile& output,
+PartSummary merge_parts(std::span<const std::unique_ptr<PartInput>> sources, WritableFile& output,
                         const std::atomic<bool>& is_cancelled) {
   WINTRAIL_CHECK(!sources.empty(), "a merge needs at least one source");
   return columnar::Merger(sources, output, is_cancelled).merge();

@@ -2,7 +2,7 @@
 
 namespace wintrail::columnar {
 
-MergeSource::MergeSource(const ReadableFile& file, uint32_t block_index_offset)
+MergeSource::MergeSource(const PartInput& file, uint32_t block_index_offset)
     : file_(file),
       footer_(read_footer(file)),
       block_index_offset_(block_index_offset),
@@ -75,7 +75,7 @@ void MergeSource::reset_maps(uint32_t output_granule, uint64_t epoch) {
 void MergeSource::copy_granule(PartWriter& writer) {
   decoded_.decoder.open_granule(file_, *granule_);
   const std::string_view bytes = decoded_.decoder.read_all_sections();
-  granule_map_[granule_->index] = writer.copy_granule(*granule_, bytes, block_index_offset_);
+  granule_map_[granule_->index] = writer.copy_granule(file_, *granule_, bytes, block_index_offset_);
   // Every source would otherwise keep a buffer as large as its largest row.
   if (bytes.size() > kFullGranuleWeight) decoded_ = {};
   row_ = granule_->row_count;

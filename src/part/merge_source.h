@@ -24,7 +24,7 @@ struct RowKey {
 class MergeSource {
  public:
   // The source's blocks start at `block_index_offset` in the result, which also orders it among the sources.
-  MergeSource(const ReadableFile& file, uint32_t block_index_offset);
+  MergeSource(const PartInput& file, uint32_t block_index_offset);
 
   const Footer& get_footer() const { return footer_; }
   uint32_t get_block_index_offset() const { return block_index_offset_; }
@@ -93,7 +93,7 @@ class MergeSource {
   bool advance_run();
   void advance_granule();
 
-  const ReadableFile& file_;
+  const PartInput& file_;
   Footer footer_;
   uint32_t block_index_offset_;
   // For each granule, its index in the result, or kDroppedGranule if it was repacked.

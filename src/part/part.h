@@ -13,7 +13,7 @@
 
 #include "common/bytes.h"
 #include "common/ids.h"
-#include "io/file_system.h"
+#include "part/part_input.h"
 
 namespace wintrail {
 
@@ -23,6 +23,7 @@ struct PartSummary {
   uint64_t row_count = 0;
   int64_t min_timestamp_ns = 0;
   int64_t max_timestamp_ns = 0;
+  uint64_t salt = 0;  // Of the checksums of its sections; see PartInput.
 
   bool operator==(const PartSummary&) const = default;
 };
@@ -46,8 +47,11 @@ BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
 // Streams the merge of `sources`, which are adjacent and in block order, to `output` in bounded memory, without
 // syncing it. The bytes depend only on the sources' bytes, on every processor. Throws Failure(kCancelled) soon after
 // `is_cancelled` becomes true.
-PartSummary merge_parts(std::span<const std::unique_ptr<ReadableFile>> sources, WritableFile& output,
+PartSummary merge_parts(std::span<const std::unique_ptr<PartInput>> sources, WritableFile& output,
                         const std::atomic<bool>& is_cancelled);
+
+// The salt that a file says it has, for reading a part without its log entry.
+uint64_t read_part_salt(const ReadableFile& file);
 
 struct BlockKeys {
   uint64_t block_index = 0;
@@ -57,6 +61,6 @@ struct BlockKeys {
 
 // Returns, in block order, the keys of each block whose index is at least `min_block_index` or whose insert time is
 // at least `min_insert_time_ns`. Reads no rows.
-std::vector<BlockKeys> read_batch_keys(const ReadableFile& file, uint64_t min_block_index, int64_t min_insert_time_ns);
+std::vector<BlockKeys> read_batch_keys(const PartInput& file, uint64_t min_block_index, int64_t min_insert_time_ns);
 
 }  // namespace wintrail

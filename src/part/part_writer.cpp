@@ -2,9 +2,9 @@
 
 namespace wintrail::columnar {
 
-PartWriter::PartWriter(WritableFile* output, const Options& options)
+PartWriter::PartWriter(WritableFile* output, uint64_t salt, const Options& options)
     : options_(options),
-      output_(output),
+      output_(output, salt),
       index_(output_, options.effort),
       id_index_(output_, options.effort),
       batch_keys_(output_) {}
@@ -41,12 +41,17 @@ void PartWriter::end_granule() {
   is_run_open_ = false;
 }
 
-uint32_t PartWriter::copy_granule(const Granule& granule, std::string_view bytes, uint32_t block_index_offset) {
+uint32_t PartWriter::copy_granule(const PartInput& source, const Granule& granule, std::string_view bytes,
+                                  uint32_t block_index_offset) {
   end_granule();
   GranuleLocation location = *granule.location;
   location.offset = output_.get_offset();
   location.base_block_index += block_index_offset;
-  output_.append_verbatim(bytes);
+  uint64_t offset = 0;
+  for (const uint32_t size : location.section_sizes) {
+    output_.copy_section(source, granule.location->offset + offset, bytes.substr(offset, size));
+    offset += size;
+  }
   return record_granule(granule, location);
 }
 
@@ -74,6 +79,7 @@ PartSummary PartWriter::finish(uint32_t block_count, int64_t key_window_end_ns) 
   footer_.time_histogram_version = kTimeHistogramVersion;
   write_footer(output_, footer_);
   summary_.byte_count = output_.get_offset();
+  summary_.salt = output_.get_salt();
   summary_.checksum = output_.finish();
   return summary_;
 }

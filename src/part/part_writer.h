@@ -24,7 +24,7 @@ class PartWriter {
   };
 
   // Without `output`, take_bytes returns the file after finish.
-  PartWriter(WritableFile* output, const Options& options);
+  PartWriter(WritableFile* output, uint64_t salt, const Options& options);
 
   // The following rows belong to `service`, which must be padded and stay valid. `is_overlapped` predicts that
   // rows of neighbouring parts sort among them, so that no merge could copy their granules.
@@ -47,11 +47,12 @@ class PartWriter {
   void resolve_queues() { encoder_.resolve_queues(); }
 
   // Appends the verified `bytes` of another part's granule, and returns its index.
-  uint32_t copy_granule(const Granule& granule, std::string_view bytes, uint32_t block_index_offset);
+  uint32_t copy_granule(const PartInput& source, const Granule& granule, std::string_view bytes,
+                        uint32_t block_index_offset);
 
   IdIndexWriter& get_id_index() { return id_index_; }
   // A merge adds its sources' histograms before its first row, and its rows are then not counted.
-  void add_source_histogram(const ReadableFile& file, const Footer& footer) {
+  void add_source_histogram(const PartInput& file, const Footer& footer) {
     histogram_.add_part(file, footer.time_histogram);
     counts_rows_ = false;
   }

@@ -18,33 +18,6 @@ using namespace columnar;
 
 namespace {
 
-class LazyFile final : public ReadableFile {
- public:
-  explicit LazyFile(PartReader::FileOpener open_file) : open_file_(std::move(open_file)) {}
-
-  uint64_t get_size() const override {
-    get_file();
-    return size_;
-  }
-  void read_bytes(uint64_t offset, std::span<char> buffer) const override { get_file().read_bytes(offset, buffer); }
-
- private:
-  const ReadableFile& get_file() const {
-    const std::scoped_lock lock(mutex_);
-    if (file_ == nullptr) {
-      std::unique_ptr<ReadableFile> file = open_file_();
-      size_ = file->get_size();
-      file_ = std::move(file);
-    }
-    return *file_;
-  }
-
-  PartReader::FileOpener open_file_;
-  mutable std::mutex mutex_;
-  mutable std::unique_ptr<ReadableFile> file_;
-  mutable uint64_t size_ = 0;  // Every read is checked against it, and asking the file is a system call.
-};
-
 bool overlaps_time_range(const auto& item, const GranuleFilter& filter) {
   return item.min_timestamp_ns <= filter.max_timestamp_ns && item.max_timestamp_ns >= filter.min_timestamp_ns;
 }
@@ -84,8 +57,8 @@ uint64_t estimate_decoded_bytes(const Granule& granule) {
 }
 
 struct PartReader::State {
-  State(PartCache::State& shared_cache, PartId part_id, FileOpener open_file)
-      : cache(shared_cache), id(part_id), file(std::move(open_file)) {}
+  State(PartCache::State& shared_cache, PartId part_id, std::unique_ptr<PartInput> part_input)
+      : cache(shared_cache), id(part_id), input(std::move(part_input)), file(*input) {}
 
   template <class Read, class Value = std::invoke_result_t<Read>>
   std::shared_ptr<const Value> load_value(uint32_t slot, Read read_value) const {
@@ -111,16 +84,14 @@ struct PartReader::State {
 
   PartCache::State& cache;
   PartId id;
-  LazyFile file;
+  std::unique_ptr<PartInput> input;
+  const PartInput& file;
   std::mutex footer_mutex;
   std::shared_ptr<const Footer> footer;
 };
 
-PartReader::PartReader(PartCache& cache, PartId id, FileOpener open_file)
-    : state_(std::make_unique<State>(*cache.state_, id, std::move(open_file))) {}
-
-PartReader::PartReader(PartCache& cache, PartId id, FileSystem& file_system, std::string path)
-    : PartReader(cache, id, [&file_system, path = std::move(path)] { return file_system.open_file(path); }) {}
+PartReader::PartReader(PartCache& cache, PartId id, std::unique_ptr<PartInput> input)
+    : state_(std::make_unique<State>(*cache.state_, id, std::move(input))) {}
 
 PartReader::~PartReader() = default;
 

@@ -19,8 +19,8 @@
 #include <vector>
 
 #include "common/ids.h"
-#include "io/file_system.h"
 #include "part/id_token.h"
+#include "part/part_input.h"
 #include "part/row.h"
 
 namespace wintrail {
@@ -98,11 +98,8 @@ class PartCache {
 // footer until it is destroyed.
 class PartReader {
  public:
-  using FileOpener = std::function<std::unique_ptr<ReadableFile>()>;
-
   // Parts that share `cache` must have distinct ids.
-  PartReader(PartCache& cache, PartId id, FileOpener open_file);
-  PartReader(PartCache& cache, PartId id, FileSystem& file_system, std::string path);
+  PartReader(PartCache& cache, PartId id, std::unique_ptr<PartInput> input);
   ~PartReader();
 
   // Returns, in row order, every granule that may hold a row that passes `filter`. Decodes only the index pages that

@@ -21,7 +21,7 @@ void append_part_keys(FileSystem& file_system, const KeyRead& read, const KeyWin
   const BlockNumber min_block = std::max({read.blocks.first, window.min_block, part_first});
   const int64_t min_time_ns =
       read.blocks.first < window.min_block ? window.min_insert_time_ns : std::numeric_limits<int64_t>::max();
-  const auto file = file_system.open_file(read.part.file->path);
+  const auto file = read.part.make_input(file_system);
   for (BlockKeys& block : read_batch_keys(*file, min_block.value - part_first.value, min_time_ns)) {
     block.block_index += part_first.value;
     const BlockNumber number(block.block_index);

@@ -16,9 +16,9 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
         if (file_system.get_free_bytes(path) < required_bytes) {
           throw_failure(ErrorCode::kDiskFull, "a merge in {} needs {} free bytes", path, required_bytes);
         }
-        std::vector<std::unique_ptr<ReadableFile>> files;
+        std::vector<std::unique_ptr<PartInput>> files;
         files.reserve(sources.size());
-        for (const VisiblePart& source : sources) files.push_back(file_system.open_file(source.file->path));
+        for (const VisiblePart& source : sources) files.push_back(source.make_input(file_system));
         const PartSummary merged = merge_parts(files, *writer, *is_cancelled);
         writer->commit_file(merged);
         return merged;

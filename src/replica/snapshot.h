@@ -17,6 +17,10 @@ struct PartFile {
 struct VisiblePart {
   LoggedPart part;
   std::shared_ptr<const PartFile> file;
+
+  std::unique_ptr<PartInput> make_input(FileSystem& file_system) const {
+    return std::make_unique<PartInput>(part.summary.salt, file_system, file->path);
+  }
 };
 
 // What a replica shows at one position. Immutable, and usable from any thread.

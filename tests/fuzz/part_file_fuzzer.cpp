@@ -39,7 +39,7 @@ void read_part(const SharedBytes& bytes) {
   });
   part.reader.find_granules({.service = "b", .id_tokens = find_id_tokens("9e3779b97f4a7c15")});
   part.reader.load_time_histogram();
-  read_batch_keys(StringReadableFile(bytes), 0, 0);
+  read_batch_keys(*make_part_input(bytes), 0, 0);
 }
 
 void check_error(const Status& status) {

@@ -5,7 +5,7 @@
 #include "common/checksum.h"
 #include "part/reader.h"
 #include "part/row_batch.h"
-#include "support/memory_file_system.h"
+#include "support/string_file.h"
 
 namespace wintrail {
 namespace {
@@ -16,11 +16,9 @@ constexpr uint64_t kMaxRowCount = 3;
 uint64_t count_rows(PieceId id) { return 1 + id.value % kMaxRowCount; }
 
 std::vector<int64_t> read_timestamps(std::string_view file_contents) {
-  static MemoryFileSystem disk;
   static GranuleReader granule_reader;
-  disk.restore_image({{"", {{"part", std::string(file_contents)}}}});
   PartCache cache(1 << 20);
-  const PartReader part(cache, PartId(1), disk, "/part");
+  const PartReader part(cache, PartId(1), make_part_input(SharedBytes(std::string(file_contents))));
   std::vector<int64_t> timestamps;
   for (const GranuleMatch& match : part.find_granules({})) {
     granule_reader.open_granule(part, match.granule);

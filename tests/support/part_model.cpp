@@ -44,8 +44,8 @@ BuiltPart build_block(const Rows& rows, size_t batch_row_count, int64_t insert_t
 }
 
 BuiltPart merge_in_memory(std::span<const BuiltPart> sources) {
-  std::vector<std::unique_ptr<ReadableFile>> files;
-  for (const BuiltPart& source : sources) files.push_back(std::make_unique<StringReadableFile>(source.bytes));
+  std::vector<std::unique_ptr<PartInput>> files;
+  for (const BuiltPart& source : sources) files.push_back(make_part_input(source.bytes));
   StringWritableFile output;
   const PartSummary summary = merge_parts(files, output, std::atomic<bool>(false));
   return {summary, output.take_bytes()};
@@ -66,8 +66,7 @@ Rows compute_expected_rows(std::span<const Rows> blocks) {
   return rows;
 }
 
-OpenPart::OpenPart(const SharedBytes& bytes)
-    : reader(cache, PartId(1), [bytes] { return std::make_unique<StringReadableFile>(bytes); }) {}
+OpenPart::OpenPart(const SharedBytes& bytes) : reader(cache, PartId(1), make_part_input(bytes)) {}
 
 void OpenPart::visit_granules(const GranuleFilter& filter, const std::function<void(const GranuleMatch&)>& visit) {
   for (const GranuleMatch& match : reader.find_granules(filter)) {

@@ -7,6 +7,7 @@
 #include "common/bytes.h"
 #include "common/result.h"
 #include "io/file_system.h"
+#include "part/part.h"
 
 namespace wintrail {
 
@@ -25,6 +26,12 @@ class StringReadableFile final : public ReadableFile {
  private:
   SharedBytes bytes_;
 };
+
+// Trusts the salt in `bytes`.
+inline std::unique_ptr<PartInput> make_part_input(const SharedBytes& bytes) {
+  return std::make_unique<PartInput>(read_part_salt(StringReadableFile(bytes)),
+                                     [bytes] { return std::make_unique<StringReadableFile>(bytes); });
+}
 
 class StringWritableFile final : public WritableFile {
  public:

@@ -104,10 +104,10 @@ class ShardBenchmark {
 
   void merge_level(size_t level) {
     if (levels_[level].empty()) return;
-    std::vector<std::unique_ptr<ReadableFile>> files;
+    std::vector<std::unique_ptr<PartInput>> files;
     size_t byte_count = 0;
     for (const BuiltPart& part : std::exchange(levels_[level], {})) {
-      files.push_back(std::make_unique<StringReadableFile>(part.bytes));
+      files.push_back(make_part_input(part.bytes));
       byte_count += part.bytes.size();
     }
     StringWritableFile output;
@@ -133,7 +133,7 @@ class ShardBenchmark {
 
 void print_read_report(const BuiltPart& part, const Options& options) {
   PartCache cache(64 << 20);
-  const PartReader reader(cache, PartId(1), [&] { return std::make_unique<StringReadableFile>(part.bytes); });
+  const PartReader reader(cache, PartId(1), make_part_input(part.bytes));
   const auto row_count = static_cast<double>(part.summary.row_count);
   std::vector<GranuleMatch> matches;
   const double index_ns = measure_cpu_ns([&] { matches = reader.find_granules({}); });

@@ -35,8 +35,8 @@ std::vector<KeyPageEntry> BatchKeyWriter::finish() {
   return std::move(pages_);
 }
 
-void visit_batch_keys(const ReadableFile& file, const Footer& footer, uint64_t min_block_index,
-                      int64_t min_insert_time_ns, const std::function<void(BlockKeys)>& visit) {
+void visit_batch_keys(const PartInput& file, const Footer& footer, uint64_t min_block_index, int64_t min_insert_time_ns,
+                      const std::function<void(BlockKeys)>& visit) {
   ByteBuffer buffer;
   uint64_t next_block_index = 0;
   for (const KeyPageEntry& page : footer.key_pages) {
@@ -58,7 +58,7 @@ void visit_batch_keys(const ReadableFile& file, const Footer& footer, uint64_t m
 
 }  // namespace columnar
 
-std::vector<BlockKeys> read_batch_keys(const ReadableFile& file, uint64_t min_block_index, int64_t min_insert_time_ns) {
+std::vector<BlockKeys> read_batch_keys(const PartInput& file, uint64_t min_block_index, int64_t min_insert_time_ns) {
   std::vector<BlockKeys> blocks;
   columnar::visit_batch_keys(file, columnar::read_footer(file), min_block_index, min_insert_time_ns,
                              [&](BlockKeys block) { blocks.push_back(std::move(block)); });

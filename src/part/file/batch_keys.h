@@ -26,7 +26,7 @@ class BatchKeyWriter {
 };
 
 // Visits the blocks that read_batch_keys would return, holding one page in memory at a time.
-void visit_batch_keys(const ReadableFile& file, const Footer& footer, uint64_t min_block_index,
-                      int64_t min_insert_time_ns, const std::function<void(BlockKeys)>& visit);
+void visit_batch_keys(const PartInput& file, const Footer& footer, uint64_t min_block_index, int64_t min_insert_time_ns,
+                      const std::function<void(BlockKeys)>& visit);
 
 }  // namespace wintrail::columnar

@@ -4,16 +4,27 @@
 
 #include "common/encoding.h"
 #include "part/file/id_index.h"
+#include "part/part.h"
 
 namespace wintrail::columnar {
 namespace {
 
 struct Trailer {
+  uint64_t salt = 0;
   uint32_t footer_byte_count = 0;
   uint32_t magic = 0;
 };
 
 constexpr uint32_t kMagic = 0x54505457;  // "WTPT"
+
+Trailer read_trailer(const ReadableFile& file) {
+  const uint64_t size = file.get_size();
+  Trailer trailer;
+  check_format(size >= sizeof trailer, "the file is too short");
+  file.read_bytes(size - sizeof trailer, {reinterpret_cast<char*>(&trailer), sizeof trailer});
+  check_format(trailer.magic == kMagic, "the file does not end in the magic number");
+  return trailer;
+}
 
 void check_footer(const Footer& footer, uint64_t file_size) {
   check_format(footer.block_count > 0 && footer.granule_count <= file_size, "the footer's counts are impossible");
@@ -35,16 +46,14 @@ void check_footer(const Footer& footer, uint64_t file_size) {
 void write_footer(SectionWriter& output, const Footer& footer) {
   write_varint(output.get_buffer(), kFormatVersion);
   output.get_buffer().append(encode_value(footer));
-  const Trailer trailer{static_cast<uint32_t>(output.end_section().byte_count), kMagic};
+  const Trailer trailer{output.get_salt(), static_cast<uint32_t>(output.end_section().byte_count), kMagic};
   output.append_verbatim({reinterpret_cast<const char*>(&trailer), sizeof trailer});
 }
 
-Footer read_footer(const ReadableFile& file) {
+Footer read_footer(const PartInput& file) {
   const uint64_t size = file.get_size();
-  Trailer trailer;
-  check_format(size >= sizeof trailer, "the file is too short");
-  file.read_bytes(size - sizeof trailer, {reinterpret_cast<char*>(&trailer), sizeof trailer});
-  check_format(trailer.magic == kMagic, "the file does not end in the magic number");
+  const Trailer trailer = read_trailer(file);
+  check_format(trailer.salt == file.get_salt(), "the file holds another part");
   ByteBuffer buffer;
   ByteReader input =
       read_section(file, {size - sizeof trailer - trailer.footer_byte_count, trailer.footer_byte_count}, buffer);
@@ -74,3 +83,5 @@ size_t estimate_memory_bytes(const Footer& footer) {
 }
 
 }  // namespace wintrail::columnar
+
+uint64_t wintrail::read_part_salt(const ReadableFile& file) { return columnar::read_trailer(file).salt; }

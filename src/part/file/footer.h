@@ -1,5 +1,5 @@
-// The last section of a part, which locates the index pages, the id index and the batch keys. Its size and a magic
-// number follow it. The structs use common/encoding.h, so fields may only be added at their ends.
+// The last section of a part, which locates the index pages, the id index and the batch keys. The salt, its size and a
+// magic number follow it. The structs use common/encoding.h, so fields may only be added at their ends.
 #pragma once
 
 #include <cstdint>
@@ -54,7 +54,7 @@ struct Footer {
 void write_footer(SectionWriter& output, const Footer& footer);
 
 // Throws Failure(kUnsupported) for an intact part of another version.
-Footer read_footer(const ReadableFile& file);
+Footer read_footer(const PartInput& file);
 
 size_t estimate_memory_bytes(const Footer& footer);
 

@@ -23,7 +23,7 @@ FileRange get_page_range(const IdSegment& segment, size_t page) {
 }
 
 // Sets `keys` to the page's entries, in ascending order.
-void read_page(const ReadableFile& file, const IdSegment& segment, size_t page, ByteBuffer& buffer,
+void read_page(const PartInput& file, const IdSegment& segment, size_t page, ByteBuffer& buffer,
                Buffer<uint32_t>& keys) {
   ByteReader input = read_section(file, get_page_range(segment, page), buffer);
   keys.resize(input.read_bounded_varint(size_t{1} << 24));
@@ -32,7 +32,7 @@ void read_page(const ReadableFile& file, const IdSegment& segment, size_t page, 
   for (uint32_t& element : keys) element = key += element;
 }
 
-std::bitset<kMaxSegmentGranules> find_hash(const ReadableFile& file, const IdSegment& segment, uint32_t hash,
+std::bitset<kMaxSegmentGranules> find_hash(const PartInput& file, const IdSegment& segment, uint32_t hash,
                                            ByteBuffer& buffer, Buffer<uint32_t>& keys) {
   read_page(file, segment, select_page(hash, segment.page_bounds.size()), buffer, keys);
   const uint32_t first_key = hash * segment.granules.size();
@@ -54,7 +54,7 @@ void IdIndexWriter::add_granule(uint32_t granule, std::span<const uint32_t> hash
   granules_.push_back(granule);
 }
 
-void IdIndexWriter::copy_segment(const ReadableFile& file, const IdSegment& segment,
+void IdIndexWriter::copy_segment(const PartInput& file, const IdSegment& segment,
                                  std::span<const uint32_t> granule_map) {
   const size_t kept_count = std::ranges::count_if(
       segment.granules, [&](uint32_t granule) { return granule_map[granule] != kDroppedGranule; });
@@ -119,7 +119,7 @@ std::vector<IdSegment> IdIndexWriter::finish() {
   return std::move(segments_);
 }
 
-std::vector<uint32_t> find_token_granules(const ReadableFile& file, std::span<const IdSegment> segments,
+std::vector<uint32_t> find_token_granules(const PartInput& file, std::span<const IdSegment> segments,
                                           std::span<const std::string_view> tokens) {
   std::vector<uint32_t> granules;
   ByteBuffer buffer;

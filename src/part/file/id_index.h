@@ -25,7 +25,7 @@ class IdIndexWriter {
   // `hashes` may repeat.
   void add_granule(uint32_t granule, std::span<const uint32_t> hashes);
   // Adds the entries of another part. `granule_map` has, for each of its granules, the index here or kDroppedGranule.
-  void copy_segment(const ReadableFile& file, const IdSegment& segment, std::span<const uint32_t> granule_map);
+  void copy_segment(const PartInput& file, const IdSegment& segment, std::span<const uint32_t> granule_map);
   std::vector<IdSegment> finish();
 
  private:
@@ -40,7 +40,7 @@ class IdIndexWriter {
 };
 
 // Returns, in ascending order, the granules that may contain all of `tokens`, which is not empty.
-std::vector<uint32_t> find_token_granules(const ReadableFile& file, std::span<const IdSegment> segments,
+std::vector<uint32_t> find_token_granules(const PartInput& file, std::span<const IdSegment> segments,
                                           std::span<const std::string_view> tokens);
 
 }  // namespace wintrail::columnar

@@ -15,7 +15,7 @@ int64_t read_later_timestamp(ByteReader& input, int64_t earlier_ns, uint64_t uni
 
 }  // namespace
 
-IndexPage::IndexPage(const ReadableFile& file, const IndexPageEntry& entry) {
+IndexPage::IndexPage(const PartInput& file, const IndexPageEntry& entry) {
   ByteBuffer section;
   ByteReader compressed = read_section(file, entry.range, section);
   read_compressed(compressed, bytes_);

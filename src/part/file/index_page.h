@@ -40,7 +40,7 @@ enum GranuleSection : uint8_t {
 // Immutable. Granules refer to the page's memory, and their texts are padded.
 class IndexPage {
  public:
-  IndexPage(const ReadableFile& file, const IndexPageEntry& entry);
+  IndexPage(const PartInput& file, const IndexPageEntry& entry);
 
   std::span<const Granule> get_granules() const { return granules_; }
   size_t estimate_memory_bytes() const;

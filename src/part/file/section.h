@@ -1,4 +1,5 @@
-// A part file is a sequence of sections. Each is a payload and then its 8-byte checksum.
+// A part file is a sequence of sections. Each is a payload and then its 8-byte checksum, which also covers the
+// part's salt and the section's offset, so that a section is valid in one place only.
 #pragma once
 
 #include <cstdint>
@@ -6,8 +7,8 @@
 #include <string_view>
 
 #include "common/checksum.h"
-#include "io/file_system.h"
 #include "part/codec/byte_stream.h"
+#include "part/part_input.h"
 
 namespace wintrail::columnar {
 
@@ -17,18 +18,18 @@ struct FileRange {
 };
 
 // Throws Failure(kCorrupt) unless `range` lies inside `file`.
-void check_range(const ReadableFile& file, FileRange range);
+void check_range(const PartInput& file, FileRange range);
 
 // Returns a reader of the payload. Throws Failure(kCorrupt) if the checksum disagrees.
-ByteReader verify_section(std::string_view section);
+ByteReader verify_section(const PartInput& file, uint64_t offset, std::string_view section);
 
 // Reads a section into `buffer` and verifies it.
-ByteReader read_section(const ReadableFile& file, FileRange range, ByteBuffer& buffer);
+ByteReader read_section(const PartInput& file, FileRange range, ByteBuffer& buffer);
 
 class SectionWriter {
  public:
   // Without `output`, the whole file stays in the buffer.
-  explicit SectionWriter(WritableFile* output);
+  SectionWriter(WritableFile* output, uint64_t salt);
 
   // The payload of the current section is appended to this.
   ByteBuffer& get_buffer() { return buffer_; }
@@ -36,6 +37,9 @@ class SectionWriter {
   uint64_t get_offset() const { return flushed_byte_count_ + section_start_; }
 
   FileRange end_section();
+  uint64_t get_salt() const { return salt_; }
+  // Appends a verified section that is at `offset` in `source`. The current section must be empty.
+  void copy_section(const PartInput& source, uint64_t offset, std::string_view section);
   // Appends bytes that need no further checksum. The current section must be empty.
   void append_verbatim(std::string_view bytes);
   // Returns the checksum of the whole file.
@@ -45,6 +49,7 @@ class SectionWriter {
   void flush_buffer(size_t min_byte_count);
 
   WritableFile* output_;
+  uint64_t salt_;
   std::optional<StreamingChecksum> checksum_;
   ByteBuffer buffer_;
   size_t section_start_ = 0;

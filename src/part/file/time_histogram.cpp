@@ -22,7 +22,7 @@ int64_t compute_slot(int64_t timestamp_ns) {
 
 }  // namespace
 
-TimeHistogram read_time_histogram(const ReadableFile& file, FileRange range) {
+TimeHistogram read_time_histogram(const PartInput& file, FileRange range) {
   ByteBuffer buffer;
   const std::string_view bytes = read_section(file, range, buffer).get_remaining_bytes();
   auto histogram = decode_value<TimeHistogram>(SharedBytes(nullptr, bytes));
@@ -80,7 +80,7 @@ void TimeHistogramWriter::add_rows(std::span<const int64_t> timestamps, std::spa
   }
 }
 
-void TimeHistogramWriter::add_part(const ReadableFile& file, FileRange range) {
+void TimeHistogramWriter::add_part(const PartInput& file, FileRange range) {
   is_omitted_ |= range.byte_count == 0;
   if (is_omitted_) return;
   for (const auto& [level, counts] : read_time_histogram(file, range)) {

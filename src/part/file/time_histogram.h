@@ -15,7 +15,7 @@
 namespace wintrail::columnar {
 
 // `range` must not be empty.
-TimeHistogram read_time_histogram(const ReadableFile& file, FileRange range);
+TimeHistogram read_time_histogram(const PartInput& file, FileRange range);
 size_t estimate_memory_bytes(const TimeHistogram& histogram);
 
 class TimeHistogramWriter {
@@ -24,7 +24,7 @@ class TimeHistogramWriter {
   void add_rows(std::span<const int64_t> timestamps, std::span<const uint32_t> level_indexes,
                 std::span<const std::string_view> levels);
   // Adds the histogram of a merge source. If `range` is empty, the source has none, and neither has the result.
-  void add_part(const ReadableFile& file, FileRange range);
+  void add_part(const PartInput& file, FileRange range);
   // Returns an empty range if the part gets no histogram.
   FileRange finish(SectionWriter& output);
 

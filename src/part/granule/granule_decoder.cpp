@@ -10,7 +10,7 @@ constexpr size_t kMaxSingleReadBytes = 8 << 10;
 
 }  // namespace
 
-void GranuleDecoder::open_granule(const ReadableFile& file, const Granule& granule) {
+void GranuleDecoder::open_granule(const PartInput& file, const Granule& granule) {
   file_ = &file;
   granule_ = &granule;
   has_template_indexes_ = false;
@@ -31,7 +31,8 @@ void GranuleDecoder::load_sections(size_t first_index, size_t end_index) {
   const uint64_t start = sections_[first_index].offset;
   file_->read_bytes(granule_->location->offset + start, bytes_.get_span(start, sections_[end_index].offset - start));
   for (size_t index = first_index; index < end_index; ++index) {
-    verify_section(bytes_.get_view().substr(sections_[index].offset, granule_->location->section_sizes[index]));
+    verify_section(*file_, granule_->location->offset + sections_[index].offset,
+                   bytes_.get_view().substr(sections_[index].offset, granule_->location->section_sizes[index]));
     sections_[index].is_loaded = true;
   }
 }

@@ -13,7 +13,7 @@ namespace wintrail::columnar {
 class GranuleDecoder {
  public:
   // Both arguments must outlive the calls that follow.
-  void open_granule(const ReadableFile& file, const Granule& granule);
+  void open_granule(const PartInput& file, const Granule& granule);
 
   // Reads and verifies every section at once, and returns the granule's bytes.
   std::string_view read_all_sections();
@@ -56,7 +56,7 @@ class GranuleDecoder {
   template <class Decode>
   void decode_section(size_t index, Decode decode);
 
-  const ReadableFile* file_ = nullptr;
+  const PartInput* file_ = nullptr;
   const Granule* granule_ = nullptr;
   // The last element only marks the end.
   Buffer<Section> sections_;

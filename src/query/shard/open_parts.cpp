@@ -19,7 +19,7 @@ std::shared_ptr<const PartReader> OpenParts::open_part(const VisiblePart& visibl
     found->second.is_used = true;
     return found->second.reader;
   }
-  auto reader = std::make_shared<const PartReader>(cache_, visible.part.id, file_system_, visible.file->path);
+  auto reader = std::make_shared<const PartReader>(cache_, visible.part.id, visible.make_input(file_system_));
   const bool is_large = visible.part.summary.byte_count >= kMinLargePartBytes;
   if (found != entries_.end() || (entries_.size() < capacity_ && (!is_large || large_count_ < large_capacity_))) {
     replaced = std::exchange(entries_[visible.part.id], {visible.file, reader, true, is_large});

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "support/string_file.h"
 #include "common/checksum.h"
 #include "part/codec/simd.h"
 #include "unit/part/random_rows.h"
@@ -95,6 +96,7 @@ void check_part(const BuiltPart& part, const Rows& expected, SeededRandom& rando
     summary.min_timestamp_ns = std::ranges::min_element(expected, {}, &OwnedRow::timestamp_ns)->timestamp_ns;
     summary.max_timestamp_ns = std::ranges::max_element(expected, {}, &OwnedRow::timestamp_ns)->timestamp_ns;
   }
+  summary.salt = make_part_input(part.bytes)->get_salt();
   EXPECT_EQ(part.summary, summary);
   OpenPart open_part(part.bytes);
   size_t row_count = 0;

@@ -35,7 +35,7 @@ std::optional<ErrorCode> capture_error_code(Function function) {
 
 std::vector<uint64_t> list_key_blocks(const BuiltPart& part, uint64_t min_block_index, int64_t min_insert_time_ns) {
   std::vector<uint64_t> indexes;
-  for (const BlockKeys& block : read_batch_keys(StringReadableFile(part.bytes), min_block_index, min_insert_time_ns)) {
+  for (const BlockKeys& block : read_batch_keys(*make_part_input(part.bytes), min_block_index, min_insert_time_ns)) {
     indexes.push_back(block.block_index);
   }
   return indexes;
@@ -124,7 +124,7 @@ TEST(Part, DetectsEveryFlippedByteAndTruncation) {
     open_part.read_all_rows();
     open_part.reader.load_time_histogram();
     open_part.reader.find_granules({.id_tokens = {&token, 1}});
-    read_batch_keys(StringReadableFile(SharedBytes(bytes)), 0, 0);
+    read_batch_keys(*make_part_input(SharedBytes(bytes)), 0, 0);
   };
   for (size_t offset = 0; offset < part.bytes.size(); ++offset) {
     std::string bytes(part.bytes.get_view());
@@ -167,16 +167,38 @@ TEST(Merge, NeedsBoundedMemoryWhenAllSourcesHaveAFullGranuleOpen) {
     }
   }
   const BuiltPart part = build_block(rows);
-  std::vector<std::unique_ptr<ReadableFile>> files(128);
-  for (auto& file : files) file = std::make_unique<StringReadableFile>(part.bytes);
+  std::vector<std::unique_ptr<PartInput>> files(128);
+  for (auto& file : files) file = make_part_input(part.bytes);
   HeapSamplingFile output;
   EXPECT_EQ(merge_parts(files, output, std::atomic<bool>(false)).row_count, 128 * rows.size());
   EXPECT_LT(output.get_peak_growth_mib(), 140);
 }
 
+TEST(Part, IntactBytesOfAnotherPartAreCorrupt) {
+  const BuiltPart expected = build_block(make_sequential_rows(0, 100), 5);
+  const BuiltPart other = build_block(make_sequential_rows(0, 100), 6);
+  const auto make_input = [&](const BuiltPart& actual) {
+    return std::make_unique<PartInput>(expected.summary.salt,
+                                       [&] { return std::make_unique<StringReadableFile>(actual.bytes); });
+  };
+  std::vector<std::unique_ptr<PartInput>> files;
+  files.push_back(make_input(other));
+  StringWritableFile output;
+  EXPECT_EQ(capture_error_code([&] { merge_parts(files, output, std::atomic<bool>(false)); }), ErrorCode::kCorrupt);
+
+  // With the footer and the index in the cache, only the granule's own checksums are left to notice.
+  PartCache cache(1 << 20);
+  PartReader(cache, PartId(1), make_input(expected)).find_granules({});
+  const PartReader reader(cache, PartId(1), make_input(other));
+  const std::vector<GranuleMatch> matches = reader.find_granules({});
+  GranuleReader granule_reader;
+  granule_reader.open_granule(reader, matches.at(0).granule);
+  EXPECT_EQ(capture_error_code([&] { granule_reader.read_timestamps(); }), ErrorCode::kCorrupt);
+}
+
 TEST(Merge, StopsWhenCancelled) {
-  std::vector<std::unique_ptr<ReadableFile>> files;
-  files.push_back(std::make_unique<StringReadableFile>(build_block(make_sequential_rows(0, 10)).bytes));
+  std::vector<std::unique_ptr<PartInput>> files;
+  files.push_back(make_part_input(build_block(make_sequential_rows(0, 10)).bytes));
   StringWritableFile output;
   EXPECT_EQ(capture_error_code([&] { merge_parts(files, output, std::atomic<bool>(true)); }), ErrorCode::kCancelled);
 }
@@ -188,7 +210,7 @@ TEST(BatchKeys, AreSelectedByBlockOrByInsertTime) {
   const BuiltPart merged = merge_in_memory(parts);
   EXPECT_EQ(list_key_blocks(merged, 3, 40), (std::vector<uint64_t>{1, 3}));
   EXPECT_EQ(list_key_blocks(merged, 4, 51), std::vector<uint64_t>{});
-  const std::vector<BlockKeys> blocks = read_batch_keys(StringReadableFile(merged.bytes), 0, 0);
+  const std::vector<BlockKeys> blocks = read_batch_keys(*make_part_input(merged.bytes), 0, 0);
   ASSERT_EQ(blocks.size(), 4);
   EXPECT_EQ(blocks[2].insert_time_ns, 20);
   EXPECT_EQ(blocks[2].keys, (std::vector<BatchKey>{{20, 0, 0}, {20, 0, 1}, {20, 0, 2}}));
@@ -236,7 +258,7 @@ TEST(PartCache, StaysWithinItsCapacityUnderConcurrentReaders) {
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       for (uint64_t id = 0; id < 2000; ++id) {
-        const PartReader reader(cache, PartId(id), [&] { return std::make_unique<StringReadableFile>(part.bytes); });
+        const PartReader reader(cache, PartId(id), make_part_input(part.bytes));
         EXPECT_EQ(reader.find_granules({"api"}).at(0).runs[0].row_count, 100);
         EXPECT_LE(cache.get_used_bytes(), 20'000);
       }
@@ -250,7 +272,10 @@ TEST(PartCache, AnswersWithoutOpeningTheFile) {
   int open_count = 0;
   const auto open_file = [&] { return ++open_count, std::make_unique<StringReadableFile>(part.bytes); };
   for (int query = 0; query < 2; ++query)
-    EXPECT_EQ(PartReader(cache, PartId(1), open_file).find_granules({}).size(), 1);
+    EXPECT_EQ(PartReader(cache, PartId(1), std::make_unique<PartInput>(part.summary.salt, open_file))
+                  .find_granules({})
+                  .size(),
+              1);
   EXPECT_EQ(open_count, 1);
 }
 

@@ -113,9 +113,8 @@ void TestCluster::merge_on_node(TestNode& node, Snapshot& snapshot) {
   std::vector<VisiblePart>& parts = snapshot.parts;
   const auto first = parts.begin() + static_cast<ptrdiff_t>(random.draw_index(parts.size() - 1));
   const auto end = first + static_cast<ptrdiff_t>(random.draw_integer(2, parts.end() - first));
-  std::vector<std::unique_ptr<ReadableFile>> sources;
-  for (const VisiblePart& source : std::span(first, end))
-    sources.push_back(node.file_system.open_file(source.file->path));
+  std::vector<std::unique_ptr<PartInput>> sources;
+  for (const VisiblePart& source : std::span(first, end)) sources.push_back(source.make_input(node.file_system));
   const PartId id(++last_part_id_);
   VisiblePart merged{{id, {}, {first->part.blocks.first, end[-1].part.blocks.last}}, make_part_file(id)};
   const auto output = node.file_system.create_file(merged.file->path, WriteMode::kBulk);

@@ -1,0 +1,46 @@
+// A part file to read, with the salt that its checksums must have. The salt comes from the log, so the intact bytes of
+// another part fail like any damage. The file is opened at the first use. Thread-safe.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "io/file_system.h"
+
+namespace wintrail {
+
+class PartInput final : public ReadableFile {
+ public:
+  using FileOpener = std::function<std::unique_ptr<ReadableFile>()>;
+
+  PartInput(uint64_t salt, FileOpener open_file) : salt_(salt), open_file_(std::move(open_file)) {}
+  PartInput(uint64_t salt, FileSystem& file_system, std::string path)
+      : PartInput(salt, [&file_system, path = std::move(path)] { return file_system.open_file(path); }) {}
+
+  uint64_t get_salt() const { return salt_; }
+  uint64_t get_size() const override {
+    get_file();
+    return size_;
+  }
+  void read_bytes(uint64_t offset, std::span<char> buffer) const override { get_file().read_bytes(offset, buffer); }
+
+ private:
+  const ReadableFile& get_file() const {
+    const std::scoped_lock lock(mutex_);
+    if (file_ == nullptr) {
+      std::unique_ptr<ReadableFile> file = open_file_();
+      size_ = file->get_size();
+      file_ = std::move(file);
+    }
+    return *file_;
+  }
+
+  uint64_t salt_;
+  FileOpener open_file_;
+  mutable std::mutex mutex_;
+  mutable std::unique_ptr<ReadableFile> file_;
+  mutable uint64_t size_ = 0;  // Every read is checked against it, and asking the file is a system call.
+};
+
+}  // namespace wintrail
