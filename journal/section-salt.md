@@ -18,4 +18,11 @@ compared a file with the logged checksum, and at its default rate that takes hou
 | **Salt each section's checksum** with a logged value and the offset | Chosen: 8 bytes for each file and each entry, and one XOR for each section. |
 
 The salt is applied after hashing, so a merge that copies a granule replaces each checksum without hashing the payload
-again. It is derived from the batch keys, or from the sources' salts, so that merges stay reproducible.
+again. It is derived from the batch keys, and a merge adds up its sources' salts, so that it stays reproducible.
+
+## What it uncovered
+
+The first version hashed the sources' salts, and 4 of 4,000 simulator seeds failed. A replica that reproduced a merge from
+differently grouped sources now got a file of the logged size with other bytes. It renamed the file to the logged id before
+it compared the checksums, and after a crash in between it adopted the file by name and size. That bug was old, but until
+then equal sizes had meant equal bytes. The comparison now precedes the rename.

@@ -71,10 +71,11 @@ class DueRows {
   ptrdiff_t move_budget_ = 0;
 };
 
+// A sum depends on the blocks alone, however earlier merges grouped them.
 uint64_t derive_salt(std::span<const std::unique_ptr<PartInput>> files) {
-  ByteBuffer identity;
-  for (const auto& file : files) write_fixed(identity, file->get_salt());
-  return compute_checksum(identity.get_view());
+  uint64_t salt = 0;
+  for (const auto& file : files) salt += file->get_salt();
+  return salt;
 }
 
 class Merger {

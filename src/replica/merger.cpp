@@ -123,7 +123,8 @@ Task<Status> Merger::merge_sources(std::vector<VisiblePart> sources) {
   if (!merged) co_return merged.get_error();
   if (generation != core_.log.get_generation()) co_return make_error(ErrorCode::kConflict, "the log was replaced");
   core_.parts.add_unlogged_part(id, {merged->file, merged->summary.byte_count},
-                                core_.log.get_position() + kMergeStagePositions);
+                                core_.log.get_position() + kMergeStagePositions,
+                                BlockRange{source_parts.front().blocks.first, source_parts.back().blocks.last});
   const Status status = co_await commit_merge(
       {.part = describe_merged_part(source_parts, id, merged->summary), .generation = generation});
   if (status) {

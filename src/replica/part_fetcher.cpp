@@ -168,10 +168,12 @@ Task<bool> PartFetcher::reproduce_merge(LoggedPart part) {
       std::exchange(transfers_.at(part.id).has_tried_merging, true)) {
     co_return false;
   }
-  const auto merged = co_await write_merged_file(core_, part.id, std::move(sources));
+  const auto merged = co_await write_merged_file(core_, part.id, std::move(sources), part.summary);
   // Other bytes mean other sources or another release, and would be the same next time. A disk error may pass.
-  if (!merged) transfers_.at(part.id).has_tried_merging = false;
-  if (!merged || merged->summary != part.summary) co_return false;
+  if (!merged) {
+    transfers_.at(part.id).has_tried_merging = merged.get_error().code == ErrorCode::kConflict;
+    co_return false;
+  }
   ++core_.context.statistics.reproduced_merge_count;
   install_part(part, merged->file);
   co_return true;
@@ -275,7 +277,8 @@ void PartFetcher::install_part(const LoggedPart& part, std::shared_ptr<OwnedFile
     core_.parts.add_logged_part(part, std::move(file));
   } else {
     core_.parts.add_unlogged_part(part.id, {std::move(file), part.summary.byte_count},
-                                  transfer.stage ? std::optional(transfer.stage->last_position) : std::nullopt);
+                                  transfer.stage ? std::optional(transfer.stage->last_position) : std::nullopt,
+                                  part.blocks);
   }
 }
 

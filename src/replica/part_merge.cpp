@@ -2,7 +2,8 @@
 
 namespace wintrail {
 
-Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vector<VisiblePart> sources) {
+Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vector<VisiblePart> sources,
+                                           std::optional<PartSummary> expected) {
   uint64_t source_bytes = 0;
   for (const VisiblePart& source : sources) source_bytes += source.part.summary.byte_count;
   const auto writer = core.directory.make_writer(id);
@@ -10,7 +11,7 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
   const absl::Cleanup cancel_merge = [&] { *is_cancelled = true; };
   const auto summary = co_await run_work(
       core.context.runtime, source_bytes <= kSmallMergeBytes ? WorkClass::kSmallMerge : WorkClass::kLargeMerge,
-      [&file_system = core.context.file_system, sources, writer, is_cancelled, path = core.path,
+      [&file_system = core.context.file_system, sources, expected, writer, is_cancelled, path = core.path,
        required_bytes = 2 * source_bytes + core.context.options.reserved_disk_bytes] {
         // Inserts have the first claim on a disk that is nearly full.
         if (file_system.get_free_bytes(path) < required_bytes) {
@@ -20,11 +21,14 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
         files.reserve(sources.size());
         for (const VisiblePart& source : sources) files.push_back(source.make_input(file_system));
         const PartSummary merged = merge_parts(files, *writer, *is_cancelled);
+        // A start adopts files by name and size, so other bytes must never get the logged part's name.
+        if (expected && merged != *expected)
+          throw_failure(ErrorCode::kConflict, "the merge gave other bytes than the logged ones");
         writer->commit_file(merged);
         return merged;
       });
   if (summary) co_return MergedFile{*summary, writer->get_final_file()};
-  if (summary.get_error().code != ErrorCode::kDiskFull) {
+  if (summary.get_error().code != ErrorCode::kDiskFull && summary.get_error().code != ErrorCode::kConflict) {
     for (const VisiblePart& source : sources) co_await core.verifier.verify_held_part(source.part.id);
   }
   co_return summary.get_error();

@@ -16,6 +16,8 @@ struct MergedFile {
 };
 
 // Merges `sources` into a new file for part `id`. If a source cannot be read, the sources are verified.
-Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vector<VisiblePart> sources);
+// Fails with kConflict if the result differs from `expected`.
+Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vector<VisiblePart> sources,
+                                           std::optional<PartSummary> expected = std::nullopt);
 
 }  // namespace wintrail

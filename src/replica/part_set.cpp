@@ -59,13 +59,14 @@ std::vector<LoggedPart> PartSet::list_superseded_parts() const {
   return parts;
 }
 
-void PartSet::add_unlogged_part(PartId id, FoundFile file, std::optional<Position> last_position) {
+void PartSet::add_unlogged_part(PartId id, FoundFile file, std::optional<Position> last_position,
+                                std::optional<BlockRange> blocks) {
   if (find_file(id)) {
     if (last_position) extend_stage(id, *last_position);
     return;
   }
   file.file->is_kept = true;
-  unlogged_[id] = {std::move(file), last_position, context_.get_time()};
+  unlogged_[id] = {std::move(file), last_position, context_.get_time(), blocks};
   // The entry may have arrived first. It is then among the newest, unless a merge result took long.
   const auto missing = std::find_if(missing_.rbegin(), missing_.rend(),
                                     [id](const auto& candidate) { return candidate.second.part.id == id; });
@@ -256,7 +257,11 @@ void PartSet::remove_covered_parts(const Cleanup& cleanup) {
 void PartSet::remove_unlogged_parts(bool has_matched_store) {
   for (auto entry = unlogged_.begin(); entry != unlogged_.end();) {
     auto& [id, unlogged] = *entry++;
-    if (!unlogged.last_position) {
+    if (unlogged.blocks && unlogged.blocks->first < log_.get_state().blocks.first &&
+        log_.get_settled_position() == log_.get_position()) {
+      // An idle shard would never reach the last position, and would keep the expired rows.
+      discard_unlogged_part(id);
+    } else if (!unlogged.last_position) {
       // Whoever staged it was then at or before the head that the store has shown since.
       if (has_matched_store) unlogged.last_position = log_.get_position() + kMergeStagePositions;
     } else if (log_.get_settled_position() >= *unlogged.last_position &&

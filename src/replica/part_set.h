@@ -5,7 +5,8 @@
 //
 // A file is deleted only for one of these reasons, and only on the strength of settled entries:
 // - a held logged part covers it, or the log dropped its blocks;
-// - it is unlogged, the log has passed the last position at which it could be committed, and no target part is missing.
+// - it is unlogged and can no longer be committed, and no target part is missing. The log has then passed its last
+//   position, or dropped some of its blocks.
 #pragma once
 
 #include <deque>
@@ -43,8 +44,9 @@ class PartSet : public LogObserver {
   void on_state_replaced(const std::vector<LoggedPart>& superseded_parts) override;
   std::vector<LoggedPart> list_superseded_parts() const override;
 
-  // Without `last_position`, the part may have been staged for any position.
-  void add_unlogged_part(PartId id, FoundFile file, std::optional<Position> last_position);
+  // Without `last_position`, the part may have been staged for any position. Only a merge result has `blocks`.
+  void add_unlogged_part(PartId id, FoundFile file, std::optional<Position> last_position,
+                         std::optional<BlockRange> blocks = std::nullopt);
   // The current chain must name `part`.
   void add_logged_part(const LoggedPart& part, std::shared_ptr<OwnedFile> file);
   // Returns false if the part is not held.
@@ -83,6 +85,7 @@ class PartSet : public LogObserver {
     FoundFile found;
     std::optional<Position> last_position;
     TimePoint stage_time;
+    std::optional<BlockRange> blocks;
   };
   struct QuarantinedPart {
     HeldPart held;

@@ -155,6 +155,28 @@ TEST_F(RecoveryFailure, StaleMergePlanIsRejected) {
   EXPECT_EQ(count_entries(EntryType::kMergeParts), 1);
 }
 
+TEST_F(RecoveryFailure, StagedMergeResultIsDeletedWhenItsBlocksExpire) {
+  options.replica.merge_policy.fan_in = 3;
+  options.replica.retention = 40s;
+  start_cluster();
+  set_merges_paused(true);
+  insert_pieces(kNodeA, 3);
+  set_merges_paused(false);
+  bool has_proposed = false;
+  cluster->intercept_transactions([&](NodeId node, const Transaction& transaction) {
+    if (node != kNodeA || transaction.puts.empty()) return TransactionDelays{};
+    has_proposed = true;
+    return TransactionDelays{.request = 1h, .reply = std::nullopt};
+  });
+  wait_until([&] { return has_proposed; });
+  set_merges_paused(true, kNodeB);
+  cluster->run_for(10s);
+  EXPECT_EQ(list_part_paths(kNodeB).size(), 4);
+  heal_faults();
+  wait_until([&] { return list_part_paths(kNodeA).empty() && list_part_paths(kNodeB).empty(); });
+  EXPECT_EQ(count_entries(EntryType::kMergeParts), 0);
+}
+
 TEST_F(RecoveryFailure, PlantedCopyIsAdoptedIfValidAndReplacedIfNot) {
   lose_node_c(10);
   MemoryFileSystem& disk = cluster->get_disk(kNodeC);

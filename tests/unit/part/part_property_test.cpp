@@ -6,9 +6,9 @@
 #include <map>
 #include <set>
 
-#include "support/string_file.h"
 #include "common/checksum.h"
 #include "part/codec/simd.h"
+#include "support/string_file.h"
 #include "unit/part/random_rows.h"
 
 namespace wintrail::part_model {
