@@ -1,5 +1,6 @@
 """Hundreds of nodes on one host, grouped into machines that are killed in turn, on a delayed and lossy loopback."""
 
+import os
 import subprocess
 import time
 from contextlib import contextmanager, suppress
@@ -64,6 +65,8 @@ def _kill_machines(experiment: Experiment, lines_per_second: float) -> None:
     cluster = experiment.cluster
     flags = (f"--rate {lines_per_second} --senders {lines_per_second / LINES_PER_BATCH:.0f} --query-rate 20 --faults "
              f"--cluster-dir {cluster.directory}")
+    os.setsid()  # The generator inherits this session, and must keep its schedule.
+    _raise_priority(os.getpid())
     _prioritize_coordinators(cluster)
     with _delay_internal_traffic(experiment), experiment.run_benchmark("load", flags) as report:
         time.sleep(20)

@@ -1,0 +1,114 @@
+# What broke with hundreds of nodes
+
+Everything here passed on 3 to 9 nodes. It was found on separate virtual machines, with TLS on every link, in the order
+below. [docs/scale.md](../docs/scale.md) has the hardware and the current figures. Runs on these machines are expensive,
+so each figure is a single run, and several changes were made between two runs; where one change was not measured by
+itself, that is said.
+
+## 180 nodes acknowledged nothing
+
+When 2M lines/s began on 45 machines, nothing was acknowledged for 35 to 45 s, and again after any slow moment of etcd. A
+handshake costs about 4 ms on each side there ([tls-handshakes.md](tls-handshakes.md)), and three loops made them
+without end:
+
+| Loop | Change |
+|---|---|
+| A cancelled resend to etcd closed its connection, so a slow etcd got handshakes, which made it slower | Store connections persist |
+| Every slow poll sent three election probes | Only writes probe; a read is its own probe |
+| A peer handshake that took over 0.5 s was aborted and repeated | A silent connection fails its calls but stays open; nodes connect ahead of their first call, 40 a second |
+
+etcd also got a higher priority than the nodes beside it. With all four changes, the same load on 30 machines ran from
+its first second without a refusal. They were not measured one by one.
+
+## Heartbeats grow with gateways times writers
+
+A piece waits half a second for its seal on average, so nearly all of the 180 × 60 connections had an open call, and sent
+four heartbeats a second: by that arithmetic 43,000 a second, beside 40,000 pieces and their replies. On these machines
+the network tunnel costs more CPU than Wintrail does, mostly per packet.
+
+| Option | Verdict |
+|---|---|
+| A longer silence timeout for pieces | It delays the failover in the worst case, which has 0.5 s to spare. |
+| Hold each piece until just before its writer's seal | Not built. A writer would get a second's rows in 50 ms, and at 600 shards a connection carries less than one piece a second, so there is nothing to combine. |
+| **The caller announces the time to the seal, and nobody expects a heartbeat before it** | Chosen. The worst case was already a writer that freezes just before its seal. |
+
+A frozen writer is now noticed later on average, but no later at worst. The saving was not measured by itself;
+[transport.md](transport.md) gives 11 µs per call for heartbeats.
+
+## A restarted node was ready too early
+
+The slowest acknowledgements of the first run with faults, 2.49 and 2.34 s, came when a machine returned, not when it
+died. Clients went back to its gateways as soon as `/ready` answered, while its six nodes had 2,148 handshakes to do and
+marked dozens of healthy peers unresponsive. `/ready` now waits for the first round of connections.
+
+In the same run, seven queries of one generator failed on connections that had outlived the machine's power cut. That is
+the client's business, so the benchmark now repeats a query whose connection was reset.
+
+## 20M lines/s collapsed on 50 machines
+
+400 nodes on 50 machines of 8 cores held 6M and 10M lines/s. At 20M they acknowledged under 5% of the load, with half of
+the cores idle. The first guess was etcd, because refusals said `no_quorum`; its leader used 2 of its 4 threads. TCP showed
+up to 5,000 retransmissions a second on one machine, most of them reported as duplicates, so packets were queued for
+over 200 ms rather than lost. A plain all-to-all transfer then showed the limit: a machine receives about 210 MB/s (119 at worst) whether it
+has 4 cores or 8, and this load needed 180 to 210.
+
+| Tried | Result |
+|---|---|
+| Generators on the server machines, which halves the bytes received | Collapsed too, beginning with three machines that others found unresponsive |
+| 100 machines of 4 cores, coordinators on their own, the heartbeat change, and a benchmark that retries `overloaded` at the same node | 20M lines/s held |
+
+The benchmark had been part of the collapse. It retried each refusal at a random one of 400 gateways, so its generators
+opened 33,000 TLS connections a second and fell 5 s behind their own schedule.
+
+Groups of 6 shards would have made 400,000 pieces a second. A batch makes one piece per group and a query asks every shard
+of one group, so the default group is now about the square root of the shard count: 24 at 600. No other size was run.
+
+## A late writer stayed late
+
+With 20M lines/s holding, the p99 was 1.85 s in every second: the hedge delay plus one commit. Two machines of 100 wrote
+to disk 3.5 times as often as the rest, and one node there had reported 10,466 duplicate pieces while storing a fifth of
+its neighbour's rows.
+
+A slow writer that is late once has its pieces hedged, oldest first, and the second replica commits them ten times a
+second. Each commit invalidates the writer's part, which it builds and stages again, until the hedges have taken every
+piece. By then its next buffer is 1.6 s old. A gateway avoids an overtaken writer for a second, which ends this in a small
+cluster; here a gateway sends to a shard only every 2.4 s.
+
+| Option | Verdict |
+|---|---|
+| Avoid the writer for longer | Not built. The gateways that have not yet noticed keep the loop going. |
+| Space the second replica's seals further | Not built. It slows every failover. |
+| **After two discarded parts, the writer refuses the rest**, and the gateways move them at once | Chosen |
+
+`SlowWriterRecoversAfterItsPiecesWereHedged` fails without the change. On the same machines, the median of each second's
+p99 went from 1.85 s to about 1.33 s, and no machine wrote more than 1.2 times as often as the median. The nodes were also
+restarted in between.
+
+## Merges in step
+
+The worst seconds of the 20M run, up to 9 s, were 48 s after the load began, when all 600 shards merged at once. Only a
+shard's very first merge is staggered, and these shards had merged before, and had been idle since. **That is not fixed**:
+any pause of the whole cluster longer than 10 s aligns the shards again. Shortening the first merge after every pause
+would also rewrite the larger parts of shards that pause often.
+
+By the same arithmetic, 60 equal shards reach the 1 GiB limit within one minute, so each shard now has its own limit, up
+to 40% lower. There is no run without that change.
+
+## Overload that we do not survive
+
+- The 4x burst on the floor cluster of 30 machines. The storm's six writers need more than their links carry, and
+  refused 1 MiB bodies were uploaded again until machines received 230 to 260 MB/s. Nothing was lost and the sampled nodes
+  stayed near 250 MB, but the other services got 2.6M of 5M lines/s and waited up to 43 s. A server cannot refuse bytes
+  that have already crossed its link; it would have to stop reading. The same burst on 100 machines was absorbed.
+- 20M lines/s with 1,000 queries a second, started at once on caches that had never been used, with 15 billion lines
+  stored. Queries and then inserts were refused within 6 s, clients gave up on gateways whose probes were late, and about 1% of
+  the load was acknowledged until the clients stopped. The machines were 80% busy with 12% stolen, and all three etcd members
+  used 2 cores or more. We did not find which loop sustains this. Client handshakes and resends to the store are the suspects.
+
+## One host
+
+600 nodes on one host failed for three reasons that had nothing to do with Wintrail. The kernel has no netem, and the
+user-space link of the other fault scenarios forwards 1,500-byte packets on one thread, so `delay_packets` replaces it.
+Autogroup scheduling gives each session an equal share and ignores nice values between sessions, so etcd and the delayed
+link each weighed as much as one node. And 1,800 replicas that fsync every second on one ext4 file system drove the load
+average over 1,200; on tmpfs the same run passed.
