@@ -57,5 +57,20 @@ purge, that node peaked at 6.6 GB, against the documented 3.6 GiB. Four clients 
 2,296 MiB, and 1,300 MiB with `dirty_decay_ms:0`; one that computes 500 million points gave 1,486 and 562 MiB. So most
 of the excess was free pages: buffers of ever different sizes are not reused, and 30 s is long enough to leave gigabytes.
 
-The node now reads its resident size every 200 ms. Above 512 MiB it asks jemalloc for its free pages, and purges if
+The node now reads its resident size every 200 ms, or every second while it does not change: five wake-ups a second had
+raised an idle node to 0.20 to 0.22% of a core, over its limit. Above 512 MiB it asks jemalloc for its free pages, and purges if
 they exceed 512 MiB. The scenario's peak fell to 2.8 GB. A node below that size pays one read of `/proc/self/statm` per check.
+
+## Huge pages after all
+
+With the cheaper encoder, 60 shards at 2M lines/s were measured again: three clusters at once on a 32-vCPU Zen 3, three
+times, in thousands of lines per CPU-second.
+
+| Setting | Runs | |
+|---|---|---|
+| As above | 452, 457, 520 | |
+| `thp:always,metadata_thp:always` | 467, 480, 534 | 3 to 5% more. Kept, without the metadata. |
+| `tcache_max:262144,cache_oblivious:false` | 459, 450, 523 | Dropped |
+
+One run on an oversubscribed Zen 5 had huge pages 4% worse, which is within its noise. They add 30 to 40 MiB to a node with
+one replica under load. In one equally noisy run, mimalloc 2.0 was 15% worse than jemalloc and tcmalloc 2% better.

@@ -13,8 +13,10 @@
 namespace wintrail {
 namespace {
 
-constexpr auto kCheckInterval = 200ms;
-constexpr uint64_t kChecksPerPeriodicPurge = 30s / kCheckInterval;
+constexpr Duration kCheckInterval = 200ms;
+// After a check that found the resident size unchanged. Each wake-up costs an idle node about 0.01% of a core.
+constexpr Duration kIdleCheckInterval = 1s;
+constexpr Duration kPurgeInterval = 30s;
 // Above what steady ingest reuses. Buffers of ever different sizes are not reused, and would pile up for gigabytes.
 constexpr uint64_t kMaxFreeBytes = uint64_t{512} << 20;
 
@@ -42,11 +44,16 @@ uint64_t read_resident_bytes() {
 }
 
 Task<> release_free_memory(Runtime& runtime) {
-  for (uint64_t check_count = 1; &mallctl != nullptr; ++check_count) {
-    co_await sleep_for(runtime, kCheckInterval);
-    const bool is_periodic = check_count % kChecksPerPeriodicPurge == 0;
+  TimePoint purge_time = runtime.get_time() + kPurgeInterval;
+  uint64_t resident_bytes = 0;
+  for (Duration interval = kCheckInterval; &mallctl != nullptr;) {
+    co_await sleep_for(runtime, interval);
+    const uint64_t previous_bytes = std::exchange(resident_bytes, read_resident_bytes());
+    interval = resident_bytes == previous_bytes ? kIdleCheckInterval : kCheckInterval;
+    const bool is_periodic = runtime.get_time() >= purge_time;
+    if (is_periodic) purge_time = runtime.get_time() + kPurgeInterval;
     // jemalloc's statistics take its locks, so a small node does not read them, and the event loop never does.
-    if (!is_periodic && read_resident_bytes() <= kMaxFreeBytes) continue;
+    if (!is_periodic && resident_bytes <= kMaxFreeBytes) continue;
     std::ignore = co_await run_work(runtime, WorkClass::kTransfer, [is_periodic] {
       if (is_periodic || count_free_bytes() > kMaxFreeBytes) purge_arenas();
     });
