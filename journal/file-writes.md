@@ -51,3 +51,13 @@ Queries read a few granules of most parts, and large merge results do not evict 
 
 The copy into the aligned buffer is the likely gap to the lower bound on large files. Closing it needs callers that
 produce aligned buffers.
+
+## Creating the file
+
+In the whole cluster, `openat` took 49 ns per line, more than `fdatasync`. On ext4 without a journal, the inode allocator
+skips every recently deleted inode of the group, and all shard directories shared one group in which 180 files a second
+come and go. `FS_TOPDIR_FL` on the `shards` directory gives each shard its own group. `openat` fell to 5 or 6 ns, and the
+cluster gained 4 to 5% by this alone (428, 432, 499 to 445, 453, 523 thousand lines per CPU-second, side by side).
+
+Reusing deleted files would save as much. It was not built: an open reader would see new contents, and a power cut could
+leave them under the old name.

@@ -27,6 +27,21 @@ the same fan-in at each level and the cap of 1 GiB.
 - Wide rows go the other way. Their open granules exceed the cache, and 48 sources took 23.6 µs a row against 13.4 for
   25, until merges prefetched their fields (11.2 µs).
 
+## In a cluster, with queries
+
+`measure_ingest.py reference --shards 6 --nodes 3 --duration 100 --query-rate 50 --node-flags='--merge-fan-in F'`, one run,
+all four at once on a Zen 3. Rewrites are how often the oldest rows have been merged after 100 s.
+
+| Fan-in | Rewrites | Node CPU, s | Parts per shard at the end | Bytes per line | Newest-N p50 | Top errors p50 |
+|---|---|---|---|---|---|---|
+| 6 | 2 | 74.3 | 8.3 | 22.2 | 3.7 ms | 9.6 ms |
+| 12 | 1 | 67.0 | 13.3 | 23.2 | 3.5 ms | 9.0 ms |
+| 24 | 1 | 64.4 | 13.7 | 23.4 | 3.4 ms | 10.5 ms |
+| 48 | 1 | 63.9 | 24.5 | 25.2 | 3.3 ms | 11.6 ms |
+
+Three times the parts slow the cross-service query by a fifth, and a one-service query not at all. The second rewrite costs
+a sixth of all CPU.
+
 ## Choice
 
 48. It is where the second merge has become cheap, and a merged part is under 22 B a line with room for the inserted

@@ -15,6 +15,9 @@ of merges over 10.4M lines. Both variants ran at the same time, three times, on 
 | Fetch | 20.1, 20.8, 20.7 | 438,000, 421,000, 423,000 | 86, 102, 99 |
 | `--reproduce-merges` | 26.4, 27.0, 26.9 | 347,000, 338,000, 341,000 | 128, 113, 126 |
 
+Repeated once with the cheaper merges, on the reference lines with the default fan-in, for 100 s on a Zen 3: 39.4 s of node
+CPU and 446,000 lines per CPU-second when fetching, against 49.5 s and 364,000. That is still 0.5 µs per line.
+
 ## Choice
 
 Fetch. Reproducing adds 0.6 µs per line, a quarter of the whole cluster's CPU. What it can save is the result's bytes to

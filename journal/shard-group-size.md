@@ -37,5 +37,23 @@ At a load average of 60, groups of 6 and 20 took 4.56 and 4.47 cores without que
 comparison and tied in the other; the likely reason is that parts with 30,000 services cost more to merge. With queries
 it asks ten times as many shards, and the cluster did not sustain the load.
 
-A group of 1 was not run on 60 shards or with queries. It would make 240,000 pieces a second, at about 18 µs each for the
+A group of 1 was not run on 60 shards at that time. We reckoned that it would make 240,000 pieces a second, at about 18 µs each for the
 transport alone, which is four cores; and the busiest service would put 184,000 lines/s on one shard.
+
+## Measured again
+
+With shared calls, the cheaper encoder and the query caches: 60 shards on 9 nodes at 2M lines/s, on a quiet 32-vCPU Zen 3.
+Single runs of 20 s, which include only the first few merges; group 6 with queries is a 40 s run, so about a tenth of its
+gap to group 1 is merges.
+
+| Group | Lines per CPU-second | With 500 queries/s | Newest-N p50, p99 | Acknowledgement p99 with queries | Bytes per line, mostly unmerged |
+|---|---|---|---|---|---|
+| 1 | 533,000 | 434,000 | 2.6, 18 ms | 1,110 ms | 28.8 |
+| 6 | 629,000 | 292,000 | 4.8, 29 ms | 1,108 ms | |
+| 60 | 585,000 | 123,000 | 35, 810 ms | 1,439 ms | 39.7 |
+
+The estimate of four cores for a group of 1 was wrong once pieces shared calls: it costs 0.6 cores more than 6, and saves
+about two with queries. A group of 60 no longer collapses, and no longer wins even without queries.
+
+6 stays the default, because it is cheapest for ingest and spreads one service's 3M lines/s over six writers. A cluster
+that is queried constantly and has no such service is better off with `--shards-per-group 1`. Groups of 2 and 3 were not run.

@@ -71,8 +71,7 @@ bursts of responses smaller).
 A fifth of inserts are answered within 200 ms by chance, which returns their connections to the reactor. Keeping a
 connection polled until two quick answers in a row gained nothing (28, 31, 32 µs in the first row), and was dropped.
 
-An idle connection takes 2.1 KB of user memory for the client and the server together, and 43 KB with TLS. TLS reads
-and writes one 16 KB record per system call; larger buffers are the next thing to try.
+An idle connection takes 2.1 KB of user memory for the client and the server together, and 43 KB with TLS.
 
 ## Structure
 
@@ -84,3 +83,23 @@ and writes one 16 KB record per system call; larger buffers are the next thing t
   straight into its allocation when 32 KiB or more are missing.
 - **Timers are in a B-tree,** under one kernel timer that only moves earlier, so a timeout that is cancelled in time
   usually makes no system call.
+
+## Fewer and larger calls
+
+A busy gateway first sent each shard's pieces in one call every 50 ms. The next three changes were measured in the whole
+cluster, each beside its predecessor: 60 shards, 2M lines/s for 15 s, three clusters at once on a 32-vCPU Zen 3 that
+was oversubscribed in the first two rounds. Figures are thousands of lines per CPU-second.
+
+| Change | Before | After | |
+|---|---|---|---|
+| Five flushes per interval, ever closer towards the seal, instead of twenty | 406, 437, 568 | 422, 425, 574 | No measurable gain |
+| Gathering writes instead of a copy into the message | 422, 425, 574 | 421, 426, 575 | None |
+| One allocation for all pieces of a batch | 445, 453, 523 | 448, 467, 529 | 1 to 3% |
+
+We expected 5% from the first two. They did halve the allocator's time together with the third (94 to 46 ns per line),
+but the 27 ns of the copy moved to the checksum (14 to 42 ns): the cost was never the copy, it was the first read of rows
+that had left the cache, and holding them longer makes them colder. Prefetching each segment took about a third off that
+checksum in one profile. Both changes stay because they cut calls and allocations, which grow with the number of gateways.
+
+With TLS, corking the socket around several records and a 64 KiB read buffer together gave 301,000 to 346,000 lines per
+CPU-second (one run, side by side, 18 shards).
