@@ -12,6 +12,7 @@ from .recorder import RecorderOptions
 from .system import ScenarioError
 
 ACKNOWLEDGEMENT_LIMIT_MILLISECONDS = 2500
+LOAD_FLAGS = "--rate 2000 --senders 100 --services 100 --query-rate 30 --query-delay 0s"
 TARGETS = ["writer", "peer", "leader", "writer+leader"]
 
 
@@ -28,8 +29,7 @@ def _run_trial(experiment: Experiment, target: str, signal_number: signal.Signal
     cluster, injector = experiment.cluster, experiment.injector
     replicas = [cluster.get_node(name) for name in cluster.get_status()["shards"][0]["placement"]]
     gateway = next(node for node in cluster.nodes if node not in replicas)
-    with experiment.run_benchmark("trial", "--rate 2000 --senders 100 --services 100 --query-rate 30 --query-delay 0s",
-                                  [gateway.url]) as report:
+    with experiment.run_benchmark(f"trial-{time.strftime('%H%M%S')}", LOAD_FLAGS, [gateway.url]) as report:
         sealed_counts = [cluster.client.get_metrics(node.url)["wintrail_parts_sealed_total"] for node in replicas]
         time.sleep(2 + experiment.generator.random())
         writer = max(replicas, key=lambda node: cluster.client.get_metrics(node.url)["wintrail_parts_sealed_total"]
