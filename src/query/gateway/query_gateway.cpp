@@ -88,11 +88,12 @@ SummedCounts sum_replies(const std::vector<std::pair<ShardId, ShardQueryReply>>&
 }  // namespace
 
 QueryGateway::Slot QueryGateway::take_slot(uint64_t& running_count, uint64_t max_count, uint64_t max_saturated_count,
-                                           std::string_view kind) const {
+                                           QueryThrottle& throttle, std::string_view kind) const {
   if (running_count >= max_count) {
     throw_failure(ErrorCode::kOverloaded, "the node is running its limit of {} {}", max_count, kind);
   }
   if (running_count >= max_saturated_count && context_.runtime.is_saturated()) {
+    throttle.engage(context_.runtime.get_time());
     throw_failure(ErrorCode::kOverloaded, "the node is short of CPU, and is running {} {}", running_count, kind);
   }
   ++running_count;
@@ -106,7 +107,7 @@ Task<T> QueryGateway::admit_query(Task<T> query) {
   absl::Cleanup count_cancellation = [&statistics] { ++statistics.cancelled_query_count; };
   try {
     const Slot slot = take_slot(statistics.running_query_count, context_.options.max_concurrent_queries,
-                                kMaxSaturatedQueryCount, "queries");
+                                kMaxSaturatedQueryCount, narrow_throttle_, "queries");
     T result = co_await query;
     std::move(count_cancellation).Cancel();
     co_return result;
@@ -156,9 +157,17 @@ Task<QueryGateway::Replies> QueryGateway::gather_replies(std::vector<ShardQueryR
                                                          Operation& operation) {
   const ShardRouter router(*get_map_());
   Slot wide_slot;
-  if (requests.size() > router.get_shard_count(router.get_group_count() - 1) && operation.coverage.positions.empty()) {
-    wide_slot = take_slot(wide_request_count_, (context_.options.max_concurrent_queries / kWideQueryDivisor) + 1,
-                          kMaxSaturatedWideQueryCount, "queries over several shard groups");
+  if (operation.coverage.positions.empty()) {
+    const bool is_wide = requests.size() > router.get_shard_count(router.get_group_count() - 1);
+    const Runtime& runtime = context_.runtime;
+    if (!(is_wide ? wide_throttle_ : narrow_throttle_)
+             .admit_requests(requests.size(), runtime.get_time(), runtime.is_saturated())) {
+      throw_failure(ErrorCode::kOverloaded, "the node is short of CPU, and is limiting the rate of queries");
+    }
+    if (is_wide) {
+      wide_slot = take_slot(wide_request_count_, (context_.options.max_concurrent_queries / kWideQueryDivisor) + 1,
+                            kMaxSaturatedWideQueryCount, wide_throttle_, "queries over several shard groups");
+    }
   }
   TaskGroup<ShardResult> calls(context_.runtime);
   for (ShardQueryRequest& request : requests) {
@@ -269,8 +278,8 @@ Task<LabelCountResult> QueryGateway::run_label_count(LabelCountRequest request, 
 Task<TailResult> QueryGateway::tail_logs(TailRequest request) {
   QueryStatistics& statistics = context_.statistics;
   absl::Cleanup count_refusal = [&statistics] { ++statistics.refused_query_count; };
-  const Slot slot =
-      take_slot(statistics.running_tail_count, context_.options.max_concurrent_tails, UINT64_MAX, "tails");
+  const Slot slot = take_slot(statistics.running_tail_count, context_.options.max_concurrent_tails, UINT64_MAX,
+                              narrow_throttle_, "tails");
   std::move(count_refusal).Cancel();
   if (!request.cursor) co_return co_await start_tail(std::move(request));
   Runtime& runtime = context_.runtime;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "query/gateway/query_throttle.h"
 #include "query/gateway/shard_client.h"
 
 namespace wintrail {
@@ -41,7 +42,7 @@ class QueryGateway {
   using Slot = std::unique_ptr<uint64_t, SlotReleaser>;
 
   // Counts one more of `kind` until the result is destroyed, or throws Failure(kOverloaded).
-  Slot take_slot(uint64_t& running_count, uint64_t max_count, uint64_t max_saturated_count,
+  Slot take_slot(uint64_t& running_count, uint64_t max_count, uint64_t max_saturated_count, QueryThrottle& throttle,
                  std::string_view kind) const;
   template <class T>
   Task<T> admit_query(Task<T> query);
@@ -64,6 +65,9 @@ class QueryGateway {
   ShardClient client_;
   // Running requests that ask more than one shard group.
   uint64_t wide_request_count_ = 0;
+  // For queries within one shard group, and over several.
+  QueryThrottle narrow_throttle_;
+  QueryThrottle wide_throttle_;
 };
 
 // Runs `function` where its `byte_count` bytes of input do least harm: a small job on the event loop, which saves two

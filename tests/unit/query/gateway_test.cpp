@@ -205,6 +205,18 @@ TEST_F(OverloadTest, SaturatedGatewayRefusesWideQueriesFirst) {
   EXPECT_EQ(cluster.get_gateway_statistics().refused_query_count, 52);
 }
 
+TEST_F(OverloadTest, GatewayThatWasFloodedLimitsTheRateUntilTheFloodEnds) {
+  cluster.get_node(2).runtime.set_saturated(true);
+  start_queries("{}", 20);
+  EXPECT_EQ(count_answers(), 4);
+  // No query is running now, so only the rate refuses these.
+  start_queries("{}", 4);
+  EXPECT_EQ(count_answers(), 0);
+  cluster.clock.run_for(5s);
+  start_queries("{}", 4);
+  EXPECT_EQ(count_answers(), 4);
+}
+
 TEST_F(OverloadTest, SaturatedGatewayHedgesOnlyAfterAStall) {
   cluster.get_node(2).runtime.set_saturated(true);
   cluster.get_node(0).runtime.halt_process();
