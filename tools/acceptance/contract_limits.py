@@ -151,10 +151,21 @@ def expire_lines(environment: Environment) -> None:
                   if sent > time.monotonic() - 10 and number not in visible]
         time.sleep(0.25)
     cluster.expect_equal("OP13", "lines that expired before their retention", early, [])
+
+    def list_files() -> set[str]:
+        return {str(path) for path in cluster.directory.rglob("*.part")}
+
+    def list_interrupted_files() -> set[str]:
+        """docs/architecture.md lets the restarted node keep its staged files for 64 more entries."""
+        files = cluster.client.get(cluster.urls[2], "/api/v1/shards/0", files="true").parse_json()["files"]
+        return {file["path"] for file in files if file["staged"]}
+
     cluster.expect_at_most("OP13", "seconds until every line and file is gone", wait_until(
-        lambda: not cluster.read_lines("{}") and not list(cluster.directory.rglob("*.part")), 120), 120)
-    cluster.expect_equal("OP13", "files that the replicas hold", [
-        cluster.client.get(url, "/api/v1/shards/0", files="true").parse_json()["files"] for url in cluster.urls],
-        [[]] * 3)
+        lambda: not cluster.read_lines("{}") and list_files() <= list_interrupted_files(), 120), 120)
+    remaining_files = list_files()
     cluster.insert(b"new\n")
     cluster.expect_equal("OP13", "an insert after everything has expired", len(cluster.read_lines("{}")), 1)
+    for _ in range(64):
+        cluster.insert(b"new\n")
+    cluster.expect_at_most("OP13", f"seconds until {remaining_files} are gone, 64 entries later",
+                           wait_until(lambda: not remaining_files & list_files(), 30), 30)
