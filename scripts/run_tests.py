@@ -8,6 +8,7 @@ import os
 import shutil
 import subprocess
 import sys
+import tempfile
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -69,14 +70,18 @@ def run_ctest(totals: Totals, build_directory: Path, job_count: int) -> None:
 def run_pytest(totals: Totals, build_directory: Path, job_count: int, directories: list[str]) -> None:
     reports = build_directory / "reports" / "pytest"
     worker_count = max(1, job_count // CORES_PER_PYTEST_WORKER)
+    data_directory = tempfile.mkdtemp(prefix="wintrail-")
     # loadfile keeps the tests that share a module's cluster on one worker.
     command = [sys.executable, "-m", "pytest", "-q", "-ra", "--durations=10", f"--numprocesses={worker_count}",
-               "--dist=loadfile", f"--junitxml={reports}/pytest.xml", *directories]
+               "--dist=loadfile", f"--junitxml={reports}/pytest.xml", f"--basetemp={data_directory}", *directories]
     # A test need not notice a report of a server process, least of all one at its exit.
     environment = {f"{name}_OPTIONS": f"log_path={reports}/sanitizer" for name in ("ASAN", "UBSAN", "TSAN")}
     environment["WINTRAIL_BIN_DIR"] = str(build_directory / "bin")
     run_suite(totals, f"pytest ({build_directory.name})", command, environment, reports)
     totals.failures += [f"sanitizer report {path}" for path in sorted(reports.glob("sanitizer.*"))]
+    # The clusters leave gigabytes, which only explain a failure.
+    if not totals.failures:
+        shutil.rmtree(data_directory, ignore_errors=True)
 
 
 def run_lint(totals: Totals) -> None:
