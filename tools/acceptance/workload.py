@@ -80,6 +80,7 @@ class Workload:
         has_converged = wait_until(self._has_converged, CONVERGENCE_SECONDS) != float("inf")
         self._recorder.add("convergence", seconds=time.monotonic() - start, status=None if has_converged
                            else self.get_status(), replicas=self._last_part_sets)
+        self.writers.resolve_uncertain_batches(self._generator)
         with self._recorder.open_window("final audit", ["queries_succeed", "inserts_succeed"], []):
             self._audit_lines()
 

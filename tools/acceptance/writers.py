@@ -5,6 +5,7 @@ import gzip
 import random
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from .batches import Batch
 from .client import Client
@@ -24,6 +25,7 @@ class Writers:
         self.batch_count = 0
         self.acknowledged: list[tuple[Batch, dict[str, int]]] = []
         self.retry_deadline = float("inf")
+        self._uncertain_batches: set[Batch] = set()
 
     def write_batch(self, generator: random.Random) -> None:
         choice = generator.random()
@@ -74,4 +76,13 @@ class Writers:
                            has_retry_after="retry-after" in response.headers, **answer)
         if is_acknowledged:
             self.acknowledged.append((batch, answer["positions"]))
+        elif answer["error"].get("outcome") != "refused":
+            self._uncertain_batches.add(batch)
         return is_acknowledged
+
+    def resolve_uncertain_batches(self, generator: random.Random) -> None:
+        """Retries each abandoned batch whose outcome is unknown, since it could otherwise appear during the audit."""
+        self.retry_deadline = time.monotonic() + 60
+        with ThreadPoolExecutor(100) as executor:
+            list(executor.map(lambda batch: self._send_with_retries(batch, generator),
+                              self._uncertain_batches - {batch for batch, _ in self.acknowledged}))
