@@ -103,7 +103,10 @@ to 40% lower. There is no run without that change.
 - 20M lines/s with 1,000 queries a second, started at once on caches that had never been used, with 15 billion lines
   stored. Queries and then inserts were refused within 6 s, clients gave up on gateways whose probes were late, and about 1% of
   the load was acknowledged until the clients stopped. The machines were 80% busy with 12% stolen, and all three etcd members
-  used 2 cores or more. We did not find which loop sustains this. Client handshakes and resends to the store are the suspects.
+  used 2 cores or more. Two sampled generators each opened 100 to 200 connections a second at first and 2,100 in the end, or about 59,000 for
+  all 28: a client that abandons a late gateway closes its connection, and its next attempt needs a handshake. That very
+  likely sustains the collapse. Nothing was changed for it. A limit on a node's handshakes, which refuses the excess
+  before the key exchange, is the next thing to try.
 
 ## One host
 
