@@ -257,16 +257,17 @@ void PartSet::remove_covered_parts(const Cleanup& cleanup) {
 void PartSet::remove_unlogged_parts(bool has_matched_store) {
   for (auto entry = unlogged_.begin(); entry != unlogged_.end();) {
     auto& [id, unlogged] = *entry++;
-    if (unlogged.blocks && unlogged.blocks->first < log_.get_state().blocks.first &&
-        log_.get_settled_position() == log_.get_position()) {
-      // An idle shard would never reach the last position, and would keep the expired rows.
+    // An idle shard would never reach the last position, and would keep the expired rows.
+    const bool has_expired = unlogged.blocks && unlogged.blocks->first < log_.get_state().blocks.first &&
+                             log_.get_settled_position() == log_.get_position();
+    const bool is_past_last_position = unlogged.last_position &&
+                                       log_.get_settled_position() >= *unlogged.last_position &&
+                                       context_.get_time() >= unlogged.stage_time + kMinStageTime;
+    if (has_expired || is_past_last_position) {
       discard_unlogged_part(id);
-    } else if (!unlogged.last_position) {
+    } else if (!unlogged.last_position && has_matched_store) {
       // Whoever staged it was then at or before the head that the store has shown since.
-      if (has_matched_store) unlogged.last_position = log_.get_position() + kMergeStagePositions;
-    } else if (log_.get_settled_position() >= *unlogged.last_position &&
-               context_.get_time() >= unlogged.stage_time + kMinStageTime) {
-      discard_unlogged_part(id);
+      unlogged.last_position = log_.get_position() + kMergeStagePositions;
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <numeric>
 #include <thread>
 
 #include "part/row_batch.h"
@@ -137,7 +138,14 @@ TEST(Part, DetectsEveryFlippedByteAndTruncation) {
 TEST(Merge, CopiesFullGranulesAndVerifiesThem) {
   std::vector parts{build_block(make_sequential_rows(0, 20'000)), build_block(make_sequential_rows(20'000, 20'000))};
   const BuiltPart merged = merge_in_memory(parts);
-  EXPECT_NE(merged.bytes.get_view().find(parts[1].bytes.get_view().substr(0, 100'000)), std::string_view::npos);
+  const std::string_view source = parts[1].bytes.get_view().substr(0, 100'000);
+  const size_t middle_offset = merged.bytes.get_view().find(source.substr(50'000, 1000));
+  ASSERT_NE(middle_offset, std::string_view::npos);
+  const std::string_view copy = merged.bytes.get_view().substr(middle_offset - 50'000, source.size());
+  ASSERT_EQ(copy.size(), source.size());
+  // Only the 8-byte checksums of a few dozen sections differ.
+  EXPECT_LE(std::inner_product(source.begin(), source.end(), copy.begin(), 0, std::plus(), std::not_equal_to()),
+            8 * 32);
   std::string bytes(parts[1].bytes.get_view());
   bytes[50'000] ^= 1;
   parts[1].bytes = SharedBytes(bytes);
@@ -175,8 +183,8 @@ TEST(Merge, NeedsBoundedMemoryWhenAllSourcesHaveAFullGranuleOpen) {
 }
 
 TEST(Part, IntactBytesOfAnotherPartAreCorrupt) {
-  const BuiltPart expected = build_block(make_sequential_rows(0, 100), 5);
-  const BuiltPart other = build_block(make_sequential_rows(0, 100), 6);
+  const BuiltPart expected = build_block(make_sequential_rows(0, 100), 100, 5);
+  const BuiltPart other = build_block(make_sequential_rows(0, 100), 100, 6);
   const auto make_input = [&](const BuiltPart& actual) {
     return std::make_unique<PartInput>(expected.summary.salt,
                                        [&] { return std::make_unique<StringReadableFile>(actual.bytes); });
