@@ -53,7 +53,29 @@ Under ThreadSanitizer, on a host with 60 runnable threads, `random --short` once
 frozen, one insert had no answer after 10 s, against the documented 5 s. Its TLS handshake had taken 1.8 s on the
 client's side, and inserts on established connections were refused after 5.05 s. In TLS 1.3 the server has one more step
 after the client has finished, and that step queues again in a low-priority pool, which the benchmark's retries had
-filled. That would explain it, but the history cannot prove it. No release build has shown it.
+filled. That would explain it, but the history cannot prove it.
+
+A later experiment supports it. With the `failover` scenario confined to two cores beside six busy loops, the benchmark,
+which opens a connection whenever its earlier requests are unanswered, saw 5 to 21 s. The recorder's established
+connections to the same gateway saw at most 1.5 s. A `failover` run on an overloaded host showed the same contrast
+in three of its four slow trials with a frozen writer (3.5 to 6.2 s, against 1.4 s); ten such trials on a calmer host took 1.7 to 2.1 s.
+
+## The tail of an etcd election
+
+One of 144 `failover` trials on hosts that were not starved took 2.54 s, with the leader killed just after staging. The seal
+takes 1.05 s of the 2.5 s, so the election was the suspect. These are the times from SIGKILL until a follower names a
+new leader, with 2 ms delay and 1% loss, both settings running side by side:
+
+| Election timeout, heartbeat | Host | Elections | Median | p90 | Longest | Above 1.4 s |
+|---|---|---|---|---|---|---|
+| 500 ms, 50 ms | calm | 193 | 655 ms | 856 ms | 1,524 ms | 2 |
+| 300 ms, 30 ms | calm | 218 | 401 ms | 549 ms | 1,223 ms | 0 |
+| 500 ms, 50 ms | starved for a third of the run | 129 | 698 ms | 1,087 ms | 2,292 ms | 6 |
+| 300 ms, 30 ms | the same | 147 | 425 ms | 736 ms | 1,470 ms | 1 |
+
+So about 1% of elections need more than one timeout, and miss the limit if the leader died just as a part was sealed. 300 ms
+would remove most of that. The default stays at 500 ms, because spurious elections under the load of hundreds of nodes
+have not been measured at 300 ms, and each would stall every shard. `--etcd-flag` can set it.
 
 ## Query latency during a clone
 
@@ -73,6 +95,9 @@ window does carry 1,000 more lines a second, of about 18,000, which slightly fav
 
 The first guess was work on the rebuilding node that grows with its missing parts. A profile showed none: both event
 loops were about a quarter busy, mostly in socket calls.
+
+On a quiet host, and with later query code that keeps small parts open, that second did not appear, and the three
+ratios were 0.69, 1.18 and 0.82. Which of the two removed it was not separated.
 
 The last cause belongs to the peer's death, not to the clone, but the scenario kills that peer one second before the
 clone, and one second is 10% of the window. Killing it earlier would make the check pass by making it weaker, so it
