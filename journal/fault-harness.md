@@ -60,6 +60,16 @@ which opens a connection whenever its earlier requests are unanswered, saw 5 to 
 connections to the same gateway saw at most 1.5 s. A `failover` run on an overloaded host showed the same contrast
 in three of its four slow trials with a frozen writer (3.5 to 6.2 s, against 1.4 s); ten such trials on a calmer host took 1.7 to 2.1 s.
 
+## Measuring latency on a shared host
+
+`merge-backlog` passed its first full run (p99 1.14 s), and then missed the p99 limit in three runs on a later commit,
+with 7 to 60 s. The first of those was stopped. The other two kept their bounds, drained in 7 and 49 s, and gave no wrong answer. Each
+miss was one window of one to a few minutes, at a different part count, in which unrelated processes on the host stalled
+too. For the first two the cause is known: a cluster of hundreds of processes ran on the same cores. For the third it
+is only inferred, from a simultaneous power cut in another scenario that took 15 s instead of about 2. The last run had
+the same limits and workload, a raised scheduling priority and a calmer host, and gave 1.09 s. `nice` alone does not
+raise it: each process of a cluster leads its own session, and Linux's autogroups share the CPU equally between sessions.
+
 ## The tail of an etcd election
 
 One of 144 `failover` trials on hosts that were not starved took 2.54 s, with the leader killed just after staging. The seal
