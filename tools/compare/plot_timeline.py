@@ -32,7 +32,7 @@ def main() -> None:
               "set key above horizontal", "set xrange [0:*]", "set autoscale xfixmax", "set yrange [0:*]",
               'plot $rows using 1:2 with lines title "million lines acknowledged per second", '
               '$rows using 1:3 with lines title "server cores"',
-              "set logscale y", "set yrange [0.5:5000]", 'set xlabel "seconds"', 'set ylabel "ms"',
+              "set logscale y", "set yrange [0.5:10000]", 'set xlabel "seconds"', 'set ylabel "ms"',
               "plot " + ", ".join(curves)]
     image = subprocess.run(["gnuplot"], input="\n".join(script).encode(), stdout=subprocess.PIPE, check=True).stdout
     arguments.output.write_bytes(image)

@@ -1,0 +1,46 @@
+# Overload
+
+## Problem
+
+With the CPU saturated, a cluster used 13 cores and acknowledged almost nothing until its clients stopped. Gateways decoded
+and forwarded every request, so every piece timed out; each timeout caused a hedge and a client retry, which added load.
+The memory budgets never refused anything, because the queues that mattered were queues of time.
+
+## Design
+
+| Mechanism | Why |
+|---|---|
+| A window of 1.25 part intervals of measured goodput, applied before decoding | By Little's law it bounds the latency, wherever the bottleneck is. A fixed limit would be wrong for every other machine. |
+| No limit until there is congestion | A burst on a healthy cluster must not be throttled to the previous second's rate. |
+| Congestion is a late event loop (40 ms), or a majority of late attempts | One failed writer delays nearly every mixed batch, but only a minority of pieces. |
+| The share with the least admitted work goes first, and its newest request | A storm cannot starve other services, and the newest client is the least likely to have left. |
+| One hedge per ten pieces during congestion | Hedges cannot multiply the load. |
+| Refusals at least 2 ms apart | A refusal costs about 100 µs, and many clients retry at once. |
+
+They landed together, and were not measured one by one or against the commit before them.
+
+## Measurements
+
+`measure_overload.py --rate 3e5 --senders 800 --services 6000 --burst-factor 6`: two cores, and 1.8M lines/s from 10 to
+40 s. Thousands of acknowledged lines a second, in steps of 5 s.
+
+| Machine | Goodput | Lines never acknowledged |
+|---|---|---|
+| Zen 3, otherwise lightly loaded | 230 300 1081 1376 1311 1317 1335 1528 1360 1075 801 676 60 | 0 |
+| | 193 300 872 1351 1337 1453 1605 1226 1224 1089 818 907 74 | 0 |
+| | 190 299 1010 1455 1294 1404 1585 1254 1373 995 994 512 84 | 0 |
+| Zen 5, load average 60 to 130 | 217 300 749 1407 1325 1191 1019 1125 1161 1226 777 491 499 261 53 80 130 266 171 5 | 0 |
+| | 210 300 611 902 1041 1068 1106 1153 1024 916 753 735 827 394 473 282 221 336 | 0.5M |
+| | 211 300 60 0 0 0 0 0 64 614 1190 1052 146 977 2046 673 | 25.6M |
+
+With its own two cores the cluster keeps its goodput. No acknowledged line was lost or duplicated in any run, including three
+at load averages of 140 to 2,000, where goodput fell to a few percent.
+
+## Open
+
+- With other programs on its cores, one run acknowledged nothing for 25 s, and then recovered while the backlog was still
+  being offered. The machine's disk was also nearly full around then. The cause was not found.
+- Another ran at about the window's minimum of 8 MiB for 15 s. When latency exceeds 1.25 intervals for a reason other than
+  the cluster's own queue, the window shrinks in every epoch. That is an inference from the rule, not from a trace.
+- At 2M lines/s, a few inserts take up to 6.8 s just after a frozen machine resumes. A guess, untested: the resumed gateway
+  sees all its attempts end late, counts that as congestion, and so limits admission and hedges.
