@@ -108,6 +108,19 @@ to 40% lower. There is no run without that change.
   likely sustains the collapse. Nothing was changed for it. A limit on a node's handshakes, which refuses the excess
   before the key exchange, is the next thing to try.
 
+## The floor hour
+
+The hour itself was uneventful. What followed is open:
+
+- Every earlier trial had queried a few minutes of data, so we had never seen 500 queries a second meet an hour of unused
+  caches. One generator's acknowledged rate fell to 15%, and took 70 s to catch up. A failover has a little of the same cost,
+  because only a shard's first replica has warm caches.
+- The leader's power cut came while a second machine was rebuilding, so some shards had one complete, cold replica. The two
+  remaining etcd members, which share their machines with nodes, held three elections, and inserts stalled for 18 s. We
+  suspect that the cold queries starved them, and did not confirm it. Give coordinators machines of their own.
+- The slowest acknowledgements of the freeze and the partition, 2.5 and 3.4 s, are not explained. The first came when the
+  machine returned, as in the trial.
+
 ## One host
 
 600 nodes on one host failed for three reasons that had nothing to do with Wintrail. The kernel has no netem, and the
