@@ -104,8 +104,11 @@ void AdmissionWindow::update_limit() {
   const double cost_per_interval =
       std::accumulate(acknowledged_costs_.begin(), acknowledged_costs_.end(), 0.0) * kEpochsPerInterval / kEpochCount;
   clear_epoch(epoch);
+  // A process that was frozen finds all its attempts late and no goodput, which says nothing about the cluster.
+  const bool has_gap = !limit_ && epoch_ > 0 && epoch - epoch_ > static_cast<int64_t>(kEpochCount);
+  if (has_gap) first_measured_epoch_ = epoch + static_cast<int64_t>(kEpochCount);
   epoch_ = epoch;
-  if (is_congested_()) {
+  if (epoch >= first_measured_epoch_ && is_congested_()) {
     limit_ = std::max(kMinLimit, static_cast<uint64_t>(kTargetLatency * cost_per_interval));
     last_constrained_epoch_ = epoch;
   } else if (epoch - last_constrained_epoch_ > static_cast<int64_t>(kEpochCount)) {

@@ -99,5 +99,14 @@ TEST_F(Admission, CancelledRequestsReturnTheirRoom) {
   EXPECT_TRUE(window.try_admit(kStormShare, kCost));
 }
 
+TEST_F(Admission, GatewayThatWasFrozenRefusesNothingWhenItResumes) {
+  run_load(5s, 60);
+  requests.cancel_tasks();
+  runtime.run_for(15s);
+  for (int index = 0; index < 80; ++index) congestion.record_attempt(runtime.get_time(), /*is_late=*/true);
+  run_load(5s, 60);
+  EXPECT_EQ(counts[kStormShare].refused_count + counts[kQuietShare].refused_count, 0);
+}
+
 }  // namespace
 }  // namespace wintrail
