@@ -36,11 +36,17 @@ They landed together, and were not measured one by one or against the commit bef
 With its own two cores the cluster keeps its goodput. No acknowledged line was lost or duplicated in any run, including three
 at load averages of 140 to 2,000, where goodput fell to a few percent.
 
+## A gateway that resumes
+
+At 2M lines/s, some inserts took 6.5 to 7.1 s just after a frozen machine resumed, in four runs of four. The fault
+scenarios had missed it, because their load fits in the window's minimum of 8 MiB. The resumed gateway saw all its attempts
+end late and had measured no goodput, so it set the limit to that minimum under 55 MB/s of traffic. It refused 2,010
+requests while the limit grew back. Now the window sets no limit for two seconds after a gap in its measurements. Three
+runs then had no refusal, and maxima of 1.62, 1.70 and 1.58 s.
+
 ## Open
 
 - With other programs on its cores, one run acknowledged nothing for 25 s, and then recovered while the backlog was still
   being offered. The machine's disk was also nearly full around then. The cause was not found.
 - Another ran at about the window's minimum of 8 MiB for 15 s. When latency exceeds 1.25 intervals for a reason other than
   the cluster's own queue, the window shrinks in every epoch. That is an inference from the rule, not from a trace.
-- At 2M lines/s, a few inserts take up to 6.8 s just after a frozen machine resumes. A guess, untested: the resumed gateway
-  sees all its attempts end late, counts that as congestion, and so limits admission and hedges.
