@@ -97,6 +97,12 @@ so for a simultaneous cut every process was first stopped with SIGSTOP, within 5
 | `f230e85` | With delay, loss and capped IOPS: all machines, then an empty store and node while another lagged; all, then a rolled-back store; one, then an old disk | 2.4 million | Passed |
 | `36902a8` | The same, with all machines in the third cut | 2.8 million | Passed; converged within 10 s |
 
+## An open failure
+
+On `7f23ae2`, with seven scenarios at a time, Q8 failed: a query with `allow_partial` got 503 from a lone node right after
+`cluster start`. The record lacks the body. The likely cause is that `cluster start` returns when the port listens, before
+the node has read its saved cluster map, but one attempt to reproduce that got a 200. It was not rerun.
+
 ## What it does not show
 
 The load is 20,000 lines/s on at most five machines, so nothing here supports a claim about scale or speed. Scenarios
