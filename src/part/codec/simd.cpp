@@ -1,12 +1,16 @@
 #include "part/codec/simd.h"
 
+#include <cstdlib>
+
 namespace wintrail::columnar {
 namespace {
 
 InstructionSet detect_instruction_set() {
 #if defined(__x86_64__)
   __builtin_cpu_init();
-  if (__builtin_cpu_supports("x86-64-v4") && __builtin_cpu_supports("avx512vbmi") &&
+  // Lets a machine with AVX-512 measure the kernels that most servers run. See journal/ingest-roofline.md.
+  const bool allows_avx512 = std::getenv("WINTRAIL_DISABLE_AVX512") == nullptr;  // NOLINT(concurrency-mt-unsafe)
+  if (allows_avx512 && __builtin_cpu_supports("x86-64-v4") && __builtin_cpu_supports("avx512vbmi") &&
       __builtin_cpu_supports("avx512vbmi2")) {
     return InstructionSet::kAvx512;
   }
