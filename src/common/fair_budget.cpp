@@ -3,14 +3,21 @@
 namespace wintrail {
 
 FairBudget::Reservation FairBudget::reserve_bytes(uint64_t service_hash, uint64_t byte_count) {
-  if (used_bytes_ > 0) {
-    if (used_bytes_ + byte_count > capacity_bytes_) return {};
-    const auto service = used_bytes_by_service_.find(service_hash);
-    if (service != used_bytes_by_service_.end() && 2 * service->second >= capacity_bytes_ - used_bytes_) return {};
-  }
+  if (!has_room(service_hash, byte_count)) return {};
   used_bytes_ += byte_count;
   used_bytes_by_service_[service_hash] += byte_count;
   return {this, Releaser{service_hash, byte_count}};
+}
+
+bool FairBudget::has_room(uint64_t service_hash, uint64_t byte_count) const {
+  if (used_bytes_ == 0) return true;
+  if (used_bytes_ + byte_count > capacity_bytes_) return false;
+  return 2 * get_service_bytes(service_hash) < capacity_bytes_ - used_bytes_;
+}
+
+uint64_t FairBudget::get_service_bytes(uint64_t service_hash) const {
+  const auto service = used_bytes_by_service_.find(service_hash);
+  return service == used_bytes_by_service_.end() ? 0 : service->second;
 }
 
 void FairBudget::Releaser::operator()(FairBudget* budget) const {

@@ -13,6 +13,9 @@ constexpr int kEpochsPerInterval = 4;
 constexpr double kTargetLatency = 1.25;
 // Without congestion the limit grows by this factor in each epoch, so it nearly doubles in an interval.
 constexpr double kGrowthFactor = 1.15;
+// Goodput also falls when a process pauses or commits are slow, and a limit that followed it would lower it further.
+// So the estimate of the capacity falls by at most this factor in each epoch with traffic: a fifth in an interval.
+constexpr double kCapacityDecayFactor = 0.95;
 
 }  // namespace
 
@@ -104,12 +107,10 @@ void AdmissionWindow::update_limit() {
   const double cost_per_interval =
       std::accumulate(acknowledged_costs_.begin(), acknowledged_costs_.end(), 0.0) * kEpochsPerInterval / kEpochCount;
   clear_epoch(epoch);
-  // A process that was frozen finds all its attempts late and no goodput, which says nothing about the cluster.
-  const bool has_gap = !limit_ && epoch_ > 0 && epoch - epoch_ > static_cast<int64_t>(kEpochCount);
-  if (has_gap) first_measured_epoch_ = epoch + static_cast<int64_t>(kEpochCount);
   epoch_ = epoch;
-  if (epoch >= first_measured_epoch_ && is_congested_()) {
-    limit_ = std::max(kMinLimit, static_cast<uint64_t>(kTargetLatency * cost_per_interval));
+  capacity_per_interval_ = std::max(cost_per_interval, kCapacityDecayFactor * capacity_per_interval_);
+  if (is_congested_()) {
+    limit_ = std::max(kMinLimit, static_cast<uint64_t>(kTargetLatency * capacity_per_interval_));
     last_constrained_epoch_ = epoch;
   } else if (epoch - last_constrained_epoch_ > static_cast<int64_t>(kEpochCount)) {
     limit_.reset();

@@ -87,8 +87,8 @@ class AdmissionWindow {
   int64_t epoch_ = 0;
   // The last epoch with congestion or a waiting request.
   int64_t last_constrained_epoch_ = 0;
-  // No limit is set before this epoch, in which acknowledged_costs_ no longer spans a pause.
-  int64_t first_measured_epoch_ = 0;
+  // The recent maximum of the acknowledged cost.
+  double capacity_per_interval_ = 0;
 };
 
 }  // namespace wintrail

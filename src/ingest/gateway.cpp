@@ -28,7 +28,14 @@ constexpr uint64_t kRequestOverheadCost = 8 << 10;
 // Even a refused request costs about 100 us, and many clients retry at once. Spacing the refusals bounds the event
 // loop's share of that work, however many clients there are. See journal/overload.md.
 constexpr Duration kRefusalSpacing = 2ms;
+// A client uploads a refused body again, so refusals of large bodies are spaced by size too. That bounds the link's
+// share of the retries. See journal/transfer-grants.md.
+constexpr Duration kRefusalSpacingPerByte = 250ns;
 constexpr Duration kMaxRefusalDelay = 8s;
+// What one piece, or all unanswered pieces of one service, may put on writers' links without a grant.
+constexpr uint64_t kMaxUngrantedBytes = 256 << 10;
+// A smaller piece costs less than asking for a grant.
+constexpr uint64_t kMinGrantedPieceBytes = 2 << 10;
 
 uint64_t estimate_body_bytes(const InsertRequest& request) {
   const bool is_snappy = request.compression == Compression::kNone && request.format == BodyFormat::kLokiProtobuf;
@@ -75,10 +82,12 @@ class IngestGateway::Pipeline {
   Task<Result<InsertResult>> insert_batch(InsertRequest request) {
     ++statistics_.active_request_count;
     const absl::Cleanup end_request = [this] { --statistics_.active_request_count; };
+    const uint64_t upload_bytes = request.body.size();
     Result<InsertResult> result = co_await store_batch(std::move(request));
     if (result) co_return result;
     ++statistics_.failed_request_counts[result.get_error().code];
-    if (result.get_error().code == ErrorCode::kOverloaded) co_await sleep_until(runtime_, reserve_refusal_time());
+    if (result.get_error().code == ErrorCode::kOverloaded)
+      co_await sleep_until(runtime_, reserve_refusal_time(upload_bytes));
     co_return result;
   }
 
@@ -128,10 +137,14 @@ class IngestGateway::Pipeline {
     co_return record_success(format, std::move(**batch), key, *replies);
   }
 
-  TimePoint reserve_refusal_time() {
+  // The first refusal is immediate. Small bodies do not wait behind large ones.
+  TimePoint reserve_refusal_time(uint64_t upload_bytes) {
     const TimePoint now = runtime_.get_time();
-    last_refusal_time_ = std::clamp(last_refusal_time_ + kRefusalSpacing, now, now + kMaxRefusalDelay);
-    return last_refusal_time_;
+    const Duration upload_spacing = kRefusalSpacingPerByte * static_cast<int64_t>(upload_bytes);
+    TimePoint& next_time = upload_spacing > kRefusalSpacing ? next_large_refusal_time_ : next_small_refusal_time_;
+    const TimePoint time = std::clamp(next_time, now, now + kMaxRefusalDelay);
+    next_time = time + std::max(upload_spacing, kRefusalSpacing);
+    return time;
   }
 
   Task<AdmissionWindow::Permit> wait_for_admission(uint64_t share, uint64_t cost) {
@@ -193,15 +206,23 @@ class IngestGateway::Pipeline {
             static_cast<uint32_t>(runtime_.draw_random())};
   }
 
+  bool is_grant_needed(const DecodedPiece& piece) const {
+    return piece.rows.size() > kMaxUngrantedBytes ||
+           (piece.is_single_service && piece.rows.size() >= kMinGrantedPieceBytes &&
+            piece_budget_.get_service_bytes(piece.service_hash) > kMaxUngrantedBytes);
+  }
+
   // Moves the rows out of `batch`.
   std::vector<InsertPieceRequest> make_piece_requests(DecodedBatch& batch, BatchKey key, bool is_sender_waiting) {
     std::vector<InsertPieceRequest> requests;
     requests.reserve(batch.pieces.size());
     for (DecodedPiece& piece : batch.pieces) {
+      const bool needs_grant = is_grant_needed(piece);
       requests.push_back({.shard = router_.select_shard(piece.group, key),
                           .batch = {key, std::move(piece.rows)},
                           .service_hash = piece.service_hash,
-                          .is_sender_waiting = is_sender_waiting});
+                          .is_sender_waiting = is_sender_waiting,
+                          .needs_grant = needs_grant});
     }
     statistics_.piece_count += requests.size();
     return requests;
@@ -234,7 +255,8 @@ class IngestGateway::Pipeline {
   Semaphore small_decode_permits_;
   // When the time spent on inline decoding so far falls back to its share.
   TimePoint inline_debt_end_;
-  TimePoint last_refusal_time_;
+  TimePoint next_small_refusal_time_;
+  TimePoint next_large_refusal_time_;
   IngestStatistics statistics_;
   TaskScope tasks_;
 };

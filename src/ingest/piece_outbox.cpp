@@ -33,7 +33,8 @@ PieceOutbox::~PieceOutbox() {
 
 void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destination, PieceAttempt attempt) {
   const size_t byte_count = piece.batch.rows.size() + kEncodingOverheadBytes;
-  const bool may_wait = ++active_attempt_count_ > kBusyPieceCount && byte_count <= kMaxDelayedPieceBytes;
+  const bool may_wait =
+      ++active_attempt_count_ > kBusyPieceCount && byte_count <= kMaxDelayedPieceBytes && !piece.needs_grant;
   if (!may_wait || active_attempt_count_ < kHeldPieceCountPerShard * held_messages_.size()) {
     const bool is_coalesced = may_wait && !destination.is_resent && !piece.is_sender_waiting;
     return send_message({destination, {piece}, {std::move(attempt)}, byte_count}, is_coalesced ? kCoalescingDelay : 0s);
@@ -82,21 +83,39 @@ void PieceOutbox::flush_messages() {
 }
 
 void PieceOutbox::send_message(Message message, Duration max_delay) {
-  const auto [node, deadline, is_resent] = message.destination;
-  InsertPiecesRequest request{message.pieces.front().shard, std::move(message.pieces),
-                              deadline - environment_.runtime.get_time(), is_resent};
+  const NodeId node = message.destination.node;
+  const bool needs_grant = message.pieces.front().needs_grant && node != environment_.node;
+  auto call = needs_grant ? call_writer_when_granted(message.destination, std::move(message.pieces))
+                          : call_writer(message.destination, std::move(message.pieces), max_delay);
+  calls_.spawn_task(report_outcomes(std::move(call), node, std::move(message.attempts)));
+}
+
+PieceOutbox::Call PieceOutbox::call_writer(const Destination& destination, std::vector<InsertPieceRequest> pieces,
+                                           Duration max_delay, GrantId grant) {
+  const auto [node, deadline, is_resent] = destination;
+  InsertPiecesRequest request{pieces.front().shard, std::move(pieces), deadline - environment_.runtime.get_time(),
+                              is_resent, grant};
+  if (node == environment_.node) return local_writer_(std::move(request));
   // Heartbeats until the seal would be a third of a large cluster's packets. See journal/large-clusters.md.
   const bool may_seal_early = is_resent || std::ranges::any_of(request.pieces, &InsertPieceRequest::is_sender_waiting);
   const Duration reply_delay =
       may_seal_early ? 0s : schedule_.get_seal_delay(environment_.runtime.get_unix_time_ns(), node);
-  const CallOptions options{.timeout = request.timeout, .max_delay = max_delay, .reply_delay = reply_delay};
-  auto call = node == environment_.node ? local_writer_(std::move(request))
-                                        : call_node(environment_.network, node, request, options);
-  calls_.spawn_task(report_outcomes(std::move(call), node, std::move(message.attempts)));
+  return call_node(environment_.network, node, request,
+                   {.timeout = request.timeout, .max_delay = max_delay, .reply_delay = reply_delay});
 }
 
-Task<> PieceOutbox::report_outcomes(Task<Result<std::vector<PieceOutcome>>> call, NodeId node,
-                                    std::vector<PieceAttempt> attempts) {
+PieceOutbox::Call PieceOutbox::call_writer_when_granted(Destination destination,
+                                                        std::vector<InsertPieceRequest> pieces) {
+  const InsertPieceRequest& piece = pieces.front();
+  const TransferGrantRequest request{piece.shard, piece.service_hash, static_cast<uint32_t>(piece.batch.rows.size())};
+  const CallOptions options{.timeout = destination.deadline - environment_.runtime.get_time()};
+  const Result<GrantId> grant = co_await call_node(environment_.network, destination.node, request, options);
+  // The rows have not been sent, so even a timeout is a refusal.
+  if (!grant) co_return Error{grant.get_error().code, grant.get_error().message};
+  co_return co_await call_writer(destination, std::move(pieces), 0s, *grant);
+}
+
+Task<> PieceOutbox::report_outcomes(Call call, NodeId node, std::vector<PieceAttempt> attempts) {
   const Result<std::vector<PieceOutcome>> outcomes = co_await call;
   active_attempt_count_ -= attempts.size();
   PieceOutcome failure;

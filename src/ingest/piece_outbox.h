@@ -27,8 +27,9 @@ struct PieceAttempt {
 
 class PieceOutbox {
  public:
+  using Call = Task<Result<std::vector<PieceOutcome>>>;
   // Calls ReplicaHost::insert_pieces of this node.
-  using LocalWriter = std::function<Task<Result<std::vector<PieceOutcome>>>(InsertPiecesRequest)>;
+  using LocalWriter = std::function<Call(InsertPiecesRequest)>;
 
   struct Destination {
     NodeId node;
@@ -57,7 +58,11 @@ class PieceOutbox {
   void schedule_flush(TimePoint time);
   void flush_messages();
   void send_message(Message message, Duration max_delay = 0s);
-  Task<> report_outcomes(Task<Result<std::vector<PieceOutcome>>> call, NodeId node, std::vector<PieceAttempt> attempts);
+  Call call_writer(const Destination& destination, std::vector<InsertPieceRequest> pieces, Duration max_delay,
+                   GrantId grant = {});
+  // For one piece.
+  Call call_writer_when_granted(Destination destination, std::vector<InsertPieceRequest> pieces);
+  Task<> report_outcomes(Call call, NodeId node, std::vector<PieceAttempt> attempts);
 
   NodeEnvironment environment_;
   LocalWriter local_writer_;

@@ -10,8 +10,6 @@ namespace {
 
 // How long after the part interval a healthy writer has answered.
 constexpr Duration kHedgeSlack = 600ms;
-// Added to the deadlines, so that a large batch is not resent while it is still being transferred and encoded.
-constexpr Duration kTimePerByte = 40ns;
 // A piece that has waited this long is sealed at once. After a quicker refusal it joins the next regular part.
 constexpr Duration kMinResendAge = 150ms;
 constexpr Duration kAvoidanceTime = 1s;
@@ -56,7 +54,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
       byte_count += request.batch.rows.size();
       pieces_.push_back({.request = std::move(request)});
     }
-    const Duration transfer_time = kTimePerByte * static_cast<int64_t>(byte_count);
+    const Duration transfer_time = get_transfer_allowance(byte_count);
     hedge_delay_ = sender.part_interval_ + kHedgeSlack + transfer_time;
     late_time_ = start_time_ + std::max<Duration>(sender.part_interval_, 1s) + kLateSlack + transfer_time;
     deadline_ = start_time_ + sender.request_timeout_ + transfer_time;

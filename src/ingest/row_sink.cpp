@@ -67,7 +67,9 @@ std::vector<DecodedPiece> RowSink::finish_pieces() {
   for (uint32_t index = 0; index < groups_.size(); ++index) {
     Group& group = groups_[index];
     const uint64_t row_count = group.builder.get_row_count();
-    if (row_count > 0) pieces.push_back({index, group.builder.finish(&arena), row_count, group.leading_service_hash});
+    if (row_count == 0) continue;
+    const bool is_single_service = 8 * group.lead_bytes >= 7 * group.builder.get_byte_count();
+    pieces.push_back({index, group.builder.finish(&arena), row_count, group.leading_service_hash, is_single_service});
     group.lead_bytes = 0;
   }
   return pieces;

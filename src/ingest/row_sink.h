@@ -21,7 +21,8 @@ struct DecodedPiece {
   uint32_t group = 0;
   SharedBytes rows;
   uint64_t row_count = 0;
-  uint64_t service_hash = 0;  // Of the service with most of the piece's bytes, if there is one.
+  uint64_t service_hash = 0;       // Of the service with most of the piece's bytes, if there is one.
+  bool is_single_service = false;  // That service has nearly all of them.
 };
 
 // The builders' buffers are reused from batch to batch. After a Failure, discard the sink.

@@ -26,6 +26,7 @@ enum class MessageType : uint8_t {
   kFenceLog = 8,
   kInsertPiece = 9,
   kClusterMap = 10,
+  kTransferGrant = 11,
   // query/
   kShardQuery = 32,
   kShardTail = 33,

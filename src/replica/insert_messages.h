@@ -6,6 +6,12 @@
 
 namespace wintrail {
 
+// 0 stands for no grant.
+using GrantId = StrongInteger<struct GrantIdTag, uint64_t>;
+
+// Added to deadlines, so that a large piece is not given up while it is still being transferred and encoded.
+inline Duration get_transfer_allowance(uint64_t byte_count) { return 40ns * static_cast<int64_t>(byte_count); }
+
 // The rows of one batch that belong to one shard.
 struct InsertPieceRequest {
   ShardId shard;
@@ -14,6 +20,8 @@ struct InsertPieceRequest {
   uint64_t service_hash = 0;
   // The client appears to send its next batch only after this one is answered, so an early seal speeds it up.
   bool is_sender_waiting = false;
+  // The piece is large, or its service sends much, so a TransferGrantRequest precedes it.
+  bool needs_grant = false;
 };
 
 struct InsertPieceReply {
@@ -42,6 +50,17 @@ struct InsertPiecesRequest {
   Duration timeout = 5s;
   // Another replica was tried first and may have used up the part interval, so seal without waiting.
   bool is_resent = false;
+  GrantId grant;
+};
+
+// Asks for permission to send a piece. The writer answers when its link has room, or refuses as it would the piece.
+struct TransferGrantRequest {
+  static constexpr MessageType kType = MessageType::kTransferGrant;
+  using Reply = GrantId;
+
+  ShardId shard;
+  uint64_t service_hash = 0;
+  uint32_t byte_count = 0;
 };
 
 }  // namespace wintrail

@@ -41,6 +41,7 @@ void Inserter::Piece::set_outcome(PieceOutcome outcome) const {
 
 Task<Result<std::vector<PieceOutcome>>> Inserter::insert_pieces(InsertPiecesRequest request) {
   NodeContext& context = core_.context;
+  context.transfers.record_arrival(request.grant);
   if (const Status status = check_acceptance(); !status) {
     context.statistics.refused_piece_count += request.pieces.size();
     co_return status.get_error();
@@ -54,6 +55,34 @@ Task<Result<std::vector<PieceOutcome>>> Inserter::insert_pieces(InsertPiecesRequ
     co_return std::move(submission->outcomes);
   }
   co_return Error{ErrorCode::kTimeout, fmt::format("shard {} did not commit the rows in time", core_.shard), true};
+}
+
+// The budgets are only consulted, because the transfers in progress are small beside them.
+Task<Result<GrantId>> Inserter::grant_transfer(TransferGrantRequest request) {
+  NodeContext& context = core_.context;
+  if (const Status status = check_acceptance(); !status) {
+    ++context.statistics.refused_piece_count;
+    co_return status.get_error();
+  }
+  const auto grant = co_await context.transfers.wait_for_grant(request.service_hash, request.byte_count);
+  if (!grant) {
+    ++context.statistics.refused_piece_count;
+    co_return make_error(ErrorCode::kOverloaded, "the link of node {} has no room for {} more bytes of this service",
+                         context.node, request.byte_count);
+  }
+  if (context.insert_budget.has_room(request.service_hash, request.byte_count) &&
+      shard_budget_.has_room(request.service_hash, request.byte_count)) {
+    co_return *grant;
+  }
+  context.transfers.cancel_grant(*grant);
+  co_return refuse_bytes(request.byte_count);
+}
+
+Error Inserter::refuse_bytes(uint64_t byte_count) {
+  ++core_.context.statistics.refused_piece_count;
+  return make_error(ErrorCode::kOverloaded,
+                    "the insert buffer of shard {} has no room for {} more bytes of this service", core_.shard,
+                    byte_count);
 }
 
 bool Inserter::reserve_bytes(Submission& submission, uint64_t service_hash, uint64_t byte_count) {
@@ -86,10 +115,7 @@ void Inserter::buffer_pieces(InsertPiecesRequest request, const std::shared_ptr<
       seal_policy_.record_piece({now, regular_seal_time, byte_count, request.is_resent, piece.is_sender_waiting});
       continue;
     }
-    ++context.statistics.refused_piece_count;
-    submission->outcomes[index].error = make_error(
-        ErrorCode::kOverloaded, "the insert buffer of shard {} has no room for {} more bytes of this service",
-        core_.shard, byte_count);
+    submission->outcomes[index].error = refuse_bytes(byte_count);
   }
   if (seal_policy_.get_seal_time(unmerged_part_count_) < wake_time_) seal_needed_.notify_all();
 }

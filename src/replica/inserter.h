@@ -17,6 +17,7 @@ class Inserter {
   Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator);
 
   Task<Result<std::vector<PieceOutcome>>> insert_pieces(InsertPiecesRequest request);
+  Task<Result<GrantId>> grant_transfer(TransferGrantRequest request);
   // Fails with the reason for which a piece would be refused now.
   Status check_acceptance() const;
   // Refuses new pieces, and seals the buffered ones at once.
@@ -45,6 +46,7 @@ class Inserter {
   using Pieces = std::vector<Piece>;
 
   bool reserve_bytes(Submission& submission, uint64_t service_hash, uint64_t byte_count);
+  Error refuse_bytes(uint64_t byte_count);
   void buffer_pieces(InsertPiecesRequest request, const std::shared_ptr<Submission>& submission);
   Task<> seal_buffers();
   Task<> commit_pieces(Pieces pieces);

@@ -68,6 +68,10 @@ Task<Result<std::vector<PieceOutcome>>> Replica::serve_request(NodeId /*sender*/
   return inserter_.insert_pieces(std::move(request));
 }
 
+Task<Result<GrantId>> Replica::serve_request(NodeId /*sender*/, TransferGrantRequest request) {
+  return inserter_.grant_transfer(request);
+}
+
 ReplicaStatus Replica::get_status(StatusDetail detail) {
   const ShardLog& log = core_.log;
   const ShardState& state = log.get_state();

@@ -26,6 +26,7 @@ class Replica {
   Task<Result<FenceLogReply>> serve_request(NodeId sender, FenceLogRequest request);
   Task<Result<ReplicaStatus>> serve_request(NodeId sender, ReplicaStatusRequest request);
   Task<Result<std::vector<PieceOutcome>>> serve_request(NodeId sender, InsertPiecesRequest request);
+  Task<Result<GrantId>> serve_request(NodeId sender, TransferGrantRequest request);
 
   ReplicaStatus get_status(StatusDetail detail);
   ShardCore& get_core() { return core_; }

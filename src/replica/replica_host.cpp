@@ -40,7 +40,8 @@ Task<> remove_directory(NodeContext& context, std::string path, std::vector<std:
 ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, std::string data_directory)
     : context_(std::make_shared<NodeContext>(environment, options, std::move(data_directory) + "/shards")) {
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
-                       ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest>();
+                       ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest,
+                       TransferGrantRequest>();
   serve_requests<ClusterMapRequest>(context_->network, [this](NodeId /*sender*/, ClusterMapRequest request) {
     return serve_cluster_map(std::move(request));
   });

@@ -13,3 +13,7 @@ def test_replica_behind_the_trimmed_log_clones_within_the_send_budget(tmp_path):
 
 def test_storm_is_refused_explicitly_and_other_services_are_served(tmp_path):
     run_short_scenario("overload", tmp_path, BASE_PORT + 40)
+
+
+def test_storm_that_exceeds_its_writers_link_is_refused_and_loses_nothing(tmp_path):
+    run_short_scenario("saturated-links", tmp_path)

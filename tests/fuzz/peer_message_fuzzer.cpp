@@ -26,8 +26,8 @@ void check_requests(const SharedBytes& bytes) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace wintrail;
   check_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
-                 ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest, ClusterMapRequest,
-                 ShardQueryRequest, ShardProgressRequest, ShardTailRequest, NodeStatusRequest>(
-      SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
+                 ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest,
+                 TransferGrantRequest, ClusterMapRequest, ShardQueryRequest, ShardProgressRequest, ShardTailRequest,
+                 NodeStatusRequest>(SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }

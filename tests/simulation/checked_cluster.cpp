@@ -97,6 +97,8 @@ void CheckedCluster::run_for(Duration duration) {
 Task<InsertReplies> CheckedCluster::insert_batch(NodeId gateway, std::vector<TestPiece> pieces) {
   std::vector<InsertPieceRequest> requests(pieces.size());
   std::ranges::transform(pieces, requests.begin(), make_insert_request);
+  // The key selects half of the pieces, which leaves the seed's other draws as they are.
+  for (InsertPieceRequest& request : requests) request.needs_grant = request.batch.key.low % 2 == 0;
   return check_insert(gateway, std::move(pieces),
                       [requests](NodeProcess& process) { return process.sender->send_pieces(requests); });
 }

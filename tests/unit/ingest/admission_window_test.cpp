@@ -34,7 +34,7 @@ class Admission : public testing::Test {
     }
     const TimePoint start = runtime.get_time();
     server_idle_time = std::max(server_idle_time, start) + kServiceTime;
-    co_await sleep_until(runtime, server_idle_time + 1s);
+    co_await sleep_until(runtime, server_idle_time + commit_delay);
     const Duration latency = runtime.get_time() - start;
     congestion.record_attempt(runtime.get_time(), latency > 1100ms);
     window.record_acknowledgement(kCost);
@@ -55,6 +55,7 @@ class Admission : public testing::Test {
   SimulatedRuntime runtime;
   CongestionMonitor congestion;
   AdmissionWindow window{runtime, 1s, [this] { return congestion.is_congested(runtime.get_time()); }};
+  Duration commit_delay = 1s;
   TimePoint server_idle_time;
   std::map<uint64_t, Counts> counts;
   TaskScope requests;
@@ -78,6 +79,13 @@ TEST_F(Admission, KeepsGoodputAtCapacitySparesAQuietShareAndRecovers) {
   run_load(5s, 40);
   EXPECT_EQ(counts[kStormShare].refused_count, 0);
   EXPECT_EQ(window.get_limit(), std::nullopt);
+}
+
+TEST_F(Admission, SlowCommitsDoNotShrinkTheLimitToItsMinimum) {
+  run_load(5s, 60);
+  commit_delay = 2s;
+  run_load(5s, 60);
+  EXPECT_GT(window.get_limit(), 5 * AdmissionWindow::kMinLimit);
 }
 
 TEST_F(Admission, LargeRequestThatIsStillDecodingHoldsUpOnlyLargeOnes) {

@@ -17,6 +17,7 @@ constexpr NodeId kGatewayNode{3};
 struct WriterScript {
   Duration delay = 10ms;
   std::optional<Error> error;
+  std::optional<Error> grant_error;
 };
 
 struct Attempt {
@@ -42,6 +43,8 @@ class Gateway : public testing::Test {
       serve_requests<InsertPiecesRequest>(*writers.back(), [this, node](NodeId, InsertPiecesRequest request) {
         return write_pieces(node, std::move(request));
       });
+      serve_requests<TransferGrantRequest>(*writers.back(),
+                                           [this, node](NodeId, TransferGrantRequest) { return grant_transfer(node); });
     }
     gateway.emplace(NodeEnvironment{kGatewayNode, runtime, disk, *gateway_network, store, directory},
                     PieceSender::LocalWriter(), IngestOptions{.buffer_bytes = 4 << 20});
@@ -61,6 +64,15 @@ class Gateway : public testing::Test {
       }
     }
     co_return outcomes;
+  }
+
+  Task<Result<GrantId>> grant_transfer(uint32_t node) {
+    if (scripts[node].grant_error) co_return *scripts[node].grant_error;
+    co_return GrantId(++grant_count);
+  }
+
+  static std::string make_line(std::string_view service, size_t message_size) {
+    return fmt::format("{{\"service\":\"{}\",\"message\":\"{}\"}}\n", service, std::string(message_size, 'a'));
   }
 
   Result<InsertResult> insert_body(std::string body, std::optional<std::string> key = {}) {
@@ -107,6 +119,7 @@ class Gateway : public testing::Test {
   std::array<WriterScript, 3> scripts;
   std::optional<ShardId> failing_shard;
   std::vector<Attempt> attempts;
+  uint64_t grant_count = 0;
   std::set<std::pair<ShardId, BatchKey>> stored_keys;
   std::vector<std::unique_ptr<Network>> writers;
   std::unique_ptr<Network> gateway_network = network.attach_node(kGatewayNode, runtime);
@@ -255,16 +268,62 @@ TEST_F(Gateway, AvoidsAWriterThatAHedgeOvertook) {
 TEST_F(Gateway, StormOfOneServiceIsBoundedAndSparesTheOthers) {
   scripts[0].delay = 1s;
   TaskGroup<Result<InsertResult>> storm(runtime);
-  const auto make_line = [](const char* service) {
-    return fmt::format(R"({{"service":"{}","message":"{}"}})", service, std::string(100'000, 'a'));
-  };
   for (int round = 0; round < 10; ++round) {
-    for (int index = 0; index < 50; ++index) storm.spawn_task(gateway->insert_batch({.body = make_line("storm")}));
+    for (int index = 0; index < 50; ++index)
+      storm.spawn_task(gateway->insert_batch({.body = make_line("storm", 100'000)}));
     EXPECT_LE(gateway->get_statistics().buffered_bytes, gateway->get_options().buffer_bytes);
     runtime.run_for(20ms);
   }
   EXPECT_GT(gateway->get_statistics().failed_request_counts[ErrorCode::kOverloaded], 450U);
-  EXPECT_TRUE(insert_body(make_line("quiet")));
+  EXPECT_TRUE(insert_body(make_line("quiet", 100'000)));
+}
+
+TEST_F(Gateway, SendsALargePieceOnlyWithAGrant) {
+  ASSERT_TRUE(insert_body(make_line("s", 100'000)));
+  EXPECT_EQ(grant_count, 0U);
+  ASSERT_TRUE(insert_body(make_line("s", 300'000)));
+  EXPECT_EQ(attempts.back().request.grant, GrantId(1));
+
+  attempts.clear();
+  scripts[0].grant_error = Error{ErrorCode::kOverloaded};
+  const auto result = insert_body(make_line("s", 300'000));
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.get_error().code, ErrorCode::kOverloaded);
+  EXPECT_FALSE(result.get_error().is_outcome_unknown);
+  EXPECT_TRUE(attempts.empty());
+}
+
+TEST_F(Gateway, FailsOverWhenAGrantTimesOutAndKeepsTheOutcomeCertain) {
+  scripts[0].grant_error = Error{ErrorCode::kTimeout, "", /*is_outcome_unknown=*/true};
+  ASSERT_TRUE(insert_body(make_line("s", 300'000)));
+  EXPECT_THAT(list_nodes_and_resends(), ElementsAre(Pair(1, false)));
+  scripts[1].grant_error = scripts[2].grant_error = scripts[0].grant_error;
+  EXPECT_FALSE(insert_body(make_line("s", 300'000)).get_error().is_outcome_unknown);
+}
+
+TEST_F(Gateway, AsksForGrantsOnceAServiceHasManySmallPiecesUnanswered) {
+  TaskGroup<Result<InsertResult>> inserts(runtime);
+  for (int index = 0; index < 50; ++index) inserts.spawn_task(gateway->insert_batch({.body = make_line("s", 10'000)}));
+  inserts.spawn_task(gateway->insert_batch({.body = make_line("quiet", 10'000)}));
+  EXPECT_EQ(finish_inserts(inserts), 51);
+  EXPECT_THAT(grant_count, testing::AllOf(testing::Gt(20U), testing::Lt(30U)));
+  for (const Attempt& attempt : attempts) {
+    const bool is_quiet = attempt.request.pieces.front().service_hash == compute_checksum("quiet");
+    EXPECT_FALSE(is_quiet && attempt.request.grant != GrantId());
+  }
+}
+
+TEST_F(Gateway, SpacesRefusalsOfLargeBodiesBySizeAndNotThoseOfSmallOnes) {
+  TaskGroup<Result<InsertResult>> inserts(runtime);
+  const TimePoint start = runtime.get_time();
+  for (int index = 0; index < 50; ++index) {
+    inserts.spawn_task(gateway->insert_batch({.body = make_line("refused", 100'000)}));
+  }
+  runtime.run_for(100ms);
+  EXPECT_FALSE(insert_body(make_line("refused", 10)));
+  EXPECT_LT(latency, 20ms);
+  EXPECT_EQ(finish_inserts(inserts), 0);
+  EXPECT_GT(runtime.get_time() - start, 1200ms);
 }
 
 }  // namespace

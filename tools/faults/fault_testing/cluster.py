@@ -140,16 +140,17 @@ class NamespaceCluster(Cluster):
     """The documented deployment, with TLS and tokens, on simulated machines. Needs enter_private_namespaces."""
 
     def __init__(self, binary_directory: Path, directory: Path, node_count: int, shard_count: int,
-                 node_flags: list[str]) -> None:
+                 node_flags: list[str], link_megabits: int, shards_per_group: int) -> None:
         super().__init__(binary_directory, directory)
         (directory / "logs").mkdir(parents=True)
-        machines = [Machine(index, directory) for index in range(node_count)]
+        machines = [Machine(index, directory, link_megabits) for index in range(node_count)]
         self.machines = {machine.name: machine for machine in machines}
         self._node_flags = node_flags
         self._children: list[subprocess.Popen[bytes]] = []
         self._config_directory = config = directory / "config"
         run_command(self.wintrail, "cluster", "init", "--config-dir", config, "--shards", shard_count, "--hosts",
-                    ",".join(machine.address for machine in machines))
+                    ",".join(machine.address for machine in machines),
+                    *(["--shards-per-group", shards_per_group] if shards_per_group else []))
         for path in sorted(config.glob("*/config.toml")):
             name, url = path.parent.name, tomllib.loads(path.read_text())["advertise_url"]
             machine = next(machine for machine in machines if f"//{machine.address}:" in url)

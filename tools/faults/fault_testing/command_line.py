@@ -15,7 +15,7 @@ from .http_client import HttpClient
 from .large_cluster_scenarios import FLOOR, MANY_NODES
 from .limits_scenario import LIMITS
 from .machines import enter_private_namespaces
-from .overload_scenario import OVERLOAD
+from .overload_scenario import OVERLOAD, SATURATED_LINKS
 from .random_faults import RANDOM_FAULTS
 from .recorder import Recorder, RecorderOptions
 from .recovery_scenarios import OPERATIONS, RESTORE
@@ -24,8 +24,8 @@ from .system import ScenarioError
 
 SCENARIOS = {"random": RANDOM_FAULTS, "merge-backlog": MERGE_BACKLOG, "long-absence": LONG_ABSENCE,
              "merge-during-fetch": MERGE_DURING_FETCH, "failover": FAILOVER, "restore": RESTORE,
-             "operations": OPERATIONS, "overload": OVERLOAD, "limits": LIMITS, "floor": FLOOR,
-             "many-nodes": MANY_NODES}
+             "operations": OPERATIONS, "overload": OVERLOAD, "saturated-links": SATURATED_LINKS,
+             "limits": LIMITS, "floor": FLOOR, "many-nodes": MANY_NODES}
 
 
 def run_record(arguments: argparse.Namespace) -> int:

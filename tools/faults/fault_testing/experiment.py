@@ -38,6 +38,8 @@ class Layout:
     has_machines: bool = False
     recorder_options: RecorderOptions | None = None
     packed_machine_count: int = 0  # If set, the nodes share this many machines on a private loopback network.
+    link_megabits: int = 0  # See Machine.
+    shards_per_group: int = 0  # For simulated machines. 0 selects the default.
 
 
 class Experiment:
@@ -93,7 +95,8 @@ class Scenario:
 def _start_cluster(settings: Settings, layout: Layout) -> Cluster:
     directory, flags = settings.output_directory / "cluster", layout.node_flags.split()
     if layout.has_machines:
-        return NamespaceCluster(settings.binary_directory, directory, layout.node_count, layout.shard_count, flags)
+        return NamespaceCluster(settings.binary_directory, directory, layout.node_count, layout.shard_count, flags,
+                                layout.link_megabits, layout.shards_per_group)
     return LoopbackCluster(settings.binary_directory, directory, settings.base_port, layout.node_count,
                            layout.shard_count, flags, layout.packed_machine_count or layout.node_count)
 

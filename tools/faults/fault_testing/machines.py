@@ -24,6 +24,7 @@ LINK_DELAY_MILLISECONDS = 1  # A packet between two machines crosses two links.
 LOSS_PERCENT = 1
 # On a busy host, the processes that forward packets would otherwise add far more than the stated delay.
 LINK_PRIORITY_COMMAND = ["nice", "-n", "-15"]
+LINK_QUEUE_MILLISECONDS = 100  # A limited link drops what would wait for longer.
 DISK_BYTES = 4 << 30
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
@@ -31,7 +32,7 @@ EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 def find_missing_support() -> str | None:
     """Returns why this host cannot simulate machines, if it cannot."""
-    for program in ("unshare", "ip", "nft", "vde_switch", "wirefilter", "mkfs.ext4", "ping"):
+    for program in ("unshare", "ip", "tc", "nft", "vde_switch", "wirefilter", "mkfs.ext4", "ping"):
         if shutil.which(program) is None:
             return f"{program} is not installed"
     with tempfile.NamedTemporaryFile() as image:
@@ -57,15 +58,19 @@ def enter_private_namespaces() -> None:
 class Machine:
     _table_numbers = itertools.count()
 
-    def __init__(self, index: int, directory: Path) -> None:
+    def __init__(self, index: int, directory: Path, link_megabits: int = 0) -> None:
+        """With `link_megabits`, the link has that rate in each direction, instead of delay and random loss."""
         self.name = f"machine-{index}"
         self.address = f"192.0.2.{index + 1}"
         self.disk_directory = directory / self.name
         # `ip netns exec` would copy the mounts, and so keep the other machines' disks mounted through a power cut.
         self.command_prefix = ["nsenter", f"--net=/run/netns/{self.name}"]
         self._image = directory / f"{self.name}.image"
-        self._create_link(index, directory)
-        self._add_drop_rule(f"iifname eth0 ip saddr != {CLIENT_ADDRESS} numgen random mod 100 < {LOSS_PERCENT}")
+        self._create_interface(index)
+        if link_megabits:
+            self._create_limited_link(index, link_megabits)
+        else:
+            self._create_lossy_link(index, directory)
         self.disk_directory.mkdir()
         run_command("mkfs.ext4", "-q", "-m", "0", self._image, f"{DISK_BYTES >> 20}M")
         self.mount_disk()
@@ -107,16 +112,25 @@ class Machine:
             f"add rule inet {table} drops {match} drop\n"))
         return table
 
-    def _create_link(self, index: int, directory: Path) -> None:
-        """The path is eth0, veth, bridge, tap, vde_switch, wirefilter, tap, and the network's bridge."""
-        run_command("ip", "-batch", "-", input_text="\n".join([
-            f"netns add {self.name}",
-            f"link add bridge{index} up type bridge",
-            f"link add veth{index} up master bridge{index} type veth peer name eth0 netns {self.name}",
-            f"tuntap add inner{index} mode tap", f"link set inner{index} up master bridge{index}",
-            f"tuntap add outer{index} mode tap", f"link set outer{index} up master network", ""]))
+    def _create_interface(self, index: int) -> None:
+        run_command("ip", "-batch", "-", input_text=(
+            f"netns add {self.name}\nlink add veth{index} up type veth peer name eth0 netns {self.name}\n"))
         run_command("ip", "-netns", self.name, "-batch", "-",
                     input_text=f"link set lo up\nlink set eth0 up\naddress add {self.address}/24 dev eth0\n")
+
+    def _create_limited_link(self, index: int, megabits: int) -> None:
+        run_command("ip", "link", "set", f"veth{index}", "master", "network")
+        for prefix, device in (([], f"veth{index}"), (self.command_prefix, "eth0")):
+            run_command(*prefix, "tc", "qdisc", "add", "dev", device, "root", "tbf", "rate", f"{megabits}mbit",
+                        "burst", "128kb", "latency", f"{LINK_QUEUE_MILLISECONDS}ms")
+
+    def _create_lossy_link(self, index: int, directory: Path) -> None:
+        """The path is eth0, veth, bridge, tap, vde_switch, wirefilter, tap, and the network's bridge."""
+        run_command("ip", "-batch", "-", input_text="\n".join([
+            f"link add bridge{index} up type bridge", f"link set veth{index} master bridge{index}",
+            f"tuntap add inner{index} mode tap", f"link set inner{index} up master bridge{index}",
+            f"tuntap add outer{index} mode tap", f"link set outer{index} up master network", ""]))
+        self._add_drop_rule(f"iifname eth0 ip saddr != {CLIENT_ADDRESS} numgen random mod 100 < {LOSS_PERCENT}")
         socket_directory = Path(f"/run/netns/switch{index}")
         with (directory / f"{self.name}-link.log").open("w") as log:
             # Both exit at the end of their standard input, so the objects keep the pipes open.

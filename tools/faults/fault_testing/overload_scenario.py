@@ -1,4 +1,4 @@
-"""One service sends far more than small buffers can hold, while the recorder's services go on."""
+"""One service sends far more than small buffers can hold, or than links can carry, while other services go on."""
 
 import json
 import time
@@ -14,6 +14,11 @@ BUFFER_MEBIBYTES = {"receive-buffer": 256, "gateway-buffer": 64, "insert-buffer"
 NODE_FLAGS = "--threads 2 " + " ".join(f"--{name} {size}MiB" for name, size in BUFFER_MEBIBYTES.items())
 # The documented bound is the sum of the buffers plus the working memory of decodes and merges.
 MEMORY_LIMIT_BYTES = (sum(BUFFER_MEBIBYTES.values()) + 512) << 20
+
+LINK_MEGABITS = 500
+BASE_LINES_PER_SECOND = 50_000
+# Its uploads alone fill a quarter of every link, and its rows need over twice the free rate of its writer's link.
+STORM_LINES_PER_SECOND = 600_000
 
 
 def run_overload(experiment: Experiment) -> None:
@@ -47,4 +52,21 @@ def run_overload(experiment: Experiment) -> None:
     experiment.expect("503 overloaded" in storm.response_counts, "the storm did not overload the cluster")
 
 
+def run_saturated_links(experiment: Experiment) -> None:
+    storm_seconds = 8 if experiment.settings.is_short else 30
+    flags = (f"--rate {BASE_LINES_PER_SECOND} --senders 200 --services 3000 --storm-rate {STORM_LINES_PER_SECOND} "
+             f"--storm-start 5s --storm-duration {storm_seconds}s --retry-period 20s")
+    with experiment.run_benchmark("load", flags) as report:
+        time.sleep(storm_seconds + 10)
+    experiment.figures |= {"latencies": report["latencies"], "counters": report["counters"],
+                           "peak_resident_bytes": experiment.cluster.read_peak_memory()}
+    experiment.expect(report["counters"]["refusals"] > 0, "the storm did not overload the cluster")
+    experiment.expect_at_most("insert_p99_ms", report["latencies"]["insert"]["p99_ms"], 1200, is_speed=True)
+    experiment.expect_at_most("insert_max_ms", report["latencies"]["insert"]["max_ms"], 2500, is_speed=True)
+
+
+SATURATED_LINKS = Scenario("one service's storm against slow links",
+                           lambda _: Layout(9, 9, "--threads 2", has_machines=True, link_megabits=LINK_MEGABITS,
+                                            shards_per_group=1),
+                           run_saturated_links)
 OVERLOAD = Scenario("one service's storm against small buffers", lambda _: Layout(node_flags=NODE_FLAGS), run_overload)
