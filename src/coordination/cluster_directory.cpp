@@ -75,7 +75,10 @@ ClusterDirectory::ClusterDirectory(Runtime& runtime, FileSystem& file_system, Ke
       tick_phase_(runtime.draw_random() % kTickInterval.count()),
       changed_(runtime) {}
 
-void ClusterDirectory::start_polling() { tasks_.spawn_task(poll_store()); }
+void ClusterDirectory::start_polling() {
+  load_map();
+  tasks_.spawn_task(poll_store());
+}
 
 Task<> ClusterDirectory::wait_for_tick() {
   const TimePoint now = runtime_.get_time();
@@ -127,7 +130,6 @@ Task<Status> ClusterDirectory::restore_map() {
 }
 
 Task<> ClusterDirectory::poll_store() {
-  co_await load_map();
   tasks_.spawn_task(save_maps());
   while (true) {
     const Status status = co_await refresh_map();
@@ -164,12 +166,12 @@ Task<Status> ClusterDirectory::refresh_map() {
   co_return Ok{};
 }
 
-Task<> ClusterDirectory::load_map() {
-  auto map = co_await run_work(runtime_, WorkClass::kDisk, [&file_system = file_system_, directory = data_directory_] {
-    const std::string contents = read_whole_file(file_system, directory + "/" + kMapFileName);
+void ClusterDirectory::load_map() {
+  auto map = capture_failure([this] {
+    const std::string contents = read_whole_file(file_system_, data_directory_ + "/" + kMapFileName);
     std::string_view input = contents;
     const auto payload = consume_record(input);
-    if (!payload) throw_failure(ErrorCode::kCorrupt, "{}/{} fails its checksum", directory, kMapFileName);
+    if (!payload) throw_failure(ErrorCode::kCorrupt, "{}/{} fails its checksum", data_directory_, kMapFileName);
     return decode_map(*payload);
   });
   if (map) {

@@ -24,7 +24,7 @@ class ClusterDirectory {
   ClusterDirectory(Runtime& runtime, FileSystem& file_system, KeyValueStore& store, ClusterId cluster_id,
                    std::string data_directory);
 
-  // Loads the copy on disk and starts polling.
+  // Loads the copy on disk before it returns, so that a restarted node has a map for its first request. Then polls.
   void start_polling();
 
   // Null until a map has been read from the disk or the store. It never goes back to an older map.
@@ -61,7 +61,7 @@ class ClusterDirectory {
 
   Task<> poll_store();
   Task<Status> refresh_map();
-  Task<> load_map();
+  void load_map();
   Task<> save_maps();
   Task<Result<StoredMap>> read_stored_map();
   Task<Result<bool>> swap_stored_map(std::optional<std::string> expected_version_value, ClusterMap map);
