@@ -243,10 +243,11 @@ void stop_cluster(const ClusterConfiguration& configuration, LocalProcesses& pro
   processes.stop_processes(configuration.get_settings().coordinator_names);
 }
 
-void print_summary(const std::string& directory, const ClusterConfiguration& configuration, bool takes_inserts) {
+void print_summary(const std::string& directory, const ClusterConfiguration& configuration, size_t running_node_count,
+                   bool takes_inserts) {
   const ClusterSettings& settings = configuration.get_settings();
   const std::string url = configuration.read_process(settings.node_names.front()).direct_url;
-  fmt::print("{} nodes with {} shards are up at {}; {}/cluster.json lists the processes.\n", settings.node_names.size(),
+  fmt::print("{} nodes with {} shards are up at {}; {}/cluster.json lists the processes.\n", running_node_count,
              settings.shard_count, url, directory);
   if (settings.is_secured)
     fmt::print("Clients need {0}/config/ca.pem and a token, such as {0}/config/admin.token.\n", directory);
@@ -311,8 +312,9 @@ void run_cluster_up(const LocalClusterOptions& options) {
     if (!settings.is_bootstrapped) bootstrap_cluster(loop, configuration);
     start_and_wait(loop, configuration, processes, settings.node_names, started_names);
     may_hold_lines = true;
-    print_summary(directory, configuration,
-                  loop.run_task(wait_until_ready(loop, configuration, processes, started_names, options.timeout)));
+    const bool takes_inserts =
+        loop.run_task(wait_until_ready(loop, configuration, processes, started_names, options.timeout));
+    print_summary(directory, configuration, processes.count_running(settings.node_names), takes_inserts);
   } catch (const Failure&) {
     // Leaves nothing behind that would make the corrected command fail.
     if (!was_running) stop_cluster(configuration, processes);

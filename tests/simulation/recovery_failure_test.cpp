@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "coordination/placement.h"
+#include "replica/part_messages.h"
 #include "simulation/scenario.h"
 
 namespace wintrail {
@@ -175,6 +176,32 @@ TEST_F(RecoveryFailure, StagedMergeResultIsDeletedWhenItsBlocksExpire) {
   heal_faults();
   wait_until([&] { return list_part_paths(kNodeA).empty() && list_part_paths(kNodeB).empty(); });
   EXPECT_EQ(count_entries(EntryType::kMergeParts), 0);
+}
+
+// A start adopts files by name and size, so a crash must never leave other bytes under a part's name.
+TEST_F(RecoveryFailure, ReproducedMergeWithOtherBytesNeverGetsThePartsName) {
+  options.replica.reproduces_merges = true;
+  start_cluster();
+  set_merges_paused(true);
+  insert_pieces(kNodeA, 3);
+  expect_convergence();
+  NodeProcess& proposer = *cluster->find_process(kNodeA);
+  const ReplicaStatus status = *proposer.host->get_replica_status({}, StatusDetail::kParts);
+  const LoggedPart part = describe_merged_part(status.parts, PartId(7), {.checksum = 1, .byte_count = 100});
+
+  std::map<FileOperation, int> part_operation_counts;
+  cluster->get_disk(kNodeB).set_fault_hook([&](FileOperation operation, const std::string& path) {
+    part_operation_counts[operation] += path.find("0000000000000007") != std::string::npos ? 1 : 0;
+    return std::optional<ErrorCode>();
+  });
+  const LogExchange log{status.epoch, proposer.host->list_log_entries({})->back().point};
+  const StagePartRequest request{.log = log, .part = part, .last_position = status.position + 8};
+  const auto reply = cluster->run_call(call_node(*proposer.network, kNodeB, request));
+  cluster->get_disk(kNodeB).set_fault_hook({});
+  ASSERT_TRUE(reply) << reply.get_error().message;
+  EXPECT_FALSE(reply->is_staged);
+  EXPECT_GT(part_operation_counts[FileOperation::kCreate], 0);
+  EXPECT_EQ(part_operation_counts[FileOperation::kRename], 0);
 }
 
 TEST_F(RecoveryFailure, PlantedCopyIsAdoptedIfValidAndReplacedIfNot) {
