@@ -59,6 +59,37 @@ paths with three copies of exact size. These changes were measured together, by 
 | Both | Reference lines, real logs | −3% |
 | Assign a field's members instead of passing them to `emplace_back`, which had reloaded them from the stack | Container logs | −3%, by itself |
 
+## One pass without an index
+
+The estimate above, that the first stage bounds the gain of a scanner, held only for AVX-512. With AVX2 that stage takes
+86 ns per reference line, and the passes after it (find the newline, list the fields, join the paths, size the row, split
+the paths again) took more. `ObjectScanner` now reads a line in one pass: one 64-byte comparison finds the end of a
+member's key and of its string value. It declines anything unusual, and `JsonCursor` then reads that line by itself, so
+chunks are no longer indexed. `CanonicalLineEncoder` writes the scanner's leaves straight into a row's shape and record.
+Lines with aliases still go through a `FieldList`, which the scanner fills. A property test and the fuzzer compare both
+with the cursor.
+
+Median ns per line of `ingest_decode` on Zen 5, with `WINTRAIL_DISABLE_AVX512=1 SIMDJSON_FORCE_IMPLEMENTATION=haswell`.
+Each pair shared one processor; the three pairs differ because their sibling threads were busy.
+
+| Input | Before | After | |
+|---|---|---|---|
+| Reference lines | 385, 302, 310 | 247, 190, 194 | −37% |
+| The same with `time`, `msg` and `INFO`: the scanner alone | 503, 399, 297 | 439, 344, 272 | −12% |
+| Nested events | 5,000, 4,438, 3,068 | 2,998, 2,467, 2,105 | −39% |
+| Stack traces | 1,968, 1,832, 1,373 | 982, 978, 805 | −46% |
+| Container logs | 469, 822, 826 | 305, 484, 469 | −40% |
+
+| Tried on top | Reference | Nested | Container | |
+|---|---|---|---|---|
+| Nothing | 188, 156, 245 | 2,058, 2,039, 3,067 | 279, 399, 491 | |
+| Skip the hex test for values under 16 bytes | 191, 154, 242 | 2,128, 2,093, 2,942 | 274, 377, 464 | Kept, for 2 to 5% on container logs |
+| Also force the literal check to have one branch | 191, 156, 244 | 2,095, 2,067, 3,048 | 273, 377, 461 | Dropped |
+
+We had estimated 10 ns for a nested field, and it takes about 21. Most samples fall on the branch between a string and a
+literal, which the data makes unpredictable, and on the vector chain that must finish before it resolves. The AVX-512
+unescaper is gone: it needed the string's end in advance, and the portable loop finds it while it copies.
+
 ## What is left
 
 - gzip adds about 270 ns in libdeflate, more than everything else together.

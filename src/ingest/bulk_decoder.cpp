@@ -25,7 +25,6 @@ std::optional<BulkItem> parse_action_name(std::string_view name) {
 
 // The result refers to `storage`, because the next line may replace this one's text.
 BulkAction read_action(LineReader& reader, std::string_view default_index, FieldList& storage) {
-  storage.clear_fields();
   std::optional<BulkItem> item;
   if (reader.read_object(storage) && !storage.fields.empty()) {
     const std::string_view path = storage.fields[0].path;
@@ -46,7 +45,6 @@ BulkAction read_action(LineReader& reader, std::string_view default_index, Field
 
 void add_document(LineReader& reader, const BulkAction& action, EventMapper& mapper, DecodeContext& context) {
   FieldList& event = context.row_fields;
-  event.clear_fields();
   const bool is_object = reader.read_object(event);
   if (!is_object) event.clear_fields();
   if (!action.index.empty()) event.add_field("_index", action.index);

@@ -2,6 +2,7 @@
 // and adds its rows to the sink. They throw Failure(kBadRequest) for a body whose records cannot be told apart.
 #pragma once
 
+#include "ingest/canonical_line_encoder.h"
 #include "ingest/field_list.h"
 #include "ingest/row_sink.h"
 
@@ -15,6 +16,7 @@ struct DecodeContext {
   FieldList row_fields;
   // What several rows have in common: a Loki stream's labels, an OTLP resource, or a bulk action.
   FieldList shared_fields;
+  CanonicalLineEncoder::Buffers canonical_buffers;
 };
 
 void decode_lines(std::string_view body, const DecodeParameters& parameters, bool expects_json, DecodeContext& context);

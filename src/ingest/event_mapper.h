@@ -24,6 +24,8 @@ class EventMapper {
   void add_text(std::string_view text, std::span<const Field> fields = {},
                 std::string_view fallback_service = kUnknownService);
 
+  bool has_custom_names() const { return has_custom_names_; }
+
  private:
   // The best field found so far for one role.
   struct Candidate {

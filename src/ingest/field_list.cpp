@@ -4,6 +4,7 @@
 
 #include "common/result.h"
 #include "ingest/level.h"
+#include "ingest/object_scanner.h"
 #include "ingest/text.h"
 
 namespace wintrail {
@@ -12,21 +13,6 @@ namespace {
 constexpr std::string_view kSeparator(&kPathSeparator, 1);
 // Beyond this many suffixes a name may repeat, which bounds the search for a unique one.
 constexpr int kMaxSuffixCount = 4;
-
-[[gnu::always_inline]] inline bool has_first_key(std::string_view path, std::string_view key) {
-  return path.size() >= key.size() && (path.size() == key.size() || path[key.size()] == kPathSeparator) &&
-         std::memcmp(path.data(), key.data(), key.size()) == 0;
-}
-
-// Constant names let the compiler compare words instead of calling memcmp.
-template <class Predicate>
-[[gnu::always_inline]] inline CoreRole find_core_role(std::string_view path, Predicate is_match) {
-  if (path.size() < kCoreNames[kLevelRole].size()) return kNoRole;
-  if (path[0] == 't') return is_match(path, kCoreNames[kTimestampRole]) ? kTimestampRole : kNoRole;
-  if (path[0] == 's') return is_match(path, kCoreNames[kServiceRole]) ? kServiceRole : kNoRole;
-  if (path[0] == 'l') return is_match(path, kCoreNames[kLevelRole]) ? kLevelRole : kNoRole;
-  return is_match(path, kCoreNames[kMessageRole]) ? kMessageRole : kNoRole;
-}
 
 std::string_view make_unique_name(FieldList& list, CoreRole role) {
   static constexpr std::array<std::string_view, 4> kRawNames = {"timestamp_raw", "service_raw", "level_raw",
@@ -58,7 +44,39 @@ std::string_view make_unique_name(FieldList& list, CoreRole role) {
   }
 }
 
+[[gnu::always_inline]] inline void add_string_member(FieldList& event, std::string_view key, std::string_view value) {
+  const CoreRole role = find_core_role(key, std::equal_to());
+  if (role == kNoRole || event.core_values[role].data() != nullptr) return event.add_field(key, value);
+  event.core_values[role] = value;
+}
+
+struct FieldCollector {
+  [[gnu::always_inline]] bool add_leaf(const ScannedLeaf& leaf) const {
+    if (!leaf.parent.empty()) {
+      event.add_field(event.arena.join_padded(leaf.parent, leaf.key), leaf.value, leaf.type);
+    } else if (leaf.type == FieldType::kString) {
+      add_string_member(event, leaf.key, leaf.value);
+    } else {
+      event.add_field(leaf.key, leaf.value, leaf.type);
+    }
+    return true;
+  }
+  static void change_parent() {}
+
+  FieldList& event;
+};
+
+WINTRAIL_KERNEL const char* collect_fields(std::string_view text, FieldList& event) {
+  const FieldCollector collector{event};
+  return ObjectScanner(text, event.arena).scan_object(collector);
+}
+
 }  // namespace
+
+bool FieldList::scan_event(std::string_view line) {
+  core_values = {};
+  return columnar::run_kernel<&collect_fields>(line, *this) == line.end();
+}
 
 void FieldList::read_object(JsonCursor& cursor) {
   cursor.visit_members(
@@ -69,11 +87,8 @@ void FieldList::read_object(JsonCursor& cursor) {
 
 void FieldList::read_event(JsonCursor& cursor) {
   core_values = {};
-  const auto add_string = [this](std::string_view key, std::string_view value) __attribute__((always_inline)) {
-    const CoreRole role = find_core_role(key, std::equal_to());
-    if (role == kNoRole || core_values[role].data() != nullptr) return add_field(key, value);
-    core_values[role] = value;
-  };
+  const auto add_string = [this](std::string_view key, std::string_view value)
+                              __attribute__((always_inline)) { add_string_member(*this, key, value); };
   cursor.visit_members(
       arena, add_string, [&](std::string_view key, std::string_view text) { add_field(key, text, FieldType::kJson); },
       [&](std::string_view key) { read_value(cursor, key); });
@@ -127,7 +142,7 @@ std::string_view FieldList::take_level(size_t index) {
 }
 
 void FieldList::rename_reserved_fields() {
-  const auto is_reserved = [](const Field& field) { return find_core_role(field.path, has_first_key) != kNoRole; };
+  const auto is_reserved = [](const Field& field) { return has_core_first_key(field.path); };
   if (std::ranges::any_of(fields, is_reserved)) rename_fields(*this);
 }
 

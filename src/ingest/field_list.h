@@ -13,6 +13,25 @@ namespace wintrail {
 enum CoreRole : uint8_t { kTimestampRole, kServiceRole, kLevelRole, kMessageRole, kNoRole };
 inline constexpr std::array<std::string_view, kNoRole> kCoreNames = {"timestamp", "service", "level", "message"};
 
+[[gnu::always_inline]] inline bool has_first_key(std::string_view path, std::string_view key) {
+  return path.size() >= key.size() && (path.size() == key.size() || path[key.size()] == kPathSeparator) &&
+         std::memcmp(path.data(), key.data(), key.size()) == 0;
+}
+
+// Constant names let the compiler compare words instead of calling memcmp.
+template <class Predicate>
+[[gnu::always_inline]] inline CoreRole find_core_role(std::string_view path, Predicate is_match) {
+  if (path.size() < kCoreNames[kLevelRole].size()) return kNoRole;
+  if (path[0] == 't') return is_match(path, kCoreNames[kTimestampRole]) ? kTimestampRole : kNoRole;
+  if (path[0] == 's') return is_match(path, kCoreNames[kServiceRole]) ? kServiceRole : kNoRole;
+  if (path[0] == 'l') return is_match(path, kCoreNames[kLevelRole]) ? kLevelRole : kNoRole;
+  return is_match(path, kCoreNames[kMessageRole]) ? kMessageRole : kNoRole;
+}
+
+[[gnu::always_inline]] inline bool has_core_first_key(std::string_view path) {
+  return find_core_role(path, has_first_key) != kNoRole;
+}
+
 // The value of each string member that has exactly a core name. Null data if there is none.
 using CoreValues = std::array<std::string_view, kNoRole>;
 
@@ -51,6 +70,9 @@ struct FieldList {
   // The same, but the first string member with each core name goes to `core_values` instead. No alias can outrank
   // those, so this spares most events the search for aliases.
   void read_event(JsonCursor& cursor);
+  // The same for a `line` that meets the conditions of ObjectScanner. Returns false, with this list in any state, if
+  // the scanner declines the line or does not reach its end.
+  bool scan_event(std::string_view line);
   // Reads any value and adds it, or its leaves, at `path`.
   void read_value(JsonCursor& cursor, std::string_view path);
 

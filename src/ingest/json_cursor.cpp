@@ -19,31 +19,6 @@ static_assert(kBodyPadding >= simdjson::SIMDJSON_PADDING);
 constexpr size_t kBackslashSearchBytes = 4096;
 constexpr size_t kMinIndexCapacity = 64 << 10;
 
-bool consume_prefix(std::string_view& text, char character) {
-  const bool is_match = text.starts_with(character);
-  text.remove_prefix(is_match ? 1 : 0);
-  return is_match;
-}
-
-bool consume_digits(std::string_view& text) {
-  size_t length = 0;
-  while (length < text.size() && static_cast<unsigned>(text[length] - '0') < 10) ++length;
-  text.remove_prefix(length);
-  return length > 0;
-}
-
-// Checks only the grammar: any magnitude and precision is kept as text.
-bool is_json_number(std::string_view text) {
-  consume_prefix(text, '-');
-  if (!consume_prefix(text, '0') && !consume_digits(text)) return false;
-  if (consume_prefix(text, '.') && !consume_digits(text)) return false;
-  if (consume_prefix(text, 'e') || consume_prefix(text, 'E')) {
-    if (!consume_prefix(text, '+')) consume_prefix(text, '-');
-    if (!consume_digits(text)) return false;
-  }
-  return text.empty();
-}
-
 // Returns 0 unless a \u escape starts at `offset`.
 unsigned read_code_unit(std::string_view text, size_t offset) {
   if (offset + 6 > text.size() || text[offset] != '\\' || text[offset + 1] != 'u') return 0;
@@ -67,10 +42,6 @@ std::string replace_lone_surrogates(std::string_view content) {
 }
 
 }  // namespace
-
-bool is_json_literal(std::string_view text) {
-  return is_json_number(text) || text == "true" || text == "false" || text == "null";
-}
 
 struct JsonCursor::Index {
   // Returns the end of the output, or null for an invalid escape.
@@ -99,7 +70,7 @@ bool JsonCursor::index_text(std::string_view text) {
                                          simdjson::stage1_mode::regular) == simdjson::SUCCESS;
   // simdjson ends its index with two entries that hold the text's size.
   index_->end_tokens.fill(static_cast<uint32_t>(text.size()));
-  token_ = resume_token_ = is_indexed ? parser->structural_indexes.get() : index_->end_tokens.data();
+  token_ = is_indexed ? parser->structural_indexes.get() : index_->end_tokens.data();
   end_token_ = token_ + (is_indexed ? parser->n_structural_indexes : 0);
   text_ = next_backslash_ = text.data();
   depth_ = 0;
@@ -157,7 +128,7 @@ std::string_view JsonCursor::read_unusual_string(TextArena& arena) {
     if (content.end() <= next_backslash_) return content;
   }
   char* output = arena.reserve_bytes(content.size() + kBodyPadding);
-  const char* end = try_unescape_json(content, output);
+  const char* end = unescape_json_string(content.begin(), output).output_end;
   if (end == nullptr) end = index_->unescape_content(content.begin(), output);
   if (end == nullptr) end = index_->unescape_content(replace_lone_surrogates(content).data(), output);
   if (end != nullptr) return arena.commit_bytes(end - output);

@@ -1,7 +1,7 @@
 // Reads JSON through simdjson's structural index, which is built with the best instruction set of the processor.
 //
 // Unlike simdjson's own front ends, it returns strings without copying them, keeps the exact text of every number,
-// validates what it skips, and can resume at the next line after an error. See journal/json-parsing.md.
+// and validates what it skips. See journal/json-parsing.md.
 //
 // Errors are sticky: after the first, every read yields nothing and every loop ends.
 #pragma once
@@ -19,9 +19,6 @@
 namespace wintrail {
 
 enum class JsonError : uint8_t { kNone, kSyntax, kTooDeep };
-
-// True for a number of any magnitude and precision, a boolean, or null.
-bool is_json_literal(std::string_view text);
 
 class JsonCursor {
  public:
@@ -41,9 +38,6 @@ class JsonCursor {
 
   // The first character of the next token.
   char peek_character() const { return text_[*token_]; }
-  const char* get_token_address() const { return text_ + *token_; }
-  // A token must have been read.
-  const char* get_previous_token_address() const { return text_ + token_[-1]; }
   bool is_at_end() const { return token_ == end_token_; }
 
   Checkpoint get_checkpoint() const { return token_; }
@@ -52,17 +46,6 @@ class JsonCursor {
     if (error_ != JsonError::kNone) return;
     token_ = checkpoint;
     next_backslash_ = text_;
-  }
-  // Clears the error, and moves to the first token at or after `address`, which must not decrease between calls.
-  void resume_at(const char* address) {
-    if (error_ == JsonError::kNone && get_token_address() <= address) {
-      resume_token_ = token_;
-    } else {
-      next_backslash_ = text_;
-    }
-    while (resume_token_ != end_token_ && text_ + *resume_token_ < address) ++resume_token_;
-    token_ = resume_token_;
-    error_ = JsonError::kNone;
   }
 
   JsonError get_error() const { return error_; }
@@ -219,7 +202,6 @@ class JsonCursor {
   const char* text_ = nullptr;
   const uint32_t* token_ = nullptr;
   const uint32_t* end_token_ = nullptr;
-  const uint32_t* resume_token_ = nullptr;
   // No string that is yet to be read has a backslash before this address.
   const char* next_backslash_ = nullptr;
   int depth_ = 0;

@@ -7,7 +7,12 @@
 #include <cstring>
 #include <string_view>
 
+#include "part/codec/simd.h"
+
 namespace wintrail {
+
+// True for a number of any magnitude and precision, a boolean, or null.
+bool is_json_literal(std::string_view text);
 
 // True only for true, false, null, and numbers of up to 16 bytes without an exponent. It has one branch, because the
 // kinds and the lengths of a line's literals are unpredictable.
@@ -37,8 +42,36 @@ namespace wintrail {
   return (int{number_errors == 0} | int{word == kTrue} | int{word == kFalse} | int{word == kNull}) != 0;
 }
 
-// Writes the text of a string's `content` to `output`, which has room for it and kBodyPadding more, and returns the
-// end. Returns null if `content` has a \u escape or an invalid one, or if the processor lacks AVX-512.
-char* try_unescape_json(std::string_view content, char* output);
+// Bit i is set if text[i] is a quote, a backslash or a control character, for i below 64.
+[[gnu::always_inline]] inline uint64_t match_string_stops(const char* text) {
+  using Bytes = uint8_t __attribute__((ext_vector_type(64)));
+  using Bits = bool __attribute__((ext_vector_type(64)));
+  Bytes bytes;
+  std::memcpy(&bytes, text, sizeof bytes);
+  // Flipping bit 1 swaps the quote with the space, and permutes the control characters.
+  return __builtin_bit_cast(uint64_t, __builtin_convertvector(((bytes ^ 2) <= ' ') | (bytes == '\\'), Bits));
+}
+
+// `text` must have such a character.
+[[gnu::always_inline]] inline const char* find_string_stop(const char* text) {
+  for (;; text += 64) {
+    if (const uint64_t stops = match_string_stops(text); stops != 0) return text + std::countr_zero(stops);
+  }
+}
+
+// The result of the functions below. Their input must be followed by a control character, and their output must have
+// room for the input and kBodyPadding more.
+struct RewrittenText {
+  const char* input_end = nullptr;  // Null if the input is declined.
+  char* output_end = nullptr;
+};
+
+// Unescapes the string whose opening quote precedes `content`. Declines surrogates and invalid strings.
+RewrittenText unescape_json_string(const char* content, char* output);
+
+inline constexpr int kMaxCompactedDepth = 16;
+// Copies the value that starts at `text`, without its spaces. Declines escapes, other whitespace, containers that are
+// nested deeper than kMaxCompactedDepth, and invalid JSON.
+RewrittenText compact_json_value(const char* text, char* output);
 
 }  // namespace wintrail

@@ -47,8 +47,11 @@ void decode_lines(std::string_view body, const DecodeParameters& parameters, boo
   EventMapper mapper(parameters, context.sink);
   if (expects_json && decode_event_array(body, mapper, context)) return;
   FieldList& event = context.row_fields;
-  for (LineReader reader(body, context.cursor, context.sink); reader.advance_line();) {
-    event.clear_fields();
+  LineReader reader(body, context.cursor, context.sink);
+  CanonicalLineEncoder encoder(reader, context.sink, context.canonical_buffers);
+  for (;;) {
+    if (!mapper.has_custom_names()) encoder.encode_lines();
+    if (!reader.advance_line()) return;
     if (reader.read_object(event) || (expects_json && reader.read_multiline_object(event))) {
       mapper.add_event(event, reader.get_line_number());
       continue;

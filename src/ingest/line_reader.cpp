@@ -7,7 +7,7 @@
 namespace wintrail {
 namespace {
 
-// The text and its index stay in the first- and second-level caches.
+// After its UTF-8 check, the text is still in the first- or second-level cache.
 constexpr size_t kChunkBytes = 32 << 10;
 
 const char* find_character(const char* begin, const char* end, char character) {
@@ -38,9 +38,13 @@ LineReader::LineReader(std::string_view body, JsonCursor& cursor, RowSink& sink)
 
 void LineReader::start_chunk() {
   chunk_end_ = find_character(next_ + std::min<size_t>(kChunkBytes, end_ - next_), end_, terminator_);
-  const std::string_view chunk(next_, chunk_end_);
-  is_chunk_indexed_ = chunk.find('{') != std::string_view::npos && cursor_.index_text(chunk);
-  is_chunk_valid_utf8_ = is_chunk_indexed_ || is_valid_utf8(chunk);
+  is_chunk_valid_utf8_ = is_valid_utf8({next_, chunk_end_});
+}
+
+std::string_view LineReader::peek_lines() {
+  if (next_ == end_) return {};
+  if (next_ >= chunk_end_) start_chunk();
+  return is_chunk_valid_utf8_ ? std::string_view(next_, chunk_end_) : std::string_view();
 }
 
 bool LineReader::advance_line() {
@@ -65,18 +69,15 @@ bool LineReader::advance_line() {
 
 bool LineReader::read_object(FieldList& event) {
   if (content_[0] != '{') return false;
-  if (is_chunk_indexed_) {
-    cursor_.resume_at(content_.begin());
-  } else {
-    cursor_.index_text(content_);
-  }
-  return read_indexed_object(event, content_.end());
+  event.clear_fields();
+  return event.scan_event(content_) || read_indexed_object(event, content_);
 }
 
-bool LineReader::read_indexed_object(FieldList& event, const char* end) {
+bool LineReader::read_indexed_object(FieldList& event, std::string_view text) {
+  event.clear_fields();
+  if (!cursor_.index_text(text)) return false;
   event.read_event(cursor_);
-  return cursor_.get_error() == JsonError::kNone && cursor_.get_previous_token_address() < end &&
-         cursor_.get_token_address() >= end;
+  return cursor_.get_error() == JsonError::kNone && cursor_.is_at_end();
 }
 
 bool LineReader::read_multiline_object(FieldList& event) {
@@ -88,9 +89,7 @@ bool LineReader::read_multiline_object(FieldList& event) {
                               : find_character(remainder.data() + closing_offset + 1, end_, '\n');
   if (closing_offset == std::string_view::npos) return false;
   const std::string_view text(line_.begin(), multiline_search_end_);
-  is_chunk_indexed_ = false;
-  event.clear_fields();
-  if (!cursor_.index_text(text) || !read_indexed_object(event, text.end())) return false;
+  if (!read_indexed_object(event, text)) return false;
   next_line_number_ += std::ranges::count(text, '\n');
   next_ = text.end() == end_ ? end_ : text.end() + 1;
   line_ = content_ = text;

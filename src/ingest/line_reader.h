@@ -1,7 +1,4 @@
 // Splits a body into lines, and reads those that are JSON objects.
-//
-// It indexes many lines at once, because that is twice as fast. A chunk in which a string is unclosed or the UTF-8 is
-// invalid is indexed line by line instead, so one bad line never changes how another is read.
 #pragma once
 
 #include "ingest/field_list.h"
@@ -20,7 +17,22 @@ class LineReader {
   std::string_view get_line() const { return line_; }
   uint64_t get_line_number() const { return line_number_; }
 
-  // Calls read_event on the current line. Returns false, with `event` in any state, if it is not one JSON object.
+  // Returns some whole lines after the current one, without the last terminator. They are valid UTF-8, or else the
+  // result is empty.
+  std::string_view peek_lines();
+  const char* get_next_line_address() const { return next_; }
+  // Moves past the next line, which must be one of those, and returns true, if it ends at `end`.
+  bool skip_line(const char* end) {
+    if (*end != terminator_ && end != end_) [[unlikely]] {
+      if (end[0] != '\r' || end[1] != terminator_) return false;
+      ++end;
+    }
+    next_ = end == end_ ? end_ : end + 1;
+    ++next_line_number_;
+    return true;
+  }
+
+  // Replaces `event` with the current line. Returns false, with `event` in any state, if it is not one JSON object.
   bool read_object(FieldList& event);
   // The same for an indented object whose braces are on lines of their own. On success it is the current line.
   bool read_multiline_object(FieldList& event);
@@ -29,7 +41,7 @@ class LineReader {
 
  private:
   void start_chunk();
-  bool read_indexed_object(FieldList& event, const char* end);
+  bool read_indexed_object(FieldList& event, std::string_view text);
 
   JsonCursor& cursor_;
   RowSink& sink_;
@@ -37,7 +49,6 @@ class LineReader {
   const char* end_;
   char terminator_;
   const char* chunk_end_ = nullptr;
-  bool is_chunk_indexed_ = false;
   bool is_chunk_valid_utf8_ = false;
   // Multi-line objects that start before this address are not tried, so that no byte is searched twice.
   const char* multiline_search_end_;

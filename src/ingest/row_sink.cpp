@@ -23,12 +23,24 @@ void RowSink::start_batch(const ShardRouter& router, int64_t arrival_time_ns, ui
 void RowSink::add_row(Row& row, std::optional<int64_t> own_timestamp_ns) {
   row.timestamp_ns = own_timestamp_ns.value_or(arrival_time_ns_);
   if (own_timestamp_ns) record_timestamp(*own_timestamp_ns);
+  for (const Field& field : row.fields) path_bytes_ += field.path.size();
+  route_row(row, &RowBatchBuilder::add_row);
+}
+
+void RowSink::add_encoded_row(const EncodedRow& row, uint64_t path_bytes) {
+  record_timestamp(row.timestamp_ns);
+  path_bytes_ += path_bytes;
+  route_row(row, &RowBatchBuilder::add_encoded_row);
+}
+
+template <class AnyRow>
+[[gnu::always_inline]] inline void RowSink::route_row(const AnyRow& row, void (RowBatchBuilder::*add_to_builder)(const AnyRow&)) {
   ++report_.line_count;
 
   const uint64_t service_hash = compute_checksum(row.service);
   Group& group = groups_[router_->select_group_by_hash(service_hash)];
   const uint64_t previous_bytes = group.builder.get_byte_count();
-  group.builder.add_row(row);
+  (group.builder.*add_to_builder)(row);
   const uint64_t row_bytes = group.builder.get_byte_count() - previous_bytes;
 
   const bool is_leading = service_hash == group.leading_service_hash;
@@ -39,7 +51,6 @@ void RowSink::add_row(Row& row, std::optional<int64_t> own_timestamp_ns) {
 
   // Shared labels and parent paths are repeated in every row, so rows can be far larger than their body.
   encoded_bytes_ += row_bytes;
-  for (const Field& field : row.fields) path_bytes_ += field.path.size();
   if (encoded_bytes_ > max_encoded_bytes_ || path_bytes_ > kPathBytesPerEncodedByte * max_encoded_bytes_) {
     throw_failure(ErrorCode::kTooLarge, "the request expands to more than {} bytes of rows; send smaller batches",
                   max_encoded_bytes_);

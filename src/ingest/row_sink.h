@@ -32,6 +32,8 @@ class RowSink {
 
   // Sets row.timestamp_ns to `own_timestamp_ns`, or else to the arrival time. Throws Failure(kTooLarge).
   void add_row(Row& row, std::optional<int64_t> own_timestamp_ns);
+  // For a row with its own timestamp. `path_bytes` is the total size of its fields' paths.
+  void add_encoded_row(const EncodedRow& row, uint64_t path_bytes);
   // `make_message` is called only for the warnings that are reported.
   template <class MessageMaker>
   void add_warning(uint64_t line_number, MessageMaker make_message) {
@@ -53,6 +55,8 @@ class RowSink {
     uint64_t lead_bytes = 0;
   };
 
+  template <class AnyRow>
+  void route_row(const AnyRow& row, void (RowBatchBuilder::*add_to_builder)(const AnyRow&));
   void record_timestamp(int64_t timestamp_ns);
 
   std::optional<ShardRouter> router_;

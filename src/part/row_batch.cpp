@@ -4,7 +4,7 @@
 #include <string>
 
 #include "common/result.h"
-#include "part/row_batch_format.h"
+#include "part/row_fields_writer.h"
 
 namespace wintrail {
 
@@ -37,21 +37,13 @@ class TextListWriter {
     return bytes_.reserve_tail(max_size);
   }
 
-  // Returns the index of the text that was written up to `end`. `hash` must depend only on that text.
-  [[gnu::always_inline]] uint32_t end_text(const char* end, uint64_t hash) {
-    const std::string_view text(bytes_.end(), end);
-    hash = (hash ^ (hash >> 32)) * 0x9e3779b97f4a7c15;
-    // With the batch number, the hints of earlier batches fail the first comparison.
-    const auto check = static_cast<uint16_t>((hash >> 32) + batch_number_);
-    Hint& hint = hints_[hash >> (64 - kHintBits)];
-    if (hint.check == check && hint.index < size() &&
-        are_padded_texts_equal({&bytes_[ranges_[hint.index].offset], ranges_[hint.index].size}, text)) {
-      return hint.index;
-    }
-    hint = {check, static_cast<uint16_t>(size())};
-    ranges_.push_back({static_cast<uint32_t>(bytes_.size()), static_cast<uint32_t>(text.size())});
-    bytes_.set_end(end);
-    return size() - 1;
+  // Returns the index of the text that was written up to `end`. Equal texts should have the same `hash`.
+  [[gnu::always_inline]] uint32_t add_written_text(const char* end, uint64_t hash) {
+    return find_or_add_text({bytes_.end(), end}, hash, [end] { return end; });
+  }
+  [[gnu::always_inline]] uint32_t add_padded_text(std::string_view text, uint64_t hash) {
+    return find_or_add_text(
+        text, hash, [&]() __attribute__((always_inline)) { return append_padded(begin_text(text.size()), text); });
   }
 
   // Also empties the list.
@@ -76,6 +68,23 @@ class TextListWriter {
     uint16_t index = 0;
   };
 
+  // write_text() returns the end of the text's copy.
+  template <class TextWriter>
+  [[gnu::always_inline]] uint32_t find_or_add_text(std::string_view text, uint64_t hash, TextWriter write_text) {
+    hash = (hash ^ (hash >> 32)) * 0x9e3779b97f4a7c15;
+    // With the batch number, the hints of earlier batches fail the first comparison.
+    const auto check = static_cast<uint16_t>((hash >> 32) + batch_number_);
+    Hint& hint = hints_[hash >> (64 - kHintBits)];
+    if (hint.check == check && hint.index < size() &&
+        are_padded_texts_equal({&bytes_[ranges_[hint.index].offset], ranges_[hint.index].size}, text)) {
+      return hint.index;
+    }
+    hint = {check, static_cast<uint16_t>(size())};
+    ranges_.push_back({static_cast<uint32_t>(bytes_.size()), static_cast<uint32_t>(text.size())});
+    bytes_.set_end(write_text());
+    return size() - 1;
+  }
+
   [[noreturn, gnu::noinline]] static void throw_too_large() {
     throw_failure(ErrorCode::kTooLarge, "field and service names exceed the limit of {} bytes", kMaxTextBytes);
   }
@@ -95,30 +104,17 @@ class TextListWriter {
   return load_word(0) + (3 * load_word(last_offset / 2)) + std::rotl(load_word(last_offset), 29) + text.size();
 }
 
-[[gnu::always_inline]] inline char* store_text(char* destination, std::string_view text) {
-  return copy_to_padded(store_varint(destination, text.size()), text);
-}
-
-// Writes one shape, whose paths need not be padded.
-class ShapeWriter {
+// Splits whole paths, which need not be padded, into parents and leaves.
+class PathSplitter {
  public:
-  explicit ShapeWriter(char* output) : output_(output) {}
-
-  [[gnu::always_inline]] void add_key(std::string_view path, uint32_t kind) {
-    char* const header = output_++;
-    *header = static_cast<char>(kind);
-    if (update_parent(path)) [[unlikely]] {
-      *header = static_cast<char>(kind | kNewParentFlag);
-      output_ = store_text(output_, parent_);
-    }
+  [[gnu::always_inline]] void add_key(std::string_view path, uint32_t kind, ShapeWriter& shape) {
+    const bool has_new_parent = update_parent(path);
     path.remove_prefix(parent_.size());
-    output_ = store_text(output_, path);
-    hash_ = std::rotl(hash_, 7) + (path.size() << kKeyKindBits) + kind;
+    if (has_new_parent) [[unlikely]] {
+      return shape.add_key(parent_, path, kind);
+    }
+    shape.add_key(path, kind);
   }
-
-  char* get_end() const { return output_; }
-  // Of the kinds and the sizes.
-  uint64_t get_hash() const { return hash_; }
 
  private:
   // Returns whether the parent has changed.
@@ -143,37 +139,7 @@ class ShapeWriter {
 
   // Starts with the parent, as far as it fits.
   TextWindow parent_window_;
-  char* output_;
   std::string_view parent_;
-  uint64_t hash_ = 0;
-};
-
-// Writes the record and the hex values of one row, whose values need not be padded.
-struct ValueWriter {
-  static_assert(kMaxHexFieldLength <= ShortTextWindow::kSize);
-
-  // Returns kHexKindFlag or 0. The value is written to both outputs and one keeps it, which avoids an unpredictable
-  // branch.
-  [[gnu::always_inline]] uint32_t add_value(std::string_view value) {
-    const size_t size = value.size();
-    char* const copy = store_record_length(record_end, size);
-    if (size > kMaxHexFieldLength) {
-      record_end = copy_to_padded(copy, value);
-      return 0;
-    }
-    const auto window = ShortTextWindow::load_unpadded(value);
-    window.store_bytes(copy);
-    *hex_end = static_cast<char>(size);
-    window.store_bytes(hex_end + 1);
-    const size_t hex_length = std::countr_one(window.match_hex_digits());
-    const size_t is_hex = static_cast<size_t>(size >= kMinHexFieldLength) & static_cast<size_t>(hex_length >= size);
-    hex_end += (1 + size) & (0 - is_hex);
-    record_end += (1 + size) & (is_hex - 1);
-    return is_hex * kHexKindFlag;
-  }
-
-  char* record_end;
-  char* hex_end;
 };
 
 }  // namespace
@@ -191,10 +157,24 @@ struct RowBatchBuilder::State {
       bounds.row_bytes += kMaxRecordLengthBytes + field.value.size();
       bounds.shape_bytes += 1 + (2 * kMaxVarintBytes) + field.path.size();
     }
-    if (bounds.row_bytes > kMaxRowBytes) [[unlikely]] {
+    return bounds;
+  }
+
+  // Writes everything before the record, and returns its address.
+  [[gnu::always_inline]] char* begin_row(std::string_view level, size_t max_row_bytes) {
+    if (max_row_bytes > kMaxRowBytes) [[unlikely]] {
       throw_failure(ErrorCode::kTooLarge, "a row exceeds the limit of {} bytes", kMaxRowBytes);
     }
-    return bounds;
+    char* const start = bytes.reserve_tail(max_row_bytes);
+    // Several builders take turns, so their buffers leave the first-level cache.
+    for (size_t offset = 256; offset < 448; offset += 64) __builtin_prefetch(start + offset, 1);
+    return copy_to_padded(store_varint(start, level.size()), level) + sizeof(uint32_t);
+  }
+
+  [[gnu::always_inline]] void end_row(const char* end, int64_t timestamp_ns, uint32_t service_index,
+                                      uint32_t shape_index) {
+    row_entries.push_back({timestamp_ns, static_cast<uint32_t>(end - bytes.end()), service_index, shape_index});
+    bytes.set_end(end);
   }
 
   WINTRAIL_KERNEL void add_row(const Row& row) {
@@ -202,23 +182,30 @@ struct RowBatchBuilder::State {
     char* const service = services.begin_text(row.service.size());
     char* const service_end = copy_to_padded(service, row.service);
     char* const shape_start = shapes.begin_text(bounds.shape_bytes);
-    char* const start = bytes.reserve_tail(bounds.row_bytes);
-    // Several builders take turns, so their buffers leave the first-level cache.
-    for (size_t offset = 256; offset < 448; offset += 64) __builtin_prefetch(start + offset, 1);
-    char* const record = store_text(start, row.level) + sizeof(uint32_t);
+    char* const record = begin_row(row.level, bounds.row_bytes);
     char* const hex_start = hex_values.reserve_tail((1 + kMaxHexFieldLength) * row.fields.size());
     ShapeWriter shape(shape_start);
+    PathSplitter splitter;
     ValueWriter values{record, hex_start};
     for (const Field field : row.fields) {
-      shape.add_key(field.path, static_cast<uint32_t>(field.type) | values.add_value(field.value));
+      splitter.add_key(field.path, static_cast<uint32_t>(field.type) | values.add_value(field.value), shape);
     }
     store_unaligned<uint32_t>(record - sizeof(uint32_t), values.record_end - record);
-    const uint32_t service_index = services.end_text(service_end, sample_text({service, service_end}));
+    const uint32_t service_index = services.add_written_text(service_end, sample_text({service, service_end}));
     char* const message = append_padded(values.record_end, {hex_start, values.hex_end});
-    bytes.set_end(std::copy_n(row.message.data(), row.message.size(), message));
-    const uint32_t shape_index =
-        shapes.end_text(shape.get_end(), shape.get_hash() + sample_text({shape_start, shape.get_end()}));
-    row_entries.push_back({row.timestamp_ns, static_cast<uint32_t>(bytes.end() - start), service_index, shape_index});
+    const char* const end = std::copy_n(row.message.data(), row.message.size(), message);
+    const uint64_t shape_hash = shape.get_hash() + sample_text({shape_start, shape.get_end()});
+    end_row(end, row.timestamp_ns, service_index, shapes.add_written_text(shape.get_end(), shape_hash));
+  }
+
+  WINTRAIL_KERNEL void add_encoded_row(const EncodedRow& row) {
+    char* const record = begin_row(row.level, (2 * kMaxVarintBytes) + row.level.size() + row.record.size() +
+                                                  row.hex_values.size() + row.message.size());
+    store_unaligned<uint32_t>(record - sizeof(uint32_t), row.record.size());
+    const char* const end =
+        append_padded(append_padded(append_padded(record, row.record), row.hex_values), row.message);
+    end_row(end, row.timestamp_ns, services.add_padded_text(row.service, sample_text(row.service)),
+            shapes.add_padded_text(row.shape, row.shape_hash + sample_text(row.shape)));
   }
 
   ByteBuffer bytes;
@@ -250,8 +237,17 @@ RowBatchBuilder& RowBatchBuilder::operator=(RowBatchBuilder&& other) noexcept {
 }
 
 void RowBatchBuilder::add_row(const Row& row) {
-  State& state = prepare_state();
-  run_kernel<&State::add_row>(&state, row);
+  run_kernel<&State::add_row>(&prepare_state(), row);
+  count_row();
+}
+
+void RowBatchBuilder::add_encoded_row(const EncodedRow& row) {
+  run_kernel<&State::add_encoded_row>(&prepare_state(), row);
+  count_row();
+}
+
+[[gnu::always_inline]] inline void RowBatchBuilder::count_row() {
+  const State& state = *state_;
   ++row_count_;
   byte_count_ = state.bytes.size() + (row_count_ * sizeof(BatchRowEntry)) + state.services.get_byte_count() +
                 state.shapes.get_byte_count() + kFixedBatchBytes;

@@ -10,6 +10,18 @@
 
 namespace wintrail {
 
+// A row whose fields were written by the classes of row_fields_writer.h. All texts but `level` must be padded.
+struct EncodedRow {
+  int64_t timestamp_ns = 0;
+  std::string_view service;
+  std::string_view level;
+  std::string_view message;
+  std::string_view shape;
+  uint64_t shape_hash = 0;
+  std::string_view record;
+  std::string_view hex_values;
+};
+
 // For one thread at a time. Construction allocates nothing; a builder that is reused after finish keeps its buffers.
 class RowBatchBuilder {
  public:
@@ -20,6 +32,7 @@ class RowBatchBuilder {
 
   // Copies `row`.
   void add_row(const Row& row);
+  void add_encoded_row(const EncodedRow& row);
 
   uint64_t get_row_count() const { return row_count_; }
   // The size of the result of finish, to within a few bytes.
@@ -31,6 +44,7 @@ class RowBatchBuilder {
  private:
   struct State;
   State& prepare_state();
+  void count_row();
 
   std::unique_ptr<State> state_;
   uint64_t row_count_ = 0;

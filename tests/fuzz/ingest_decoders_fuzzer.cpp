@@ -40,6 +40,33 @@ void check_batch(const DecodedBatch& batch) {
   }
 }
 
+// Returns the rows of one line, or nothing if it is refused or is not a JSON object.
+std::string describe_json_line(std::string line, const ShardRouter& router) {
+  InsertRequest request{.body = std::move(line)};
+  const auto batch = capture_failure([&] { return decode_batch(request, router, 0, 1 << 17); });
+  if (!batch || (batch->report.warning_count > 0 && batch->report.warnings.back().message.ends_with("message")))
+    return {};
+  check_batch(*batch);
+  std::string text;
+  visit_batch_rows(batch->pieces.at(0).rows, [&](const Row& row) {
+    text = fmt::format("{}\n{}\n{}\n{}", row.timestamp_ns, row.service, row.level, row.message);
+    for (const Field& field : row.fields)
+      text += fmt::format("\n{}\n{}\n{}", field.path, field.value, field.type == FieldType::kString);
+  });
+  return text;
+}
+
+// A tab after the brace makes ObjectScanner decline a line. With core members, CanonicalLineEncoder may take it.
+void compare_scanner_with_cursor(std::string_view body, const ShardRouter& router) {
+  if (!body.starts_with('{')) return;
+  const std::string_view members = body.substr(1, body.find_first_of("\r\n") - 1);
+  for (const char* core : {"", R"("timestamp":"2027-01-08T02:37:36Z","service":"a","level":"info","message":"",)"}) {
+    WINTRAIL_CHECK(describe_json_line(fmt::format("{{{}{}", core, members), router) ==
+                       describe_json_line(fmt::format("{{\t{}{}", core, members), router),
+                   "the scanner and the cursor disagree");
+  }
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -53,6 +80,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const ShardRouter router(ClusterMap{.shards_per_group = 1, .shards = std::vector<ShardPlacement>(2)});
   const auto batch = capture_failure([&] { return decode_batch(request, router, 0, 1 << 16); });
   if (batch) check_batch(*batch);
+  if (request.format == BodyFormat::kLines) compare_scanner_with_cursor(body, router);
   return 0;
 }
 

@@ -4,9 +4,7 @@
 
 #include <boost/json/parse.hpp>
 
-#include "ingest/json_cursor.h"
 #include "io/http.h"
-#include "part/codec/simd.h"
 #include "support/seeded_random.h"
 
 namespace wintrail {
@@ -37,15 +35,18 @@ TEST(JsonScalars, UnescapingAgreesWithBoostJson) {
   for (int iteration = 0; iteration < 20'000; ++iteration) {
     std::string content;
     for (size_t count = random.draw_index(60); count > 0; --count) {
-      content += random.draw_element<std::string>(
-          {"a", "n", "at main", "é", R"(\\)", R"(\\)", R"(\")", R"(\/)", R"(\b)", R"(\f)", R"(\n)", R"(\r)", R"(\t)"});
+      content +=
+          random.draw_element<std::string>({"a", "n", "at main", "é", R"(\\)", R"(\\)", R"(\")", R"(\/)", R"(\b)",
+                                            R"(\f)", R"(\n)", R"(\r)", R"(\t)", R"(\u0041)", R"(\u00E9)", R"(\u65e5)"});
     }
     const bool is_declined = random.draw_bool(0.2);
-    if (is_declined) content += random.draw_element<std::string>({R"(\u0041)", R"(\x)", R"(\î)", R"(\0)"});
+    if (is_declined)
+      content +=
+          random.draw_element<std::string>({R"(\ud83d)", R"(\u+041)", R"(\u41)", "\n", R"(\x)", R"(\î)", R"(\0)"});
     const std::string padded = content + '"' + std::string(kBodyPadding, '\\');
     std::string output(content.size() + kBodyPadding, ' ');
-    const char* end = try_unescape_json({padded.data(), content.size()}, output.data());
-    ASSERT_EQ(end == nullptr, is_declined || !columnar::uses_avx512()) << content;
+    const char* end = unescape_json_string(padded.data(), output.data()).output_end;
+    ASSERT_EQ(end == nullptr, is_declined) << content;
     if (end == nullptr) continue;
     output.resize(end - output.data());
     ASSERT_EQ(output, boost::json::parse('"' + content + '"').as_string().c_str()) << content;

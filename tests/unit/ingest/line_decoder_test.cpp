@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "decoding.h"
+#include "support/seeded_random.h"
 
 namespace wintrail {
 namespace {
@@ -173,6 +174,69 @@ RC_GTEST_PROP(LineDecoder, LinesAreIndependentAcrossChunks, ()) {
     expected.push_back(decode_rows(line).at(0));
   }
   RC_ASSERT(decode_rows(body) == expected);
+}
+
+std::string draw_value(SeededRandom& random, int depth);
+
+std::string draw_members(SeededRandom& random, int depth) {
+  std::string text;
+  for (size_t count = random.draw_index(4); count > 0; --count) {
+    text += fmt::format(R"({}"{}":{}{})", text.empty() ? "" : random.draw_element<std::string>({",", ",", ", "}),
+                        random.draw_bool(0.9) ? std::string(random.draw_index(random.draw_bool(0.8) ? 4 : 140), 'k')
+                                              : random.draw_element<std::string>({"level", "service", "é", R"(\n)"}),
+                        random.draw_element<std::string>({"", "", "", "", "", "", " ", " ", " ", "  "}),
+                        draw_value(random, depth + 1));
+  }
+  return text;
+}
+
+std::string draw_value(SeededRandom& random, int depth) {
+  if (depth < 5 && random.draw_bool(0.3)) return '{' + draw_members(random, depth) + '}';
+  if (depth < 5 && random.draw_bool(0.1)) {
+    return fmt::format("[{}, {}]", draw_value(random, depth + 1), draw_value(random, depth + 1));
+  }
+  if (random.draw_bool(0.5)) {
+    return random.draw_element<std::string>(
+        {"0", "-1.5", "1e9", "1234567890123456", "0.30000000000000004", "true", "[]"});
+  }
+  return fmt::format(
+      R"("{}{}")", std::string(random.draw_index(130), 'a'),
+      random.draw_element<std::string>({"", "", "", "", "é", R"(\"\\)", R"(\u00e9 )", R"(\ud83d\ude00)"}));
+}
+
+// A tab after the brace makes ObjectScanner decline a line, so that JsonCursor reads it.
+TEST(LineDecoder, ScannerAgreesWithCursor) {
+  constexpr std::string_view kMessagePrefix = "arrival|unknown_service||{\t";
+  SeededRandom random(3);
+  for (int iteration = 0; iteration < 30'000; ++iteration) {
+    const std::string members = draw_members(random, 0);
+    std::string rest =
+        fmt::format(R"("timestamp":"2027-01-08T02:37:36.5Z","service":"a","level":"{}",{}{}"{}":"m"}})",
+                    random.draw_element<std::string>({"info", "error", "warn", "INFO", "infos"}), members,
+                    members.empty() ? "" : ",", random.draw_element<std::string>({"message", "message", "msg"}));
+    if (random.draw_bool(0.3)) {
+      rest.replace(random.draw_index(rest.size()), random.draw_index(2), 1,
+                   random.draw_element(std::string_view("\"\\{}[],: 0x\x0c")));
+    }
+    const std::string line = '{' + rest;
+    const DecodedBatch scanned = decode_request({.body = line + "\r\n" + line});
+    const DecodedBatch indexed = decode_request({.body = "{\t" + rest + "\n{\t" + rest});
+    std::vector<std::string> expected = format_rows(indexed);
+    for (std::string& row : expected) {
+      if (row.starts_with(kMessagePrefix)) row.erase(kMessagePrefix.size() - 1, 1);
+    }
+    ASSERT_EQ(format_rows(scanned), expected) << line;
+    ASSERT_EQ(scanned.report.warning_count, indexed.report.warning_count) << line;
+  }
+}
+
+TEST(LineDecoder, NumbersLinesAfterCanonicalOnes) {
+  const std::string line = R"({"timestamp":"2027-01-08T02:37:36Z","service":"a","level":"info","message":"m"})";
+  std::string body;
+  for (int count = 0; count < 1000; ++count) body += line + (count % 2 == 0 ? "\n" : "\r\n");
+  const DecodeReport report = decode_request({.body = body + "\n" + line + "x\n" + line}).report;
+  EXPECT_EQ(report.line_count, 1002);
+  EXPECT_THAT(report.warnings, ElementsAre(FieldsAre(1002, HasSubstr("invalid JSON"))));
 }
 
 RC_GTEST_PROP(LineDecoder, AnyTextSurvivesEscaping, (const std::vector<uint8_t>& bytes)) {
