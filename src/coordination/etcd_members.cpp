@@ -7,14 +7,22 @@ namespace wintrail::etcd {
 namespace {
 
 constexpr Duration kMinResendDelay = 100ms;
-constexpr Duration kMaxResendDelay = 2s;
-// Shorter than the election timeout, so that a probe is waiting when an election ends.
-constexpr Duration kProbeInterval = 300ms;
+constexpr Duration kMaxResendDelay = 1s;
+// Reads are mostly polls, which every node sends and no insert waits for. They stay away from most of an election.
+constexpr Duration kMinReadResendDelay = 500ms;
+// The time until one more member is probed. For a write, a probe must be waiting at a live member when an election
+// ends.
+constexpr Duration kWriteProbeInterval = 200ms;
+constexpr Duration kReadProbeInterval = 500ms;
+constexpr Duration kFailedProbeBackoff = 300ms;
 constexpr Duration kProbeTimeout = 3s;
 // Longer than etcd's own request timeout, whose error says more.
 constexpr Duration kAttemptTimeout = 10s;
 constexpr Duration kStatusTimeout = 1s;
-constexpr Duration kLeaderSearchSpread = 1s;
+// A new leader is busy with the requests that waited for it.
+constexpr Duration kMemberCheckSpread = 5s;
+constexpr Duration kMemberCheckInterval = 45s;
+constexpr Duration kFailedMemberCheckInterval = 15s;
 // After the leader was too slow to answer, it is left alone for this long.
 constexpr Duration kLeaderAvoidanceTime = 10s;
 
@@ -33,91 +41,76 @@ Duration ResendTimer::get_delay() const {
 struct MemberSet::Exchange {
   Call call;
   ResendTimer& timer;
+  std::function<bool()> is_abandoned;
   std::optional<Result<boost::json::object>> outcome;
   size_t attempt_count = 0;
-  size_t last_member_index = 0;
   bool has_last_attempt_failed = false;
   TaskScope attempts;
 };
 
 MemberSet::MemberSet(Runtime& runtime, HttpClient& http_client, const std::vector<std::string>& endpoints)
-    : runtime_(runtime), http_client_(http_client), progressed_(runtime) {
+    : runtime_(runtime), http_client_(http_client), progressed_(runtime), member_check_scheduled_(runtime) {
   WINTRAIL_CHECK(!endpoints.empty(), "endpoints is empty");
   for (const std::string& endpoint : endpoints) members_.push_back({endpoint});
+  if (members_.size() > 1) tasks_.spawn_task(check_members());
 }
 
 Task<Result<boost::json::object>> MemberSet::send_request(Call call, bool is_write, ResendTimer& timer,
                                                           std::function<bool()> is_abandoned) {
-  Exchange exchange{std::move(call), timer};
-  uint64_t seen_election_count = election_count_;
-  Duration resend_delay = timer.get_delay();
-  TimePoint resend_time = runtime_.get_time() + resend_delay;
-  // A read is its own probe. Every node polls, so probes for reads would multiply the load on a store that is only
-  // slow.
-  TimePoint probe_time = is_write ? runtime_.get_time() + kProbeInterval : kNoDeadline;
-  // Refusals move on to the next member at once, but only once around the cluster between two timed resends.
-  size_t immediate_resend_count = 0;
-  const auto may_resend_immediately = [&] {
-    return exchange.has_last_attempt_failed && immediate_resend_count + 1 < members_.size();
-  };
-  start_attempt(exchange, preferred_index_);
+  Exchange exchange{std::move(call), timer, std::move(is_abandoned)};
+  Duration resend_delay = std::max(timer.get_delay(), is_write ? 0s : kMinReadResendDelay);
   while (true) {
-    const bool has_progressed = co_await progressed_.wait_until(
-        std::min({resend_time, probe_time, runtime_.get_time() + kProbeInterval}),
-        [&] { return exchange.outcome || seen_election_count != election_count_ || may_resend_immediately(); });
+    co_await wait_for_working_member(exchange, is_write ? kWriteProbeInterval : kReadProbeInterval);
     if (exchange.outcome) co_return std::move(*exchange.outcome);
-    if (is_abandoned()) co_return make_error(ErrorCode::kCancelled, "no caller waits for the etcd request");
+    if (exchange.is_abandoned()) co_return make_error(ErrorCode::kCancelled, "no caller waits for the etcd request");
 
-    const size_t next_index = (exchange.last_member_index + 1) % members_.size();
-    if (seen_election_count != election_count_) {
-      seen_election_count = election_count_;
-      resend_delay = timer.get_delay();
-      resend_time = runtime_.get_time() + resend_delay;
-      immediate_resend_count = 0;
-      start_attempt(exchange, preferred_index_);
-    } else if (has_progressed) {
-      ++immediate_resend_count;
-      start_attempt(exchange, next_index);
+    const uint64_t election_count = election_count_;
+    const size_t member_index = preferred_index_;
+    start_attempt(exchange);
+    // Later failures wait out the delay, since a member may answer probes and still refuse this request.
+    const bool may_resend_early = exchange.attempt_count < members_.size();
+    co_await progressed_.wait_until(runtime_.get_time() + resend_delay, [&] {
+      return exchange.outcome || election_count != election_count_ ||
+             (may_resend_early && exchange.has_last_attempt_failed);
+    });
+    if (exchange.outcome || election_count != election_count_) continue;
+    resend_delay = std::min(2 * resend_delay, kMaxResendDelay);
+    if (std::exchange(is_stalled_, true)) continue;
+    last_probed_index_ = member_index;
+    last_probe_time_ = TimePoint::min();
+  }
+}
+
+// Returns early once the exchange has an outcome or is abandoned.
+Task<> MemberSet::wait_for_working_member(Exchange& exchange, Duration probe_interval) {
+  while (is_stalled_ && !exchange.outcome && !exchange.is_abandoned()) {
+    if (runtime_.get_time() >= last_probe_time_ + probe_interval) {
+      start_probe();
     } else {
-      if (runtime_.get_time() >= probe_time) {
-        probe_time = runtime_.get_time() + kProbeInterval;
-        for (size_t index = 0; index < members_.size(); ++index) {
-          if (!members_[index].has_probe_in_flight) tasks_.spawn_task(wait_for_election(index));
-        }
-      }
-      if (runtime_.get_time() < resend_time) continue;
-      resend_delay = std::min(2 * resend_delay, kMaxResendDelay);
-      resend_time = runtime_.get_time() + resend_delay;
-      immediate_resend_count = 0;
-      start_attempt(exchange, next_index);
+      co_await progressed_.wait_for_notification(last_probe_time_ + probe_interval);
     }
   }
 }
 
-void MemberSet::start_attempt(Exchange& exchange, size_t member_index) {
+void MemberSet::start_attempt(Exchange& exchange) {
   ++request_count_;
   if (exchange.attempt_count++ > 0) ++resend_count_;
-  exchange.last_member_index = member_index;
   exchange.has_last_attempt_failed = false;
-  exchange.attempts.spawn_task(run_attempt(exchange, member_index));
+  exchange.attempts.spawn_task(run_attempt(exchange, preferred_index_));
 }
 
 Task<> MemberSet::run_attempt(Exchange& exchange, size_t member_index) {
   const size_t attempt_number = exchange.attempt_count;
   const TimePoint start_time = runtime_.get_time();
-  Member& member = members_[member_index];
+  const uint64_t election_count = election_count_;
   Result<boost::json::object> response =
-      co_await call_member(http_client_, member.endpoint, exchange.call, kAttemptTimeout);
+      co_await call_member(http_client_, members_[member_index].endpoint, exchange.call, kAttemptTimeout);
   if (exchange.outcome) co_return;
   if (response) {
     exchange.timer.record_latency(runtime_.get_time() - start_time);
     record_response(member_index, *response);
-    if (attempt_number > 1 && member_index != preferred_index_) {
-      preferred_index_ = member_index;
-      tasks_.spawn_task(find_leader(kLeaderAvoidanceTime));
-    }
   } else {
-    member.last_error = response.get_error().message;
+    record_error(member_index, response.get_error(), election_count);
   }
   if (response || is_permanent_error(response.get_error())) {
     exchange.outcome = std::move(response);
@@ -127,56 +120,94 @@ Task<> MemberSet::run_attempt(Exchange& exchange, size_t member_index) {
   progressed_.notify_all();
 }
 
-Task<> MemberSet::wait_for_election(size_t member_index) {
+// Probes the next member that has no probe in flight.
+void MemberSet::start_probe() {
+  last_probe_time_ = runtime_.get_time();
+  for (size_t offset = 1; offset <= members_.size(); ++offset) {
+    const size_t index = (last_probed_index_ + offset) % members_.size();
+    if (members_[index].next_probe_time > last_probe_time_) continue;
+    last_probed_index_ = index;
+    tasks_.spawn_task(run_probe(index));
+    return;
+  }
+}
+
+Task<> MemberSet::run_probe(size_t member_index) {
   Member& member = members_[member_index];
-  member.has_probe_in_flight = true;
-  ++request_count_;
+  member.next_probe_time = kNoDeadline;
   const uint64_t election_count = election_count_;
+  ++request_count_;
   const auto response = co_await call_member(http_client_, member.endpoint, make_quorum_probe(), kProbeTimeout);
-  member.has_probe_in_flight = false;
+  member.next_probe_time = runtime_.get_time();
   if (response) {
     record_response(member_index, *response);
-  } else if (election_count == election_count_ &&
-             response.get_error().message.find("leader changed") != std::string::npos) {
-    raft_term_ = 0;
-    record_election(member_index);
+  } else {
+    member.next_probe_time += kFailedProbeBackoff;
+    last_probe_time_ = TimePoint::min();
+    record_error(member_index, response.get_error(), election_count);
   }
+  progressed_.notify_all();
 }
 
 void MemberSet::record_response(size_t member_index, const boost::json::object& response) {
   members_[member_index].last_error.clear();
   const Result<uint64_t> term =
       capture_failure([&] { return get_integer(get_object(response, "header"), "raft_term"); });
-  if (!term || *term == raft_term_) return;
-  // A lower term is that of a late response or of a new store; either way the next higher one is an election.
-  const uint64_t previous_term = std::exchange(raft_term_, *term);
-  if (previous_term != 0 && *term > previous_term) {
-    record_election(member_index);
-  } else {
-    tasks_.spawn_task(find_leader(0s));
+  if (term && *term != raft_term_) {
+    // A lower term is that of a late response or of a new store; either way the next higher one is an election.
+    const uint64_t previous_term = std::exchange(raft_term_, *term);
+    if (previous_term != 0 && *term > previous_term) {
+      ++election_count_;
+      preferred_index_ = member_index;
+    }
+    schedule_member_check(0s);
   }
+  end_stall(member_index);
 }
 
-void MemberSet::record_election(size_t member_index) {
+void MemberSet::record_error(size_t member_index, const Error& error, uint64_t election_count_at_start) {
+  members_[member_index].last_error = error.message;
+  // The waiting requests may get the same error, or may not be subject to it.
+  if (is_permanent_error(error)) end_stall(member_index);
+  // Each read that a member held fails so. Only the first is news, and the next response has the new term.
+  if (error.message.find("leader changed") == std::string::npos || election_count_at_start != election_count_) return;
+  raft_term_ = 0;
   ++election_count_;
+  is_stalled_ = false;
   preferred_index_ = member_index;
-  progressed_.notify_all();
-  tasks_.spawn_task(find_leader(0s));
 }
 
-// Requests to the leader save a network hop, and a follower's share of the CPU.
-Task<> MemberSet::find_leader(Duration delay) {
-  if (members_.size() == 1 || std::exchange(is_finding_leader_, true)) co_return;
-  co_await sleep_for(runtime_, delay + Duration(runtime_.draw_random() % kLeaderSearchSpread.count()));
-  TaskGroup<std::optional<size_t>> checks(runtime_);
-  for (size_t index = 0; index < members_.size(); ++index) checks.spawn_task(check_leadership(index));
-  while (const auto leader_index = co_await checks.wait_for_result()) {
-    if (*leader_index) preferred_index_ = **leader_index;
+void MemberSet::end_stall(size_t member_index) {
+  if (!std::exchange(is_stalled_, false) || member_index == preferred_index_) return;
+  preferred_index_ = member_index;
+  schedule_member_check(kLeaderAvoidanceTime);
+}
+
+void MemberSet::schedule_member_check(Duration min_delay) {
+  const Duration delay = min_delay + Duration(runtime_.draw_random() % kMemberCheckSpread.count());
+  member_check_time_ = std::min(member_check_time_, runtime_.get_time() + delay);
+  member_check_scheduled_.notify_all();
+}
+
+// Finds the leader, which saves a network hop and a follower's share of the CPU. It also restores the connections to a
+// member that has restarted, which would otherwise get every node's TLS handshakes in the next election.
+Task<> MemberSet::check_members() {
+  while (true) {
+    while (runtime_.get_time() < member_check_time_) {
+      co_await member_check_scheduled_.wait_for_notification(member_check_time_);
+    }
+    member_check_time_ = kNoDeadline;
+    // A store that does not work is left alone.
+    bool have_all_answered = !is_stalled_;
+    TaskGroup<bool> checks(runtime_);
+    for (size_t index = 0; index < members_.size() && !is_stalled_; ++index) checks.spawn_task(check_member(index));
+    while (const auto has_answered = co_await checks.wait_for_result()) have_all_answered &= *has_answered;
+    schedule_member_check(have_all_answered ? kMemberCheckInterval : kFailedMemberCheckInterval);
   }
-  is_finding_leader_ = false;
 }
 
-Task<std::optional<size_t>> MemberSet::check_leadership(size_t member_index) {
+// Prefers the member if it leads. Yields true if it answered.
+Task<bool> MemberSet::check_member(size_t member_index) {
   ++request_count_;
   const auto status =
       co_await call_member(http_client_, members_[member_index].endpoint, {kStatusPath}, kStatusTimeout);
@@ -184,7 +215,8 @@ Task<std::optional<size_t>> MemberSet::check_leadership(size_t member_index) {
     return get_integer(*status, "leader") == get_integer(get_object(*status, "header"), "member_id") &&
            get_integer(*status, "raftTerm") >= raft_term_;
   });
-  co_return is_leader && *is_leader ? std::optional(member_index) : std::nullopt;
+  if (is_leader && *is_leader) preferred_index_ = member_index;
+  co_return static_cast<bool>(status);
 }
 
 std::string MemberSet::describe_failures() const {

@@ -1,8 +1,9 @@
 // Sends one request to the members of an etcd cluster until one of them answers it. For the event loop thread.
 //
-// A request that was forwarded to a dead leader is never answered, so it must be sent again after the election.
-// Frequent resends would find that moment, but would also multiply the load on a store that is merely slow. So resends
-// back off, and the end of an election is learned from a linearizable read, which a member holds until it has a leader.
+// A request that was forwarded to a dead leader is never answered, so it must be sent again after the election. But
+// raft messages queue behind client requests in a member, so hundreds of nodes that resend during an election prevent
+// it. Therefore, once a request fails or is overdue, nothing but probes is sent until a member answers one. A probe is
+// a linearizable read, which a member holds until it has a leader. See journal/etcd-client.md.
 #pragma once
 
 #include <functional>
@@ -42,17 +43,22 @@ class MemberSet {
   struct Member {
     std::string endpoint;
     std::string last_error;
-    bool has_probe_in_flight = false;
+    // kNoDeadline while a probe is in flight.
+    TimePoint next_probe_time = TimePoint::min();
   };
   struct Exchange;
 
-  void start_attempt(Exchange& exchange, size_t member_index);
+  void start_attempt(Exchange& exchange);
   Task<> run_attempt(Exchange& exchange, size_t member_index);
-  Task<> wait_for_election(size_t member_index);
+  Task<> wait_for_working_member(Exchange& exchange, Duration probe_interval);
+  void start_probe();
+  Task<> run_probe(size_t member_index);
   void record_response(size_t member_index, const boost::json::object& response);
-  void record_election(size_t member_index);
-  Task<> find_leader(Duration delay);
-  Task<std::optional<size_t>> check_leadership(size_t member_index);
+  void record_error(size_t member_index, const Error& error, uint64_t election_count_at_start);
+  void end_stall(size_t member_index);
+  void schedule_member_check(Duration min_delay);
+  Task<> check_members();
+  Task<bool> check_member(size_t member_index);
 
   Runtime& runtime_;
   HttpClient& http_client_;
@@ -60,11 +66,17 @@ class MemberSet {
   size_t preferred_index_ = 0;
   uint64_t raft_term_ = 0;
   uint64_t election_count_ = 0;
-  bool is_finding_leader_ = false;
+  // Set from a failed or overdue attempt until a member shows that it has a leader.
+  bool is_stalled_ = false;
+  size_t last_probed_index_ = 0;
+  // TimePoint::min() if the next member may be probed at once.
+  TimePoint last_probe_time_ = TimePoint::min();
+  TimePoint member_check_time_ = kNoDeadline;
   uint64_t request_count_ = 0;
   uint64_t resend_count_ = 0;
-  // Notified when an attempt or an election ends.
+  // Notified when an attempt or a probe ends.
   Signal progressed_;
+  Signal member_check_scheduled_;
   TaskScope tasks_;
 };
 

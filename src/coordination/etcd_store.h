@@ -2,7 +2,7 @@
 //
 // Concurrent transactions share one request as nested transactions; those without writes travel apart, so that they
 // stay off the raft log. A request goes to the preferred member, which is the leader when it is known. If that member
-// does not answer in time the request is also sent to the next one, and the first answer counts.
+// does not answer in time the request is also sent to one that is seen to work, and the first answer counts.
 // For the event loop thread.
 #pragma once
 

@@ -1,6 +1,7 @@
 #include "ingest/piece_sender.h"
 
 #include <absl/container/inlined_vector.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
@@ -22,6 +23,9 @@ constexpr Duration kLateSlack = 100ms;
 // During congestion only one piece in this many may be hedged, so that hedges cannot multiply the load.
 constexpr uint64_t kHedgeCost = 10;
 constexpr uint64_t kMaxHedgeCredit = 32 * kHedgeCost;
+// A piece that is this much later than late is logged, at most once in the interval.
+constexpr Duration kSlowReportDelay = 1s;
+constexpr Duration kSlowReportInterval = 2s;
 constexpr std::array kUnavailableReplicaCodes = {ErrorCode::kReplicaStarting, ErrorCode::kReplicaLost,
                                                  ErrorCode::kNotReplica, ErrorCode::kShuttingDown,
                                                  ErrorCode::kDiskFull};
@@ -78,6 +82,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     } else if (!piece.reply) {
       piece.reply = outcome.reply;
       --unanswered_count_;
+      if (unanswered_count_ == 0 && now >= late_time_ + kSlowReportDelay) report_slow_piece(piece, node, now);
       if (has_overtaken && !outcome.reply.is_duplicate) avoid_replica(piece, piece.active_nodes.front());
     }
     if (outcome.error || unanswered_count_ == 0 || final_error_) changed_.set_value({});
@@ -118,6 +123,8 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
   }
 
  private:
+  enum class Availability : uint8_t { kAvailable, kRecovering, kUnavailable };
+
   struct Piece {
     InsertPieceRequest request;
     std::optional<InsertPieceReply> reply;
@@ -133,13 +140,14 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     const ShardPlacement& placement = get_placement(piece);
     const size_t replica_count = placement.replicas.size();
     const size_t node_count = replica_count + placement.retiring_replicas.size();
-    for (const bool is_last_resort : {false, true}) {
+    for (const Availability availability :
+         {Availability::kAvailable, Availability::kRecovering, Availability::kUnavailable}) {
       for (size_t offset = 0; offset < node_count; ++offset) {
         const size_t index = (piece.next_replica_index + offset) % node_count;
         const NodeId node =
             index < replica_count ? placement.replicas[index] : placement.retiring_replicas[index - replica_count];
         if (std::ranges::count(piece.active_nodes, node) > 0) continue;
-        if (!is_last_resort && !is_available(piece, node)) continue;
+        if (get_availability(piece, node) != availability) continue;
         piece.next_replica_index = index + 1;
         return node;
       }
@@ -148,11 +156,23 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
   }
 
   // A retry ignores earlier refusals, so that one replica that always fails cannot hide one that has recovered.
-  bool is_available(const Piece& piece, NodeId node) const {
-    if (!is_local(node) && !sender_.environment_.network.is_responsive(node)) return false;
+  Availability get_availability(const Piece& piece, NodeId node) const {
+    Network& network = sender_.environment_.network;
+    if (!is_local(node) && !network.is_responsive(node)) return Availability::kUnavailable;
     const auto avoided = sender_.avoided_replicas_.find({piece.request.shard, node});
-    return piece.attempt_count > 0 || avoided == sender_.avoided_replicas_.end() ||
-           avoided->second <= runtime_.get_time();
+    if (piece.attempt_count == 0 && avoided != sender_.avoided_replicas_.end() &&
+        avoided->second > runtime_.get_time()) {
+      return Availability::kUnavailable;
+    }
+    return network.is_recovering(node) ? Availability::kRecovering : Availability::kAvailable;
+  }
+
+  void report_slow_piece(const Piece& piece, NodeId node, TimePoint now) {
+    if (now < sender_.next_slow_report_time_) return;
+    sender_.next_slow_report_time_ = now + kSlowReportInterval;
+    spdlog::info("shard {}: slow insert: node {} answered after {:.3f} s and {} attempts; last error: {}",
+                 piece.request.shard, node, convert_to_seconds(now - start_time_), piece.attempt_count,
+                 piece.last_error ? piece.last_error->message : "none");
   }
 
   void avoid_replica(const Piece& piece, NodeId node) {

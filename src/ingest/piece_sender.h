@@ -1,8 +1,8 @@
 // Delivers the pieces of one batch to their shards' writers. For the event loop thread.
 //
-// A piece goes to the first responsive replica in placement order. After an error, or when a writer is slow, it also
-// goes to the next one; the batch key makes that safe. Only the injected runtime and network are used, so the simulator
-// runs this code unchanged.
+// A piece goes to the first responsive replica in placement order that is not recovering. After an error, or when a
+// writer is slow, it also goes to the next one; the batch key makes that safe. Only the injected runtime and network
+// are used, so the simulator runs this code unchanged.
 #pragma once
 
 #include <map>
@@ -49,6 +49,7 @@ class PieceSender {
   // One for each first attempt, up to a limit.
   uint64_t hedge_credit_ = 0;
   uint64_t resent_piece_count_ = 0;
+  TimePoint next_slow_report_time_;
   PieceOutbox outbox_;
 };
 

@@ -2,6 +2,7 @@
 // which a refusal of an insert relies on; callers repeat the others, so their handlers must be idempotent.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 
 #include "common/bytes.h"
@@ -39,6 +40,9 @@ enum class MessageType : uint8_t {
 
 inline constexpr Duration kMaxReplyDelay = 1s;
 
+// How long a node counts as recovering after it was unresponsive for `outage_time`.
+constexpr Duration get_recovery_time(Duration outage_time) { return std::min<Duration>(2 * outage_time, 10s); }
+
 struct CallOptions {
   Duration timeout = 2s;
   // How long the request may wait to share a socket write with later ones. From 10 ms on, the request and its reply
@@ -72,6 +76,9 @@ class Network {
   }
   // False from a failure to reach `node` until it answers again. True for a node that has not been called.
   virtual bool is_responsive(NodeId node) = 0;
+  // True for a while after `node` has answered again. It is then busy with handshakes and catch-up, and its caches are
+  // stale, so another replica answers sooner.
+  virtual bool is_recovering(NodeId node) = 0;
   // A Failure that escapes the handler becomes its result.
   virtual void set_handler(MessageType type, Handler handler) = 0;
 };

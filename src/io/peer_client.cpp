@@ -182,6 +182,8 @@ bool PeerClient::is_responsive() {
   return !failure_reason_;
 }
 
+bool PeerClient::is_recovering() const { return recovery_end_time_ && context_.loop.get_time() < *recovery_end_time_; }
+
 void PeerClient::note_incoming_frame(FrameKind kind) {
   if (!failure_reason_) return;
   // After a new connection from the node, calls wait for the probe. Other frames do not suffice, or calls would always
@@ -260,6 +262,8 @@ Task<> PeerClient::run_connection(std::shared_ptr<Connection> connection) {
 void PeerClient::mark_responsive() {
   if (!failure_reason_) return;
   spdlog::info("node {} is responsive again", node_);
+  const TimePoint now = context_.loop.get_time();
+  recovery_end_time_ = std::max(recovery_end_time_.value_or(now), now + get_recovery_time(now - failure_time_));
   failure_reason_.reset();
   fails_fast_ = false;
 }
@@ -268,6 +272,7 @@ void PeerClient::mark_unresponsive(const std::string& reason) {
   const bool is_new_failure = !failure_reason_;
   failure_reason_ = reason;
   if (is_new_failure) {
+    failure_time_ = context_.loop.get_time();
     spdlog::warn("node {} is unresponsive: {}", node_, reason);
     keep_probing();
   }

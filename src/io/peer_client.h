@@ -16,6 +16,7 @@ class PeerClient {
 
   Task<Result<SharedBytes>> send_request(MessageType type, ByteSegments request, CallOptions options);
   bool is_responsive();
+  bool is_recovering() const;
   // Opens a connection ahead of the first call, unless one is open.
   void prepare_connection() { request_background_connection(kInteractive); }
   // Reports a frame that the node sent on a connection of its own, which suggests that it has recovered.
@@ -47,6 +48,8 @@ class PeerClient {
   std::array<bool, kTrafficClassCount> is_connection_requested_{};
 
   std::optional<std::string> failure_reason_;  // Set while the node is unresponsive.
+  TimePoint failure_time_;
+  std::optional<TimePoint> recovery_end_time_;
   // The failure is recent, so calls fail without an attempt.
   bool fails_fast_ = false;
   bool is_probing_ = false;

@@ -45,6 +45,11 @@ class PeerNetwork final : public TcpNetwork {
     return client == clients_.end() || client->second.is_responsive();
   }
 
+  bool is_recovering(NodeId node) override {
+    const auto client = clients_.find(node);
+    return client != clients_.end() && client->second.is_recovering();
+  }
+
   void set_handler(MessageType type, Handler handler) override { server_.set_handler(type, std::move(handler)); }
   uint16_t get_port() const override { return server_.get_port(); }
   NetworkStatistics get_statistics() const override { return context_.statistics; }

@@ -1,8 +1,11 @@
 #include "replica/inserter.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+
+#include "common/step_times.h"
 
 namespace wintrail {
 namespace {
@@ -19,6 +22,7 @@ constexpr Duration kRegularAppendDelay = 15ms;
 // A late writer's pieces are hedged one after another, and each hedge that commits invalidates its part. It then
 // refuses the rest, because its next buffer would otherwise be late too, without end. See journal/large-clusters.md.
 constexpr size_t kMaxDiscardedProposals = 2;
+constexpr Duration kSlowCommitTime = 500ms;
 
 uint64_t get_charged_bytes(const InsertPieceRequest& piece) { return piece.batch.rows.size() + kPieceOverheadBytes; }
 
@@ -177,13 +181,21 @@ Task<> Inserter::commit_pieces(Pieces pieces) {
   std::optional<std::pair<uint64_t, BlockNumber>> checked;
   size_t discarded_count = 0;
   has_lost_conflict_ = false;
+  StepTimes times(context.get_time());
+  const absl::Cleanup report_slow_commit = [&times, shard = core_.shard] {
+    if (times.get_total_time() >= kSlowCommitTime)
+      spdlog::info("shard {}: slow commit: {}", shard, times.format_steps());
+  };
   Status status = Ok{};
   while (status && !pieces.empty()) {
     co_await core_.changed.wait_until(deadline, [&] { return log.get_state().previous_replicas.empty(); });
     status = context.get_time() < deadline
                  ? core_.check_proposal()
                  : make_error(ErrorCode::kNotEnoughReplicas, "shard {} could not append in time", core_.shard);
-    if (status) status = co_await deduplicator_.complete_index();
+    if (status && !deduplicator_.is_complete()) {
+      status = co_await deduplicator_.complete_index();
+      times.record_step("loading keys", context.get_time());
+    }
     if (!status) break;
     if (const std::pair head(log.get_generation(), log.get_state().blocks.last); checked != head) {
       checked = head;
@@ -194,13 +206,17 @@ Task<> Inserter::commit_pieces(Pieces pieces) {
       }
     } else if (!proposal) {
       auto built = co_await build_proposal(pieces);
+      times.record_step("building", context.get_time());
       if (built) proposal = std::move(*built);
       if (!built) status = built.get_error();
     } else if (!quorum_.is_staged(*proposal)) {
       status = co_await quorum_.stage_part(*proposal, deadline);
-    } else if (const auto is_appended = co_await append_proposal(*proposal, pieces, checked->second); !is_appended) {
-      status = is_appended.get_error();
-    } else if (*is_appended) {
+      times.record_step("staging", context.get_time());
+    } else {
+      const auto is_appended = co_await append_proposal(*proposal, pieces, checked->second);
+      times.record_step("appending", context.get_time());
+      if (!is_appended) status = is_appended.get_error();
+      if (!is_appended || !*is_appended) continue;
       tasks_.spawn_task(confirm_pieces(std::move(pieces), proposal->part.blocks, false));
       co_return;
     }

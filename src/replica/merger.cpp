@@ -14,19 +14,6 @@ constexpr Duration kStageTimeout = 60s;
 // With more target parts than this missing, a replica is too far behind to merge for the shard.
 constexpr size_t kMaxMissingParts = 4;
 constexpr int kPartsPerRetention = 8;
-// Below this fan-in, rounds of merges are too frequent to form peaks.
-constexpr uint32_t kMinStaggeredFanIn = 16;
-
-// Shards that start together would reach every fan-in together. A shorter first merge gives each its own phase.
-// They would also reach the size limit together, so each has its own, up to 40% lower.
-MergePolicy stagger_merges(MergePolicy policy, ShardId shard, const ShardState& state) {
-  if (policy.fan_in < kMinStaggeredFanIn) return policy;
-  const uint64_t golden_ratio_fraction = static_cast<uint32_t>(shard.value * 0x9E3779B9U);
-  policy.max_part_bytes -= (policy.max_part_bytes / 1000) * ((400 * golden_ratio_fraction) >> 32);
-  if (state.parts.empty() || state.parts.front().level > 0) return policy;
-  policy.fan_in -= ((policy.fan_in - 2) * golden_ratio_fraction) >> 32;
-  return policy;
-}
 
 }  // namespace
 
@@ -66,11 +53,12 @@ Task<> Merger::run_lane(Lane lane) {
 std::vector<std::span<const LoggedPart>> Merger::list_runs() const {
   const NodeContext& context = core_.context;
   const ShardState& state = core_.log.get_state();
-  const MergeLimits limits{context.options.retention / kPartsPerRetention, context.runtime.get_unix_time_ns()};
-  const MergePolicy policy = stagger_merges(context.options.merge_policy, core_.shard, state);
+  const MergeLimits limits{context.options.retention / kPartsPerRetention, context.runtime.get_unix_time_ns(),
+                           core_.shard};
   std::vector<std::span<const LoggedPart>> runs;
   const auto add_runs = [&](BlockRange blocks) {
-    std::ranges::copy(select_merges(find_target_parts(state, blocks), policy, limits), std::back_inserter(runs));
+    std::ranges::copy(select_merges(find_target_parts(state, blocks), context.options.merge_policy, limits),
+                      std::back_inserter(runs));
   };
   BlockRange rest = state.blocks;
   for (const auto& [first_block, missing] : core_.parts.get_missing_parts()) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/part_merge.h"
+#include "replication/merge_policy.h"
 
 namespace wintrail {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kChunkTimeout = 4s;
 // A proposer repeats its request every second, so after this long it has given up.
 constexpr Duration kStageRequestTimeout = 5s;
+// After this long without a log entry, the shard has no inserts for a transfer to yield to.
+constexpr Duration kInsertSilence = 2s;
 
 bool is_disk_error(const Error& error) {
   return error.code == ErrorCode::kDiskFull || error.code == ErrorCode::kDiskFailure;
@@ -190,8 +193,10 @@ Task<Status> PartFetcher::download_part(LoggedPart part, TransferPurpose purpose
   }
   Error error = make_error(ErrorCode::kDataUnavailable, "no reachable replica holds it");
   ReplicaSet used_sources;
+  const TimePoint start_time = context.get_time();
   for (const NodeId source : list_sources(transfer)) {
     while (true) {
+      co_await pace_pull(part, start_time);
       Semaphore::Permit permit;
       if (purpose != TransferPurpose::kCatchUp) permit = co_await context.chunk_permits.acquire_permit();
       if (!is_needed(part)) co_return make_error(ErrorCode::kCancelled, "the part is no longer needed");
@@ -223,6 +228,20 @@ Task<Status> PartFetcher::download_part(LoggedPart part, TransferPurpose purpose
     }
   }
   co_return error;
+}
+
+Task<> PartFetcher::pace_pull(const LoggedPart& part, TimePoint start_time) {
+  const Transfer& transfer = transfers_.at(part.id);
+  const TimePoint now = core_.context.get_time();
+  if (!transfer.stage || !transfer.writer || transfer.logged_generation || core_.parts.is_missing(part) ||
+      now > core_.log.get_last_entry_time() + kInsertSilence) {
+    co_return;
+  }
+  const double progress = static_cast<double>(transfer.writer->get_byte_count()) / part.summary.byte_count;
+  const Duration transfer_time = select_transfer_time(part, core_.log.get_state().blocks.last);
+  const TimePoint due_time = start_time + std::chrono::duration_cast<Duration>(transfer_time * progress);
+  // The limit lets a resumed transfer go on, and the conditions above be checked again.
+  if (due_time > now) co_await sleep_until(core_.context.runtime, std::min(due_time, now + kRetryDelay / 4));
 }
 
 // Leaves the transfer without a writer if the part is now installed, or on an error.

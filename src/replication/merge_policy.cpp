@@ -10,10 +10,39 @@ constexpr size_t kMaxSourceCount = 128;
 constexpr size_t kMinCappedSourceCount = 4;
 // The fixed cost of a part, in bytes: it lets tiny parts of unequal size count as equals.
 constexpr uint64_t kPartOverheadBytes = uint64_t{64} << 10;
+// Below this fan-in, rounds of merges are too frequent to form peaks.
+constexpr uint32_t kMinStaggeredFanIn = 16;
+// A transfer takes this share of the time in which its rows arrived, so it adds that multiple of the shard's traffic.
+constexpr int kTransferSpeedup = 8;
+constexpr Duration kMaxTransferTime = 40s;
+// A slower transfer would spare the network nothing. This is 8 MB/s.
+constexpr Duration kMaxTransferTimePerByte = 125ns;
+
+// Returns a value below `range`. By the golden ratio, any number of consecutive shards spread evenly over it.
+uint64_t compute_shard_offset(ShardId shard, uint64_t range) {
+  return (range * static_cast<uint32_t>(shard.value * 0x9E3779B9U)) >> 32;
+}
+
+// The length at which a growing run that starts with `first` is merged. It is policy.fan_in on average.
+size_t select_fan_in(const LoggedPart& first, const MergePolicy& policy, ShardId shard) {
+  const uint64_t fan_in = policy.fan_in;
+  if (fan_in < kMinStaggeredFanIn) return fan_in;
+  const uint64_t phase = compute_shard_offset(shard, fan_in);
+  if (first.level > 0) return fan_in - (fan_in / 4) + ((phase + fan_in / 2) % fan_in / 2);
+  // Runs of inserted parts end at fixed block numbers, so a shard regains its phase after an idle or late merge.
+  const uint64_t count = fan_in - (first.blocks.first.value - 1 + phase) % fan_in;
+  return count < fan_in / 4 ? count + fan_in : count;
+}
+
+// Equal shards would also reach the size limit together, so each has its own, up to 40% lower.
+uint64_t select_max_part_bytes(const MergePolicy& policy, ShardId shard) {
+  if (policy.fan_in < kMinStaggeredFanIn) return policy.max_part_bytes;
+  return policy.max_part_bytes - (policy.max_part_bytes / 1000 * compute_shard_offset(shard, 400));
+}
 
 bool fits_in_one_part(const LoggedPart& first, const LoggedPart& last, uint64_t byte_count, const MergePolicy& policy,
                       const MergeLimits& limits) {
-  return byte_count <= policy.max_part_bytes &&
+  return byte_count <= select_max_part_bytes(policy, limits.shard) &&
          last.max_insert_time_ns - first.min_insert_time_ns <= limits.max_insert_time_span.count();
 }
 
@@ -50,7 +79,8 @@ std::vector<std::span<const LoggedPart>> select_merges(std::span<const LoggedPar
     }
     // A run that is followed by a part of its own or a higher level can never grow, so it does not wait for fan_in.
     const bool can_grow = end == parts.size() || parts[end].level < first.level;
-    const size_t min_count = can_grow ? policy.fan_in : std::min<size_t>(policy.fan_in, kMinCappedSourceCount);
+    const size_t min_count =
+        can_grow ? select_fan_in(first, policy, limits.shard) : std::min<size_t>(policy.fan_in, kMinCappedSourceCount);
     if (end - begin >= std::max<size_t>(min_count, 2)) runs.push_back(parts.subspan(begin, end - begin));
     begin = end;
   }
@@ -58,6 +88,13 @@ std::vector<std::span<const LoggedPart>> select_merges(std::span<const LoggedPar
     if (const auto suffix = select_idle_suffix(parts, policy, limits); !suffix.empty()) runs.push_back(suffix);
   }
   return runs;
+}
+
+Duration select_transfer_time(const LoggedPart& part, BlockNumber last_block) {
+  const uint64_t block_count = part.blocks.last.value - part.blocks.first.value + 1;
+  if (last_block > part.blocks.last + block_count / 2) return 0s;
+  return std::min({Duration(part.max_insert_time_ns - part.min_insert_time_ns) / kTransferSpeedup, kMaxTransferTime,
+                   kMaxTransferTimePerByte * static_cast<int64_t>(part.summary.byte_count)});
 }
 
 }  // namespace wintrail

@@ -23,11 +23,17 @@ struct MergeLimits {
   // Retention drops whole parts, so one part must not span too much insert time.
   Duration max_insert_time_span{};
   int64_t now_ns = 0;
+  // Selects the phase of the merges, so that shards with equal traffic do not merge at the same time.
+  ShardId shard;
 };
 
 // Returns the runs of `parts` that are worth merging, in block order. They do not overlap. `parts` are adjacent and in
 // block order.
 std::vector<std::span<const LoggedPart>> select_merges(std::span<const LoggedPart> parts, const MergePolicy& policy,
                                                        const MergeLimits& limits);
+
+// How long the peers should take to copy the merge result `part` while the shard takes inserts and its newest block is
+// `last_block`. A burst would delay those inserts. Zero if the merges are behind.
+Duration select_transfer_time(const LoggedPart& part, BlockNumber last_block);
 
 }  // namespace wintrail

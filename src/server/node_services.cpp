@@ -52,6 +52,7 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       query_engine_(environment_, replicas_, options.query),
       self_repair_(node, loop, *network_, directory, options.repair),
       status_collector_(environment_, [this] { return get_node_status(); }),
+      outage_monitor_(loop, *network_, directory),
       start_time_(loop.get_time()),
       free_disk_bytes_(file_system.get_free_bytes(options.data_directory)) {
   tasks_.spawn_task(poll_free_disk_bytes());
@@ -76,6 +77,7 @@ Status NodeServices::check_readiness() const {
   if (!network_->has_prepared_connections()) {
     return make_error(ErrorCode::kReplicaStarting, "this node is still connecting to the other nodes");
   }
+  if (const Status connected = outage_monitor_.check_connections(); !connected) return connected;
   const NodeStatus status = get_node_status();
   // A lost replica does not count: it takes part in inserts, and its rebuild can last hours.
   const auto starting_count = std::ranges::count(status.replicas, ReplicaState::kStarting, &ReplicaStatus::state);

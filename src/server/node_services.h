@@ -8,6 +8,7 @@
 #include "server/metric_set.h"
 #include "server/node_options.h"
 #include "server/node_status.h"
+#include "server/outage_monitor.h"
 #include "server/router.h"
 
 namespace wintrail {
@@ -39,6 +40,7 @@ class NodeServices {
   QueryEngine query_engine_;
   SelfRepair self_repair_;
   StatusCollector status_collector_;
+  OutageMonitor outage_monitor_;
   TimePoint start_time_;
   uint64_t free_disk_bytes_;
   bool is_shutting_down_ = false;

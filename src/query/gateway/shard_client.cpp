@@ -57,7 +57,8 @@ std::vector<NodeId> ShardClient::rank_replicas(ShardId shard) {
   for (const NodeId node : placement.replicas) {
     const bool is_rebuilding = !placement.retiring_replicas.empty() && node == placement.incoming_replica;
     ranks.emplace_back(!context_.network.is_responsive(node), is_rebuilding,
-                       nodes_[node].suspect_until > context_.runtime.get_time(), ranks.size(), node);
+                       nodes_[node].suspect_until > context_.runtime.get_time() || context_.network.is_recovering(node),
+                       ranks.size(), node);
   }
   std::ranges::sort(ranks);
   std::vector<NodeId> replicas;

@@ -21,6 +21,7 @@ class ScriptedMembers : public HttpClient {
     const size_t member = std::stoul(base_url);
     const bool is_write = request.path == etcd::kTransactionPath;
     write_counts[member] += is_write;
+    live_request_count += is_frozen[member] ? 0 : 1;
     if (is_refusing[member]) co_return make_error(ErrorCode::kUnreachable, "connection refused");
     if (!is_frozen[member] && is_frozen[leader] && request.path == etcd::kRangePath &&
         co_await elected_.wait_for_notification(runtime_.get_time() + timeout)) {
@@ -51,6 +52,7 @@ class ScriptedMembers : public HttpClient {
   std::array<bool, 3> is_frozen{};
   std::array<bool, 3> is_refusing{};
   std::array<int, 3> write_counts{};
+  int live_request_count = 0;
 
  private:
   Runtime& runtime_;
@@ -62,7 +64,7 @@ class EtcdResend : public testing::Test {
  protected:
   void SetUp() override {
     measure_write();
-    runtime.run_for(2s);
+    runtime.run_for(6s);
     members.write_counts = {};
   }
 
@@ -93,11 +95,29 @@ TEST_F(EtcdResend, CompletesAsSoonAsAnElectionEnds) {
     runtime.schedule_timer(runtime.get_time() + election_time, [&] { members.elect_leader((old_leader + 2) % 3); });
     members.write_counts = {};
     EXPECT_LE(measure_write(), election_time + 10ms);
-    EXPECT_LE(members.count_writes(), 6);
+    EXPECT_EQ(members.count_writes(), 2);
     members.is_frozen[old_leader] = false;
     runtime.run_for(15s);
     measure_write();
   }
+}
+
+TEST_F(EtcdResend, SendsOneProbeToEachLiveMemberDuringAnElection) {
+  members.is_frozen[members.leader] = true;
+  members.live_request_count = 0;
+  TaskGroup<Result<TransactionResult>> calls(runtime);
+  for (int index = 0; index < 10; ++index) {
+    calls.spawn_task(store.execute_transaction({.puts = {{"k", "v"}}}, 5s));
+    calls.spawn_task(store.execute_transaction({.reads = {{"k"}}}, 5s));
+    runtime.run_for(250ms);
+  }
+  EXPECT_EQ(members.live_request_count, 2);
+}
+
+TEST_F(EtcdResend, ContactsEveryMemberOnceAMinute) {
+  members.live_request_count = 0;
+  runtime.run_for(1min);
+  EXPECT_EQ(members.live_request_count, 3);
 }
 
 TEST_F(EtcdResend, RemembersTheMemberThatWorks) {

@@ -165,6 +165,20 @@ TEST_F(Gateway, FailsOverFromAFrozenWriterWithoutWaitingForTheHedge) {
   EXPECT_LT(latency, 20ms);
 }
 
+TEST_F(Gateway, ReturnsToAWriterOnlyAfterItsRecoveryTime) {
+  scripts[0].delay = 1min;
+  network.set_silent(NodeId(0), true);
+  ASSERT_TRUE(insert_body("a"));
+  runtime.run_for(12s);
+  scripts[0].delay = 10ms;
+  network.set_silent(NodeId(0), false);
+  attempts.clear();
+  ASSERT_TRUE(insert_body("a"));
+  runtime.run_for(10s);
+  ASSERT_TRUE(insert_body("a"));
+  EXPECT_THAT(list_nodes_and_resends(), ElementsAre(Pair(1, false), Pair(0, false)));
+}
+
 TEST_F(Gateway, IsRefusedOnlyIfEveryAttemptWasRefused) {
   scripts.fill({.error = Error{ErrorCode::kReplicaStarting}});
   const Error refused = insert_body("a").get_error();

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "replication/key_index.h"
 #include "replication/merge_policy.h"
 #include "replication/seal_policy.h"
@@ -23,11 +25,12 @@ struct MergeModel {
 
   void apply_merges() {
     while (true) {
-      const auto runs = select_merges(parts, policy, {max_time_span, second * kSecondNs});
+      const auto runs = select_merges(parts, policy, {max_time_span, second * kSecondNs + idle_ns, shard});
       if (runs.empty()) return;
       PartSummary summary;
       for (const LoggedPart& source : runs[0]) summary.byte_count += source.summary.byte_count;
       merged_bytes += summary.byte_count;
+      merge_seconds.push_back(second);
       const auto first = parts.begin() + (runs[0].data() - parts.data());
       *first = describe_merged_part(runs[0], {}, summary);
       parts.erase(first + 1, first + std::ssize(runs[0]));
@@ -40,6 +43,9 @@ struct MergeModel {
   int64_t second = 0;
   size_t max_part_count = 0;
   uint64_t merged_bytes = 0;
+  ShardId shard;
+  int64_t idle_ns = 0;
+  std::vector<int64_t> merge_seconds;
 };
 
 TEST(MergePolicy, KeepsFewPartsAndRewritesEachByteAtMostThreeTimes) {
@@ -67,6 +73,39 @@ TEST(MergePolicy, MergesAShortRunOnlyOnceTheShardIsIdle) {
   model.second += 10;
   model.apply_merges();
   EXPECT_EQ(model.parts.size(), 1);
+}
+
+TEST(MergePolicy, EqualShardsMergeAtDifferentTimesAlsoAfterACommonPause) {
+  constexpr uint32_t kShardCount = 96;
+  std::map<int64_t, int> merge_counts;
+  for (ShardId shard; shard.value < kShardCount; shard = shard + 1) {
+    MergeModel model{.shard = shard};
+    model.insert_parts(100, 10'000);
+    model.idle_ns = 60 * kSecondNs;
+    model.apply_merges();
+    model.idle_ns = 0;
+    model.merge_seconds.clear();
+    model.insert_parts(3'000, 10'000);
+    for (const int64_t second : model.merge_seconds) ++merge_counts[second];
+    EXPECT_NEAR(model.merge_seconds.size(), 3'000 / model.policy.fan_in, 4);
+  }
+  for (const auto& [second, count] : merge_counts) EXPECT_LE(count, kShardCount / 10) << "in second " << second;
+}
+
+TEST(MergePolicy, PacesTheTransferOfARecentResultOnly) {
+  const auto get_transfer_time = [](uint64_t block_count, uint64_t byte_count, uint64_t later_block_count) {
+    const LoggedPart part{{},
+                          {.byte_count = byte_count},
+                          {BlockNumber(1), BlockNumber(block_count)},
+                          1,
+                          0,
+                          static_cast<int64_t>(block_count) * kSecondNs};
+    return select_transfer_time(part, BlockNumber(block_count + later_block_count));
+  };
+  EXPECT_EQ(get_transfer_time(48, 100'000'000, 2), 6s);
+  EXPECT_EQ(get_transfer_time(48, 8'000'000, 2), 1s);
+  EXPECT_EQ(get_transfer_time(1'500, 1'000'000'000, 60), 40s);
+  EXPECT_EQ(get_transfer_time(48, 100'000'000, 25), 0s);
 }
 
 TEST(SealPolicy, SealsEarlyOnlyForWaitingSendersAndFewParts) {

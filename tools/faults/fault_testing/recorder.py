@@ -8,7 +8,7 @@ import threading
 import time
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Callable
 
@@ -24,6 +24,8 @@ RETRY_PERIOD_SECONDS = 60
 MAX_RESEND_AGE_SECONDS = 3300  # Within the hour in which a retry must be recognized.
 AUDIT_WINDOW_SECONDS = 120
 AUDIT_RETRY_SECONDS = 90
+AUDIT_THREAD_COUNT = 8
+MAX_GATEWAY_ATTEMPTS = 3
 
 
 @dataclass
@@ -93,24 +95,31 @@ class Recorder:
                     if self.observer.get_replica(url, shard) is not None]
         sources: list[tuple[list[str], str | None]] = [(self._urls, None)]
         sources += [([url], shard) for url, shard in replicas]
+        end_timestamp = int(get_time()) + 1
+        with ThreadPoolExecutor(AUDIT_THREAD_COUNT) as executor:
+            for future in [executor.submit(self._audit_source, urls, shard, end_timestamp) for urls, shard in sources]:
+                future.result()
+        for url, shard in replicas:
+            self.observer.record_log(url, shard)
+
+    def _audit_source(self, urls: list[str], shard: str | None, end_timestamp: int) -> None:
+        """Ends at a read that fails for AUDIT_RETRY_SECONDS. Earlier attempts are recorded as ordinary reads."""
         first_timestamp = int(self._start_time) - MAX_LATENESS_SECONDS - 1
-        window_starts = range(first_timestamp, int(get_time()) + 1, AUDIT_WINDOW_SECONDS)
-        failure_deadline = None
-        for (urls, shard), service, start in itertools.product(sources, self._services, window_starts):
+        for service, start in itertools.product(self._services,
+                                                range(first_timestamp, end_timestamp, AUDIT_WINDOW_SECONDS)):
+            deadline = get_time() + AUDIT_RETRY_SECONDS
             while True:
                 read = readers.read_lines(self._client, Read(
                     "", get_time(), 0, service=service, range_start=start * NANOSECONDS_PER_SECOND, local_shard=shard,
-                    range_end=(start + AUDIT_WINDOW_SECONDS) * NANOSECONDS_PER_SECOND, is_audit=True),
+                    range_end=(start + AUDIT_WINDOW_SECONDS) * NANOSECONDS_PER_SECOND),
                     1000, lambda: random.choice(urls))
-                if read.status == 200:
-                    break
-                failure_deadline = failure_deadline or get_time() + AUDIT_RETRY_SECONDS
-                if get_time() > failure_deadline:
+                read.is_audit = read.status == 200 or get_time() > deadline
+                self.writer.write_record(read)
+                if read.is_audit:
                     break
                 time.sleep(0.5)
-            self.writer.write_record(read)
-        for url, shard in replicas:
-            self.observer.record_log(url, shard)
+            if read.status != 200:
+                return
 
     def _repeat_operation(self, operation: Callable[[random.Random], None], mean_interval: float,
                           generator: random.Random) -> None:
@@ -199,16 +208,22 @@ class Recorder:
             read.allows_stale = True
             offset = generator.choices([0, 1, 1_000_000], [7, 2, 1])[0]
             read.min_positions = {shard: self._acknowledged_positions.get(shard, 0) + offset}
+        for _ in range(MAX_GATEWAY_ATTEMPTS if read.local_shard is None else 1):
+            result = self._send_read(replace(read, lines=[]), mode, generator)
+            self.writer.write_record(result)
+            if result.status != 0:
+                return
+            read.url = generator.choice([url for url in self._urls if url != result.url] or self._urls)
+            read.start_time = get_time()
+
+    def _send_read(self, read: Read, mode: str, generator: random.Random) -> Read:
         if mode == "count":
-            result = readers.read_counts(self._client, read)
-        elif mode == "row_count":
-            result = readers.read_row_count(self._client, read)
-        elif mode == "paged":
-            page_size = generator.randint(3, 30)
-            result = readers.read_lines(self._client, read, page_size, lambda: generator.choice(self._urls))
-        else:
-            result = readers.read_lines(self._client, read, 100_000, lambda: read.url)
-        self.writer.write_record(result)
+            return readers.read_counts(self._client, read)
+        if mode == "row_count":
+            return readers.read_row_count(self._client, read)
+        if mode == "paged":
+            return readers.read_lines(self._client, read, generator.randint(3, 30), lambda: generator.choice(self._urls))
+        return readers.read_lines(self._client, read, 100_000, lambda: read.url)
 
     def _follow_tail(self, generator: random.Random) -> None:
         self.writer.write_record(readers.read_tail(self._client, generator.choice(self._services), self._urls,
