@@ -34,7 +34,8 @@ void RowSink::add_encoded_row(const EncodedRow& row, uint64_t path_bytes) {
 }
 
 template <class AnyRow>
-[[gnu::always_inline]] inline void RowSink::route_row(const AnyRow& row, void (RowBatchBuilder::*add_to_builder)(const AnyRow&)) {
+[[gnu::always_inline]] inline void RowSink::route_row(const AnyRow& row,
+                                                      void (RowBatchBuilder::*add_to_builder)(const AnyRow&)) {
   ++report_.line_count;
 
   const uint64_t service_hash = compute_checksum(row.service);
