@@ -9,6 +9,9 @@
 namespace wintrail {
 namespace {
 
+// With fewer requests in progress, a wake-up for each is affordable.
+constexpr uint64_t kBusyRequestCount = 32;
+
 uint64_t get_size_class(size_t byte_count) {
   return (byte_count > (size_t{256} << 10)) + (byte_count > (size_t{4} << 20));
 }
@@ -197,10 +200,13 @@ Task<> HttpSession::run_web_socket_until_stop(Exchange& exchange) {
   co_await ended.wait_until(kNoDeadline);
 }
 
-// A client whose upload has just waited for ten poll periods, as an insert does, will not notice one more.
+// A client whose upload has just waited for ten poll periods, as an insert does, will not notice one more. Neither will
+// a shipper that does not wait for its responses, though some of them come quickly by chance.
 void HttpSession::select_poller(const Exchange& exchange, Duration handler_duration) const {
-  const bool tolerates_delay = exchange.request.method == "POST" && handler_duration >= 10 * kBatchPollPeriod;
-  connection_.get_stream().set_poller(tolerates_delay ? &server_.poller : nullptr);
+  const bool has_waited = exchange.request.method == "POST" && handler_duration >= 10 * kBatchPollPeriod;
+  const bool is_polled =
+      has_waited || (exchange.response->tolerates_polling && server_.active_request_count >= kBusyRequestCount);
+  connection_.get_stream().set_poller(is_polled ? &server_.poller : nullptr);
 }
 
 TransferDeadline HttpSession::make_body_deadline() const {

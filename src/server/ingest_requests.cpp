@@ -60,7 +60,7 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
   InsertRequest insert{.format = format,
                        .compression = select_compression(request, format),
                        .parameters = parse_decode_parameters(request, default_index),
-                       .is_sender_waiting = request.connection_idle_time.value_or(0s) < kMaxWaitingSenderIdleTime,
+                       .is_sender_waiting = is_sender_waiting(request),
                        .sender_service_hash = request.connection_tag};
   if (const auto key = request.find_header("idempotency-key"); key && !key->empty()) insert.idempotency_key = *key;
   insert.body = std::move(request.body);
@@ -70,6 +70,10 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
 Task<Result<InsertResult>> yield_error(Error error) { co_return error; }
 
 }  // namespace
+
+bool is_sender_waiting(const HttpRequest& request) {
+  return request.connection_idle_time.value_or(0s) < kMaxWaitingSenderIdleTime;
+}
 
 bool has_content_type(const HttpRequest& request, std::string_view lower_case_text) {
   return get_lower_case_header(request, "content-type").find(lower_case_text) != std::string::npos;

@@ -6,6 +6,9 @@
 
 namespace wintrail {
 
+// True if the client appears to send its next request only after this one is answered.
+bool is_sender_waiting(const HttpRequest& request);
+
 // True if the request's Content-Type contains `lower_case_text`, in any letter case.
 bool has_content_type(const HttpRequest& request, std::string_view lower_case_text);
 

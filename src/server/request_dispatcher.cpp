@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "server/ingest_requests.h"
 #include "server/responses.h"
 
 namespace wintrail {
@@ -51,6 +52,7 @@ Task<HttpResponse> RequestDispatcher::handle_request(HttpRequest request) {
   const TimePoint start_time = runtime_.get_time();
   const bool is_insert = route->right == Right::kInsert;
   const bool ignores_status = is_rsyslog(request);
+  const bool tolerates_polling = is_insert && !is_sender_waiting(request);
   HttpResponse response;
   try {
     response = co_await route->handler(std::move(request));
@@ -61,6 +63,7 @@ Task<HttpResponse> RequestDispatcher::handle_request(HttpRequest request) {
     response = format_error(is_insert, {ErrorCode::kInternal, exception.what(), /*is_outcome_unknown=*/true});
   }
   response.drops_connection = response.status == 503 && ignores_status;
+  response.tolerates_polling = tolerates_polling;
   get_route_statistics(route).durations.add_duration(runtime_.get_time() - start_time);
   co_return finish_response(route, std::move(response));
 }
