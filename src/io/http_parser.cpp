@@ -5,12 +5,15 @@
 #include <algorithm>
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/beast/http/status.hpp>
+#include <span>
 
 namespace wintrail {
 namespace {
 
 namespace beast = boost::beast;
 namespace http = beast::http;
+
+constexpr size_t kUsualHeaderCount = 8;
 
 template <bool kIsRequest>
 class BeastParser final : public HttpParser, private http::basic_parser<kIsRequest> {
@@ -20,6 +23,7 @@ class BeastParser final : public HttpParser, private http::basic_parser<kIsReque
     this->header_limit(UINT32_MAX);
     this->body_limit(UINT64_MAX);
     this->skip(skips_body);
+    get_message().headers.reserve(kUsualHeaderCount);
   }
 
   size_t parse_bytes(std::string_view bytes) override {
@@ -138,7 +142,9 @@ std::unique_ptr<HttpParser> make_response_parser(HttpParserOptions options, bool
 void append_header(std::string& output, std::string_view name, std::string_view value) {
   const size_t start = output.size();
   output.append(name).append(": ").append(value);
-  std::replace_if(output.begin() + start, output.end(), absl::ascii_iscntrl, ' ');
+  for (char& character : std::span(output).subspan(start)) {
+    character = static_cast<uint8_t>(character) < ' ' || character == '\x7f' ? ' ' : character;
+  }
   output.append("\r\n");
 }
 

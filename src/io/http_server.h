@@ -37,7 +37,8 @@ struct HttpServerOptions {
   // Optional. Sees each request before its body is read. Returning a response, or throwing Failure, refuses it.
   std::function<std::optional<HttpResponse>(const HttpRequest&)> inspect_headers;
   // Required. Formats the refusals above, malformed requests (kBadRequest) and any Failure from the two callbacks.
-  // The request has no body, and is empty if its headers were not parsed.
+  // The request has no body, and is empty if its headers were not parsed. After a Failure of
+  // handle_request, it has only its method and path.
   std::function<HttpResponse(const HttpRequest&, const Error&)> make_error_response;
 };
 

@@ -12,6 +12,8 @@ namespace {
 // With fewer requests in progress, a wake-up for each is affordable.
 constexpr uint64_t kBusyRequestCount = 32;
 
+constexpr size_t kUsualHeaderBytes = 500;
+
 uint64_t get_size_class(size_t byte_count) {
   return (byte_count > (size_t{256} << 10)) + (byte_count > (size_t{4} << 20));
 }
@@ -27,9 +29,28 @@ const std::string& format_http_date(int64_t unix_time_ns) {
 }  // namespace
 
 struct HttpSession::Exchange {
+  void finish_receiving() {
+    HttpMessage& message = parser->get_message();
+    request.body = std::move(message.body);
+    keeps_alive = message.is_done && message.keeps_alive;
+    is_http_1_0 = message.is_http_1_0;
+    parser.reset();
+    body_reservation.reset();
+  }
+
+  HttpRequest take_request() {
+    HttpRequest remainder{.method = request.method, .path = request.path};
+    if (request.find_header("upgrade")) remainder.headers = request.headers;
+    return std::exchange(request, std::move(remainder));
+  }
+
   FairBudget::Reservation body_reservation;
+  // Null once the request has been received. State that waits for a slow handler is freed from a cold cache.
   std::unique_ptr<HttpParser> parser;
-  HttpRequest request;  // Without the body, which stays in the parser until the handler takes it.
+  // The handler takes all but the method and the path, unless the request may become a WebSocket.
+  HttpRequest request;
+  bool keeps_alive = false;
+  bool is_http_1_0 = false;
   std::optional<HttpResponse> response;
   std::function<void()> on_handler_done;
 };
@@ -83,7 +104,7 @@ Task<bool> HttpSession::serve_request(std::optional<Duration> idle_time) {
   exchange.request.connection_idle_time = idle_time;
   exchange.request.connection_tag = connection_tag_;
   if (!co_await receive_request(exchange)) co_return false;
-  exchange.body_reservation.reset();
+  exchange.finish_receiving();
   const TimePoint handler_start = server_.loop.get_time();
   if (!exchange.response && !co_await run_handler_until_disconnect(exchange)) co_return false;
   select_poller(exchange, server_.loop.get_time() - handler_start);
@@ -138,10 +159,8 @@ void HttpSession::reserve_body_bytes(Exchange& exchange, size_t byte_count) cons
 }
 
 Task<> HttpSession::run_handler(Exchange& exchange) {
-  HttpRequest request = exchange.request;
-  request.body = std::move(exchange.parser->get_message().body);
   try {
-    exchange.response = co_await server_.options.handle_request(std::move(request));
+    exchange.response = co_await server_.options.handle_request(exchange.take_request());
   } catch (const Failure& failure) {
     exchange.response = server_.options.make_error_response(exchange.request, failure.get_error());
   }
@@ -166,17 +185,18 @@ Task<bool> HttpSession::run_handler_until_disconnect(Exchange& exchange) {
 }
 
 Task<bool> HttpSession::send_response(Exchange& exchange) {
-  const HttpMessage& message = exchange.parser->get_message();
   const HttpResponse& response = *exchange.response;
-  const bool keeps_alive = message.is_done && message.keeps_alive && !refusal_ && !server_.is_stopping;
+  const bool keeps_alive = exchange.keeps_alive && !refusal_ && !server_.is_stopping;
   const bool has_body = response.status != 204 && response.status != 304;
 
-  std::string header =
-      fmt::format("HTTP/1.1 {} {}\r\nDate: {}\r\n", response.status, get_reason_phrase(response.status),
-                  format_http_date(server_.loop.get_unix_time_ns()));
+  std::string header;
+  header.reserve(kUsualHeaderBytes);
+  header.append("HTTP/1.1 ").append(fmt::format_int(response.status).c_str()).append(" ");
+  header.append(get_reason_phrase(response.status)).append("\r\nDate: ");
+  header.append(format_http_date(server_.loop.get_unix_time_ns())).append("\r\n");
   append_end_to_end_headers(header, response.headers);
   if (has_body) append_header(header, "Content-Length", std::to_string(response.body.size()));
-  if (!keeps_alive || message.is_http_1_0) append_header(header, "Connection", keeps_alive ? "keep-alive" : "close");
+  if (!keeps_alive || exchange.is_http_1_0) append_header(header, "Connection", keeps_alive ? "keep-alive" : "close");
   header.append("\r\n");
 
   const std::string_view body = has_body && exchange.request.method != "HEAD" ? response.body : std::string_view();

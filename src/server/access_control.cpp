@@ -114,11 +114,13 @@ Status AccessControl::authorize_request(const HttpRequest& request, Right right)
 
 Status AccessControl::check_local_request(const HttpRequest& request) const {
   for (const auto& [name, value] : request.headers) {
-    if (name != "host" && name != "origin") continue;
+    if ((name != "host" && name != "origin") || value == last_local_address_) continue;
     const std::string host = extract_host(value);
-    if (is_loopback_host(host) || (!host.empty() && host == advertised_host_)) continue;
-    return make_error(ErrorCode::kForbidden, "{} header \"{}\" is not loopback, and this node has no --token-file",
-                      name, value);
+    if (!is_loopback_host(host) && (host.empty() || host != advertised_host_)) {
+      return make_error(ErrorCode::kForbidden, "{} header \"{}\" is not loopback, and this node has no --token-file",
+                        name, value);
+    }
+    last_local_address_ = value;
   }
   return Ok{};
 }

@@ -36,6 +36,8 @@ class AccessControl {
 
   std::vector<Token> tokens_;
   std::string advertised_host_;
+  // A header value that passed check_local_request, which spares most requests a regular expression.
+  mutable std::string last_local_address_ = "localhost";
 };
 
 }  // namespace wintrail

@@ -82,6 +82,7 @@ bool has_content_type(const HttpRequest& request, std::string_view lower_case_te
 Task<Result<InsertResult>> insert_http_body(IngestGateway& gateway, HttpRequest& request, BodyFormat format,
                                             std::string_view default_index) {
   Result<InsertRequest> insert = capture_failure([&] { return make_insert_request(request, format, default_index); });
+  request = {};
   return insert ? gateway.insert_batch(std::move(*insert)) : yield_error(insert.get_error());
 }
 

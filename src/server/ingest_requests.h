@@ -12,7 +12,8 @@ bool is_sender_waiting(const HttpRequest& request);
 // True if the request's Content-Type contains `lower_case_text`, in any letter case.
 bool has_content_type(const HttpRequest& request, std::string_view lower_case_text);
 
-// Applies the headers and parameters that all protocols share, and inserts the body, which is moved out of `request`.
+// Applies the headers and parameters that all protocols share, and inserts the body. Empties `request`, which is
+// cheaper now than after the insert, when it has left the cache.
 Task<Result<InsertResult>> insert_http_body(IngestGateway& gateway, HttpRequest& request, BodyFormat format,
                                             std::string_view default_index = {});
 

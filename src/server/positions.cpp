@@ -16,13 +16,22 @@ void add_position(Positions& positions, std::string_view shard, std::string_view
   highest = std::max(highest, Position(parse_unsigned("position", position)));
 }
 
+// Every insert's response has its positions twice, so this avoids format strings and JSON values.
+void append_positions(std::string& text, const Positions& positions, std::string_view quote) {
+  constexpr size_t kUsualItemBytes = 14;
+  text.reserve(text.size() + (kUsualItemBytes * positions.size()));
+  std::string_view separator;
+  for (const auto& [shard, position] : positions) {
+    text.append(std::exchange(separator, ",")).append(quote).append(fmt::format_int(shard.value).c_str());
+    text.append(quote).append(":").append(fmt::format_int(position.value).c_str());
+  }
+}
+
 }  // namespace
 
 std::string format_positions(const Positions& positions) {
   std::string text;
-  for (const auto& [shard, position] : positions) {
-    fmt::format_to(std::back_inserter(text), "{}{}:{}", text.empty() ? "" : ",", shard, position);
-  }
+  append_positions(text, positions, "");
   return text;
 }
 
@@ -33,7 +42,10 @@ json::value convert_positions_to_json(const Positions& positions) {
 }
 
 std::string format_positions_json(const Positions& positions) {
-  return json::serialize(convert_positions_to_json(positions));
+  std::string text = "{";
+  append_positions(text, positions, "\"");
+  text += '}';
+  return text;
 }
 
 void add_positions_header(HttpResponse& response, const Positions& positions) {

@@ -33,9 +33,13 @@ void RequestDispatcher::add_service_routes(Routes routes) {
   service_routes_ = std::move(routes);
 }
 
-const Route* RequestDispatcher::select_route(const HttpRequest& request) const {
+const Route* RequestDispatcher::select_route(const HttpRequest& request) {
+  if (last_match_.route != nullptr && last_match_.path == request.path && last_match_.method == request.method) {
+    return last_match_.route;
+  }
   const Route* route = find_route(startup_routes_, request);
-  return route != nullptr ? route : find_route(service_routes_, request);
+  last_match_ = {request.method, request.path, route != nullptr ? route : find_route(service_routes_, request)};
+  return last_match_.route;
 }
 
 std::optional<HttpResponse> RequestDispatcher::inspect_headers(const HttpRequest& request) {

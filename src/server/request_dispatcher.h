@@ -34,8 +34,14 @@ class RequestDispatcher {
     DurationHistogram durations;
   };
 
+  struct RouteMatch {
+    std::string method;
+    std::string path;
+    const Route* route = nullptr;
+  };
+
   RouteStatistics& get_route_statistics(const Route* route);
-  const Route* select_route(const HttpRequest& request) const;
+  const Route* select_route(const HttpRequest& request);
   HttpResponse refuse_unrouted_request(const HttpRequest& request);
   HttpResponse finish_response(const Route* route, HttpResponse response);
 
@@ -44,6 +50,8 @@ class RequestDispatcher {
   // Neither changes once it is set, so running handlers can refer to their routes.
   Routes startup_routes_;
   Routes service_routes_;
+  // Each request is routed twice, and most repeat the path of the one before.
+  RouteMatch last_match_;
   // Keyed by route, never by path, so that clients cannot create series.
   std::map<std::pair<std::string_view, Right>, RouteStatistics> statistics_;
 };
