@@ -55,7 +55,9 @@ class Future {
   void set_value(T value) const {
     if (state_->value) return;
     state_->value.emplace(std::move(value));
-    if (state_->waiter) state_->runtime.post_callback([state = state_] { resume_waiter(*state); });
+    if (!state_->waiter) return;
+    detail::prefetch_frame(state_->waiter);
+    state_->runtime.post_callback([state = state_] { resume_waiter(*state); });
   }
   bool has_waiter() const { return static_cast<bool>(state_->waiter); }
 

@@ -30,6 +30,13 @@ struct TaskValue<void> {
   void take_value() {}
 };
 
+// A frame that has waited for long has left the cache, and would otherwise be read one miss at a time.
+inline void prefetch_frame(std::coroutine_handle<> coroutine) {
+  for (size_t offset = 0; offset < 768; offset += 64) {
+    __builtin_prefetch(static_cast<const char*>(coroutine.address()) + offset);
+  }
+}
+
 }  // namespace detail
 
 // A lazy coroutine: it starts when it is awaited or spawned. Exceptions propagate to the awaiter.
@@ -41,7 +48,11 @@ class [[nodiscard]] Task {
 
   struct promise_type : detail::TaskValue<T> {
     struct FinalAwaiter : std::suspend_always {
-      std::coroutine_handle<> await_suspend(Handle handle) noexcept { return handle.promise().continuation; }
+      std::coroutine_handle<> await_suspend(Handle handle) noexcept {
+        const std::coroutine_handle<> continuation = handle.promise().continuation;
+        detail::prefetch_frame(continuation);
+        return continuation;
+      }
     };
     Task get_return_object() { return Task(Handle::from_promise(*this)); }
     std::suspend_always initial_suspend() noexcept { return {}; }
