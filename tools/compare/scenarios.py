@@ -20,7 +20,8 @@ class Scenario:
     extra_columns: tuple[str, ...] = ()
 
     def is_replayed(self) -> bool:
-        return self.source in ("reference", "corpus")
+        # wintrail-bench generates on its sending thread, where batches of 40 ms each would queue for up to 250 ms.
+        return self.source in ("reference", "corpus") or self.clients == "large"
 
 
 SCENARIOS = {
