@@ -4,7 +4,7 @@
 #include <span>
 #include <string_view>
 
-#include "part/codec/string_dictionary.h"
+#include "part/codec/string_list.h"
 
 namespace wintrail::columnar {
 

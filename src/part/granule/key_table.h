@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "part/codec/effort.h"
-#include "part/codec/string_dictionary.h"
+#include "part/codec/string_list.h"
 #include "part/granule/field_record.h"
 
 namespace wintrail::columnar {
