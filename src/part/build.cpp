@@ -44,14 +44,14 @@ class BlockShapes {
 
   WINTRAIL_KERNEL uint32_t add_shape(std::string_view text) {
     KeyTable& table = encoder_.get_key_table();
-    uint32_t parent_id = table.intern_parent(text.substr(0, 0));
     // A key takes at least two bytes.
-    TaggedText* const keys = keys_.reserve_tail(text.size() / 2);
-    size_t key_count = 0;
+    ShortText* const keys = keys_.reserve_tail(text.size() / 2);
+    ShortText* key = keys;
+    uint32_t parent_id = table.intern_parent(text.substr(0, 0));
     visit_shape_keys(
         text, [&](std::string_view parent) __attribute__((always_inline)) { parent_id = table.intern_parent(parent); },
-        [&](std::string_view leaf, uint32_t kind) { keys[key_count++] = KeyTable::make_key(parent_id, leaf, kind); });
-    table.intern_keys(key_count, [&](size_t index) { return keys[index]; }, key_ids_.keys.extend(key_count));
+        [&](std::string_view leaf, uint32_t kind) __attribute__((always_inline)) { *key++ = table.make_key(parent_id, leaf, kind); });
+    table.intern_keys({keys, key}, key_ids_.keys.extend(key - keys));
     key_ids_.offsets.push_back(key_ids_.keys.size());
     handles_.push_back(kUnmappedIndex);
     return handles_.size() - 1;
@@ -63,7 +63,7 @@ class BlockShapes {
   ShapeList key_ids_;
   Buffer<uint32_t> handles_;
   // Only its capacity is used.
-  Buffer<TaggedText> keys_;
+  Buffer<ShortText> keys_;
 };
 
 // The rows of a block's batches, in sort order.

@@ -11,7 +11,7 @@ constexpr size_t kMinSlotCount = 32;
 
 }  // namespace
 
-const uint32_t* StringDictionary::get_process_seeds() {
+const uint32_t* get_hash_seeds() {
   alignas(64) static const auto seeds = [] {
     std::random_device device;
     std::array<uint32_t, 16> values{};

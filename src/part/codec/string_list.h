@@ -56,6 +56,16 @@ struct TaggedText {
   uint32_t tag = 0;
 };
 
+// The bytes from kPaddingBytes - size on are a mask for a text of that size.
+alignas(64) inline constexpr auto kByteMasks = [] {
+  std::array<uint8_t, 2 * kPaddingBytes> masks{};
+  std::fill_n(masks.begin(), kPaddingBytes, 0xff);
+  return masks;
+}();
+
+// Returns 16 random words, which are the same for the lifetime of the process.
+const uint32_t* get_hash_seeds();
+
 // Assigns indexes to distinct (tag, text) pairs in order of first use. Texts must be padded. The hash function has a
 // random seed against flooding; no result depends on it.
 class StringDictionary {
@@ -118,11 +128,6 @@ class StringDictionary {
   };
   static constexpr Slot kEmptySlot{UINT32_MAX, UINT32_MAX};
   static constexpr size_t kSlotsPerEntry = 3;
-  alignas(64) static constexpr std::array<uint8_t, 128> kByteMasks = [] {
-    std::array<uint8_t, 128> masks{};
-    std::fill_n(masks.begin(), 64, 0xff);
-    return masks;
-  }();
 
   [[gnu::always_inline]] void reserve_slots(size_t count) {
     if ((size() + count) * kSlotsPerEntry > slots_.size()) [[unlikely]] {
@@ -148,10 +153,9 @@ class StringDictionary {
     }
   }
 
-  static const uint32_t* get_process_seeds();
   void grow_table(size_t entry_count);
 
-  const uint32_t* seeds_ = get_process_seeds();
+  const uint32_t* seeds_ = get_hash_seeds();
   StringList strings_;
   Buffer<uint32_t> tags_;
   Buffer<Slot> slots_;

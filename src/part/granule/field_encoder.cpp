@@ -159,12 +159,12 @@ WINTRAIL_KERNEL void FieldEncoder::intern_source_keys(const KeyList& source, std
     if (map.parent_ids[parent] == kUnmappedIndex)
       map.parent_ids[parent] = key_table_.intern_parent(source.parents[parent]);
   }
-  const auto get_key = [&](size_t index) {
-    const uint32_t key = keys[index];
-    return KeyTable::make_key(map.parent_ids[source.parent_indexes[key]], source.leaves[source.leaf_indexes[key]],
-                              source.kinds[key]);
-  };
-  key_table_.intern_keys(keys.size(), get_key, translated_shape_.data());
+  ShortText* name = source_keys_.reserve_tail(keys.size());
+  for (const uint32_t key : keys) {
+    *name++ = key_table_.make_key(map.parent_ids[source.parent_indexes[key]], source.leaves[source.leaf_indexes[key]],
+                                  source.kinds[key]);
+  }
+  key_table_.intern_keys({source_keys_.data(), name}, translated_shape_.data());
   for (size_t index = 0; index < keys.size(); ++index) map.key_ids[keys[index]] = translated_shape_[index];
 }
 

@@ -43,12 +43,16 @@ WINTRAIL_KERNEL void join_key_paths(const KeyList& keys, StringList& paths) {
 
 }  // namespace
 
+uint32_t KeyTable::intern_long_name(std::string_view text, uint32_t tag) {
+  return run_kernel<&StringDictionary::intern>(&long_names_, text, tag);
+}
+
 void KeyTable::write_keys(ByteBuffer& output, std::span<const uint32_t> ids, Effort effort) const {
   write_count(output, ids.size());
   const Buffer<std::string_view> texts(ids.size());
   std::ranges::transform(ids, texts.begin(), [&](uint32_t id) { return get_parent(id); });
   write_texts(output, texts, effort);
-  std::ranges::transform(ids, texts.begin(), [&](uint32_t id) { return get_leaf(id); });
+  std::ranges::transform(ids, texts.begin(), [&](uint32_t id) { return get_key(id).text; });
   write_texts(output, texts, effort);
   const Buffer<uint32_t> kinds(ids.size());
   std::ranges::transform(ids, kinds.begin(), [&](uint32_t id) { return get_kind(id); });
@@ -56,8 +60,9 @@ void KeyTable::write_keys(ByteBuffer& output, std::span<const uint32_t> ids, Eff
 }
 
 void KeyTable::clear() {
-  parents_.clear(0);
-  keys_.clear(0);
+  parents_.clear();
+  keys_.clear();
+  long_names_.clear(0);
 }
 
 void KeyList::read_keys(ByteReader& input) {

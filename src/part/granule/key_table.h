@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "part/codec/effort.h"
-#include "part/codec/string_list.h"
+#include "part/codec/short_text_dictionary.h"
 #include "part/granule/field_record.h"
 
 namespace wintrail::columnar {
@@ -18,22 +18,17 @@ class KeyTable {
   size_t size() const { return keys_.size(); }
 
   // Returns the parent's id.
-  [[gnu::always_inline]] uint32_t intern_parent(std::string_view parent) { return parents_.intern(parent); }
-  static TaggedText make_key(uint32_t parent_id, std::string_view leaf, uint32_t kind) {
-    return {leaf, (parent_id << kKeyKindBits) | kind};
+  [[gnu::always_inline]] uint32_t intern_parent(std::string_view parent) { return parents_.intern(make_name(parent, 0)); }
+  [[gnu::always_inline]] ShortText make_key(uint32_t parent_id, std::string_view leaf, uint32_t kind) {
+    return make_name(leaf, (parent_id << kKeyKindBits) | kind);
   }
-  // Sets ids[i] to the id of get_key(i), which calls make_key.
-  template <class GetKey>
-  [[gnu::always_inline]] void intern_keys(size_t count, GetKey get_key, uint32_t* ids) {
-    keys_.intern_all(count, get_key, ids);
-  }
+  // Sets ids[i] to the id of keys[i], which is from make_key.
+  [[gnu::always_inline]] void intern_keys(std::span<const ShortText> keys, uint32_t* ids) { keys_.intern_all(keys, ids); }
 
-  uint32_t get_kind(uint32_t id) const { return keys_.get_tags()[id] & kMaxKeyKind; }
+  uint32_t get_kind(uint32_t id) const { return get_key(id).tag & kMaxKeyKind; }
   // Estimates the memory of a decoded key.
-  size_t get_key_weight(uint32_t id) const { return kKeyWeight + get_parent(id).size() + get_leaf(id).size(); }
-  size_t get_weight() const {
-    return parents_.get_strings().bytes.size() + keys_.get_strings().bytes.size() + (kKeyWeight * size());
-  }
+  size_t get_key_weight(uint32_t id) const { return kKeyWeight + get_parent(id).size() + get_key(id).text.size(); }
+  size_t get_weight() const { return long_names_.get_strings().bytes.size() + (kKeyWeight * (parents_.size() + size())); }
 
   // Writes what KeyList reads.
   void write_keys(ByteBuffer& output, std::span<const uint32_t> ids, Effort effort) const;
@@ -41,14 +36,31 @@ class KeyTable {
 
  private:
   static constexpr size_t kKeyWeight = 48;
+  // A name with this tag holds an index into long_names_.
+  static constexpr uint32_t kLongNameTag = ShortText::kMaxTag;
 
-  std::string_view get_parent(uint32_t id) const {
-    return parents_.get_strings()[keys_.get_tags()[id] >> kKeyKindBits];
+  [[gnu::always_inline]] ShortText make_name(std::string_view text, uint32_t tag) {
+    if (text.size() <= ShortText::kMaxSize && tag < kLongNameTag) [[likely]] {
+      return ShortText(text, tag);
+    }
+    const std::array<uint32_t, sizeof(ShortText) / sizeof(uint32_t)> index = {intern_long_name(text, tag)};
+    return ShortText({reinterpret_cast<const char*>(index.data()), sizeof index[0]}, kLongNameTag);
   }
-  std::string_view get_leaf(uint32_t id) const { return keys_.get_strings()[id]; }
+  uint32_t intern_long_name(std::string_view text, uint32_t tag);
 
-  StringDictionary parents_;
-  StringDictionary keys_;
+  TaggedText resolve_name(const ShortText& name) const {
+    if (name.get_tag() != kLongNameTag) return {name.get_text(), name.get_tag()};
+    const auto index = load_unaligned<uint32_t>(name.get_text().data());
+    return {long_names_.get_strings()[index], long_names_.get_tags()[index]};
+  }
+  TaggedText get_key(uint32_t id) const { return resolve_name(keys_.get_entries()[id]); }
+  std::string_view get_parent(uint32_t id) const {
+    return resolve_name(parents_.get_entries()[get_key(id).tag >> kKeyKindBits]).text;
+  }
+
+  ShortTextDictionary parents_;
+  ShortTextDictionary keys_;
+  StringDictionary long_names_;
 };
 
 // The keys of one granule.
