@@ -85,26 +85,6 @@ size_t decompress_bytes(std::string_view input, Compression compression, ByteBuf
   return ZSTD_decompressDCtx(context.get(), output.data(), output.size(), input.data(), input.size());
 }
 
-void write_lengths(ByteBuffer& output, const StringList& strings, Effort effort) {
-  Buffer<uint32_t> lengths(strings.size());
-  for (size_t index = 0; index < lengths.size(); ++index) {
-    lengths[index] = strings.offsets[index + 1] - strings.offsets[index];
-  }
-  write_varint(output, lengths.size());
-  write_integers(output, lengths, effort);
-}
-
-// Returns the total length.
-uint64_t read_lengths(ByteReader& input, size_t max_count, StringList& strings) {
-  const size_t count = input.read_bounded_varint(max_count);
-  strings.offsets.resize(count + 1);
-  read_integers(input, strings.offsets.get_span(0, count));
-  strings.offsets.back() = 0;
-  const uint64_t byte_count = convert_counts_to_offsets(strings.offsets);
-  check_format(byte_count <= kMaxTextBytes, "a string list is too large");
-  return byte_count;
-}
-
 WINTRAIL_KERNEL void pack_hex_digits(const char* __restrict digits, size_t byte_count, char* __restrict bytes) {
   for (size_t index = 0; index < byte_count; ++index) {
     const auto pair = load_unaligned<uint16_t>(digits + (2 * index));
@@ -190,6 +170,25 @@ void read_compressed(ByteReader& input, ByteBuffer& bytes) {
                "a compressed size is impossible");
   bytes.resize(size);
   check_format(decompress_bytes(compressed, compression, bytes) == size, "a column does not decompress");
+}
+
+void write_lengths(ByteBuffer& output, const StringList& strings, Effort effort) {
+  Buffer<uint32_t> lengths(strings.size());
+  for (size_t index = 0; index < lengths.size(); ++index) {
+    lengths[index] = strings.offsets[index + 1] - strings.offsets[index];
+  }
+  write_varint(output, lengths.size());
+  write_integers(output, lengths, effort);
+}
+
+uint64_t read_lengths(ByteReader& input, size_t max_count, StringList& strings) {
+  const size_t count = input.read_bounded_varint(max_count);
+  strings.offsets.resize(count + 1);
+  read_integers(input, strings.offsets.get_span(0, count));
+  strings.offsets.back() = 0;
+  const uint64_t byte_count = convert_counts_to_offsets(strings.offsets);
+  check_format(byte_count <= kMaxTextBytes, "a string list is too large");
+  return byte_count;
 }
 
 void write_strings(ByteBuffer& output, const StringList& strings, Effort effort) {

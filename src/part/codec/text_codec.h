@@ -13,6 +13,10 @@ namespace wintrail::columnar {
 void write_compressed(ByteBuffer& output, std::string_view bytes, Effort effort);
 void read_compressed(ByteReader& input, ByteBuffer& bytes);
 
+// The first half of the string encodings. read_lengths sets the offsets, and returns the total length.
+void write_lengths(ByteBuffer& output, const StringList& strings, Effort effort);
+uint64_t read_lengths(ByteReader& input, size_t max_count, StringList& strings);
+
 void write_strings(ByteBuffer& output, const StringList& strings, Effort effort);
 void read_strings(ByteReader& input, size_t max_count, StringList& strings);
 

@@ -2,9 +2,9 @@
 //
 // 1. The keys, the distinct shapes, the shape of each distinct record, and each row's record.
 // 2. The hex values, in row order.
-// 3. The records. With low effort they are one page, stored as they are. With high effort they are transposed: each key
-//    has a column, with its distinct values and an index for each occurrence in a record. Consecutive columns share a
-//    page, so that thousands of small columns are compressed together and a query for one field reads little else.
+// 3. The records. With low effort they are one page, compressed as text or by record_codec.h. With high effort they are
+//    transposed: each key has a column, with its distinct values and an index for each occurrence in a record.
+//    Consecutive columns share a page, so that thousands of small columns are compressed together and a query for one field reads little else.
 #pragma once
 
 #include <cstdint>
@@ -22,6 +22,9 @@ namespace wintrail::columnar {
 
 // The columns of a page that have fewer occurrences share one integer column, which saves building a code for each.
 inline constexpr size_t kMinSeparateColumnSize = 256;
+
+// The values are part of the format.
+enum class RecordLayout : uint8_t { kCompressed, kTransposed, kReferenced };
 
 inline uint32_t count_hex_keys(std::span<const uint32_t> keys, std::span<const uint32_t> kinds) {
   uint32_t hex_count = 0;
@@ -56,7 +59,7 @@ class FieldDecoder {
   // Joins the paths on first use, which a merge never does.
   std::span<const FieldKey> list_keys();
   bool is_hex_key(uint32_t key_index) const { return is_hex_kind(keys_.kinds[key_index]); }
-  size_t get_page_index(uint32_t key_index) const { return is_transposed_ ? columns_[key_index].page_index : 0; }
+  size_t get_page_index(uint32_t key_index) const { return is_transposed() ? columns_[key_index].page_index : 0; }
 
   struct ColumnStorage {
     Buffer<std::string_view> values;
@@ -86,6 +89,7 @@ class FieldDecoder {
   };
   struct KeyPositions;
 
+  bool is_transposed() const { return layout_ == RecordLayout::kTransposed; }
   void read_shape_list(ByteReader& input, size_t row_count);
   void locate_hex_values();
   void read_page_layout(ByteReader& input, size_t page_count);
@@ -104,7 +108,7 @@ class FieldDecoder {
   StringList hex_values_;
   StringList records_;
 
-  bool is_transposed_ = false;
+  RecordLayout layout_ = RecordLayout::kCompressed;
   Buffer<Column> columns_;
   std::vector<Page> pages_;
   Buffer<uint32_t> value_indexes_;  // Column by column.
@@ -182,7 +186,7 @@ class FieldEncoder {
   void add_shape(std::span<const uint32_t> key_ids);
   std::span<const uint32_t> translate_shape(const FieldDecoder& source, uint32_t source_shape, SourceMap& map);
   WINTRAIL_KERNEL void intern_source_keys(const KeyList& source, std::span<const uint32_t> keys, SourceMap& map);
-  void check_records() const;
+  RecordLayout write_whole_records(ByteBuffer& output) const;
   void write_shapes(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const;
 
   KeyTable key_table_;

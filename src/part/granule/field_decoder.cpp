@@ -1,6 +1,7 @@
 #include "part/codec/integer_codec.h"
 #include "part/granule/field_columns.h"
 #include "part/granule/limits.h"
+#include "part/granule/record_codec.h"
 
 namespace wintrail::columnar {
 
@@ -89,8 +90,8 @@ void FieldDecoder::read_shapes(ByteReader input, std::span<const uint32_t> run_s
   check_format(read_dictionary_indexes(input, record_shapes_, {}) == shapes_.size(),
                "shape indexes disagree with their dictionary");
   locate_hex_values();
-  is_transposed_ = input.read_bounded_varint(1) != 0;
-  if (is_transposed_) return read_page_layout(input, page_count);
+  layout_ = static_cast<RecordLayout>(input.read_bounded_varint(uint8_t(RecordLayout::kReferenced)));
+  if (is_transposed()) return read_page_layout(input, page_count);
   check_format(page_count == 1, "records that are not transposed must take one page");
 }
 
@@ -127,8 +128,8 @@ uint32_t FieldDecoder::read_value_indexes(ByteReader& input, std::span<Column> c
 }
 
 void FieldDecoder::read_page(ByteReader input, size_t page_index) {
-  if (!is_transposed_) {
-    read_strings(input, record_shapes_.size(), records_);
+  if (!is_transposed()) {
+    (layout_ == RecordLayout::kReferenced ? read_referenced_records : read_strings)(input, record_shapes_.size(), records_);
     return check_format(records_.size() == record_shapes_.size(), "records disagree with their shapes");
   }
   Page& page = pages_[page_index];
@@ -184,7 +185,7 @@ WINTRAIL_KERNEL void FieldDecoder::join_columns() {
 }
 
 void FieldDecoder::assemble_records() {
-  if (is_transposed_) run_kernel<&FieldDecoder::join_columns>(this);
+  if (is_transposed()) run_kernel<&FieldDecoder::join_columns>(this);
 }
 
 void FieldDecoder::release_columns() {
@@ -277,7 +278,7 @@ FieldColumn FieldDecoder::get_column(uint32_t key_index, ColumnStorage& storage)
   }
   Buffer<uint32_t> value_indexes;
   std::span<const std::string_view> values;
-  if (is_transposed_) {
+  if (is_transposed()) {
     const Column& column = columns_[key_index];
     value_indexes.append(value_indexes_.get_span(column.first_occurrence, column.occurrence_count));
     values = pages_[column.page_index].values.get_span(column.first_value, column.value_count);

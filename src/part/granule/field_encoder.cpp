@@ -1,6 +1,7 @@
 #include "part/codec/integer_codec.h"
 #include "part/granule/field_columns.h"
 #include "part/granule/id_hash.h"
+#include "part/granule/record_codec.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -205,16 +206,20 @@ void FieldEncoder::write_shapes(ByteBuffer& output, std::span<const uint32_t> ru
   write_dictionary_indexes(output, records_.get_dictionary().get_tags(), {}, effort);
 }
 
-// A malformed row batch must not give a part that no merge can read.
-void FieldEncoder::check_records() const {
-  const StringDictionary& records = records_.get_dictionary();
+// Also checks the records, because a malformed row batch must not give a part that no merge can read.
+RecordLayout FieldEncoder::write_whole_records(ByteBuffer& output) const {
+  const StringList& records = records_.get_dictionary().get_strings();
+  const Buffer<uint32_t> value_counts(records.size());
+  std::ranges::transform(records_.get_dictionary().get_tags(), value_counts.begin(),
+                         [&](uint32_t shape) { return indexed_shapes_[shape].size() - shape_hex_counts_[shape]; });
+  if (try_write_referenced_records(output, records, value_counts)) return RecordLayout::kReferenced;
   for (size_t index = 0; index < records.size(); ++index) {
-    const uint32_t shape = records.get_tags()[index];
-    ByteReader record(records.get_strings()[index]);
-    for (size_t count = indexed_shapes_[shape].size() - shape_hex_counts_[shape]; count > 0; --count)
-      read_record_value(record);
+    ByteReader record(records[index]);
+    for (size_t count = value_counts[index]; count > 0; --count) read_record_value(record);
     check_record_end(record);
   }
+  write_strings(output, records, Effort::kLow);
+  return RecordLayout::kCompressed;
 }
 
 void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort,
@@ -225,15 +230,15 @@ void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> 
     end_section();
   };
   write_shapes(output, run_sizes, effort);
-  const bool is_transposed = effort == Effort::kHigh;
-  write_varint(output, static_cast<uint64_t>(is_transposed));
-  if (!is_transposed) {
+  if (effort == Effort::kLow) {
+    ByteBuffer page;
+    write_fixed(output, write_whole_records(page));
     end_section();
     write_hex_section();
-    check_records();
-    write_strings(output, records_.get_dictionary().get_strings(), effort);
+    output.append(page);
     return end_section();
   }
+  write_fixed(output, RecordLayout::kTransposed);
   PageWriter pages(records_.get_dictionary(), indexed_shapes_, kinds_);
   const Buffer<uint32_t> key_counts = pages.divide_into_pages();
   write_integers(output, key_counts, effort);
