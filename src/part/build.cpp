@@ -51,7 +51,7 @@ class BlockShapes {
     visit_shape_keys(
         text, [&](std::string_view parent) __attribute__((always_inline)) { parent_id = table.intern_parent(parent); },
         [&](std::string_view leaf, uint32_t kind) __attribute__((always_inline)) { *key++ = table.make_key(parent_id, leaf, kind); });
-    table.intern_keys({keys, key}, key_ids_.keys.extend(key - keys));
+    table.intern_keys(key - keys, [keys](size_t index) { return keys[index]; }, key_ids_.keys.extend(key - keys));
     key_ids_.offsets.push_back(key_ids_.keys.size());
     handles_.push_back(kUnmappedIndex);
     return handles_.size() - 1;

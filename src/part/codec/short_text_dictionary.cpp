@@ -4,8 +4,8 @@
 
 namespace wintrail::columnar {
 
-void ShortTextDictionary::grow_table(size_t entry_count) {
-  slots_.resize(std::bit_ceil((kSlotsPerEntry * entry_count) + 1));
+void ShortTextDictionary::resize_table(size_t entry_count) {
+  slots_.resize(std::bit_ceil(kSlotsPerEntry * entry_count));
   std::memset(slots_.data(), 0xff, slots_.size() * sizeof(uint32_t));
   entries_.reserve_tail((slots_.size() / kSlotsPerEntry) - size());
   for (uint32_t index = 0; index < size(); ++index) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -59,62 +60,80 @@ class ShortTextDictionary {
 
   [[gnu::always_inline]] uint32_t intern(const ShortText& text) {
     reserve_entries(1);
-    return intern_hashed(text, text.compute_hash(seeds_));
+    uint32_t index = text.compute_hash(seeds_) & (slots_.size() - 1);
+    intern_hashed({&text, 1}, &index);
+    return index;
   }
 
-  // Sets indexes[i] to the index of texts[i].
-  [[gnu::always_inline]] void intern_all(std::span<const ShortText> texts, uint32_t* indexes) {
-    reserve_entries(texts.size());
-    const ShortText seeds = seeds_;
+  // Sets indexes[i] to the index of get_text(i), which returns a ShortText. Hashing first overlaps the cache misses.
+  template <class GetText>
+  [[gnu::always_inline]] void intern_all(size_t count, GetText get_text, uint32_t* indexes) {
+    std::array<ShortText, kGroupSize> texts;
+    for (size_t first = 0; first < count; first += kGroupSize) {
+      const size_t group_size = std::min(count - first, kGroupSize);
+      reserve_entries(group_size);
+      const ShortText seeds = seeds_;
+      const std::span<const uint32_t> slots = slots_;
+      for (size_t position = 0; position < group_size; ++position) {
+        const ShortText text = texts[position] = get_text(first + position);
+        indexes[first + position] = text.compute_hash(seeds) & (slots.size() - 1);
+        __builtin_prefetch(&slots[indexes[first + position]]);
+      }
+      intern_hashed({texts.data(), group_size}, indexes + first);
+    }
+  }
+
+  // Sets `strings` to the texts.
+  [[gnu::always_inline]] void copy_texts(StringList& strings) const {
+    strings.clear();
+    char* const bytes = strings.bytes.reserve_tail(ShortText::kMaxSize * size());
+    uint32_t* offset = strings.offsets.extend(size());
+    size_t end = 0;
+    for (const ShortText& text : entries_) {
+      store_unaligned(bytes + end, text);
+      *offset++ = end += text.get_text().size();
+    }
+    strings.bytes.set_end(bytes + end);
+  }
+
+  void clear(size_t expected_size) {
+    entries_.clear();
+    resize_table(expected_size);
+  }
+
+ private:
+  static constexpr size_t kSlotsPerEntry = 4;
+  static constexpr size_t kGroupSize = 64;
+  static constexpr uint32_t kEmptySlot = UINT32_MAX;
+
+  // Replaces the first slot of each text, in `indexes`, by its index.
+  [[gnu::always_inline]] void intern_hashed(std::span<const ShortText> texts, uint32_t* indexes) {
     uint32_t* const slots = slots_.data();
     ShortText* const entries = entries_.data();
     const size_t slot_mask = slots_.size() - 1;
-    for (size_t position = 0; position < texts.size(); ++position) {
-      indexes[position] = texts[position].compute_hash(seeds) & slot_mask;
-      __builtin_prefetch(&slots[indexes[position]]);
-    }
     uint32_t entry_count = size();
-    for (size_t position = 0; position < texts.size(); ++position) {
-      for (size_t slot_index = indexes[position];; slot_index = (slot_index + 1) & slot_mask) {
+    for (const ShortText& text : texts) {
+      for (size_t slot_index = *indexes;; slot_index = (slot_index + 1) & slot_mask) {
         uint32_t index = slots[slot_index];
         if (index == kEmptySlot) {
-          entries[index = slots[slot_index] = entry_count++] = texts[position];
-        } else if (entries[index] != texts[position]) [[unlikely]] {
+          index = slots[slot_index] = entry_count++;
+          entries[index] = text;
+        } else if (entries[index] != text) [[unlikely]] {
           continue;
         }
-        indexes[position] = index;
+        *indexes++ = index;
         break;
       }
     }
     entries_.set_end(entries + entry_count);
   }
 
-  void clear() {
-    entries_.clear();
-    slots_.clear();
-  }
-
- private:
-  static constexpr size_t kSlotsPerEntry = 4;
-  static constexpr uint32_t kEmptySlot = UINT32_MAX;
-
-  [[gnu::always_inline]] uint32_t intern_hashed(const ShortText& text, uint32_t hash) {
-    for (size_t slot_index = hash;; ++slot_index) {
-      uint32_t& slot = slots_[slot_index & (slots_.size() - 1)];
-      if (slot == kEmptySlot) {
-        entries_.push_back(text);
-        return slot = size() - 1;
-      }
-      if (entries_[slot] == text) return slot;
-    }
-  }
-
   [[gnu::always_inline]] void reserve_entries(size_t count) {
-    if ((size() + count) * kSlotsPerEntry >= slots_.size()) [[unlikely]] {
-      grow_table(size() + count);
+    if ((size() + count) * kSlotsPerEntry > slots_.size()) [[unlikely]] {
+      resize_table(size() + count);
     }
   }
-  void grow_table(size_t entry_count);
+  void resize_table(size_t entry_count);
 
   ShortText seeds_ = load_unaligned<ShortText>(get_hash_seeds());
   Buffer<ShortText> entries_;

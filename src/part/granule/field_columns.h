@@ -200,8 +200,6 @@ class FieldEncoder {
   Buffer<uint32_t> shape_hex_counts_;
   Buffer<uint32_t> translated_shape_;
   Buffer<uint32_t> unmapped_keys_;
-  // Only its capacity is used.
-  Buffer<ShortText> source_keys_;
   uint32_t first_shape_handle_ = 0;
 
   DictionaryColumn records_;  // Tagged with the shape.

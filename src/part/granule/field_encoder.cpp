@@ -18,29 +18,20 @@ void check_record_end(const ByteReader& record) {
 class PageWriter {
  public:
   PageWriter(const StringDictionary& records, const ShapeList& shapes, std::span<const uint32_t> kinds)
-      : bytes_(records.get_strings().bytes.data()),
-        column_ends_(shapes.count_occurrences(records.get_tags(), kinds)),
-        column_sizes_(kinds.size(), 0) {
-    values_.resize(convert_counts_to_offsets(column_ends_));
-    ValueRange* const values = values_.data();
-    for (size_t index = 0; index < records.size(); ++index) {
-      ByteReader record(records.get_strings()[index]);
-      for (const uint32_t key : shapes[records.get_tags()[index]]) {
-        if (is_hex_kind(kinds[key])) continue;
-        const std::string_view value = read_record_value(record);
-        values[column_ends_[key]++] = {static_cast<uint32_t>(value.data() - bytes_),
-                                       static_cast<uint32_t>(value.size())};
-        column_sizes_[key] += 1 + value.size();
-      }
-      check_record_end(record);
-    }
+      : bytes_(records.get_strings().bytes.data()), column_offsets_(shapes.count_occurrences(records.get_tags(), kinds)) {
+    column_offsets_.push_back(0);
+    values_.resize(convert_counts_to_offsets(column_offsets_));
+    transpose_records(records, shapes, kinds);
   }
 
   // Returns the number of keys in each page.
   Buffer<uint32_t> divide_into_pages() const {
     Buffer<uint32_t> key_counts;
     size_t page_size = kFullPageSize;
-    for (const uint32_t column_size : column_sizes_) {
+    for (size_t key = 0; key + 1 < column_offsets_.size(); ++key) {
+      // One for each value, plus its bytes.
+      size_t column_size = get_column(key).size();
+      for (const ValueRange& value : get_column(key)) column_size += value.size;
       if (page_size >= kFullPageSize || column_size >= kFullPageSize) {
         key_counts.push_back(0);
         page_size = 0;
@@ -77,28 +68,76 @@ class PageWriter {
     uint32_t size;
   };
 
+  void transpose_records(const StringDictionary& records, const ShapeList& shapes, std::span<const uint32_t> kinds) {
+    // A hex key has no value. Without a branch, it takes none and overwrites the padding of values_.
+    struct Cursor {
+      uint32_t position;
+      uint32_t mask;
+    };
+    const Buffer<Cursor> storage(kinds.size());
+    Cursor* const cursors = storage.data();
+    for (size_t key = 0; key < kinds.size(); ++key) {
+      cursors[key] = is_hex_kind(kinds[key]) ? Cursor{static_cast<uint32_t>(values_.size()), 0} : Cursor{column_offsets_[key], UINT32_MAX};
+    }
+    ValueRange* const values = values_.data();
+    const char* const bytes = bytes_;
+    for (size_t index = 0; index < records.size(); ++index) {
+      uint32_t offset = records.get_strings().offsets[index];
+      const uint32_t end = records.get_strings().offsets[index + 1];
+      for (const uint32_t key : shapes[records.get_tags()[index]]) {
+        const Cursor cursor = cursors[key];
+        ValueRange value{offset - cursor.mask, (static_cast<uint8_t>(bytes[offset]) ^ kLengthByteFlag) & cursor.mask};
+        if (value.size >= kLengthContinuesFlag) [[unlikely]] {
+          ByteReader rest({bytes + offset, bytes + end});
+          const std::string_view text = read_record_value(rest);
+          value = {static_cast<uint32_t>(text.data() - bytes), static_cast<uint32_t>(text.size())};
+        }
+        offset = value.offset + value.size;
+        check_format(offset <= end, "a record has fewer values than its shape");
+        values[cursor.position] = value;
+        cursors[key].position = cursor.position - cursor.mask;
+      }
+      check_format(offset == end, "a record has more values than its shape");
+    }
+  }
+
   std::span<const ValueRange> get_column(size_t key) const {
-    return {values_.data() + (key == 0 ? 0 : column_ends_[key - 1]), values_.data() + column_ends_[key]};
+    return {values_.data() + column_offsets_[key], values_.data() + column_offsets_[key + 1]};
+  }
+
+  // Sets indexes_, and returns the distinct values.
+  [[gnu::always_inline]] const StringList& intern_values(std::span<const ValueRange> column) {
+    const auto get_text = [column, bytes = bytes_](size_t index) { return std::string_view(bytes + column[index].offset, column[index].size); };
+    uint32_t max_size = 0;
+    for (const ValueRange& value : column) max_size = std::max(max_size, value.size);
+    if (max_size > ShortText::kMaxSize) {
+      dictionary_.clear(column.size());
+      dictionary_.intern_all(column.size(), [=](size_t index) { return TaggedText{get_text(index)}; }, indexes_.data());
+      return dictionary_.get_strings();
+    }
+    short_dictionary_.clear(column.size());
+    short_dictionary_.intern_all(column.size(), [=](size_t index) __attribute__((always_inline)) { return ShortText(get_text(index)); }, indexes_.data());
+    short_dictionary_.copy_texts(short_values_);
+    return short_values_;
   }
 
   // Sets indexes_, and appends the distinct values to one of the lists. Returns whether that is hex_values_.
   WINTRAIL_KERNEL bool intern_column(std::span<const ValueRange> column) {
     indexes_.resize(column.size());
     if (column.empty()) return false;
-    dictionary_.clear(column.size());
-    dictionary_.intern_all(
-        column.size(), [&](size_t index) { return TaggedText{{bytes_ + column[index].offset, column[index].size}}; },
-        indexes_.data());
-    const bool is_hex = is_hex_text(dictionary_.get_strings().bytes.get_view());
-    (is_hex ? hex_values_ : text_values_).append(dictionary_.get_strings(), 0, dictionary_.size());
+    const StringList& values = intern_values(column);
+    const bool is_hex = is_hex_text(values.bytes.get_view());
+    (is_hex ? hex_values_ : text_values_).append(values, 0, values.size());
     return is_hex;
   }
 
   const char* bytes_;
-  Buffer<uint32_t> column_ends_;
-  Buffer<uint32_t> column_sizes_;  // One for each value, plus its bytes.
-  Buffer<ValueRange> values_;      // Column by column.
+  // The start of each column in values_, and then the total.
+  Buffer<uint32_t> column_offsets_;
+  Buffer<ValueRange> values_;
   StringDictionary dictionary_;
+  ShortTextDictionary short_dictionary_;
+  StringList short_values_;
   Buffer<uint32_t> indexes_;
   StringList text_values_;
   StringList hex_values_;
@@ -160,12 +199,12 @@ WINTRAIL_KERNEL void FieldEncoder::intern_source_keys(const KeyList& source, std
     if (map.parent_ids[parent] == kUnmappedIndex)
       map.parent_ids[parent] = key_table_.intern_parent(source.parents[parent]);
   }
-  ShortText* name = source_keys_.reserve_tail(keys.size());
-  for (const uint32_t key : keys) {
-    *name++ = key_table_.make_key(map.parent_ids[source.parent_indexes[key]], source.leaves[source.leaf_indexes[key]],
-                                  source.kinds[key]);
-  }
-  key_table_.intern_keys({source_keys_.data(), name}, translated_shape_.data());
+  const auto get_key = [&](size_t index) __attribute__((always_inline)) {
+    const uint32_t key = keys[index];
+    return key_table_.make_key(map.parent_ids[source.parent_indexes[key]], source.leaves[source.leaf_indexes[key]],
+                               source.kinds[key]);
+  };
+  key_table_.intern_keys(keys.size(), get_key, translated_shape_.data());
   for (size_t index = 0; index < keys.size(); ++index) map.key_ids[keys[index]] = translated_shape_[index];
 }
 

@@ -60,8 +60,8 @@ void KeyTable::write_keys(ByteBuffer& output, std::span<const uint32_t> ids, Eff
 }
 
 void KeyTable::clear() {
-  parents_.clear();
-  keys_.clear();
+  parents_.clear(0);
+  keys_.clear(0);
   long_names_.clear(0);
 }
 

@@ -22,8 +22,11 @@ class KeyTable {
   [[gnu::always_inline]] ShortText make_key(uint32_t parent_id, std::string_view leaf, uint32_t kind) {
     return make_name(leaf, (parent_id << kKeyKindBits) | kind);
   }
-  // Sets ids[i] to the id of keys[i], which is from make_key.
-  [[gnu::always_inline]] void intern_keys(std::span<const ShortText> keys, uint32_t* ids) { keys_.intern_all(keys, ids); }
+  // Sets ids[i] to the id of get_key(i), which is a result of make_key.
+  template <class GetKey>
+  [[gnu::always_inline]] void intern_keys(size_t count, GetKey get_key, uint32_t* ids) {
+    keys_.intern_all(count, get_key, ids);
+  }
 
   uint32_t get_kind(uint32_t id) const { return get_key(id).tag & kMaxKeyKind; }
   // Estimates the memory of a decoded key.
