@@ -85,20 +85,22 @@ size_t decompress_bytes(std::string_view input, Compression compression, ByteBuf
   return ZSTD_decompressDCtx(context.get(), output.data(), output.size(), input.data(), input.size());
 }
 
-WINTRAIL_KERNEL void pack_hex_digits(const char* __restrict digits, size_t byte_count, char* __restrict bytes) {
+template <Alphabet kAlphabet>
+WINTRAIL_KERNEL void pack_digits(const char* __restrict digits, size_t byte_count, char* __restrict bytes) {
   for (size_t index = 0; index < byte_count; ++index) {
     const auto pair = load_unaligned<uint16_t>(digits + (2 * index));
-    const uint16_t nibbles = (pair & 0x0f0f) + (9 * ((pair >> 6) & 0x0101));
+    const uint16_t nibbles = kAlphabet == Alphabet::kHex ? (pair & 0x0f0f) + (9 * ((pair >> 6) & 0x0101)) : pair - (0x0101 * kFirstNumericByte);
     bytes[index] = static_cast<char>((nibbles & 15) | (nibbles >> 4));
   }
 }
 
-WINTRAIL_KERNEL void unpack_hex_digits(const char* __restrict bytes, size_t byte_count, char* __restrict digits) {
+template <Alphabet kAlphabet>
+WINTRAIL_KERNEL void unpack_digits(const char* __restrict bytes, size_t byte_count, char* __restrict digits) {
   for (size_t index = 0; index < byte_count; ++index) {
     const uint16_t byte = static_cast<uint8_t>(bytes[index]);
     const uint16_t nibbles = (byte | (byte << 4)) & 0x0f0f;
     const uint16_t letters = (static_cast<uint16_t>(nibbles + 0x0606) >> 4) & 0x0101;
-    store_unaligned<uint16_t>(digits + (2 * index), nibbles + 0x3030 + (letters * ('a' - '9' - 1)));
+    store_unaligned<uint16_t>(digits + (2 * index), kAlphabet == Alphabet::kHex ? nibbles + 0x3030 + (letters * ('a' - '9' - 1)) : nibbles + (0x0101 * kFirstNumericByte));
   }
 }
 
@@ -139,15 +141,15 @@ bool try_write_compressed(ByteBuffer& output, std::string_view bytes, Compressio
   return true;
 }
 
-// With `is_likely_random`, zstd runs only if LZ4, which is much faster on such bytes, finds repetitions.
-void write_bytes(ByteBuffer& output, std::string_view bytes, Effort effort, bool is_likely_random) {
+// Packed hex digits are often random, so zstd runs only if LZ4, which is much faster on such bytes, finds repetitions.
+void write_bytes(ByteBuffer& output, std::string_view bytes, Effort effort, Alphabet alphabet) {
   if (bytes.size() > kMaxTextBytes) {
     throw_failure(ErrorCode::kTooLarge, "a column of {} bytes exceeds the limit of {}", bytes.size(), kMaxTextBytes);
   }
   write_varint(output, bytes.size());
   const bool uses_zstd = effort == Effort::kHigh && bytes.size() >= kMinZstdBytes;
   ByteBuffer probe;
-  if ((uses_zstd && is_likely_random && !try_write_compressed(probe, bytes, Compression::kLz4)) ||
+  if (alphabet == Alphabet::kNumeric || (uses_zstd && alphabet == Alphabet::kHex && !try_write_compressed(probe, bytes, Compression::kLz4)) ||
       !try_write_compressed(output, bytes, uses_zstd ? Compression::kZstd : Compression::kLz4)) {
     write_fixed(output, Compression::kNone);
     output.append(bytes);
@@ -157,7 +159,7 @@ void write_bytes(ByteBuffer& output, std::string_view bytes, Effort effort, bool
 }  // namespace
 
 void write_compressed(ByteBuffer& output, std::string_view bytes, Effort effort) {
-  write_bytes(output, bytes, effort, false);
+  write_bytes(output, bytes, effort, Alphabet::kAny);
 }
 
 void read_compressed(ByteReader& input, ByteBuffer& bytes) {
@@ -191,33 +193,35 @@ uint64_t read_lengths(ByteReader& input, size_t max_count, StringList& strings) 
   return byte_count;
 }
 
-void write_strings(ByteBuffer& output, const StringList& strings, Effort effort) {
+void write_strings(ByteBuffer& output, const StringList& strings, Effort effort, Alphabet alphabet) {
   write_lengths(output, strings, effort);
-  write_compressed(output, strings.bytes.get_view(), effort);
-}
-
-void read_strings(ByteReader& input, size_t max_count, StringList& strings) {
-  const uint64_t byte_count = read_lengths(input, max_count, strings);
-  read_compressed(input, strings.bytes);
-  check_format(strings.bytes.size() == byte_count, "string lengths disagree with their bytes");
-}
-
-void write_hex_strings(ByteBuffer& output, const StringList& strings, Effort effort) {
-  write_lengths(output, strings, effort);
+  if (alphabet == Alphabet::kAny) return write_compressed(output, strings.bytes.get_view(), effort);
   ByteBuffer packed(strings.bytes.size() / 2);
-  run_kernel<pack_hex_digits>(strings.bytes.data(), packed.size(), packed.data());
+  if (alphabet == Alphabet::kHex) {
+    run_kernel<pack_digits<Alphabet::kHex>>(strings.bytes.data(), packed.size(), packed.data());
+  } else {
+    run_kernel<pack_digits<Alphabet::kNumeric>>(strings.bytes.data(), packed.size(), packed.data());
+  }
   if (strings.bytes.size() % 2 != 0) packed.push_back(strings.bytes.back());
-  write_bytes(output, packed.get_view(), effort, true);
+  write_bytes(output, packed.get_view(), effort, alphabet);
 }
 
-void read_hex_strings(ByteReader& input, size_t max_count, StringList& strings) {
-  const uint64_t digit_count = read_lengths(input, max_count, strings);
+void read_strings(ByteReader& input, size_t max_count, StringList& strings, Alphabet alphabet) {
+  const uint64_t byte_count = read_lengths(input, max_count, strings);
+  if (alphabet == Alphabet::kAny) {
+    read_compressed(input, strings.bytes);
+    return check_format(strings.bytes.size() == byte_count, "string lengths disagree with their bytes");
+  }
   ByteBuffer packed;
   read_compressed(input, packed);
-  check_format(packed.size() == (digit_count + 1) / 2, "hex string lengths disagree with their bytes");
-  strings.bytes.resize(digit_count);
-  run_kernel<unpack_hex_digits>(packed.data(), digit_count / 2, strings.bytes.data());
-  if (digit_count % 2 != 0) strings.bytes.back() = packed.back();
+  check_format(packed.size() == (byte_count + 1) / 2, "string lengths disagree with their packed digits");
+  strings.bytes.resize(byte_count);
+  if (alphabet == Alphabet::kHex) {
+    run_kernel<unpack_digits<Alphabet::kHex>>(packed.data(), byte_count / 2, strings.bytes.data());
+  } else {
+    run_kernel<unpack_digits<Alphabet::kNumeric>>(packed.data(), byte_count / 2, strings.bytes.data());
+  }
+  if (byte_count % 2 != 0) strings.bytes.back() = packed.back();
 }
 
 void fold_ascii_case(std::string_view text, ByteBuffer& folded) {

@@ -17,17 +17,34 @@ void read_compressed(ByteReader& input, ByteBuffer& bytes);
 void write_lengths(ByteBuffer& output, const StringList& strings, Effort effort);
 uint64_t read_lengths(ByteReader& input, size_t max_count, StringList& strings);
 
-void write_strings(ByteBuffer& output, const StringList& strings, Effort effort);
-void read_strings(ByteReader& input, size_t max_count, StringList& strings);
-
 // Whether padded `text` has only the bytes [0-9a-f].
 [[gnu::always_inline]] inline bool is_hex_text(std::string_view text) {
   return count_leading_matches<&TextWindow::match_hex_digits>(text) == text.size();
 }
 
-// For strings that pass is_hex_text. Packs two digits into a byte.
-void write_hex_strings(ByteBuffer& output, const StringList& strings, Effort effort);
-void read_hex_strings(ByteReader& input, size_t max_count, StringList& strings);
+// The 16 bytes from this on are "+,-./0123456789:", which spell decimals.
+inline constexpr uint8_t kFirstNumericByte = '+';
+
+// The bytes that a list of strings has. The last two take half a byte each. The values are part of the format.
+enum class Alphabet : uint8_t { kAny, kHex, kNumeric };
+inline constexpr size_t kAlphabetCount = 3;
+
+[[gnu::always_inline]] inline Alphabet select_alphabet(const StringList& strings) {
+  // Numeric strings are only packed. Longer ones, such as addresses and times, share prefixes that zstd should find.
+  constexpr size_t kMaxMeanNumericSize = 7;
+  const std::string_view text = strings.bytes.get_view();
+  if (is_hex_text(text)) return Alphabet::kHex;
+  if (text.size() > kMaxMeanNumericSize * strings.size()) return Alphabet::kAny;
+  for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
+    const uint64_t matches = TextWindow(&text[offset]).match_range(kFirstNumericByte, kFirstNumericByte + 15);
+    if ((~matches & make_low_mask(text.size() - offset)) != 0) return Alphabet::kAny;
+  }
+  return Alphabet::kNumeric;
+}
+
+// The strings must have only bytes of `alphabet`.
+void write_strings(ByteBuffer& output, const StringList& strings, Effort effort, Alphabet alphabet = Alphabet::kAny);
+void read_strings(ByteReader& input, size_t max_count, StringList& strings, Alphabet alphabet = Alphabet::kAny);
 
 // Sets `folded` to `text` with A to Z in lower case.
 void fold_ascii_case(std::string_view text, ByteBuffer& folded);

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "part/codec/dictionary_column.h"
+#include "part/codec/integer_codec.h"
 #include "part/granule/field_record.h"
 #include "part/granule/key_table.h"
 #include "part/reader.h"
@@ -25,6 +26,11 @@ inline constexpr size_t kMinSeparateColumnSize = 256;
 
 // The values are part of the format.
 enum class RecordLayout : uint8_t { kCompressed, kTransposed, kReferenced };
+
+// A page has a list of values for each alphabet up to the greatest of its columns, and at least two.
+inline size_t count_value_lists(std::span<const uint32_t> alphabets) {
+  return size_t{std::max(find_max_value(alphabets), 1U)} + 1;
+}
 
 inline uint32_t count_hex_keys(std::span<const uint32_t> keys, std::span<const uint32_t> kinds) {
   uint32_t hex_count = 0;
@@ -83,8 +89,7 @@ class FieldDecoder {
   struct Page {
     uint32_t first_key = 0;
     uint32_t key_count = 0;
-    StringList text_values;
-    StringList hex_values;
+    std::array<StringList, kAlphabetCount> value_lists;
     Buffer<std::string_view> values;
   };
   struct KeyPositions;

@@ -96,7 +96,7 @@ void FieldDecoder::read_shapes(ByteReader input, std::span<const uint32_t> run_s
 }
 
 void FieldDecoder::read_hex_values(ByteReader input) {
-  read_hex_strings(input, hex_offsets_.back(), hex_values_);
+  read_strings(input, hex_offsets_.back(), hex_values_, Alphabet::kHex);
   check_format(hex_values_.size() == hex_offsets_.back(), "hex values disagree with their shapes");
 }
 
@@ -129,22 +129,28 @@ uint32_t FieldDecoder::read_value_indexes(ByteReader& input, std::span<Column> c
 
 void FieldDecoder::read_page(ByteReader input, size_t page_index) {
   if (!is_transposed()) {
-    (layout_ == RecordLayout::kReferenced ? read_referenced_records : read_strings)(input, record_shapes_.size(), records_);
+    if (layout_ == RecordLayout::kReferenced) {
+      read_referenced_records(input, record_shapes_.size(), records_);
+    } else {
+      read_strings(input, record_shapes_.size(), records_);
+    }
     return check_format(records_.size() == record_shapes_.size(), "records disagree with their shapes");
   }
   Page& page = pages_[page_index];
   const std::span<Column> columns = columns_.get_span(page.first_key, page.key_count);
   const uint32_t value_count = read_value_indexes(input, columns);
-  const Buffer<uint32_t> hex_flags(columns.size());
-  read_integers(input, hex_flags);
-  read_strings(input, value_count, page.text_values);
-  read_hex_strings(input, value_count, page.hex_values);
+  const Buffer<uint32_t> alphabets(columns.size());
+  read_integers(input, alphabets);
+  const size_t list_count = count_value_lists(alphabets);
+  check_format(list_count <= kAlphabetCount, "a field column has an unknown alphabet");
+  for (size_t list = 0; list < list_count; ++list) {
+    read_strings(input, value_count, page.value_lists[list], static_cast<Alphabet>(list));
+  }
   page.values.resize(value_count);
-  size_t next_text_index = 0;
-  size_t next_hex_index = 0;
+  std::array<size_t, kAlphabetCount> next_indexes{};
   for (size_t index = 0; index < columns.size(); ++index) {
-    const StringList& list = hex_flags[index] != 0 ? page.hex_values : page.text_values;
-    size_t& next_index = hex_flags[index] != 0 ? next_hex_index : next_text_index;
+    const StringList& list = page.value_lists[alphabets[index]];
+    size_t& next_index = next_indexes[alphabets[index]];
     check_format(columns[index].value_count <= list.size() - next_index, "a field column lacks values");
     for (std::string_view& value : page.values.get_span(columns[index].first_value, columns[index].value_count)) {
       value = list[next_index++];

@@ -44,11 +44,10 @@ class PageWriter {
 
   void write_page(ByteBuffer& output, size_t first_key, size_t key_count) {
     Buffer<uint32_t> shared_ranks;
-    Buffer<uint32_t> hex_flags;
-    text_values_.clear();
-    hex_values_.clear();
+    Buffer<uint32_t> alphabets;
+    for (StringList& values : page_values_) values.clear();
     for (size_t key = first_key; key < first_key + key_count; ++key) {
-      hex_flags.push_back(static_cast<uint32_t>(run_kernel<&PageWriter::intern_column>(this, get_column(key))));
+      alphabets.push_back(static_cast<uint32_t>(run_kernel<&PageWriter::intern_column>(this, get_column(key))));
       convert_indexes_to_ranks(indexes_);
       if (indexes_.size() < kMinSeparateColumnSize) {
         shared_ranks.append(indexes_);
@@ -57,9 +56,10 @@ class PageWriter {
       }
     }
     write_integers(output, shared_ranks, Effort::kHigh);
-    write_integers(output, hex_flags, Effort::kHigh);
-    write_strings(output, text_values_, Effort::kHigh);
-    write_hex_strings(output, hex_values_, Effort::kHigh);
+    write_integers(output, alphabets, Effort::kHigh);
+    for (size_t list = 0; list < count_value_lists(alphabets); ++list) {
+      write_strings(output, page_values_[list], Effort::kHigh, static_cast<Alphabet>(list));
+    }
   }
 
  private:
@@ -121,14 +121,14 @@ class PageWriter {
     return short_values_;
   }
 
-  // Sets indexes_, and appends the distinct values to one of the lists. Returns whether that is hex_values_.
-  WINTRAIL_KERNEL bool intern_column(std::span<const ValueRange> column) {
+  // Sets indexes_, and appends the distinct values to the list of their alphabet.
+  WINTRAIL_KERNEL Alphabet intern_column(std::span<const ValueRange> column) {
     indexes_.resize(column.size());
-    if (column.empty()) return false;
+    if (column.empty()) return Alphabet::kAny;
     const StringList& values = intern_values(column);
-    const bool is_hex = is_hex_text(values.bytes.get_view());
-    (is_hex ? hex_values_ : text_values_).append(values, 0, values.size());
-    return is_hex;
+    const Alphabet alphabet = select_alphabet(values);
+    page_values_[static_cast<size_t>(alphabet)].append(values, 0, values.size());
+    return alphabet;
   }
 
   const char* bytes_;
@@ -139,8 +139,7 @@ class PageWriter {
   ShortTextDictionary short_dictionary_;
   StringList short_values_;
   Buffer<uint32_t> indexes_;
-  StringList text_values_;
-  StringList hex_values_;
+  std::array<StringList, kAlphabetCount> page_values_;
 };
 
 }  // namespace
@@ -265,7 +264,7 @@ void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> 
                                   const std::function<void()>& end_section) const {
   const auto write_hex_section = [&] {
     check_format(run_kernel<is_hex_text>(hex_values_.bytes.get_view()), "a hex value has another character");
-    write_hex_strings(output, hex_values_, effort);
+    write_strings(output, hex_values_, effort, Alphabet::kHex);
     end_section();
   };
   write_shapes(output, run_sizes, effort);

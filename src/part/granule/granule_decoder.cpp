@@ -136,7 +136,7 @@ const MessageDecoder& GranuleDecoder::read_messages() {
 ByteBuffer GranuleDecoder::read_hex_text() {
   ByteReader input = load_section(kVariableSection);
   StringList hex_values;
-  read_hex_strings(input, size_t{granule_->row_count} * MessageTemplate::kMaxHexCount, hex_values);
+  read_strings(input, size_t{granule_->row_count} * MessageTemplate::kMaxHexCount, hex_values, Alphabet::kHex);
   return std::move(hex_values.bytes);
 }
 

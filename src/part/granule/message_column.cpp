@@ -34,7 +34,7 @@ void MessageDecoder::read_variables(ByteReader input) {
   }
   number_offsets.back() = number_count;
   hex_offsets.back() = hex_count;
-  read_hex_strings(input, hex_count, hex_values);
+  read_strings(input, hex_count, hex_values, Alphabet::kHex);
   check_format(hex_values.size() == hex_count, "hex values disagree with their templates");
   numbers.resize(number_count);
   read_numbers(input, templates, template_indexes, numbers);
@@ -66,7 +66,7 @@ void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_
 }
 
 void MessageEncoder::write_variables(ByteBuffer& output, Effort effort) const {
-  write_hex_strings(output, hex_values_, effort);
+  write_strings(output, hex_values_, effort, Alphabet::kHex);
   write_numbers(output, templates_.get_dictionary().get_strings(), templates_.get_indexes(), numbers_, effort);
 }
 
