@@ -33,12 +33,19 @@ class BlockShapes {
 
   // Returns the shape's index in the encoder's granule.
   [[gnu::always_inline]] uint32_t find_granule_shape(uint32_t id) {
-    return encoder_.find_shape(handles_[id], [&] { return key_ids_[id]; });
+    return encoder_.find_shape(uses_[id].handle, uses_[id].hex_count, [&] { return key_ids_[id]; });
   }
+
+  uint32_t get_hex_count(uint32_t id) const { return uses_[id].hex_count; }
 
   void prefetch_shape(uint32_t id) const { prefetch_bytes(key_ids_[id].data(), key_ids_[id].size_bytes()); }
 
  private:
+  struct ShapeUse {
+    uint32_t handle;
+    uint32_t hex_count;
+  };
+
   // Longer shapes are often all distinct, and copying them costs more than parsing one again for each batch.
   static constexpr size_t kMaxInternedBytes = 512;
 
@@ -47,21 +54,22 @@ class BlockShapes {
     // A key takes at least two bytes.
     ShortText* const keys = keys_.reserve_tail(text.size() / 2);
     ShortText* key = keys;
+    uint32_t hex_count = 0;
     uint32_t parent_id = table.intern_parent(text.substr(0, 0));
     visit_shape_keys(
         text, [&](std::string_view parent) __attribute__((always_inline)) { parent_id = table.intern_parent(parent); },
-        [&](std::string_view leaf, uint32_t kind) __attribute__((always_inline)) { *key++ = table.make_key(parent_id, leaf, kind); });
+        [&](std::string_view leaf, uint32_t kind) __attribute__((always_inline)) { *key++ = table.make_key(parent_id, leaf, kind); hex_count += static_cast<uint32_t>(is_hex_kind(kind)); });
     table.intern_keys(key - keys, [keys](size_t index) { return keys[index]; }, key_ids_.keys.extend(key - keys));
     key_ids_.offsets.push_back(key_ids_.keys.size());
-    handles_.push_back(kUnmappedIndex);
-    return handles_.size() - 1;
+    uses_.push_back({kUnmappedIndex, hex_count});
+    return uses_.size() - 1;
   }
 
   FieldEncoder& encoder_;
   StringDictionary texts_;
   Buffer<uint32_t> text_ids_;
   ShapeList key_ids_;
-  Buffer<uint32_t> handles_;
+  Buffer<ShapeUse> uses_;
   // Only its capacity is used.
   Buffer<ShortText> keys_;
 };
@@ -252,7 +260,7 @@ WINTRAIL_KERNEL void write_rows(std::span<const SortedRows::Entry> entries, RowP
     BatchRow row({entry.data, entry.size});
     encoder.add_row_key(entry.timestamp_ns, 0, encoder.intern_level(row.level));
     const uint32_t shape = shapes.find_granule_shape(entry.shape_id);
-    for (size_t count = fields.get_hex_count(shape); count > 0; --count) fields.add_hex_value(row.rest.read_text());
+    for (size_t count = shapes.get_hex_count(entry.shape_id); count > 0; --count) fields.add_hex_value(row.rest.read_text());
     encoder.get_messages().add_message(row.rest.get_remaining_bytes());
     fields.add_row(shape, row.record);
   }

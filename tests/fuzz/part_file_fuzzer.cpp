@@ -26,6 +26,19 @@ BuiltPart make_sample_block(int64_t row_count, int64_t first_timestamp_ns) {
   return build_block(rows);
 }
 
+// Its records are stored with references, and its merge has numeric columns.
+BuiltPart make_wide_block() {
+  Rows rows;
+  for (int64_t index = 0; index < 20; ++index) {
+    OwnedRow& row = rows.emplace_back(OwnedRow{index, "a", "info"});
+    for (int key = 0; key < 60; ++key) {
+      row.fields.push_back({fmt::format("k{}", key), key % 4 == 0 ? fmt::format("{}.5", index * key) : "value"});
+    }
+    row.fields.push_back({"long", std::string(4 * index, 'x')});
+  }
+  return build_block(rows);
+}
+
 void read_part(const SharedBytes& bytes) {
   OpenPart part(bytes);
   part.visit_granules({}, [&](const GranuleMatch& match) {
@@ -52,7 +65,7 @@ void check_error(const Status& status) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static const std::vector<BuiltPart> samples = {
-      make_sample_block(3, 0), make_sample_block(60, 0),
+      make_sample_block(3, 0), make_sample_block(60, 0), make_wide_block(), merge_in_memory(std::vector{make_wide_block()}),
       merge_in_memory(std::vector{make_sample_block(160, 0), make_sample_block(160, 5000)})};
   FuzzedDataProvider input(data, size);
   std::string bytes(samples[input.ConsumeIntegralInRange<size_t>(0, samples.size() - 1)].bytes.get_view());

@@ -27,29 +27,30 @@ class ShortText {
     std::memcpy(&mask, &kByteMasks[kPaddingBytes] - text.size(), sizeof mask);
     words &= mask;
     words[kLastWord] = (tag << kSizeBits) | text.size();
-    words_ = words;
+    std::memcpy(words_.data(), &words, sizeof words);
   }
 
   std::string_view get_text() const {
-    return {reinterpret_cast<const char*>(&words_), words_[kLastWord] % (1U << kSizeBits)};
+    return {reinterpret_cast<const char*>(words_.data()), words_[kLastWord] % (1U << kSizeBits)};
   }
   uint32_t get_tag() const { return words_[kLastWord] >> kSizeBits; }
 
   [[gnu::always_inline]] bool operator==(const ShortText& other) const {
-    return __builtin_reduce_or(words_ ^ other.words_) == 0;
+    return __builtin_reduce_or(__builtin_bit_cast(Words, words_) ^ __builtin_bit_cast(Words, other.words_)) == 0;
   }
 
   // The NH hash, as in StringDictionary.
   [[gnu::always_inline]] uint32_t compute_hash(const ShortText& seeds) const {
     using Pairs = uint64_t __attribute__((ext_vector_type(4)));
-    const auto pairs = __builtin_bit_cast(Pairs, words_ + seeds.words_);
+    const auto pairs = __builtin_bit_cast(Pairs, __builtin_bit_cast(Words, words_) + __builtin_bit_cast(Words, seeds.words_));
     return (__builtin_reduce_add((pairs & UINT32_MAX) * (pairs >> 32)) * 0x9e3779b97f4a7c15) >> 32;
   }
 
  private:
-  using Words = uint32_t __attribute__((ext_vector_type(8), aligned(16)));
+  using Words = uint32_t __attribute__((ext_vector_type(8)));
 
-  Words words_;
+  // Not a vector, because a Buffer does not align its elements for one.
+  std::array<uint32_t, kLastWord + 1> words_;
 };
 
 // A StringDictionary for short texts, whose lookup takes a third of the instructions.

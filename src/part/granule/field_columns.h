@@ -32,13 +32,6 @@ inline size_t count_value_lists(std::span<const uint32_t> alphabets) {
   return size_t{std::max(find_max_value(alphabets), 1U)} + 1;
 }
 
-inline uint32_t count_hex_keys(std::span<const uint32_t> keys, std::span<const uint32_t> kinds) {
-  uint32_t hex_count = 0;
-#pragma clang loop vectorize(disable) unroll_count(4)
-  for (const uint32_t key : keys) hex_count += static_cast<uint32_t>(is_hex_kind(kinds[key]));
-  return hex_count;
-}
-
 // Sequences of key indexes, end to end.
 struct ShapeList {
   size_t size() const { return offsets.size() - 1; }
@@ -139,13 +132,12 @@ class FieldEncoder {
   // Returns the index of a shape in this granule. `handle` belongs to the shape, like that of a DictionaryColumn.
   // get_key_ids is called if the handle has expired, and returns padded ids.
   template <class GetKeyIds>
-  [[gnu::always_inline]] uint32_t find_shape(uint32_t& handle, GetKeyIds get_key_ids) {
+  [[gnu::always_inline]] uint32_t find_shape(uint32_t& handle, uint32_t hex_count, GetKeyIds get_key_ids) {
     if (handle - first_shape_handle_ >= shapes_.size()) [[unlikely]] {
-      handle = first_shape_handle_ + intern_shape(get_key_ids());
+      handle = first_shape_handle_ + intern_shape(get_key_ids(), hex_count);
     }
     return handle - first_shape_handle_;
   }
-  size_t get_hex_count(uint32_t shape) const { return shape_hex_counts_[shape]; }
   // The caller adds the row's hex values.
   [[gnu::always_inline]] void add_row(uint32_t shape, std::string_view record) {
     records_.add_text(record, shape);
@@ -160,12 +152,13 @@ class FieldEncoder {
   [[gnu::always_inline]] void copy_row(const FieldDecoder& source, uint32_t row, SourceMap& map) {
     const uint32_t record = source.row_records_[row];
     const uint32_t source_shape = source.record_shapes_[record];
+    const uint32_t first_hex_index = source.hex_offsets_[row];
+    const uint32_t hex_count = source.hex_offsets_[row + 1] - first_hex_index;
     const uint32_t shape =
-        find_shape(map.shape_handles[source_shape], [&] { return translate_shape(source, source_shape, map); });
+        find_shape(map.shape_handles[source_shape], hex_count, [&] { return translate_shape(source, source_shape, map); });
     records_.add_cached_text(source.records_[record], shape, map.record_handles[record]);
     weight_ += source.shapes_[source_shape].size();
-    const uint32_t first_hex_index = source.hex_offsets_[row];
-    hex_values_.append(source.hex_values_, first_hex_index, source.hex_offsets_[row + 1] - first_hex_index);
+    hex_values_.append(source.hex_values_, first_hex_index, hex_count);
   }
 
   // Ends every reference to a record, and must precede writing.
@@ -187,7 +180,7 @@ class FieldEncoder {
   void restart();
 
  private:
-  uint32_t intern_shape(std::span<const uint32_t> key_ids);
+  uint32_t intern_shape(std::span<const uint32_t> key_ids, uint32_t hex_count);
   void add_shape(std::span<const uint32_t> key_ids);
   std::span<const uint32_t> translate_shape(const FieldDecoder& source, uint32_t source_shape, SourceMap& map);
   WINTRAIL_KERNEL void intern_source_keys(const KeyList& source, std::span<const uint32_t> keys, SourceMap& map);

@@ -4,6 +4,16 @@
 #include "part/granule/record_codec.h"
 
 namespace wintrail::columnar {
+namespace {
+
+uint32_t count_hex_keys(std::span<const uint32_t> keys, std::span<const uint32_t> kinds) {
+  uint32_t hex_count = 0;
+#pragma clang loop vectorize(disable) unroll_count(4)
+  for (const uint32_t key : keys) hex_count += static_cast<uint32_t>(is_hex_kind(kinds[key]));
+  return hex_count;
+}
+
+}  // namespace
 
 Buffer<uint32_t> ShapeList::count_occurrences(std::span<const uint32_t> record_shapes,
                                               std::span<const uint32_t> kinds) const {

@@ -161,10 +161,12 @@ void FieldEncoder::prefetch_rows(const FieldDecoder& source, uint32_t row, uint3
   prefetch_next_line(&map.record_handles[record]);
 }
 
-uint32_t FieldEncoder::intern_shape(std::span<const uint32_t> key_ids) {
+uint32_t FieldEncoder::intern_shape(std::span<const uint32_t> key_ids, uint32_t hex_count) {
   const std::string_view bytes(reinterpret_cast<const char*>(key_ids.data()), key_ids.size_bytes());
   const uint32_t shape = run_kernel<&StringDictionary::intern>(&shapes_, bytes, 0);
-  if (shape == shape_hex_counts_.size()) add_shape(key_ids);
+  if (shape < shape_hex_counts_.size()) return shape;
+  shape_hex_counts_.push_back(hex_count);
+  add_shape(key_ids);
   return shape;
 }
 
@@ -174,6 +176,7 @@ void FieldEncoder::add_shape(std::span<const uint32_t> key_ids) {
   indexed_shapes_.offsets.push_back(indexed_shapes_.keys.size());
   key_ids_.reserve_tail(key_ids.size());
   uint32_t key_count = key_ids_.size();
+#pragma unroll 4
   for (uint32_t* key = keys.data(); const uint32_t key_id : key_ids) {
     uint32_t index = key_indexes_[key_id];
     if (index == kUnmappedIndex) [[unlikely]] {
@@ -187,7 +190,6 @@ void FieldEncoder::add_shape(std::span<const uint32_t> key_ids) {
     kinds_.push_back(key_table_.get_kind(key_id));
     weight_ += key_table_.get_key_weight(key_id);
   }
-  shape_hex_counts_.push_back(count_hex_keys(keys, kinds_));
   weight_ += key_ids.size_bytes();
 }
 
@@ -215,9 +217,12 @@ std::span<const uint32_t> FieldEncoder::translate_shape(const FieldDecoder& sour
   translated_shape_.resize(keys.size());
   unmapped_keys_.clear();
   uint32_t* ids = translated_shape_.data();
-  uint32_t max_id = 0;
-  for (const uint32_t key : keys) max_id = std::max(max_id, *ids++ = map.key_ids[key]);
-  if (max_id != kUnmappedIndex) return translated_shape_;
+  const uint32_t* const key_ids = map.key_ids.data();
+  // No id has the top bit.
+  uint32_t id_bits = 0;
+#pragma clang loop vectorize(disable) unroll_count(4)
+  for (const uint32_t key : keys) id_bits |= *ids++ = key_ids[key];
+  if (id_bits != kUnmappedIndex) return translated_shape_;
   uint32_t* unmapped = unmapped_keys_.reserve_tail(keys.size());
   for (size_t index = 0; index < keys.size(); ++index) {
     *unmapped = keys[index];

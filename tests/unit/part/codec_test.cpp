@@ -7,6 +7,9 @@
 #include "part/codec/text_codec.h"
 #include "part/granule/id_hash.h"
 #include "part/granule/message_template.h"
+#include "part/granule/record_codec.h"
+#include "part/granule/field_record.h"
+#include "common/result.h"
 #include "unit/part/random_rows.h"
 
 namespace wintrail::columnar {
@@ -64,6 +67,51 @@ TEST(IntegerCodec, ApproachesTheEntropyOfSkewedValues) {
   ByteBuffer bytes;
   write_integers(bytes, values, Effort::kHigh);
   EXPECT_LT(bytes.size(), 2150);
+}
+
+// Each record has `value_count` values, of which most recur at every distance.
+StringList draw_records(SeededRandom& random, size_t record_count, size_t value_count) {
+  StringList records;
+  for (size_t record = 0; record < record_count; ++record) {
+    for (size_t index = 0; index < value_count; ++index) {
+      std::string value = std::to_string(random.draw_index(random.draw_element<size_t>({3, 3, 30, 9000})));
+      value.resize(random.draw_bool(0.02) ? random.draw_index(80) : 6, 'x');
+      records.bytes.set_end(store_record_length(records.bytes.reserve_tail(kMaxRecordLengthBytes), value.size()));
+      records.bytes.append(value);
+    }
+    records.offsets.push_back(records.bytes.size());
+  }
+  return records;
+}
+
+TEST(RecordCodec, RoundTripsRepeatedValuesInFewerBytes) {
+  SeededRandom random(7);
+  for (const size_t record_count : {30, 3000}) {
+    const StringList records = draw_records(random, record_count, 40);
+    ByteBuffer bytes;
+    ASSERT_TRUE(try_write_referenced_records(bytes, records, std::vector<uint32_t>(record_count, 40)));
+    EXPECT_LT(bytes.size(), records.bytes.size() * 0.6);
+    ByteReader input(bytes.get_view());
+    StringList decoded;
+    read_referenced_records(input, record_count, decoded);
+    EXPECT_TRUE(input.empty());
+    EXPECT_EQ(decoded.bytes.get_view(), records.bytes.get_view());
+    EXPECT_TRUE(std::ranges::equal(decoded.offsets, records.offsets));
+  }
+}
+
+TEST(RecordCodec, RejectsRecordsThatDisagreeWithTheirShape) {
+  SeededRandom random(8);
+  const StringList records = draw_records(random, 30, 40);
+  const auto write_records = [&](uint32_t value_count) {
+    ByteBuffer bytes;
+    return capture_failure([&] { try_write_referenced_records(bytes, records, std::vector<uint32_t>(30, value_count)); });
+  };
+  EXPECT_TRUE(write_records(40));
+  EXPECT_FALSE(write_records(39));
+  EXPECT_FALSE(write_records(41));
+  --records.offsets.back();
+  EXPECT_FALSE(write_records(40));
 }
 
 TEST(RadixSort, IsStable) {

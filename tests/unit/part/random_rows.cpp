@@ -47,12 +47,18 @@ std::vector<std::string> draw_texts(SeededRandom& random, size_t count, size_t m
 
 // Parents are equal in size, prefixes of each other, and shorter and longer than a vector. Leaves recur among them.
 std::string make_path(size_t key) {
-  constexpr std::array<size_t, 8> kParentSizes = {3, 0, 3, 4, 62, 63, 64, 200};
+  constexpr std::array<size_t, 10> kParentSizes = {3, 0, 3, 4, 27, 28, 62, 63, 64, 200};
   if (key == 1) return "";
   std::string path(kParentSizes[key % kParentSizes.size()], 'p');
   if (!path.empty()) path.back() = static_cast<char>('a' + (key % 3));
   path.append(key % 7 % 3, kPathSeparator);
-  return key % 11 == 2 ? path : path + std::to_string(key / 4);
+  return key % 11 == 2 ? path : path + std::string(key % 13 == 5 ? 24 + (key % 7) : 0, 'k') + std::to_string(key / 4);
+}
+
+// Decimals, and a few words of every size around the limits of short texts.
+std::string draw_short_value(SeededRandom& random, size_t key) {
+  if (key % 4 == 0) return fmt::format("{}.{}", static_cast<int>(random.draw_index(900)) - 99, random.draw_index(100));
+  return std::string(random.draw_index(key % 4 == 1 ? 35 : 8), random.draw_element(std::string_view("v\0\x80", 3)));
 }
 
 }  // namespace
@@ -73,6 +79,7 @@ RowGenerator::RowGenerator(SeededRandom& random)
       phrases_(draw_texts(random, random.draw_element<size_t>({1, 5, 300}), 3)),
       key_count_(random.draw_element<size_t>({1, 5, 5000})),
       max_field_count_(random.draw_element<size_t>({0, 2, 2, 30})),
+      has_short_values_(random.draw_bool(0.4)),
       time_unit_ns_(random.draw_element<int64_t>({1, 1000, 1'000'000, 1'000'000'000})),
       jitter_(random.draw_element<uint64_t>({1, 1, 50, 20'000})),
       skew_probability_(random.draw_element({0.0, 0.0, 0.001})) {
@@ -114,7 +121,7 @@ Rows RowGenerator::draw_block(size_t row_count) {
       const size_t key = random_.draw_index(key_count_);
       field.path = make_path(key);
       field.type = random_.draw_bool(0.1) ? FieldType::kJson : FieldType::kString;
-      field.value = key % 3 == 0   ? fmt::format("{:x}", random_.draw_bits())
+      field.value = has_short_values_ && random_.draw_bool(0.99) ? draw_short_value(random_, key) : key % 3 == 0   ? fmt::format("{:x}", random_.draw_bits())
                     : key % 3 == 1 ? random_.draw_element(phrases_)
                                    : draw_text(random_, 2);
     }

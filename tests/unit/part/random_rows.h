@@ -29,6 +29,7 @@ class RowGenerator {
   std::vector<std::string> phrases_;
   size_t key_count_;
   size_t max_field_count_;
+  bool has_short_values_;
   int64_t time_unit_ns_;
   uint64_t jitter_;
   double skew_probability_;
