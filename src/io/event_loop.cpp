@@ -45,10 +45,11 @@ WorkerPoolOptions get_pool_options(WorkClass work_class, const EventLoopOptions&
     case WorkClass::kDisk:
       return {"disk", std::max<size_t>(32, 2 * cores), 0, timeout};
     case WorkClass::kQuery:
-      // A slice may wait for the disk or run over its estimate, and a cheap one must not queue behind it.
-      return {"query", std::max<size_t>(8, cores), 0, timeout};
+      // A slice may wait for the disk or run over its estimate, and a cheap one must not queue behind it. So many
+      // threads at the normal priority would starve the event loop and the inserts.
+      return {"query", std::max<size_t>(8, cores), 5, timeout};
     case WorkClass::kLongQuery:
-      return {"long-query", std::max<size_t>(4, cores), 8, timeout};
+      return {"long-query", std::max<size_t>(4, cores), 12, timeout};
     case WorkClass::kTransfer:
       return {"transfer", std::max<size_t>(8, cores), 4, timeout};
     case WorkClass::kSmallMerge:
@@ -260,6 +261,14 @@ TimerId EventLoop::schedule_timer(TimePoint deadline, Callback callback) {
 void EventLoop::cancel_timer(TimerId timer) { state_->timers.remove_timer(timer); }
 
 bool EventLoop::is_saturated() const { return state_->lag_monitor.is_saturated(get_time()); }
+
+Duration EventLoop::get_lag() const { return state_->lag_monitor.get_lag(get_time()); }
+
+Duration EventLoop::get_thread_cpu_time() const {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
 
 void EventLoop::submit_work(WorkClass work_class, Callback work, Callback on_done) {
   if (state_->are_workers_joined) return;

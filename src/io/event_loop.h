@@ -68,6 +68,8 @@ class EventLoop final : public Runtime {
   // `work` is destroyed on the event loop, before `on_done` runs.
   void submit_work(WorkClass work_class, Callback work, Callback on_done) override;
   bool is_saturated() const override;
+  Duration get_lag() const override;
+  Duration get_thread_cpu_time() const override;
 
  private:
   struct State;

@@ -63,7 +63,7 @@ Task<> HttpSession::serve_requests() {
   const TimePoint header_deadline = server_.loop.get_time() + limits.header_timeout;
   if (server_.options.tls) {
     try {
-      co_await connection_.get_stream().accept_tls(*server_.options.tls, header_deadline, WorkClass::kClientHandshake);
+      co_await connection_.get_stream().accept_tls(*server_.options.tls, header_deadline, &server_.handshakes);
     } catch (const Failure&) {
       co_return;  // OpenSSL has sent the client an alert.
     }

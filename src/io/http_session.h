@@ -3,6 +3,7 @@
 
 #include "common/fair_budget.h"
 #include "io/batch_poller.h"
+#include "io/handshake_queue.h"
 #include "io/http_connection.h"
 #include "io/http_server.h"
 
@@ -14,6 +15,7 @@ struct HttpServerContext {
   const HttpServerOptions options;
   FairBudget body_budget;
   BatchPoller poller{loop};
+  HandshakeQueue handshakes{loop};
   size_t active_request_count = 0;
   bool is_stopping = false;
 };

@@ -18,7 +18,8 @@ class LagMonitor {
     last_sample_time_ = now;
   }
 
-  bool is_saturated(TimePoint now) const { return average_lag_ >= kSaturatedLag && !is_stale(now); }
+  Duration get_lag(TimePoint now) const { return is_stale(now) ? Duration() : average_lag_; }
+  bool is_saturated(TimePoint now) const { return get_lag(now) >= kSaturatedLag; }
 
  private:
   static constexpr int kSmoothingDivisor = 8;

@@ -34,6 +34,7 @@ class Runtime {
  public:
   virtual ~Runtime() = default;
 
+  // Worker threads may call this too.
   virtual TimePoint get_time() const = 0;
   // The wall clock, which may jump in either direction.
   virtual int64_t get_unix_time_ns() const = 0;
@@ -51,6 +52,10 @@ class Runtime {
   // True while the event loop persistently runs late, because it has too much work or too little CPU. Callers refuse
   // or defer new work then. One stall, however long, does not count.
   virtual bool is_saturated() const { return false; }
+  // How late the event loop's recent timers have fired, on average.
+  virtual Duration get_lag() const { return {}; }
+  // The CPU time of the calling thread, which may be a worker. Always zero in a simulation.
+  virtual Duration get_thread_cpu_time() const { return {}; }
 };
 
 }  // namespace wintrail

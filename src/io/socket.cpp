@@ -189,6 +189,12 @@ EventLoop& Socket::get_loop() const { return state_->loop; }
 
 int Socket::get_descriptor() const { return state_->file.get(); }
 
+std::string Socket::get_remote_host() const {
+  Tcp::endpoint endpoint;
+  socklen_t length = endpoint.capacity();
+  return getpeername(get_descriptor(), endpoint.data(), &length) == 0 ? endpoint.address().to_string() : "";
+}
+
 void Socket::set_poller(BatchPoller* poller) const { state_->set_poller(poller); }
 
 void Socket::interrupt_wait(Direction direction) const {

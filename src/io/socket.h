@@ -61,6 +61,8 @@ class Socket {
 
   EventLoop& get_loop() const;
   int get_descriptor() const;
+  // The IP address of the other side, or an empty string if the connection has broken.
+  std::string get_remote_host() const;
   Awaiter wait_until_ready(Direction direction, TimePoint deadline) const { return {state_, direction, deadline}; }
   // Ends the wait that is in progress when the next posted callbacks run, if any.
   void interrupt_wait(Direction direction) const;

@@ -5,12 +5,13 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <system_error>
 
-#include "io/async.h"
+#include "io/handshake_queue.h"
 
 namespace wintrail {
 namespace {
@@ -32,6 +33,12 @@ std::string_view gather_record(std::span<const std::string_view> ranges, size_t 
 // OpenSSL writes each record by itself. While the socket is corked, those writes share packets.
 void set_cork(int descriptor, int is_corked) {
   setsockopt(descriptor, IPPROTO_TCP, TCP_CORK, &is_corked, sizeof is_corked);
+}
+
+// Also true after an error or a reset, which poll always reports.
+bool has_poll_event(int descriptor, int16_t events) {
+  pollfd entry{.fd = descriptor, .events = events};
+  return poll(&entry, 1, 0) > 0;
 }
 
 // Drops the ranges that `byte_count` covers, and returns the rest of the count.
@@ -58,10 +65,10 @@ void Stream::create_tls_session(const TlsContext& context) {
   }
 }
 
-Task<> Stream::accept_tls(const TlsContext& context, TimePoint deadline, WorkClass work_class) {
+Task<> Stream::accept_tls(const TlsContext& context, TimePoint deadline, HandshakeQueue* queue) {
   create_tls_session(context);
   SSL_set_accept_state(tls_.get());
-  return run_tls_handshake(deadline, work_class);
+  return run_tls_handshake(deadline, queue);
 }
 
 Task<> Stream::connect_tls(const TlsContext& context, std::string host, TimePoint deadline) {
@@ -75,11 +82,16 @@ Task<> Stream::connect_tls(const TlsContext& context, std::string host, TimePoin
       throw_failure(ErrorCode::kUnreachable, "'{}' is not a valid TLS host name", host);
     }
   }
-  return run_tls_handshake(deadline, WorkClass::kHandshake);
+  return run_tls_handshake(deadline, nullptr);
 }
 
 // On a worker thread, because OpenSSL's error queue belongs to the thread that made the call.
 Stream::HandshakeStep Stream::advance_handshake() {
+  // A client that timed out has left its hello in the socket, and the key exchange would delay the clients that wait.
+  if (SSL_in_before(tls_.get()) == 1 && has_poll_event(socket_.get_descriptor(), POLLRDHUP)) {
+    close_reason_ = kClosedByPeer;
+    return {};
+  }
   ERR_clear_error();
   const int result = SSL_do_handshake(tls_.get());
   if (result == 1) return {.is_complete = true};
@@ -93,7 +105,26 @@ void Stream::end_handshake_loan() {
   }
 }
 
-Task<> Stream::run_tls_handshake(TimePoint deadline, WorkClass work_class) {
+Task<Stream::HandshakeStep> Stream::run_handshake_step(TimePoint deadline, HandshakeQueue* queue) {
+  const auto step = std::make_shared<HandshakeStep>();
+  const auto run_step = [step, loan = handshake_loan_, deadline] {
+    const std::scoped_lock lock(loan->mutex);
+    // After a long wait in the queue, the CPU is better spent on a connection whose deadline has not passed.
+    if (std::chrono::steady_clock::now() >= deadline) throw_failure(ErrorCode::kUnreachable, "TLS handshake timed out");
+    if (loan->stream != nullptr) *step = loan->stream->advance_handshake();
+    return Ok{};
+  };
+  if (queue == nullptr) {
+    *co_await run_work(get_loop(), WorkClass::kHandshake, run_step);
+  } else if (SSL_in_before(tls_.get()) == 1) {
+    co_await queue->run_first_step(socket_.get_remote_host(), run_step);
+  } else {
+    co_await queue->run_step(run_step);
+  }
+  co_return *step;
+}
+
+Task<> Stream::run_tls_handshake(TimePoint deadline, HandshakeQueue* queue) {
   handshake_loan_ = std::make_shared<HandshakeLoan>();
   handshake_loan_->stream = this;
   HandshakeStep step{.direction = SSL_is_server(tls_.get()) == 1 ? Socket::kRead : Socket::kWrite};
@@ -102,13 +133,7 @@ Task<> Stream::run_tls_handshake(TimePoint deadline, WorkClass work_class) {
     if (!co_await socket_.wait_until_ready(*step.direction, deadline)) {
       throw_failure(ErrorCode::kUnreachable, "TLS handshake timed out");
     }
-    step = *co_await run_work(get_loop(), work_class, [loan = handshake_loan_, deadline] {
-      const std::scoped_lock lock(loan->mutex);
-      // After a long wait in the queue, the CPU is better spent on a connection whose deadline has not passed.
-      if (std::chrono::steady_clock::now() >= deadline)
-        throw_failure(ErrorCode::kUnreachable, "TLS handshake timed out");
-      return loan->stream == nullptr ? HandshakeStep() : loan->stream->advance_handshake();
-    });
+    step = co_await run_handshake_step(deadline, queue);
   }
   end_handshake_loan();
   has_buffered_input_ = SSL_has_pending(tls_.get()) == 1;
@@ -226,6 +251,8 @@ Task<bool> Stream::write_all(std::span<std::string_view> ranges, TransferDeadlin
     }
   }
 }
+
+bool Stream::is_reset() const { return has_poll_event(socket_.get_descriptor(), 0); }
 
 void Stream::shut_down_output() {
   if (tls_ && !is_tls_closed_) SSL_shutdown(tls_.get());

@@ -24,6 +24,8 @@ struct TransferDeadline {
   void record_progress(const Runtime& runtime, size_t byte_count);
 };
 
+class HandshakeQueue;
+
 // One coroutine may read while another writes.
 class Stream {
  public:
@@ -36,7 +38,8 @@ class Stream {
   ~Stream() { end_handshake_loan(); }
 
   // Both throw Failure(kUnreachable). A handshake can take milliseconds of CPU, so it runs on worker threads.
-  Task<> accept_tls(const TlsContext& context, TimePoint deadline, WorkClass work_class = WorkClass::kHandshake);
+  // Without a `queue`, every step runs as WorkClass::kHandshake.
+  Task<> accept_tls(const TlsContext& context, TimePoint deadline, HandshakeQueue* queue = nullptr);
   Task<> connect_tls(const TlsContext& context, std::string host, TimePoint deadline);
 
   // These never block. They return the number of bytes transferred, possibly 0, or std::nullopt if the stream is closed
@@ -54,6 +57,8 @@ class Stream {
   Task<bool> write_all(std::span<std::string_view> ranges, TransferDeadline deadline);
   // Signals the end of output; input can still be read.
   void shut_down_output();
+  // Unlike the end of input, true only if the other side cannot receive either. That takes a write to find out.
+  bool is_reset() const;
 
   EventLoop& get_loop() const { return socket_.get_loop(); }
   // Why the last operation failed.
@@ -74,7 +79,8 @@ class Stream {
   };
 
   void create_tls_session(const TlsContext& context);
-  Task<> run_tls_handshake(TimePoint deadline, WorkClass work_class);
+  Task<> run_tls_handshake(TimePoint deadline, HandshakeQueue* queue);
+  Task<HandshakeStep> run_handshake_step(TimePoint deadline, HandshakeQueue* queue);
   HandshakeStep advance_handshake();
   // Waits for a step that is running, and voids one that is queued.
   void end_handshake_loan();

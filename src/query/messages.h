@@ -131,6 +131,8 @@ struct ShardQueryRequest {
   Duration timeout{};
   std::optional<LogScan> log_scan;
   std::vector<CountScan> count_scans;
+  // Under overload, a replica serves low ranks first. See Throttle.
+  uint64_t rank = 0;
 };
 
 struct ShardProgressReply {

@@ -6,6 +6,9 @@ namespace wintrail::bench {
 namespace {
 
 constexpr Duration kProbeTimeout = 250ms;
+// A late probe's request goes on for this long. Cancelling it would close its connection, and if a handshake then takes
+// longer than kProbeTimeout, no later probe could succeed.
+constexpr Duration kProbeRequestTimeout = 5s;
 // Requests that wait for the same gateway share a probe of this age.
 constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kRecoveryPollInterval = 1s;
@@ -111,12 +114,29 @@ Task<> GatewayPool::run_probe(size_t gateway) {
   state.is_probing = true;
   const TimePoint start = runtime_.get_time();
   // Any status will do: a node that is not ready is still alive.
-  const Result<HttpResponse> response =
-      co_await probe_client_->send_request(state.url, make_probe_request(), kProbeTimeout);
+  const int status = co_await fetch_ready_status(gateway);
   state.is_probing = false;
   state.probe_start = start;
-  state.has_answered_probe = static_cast<bool>(response);
+  state.has_answered_probe = status != 0;
   state.probe_ended.notify_all();
+}
+
+Task<int> GatewayPool::fetch_ready_status(size_t gateway) {
+  Gateway& state = gateways_[gateway];
+  if (!state.has_pending_request) scope_.spawn_task(send_ready_request(gateway));
+  const bool has_ended = co_await state.request_ended.wait_until(runtime_.get_time() + kProbeTimeout,
+                                                                 [&] { return !state.has_pending_request; });
+  co_return has_ended ? state.last_status : 0;
+}
+
+Task<> GatewayPool::send_ready_request(size_t gateway) {
+  Gateway& state = gateways_[gateway];
+  state.has_pending_request = true;
+  const Result<HttpResponse> response =
+      co_await probe_client_->send_request(state.url, make_probe_request(), kProbeRequestTimeout);
+  state.has_pending_request = false;
+  state.last_status = response ? response->status : 0;
+  state.request_ended.notify_all();
 }
 
 Task<> GatewayPool::mark_failed_until_ready(size_t gateway) {
@@ -124,9 +144,7 @@ Task<> GatewayPool::mark_failed_until_ready(size_t gateway) {
   state.has_failed = true;
   while (state.has_failed) {
     co_await sleep_for(runtime_, kRecoveryPollInterval);
-    const Result<HttpResponse> response =
-        co_await probe_client_->send_request(state.url, make_probe_request(), kProbeTimeout);
-    state.has_failed = !response || response->status != 200;
+    state.has_failed = co_await fetch_ready_status(gateway) != 200;
   }
 }
 

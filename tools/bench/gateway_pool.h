@@ -70,7 +70,8 @@ class GatewayPool {
 
  private:
   struct Gateway {
-    Gateway(Runtime& runtime, std::string base_url) : url(std::move(base_url)), probe_ended(runtime) {}
+    Gateway(Runtime& runtime, std::string base_url)
+        : url(std::move(base_url)), probe_ended(runtime), request_ended(runtime) {}
 
     std::string url;
     bool has_failed = false;
@@ -80,11 +81,18 @@ class GatewayPool {
     bool has_answered_probe = false;
     Signal probe_ended;
     TimePoint last_response_time;
+    // The probe client's request, which may outlive its probe, and the status of the last one; 0 without a response.
+    bool has_pending_request = false;
+    int last_status = 0;
+    Signal request_ended;
   };
 
   // Yields whether the gateway has answered any request since `earliest_start`, or a probe sent since then.
   Task<bool> check_liveness(size_t gateway, TimePoint earliest_start);
   Task<> run_probe(size_t gateway);
+  // Yields the status of GET /ready, or 0 if there is none within the timeout of a probe.
+  Task<int> fetch_ready_status(size_t gateway);
+  Task<> send_ready_request(size_t gateway);
   Task<> mark_failed_until_ready(size_t gateway);
 
   Runtime& runtime_;

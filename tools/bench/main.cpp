@@ -39,6 +39,8 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options) {
   add_choice_option(command, "--shape", options.shape, {"standard", "container", "nested", "stack-trace", "mixed"},
                     "Lines of 250 B, 500 B, 2 KB with thousands of keys, or 1 to 5 KB; or one of these per service");
   command.add_option("--services", options.service_count, "Number of services")->check(CLI::Range(1, 1'000'000));
+  command.add_option("--service-prefix", options.service_prefix,
+                     "Starts each service's name; by default `run` draws a new one, and `generate` uses svc");
   command.add_option("--zipf", options.zipf_exponent, "Exponent of the services' traffic")->check(CLI::Range(0.0, 3.0));
   command.add_option("--skew-fraction", options.skew_fraction, "Share of lines that are hours late or ahead")
       ->check(CLI::Range(0.0, 1.0));

@@ -52,8 +52,9 @@ Task<Ok> run_query(LoadContext context, std::unique_ptr<CheckedQuery> query, Ser
                    int64_t due_ns) {
   const auto [attempt, has_any_gateway_failed] =
       co_await context.gateways.fetch_with_failover("/api/v1/query", query->get_parameters(), gateway, kQueryTimeouts);
-  context.recorder.record_latency(has_any_gateway_failed ? Series::kQueryGatewayFailed : series, due_ns,
-                                  attempt.end_ns);
+  if (attempt.has_status(503)) series = Series::kQueryRefused;
+  if (has_any_gateway_failed) series = Series::kQueryGatewayFailed;
+  context.recorder.record_latency(series, due_ns, attempt.end_ns);
   if (!attempt.has_status(200)) {
     context.recorder.record_problem(
         Counter::kFailedQueries, 1,

@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import tempfile
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -71,10 +71,21 @@ class Cluster:
     def make_bench_command(self, *arguments: object) -> list[str]:
         """Always use this checkout's generator, so that two server versions get the same load."""
         command = [DEFAULT_BIN_DIRECTORY / "wintrail-bench", "run", "--cluster-dir", self.directory, *arguments]
-        if self.get_processes(role="node")[0]["url"].startswith("https:"):
-            config = self.directory / "config"
-            command += ["--ca-file", config / "ca.pem", "--token-file", config / "admin.token"]
-        return [str(argument) for argument in command]
+        return [str(argument) for argument in command] + self.get_credential_flags()
+
+    def get_credential_flags(self) -> list[str]:
+        if not self.get_processes(role="node")[0]["url"].startswith("https:"):
+            return []
+        config = self.directory / "config"
+        return [f"--ca-file={config / 'ca.pem'}", f"--token-file={config / 'admin.token'}"]
+
+    def drop_caches(self) -> None:
+        """Restart the cluster, which empties the index caches, and evict its own files from the page cache."""
+        self.run_command("down")
+        self.run_command("up", "--detach")
+        for path in filter(Path.is_file, self.directory.glob("**/shards/**/*")):
+            with suppress(FileNotFoundError), path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 @contextmanager

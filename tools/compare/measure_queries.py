@@ -236,15 +236,6 @@ def measure_sql(clickhouse: ClickHouse, query: Query, min_seconds: float) -> tup
                          min_seconds)
 
 
-def drop_caches(cluster: Cluster) -> None:
-    """Restart the cluster, which empties the index caches, and evict its own files from the page cache."""
-    cluster.run_command("down")
-    cluster.run_command("up", "--detach")
-    for path in filter(Path.is_file, cluster.directory.glob("**/shards/**/*")):
-        with path.open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
-
 def format_runs(runs: list[tuple[float, float]]) -> str:
     return " | ".join(f"{statistics.median(values):.2f} ({min(values):.2f} to {max(values):.2f})"
                       for values in zip(*runs))
@@ -253,7 +244,7 @@ def format_runs(runs: list[tuple[float, float]]) -> str:
 def print_query_row(cluster: Cluster, clickhouse: ClickHouse | None, query: Query, cold_run_count: int) -> None:
     cold_runs = []
     for _ in range(cold_run_count):
-        drop_caches(cluster)
+        cluster.drop_caches()
         cold_runs.append(measure_query(cluster, query, 0))
     warm_runs, sql_runs = [], []
     for _ in range(4):

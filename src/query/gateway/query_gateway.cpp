@@ -19,11 +19,12 @@ constexpr Duration kMaxTailInterval = 2s;
 // What compiling a regular expression is taken to cost, in the bytes of run_sized_work.
 constexpr size_t kRegexWorkBytes = size_t{1} << 20;
 
-// The limits of concurrent queries while the event loop is saturated.
-constexpr uint64_t kMaxSaturatedQueryCount = 64;
-constexpr uint64_t kMaxSaturatedWideQueryCount = 4;
+// The gateway's work for one shard request. The throttle therefore admits 12 to 20,000 of them a second.
+constexpr Duration kShardRequestCost = 50us;
+constexpr Throttle::Options kThrottle{.reference_cores = 0.01, .max_cores = 1, .may_refuse = true};
 // Queries over several shard groups get this share of max_concurrent_queries, so they cannot lock out the others.
 constexpr uint64_t kWideQueryDivisor = 4;
+constexpr uint64_t kRankCount = 1 << 20;
 
 using ShardResult = std::pair<ShardId, Result<ShardQueryReply>>;
 
@@ -87,14 +88,17 @@ SummedCounts sum_replies(const std::vector<std::pair<ShardId, ShardQueryReply>>&
 
 }  // namespace
 
-QueryGateway::Slot QueryGateway::take_slot(uint64_t& running_count, uint64_t max_count, uint64_t max_saturated_count,
-                                           QueryThrottle& throttle, std::string_view kind) const {
+QueryGateway::QueryGateway(QueryContext& context, ClusterMapSource get_map)
+    : context_(context),
+      get_map_(get_map),
+      client_(context, std::move(get_map)),
+      throttle_(context.runtime, kThrottle, [this] {
+        return std::max(context_.runtime.get_lag(), replica_lag_.get_lag(context_.runtime.get_time()));
+      }) {}
+
+QueryGateway::Slot QueryGateway::take_slot(uint64_t& running_count, uint64_t max_count, std::string_view kind) {
   if (running_count >= max_count) {
     throw_failure(ErrorCode::kOverloaded, "the node is running its limit of {} {}", max_count, kind);
-  }
-  if (running_count >= max_saturated_count && context_.runtime.is_saturated()) {
-    throttle.engage(context_.runtime.get_time());
-    throw_failure(ErrorCode::kOverloaded, "the node is short of CPU, and is running {} {}", running_count, kind);
   }
   ++running_count;
   return Slot(&running_count);
@@ -106,8 +110,7 @@ Task<T> QueryGateway::admit_query(Task<T> query) {
   ++statistics.query_count;
   absl::Cleanup count_cancellation = [&statistics] { ++statistics.cancelled_query_count; };
   try {
-    const Slot slot = take_slot(statistics.running_query_count, context_.options.max_concurrent_queries,
-                                kMaxSaturatedQueryCount, narrow_throttle_, "queries");
+    const Slot slot = take_slot(statistics.running_query_count, context_.options.max_concurrent_queries, "queries");
     T result = co_await query;
     std::move(count_cancellation).Cancel();
     co_return result;
@@ -157,28 +160,32 @@ Task<QueryGateway::Replies> QueryGateway::gather_replies(std::vector<ShardQueryR
                                                          Operation& operation) {
   const ShardRouter router(*get_map_());
   Slot wide_slot;
+  uint64_t rank = 0;
   if (operation.coverage.positions.empty()) {
-    const bool is_wide = requests.size() > router.get_shard_count(router.get_group_count() - 1);
-    const Runtime& runtime = context_.runtime;
-    if (!(is_wide ? wide_throttle_ : narrow_throttle_)
-             .admit_requests(requests.size(), runtime.get_time(), runtime.is_saturated())) {
-      throw_failure(ErrorCode::kOverloaded, "the node is short of CPU, and is limiting the rate of queries");
-    }
-    if (is_wide) {
+    if (requests.size() > router.get_shard_count(router.get_group_count() - 1)) {
       wide_slot = take_slot(wide_request_count_, (context_.options.max_concurrent_queries / kWideQueryDivisor) + 1,
-                            kMaxSaturatedWideQueryCount, wide_throttle_, "queries over several shard groups");
+                            "queries over several shard groups");
     }
+    // Under overload, a query's chance of admission is inversely proportional to its shard count. Later rounds have
+    // rank 0, because refusing one would waste the earlier ones.
+    rank = (context_.runtime.draw_random() % kRankCount + 1) * requests.size();
+    const Status status = co_await throttle_.admit_work(rank, kShardRequestCost * std::ssize(requests));
+    if (!status) throw Failure(status.get_error());
   }
   TaskGroup<ShardResult> calls(context_.runtime);
   for (ShardQueryRequest& request : requests) {
     const ShardId shard = request.shard;
-    calls.spawn_task(attach_shard(shard, client_.query_shard(std::move(request), operation.options)));
+    request.rank = rank;
+    calls.spawn_task(attach_shard(shard, client_.query_shard(std::move(request), operation.options, requests.size())));
   }
   Replies replies;
   while (!calls.empty()) {
     std::optional<ShardResult> result = co_await calls.wait_for_result(operation.deadline);
     if (!result) throw Failure(make_time_limit_error(context_.options));
     auto& [shard, reply] = *result;
+    if (!reply && reply.get_error().code == ErrorCode::kOverloaded) {
+      replica_lag_.record_lag(context_.runtime.get_time(), 2 * Throttle::kReferenceLag);
+    }
     // A shard cannot be left out if the client demands its position, or if an earlier round has taken lines from it.
     if (!reply && operation.options.allows_partial && !is_final_error(reply.get_error()) &&
         !operation.options.min_positions.contains(shard) && !operation.coverage.positions.contains(shard)) {
@@ -190,6 +197,7 @@ Task<QueryGateway::Replies> QueryGateway::gather_replies(std::vector<ShardQueryR
     operation.last_blocks.emplace(shard, reply->last_block);
     replies.emplace_back(shard, std::move(*reply));
   }
+  replica_lag_.record_lag(context_.runtime.get_time(), 0s);
   std::ranges::sort(operation.coverage.missing_shards);
   co_return replies;
 }
@@ -278,8 +286,7 @@ Task<LabelCountResult> QueryGateway::run_label_count(LabelCountRequest request, 
 Task<TailResult> QueryGateway::tail_logs(TailRequest request) {
   QueryStatistics& statistics = context_.statistics;
   absl::Cleanup count_refusal = [&statistics] { ++statistics.refused_query_count; };
-  const Slot slot = take_slot(statistics.running_tail_count, context_.options.max_concurrent_tails, UINT64_MAX,
-                              narrow_throttle_, "tails");
+  const Slot slot = take_slot(statistics.running_tail_count, context_.options.max_concurrent_tails, "tails");
   std::move(count_refusal).Cancel();
   if (!request.cursor) co_return co_await start_tail(std::move(request));
   Runtime& runtime = context_.runtime;

@@ -5,15 +5,15 @@
 #include <memory>
 #include <set>
 
-#include "query/gateway/query_throttle.h"
+#include "io/lag_monitor.h"
+#include "io/throttle.h"
 #include "query/gateway/shard_client.h"
 
 namespace wintrail {
 
 class QueryGateway {
  public:
-  QueryGateway(QueryContext& context, ClusterMapSource get_map)
-      : context_(context), get_map_(get_map), client_(context, std::move(get_map)) {}
+  QueryGateway(QueryContext& context, ClusterMapSource get_map);
 
   Runtime& get_runtime() const { return context_.runtime; }
 
@@ -42,8 +42,7 @@ class QueryGateway {
   using Slot = std::unique_ptr<uint64_t, SlotReleaser>;
 
   // Counts one more of `kind` until the result is destroyed, or throws Failure(kOverloaded).
-  Slot take_slot(uint64_t& running_count, uint64_t max_count, uint64_t max_saturated_count, QueryThrottle& throttle,
-                 std::string_view kind) const;
+  static Slot take_slot(uint64_t& running_count, uint64_t max_count, std::string_view kind);
   template <class T>
   Task<T> admit_query(Task<T> query);
   Operation start_operation(ReadOptions options) const;
@@ -65,9 +64,9 @@ class QueryGateway {
   ShardClient client_;
   // Running requests that ask more than one shard group.
   uint64_t wide_request_count_ = 0;
-  // For queries within one shard group, and over several.
-  QueryThrottle narrow_throttle_;
-  QueryThrottle wide_throttle_;
+  // Counts each query that replicas refused as a late timer, so that an idle gateway does not flood busy replicas.
+  LagMonitor replica_lag_;
+  Throttle throttle_;
 };
 
 // Runs `function` where its `byte_count` bytes of input do least harm: a small job on the event loop, which saves two

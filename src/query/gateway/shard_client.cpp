@@ -7,8 +7,13 @@
 namespace wintrail {
 namespace {
 
-// A frozen replica costs twice this: once before the progress request, and once for it.
+// A frozen replica costs twice this: once before the progress request, and once for it. Counts and queries of many
+// shards have a longer latency limit, and would nearly all need a progress request with the shorter delay.
 constexpr Duration kMinHedgeDelay = 10ms;
+constexpr Duration kMinRelaxedHedgeDelay = 80ms;
+constexpr size_t kMaxUrgentShardCount = 32;
+// From this lag on, the cluster is probably short of CPU, and a second request would make that worse.
+constexpr Duration kMaxHedgingLag = Throttle::kReferenceLag;
 constexpr Duration kMaxProbeInterval = 200ms;
 constexpr Duration kStallTimeout = 2s;
 constexpr Duration kSuspectPeriod = 300ms;
@@ -68,22 +73,27 @@ std::vector<NodeId> ShardClient::rank_replicas(ShardId shard) {
 }
 
 // A cheap query takes one round trip to the replica, and the replica's freshness check another.
-Duration ShardClient::get_hedge_delay(NodeId node) {
-  // A saturated node reads replies late, so silence tells it nothing.
-  if (context_.runtime.is_saturated()) return kMaxProbeInterval;
-  return kMinHedgeDelay + std::min(2 * nodes_[node].round_trip, kMaxProbeInterval);
+Duration ShardClient::get_hedge_delay(NodeId node, Duration min_delay) {
+  // A lagging node reads replies late, so silence tells it nothing.
+  if (context_.runtime.get_lag() >= kMaxHedgingLag) return kMaxProbeInterval;
+  return min_delay + std::min(2 * nodes_[node].round_trip, kMaxProbeInterval);
+}
+
+bool ShardClient::take_credit() {
+  if (hedge_debt_ >= kMaxHedgeBurst * kRequestsPerHedge || context_.runtime.get_lag() >= kMaxHedgingLag) return false;
+  hedge_debt_ += kRequestsPerHedge;
+  return true;
 }
 
 bool ShardClient::take_hedge_credit(TimePoint request_time) {
-  const bool has_credit = hedge_debt_ < kMaxHedgeBurst * kRequestsPerHedge && !context_.runtime.is_saturated();
   // The transport reports a frozen node by itself, but not a replica that is stuck.
-  if (!has_credit && context_.runtime.get_time() < request_time + kStallTimeout) return false;
-  if (has_credit) hedge_debt_ += kRequestsPerHedge;
+  if (!take_credit() && context_.runtime.get_time() < request_time + kStallTimeout) return false;
   ++context_.statistics.hedged_request_count;
   return true;
 }
 
-Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request, const ReadOptions& options) {
+Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request, const ReadOptions& options,
+                                                       size_t shard_count) {
   request.timeout = context_.options.timeout;
   request.requirement.timeout = kSnapshotTimeout;
   if (options.is_local) {
@@ -92,11 +102,13 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
                                  {.timeout = request.timeout + 1s, .cancels_handler = true});
   }
   if (hedge_debt_ > 0) --hedge_debt_;
+  const bool is_urgent = request.count_scans.empty() && shard_count <= kMaxUrgentShardCount;
+  const Duration min_hedge_delay = is_urgent ? kMinHedgeDelay : kMinRelaxedHedgeDelay;
   const TimePoint retry_deadline =
       context_.runtime.get_time() + (options.allows_partial ? kPartialRetryPeriod : kRetryPeriod);
   while (true) {
     std::vector<Error> errors;
-    if (auto result = co_await race_replicas(request, errors)) co_return std::move(*result);
+    if (auto result = co_await race_replicas(request, min_hedge_delay, errors)) co_return std::move(*result);
     // Any two replicas include one that has each acknowledged position, so two refusals mean that it is in the future.
     const bool is_future_position = options.min_positions.contains(request.shard) &&
                                     std::ranges::count(errors, ErrorCode::kReplicaBehind, &Error::code) >= 2;
@@ -109,6 +121,7 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
 }
 
 Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQueryRequest& request,
+                                                                        Duration min_hedge_delay,
                                                                         std::vector<Error>& errors) {
   const std::vector<NodeId> replicas = rank_replicas(request.shard);
   std::deque<NodeId> untried(replicas.begin(), replicas.end());
@@ -128,6 +141,10 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       if (error.code == ErrorCode::kReplicaLost) {
         nodes_[attempt->node].suspect_until = context_.runtime.get_time() + kRebuildSuspectPeriod;
       }
+      if (error.code == ErrorCode::kOverloaded) {
+        nodes_[attempt->node].suspect_until = context_.runtime.get_time() + kSuspectPeriod;
+        if (!untried.empty() && !take_credit()) untried.clear();
+      }
       attempt = attempts.erase(attempt);
     }
     // Hedges that were sent after a replica that turns out to be scanning would only repeat its work.
@@ -145,7 +162,8 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       untried.pop_front();
       request.request_id = context_.runtime.draw_random();
       attempt.tasks.spawn_task(call_replica(attempt, request, changed));
-      attempt.tasks.spawn_task(monitor_attempt(attempt, request.request_id, changed));
+      attempt.tasks.spawn_task(
+          monitor_attempt(attempt, request.request_id, get_hedge_delay(attempt.node, min_hedge_delay), changed));
       if (attempt.result) continue;
     }
     co_await changed.wait_for_notification(kNoDeadline);
@@ -168,12 +186,11 @@ Task<> ShardClient::call_replica(Attempt& attempt, const ShardQueryRequest& requ
   changed.notify_all();
 }
 
-Task<> ShardClient::monitor_attempt(Attempt& attempt, uint64_t request_id, Signal& changed) {
+Task<> ShardClient::monitor_attempt(Attempt& attempt, uint64_t request_id, Duration hedge_delay, Signal& changed) {
   Runtime& runtime = context_.runtime;
-  const Duration hedge_delay = get_hedge_delay(attempt.node);
   uint64_t finished_slice_count = 0;
   TimePoint last_progress = runtime.get_time();
-  for (Duration interval = hedge_delay;; interval = std::min(2 * interval, kMaxProbeInterval)) {
+  for (Duration interval = hedge_delay;; interval = std::min(4 * interval, kMaxProbeInterval)) {
     co_await sleep_for(runtime, interval);
     TaskGroup<Result<ShardProgressReply>> probe(runtime);
     probe.spawn_task(call_node(context_.network, attempt.node, ShardProgressRequest{request_id}));

@@ -2,8 +2,8 @@
 //
 // A request goes to the first responsive replica. When it takes longer than a cheap query should, the client asks that
 // replica for its progress. If the replica does not say, has no snapshot yet, or has stalled, the request also goes to
-// the next one. If it is scanning, the query is merely expensive, and is left alone. Hedges have a budget, and
-// a request that a replica has refused as overloaded is not repeated, so that overload cannot multiply itself.
+// the next one. If it is scanning, the query is merely expensive, and is left alone. Hedges have a budget, which
+// also pays for asking another replica after a refusal for overload, so that overload cannot multiply itself.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -26,8 +26,8 @@ class ShardClient {
  public:
   ShardClient(QueryContext& context, ClusterMapSource get_map) : context_(context), get_map_(std::move(get_map)) {}
 
-  // Sets the request's id and timeouts. `options` must outlive the call.
-  Task<Result<ShardQueryReply>> query_shard(ShardQueryRequest request, const ReadOptions& options);
+  // Sets the request's id and timeouts. `options` must outlive the call. `shard_count` is that of the query.
+  Task<Result<ShardQueryReply>> query_shard(ShardQueryRequest request, const ReadOptions& options, size_t shard_count);
 
   // Returns once a replica of `shard` has passed `position` or failed, or after `timeout`.
   Task<> wait_for_shard(ShardId shard, Position position, Duration timeout);
@@ -36,18 +36,21 @@ class ShardClient {
   struct Attempt;
   struct NodeHistory {
     Duration round_trip{};
-    // Until then the node is tried last, because it left a progress request unanswered.
+    // Until then the node is tried last, because it left a progress request unanswered or refused a request.
     TimePoint suspect_until;
   };
 
   std::vector<NodeId> rank_replicas(ShardId shard);
-  Duration get_hedge_delay(NodeId node);
+  Duration get_hedge_delay(NodeId node, Duration min_delay);
   // Returns false if the request must wait for its earlier attempts.
   bool take_hedge_credit(TimePoint request_time);
+  // The same without the exception for a stall, and without counting a hedge.
+  bool take_credit();
   // Tries each replica once. Yields the first answer, or nothing after adding each replica's error to `errors`.
-  Task<std::optional<Result<ShardQueryReply>>> race_replicas(ShardQueryRequest& request, std::vector<Error>& errors);
+  Task<std::optional<Result<ShardQueryReply>>> race_replicas(ShardQueryRequest& request, Duration min_hedge_delay,
+                                                             std::vector<Error>& errors);
   Task<> call_replica(Attempt& attempt, const ShardQueryRequest& request, Signal& changed);
-  Task<> monitor_attempt(Attempt& attempt, uint64_t request_id, Signal& changed);
+  Task<> monitor_attempt(Attempt& attempt, uint64_t request_id, Duration hedge_delay, Signal& changed);
 
   QueryContext& context_;
   ClusterMapSource get_map_;

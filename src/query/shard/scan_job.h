@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "io/runtime.h"
 #include "part/reader.h"
 #include "query/messages.h"
 #include "query/query_memory.h"
@@ -40,11 +41,16 @@ struct ScanContext {
   std::atomic<bool> is_cancelled = false;
 };
 
-// One turn on a worker thread. Its length is estimated from the work done rather than read from a clock, so that a
-// simulated run repeats exactly.
+// One turn on a worker thread. It ends when its estimated cost or its thread's CPU time reaches kLength. A simulation
+// has only the former, and repeats exactly; with cold caches the latter is many times larger.
 struct Slice {
+  static constexpr Duration kLength = 10ms;
+
   ScanContext& context;
-  int64_t remaining_ns = 0;
+  const Runtime& runtime;
+  const TimePoint start_time = runtime.get_time();
+  const Duration start_cpu_time = runtime.get_thread_cpu_time();
+  int64_t remaining_ns = kLength.count();
   uint64_t scanned_row_count = 0;
   // The part to blame if a read fails.
   std::optional<PartId> current_part;
@@ -53,7 +59,12 @@ struct Slice {
   const Granule* kept_granule = nullptr;
 
   void add_cost(uint64_t nanoseconds) { remaining_ns -= static_cast<int64_t>(nanoseconds); }
-  bool is_over() const { return remaining_ns <= 0 || context.is_cancelled.load(std::memory_order_relaxed); }
+  Duration get_cpu_time() const { return runtime.get_thread_cpu_time() - start_cpu_time; }
+  bool is_over() const {
+    // Reading the CPU time is a system call, and reading the elapsed time is not.
+    return remaining_ns <= 0 || context.is_cancelled.load(std::memory_order_relaxed) ||
+           (runtime.get_time() - start_time >= kLength && get_cpu_time() >= kLength);
+  }
 };
 
 // Every method may throw Failure, after which the job is abandoned.

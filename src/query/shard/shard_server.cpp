@@ -1,11 +1,11 @@
 #include "query/shard/shard_server.h"
 
+#include "common/checksum.h"
 #include "common/units.h"
 
 namespace wintrail {
 namespace {
 
-constexpr Duration kSliceLength = 10ms;
 // A log query keeps the normal priority for a few slices, which cover the newest lines of even a quiet service. A count
 // has a longer latency limit, and is often expensive.
 constexpr uint64_t kUrgentLogSliceCount = 3;
@@ -13,7 +13,11 @@ constexpr uint64_t kUrgentCountSliceCount = 1;
 // A query's slices after these queue for the node's permits, so that they cannot crowd out a medium query's slices.
 constexpr uint64_t kUnqueuedSliceCount = 4;
 constexpr size_t kLongSlicePermitCount = 16;
-constexpr size_t kSaturatedPermitCount = 2;
+constexpr Throttle::Options kFirstSliceThrottle{.reference_cores = 0.03, .may_refuse = true};
+constexpr Throttle::Options kLaterSliceThrottle{.reference_cores = 0.02};
+constexpr int kCostSmoothingDivisor = 8;
+// The event loops' work for one request: the call, the freshness probe and the thread switches.
+constexpr Duration kRequestCost = 400us;
 // A request is refused when it needs its first slice of a class in which this many have been unfinished for this long.
 // It takes more than a few slow disk reads, and a burst that drains sooner is served.
 constexpr size_t kMaxLateSliceCount = 32;
@@ -29,6 +33,12 @@ bool indicates_damage(ErrorCode code) {
   return code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound || code == ErrorCode::kDiskFailure;
 }
 
+uint64_t hash_query_text(const ShardQueryRequest& request) {
+  uint64_t hash = request.log_scan ? compute_checksum(request.log_scan->query) : 0;
+  for (const CountScan& scan : request.count_scans) hash += compute_checksum(scan.query) + 1;
+  return hash;
+}
+
 }  // namespace
 
 Error make_time_limit_error(const QueryOptions& options) {
@@ -42,6 +52,7 @@ struct ShardServer::SliceOutcome {
   uint64_t scanned_row_count = 0;
   std::optional<Error> error;
   std::optional<PartId> last_part;
+  Duration cpu_time{};
 };
 
 // The scans of one request, which run one after the other. Worker threads share it.
@@ -51,17 +62,20 @@ class ShardServer::Execution {
             ShardQueryRequest request)
       : context{std::move(snapshot), std::move(caches), node.options.max_series_count,
                 QueryMemory(node.options, node.memory_total)},
+        runtime_(node.runtime),
         request_(std::move(request)) {}
 
   // A slice that runs alone may also end phases and start jobs.
-  SliceOutcome run_slice(Duration length, bool is_alone) {
-    Slice slice{context, length.count()};
+  SliceOutcome run_slice(bool is_alone) {
+    Slice slice{context, runtime_};
     const Result<bool> has_more = capture_failure([&] { return is_alone ? run_jobs(slice) : job_->run_steps(slice); });
-    if (!has_more) return {false, slice.scanned_row_count, has_more.get_error(), slice.current_part};
-    return {*has_more, slice.scanned_row_count};
+    if (!has_more)
+      return {false, slice.scanned_row_count, has_more.get_error(), slice.current_part, slice.get_cpu_time()};
+    return {*has_more, slice.scanned_row_count, {}, {}, slice.get_cpu_time()};
   }
 
   bool is_log_query() const { return request_.count_scans.empty(); }
+  const ShardQueryRequest& get_request() const { return request_; }
   // Only while no slice is running.
   bool is_finished() const { return results.size() == request_.count_scans.size() + (request_.log_scan ? 1 : 0); }
 
@@ -85,6 +99,7 @@ class ShardServer::Execution {
     return false;
   }
 
+  const Runtime& runtime_;
   ShardQueryRequest request_;
   std::unique_ptr<ScanJob> job_;
 };
@@ -94,8 +109,8 @@ ShardServer::ShardServer(QueryContext& context, ShardAccess source)
       source_(std::move(source)),
       caches_(std::make_shared<ScanCaches>(context.options, context.file_system)),
       long_slice_permits_(context.runtime, kLongSlicePermitCount),
-      saturated_first_slice_permits_(context.runtime, kSaturatedPermitCount),
-      saturated_later_slice_permits_(context.runtime, kSaturatedPermitCount),
+      first_slice_throttle_(context.runtime, kFirstSliceThrottle),
+      later_slice_throttle_(context.runtime, kLaterSliceThrottle),
       urgent_slices_(kMaxLateSliceCount, kMaxUrgentSliceDelay),
       medium_slices_(kMaxLateSliceCount, kMaxMediumSliceDelay),
       long_slices_(kMaxLateLongSliceCount, kMaxLongSliceDelay) {
@@ -105,15 +120,18 @@ ShardServer::ShardServer(QueryContext& context, ShardAccess source)
   serve_requests<ShardTailRequest>(network, [this](NodeId, auto request) { return serve_tail(request); });
 }
 
-Status ShardServer::check_capacity() const {
+Status ShardServer::check_capacity(const ShardQueryRequest& request) {
   if (running_requests_.size() >= kMaxRunningRequestCount) {
     return make_error(ErrorCode::kOverloaded, "the node is running {} shard queries", running_requests_.size());
   }
-  return urgent_slices_.check_capacity(context_.runtime.get_time());
+  if (const Status status = first_slice_throttle_.check_capacity(request.rank); !status) return status;
+  const TimePoint now = context_.runtime.get_time();
+  if (const Status status = long_scans_.check_capacity(hash_query_text(request), now); !status) return status;
+  return urgent_slices_.check_capacity(now);
 }
 
 Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request) {
-  if (const Status status = check_capacity(); !status) co_return status.get_error();
+  if (const Status status = check_capacity(request); !status) co_return status.get_error();
   const TimePoint start = context_.runtime.get_time();
   const TimePoint deadline = start + request.timeout;
   ShardProgressReply progress;
@@ -139,6 +157,7 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Shard
                                      TimePoint deadline) {
   TaskGroup<Result<SliceOutcome>> slices(context_.runtime);
   uint64_t started_count = 0;
+  std::optional<LongScanLimiter::Entry> long_scan;
   while (!slices.empty() || !execution->is_finished()) {
     if (slices.empty()) slices.spawn_task(run_slice(execution, started_count++, /*is_alone=*/true));
     const std::optional<Result<SliceOutcome>> result = co_await slices.wait_for_result(deadline);
@@ -153,6 +172,12 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Shard
     }
     if (outcome.error) co_return *outcome.error;
     if (!outcome.has_more_steps) continue;
+    if (progress.finished_slice_count >= kUnqueuedSliceCount) {
+      const TimePoint now = context_.runtime.get_time();
+      if (!long_scan) long_scan.emplace(long_scans_, hash_query_text(execution->get_request()), now);
+      if (const Status status = long_scan->check_progress(progress.finished_slice_count, now); !status)
+        co_return status;
+    }
     // Parallelism grows with the work done, so a query that is about to end does not wake many threads.
     const uint64_t target_count =
         std::min<uint64_t>(progress.finished_slice_count, context_.options.max_parallel_slices);
@@ -176,16 +201,25 @@ Task<Result<ShardServer::SliceOutcome>> ShardServer::run_slice(std::shared_ptr<E
   if (slice_index == urgent_count || slice_index == kUnqueuedSliceCount) {
     if (const Status status = backlog.check_capacity(now); !status) co_return SliceOutcome{.error = status.get_error()};
   }
-  const SliceBacklog::Entry backlog_entry(backlog, now);
+  // A slice that the throttle may refuse joins the backlog afterwards, or the backlog would refuse every rank.
+  std::optional<SliceBacklog::Entry> backlog_entry;
+  if (!is_urgent) backlog_entry.emplace(backlog, now);
   Semaphore::Permit permit;
-  Semaphore::Permit saturated_permit;
   if (slice_index >= kUnqueuedSliceCount) permit = co_await long_slice_permits_.acquire_permit();
-  if (context_.runtime.is_saturated()) {
-    saturated_permit =
-        co_await (is_first ? saturated_first_slice_permits_ : saturated_later_slice_permits_).acquire_permit();
+  Throttle& throttle = is_first ? first_slice_throttle_ : later_slice_throttle_;
+  const Duration estimate = is_first ? mean_first_slice_time_ : Slice::kLength;
+  const Status status = co_await throttle.admit_work(is_first ? execution->get_request().rank : slice_index,
+                                                     estimate + (is_first ? kRequestCost : 0s));
+  if (!status) co_return SliceOutcome{.error = status.get_error()};
+  if (is_urgent) backlog_entry.emplace(backlog, context_.runtime.get_time());
+  Result<SliceOutcome> outcome =
+      co_await run_work(context_.runtime, is_urgent ? WorkClass::kQuery : WorkClass::kLongQuery,
+                        [execution, is_alone] { return execution->run_slice(is_alone); });
+  if (outcome && outcome->cpu_time > 0s) {
+    throttle.add_cost(outcome->cpu_time - estimate);
+    if (is_first) mean_first_slice_time_ += (outcome->cpu_time - mean_first_slice_time_) / kCostSmoothingDivisor;
   }
-  co_return co_await run_work(context_.runtime, is_urgent ? WorkClass::kQuery : WorkClass::kLongQuery,
-                              [execution, is_alone] { return execution->run_slice(kSliceLength, is_alone); });
+  co_return outcome;
 }
 
 Task<> ShardServer::close_idle_parts() {

@@ -7,6 +7,8 @@
 #include <memory>
 
 #include "io/async.h"
+#include "io/throttle.h"
+#include "query/shard/long_scan_limiter.h"
 #include "query/shard/scan_job.h"
 #include "query/shard/slice_backlog.h"
 
@@ -48,20 +50,23 @@ class ShardServer {
   Task<Status> run_slices(std::shared_ptr<Execution> execution, ShardProgressReply& progress, TimePoint deadline);
   Task<Result<SliceOutcome>> run_slice(std::shared_ptr<Execution> execution, uint64_t slice_index, bool is_alone);
 
-  Status check_capacity() const;
+  Status check_capacity(const ShardQueryRequest& request);
   Task<> close_idle_parts();
 
   QueryContext& context_;
   ShardAccess source_;
   std::shared_ptr<ScanCaches> caches_;
   Semaphore long_slice_permits_;
-  // While the event loop is saturated, slices also need one of these, which leaves the CPU to inserts.
-  Semaphore saturated_first_slice_permits_;
-  Semaphore saturated_later_slice_permits_;
+  // The first slices of requests are ranked by their queries, and later ones by how many slices preceded them.
+  Throttle first_slice_throttle_;
+  Throttle later_slice_throttle_;
+  // What a first slice is charged until its CPU time is known.
+  Duration mean_first_slice_time_ = 1ms;
   // Slices at the normal priority, at the low priority, and those of the latter that need a permit.
   SliceBacklog urgent_slices_;
   SliceBacklog medium_slices_;
   SliceBacklog long_slices_;
+  LongScanLimiter long_scans_;
   // By request id. The handlers' frames own the values.
   absl::flat_hash_map<uint64_t, const ShardProgressReply*> running_requests_;
   TaskScope idle_part_closer_;  // Runs only while parts may be open.

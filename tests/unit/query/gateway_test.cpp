@@ -196,25 +196,53 @@ class OverloadTest : public GatewayTest {
   TaskGroup<Result<LogResult>> clients{cluster.clock};
 };
 
-TEST_F(OverloadTest, SaturatedGatewayRefusesWideQueriesFirst) {
-  cluster.get_node(2).runtime.set_saturated(true);
-  start_queries("{}", 20);
-  EXPECT_EQ(count_answers(), 4);
-  start_queries(service_query, 100);
-  EXPECT_EQ(count_answers(), 64);
-  EXPECT_EQ(cluster.get_gateway_statistics().refused_query_count, 52);
+TEST_F(OverloadTest, LaggingGatewayRefusesAFloodQuicklyAndWideQueriesFirst) {
+  cluster.get_node(2).runtime.set_lag(Throttle::kReferenceLag);
+  start_queries("{}", 200);
+  start_queries(service_query, 200);
+  const int answer_count = count_answers();
+  EXPECT_LT(get_elapsed_time(), Throttle::kMaxLaggingWait + 100ms);
+  EXPECT_EQ(cluster.get_gateway_statistics().refused_query_count, 400 - answer_count);
+  // 200 requests a second, of which a wide query takes 4 and another 2.
+  const uint64_t request_count = cluster.get_node(0).context.statistics.shard_query_count;
+  EXPECT_NEAR(request_count, 90, 10);
+  EXPECT_LT(request_count, 3 * answer_count);
+
+  cluster.get_node(2).runtime.set_lag(0s);
+  start_queries("{}", 200);
+  EXPECT_EQ(count_answers(), 200);
 }
 
-TEST_F(OverloadTest, GatewayThatWasFloodedLimitsTheRateUntilTheFloodEnds) {
-  cluster.get_node(2).runtime.set_saturated(true);
-  start_queries("{}", 20);
-  EXPECT_EQ(count_answers(), 4);
-  // No query is running now, so only the rate refuses these.
-  start_queries("{}", 4);
-  EXPECT_EQ(count_answers(), 0);
-  cluster.clock.run_for(5s);
-  start_queries("{}", 4);
-  EXPECT_EQ(count_answers(), 4);
+TEST_F(OverloadTest, LaggingReplicasServeTheSameQueriesAndSlowAnIdleGateway) {
+  for (const uint32_t index : {0, 1}) cluster.get_node(index).runtime.set_lag(Throttle::kReferenceLag);
+  cluster.get_node(2).refusal = ErrorCode::kReplicaLost;
+  for (int index = 0; index < 10'000; ++index) {
+    start_queries(service_query, 1);
+    cluster.clock.run_for(2ms);
+  }
+  // Each replica can serve 21 requests a second, so 20 s have room for 428 queries of 2 requests.
+  EXPECT_GT(count_answers(), 250);
+  EXPECT_LT(cluster.get_gateway_statistics().failover_count, 5000);
+}
+
+TEST_F(OverloadTest, StarvedLongScansAreRefusedSoThatTheOldestFinish) {
+  for (int block = 0; block < 8; ++block) {
+    cluster.insert_rows(std::vector<TestRow>(60'000, {0, "service-1", "info", std::string(100, 'x')}));
+  }
+  TestNode& node = cluster.get_node(0);
+  node.runtime.set_work_delays({.long_query_delay = 1500ms});
+  TaskGroup<Result<LogResult>> scans(cluster.clock);
+  const LogScan scan{.query = service_query + " | logfmt | absent = `x`", .limit = 1};
+  for (int index = 0; index < 10; ++index) {
+    scans.spawn_task(TestCluster::catch_failure(node.gateway.query_logs(scan, {.is_local = true})));
+  }
+  int answer_count = 0;
+  while (const auto result = cluster.clock.run_task(scans.wait_for_result())) {
+    EXPECT_TRUE(*result || result->get_error().code == ErrorCode::kOverloaded) << result->get_error().message;
+    answer_count += *result ? 1 : 0;
+  }
+  EXPECT_GE(answer_count, 1);
+  EXPECT_LE(answer_count, LongScanLimiter::kMaxScanCount);
 }
 
 TEST_F(OverloadTest, SaturatedGatewayHedgesOnlyAfterAStall) {
@@ -228,8 +256,9 @@ TEST_F(OverloadTest, SaturatedGatewayHedgesOnlyAfterAStall) {
 
 TEST_F(OverloadTest, HedgesHaveABudget) {
   for (const uint32_t index : {0, 1}) cluster.get_node(index).refusal = ErrorCode::kReplicaBehind;
-  start_queries(service_query, 1000);
-  EXPECT_EQ(count_answers(), 1000);
+  // The gateway starts all of these at once, so no later request earns another hedge.
+  start_queries(service_query, 500);
+  EXPECT_EQ(count_answers(), 500);
   EXPECT_EQ(cluster.get_gateway_statistics().hedged_request_count, 200);
 }
 
