@@ -47,7 +47,7 @@ test-cluster-sanitizers: test-dependencies
 	@$(PYTHON) scripts/run_tests.py --cluster-only asan tsan
 
 # The black-box check of docs/promises.md. Needs root, for namespaces and loop devices.
-acceptance: test-dependencies build
+acceptance: test-dependencies deb
 	@PYTHONPATH=tools $(PYTHON) -m acceptance run --binary build/release/bin/wintrail --output-directory build/acceptance
 	@PYTHONPATH=tools $(PYTHON) -m acceptance doctor build/acceptance/cut_power_everywhere/record.ndjson
 

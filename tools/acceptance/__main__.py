@@ -13,7 +13,7 @@ from .client import Client
 from .doctoring import check_doctored_records
 from .record import Recorder
 from .runner import RECORD_NAME, report_records, run_isolated_scenario, run_scenarios
-from .scenario import SCENARIOS
+from .scenario import ON_REQUEST_NAMES, SCENARIOS
 from .workload import Workload
 
 
@@ -21,7 +21,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="acceptance", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="run scenarios on this machine, as root, and judge them")
-    run.add_argument("scenarios", nargs="*", help=f"default: all of {', '.join(SCENARIOS)}")
+    run.add_argument("scenarios", nargs="*", help=f"any of {', '.join(SCENARIOS)}. Default: all except "
+                                                  f"{', '.join(sorted(ON_REQUEST_NAMES))}")
     run.add_argument("--jobs", type=int, default=max(1, min(4, (os.cpu_count() or 1) // 2)))
     isolated = commands.add_parser("isolated", help="used by `run`")
     isolated.add_argument("scenario")
@@ -58,10 +59,15 @@ def observe_cluster(arguments: argparse.Namespace) -> Path:
     return path
 
 
-def main() -> bool:
+def import_scenarios() -> None:
     for module in pkgutil.iter_modules([str(Path(__file__).parent)]):
         if module.name.startswith(("scenarios_", "contract_")):
             importlib.import_module(f".{module.name}", __package__)
+
+
+def main() -> bool:
+    if {"run", "isolated"} & set(sys.argv[1:2]):  # The other commands need only Python's standard library.
+        import_scenarios()
     arguments = parse_arguments()
     if arguments.command == "judge":
         return report_records(arguments.records)
@@ -73,7 +79,7 @@ def main() -> bool:
     if arguments.command == "isolated":
         run_isolated_scenario(arguments.scenario, binary, output_directory, arguments.seed)
         return True
-    names = arguments.scenarios or list(SCENARIOS)
+    names = arguments.scenarios or [name for name in SCENARIOS if name not in ON_REQUEST_NAMES]
     if unknown_names := set(names) - SCENARIOS.keys():
         raise SystemExit(f"unknown scenarios: {sorted(unknown_names)}")
     run_scenarios(names, binary, output_directory, arguments.seed, arguments.jobs)

@@ -1,4 +1,4 @@
-"""docs/limits.md: refusals at each limit, overload, and retention."""
+"""docs/limits.md: refusals at each limit, and overload."""
 
 import gzip
 import json
@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .batches import create_bulk_body, encode_lines
-from .client import Response, wait_until
+from .client import Response
 from .local_cluster import LocalCluster
 from .scenario import Environment, register_scenario
 
@@ -133,39 +133,3 @@ def overload_gateway(environment: Environment) -> None:
                                len(errors) / len(results), 0.01)
     cluster.expect_at_most("P9", "peak MiB of the gateway, against twice the sum of its buffers",
                            _get_peak_memory(cluster, "node-0"), 2 * 224)
-
-
-@register_scenario
-def expire_lines(environment: Environment) -> None:
-    cluster = LocalCluster(environment, "--retention 10s --merge-fan-in 3", "--shards 1")
-    sent_times: list[float] = []
-    early: list[int] = []
-    for index in range(100):
-        if index in (30, 70):
-            cluster.run_cluster_command("stop" if index == 30 else "start", "node-2")
-        sent_times.append(time.monotonic())
-        year = [2001, 2027, 2099][index % 3]
-        cluster.insert(encode_lines([{"index": index, "timestamp": f"{year}-01-01T00:00:00Z"}]))
-        visible = {line.get("index") for line in cluster.read_lines("{}")}
-        early += [number for number, sent in enumerate(sent_times)
-                  if sent > time.monotonic() - 10 and number not in visible]
-        time.sleep(0.25)
-    cluster.expect_equal("OP13", "lines that expired before their retention", early, [])
-
-    def list_files() -> set[str]:
-        return {str(path) for path in cluster.directory.rglob("*.part")}
-
-    def list_interrupted_files() -> set[str]:
-        """docs/architecture.md lets the restarted node keep its staged files for 64 more entries."""
-        files = cluster.client.get(cluster.urls[2], "/api/v1/shards/0", files="true").parse_json()["files"]
-        return {file["path"] for file in files if file["staged"]}
-
-    cluster.expect_at_most("OP13", "seconds until every line and file is gone", wait_until(
-        lambda: not cluster.read_lines("{}") and list_files() <= list_interrupted_files(), 120), 120)
-    remaining_files = list_files()
-    cluster.insert(b"new\n")
-    cluster.expect_equal("OP13", "an insert after everything has expired", len(cluster.read_lines("{}")), 1)
-    for _ in range(64):
-        cluster.insert(b"new\n")
-    cluster.expect_at_most("OP13", f"seconds until {remaining_files} are gone, 64 entries later",
-                           wait_until(lambda: not remaining_files & list_files(), 30), 30)

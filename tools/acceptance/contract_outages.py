@@ -1,6 +1,5 @@
 """docs/guarantees.md: what a shard does beyond the faults that it tolerates."""
 
-import os
 import signal
 import time
 
@@ -16,8 +15,7 @@ def query_lone_survivor(environment: Environment) -> None:
     for index in range(20):
         cluster.insert(b"line\n", service=f"s{index}")
     time.sleep(5)
-    for name in ["node-0", "node-2"]:
-        os.killpg(cluster.find_process(name)["pid"], signal.SIGKILL)
+    cluster.send_signal(signal.SIGKILL, "node-0", "node-2")
     for _ in range(5):
         cluster.expect_equal("AV2", "lines from the survivor", len(cluster.read_lines("{}")), 20)
         time.sleep(1)
@@ -60,7 +58,7 @@ def keep_replicas_on_three_machines(environment: Environment) -> None:
     for command in ["rebalance", "replace-node node-0 node-1", "drain node-3", "drain node-0", "rebalance"]:
         cluster.run_client("admin", *command.split())
         time.sleep(4)
-        shards = cluster.client.get(cluster.urls[2], "/api/v1/status").parse_json()["shards"]
+        shards = cluster.get_status(2)["shards"]
         cluster.expect_equal("OP17", f"machines of each shard after {command}",
                              [len({machines[name] for name in shard["placement"]}) for shard in shards], [3] * 12)
     cluster.expect_equal("OP17", "lines after the moves", cluster.count_lines("{}"), 100)

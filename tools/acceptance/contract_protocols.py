@@ -13,19 +13,19 @@ _JSON = {"Content-Type": "application/json"}
 _PROTOBUF = {"Content-Type": "application/x-protobuf"}
 
 
-def _encode_varint(value: int) -> bytes:
-    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + _encode_varint(value >> 7)
+def encode_varint(value: int) -> bytes:
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + encode_varint(value >> 7)
 
 
 def _encode_field(number: int, value: bytes | int) -> bytes:
     if isinstance(value, int):
-        return _encode_varint(number << 3) + _encode_varint(value)
-    return _encode_varint(number << 3 | 2) + _encode_varint(len(value)) + value
+        return encode_varint(number << 3) + encode_varint(value)
+    return encode_varint(number << 3 | 2) + encode_varint(len(value)) + value
 
 
 def _encode_snappy(content: bytes) -> bytes:
     """One literal of up to 65,536 bytes."""
-    return _encode_varint(len(content)) + bytes([61 << 2]) + struct.pack("<H", len(content) - 1) + content
+    return encode_varint(len(content)) + bytes([61 << 2]) + struct.pack("<H", len(content) - 1) + content
 
 
 def _create_requests(now: int) -> dict[str, tuple[str, bytes, dict[str, str], int]]:
@@ -148,5 +148,7 @@ def speak_protocols(environment: Environment) -> None:
     cluster.run_cluster_command("stop", "node-1")
     cluster.run_cluster_command("start", "node-1")
     answer = cluster.query("{}", allow_partial="true")
-    cluster.expect_equal("Q8", "a lone restarted node", [cluster.query("{}").status, answer.status, answer.parse_json(
-    ).get("missing_shards")], [503, 200, [0, 1, 2, 3]])
+    strict_answer = cluster.query("{}")
+    cluster.expect_equal("Q8", f"a lone restarted node: {answer.body!r}; without allow_partial: {strict_answer.body!r}",
+                         [strict_answer.status, answer.status, answer.parse_json().get("missing_shards")],
+                         [503, 200, [0, 1, 2, 3]])

@@ -28,6 +28,7 @@ class Deployment:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.node_flags: list[str] = []
         self.environments: dict[str, dict[str, str]] = {}
+        self.moved_machines: dict[str, Machine] = {}
         self._log_directory = log_directory
         self._recorder = recorder
 
@@ -63,7 +64,7 @@ class Deployment:
         return [name for index in indexes for name in [*COORDINATORS[index:index + 1], f"node-{index}"]]
 
     def get_machine(self, name: str) -> Machine:
-        return self.machines[int(name.split("-")[1])]
+        return self.moved_machines.get(name) or self.machines[int(name.split("-")[1])]
 
     def get_data_directory(self, name: str) -> Path:
         return self.get_machine(name).disk / name
@@ -205,8 +206,9 @@ class Deployment:
 
     def run_etcdctl(self, index: int, *arguments: str) -> Any:
         credentials = self.config_directory / "node-0"
+        address = self.get_machine(COORDINATORS[index]).address
         return json.loads(run_command(
-            "etcdctl", "--endpoints", f"https://{self.machines[index].address}:3379", "--cacert",
+            "etcdctl", "--endpoints", f"https://{address}:3379", "--cacert",
             credentials / "ca.pem", "--cert", credentials / "certificate.pem", "--key", credentials / "key.pem",
             "--command-timeout=1s", "--dial-timeout=1s", "-w", "json", *arguments))
 

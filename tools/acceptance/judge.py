@@ -28,6 +28,7 @@ def judge_record(events: list[Event]) -> Verdict:
                                                                                 comparison["expected"]),
                       lambda: f"{comparison['subject']} at {comparison['time']:.1f} s: {comparison['actual']!r:.350}, "
                               f"expected {comparison['operator']} {comparison['expected']!r:.350}")
+    verdict.measurements += [measurement["text"] for measurement in history.events["measurement"]]
     for exception in history.events["exception"]:
         verdict.check("CHECKER", False, lambda: str(exception["text"])[-900:])
     verdict.check("CHECKER", history.events["end"], lambda: "the record is incomplete")

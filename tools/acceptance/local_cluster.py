@@ -1,6 +1,8 @@
 """A cluster from `wintrail cluster up` on loopback, with shortcuts for the checks of single requests."""
 
 import json
+import os
+import signal
 import socket
 import subprocess
 import urllib.parse
@@ -21,7 +23,8 @@ class LocalCluster:
         self.expect_equal = environment.recorder.expect_equal
         self.expect_at_most = environment.recorder.expect_at_most
         self.expect_at_least = environment.recorder.expect_at_least
-        self.run_cluster_command("up", "--detach", *cluster_flags.split(), "--", "--threads", "2", *node_flags.split())
+        node_flags += "" if "--threads" in node_flags else " --threads 2"
+        self.run_cluster_command("up", "--detach", *cluster_flags.split(), "--", *node_flags.split())
         self.urls = [process["url"] for process in self.list_processes() if process["role"] == "node"]
 
     def run_cluster_command(self, command: str, *arguments: str) -> None:
@@ -32,6 +35,13 @@ class LocalCluster:
 
     def find_process(self, name: str) -> dict[str, Any]:
         return next(process for process in self.list_processes() if process["name"] == name)
+
+    def send_signal(self, number: signal.Signals, *names: str) -> None:
+        for name in names:
+            os.killpg(self.find_process(name)["pid"], number)
+
+    def get_status(self, node: int = 0) -> dict[str, Any]:
+        return dict(self.client.get(self.urls[node], "/api/v1/status").parse_json())
 
     def open_socket(self) -> socket.socket:
         return socket.create_connection(("127.0.0.1", urllib.parse.urlsplit(self.urls[0]).port or 0), timeout=15)

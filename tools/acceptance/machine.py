@@ -11,6 +11,7 @@ import subprocess
 from pathlib import Path
 
 _SUBNET = "192.0.2"
+SECOND_CLIENT_ADDRESS = f"{_SUBNET}.2"
 _DISK_BYTES = 3 * 2**30
 _LOOP_MAJOR = 7
 _EXT4_IOC_SHUTDOWN = 0x8004587D
@@ -26,12 +27,13 @@ def run_command(*arguments: object, stdin: str | None = None) -> str:
 
 def create_bridge() -> None:
     run_command("ip", "-batch", "-", stdin=f"link add bridge0 type bridge\naddr add {_SUBNET}.1/24 dev bridge0\n"
-                                           "link set bridge0 up\n")
+                                           f"addr add {SECOND_CLIENT_ADDRESS}/24 dev bridge0\nlink set bridge0 up\n")
 
 
 class Machine:
     def __init__(self, index: int, directory: Path) -> None:
         self.address = f"{_SUBNET}.{10 + index}"
+        self._bridge_port = f"veth{index}"
         self.disk = directory / f"disk-{index}"
         self._image = directory / f"disk-{index}.img"
         self._holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"],
@@ -55,6 +57,12 @@ class Machine:
                          + "".join(f"{match} drop; " for match in matches) + "}\n"
                          for hook, interface, matches in [("input", "iif", incoming), ("output", "oif", outgoing)])
         run_command(*self.command_prefix, "nft", "-f", "-", stdin=f"flush ruleset\ntable ip faults {{\n{chains}}}\n")
+
+    def limit_link(self, rate: str) -> None:
+        """Limits each direction to `rate`, in tc's notation, with a queue of 50 ms."""
+        discipline = ["root", "tbf", "rate", rate, "burst", "128kb", "latency", "50ms"]
+        run_command(*self.command_prefix, "tc", "qdisc", "replace", "dev", "eth0", *discipline)
+        run_command("tc", "qdisc", "replace", "dev", self._bridge_port, *discipline)
 
     def fail_disk(self) -> None:
         """Discards every write that has not reached the device. All file operations fail until `remount_disk`."""

@@ -11,7 +11,7 @@ from pathlib import Path
 from .judge import judge_record
 from .machine import run_command
 from .record import Recorder, load_record
-from .scenario import SCENARIOS, Environment
+from .scenario import EXCLUSIVE_NAMES, SCENARIOS, Environment
 from .verdict import Verdict
 
 RECORD_NAME = "record.ndjson"
@@ -44,7 +44,10 @@ def run_scenarios(names: list[str], binary: Path, output_directory: Path, seed: 
         print(f"ran {name} in {time.monotonic() - start:.0f} s", flush=True)
 
     with ThreadPoolExecutor(job_count) as executor:
-        list(executor.map(run_scenario, names))
+        list(executor.map(run_scenario, [name for name in names if name not in EXCLUSIVE_NAMES]))
+    for name in names:
+        if name in EXCLUSIVE_NAMES:
+            run_scenario(name)
 
 
 def report_records(paths: list[Path]) -> bool:

@@ -64,11 +64,25 @@ class FaultRun:
 Scenario = Callable[[Environment], None]
 FaultScript = Callable[[FaultRun], None]
 SCENARIOS: dict[str, Scenario] = {}
+ON_REQUEST_NAMES: set[str] = set()
+EXCLUSIVE_NAMES: set[str] = set()
 
 
 def register_scenario(function: Scenario) -> Scenario:
     SCENARIOS[function.__name__] = function
     return function
+
+
+def register_on_request(function: Scenario) -> Scenario:
+    """Registers a scenario that runs only when it is named."""
+    ON_REQUEST_NAMES.add(function.__name__)
+    return register_scenario(function)
+
+
+def register_exclusive(function: Scenario) -> Scenario:
+    """Registers a scenario that saturates or measures the processors, and so runs with no other beside it."""
+    EXCLUSIVE_NAMES.add(function.__name__)
+    return register_scenario(function)
 
 
 def register_faults(promises: str, machine_count: int = 3, shard_count: int = 6,

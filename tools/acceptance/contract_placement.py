@@ -1,0 +1,92 @@
+"""docs/operations.md: sites, and the cases in which self-repair holds back."""
+
+import re
+import signal
+import time
+
+from .batches import encode_lines
+from .client import wait_until
+from .local_cluster import LocalCluster
+from .machine import run_command
+from .scenario import Environment, register_scenario
+
+_REPAIR_SECONDS = 6
+_BODY = encode_lines([{"service": f"s{index}"} for index in range(100)])
+
+
+def _get_placements(cluster: LocalCluster) -> list[list[str]]:
+    return [sorted(shard["placement"]) for shard in cluster.get_status()["shards"]]
+
+
+def _check_sites(environment: Environment, site_count: int) -> None:
+    cluster = LocalCluster(environment, f"--repair-after {_REPAIR_SECONDS}s",
+                           f"--nodes {2 * site_count + 2} --sites {site_count} --shards 12")
+    sites = {node["name"]: node["site"] for node in cluster.get_status()["nodes"]}
+    cluster.insert(_BODY)
+
+    def check_placement(subject: str) -> None:
+        wait_until(lambda: not any(shard["retiring"] for shard in cluster.get_status()["shards"])
+                   and not cluster.get_status()["rebalancing"], 60)
+        cluster.expect_equal("OP20", f"sites of each shard {subject}", [
+            len({sites[name] for name in placement}) for placement in _get_placements(cluster)], [site_count] * 12)
+
+    check_placement("at the start")
+    cluster.send_signal(signal.SIGKILL, "node-1")
+    cluster.expect_at_most("OP20", "seconds until the replicas of node-1 have moved", wait_until(
+        lambda: not any("node-1" in placement for placement in _get_placements(cluster)), 60), 60)
+    check_placement("after self-repair")
+    cluster.run_cluster_command("start", "node-1")
+    for command in ["rebalance", "drain node-3", "replace-node node-2 node-1", "undrain node-3", "rebalance"]:
+        cluster.run_client("admin", *command.split())
+        time.sleep(3)
+        check_placement(f"after {command}")
+    if site_count == 3:
+        cluster.send_signal(signal.SIGKILL, *[name for name, site in sites.items() if site == sites["node-2"]])
+    cluster.expect_equal("OP20", "an insert and a count at the end, with one of three sites down",
+                         [cluster.insert(_BODY).status, cluster.count_lines("{}")], [200, 200])
+
+
+@register_scenario
+def spread_over_two_sites(environment: Environment) -> None:
+    _check_sites(environment, 2)
+
+
+@register_scenario
+def spread_over_three_sites(environment: Environment) -> None:
+    _check_sites(environment, 3)
+    directory = environment.scratch_directory / "production"
+    run_command(environment.binary, "cluster", "init", "--config-dir", directory, "--hosts",
+                "a0.test,a1.test,b0.test,b1.test,c0.test", "--sites", "a,a,b,b,c")
+    environment.recorder.expect_equal("OP20", "sites of the coordinators", sorted(re.findall(
+        r"https://(\w)\d\.test:3379", (directory / "node-0/config.toml").read_text())), ["a", "b", "c"])
+
+
+@register_scenario
+def hold_back_repair(environment: Environment) -> None:
+    cluster = LocalCluster(environment, f"--repair-after {_REPAIR_SECONDS}s", "--nodes 8 --shards 24")
+    cluster.insert(_BODY)
+    initial = _get_placements(cluster)
+    pair = set(next(placement for placement in initial if not {"node-0", "node-1"} & set(placement))[:2])
+    third = min({f"node-{index}" for index in range(2, 8)} - pair)
+
+    def expect_no_move(subject: str, seconds: float) -> None:
+        time.sleep(seconds)
+        cluster.expect_equal("OP21", f"placement {subject}", _get_placements(cluster), initial)
+
+    cluster.send_signal(signal.SIGKILL, "coordinator-0", "coordinator-1", min(pair))
+    expect_no_move("without a store quorum", 3 * _REPAIR_SECONDS)
+    cluster.send_signal(signal.SIGKILL, max(pair), third)
+    for name in ["coordinator-0", "coordinator-1"]:
+        cluster.run_cluster_command("start", name)
+    expect_no_move("with three of eight nodes unreachable", 3 * _REPAIR_SECONDS)
+    cluster.run_cluster_command("start", third)
+    expect_no_move("just after that outage", _REPAIR_SECONDS / 2)
+    cluster.expect_at_most("OP21", "seconds until each shard with one absent replica has moved it", wait_until(
+        lambda: all(len(pair & set(placement)) != 1 for placement in _get_placements(cluster)), 90), 90)
+    cluster.expect_equal("OP21", "shards with two absent replicas", [
+        after for before, after in zip(initial, _get_placements(cluster)) if pair <= set(before)],
+        [before for before in initial if pair <= set(before)])
+    cluster.run_cluster_command("start", min(pair))
+    cluster.expect_at_most("OP21", "seconds until those move too, once one of the two is back", wait_until(
+        lambda: not any(max(pair) in placement for placement in _get_placements(cluster)), 90), 90)
+    cluster.expect_equal("OP21", "lines at the end", cluster.count_lines("{}"), 100)

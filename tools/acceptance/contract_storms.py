@@ -1,0 +1,127 @@
+"""P9 on saturated links and processors: one service sends a storm, while 12 others keep to a modest rate.
+
+The manual allows a saturated cluster to slow every service down. A service counts as starved if more than 1% of its
+batches, retried as `Retry-After` says, take over twice the insert timeout.
+"""
+
+import collections
+import multiprocessing
+import os
+import random
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+
+from .deployment import Deployment
+from .machine import run_command
+from .record import Recorder
+from .scenario import Environment, register_exclusive
+from .storm import STORM_SECONDS, Storm, create_body, send_storm
+
+_STARVATION_SECONDS = 10
+_LINK_RATE = "100mbit"
+_RATE_BY_LINE_COUNT = {1: 10, 100: 10, 1000: 2, 5000: 0.5}  # Batches a second: 1.1 MB/s in all.
+_SERVICE_COUNT = 12
+
+STORMS = {
+    "storm_of_small_requests": Storm(3000, 20),
+    "storm_of_medium_requests": Storm(90, 1000),
+    "storm_of_huge_requests": Storm(12, 150000),
+    "storm_of_gzip": Storm(60, 40000, is_compressed=True, has_own_address=False),
+    "storm_of_gzip_from_own_address": Storm(60, 40000, is_compressed=True),
+    "storm_of_small_gzip": Storm(600, 1000, is_compressed=True),
+    "storm_of_gzip_at_one_gateway": Storm(60, 10000, is_compressed=True, gateway_count=1),
+    "storm_in_mixed_batches": Storm(120, 10000, is_compressed=True, is_mixed=True),
+    "storm_on_one_core": Storm(120, 40000, is_compressed=True, is_link_limited=False),
+    "storm_of_exports": Storm(60, query='{service="storm"}'),
+    "storm_of_scans_on_one_core": Storm(300, query='{service="storm"} | logfmt | object =~ ".*zz.*"',
+                                        is_link_limited=False)}
+
+
+def _send_modest_load(cluster: Deployment, recorder: Recorder, seconds: float, generator: random.Random) -> int:
+    """Sends open-loop batches of other services, judges their latency by size, and returns the acknowledged lines."""
+    bodies = {line_count: create_body(line_count, ["SERVICE"], line_count) for line_count in _RATE_BY_LINE_COUNT}
+    latencies: dict[int, list[float]] = collections.defaultdict(list)
+    failures: collections.Counter[str] = collections.Counter()
+
+    def send_batch(number: int, line_count: int, due_time: float) -> int:
+        body = bodies[line_count].replace(b"SERVICE", b"modest-%d" % (number % _SERVICE_COUNT))
+        for attempt in range(120):
+            response = cluster.client.send("POST", cluster.urls[(number + attempt) % 3], "/api/v1/insert", body,
+                                           {"Idempotency-Key": f"modest-{due_time}"}, 30)
+            if response.status == 200:
+                latencies[line_count].append(time.monotonic() - due_time)
+                return line_count
+            failures[f"{line_count} lines: {response.status} {response.get_error().get('message', '')[:90]}"] += 1
+            time.sleep(float(response.headers.get("retry-after", 1)))
+        raise RuntimeError(f"a batch of {line_count} lines failed 120 times: {response.get_error()}")
+
+    with ThreadPoolExecutor(800) as executor:
+        futures, deadline = [], time.monotonic() + seconds
+        while time.monotonic() < deadline:
+            line_count = generator.choices(list(_RATE_BY_LINE_COUNT), list(_RATE_BY_LINE_COUNT.values()))[0]
+            futures.append(executor.submit(send_batch, generator.getrandbits(30), line_count, time.monotonic()))
+            time.sleep(generator.expovariate(sum(_RATE_BY_LINE_COUNT.values())))
+    recorder.add("measurement", text=f"{failures.total()} failed attempts of {len(futures)} batches",
+                 failures=failures.most_common(12))
+    for line_count, values in sorted(latencies.items()):
+        values.sort()
+        recorder.add("measurement", text=f"{len(values)} batches of {line_count} lines: median "
+                                         f"{values[len(values) // 2]:.2f} s, maximum {values[-1]:.2f} s")
+        recorder.expect_at_most("P9", f"p99 seconds to acknowledge {line_count} lines of another service",
+                                values[len(values) * 99 // 100], _STARVATION_SECONDS)
+    return sum(future.result() for future in futures)
+
+
+def _count_lines(cluster: Deployment, selector: str) -> int:
+    response = cluster.client.get(cluster.urls[0], "/api/v1/query", 40, query=f"sum(count_over_time({selector}[1h]))")
+    if response.status != 200:
+        raise RuntimeError(f"counting {selector} after the storm failed: {response.get_error()}")
+    return sum(series["values"][0][1] for series in response.parse_json()["series"])
+
+
+def _limit_resources(cluster: Deployment, storm: Storm) -> None:
+    if storm.is_link_limited:
+        for machine in cluster.machines:
+            machine.limit_link(_LINK_RATE)
+        return
+    server_core, *client_cores = sorted(os.sched_getaffinity(0))
+    for name in ["node-0", "node-1", "node-2"]:
+        run_command("taskset", "--all-tasks", "--cpu-list", "--pid", server_core, cluster.processes[name].pid)
+    os.sched_setaffinity(0, client_cores or [server_core])
+
+
+def _run_storm(environment: Environment, storm: Storm) -> None:
+    cluster, recorder = environment.create_deployment(3, 6), environment.recorder
+    if storm.query:
+        body = create_body(100000, ["storm"], 100000)
+        for url in cluster.urls * 3:
+            cluster.client.send("POST", url, "/api/v1/insert", body, timeout=30)
+    _limit_resources(cluster, storm)
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as executor:
+        future = executor.submit(send_storm, storm, cluster.urls, cluster.config_directory / "ca.pem",
+                                 cluster.read_token("admin"))
+        modest_line_count = _send_modest_load(cluster, recorder, STORM_SECONDS, random.Random(environment.seed))
+    answers = future.result()
+    recorder.add("measurement", text=f"answers to the storm: {dict(answers)}")
+    recorder.expect_equal("P9", "answers to the storm other than 200 and 503 with Retry-After",
+                          sorted(answers.keys() - {"200", "503 refused", "503 unknown"}), [])
+    cluster.wait_until_healthy("P9")
+    recorder.expect_equal("P9", "stored lines of the other services", _count_lines(cluster, '{service=~"modest-.*"}'),
+                          modest_line_count)
+    if not storm.query:
+        stored = _count_lines(cluster, '{service!~"modest-.*"}') / storm.line_count
+        recorder.expect_at_least("P9", "stored batches of the storm", stored, answers["200"])
+        recorder.expect_at_most("P9", "stored batches of the storm", stored, answers["200"] + answers["503 unknown"])
+    cluster.record_crashes()
+
+
+def _register_storm(name: str, storm: Storm) -> None:
+    def run_scenario(environment: Environment) -> None:
+        _run_storm(environment, storm)
+
+    run_scenario.__name__ = name
+    register_exclusive(run_scenario)
+
+
+for _name, _storm in STORMS.items():
+    _register_storm(_name, _storm)

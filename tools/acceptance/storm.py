@@ -1,0 +1,105 @@
+"""The senders of a storm. They share one event loop, since thousands of threads would starve each other."""
+
+import asyncio
+import collections
+import gzip
+import random
+import resource
+import ssl
+import time
+import urllib.parse
+from dataclasses import dataclass
+from pathlib import Path
+
+from .batches import encode_lines
+from .client import Response
+from .machine import SECOND_CLIENT_ADDRESS
+
+STORM_SECONDS = 30
+_RAMP_SECONDS = 8
+_RESPONSE_TIMEOUT_SECONDS = 60
+
+
+@dataclass(frozen=True)
+class Storm:
+    """Each connection sends its next request as soon as the last is answered, whatever the answer."""
+
+    connection_count: int
+    line_count: int = 0
+    is_compressed: bool = False
+    is_mixed: bool = False
+    query: str = ""
+    gateway_count: int = 3
+    is_link_limited: bool = True
+    has_own_address: bool = True
+
+
+def create_body(line_count: int, services: list[str], distinct_count: int) -> bytes:
+    """Returns lines of about 200 bytes. A small `distinct_count` makes gzip shrink them about 30 times."""
+    generator = random.Random(line_count)
+    messages = [f"object={generator.randbytes(24).hex()} " + "was read from the cache " * 4
+                for _ in range(min(line_count, distinct_count))]
+    return encode_lines([{"service": services[index % len(services)], "message": generator.choice(messages)}
+                         for index in range(line_count)])
+
+
+def _create_request(storm: Storm, token: str) -> bytes:
+    headers = f" HTTP/1.1\r\nHost: storm\r\nAuthorization: Bearer {token}\r\n"
+    if storm.query:
+        return f"GET /api/v1/query?limit=20000&query={urllib.parse.quote(storm.query)}{headers}\r\n".encode()
+    mixed_services = [name for index in range(50) for name in ["storm"] * 19 + [f"neighbour-{index}"]]
+    body = create_body(storm.line_count, mixed_services if storm.is_mixed else ["storm"],
+                       50 if storm.is_compressed else storm.line_count)
+    if storm.is_compressed:
+        body, headers = gzip.compress(body), headers + "Content-Encoding: gzip\r\n"
+    return f"POST /api/v1/insert{headers}Content-Length: {len(body)}\r\n\r\n".encode() + body
+
+
+async def _read_response(reader: asyncio.StreamReader) -> Response:
+    status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().strip().split("\r\n")
+    headers = {name: value for name, _, value in (line.partition(": ") for line in lines)}
+    body = await reader.readexactly(int(headers.get("content-length", 0)))
+    while "transfer-encoding" in headers and (chunk := await reader.readexactly(
+            int(await reader.readline(), 16) + 2)) != b"\r\n":
+        body += chunk[:-2]
+    return Response(int(status_line.split()[1]), body, headers)
+
+
+def _classify_response(response: Response) -> str:
+    if response.status == 503 and "retry-after" in response.headers:
+        return f"503 {response.get_error().get('outcome', 'refused')}"
+    return "200" if response.status == 200 else f"{response.status} {response.get_error()}"
+
+
+def send_storm(storm: Storm, urls: list[str], ca_file: Path, token: str) -> collections.Counter[str]:
+    """Returns the count of each kind of answer. Call it in a process of its own."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    request, context = _create_request(storm, token), ssl.create_default_context(cafile=ca_file)
+    source = (SECOND_CLIENT_ADDRESS, 0) if storm.has_own_address else None
+    deadline, answers = time.monotonic() + STORM_SECONDS, collections.Counter[str]()
+
+    async def use_connection(url: urllib.parse.SplitResult) -> None:
+        reader, writer = await asyncio.open_connection(url.hostname, url.port, ssl=context, local_addr=source)
+        try:
+            while time.monotonic() < deadline:
+                writer.write(request)
+                response = await asyncio.wait_for(_read_response(reader), _RESPONSE_TIMEOUT_SECONDS)
+                answers[_classify_response(response)] += 1
+                if response.headers.get("connection") == "close":
+                    return
+        finally:
+            writer.transport.abort()
+
+    async def run_sender(index: int) -> None:
+        await asyncio.sleep(_RAMP_SECONDS * index / storm.connection_count)
+        while time.monotonic() < deadline:
+            try:
+                await use_connection(urllib.parse.urlsplit(urls[index % storm.gateway_count]))
+            except (OSError, asyncio.IncompleteReadError) as error:
+                answers[f"no response: {error!r}"] += 1
+
+    async def run_senders() -> None:
+        await asyncio.gather(*map(run_sender, range(storm.connection_count)))
+
+    asyncio.run(run_senders())
+    return answers
