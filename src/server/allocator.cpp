@@ -20,14 +20,11 @@ constexpr Duration kPurgeInterval = 30s;
 // Above what steady ingest reuses. Buffers of ever different sizes are not reused, and would pile up for gigabytes.
 constexpr uint64_t kMaxFreeBytes = uint64_t{512} << 20;
 
-// The resident bytes that jemalloc holds for reuse.
-uint64_t count_free_bytes() {
-  uint64_t epoch = 1;
-  mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);  // Refreshes the statistics.
-  size_t page_count = 0;
-  size_t size = sizeof page_count;
-  mallctl(fmt::format("stats.arenas.{}.pdirty", MALLCTL_ARENAS_ALL).c_str(), &page_count, &size, nullptr, 0);
-  return page_count * sysconf(_SC_PAGESIZE);
+size_t read_statistic(const std::string& name) {
+  size_t value = 0;
+  size_t size = sizeof value;
+  mallctl(name.c_str(), &value, &size, nullptr, 0);
+  return value;
 }
 
 void purge_arenas() {
@@ -43,6 +40,14 @@ uint64_t read_resident_bytes() {
   return resident_page_count * sysconf(_SC_PAGESIZE);
 }
 
+AllocatorStatistics read_allocator_statistics() {
+  if (&mallctl == nullptr) return {};
+  uint64_t epoch = 1;
+  mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);  // Refreshes the statistics.
+  const size_t free_page_count = read_statistic(fmt::format("stats.arenas.{}.pdirty", MALLCTL_ARENAS_ALL));
+  return {.live_bytes = read_statistic("stats.allocated"), .free_bytes = free_page_count * sysconf(_SC_PAGESIZE)};
+}
+
 Task<> release_free_memory(Runtime& runtime) {
   TimePoint purge_time = runtime.get_time() + kPurgeInterval;
   uint64_t resident_bytes = 0;
@@ -55,7 +60,7 @@ Task<> release_free_memory(Runtime& runtime) {
     // jemalloc's statistics take its locks, so a small node does not read them, and the event loop never does.
     if (!is_periodic && resident_bytes <= kMaxFreeBytes) continue;
     std::ignore = co_await run_work(runtime, WorkClass::kTransfer, [is_periodic] {
-      if (is_periodic || count_free_bytes() > kMaxFreeBytes) purge_arenas();
+      if (is_periodic || read_allocator_statistics().free_bytes > kMaxFreeBytes) purge_arenas();
     });
   }
 }

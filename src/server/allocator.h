@@ -5,7 +5,15 @@
 
 namespace wintrail {
 
+// Zeros if the program does not use jemalloc.
+struct AllocatorStatistics {
+  uint64_t live_bytes = 0;  // Includes the caches of the allocator's threads.
+  uint64_t free_bytes = 0;  // Resident pages that are held for reuse.
+};
+
 uint64_t read_resident_bytes();
+// Takes jemalloc's locks, so it is for worker threads.
+AllocatorStatistics read_allocator_statistics();
 
 // Returns jemalloc's free pages to the kernel periodically, and whenever there are many, because main.cpp turns off
 // its own gradual release. Never finishes, unless the program uses another allocator.

@@ -2,7 +2,6 @@
 
 #include <ctime>
 
-#include "server/allocator.h"
 
 namespace wintrail {
 namespace {
@@ -35,6 +34,11 @@ void add_process_metrics(MetricSet& metrics) {
                       static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   metrics.add_gauge("process_resident_memory_bytes", "Resident memory", read_resident_bytes());
   metrics.add_gauge("wintrail_build_info", "The version, as a label", 1, {{"version", WINTRAIL_VERSION}});
+}
+
+void add_metrics(MetricSet& metrics, const AllocatorStatistics& statistics) {
+  metrics.add_gauge("wintrail_memory_live_bytes", "Allocated memory, caches included", statistics.live_bytes);
+  metrics.add_gauge("wintrail_memory_free_bytes", "Resident pages that are held for reuse", statistics.free_bytes);
 }
 
 void add_metrics(MetricSet& metrics, const HttpServerStatistics& statistics) {

@@ -6,12 +6,14 @@
 #include "io/http_server.h"
 #include "io/tcp_network.h"
 #include "query/options.h"
+#include "server/allocator.h"
 #include "server/metric_set.h"
 #include "server/node_status.h"
 
 namespace wintrail {
 
 void add_process_metrics(MetricSet& metrics);
+void add_metrics(MetricSet& metrics, const AllocatorStatistics& statistics);
 void add_metrics(MetricSet& metrics, const HttpServerStatistics& statistics);
 void add_metrics(MetricSet& metrics, const NetworkStatistics& statistics);
 void add_metrics(MetricSet& metrics, const EtcdStatistics& statistics);

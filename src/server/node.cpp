@@ -86,9 +86,11 @@ Task<HttpResponse> Node::get_readiness() const {
   co_return status ? make_response("ready\n", "text/plain") : make_error_response(status.get_error());
 }
 
-Task<HttpResponse> Node::get_metrics() const {
+Task<HttpResponse> Node::get_metrics() {
+  const auto allocator_statistics = co_await run_work(loop_, WorkClass::kQuery, read_allocator_statistics);
   MetricSet metrics;
   add_process_metrics(metrics);
+  if (allocator_statistics) add_metrics(metrics, *allocator_statistics);
   metrics.add_gauge("wintrail_ready", "1 if /ready answers 200", services_ && services_->check_readiness());
   add_metrics(metrics, server_->get_statistics());
   add_metrics(metrics, store_.get_statistics());

@@ -25,7 +25,7 @@ class Node {
   Routes make_startup_routes();
   HttpServerOptions make_server_options();
   Task<HttpResponse> get_readiness() const;
-  Task<HttpResponse> get_metrics() const;
+  Task<HttpResponse> get_metrics();
   void reload_token_file();
 
   Task<Status> serve_cluster();

@@ -7,6 +7,7 @@ import statistics
 import subprocess
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Cluster, Json, add_cluster_arguments, get_cpu_seconds, get_resident_bytes
 from cluster import make_scratch_directory, start_cluster
@@ -16,6 +17,9 @@ MEBIBYTE = 1 << 20
 IDLE_MERGE_SECONDS = 25
 # The share of one of 60 shards at 2M lines/s.
 SHARD_LOAD = ("--rate", 33_334, "--services", 500, "--senders", 67, "--query-rate", 8)
+# The default caches are still filling at ten times the data, which would hide any growth that has no bound.
+SMALL_CACHES = ("--index-cache", "1MiB", "--granule-cache", 0, "--count-cache", 0, "--template-cache", 0)
+LIVE_SAMPLE_COUNT = 23
 
 
 def run_load(cluster: Cluster, *flags: object) -> Json:
@@ -48,15 +52,34 @@ def measure_lone_inserts(cluster: Cluster) -> None:
           f"maximum {max(latencies_ms):.1f} ms")
 
 
-def measure_memory(cluster: Cluster, seconds: int) -> None:
-    for volume in ("1x", "10x"):
-        figures = run_load(cluster, *SHARD_LOAD, "--duration", f"{seconds}s")
-        final_bytes = max(map(get_resident_bytes, get_node_pids(cluster)))
-        print(f"node at one shard's load with {volume} the data: {final_bytes / MEBIBYTE:.0f} MiB at the end, "
-              f"peak {figures['max_node_resident_bytes'] / MEBIBYTE:.0f} MiB")
-        if volume == "1x":
-            run_load(cluster, "--rate", 8 * 33_334, "--services", 500, "--senders", 67, "--duration", f"{seconds}s")
-            time.sleep(30)
+def read_live_bytes(node_url: str) -> int:
+    with urllib.request.urlopen(f"{node_url}/metrics") as response:
+        lines = response.read().decode().splitlines()
+    return next(int(float(line.split()[-1])) for line in lines if line.startswith("wintrail_memory_live_bytes"))
+
+
+def measure_under_load(cluster: Cluster, seconds: int) -> str:
+    """A node's live memory is the least of its samples in the load's last quarter, which omits work in progress."""
+    urls = [node["url"] for node in cluster.get_processes(role="node")]
+    samples: dict[str, list[int]] = {url: [] for url in urls}
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(run_load, cluster, *SHARD_LOAD, "--duration", f"{seconds}s")
+        time.sleep(0.75 * seconds)
+        for _ in range(LIVE_SAMPLE_COUNT):
+            time.sleep(0.25 * seconds / LIVE_SAMPLE_COUNT)
+            for url in urls:
+                samples[url].append(read_live_bytes(url))
+        peak_bytes = load.result()["max_node_resident_bytes"]
+    final_bytes = max(map(get_resident_bytes, get_node_pids(cluster)))
+    return (f"live {max(map(min, samples.values())) / MEBIBYTE:.1f} MiB; resident {final_bytes / MEBIBYTE:.0f} MiB at "
+            f"the end, peak {peak_bytes / MEBIBYTE:.0f} MiB")
+
+
+def measure_memory(cluster: Cluster, seconds: int, label: str) -> None:
+    print(f"largest node at one shard's load, {label}, 1x the data: {measure_under_load(cluster, seconds)}")
+    run_load(cluster, "--rate", 8 * 33_334, "--services", 500, "--senders", 67, "--duration", f"{seconds}s")
+    time.sleep(30)
+    print(f"largest node at one shard's load, {label}, 10x the data: {measure_under_load(cluster, seconds)}")
 
 
 def main() -> None:
@@ -66,13 +89,15 @@ def main() -> None:
     arguments = parser.parse_args()
     flags = ["--nodes", 3, "--shards", 1, "--base-port", arguments.base_port]
     with make_scratch_directory(arguments.scratch_directory) as directory:
-        with start_cluster(directory / "cluster", arguments.bin_directory, flags) as cluster:
+        with start_cluster(directory / "default", arguments.bin_directory, flags) as cluster:
             measure_lone_inserts(cluster)
             figures = run_load(cluster, "--clients", "shipper", "--services", 500, "--duration", "10s")
             print(f"lone shipper with 1 MiB requests: {figures['megabytes_per_second'] * 1e6 / MEBIBYTE:.1f} MiB/s")
-            measure_memory(cluster, arguments.duration)
+            measure_memory(cluster, arguments.duration, "default caches")
             time.sleep(IDLE_MERGE_SECONDS)
             measure_idle_cpu(cluster, arguments.duration)
+        with start_cluster(directory / "uncached", arguments.bin_directory, [*flags, "--", *SMALL_CACHES]) as cluster:
+            measure_memory(cluster, arguments.duration, "minimal caches")
 
 
 if __name__ == "__main__":
