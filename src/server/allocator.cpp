@@ -3,6 +3,7 @@
 #include <jemalloc/jemalloc.h>
 #include <unistd.h>
 
+#include <ctime>
 #include <fstream>
 
 #include "io/async.h"
@@ -17,6 +18,8 @@ constexpr Duration kCheckInterval = 200ms;
 // After a check that found the resident size unchanged. Each wake-up costs an idle node about 0.01% of a core.
 constexpr Duration kIdleCheckInterval = 1s;
 constexpr Duration kPurgeInterval = 30s;
+// A node that used more CPU time than this in the interval would fault the purged pages in again at once.
+constexpr std::clock_t kMaxQuietClockTicks = 3 * CLOCKS_PER_SEC;
 // Above what steady ingest reuses. Buffers of ever different sizes are not reused, and would pile up for gigabytes.
 constexpr uint64_t kMaxFreeBytes = uint64_t{512} << 20;
 
@@ -50,13 +53,18 @@ AllocatorStatistics read_allocator_statistics() {
 
 Task<> release_free_memory(Runtime& runtime) {
   TimePoint purge_time = runtime.get_time() + kPurgeInterval;
+  std::clock_t clock_ticks = std::clock();
   uint64_t resident_bytes = 0;
   for (Duration interval = kCheckInterval; &mallctl != nullptr;) {
     co_await sleep_for(runtime, interval);
     const uint64_t previous_bytes = std::exchange(resident_bytes, read_resident_bytes());
     interval = resident_bytes == previous_bytes ? kIdleCheckInterval : kCheckInterval;
-    const bool is_periodic = runtime.get_time() >= purge_time;
-    if (is_periodic) purge_time = runtime.get_time() + kPurgeInterval;
+    bool is_periodic = false;
+    if (runtime.get_time() >= purge_time) {
+      purge_time = runtime.get_time() + kPurgeInterval;
+      const std::clock_t previous_ticks = std::exchange(clock_ticks, std::clock());
+      is_periodic = clock_ticks - previous_ticks <= kMaxQuietClockTicks;
+    }
     // jemalloc's statistics take its locks, so a small node does not read them, and the event loop never does.
     if (!is_periodic && resident_bytes <= kMaxFreeBytes) continue;
     std::ignore = co_await run_work(runtime, WorkClass::kTransfer, [is_periodic] {

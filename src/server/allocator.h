@@ -15,8 +15,8 @@ uint64_t read_resident_bytes();
 // Takes jemalloc's locks, so it is for worker threads.
 AllocatorStatistics read_allocator_statistics();
 
-// Returns jemalloc's free pages to the kernel periodically, and whenever there are many, because main.cpp turns off
-// its own gradual release. Never finishes, unless the program uses another allocator.
+// Returns jemalloc's free pages to the kernel periodically while the node is quiet, and whenever there are many,
+// because main.cpp turns off its own gradual release. Never finishes, unless the program uses another allocator.
 Task<> release_free_memory(Runtime& runtime);
 
 }  // namespace wintrail
