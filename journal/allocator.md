@@ -74,3 +74,19 @@ times, in thousands of lines per CPU-second.
 
 One run on an oversubscribed Zen 5 had huge pages 4% worse, which is within its noise. They add 30 to 40 MiB to a node with
 one replica under load. In one equally noisy run, mimalloc 2.0 was 15% worse than jemalloc and tcmalloc 2% better.
+
+## No purge while busy
+
+Page faults were still about 5% of a profile. Each periodic purge made a busy node fault in its working set again, partly
+in small pages. A node that used over a tenth of a core in the last 30 s now skips it; the bound of 512 MiB remains.
+`nested` on 12 shards and 3 nodes, side by side on a Zen 5:
+
+| | Purge every 30 s | Not while busy |
+|---|---|---|
+| Nodes' CPU, ms per second | 986, 862, 826 | 947, 837, 814 |
+| Faults per second | 839, 955, 664 | 15, 34, 32 |
+| Largest node at the end, MiB | 253, 241, 216 | 284, 232, 222 |
+
+We suspected that large free extents, which jemalloc does not split for small requests, explained why free pages can be
+twice the live memory. `lg_extent_max_active_fit:64` changed nothing (608 against 610 ms, 167 against 157 MiB), and
+neither did one arena with `cache_oblivious:false` (604 ms, 145 MiB). One run of the reference load each.

@@ -73,6 +73,34 @@ connection polled until two quick answers in a row gained nothing (28, 31, 32 µ
 
 An idle connection takes 2.1 KB of user memory for the client and the server together, and 43 KB with TLS.
 
+## The cost of a request
+
+With one sender per service, a request has 66 lines on average, and its 99 µs on the event loop (profiler attached) were
+over half of the cluster's CPU. No function had more than 2 µs. These were measured with `measure_ingest.py` on 12 shards
+and 3 nodes, all variants at once on the same eight Zen 5 cores without AVX-512. Figures are milliseconds of the nodes' CPU
+per second. Each row adds to the one above it.
+
+| `direct`, two rounds, oversubscribed | Nodes | Event loop, user time | |
+|---|---|---|---|
+| Before | 788, 810 | 280, 289 | |
+| Poll every shipper that does not wait for its responses | 767, 798 | 258, 279 | 2% |
+| Free the parser and the headers before the wait; cache the route and the host check; format directly | 714, 750 | 234, 238 | 6% |
+| Prefetch a coroutine's frame before resuming it | 718, 745 | 227, 224 | 3 to 6% of that user time; not visible in the total |
+
+The first explains the failed attempt above: a sender whose period equals the part interval is answered quickly every
+time, so no count of quick answers keeps it polled. Now the handler says whether the sender was waiting.
+
+| Poll period of a gateway with 32 requests in progress | 20 ms | 50 ms, 12 ms before each flush |
+|---|---|---|
+| `direct`: nodes | 702, 710, 728 | 674, 699, 689 |
+| `direct`: acknowledgement p99, ms | 1,102, 1,104, 1,102 | 1,100, 1,104, 1,100 |
+| `nested`: nodes | 837, 814 | 839, 817 |
+
+That gains 2 to 5% with many small requests, and nothing with few large ones. Without the alignment to the flushes, the
+same period added about 50 ms to the latency (one run). A query that follows an insert on the same connection can wait for
+that period. A body that is incomplete at its first read now returns to the reactor whatever its size, because it may
+be waiting for the receive window.
+
 ## Structure
 
 - **Readiness, not completion.** Coroutines are cancelled by destruction, so an Asio operation must not hold a pointer

@@ -11,10 +11,14 @@ namespace {
 
 // After this many periods without input, polling stops until the next input.
 constexpr int kMaxEmptyPeriods = 3;
+// Flushes are at multiples of their period on the wall clock. A poll this much earlier has its requests decoded in
+// time.
+constexpr Duration kBusyPollLead = 12ms;
 
 }  // namespace
 
-BatchPoller::BatchPoller(EventLoop& loop) : loop_(loop), epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+BatchPoller::BatchPoller(EventLoop& loop, std::function<bool()> is_busy)
+    : loop_(loop), is_busy_(std::move(is_busy)), epoll_(epoll_create1(EPOLL_CLOEXEC)) {
   if (!epoll_)
     throw_failure(ErrorCode::kInternal, "cannot create an epoll set: {}", std::generic_category().message(errno));
   scope_.spawn_task(run_polls());
@@ -40,9 +44,15 @@ Task<> BatchPoller::run_polls() {
         empty_count = -1;
         co_await yield_to_sockets(loop_);
       }
-      co_await sleep_until(loop_, get_next_multiple(loop_.get_time(), kBatchPollPeriod));
+      co_await sleep_until(loop_, get_next_poll_time());
     }
   }
+}
+
+TimePoint BatchPoller::get_next_poll_time() const {
+  if (!is_busy_ || !is_busy_()) return get_next_multiple(loop_.get_time(), kBatchPollPeriod);
+  const Duration phase = (Duration(loop_.get_unix_time_ns()) + kBusyPollLead) % kBusyPollPeriod;
+  return loop_.get_time() + (kBusyPollPeriod - phase);
 }
 
 // The set is registered with the reactor only for this wait, because a registered descriptor always wakes the thread.

@@ -13,6 +13,8 @@
 namespace wintrail {
 
 inline constexpr Duration kBatchPollPeriod = 20ms;
+// The flush period of a busy gateway at the default part interval, for which its pieces wait anyway.
+inline constexpr Duration kBusyPollPeriod = 50ms;
 // A larger transfer returns to the reactor, so that it does not stall on full socket buffers.
 inline constexpr size_t kMaxPolledBytes = size_t{512} << 10;
 
@@ -24,21 +26,23 @@ inline TimePoint get_next_multiple(TimePoint time, Duration period) {
 // For the event loop thread. Must outlive its sockets.
 class BatchPoller {
  public:
-  // Throws Failure.
-  explicit BatchPoller(EventLoop& loop);
+  // `is_busy` may be empty. While it returns true, polls are kBusyPollPeriod apart. Throws Failure.
+  explicit BatchPoller(EventLoop& loop, std::function<bool()> is_busy = {});
 
-  // Calls `on_readable` within kBatchPollPeriod whenever `descriptor` has input. It returns whether it made progress.
+  // Calls `on_readable` within a poll period whenever `descriptor` has input. It returns whether it made progress.
   // Returns false if the kernel refuses the descriptor.
   bool add_descriptor(int descriptor, std::function<bool()> on_readable);
   void remove_descriptor(int descriptor);
 
  private:
   Task<> run_polls();
+  TimePoint get_next_poll_time() const;
   Task<> wait_for_input();
   // Returns whether any callback made progress.
   bool dispatch_events();
 
   EventLoop& loop_;
+  std::function<bool()> is_busy_;
   FileDescriptor epoll_;
   absl::flat_hash_map<int, std::function<bool()>> callbacks_;
   TaskScope scope_;

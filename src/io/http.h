@@ -52,7 +52,7 @@ struct HttpResponse {
   std::function<Task<>(WebSocket&)> run_web_socket;
   // Server only: closes the connection without sending anything, for clients that retry only on a broken connection.
   bool drops_connection = false;
-  // Server only: the connection's next request is expected to be one that a delay of kBatchPollPeriod does not harm.
+  // Server only: the connection's next request is expected to be one that a poll period of delay does not harm.
   bool tolerates_polling = false;
 
   std::optional<std::string_view> find_header(std::string_view lower_case_name) const;

@@ -29,6 +29,12 @@ std::optional<size_t> append_available(Stream& stream, std::string& buffer, size
   return count;
 }
 
+// Polling would limit an upload to one receive window per period.
+Socket::Awaiter wait_for_body_bytes(const Stream& stream, TimePoint deadline) {
+  stream.set_poller(nullptr);
+  return stream.wait_until_readable(deadline);
+}
+
 }  // namespace
 
 std::optional<size_t> HttpConnection::read_available() {
@@ -60,7 +66,7 @@ Task<> HttpConnection::read_body(HttpParser& parser, TransferDeadline deadline) 
   if (message.is_done) co_return;
   if (message.content_length) co_return co_await read_sized_body(parser, deadline);
   for (parse_buffered_input(parser); !message.is_done; parse_buffered_input(parser)) {
-    if (!co_await stream_->wait_until_readable(deadline.time)) throw_timeout("body");
+    if (!co_await wait_for_body_bytes(*stream_, deadline.time)) throw_timeout("body");
     if (const std::optional<size_t> count = append_available(*stream_, unparsed_, 8 * kReadBytes)) {
       deadline.record_progress(stream_->get_loop(), *count);
     } else {
@@ -79,7 +85,7 @@ Task<> HttpConnection::read_sized_body(HttpParser& parser, TransferDeadline dead
   discard_input(size);
   // The first read does not wait: the body usually arrived with the header.
   for (bool is_first = true; message.body.size() < size; is_first = false) {
-    if (!is_first && !co_await stream_->wait_until_readable(deadline.time)) throw_timeout("body");
+    if (!is_first && !co_await wait_for_body_bytes(*stream_, deadline.time)) throw_timeout("body");
     const auto count =
         append_available(*stream_, message.body, std::min(size - message.body.size(), kMaxBodyReadBytes));
     if (!count) throw_closed(*stream_);

@@ -9,9 +9,6 @@
 namespace wintrail {
 namespace {
 
-// With fewer requests in progress, a wake-up for each is affordable.
-constexpr uint64_t kBusyRequestCount = 32;
-
 constexpr size_t kUsualHeaderBytes = 500;
 
 uint64_t get_size_class(size_t byte_count) {
@@ -141,7 +138,6 @@ Task<> HttpSession::receive_body(Exchange& exchange) {
   const HttpMessage& message = exchange.parser->get_message();
   exchange.parser->reserve_body(message.content_length.value_or(0));
   if (message.is_done) co_return;
-  if (message.content_length.value_or(SIZE_MAX) > kMaxPolledBytes) connection_.get_stream().set_poller(nullptr);
   if (!message.is_http_1_0 &&
       is_equal_ignoring_case(exchange.request.find_header("expect").value_or(""), "100-continue")) {
     // A broken stream also fails the read below.
@@ -224,8 +220,7 @@ Task<> HttpSession::run_web_socket_until_stop(Exchange& exchange) {
 // a shipper that does not wait for its responses, though some of them come quickly by chance.
 void HttpSession::select_poller(const Exchange& exchange, Duration handler_duration) const {
   const bool has_waited = exchange.request.method == "POST" && handler_duration >= 10 * kBatchPollPeriod;
-  const bool is_polled =
-      has_waited || (exchange.response->tolerates_polling && server_.active_request_count >= kBusyRequestCount);
+  const bool is_polled = has_waited || (exchange.response->tolerates_polling && server_.is_busy());
   connection_.get_stream().set_poller(is_polled ? &server_.poller : nullptr);
 }
 

@@ -11,10 +11,13 @@ namespace wintrail {
 
 // What the sessions of one server share.
 struct HttpServerContext {
+  // With fewer requests in progress, frequent wake-ups are affordable.
+  bool is_busy() const { return active_request_count >= 32; }
+
   EventLoop& loop;
   const HttpServerOptions options;
   FairBudget body_budget;
-  BatchPoller poller{loop};
+  BatchPoller poller{loop, [this] { return is_busy(); }};
   HandshakeQueue handshakes{loop};
   size_t active_request_count = 0;
   bool is_stopping = false;

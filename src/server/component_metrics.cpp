@@ -2,7 +2,6 @@
 
 #include <ctime>
 
-
 namespace wintrail {
 namespace {
 
