@@ -87,9 +87,8 @@ restarted in between.
 ## Merges in step
 
 The worst seconds of the 20M run, up to 9 s, were 48 s after the load began, when all 600 shards merged at once. Only a
-shard's very first merge is staggered, and these shards had merged before, and had been idle since. **That is not fixed**:
-any pause of the whole cluster longer than 10 s aligns the shards again. Shortening the first merge after every pause
-would also rewrite the larger parts of shards that pause often.
+shard's very first merge was staggered, and these shards had merged before, and had been idle since.
+[merge-policy.md](merge-policy.md#taking-turns) has the change. The 20M run was not repeated with it.
 
 By the same arithmetic, 60 equal shards reach the 1 GiB limit within one minute, so each shard now has its own limit, up
 to 40% lower. There is no run without that change.
@@ -110,16 +109,42 @@ to 40% lower. There is no run without that change.
 
 ## The floor hour
 
-The hour itself was uneventful. What followed is open:
+The hour itself was uneventful. What followed was not:
 
 - Every earlier trial had queried a few minutes of data, so we had never seen 500 queries a second meet an hour of unused
   caches. One generator's acknowledged rate fell to 15%, and took 70 s to catch up. A failover has a little of the same cost,
   because only a shard's first replica has warm caches.
 - The leader's power cut came while a second machine was rebuilding, so some shards had one complete, cold replica. The two
-  remaining etcd members, which share their machines with nodes, held three elections, and inserts stalled for 18 s. We
-  suspect that the cold queries starved them, and did not confirm it. Give coordinators machines of their own.
-- The slowest acknowledgements of the freeze and the partition, 2.5 and 3.4 s, are not explained. The first came when the
-  machine returned, as in the trial.
+  remaining etcd members held three elections, and inserts stalled for 18 s. We suspected the cold queries. It was
+  [our own resends](etcd-client.md#resends-prevented-the-election).
+- The slowest acknowledgements of the freeze and the partition took 2.5 and 3.4 s; see the next section.
+- 154 audit reads of the checker failed, 150 of them at a machine that was lost during the audit. The history was not
+  kept, but the recorder explains the other four: it had one retry period of 90 s for the whole audit. The lost machine used
+  it up, and each later read got a single attempt, also at a random gateway. Each source now has its own period, every failed
+  attempt is in the history with its error, and a source that stays silent still fails P1. An ordinary read whose gateway is
+  lost is repeated at another, and both attempts are checked.
+
+## A machine that returns is slower than one that dies
+
+The freeze cost 1.77 s when it began, and 2.52 s when it ended. Peers close a silent connection after 3 s, so six nodes that
+wake up have, by arithmetic, 1,000 to 3,000 handshakes to make on four cores. Gateways went back to each writer at its first
+answer, and clients to each gateway.
+
+| Option | Verdict |
+|---|---|
+| Keep silent connections open | Not built. It helps a stopped process, whose kernel still acknowledges, but after a partition TCP's backoff is slower than a handshake. |
+| The returning writer refuses for a while | Not built. Its refusals are as slow as its answers. |
+| **Gateways prefer other replicas for twice the outage, at most 10 s** | Chosen. A false alarm of 0.2 s then costs only 0.4 s of two writers. |
+| **`/ready` fails after a pause or an isolation**, for 40 ms a node | Chosen. A lost site or a lost store alone does not count, or every node would be unready together. |
+
+The partition's 3.4 s were at its start, for 1 to 3% of the requests of three consecutive seconds, about one machine's share.
+Gateway failures were spread over the same three seconds, so the links probably did not all fail at once, and those requests
+were at gateways that still answered their clients while losing one replica after another. That is an inference; nodes now
+log slow commits and inserts, so that the next case can be traced.
+
+With both changes and the new store client, 90 nodes on ten machines at 660,000 lines and 165 queries a second went through a
+power cut, a freeze, a partition, and the etcd leader's power cut alone and during a rebuild, with a longest
+acknowledgement of 1.89 s and no failed query. There is no run of that cluster without them.
 
 ## One host
 

@@ -49,3 +49,30 @@ parts that wait. Above it only the part count grows. An idle shard merges at a l
 
 Not tried: cutting small granules at each service's time boundaries, so that the second merge could copy about 60% of
 rows instead of 30%. It would cost a template dictionary for each extra granule.
+
+## Taking turns
+
+Shards with equal traffic reach the fan-in together. Shortening each shard's first merge separated them only until the
+cluster paused for 10 s, since every shard then merged its tail and started counting from zero.
+
+| Option | Verdict |
+|---|---|
+| Shorten the first merge after every pause | Not built. It needs to know of the pause, and makes runs as short as two parts. |
+| A random delay | Not built. The mean fan-in grows, and the phases drift together as easily as apart. |
+| **End each run at a block number, with an offset for each shard** | Chosen. It needs no state, and a late merge is followed by a shorter one. A run has 12 to 59 parts once, and then 48. |
+
+Higher levels use a fan-in of 36 to 59, by shard. A result was also copied at the full send budget, which is as much again as
+a busy machine receives. The peers now spread the copy over an eighth of the time that its rows span, at no less than 8 MB/s
+and for at most 40 s. They do not when the shard is idle, when the merges are behind, or once the result is logged. Writes
+follow the same pace on the peers; the merging replica writes as fast as one low-priority thread merges.
+
+Ten separate machines with the load of one machine at the design target (200,000 lines/s, four nodes, six shards), for 115 s
+after a short load and a pause of 17 s. One run each, with both changes together; peaks are of three seconds.
+
+| | Disk writes, usual and peak | Bytes sent, usual and peak | Acknowledgement p99, maximum |
+|---|---|---|---|
+| Before | 222, 1,544 MB/s | 450, 1,326 MB/s | 1.24, 1.57 s |
+| After | 340, 384 MB/s | 525, 555 MB/s | 1.17, 1.68 s |
+
+The latencies are the first generator's, because the others' reports of the second run were not collected. The maximum did
+not improve: ten machines never showed the 9 s of a hundred. In the second run no commit took over 0.5 s.

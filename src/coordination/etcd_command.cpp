@@ -59,7 +59,8 @@ ProcessOptions make_etcd_command(const SupervisorOptions& options, const Initial
       cluster.formation_token.empty() ? "--initial-cluster-state=existing" : "--initial-cluster-state=new",
       "--initial-cluster-token=wintrail-" + cluster.formation_token,
       "--heartbeat-interval=50",
-      "--election-timeout=500",
+      // A split vote doubles an election, which must still fit the limit on acknowledgements.
+      "--election-timeout=300",
       "--pre-vote",
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=1m",

@@ -86,6 +86,20 @@ TEST_F(Scale, CloneOf5000PartsUsesBothPeers) {
   expect_convergence();
 }
 
+TEST_F(Scale, RebuildingPeerProvesFreshnessWithoutTheStoreOrTheThirdReplica) {
+  build_clone_backlog();
+  stop_load();
+  cluster->start_node(kNodeC);
+  cluster->run_for(2s);
+  cluster->kill_node(kNodeA);
+  cluster->get_store().set_quorum(false);
+  cluster->run_for(4s);
+  ASSERT_EQ(get_status(kNodeC).state, ReplicaState::kLost);
+  EXPECT_EQ(read_pieces(kNodeB)->size(), acknowledged_pieces[{}].size());
+  heal_faults();
+  expect_convergence();
+}
+
 TEST_F(Scale, CloneSurvivesTheDeathOfASourceAndItsOwnRestartWithinTheBudget) {
   build_clone_backlog();
   const Duration usual_time = std::ranges::max(acknowledgement_times);

@@ -87,7 +87,7 @@ TEST(MergePolicy, EqualShardsMergeAtDifferentTimesAlsoAfterACommonPause) {
     model.merge_seconds.clear();
     model.insert_parts(3'000, 10'000);
     for (const int64_t second : model.merge_seconds) ++merge_counts[second];
-    EXPECT_NEAR(model.merge_seconds.size(), 3'000 / model.policy.fan_in, 4);
+    EXPECT_NEAR(model.merge_seconds.size(), 3'000.0 / model.policy.fan_in, 4);
   }
   for (const auto& [second, count] : merge_counts) EXPECT_LE(count, kShardCount / 10) << "in second " << second;
 }

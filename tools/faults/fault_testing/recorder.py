@@ -222,7 +222,8 @@ class Recorder:
         if mode == "row_count":
             return readers.read_row_count(self._client, read)
         if mode == "paged":
-            return readers.read_lines(self._client, read, generator.randint(3, 30), lambda: generator.choice(self._urls))
+            page_size = generator.randint(3, 30)
+            return readers.read_lines(self._client, read, page_size, lambda: generator.choice(self._urls))
         return readers.read_lines(self._client, read, 100_000, lambda: read.url)
 
     def _follow_tail(self, generator: random.Random) -> None:
