@@ -24,6 +24,9 @@ class CountCache {
   // Likewise for the sum of all merged parts in the time range. The hash then covers the key of each.
   static constexpr uint32_t kMergedParts = UINT32_MAX - 1;
 
+  // In place of the first row. The value is then an array of the timestamps of the granule's rows of accepted levels.
+  static constexpr uint32_t kAcceptedTimestamps = UINT32_MAX;
+
   // Larger values are from queries with many series, which would evict many others.
   static constexpr size_t kMaxGranuleValueBytes = 512;
   static constexpr size_t kMaxPartValueBytes = size_t{256} << 10;

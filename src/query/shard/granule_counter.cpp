@@ -1,6 +1,8 @@
 #include "query/shard/granule_counter.h"
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 
 #include "query/series_key.h"
 
@@ -13,6 +15,8 @@ constexpr uint64_t kSeriesCostNs = 60;
 constexpr uint64_t kCacheHitCostNs = 300;
 constexpr uint64_t kHistogramEntryCostNs = 20;
 constexpr size_t kMaxCachedSeriesCount = 32;
+// About a tenth of a full granule.
+constexpr uint32_t kMaxCachedTimestampCount = 1024;
 // Up to this many combinations of labels are numbered by multiplication, and more through a hash table.
 constexpr uint64_t kMaxDirectGroupCount = 1 << 16;
 
@@ -83,7 +87,10 @@ GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slic
   needs_only_index_ = needs_only_templates_ && plan.message_filters.empty();
   groups_by_service_ = std::ranges::count(sources_, LabelSource::kService) > 0;
   groups_by_level_ = std::ranges::count(sources_, LabelSource::kLevel) > 0;
-  if (!needs_only_index_) query_hash_ = query_hash;
+  query_hash_ = query_hash;
+  // The start of a window cuts a run of nearly every service, and cuts the same runs again as the window slides.
+  caches_timestamps_ = query_hash && needs_only_index_ && !groups_by_level_ && !plan.level_filters.empty() &&
+                       !plan.services && buckets_.find_bucket(scan.time_range.min_ns).max_ns == scan.time_range.max_ns;
 }
 
 bool GranuleCounter::count_from_histogram(const ScannedPart& part) {
@@ -135,7 +142,10 @@ void GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& 
   if (!scanner_.open_granule(part, match, scan_.time_range)) return;
   if (needs_only_index_) {
     pending_counts_.resize(scanner_.get_granule().levels.size());
-    for (const ServiceRun* run : scanner_.get_runs()) count_run_from_index(*run);
+    if (!caches_timestamps_ || !count_from_accepted_timestamps({*query_hash_, part.logged.id, match.granule->index,
+                                                                CountCache::kAcceptedTimestamps})) {
+      for (const ServiceRun* run : scanner_.get_runs()) count_run_from_index(*run);
+    }
     flush_pending_counts();
     return;
   }
@@ -228,6 +238,57 @@ void GranuleCounter::flush_pending_counts() {
   }
   slice_.add_cost(kSeriesCostNs * pending_groups_.size());
   pending_groups_.clear();
+}
+
+uint32_t GranuleCounter::count_accepted_rows(const ServiceRun& run) const {
+  uint32_t count = 0;
+  for (const auto [level, row_count] : run.level_counts) count += scanner_.accepts_level(level) ? row_count : 0;
+  return count;
+}
+
+std::string GranuleCounter::read_accepted_timestamps() {
+  const std::span<const int64_t> timestamps = scanner_.read_timestamps();
+  const std::span<const uint8_t> levels = scanner_.get_reader().read_level_indexes();
+  std::string accepted;
+  for (size_t row = 0; row < levels.size(); ++row) {
+    if (scanner_.accepts_level(levels[row]))
+      accepted.append(reinterpret_cast<const char*>(&timestamps[row]), sizeof(int64_t));
+  }
+  return accepted;
+}
+
+bool GranuleCounter::count_from_accepted_timestamps(const CountCache::Key& key) {
+  const TimeRange& range = scan_.time_range;
+  const auto is_cut = [&](const ServiceRun* run) {
+    return !range.contains(run->min_timestamp_ns, run->max_timestamp_ns);
+  };
+  if (std::ranges::none_of(scanner_.get_runs(), is_cut)) return false;
+  const Granule& granule = scanner_.get_granule();
+  uint32_t accepted_count = 0;
+  for (const ServiceRun& run : granule.runs) accepted_count += count_accepted_rows(run);
+  if (accepted_count > kMaxCachedTimestampCount) return false;
+  CountCache& cache = slice_.context.caches->counts;
+  std::optional<std::string> cached = cache.find_value(key);
+  if (!cached) cache.insert_value(key, cached.emplace(read_accepted_timestamps()));
+  if (cached->size() != accepted_count * sizeof(int64_t)) {
+    throw_failure(ErrorCode::kCorrupt, "the levels of granule {} disagree with the index", granule.index);
+  }
+  std::array<int64_t, kMaxCachedTimestampCount> timestamps;
+  std::memcpy(timestamps.data(), cached->data(), cached->size());
+  slice_.add_cost(kCacheHitCostNs + accepted_count);
+
+  switch_bucket(range.min_ns);
+  std::span<const int64_t> remaining(timestamps);
+  const ServiceRun* next_run = granule.runs.data();
+  for (const ServiceRun* run : scanner_.get_runs()) {
+    for (; next_run != run; ++next_run) remaining = remaining.subspan(count_accepted_rows(*next_run));
+    const std::span times = remaining.first(count_accepted_rows(*run));
+    const ptrdiff_t count =
+        std::ranges::upper_bound(times, range.max_ns) - std::ranges::lower_bound(times, range.min_ns);
+    switch_service(run->service);
+    if (count > 0) add_pending_count(0, 0, count);
+  }
+  return true;
 }
 
 void GranuleCounter::count_run_from_index(const ServiceRun& run) {

@@ -38,6 +38,10 @@ class GranuleCounter {
   void make_index_key(std::string_view service, std::string_view level);
   // Adds to the series key_ in the current bucket.
   void add_series_count(uint64_t count);
+  // Counts the open granule from its cached CountCache::kAcceptedTimestamps and returns true, if that is worthwhile.
+  bool count_from_accepted_timestamps(const CountCache::Key& key);
+  uint32_t count_accepted_rows(const ServiceRun& run) const;
+  std::string read_accepted_timestamps();
   void count_run_from_index(const ServiceRun& run);
   void count_levels(RowRange rows);
   void count_selected_rows(const RowList& rows);
@@ -67,6 +71,7 @@ class GranuleCounter {
   bool needs_lines_ = false;
   bool needs_only_templates_ = false;
   bool needs_only_index_ = false;
+  bool caches_timestamps_ = false;
   bool groups_by_service_ = false;
   bool groups_by_level_ = false;
 

@@ -300,6 +300,25 @@ TEST_P(ReferenceTest, SlidingWindowsReuseOnlyEqualCutsOfAPart) {
   }
 }
 
+TEST_P(ReferenceTest, SlidingWindowOverOneLevelDecodesEachGranuleOnce) {
+  SeededRandom& random = cluster_.random;
+  const auto is_error = [](const TestRow& row) { return row.level == "error"; };
+  const std::string excluded = cluster_.get_rows().front().service;
+  const Filter filters[] = {{"{level=`error`}", is_error},
+                            {fmt::format("{{level=`error`, service!=`{}`}}", excluded),
+                             [&](const TestRow& row) { return is_error(row) && row.service != excluded; }}};
+  for (const Filter& filter : filters) {
+    const uint64_t& scanned_row_count = cluster_.get_node(0).context.statistics.scanned_row_count;
+    const uint64_t first_row_count = scanned_row_count;
+    for (int round = 0; round < 20; ++round) {
+      const int64_t time_ns = random.draw_element(cluster_.get_rows()).timestamp_ns;
+      ASSERT_NO_FATAL_FAILURE(check_counts(cluster_, {filter, {"service"}, time_ns, time_ns, 1, 700}));
+    }
+    // Larger clusters have granules with too many errors to cache.
+    if (GetParam() % 4 != 0) EXPECT_LE(scanned_row_count - first_row_count, cluster_.get_rows().size());
+  }
+}
+
 TEST_P(ReferenceTest, TailDeliversEachNewMatchOnce) {
   SeededRandom& random = cluster_.random;
   const Filter query = GetParam() % 2 == 0 ? Filter{"{}", [](const TestRow&) { return true; }} : draw_log_query(random);
