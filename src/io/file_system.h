@@ -20,6 +20,8 @@ class ReadableFile {
   virtual uint64_t get_size() const = 0;
   // Fills `buffer` completely; throws Failure(kCorrupt) if the file ends first.
   virtual void read_bytes(uint64_t offset, std::span<char> buffer) const = 0;
+  // A hint that reads are scattered, so that each should fetch only its own bytes from the disk.
+  virtual void disable_readahead() const {}
 };
 
 // For one thread at a time. Bytes appended after the last sync_data may be lost when the object is destroyed.

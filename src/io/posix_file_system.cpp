@@ -47,6 +47,8 @@ class OpenFile {
     return status.st_size;
   }
 
+  void disable_readahead() const { posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM); }
+
   void read_bytes(uint64_t offset, std::span<char> buffer) const {
     while (!buffer.empty()) {
       const ssize_t count = TEMP_FAILURE_RETRY(pread(file_.get(), buffer.data(), buffer.size(), offset));
@@ -93,6 +95,7 @@ class PosixReadableFile final : public ReadableFile {
   explicit PosixReadableFile(const std::string& path) : file_(path, O_RDONLY) {}
   uint64_t get_size() const override { return file_.get_size(); }
   void read_bytes(uint64_t offset, std::span<char> buffer) const override { file_.read_bytes(offset, buffer); }
+  void disable_readahead() const override { file_.disable_readahead(); }
 
  private:
   OpenFile file_;

@@ -19,7 +19,13 @@ std::shared_ptr<const PartReader> OpenParts::open_part(const VisiblePart& visibl
     found->second.is_used = true;
     return found->second.reader;
   }
-  auto reader = std::make_shared<const PartReader>(cache_, visible.part.id, visible.make_input(file_system_));
+  const auto open_file = [&file_system = file_system_, path = visible.file->path] {
+    std::unique_ptr<ReadableFile> file = file_system.open_file(path);
+    file->disable_readahead();
+    return file;
+  };
+  auto reader = std::make_shared<const PartReader>(cache_, visible.part.id,
+                                                   std::make_unique<PartInput>(visible.part.summary.salt, open_file));
   const bool is_large = visible.part.summary.byte_count >= kMinLargePartBytes;
   if (found != entries_.end() || (entries_.size() < capacity_ && (!is_large || large_count_ < large_capacity_))) {
     replaced = std::exchange(entries_[visible.part.id], {visible.file, reader, true, is_large});
