@@ -135,24 +135,37 @@ LabelFilter LogParser::parse_text_matcher(std::string name) {
 
 LabelFilter LogParser::parse_disjunction() {
   const auto nesting = enter_nesting();
-  std::vector<LabelFilter> operands;
-  do {
-    operands.push_back(parse_conjunction());
-  } while (lexer_.accept_token("or"));
-  return combine_filters(LabelFilter::Kind::kOr, std::move(operands));
+  // A list without `or` is flat, so its length does not count as nesting.
+  std::vector<LabelFilter> conjuncts;
+  std::vector<LabelFilter> operands = parse_and_operands();
+  for (; accept_filter_separator(); operands = parse_and_operands()) {
+    std::ranges::move(operands, std::back_inserter(conjuncts));
+  }
+  std::vector<LabelFilter> alternatives;
+  alternatives.push_back(combine_filters(LabelFilter::Kind::kAnd, std::move(operands)));
+  while (lexer_.accept_token("or")) alternatives.push_back(parse_conjunction());
+  conjuncts.push_back(combine_filters(LabelFilter::Kind::kOr, std::move(alternatives)));
+  return combine_filters(LabelFilter::Kind::kAnd, std::move(conjuncts));
 }
 
 LabelFilter LogParser::parse_conjunction() {
+  std::vector<LabelFilter> operands = parse_and_operands();
+  if (accept_filter_separator()) operands.push_back(parse_disjunction());
+  return combine_filters(LabelFilter::Kind::kAnd, std::move(operands));
+}
+
+std::vector<LabelFilter> LogParser::parse_and_operands() {
   std::vector<LabelFilter> operands;
   do {
     operands.push_back(parse_label_predicate());
   } while (lexer_.accept_token("and"));
-  // As in Loki's grammar, a comma or a space takes everything after it as one operand: a, b or c is a and (b or c).
-  if (lexer_.accept_token(",") || lexer_.is_next("(") ||
-      (lexer_.peek_token().kind == Token::Kind::kIdentifier && !lexer_.is_next("or"))) {
-    operands.push_back(parse_disjunction());
-  }
-  return combine_filters(LabelFilter::Kind::kAnd, std::move(operands));
+  return operands;
+}
+
+// As in Loki's grammar, a comma or a space takes everything after it as one operand: a, b or c is a and (b or c).
+bool LogParser::accept_filter_separator() {
+  return lexer_.accept_token(",") || lexer_.is_next("(") ||
+         (lexer_.peek_token().kind == Token::Kind::kIdentifier && !lexer_.is_next("or"));
 }
 
 LabelFilter LogParser::parse_label_predicate() {

@@ -37,6 +37,8 @@ class LogParser {
   LabelFilter parse_text_matcher(std::string name);
   LabelFilter parse_disjunction();
   LabelFilter parse_conjunction();
+  std::vector<LabelFilter> parse_and_operands();
+  bool accept_filter_separator();
   LabelFilter parse_label_predicate();
   void parse_quantity(LabelFilter& filter);
   std::string parse_string();

@@ -35,7 +35,9 @@ LineTemplate make_call(const TemplateFunction& function, std::vector<LineTemplat
   return [&function, arguments = std::move(arguments)](LogLine& line) {
     std::vector<std::string> values;
     values.reserve(arguments.size());
-    for (const LineTemplate& argument : arguments) values.push_back(argument(line));
+    for (const LineTemplate& argument : arguments) {
+      values.push_back(function.takes_conditions ? argument(line) : format_value(argument(line)));
+    }
     std::string result = function.evaluate(values, line);
     line.check_growth(result.size());
     return result;
@@ -110,7 +112,7 @@ class TemplateParser {
     }
     return [elements = std::move(elements)](LogLine& line) {
       std::string text;
-      for (const LineTemplate& element : elements) line.check_growth(text.append(element(line)).size());
+      for (const LineTemplate& element : elements) line.check_growth(text.append(format_value(element(line))).size());
       return text;
     };
   }
@@ -124,7 +126,7 @@ class TemplateParser {
     }
     if (!action_ || !action_->is_next("end")) throw_failure(ErrorCode::kBadRequest, "the template's 'if' has no 'end'");
     return [condition = std::move(condition), if_true = std::move(if_true), if_false = std::move(if_false)](
-               LogLine& line) { return condition(line).empty() ? if_false(line) : if_true(line); };
+               LogLine& line) { return is_true_value(condition(line)) ? if_true(line) : if_false(line); };
   }
 
   // Returns the text before the next {{action}}, and sets action_ to a lexer over that action, if there is one.

@@ -16,7 +16,7 @@ namespace {
 
 using Arguments = std::vector<std::string>;
 
-std::string format_condition(bool condition) { return condition ? "true" : ""; }
+std::string format_condition(bool condition) { return std::string(condition ? "true" : kFalseValue); }
 
 int32_t parse_length(const std::string& text) {
   int32_t length = 0;
@@ -77,10 +77,10 @@ constexpr TemplateFunction kFunctions[] = {
      [](Arguments& values, const LogLine&) { return std::string(absl::StripPrefix(values[1], values[0])); }},
     {"trimSuffix", 2,
      [](Arguments& values, const LogLine&) { return std::string(absl::StripSuffix(values[1], values[0])); }},
-    {"default", 2, [](Arguments& values, const LogLine&) { return values[values[1].empty() ? 0 : 1]; }},
-    {"and", 2, [](Arguments& values, const LogLine&) { return values[values[0].empty() ? 0 : 1]; }},
-    {"or", 2, [](Arguments& values, const LogLine&) { return values[values[0].empty() ? 1 : 0]; }},
-    {"not", 1, [](Arguments& values, const LogLine&) { return format_condition(values[0].empty()); }},
+    {"default", 2, [](Arguments& values, const LogLine&) { return values[is_true_value(values[1]) ? 1 : 0]; }, true},
+    {"and", 2, [](Arguments& values, const LogLine&) { return values[is_true_value(values[0]) ? 1 : 0]; }, true},
+    {"or", 2, [](Arguments& values, const LogLine&) { return values[is_true_value(values[0]) ? 0 : 1]; }, true},
+    {"not", 1, [](Arguments& values, const LogLine&) { return format_condition(!is_true_value(values[0])); }, true},
     {"eq", 2, [](Arguments& values, const LogLine&) { return format_condition(values[0] == values[1]); }},
     {"ne", 2, [](Arguments& values, const LogLine&) { return format_condition(values[0] != values[1]); }},
     {"contains", 2,

@@ -158,6 +158,9 @@ TEST(StageTest, StagesChangeTheLine) {
        "aéb", R"("message":"éb")"},
       {R"(| line_format `{{.no | default "d" | alignRight 3}}{{replace "a" "bb" (trim __line__)}}` |= `dbb` | keep none)",
        " a ", R"("message":"  dbb")"},
+      {R"(| line_format `{{eq .host "x"}} {{not .host | not}} {{if eq 1 2 | or .no}}1{{else}}2{{end}}` | keep none)",
+       "", R"("message":"false true 2")"},
+      {R"(| line_format `{{if "false"}}{{eq 1 2 | upper}}{{end}}` | keep none)", "", R"("message":"FALSE")"},
       {"| keep none", "\x1b[31;1mred\x1b[0m", R"("message":"red")"}};
   for (const auto& [stages, message, expected] : cases) {
     EXPECT_EQ(render_line(stages, {0, "s", "", message, {{"host", "h"}}}), expected) << stages;
@@ -168,6 +171,13 @@ TEST(StageTest, UnboundedGrowthIsRefused) {
   const std::string stages = repeat_text("| line_format `{{__line__}}{{__line__}}`", 60);
   EXPECT_EQ(capture_failure([&] { render_line(stages, {0, "s", "", "x"}); }).get_error().code,
             ErrorCode::kLimitExceeded);
+}
+
+TEST(ParserTest, ListOfLabelFiltersIsNotNesting) {
+  const std::string filters = "| " + repeat_text("host=`h`, ", 200);
+  const TestRow row{0, "s", "", "", {{"host", "h"}}};
+  EXPECT_NE(render_line(filters + "a=`x` or host=`h`", row), "discarded");
+  EXPECT_EQ(render_line(filters + "a=`x`, b=`x` or host=`h`", row), "discarded");
 }
 
 TEST(RendererTest, FieldsKeepTheirNestingTypesAndOrder) {
