@@ -11,6 +11,9 @@ namespace {
 
 constexpr size_t kUsualHeaderBytes = 500;
 
+constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
+constexpr Duration kMaxResetCheckInterval = 100ms;
+
 uint64_t get_size_class(size_t byte_count) {
   return (byte_count > (size_t{256} << 10)) + (byte_count > (size_t{4} << 20));
 }
@@ -50,6 +53,7 @@ struct HttpSession::Exchange {
   bool is_http_1_0 = false;
   std::optional<HttpResponse> response;
   std::function<void()> on_handler_done;
+  bool has_sent_status_prefix = false;
 };
 
 HttpSession::HttpSession(HttpServerContext& server, Socket socket, std::optional<Error> refusal)
@@ -170,7 +174,7 @@ Task<bool> HttpSession::run_handler_until_disconnect(Exchange& exchange) {
   // A disconnect is noticed by reading, which also collects pipelined requests, up to a limit.
   while (!exchange.response && connection_.get_unparsed_size() < server_.options.limits.max_header_bytes) {
     co_await connection_.get_stream().wait_until_readable(kNoDeadline);
-    if (!exchange.response && !connection_.read_available()) co_return false;
+    if (!exchange.response && !connection_.read_available()) co_return co_await wait_for_handler_after_input(exchange);
   }
   if (!exchange.response) {
     const Future<Ok> handler_done(server_.loop);
@@ -180,6 +184,20 @@ Task<bool> HttpSession::run_handler_until_disconnect(Exchange& exchange) {
   co_return true;
 }
 
+// The input has ended, because the client has left or has only shut down its output. Sending the bytes with which every
+// response starts tells the two apart: a client that has left answers with a reset.
+Task<bool> HttpSession::wait_for_handler_after_input(Exchange& exchange) {
+  Signal handler_done(server_.loop);
+  exchange.on_handler_done = [&handler_done] { handler_done.notify_all(); };
+  if (!co_await connection_.write_message(kStatusLinePrefix, {}, make_body_deadline())) co_return false;
+  exchange.has_sent_status_prefix = true;
+  for (Duration interval = 1ms; !exchange.response; interval = std::min(2 * interval, kMaxResetCheckInterval)) {
+    if (connection_.get_stream().is_reset()) co_return false;
+    co_await handler_done.wait_for_notification(server_.loop.get_time() + interval);
+  }
+  co_return !exchange.response->run_web_socket;
+}
+
 Task<bool> HttpSession::send_response(Exchange& exchange) {
   const HttpResponse& response = *exchange.response;
   const bool keeps_alive = exchange.keeps_alive && !refusal_ && !server_.is_stopping;
@@ -187,7 +205,8 @@ Task<bool> HttpSession::send_response(Exchange& exchange) {
 
   std::string header;
   header.reserve(kUsualHeaderBytes);
-  header.append("HTTP/1.1 ").append(fmt::format_int(response.status).c_str()).append(" ");
+  if (!exchange.has_sent_status_prefix) header.append(kStatusLinePrefix);
+  header.append(fmt::format_int(response.status).c_str()).append(" ");
   header.append(get_reason_phrase(response.status)).append("\r\nDate: ");
   header.append(format_http_date(server_.loop.get_unix_time_ns())).append("\r\n");
   append_end_to_end_headers(header, response.headers);

@@ -264,6 +264,27 @@ TEST_F(HttpTest, APolledConnectionCarriesEverySizeAndNoticesADisconnect) {
   wait_for_waiting_count(0);
 }
 
+TEST_F(HttpTest, HalfClosedClientGetsItsResponses) {
+  start_server();
+  RawClient raw(loop, port);
+  raw.send_bytes(
+      "GET /slow HTTP/1.1\r\nHost: x\r\n\r\nPOST /slow HTTP/1.1\r\nHost: x\r\nContent-Length: 4\r\n\r\nlast");
+  raw.shut_down_output();
+  EXPECT_THAT(raw.read_until_closed(),
+              AllOf(StartsWith("HTTP/1.1 200 OK\r\n"), HasSubstr("emptyHTTP/1.1 200 OK\r\n"), EndsWith("last")));
+}
+
+TEST_F(HttpTest, AbandonedTlsHandshakeIsNotStarted) {
+  start_tls_server(create_certificate(directory, "server"));
+  // The server would answer this truncated hello with an alert.
+  const std::string hello("\x16\x03\x01\x00\x05\x01\x00\x00\x01\x00", 10);
+  ASSERT_THAT(exchange_bytes(hello), StartsWith("\x15"));
+  RawClient raw(loop, port);
+  raw.send_bytes(hello);
+  raw.shut_down_output();
+  EXPECT_EQ(raw.read_until_closed(), "");
+}
+
 TEST_F(HttpTest, ClientReportsWhetherARequestMayHaveBeenDelivered) {
   start_server();
   for (const auto& response : {post_body("/drop"), loop.run_task(start_request({.path = "/wait"}, 300ms))}) {

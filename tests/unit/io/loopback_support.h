@@ -37,6 +37,7 @@ class RawClient {
  public:
   RawClient(EventLoop& loop, uint16_t port);
   void send_bytes(std::string_view bytes);
+  void shut_down_output() { stream_->shut_down_output(); }
   // Returns everything received so far, once that contains `text` or the connection has closed.
   std::string read_until(std::string_view text);
   std::string read_until_closed();
