@@ -40,6 +40,8 @@ class Throttle {
   void add_cost(Duration cost) { credit_seconds_ -= convert_to_seconds(cost); }
   // Fails if admit_work would refuse at once.
   Status check_capacity(uint64_t rank) const;
+  // How much work has had to wait so far.
+  uint64_t get_delayed_count() const { return next_sequence_number_; }
 
  private:
   struct Waiter {

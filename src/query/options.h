@@ -45,10 +45,12 @@ struct QueryStatistics {
   uint64_t failover_count = 0;
   uint64_t shard_query_count = 0;  // Served by this node's replicas.
   uint64_t scanned_row_count = 0;
+  uint64_t throttled_count = 0;  // Queries and slices that waited for a Throttle.
 
   uint64_t running_query_count = 0;
   uint64_t running_tail_count = 0;
   uint64_t index_cache_bytes = 0;
+  Duration event_loop_lag{};
 };
 
 }  // namespace wintrail

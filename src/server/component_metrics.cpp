@@ -117,6 +117,10 @@ void add_metrics(MetricSet& metrics, const QueryStatistics& statistics) {
   metrics.add_counter("wintrail_query_failovers_total", "Shard queries retried elsewhere", statistics.failover_count);
   metrics.add_counter("wintrail_shard_queries_total", "Shard queries served", statistics.shard_query_count);
   metrics.add_counter("wintrail_scanned_rows_total", "Lines that queries scanned", statistics.scanned_row_count);
+  metrics.add_counter("wintrail_query_throttle_waits_total", "Queries and slices that waited because CPU was short",
+                      statistics.throttled_count);
+  metrics.add_gauge("wintrail_event_loop_lag_seconds", "Mean delay of recent timers",
+                    convert_to_seconds(statistics.event_loop_lag));
   metrics.add_gauge("wintrail_running_queries", "Queries in progress", statistics.running_query_count);
   metrics.add_gauge("wintrail_running_tails", "Live tails in progress", statistics.running_tail_count);
   metrics.add_gauge("wintrail_index_cache_bytes", "Cached part indexes", statistics.index_cache_bytes);

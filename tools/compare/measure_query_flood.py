@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Flood a TLS cluster that has cold caches with queries, and print what happens to its inserts and to the queries.
 
-Options that this script does not know go to `wintrail-bench run`, such as --query-mix. The exit status is 1 if an answer
-is wrong or a line is lost.
+Options that this script does not know go to `wintrail-bench run`, such as --query-mix. The exit status is 1 if an
+answer is wrong or a line is lost.
 """
 
 import argparse

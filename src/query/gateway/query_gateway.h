@@ -16,6 +16,7 @@ class QueryGateway {
   QueryGateway(QueryContext& context, ClusterMapSource get_map);
 
   Runtime& get_runtime() const { return context_.runtime; }
+  uint64_t get_throttled_count() const { return throttle_.get_delayed_count(); }
 
   // scan.limit is at most kMaxLineLimit.
   Task<LogResult> query_logs(LogScan scan, ReadOptions options);

@@ -143,7 +143,8 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       }
       if (error.code == ErrorCode::kOverloaded) {
         nodes_[attempt->node].suspect_until = context_.runtime.get_time() + kSuspectPeriod;
-        if (!untried.empty() && !take_credit()) untried.clear();
+        const bool is_late = context_.runtime.get_time() > start_time + (context_.options.timeout / 2);
+        if (!untried.empty() && (is_late || !take_credit())) untried.clear();
       }
       attempt = attempts.erase(attempt);
     }
@@ -161,6 +162,7 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       attempt.node = untried.front();
       untried.pop_front();
       request.request_id = context_.runtime.draw_random();
+      request.timeout = context_.options.timeout - (context_.runtime.get_time() - start_time);
       attempt.tasks.spawn_task(call_replica(attempt, request, changed));
       attempt.tasks.spawn_task(
           monitor_attempt(attempt, request.request_id, get_hedge_delay(attempt.node, min_hedge_delay), changed));

@@ -16,9 +16,9 @@ namespace wintrail {
 class LongScanLimiter {
  public:
   static constexpr size_t kMaxScanCount = 4;
-  // A scan is starved if, after kMinScanTime, it has finished less than one slice per kMaxSliceInterval.
+  // A scan is starved if, after kMinScanTime, it has had less than this share of a core.
+  static constexpr int kStarvedShareDivisor = 10;
   static constexpr Duration kMinScanTime = 3s;
-  static constexpr Duration kMaxSliceInterval = 100ms;
   static constexpr Duration kReleaseTime = 2s;
 
   // Lists a long scan until it is destroyed, which must precede the limiter's destruction.
@@ -33,12 +33,14 @@ class LongScanLimiter {
     Entry(const Entry&) = delete;
     ~Entry() { limiter_.scans_.erase(position_); }
 
-    // To be called after each slice. Fails with kOverloaded if the scan must end.
-    Status check_progress(uint64_t finished_slice_count, TimePoint now) {
+    // To be called regularly, with the CPU time of the scan so far. Fails with kOverloaded if the scan must end.
+    Status check_progress(Duration cpu_time, TimePoint now, TimePoint deadline) {
       const Duration elapsed = now - start_time_;
-      const bool is_starved =
-          elapsed >= kMinScanTime && std::cmp_less(finished_slice_count, elapsed / kMaxSliceInterval);
-      if (!is_starved && now >= limiter_.release_time_) return Ok{};
+      const bool is_starved = elapsed >= kMinScanTime && cpu_time < elapsed / kStarvedShareDivisor;
+      // The error of the time limit would blame the query.
+      if (is_starved && deadline - now < kMinScanTime) return limiter_.refuse_scan(query_hash_, now);
+      // A scan without a finished slice may be cheap, and its backlog has a limit of its own.
+      if (cpu_time == 0s || (!is_starved && now >= limiter_.release_time_)) return Ok{};
       auto older = limiter_.scans_.begin();
       for (size_t index = 0; index < kMaxScanCount; ++index) {
         if (older++ == position_) return Ok{};
@@ -66,8 +68,7 @@ class LongScanLimiter {
     if (now >= release_time_ || refused_hashes_.size() >= kMaxRefusedHashCount) refused_hashes_.clear();
     refused_hashes_.insert(query_hash);
     release_time_ = now + kReleaseTime;
-    return make_error(ErrorCode::kOverloaded, "the node is short of CPU, and is running {} older long scans",
-                      kMaxScanCount);
+    return make_error(ErrorCode::kOverloaded, "the node is short of CPU, and is running {} long scans", scans_.size());
   }
 
   std::list<const Entry*> scans_;  // Oldest first.

@@ -26,6 +26,8 @@ constexpr Duration kMaxMediumSliceDelay = 1s;
 // A long query has several slices waiting, and a replica that takes over with cold caches has many such queries.
 constexpr size_t kMaxLateLongSliceCount = 128;
 constexpr Duration kMaxLongSliceDelay = 2s;
+// A scan whose slice takes longer than this counts as long.
+constexpr Duration kProgressCheckPeriod = 1s;
 constexpr Duration kIdlePartTimeout = 2s;
 constexpr size_t kMaxRunningRequestCount = 16'384;
 
@@ -157,13 +159,22 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Shard
                                      TimePoint deadline) {
   TaskGroup<Result<SliceOutcome>> slices(context_.runtime);
   uint64_t started_count = 0;
+  Duration cpu_time{};  // A slice that ended early by its estimate counts in full.
   std::optional<LongScanLimiter::Entry> long_scan;
   while (!slices.empty() || !execution->is_finished()) {
     if (slices.empty()) slices.spawn_task(run_slice(execution, started_count++, /*is_alone=*/true));
-    const std::optional<Result<SliceOutcome>> result = co_await slices.wait_for_result(deadline);
-    if (!result) co_return make_time_limit_error(context_.options);
+    const std::optional<Result<SliceOutcome>> result =
+        co_await slices.wait_for_result(std::min(deadline, context_.runtime.get_time() + kProgressCheckPeriod));
+    const TimePoint now = context_.runtime.get_time();
+    if (!result && now >= deadline) co_return make_time_limit_error(context_.options);
+    if (!result || (progress.finished_slice_count >= kUnqueuedSliceCount && (*result)->has_more_steps)) {
+      if (!long_scan) long_scan.emplace(long_scans_, hash_query_text(execution->get_request()), now);
+      if (const Status status = long_scan->check_progress(cpu_time, now, deadline); !status) co_return status;
+    }
+    if (!result) continue;
     const SliceOutcome& outcome = **result;
     ++progress.finished_slice_count;
+    cpu_time += std::max(outcome.cpu_time, Slice::kLength);
     context_.statistics.scanned_row_count += outcome.scanned_row_count;
     if (outcome.error && outcome.last_part && indicates_damage(outcome.error->code)) {
       source_.report_suspect_part(execution->context.snapshot->shard, *outcome.last_part);
@@ -172,12 +183,6 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Shard
     }
     if (outcome.error) co_return *outcome.error;
     if (!outcome.has_more_steps) continue;
-    if (progress.finished_slice_count >= kUnqueuedSliceCount) {
-      const TimePoint now = context_.runtime.get_time();
-      if (!long_scan) long_scan.emplace(long_scans_, hash_query_text(execution->get_request()), now);
-      if (const Status status = long_scan->check_progress(progress.finished_slice_count, now); !status)
-        co_return status;
-    }
     // Parallelism grows with the work done, so a query that is about to end does not wake many threads.
     const uint64_t target_count =
         std::min<uint64_t>(progress.finished_slice_count, context_.options.max_parallel_slices);
@@ -208,7 +213,7 @@ Task<Result<ShardServer::SliceOutcome>> ShardServer::run_slice(std::shared_ptr<E
   if (slice_index >= kUnqueuedSliceCount) permit = co_await long_slice_permits_.acquire_permit();
   Throttle& throttle = is_first ? first_slice_throttle_ : later_slice_throttle_;
   const Duration estimate = is_first ? mean_first_slice_time_ : Slice::kLength;
-  const Status status = co_await throttle.admit_work(is_first ? execution->get_request().rank : slice_index,
+  const Status status = co_await throttle.admit_work(is_first ? execution->get_request().rank : 0,
                                                      estimate + (is_first ? kRequestCost : 0s));
   if (!status) co_return SliceOutcome{.error = status.get_error()};
   if (is_urgent) backlog_entry.emplace(backlog, context_.runtime.get_time());

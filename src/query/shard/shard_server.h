@@ -39,6 +39,9 @@ class ShardServer {
   ShardServer(QueryContext& context, ShardAccess source);
 
   uint64_t get_cache_bytes() const { return caches_->indexes.get_used_bytes(); }
+  uint64_t get_throttled_count() const {
+    return first_slice_throttle_.get_delayed_count() + later_slice_throttle_.get_delayed_count();
+  }
 
  private:
   class Execution;
@@ -57,7 +60,7 @@ class ShardServer {
   ShardAccess source_;
   std::shared_ptr<ScanCaches> caches_;
   Semaphore long_slice_permits_;
-  // The first slices of requests are ranked by their queries, and later ones by how many slices preceded them.
+  // The first slices of requests are ranked by their queries, and later ones start in the order of arrival.
   Throttle first_slice_throttle_;
   Throttle later_slice_throttle_;
   // What a first slice is charged until its CPU time is known.

@@ -245,6 +245,14 @@ TEST_F(OverloadTest, StarvedLongScansAreRefusedSoThatTheOldestFinish) {
   EXPECT_LE(answer_count, LongScanLimiter::kMaxScanCount);
 }
 
+TEST_F(OverloadTest, ScanThatGetsNoCpuIsRefusedBeforeTheTimeLimit) {
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
+    cluster.get_node(index).runtime.set_work_delays({.stall_probability = 1, .max_stall = 1000h});
+  }
+  const auto result = cluster.run_query(cluster.get_gateway().query_logs({.query = service_query, .limit = 1}, {}));
+  EXPECT_EQ(result.get_error().code, ErrorCode::kOverloaded);
+}
+
 TEST_F(OverloadTest, SaturatedGatewayHedgesOnlyAfterAStall) {
   cluster.get_node(2).runtime.set_saturated(true);
   cluster.get_node(0).runtime.halt_process();
