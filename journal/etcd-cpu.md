@@ -31,6 +31,10 @@ at 5 to 6 ms. The price is that a goroutine can wait for up to two slacks behind
 
 Logging is at the error level and compaction runs once a minute. Neither was measured by itself.
 
+A heartbeat every 100 ms instead of 50, with the same election timeout, took the three members of a 12-shard cluster from
+0.064, 0.070 and 0.067 cores to 0.056, 0.058 and 0.053. That is 1.5% of the cluster, for half as many heartbeats before an
+election, so it was dropped.
+
 ## Requests are what costs
 
 | Load | Requests in 10 s | Cores | Median append |

@@ -84,7 +84,8 @@ Each pair shared one processor; the three pairs differ because their sibling thr
 |---|---|---|---|---|
 | Nothing | 188, 156, 245 | 2,058, 2,039, 3,067 | 279, 399, 491 | |
 | Skip the hex test for values under 16 bytes | 191, 154, 242 | 2,128, 2,093, 2,942 | 274, 377, 464 | Kept, for 2 to 5% on container logs |
-| Also force the literal check to have one branch | 191, 156, 244 | 2,095, 2,067, 3,048 | 273, 377, 461 | Dropped |
+| Add rows to their builders 16 at a time, to avoid store-forwarding stalls (a later run) | 195, 171, 186 to 198, 172, 187 | 2,499, 2,306, 2,319 to 2,506, 2,282, 2,296 | 284, 318, 343 to 283, 317, 334 | Dropped |
+| Force the literal check to have one branch | 191, 156, 244 | 2,095, 2,067, 3,048 | 273, 377, 461 | Dropped |
 
 We had estimated 10 ns for a nested field, and it takes about 21. Most samples fall on the branch between a string and a
 literal, which the data makes unpredictable, and on the vector chain that must finish before it resolves. The AVX-512

@@ -86,6 +86,7 @@ per second. Each row adds to the one above it.
 | Poll every shipper that does not wait for its responses | 767, 798 | 258, 279 | 2% |
 | Free the parser and the headers before the wait; cache the route and the host check; format directly | 714, 750 | 234, 238 | 6% |
 | Prefetch a coroutine's frame before resuming it | 718, 745 | 227, 224 | 3 to 6% of that user time; not visible in the total |
+| Prefetch one frame further up instead (later, three rounds) | 701, 713, 701 to 699, 710, 695 | 254, 260, 253 to 246, 250, 247 | 3% of that user time |
 
 The first explains the failed attempt above: a sender whose period equals the part interval is answered quickly every
 time, so no count of quick answers keeps it polled. Now the handler says whether the sender was waiting.

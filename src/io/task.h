@@ -49,9 +49,8 @@ class [[nodiscard]] Task {
   struct promise_type : detail::TaskValue<T> {
     struct FinalAwaiter : std::suspend_always {
       std::coroutine_handle<> await_suspend(Handle handle) noexcept {
-        const std::coroutine_handle<> continuation = handle.promise().continuation;
-        detail::prefetch_frame(continuation);
-        return continuation;
+        detail::prefetch_frame(handle.promise().outer_continuation);
+        return handle.promise().continuation;
       }
     };
     Task get_return_object() { return Task(Handle::from_promise(*this)); }
@@ -60,6 +59,8 @@ class [[nodiscard]] Task {
     void unhandled_exception() { exception = std::current_exception(); }
 
     std::coroutine_handle<> continuation;
+    // The continuation of that coroutine, or else the same. Its frame is loaded while that one runs.
+    std::coroutine_handle<> outer_continuation;
     std::exception_ptr exception;
   };
 
@@ -73,8 +74,12 @@ class [[nodiscard]] Task {
   }
 
   bool await_ready() const noexcept { return false; }
-  std::coroutine_handle<> await_suspend(std::coroutine_handle<> awaiter) noexcept {
-    handle_.promise().continuation = awaiter;
+  template <class Promise>
+  std::coroutine_handle<> await_suspend(std::coroutine_handle<Promise> awaiter) noexcept {
+    handle_.promise().continuation = handle_.promise().outer_continuation = awaiter;
+    if constexpr (requires { awaiter.promise().continuation; }) {
+      handle_.promise().outer_continuation = awaiter.promise().continuation;
+    }
     return handle_;
   }
   T await_resume() {
