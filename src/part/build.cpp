@@ -58,7 +58,10 @@ class BlockShapes {
     uint32_t parent_id = table.intern_parent(text.substr(0, 0));
     visit_shape_keys(
         text, [&](std::string_view parent) __attribute__((always_inline)) { parent_id = table.intern_parent(parent); },
-        [&](std::string_view leaf, uint32_t kind) __attribute__((always_inline)) { *key++ = table.make_key(parent_id, leaf, kind); hex_count += static_cast<uint32_t>(is_hex_kind(kind)); });
+        [&](std::string_view leaf, uint32_t kind) __attribute__((always_inline)) {
+          *key++ = table.make_key(parent_id, leaf, kind);
+          hex_count += static_cast<uint32_t>(is_hex_kind(kind));
+        });
     table.intern_keys(key - keys, [keys](size_t index) { return keys[index]; }, key_ids_.keys.extend(key - keys));
     key_ids_.offsets.push_back(key_ids_.keys.size());
     uses_.push_back({kUnmappedIndex, hex_count});
@@ -260,7 +263,8 @@ WINTRAIL_KERNEL void write_rows(std::span<const SortedRows::Entry> entries, RowP
     BatchRow row({entry.data, entry.size});
     encoder.add_row_key(entry.timestamp_ns, 0, encoder.intern_level(row.level));
     const uint32_t shape = shapes.find_granule_shape(entry.shape_id);
-    for (size_t count = shapes.get_hex_count(entry.shape_id); count > 0; --count) fields.add_hex_value(row.rest.read_text());
+    for (size_t count = shapes.get_hex_count(entry.shape_id); count > 0; --count)
+      fields.add_hex_value(row.rest.read_text());
     encoder.get_messages().add_message(row.rest.get_remaining_bytes());
     fields.add_row(shape, row.record);
   }

@@ -65,7 +65,8 @@ void check_error(const Status& status) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static const std::vector<BuiltPart> samples = {
-      make_sample_block(3, 0), make_sample_block(60, 0), make_wide_block(), merge_in_memory(std::vector{make_wide_block()}),
+      make_sample_block(3, 0), make_sample_block(60, 0), make_wide_block(),
+      merge_in_memory(std::vector{make_wide_block()}),
       merge_in_memory(std::vector{make_sample_block(160, 0), make_sample_block(160, 5000)})};
   FuzzedDataProvider input(data, size);
   std::string bytes(samples[input.ConsumeIntegralInRange<size_t>(0, samples.size() - 1)].bytes.get_view());

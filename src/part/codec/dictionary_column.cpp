@@ -19,6 +19,23 @@ WINTRAIL_KERNEL void DictionaryColumn::intern_queue() {
 void DictionaryColumn::resolve_queue() {
   if (resolved_count_ == size()) return;
   run_kernel<&DictionaryColumn::intern_queue>(this);
+  mark_resolved();
+}
+
+WINTRAIL_KERNEL void DictionaryColumn::intern_texts(const StringList& texts) {
+  const auto get_text = [bytes = texts.bytes.data(), offsets = texts.offsets.data()](size_t index) {
+    return TaggedText{{bytes + offsets[index], offsets[index + 1] - offsets[index]}};
+  };
+  dictionary_.intern_all(texts.size(), get_text, indexes_.extend(texts.size()));
+}
+
+void DictionaryColumn::add_texts(const StringList& texts) {
+  resolve_queue();
+  run_kernel<&DictionaryColumn::intern_texts>(this, texts);
+  mark_resolved();
+}
+
+void DictionaryColumn::mark_resolved() {
   queue_size_ = 0;
   resolved_count_ = size();
   weight_ = dictionary_.get_strings().bytes.size() + (kEntryWeight * dictionary_.size()) + (kIndexWeight * size());

@@ -40,6 +40,9 @@ class DictionaryColumn {
     indexes_.push_back(offset);
   }
 
+  // Takes no handles, and keeps no reference to `texts`.
+  void add_texts(const StringList& texts);
+
   void resolve_queue();
 
   size_t size() const { return indexes_.size(); }
@@ -66,6 +69,8 @@ class DictionaryColumn {
   };
 
   WINTRAIL_KERNEL void intern_queue();
+  WINTRAIL_KERNEL void intern_texts(const StringList& texts);
+  void mark_resolved();
 
   StringDictionary dictionary_;
   // Dictionary indexes up to resolved_count_, and then handles minus first_handle_.

@@ -42,7 +42,8 @@ class ShortText {
   // The NH hash, as in StringDictionary.
   [[gnu::always_inline]] uint32_t compute_hash(const ShortText& seeds) const {
     using Pairs = uint64_t __attribute__((ext_vector_type(4)));
-    const auto pairs = __builtin_bit_cast(Pairs, __builtin_bit_cast(Words, words_) + __builtin_bit_cast(Words, seeds.words_));
+    const auto pairs =
+        __builtin_bit_cast(Pairs, __builtin_bit_cast(Words, words_) + __builtin_bit_cast(Words, seeds.words_));
     return (__builtin_reduce_add((pairs & UINT32_MAX) * (pairs >> 32)) * 0x9e3779b97f4a7c15) >> 32;
   }
 

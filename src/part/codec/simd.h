@@ -161,6 +161,12 @@ class BasicTextWindow {
   }
   [[gnu::always_inline]] void store_bytes(char* destination) const { std::memcpy(destination, &bytes_, kSize); }
 
+  [[gnu::always_inline]] BasicTextWindow& replace_bytes(uint64_t mask, uint8_t byte) {
+    using Selection = int8_t __attribute__((ext_vector_type(kSize)));
+    bytes_ = -__builtin_convertvector(__builtin_bit_cast(Bits, static_cast<Mask>(mask)), Selection) ? Bytes(byte) : bytes_;
+    return *this;
+  }
+
   [[gnu::always_inline]] uint64_t match_byte(uint8_t byte) const { return convert_to_mask(bytes_ == byte); }
   [[gnu::always_inline]] uint64_t match_range(uint8_t first, uint8_t last) const {
     return convert_to_mask(bytes_ - first <= static_cast<uint8_t>(last - first));

@@ -89,7 +89,8 @@ template <Alphabet kAlphabet>
 WINTRAIL_KERNEL void pack_digits(const char* __restrict digits, size_t byte_count, char* __restrict bytes) {
   for (size_t index = 0; index < byte_count; ++index) {
     const auto pair = load_unaligned<uint16_t>(digits + (2 * index));
-    const uint16_t nibbles = kAlphabet == Alphabet::kHex ? (pair & 0x0f0f) + (9 * ((pair >> 6) & 0x0101)) : pair - (0x0101 * kFirstNumericByte);
+    const uint16_t nibbles = kAlphabet == Alphabet::kHex ? (pair & 0x0f0f) + (9 * ((pair >> 6) & 0x0101))
+                                                         : pair - (0x0101 * kFirstNumericByte);
     bytes[index] = static_cast<char>((nibbles & 15) | (nibbles >> 4));
   }
 }
@@ -100,7 +101,9 @@ WINTRAIL_KERNEL void unpack_digits(const char* __restrict bytes, size_t byte_cou
     const uint16_t byte = static_cast<uint8_t>(bytes[index]);
     const uint16_t nibbles = (byte | (byte << 4)) & 0x0f0f;
     const uint16_t letters = (static_cast<uint16_t>(nibbles + 0x0606) >> 4) & 0x0101;
-    store_unaligned<uint16_t>(digits + (2 * index), kAlphabet == Alphabet::kHex ? nibbles + 0x3030 + (letters * ('a' - '9' - 1)) : nibbles + (0x0101 * kFirstNumericByte));
+    store_unaligned<uint16_t>(digits + (2 * index), kAlphabet == Alphabet::kHex
+                                                        ? nibbles + 0x3030 + (letters * ('a' - '9' - 1))
+                                                        : nibbles + (0x0101 * kFirstNumericByte));
   }
 }
 
@@ -149,7 +152,8 @@ void write_bytes(ByteBuffer& output, std::string_view bytes, Effort effort, Alph
   write_varint(output, bytes.size());
   const bool uses_zstd = effort == Effort::kHigh && bytes.size() >= kMinZstdBytes;
   ByteBuffer probe;
-  if (alphabet == Alphabet::kNumeric || (uses_zstd && alphabet == Alphabet::kHex && !try_write_compressed(probe, bytes, Compression::kLz4)) ||
+  if (alphabet == Alphabet::kNumeric ||
+      (uses_zstd && alphabet == Alphabet::kHex && !try_write_compressed(probe, bytes, Compression::kLz4)) ||
       !try_write_compressed(output, bytes, uses_zstd ? Compression::kZstd : Compression::kLz4)) {
     write_fixed(output, Compression::kNone);
     output.append(bytes);

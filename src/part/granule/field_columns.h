@@ -4,7 +4,8 @@
 // 2. The hex values, in row order.
 // 3. The records. With low effort they are one page, compressed as text or by record_codec.h. With high effort they are
 //    transposed: each key has a column, with its distinct values and an index for each occurrence in a record.
-//    Consecutive columns share a page, so that thousands of small columns are compressed together and a query for one field reads little else.
+//    Consecutive columns share a page, so that thousands of small columns are compressed together and a query for one
+//    field reads little else.
 #pragma once
 
 #include <cstdint>
@@ -154,8 +155,8 @@ class FieldEncoder {
     const uint32_t source_shape = source.record_shapes_[record];
     const uint32_t first_hex_index = source.hex_offsets_[row];
     const uint32_t hex_count = source.hex_offsets_[row + 1] - first_hex_index;
-    const uint32_t shape =
-        find_shape(map.shape_handles[source_shape], hex_count, [&] { return translate_shape(source, source_shape, map); });
+    const uint32_t shape = find_shape(map.shape_handles[source_shape], hex_count,
+                                      [&] { return translate_shape(source, source_shape, map); });
     records_.add_cached_text(source.records_[record], shape, map.record_handles[record]);
     weight_ += source.shapes_[source_shape].size();
     hex_values_.append(source.hex_values_, first_hex_index, hex_count);

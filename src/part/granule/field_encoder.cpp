@@ -18,7 +18,8 @@ void check_record_end(const ByteReader& record) {
 class PageWriter {
  public:
   PageWriter(const StringDictionary& records, const ShapeList& shapes, std::span<const uint32_t> kinds)
-      : bytes_(records.get_strings().bytes.data()), column_offsets_(shapes.count_occurrences(records.get_tags(), kinds)) {
+      : bytes_(records.get_strings().bytes.data()),
+        column_offsets_(shapes.count_occurrences(records.get_tags(), kinds)) {
     column_offsets_.push_back(0);
     values_.resize(convert_counts_to_offsets(column_offsets_));
     transpose_records(records, shapes, kinds);
@@ -77,7 +78,8 @@ class PageWriter {
     const Buffer<Cursor> storage(kinds.size());
     Cursor* const cursors = storage.data();
     for (size_t key = 0; key < kinds.size(); ++key) {
-      cursors[key] = is_hex_kind(kinds[key]) ? Cursor{static_cast<uint32_t>(values_.size()), 0} : Cursor{column_offsets_[key], UINT32_MAX};
+      cursors[key] = is_hex_kind(kinds[key]) ? Cursor{static_cast<uint32_t>(values_.size()), 0}
+                                             : Cursor{column_offsets_[key], UINT32_MAX};
     }
     ValueRange* const values = values_.data();
     const char* const bytes = bytes_;
@@ -107,7 +109,9 @@ class PageWriter {
 
   // Sets indexes_, and returns the distinct values.
   [[gnu::always_inline]] const StringList& intern_values(std::span<const ValueRange> column) {
-    const auto get_text = [column, bytes = bytes_](size_t index) { return std::string_view(bytes + column[index].offset, column[index].size); };
+    const auto get_text = [column, bytes = bytes_](size_t index) {
+      return std::string_view(bytes + column[index].offset, column[index].size);
+    };
     uint32_t max_size = 0;
     for (const ValueRange& value : column) max_size = std::max(max_size, value.size);
     if (max_size > ShortText::kMaxSize) {
@@ -116,7 +120,9 @@ class PageWriter {
       return dictionary_.get_strings();
     }
     short_dictionary_.clear(column.size());
-    short_dictionary_.intern_all(column.size(), [=](size_t index) __attribute__((always_inline)) { return ShortText(get_text(index)); }, indexes_.data());
+    short_dictionary_.intern_all(
+        column.size(), [=](size_t index) __attribute__((always_inline)) { return ShortText(get_text(index)); },
+        indexes_.data());
     short_dictionary_.copy_texts(short_values_);
     return short_values_;
   }
@@ -221,7 +227,7 @@ std::span<const uint32_t> FieldEncoder::translate_shape(const FieldDecoder& sour
   // No id has the top bit.
   uint32_t id_bits = 0;
 #pragma clang loop vectorize(disable) unroll_count(4)
-  for (const uint32_t key : keys) id_bits |= *ids++ = key_ids[key];
+  for (const uint32_t key : keys) id_bits |= * ids++ = key_ids[key];
   if (id_bits != kUnmappedIndex) return translated_shape_;
   uint32_t* unmapped = unmapped_keys_.reserve_tail(keys.size());
   for (size_t index = 0; index < keys.size(); ++index) {

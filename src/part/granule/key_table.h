@@ -18,7 +18,9 @@ class KeyTable {
   size_t size() const { return keys_.size(); }
 
   // Returns the parent's id.
-  [[gnu::always_inline]] uint32_t intern_parent(std::string_view parent) { return parents_.intern(make_name(parent, 0)); }
+  [[gnu::always_inline]] uint32_t intern_parent(std::string_view parent) {
+    return parents_.intern(make_name(parent, 0));
+  }
   [[gnu::always_inline]] ShortText make_key(uint32_t parent_id, std::string_view leaf, uint32_t kind) {
     return make_name(leaf, (parent_id << kKeyKindBits) | kind);
   }
@@ -31,7 +33,9 @@ class KeyTable {
   uint32_t get_kind(uint32_t id) const { return get_key(id).tag & kMaxKeyKind; }
   // Estimates the memory of a decoded key.
   size_t get_key_weight(uint32_t id) const { return kKeyWeight + get_parent(id).size() + get_key(id).text.size(); }
-  size_t get_weight() const { return long_names_.get_strings().bytes.size() + (kKeyWeight * (parents_.size() + size())); }
+  size_t get_weight() const {
+    return long_names_.get_strings().bytes.size() + (kKeyWeight * (parents_.size() + size()));
+  }
 
   // Writes what KeyList reads.
   void write_keys(ByteBuffer& output, std::span<const uint32_t> ids, Effort effort) const;

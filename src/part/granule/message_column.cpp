@@ -54,6 +54,17 @@ void MessageEncoder::prefetch_rows(const MessageDecoder& source, uint32_t row, u
   prefetch_next_line(&map.template_handles[index]);
 }
 
+void MessageEncoder::split_queue() {
+  const std::span<const std::string_view> messages(queue_.data(), std::exchange(queue_size_, 0));
+  const StringList& templates = splitter_.split_messages(messages, numbers_, hex_values_);
+  templates_.add_texts(templates);
+  for (size_t index = 0; index < messages.size(); ++index) {
+    if (needs_scan(MessageTemplate(templates[index]))) collect_id_hashes(messages[index], scanned_id_hashes_);
+  }
+  scanned_row_count_ += messages.size();
+  queued_weight_ = 0;
+}
+
 void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const {
   // Every search decompresses the templates. While they are few, zstd would save less than a byte for each row.
   constexpr size_t kMinZstdBytesPerRow = 32;

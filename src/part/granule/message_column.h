@@ -2,6 +2,7 @@
 // into them, which decide most substring searches alone, and the variables.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -10,6 +11,7 @@
 #include "part/codec/text_codec.h"
 #include "part/granule/id_hash.h"
 #include "part/granule/line_column.h"
+#include "part/granule/message_splitter.h"
 #include "part/granule/message_template.h"
 
 namespace wintrail::columnar {
@@ -52,19 +54,13 @@ class MessageEncoder {
   // `message` must be padded, and stay valid until resolve_queue.
   [[gnu::always_inline]] void add_message(std::string_view message) {
     if (message.size() >= LineEncoder::kMinMessageBytes) [[unlikely]] {
-      message = lines_.add_message(templates_.size(), message);
+      message = lines_.add_message(templates_.size() + queue_size_, message);
     }
-    // Queued templates point into the buffer, so it may grow only while there are none.
-    if (message.size() + MessageTemplate::kTrailerBytes >= queued_templates_.get_spare_capacity()) [[unlikely]] {
-      resolve_queue();
-      queued_templates_.reserve_tail(kQueuedTemplateBytes);
+    queue_[queue_size_++] = message;
+    queued_weight_ += kMaxWeightPerByte * (message.size() + kQueuedMessageOverhead);
+    if (queue_size_ == queue_.size()) [[unlikely]] {
+      split_queue();
     }
-    const size_t start = queued_templates_.size();
-    split_message(message, queued_templates_, numbers_, hex_values_);
-    const std::string_view entry(&queued_templates_[start], queued_templates_.end());
-    templates_.add_text(entry, 0);
-    if (needs_scan(MessageTemplate(entry))) collect_id_hashes(message, scanned_id_hashes_);
-    ++scanned_row_count_;
   }
 
   // Prefetches what copy_row reads for the rows after the first `row_count` from `row`.
@@ -86,13 +82,13 @@ class MessageEncoder {
 
   // Ends every reference to a source or a message, and must precede writing.
   void resolve_queue() {
+    if (queue_size_ > 0) split_queue();
     templates_.resolve_queue();
-    queued_templates_.clear();
     lines_.get_column().resolve_queue();
   }
 
   size_t get_weight() const {
-    return templates_.get_weight() + lines_.get_weight() + hex_values_.bytes.size() +
+    return queued_weight_ + templates_.get_weight() + lines_.get_weight() + hex_values_.bytes.size() +
            (sizeof(uint32_t) * (numbers_.size() + hex_values_.size()));
   }
 
@@ -110,7 +106,11 @@ class MessageEncoder {
   }
 
  private:
-  static constexpr size_t kQueuedTemplateBytes = 12 << 10;
+  // These bound the weight of a message before it is split. At worst every second byte is a number.
+  static constexpr size_t kMaxWeightPerByte = 3;
+  static constexpr size_t kQueuedMessageOverhead = 16;
+
+  void split_queue();
 
   // Whether a message may have an id that is neither a hex value nor in its template's text.
   static bool needs_scan(MessageTemplate message_template) {
@@ -121,7 +121,10 @@ class MessageEncoder {
   Buffer<uint32_t> numbers_;
   StringList hex_values_;
   LineEncoder lines_;
-  ByteBuffer queued_templates_;
+  MessageSplitter splitter_;
+  std::array<std::string_view, 64> queue_;
+  size_t queue_size_ = 0;
+  size_t queued_weight_ = 0;
   // From the rows of add_message, which therefore need not be rendered.
   Buffer<uint32_t> scanned_id_hashes_;
   size_t scanned_row_count_ = 0;

@@ -45,10 +45,7 @@ class MessageTemplate {
   std::string_view text_;
 };
 
-// Appends the template of padded `message` to `entry`, and its variables to the others.
-void split_message(std::string_view message, ByteBuffer& entry, Buffer<uint32_t>& numbers, StringList& hex_values);
-
-// The inverse. The variables start at `numbers` and at hex_values[first_hex_index]. Sets `message`.
+// Inverts MessageSplitter. The variables start at `numbers` and at hex_values[first_hex_index]. Sets `message`.
 void render_message(MessageTemplate message_template, const uint32_t* numbers, const StringList& hex_values,
                     size_t first_hex_index, ByteBuffer& message);
 

@@ -54,11 +54,15 @@ WINTRAIL_KERNEL size_t encode_values(const StringList& records, std::span<const 
       const uint64_t matches = value.match_window(ShortTextWindow(input + static_cast<uint32_t>(entry)));
       const uint32_t distance = output_offset - (entry >> 32);
       // The value is stored if it differs, is too distant, or is shorter than a reference. That cannot be predicted.
-      const uint64_t reasons = (~matches & ((uint64_t{1} << size) - 1)) | (distance / (kMaxDistance + 1)) | ((size - kReferenceSize) >> 32);
+      const uint64_t reasons =
+          (~matches & ((uint64_t{1} << size) - 1)) | (distance / (kMaxDistance + 1)) | ((size - kReferenceSize) >> 32);
       const uint64_t mask = 0 - static_cast<uint64_t>(reasons != 0);
-      const auto select = [&](uint64_t if_stored, uint64_t otherwise) { return otherwise ^ ((if_stored ^ otherwise) & mask); };
+      const auto select = [&](uint64_t if_stored, uint64_t otherwise) {
+        return otherwise ^ ((if_stored ^ otherwise) & mask);
+      };
       value.store_bytes(output + output_offset);
-      store_unaligned<uint16_t>(output + output_offset, select(load_unaligned<uint16_t>(input + offset), __builtin_bswap16(distance)));
+      store_unaligned<uint16_t>(output + output_offset,
+                                select(load_unaligned<uint16_t>(input + offset), __builtin_bswap16(distance)));
       entry = select(offset | (uint64_t{output_offset} << 32), entry);
       output_offset += select(size, kReferenceSize);
       offset += size;
@@ -99,7 +103,8 @@ bool try_write_referenced_records(ByteBuffer& output, const StringList& records,
                                   std::span<const uint32_t> value_counts) {
   const size_t value_count = std::reduce(value_counts.begin(), value_counts.end(), size_t{0});
   const size_t byte_count = records.bytes.size();
-  if (value_count < kMinValueCount || byte_count > std::min(kMaxMeanValueSize * value_count, kMaxTextBytes)) return false;
+  if (value_count < kMinValueCount || byte_count > std::min(kMaxMeanValueSize * value_count, kMaxTextBytes))
+    return false;
   const size_t start = output.size();
   write_lengths(output, records, Effort::kLow);
   char* const header = output.reserve_tail(sizeof(uint32_t) + byte_count);
@@ -113,7 +118,8 @@ bool try_write_referenced_records(ByteBuffer& output, const StringList& records,
 void read_referenced_records(ByteReader& input, size_t max_count, StringList& records) {
   const uint64_t byte_count = read_lengths(input, max_count, records);
   const std::string_view bytes = input.read_bytes(input.read_fixed<uint32_t>());
-  check_format(byte_count <= bytes.size() * (kMaxReferencedSize / kReferenceSize), "the size of the records is impossible");
+  check_format(byte_count <= bytes.size() * (kMaxReferencedSize / kReferenceSize),
+               "the size of the records is impossible");
   records.bytes.resize(byte_count);
   run_kernel<decode_values>(bytes, std::span(records.bytes));
 }

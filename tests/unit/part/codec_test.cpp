@@ -2,14 +2,15 @@
 
 #include <regex>
 
+#include "common/result.h"
 #include "part/codec/integer_codec.h"
 #include "part/codec/radix_sort.h"
 #include "part/codec/text_codec.h"
+#include "part/granule/field_record.h"
 #include "part/granule/id_hash.h"
+#include "part/granule/message_splitter.h"
 #include "part/granule/message_template.h"
 #include "part/granule/record_codec.h"
-#include "part/granule/field_record.h"
-#include "common/result.h"
 #include "unit/part/random_rows.h"
 
 namespace wintrail::columnar {
@@ -105,7 +106,8 @@ TEST(RecordCodec, RejectsRecordsThatDisagreeWithTheirShape) {
   const StringList records = draw_records(random, 30, 40);
   const auto write_records = [&](uint32_t value_count) {
     ByteBuffer bytes;
-    return capture_failure([&] { try_write_referenced_records(bytes, records, std::vector<uint32_t>(30, value_count)); });
+    return capture_failure(
+        [&] { try_write_referenced_records(bytes, records, std::vector<uint32_t>(30, value_count)); });
   };
   EXPECT_TRUE(write_records(40));
   EXPECT_FALSE(write_records(39));
@@ -126,26 +128,62 @@ TEST(RadixSort, IsStable) {
   }
 }
 
-TEST(MessageTemplate, RendersWhatItSplit) {
+// Returns the template, with # for a number and % for a hex value, and then ! if the message must be scanned for ids.
+std::string describe_template(std::string_view message) {
+  Buffer<uint32_t> numbers;
+  StringList hex_values;
+  MessageSplitter splitter;
+  const ByteBuffer padded = pad_text(message);
+  const MessageTemplate message_template(splitter.split_messages({{padded.get_view()}}, numbers, hex_values)[0]);
+  std::string text(message_template.get_text());
+  std::ranges::replace(text, static_cast<char>(kNumberPlaceholder), '#');
+  std::ranges::replace(text, static_cast<char>(kHexPlaceholder), '%');
+  return message_template.has_text_ids() ? text + "!" : text;
+}
+
+TEST(MessageSplitter, FindsTheSameVariablesAtEveryOffset) {
+  for (size_t offset = 0; offset < 200; ++offset) {
+    const std::string indent(offset, ' ');
+    EXPECT_EQ(describe_template(indent + "GET /v2/x86/p123/1742 took 595.04ms, id fbb9d923504ebbd1"),
+              indent + "GET /v2/x86/p#/# took #.#ms, id %");
+    EXPECT_EQ(describe_template(indent + "6c6aa74b-9350-f0a4-8dd4-286717935068."), indent + "%-%-%-%-%.");
+    EXPECT_EQ(describe_template(indent + "at 1799400000123"), indent + "at ##!");
+    EXPECT_EQ(describe_template(indent + "pod_6c6aa74b"), indent + "pod_%!");
+  }
+}
+
+TEST(MessageSplitter, GivesTemplatesThatRenderTheMessages) {
   SeededRandom random(4);
-  for (int iteration = 0; iteration < 50'000; ++iteration) {
-    const std::string message = draw_text(random, iteration % 100 == 0 ? 1500 : 14);
-    ByteBuffer entry;
+  MessageSplitter splitter;
+  for (int iteration = 0; iteration < 10'000; ++iteration) {
+    std::vector<ByteBuffer> storage(random.draw_index(12));
+    std::vector<std::string_view> messages;
+    for (ByteBuffer& message : storage) {
+      message = pad_text(draw_text(random, random.draw_bool(0.01) ? 1500 : 14));
+      messages.push_back(message.get_view());
+    }
     Buffer<uint32_t> numbers;
     StringList hex_values;
-    split_message(pad_text(message).get_view(), entry, numbers, hex_values);
-    const MessageTemplate message_template(entry.get_view());
-    ASSERT_EQ(message_template.get_number_count(), numbers.size());
-    ASSERT_EQ(message_template.get_hex_count(), hex_values.size());
-    ByteBuffer rendered;
-    render_message(message_template, numbers.data(), hex_values, 0, rendered);
-    ASSERT_EQ(rendered.get_view(), message);
-    if (message_template.has_text_ids()) continue;
+    const StringList& templates = splitter.split_messages(messages, numbers, hex_values);
+    ASSERT_EQ(templates.size(), messages.size());
     Buffer<uint32_t> hashes;
     collect_word_hashes(hex_values, hashes);
-    for (const std::string_view token : find_id_tokens(message)) {
-      ASSERT_EQ(std::ranges::count(hashes, hash_id_token(token)) > 0, true) << token << " in " << message;
+    size_t number_count = 0;
+    size_t hex_count = 0;
+    for (size_t index = 0; index < messages.size(); ++index) {
+      const MessageTemplate message_template(templates[index]);
+      ByteBuffer rendered;
+      render_message(message_template, numbers.data() + number_count, hex_values, hex_count, rendered);
+      ASSERT_EQ(rendered.get_view(), messages[index]);
+      number_count += message_template.get_number_count();
+      hex_count += message_template.get_hex_count();
+      if (message_template.has_text_ids()) continue;
+      for (const std::string_view token : find_id_tokens(messages[index])) {
+        ASSERT_GT(std::ranges::count(hashes, hash_id_token(token)), 0) << token << " in " << messages[index];
+      }
     }
+    ASSERT_EQ(number_count, numbers.size());
+    ASSERT_EQ(hex_count, hex_values.size());
   }
 }
 

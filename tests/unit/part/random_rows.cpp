@@ -121,9 +121,10 @@ Rows RowGenerator::draw_block(size_t row_count) {
       const size_t key = random_.draw_index(key_count_);
       field.path = make_path(key);
       field.type = random_.draw_bool(0.1) ? FieldType::kJson : FieldType::kString;
-      field.value = has_short_values_ && random_.draw_bool(0.99) ? draw_short_value(random_, key) : key % 3 == 0   ? fmt::format("{:x}", random_.draw_bits())
-                    : key % 3 == 1 ? random_.draw_element(phrases_)
-                                   : draw_text(random_, 2);
+      field.value = has_short_values_ && random_.draw_bool(0.99) ? draw_short_value(random_, key)
+                    : key % 3 == 0                               ? fmt::format("{:x}", random_.draw_bits())
+                    : key % 3 == 1                               ? random_.draw_element(phrases_)
+                                                                 : draw_text(random_, 2);
     }
   }
   return rows;
