@@ -12,6 +12,21 @@ constexpr size_t kMinEntryBytes = 16;
 // The last entry takes the rest of the message.
 constexpr size_t kMaxRowEntries = 4096;
 
+// Returns the size of the first entry of padded `text`.
+[[gnu::always_inline]] inline size_t measure_entry(std::string_view text) {
+  for (size_t offset = kMinEntryBytes; offset < text.size(); offset += TextWindow::kSize) {
+    const uint64_t line_feeds = TextWindow(&text[offset]).match_byte('\n');
+    if (line_feeds != 0) return std::min(text.size(), offset + std::countr_zero(line_feeds));
+  }
+  return text.size();
+}
+
+// Both texts must be padded.
+[[gnu::always_inline]] inline bool starts_with_lines(std::string_view text, std::string_view lines) {
+  return (text.size() > lines.size() ? text[lines.size()] == '\n' : text.size() == lines.size()) &&
+         are_padded_texts_equal({text.data(), lines.size()}, lines);
+}
+
 }  // namespace
 
 void LineDecoder::read_dictionary(ByteReader& input) {
@@ -39,18 +54,38 @@ void LineDecoder::append_row_text(uint32_t row, ByteBuffer& message) const {
 }
 
 WINTRAIL_KERNEL void LineEncoder::add_lines(std::string_view text) {
-  const size_t max_size = lines_.size() + kMaxRowEntries - 1;
-  size_t start = 0;
-  for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
-    uint64_t line_feeds = TextWindow(&text[offset]).match_byte('\n') & make_low_mask(text.size() - offset);
-    for (; line_feeds != 0; line_feeds &= line_feeds - 1) {
-      const size_t end = offset + std::countr_zero(line_feeds);
-      if (end - start < kMinEntryBytes || lines_.size() == max_size) continue;
-      lines_.add_text({&text[start], end - start}, 0);
-      start = end;
+  const StringList& entries = dictionary_.get_strings();
+  uint32_t index = entries.size();
+  for (size_t count = 1; !text.empty(); ++count, ++index) {
+    if (count == kMaxRowEntries || index >= entries.size() || !starts_with_lines(text, entries[index])) {
+      index = dictionary_.intern(text.substr(0, count == kMaxRowEntries ? text.size() : measure_entry(text)));
     }
+    indexes_.push_back(index);
+    text.remove_prefix(entries[index].size());
   }
-  lines_.add_text(text.substr(start), 0);
+}
+
+WINTRAIL_KERNEL void LineEncoder::copy_lines(const StringList& source, std::span<const uint32_t> source_indexes,
+                                             uint32_t* handles) {
+  const StringList& entries = dictionary_.get_strings();
+  uint32_t* output = indexes_.extend(source_indexes.size());
+  const uint32_t first_handle = first_handle_;
+  uint32_t entry_count = entries.size();
+  uint32_t next_index = entry_count;
+  for (const uint32_t source_index : source_indexes) {
+    uint32_t index = handles[source_index] - first_handle;
+    if (index >= entry_count) {
+      const std::string_view line = source[source_index];
+      // New entries of the source follow each other.
+      __builtin_prefetch(line.data() + 256);
+      __builtin_prefetch(line.data() + 320);
+      index = next_index < entry_count && are_padded_texts_equal(entries[next_index], line) ? next_index : dictionary_.intern(line);
+      entry_count = entries.size();
+      handles[source_index] = first_handle + index;
+    }
+    *output++ = index;
+    next_index = index + 1;
+  }
 }
 
 void LineEncoder::set_line_count(size_t row, size_t line_count) {
@@ -61,41 +96,43 @@ void LineEncoder::set_line_count(size_t row, size_t line_count) {
 std::string_view LineEncoder::add_message(size_t row, std::string_view message) {
   const size_t first_line_size = message.find('\n');
   if (first_line_size == std::string_view::npos) return message;
-  const size_t initial_size = lines_.size();
+  const size_t initial_size = indexes_.size();
   run_kernel<&LineEncoder::add_lines>(this, message.substr(first_line_size));
-  set_line_count(row, lines_.size() - initial_size);
+  set_line_count(row, indexes_.size() - initial_size);
   return message.substr(0, first_line_size);
 }
 
 void LineEncoder::copy_row(size_t row, const LineDecoder& source, uint32_t source_row, uint32_t* handles) {
   const std::span<const uint32_t> indexes = source.get_row_lines(source_row);
-  for (const uint32_t index : indexes) lines_.add_cached_text(source.get_dictionary()[index], 0, handles[index]);
+  run_kernel<&LineEncoder::copy_lines>(this, source.get_dictionary(), indexes, handles);
   set_line_count(row, indexes.size());
 }
 
 void LineEncoder::write_dictionary(ByteBuffer& output, Effort effort) const {
-  write_count(output, lines_.size());
-  if (lines_.size() > 0) write_strings(output, lines_.get_dictionary().get_strings(), effort);
+  write_count(output, indexes_.size());
+  if (indexes_.size() > 0) write_strings(output, dictionary_.get_strings(), effort);
 }
 
 // Lines that recur together have consecutive indexes, so differences are worth coding even in an inserted part.
 void LineEncoder::write_indexes(ByteBuffer& output, size_t row_count) const {
-  if (lines_.size() == 0) return;
+  if (indexes_.size() == 0) return;
   Buffer<uint32_t> values(row_count, 0);
   std::ranges::copy(line_counts_, values.begin());
   write_integers(output, values, Effort::kHigh);
   values.clear();
-  values.append(lines_.get_indexes());
+  values.append(indexes_);
   write_series(output, values, Effort::kHigh);
 }
 
 // Line feeds separate the entries, so they are scanned as one text.
 void LineEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
-  collect_id_hashes(lines_.get_dictionary().get_strings().bytes.get_view(), hashes);
+  collect_id_hashes(dictionary_.get_strings().bytes.get_view(), hashes);
 }
 
 void LineEncoder::clear() {
-  lines_.clear();
+  first_handle_ += dictionary_.size();
+  dictionary_.clear();
+  indexes_.clear();
   line_counts_.clear();
 }
 

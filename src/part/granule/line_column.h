@@ -6,8 +6,8 @@
 #include <span>
 #include <string_view>
 
-#include "part/codec/dictionary_column.h"
 #include "part/codec/effort.h"
+#include "part/codec/string_list.h"
 
 namespace wintrail::columnar {
 
@@ -32,6 +32,8 @@ class LineDecoder {
   Buffer<uint32_t> indexes_;
 };
 
+// Lines recur in the order in which they were first added. So each is compared with the entry after that of the line
+// before it, and is hashed only if they differ.
 class LineEncoder {
  public:
   // Shorter messages are left whole, so that all of their variables are extracted.
@@ -42,8 +44,11 @@ class LineEncoder {
   // `handles` has an element for each entry of `source`; see DictionaryColumn.
   void copy_row(size_t row, const LineDecoder& source, uint32_t source_row, uint32_t* handles);
 
-  DictionaryColumn& get_column() { return lines_; }
-  size_t get_weight() const { return lines_.get_weight(); }
+  size_t get_weight() const {
+    return dictionary_.get_strings().bytes.size() + (kEntryWeight * dictionary_.size()) + (kIndexWeight * indexes_.size());
+  }
+  bool are_handles_exhausted() const { return first_handle_ > INT32_MAX; }
+  void restart_handles() { first_handle_ = 0; }
 
   void write_dictionary(ByteBuffer& output, Effort effort) const;
   void write_indexes(ByteBuffer& output, size_t row_count) const;
@@ -51,10 +56,17 @@ class LineEncoder {
   void clear();
 
  private:
+  static constexpr size_t kIndexWeight = 8;
+  static constexpr size_t kEntryWeight = 24;
+
   WINTRAIL_KERNEL void add_lines(std::string_view text);
+  WINTRAIL_KERNEL void copy_lines(const StringList& source, std::span<const uint32_t> source_indexes, uint32_t* handles);
   void set_line_count(size_t row, size_t line_count);
 
-  DictionaryColumn lines_;
+  StringDictionary dictionary_;
+  Buffer<uint32_t> indexes_;
+  // That of the first entry.
+  uint32_t first_handle_ = 0;
   // Up to the last row that has lines.
   Buffer<uint32_t> line_counts_;
 };

@@ -84,7 +84,6 @@ class MessageEncoder {
   void resolve_queue() {
     if (queue_size_ > 0) split_queue();
     templates_.resolve_queue();
-    lines_.get_column().resolve_queue();
   }
 
   size_t get_weight() const {
@@ -97,12 +96,12 @@ class MessageEncoder {
   void collect_ids(Buffer<uint32_t>& hashes) const;
   void clear();
 
-  bool are_handles_exhausted() {
-    return templates_.are_handles_exhausted() || lines_.get_column().are_handles_exhausted();
+  bool are_handles_exhausted() const {
+    return templates_.are_handles_exhausted() || lines_.are_handles_exhausted();
   }
   void restart_handles() {
     templates_.restart_handles();
-    lines_.get_column().restart_handles();
+    lines_.restart_handles();
   }
 
  private:
