@@ -9,6 +9,7 @@
 
 #include "common/result.h"
 #include "part/codec/integer_codec.h"
+#include "part/codec/word_compressor.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -164,6 +165,22 @@ void write_bytes(ByteBuffer& output, std::string_view bytes, Effort effort, Alph
 
 void write_compressed(ByteBuffer& output, std::string_view bytes, Effort effort) {
   write_bytes(output, bytes, effort, Alphabet::kAny);
+}
+
+void write_compressed_words(ByteBuffer& output, std::string_view text, Effort effort) {
+  // Each lane of compress_words learns the words anew, and its list of matches can be larger than the text.
+  constexpr size_t kMinTextBytes = 128 << 10;
+  constexpr size_t kMaxWordTextBytes = 4 << 20;
+  if (effort == Effort::kLow && text.size() >= kMinTextBytes && text.size() <= kMaxWordTextBytes) {
+    ByteBuffer compressed;
+    compress_words(text, compressed);
+    if (compressed.size() <= text.size() / 2) {
+      write_varint(output, text.size());
+      write_fixed(output, Compression::kLz4);
+      return write_text(output, compressed.get_view());
+    }
+  }
+  write_compressed(output, text, effort);
 }
 
 void read_compressed(ByteReader& input, ByteBuffer& bytes) {

@@ -11,6 +11,8 @@ namespace wintrail::columnar {
 
 // Stores `bytes` verbatim if compression does not shrink them.
 void write_compressed(ByteBuffer& output, std::string_view bytes, Effort effort);
+// The same for padded text of words, on which it is faster with low effort.
+void write_compressed_words(ByteBuffer& output, std::string_view text, Effort effort);
 void read_compressed(ByteReader& input, ByteBuffer& bytes);
 
 // The first half of the string encodings. read_lengths sets the offsets, and returns the total length.

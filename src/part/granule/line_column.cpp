@@ -110,12 +110,14 @@ void LineEncoder::copy_row(size_t row, const LineDecoder& source, uint32_t sourc
 
 void LineEncoder::write_dictionary(ByteBuffer& output, Effort effort) const {
   write_count(output, indexes_.size());
-  if (indexes_.size() > 0) write_strings(output, dictionary_.get_strings(), effort);
+  if (indexes_.empty()) return;
+  write_lengths(output, dictionary_.get_strings(), effort);
+  write_compressed_words(output, dictionary_.get_strings().bytes.get_view(), effort);
 }
 
 // Lines that recur together have consecutive indexes, so differences are worth coding even in an inserted part.
 void LineEncoder::write_indexes(ByteBuffer& output, size_t row_count) const {
-  if (indexes_.size() == 0) return;
+  if (indexes_.empty()) return;
   Buffer<uint32_t> values(row_count, 0);
   std::ranges::copy(line_counts_, values.begin());
   write_integers(output, values, Effort::kHigh);

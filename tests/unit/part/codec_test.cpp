@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <lz4.h>
 
 #include <regex>
 
@@ -6,6 +7,7 @@
 #include "part/codec/integer_codec.h"
 #include "part/codec/radix_sort.h"
 #include "part/codec/text_codec.h"
+#include "part/codec/word_compressor.h"
 #include "part/granule/field_record.h"
 #include "part/granule/id_hash.h"
 #include "part/granule/message_splitter.h"
@@ -201,6 +203,39 @@ TEST(IdTokens, AreLongWordsWithADigit) {
     }
     ASSERT_EQ(find_id_tokens(text), expected) << text;
   }
+}
+
+TEST(WordCompressor, WritesWhatTheLz4LibraryDecompresses) {
+  SeededRandom random(9);
+  for (int iteration = 0; iteration < 1500; ++iteration) {
+    std::vector<std::string> phrases(random.draw_element<size_t>({1, 20, 300}));
+    for (std::string& phrase : phrases) phrase = draw_text(random, random.draw_element<size_t>({2, 40})) + " ";
+    const size_t size = iteration % 50 == 0 ? 400'000 : random.draw_index(random.draw_element<size_t>({200, 5000}));
+    std::string text;
+    while (text.size() < size) text += random.draw_bool(0.9) ? random.draw_element(phrases) : draw_text(random, 30);
+    text.resize(size);
+    ByteBuffer compressed;
+    compress_words(pad_text(text).get_view(), compressed);
+    std::string decoded(size, 0);
+    ASSERT_EQ(LZ4_decompress_safe(compressed.data(), decoded.data(), compressed.size(), size), size);
+    ASSERT_TRUE(decoded == text) << "iteration " << iteration;
+  }
+}
+
+TEST(WordCompressor, ShrinksTheLinesOfStackTracesToAThird) {
+  SeededRandom random(10);
+  std::string text;
+  while (text.size() < 300'000) {
+    text += fmt::format("\n\tat org.example.package{}.Worker{}.run(Worker.java:{})", random.draw_index(50),
+                        random.draw_index(50), random.draw_index(900));
+  }
+  ByteBuffer bytes;
+  write_compressed_words(bytes, pad_text(text).get_view(), Effort::kLow);
+  EXPECT_LT(bytes.size(), text.size() / 3);
+  ByteReader input(bytes.get_view());
+  ByteBuffer decoded;
+  read_compressed(input, decoded);
+  EXPECT_TRUE(decoded.get_view() == text);
 }
 
 TEST(TextCodec, FindsSubstringsLikeTheStandardLibrary) {
