@@ -100,3 +100,16 @@ def run_commands(environment: Environment) -> None:
                          [0] * 3)
     cluster.run_cluster_command("up", "--detach")
     cluster.expect_equal("DEP2", "lines after a restart", cluster.count_lines('{service="pipe"}'), 150000)
+
+
+@register_scenario
+def search_word_with_context(environment: Environment) -> None:
+    cluster, now = LocalCluster(environment), time.time_ns() - 60 * 10**9
+    messages = ["a", "b", "id 4bf92f3577b34da6 failed", "c", "x4bf92f3577b34da6", "d"]
+    for service, texts in [("shop", messages), ("other", ["other"] * len(messages))]:
+        cluster.insert(encode_lines([{"timestamp": now + index, "message": text} for index, text in enumerate(texts)]),
+                       service=service)
+    for flags, expected in [("", messages[2:3]), ("-C 1", messages[1:4]), ("-B 2", messages[:3])]:
+        cluster.expect_equal("CLI6", f"--word with {flags}", cluster.run_client(
+            "query", "--word", "4bf92f3577b34da6", "--output", "raw", *flags.split()).stdout.decode().splitlines(),
+            expected)

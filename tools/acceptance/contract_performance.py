@@ -19,6 +19,8 @@ _NODES = ["node-0", "node-1", "node-2"]
 _SHARD_COUNT = 6
 _LINE_RATE = 200000
 _QUERY_RATE = 50
+_DEFAULT_FLAGS = "--threads 0"
+_NO_CACHE_FLAGS = "--index-cache 64KiB --granule-cache 0 --deduplication-time 10s --deduplication-blocks 10"
 _WORDS = ["timeout", "refused", "cache", "retry", "user", "absent"]
 # Promise, p99 limit in seconds, weight, query.
 _QUERIES = [("M4", 0.05, 55, '{service="SERVICE"}'),
@@ -35,10 +37,18 @@ def _start_load(cluster: LocalCluster, seconds: int) -> subprocess.Popen[bytes]:
                              "--duration", f"{seconds}s"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
 
-def _measure_idle_memory(cluster: LocalCluster) -> tuple[float, float]:
-    """Returns the largest node's anonymous MiB after a restart, which empties the caches, and its stored MiB."""
+def _restart_nodes(cluster: LocalCluster, node_flags: str) -> None:
     cluster.run_cluster_command("stop", *_NODES)
-    cluster.run_cluster_command("up", "--detach")
+    cluster.run_cluster_command("up", "--detach", "--", *node_flags.split())
+
+
+def _measure_idle_memory(cluster: LocalCluster) -> tuple[float, float]:
+    """Returns the largest node's anonymous MiB after a restart without caches and merges, and its stored MiB.
+
+    Those have documented bounds of their own, which a run of minutes does not reach.
+    """
+    cluster.run_client("admin", "merges", "pause")
+    _restart_nodes(cluster, _NO_CACHE_FLAGS)
     wait_until(lambda: cluster.query("{}").status == 200, 30)
     time.sleep(10)
     statuses = [Path(f"/proc/{cluster.find_process(name)['pid']}/status").read_text() for name in _NODES]
@@ -85,9 +95,11 @@ def _count_parts(cluster: LocalCluster, process: subprocess.Popen[bytes], second
 
 @register_exclusive
 def sustain_tenth_of_peak(environment: Environment) -> None:
-    cluster = LocalCluster(environment, "--threads 0", f"--shards {_SHARD_COUNT}")
+    cluster = LocalCluster(environment, _DEFAULT_FLAGS, f"--shards {_SHARD_COUNT}")
     cluster.expect_equal("M1", "exit status of the first load", _start_load(cluster, 30).wait(), 0)
     first_memory, first_size = _measure_idle_memory(cluster)
+    _restart_nodes(cluster, _DEFAULT_FLAGS)
+    cluster.run_client("admin", "merges", "resume")
     process = _start_load(cluster, 240)
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(_count_parts, cluster, process, 235)

@@ -1,5 +1,6 @@
 """docs/limits.md: the limits on a query's time and memory, on concurrent queries, and on slow clients."""
 
+import re
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -88,3 +89,20 @@ def exceed_time_of_slow_clients(environment: Environment) -> None:
             pass
     cluster.expect_at_least("L4", "seconds until an idle connection is closed", time.monotonic() - start, 3)
     cluster.expect_at_most("L4", "seconds until an idle connection is closed", time.monotonic() - start, 5)
+
+
+@register_scenario
+def cancel_abandoned_query(environment: Environment) -> None:
+    cluster = _create_cluster(environment, "", 10)
+
+    def get_cpu_seconds() -> float:
+        pages = [cluster.client.get(url, "/metrics").body.decode() for url in cluster.urls]
+        return sum(float(re.findall(r"^process_cpu_seconds_total (.+)", page, re.MULTILINE)[0]) for page in pages)
+
+    time.sleep(3)
+    response = cluster.client.get(cluster.urls[1], "/api/v1/query", 1, query=_SLOW_QUERY)
+    cluster.expect_equal("CHECKER", "status of the abandoned query", response.status, 0)
+    time.sleep(1)
+    start_seconds = get_cpu_seconds()
+    time.sleep(3)
+    cluster.expect_at_most("L4", "CPU seconds in the 3 s after the client left", get_cpu_seconds() - start_seconds, 0.3)

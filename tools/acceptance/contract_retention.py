@@ -61,3 +61,11 @@ def expire_interrupted_insert(environment: Environment) -> None:
     time.sleep(1)
     cluster.run_cluster_command("up", "--detach")
     _expect_deletion(cluster)
+
+
+@register_scenario
+def expire_by_shortest_retention(environment: Environment) -> None:
+    """Only one node has the short retention, and it is not the shard's writer."""
+    cluster = LocalCluster(environment, "", "--shards 1 --set node-2.retention=10s")
+    cluster.insert(b"line\n")
+    _expect_deletion(cluster)

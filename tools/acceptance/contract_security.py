@@ -1,12 +1,15 @@
 """Tokens, TLS, and the refusal to run unprotected, on the scenario's own cluster."""
 
 import base64
+import select
 import signal
+import socket
 import subprocess
 
 from .client import Client, wait_until
 from .deployment import Deployment
 from .local_cluster import LocalCluster
+from .machine import SECOND_CLIENT_ADDRESS, create_bridge
 from .record import Recorder
 from .scenario import Environment, register_scenario
 
@@ -84,3 +87,13 @@ def refuse_unsafe_starts(environment: Environment) -> None:
         exit_code = subprocess.run(["timeout", "5", cluster.binary, process["role"], "--config", process["config_file"],
                                     *flags], capture_output=True).returncode
         cluster.expect_equal(promise, f"{name} {flags} exits with {exit_code}", exit_code in (1, 2), True)
+
+
+@register_scenario
+def withhold_token_without_tls(environment: Environment) -> None:
+    create_bridge()
+    with socket.create_server((SECOND_CLIENT_ADDRESS, 3100)) as server:
+        result = subprocess.run([environment.binary, "query", "{}", "--url", f"http://{SECOND_CLIENT_ADDRESS}:3100"],
+                                env={"WINTRAIL_TOKEN": "s" * 32}, capture_output=True, text=True, timeout=150)
+        environment.recorder.expect_equal("SEC5", f"exit code, and whether it connected: {result.stderr}",
+                                          [result.returncode, bool(select.select([server], [], [], 0)[0])], [2, False])

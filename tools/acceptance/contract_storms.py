@@ -15,7 +15,7 @@ from .deployment import Deployment
 from .machine import run_command
 from .record import Recorder
 from .scenario import Environment, register_exclusive
-from .storm import STORM_SECONDS, Storm, create_body, send_storm
+from .storm import QUERY_LIMIT, STORM_SECONDS, Storm, create_body, send_storm
 
 _STARVATION_SECONDS = 10
 _LINK_RATE = "100mbit"
@@ -97,6 +97,11 @@ def _run_storm(environment: Environment, storm: Storm) -> None:
         for url in cluster.urls * 3:
             cluster.client.send("POST", url, "/api/v1/insert", body, timeout=30)
     _limit_resources(cluster, storm)
+    if storm.query:
+        start = time.monotonic()
+        response = cluster.client.get(cluster.urls[0], "/api/v1/query", 40, query=storm.query, limit=QUERY_LIMIT)
+        recorder.expect_equal("CHECKER", "status of the storm's query by itself", response.status, 200)
+        recorder.add("measurement", text=f"the storm's query by itself: {time.monotonic() - start:.2f} s")
     with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as executor:
         future = executor.submit(send_storm, storm, cluster.urls, cluster.config_directory / "ca.pem",
                                  cluster.read_token("admin"))

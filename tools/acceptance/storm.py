@@ -16,6 +16,7 @@ from .client import Response
 from .machine import SECOND_CLIENT_ADDRESS
 
 STORM_SECONDS = 30
+QUERY_LIMIT = 20000
 _RAMP_SECONDS = 8
 _RESPONSE_TIMEOUT_SECONDS = 60
 
@@ -46,7 +47,8 @@ def create_body(line_count: int, services: list[str], distinct_count: int) -> by
 def _create_request(storm: Storm, token: str) -> bytes:
     headers = f" HTTP/1.1\r\nHost: storm\r\nAuthorization: Bearer {token}\r\n"
     if storm.query:
-        return f"GET /api/v1/query?limit=20000&query={urllib.parse.quote(storm.query)}{headers}\r\n".encode()
+        parameters = urllib.parse.urlencode({"query": storm.query, "limit": QUERY_LIMIT})
+        return f"GET /api/v1/query?{parameters}{headers}\r\n".encode()
     mixed_services = [name for index in range(50) for name in ["storm"] * 19 + [f"neighbour-{index}"]]
     body = create_body(storm.line_count, mixed_services if storm.is_mixed else ["storm"],
                        50 if storm.is_compressed else storm.line_count)
