@@ -49,7 +49,15 @@ queue, such as slow commits, goodput is the limit divided by that latency, so th
 at the minimum for 15 s. The limit now follows a recent maximum of the goodput, which falls by at most 5% in an epoch with
 traffic. That replaced the special case.
 
-## Open
+## Cores that other programs take
 
-- With other programs on its cores, one run acknowledged nothing for 25 s, and then recovered while the backlog was still
-  being offered. The machine's disk was also nearly full around then. The cause was not found.
+One run above acknowledged nothing for 25 s. To reproduce it, busy loops in sessions of their own shared the cluster's two
+cores, under `--rate 1e5 --burst-factor 12`. One run each:
+
+| Busy loops | A node's share of a core | Goodput, thousands of lines a second |
+|---|---|---|
+| 8 | 0.2 | 119 to 372 throughout, at 363,000 lines per CPU-second |
+| 24 | 0.07, by arithmetic | 0 for the 60 s in which the loops ran, even before the burst; then it recovers |
+
+So the zero is not caused by the load. In the second run gateways answered no probe within the client's timeout: such a
+node is frozen most of the time, and all three were.

@@ -42,3 +42,30 @@ open further connections without limit. One run each; the two changes were measu
 The first is the shape of the floor, and is the scenario. In the second, by arithmetic, staging a full part takes about
 200 ms on the slow link, and the storm's uploads and retries alone exceed every link towards the end. No server can prevent
 that from clients whose concurrency has no limit.
+
+## Huge requests
+
+The [independent check](independent-check.md) then broke P9 with another shape: three machines on 100 Mbit/s links, and
+12 connections that send 28 MB bodies, each of which takes over 2 s of a link. Other services send 1.1 MB/s in 670 batches.
+Runs of `storm_of_huge_requests` after each step:
+
+| Change | Failed attempts | One line, maximum | 1 MB, median and maximum |
+|---|---|---|---|
+| Grants only | 405 | 20 s | 19 s, not recorded |
+| A share counts against a lighter one for at most that one's cost; pieces over 2 MiB use the bulk connection | 5 | 4.8 s | 4.7 s, 19 s |
+| Small transfers may pass a huge one | 47 | 9.6 s | 6.6 s, 21 s |
+| Bodies above the admission limit are read in turn, at half the limit a second; a grant's lifetime follows the link | 0 | 3.2 s | 2.2 s, 5.9 s |
+| The same, again | 5 | 7.7 s | 3.2 s, 10.2 s |
+| The pacing limit is held for 10 s; three runs | 0, 0, 1 | 4.2 to 4.3 s | 1.3 to 1.9 s, 4.5 to 5.3 s |
+
+- One request had filled the window of 8 MiB, so even one-line batches were refused for having "used their share". The new
+  rule also replaced a special case for large bodies that were still being decoded.
+- The third step removed refusals by the writer, but not the delay. `ss` showed why: the uploads alone kept 50 ms in each
+  link's queue, and BBR, which had measured a round trip of microseconds, gave every other connection about 16 packets in
+  flight, or 0.4 MB/s. Sharing a full link fairly is not enough; its queue has to drain.
+- Pacing ended the congestion, so the limit was lifted and all uploads resumed together. Hence the hold.
+- Pacing first followed any congestion. A bulk import of 32 MiB batches on two shared cores then took up to 7.2 s for a batch
+  in one run, and 1.8 s in another. Pacing was only the suspected cause, but a busy event loop alone no longer starts it.
+- Reading one huge body at a time at all times was rejected, because one slow client would hold up fast ones. So was
+  clamping the receive window, which the kernel's autotuning overrides. A body that exceeds the limit of a congested
+  gateway is more than a second of its whole capacity, so pacing only those costs a healthy cluster nothing.

@@ -30,7 +30,9 @@ void AdmissionWindow::change_share(uint64_t key, Change change) {
   Share& share = entry->second;
   if (!share.waiters.empty()) waiting_shares_.erase({share.admitted_cost, key});
   admitted_cost_ -= share.admitted_cost;
+  if (share.admitted_cost > kMaxLightCost) heavy_costs_.erase(heavy_costs_.find(share.admitted_cost));
   change(share);
+  if (share.admitted_cost > kMaxLightCost) heavy_costs_.insert(share.admitted_cost);
   admitted_cost_ += share.admitted_cost;
   if (!share.waiters.empty()) {
     waiting_shares_.emplace(share.admitted_cost, key);
@@ -46,7 +48,9 @@ void AdmissionWindow::Releaser::operator()(AdmissionWindow* window) const {
 
 AdmissionWindow::Permit AdmissionWindow::try_admit(uint64_t share, uint64_t cost) {
   update_limit();
-  return has_room(cost) ? grant_permit(share, cost) : Permit();
+  const auto entry = shares_.find(share);
+  const uint64_t share_cost = cost + (entry == shares_.end() ? 0 : entry->second.admitted_cost);
+  return has_room(share_cost) ? grant_permit(share, cost) : Permit();
 }
 
 Task<AdmissionWindow::Permit> AdmissionWindow::wait_for_admission(uint64_t share, uint64_t cost) {
@@ -64,16 +68,6 @@ Task<AdmissionWindow::Permit> AdmissionWindow::wait_for_admission(uint64_t share
   co_return std::move(waiter.permit);
 }
 
-void AdmissionWindow::begin_decoding(uint64_t cost) {
-  if (cost <= kMaxSmallCost) return;
-  large_decoding_cost_ += cost;
-  admit_waiters();
-}
-
-void AdmissionWindow::end_decoding(uint64_t cost) {
-  if (cost > kMaxSmallCost) large_decoding_cost_ -= cost;
-}
-
 void AdmissionWindow::record_acknowledgement(uint64_t cost) {
   update_limit();
   acknowledged_costs_[epoch_ % kEpochCount] += cost;
@@ -84,10 +78,22 @@ AdmissionWindow::Permit AdmissionWindow::grant_permit(uint64_t share, uint64_t c
   return {this, Releaser{share, cost}};
 }
 
+bool AdmissionWindow::has_room(uint64_t share_cost) const {
+  if (!limit_) return true;
+  const uint64_t max_counted_cost = std::max(share_cost, kMaxLightCost);
+  uint64_t counted_cost = admitted_cost_;
+  for (const uint64_t heavy_cost : heavy_costs_) {
+    if (heavy_cost <= max_counted_cost) break;
+    counted_cost -= heavy_cost - max_counted_cost;
+  }
+  return counted_cost < *limit_;
+}
+
 void AdmissionWindow::admit_waiters() {
   while (has_room(0)) {
-    const auto next = std::ranges::find_if(
-        waiting_shares_, [this](const auto& entry) { return has_room(shares_.at(entry.second).waiters.back()->cost); });
+    const auto next = std::ranges::find_if(waiting_shares_, [this](const auto& entry) {
+      return has_room(entry.first + shares_.at(entry.second).waiters.back()->cost);
+    });
     if (next == waiting_shares_.end()) return;
     const uint64_t share = next->second;
     Waiter& waiter = *shares_.at(share).waiters.back();

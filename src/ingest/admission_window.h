@@ -2,7 +2,8 @@
 //
 // There is no limit until the cluster is congested. Then the limit is a little more than one part interval of the
 // measured goodput, which keeps the bottleneck busy and its queue short, wherever it is. Further requests wait without
-// being decoded, and are refused after a timeout. See journal/overload.md.
+// being decoded, and are refused after a timeout. No share counts against a lighter one for more than that one's own
+// cost, so a single huge request cannot close the window. See journal/overload.md.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
@@ -30,8 +31,6 @@ class AdmissionWindow {
 
   // Costs are in bytes of request body. The limit never falls below this.
   static constexpr uint64_t kMinLimit = uint64_t{8} << 20;
-  // A request up to this cost does not wait for larger ones that may still turn out to be invalid.
-  static constexpr uint64_t kMaxSmallCost = uint64_t{1} << 20;
   // Waiting, rather than being refused at once, rides out a failover and paces clients that retry without a backoff.
   static constexpr Duration kMaxWaitTime = 1s;
 
@@ -42,11 +41,10 @@ class AdmissionWindow {
   // Yields null after kMaxWaitTime. The share with the least admitted work goes first, and within it the newest
   // request, whose client is the least likely to time out.
   Task<Permit> wait_for_admission(uint64_t share, uint64_t cost);
-  // Bracket the decoding of an admitted request.
-  void begin_decoding(uint64_t cost);
-  void end_decoding(uint64_t cost);
   void record_acknowledgement(uint64_t cost);
 
+  // try_admit and record_acknowledgement call this.
+  void update_limit();
   std::optional<uint64_t> get_limit() const { return limit_; }
 
  private:
@@ -61,24 +59,23 @@ class AdmissionWindow {
   };
 
   static constexpr size_t kEpochCount = 8;
+  static constexpr uint64_t kMaxLightCost = kMinLimit / 8;
 
-  bool has_room(uint64_t cost) const {
-    return !limit_ || admitted_cost_ < *limit_ + (cost <= kMaxSmallCost ? large_decoding_cost_ : 0);
-  }
+  // `share_cost` is what the share would hold with the request.
+  bool has_room(uint64_t share_cost) const;
   // Applies `change` to the share, and keeps the totals and the order of waiting shares consistent with it.
   template <class Change>
   void change_share(uint64_t key, Change change);
   Permit grant_permit(uint64_t share, uint64_t cost);
   void admit_waiters();
-  void update_limit();
 
   Runtime& runtime_;
   Duration epoch_duration_;
   std::function<bool()> is_congested_;
   std::optional<uint64_t> limit_;
   uint64_t admitted_cost_ = 0;
-  // The part of admitted_cost_ that belongs to large requests which are not decoded yet.
-  uint64_t large_decoding_cost_ = 0;
+  // The admitted costs of the shares that have more than kMaxLightCost.
+  std::multiset<uint64_t, std::greater<>> heavy_costs_;
   absl::node_hash_map<uint64_t, Share> shares_;
   // The admitted cost and the key of each share that has waiters.
   std::set<std::pair<uint64_t, uint64_t>> waiting_shares_;

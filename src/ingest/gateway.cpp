@@ -21,6 +21,7 @@ constexpr uint64_t kAlwaysInlineBytes = 16 << 10;
 // Bounds the memory of bodies that are larger than they declare. Four threads decode more than one event loop can read.
 // Small and large bodies each have this many permits, so that the small do not queue behind the large.
 constexpr size_t kMaxWorkerDecodeCount = 4;
+constexpr uint64_t kMaxSmallBodyBytes = 1 << 20;
 // The coroutine frames, timers and connection of a request, which outweigh the rows of a small one.
 constexpr uint64_t kPieceOverheadBytes = 1024;
 // The body size whose CPU time equals that of an empty request.
@@ -99,6 +100,13 @@ class IngestGateway::Pipeline {
     return statistics;
   }
 
+  std::optional<uint64_t> get_upload_limit() {
+    // A busy event loop alone is no reason to spare the link.
+    if (!sender_.are_most_pieces_late()) return std::nullopt;
+    window_.update_limit();
+    return window_.get_limit();
+  }
+
  private:
   using DecodeFuture = Future<Result<DecodedBatch>>;
 
@@ -121,8 +129,6 @@ class IngestGateway::Pipeline {
     if (batch) {
       std::string().swap(request.body);
     } else {
-      window_.begin_decoding(cost);
-      const absl::Cleanup end_decoding = [this, cost] { window_.end_decoding(cost); };
       batch = co_await start_worker_decode(std::move(request), share, byte_count).wait_until(kNoDeadline);
     }
     if (!*batch) co_return batch->get_error();
@@ -171,7 +177,7 @@ class IngestGateway::Pipeline {
   DecodeFuture start_worker_decode(InsertRequest request, uint64_t share, uint64_t byte_count) {
     const DecodeFuture batch(runtime_);
     if (FairBudget::Reservation reservation = body_budget_.reserve_bytes(share, byte_count)) {
-      Semaphore& permits = byte_count <= AdmissionWindow::kMaxSmallCost ? small_decode_permits_ : decode_permits_;
+      Semaphore& permits = byte_count <= kMaxSmallBodyBytes ? small_decode_permits_ : decode_permits_;
       tasks_.spawn_task(decode_on_worker(std::move(request), std::move(reservation), permits, batch));
     } else {
       batch.set_value(make_overload_error("request bodies"));
@@ -270,6 +276,8 @@ IngestGateway::~IngestGateway() = default;
 Task<Result<InsertResult>> IngestGateway::insert_batch(InsertRequest request) {
   return pipeline_->insert_batch(std::move(request));
 }
+
+std::optional<uint64_t> IngestGateway::get_upload_limit() { return pipeline_->get_upload_limit(); }
 
 IngestStatistics IngestGateway::get_statistics() const { return pipeline_->get_statistics(); }
 

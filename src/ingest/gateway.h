@@ -59,6 +59,8 @@ class IngestGateway {
 
   const IngestOptions& get_options() const { return options_; }
   IngestStatistics get_statistics() const;
+  // The bytes that may be admitted at once, while most pieces are answered late.
+  std::optional<uint64_t> get_upload_limit();
 
  private:
   class Pipeline;

@@ -13,6 +13,8 @@ constexpr uint64_t kHeldPieceCountPerShard = 16;
 // A larger piece outweighs the cost of its call.
 constexpr size_t kMaxDelayedPieceBytes = 64 << 10;
 constexpr size_t kMaxMessageBytes = 256 << 10;
+// A larger piece would hold up the other messages of its connection.
+constexpr size_t kMaxInteractivePieceBytes = 2 << 20;
 constexpr size_t kInitialPieceCapacity = 16;
 // Flush times are converted from the wall clock, so those of one flush differ slightly.
 constexpr Duration kFlushTimeTolerance = 1ms;
@@ -100,8 +102,10 @@ PieceOutbox::Call PieceOutbox::call_writer(const Destination& destination, std::
   const bool may_seal_early = is_resent || std::ranges::any_of(request.pieces, &InsertPieceRequest::is_sender_waiting);
   const Duration reply_delay =
       may_seal_early ? 0s : schedule_.get_seal_delay(environment_.runtime.get_unix_time_ns(), node);
-  return call_node(environment_.network, node, request,
-                   {.timeout = request.timeout, .max_delay = max_delay, .reply_delay = reply_delay});
+  const bool is_bulk = request.pieces.front().batch.rows.size() > kMaxInteractivePieceBytes;
+  return call_node(
+      environment_.network, node, request,
+      {.timeout = request.timeout, .max_delay = max_delay, .is_bulk = is_bulk, .reply_delay = reply_delay});
 }
 
 PieceOutbox::Call PieceOutbox::call_writer_when_granted(Destination destination,

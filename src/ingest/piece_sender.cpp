@@ -239,9 +239,9 @@ PieceSender::PieceSender(NodeEnvironment environment, LocalWriter local_writer, 
       hedge_credit_(kMaxHedgeCredit),
       outbox_(environment, std::move(local_writer), part_interval) {}
 
-bool PieceSender::is_congested() const {
-  return environment_.runtime.is_saturated() || congestion_.is_congested(environment_.runtime.get_time());
-}
+bool PieceSender::is_congested() const { return environment_.runtime.is_saturated() || are_most_pieces_late(); }
+
+bool PieceSender::are_most_pieces_late() const { return congestion_.is_congested(environment_.runtime.get_time()); }
 
 bool PieceSender::take_hedge_token() {
   if (!is_congested()) return true;

@@ -32,6 +32,7 @@ class PieceSender {
   Status check_quorum() const;
   // True while this node's event loop is saturated, or most pieces are answered late.
   bool is_congested() const;
+  bool are_most_pieces_late() const;
 
   uint64_t get_resent_piece_count() const { return resent_piece_count_; }
 

@@ -61,14 +61,15 @@ Task<> HttpConnection::read_header(HttpParser& parser, TimePoint deadline) {
   }
 }
 
-Task<> HttpConnection::read_body(HttpParser& parser, TransferDeadline deadline) {
+Task<> HttpConnection::read_body(HttpParser& parser, TransferDeadline deadline, UploadPacer::Upload* upload) {
   const HttpMessage& message = parser.get_message();
   if (message.is_done) co_return;
-  if (message.content_length) co_return co_await read_sized_body(parser, deadline);
+  if (message.content_length) co_return co_await read_sized_body(parser, deadline, upload);
   for (parse_buffered_input(parser); !message.is_done; parse_buffered_input(parser)) {
     if (!co_await wait_for_body_bytes(*stream_, deadline.time)) throw_timeout("body");
     if (const std::optional<size_t> count = append_available(*stream_, unparsed_, 8 * kReadBytes)) {
       deadline.record_progress(stream_->get_loop(), *count);
+      if (upload != nullptr) deadline.time += co_await upload->wait_for_turn(message.body.size(), *count);
     } else {
       parser.parse_end_of_input();
       if (!message.is_done) throw_closed(*stream_);
@@ -77,7 +78,7 @@ Task<> HttpConnection::read_body(HttpParser& parser, TransferDeadline deadline) 
 }
 
 // Bypasses the parser, so that the kernel copies straight into the body.
-Task<> HttpConnection::read_sized_body(HttpParser& parser, TransferDeadline deadline) {
+Task<> HttpConnection::read_sized_body(HttpParser& parser, TransferDeadline deadline, UploadPacer::Upload* upload) {
   HttpMessage& message = parser.get_message();
   const size_t size = *message.content_length;
   parser.reserve_body(size);
@@ -90,6 +91,7 @@ Task<> HttpConnection::read_sized_body(HttpParser& parser, TransferDeadline dead
         append_available(*stream_, message.body, std::min(size - message.body.size(), kMaxBodyReadBytes));
     if (!count) throw_closed(*stream_);
     deadline.record_progress(stream_->get_loop(), *count);
+    if (upload != nullptr && message.body.size() < size) deadline.time += co_await upload->wait_for_turn(size, *count);
   }
   message.is_done = true;
 }

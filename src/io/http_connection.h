@@ -3,6 +3,7 @@
 
 #include "io/http_parser.h"
 #include "io/stream.h"
+#include "io/upload_pacer.h"
 
 namespace wintrail {
 
@@ -12,7 +13,7 @@ class HttpConnection {
 
   // Both throw the parser's Failure, kTimeout at the deadline, or kUnreachable if the stream closes.
   Task<> read_header(HttpParser& parser, TimePoint deadline);
-  Task<> read_body(HttpParser& parser, TransferDeadline deadline);
+  Task<> read_body(HttpParser& parser, TransferDeadline deadline, UploadPacer::Upload* upload = nullptr);
   // Yields false if the stream broke or the deadline passed.
   Task<bool> write_message(std::string_view header, std::string_view body, TransferDeadline deadline);
 
@@ -27,7 +28,7 @@ class HttpConnection {
 
  private:
   void parse_buffered_input(HttpParser& parser);
-  Task<> read_sized_body(HttpParser& parser, TransferDeadline deadline);
+  Task<> read_sized_body(HttpParser& parser, TransferDeadline deadline, UploadPacer::Upload* upload);
   void discard_input(size_t byte_count);
 
   std::unique_ptr<Stream> stream_;

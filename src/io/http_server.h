@@ -10,6 +10,7 @@
 #include "io/event_loop.h"
 #include "io/http.h"
 #include "io/tls.h"
+#include "io/upload_pacer.h"
 
 namespace wintrail {
 
@@ -40,6 +41,8 @@ struct HttpServerOptions {
   // The request has no body, and is empty if its headers were not parsed. After a Failure of
   // handle_request, it has only its method and path.
   std::function<HttpResponse(const HttpRequest&, const Error&)> make_error_response;
+  // Optional.
+  UploadPacer::LimitSource get_congestion_limit;
 };
 
 struct HttpServerStatistics {

@@ -147,7 +147,8 @@ Task<> HttpSession::receive_body(Exchange& exchange) {
     // A broken stream also fails the read below.
     co_await connection_.write_message("HTTP/1.1 100 Continue\r\n\r\n", {}, make_body_deadline());
   }
-  co_await connection_.read_body(*exchange.parser, make_body_deadline());
+  UploadPacer::Upload upload(server_.pacer);
+  co_await connection_.read_body(*exchange.parser, make_body_deadline(), &upload);
 }
 
 void HttpSession::reserve_body_bytes(Exchange& exchange, size_t byte_count) const {

@@ -19,6 +19,7 @@ struct HttpServerContext {
   FairBudget body_budget;
   BatchPoller poller{loop, [this] { return is_busy(); }};
   HandshakeQueue handshakes{loop};
+  UploadPacer pacer{loop, options.get_congestion_limit};
   size_t active_request_count = 0;
   bool is_stopping = false;
 };

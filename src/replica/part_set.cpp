@@ -145,6 +145,13 @@ void PartSet::remove_obsolete_files(bool has_matched_store) {
   for (const auto& [id, quarantined] : std::exchange(quarantined_, {})) quarantined.held.file->is_kept = false;
 }
 
+bool PartSet::has_abandoned_stage(TimePoint time) const {
+  return std::ranges::any_of(unlogged_, [&](const auto& entry) {
+    const UnloggedPart& unlogged = entry.second;
+    return unlogged.last_position > log_.get_position() && unlogged.stage_time < time;
+  });
+}
+
 std::shared_ptr<OwnedFile> PartSet::find_file(PartId id) const {
   if (const auto range = logged_ranges_.find(id); range != logged_ranges_.end()) return logged_.at(range->second).file;
   const auto unlogged = unlogged_.find(id);
@@ -268,6 +275,7 @@ void PartSet::remove_unlogged_parts(bool has_matched_store) {
     } else if (!unlogged.last_position && has_matched_store) {
       // Whoever staged it was then at or before the head that the store has shown since.
       unlogged.last_position = log_.get_position() + kMergeStagePositions;
+      unlogged.stage_time = context_.get_time();
     }
   }
 }

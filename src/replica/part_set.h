@@ -65,6 +65,9 @@ class PartSet : public LogObserver {
   // Deletes what the rules above allow. `has_matched_store`: no append in flight can be far past the log's head.
   void remove_obsolete_files(bool has_matched_store);
 
+  // True if a part that was last staged before `time` stays only because the log has not passed its last position.
+  bool has_abandoned_stage(TimePoint time) const;
+
   std::shared_ptr<OwnedFile> find_file(PartId id) const;
   std::optional<VisiblePart> find_logged_part(PartId id) const;
   // The target parts that are not held, by first block.

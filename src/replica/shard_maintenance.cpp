@@ -6,6 +6,8 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kDelayPerRank = 300ms;
+// A part that has been staged for this long, or for the retention, is taken to be abandoned.
+constexpr Duration kMaxStageTime = 10min;
 constexpr Duration kChangeSaveTimeout = 1s;
 constexpr int kChangeSyncAttempts = 20;
 constexpr Duration kChangeSyncDelay = 20ms;
@@ -43,6 +45,7 @@ Task<> ShardMaintenance::run_maintenance() {
     co_await start_replica_change();
     co_await complete_replica_change();
     co_await drop_expired_parts();
+    co_await expire_abandoned_stages();
     co_await record_finished_move();
   }
 }
@@ -50,7 +53,8 @@ Task<> ShardMaintenance::run_maintenance() {
 bool ShardMaintenance::has_work() const {
   return core_.check_proposal() &&
          (needs_map_repair() || find_next_replicas() || !core_.log.get_state().previous_replicas.empty() ||
-          is_move_finished() || !find_expired_blocks(core_.context.runtime.get_unix_time_ns()).empty());
+          is_move_finished() || has_abandoned_stage() ||
+          !find_expired_blocks(core_.context.runtime.get_unix_time_ns()).empty());
 }
 
 BlockRange ShardMaintenance::find_expired_blocks(int64_t now_ns) const {
@@ -75,6 +79,22 @@ Task<> ShardMaintenance::drop_expired_parts() {
     if (blocks.empty()) continue;
     co_await propose_entry(core_.log.get_state().head, {.type = EntryType::kDropRange, .part = {.blocks = blocks}});
     co_return;
+  }
+}
+
+bool ShardMaintenance::has_abandoned_stage() const {
+  const NodeContext& context = core_.context;
+  return core_.parts.has_abandoned_stage(context.get_time() - std::min(context.options.retention, kMaxStageTime));
+}
+
+// A timer must not delete a staged part, because its append may still be in flight. So an idle shard advances its log
+// with entries that drop nothing, until no append can commit the part.
+Task<> ShardMaintenance::expire_abandoned_stages() {
+  while (core_.check_proposal() && has_abandoned_stage()) {
+    const ChainPoint head = core_.log.get_state().head;
+    const BlockNumber first_block = core_.log.get_state().blocks.first;
+    co_await propose_entry(head, {.type = EntryType::kDropRange, .part = {.blocks = {first_block, first_block - 1}}});
+    if (core_.log.get_state().head == head) co_return;
   }
 }
 

@@ -17,6 +17,8 @@ class ShardMaintenance {
   bool has_work() const;
   BlockRange find_expired_blocks(int64_t now_ns) const;
   Task<> drop_expired_parts();
+  bool has_abandoned_stage() const;
+  Task<> expire_abandoned_stages();
   bool needs_map_repair() const;
   Task<> repair_map();
   std::optional<ReplicaSet> find_next_replicas() const;

@@ -5,8 +5,10 @@
 namespace wintrail {
 namespace {
 
-// A gateway that died or stalled holds its part of the window for this long, plus the transfer allowance.
+// A gateway that died or stalled holds its part of the window for this long, plus an allowance for its size.
 constexpr Duration kGrantLifetime = 100ms;
+// On a slow link the allowance follows the recent transfers, up to this.
+constexpr Duration kMaxAllowance = 5s;
 
 }  // namespace
 
@@ -30,7 +32,10 @@ void TransferScheduler::record_arrival(GrantId grant) {
   if (transfer == transfers_.end()) return;
   // A window's worth of arrivals changes the window by a half or a quarter.
   const auto [byte_count, start_time] = transfer->second;
-  if (runtime_.get_time() - start_time > kTargetTransferTime) {
+  const Duration elapsed = runtime_.get_time() - start_time;
+  if (byte_count >= kMinWindowBytes)
+    time_per_byte_ = (time_per_byte_ + (elapsed / static_cast<int64_t>(byte_count))) / 2;
+  if (elapsed > kTargetTransferTime) {
     window_bytes_ -= std::min(byte_count / 2, window_bytes_ - kMinWindowBytes);
   } else if (!queues_.empty()) {
     window_bytes_ = std::min(window_bytes_ + (byte_count / 4), kMaxWindowBytes);
@@ -43,16 +48,25 @@ void TransferScheduler::cancel_grant(GrantId grant) {
   issue_grants();
 }
 
+// A huge transfer exceeds the window for long, and much smaller ones beside it add little to the link's queue.
+std::list<TransferScheduler::ServiceQueue>::iterator TransferScheduler::select_queue() {
+  if (queues_.empty() || granted_bytes_ < window_bytes_) return queues_.begin();
+  uint64_t largest_bytes = 0;
+  for (const auto& [grant, transfer] : transfers_) largest_bytes = std::max(largest_bytes, transfer.byte_count);
+  return std::ranges::find_if(queues_, [&](const ServiceQueue& queue) {
+    return granted_bytes_ + queue.waiters.back()->byte_count <= largest_bytes + (largest_bytes / 2);
+  });
+}
+
 // Within a service the newest piece goes first, so that under overload the admitted ones are not late as well.
 void TransferScheduler::issue_grants() {
-  while (!queues_.empty() && granted_bytes_ < window_bytes_) {
-    std::list<Waiter*>& waiters = queues_.front().waiters;
-    Waiter& waiter = *waiters.back();
-    waiters.pop_back();
-    if (waiters.empty()) {
-      queues_.pop_front();
+  for (auto queue = select_queue(); queue != queues_.end(); queue = select_queue()) {
+    Waiter& waiter = *queue->waiters.back();
+    queue->waiters.pop_back();
+    if (queue->waiters.empty()) {
+      queues_.erase(queue);
     } else {
-      queues_.splice(queues_.end(), queues_, queues_.begin());
+      queues_.splice(queues_.end(), queues_, queue);
     }
     waiter.grant = last_grant_ = last_grant_ + 1;
     waiter.granted.set_value({});
@@ -66,7 +80,10 @@ void TransferScheduler::issue_grants() {
 Task<> TransferScheduler::expire_grants() {
   while (!transfers_.empty()) {
     const auto [grant, transfer] = *transfers_.begin();
-    co_await sleep_until(runtime_, transfer.start_time + kGrantLifetime + get_transfer_allowance(transfer.byte_count));
+    const Duration expected_time = time_per_byte_ * static_cast<int64_t>(transfer.byte_count);
+    const Duration allowance =
+        std::max(get_transfer_allowance(transfer.byte_count), std::min(2 * expected_time, kMaxAllowance));
+    co_await sleep_until(runtime_, transfer.start_time + kGrantLifetime + allowance);
     record_arrival(grant);
   }
 }

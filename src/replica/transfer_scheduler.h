@@ -46,12 +46,15 @@ class TransferScheduler {
   static constexpr uint64_t kMinWindowBytes = 128 << 10;
   static constexpr uint64_t kMaxWindowBytes = 16 << 20;
 
+  // Returns queues_.end() if no waiter has room.
+  std::list<ServiceQueue>::iterator select_queue();
   void issue_grants();
   Task<> expire_grants();
 
   Runtime& runtime_;
   uint64_t window_bytes_ = kMinWindowBytes;
   uint64_t granted_bytes_ = 0;
+  Duration time_per_byte_{};  // A moving average.
   GrantId last_grant_;
   std::map<GrantId, Transfer> transfers_;
   // The services that have waiters, in the order of their turns.

@@ -30,7 +30,8 @@ struct LogEntry {
   // Random, so that two proposals never have the same hash.
   uint64_t id = 0;
   EntryType type = EntryType::kCreatePart;
-  // kCreatePart and kMergeParts: the new part. kDropRange: only part.blocks is set, to the expired blocks.
+  // kCreatePart and kMergeParts: the new part. kDropRange: only part.blocks is set, to the expired blocks,
+  // of which there may be none.
   LoggedPart part;
   // kChangeReplicas: the new set. An entry that repeats the current set completes the change before it.
   ReplicaSet replicas;

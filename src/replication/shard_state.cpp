@@ -37,7 +37,8 @@ bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
     case EntryType::kMergeParts:
       return is_valid_merge(state, entry.part);
     case EntryType::kDropRange:
-      return blocks.first == state.blocks.first && is_tiled_exactly(find_target_parts(state, blocks), blocks);
+      return blocks.first == state.blocks.first &&
+             (blocks.last + 1 == blocks.first || is_tiled_exactly(find_target_parts(state, blocks), blocks));
     default:
       return false;
   }
@@ -95,7 +96,7 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       state.parts.insert(erase_target_parts(state, entry.part.blocks), entry.part);
       break;
     case EntryType::kDropRange:
-      erase_target_parts(state, entry.part.blocks);
+      if (!entry.part.blocks.empty()) erase_target_parts(state, entry.part.blocks);
       state.blocks.first = entry.part.blocks.last + 1;
       break;
     case EntryType::kChangeReplicas:

@@ -109,7 +109,10 @@ NodeStatus NodeServices::get_node_status() const {
                     .is_shutting_down = is_shutting_down_};
   for (const ShardId shard : replicas_.list_shards()) {
     Result<ReplicaStatus> replica = replicas_.get_replica_status(shard, StatusDetail::kSummary);
-    if (replica) status.replicas.push_back(std::move(*replica));
+    if (!replica) continue;
+    // A rollback usually leaves the map as it was, and shows only in the logs.
+    status.is_store_behind |= replica->needs_restore;
+    status.replicas.push_back(std::move(*replica));
   }
   return status;
 }

@@ -154,6 +154,7 @@ def test_three_old_copies_start_and_restore_log_recovers_the_lines(cluster):
     cluster.run_cluster_command("start", *COORDINATORS)
     wait_until(lambda: len(get_voter_ids(cluster)) == 3, "the old store runs")
     cluster.check_inserts_are_refused()
+    wait_until(lambda: cluster.read_metric("wintrail_store_behind") == 1, "the metric reports the rollback")
     cluster.check_lines()
     cluster.run_text_command("admin", "restore-log")
 

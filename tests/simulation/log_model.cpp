@@ -49,7 +49,7 @@ const ModelEntry* LogModel::add_entry(const EncodedEntry& encoded) {
     check_tiling(added, range);
     add_part(added);
   } else if (entry.type == EntryType::kDropRange) {
-    check_tiling(added, {added.blocks.first, range.last});
+    if (range.last + 1 != added.blocks.first) check_tiling(added, {added.blocks.first, range.last});
     added.blocks.first = range.last + 1;
   }
   return &added;

@@ -178,6 +178,25 @@ TEST_F(RecoveryFailure, StagedMergeResultIsDeletedWhenItsBlocksExpire) {
   EXPECT_EQ(count_entries(EntryType::kMergeParts), 0);
 }
 
+TEST_F(RecoveryFailure, InterruptedInsertDoesNotOutliveTheRetentionOnAnIdleShard) {
+  options.replica.retention = 40s;
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  cluster->intercept_transactions([](NodeId, const Transaction& transaction) {
+    return transaction.puts.empty() ? TransactionDelays{} : TransactionDelays{.request = 1h, .reply = std::nullopt};
+  });
+  EXPECT_FALSE(try_insert(kNodeA, cluster->make_piece()));
+  cluster->kill_node(kNodeA);
+  cluster->kill_node(kNodeB);
+  heal_faults();
+  EXPECT_EQ(list_part_paths(kNodeB).size(), 2);
+  cluster->run_for(options.replica.retention + 10s);
+  for (const NodeId node : {kNodeA, kNodeB, kNodeC}) EXPECT_THAT(list_part_paths(node), testing::IsEmpty());
+  const uint64_t entry_count = count_entries(EntryType::kDropRange);
+  cluster->run_for(2min);
+  EXPECT_EQ(count_entries(EntryType::kDropRange), entry_count);
+}
+
 // A start adopts files by name and size, so a crash must never leave other bytes under a part's name.
 TEST_F(RecoveryFailure, ReproducedMergeWithOtherBytesNeverGetsThePartsName) {
   options.replica.reproduces_merges = true;

@@ -83,8 +83,18 @@ TEST_F(TransferGrants, FollowsALinkThatSlowsDown) {
   EXPECT_LT(max_link_delay, 2 * TransferScheduler::kTargetTransferTime);
 }
 
+TEST_F(TransferGrants, SmallPieceDoesNotWaitForAHugeTransfer) {
+  const TimePoint start = runtime.get_time();
+  ASSERT_TRUE(runtime.run_task(scheduler.wait_for_grant(kStormService, 100 * kPieceBytes)));
+  TaskGroup<std::optional<GrantId>> huge_pieces(runtime);
+  huge_pieces.spawn_task(scheduler.wait_for_grant(kStormService, 100 * kPieceBytes));
+  EXPECT_TRUE(runtime.run_task(scheduler.wait_for_grant(kQuietService, kPieceBytes)));
+  EXPECT_EQ(runtime.get_time(), start);
+  EXPECT_FALSE(runtime.run_task(huge_pieces.wait_for_result(start + 500ms)));
+}
+
 TEST_F(TransferGrants, GrantOfADeadGatewayExpires) {
-  const std::optional<GrantId> unused = runtime.run_task(scheduler.wait_for_grant(kStormService, 4 * kPieceBytes));
+  const std::optional<GrantId> unused = runtime.run_task(scheduler.wait_for_grant(kStormService, kPieceBytes));
   EXPECT_TRUE(runtime.run_task(scheduler.wait_for_grant(kQuietService, kPieceBytes)));
   scheduler.record_arrival(unused.value_or(GrantId()));
   run_storm(2s);

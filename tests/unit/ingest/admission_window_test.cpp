@@ -88,17 +88,17 @@ TEST_F(Admission, SlowCommitsDoNotShrinkTheLimitToItsMinimum) {
   EXPECT_GT(window.get_limit(), 5 * AdmissionWindow::kMinLimit);
 }
 
-TEST_F(Admission, LargeRequestThatIsStillDecodingHoldsUpOnlyLargeOnes) {
-  constexpr uint64_t kLargeCost = 64 * kCost;
+TEST_F(Admission, HugeRequestHoldsUpOnlyItsOwnShareAndOtherHugeRequests) {
+  constexpr uint64_t kHugeCost = 64 * kCost;
   AdmissionWindow congested_window(runtime, 1s, [] { return true; });
   runtime.run_for(1s);
-  const AdmissionWindow::Permit large_permit = congested_window.try_admit(kStormShare, kLargeCost);
-  ASSERT_TRUE(large_permit);
-  congested_window.begin_decoding(kLargeCost);
-  EXPECT_TRUE(congested_window.try_admit(kQuietShare, kCost));
-  EXPECT_FALSE(congested_window.try_admit(kQuietShare, kLargeCost));
-  congested_window.end_decoding(kLargeCost);
-  EXPECT_FALSE(congested_window.try_admit(kQuietShare, kCost));
+  const AdmissionWindow::Permit huge_permit = congested_window.try_admit(kStormShare, kHugeCost);
+  ASSERT_TRUE(huge_permit);
+  EXPECT_FALSE(congested_window.try_admit(kStormShare, kCost));
+  EXPECT_FALSE(congested_window.try_admit(kQuietShare, kHugeCost));
+  std::vector<AdmissionWindow::Permit> quiet_permits;
+  while (auto permit = congested_window.try_admit(kQuietShare, kCost)) quiet_permits.push_back(std::move(permit));
+  EXPECT_EQ(quiet_permits.size() * kCost, AdmissionWindow::kMinLimit / 2);
 }
 
 TEST_F(Admission, CancelledRequestsReturnTheirRoom) {
