@@ -20,8 +20,12 @@ inline constexpr uint32_t kUnmappedIndex = UINT32_MAX;
 class DictionaryColumn {
  public:
   [[gnu::always_inline]] void add_text(std::string_view text, uint32_t tag) {
-    uint32_t handle = kUnmappedIndex;
-    add_cached_text(text, tag, handle);
+    if (queue_size_ == kQueueCapacity) [[unlikely]] {
+      resolve_queue();
+    }
+    queue_[queue_size_++] = {text.data(), static_cast<uint32_t>(text.size()), tag};
+    weight_ += kIndexWeight + text.size() + kEntryWeight;
+    indexes_.push_back(handle_count_++);
   }
 
   // `handle` belongs to this text, and holds kUnmappedIndex at first.

@@ -19,6 +19,16 @@ uint32_t compute_symbol(uint32_t value, uint32_t mantissa_bits) {
   return (extra_bits << mantissa_bits) + (value >> extra_bits);
 }
 
+// Equals compute_symbol. A conversion to float finds the leading bit in far fewer vector instructions, and the clear bit
+// after the mantissa's keeps it from rounding up.
+[[gnu::always_inline]] inline uint32_t compute_symbol_by_conversion(int32_t value, uint32_t mantissa_bits) {
+  constexpr uint32_t kFractionBits = 23;
+  constexpr uint32_t kExponentBias = 127;
+  const auto bits = std::bit_cast<uint32_t>(static_cast<float>(value & ~(value >> (kMaxMantissaBits + 1))));
+  const uint32_t symbol = (bits >> (kFractionBits - mantissa_bits)) - ((kExponentBias + mantissa_bits - 1) << mantissa_bits);
+  return value < (1 << mantissa_bits) ? value : symbol;
+}
+
 uint32_t count_extra_bits(uint32_t symbol, uint32_t mantissa_bits) { return std::max(symbol >> mantissa_bits, 1U) - 1; }
 
 uint32_t compute_symbol_base(uint32_t symbol, uint32_t mantissa_bits) {
@@ -34,10 +44,14 @@ uint32_t select_mantissa_bits(size_t value_count, uint32_t range) {
   return mantissa_bits;
 }
 
-WINTRAIL_KERNEL void count_symbols(std::span<const uint32_t> values, uint32_t min_value, uint32_t mantissa_bits,
+WINTRAIL_KERNEL void count_symbols(std::span<const uint32_t> values, uint32_t min_value, uint32_t max_value, uint32_t mantissa_bits,
                                    uint8_t* __restrict symbols, SymbolCounts& counts) {
-  for (size_t index = 0; index < values.size(); ++index) {
-    symbols[index] = compute_symbol(values[index] - min_value, mantissa_bits);
+  if (max_value - min_value <= INT32_MAX) {
+    for (size_t index = 0; index < values.size(); ++index) {
+      symbols[index] = compute_symbol_by_conversion(values[index] - min_value, mantissa_bits);
+    }
+  } else {
+    std::ranges::transform(values, symbols, [&](uint32_t value) { return compute_symbol(value - min_value, mantissa_bits); });
   }
   // Separate tables keep a frequent symbol from serialising the increments.
   std::array<SymbolCounts, 4> partial_counts{};
@@ -124,25 +138,26 @@ SymbolEntry make_symbol_entry(uint32_t symbol, uint16_t code, uint8_t code_lengt
           static_cast<uint8_t>(code_length + count_extra_bits(symbol, mantissa_bits))};
 }
 
-struct SymbolEncoding {
-  // Turns a value that is shifted left by code_length into its code and extra bits.
-  uint64_t addend;
-  uint32_t code_length;
-  uint32_t total_length;
+// For each symbol. Separate arrays need no multiplication of the index.
+struct SymbolEncodings {
+  // Turns a value that is shifted left by its code length into its code and extra bits.
+  std::array<uint64_t, kMaxSymbolCount> addends;
+  std::array<uint64_t, kMaxSymbolCount> code_lengths;
+  std::array<uint64_t, kMaxSymbolCount> total_lengths;
 };
 
 // Joins kGroupSize values, which must fit 56 bits, for each store.
 template <size_t kGroupSize>
 WINTRAIL_KERNEL void encode_lane(std::span<const uint32_t> values, const uint8_t* symbols,
-                                 const SymbolEncoding* encodings, BitWriter& shared_writer) {
+                                 const SymbolEncodings& encodings, BitWriter& shared_writer) {
   BitWriter writer = shared_writer;
   const auto write_group = [&](size_t first, size_t count) __attribute__((always_inline)) {
     uint64_t bits = 0;
     uint64_t bit_count = 0;
     for (size_t index = first; index < first + count; ++index) {
-      const SymbolEncoding& encoding = encodings[symbols[index]];
-      bits |= ((uint64_t{values[index]} << encoding.code_length) + encoding.addend) << bit_count;
-      bit_count += encoding.total_length;
+      const size_t symbol = symbols[index];
+      bits |= ((uint64_t{values[index]} << encodings.code_lengths[symbol]) + encodings.addends[symbol]) << bit_count;
+      bit_count += encodings.total_lengths[symbol];
     }
     writer.write_bits(bits, bit_count);
   };
@@ -216,7 +231,7 @@ PrefixEncoder::PrefixEncoder(std::span<const uint32_t> values, uint32_t min_valu
       symbol_count_(compute_symbol(max_value - min_value, mantissa_bits_) + 1),
       symbols_(values.size()) {
   SymbolCounts counts;
-  run_kernel<count_symbols>(values, min_value, mantissa_bits_, symbols_.data(), counts);
+  run_kernel<count_symbols>(values, min_value, max_value, mantissa_bits_, symbols_.data(), counts);
   run_kernel<assign_code_lengths>(std::span(counts).first(symbol_count_), values.size(), code_lengths_);
   for (uint32_t symbol = 0; symbol < symbol_count_; ++symbol) {
     bit_count_ += uint64_t{counts[symbol]} * (code_lengths_[symbol] + count_extra_bits(symbol, mantissa_bits_));
@@ -230,13 +245,14 @@ void PrefixEncoder::write_values(ByteBuffer& output) const {
     write_fixed<uint8_t>(output, code_lengths_[symbol] | (code_lengths_[symbol + 1] << 4));
   }
   const auto codes = assign_codes({code_lengths_.data(), symbol_count_});
-  std::array<SymbolEncoding, kMaxSymbolCount> encodings;
+  SymbolEncodings encodings;
   uint32_t max_length = 0;
   for (uint32_t symbol = 0; symbol < symbol_count_; ++symbol) {
     const SymbolEntry entry =
         make_symbol_entry(symbol, codes[symbol], code_lengths_[symbol], min_value_, mantissa_bits_);
-    encodings[symbol] = {entry.code - (uint64_t{entry.base} << entry.code_length), entry.code_length,
-                         entry.total_length};
+    encodings.addends[symbol] = entry.code - (uint64_t{entry.base} << entry.code_length);
+    encodings.code_lengths[symbol] = entry.code_length;
+    encodings.total_lengths[symbol] = entry.total_length;
     max_length = std::max<uint32_t>(max_length, entry.total_length);
   }
   write_varint(output, bit_count_);
@@ -248,7 +264,7 @@ void PrefixEncoder::write_values(ByteBuffer& output) const {
     const size_t first = lane * lane_size;
     const auto values = values_.subspan(first, lane + 1 < kLaneCount ? lane_size : values_.size() - first);
     select_group_size(max_length, [&](auto group_size) {
-      run_kernel<encode_lane<group_size()>>(values, &symbols_[first], encodings.data(), writer);
+      run_kernel<encode_lane<group_size()>>(values, &symbols_[first], encodings, writer);
     });
   }
   for (size_t lane = 1; lane < kLaneCount && lane_size > 0; ++lane) write_varint(output, lane_offsets[lane]);

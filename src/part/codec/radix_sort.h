@@ -4,8 +4,21 @@
 #include <cstdint>
 
 #include "part/codec/buffer.h"
+#include "part/codec/simd.h"
 
 namespace wintrail::columnar {
+
+// One pass of radix_sort. `offsets` has an element for each value of the digit that starts at bit `shift`.
+template <class T, class GetKey>
+WINTRAIL_KERNEL void sort_by_digit(std::span<const T> items, GetKey get_key, unsigned shift, std::span<uint32_t> offsets, T* output) {
+  const auto get_digit = [&](const T& item) { return (uint64_t{get_key(item)} >> shift) & (offsets.size() - 1); };
+  std::ranges::fill(offsets, 0);
+#pragma unroll 4
+  for (const T& item : items) ++offsets[get_digit(item)];
+  convert_counts_to_offsets(offsets);
+#pragma unroll 4
+  for (const T item : items) output[offsets[get_digit(item)]++] = item;
+}
 
 // Sorts `items` stably by get_key(item), which is less than 2^key_bit_count.
 template <class T, class GetKey>
@@ -24,16 +37,11 @@ void radix_sort(Buffer<T>& items, unsigned key_bit_count, GetKey get_key) {
   const unsigned max_digit_bits = items.size() < 2048 ? 8 : kMaxDigitBits;
   const unsigned pass_count = (key_bit_count + max_digit_bits - 1) / max_digit_bits;
   const unsigned digit_bits = (key_bit_count + pass_count - 1) / pass_count;
-  const uint64_t digit_mask = (uint64_t{1} << digit_bits) - 1;
   Buffer<T> sorted(items.size());
   std::array<uint32_t, size_t{1} << kMaxDigitBits> storage;
-  const std::span<uint32_t> offsets(storage.data(), digit_mask + 1);
+  const std::span<uint32_t> offsets(storage.data(), size_t{1} << digit_bits);
   for (unsigned shift = 0; shift < key_bit_count; shift += digit_bits) {
-    std::ranges::fill(offsets, 0);
-    for (const T& item : items) ++offsets[(uint64_t{get_key(item)} >> shift) & digit_mask];
-    convert_counts_to_offsets(offsets);
-    T* output = sorted.data();
-    for (const T& item : items) output[offsets[(uint64_t{get_key(item)} >> shift) & digit_mask]++] = item;
+    run_kernel<sort_by_digit<T, GetKey>>(std::span<const T>(items), get_key, shift, offsets, sorted.data());
     items.swap(sorted);
   }
 }

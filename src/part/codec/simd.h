@@ -163,7 +163,8 @@ class BasicTextWindow {
 
   [[gnu::always_inline]] BasicTextWindow& replace_bytes(uint64_t mask, uint8_t byte) {
     using Selection = int8_t __attribute__((ext_vector_type(kSize)));
-    bytes_ = -__builtin_convertvector(__builtin_bit_cast(Bits, static_cast<Mask>(mask)), Selection) ? Bytes(byte) : bytes_;
+    bytes_ =
+        -__builtin_convertvector(__builtin_bit_cast(Bits, static_cast<Mask>(mask)), Selection) ? Bytes(byte) : bytes_;
     return *this;
   }
 

@@ -42,7 +42,8 @@ struct Lane {
   [[gnu::always_inline]] void advance(const char* text, const char* word_starts, PositionTable& table) {
     uint16_t& latest = table[(load_unaligned<uint64_t>(text + position) * 0x9e3779b97f4a7c15) >> (64 - kHashBits)];
     const auto distance = static_cast<uint16_t>(position - std::exchange(latest, position));
-    const size_t size = std::countr_one(TextWindow(text + position).match_window(TextWindow(text + position - distance)));
+    const size_t size =
+        std::countr_one(TextWindow(text + position).match_window(TextWindow(text + position - distance)));
     *next_match = {static_cast<uint32_t>(position), distance, static_cast<uint16_t>(size)};
     next_match += static_cast<size_t>(size >= kMinMatchSize);
     position += std::max<size_t>(size, 1);
@@ -62,7 +63,8 @@ struct Lane {
 }
 
 // Returns the matches in order of position. Those at the start of a lane may overlap the one before.
-[[gnu::always_inline]] inline std::array<std::span<const Match>, kLaneCount> find_matches(std::string_view text, Buffer<Match>& storage) {
+[[gnu::always_inline]] inline std::array<std::span<const Match>, kLaneCount> find_matches(std::string_view text,
+                                                                                          Buffer<Match>& storage) {
   const Buffer<uint64_t> word_starts = find_word_starts(text);
   const auto* const start_bits = reinterpret_cast<const char*>(word_starts.data());
   const size_t lane_size = (std::max(text.size(), kUnsearchedBytes) - kUnsearchedBytes) / kLaneCount;
@@ -77,7 +79,8 @@ struct Lane {
   for (;;) {
     size_t step_count = SIZE_MAX;
 #pragma unroll
-    for (const Lane& lane : lanes) step_count = std::min(step_count, (lane.end - std::min(lane.position, lane.end)) / kMaxStepSize);
+    for (const Lane& lane : lanes)
+      step_count = std::min(step_count, (lane.end - std::min(lane.position, lane.end)) / kMaxStepSize);
     if (step_count == 0) break;
     for (; step_count > 0; --step_count) {
 #pragma unroll
@@ -114,20 +117,23 @@ WINTRAIL_KERNEL char* write_sequences(std::string_view text, char* output) {
   size_t end = 0;
   for (const std::span<const Match> matches : find_matches(text, storage)) {
     for (const Match match : matches) {
-      if (match.position < end || match.distance == 0 || match.position < match.distance + sizeof(uint64_t)) [[unlikely]] {
+      if (match.position < end || match.distance == 0 || match.position < match.distance + sizeof(uint64_t))
+          [[unlikely]] {
         continue;
       }
       // The match may start up to 8 bytes before its word.
       const char* const previous = text.data() + match.position - sizeof(uint64_t);
       const int64_t equal_count =
-          std::countl_zero(load_unaligned<uint64_t>(previous) ^ load_unaligned<uint64_t>(previous - match.distance)) / 8;
+          std::countl_zero(load_unaligned<uint64_t>(previous) ^ load_unaligned<uint64_t>(previous - match.distance)) /
+          8;
       int64_t literal_count = static_cast<int64_t>(match.position - end) - equal_count;
       int64_t sign = literal_count >> 63;
       // The compiler would make this a branch, which is unpredictable.
       asm("" : "+r"(sign));
       literal_count &= ~sign;
       const size_t match_code = match.position + match.size - (end + literal_count) - kImplicitMatchSize;
-      output = store_literals(output, {text.data() + end, static_cast<size_t>(literal_count)}, std::min(match_code, kMaxTokenSize));
+      output = store_literals(output, {text.data() + end, static_cast<size_t>(literal_count)},
+                              std::min(match_code, kMaxTokenSize));
       store_unaligned<uint32_t>(output, match.distance | ((match_code - kMaxTokenSize) << 16));
       output += sizeof match.distance + static_cast<size_t>(match_code >= kMaxTokenSize);
       end = match.position + match.size;

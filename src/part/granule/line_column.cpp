@@ -79,7 +79,8 @@ WINTRAIL_KERNEL void LineEncoder::copy_lines(const StringList& source, std::span
       // New entries of the source follow each other.
       __builtin_prefetch(line.data() + 256);
       __builtin_prefetch(line.data() + 320);
-      index = next_index < entry_count && are_padded_texts_equal(entries[next_index], line) ? next_index : dictionary_.intern(line);
+      index = next_index < entry_count && are_padded_texts_equal(entries[next_index], line) ? next_index
+                                                                                            : dictionary_.intern(line);
       entry_count = entries.size();
       handles[source_index] = first_handle + index;
     }

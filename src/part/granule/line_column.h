@@ -45,7 +45,8 @@ class LineEncoder {
   void copy_row(size_t row, const LineDecoder& source, uint32_t source_row, uint32_t* handles);
 
   size_t get_weight() const {
-    return dictionary_.get_strings().bytes.size() + (kEntryWeight * dictionary_.size()) + (kIndexWeight * indexes_.size());
+    return dictionary_.get_strings().bytes.size() + (kEntryWeight * dictionary_.size()) +
+           (kIndexWeight * indexes_.size());
   }
   bool are_handles_exhausted() const { return first_handle_ > INT32_MAX; }
   void restart_handles() { first_handle_ = 0; }
@@ -60,7 +61,8 @@ class LineEncoder {
   static constexpr size_t kEntryWeight = 24;
 
   WINTRAIL_KERNEL void add_lines(std::string_view text);
-  WINTRAIL_KERNEL void copy_lines(const StringList& source, std::span<const uint32_t> source_indexes, uint32_t* handles);
+  WINTRAIL_KERNEL void copy_lines(const StringList& source, std::span<const uint32_t> source_indexes,
+                                  uint32_t* handles);
   void set_line_count(size_t row, size_t line_count);
 
   StringDictionary dictionary_;

@@ -96,9 +96,7 @@ class MessageEncoder {
   void collect_ids(Buffer<uint32_t>& hashes) const;
   void clear();
 
-  bool are_handles_exhausted() const {
-    return templates_.are_handles_exhausted() || lines_.are_handles_exhausted();
-  }
+  bool are_handles_exhausted() const { return templates_.are_handles_exhausted() || lines_.are_handles_exhausted(); }
   void restart_handles() {
     templates_.restart_handles();
     lines_.restart_handles();

@@ -109,7 +109,8 @@ WINTRAIL_AVX2 char* shuffle_kept_bytes(const char* block, const uint64_t& droppe
 #pragma unroll
   for (size_t group = 0; group < kBlockSize / 8; ++group) {
     const size_t mask = masks[group];
-    _mm_storeu_si64(output, _mm_shuffle_epi8(_mm_loadu_si64(block + (8 * group)), load_unaligned<__m128i>(&kKeptBytes.shuffles[mask])));
+    _mm_storeu_si64(output, _mm_shuffle_epi8(_mm_loadu_si64(block + (8 * group)),
+                                             load_unaligned<__m128i>(&kKeptBytes.shuffles[mask])));
     output += kKeptBytes.counts[mask];
   }
   return output;
@@ -200,7 +201,8 @@ WINTRAIL_KERNEL void MessageSplitter::join_heads(std::span<const std::string_vie
 
 WINTRAIL_KERNEL void MessageSplitter::classify_bytes() {
   const size_t block_count = text_.size() / kBlockSize;
-  for (Bits* bits : {&digits_, &hex_digits_, &word_bytes_, &hex_run_starts_, &dropped_bytes_, &number_ends_, &id_ranges_}) {
+  for (Bits* bits :
+       {&digits_, &hex_digits_, &word_bytes_, &hex_run_starts_, &dropped_bytes_, &number_ends_, &id_ranges_}) {
     bits->resize(block_count + 1);
     bits->back() = 0;
   }
@@ -221,14 +223,16 @@ WINTRAIL_KERNEL void MessageSplitter::classify_bytes() {
 
 // Marks the text from `start` to `end` as hex values. From `start` on, the bits of `value_starts` are their first bytes
 // and those of `separators` the bytes between them.
-WINTRAIL_KERNEL void MessageSplitter::mark_hex_values(size_t start, size_t end, uint64_t value_starts, uint64_t separators) {
+WINTRAIL_KERNEL void MessageSplitter::mark_hex_values(size_t start, size_t end, uint64_t value_starts,
+                                                      uint64_t separators) {
   const uint64_t is_word_part = get_bit(word_bytes_.data(), start - 1) | get_bit(word_bytes_.data(), end);
   constexpr size_t kStride = 56;
   for (size_t position = start; position < end; position += kStride, value_starts = separators = 0) {
     const uint64_t range = make_low_mask(std::min(end - position, kStride));
     const auto update_bits = [&](const Bits& bits, uint64_t cleared_bits, uint64_t set_bits) {
       char* const address = reinterpret_cast<char*>(bits.data()) + (position / 8);
-      store_unaligned(address, (load_unaligned<uint64_t>(address) & ~(cleared_bits << (position % 8))) | (set_bits << (position % 8)));
+      store_unaligned(address, (load_unaligned<uint64_t>(address) & ~(cleared_bits << (position % 8))) |
+                                   (set_bits << (position % 8)));
     };
     update_bits(dropped_bytes_, range, range & ~(value_starts | separators));
     update_bits(number_ends_, range, 0);
@@ -246,7 +250,8 @@ WINTRAIL_KERNEL size_t MessageSplitter::extract_hex_run(size_t start, StringList
     for (size_t group = 0; group + 1 < kGroupStarts.size(); ++group) {
       hex_values.push_back({&text_[start + kGroupStarts[group]], kGroupStarts[group + 1] - kGroupStarts[group] - 1});
     }
-    for (size_t group = 0; group + 1 < kGroupStarts.size(); ++group) text_[start + kGroupStarts[group]] = static_cast<char>(kHexPlaceholder);
+    for (size_t group = 0; group + 1 < kGroupStarts.size(); ++group)
+      text_[start + kGroupStarts[group]] = static_cast<char>(kHexPlaceholder);
     mark_hex_values(start, start + kUuidLength, (kUuidHyphens << 1) | 1, kUuidHyphens);
     return start + kUuidLength;
   }
@@ -318,8 +323,9 @@ WINTRAIL_KERNEL void MessageSplitter::write_trailers() {
       return std::popcount(masks[mask][block] & make_low_mask(end % kBlockSize));
     };
     const BitCounts base = block_counts[block];
-    const BitCounts counts{base.kept_bytes + (end % uint32_t{kBlockSize}) - count_bits(0), base.number_ends + count_bits(1),
-                           base.hex_starts + count_bits(2), base.id_ranges + count_bits(3)};
+    const BitCounts counts{base.kept_bytes + (end % uint32_t{kBlockSize}) - count_bits(0),
+                           base.number_ends + count_bits(1), base.hex_starts + count_bits(2),
+                           base.id_ranges + count_bits(3)};
     char* const trailer = output + (*++offset = counts.kept_bytes) - MessageTemplate::kTrailerBytes;
     trailer[0] = static_cast<char>(counts.number_ends - previous.number_ends);
     trailer[1] = static_cast<char>((counts.hex_starts - previous.hex_starts) |
