@@ -84,13 +84,13 @@ struct Lane {
     if (step_count == 0) break;
     for (; step_count > 0; --step_count) {
 #pragma unroll
-      for (size_t lane = 0; lane < kLaneCount; ++lane) lanes[lane].advance(text.data(), start_bits, tables[lane]);
+      for (size_t lane = 0; lane < kLaneCount; ++lane) lanes[lane].advance(text.begin(), start_bits, tables[lane]);
     }
   }
   std::array<std::span<const Match>, kLaneCount> matches;
 #pragma unroll
   for (size_t lane = 0; lane < kLaneCount; ++lane) {
-    while (lanes[lane].position < lanes[lane].end) lanes[lane].advance(text.data(), start_bits, tables[lane]);
+    while (lanes[lane].position < lanes[lane].end) lanes[lane].advance(text.begin(), start_bits, tables[lane]);
     matches[lane] = {&storage[lane * lane_capacity], lanes[lane].next_match};
   }
   return matches;
@@ -107,7 +107,7 @@ struct Lane {
   }
   *output = static_cast<char>(excess);
   output += static_cast<size_t>(literals.size() >= kMaxTokenSize);
-  ShortTextWindow(literals.data()).store_bytes(output);
+  ShortTextWindow(literals.begin()).store_bytes(output);
   return output + literals.size();
 }
 

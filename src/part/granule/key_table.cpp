@@ -47,11 +47,27 @@ uint32_t KeyTable::intern_long_name(std::string_view text, uint32_t tag) {
   return run_kernel<&StringDictionary::intern>(&long_names_, text, tag);
 }
 
+// Equals write_texts, but parents have ids already.
+void KeyTable::write_parents(ByteBuffer& output, std::span<const uint32_t> ids, Effort effort) const {
+  const Buffer<uint32_t> parent_indexes(parents_.size(), UINT32_MAX);
+  StringList parents;
+  Buffer<uint32_t> indexes;
+  for (const uint32_t id : ids) {
+    uint32_t& index = parent_indexes[get_key(id).tag >> kKeyKindBits];
+    if (index == UINT32_MAX) {
+      index = parents.size();
+      parents.push_back(get_parent(id));
+    }
+    indexes.push_back(index);
+  }
+  write_strings(output, parents, effort);
+  write_integers(output, indexes, effort);
+}
+
 void KeyTable::write_keys(ByteBuffer& output, std::span<const uint32_t> ids, Effort effort) const {
   write_count(output, ids.size());
+  write_parents(output, ids, effort);
   const Buffer<std::string_view> texts(ids.size());
-  std::ranges::transform(ids, texts.begin(), [&](uint32_t id) { return get_parent(id); });
-  write_texts(output, texts, effort);
   std::ranges::transform(ids, texts.begin(), [&](uint32_t id) { return get_key(id).text; });
   write_texts(output, texts, effort);
   const Buffer<uint32_t> kinds(ids.size());

@@ -53,6 +53,7 @@ class KeyTable {
     const std::array<uint32_t, sizeof(ShortText) / sizeof(uint32_t)> index = {intern_long_name(text, tag)};
     return ShortText({reinterpret_cast<const char*>(index.data()), sizeof index[0]}, kLongNameTag);
   }
+  void write_parents(ByteBuffer& output, std::span<const uint32_t> ids, Effort effort) const;
   uint32_t intern_long_name(std::string_view text, uint32_t tag);
 
   TaggedText resolve_name(const ShortText& name) const {

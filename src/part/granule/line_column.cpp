@@ -24,7 +24,7 @@ constexpr size_t kMaxRowEntries = 4096;
 // Both texts must be padded.
 [[gnu::always_inline]] inline bool starts_with_lines(std::string_view text, std::string_view lines) {
   return (text.size() > lines.size() ? text[lines.size()] == '\n' : text.size() == lines.size()) &&
-         are_padded_texts_equal({text.data(), lines.size()}, lines);
+         are_padded_texts_equal({text.begin(), text.begin() + lines.size()}, lines);
 }
 
 }  // namespace

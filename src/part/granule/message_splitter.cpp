@@ -285,7 +285,7 @@ WINTRAIL_KERNEL void MessageSplitter::extract_hex_values(StringList& hex_values)
 WINTRAIL_KERNEL void MessageSplitter::remove_variables() {
   const size_t block_count = text_.size() / kBlockSize;
   block_counts_.resize(block_count);
-  number_texts_.resize(MessageTemplate::kMaxNumberCount * head_offsets_.size());
+  number_texts_.resize(std::min(text_.size() / 2, MessageTemplate::kMaxNumberCount * head_offsets_.size()));
   head_templates_.bytes.resize(text_.size());
   BitCounts* const block_counts = block_counts_.data();
   const uint64_t* const dropped_bytes = dropped_bytes_.data();
@@ -345,7 +345,7 @@ WINTRAIL_KERNEL void MessageSplitter::append_tails(std::span<const std::string_v
     output = append_padded(append_padded(output, MessageTemplate(entry).get_text()), tail);
     std::memcpy(output, entry.end() - MessageTemplate::kTrailerBytes, MessageTemplate::kTrailerBytes);
     // A tail that starts with a word byte continues the head's last word.
-    if (!tail.empty() && ((TextWindow(tail.data()).match_word_bytes() & 1) != 0 || has_id_token(tail))) {
+    if (!tail.empty() && ((TextWindow(tail.begin()).match_word_bytes() & 1) != 0 || has_id_token(tail))) {
       output[1] = static_cast<char>(output[1] | MessageTemplate::kTextIdsFlag);
     }
     whole_templates_.offsets.push_back(whole_templates_.bytes.size());
