@@ -63,11 +63,12 @@ Task<> Throttle::dispatch_waiters() {
 void Throttle::refuse_late_waiters() {
   min_refused_rank_.reset();
   const TimePoint now = runtime_.get_time();
-  const Duration max_wait = get_lag_() >= kReferenceLag / 2 ? kMaxLaggingWait : kMaxWait;
+  const Duration max_wait = now < overload_end_time_ ? kMaxOverloadWait : kMaxWait;
   for (auto entry = waiters_.begin(); entry != waiters_.end();) {
     const Duration wait = now - entry->second.arrival_time;
     if (!min_refused_rank_ && wait >= max_wait / kImmediateRefusalDivisor) {
       min_refused_rank_ = entry->first.first;
+      if (get_lag_() >= kReferenceLag / 2) overload_end_time_ = now + kOverloadPeriod;
     }
     if (wait < max_wait) {
       ++entry;

@@ -20,15 +20,17 @@ class Throttle {
     double reference_cores = 0;
     double min_cores = reference_cores / 16;
     double max_cores = 1000;
-    // If set, work fails after waiting kMaxWait, or kMaxLaggingWait from half of kReferenceLag on. It fails at once if
-    // work of no higher rank has waited a quarter of that.
+    // If set, work fails after waiting kMaxWait, or kMaxOverloadWait during overload. It fails at once if work of no
+    // higher rank has waited a quarter of that.
     bool may_refuse = false;
   };
 
   static constexpr Duration kReferenceLag = 15ms;
   static constexpr Duration kMaxWait = 2s;
   // A client opens another connection for each request that arrives while its others wait, so this must be short.
-  static constexpr Duration kMaxLaggingWait = 400ms;
+  static constexpr Duration kMaxOverloadWait = 400ms;
+  // Overload lasts this long after work has waited a quarter of its limit at half of kReferenceLag or more.
+  static constexpr Duration kOverloadPeriod = 2s;
 
   Throttle(Runtime& runtime, Options options) : Throttle(runtime, options, [&runtime] { return runtime.get_lag(); }) {}
   Throttle(Runtime& runtime, Options options, std::function<Duration()> get_lag)
@@ -64,6 +66,7 @@ class Throttle {
   std::map<std::pair<uint64_t, uint64_t>, Waiter> waiters_;
   uint64_t next_sequence_number_ = 0;
   std::optional<uint64_t> min_refused_rank_;
+  TimePoint overload_end_time_;
   TaskScope dispatcher_;  // Runs only while work waits.
 };
 

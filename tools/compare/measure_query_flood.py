@@ -11,6 +11,7 @@ import os
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from cluster import DEFAULT_BIN_DIRECTORY, Cluster, Json, add_cluster_arguments, make_scratch_directory, start_cluster
 
@@ -19,7 +20,6 @@ BENCH = DEFAULT_BIN_DIRECTORY / "wintrail-bench"
 CONNECT_SECONDS = 6
 NORMAL_SECONDS = 5
 HISTORY_SECONDS = 3300
-WORKLOAD_FLAGS = ["--services", "3000", "--service-prefix", "svc"]
 
 
 def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
@@ -28,17 +28,19 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--cores", type=int, default=2, help="for all nodes and coordinators together")
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--shards", type=int, default=24)
+    parser.add_argument("--services", type=int, default=3000)
     parser.add_argument("--history-lines", type=int, default=12_000_000, help="stored before the run")
     parser.add_argument("--rate", type=int, default=50_000, help="lines per second")
     parser.add_argument("--query-rate", type=int, default=1000, help="queries per second")
     parser.add_argument("--flood-duration", type=int, default=20, help="seconds")
+    parser.add_argument("--json", type=Path, help="keep the benchmark's report, with its timeline, in this file")
     return parser.parse_known_args()
 
 
-def insert_history(cluster: Cluster, line_count: int) -> None:
+def insert_history(cluster: Cluster, line_count: int, workload_flags: list[str]) -> None:
     command = [str(BENCH), "generate", f"--lines={line_count}", f"--rate={line_count / HISTORY_SECONDS}"]
     url = cluster.get_processes(role="node")[0]["url"]
-    with subprocess.Popen(command + WORKLOAD_FLAGS, stdout=subprocess.PIPE) as generator:
+    with subprocess.Popen(command + workload_flags, stdout=subprocess.PIPE) as generator:
         subprocess.run([str(cluster.bin_directory / "wintrail"), "insert", "--quiet", "--concurrency=48", "--url", url,
                         *cluster.get_credential_flags()], stdin=generator.stdout, check=True)
 
@@ -46,19 +48,21 @@ def insert_history(cluster: Cluster, line_count: int) -> None:
 def run_flood(arguments: argparse.Namespace, bench_flags: list[str]) -> Json:
     cores = sorted(os.sched_getaffinity(0))
     flags = ["--secure", "--nodes", arguments.nodes, "--shards", arguments.shards, "--base-port", arguments.base_port]
+    workload_flags = [f"--services={arguments.services}", "--service-prefix=svc"]
     with make_scratch_directory(arguments.scratch_directory) as directory:
+        report_path = arguments.json or directory / "run.json"
         with start_cluster(directory / "cluster", arguments.bin_directory, flags) as cluster:
-            insert_history(cluster, arguments.history_lines)
+            insert_history(cluster, arguments.history_lines, workload_flags)
             os.sched_setaffinity(0, cores[-arguments.cores:])
             cluster.drop_caches()
             os.sched_setaffinity(0, cores[:-arguments.cores])
             subprocess.run(cluster.make_bench_command(
-                *WORKLOAD_FLAGS, "--shared-services", "--senders=100", f"--rate={arguments.rate}",
+                *workload_flags, "--shared-services", "--senders=100", f"--rate={arguments.rate}",
                 f"--query-rate={arguments.query_rate}", f"--query-delay={NORMAL_SECONDS}s",
-                f"--duration={NORMAL_SECONDS + arguments.flood_duration}s", f"--json={directory / 'run.json'}",
+                f"--duration={NORMAL_SECONDS + arguments.flood_duration}s", f"--json={report_path}",
                 f"--start-time={int(time.time()) + CONNECT_SECONDS}", *bench_flags), stdout=subprocess.DEVNULL)
-        subprocess.run([str(BENCH), "merge", directory / "run.json", f"--from={NORMAL_SECONDS}s"])
-        report: Json = json.loads((directory / "run.json").read_text())
+        subprocess.run([str(BENCH), "merge", report_path, f"--from={NORMAL_SECONDS}s"])
+        report: Json = json.loads(report_path.read_text())
         return report
 
 

@@ -53,17 +53,24 @@ TEST_F(ThrottleTest, FloodIsServedByRank) {
   EXPECT_LT(std::ranges::count_if(admitted_ranks, [](uint64_t rank) { return rank > 150; }), 50);
 }
 
-TEST_F(ThrottleTest, LateWaiterRefusesHigherRanksAtOnce) {
+TEST_F(ThrottleTest, BurstWaitsAndOverloadIsRefusedQuickly) {
   runtime.set_lag(Throttle::kReferenceLag);
-  start_work(1, 1h);
+  clock.run_for(1s);
+  start_work(1, 50ms);
+  start_work(2, 1h);
+  clock.run_for(Throttle::kMaxWait / 4);
+  EXPECT_THAT(admitted_ranks, ElementsAre(1, 2));
   start_work(5, 1ms);
-  clock.run_for(Throttle::kMaxLaggingWait / 2);
-  start_work(6, 1ms);
+  clock.run_for((Throttle::kMaxWait / 4) + 20ms);
+  EXPECT_THAT(refused_ranks, ElementsAre(5));
+
   start_work(4, 1ms);
-  EXPECT_THAT(refused_ranks, ElementsAre(6));
-  clock.run_for(Throttle::kMaxLaggingWait + 10ms);
-  EXPECT_THAT(refused_ranks, ElementsAre(6, 5, 4));
-  EXPECT_THAT(admitted_ranks, ElementsAre(1));
+  clock.run_for(Throttle::kMaxOverloadWait / 2);
+  start_work(6, 1ms);
+  start_work(3, 1ms);
+  EXPECT_THAT(refused_ranks, ElementsAre(5, 6));
+  clock.run_for(Throttle::kMaxOverloadWait + 10ms);
+  EXPECT_THAT(refused_ranks, ElementsAre(5, 6, 4, 3));
 }
 
 TEST_F(ThrottleTest, CancelledWorkIsNotCharged) {

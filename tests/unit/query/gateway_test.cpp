@@ -201,11 +201,11 @@ TEST_F(OverloadTest, LaggingGatewayRefusesAFloodQuicklyAndWideQueriesFirst) {
   start_queries("{}", 200);
   start_queries(service_query, 200);
   const int answer_count = count_answers();
-  EXPECT_LT(get_elapsed_time(), Throttle::kMaxLaggingWait + 100ms);
+  EXPECT_LT(get_elapsed_time(), (Throttle::kMaxWait / 4) + 100ms);
   EXPECT_EQ(cluster.get_gateway_statistics().refused_query_count, 400 - answer_count);
   // 200 requests a second, of which a wide query takes 4 and another 2.
   const uint64_t request_count = cluster.get_node(0).context.statistics.shard_query_count;
-  EXPECT_NEAR(request_count, 90, 10);
+  EXPECT_NEAR(request_count, 110, 10);
   EXPECT_LT(request_count, 3 * answer_count);
 
   cluster.get_node(2).runtime.set_lag(0s);
