@@ -56,14 +56,19 @@ Runs of `storm_of_huge_requests` after each step:
 | Small transfers may pass a huge one | 47 | 9.6 s | 6.6 s, 21 s |
 | Bodies above the admission limit are read in turn, at half the limit a second; a grant's lifetime follows the link | 0 | 3.2 s | 2.2 s, 5.9 s |
 | The same, again | 5 | 7.7 s | 3.2 s, 10.2 s |
-| The pacing limit is held for 10 s; three runs | 0, 0, 1 | 4.2 to 4.3 s | 1.3 to 1.9 s, 4.5 to 5.3 s |
+| The pacing limit is held for 10 s; five runs | 0 to 1 | 3.1 to 4.3 s | 1.3 to 3.1 s, 4.5 to 12.8 s |
+| Only late pieces start the pacing; three runs | Not recorded | Not recorded | 1.3 to 3.8 s, 8.6 to 13.8 s |
+| The held limit then doubles, and an upload is paced for up to 60 s instead of 20; four runs | 0 | 3.6 to 4.8 s | 1.3 to 2.2 s, 3.8 to 9.4 s |
 
 - One request had filled the window of 8 MiB, so even one-line batches were refused for having "used their share". The new
   rule also replaced a special case for large bodies that were still being decoded.
 - The third step removed refusals by the writer, but not the delay. `ss` showed why: the uploads alone kept 50 ms in each
   link's queue, and BBR, which had measured a round trip of microseconds, gave every other connection about 16 packets in
   flight, or 0.4 MB/s. Sharing a full link fairly is not enough; its queue has to drain.
-- Pacing ended the congestion, so the limit was lifted and all uploads resumed together. Hence the hold.
+- Pacing ended the congestion, so the limit was lifted and all uploads resumed together. Hence the hold. The slowest batches
+  then came after the 22nd second, when the hold and the longest delay both ran out.
+- Other services are no longer refused, but they are still slowed to about 4 s whenever a whole batch takes longer on a link
+  than the part interval. The gateway learns of that only from late pieces.
 - Pacing first followed any congestion. A bulk import of 32 MiB batches on two shared cores then took up to 7.2 s for a batch
   in one run, and 1.8 s in another. Pacing was only the suspected cause, but a busy event loop alone no longer starts it.
 - Reading one huge body at a time at all times was rejected, because one slow client would hold up fast ones. So was

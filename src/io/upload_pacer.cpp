@@ -12,10 +12,10 @@ constexpr Duration kPollInterval = 100ms;
 std::optional<uint64_t> UploadPacer::update_limit() {
   const TimePoint now = runtime_.get_time();
   const std::optional<uint64_t> limit = get_limit_();
-  if (now >= held_limit_end_ || (limit && (!held_limit_ || *limit <= *held_limit_))) {
-    held_limit_ = limit;
-    held_limit_end_ = now + kLimitHoldTime;
-  }
+  const bool is_lower = limit && (!held_limit_ || *limit <= *held_limit_);
+  if (!is_lower && now < held_limit_end_) return held_limit_;
+  held_limit_ = is_lower || !held_limit_ || uploads_.empty() ? limit : 2 * *held_limit_;
+  held_limit_end_ = now + kLimitHoldTime;
   return held_limit_;
 }
 

@@ -35,10 +35,11 @@ class UploadPacer {
     Duration total_delay_{};
   };
 
-  // An upload is no longer paced after this much delay, so a slow client cannot hold up the others for longer.
-  static constexpr Duration kMaxDelay = 20s;
+  // An upload is no longer paced after this much delay.
+  static constexpr Duration kMaxDelay = 60s;
 
-  // How long the lowest limit applies after the source has raised or lifted it.
+  // How long the lowest limit applies after the source has raised or lifted it. It then doubles, until no upload
+  // is paced.
   static constexpr Duration kLimitHoldTime = 10s;
 
   UploadPacer(Runtime& runtime, LimitSource get_limit) : runtime_(runtime), get_limit_(std::move(get_limit)) {}

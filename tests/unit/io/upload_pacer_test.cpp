@@ -36,12 +36,14 @@ TEST_F(UploadPacing, ReadsHugeBodiesInTurnAndSmallerOnesAtOnce) {
   EXPECT_GE(wait_for_body(), 8s);
 }
 
-TEST_F(UploadPacing, ResumesOnlySomeTimeAfterTheCongestionEnds) {
+TEST_F(UploadPacing, SpeedsUpGraduallyAfterTheCongestionEnds) {
   for (int index = 0; index < 2; ++index) bodies.spawn_task(read_body(64 * kMebibyte));
   runtime.run_for(1s);
   limit.reset();
   EXPECT_GT(wait_for_body(), UploadPacer::kLimitHoldTime);
-  EXPECT_LT(wait_for_body(), UploadPacer::kLimitHoldTime + 2s);
+  EXPECT_LT(wait_for_body(), 2 * UploadPacer::kLimitHoldTime + 2s);
+  runtime.run_for(UploadPacer::kLimitHoldTime);
+  EXPECT_EQ(runtime.run_task(read_body(64 * kMebibyte)), 0s);
 }
 
 TEST_F(UploadPacing, StalledUploadDelaysAnotherOnlyUpToTheMaximum) {
