@@ -58,3 +58,10 @@ operator now waits until the faults have stopped. `docs/guarantees.md` lists thi
   `DropRange` in the last of them. It now follows the files that existed before those entries.
 - Three sets of failures were outside the fault model: a store wiped before any replica had written a log, a move with no
   machine left to take it, and damage to a machine that stayed away until the next round's loss.
+
+## A deleted replica came back
+
+Seed 11863 reported that a node showed a block without a durable copy. The node had deleted a replaced replica, one of whose
+parts was damaged, and a power cut 13 s later undid the deletion. The node reopened the leftover directory and took the
+damaged file for a copy; no query had read it. The deletion is now followed by a sync of the parent directory. The seed's
+trace is unchanged up to that restart, and 30,000 seeds pass.

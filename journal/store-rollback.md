@@ -33,3 +33,10 @@ only the term is left as evidence.
 
 The checker's exemption is gone, and 20,000 seeds passed on the first run; the old rate predicted about 11 failures. The
 simulated store changes its term at a rollback, so the revision and gap rules are covered by unit tests only.
+
+## Restoring from one log
+
+`restore-log` first accepted one log if both other replicas answered that they were empty, since nothing more could be
+found. But two unmounted disks look the same, and the restore would then undo their last entries. It now needs
+`--allow-data-loss`. Requiring two logs among the current replicas failed 1 of 6,000 seeds, in which the store and one machine
+were lost while an incoming replica had no log yet. So a retiring replica's log counts if every current replica answers.

@@ -30,7 +30,11 @@ Task<> remove_directory(NodeContext& context, std::string path, std::vector<std:
   while (true) {
     co_await context.tick.wait_for_notification(kNoDeadline);
     if (!std::ranges::all_of(usages, [](const auto& usage) { return usage.expired(); })) continue;
-    const auto remove_path = [&file_system = context.file_system, path] { file_system.remove_path(path); };
+    const auto remove_path = [&file_system = context.file_system, path, parent = context.shards_directory] {
+      file_system.remove_path(path);
+      // A power cut would otherwise bring the replica back, with any damage that nobody repaired.
+      file_system.sync_directory(parent);
+    };
     if (co_await run_work(context.runtime, WorkClass::kTransfer, remove_path)) co_return;
   }
 }

@@ -62,9 +62,14 @@ Result<NodeId> select_restored_chain(const std::map<NodeId, LogChain>& chains, b
     has_fork |= chain.get_epoch() == best->second.get_epoch() &&
                 best->second.relate_point(chain.get_state().head) == ChainRelation::kForked;
   }
-  if (answer_count < replicas.size() && log_count < 2) {
+  // An empty replica proves nothing: its disk may have held the last entries, or may only be unmounted. During a move
+  // the incoming one is expected to be empty, and the log of the retiring one stands in for it.
+  const auto total_log_count =
+      std::ranges::count_if(chains, [](const auto& pair) { return pair.second.get_epoch() != Epoch(0); });
+  if (log_count < 2 && (answer_count < replicas.size() || total_log_count < 2)) {
     return make_error(ErrorCode::kNotEnoughReplicas,
-                      "{} of {} replicas answered, {} with a local log; the others may hold acknowledged entries",
+                      "{} of {} replicas answered, {} with a local log; the others may have held acknowledged entries, "
+                      "which --allow-data-loss gives up",
                       answer_count, replicas.size(), log_count);
   }
   if (has_fork && log_count < replicas.size()) {

@@ -52,7 +52,7 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       query_engine_(environment_, replicas_, options.query),
       self_repair_(node, loop, *network_, directory, options.repair),
       status_collector_(environment_, [this] { return get_node_status(); }),
-      outage_monitor_(loop, *network_, directory),
+      outage_monitor_(node, loop, *network_, directory),
       start_time_(loop.get_time()),
       free_disk_bytes_(file_system.get_free_bytes(options.data_directory)) {
   tasks_.spawn_task(poll_free_disk_bytes());

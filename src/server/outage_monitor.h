@@ -9,7 +9,7 @@ namespace wintrail {
 
 class OutageMonitor {
  public:
-  OutageMonitor(Runtime& runtime, Network& network, const ClusterDirectory& directory);
+  OutageMonitor(NodeId node, Runtime& runtime, Network& network, const ClusterDirectory& directory);
 
   // Fails during such an outage, and for as long after it as the handshakes take.
   Status check_connections() const;
@@ -17,7 +17,10 @@ class OutageMonitor {
  private:
   Task<> watch_for_outages();
   bool is_interrupted() const;
+  std::vector<NodeId> select_sample_nodes() const;
+  Task<> call_sample_node(NodeId node);
 
+  NodeId node_;
   Runtime& runtime_;
   Network& network_;
   const ClusterDirectory& directory_;

@@ -14,7 +14,7 @@ constexpr uint64_t kMaxSimultaneousEvents = 200'000;
 std::string describe_message(const NetworkMessage& message) {
   constexpr std::array kNames = {"",          "SyncLog",     "Confirm",        "StagePart",
                                  "FetchPart", "ReadKeys",    "ReadCheckpoint", "ReplicaStatus",
-                                 "FenceLog",  "InsertPiece", "ClusterMap"};
+                                 "FenceLog",  "InsertPiece", "ClusterMap",     "TransferGrant"};
   std::string text = fmt::format("{} -> {} {}{}", message.sender, message.receiver,
                                  kNames.at(static_cast<size_t>(message.type)), message.is_reply ? " reply" : "");
   if (message.error) return text + ": " + message.error->message;

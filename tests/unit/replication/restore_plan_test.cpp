@@ -43,7 +43,8 @@ TEST(RestorePlan, RefusesWhenAnAbsentReplicaMayHoldAcknowledgedEntries) {
   EXPECT_EQ(select_chain({make_base(), LogChain()}).get_error().code, ErrorCode::kNotEnoughReplicas);
   EXPECT_EQ(select_chain({extend_chain(make_base(), 1, 1), extend_chain(make_base(), 1, 2)}).get_error().code,
             ErrorCode::kLogDiverged);
-  EXPECT_EQ(*select_chain({make_base(), LogChain(), LogChain()}), NodeId(0));
+  EXPECT_EQ(select_chain({make_base(), LogChain(), LogChain()}).get_error().code, ErrorCode::kNotEnoughReplicas);
+  EXPECT_EQ(*select_chain({make_base(), LogChain(), LogChain(), make_base()}), NodeId(0));
   EXPECT_EQ(*select_chain({make_base()}, /*allows_data_loss=*/true), NodeId(0));
   EXPECT_FALSE(select_chain({LogChain(), LogChain(), LogChain()}, /*allows_data_loss=*/true));
 }

@@ -14,18 +14,16 @@ constexpr uint32_t kNodeCount = 40;
 class Outage : public testing::Test {
  protected:
   Outage() {
-    const ClusterMap map{.cluster_id = ClusterId(1), .nodes = std::vector<NodeRecord>(kNodeCount)};
+    ClusterMap map{.cluster_id = ClusterId(1), .nodes = std::vector<NodeRecord>(kNodeCount)};
+    for (NodeId node; node.value < kNodeCount; node = node + 1) {
+      map.nodes[node.value].machine = std::to_string(node.value / 2);
+      if (node.value > 0) peers.push_back(network.attach_node(node, runtime));
+    }
     runtime.run_task(initialize_cluster(store, map)).throw_if_error();
     disk.create_directories("/data");
     directory.start_polling();
     runtime.run_for(100ms);
-    monitor.emplace(runtime, *endpoint, directory);
-  }
-
-  void lose_peers() {
-    for (NodeId node(1); node.value < kNodeCount / 2; node = node + 1) {
-      ASSERT_FALSE(runtime.run_task(endpoint->send_request(node, MessageType::kSyncLog, {}, {})));
-    }
+    monitor.emplace(NodeId(0), runtime, *endpoint, directory);
   }
 
   SimulatedRuntime runtime;
@@ -34,14 +32,18 @@ class Outage : public testing::Test {
   SimulatedNetwork network{runtime};
   ClusterDirectory directory{runtime, disk, store, ClusterId(1), "/data"};
   std::unique_ptr<Network> endpoint = network.attach_node(NodeId(0), runtime);
+  std::vector<std::unique_ptr<Network>> peers;
   std::optional<OutageMonitor> monitor;
 };
 
-TEST_F(Outage, NeedsTheLossOfBothTheStoreAndManyPeers) {
+TEST_F(Outage, NeedsTheLossOfBothTheStoreAndAllOtherMachines) {
   store.set_quorum(false);
   runtime.run_for(5s);
   EXPECT_TRUE(monitor->check_connections());
-  lose_peers();
+  peers.resize(kNodeCount / 3);
+  runtime.run_for(5s);
+  EXPECT_TRUE(monitor->check_connections());
+  peers.resize(1);
   runtime.run_for(5s);
   EXPECT_FALSE(monitor->check_connections());
   store.set_quorum(true);
