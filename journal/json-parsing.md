@@ -23,10 +23,10 @@ JavaScript writes when it truncates a string.
 
 So `JsonCursor` uses simdjson's first stage (the vectorised structural index and UTF-8 check) and its unescaping, and walks
 the index itself. That is an internal interface of simdjson, confined to `json_cursor.cpp`. It is also where the kernel is
-selected at run time: the benchmark prints `icelake` here. Lines are indexed 32 KiB at a time. Indexing fails if a string
-contains a newline, so success proves that each line has the tokens it would have alone; otherwise that chunk is indexed
+selected at run time: the benchmark prints `icelake` here. Lines were indexed 32 KiB at a time. Indexing fails if a string
+contains a newline, so success proved that each line has the tokens it would have alone; otherwise that chunk was indexed
 line by line. A property test checks this independence, and another that exactly the lines that Boost.JSON accepts are
-accepted. A fully hand-written scanner was not tried: the first stage is about 25 ns, which bounds its gain.
+accepted. A scanner of our own was not tried at first: the first stage is about 25 ns, which seemed to bound its gain.
 
 ## Steps, each on top of the one before
 
@@ -79,6 +79,8 @@ Each pair shared one processor; the three pairs differ because their sibling thr
 | Nested events | 5,000, 4,438, 3,068 | 2,998, 2,467, 2,105 | −39% |
 | Stack traces | 1,968, 1,832, 1,373 | 982, 978, 805 | −46% |
 | Container logs | 469, 822, 826 | 305, 484, 469 | −40% |
+| Reference lines with a space after each colon and comma | 270, 192, 264 | 182, 131, 169 | −33% |
+| Reference lines that are all declined, because of a tab | 279, 208, 265 | 359, 251, 345 | +27% |
 
 | Tried on top | Reference | Nested | Container | |
 |---|---|---|---|---|

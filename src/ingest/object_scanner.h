@@ -1,7 +1,7 @@
 // Reads and validates a JSON object of the usual form in one pass, without an index. See journal/json-parsing.md.
 //
-// It declines what loggers rarely write: whitespace other than one space after a colon or a comma, an escape in a key
-// or an array, a surrogate, and deep nesting. It also declines all invalid JSON. JsonCursor then reads the line, so the
+// It declines what loggers rarely write: whitespace other than spaces before a key and one after a colon, an escape in
+// a key or an array, a surrogate, and deep nesting. It also declines all invalid JSON. JsonCursor then reads the line, so the
 // two must agree on every line that this accepts. It never reads beyond a control character, such as a line terminator.
 #pragma once
 
@@ -78,8 +78,8 @@ class ObjectScanner {
 
   // Moves to the value. `stops` receives the string stops after the key's closing quote, counted from its first byte.
   [[gnu::always_inline]] bool scan_key(std::string_view& key, uint64_t& stops) {
-    if (*next_ != '"') [[unlikely]] {
-      if (*next_ != ' ' || *++next_ != '"') return false;
+    while (*next_ != '"') [[unlikely]] {
+      if (*next_++ != ' ') return false;
     }
     const char* const begin = next_ + 1;
     stops = match_string_stops(begin);

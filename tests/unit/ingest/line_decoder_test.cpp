@@ -181,7 +181,7 @@ std::string draw_value(SeededRandom& random, int depth);
 std::string draw_members(SeededRandom& random, int depth) {
   std::string text;
   for (size_t count = random.draw_index(4); count > 0; --count) {
-    text += fmt::format(R"({}"{}":{}{})", text.empty() ? "" : random.draw_element<std::string>({",", ",", ", "}),
+    text += fmt::format(R"({}"{}":{}{})", text.empty() ? "" : random.draw_element<std::string>({",", ",", ", ", ",  "}),
                         random.draw_bool(0.9) ? std::string(random.draw_index(random.draw_bool(0.8) ? 4 : 140), 'k')
                                               : random.draw_element<std::string>({"level", "service", "é", R"(\n)"}),
                         random.draw_element<std::string>({"", "", "", "", "", "", " ", " ", " ", "  "}),
