@@ -102,6 +102,17 @@ same period added about 50 ms to the latency (one run). A query that follows an 
 that period. A body that is incomplete at its first read now returns to the reactor whatever its size, because it may
 be waiting for the receive window.
 
+The longer period had a price that the CPU figures hid. One poll now decodes 50 ms of requests in a burst, and with queries
+the newest-N p99 went from 27 and 52 ms to 38 and 58. A poll now yields to the other sockets every 200 µs. With 222,000
+lines/s per node and 100 queries/s, two clusters at once on eight cores:
+
+| | One burst | Slices of 200 µs |
+|---|---|---|
+| Newest-N p99, ms | 92, 57, 39 | 60, 47, 30 |
+| Server CPU, s | 27.0, 26.6, 22.8 | 26.4, 26.9, 23.4 |
+
+Three consecutive pairs before that told nothing: the same binary gave a p99 of 13 to 121 ms, as the host's load changed.
+
 ## Structure
 
 - **Readiness, not completion.** Coroutines are cancelled by destruction, so an Asio operation must not hold a pointer

@@ -1,8 +1,9 @@
 // Reads and validates a JSON object of the usual form in one pass, without an index. See journal/json-parsing.md.
 //
 // It declines what loggers rarely write: whitespace other than spaces before a key and one after a colon, an escape in
-// a key or an array, a surrogate, and deep nesting. It also declines all invalid JSON. JsonCursor then reads the line, so the
-// two must agree on every line that this accepts. It never reads beyond a control character, such as a line terminator.
+// a key or an array, a surrogate, and deep nesting. It also declines all invalid JSON. JsonCursor then reads the line,
+// so the two must agree on every line that this accepts. It never reads beyond a control character, such as a line
+// terminator.
 #pragma once
 
 #include <array>

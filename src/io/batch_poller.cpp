@@ -11,6 +11,8 @@ namespace {
 
 // After this many periods without input, polling stops until the next input.
 constexpr int kMaxEmptyPeriods = 3;
+// The callbacks of one poll decode requests for several milliseconds, which each hop of a query would wait for.
+constexpr Duration kMaxSliceTime = 200us;
 // Flushes are at multiples of their period on the wall clock. A poll this much earlier has its requests decoded in
 // time.
 constexpr Duration kBusyPollLead = 12ms;
@@ -40,7 +42,7 @@ Task<> BatchPoller::run_polls() {
   for (;;) {
     co_await wait_for_input();
     for (int empty_count = 0; empty_count < kMaxEmptyPeriods; ++empty_count) {
-      while (dispatch_events()) {
+      while (co_await dispatch_events()) {
         empty_count = -1;
         co_await yield_to_sockets(loop_);
       }
@@ -61,16 +63,21 @@ Task<> BatchPoller::wait_for_input() {
   if (duplicate) co_await Socket(loop_, std::move(duplicate)).wait_until_ready(Socket::kRead, kNoDeadline);
 }
 
-bool BatchPoller::dispatch_events() {
+Task<bool> BatchPoller::dispatch_events() {
   std::array<epoll_event, 128> events;
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
   bool has_progressed = false;
+  TimePoint slice_end = loop_.get_time() + kMaxSliceTime;
   for (int index = 0; index < count; ++index) {
-    // A callback may remove any descriptor, including its own.
+    if (loop_.get_time() >= slice_end) {
+      co_await yield_to_sockets(loop_);
+      slice_end = loop_.get_time() + kMaxSliceTime;
+    }
+    // A callback may remove any descriptor, including its own. One that was reused meanwhile wakes spuriously.
     const auto entry = callbacks_.find(int{events[index].data.fd});
     if (entry != callbacks_.end()) has_progressed |= std::function(entry->second)();
   }
-  return has_progressed;
+  co_return has_progressed;
 }
 
 }  // namespace wintrail

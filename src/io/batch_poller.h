@@ -38,8 +38,8 @@ class BatchPoller {
   Task<> run_polls();
   TimePoint get_next_poll_time() const;
   Task<> wait_for_input();
-  // Returns whether any callback made progress.
-  bool dispatch_events();
+  // Yields whether any callback made progress.
+  Task<bool> dispatch_events();
 
   EventLoop& loop_;
   std::function<bool()> is_busy_;
