@@ -21,7 +21,7 @@ per step. Each line is counted once however the windows overlap, and shards send
 not depend on the order of replies.
 
 **Slices are measured in estimated work**, not by a clock, so that a simulated run repeats. The estimates are rough, and
-ignore disk waits. Parallelism starts at one slice and grows by one with each finished slice, up to 8.
+ignore cold caches, so outside a simulation a slice also ends by its CPU time. Parallelism starts at one slice and grows by one with each finished slice, up to 8.
 
 ## What each change gained
 
@@ -84,3 +84,38 @@ quiet service costs as much as a busy one, because its few lines in each merged 
 
 - Smaller granules for quiet services in merged parts. Each would need its own template dictionary.
 - One request, and one probe, for all the shards that two nodes share. It helps only clusters with many shards on a node.
+
+## Moving windows and cold files
+
+The floor's top-errors p99 was 1.46 s, with a median of 182 ms. The benchmark's window moves once a minute, and its start
+then cuts a run of nearly every service in the oldest part, so about 1,500 granules are decoded. A window that ends now
+would pay that for every query. The cache now keeps the timestamps of a granule's rows of the accepted levels, if there
+are at most 1,024.
+
+CPU milliseconds on one shard-hour of 3,000 services in four parts, with TLS; three alternating runs, first queries included.
+
+| The window moves by | Before | After |
+|---|---|---|
+| 0.2 s | 77, 85, 81 | 11.7, 9.8, 9.9 |
+| A minute | 78, 88, 84 | 20, 21, 18 |
+
+What remains for a minute includes the granules of busy services, which are new each time. Concurrent queries may still
+decode the same granule.
+
+The machines' readahead is 8 MiB, and merged parts are written past the page cache. Queries now turn readahead off. MB
+read from the disk after a restart, in one run each, less the 250 MB that the nodes read soon after their start, where a run
+included that:
+
+| Queries | Before | After |
+|---|---|---|
+| 200 for newest lines | 47 | 10 |
+| 400 for newest errors | 313 | 34 |
+| 400 counts by level | 68 | 55 |
+| 100 substring counts | 144 | 141 |
+| 200 id lookups | 376 | 120 |
+
+CPU and latency did not change beyond the noise, because this VM's host caches the disk.
+
+The warm profiles of the other queries are still flat. The floor's newest-N median of 27 ms is ten times what the same
+query takes on one host, so most of it is waiting, in six network hops. Scanning while the freshness probe is in flight
+would save the shorter of the two, 1 to 3 ms, and was not built.

@@ -24,6 +24,9 @@ node that left a question unanswered is tried last for 300 ms, so most queries d
 The delays grow by two round trips. Each reply carries its service time, which leaves the network's share. The estimate
 falls at once and rises slowly, because a pause would otherwise teach the gateway to hedge late.
 
+Counts and queries of more than 32 shards wait 80 ms instead of 10. Their limit is a second, and on the floor nearly all of
+them took longer than 10 ms, so each shard request had a progress request. The saving was not measured by itself.
+
 ## Result
 
 `wintrail-bench` on 3 nodes and 12 shards, 400,000 lines/s and 100 queries/s for 30 s, with one node frozen for 6 s and

@@ -34,7 +34,7 @@ a byte limit. A large page now renders its first 64 lines, and their size decide
 
 ## Overload
 
-While the event loop is saturated, a gateway admits 64 queries, of which 4 may span shard groups, and sends no hedges.
+`query-overload.md` describes the throttles and priorities that came later. A gateway whose event loop lags sends no hedges.
 Otherwise hedges have a budget of one for ten requests: on an oversubscribed machine 7% of requests were hedged, each
 adding to the load that delayed it. A refusal for overload is not retried. These were not measured one by one.
 

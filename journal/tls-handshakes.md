@@ -33,3 +33,23 @@ second on:
 | TLS on every link | 478,000, 465,000, 446,000 |
 
 TLS costs about 28% of the lines per CPU-second. That was not broken down further.
+
+## A queue that starved
+
+Under TSan an insert on a new connection once had no answer for 10 s. That was not reproduced. But with 300 scanning
+clients on one core, 515 insert attempts lost their connections without a response, and under a query flood the accept queue
+grew to 10 s. The queue had four faults. They were fixed together with the query throttle, whose journal entry
+(`query-overload.md`) has the runs; no gain can be assigned to one of them.
+
+| Fault | Change |
+|---|---|
+| Every step ran at nice 4, below the query threads | One step at a time runs at the normal priority, and query threads are below all of them |
+| A client that had given up still got its key exchange | A hello on a closed socket is dropped, on peer connections too |
+| A handshake's second step waited behind the whole queue again | Only first steps queue |
+| In the order of arrival, everyone waits for the whole backlog | Client hosts take turns, and each host alternates between its oldest and newest connection |
+
+Newest first alone would starve the oldest. Closing connections after a second in the queue was not built: it would turn
+the restart of a node with thousands of shippers into rounds of retries.
+
+The steps also pass through a `Throttle`, because a priority does not protect the other nodes of a machine. Its minimum of
+0.02 cores is about six handshakes a second here.
