@@ -57,7 +57,7 @@ hid an acknowledged line. The one serious failure came from a fault that the che
 | F6 | A line with the timestamp 2⁶³ − 1 was acknowledged, and no query could return it, because `end` is exclusive. | Fixed |
 | F5 | On SIGTERM, `wintrail insert` waited for the whole `--flush-interval`. | Fixed |
 | F2 | A repeated `admin remove-node` failed, although administration is documented as safe to repeat. | Fixed |
-| F8 | After all blocks had expired, one to three staged files stayed on disk for over 120 s, in 4 of 10 runs. | Partly fixed: staged merge results now expire with their blocks. A restarted node still kept one in 2 of 8 runs, which the manual now allows for 64 entries. |
+| F8 | After all blocks had expired, one to three staged files stayed on disk for over 120 s, in 4 of 10 runs. | Fixed in two steps. Staged merge results expire with their blocks, which left a file on a restarted node in 2 of 8 runs; F9 is the rest. |
 | | A wrong default for `--scrub-bandwidth`, a cache missing from the manual, and no word on upgrades. | Fixed |
 
 F7 was found by luck. `swap_files` passed its first stage once, and failed it on another seed, when a query arrived before the
@@ -82,8 +82,53 @@ These checks failed because they were wrong. The model that wrote the replicatio
 | `/ready` was 503 three seconds after the start | It now waits up to 15 s for TLS connections to peers, as documented. | The check waits that long first. |
 | `/` did not redirect to `/ui` | The expected text assumed an absolute `Location`. | A relative one is accepted. |
 
-One check was weakened: after F8, `expire_lines` holds a restarted node to the documented 64 entries instead of the
-checker's own 120 s. The other two nodes must still be empty by then.
+After F8, `expire_lines` was weakened to allow a restarted node a staged file for 64 entries, as the manual then did.
+That was a mistake: entries are no bound in time, and retention is also how an operator deletes lines. The check is
+strict again, and F9 is what it had hidden.
+
+## The promises that had no scenario
+
+A second model, under the same rule of reading no code, wrote scenarios for the 13 promises that were "not checked", and
+for those that a second reading of the manual added.
+
+**Storms.** "Does not starve" needed a number before the first run: 99% of another service's batches are acknowledged
+within 10 s, retries included, in each of four sizes. Links carry 100 Mbit/s, and the other services use 1.1 MB/s.
+
+| Storm | Others before the fix: failed attempts for about 670 batches, slowest batch | After |
+|---|---|---|
+| 60 connections, 8 MB in gzip | 240, 17 s | 0, 4.2 s |
+| The same from another client address | 379, 21 s | 0, 1.9 s |
+| 12 connections, 28 MB | 405, 28 s | 0, 8.3 s |
+| 120 connections, 2 MB with 5% of other services | 72, 8.3 s | 4, 4.4 s |
+| 300 connections with a 0.55 s scan, all nodes on one core | 515, 45 s | 0, 1.5 s |
+| 4 kB or 200 kB requests; 2 MB at one gateway; exports; 8 MB on one core | At most 1, 4.4 s | |
+
+The first guess was that a "sender" is a client address, and a second address refuted it. The failing storms had in common
+that one piece occupied a link for 0.6 s or more. The fix was developed against these scenarios, so three more were
+written afterwards from the manual's new definition of a sender: a new connection for each request, connections shared
+with the other services, and 56 MB in gzip. All three passed at once, with no failed attempt.
+
+| | Failure | Outcome |
+|---|---|---|
+| F9 | An insert that was interrupted between staging and the log stayed on all three disks of an idle shard for good, whatever the retention. | Fixed: an idle shard appends empty entries. |
+| F10 | Large requests starved other services, whose one-line batches were refused as having "used their share". | Fixed |
+| F11 | Under a flood of scans, new TLS connections were closed without an answer, so inserts took up to 45 s. After the first fix, starved queries still ended in a 400, which clients do not retry. | Both fixed |
+| F12 | `WintrailStoreNeedsRestore` stayed silent after a rollback that had left the cluster map unchanged, which is the usual one. | Fixed |
+| F13 | With two emptied nodes, `restore-log` restored from one replica without `--allow-data-loss`. | Fixed |
+| F14 | `/ready` stayed 200 on a node that reached no other process of a 24-node cluster. | Fixed |
+
+These new checks were wrong on their first run, and were corrected without changing a limit:
+
+| Failure | Cause | Change |
+|---|---|---|
+| Memory grew by 35 MiB with 1 GiB of data | The index cache and the hour of batch keys were still filling. Both have their own bounds. | Memory is measured with both at their minimum: 17 MiB before and after. |
+| Two of 13,888 storm requests got no answer | Probably 900 Python threads that starved each other past the header timeout. | One event loop, with 3,000 connections and four times the requests. |
+| A part of a newer version was called damaged | The log holds the checksum of the original file, and cannot be forged from the documented layouts. | The part must be refused and kept. A real newer part is not checked. |
+| A newer `cluster_map` file was replaced | It is a copy of the store's map, which was not newer. | The store is down in that scenario. |
+| The refusal of a newer log named no version | It said "version is not 1", and the check expected a 2. | Any mention of the version counts. |
+| A healthy cluster had an alert | The test disks are smaller than the rule's 4 GiB. | Exactly that alert is expected. |
+| The UI searched for `/payment timeout` | The input already had the focus. | `Esc` comes first. |
+| An insert after a restore failed | It used a pooled connection to the node's previous process. | A request before it renews the connection. |
 
 ## Separate machines
 
@@ -105,6 +150,6 @@ the node has read its saved cluster map, but one attempt to reproduce that got a
 
 ## What it does not show
 
-The load is 20,000 lines/s on at most five machines, so nothing here supports a claim about scale or speed. Scenarios
-last minutes, so the one-hour deduplication window is not seen to hold to its end. Timing is not controlled: a seed
-repeats the choices, not the interleaving.
+Faults meet a load of 20,000 lines/s on at most five machines, and queries are timed at a tenth of the required rate on
+minutes of data, so nothing here supports a claim about full scale. Timing is not controlled: a seed repeats the
+choices, not the interleaving.

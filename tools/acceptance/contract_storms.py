@@ -15,7 +15,7 @@ from .deployment import Deployment
 from .machine import run_command
 from .record import Recorder
 from .scenario import Environment, register_exclusive
-from .storm import QUERY_LIMIT, STORM_SECONDS, Storm, create_body, send_storm
+from .storm import QUERY_LIMIT, STORM_SECONDS, Storm, create_body, send_storm, send_storm_through_pool
 
 _STARVATION_SECONDS = 10
 _LINK_RATE = "100mbit"
@@ -28,6 +28,9 @@ STORMS = {
     "storm_of_huge_requests": Storm(12, 150000),
     "storm_of_gzip": Storm(60, 40000, is_compressed=True, has_own_address=False),
     "storm_of_gzip_from_own_address": Storm(60, 40000, is_compressed=True),
+    "storm_on_new_connections": Storm(60, 40000, is_compressed=True, is_reconnecting=True),
+    "storm_on_shared_connections": Storm(60, 40000, is_compressed=True, shares_connections=True),
+    "storm_of_huge_gzip": Storm(18, 300000, is_compressed=True),
     "storm_of_small_gzip": Storm(600, 1000, is_compressed=True),
     "storm_of_gzip_at_one_gateway": Storm(60, 10000, is_compressed=True, gateway_count=1),
     "storm_in_mixed_batches": Storm(120, 10000, is_compressed=True, is_mixed=True),
@@ -102,9 +105,12 @@ def _run_storm(environment: Environment, storm: Storm) -> None:
         response = cluster.client.get(cluster.urls[0], "/api/v1/query", 40, query=storm.query, limit=QUERY_LIMIT)
         recorder.expect_equal("CHECKER", "status of the storm's query by itself", response.status, 200)
         recorder.add("measurement", text=f"the storm's query by itself: {time.monotonic() - start:.2f} s")
-    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as executor:
-        future = executor.submit(send_storm, storm, cluster.urls, cluster.config_directory / "ca.pem",
-                                 cluster.read_token("admin"))
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as process, ThreadPoolExecutor(1) as thread:
+        if storm.shares_connections:
+            future = thread.submit(send_storm_through_pool, storm, cluster.urls, cluster.client)
+        else:
+            future = process.submit(send_storm, storm, cluster.urls, cluster.config_directory / "ca.pem",
+                                    cluster.read_token("admin"))
         modest_line_count = _send_modest_load(cluster, recorder, STORM_SECONDS, random.Random(environment.seed))
     answers = future.result()
     recorder.add("measurement", text=f"answers to the storm: {dict(answers)}")

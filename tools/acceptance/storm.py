@@ -8,11 +8,12 @@ import resource
 import ssl
 import time
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 from .batches import encode_lines
-from .client import Response
+from .client import Client, Response
 from .machine import SECOND_CLIENT_ADDRESS
 
 STORM_SECONDS = 30
@@ -33,6 +34,8 @@ class Storm:
     gateway_count: int = 3
     is_link_limited: bool = True
     has_own_address: bool = True
+    is_reconnecting: bool = False
+    shares_connections: bool = False
 
 
 def create_body(line_count: int, services: list[str], distinct_count: int) -> bytes:
@@ -44,16 +47,20 @@ def create_body(line_count: int, services: list[str], distinct_count: int) -> by
                          for index in range(line_count)])
 
 
+def _create_storm_body(storm: Storm) -> bytes:
+    mixed_services = [name for index in range(50) for name in ["storm"] * 19 + [f"neighbour-{index}"]]
+    body = create_body(storm.line_count, mixed_services if storm.is_mixed else ["storm"],
+                       50 if storm.is_compressed else storm.line_count)
+    return gzip.compress(body) if storm.is_compressed else body
+
+
 def _create_request(storm: Storm, token: str) -> bytes:
     headers = f" HTTP/1.1\r\nHost: storm\r\nAuthorization: Bearer {token}\r\n"
     if storm.query:
         parameters = urllib.parse.urlencode({"query": storm.query, "limit": QUERY_LIMIT})
         return f"GET /api/v1/query?{parameters}{headers}\r\n".encode()
-    mixed_services = [name for index in range(50) for name in ["storm"] * 19 + [f"neighbour-{index}"]]
-    body = create_body(storm.line_count, mixed_services if storm.is_mixed else ["storm"],
-                       50 if storm.is_compressed else storm.line_count)
-    if storm.is_compressed:
-        body, headers = gzip.compress(body), headers + "Content-Encoding: gzip\r\n"
+    body = _create_storm_body(storm)
+    headers += "Content-Encoding: gzip\r\n" if storm.is_compressed else ""
     return f"POST /api/v1/insert{headers}Content-Length: {len(body)}\r\n\r\n".encode() + body
 
 
@@ -87,7 +94,7 @@ def send_storm(storm: Storm, urls: list[str], ca_file: Path, token: str) -> coll
                 writer.write(request)
                 response = await asyncio.wait_for(_read_response(reader), _RESPONSE_TIMEOUT_SECONDS)
                 answers[_classify_response(response)] += 1
-                if response.headers.get("connection") == "close":
+                if storm.is_reconnecting or response.headers.get("connection") == "close":
                     return
         finally:
             writer.transport.abort()
@@ -105,3 +112,19 @@ def send_storm(storm: Storm, urls: list[str], ca_file: Path, token: str) -> coll
 
     asyncio.run(run_senders())
     return answers
+
+
+def send_storm_through_pool(storm: Storm, urls: list[str], client: Client) -> collections.Counter[str]:
+    """Uses the connections of the other services' `client`, as behind an HTTP load balancer."""
+    body, deadline = _create_storm_body(storm), time.monotonic() + STORM_SECONDS
+
+    def run_sender(index: int) -> collections.Counter[str]:
+        answers = collections.Counter[str]()
+        time.sleep(_RAMP_SECONDS * index / storm.connection_count)
+        while time.monotonic() < deadline:
+            answers[_classify_response(client.send("POST", urls[index % storm.gateway_count], "/api/v1/insert", body,
+                                                   timeout=_RESPONSE_TIMEOUT_SECONDS))] += 1
+        return answers
+
+    with ThreadPoolExecutor(storm.connection_count) as executor:
+        return sum(executor.map(run_sender, range(storm.connection_count)), collections.Counter())
