@@ -67,8 +67,34 @@ the network, at 1 ns each or more.
 Keeping nested objects as JSON text, as ClickHouse does, was ruled out by calculation. LZ4 and then zstd on 1,900 bytes
 cost about 9 µs, as much as our seal and merge together, and every query of a field would parse JSON.
 
+## Fewer instructions for each field and line
+
+A field took about 130 instructions for its key in the seal, and 110 for its value in the merge. The method and the totals
+are in the third round of [part-encoding.md](part-encoding.md). A figure is from one run unless several are given.
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| A key of up to 28 bytes is one vector, with its size and its parent (e4575f2) | Nested seal −8% | |
+| A repeated value of a wide record becomes a 2-byte reference, instead of LZ4; the same pass checks the record (75f7e83) | Nested seal −27%, merge +2% | 39 more inserted bytes a line, or about 90 ns in the cluster |
+| Short values use the keys' dictionary, and transposing has no branch for hex keys (5a92332) | Nested merge about −7% | |
+| Short decimals are packed at two characters a byte, instead of zstd (167073b) | Nested merge −4, −4% | 1 B a line |
+| Carry a shape's count of hex keys; no branch in translating a shape (3806f64) | Nested seal −3%, merge −4% | |
+| List a granule's parents by id (e833603) | Nested seal −2, −2% | |
+| Compare a line with the entry after the previous line's, before hashing it (7a71be8) | Stack traces: seal −6, −6, −8%, merge −2, +4, −4% | |
+| Find LZ4 matches for lines only at word starts, in four lanes (9e73100) | Stack traces: seal −10, −16, −13%, merge −3, −2, −6% | 16 more inserted bytes a line |
+
+The references and the decimals are new encodings that identify themselves, so older parts stay readable.
+
+| Attempt | Result |
+|---|---|
+| Look up keys without a branch, by storing each as a candidate entry | Seal −6.5% against −8%. The store's address depends on the previous lookup. |
+| References into the decoded records, which simplifies the encoder | Seal +14%, merge +7%, 4 B less. The decoder loads what it has just stored, and the encoder's choice compiled to a branch. |
+| Separate tables for a value's input and output offsets | Seal +5% |
+| A branch-free dictionary of 16-byte values, only for columns | Merge 2 to 3% faster than the shared one, which also covers 28 bytes. Not worth a third dictionary. |
+| Pack IP addresses and other long numeric values too, and probe them with LZ4 | The same time, and 0.8 B more |
+
 ## Where it stands
 
 Nested events remain the worst input. A field passes through about 17 loops between the JSON and the merged part, and
-none is above 10% of their sum. The largest items are LZ4 on the records, flattening, the seal's key lookups and the
-merge's value lookups.
+none is above 10% of their sum. The largest items are the seal's key lookups and references, and the
+merge's value lookups and zstd.

@@ -155,7 +155,52 @@ AVX-512 in every stage here, apart from simdjson's own first stage (87 ns agains
 Removing branches was the repeated wrong guess. A likely reason is that a core with two busy threads hides a
 misprediction behind the other thread, but not extra instructions.
 
+## Third round
+
+The aim was a fifth off seal and merge on reference lines, and a quarter on nested events and stack traces. **All three
+were missed.** Every figure is with AVX2 only, on a Zen 5 at a load average of 30 to 50, where the loops retired about 1.3
+instructions a cycle. The changes to fields and lines are in [field-encoding.md](field-encoding.md).
+
+| Input | Seal, three runs | First merge | Both | Inserted B | Merged B |
+|---|---|---|---|---|---|
+| Reference | −12, −9, −12% | 0, −2, −1% | −7, −6, −7% | 39.7 | 21.7 |
+| Container logs | −9, −9, −4% | −1, −1, −2% | −6, −6, −3% | 73.1 | 22.4 |
+| Real programs' logs | −10, −10, −11% | −1, 0, −1% | −5, −5, −6% | 39.0 | 13.4 |
+| Nested events | −37, −34, −36% | −12, −12, −15% | −24, −22, −24% | 473 to 512 | 224 to 225 |
+| Stack traces | −24, −24, −20% | −9, −8, −7% | −18, −17, −14% | 420 to 436 | 90.5 |
+
+### Two corrections to the method
+
+- Two builds on one processor drift apart, so the faster one merges while the other still seals and evicts its cache. That
+  showed a merge of the same code as 5 to 15% slower. One `tee` now feeds both, and the merge starts at the end of the
+  input. **Only the table above and the last two failures below were measured that way**; the other figures for merges
+  are good to about 10%.
+- A first touch of a huge page can fault in the hypervisor, which put up to half of a seal in the kernel. The runs
+  touched 600 MB of heap first.
+
+`valgrind --tool=cachegrind --branch-sim=yes` gives instructions and mispredictions for each function without noise.
+
+### What each change gains
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| Split 64 messages at a time as one text, with bit masks and no branch for each number (112814e) | Seal −9% on reference lines, −11% on real logs, −6% on container logs, one run each. 705 to 570 instructions and 3.2 to 1.0 mispredictions a line. The parts have the same size. | One more copy of each message. The AVX-512 splitter is gone. |
+| Find prefix code symbols by a conversion to float; unroll the radix sort; queue records without a handle (6584c8b, measured together) | Seal −2% on reference lines and −5% on container logs, +2% on the others, one run each | |
+
+### What failed
+
+| Attempt | Result |
+|---|---|
+| Intern a group in four loops without an unpredictable branch, trusting the hash and verifying afterwards (475f587) | Seal and merge: reference −1, +4, −2%; nested events −2, −1, +1%; stack traces −1, 0, 0%. It took as many instructions as before. |
+| An LZ codec with one branch-free step for each word | 0.83 against LZ4's 1.13 ns a byte on templates, for a ratio of 0.27 against 0.18. Each step waits for three loads. |
+| The same with a candidate for every word start first | 1.4 to 2.1 ns a byte, slower than LZ4 |
+| The same in four lanes | Templates: 0.58 against 0.87 ns a byte, but 6 more inserted bytes a line, which cost as much again. Kept only for lines of stack traces. |
+| jemalloc's thread cache up to 256 KiB | Seal −1% |
+| zstd's fast strategy, smaller tables or larger steps on lines | 2.3 to 2.5 ns a byte with every setting |
+| End inserted granules at 512 KiB, to shrink a merge's working set | Nested events +5% in all three runs; stack traces −1% for 20 more bytes |
+| Prefetch whole records and the next row's lines in merges | Nested merge −1 to −2%, stack traces +1% |
+
 ## Where it stands
 
-Size meets the goal. CPU is about twice the roofline of this design, and most of the last twenty experiments gained 2%
-or less. The current figures are in `docs/part-format.md`.
+Size meets the goal. CPU is about twice the roofline of this design, and most experiments on reference lines
+gain 2% or less. The largest item left is LZ4, at a fifth of the seal; the merge mostly waits for its sources' memory. The current figures are in `docs/part-format.md`.

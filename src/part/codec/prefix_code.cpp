@@ -19,13 +19,14 @@ uint32_t compute_symbol(uint32_t value, uint32_t mantissa_bits) {
   return (extra_bits << mantissa_bits) + (value >> extra_bits);
 }
 
-// Equals compute_symbol. A conversion to float finds the leading bit in far fewer vector instructions, and the clear bit
-// after the mantissa's keeps it from rounding up.
+// Equals compute_symbol. A conversion to float finds the leading bit in far fewer vector instructions, and the clear
+// bit after the mantissa's keeps it from rounding up.
 [[gnu::always_inline]] inline uint32_t compute_symbol_by_conversion(int32_t value, uint32_t mantissa_bits) {
   constexpr uint32_t kFractionBits = 23;
   constexpr uint32_t kExponentBias = 127;
   const auto bits = std::bit_cast<uint32_t>(static_cast<float>(value & ~(value >> (kMaxMantissaBits + 1))));
-  const uint32_t symbol = (bits >> (kFractionBits - mantissa_bits)) - ((kExponentBias + mantissa_bits - 1) << mantissa_bits);
+  const uint32_t symbol =
+      (bits >> (kFractionBits - mantissa_bits)) - ((kExponentBias + mantissa_bits - 1) << mantissa_bits);
   return value < (1 << mantissa_bits) ? value : symbol;
 }
 
@@ -44,14 +45,15 @@ uint32_t select_mantissa_bits(size_t value_count, uint32_t range) {
   return mantissa_bits;
 }
 
-WINTRAIL_KERNEL void count_symbols(std::span<const uint32_t> values, uint32_t min_value, uint32_t max_value, uint32_t mantissa_bits,
-                                   uint8_t* __restrict symbols, SymbolCounts& counts) {
+WINTRAIL_KERNEL void count_symbols(std::span<const uint32_t> values, uint32_t min_value, uint32_t max_value,
+                                   uint32_t mantissa_bits, uint8_t* __restrict symbols, SymbolCounts& counts) {
   if (max_value - min_value <= INT32_MAX) {
     for (size_t index = 0; index < values.size(); ++index) {
       symbols[index] = compute_symbol_by_conversion(values[index] - min_value, mantissa_bits);
     }
   } else {
-    std::ranges::transform(values, symbols, [&](uint32_t value) { return compute_symbol(value - min_value, mantissa_bits); });
+    std::ranges::transform(values, symbols,
+                           [&](uint32_t value) { return compute_symbol(value - min_value, mantissa_bits); });
   }
   // Separate tables keep a frequent symbol from serialising the increments.
   std::array<SymbolCounts, 4> partial_counts{};

@@ -10,7 +10,8 @@ namespace wintrail::columnar {
 
 // One pass of radix_sort. `offsets` has an element for each value of the digit that starts at bit `shift`.
 template <class T, class GetKey>
-WINTRAIL_KERNEL void sort_by_digit(std::span<const T> items, GetKey get_key, unsigned shift, std::span<uint32_t> offsets, T* output) {
+WINTRAIL_KERNEL void sort_by_digit(std::span<const T> items, GetKey get_key, unsigned shift,
+                                   std::span<uint32_t> offsets, T* output) {
   const auto get_digit = [&](const T& item) { return (uint64_t{get_key(item)} >> shift) & (offsets.size() - 1); };
   std::ranges::fill(offsets, 0);
 #pragma unroll 4

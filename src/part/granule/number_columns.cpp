@@ -88,7 +88,8 @@ void write_numbers(ByteBuffer& output, const StringList& templates, std::span<co
   const Buffer<uint32_t> values(numbers.size());
   const Buffer<uint32_t> cursors = compute_column_offsets(layout);
 #pragma unroll 4
-  for (const uint16_t* column = layout.columns.data(); const uint32_t number : numbers) values[cursors[*column++]++] = number;
+  for (const uint16_t* column = layout.columns.data(); const uint32_t number : numbers)
+    values[cursors[*column++]++] = number;
   for (size_t column = 0; column < cursors.size(); ++column) {
     write_series(output, values.get_span(cursors[column] - layout.column_sizes[column], layout.column_sizes[column]),
                  effort);

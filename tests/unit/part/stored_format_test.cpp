@@ -143,7 +143,8 @@ TEST(StoredFormat, InsertedPartOfVersionOneIsReadable) {
 
 TEST(StoredFormat, WidePartsOfVersionOneAreReadable) {
   for (const std::string_view text : {kVersionOneWidePart, kVersionOneMergedWidePart}) {
-    EXPECT_TRUE(OpenPart(decode_base64(text)).read_all_rows() == compute_expected_rows(std::vector<Rows>(1, make_wide_block())));
+    EXPECT_TRUE(OpenPart(decode_base64(text)).read_all_rows() ==
+                compute_expected_rows(std::vector<Rows>(1, make_wide_block())));
   }
 }
 
