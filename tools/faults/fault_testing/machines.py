@@ -120,7 +120,8 @@ class Machine:
 
     def _create_limited_link(self, index: int, megabits: int) -> None:
         run_command("ip", "link", "set", f"veth{index}", "master", "network")
-        for prefix, device in (([], f"veth{index}"), (self.command_prefix, "eth0")):
+        prefixes: dict[str, list[str]] = {f"veth{index}": [], "eth0": self.command_prefix}
+        for device, prefix in prefixes.items():
             run_command(*prefix, "tc", "qdisc", "add", "dev", device, "root", "tbf", "rate", f"{megabits}mbit",
                         "burst", "128kb", "latency", f"{LINK_QUEUE_MILLISECONDS}ms")
 
