@@ -71,8 +71,9 @@ def measure_under_load(cluster: Cluster, seconds: int) -> str:
                 samples[url].append(read_live_bytes(url))
         peak_bytes = load.result()["max_node_resident_bytes"]
     final_bytes = max(map(get_resident_bytes, get_node_pids(cluster)))
-    return (f"live {max(min(values) for values in samples.values()) / MEBIBYTE:.1f} MiB; resident {final_bytes / MEBIBYTE:.0f} MiB at "
-            f"the end, peak {peak_bytes / MEBIBYTE:.0f} MiB")
+    live_bytes = max(min(values) for values in samples.values())
+    return (f"live {live_bytes / MEBIBYTE:.1f} MiB; resident {final_bytes / MEBIBYTE:.0f} MiB at the end, "
+            f"peak {peak_bytes / MEBIBYTE:.0f} MiB")
 
 
 def measure_memory(cluster: Cluster, seconds: int, label: str) -> None:
