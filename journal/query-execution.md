@@ -116,6 +116,9 @@ included that:
 
 CPU and latency did not change beyond the noise, because this VM's host caches the disk.
 
+**A wrong measurement:** the documented run of one shard under the main job's mix drew new service names, so its queries for
+one service never read the stored hour. With the right names the p99s are 7 to 41 ms, and the nodes use 0.33 cores.
+
 The warm profiles of the other queries are still flat. The floor's newest-N median of 27 ms is ten times what the same
 query takes on one host, so most of it is waiting, in six network hops. Scanning while the freshness probe is in flight
 would save the shorter of the two, 1 to 3 ms, and was not built.
