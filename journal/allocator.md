@@ -90,3 +90,24 @@ in small pages. A node that used over a tenth of a core in the last 30 s now ski
 We suspected that large free extents, which jemalloc does not split for small requests, explained why free pages can be
 twice the live memory. `lg_extent_max_active_fit:64` changed nothing (608 against 610 ms, 167 against 157 MiB), and
 neither did one arena with `cache_oblivious:false` (604 ms, 145 MiB). One run of the reference load each.
+
+## Does memory grow with stored data?
+
+Resident memory rose by up to 48 MiB with ten times the data, but it includes free pages and caches. In jemalloc's heap
+profiles (`prof:true`) of the largest node, what queries had allocated, which includes their caches, went from 30 to 46 MiB.
+The event loop held 1.4 MiB at the end. The caches may take 136 MiB for each replica, so they were still filling.
+
+`measure_footprint.py` now reads `wintrail_memory_live_bytes`, and repeats the measurement with the caches at a minimum.
+One run of 40 s, on cores that other clusters also used:
+
+| Largest node, MiB | Live | Resident at the end | Peak |
+|---|---|---|---|
+| Default caches, 1x and 10x the data | 22.7, 30.6 | 97, 104 | 107, 206 |
+| Minimal caches | 6.0, 10.6 | 86, 58 | 84, 186 |
+
+So most resident memory is not live, and resident memory does not follow the data. Without caches, live memory still rose
+by 4.6 MiB for 12 million more lines. That was not traced. The candidates all have a bound: the footers of open parts, the
+remaining 1 MiB of index cache, the deduplication window, and the buffers that threads keep.
+
+The peaks at 10x probably come from the eightfold load that stores the data: 30 s later, its free pages had not met a whole
+quiet interval. With the unconditional purge the peak was 163 MiB. The tool now waits for two intervals; that was not rerun.

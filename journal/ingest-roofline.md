@@ -69,15 +69,59 @@ two Zen 3 columns ran on different hosts, so not all of their difference is that
 
 A `perf` recording is no place to judge latency: with it the newest-N p99 at 500 queries/s was 152 ms, and without it 29 ms.
 
+## The third round
+
+The machine was a Zen 5, but the figures that count come from a Zen 3. So every run set `WINTRAIL_DISABLE_AVX512=1`,
+`SIMDJSON_FORCE_IMPLEMENTATION=haswell` and `GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX512F,-AVX512VL,-AVX512BW`; only xxHash kept
+AVX-512. Old and new ran at once on the same eight cores: 3 nodes, 32 s, three rounds, ns per line. The reference load had
+10 shards in groups of one, so that a batch still makes ten pieces; the others had 12.
+
+| Input | Stage | Before | After |
+|---|---|---|---|
+| Reference | Decode | 385, 381, 396 | 246, 256, 248 |
+| | Event loop, kernel | 350, 346, 338 | 307, 304, 309 |
+| | Event loop, user | 301, 293, 317 | 235, 228, 242 |
+| | Those with disks and transfers | 1,184, 1,180, 1,208 | 935, 939, 945 |
+| | MB per CPU-second, with the encoder's gains | 122, 122, 119 | 143, 145, 140 |
+| One sender per service | Decode | 295, 295, 297 | 183, 184, 184 |
+| | Event loop, kernel | 700, 637, 651 | 628, 562, 583 |
+| | Event loop, user | 808, 735, 800 | 575, 544, 569 |
+| | Those with disks and transfers | 1,981, 1,831, 1,914 | 1,537, 1,425, 1,479 |
+| | MB per CPU-second, with the encoder's gains | 88, 92, 90 | 106, 113, 108 |
+| Nested events | Decode | 4,887, 4,706, 4,850 | 2,908, 2,716, 2,873 |
+| | Event loop, kernel | 3,007, 2,986, 3,503 | 2,850, 2,667, 3,041 |
+| | Event loop, user | 2,203, 2,283, 2,698 | 1,742, 1,781, 1,960 |
+| | Those with disks and transfers | 11,366, 11,177, 12,565 | 8,728, 8,370, 9,303 |
+| | MB per CPU-second, with the encoder's gains | 94, 95, 86 | 124, 128, 114 |
+
+Each change by itself is in `json-parsing.md` (one pass), `transport.md` (the cost of a request), `allocator.md` (no purge
+while busy) and `etcd-cpu.md` (a dropped one). File writes were left alone: their cost is the three syncs of each part.
+
+Earlier profiles attached as the load began. `perf` then missed some worker threads and left others unnamed, and the
+summary counted part of those as the event loop. Both are fixed, the first only after the table above, whose rows do not
+depend on the seal threads.
+
+### The latency of 10 MB batches
+
+Their p99 exceeded 1.2 s in every run, and the cause was the load generator. It built each batch after it was due, for
+40 ms, on the one thread that also sends. Latency counts from the due time, so that queue was part of it. The scenario now
+reads the same lines from separate processes.
+
+| Lines come from | Generator's lag, p50; p99 | Acknowledgement p99 |
+|---|---|---|
+| The sending thread | 49, 42; 432, 238 ms | 1,552, 1,215 ms |
+| Other processes | 3, 3, 4; 50, 21, 34 ms | 1,088, 1,077, 1,075 ms |
+
+The second run of the first row and the first of the second used the same servers' binary.
+
 ## What remains
 
 The roofline of 461 ns assumes one pass in one process. The pipeline makes three, and moves each line through the kernel.
 
-- **Three passes**, about 970 ns: decode, seal and the first merge. An inserted part holds 11 rows per service, so the
+- **Three passes**: decode, seal and the first merge. An inserted part holds 11 rows per service, so the
   merge can copy nothing. Only a durable format that needs no sorting, such as the row batches themselves, would remove a
   pass; at 175 B per line instead of about 40, it would quadruple disk and replication traffic, and slow recent queries.
 - **Sockets**, 260 ns in the kernel for about 550 B per line in and between nodes. Clients that sent each service straight
   to its writer would save a third of those bytes.
-- **Requests and pieces**, 220 ns, with no function above 25. It is cache misses on state that waited a second.
-- **simdjson's first stage** takes 86 ns with AVX2 and 32 with AVX-512. A separate parser for flat lines was estimated to
-  save 50 ns on AVX2 and nothing on AVX-512, and was not built.
+- **Requests and pieces**, about 180 ns on Zen 5, with no function above 25. It is cache misses on state that waited a second.
+- **Kernel time per request**, about 14 µs for a response on loopback, where the sender also runs the client's TCP input.

@@ -15,6 +15,8 @@ from cluster import make_scratch_directory, start_cluster
 MEBIBYTE = 1 << 20
 # A shard merges its newest parts ten seconds after the last insert.
 IDLE_MERGE_SECONDS = 25
+# A node returns its free pages after a whole quiet interval of 30 s.
+PURGE_SECONDS = 62
 # The share of one of 60 shards at 2M lines/s.
 SHARD_LOAD = ("--rate", 33_334, "--services", 500, "--senders", 67, "--query-rate", 8)
 # The default caches are still filling at ten times the data, which would hide any growth that has no bound.
@@ -79,7 +81,7 @@ def measure_under_load(cluster: Cluster, seconds: int) -> str:
 def measure_memory(cluster: Cluster, seconds: int, label: str) -> None:
     print(f"largest node at one shard's load, {label}, 1x the data: {measure_under_load(cluster, seconds)}")
     run_load(cluster, "--rate", 8 * 33_334, "--services", 500, "--senders", 67, "--duration", f"{seconds}s")
-    time.sleep(30)
+    time.sleep(PURGE_SECONDS)
     print(f"largest node at one shard's load, {label}, 10x the data: {measure_under_load(cluster, seconds)}")
 
 

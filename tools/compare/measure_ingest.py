@@ -30,6 +30,7 @@ LINES_PER_PRODUCER_SECOND = 250_000
 SENDERS_PER_SHARD = {"agents": 4000 / 60, "one-line": 1000}
 SENDERS_PER_GENERATOR = {"direct": 7500, "one-line": 7500}
 FAULT_SECONDS = 15
+PROFILE_LEAD_SECONDS = 2
 
 
 @contextmanager
@@ -126,10 +127,11 @@ class Comparison:
         return result
 
     def record_profile(self, cluster: Cluster) -> None:
-        sleep_until(self.start_time)
+        # perf misses the worker threads that start while it attaches.
+        sleep_until(self.start_time - PROFILE_LEAD_SECONDS)
+        seconds = self.arguments.duration + PROFILE_LEAD_SECONDS
         subprocess.run(["perf", "record", "--quiet", "-g", "-F", "499", "-e", "cpu-clock", "-o", self.arguments.profile,
-                        "-p", ",".join(map(str, cluster.get_all_pids())), "sleep", str(self.arguments.duration)],
-                       check=True)
+                        "-p", ",".join(map(str, cluster.get_all_pids())), "sleep", str(seconds)], check=True)
 
     def inject_faults(self, cluster: Cluster) -> None:
         """Kill one machine after a third of the run and freeze another after two thirds, coordinators included."""

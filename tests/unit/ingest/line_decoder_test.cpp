@@ -219,8 +219,8 @@ TEST(LineDecoder, ScannerAgreesWithCursor) {
                    random.draw_element(std::string_view("\"\\{}[],: 0x\x0c")));
     }
     const std::string line = '{' + rest;
-    const DecodedBatch scanned = decode_request({.body = line + "\r\n" + line});
-    const DecodedBatch indexed = decode_request({.body = "{\t" + rest + "\n{\t" + rest});
+    const DecodedBatch scanned = decode_request({.body = fmt::format("{0}\r\n{0}", line)});
+    const DecodedBatch indexed = decode_request({.body = fmt::format("{{\t{0}\n{{\t{0}", rest)});
     std::vector<std::string> expected = format_rows(indexed);
     for (std::string& row : expected) {
       if (row.starts_with(kMessagePrefix)) row.erase(kMessagePrefix.size() - 1, 1);
