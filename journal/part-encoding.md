@@ -169,14 +169,29 @@ instructions a cycle. The changes to fields and lines are in [field-encoding.md]
 | Nested events | −37, −34, −36% | −12, −12, −15% | −24, −22, −24% | 473 to 512 | 224 to 225 |
 | Stack traces | −24, −24, −20% | −9, −8, −7% | −18, −17, −14% | 420 to 436 | 90.5 |
 
-### Two corrections to the method
+Real servers agree. Two clusters of 6 shards on 3 nodes ran at once for 60 s, once for each input. These are the nanoseconds
+a line of their seal and merge threads, kernel time included. The newer build also had that day's changes outside the part
+format.
+
+| Input | Seal | Merge |
+|---|---|---|
+| Reference | 427 to 397 | 248 to 210 |
+| Nested events | 5,754 to 3,948 | 4,150 to 3,629 |
+| Stack traces | 4,415 to 3,657 | 3,343 to 2,762 |
+
+Reading one field of merged nested events takes the same time as before, and reading one row 6, 7 and 32% longer in three
+runs; the cause was not looked for.
+
+### Three corrections to the method
 
 - Two builds on one processor drift apart, so the faster one merges while the other still seals and evicts its cache. That
   showed a merge of the same code as 5 to 15% slower. One `tee` now feeds both, and the merge starts at the end of the
-  input. **Only the table above and the last two failures below were measured that way**; the other figures for merges
+  input. **Only the first table and the last two failures below were measured that way**; the other figures for merges
   are good to about 10%.
 - A first touch of a huge page can fault in the hypervisor, which put up to half of a seal in the kernel. The runs
   touched 600 MB of heap first.
+- `perf record -p` missed seal threads that started while it attached, and showed the same build's seal at 1,383 and
+  3,117 ns. The servers' figures above come from each thread's `schedstat`.
 
 `valgrind --tool=cachegrind --branch-sim=yes` gives instructions and mispredictions for each function without noise.
 
