@@ -30,9 +30,9 @@ struct ModelBlock {
   std::map<NodeId, TimePoint> part_loss_times;
   std::map<NodeId, TimePoint> entry_loss_times;
   // The disks that hold the rows durably now, as a bit for each node.
-  uint32_t part_holders = 0;
+  uint64_t part_holders = 0;
   // The nodes that have shown the block in a snapshot, and so must keep it.
-  uint32_t showing_nodes = 0;
+  uint64_t showing_nodes = 0;
 };
 
 struct ModelEntry {

@@ -12,7 +12,7 @@ bool was_lost_since(const std::map<NodeId, TimePoint>& loss_times, NodeId node, 
   return loss != loss_times.end() && loss->second >= since;
 }
 
-uint32_t get_node_bit(NodeId node) { return 1U << node.value; }
+uint64_t get_node_bit(NodeId node) { return uint64_t{1} << node.value; }
 
 bool holds_part(const ModelBlock& block, NodeId node) { return (block.part_holders & get_node_bit(node)) != 0; }
 
@@ -42,7 +42,7 @@ void PromiseChecker::check_disks() {
 
 // Neither a merge nor a rebuild may lower the number of copies, even where two would remain.
 void PromiseChecker::check_shown_blocks(ShardId shard) {
-  uint32_t excused_nodes = 0;
+  uint64_t excused_nodes = 0;
   for (const NodeId node : cluster_.get_nodes()) {
     const NodeProcess* const process = cluster_.find_process(node);
     const bool has_retired = process != nullptr && std::ranges::count(process->host->list_shards(), shard) == 0;
@@ -50,7 +50,7 @@ void PromiseChecker::check_shown_blocks(ShardId shard) {
   }
   for (ModelBlock& block : shards_[shard.value].model.get_blocks()) {
     block.showing_nodes &= ~excused_nodes;
-    const uint32_t losing_nodes = block.showing_nodes & ~block.part_holders;
+    const uint64_t losing_nodes = block.showing_nodes & ~block.part_holders;
     if (losing_nodes != 0 && block.protected_since && !block.is_dropped) {
       report_violation("P2: node {} has shown block {} of shard {}, but has no durable copy now",
                        std::countr_zero(losing_nodes), block.number, shard);

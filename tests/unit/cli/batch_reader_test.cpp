@@ -53,7 +53,7 @@ RC_GTEST_PROP(BatchReaderTest, BatchesAreWholeLinesThatAddUpToTheInput, ()) {
   BatchReader reader(get_descriptor_path(file), batch_bytes);
   std::string output;
   while (const std::optional<LineBatch> batch = reader.read_batch(1s)) {
-    RC_ASSERT(output.empty() || output.back() == '\n');
+    RC_ASSERT(output.empty() || output.ends_with('\n'));
     RC_ASSERT(batch->first_line_number == static_cast<uint64_t>(1 + std::ranges::count(output, '\n')));
     RC_ASSERT(batch->body.size() <= batch_bytes || batch->body.find('\n') >= batch->body.size() - 1);
     output += batch->body;
