@@ -104,8 +104,8 @@ to 40% lower. There is no run without that change.
   the load was acknowledged until the clients stopped. The machines were 80% busy with 12% stolen, and all three etcd members
   used 2 cores or more. Two sampled generators each opened 100 to 200 connections a second at first and 2,100 in the end, or about 59,000 for
   all 28: a client that abandons a late gateway closes its connection, and its next attempt needs a handshake. That very
-  likely sustains the collapse. Nothing was changed for it. A limit on a node's handshakes, which refuses the excess
-  before the key exchange, is the next thing to try.
+  likely sustains the collapse. [query-overload.md](query-overload.md) and [tls-handshakes.md](tls-handshakes.md) have what
+  changed since; this run was not repeated.
 
 ## The floor hour
 
@@ -146,10 +146,66 @@ With both changes and the new store client, 90 nodes on ten machines at 660,000 
 power cut, a freeze, a partition, and the etcd leader's power cut alone and during a rebuild, with a longest
 acknowledgement of 1.89 s and no failed query. There is no run of that cluster without them.
 
+## The floor again
+
+On `0b9ae1e`, with 17 minutes of ingest, because an hour on 138 cores was beyond the budget. Each miss of
+[docs/scale.md](../docs/scale.md) and its cause follows; none of these was fixed.
+
+| | First run | Second run |
+|---|---|---|
+| Longest acknowledgement: cold queries (an hour; 17 minutes of data) | 25 s | 1.51 s |
+| A freeze | 2.52 s | 1.87 s |
+| A partition | 3.41 s | 2.45 s |
+| The leader's power cut during a rebuild | 18 s, three elections | 2.55 s, one election; then 11.9 s |
+| A power cut | 1.92 s | 3.67 s |
+| A machine destroyed | 1.99 s | 4.15 s |
+
+**The power cut's 3.67 s.** 172 of 173 slow inserts waited for one node, the second replica of shard 30. The writer's
+connections were reset at once, but that node's first commit began 1.9 s later, and took 0.85 s. The only wait before a commit is
+the loading of the key index, which the log of steps does not cover at that point. The third replica, which got the hedges, was
+as late. Parts are written past the page cache, and the shard's queries arrive cold at the same moment. Why the first run, with
+three times the keys, was faster is not known. Keeping the index current on the second replica would remove this wait, for a read
+of each part's keys and twice the index memory.
+
+**The destroyed machine's 4.15 s, and its failed queries.** The second replica of shard 52 was on the slow machine, which used
+2.07 cores for ingest against a median of 1.27, and 2.8 of 4 with queries. With that shard's cold queries it stopped answering
+heartbeats, so its own shards were hedged too: building took up to 0.3 s and loading a hedge's keys 0.3 s, two or three times
+over. Its throttle refused queries, and a gateway does not retry after `overloaded`. The single failures of the power cut and the
+partition were the same refusal at the replica that had taken over.
+
+**2.55 s and 2.45 s** are a seal, 0.5 to 0.6 s of silence, and the second replica's first commit, which took 0.5 s in the
+partition. The leader's cut added an election of about 0.5 s.
+
+**11.9 s after the last fault.** The election had made the slow machine the leader. When the former leader's machine restarted,
+during the rebuild, the slow one reached 3.4 busy and 0.6 stolen cores of 4. Its etcd used only 0.6 cores, at a raised priority,
+yet all 60 shards logged slow commits: 966 of them, with 0.72 s in the append against 0.14 s in all other steps. The network
+tunnel has no raised priority, so we suspect that packets waited for it. Hedges then made second writers, whose conflicts repeat
+the slow append, and clients opened 100 connections a second each. It was still getting worse when the load ended. A supervisor that
+hands over the leadership while its member is slow is the next thing to try; separate machines avoid it.
+
+**The burst** ran with the same leader. In the 30 s before it no commit was slow. During it 3,549 were, in all 60 shards, with
+0.81 s in the append and 0.13 s elsewhere, and that machine was at 3.8 of 4 cores against a median of 2.5. Grants did keep the
+links free: the busiest received 132 MB/s on average, against 230 to 260 before. But a gateway takes late pieces for congestion, whatever their cause, so
+it refused ordinary senders too, and writers refused grants to the busiest ordinary services. Other services got 2.1M lines/s,
+against 2.6M before grants. The run cannot tell how much of that remains with a fast leader. Afterwards the same cluster worked
+off the backlog at 6M lines/s.
+
+**The p99 of 1.23 and 1.33 s, and newest-N at 80 ms.** A batch waits for the slowest of its ten shards, and a query for the
+slowest of six, on machines with up to 0.8 cores stolen. The slow machine's event loops lagged by up to 15 ms, against 3 ms
+on another. The median newest-N query took 27 ms. These were not traced further. The first 30 s of queries also read their parts from
+disk.
+
+**P3.** We ended the recorder 55 s into the last rebuild, to save machine time, and its clock does not exclude rebuilding
+replicas. The verdict stands as recorded. That rebuild took 148 s for 5.6 GB, against 70 s for 7 GB earlier; it nearly stopped
+while the cluster was overloaded.
+
 ## One host
 
 600 nodes on one host failed for three reasons that had nothing to do with Wintrail. The kernel has no netem, and the
 user-space link of the other fault scenarios forwards 1,500-byte packets on one thread, so `delay_packets` replaces it.
 Autogroup scheduling gives each session an equal share and ignores nice values between sessions, so etcd and the delayed
 link each weighed as much as one node. And 1,800 replicas that fsync every second on one ext4 file system drove the load
-average over 1,200; on tmpfs the same run passed.
+average over 1,200; on tmpfs the same run passed. That run used eight cores on average. Confined to eight, `54335fb` lost its
+store at the first kill, with a load average of 600, and stayed without it until the load stopped: even connections to a local
+member timed out, and nodes marked peers unresponsive 355,000 times. The build before the new store client failed within 10 s,
+with no fault at all.
