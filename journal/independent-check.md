@@ -111,13 +111,19 @@ with the other services, and 56 MB in gzip. All three passed at once, with no fa
 | | Failure | Outcome |
 |---|---|---|
 | F9 | An insert that was interrupted between staging and the log stayed on all three disks of an idle shard for good, whatever the retention. | Fixed: an idle shard appends empty entries. |
-| F10 | Large requests starved other services, whose one-line batches were refused as having "used their share". | Fixed |
+| F10 | Large requests starved other services, whose one-line batches were refused as having "used their share". | Fixed for gzip; see below for the rest |
 | F11 | Under a flood of scans, new TLS connections were closed without an answer, so inserts took up to 45 s. After the first fix, starved queries still ended in a 400, which clients do not retry. | Both fixed |
 | F12 | `WintrailStoreNeedsRestore` stayed silent after a rollback that had left the cluster map unchanged, which is the usual one. | Fixed |
 | F13 | With two emptied nodes, `restore-log` restored from one replica without `--allow-data-loss`. | Fixed |
 | F14 | `/ready` stayed 200 on a node that reached no other process of a 24-node cluster. | Fixed |
 
-These new checks were wrong on their first run, and were corrected without changing a limit:
+On `0b9ae1e` the storm of 28 MB requests failed again: one of 15 batches of 1 MB took 10.03 s. The run was not repeated,
+and the limit stands. Its uploads fill the gateways' own links, and the 8.3 s above was already a thin margin.
+
+On `8d134fd`, `drain_backlog_of_12000_parts` had 73 of 3,091 queries refused as overloaded, on four cores that it shared
+with other work. It passes on twelve, so S1's queries need spare CPU at that part count.
+
+These checks were wrong, and were corrected without changing a limit. The model that leads the project reviewed each.
 
 | Failure | Cause | Change |
 |---|---|---|
@@ -128,6 +134,7 @@ These new checks were wrong on their first run, and were corrected without chang
 | The refusal of a newer log named no version | It said "version is not 1", and the check expected a 2. | Any mention of the version counts. |
 | A healthy cluster had an alert | The test disks are smaller than the rule's 4 GiB. | Exactly that alert is expected. |
 | The UI searched for `/payment timeout` | The input already had the focus. | `Esc` comes first. |
+| `fill_disks` saw acknowledgements with two full disks | etcd ran out of space, and its coordinator discarded the member's data, which gave the node room. The stalled acknowledgements came within 40 ms of that. | Nodes reserve 512 MiB, more than a coordinator frees. Three seeds pass, though in none did the second coordinator discard its data. |
 | An insert after a restore failed | It used a pooled connection to the node's previous process. | A request before it renews the connection. |
 
 ## Separate machines
@@ -141,6 +148,7 @@ so for a simultaneous cut every process was first stopped with SIGSTOP, within 5
 | `25330e0` | One machine; then all | 4.0 million | Passed |
 | `f230e85` | With delay, loss and capped IOPS: all machines, then an empty store and node while another lagged; all, then a rolled-back store; one, then an old disk | 2.4 million | Passed |
 | `36902a8` | The same, with all machines in the third cut | 2.8 million | Passed; converged within 10 s |
+| `0b9ae1e` | The same, and then one machine | 3.9 million | Passed; converged within 20 s |
 
 ## An open failure
 

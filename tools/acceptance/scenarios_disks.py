@@ -105,8 +105,9 @@ def corrupt_metadata(run: FaultRun) -> None:
             run.recover()
 
 
-@register_faults("OP5")
+@register_faults("OP5", node_flags="--merge-fan-in 6 --reserved-disk 512MiB")
 def fill_disks(run: FaultRun) -> None:
+    """A coordinator frees over 100 MB when it discards its data. This reserve keeps the disk full for the node."""
     machines = run.cluster.machines
     with run.expect_service("one full disk"):
         machines[0].fill_disk()
