@@ -74,3 +74,24 @@ Runs of `storm_of_huge_requests` after each step:
 - Reading one huge body at a time at all times was rejected, because one slow client would hold up fast ones. So was
   clamping the receive window, which the kernel's autotuning overrides. A body that exceeds the limit of a congested
   gateway is more than a second of its whole capacity, so pacing only those costs a healthy cluster nothing.
+
+## On the floor
+
+The 4x burst of [scale.md](../docs/scale.md#a-burst), on 30 machines. The first run with grants was dominated by an etcd leader
+on a slow machine, but it also showed a fault of the grants. Event loop lag makes a transfer late as a queue does, so on that
+machine the window stayed at its minimum of 128 KiB, and 75 kB pieces of an ordinary busy service were refused. The minimum is
+now 1 MiB. `saturated-links` then gave a p99 of 1.12 s and a maximum of 1.29 s. Judging the delay against a recent minimum was
+not built, because the lag varies as much as the queue does.
+
+The later runs changed both that minimum and the coordinators' machines, so the gain of each alone is not known.
+
+| Run | Others' p99 and maximum | p99 of their generators' own lag | Others' refusals | Lines given up |
+|---|---|---|---|---|
+| 128 KiB; coordinators beside nodes; 4 generators | 42 s, 60 s | 34 to 39 s | 11,488 at one generator | 11,000 |
+| 1 MiB; coordinators apart; 4 generators | 8.7 s, 10.1 s | 7.6 s | 0 | 0 |
+| The same cluster; 10 generators | 4.3 s, 12.7 s | 2.1 s | 128 | 0 |
+
+Four generators cannot send 5M lines/s through their links, so the second run mostly measures them. In the third, each second's
+p99 rose to 5.9 s four seconds into the burst and fell steadily to 1.4 s at its end. The busiest machine used 3.0 of 4 cores and
+none received over 190 MB/s. Of the sampled refusals, most were conflicts between two writers of one shard after hedges. The
+surge of new TLS connections at the start of the burst is a suspect for the rest; it was not traced.

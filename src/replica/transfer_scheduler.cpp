@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kGrantLifetime = 100ms;
 // On a slow link the allowance follows the recent transfers, up to this.
 constexpr Duration kMaxAllowance = 5s;
+// The time of a smaller transfer is mostly latency.
+constexpr uint64_t kMinTimedBytes = 128 << 10;
 
 }  // namespace
 
@@ -33,7 +35,7 @@ void TransferScheduler::record_arrival(GrantId grant) {
   // A window's worth of arrivals changes the window by a half or a quarter.
   const auto [byte_count, start_time] = transfer->second;
   const Duration elapsed = runtime_.get_time() - start_time;
-  if (byte_count >= kMinWindowBytes)
+  if (byte_count >= kMinTimedBytes)
     time_per_byte_ = (time_per_byte_ + (elapsed / static_cast<int64_t>(byte_count))) / 2;
   if (elapsed > kTargetTransferTime) {
     window_bytes_ -= std::min(byte_count / 2, window_bytes_ - kMinWindowBytes);

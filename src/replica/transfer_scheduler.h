@@ -43,7 +43,8 @@ class TransferScheduler {
     TimePoint start_time;
   };
 
-  static constexpr uint64_t kMinWindowBytes = 128 << 10;
+  // A busy or distant node makes transfers late too. This keeps an ordinary busy service flowing there.
+  static constexpr uint64_t kMinWindowBytes = 1 << 20;
   static constexpr uint64_t kMaxWindowBytes = 16 << 20;
 
   // Returns queues_.end() if no waiter has room.

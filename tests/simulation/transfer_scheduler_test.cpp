@@ -74,6 +74,16 @@ TEST_F(TransferGrants, RefusesNothingOnAFastLinkWithALongRoundTrip) {
   EXPECT_EQ(counts[kStormService].refused_count, 0);
 }
 
+TEST_F(TransferGrants, LatencyAboveTheTargetLeavesRoomForABusyService) {
+  round_trip_time = 3 * TransferScheduler::kTargetTransferTime / 2;
+  piece_time = 200us;
+  for (int step = 0; step < 250; ++step) {
+    senders.spawn_task(send_piece(kQuietService));
+    runtime.run_for(20ms);
+  }
+  EXPECT_EQ(counts[kQuietService].refused_count, 0);
+}
+
 TEST_F(TransferGrants, FollowsALinkThatSlowsDown) {
   piece_time = 1ms;
   run_storm(2s);
@@ -94,8 +104,8 @@ TEST_F(TransferGrants, SmallPieceDoesNotWaitForAHugeTransfer) {
 }
 
 TEST_F(TransferGrants, GrantOfADeadGatewayExpires) {
-  const std::optional<GrantId> unused = runtime.run_task(scheduler.wait_for_grant(kStormService, kPieceBytes));
-  EXPECT_TRUE(runtime.run_task(scheduler.wait_for_grant(kQuietService, kPieceBytes)));
+  const std::optional<GrantId> unused = runtime.run_task(scheduler.wait_for_grant(kStormService, 4 * kPieceBytes));
+  EXPECT_TRUE(runtime.run_task(scheduler.wait_for_grant(kQuietService, 4 * kPieceBytes)));
   scheduler.record_arrival(unused.value_or(GrantId()));
   run_storm(2s);
   EXPECT_EQ(counts[kQuietService].refused_count, 0);

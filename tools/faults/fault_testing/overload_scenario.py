@@ -5,7 +5,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from .experiment import Experiment, Layout, Scenario
+from .experiment import Experiment, Layout, Scenario, Settings
 from .history import Storm, get_time
 
 STORM_CLIENT_COUNT = 128
@@ -19,6 +19,8 @@ LINK_MEGABITS = 500
 BASE_LINES_PER_SECOND = 50_000
 # Its uploads alone fill a quarter of every link, and its rows need over twice the free rate of its writer's link.
 STORM_LINES_PER_SECOND = 600_000
+# The short run divides the link and both rates by this, so that a slow or sanitized generator still saturates the link.
+SHORT_SCALE_DIVISOR = 10
 
 
 def run_overload(experiment: Experiment) -> None:
@@ -52,9 +54,19 @@ def run_overload(experiment: Experiment) -> None:
     experiment.expect("503 overloaded" in storm.response_counts, "the storm did not overload the cluster")
 
 
+def _scale_rate(rate: int, settings: Settings) -> int:
+    return rate // SHORT_SCALE_DIVISOR if settings.is_short else rate
+
+
+def _get_saturated_layout(settings: Settings) -> Layout:
+    return Layout(9, 9, "--threads 2", has_machines=True, link_megabits=_scale_rate(LINK_MEGABITS, settings),
+                  shards_per_group=1)
+
+
 def run_saturated_links(experiment: Experiment) -> None:
     storm_seconds = 8 if experiment.settings.is_short else 30
-    flags = (f"--rate {BASE_LINES_PER_SECOND} --senders 200 --services 3000 --storm-rate {STORM_LINES_PER_SECOND} "
+    flags = (f"--rate {_scale_rate(BASE_LINES_PER_SECOND, experiment.settings)} --senders 200 --services 3000 "
+             f"--storm-rate {_scale_rate(STORM_LINES_PER_SECOND, experiment.settings)} "
              f"--storm-start 5s --storm-duration {storm_seconds}s --retry-period 20s")
     with experiment.run_benchmark("load", flags) as report:
         time.sleep(storm_seconds + 10)
@@ -65,8 +77,5 @@ def run_saturated_links(experiment: Experiment) -> None:
     experiment.expect_at_most("insert_max_ms", report["latencies"]["insert"]["max_ms"], 2500, is_speed=True)
 
 
-SATURATED_LINKS = Scenario("one service's storm against slow links",
-                           lambda _: Layout(9, 9, "--threads 2", has_machines=True, link_megabits=LINK_MEGABITS,
-                                            shards_per_group=1),
-                           run_saturated_links)
+SATURATED_LINKS = Scenario("one service's storm against slow links", _get_saturated_layout, run_saturated_links)
 OVERLOAD = Scenario("one service's storm against small buffers", lambda _: Layout(node_flags=NODE_FLAGS), run_overload)
