@@ -114,6 +114,37 @@ reads the same lines from separate processes.
 
 The second run of the first row and the first of the second used the same servers' binary.
 
+## The result
+
+Commit `0b9ae1e` on the quiet Zen 3: the reference load for 600 s, alternated with 90 s of `baseline`.
+
+| Run | Lines per CPU-second | ns per line | ClickHouse, ns per line | Ratio | Acknowledgement p99; maximum | `baseline`, ns per line |
+|---|---|---|---|---|---|---|
+| 1 | 608,780 | 1,643 | 5,419 | 3.30 | 4.69; 21.2 s | 2,149 |
+| 2 | 618,907 | 1,616 | 5,236 | 3.24 | 1.11; 1.28 s | 2,122 |
+| 3 | 644,282 | 1,552 | 5,053 | 3.26 | 1.11; 1.28 s | 2,088 |
+
+The target of 3 is met and the goal of 6 is not; the cost is 3.4 to 3.6 times the roofline. The first run missed both
+latency limits. Only its summary was kept, so we cannot tell a stall of the host's disk from a fault of ours. Its vCPUs
+waited 9.7 s for the host, against 2.9 and 3.0 s. The largest node held 1.8 to 2.2 GB, against 1.6 to 1.7 before the third
+round.
+
+Ratios to ClickHouse, three runs each. The two columns ran on different virtual machines, and ClickHouse too was faster on
+the second for the six small clusters, so compare the ratios and not the rates.
+
+| Input | Before the third round | After |
+|---|---|---|
+| Reference, 600 s | 2.80 to 2.97 | 3.24 to 3.30 |
+| 10 MB batches | 2.50 to 2.56 | 2.57 to 2.68 |
+| Container logs | 2.34 to 2.51 | 2.67 to 2.83 |
+| Real programs | 2.09 to 2.14 | 2.21 to 2.37 |
+| Stack traces | 1.84 to 1.97 | 2.07 to 2.16 |
+| Nested events | 1.64 to 1.71 | 2.06 to 2.15 |
+| One sender per service | 1.76 to 1.84 | 2.04 to 2.06 |
+| One-line requests, against the 18.16 server | 6.1 to 6.4 | 7.31 to 7.38 |
+
+Three inputs exceed the target of 2 by only 2 to 8%. Nested events now take 312 bytes per line instead of 297.
+
 ## What remains
 
 The roofline of 461 ns assumes one pass in one process. The pipeline makes three, and moves each line through the kernel.
