@@ -110,4 +110,5 @@ by 4.6 MiB for 12 million more lines. That was not traced. The candidates all ha
 remaining 1 MiB of index cache, the deduplication window, and the buffers that threads keep.
 
 The peaks at 10x probably come from the eightfold load that stores the data: 30 s later, its free pages had not met a whole
-quiet interval. With the unconditional purge the peak was 163 MiB. The tool now waits for two intervals; that was not rerun.
+quiet interval. With the unconditional purge the peak was 163 MiB. The tool now waits for two intervals, and
+one run then gave peaks of 94 and 50 MiB at 10x. With minimal caches its live memory rose from 6.6 to 9.6 MiB.
