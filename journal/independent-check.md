@@ -110,6 +110,7 @@ with the other services, and 56 MB in gzip. All three passed at once, with no fa
 
 | | Failure | Outcome |
 |---|---|---|
+| Q8 | Once, on `7f23ae2`, a node that had just started answered 503 despite `allow_partial`. The record lacked the body, and one attempt to reproduce it got a 200. | A node now loads its saved map before it serves, which removes the likely cause. The record keeps the bodies. |
 | F9 | An insert that was interrupted between staging and the log stayed on all three disks of an idle shard for good, whatever the retention. | Fixed: an idle shard appends empty entries. |
 | F10 | Large requests starved other services, whose one-line batches were refused as having "used their share". | Fixed for gzip; see below for the rest |
 | F11 | Under a flood of scans, new TLS connections were closed without an answer, so inserts took up to 45 s. After the first fix, starved queries still ended in a 400, which clients do not retry. | Both fixed |
@@ -118,7 +119,9 @@ with the other services, and 56 MB in gzip. All three passed at once, with no fa
 | F14 | `/ready` stayed 200 on a node that reached no other process of a 24-node cluster. | Fixed |
 
 On `0b9ae1e` the storm of 28 MB requests failed again: one of 15 batches of 1 MB took 10.03 s. The run was not repeated,
-and the limit stands. Its uploads fill the gateways' own links, and the 8.3 s above was already a thin margin.
+and the limit stands. Its uploads fill the gateways' own links, and the 8.3 s above was already a thin margin. On
+`0da3874` it failed too: 24 failed attempts, and one-line batches of up to 13.9 s. One run of each, on 12 and 4 cores, cannot
+say whether that commit made it worse.
 
 On `8d134fd`, `drain_backlog_of_12000_parts` had 73 of 3,091 queries refused as overloaded, on four cores that it shared
 with other work. It passes on twelve, so S1's queries need spare CPU at that part count.
@@ -149,12 +152,6 @@ so for a simultaneous cut every process was first stopped with SIGSTOP, within 5
 | `f230e85` | With delay, loss and capped IOPS: all machines, then an empty store and node while another lagged; all, then a rolled-back store; one, then an old disk | 2.4 million | Passed |
 | `36902a8` | The same, with all machines in the third cut | 2.8 million | Passed; converged within 10 s |
 | `0b9ae1e` | The same, and then one machine | 3.9 million | Passed; converged within 20 s |
-
-## An open failure
-
-On `7f23ae2`, with seven scenarios at a time, Q8 failed: a query with `allow_partial` got 503 from a lone node right after
-`cluster start`. The record lacks the body. The likely cause is that `cluster start` returns when the port listens, before
-the node has read its saved cluster map, but one attempt to reproduce that got a 200. It was not rerun.
 
 ## What it does not show
 
