@@ -113,3 +113,14 @@ The last cause belongs to the peer's death, not to the clone, but the scenario k
 clone, and one second is 10% of the window. Killing it earlier would make the check pass by making it weaker, so it
 stays, and the report lists the p99 of each second beside it. Keeping standby replicas' indexes warm would cost memory and
 CPU on every insert, for a state (thousands of unmerged parts) that needs merges to be paused.
+
+## The query ratio of a rebuild
+
+On `2d19fee` the newest-N p99 of a lone peer rose by at most 18% while it served a clone. On `0b9ae1e` the ratios were 0.97,
+0.95 and 1.36 on a host that also ran sanitizer tests, and 0.98, 1.49 and 1.11 in a second run, which was started to exclude
+that load. So the host's load does not explain it, and the scenario fails.
+
+A trial has about 1,000 queries, so its p99 rests on ten of them, and the p99 before a clone itself ranged from 10.3 to 20.0 ms
+between trials. That may be all there is. But the median also rose by about a fifth in two of the first three trials, and between
+the two commits queries gained a throttle that follows the event loop's lag, and lost their readahead. Neither was tried
+alone. The limit and the scenario are unchanged.

@@ -95,3 +95,11 @@ Four generators cannot send 5M lines/s through their links, so the second run mo
 p99 rose to 5.9 s four seconds into the burst and fell steadily to 1.4 s at its end. The busiest machine used 3.0 of 4 cores and
 none received over 190 MB/s. Of the sampled refusals, most were conflicts between two writers of one shard after hedges. The
 surge of new TLS connections at the start of the burst is a suspect for the rest; it was not traced.
+
+## Open
+
+The independent check still fails `storm_of_huge_requests` in some runs: 10.03 s on `0b9ae1e` and 13.9 s on `0da3874`, against its
+limit of 10 s. Two further runs of `0da3874` had maxima of 5.0 and 7.6 s, and one run of each of the other 13 storms at most 4.4 s.
+In timed runs the slow batches began about 6 s into the storm, when its first uploads end together and no piece has been late
+yet. A huge piece is then also hedged while it is still in transit, which doubles its bytes. Pacing from the writers' transfer
+times, and no timed hedge for a piece that is still being sent, are the next things to try.
