@@ -149,7 +149,8 @@ acknowledgement of 1.89 s and no failed query. There is no run of that cluster w
 ## The floor again
 
 On `0b9ae1e`, with 17 minutes of ingest, because an hour on 138 cores was beyond the budget. Each miss of
-[docs/scale.md](../docs/scale.md) and its cause follows; none of these was fixed.
+[docs/scale.md](../docs/scale.md) and its cause follows. Only the refused grants were fixed; see
+[transfer-grants.md](transfer-grants.md#on-the-floor), which also has the burst with coordinators on their own machines.
 
 | | First run | Second run |
 |---|---|---|

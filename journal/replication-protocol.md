@@ -20,3 +20,17 @@ about interleavings; they have no benchmark unless one is named. `simulator.md` 
 | Merges stopped while a peer caught up | Strict priorities with a share for clones; a share for every purpose | The second. With `--send-bandwidth 500KB`, a merge of 128 parts timed out every 2 s until the catch-up ended, because catch-up outranks merge results. |
 | A late deletion hits a part that was fetched again | Lock; never reuse a name | File names carry a sequence number. |
 | Merge selection | Size ratios, as in ClickHouse; counts by level | Counts by level. Write amplification is then the number of levels whatever the sizes, and one large batch cannot fence off its small neighbours. The fan-in is measured in `merge-policy.md`. |
+
+## Abandoned stages on an idle shard
+
+A staged part may be deleted once the log has passed its last position, which an idle shard never does. The independent check
+interrupted an insert, and found its rows on all three disks 120 s after a retention of 10 s had ended.
+
+| Option | Verdict |
+|---|---|
+| Document the exception | Tried first. It has no bound in time, so the check rejected it. |
+| Delete the file by a timer | Not built. A late append could then commit a part that nobody holds; the planted bug `delete-staged-by-timer` fails at seed 627. |
+| A new entry type that does nothing | Not built. It would change the log's format and the API's list of types. |
+| **Empty `DropRange` entries, until the last position has passed** | Chosen. It costs at most 64 entries after 10 minutes, or after the retention if that is shorter, and adds no reason to delete a file. |
+
+With the other changes of the same period, 100,000 seeds append 1,112,034 `DropRange` entries instead of 289,163, and all pass.
