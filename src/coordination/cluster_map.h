@@ -52,6 +52,9 @@ struct ClusterMap {
   std::vector<NodeRecord> nodes;       // Indexed by NodeId.
   std::vector<ShardPlacement> shards;  // Indexed by ShardId.
   bool is_rebalancing = false;
+  // The newest version of stored formats and peer messages that every node can read. Nodes write and send nothing
+  // newer.
+  uint32_t format_version = 1;
 
   bool operator==(const ClusterMap&) const = default;
 };

@@ -48,6 +48,7 @@ struct InsertRequest {
   std::string body;
   DecodeParameters parameters;
   std::optional<std::string> idempotency_key;
+  std::string tenant;  // Empty for the default tenant.
   // The client appears to send its next request only after this one is answered.
   bool is_sender_waiting = false;
   // The hash of a service in this sender's previous batch, or 0. It selects the share of a request that is not decoded

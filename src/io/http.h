@@ -26,6 +26,8 @@ struct HttpRequest {
   NameValuePairs parameters;  // Percent-decoded query parameters, in order.
   NameValuePairs headers;     // Names are in lower case.
   std::string body;           // Not decompressed. On a server, capacity() >= size() + kBodyPadding.
+  // Server only: set from the X-Scope-OrgID header or the token before a handler runs. Empty for the default tenant.
+  std::string tenant;
   // Server only: the time from the previous response on this connection to this request's first byte.
   std::optional<Duration> connection_idle_time;
   // Server only: a value that handlers keep from one request of a connection to the next. It starts at 0.

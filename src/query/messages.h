@@ -133,6 +133,8 @@ struct ShardQueryRequest {
   std::vector<CountScan> count_scans;
   // Under overload, a replica serves low ranks first. See Throttle.
   uint64_t rank = 0;
+  // No scan sees a row of another tenant.
+  std::string tenant;
 };
 
 struct ShardProgressReply {

@@ -20,6 +20,7 @@ struct ReadOptions {
   bool is_local = false;
   bool allows_stale = false;
   bool allows_partial = false;
+  std::string tenant;  // Empty for the default tenant.
 };
 
 // What an answer reflects.
