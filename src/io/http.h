@@ -46,10 +46,23 @@ class WebSocket {
   virtual Task<Status> send_ping() = 0;
 };
 
+// Supplies a response body one chunk at a time. The server asks for a chunk only after the socket has taken the
+// previous one, and destroys the producer as soon as the body has ended, the client has left or the client has timed
+// out (HttpServerLimits::body_timeout). So a producer can hold the memory reservation of what it has yet to send.
+class HttpBodyProducer {
+ public:
+  virtual ~HttpBodyProducer() = default;
+  // An empty chunk ends the body. The status has been sent by now, so an error resets the connection, and the client
+  // cannot mistake the part that it has received for the whole.
+  virtual Task<Result<std::string>> produce_chunk() = 0;
+};
+
 struct HttpResponse {
   int status = 200;
   NameValuePairs headers;  // On a client, names are in lower case.
   std::string body;
+  // Server only: if set, its chunks follow `body`, with chunked transfer coding.
+  std::shared_ptr<HttpBodyProducer> body_producer;
   // Server only: if set, the connection is upgraded and this runs until it returns or the client leaves.
   std::function<Task<>(WebSocket&)> run_web_socket;
   // Server only: closes the connection without sending anything, for clients that retry only on a broken connection.

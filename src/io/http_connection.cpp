@@ -101,6 +101,32 @@ Task<bool> HttpConnection::write_message(std::string_view header, std::string_vi
   co_return co_await stream_->write_all(ranges, deadline);
 }
 
+Task<bool> HttpConnection::write_streamed_message(std::string header, HttpResponse& response, bool is_chunked,
+                                                  TransferDeadline deadline) {
+  const EventLoop& loop = stream_->get_loop();
+  absl::Cleanup mark_incomplete = [this] { stream_->reset_on_close(); };
+  std::string chunk = std::move(response.body);
+  for (bool is_last = false; !is_last; std::string().swap(chunk)) {
+    if (chunk.empty()) {
+      const TimePoint start = loop.get_time();
+      Result<std::string> produced = co_await response.body_producer->produce_chunk();
+      if (!produced) co_return false;
+      deadline.time += loop.get_time() - start;
+      chunk = std::move(*produced);
+      is_last = chunk.empty();
+    }
+    if (is_chunked) fmt::format_to(std::back_inserter(header), "{:x}\r\n", chunk.size());
+    std::array<std::string_view, 3> ranges{header, chunk, is_chunked ? "\r\n" : ""};
+    if (!co_await stream_->write_all(ranges, deadline)) co_return false;
+    deadline.record_progress(loop, chunk.size());
+    header.clear();
+    // A fast client and a producer that never suspends would monopolise the event loop.
+    if (!is_last) co_await yield_to_sockets(stream_->get_loop());
+  }
+  std::move(mark_incomplete).Cancel();
+  co_return true;
+}
+
 Task<> HttpConnection::linger(Duration max_duration) {
   const TimePoint start = stream_->get_loop().get_time();
   TransferDeadline deadline{start + kLingerTimeout, kLingerTimeout, kMinLingerBytesPerSecond};

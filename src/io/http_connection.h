@@ -16,6 +16,9 @@ class HttpConnection {
   Task<> read_body(HttpParser& parser, TransferDeadline deadline, UploadPacer::Upload* upload = nullptr);
   // Yields false if the stream broke or the deadline passed.
   Task<bool> write_message(std::string_view header, std::string_view body, TransferDeadline deadline);
+  // Likewise for a response with a body_producer. The time that the producer takes does not count against `deadline`.
+  Task<bool> write_streamed_message(std::string header, HttpResponse& response, bool is_chunked,
+                                    TransferDeadline deadline);
 
   // Appends to the unparsed input without waiting. Returns the byte count, or std::nullopt if the stream is closed.
   std::optional<size_t> read_available();

@@ -200,8 +200,10 @@ Task<bool> HttpSession::wait_for_handler_after_input(Exchange& exchange) {
 }
 
 Task<bool> HttpSession::send_response(Exchange& exchange) {
-  const HttpResponse& response = *exchange.response;
-  const bool keeps_alive = exchange.keeps_alive && !refusal_ && !server_.is_stopping;
+  HttpResponse& response = *exchange.response;
+  // HTTP/1.0 has no chunked coding, so closing the connection ends a streamed body.
+  const bool is_close_delimited = response.body_producer && exchange.is_http_1_0;
+  const bool keeps_alive = exchange.keeps_alive && !refusal_ && !server_.is_stopping && !is_close_delimited;
   const bool has_body = response.status != 204 && response.status != 304;
 
   std::string header;
@@ -211,12 +213,23 @@ Task<bool> HttpSession::send_response(Exchange& exchange) {
   header.append(get_reason_phrase(response.status)).append("\r\nDate: ");
   header.append(format_http_date(server_.loop.get_unix_time_ns())).append("\r\n");
   append_end_to_end_headers(header, response.headers);
-  if (has_body) append_header(header, "Content-Length", std::to_string(response.body.size()));
+  if (has_body && !response.body_producer)
+    append_header(header, "Content-Length", std::to_string(response.body.size()));
+  if (has_body && response.body_producer && !is_close_delimited) append_header(header, "Transfer-Encoding", "chunked");
   if (!keeps_alive || exchange.is_http_1_0) append_header(header, "Connection", keeps_alive ? "keep-alive" : "close");
   header.append("\r\n");
 
-  const std::string_view body = has_body && exchange.request.method != "HEAD" ? response.body : std::string_view();
-  if (!co_await connection_.write_message(header, body, make_body_deadline())) co_return false;
+  const bool sends_body = has_body && exchange.request.method != "HEAD";
+  if (sends_body && response.body_producer) {
+    if (!co_await connection_.write_streamed_message(std::move(header), response, !is_close_delimited,
+                                                     make_body_deadline())) {
+      co_return false;
+    }
+  } else {
+    const std::string_view body = sends_body ? response.body : std::string_view();
+    if (!co_await connection_.write_message(header, body, make_body_deadline())) co_return false;
+  }
+  exchange.response.reset();
   if (!keeps_alive) co_await connection_.linger(server_.options.limits.body_timeout);
   co_return keeps_alive;
 }

@@ -254,6 +254,11 @@ Task<bool> Stream::write_all(std::span<std::string_view> ranges, TransferDeadlin
 
 bool Stream::is_reset() const { return has_poll_event(socket_.get_descriptor(), 0); }
 
+void Stream::reset_on_close() const {
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
+}
+
 void Stream::shut_down_output() {
   if (tls_ && !is_tls_closed_) SSL_shutdown(tls_.get());
   shutdown(socket_.get_descriptor(), SHUT_WR);

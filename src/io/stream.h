@@ -57,6 +57,8 @@ class Stream {
   Task<bool> write_all(std::span<std::string_view> ranges, TransferDeadline deadline);
   // Signals the end of output; input can still be read.
   void shut_down_output();
+  // Makes closing send a reset, and discard the output that the kernel holds.
+  void reset_on_close() const;
   // Unlike the end of input, true only if the other side cannot receive either. That takes a write to find out.
   bool is_reset() const;
 

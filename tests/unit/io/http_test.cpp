@@ -18,6 +18,24 @@ constexpr std::string_view kUpgradeHeaders =
     " HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
     "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n";
 
+class RepeatingProducer final : public HttpBodyProducer {
+ public:
+  RepeatingProducer(std::string chunk, size_t chunk_count, Result<std::string> ending = std::string())
+      : chunk_(std::move(chunk)), remaining_count_(chunk_count), ending_(std::move(ending)) {}
+
+  Task<Result<std::string>> produce_chunk() override {
+    if (remaining_count_ == 0) co_return ending_;
+    --remaining_count_;
+    co_return chunk_;
+  }
+  size_t get_remaining_count() const { return remaining_count_; }
+
+ private:
+  std::string chunk_;
+  size_t remaining_count_;
+  Result<std::string> ending_;
+};
+
 class HttpTest : public testing::Test {
  protected:
   void start_server() {
@@ -38,6 +56,7 @@ class HttpTest : public testing::Test {
     if (request.path.starts_with("/socket")) {
       co_return HttpResponse{.run_web_socket = [this](WebSocket& socket) { return run_web_socket(socket); }};
     }
+    if (request.path == "/stream") co_return HttpResponse{.body = request.body, .body_producer = std::move(producer)};
     if (request.path == "/slow") co_await sleep_for(loop, 210ms);
     if (request.path == "/wait") co_await wait_for_release();
     co_return HttpResponse{.headers = {{"X-Path", request.path}},
@@ -83,6 +102,7 @@ class HttpTest : public testing::Test {
   std::string host = "127.0.0.1";
   uint16_t port = 0;
   std::optional<HttpRequest> last_request;
+  std::shared_ptr<RepeatingProducer> producer;
   int waiting_count = 0;
   Signal released{loop};
   std::unique_ptr<HttpServer> server;
@@ -238,6 +258,36 @@ TEST_F(HttpTest, TimesOutSlowClients) {
   EXPECT_THAT(exchange_bytes("GET / HT"), EndsWith("[timeout]"));
   EXPECT_THAT(exchange_bytes("POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\nshort"), EndsWith("[timeout]"));
   EXPECT_EQ(exchange_bytes(""), "");
+}
+
+TEST_F(HttpTest, StreamsABodyToEachKindOfClient) {
+  start_server();
+  producer = std::make_shared<RepeatingProducer>(std::string(100'000, 'x'), 200);
+  EXPECT_TRUE(post_body("/stream", "first")->body == "first" + std::string(20'000'000, 'x'));
+  producer = std::make_shared<RepeatingProducer>("abc", 2);
+  EXPECT_EQ(loop.run_task(start_request({.method = "HEAD", .path = "/stream"}))->body, "");
+  producer = std::make_shared<RepeatingProducer>("abc", 0);
+  EXPECT_EQ(post_body("/stream")->body, "");
+  EXPECT_EQ(server->get_statistics().connection_count, 1);
+  producer = std::make_shared<RepeatingProducer>("abc", 2);
+  EXPECT_THAT(exchange_bytes("GET /stream HTTP/1.0\r\nConnection: keep-alive\r\n\r\n"),
+              EndsWith("Connection: close\r\n\r\nabcabc"));
+}
+
+TEST_F(HttpTest, AFailedProducerNeverYieldsACompleteResponse) {
+  start_server();
+  producer = std::make_shared<RepeatingProducer>("abc", 2, make_error(ErrorCode::kTimeout, "the source failed"));
+  EXPECT_FALSE(post_body("/stream"));
+}
+
+TEST_F(HttpTest, AClientThatStopsReadingStopsAndReleasesTheProducer) {
+  options.limits.body_timeout = 100ms;
+  start_server();
+  const auto observed = producer = std::make_shared<RepeatingProducer>(std::string(1'000'000, 'x'), 1000);
+  RawClient raw(loop, port);
+  raw.send_bytes("GET /stream HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(run_until(loop, [&] { return observed.use_count() == 1; }));
+  EXPECT_GT(observed->get_remaining_count(), 900);
 }
 
 TEST_F(HttpTest, CancellingARequestCancelsItsHandler) {
