@@ -11,6 +11,7 @@
 #include "part/granule/limits.h"
 #include "part/granule/message_search.h"
 #include "part/part_cache.h"
+#include "part/service_key.h"
 
 namespace wintrail {
 
@@ -118,9 +119,12 @@ std::vector<GranuleMatch> PartReader::find_granules(const GranuleFilter& filter)
   return matches;
 }
 
-std::shared_ptr<const TimeHistogram> PartReader::load_time_histogram() const {
-  const FileRange range = state_->load_footer().time_histogram;
-  if (range.byte_count == 0) return nullptr;
+std::shared_ptr<const TimeHistogram> PartReader::load_time_histogram(std::string_view tenant) const {
+  const Footer& footer = state_->load_footer();
+  const FileRange range = footer.time_histogram;
+  if (range.byte_count == 0 || !tenant.empty()) return nullptr;
+  if (!footer.index_pages.empty() && footer.index_pages.back().last_service_prefix.starts_with(kTenantSeparator))
+    return nullptr;
   return state_->load_value(PartCache::State::kTimeHistogramSlot,
                             [&] { return read_time_histogram(state_->file, range); });
 }

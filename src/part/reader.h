@@ -105,8 +105,8 @@ class PartReader {
   // Returns, in row order, every granule that may hold a row that passes `filter`. Decodes only the index pages that
   // cover the service, the time range and the granules with the tokens.
   std::vector<GranuleMatch> find_granules(const GranuleFilter& filter) const;
-  // Returns null if the part has none, because it would be too large.
-  std::shared_ptr<const TimeHistogram> load_time_histogram() const;
+  // Returns null if the part has none for exactly the rows of `tenant`.
+  std::shared_ptr<const TimeHistogram> load_time_histogram(std::string_view tenant = {}) const;
 
  private:
   friend class GranuleReader;

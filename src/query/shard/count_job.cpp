@@ -36,7 +36,8 @@ class CountJob : public ScanJob {
       if (scan_.time_range.overlaps(summary.min_timestamp_ns, summary.max_timestamp_ns)) parts_.push_back(&visible);
     }
     if (context.caches->counts.is_enabled() && scan_.labels.mode != LabelSelection::Mode::kLabelNames) {
-      query_hash_ = compute_batch_key(encode_value(std::pair(scan_.labels, scan_.counts_bytes)), scan_.query);
+      query_hash_ =
+          compute_batch_key(encode_value(std::pair(scan_.labels, scan_.counts_bytes)) + context.tenant, scan_.query);
     }
     // A scan that may stop early needs its series in one table.
     caches_parts_ = query_hash_ && scan_.sufficient_series_count == 0;

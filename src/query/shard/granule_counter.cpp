@@ -4,6 +4,7 @@
 #include <array>
 #include <cstring>
 
+#include "part/service_key.h"
 #include "query/series_key.h"
 
 namespace wintrail {
@@ -96,7 +97,7 @@ GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slic
 bool GranuleCounter::count_from_histogram(const ScannedPart& part) {
   if (!needs_only_index_ || groups_by_service_ || !plan_.service_filters.empty()) return false;
   slice_.current_part = part.logged.id;
-  const std::shared_ptr<const TimeHistogram> histogram = part.reader->load_time_histogram();
+  const std::shared_ptr<const TimeHistogram> histogram = part.reader->load_time_histogram(slice_.context.tenant);
   if (!histogram) return false;
   SeriesTable part_table(slice_.context.memory, slice_.context.max_series_count);
   for (const auto& [level, counts] : *histogram) {
@@ -132,7 +133,7 @@ bool GranuleCounter::count_from_templates(const ScannedPart& part, GranuleGroup 
   if (!needs_only_templates_ || !enter_only_bucket(first.min_timestamp_ns, group.back().granule->max_timestamp_ns))
     return false;
   for (const auto& [level, row_count] : *level_counts) {
-    make_index_key(first.runs[0].service, level);
+    make_index_key(get_key_service(first.runs[0].service), level);
     add_series_count(row_count);
   }
   return true;
@@ -203,7 +204,7 @@ void GranuleCounter::count_decoded_rows() {
 
 void GranuleCounter::switch_service(std::string_view service) {
   if (groups_by_service_) flush_pending_counts();
-  service_ = service;
+  service_ = get_key_service(service);
 }
 
 void GranuleCounter::switch_bucket(int64_t timestamp_ns) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "part/service_key.h"
+
 namespace wintrail {
 namespace {
 
@@ -61,6 +63,13 @@ bool accepts_value(const std::vector<LabelPredicate>& filters, std::string_view 
   });
 }
 
+// The keys of a tenant are one range.
+std::span<const ServiceRun> select_tenant_runs(std::span<const ServiceRun> runs, std::string_view tenant) {
+  const auto is_own = [&](const ServiceRun& run) { return get_key_tenant(run.service) == tenant; };
+  const auto first = std::ranges::find_if(runs, is_own);
+  return {first, std::partition_point(first, runs.end(), is_own)};
+}
+
 }  // namespace
 
 std::vector<GranuleMatch> GranuleScanner::find_candidate_granules(const ScannedPart& part, TimeRange time_range) {
@@ -76,7 +85,11 @@ std::vector<GranuleMatch> GranuleScanner::find_candidate_granules(const ScannedP
     }
     GranuleFilter filter{
         .min_timestamp_ns = time_range.min_ns, .max_timestamp_ns = time_range.max_ns, .id_tokens = tokens};
-    if (looks_up_services) filter.service = (*plan_.services)[index / token_set_count];
+    std::string service_key;
+    if (looks_up_services) {
+      filter.service = service_key =
+          make_service_key(slice_.context.tenant, (*plan_.services)[index / token_set_count]);
+    }
     std::vector<GranuleMatch> found = part.reader->find_granules(filter);
     slice_.add_cost(kLookupCostNs + kRunCostNs * found.size());
     if (matches.empty()) {
@@ -85,6 +98,8 @@ std::vector<GranuleMatch> GranuleScanner::find_candidate_granules(const ScannedP
       std::ranges::move(found, std::back_inserter(matches));
     }
   }
+  for (GranuleMatch& match : matches) match.runs = select_tenant_runs(match.runs, slice_.context.tenant);
+  std::erase_if(matches, [](const GranuleMatch& match) { return match.runs.empty(); });
   if (token_set_count > 1) {
     const auto get_key = [](const GranuleMatch& match) {
       return std::pair(match.granule->index, match.runs[0].first_row);
@@ -128,7 +143,8 @@ bool GranuleScanner::accepts_level_name(std::string_view level) const {
   return accepts_value(plan_.level_filters, level);
 }
 
-bool GranuleScanner::accepts_service(std::string_view service) {
+bool GranuleScanner::accepts_service(std::string_view service_key) {
+  const std::string_view service = get_key_service(service_key);
   if (plan_.services) return accepts_value(plan_.service_filters, service);
   const auto [decision, is_new] = service_decisions_.try_emplace(absl::string_view(service.data(), service.size()));
   if (is_new) {
@@ -191,7 +207,9 @@ std::string_view GranuleScanner::read_message(uint32_t row) {
 
 LogLine* GranuleScanner::read_line(uint32_t row, size_t stage_count) {
   begin_row_read();
-  line_.load_row(get_reader().read_row(row));
+  Row stored = get_reader().read_row(row);
+  stored.service = get_key_service(stored.service);
+  line_.load_row(stored);
   slice_.add_cost((stage_count + 1) * (kLineCostNs + line_.get_message().size()));
   return plan_.run_stages(line_, stage_count) ? &line_ : nullptr;
 }
@@ -219,7 +237,7 @@ const LabelColumn& GranuleScanner::read_label_column(const std::string& name) {
   if (source == LabelSource::kService) {
     for (const ServiceRun* run : runs_) {
       std::fill_n(column.codes.begin() + run->first_row, run->row_count, column.values.size());
-      column.values.push_back(run->service);
+      column.values.push_back(get_key_service(run->service));
     }
   } else if (source == LabelSource::kLevel) {
     column.values.clear();

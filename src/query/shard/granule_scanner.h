@@ -47,7 +47,7 @@ class GranuleScanner {
   void keep_granule();
 
   const ScanPlan& get_plan() const { return plan_; }
-  // Returns the granules of `part` that may hold a match. No run is returned twice.
+  // Returns the granules of `part` that may hold a match, with only the runs of the tenant. No run is returned twice.
   std::vector<GranuleMatch> find_candidate_granules(const ScannedPart& part, TimeRange time_range);
 
   // Uses only the index. Returns false if no run can match. The arguments must outlive the calls that follow.
@@ -56,7 +56,7 @@ class GranuleScanner {
   const Granule& get_granule() const { return *match_->granule; }
   // The runs that pass the service filters, overlap the time range and have an accepted level.
   std::span<const ServiceRun* const> get_runs() const { return runs_; }
-  bool accepts_service(std::string_view service);
+  bool accepts_service(std::string_view service_key);
   bool accepts_level_name(std::string_view level) const;
   bool accepts_level(uint32_t level_index) const { return accepted_levels_[level_index] != 0; }
 

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <utility>
 
+#include "part/service_key.h"
 #include "query/shard/line_renderer.h"
 #include "query/shard/plan_pool.h"
 #include "query/shard/template_scanner.h"
@@ -132,8 +133,8 @@ class LogJob : public ScanJob {
   // Rows that equal the cursor stay, because their ordinals are known only once all of them are.
   bool precedes_cursor(int64_t timestamp_ns, BlockNumber block, std::string_view service) const {
     if (!scan_.after || timestamp_ns != scan_.after->timestamp_ns) return false;
-    const auto order =
-        std::pair(block, service) <=> std::pair(scan_.after->block, std::string_view(scan_.after->service));
+    const auto order = std::pair(block, get_key_service(service)) <=>
+                       std::pair(scan_.after->block, std::string_view(scan_.after->service));
     return scan_.is_forward ? order < 0 : order > 0;
   }
 
@@ -275,8 +276,8 @@ class LogJob : public ScanJob {
     std::ranges::sort(hits_, {}, &Hit::rank);
     LineKey key{.shard = context_.snapshot->shard};
     for (const Hit& hit : hits_) {
-      const auto identity =
-          std::tuple(orient_value(hit.rank.time), BlockNumber(orient_value(hit.rank.block)), hit.run->service);
+      const auto identity = std::tuple(orient_value(hit.rank.time), BlockNumber(orient_value(hit.rank.block)),
+                                       get_key_service(hit.run->service));
       key.ordinal = identity == std::tie(key.timestamp_ns, key.block, key.service) ? key.ordinal + 1 : 1;
       std::tie(key.timestamp_ns, key.block, key.service) = identity;
       const std::optional<LineKey>& cursor = scan_.after;

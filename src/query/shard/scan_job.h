@@ -38,6 +38,7 @@ struct ScanContext {
   std::shared_ptr<ScanCaches> caches;
   uint64_t max_series_count = 0;
   QueryMemory memory;
+  std::string tenant;
   std::atomic<bool> is_cancelled = false;
 };
 

@@ -63,7 +63,7 @@ class ShardServer::Execution {
   Execution(const QueryContext& node, std::shared_ptr<ScanCaches> caches, std::shared_ptr<const Snapshot> snapshot,
             ShardQueryRequest request)
       : context{std::move(snapshot), std::move(caches), node.options.max_series_count,
-                QueryMemory(node.options, node.memory_total)},
+                QueryMemory(node.options, node.memory_total), request.tenant},
         runtime_(node.runtime),
         request_(std::move(request)) {}
 
