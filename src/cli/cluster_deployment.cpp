@@ -100,7 +100,7 @@ std::vector<std::string> add_nodes(ClusterConfiguration& configuration, const De
 
 ClusterMap make_initial_map(const ClusterConfiguration& configuration) {
   const ClusterSettings& settings = configuration.get_settings();
-  ClusterMap map{.shards_per_group = settings.shards_per_group};
+  ClusterMap map{.shards_per_group = settings.shards_per_group, .format_version = kClusterFormatVersion};
   if (!absl::SimpleHexAtoi(settings.cluster_id, &map.cluster_id.value) || settings.shard_count == 0 ||
       settings.shards_per_group == 0) {
     throw_failure(ErrorCode::kBadRequest,

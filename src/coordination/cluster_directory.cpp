@@ -16,32 +16,35 @@ constexpr Duration kQuorumTimeout = 1800ms;
 constexpr Duration kUpdateTimeout = 5s;
 constexpr int kMaxUpdateAttempts = 200;
 constexpr size_t kShardsPerCreation = 30;
-constexpr char kMapFormatVersion = 1;
 // The map can be tens of kilobytes, so nodes poll a small key that changes with it.
 constexpr const char* kVersionKey = "map_version";
 constexpr const char* kMapKey = "map";
 constexpr const char* kMapFileName = "cluster_map";
 
-std::string encode_map(const ClusterMap& map) { return kMapFormatVersion + encode_value(map); }
+// The leading byte keeps a binary that does not read the cluster's format version from ever getting a map.
+std::string encode_map(const ClusterMap& map) { return static_cast<char>(map.format_version) + encode_value(map); }
 
 ClusterMap decode_map(std::string_view bytes) {
-  if (!bytes.starts_with(kMapFormatVersion)) {
-    throw_failure(ErrorCode::kUnsupported, "the cluster map's format version is not {}", int{kMapFormatVersion});
+  const uint32_t version = bytes.empty() ? 0 : static_cast<uint8_t>(bytes[0]);
+  if (version == 0 || version > kClusterFormatVersion) {
+    throw_failure(ErrorCode::kUnsupported, "the cluster has format version {}, but this binary reads only 1 to {}",
+                  version, kClusterFormatVersion);
   }
   return decode_value<ClusterMap>(bytes.substr(1));
 }
 
-std::string format_version(const ClusterMap& map) {
+std::string format_version_value(const ClusterMap& map) {
   return fmt::format("{} {} {} {:016x}", map.cluster_id, map.epoch, map.version, compute_checksum(encode_map(map)));
 }
 
 bool is_older(const ClusterMap& left, const ClusterMap& right) {
-  return std::pair(left.epoch, left.version) < std::pair(right.epoch, right.version);
+  return std::tuple(left.epoch, left.format_version, left.version) <
+         std::tuple(right.epoch, right.format_version, right.version);
 }
 
 Transaction make_map_swap(std::optional<std::string> expected_version_value, const ClusterMap& map) {
   return {.comparisons = {{kVersionKey, std::move(expected_version_value)}},
-          .puts = {{kVersionKey, format_version(map)}, {kMapKey, encode_map(map)}},
+          .puts = {{kVersionKey, format_version_value(map)}, {kMapKey, encode_map(map)}},
           .reads = {{kVersionKey}}};
 }
 
@@ -88,7 +91,7 @@ Task<> ClusterDirectory::wait_for_tick() {
 void ClusterDirectory::adopt_map(ClusterMap map) {
   if (map.cluster_id != cluster_id_ || (map_ && !is_older(*map_, map))) return;
   map_ = std::make_shared<const ClusterMap>(std::move(map));
-  version_value_ = format_version(*map_);
+  version_value_ = format_version_value(*map_);
   changed_.notify_all();
 }
 
@@ -156,6 +159,7 @@ Task<Status> ClusterDirectory::refresh_map() {
   if (!polled) co_return polled.get_error();
   if (const auto& values = polled->reads.at(0); !values.empty() && values[0].value == version_value_) {
     is_store_behind_ = false;
+    has_read_store_ = true;
     co_return Ok{};
   }
   const auto known_map = map_;
@@ -163,7 +167,20 @@ Task<Status> ClusterDirectory::refresh_map() {
   if (!stored) co_return stored.get_error();
   if (stored->map) adopt_map(*stored->map);
   is_store_behind_ = known_map && (!stored->map || (!is_older(*known_map, *stored->map) && *known_map != *stored->map));
+  // A binary that knows other fields computes another checksum for the same map.
+  if (map_ && stored->map == *map_ && stored->version_value) version_value_ = *stored->version_value;
+  has_read_store_ = true;
   co_return Ok{};
+}
+
+Task<Result<uint32_t>> ClusterDirectory::confirm_format_version() {
+  // A raise needs the consent of this process, or of an earlier one on this node.
+  if (map_->format_version < kClusterFormatVersion && (is_format_raise_expected_ || !has_read_store_)) {
+    if (const Status status = co_await refresh_map(); !status && map_->format_version < kClusterFormatVersion) {
+      co_return status.get_error();
+    }
+  }
+  co_return map_->format_version;
 }
 
 void ClusterDirectory::load_map() {
@@ -223,7 +240,7 @@ Task<Result<bool>> ClusterDirectory::swap_stored_map(std::optional<std::string> 
       co_await store_.execute_transaction(make_map_swap(std::move(expected_version_value), map), kUpdateTimeout);
   if (!result) co_return result.get_error();
   const bool is_swapped =
-      result->is_applied || (!result->reads.at(0).empty() && result->reads[0][0].value == format_version(map));
+      result->is_applied || (!result->reads.at(0).empty() && result->reads[0][0].value == format_version_value(map));
   if (is_swapped) {
     adopt_map(std::move(map));
     is_store_behind_ = false;

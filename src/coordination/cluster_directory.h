@@ -36,6 +36,14 @@ class ClusterDirectory {
   // True if the store answers but its map is missing or older than this node's: it needs restore-log.
   bool is_store_behind() const { return is_store_behind_; }
 
+  // Polls now. After a success the map is at least as new as the store's was at the call.
+  Task<Status> refresh_map();
+
+  // Nodes learn of a raise at different times. This yields a format version that no node had exceeded at the call, for
+  // requests whose meaning depends on it. It reads the store only just after a start, and while a raise is imminent.
+  Task<Result<uint32_t>> confirm_format_version();
+  void expect_format_raise() { is_format_raise_expected_ = true; }
+
   // Changes whenever the store may have been rolled back; see StoreContinuity. As of the last poll.
   uint64_t get_store_generation() const { return continuity_.get_generation(); }
   // Polls now, so that the generation covers every store read that finished before the call.
@@ -60,7 +68,6 @@ class ClusterDirectory {
   };
 
   Task<> poll_store();
-  Task<Status> refresh_map();
   void load_map();
   Task<> save_maps();
   Task<Result<StoredMap>> read_stored_map();
@@ -78,6 +85,8 @@ class ClusterDirectory {
   StoreContinuity continuity_;
   bool has_quorum_ = true;
   bool is_store_behind_ = false;
+  bool has_read_store_ = false;
+  bool is_format_raise_expected_ = false;
   Signal changed_;
   TaskScope tasks_;
 };

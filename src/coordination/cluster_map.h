@@ -6,9 +6,13 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/time.h"
 #include "replication/logged_part.h"
 
 namespace wintrail {
+
+// The newest ClusterMap::format_version that this binary reads.
+inline constexpr uint32_t kClusterFormatVersion = 2;
 
 enum class NodeState : uint8_t {
   kActive,
@@ -53,8 +57,11 @@ struct ClusterMap {
   std::vector<ShardPlacement> shards;  // Indexed by ShardId.
   bool is_rebalancing = false;
   // The newest version of stored formats and peer messages that every node can read. Nodes write and send nothing
-  // newer.
+  // newer. A version 1 node that rewrites the map drops this field and all later ones, so those keep their defaults
+  // until it is 2.
   uint32_t format_version = 1;
+  // How long lines are kept after their insert. Nothing expires until SettingsNegotiator or an operator has set it.
+  std::optional<Duration> retention;
 
   bool operator==(const ClusterMap&) const = default;
 };

@@ -31,6 +31,14 @@ void place_shards(ClusterMap& map, uint32_t shard_count) {
   map.shards = planner.place_shards(shard_count);
 }
 
+std::vector<NodeId> list_present_nodes(const ClusterMap& map) {
+  std::vector<NodeId> nodes;
+  for (NodeId node; node.value < map.nodes.size(); node = node + 1) {
+    if (map.nodes[node.value].state != NodeState::kRemoved) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 NodeId find_node(const ClusterMap& map, std::string_view name) {
   const std::optional<NodeId> node = search_node(map, name);
   if (!node) throw_failure(ErrorCode::kNotFound, "the cluster has no node named '{}'", name);

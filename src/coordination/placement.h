@@ -18,6 +18,8 @@ namespace wintrail {
 // Fills map.shards from the active nodes. Throws kBadRequest if they are on fewer than three machines.
 void place_shards(ClusterMap& map, uint32_t shard_count);
 
+// The nodes that have not been removed, in ascending order.
+std::vector<NodeId> list_present_nodes(const ClusterMap& map);
 // Throws kNotFound unless a node that has not been removed has this name.
 NodeId find_node(const ClusterMap& map, std::string_view name);
 // True if a node had this name, and none has it now.

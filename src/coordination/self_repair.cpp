@@ -38,14 +38,6 @@ struct ProbeRequest {
   std::vector<NodeId> nodes;
 };
 
-std::vector<NodeId> list_present_nodes(const ClusterMap& map) {
-  std::vector<NodeId> nodes;
-  for (NodeId node; node.value < map.nodes.size(); node = node + 1) {
-    if (map.nodes[node.value].state != NodeState::kRemoved) nodes.push_back(node);
-  }
-  return nodes;
-}
-
 std::set<NodeId> list_replica_holders(const ClusterMap& map) {
   std::set<NodeId> nodes;
   for (const ShardPlacement& shard : map.shards) nodes.insert(shard.replicas.begin(), shard.replicas.end());

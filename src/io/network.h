@@ -34,6 +34,7 @@ enum class MessageType : uint8_t {
   kShardProgress = 34,
   // coordination/
   kProbeNodes = 48,
+  kNodeSettings = 49,
   // server/
   kNodeStatus = 64,
 };

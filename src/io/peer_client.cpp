@@ -83,7 +83,8 @@ class PeerClient::Connection final : public FrameConnection {
     is_worth_keeping_ = peer_.tls_ != nullptr;
     if (peer_.tls_) co_await stream->connect_tls(*peer_.tls_, host_and_port.host, kNoDeadline);
     silent_tick_count_ = 0;
-    const PeerHello hello{kPeerProtocolVersion, options.cluster, options.node, peer_.node_, is_batched_};
+    const PeerHello hello{
+        options.get_required_version(), options.cluster, options.node, peer_.node_, is_batched_, kPeerProtocolVersion};
     write_handshake_frame(*stream, {FrameKind::kHello, 0, SharedBytes(encode_value(hello))});
     co_return stream;
   }

@@ -9,7 +9,8 @@
 
 namespace wintrail {
 
-inline constexpr uint32_t kPeerProtocolVersion = 1;
+// The newest that this binary speaks. The frames of versions 1 and 2 are the same, but not all messages.
+inline constexpr uint32_t kPeerProtocolVersion = 2;
 inline constexpr size_t kFrameHeaderBytes = 32;
 // The payload limit before the handshake has succeeded, and of an encoded Error.
 inline constexpr size_t kMaxControlPayloadBytes = 8192;
@@ -28,12 +29,13 @@ enum class FrameKind : uint8_t {
 
 // The payload of kHello.
 struct PeerHello {
-  uint32_t version = 0;
+  uint32_t version = 0;  // The callee must speak this one.
   ClusterId cluster;
   NodeId sender;
   NodeId target;
   // Every call on this connection tolerates a delay, so both sides may poll it.
   bool is_batched = false;
+  uint32_t max_version = 1;  // The newest that the caller speaks.
 };
 
 struct Frame {

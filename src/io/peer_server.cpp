@@ -8,9 +8,13 @@ namespace {
 constexpr Duration kHandshakeTimeout = 10s;
 
 std::optional<Error> check_hello(const PeerHello& hello, const TcpNetworkOptions& options) {
-  if (hello.version != kPeerProtocolVersion) {
+  if (hello.version == 0 || hello.version > kPeerProtocolVersion) {
     return make_error(ErrorCode::kUnsupported, "the node speaks peer protocol version {}, not {}", kPeerProtocolVersion,
                       hello.version);
+  }
+  if (const uint32_t required_version = options.get_required_version(); hello.max_version < required_version) {
+    return make_error(ErrorCode::kUnsupported, "the cluster uses format version {}; upgrade the calling node",
+                      required_version);
   }
   if (hello.cluster != options.cluster) {
     return make_error(ErrorCode::kForbidden, "its address belongs to a cluster other than {:016x}", hello.cluster);

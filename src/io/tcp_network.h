@@ -25,6 +25,8 @@ struct TcpNetworkOptions {
   // If set, the network keeps a connection to every node below the returned count, so that neither a first query nor
   // a failover waits for a TLS handshake.
   std::function<size_t()> get_node_count;
+  // No connection is established, in either direction, with a node that does not speak this protocol version.
+  std::function<uint32_t()> get_required_version = [] { return 1; };
 
   // A peer with unanswered calls is unresponsive after 1 to 1.25 times this long without a received byte.
   Duration unresponsive_timeout = 500ms;

@@ -2,15 +2,16 @@
 
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <mutex>
 
 #include "common/result.h"
+#include "coordination/cluster_map.h"
 
 namespace wintrail {
 namespace {
 
 namespace json = boost::json;
 
-constexpr int64_t kFormatVersion = 1;
 constexpr const char* kFileName = "identity.json";
 
 void check_identity(const std::string& path, std::string_view text, const json::object& expected) {
@@ -20,13 +21,14 @@ void check_identity(const std::string& path, std::string_view text, const json::
   if (actual == nullptr || !(*actual)["format_version"].is_int64()) {
     throw_failure(ErrorCode::kCorrupt, "{} is damaged; remove that file if the directory belongs to this node", path);
   }
-  if (const int64_t version = actual->at("format_version").get_int64(); version != kFormatVersion) {
-    throw_failure(ErrorCode::kUnsupported, "{} has format version {}, but this version of wintrail reads only {}", path,
-                  version, kFormatVersion);
+  if (const int64_t version = actual->at("format_version").get_int64();
+      version < 1 || version > kClusterFormatVersion) {
+    throw_failure(ErrorCode::kUnsupported, "{} has format version {}, but this version of wintrail reads only 1 to {}",
+                  path, version, kClusterFormatVersion);
   }
   for (const auto& member : expected) {
     const json::value& value = (*actual)[member.key()];
-    if (value == member.value()) continue;
+    if (value == member.value() || member.key() == "format_version") continue;
     throw_failure(ErrorCode::kConflict, "the data directory belongs to another cluster or node: {} has {} {}, not {}",
                   path, std::string_view(member.key()), json::serialize(value), json::serialize(member.value()));
   }
@@ -36,8 +38,9 @@ void check_identity(const std::string& path, std::string_view text, const json::
 
 bool claim_data_directory(FileSystem& file_system, const std::string& data_directory, ClusterId cluster_id,
                           const std::string& node_name) {
+  // Version 1 until the cluster is known to use a later one, so that a node added during an upgrade can be downgraded.
   const json::object identity = {
-      {"format_version", kFormatVersion}, {"cluster_id", fmt::format("{:016x}", cluster_id)}, {"node_name", node_name}};
+      {"format_version", 1}, {"cluster_id", fmt::format("{:016x}", cluster_id)}, {"node_name", node_name}};
   const std::string path = fmt::format("{}/{}", data_directory, kFileName);
   const Result<std::string> text = capture_failure([&] { return read_whole_file(file_system, path); });
   if (text || text.get_error().code != ErrorCode::kNotFound) {
@@ -46,6 +49,18 @@ bool claim_data_directory(FileSystem& file_system, const std::string& data_direc
   }
   replace_file(file_system, data_directory, kFileName, json::serialize(identity) + '\n');
   return true;
+}
+
+void raise_directory_format(FileSystem& file_system, const std::string& data_directory) {
+  // Concurrent replacements would share one temporary file.
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
+  const std::string path = fmt::format("{}/{}", data_directory, kFileName);
+  json::error_code error;
+  json::value identity = json::parse(read_whole_file(file_system, path), error);
+  if (!identity.is_object()) throw_failure(ErrorCode::kCorrupt, "{} is damaged", path);
+  if (std::exchange(identity.get_object()["format_version"], kClusterFormatVersion) == kClusterFormatVersion) return;
+  replace_file(file_system, data_directory, kFileName, json::serialize(identity) + '\n');
 }
 
 }  // namespace wintrail

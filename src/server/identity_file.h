@@ -15,4 +15,7 @@ namespace wintrail {
 bool claim_data_directory(FileSystem& file_system, const std::string& data_directory, ClusterId cluster_id,
                           const std::string& node_name);
 
+// Sets the file's format_version to kClusterFormatVersion, so that older binaries refuse to start. Throws Failure.
+void raise_directory_format(FileSystem& file_system, const std::string& data_directory);
+
 }  // namespace wintrail

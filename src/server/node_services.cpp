@@ -4,6 +4,7 @@
 
 #include "server/admin_endpoints.h"
 #include "server/component_metrics.h"
+#include "server/identity_file.h"
 #include "server/ingest_endpoints.h"
 #include "server/query_endpoints.h"
 #include "server/responses.h"
@@ -24,6 +25,7 @@ std::unique_ptr<TcpNetwork> make_network(const NodeOptions& options, NodeId node
                             .cluster = options.cluster_id,
                             .listen_address = options.peer_listen_address,
                             .resolve_address = resolve_address};
+  network.get_required_version = [&directory] { return directory.get_map()->format_version; };
   if (!options.peer_tls.certificate_file.empty()) {
     network.tls = options.peer_tls;
     // Handshakes are too expensive to make on demand, or to repeat.
@@ -51,6 +53,9 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       gateway_(environment_, replicas_, options.ingest),
       query_engine_(environment_, replicas_, options.query),
       self_repair_(node, loop, *network_, directory, options.repair),
+      settings_negotiator_(
+          node, loop, *network_, directory, options.replica.retention,
+          [&file_system, path = options.data_directory] { raise_directory_format(file_system, path); }),
       status_collector_(environment_, [this] { return get_node_status(); }),
       outage_monitor_(node, loop, *network_, directory),
       start_time_(loop.get_time()),

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "coordination/settings_negotiator.h"
 #include "io/tcp_network.h"
 #include "query/engine.h"
 #include "server/metric_set.h"
@@ -40,6 +41,7 @@ class NodeServices {
   IngestGateway gateway_;
   QueryEngine query_engine_;
   SelfRepair self_repair_;
+  SettingsNegotiator settings_negotiator_;
   StatusCollector status_collector_;
   OutageMonitor outage_monitor_;
   TimePoint start_time_;

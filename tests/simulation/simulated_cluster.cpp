@@ -8,7 +8,8 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       clock_(random_.draw_bits()),
       network_(clock_, random_.draw_bits()),
       store_(clock_, random_.draw_bits()),
-      initial_map_{.cluster_id = ClusterId(1)} {
+      initial_map_{
+          .cluster_id = ClusterId(1), .format_version = kClusterFormatVersion, .retention = options.replica.retention} {
   for (uint32_t index = 0; index < options.node_count; ++index) {
     nodes_.emplace_back(index);
     machines_.push_back(std::make_unique<Machine>(random_.draw_bits()));

@@ -62,8 +62,15 @@ TEST_F(IdentityFileTest, RefusesAnotherClusterOrNode) {
   EXPECT_EQ(claim_directory(1, "node-1").get_error().code, ErrorCode::kConflict);
 }
 
+TEST_F(IdentityFileTest, RaisedFormatKeepsTheIdentity) {
+  raise_directory_format(file_system, "/data");
+  EXPECT_TRUE(read_whole_file(file_system, "/data/identity.json").starts_with(R"({"format_version":2,)"));
+  EXPECT_FALSE(*claim_directory(1, "node-0"));
+  EXPECT_EQ(claim_directory(1, "node-1").get_error().code, ErrorCode::kConflict);
+}
+
 TEST_F(IdentityFileTest, RefusesNewerVersionAndDamage) {
-  replace_file(file_system, "/data", "identity.json", R"({"format_version": 2})");
+  replace_file(file_system, "/data", "identity.json", R"({"format_version": 3})");
   EXPECT_EQ(claim_directory(1, "node-0").get_error().code, ErrorCode::kUnsupported);
   replace_file(file_system, "/data", "identity.json", "{");
   EXPECT_EQ(claim_directory(1, "node-0").get_error().code, ErrorCode::kCorrupt);
