@@ -87,6 +87,7 @@ void add_limit_options(CLI::App& command, NodeOptions& options) {
   add_duration_option(command, "--body-timeout", http.body_timeout, "Longest stall within a body");
   add_duration_option(command, "--idle-timeout", http.idle_timeout, "Time between requests on a connection");
   add_duration_option(command, "--query-timeout", query.timeout, "Time of one query");
+  add_duration_option(command, "--slow-query-time", query.slow_query_time, "A query that takes this long is logged");
   add_size_option(command, "--query-memory", query.max_query_memory_bytes, "Memory of one query");
   add_size_option(command, "--total-query-memory", query.max_total_memory_bytes, "Memory of all queries");
   command.add_option("--max-series", query.max_series_count, "Series of one aggregation");

@@ -41,7 +41,8 @@ struct HttpRequest {
 class WebSocket {
  public:
   virtual ~WebSocket() = default;
-  virtual Task<Status> send_text(std::string text) = 0;
+  // Without `ends_message`, the next call continues the message.
+  virtual Task<Status> send_text(std::string text, bool ends_message) = 0;
   // Keeps proxies from closing an idle connection. For one caller at a time.
   virtual Task<Status> send_ping() = 0;
 };

@@ -36,7 +36,7 @@ struct HttpServerOptions {
 
   HttpHandler handle_request;
   // Optional. Sees each request before its body is read. Returning a response, or throwing Failure, refuses it.
-  std::function<std::optional<HttpResponse>(const HttpRequest&)> inspect_headers;
+  std::function<std::optional<HttpResponse>(HttpRequest&)> inspect_headers;
   // Required. Formats the refusals above, malformed requests (kBadRequest) and any Failure from the two callbacks.
   // The request has no body, and is empty if its headers were not parsed. After a Failure of
   // handle_request, it has only its method and path.

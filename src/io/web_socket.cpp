@@ -108,8 +108,8 @@ class BeastWebSocket final : public WebSocket {
     co_return co_await run_operation([&](auto on_done) { socket_.async_accept(upgrade, on_done); });
   }
 
-  Task<Status> send_text(std::string text) override {
-    co_return convert_to_status(co_await write_text(std::make_shared<std::string>(std::move(text))));
+  Task<Status> send_text(std::string text, bool ends_message) override {
+    co_return convert_to_status(co_await write_text(std::make_shared<std::string>(std::move(text)), ends_message));
   }
 
   Task<Status> send_ping() override {
@@ -152,15 +152,17 @@ class BeastWebSocket final : public WebSocket {
   }
 
   // Beast allows one write at a time, so the permit is held by a coroutine that the caller cannot cancel.
-  Task<bool> write_text(std::shared_ptr<std::string> text) {
+  Task<bool> write_text(std::shared_ptr<std::string> text, bool ends_message) {
     const Future<bool> succeeded(loop_);
-    writes_.spawn_task(write_exclusively(co_await send_lock_.acquire_permit(), std::move(text), succeeded));
+    writes_.spawn_task(
+        write_exclusively(co_await send_lock_.acquire_permit(), std::move(text), ends_message, succeeded));
     co_return *co_await succeeded.wait_until(kNoDeadline);
   }
 
-  Task<> write_exclusively(Semaphore::Permit /*permit*/, std::shared_ptr<std::string> text, Future<bool> succeeded) {
-    succeeded.set_value(
-        co_await run_operation([&](auto on_done) { socket_.async_write(asio::buffer(*text), on_done); }, text));
+  Task<> write_exclusively(Semaphore::Permit /*permit*/, std::shared_ptr<std::string> text, bool ends_message,
+                           Future<bool> succeeded) {
+    succeeded.set_value(co_await run_operation(
+        [&](auto on_done) { socket_.async_write_some(ends_message, asio::buffer(*text), on_done); }, text));
   }
 
   EventLoop& loop_;

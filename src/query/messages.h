@@ -59,11 +59,18 @@ struct LogScan {
   LineFormat format = LineFormat::kNative;
   // Once a shard knows this many of its first lines, it reads no further granules to reach `limit`.
   uint32_t sufficient_line_count = UINT32_MAX;
+  // Unless it is 0, only the leading lines whose text and stream fit this are returned, and they may hold unescaped
+  // control characters.
+  uint64_t max_bytes = 0;
+  // The first line is returned even if it exceeds max_bytes.
+  bool needs_first_line = false;
 };
 
 struct LogScanResult {
   std::vector<ResultLine> lines;  // In the direction of the scan.
   bool may_have_more = false;
+  // Of the first line that exceeded max_bytes.
+  std::optional<LineKey> next_key;
 };
 
 // The labels that tell series apart.
@@ -111,6 +118,20 @@ struct CountScanResult {
   bool is_truncated = false;
 };
 
+// Of the requesting tenant's rows only.
+struct ScanStatistics {
+  uint64_t scanned_line_count = 0;
+  uint64_t scanned_byte_count = 0;
+  uint64_t matched_line_count = 0;
+
+  ScanStatistics& operator+=(const ScanStatistics& other) {
+    scanned_line_count += other.scanned_line_count;
+    scanned_byte_count += other.scanned_byte_count;
+    matched_line_count += other.matched_line_count;
+    return *this;
+  }
+};
+
 struct ShardQueryReply {
   Position position;
   BlockNumber last_block;
@@ -118,6 +139,9 @@ struct ShardQueryReply {
   Duration service_time{};
   // One encoded LogScanResult or CountScanResult for each scan, so that worker threads encode and decode them.
   std::vector<SharedBytes> results;
+  ScanStatistics statistics;
+  // Other services that hold rows of the ones that the request names. See part/service_alias.h.
+  std::vector<std::string> aliased_services;
 };
 
 // All scans of one request read one snapshot. A request without a scan only reports the position.

@@ -9,6 +9,10 @@ namespace wintrail {
 // The limits of docs/query.md. A query past one of them is refused with kLimitExceeded or kOverloaded.
 struct QueryOptions {
   Duration timeout = 30s;
+  // A query that takes this long is logged.
+  Duration slow_query_time = 5s;
+  // A log query fetches about this much from the shards at a time, while its response is written.
+  uint64_t page_bytes = uint64_t{4} << 20;
   // Result lines or aggregation state of one query, on the gateway and on each shard.
   uint64_t max_query_memory_bytes = uint64_t{256} << 20;
   // The same, summed over all the queries of a node.
@@ -41,6 +45,7 @@ struct QueryStatistics {
   uint64_t failed_query_count = 0;
   uint64_t refused_query_count = 0;  // Past a limit.
   uint64_t cancelled_query_count = 0;
+  uint64_t slow_query_count = 0;
   uint64_t hedged_request_count = 0;
   uint64_t failover_count = 0;
   uint64_t shard_query_count = 0;  // Served by this node's replicas.

@@ -4,13 +4,6 @@
 #include "common/units.h"
 
 namespace wintrail {
-namespace {
-
-// A query below this size is never refused for the node's total, so that large queries cannot lock out small ones.
-constexpr uint64_t kGuaranteedBytes = uint64_t{512} << 10;
-
-}  // namespace
-
 void QueryMemory::add_bytes(uint64_t byte_count) {
   const uint64_t node_bytes = *node_total_ += byte_count;
   const uint64_t query_bytes = used_bytes_ += byte_count;
@@ -19,7 +12,7 @@ void QueryMemory::add_bytes(uint64_t byte_count) {
                   "the query needs more than the memory limit of {}; use a lower limit, fewer labels or a larger step",
                   format_byte_count(max_bytes_));
   }
-  if (node_bytes > max_node_bytes_ && query_bytes > kGuaranteedBytes) {
+  if (node_bytes > max_node_bytes_ && query_bytes > guaranteed_bytes_) {
     throw_failure(ErrorCode::kOverloaded, "the running queries hold the node's query memory of {}",
                   format_byte_count(max_node_bytes_));
   }

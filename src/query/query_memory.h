@@ -22,12 +22,16 @@ class QueryMemory {
   // Throws Failure: kLimitExceeded past the query's limit, kOverloaded past the node's.
   void add_bytes(uint64_t byte_count);
   void release_bytes(uint64_t byte_count);
+  // Up to this size, the query is not refused for the node's total.
+  void set_guaranteed_bytes(uint64_t byte_count) { guaranteed_bytes_ = byte_count; }
 
  private:
   uint64_t max_bytes_;
   uint64_t max_node_bytes_;
   NodeTotal node_total_;
   std::atomic<uint64_t> used_bytes_ = 0;
+  // Large queries cannot lock out small ones.
+  std::atomic<uint64_t> guaranteed_bytes_ = uint64_t{512} << 10;
 };
 
 }  // namespace wintrail

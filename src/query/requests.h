@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "query/messages.h"
+#include "query/query_memory.h"
 
 namespace wintrail {
 
@@ -23,16 +24,24 @@ struct ReadOptions {
   std::string tenant;  // Empty for the default tenant.
 };
 
-// What an answer reflects.
+// What an answer reflects, and what it cost.
 struct Coverage {
   Positions positions;
   std::vector<ShardId> missing_shards;  // Only with allows_partial.
+  ScanStatistics statistics;
+  Duration elapsed_time{};
 };
+
+// A result counts against the node's query memory for as long as its copy of this exists.
+using ResultMemory = std::shared_ptr<QueryMemory>;
+
+inline uint64_t get_line_bytes(const ResultLine& line) { return sizeof line + line.text.size() + line.stream.size(); }
 
 struct LogResult {
   std::vector<ResultLine> lines;
   bool has_more = false;
   Coverage coverage;
+  ResultMemory memory;
 };
 
 // Evaluates `query` at start_ns, start_ns + step, and so on, up to and including end_ns.
@@ -58,6 +67,7 @@ struct MetricResult {
   std::vector<Series> series;
   bool is_scalar = false;
   Coverage coverage;
+  ResultMemory memory;
 };
 
 struct LabelCount {
@@ -78,6 +88,7 @@ struct LabelCountResult {
   std::vector<LabelCount> counts;  // Sorted by key.
   bool is_truncated = false;
   Coverage coverage;
+  ResultMemory memory;
 };
 
 // Where a tail stands. It names blocks, which mean the same on every replica and after any merge.
@@ -106,11 +117,13 @@ struct TailRequest {
   // With a cursor, the answer is up to `limit` new lines, or none after `wait`.
   uint32_t limit = 1000;
   Duration wait = 10s;
+  std::string tenant;
 };
 
 struct TailResult {
   std::vector<ResultLine> lines;  // Oldest first.
   TailCursor cursor;
+  ResultMemory memory;
 };
 
 }  // namespace wintrail

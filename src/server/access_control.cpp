@@ -15,6 +15,16 @@ namespace wintrail {
 namespace {
 
 constexpr size_t kMinSecretLength = 16;
+constexpr size_t kMaxTenantLength = 150;
+constexpr std::string_view kDefaultTenantName = "default";
+constexpr std::string_view kTenantSyntax = "1 to 150 ASCII letters, digits or characters of !-_.*'()";
+
+// Loki's rule.
+bool is_valid_tenant(std::string_view name) {
+  return !name.empty() && name.size() <= kMaxTenantLength && std::ranges::all_of(name, [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("!-_.*'()").find(character) != std::string_view::npos;
+  });
+}
 
 std::array<unsigned char, 32> compute_digest(std::string_view secret) {
   std::array<unsigned char, 32> digest{};
@@ -40,6 +50,16 @@ Token parse_token(const toml::node& entry) {
     const auto* const name = std::find(kRightNames.begin() + 1, kRightNames.end(), right.value_or(std::string()));
     if (name == kRightNames.end()) throw_at_line(right.source(), "a right must be \"insert\", \"query\" or \"admin\"");
     token.rights.insert(static_cast<Right>(name - kRightNames.begin()));
+  }
+  if (!fields["tenants"] && !fields["tenant"]) return token;
+  // A misspelled restriction must not yield an unrestricted token.
+  const toml::array* tenants = fields["tenants"].as_array();
+  if (tenants == nullptr || tenants->empty())
+    throw_at_line(entry.source(), "tenants must be an array, such as [\"team-a\"]");
+  for (const toml::node& tenant : *tenants) {
+    if (!is_valid_tenant(token.tenants.emplace_back(tenant.value_or("")))) {
+      throw_at_line(tenant.source(), fmt::format("a tenant must be {}", kTenantSyntax));
+    }
   }
   return token;
 }
@@ -88,7 +108,9 @@ std::vector<Token> parse_token_file(std::string_view text) {
 }
 
 AccessControl::AccessControl(std::vector<Token> tokens, std::string_view advertised_url)
-    : tokens_(std::move(tokens)), advertised_host_(extract_host(advertised_url)) {}
+    : tokens_(std::move(tokens)),
+      has_bound_token_(std::ranges::any_of(tokens_, [](const Token& token) { return !token.tenants.empty(); })),
+      advertised_host_(extract_host(advertised_url)) {}
 
 Status AccessControl::authorize_request(const HttpRequest& request, Right right) const {
   if (tokens_.empty()) return check_local_request(request);
@@ -110,6 +132,44 @@ Status AccessControl::authorize_request(const HttpRequest& request, Right right)
                       kRightNames[static_cast<size_t>(right)]);
   }
   return Ok{};
+}
+
+Result<std::string> AccessControl::resolve_tenant(const HttpRequest& request, const Route& route,
+                                                  bool supports_tenants) const {
+  if (route.right == Right::kNone) return std::string();
+  const Token* token = has_bound_token_
+                           ? find_token(parse_authorization(request.find_header("authorization").value_or("")).secret)
+                           : nullptr;
+  const bool is_bound = token != nullptr && !token->tenants.empty();
+  if (route.right != Right::kInsert && !route.is_tenant_scoped) {
+    if (!is_bound) return std::string();
+    return make_error(ErrorCode::kForbidden, "token \"{}\" is bound to tenants, and {} covers the whole cluster",
+                      token->name, request.path);
+  }
+  if (!supports_tenants && !is_bound) return std::string();
+
+  std::string_view name;
+  for (const auto& [header, value] : request.headers) {
+    if (header != "x-scope-orgid" || value.empty()) continue;
+    // A proxy that appends its own header must not lose to the client's.
+    if (!name.empty() && name != value) return make_error(ErrorCode::kBadRequest, "two X-Scope-OrgID headers differ");
+    name = value;
+  }
+  if (name.empty()) name = is_bound ? token->tenants.front() : kDefaultTenantName;
+  if (name.find('|') != std::string_view::npos) {
+    return make_error(ErrorCode::kUnsupported, "several tenants in X-Scope-OrgID \"{}\" are not supported", name);
+  }
+  if (!is_valid_tenant(name)) {
+    return make_error(ErrorCode::kBadRequest, "invalid X-Scope-OrgID \"{}\": expected {}", name, kTenantSyntax);
+  }
+  if (is_bound && std::ranges::count(token->tenants, name) == 0) {
+    return make_error(ErrorCode::kForbidden, "token \"{}\" is not bound to tenant \"{}\"", token->name, name);
+  }
+  if (name == kDefaultTenantName) return std::string();
+  if (!supports_tenants) {
+    return make_error(ErrorCode::kDataUnavailable, "tenant \"{}\" is available once every node is upgraded", name);
+  }
+  return std::string(name);
 }
 
 Status AccessControl::check_local_request(const HttpRequest& request) const {

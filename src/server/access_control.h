@@ -16,6 +16,8 @@ struct Token {
   // Digests have one length, so comparing them reveals nothing about a secret's length or prefix.
   std::array<unsigned char, 32> secret_digest{};
   std::set<Right> rights;
+  // If there are any, the token serves only these, and the first where a request names none.
+  std::vector<std::string> tenants;
 };
 
 // Throws Failure(kBadRequest) with a line number, and never quotes `text`. Returns at least one token.
@@ -29,12 +31,16 @@ class AccessControl {
 
   // Yields kUnauthorized or kForbidden.
   Status authorize_request(const HttpRequest& request, Right right) const;
+  // For an authorized request, yields the tenant that it names or that its token implies; empty for the default one.
+  // Without `supports_tenants`, the header is ignored, and a token that is bound to another tenant is refused.
+  Result<std::string> resolve_tenant(const HttpRequest& request, const Route& route, bool supports_tenants) const;
 
  private:
   Status check_local_request(const HttpRequest& request) const;
   const Token* find_token(std::string_view secret) const;
 
   std::vector<Token> tokens_;
+  bool has_bound_token_;
   std::string advertised_host_;
   // A header value that passed check_local_request, which spares most requests a regular expression.
   mutable std::string last_local_address_ = "localhost";

@@ -113,6 +113,8 @@ void add_metrics(MetricSet& metrics, const QueryStatistics& statistics) {
   metrics.add_counter("wintrail_refused_queries_total", "Queries past a limit", statistics.refused_query_count);
   metrics.add_counter("wintrail_cancelled_queries_total", "Queries whose client left",
                       statistics.cancelled_query_count);
+  metrics.add_counter("wintrail_slow_queries_total", "Queries that took --slow-query-time",
+                      statistics.slow_query_count);
   metrics.add_counter("wintrail_query_hedges_total", "Hedged shard queries", statistics.hedged_request_count);
   metrics.add_counter("wintrail_query_failovers_total", "Shard queries retried elsewhere", statistics.failover_count);
   metrics.add_counter("wintrail_shard_queries_total", "Shard queries served", statistics.shard_query_count);

@@ -1,6 +1,8 @@
 #include "server/label_queries.h"
 
 #include <algorithm>
+
+#include "query/gateway/sized_work.h"
 #include "query/series_key.h"
 
 namespace wintrail {
@@ -11,15 +13,16 @@ constexpr uint64_t kSufficientValueCount = 50'000;
 
 }  // namespace
 
-Task<LabelCountResult> count_label_values(QueryGateway& gateway, const QueryParameters& parameters, std::string name,
-                                          uint32_t limit) {
-  LabelCountResult result = co_await gateway.count_labels({.query = parameters.get_optional_query(),
-                                                           .time_range = parameters.get_time_range(),
-                                                           .labels = {.names = {std::move(name)}},
-                                                           .sufficient_series_count = kSufficientValueCount},
-                                                          parameters.get_read_options());
-  const size_t work_bytes = 100 * result.counts.size();
-  co_return co_await run_sized_work(gateway.get_runtime(), work_bytes, [result = std::move(result), limit]() mutable {
+Task<Result<LabelCountResult>> count_label_values(QueryGateway& gateway, const QueryParameters& parameters,
+                                                  std::string name, uint32_t limit) {
+  Result<LabelCountResult> counted = co_await gateway.count_labels({.query = parameters.get_optional_query(),
+                                                                    .time_range = parameters.get_time_range(),
+                                                                    .labels = {.names = {std::move(name)}},
+                                                                    .sufficient_series_count = kSufficientValueCount},
+                                                                   parameters.get_read_options());
+  if (!counted) co_return counted;
+  const size_t work_bytes = 100 * counted->counts.size();
+  co_return co_await run_sized_work(gateway.get_runtime(), work_bytes, [result = std::move(*counted), limit]() mutable {
     std::vector<LabelCount> values;
     for (const LabelCount& count : result.counts) {
       visit_key_labels(count.key,
@@ -34,7 +37,7 @@ Task<LabelCountResult> count_label_values(QueryGateway& gateway, const QueryPara
   });
 }
 
-Task<LabelCountResult> list_label_names(QueryGateway& gateway, const QueryParameters& parameters) {
+Task<Result<LabelCountResult>> list_label_names(QueryGateway& gateway, const QueryParameters& parameters) {
   return gateway.count_labels({.query = parameters.get_optional_query(),
                                .time_range = parameters.get_time_range(),
                                .labels = {.mode = LabelSelection::Mode::kLabelNames}},

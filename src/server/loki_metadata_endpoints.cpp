@@ -1,12 +1,15 @@
-// Names, values, series and line counts come from the engine's label counts. Byte counts and detected fields are
-// estimates from a sample of the newest lines, as Loki's own are estimates.
+// Names, values, series and volumes are exact. Detected fields come from a sample of the newest lines, as in Loki.
+
+#include <absl/strings/str_split.h>
 
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <map>
 #include <set>
 
+#include "common/json_text.h"
 #include "common/units.h"
+#include "query/gateway/sized_work.h"
 #include "query/logql/literals.h"
 #include "query/logql/parser.h"
 #include "query/pipeline/log_line.h"
@@ -25,60 +28,51 @@ constexpr uint32_t kMaxValueCount = 50'000;
 constexpr uint32_t kDefaultFieldLimit = 1000;
 constexpr uint32_t kDefaultVolumeLimit = 100;
 constexpr uint32_t kFieldSampleSize = 500;
-constexpr uint32_t kLengthSampleSize = 100;
+constexpr size_t kMaxSampledLineBytes = size_t{1} << 20;
 constexpr size_t kMaxSelectorCount = 32;
 
-HttpResponse make_data_response(json::value data, const LabelCountResult& result) {
-  json::object body{{"status", "success"}, {"data", std::move(data)}};
-  if (result.is_truncated)
-    body["warnings"] = json::array{"the list may be incomplete; narrow the selector or time range"};
-  return make_loki_response(json::serialize(body), result.coverage);
+// Lists the distinct keys of `result` in order.
+Task<HttpResponse> make_key_response(Runtime& runtime, LabelCountResult result,
+                                     void (*append_key)(std::string&, std::string_view)) {
+  const size_t work_bytes = 100 * result.counts.size();
+  result.counts = *co_await run_sized_work(runtime, work_bytes, [counts = std::move(result.counts)]() mutable {
+    std::ranges::sort(counts, {}, &LabelCount::key);
+    counts.erase(std::ranges::unique(counts, {}, &LabelCount::key).begin(), counts.end());
+    return std::move(counts);
+  });
+  Coverage coverage = std::move(result.coverage);
+  JsonList body{.prefix = R"({"status":"success","data":)", .element_count = result.counts.size(), .suffix = "}"};
+  if (result.is_truncated && coverage.missing_shards.empty()) {
+    body.suffix = R"(,"warnings":["the list may be incomplete; narrow the selector or time range"]})";
+  }
+  body.append_element = [result = std::move(result), append_key](std::string& output, size_t index) {
+    append_key(output, result.counts[index].key);
+  };
+  co_return co_await make_loki_list_response(std::move(body), std::move(coverage));
 }
 
-json::array convert_keys_to_json(const std::vector<LabelCount>& counts) {
-  std::set<std::string_view> keys;
-  for (const LabelCount& count : counts) keys.insert(count.key);
-  return json::array(keys.begin(), keys.end());
-}
-
-Task<LabelCountResult> count_streams(QueryGateway& gateway, const QueryParameters& parameters, std::string query) {
+Task<Result<LabelCountResult>> count_streams(QueryGateway& gateway, const QueryParameters& parameters,
+                                             std::string query) {
   return gateway.count_labels({.query = std::move(query),
                                .time_range = parameters.get_time_range(),
                                .labels = {.mode = LabelSelection::Mode::kStream, .uses_service_alias = true}},
                               parameters.get_read_options());
 }
 
-Task<LogResult> sample_lines(QueryGateway& gateway, const QueryParameters& parameters, std::string_view stages,
-                             uint32_t limit) {
-  // The line break ends a trailing comment.
-  return gateway.query_logs({.query = fmt::format("{}\n{}", parameters.get_optional_query(), stages),
-                             .time_range = parameters.get_time_range(),
-                             .limit = limit,
-                             .format = LineFormat::kLokiCategorized},
-                            parameters.get_read_options());
-}
-
-Task<double> estimate_line_bytes(QueryGateway& gateway, const QueryParameters& parameters) {
-  const LogResult sample = co_await sample_lines(gateway, parameters, "", kLengthSampleSize);
-  double byte_count = 0;
-  for (const ResultLine& line : sample.lines) byte_count += json::parse(line.text.get_view()).at(1).as_string().size();
-  co_return sample.lines.empty() ? 0 : byte_count / sample.lines.size();
-}
-
 Task<HttpResponse> serve_labels(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  LabelCountResult result = co_await list_label_names(gateway, parameters);
+  LabelCountResult result = *co_await list_label_names(gateway, parameters);
   if (std::ranges::count(result.counts, kServiceLabel, &LabelCount::key) > 0) {
     result.counts.push_back({std::string(kServiceAliasLabel)});
   }
-  co_return make_data_response(convert_keys_to_json(result.counts), result);
+  co_return co_await make_key_response(gateway.get_runtime(), std::move(result), append_json_string);
 }
 
 Task<HttpResponse> serve_label_values(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  const LabelCountResult result =
-      co_await count_label_values(gateway, parameters, parameters.get_path_label_name(), kMaxValueCount);
-  co_return make_data_response(convert_keys_to_json(result.counts), result);
+  LabelCountResult result =
+      *co_await count_label_values(gateway, parameters, parameters.get_path_label_name(), kMaxValueCount);
+  co_return co_await make_key_response(gateway.get_runtime(), std::move(result), append_json_string);
 }
 
 Task<HttpResponse> serve_series(QueryGateway& gateway, HttpRequest request) {
@@ -91,74 +85,116 @@ Task<HttpResponse> serve_series(QueryGateway& gateway, HttpRequest request) {
   if (selectors.size() > kMaxSelectorCount) {
     throw_failure(ErrorCode::kLimitExceeded, "the request has more than {} match[] selectors", kMaxSelectorCount);
   }
-  std::vector<LabelCount> streams;
-  Coverage coverage;
+  LabelCountResult streams;
+  std::vector<ResultMemory> reservations;
   for (const std::string& selector : selectors) {
-    LabelCountResult result = co_await count_streams(gateway, parameters, selector);
-    std::ranges::move(result.counts, std::back_inserter(streams));
+    LabelCountResult result = *co_await count_streams(gateway, parameters, selector);
+    std::ranges::move(result.counts, std::back_inserter(streams.counts));
     // The earliest position of a shard is the one that every selector reflects.
-    coverage.positions.merge(result.coverage.positions);
-    std::ranges::copy(result.coverage.missing_shards, std::back_inserter(coverage.missing_shards));
+    streams.coverage.positions.merge(result.coverage.positions);
+    std::ranges::copy(result.coverage.missing_shards, std::back_inserter(streams.coverage.missing_shards));
+    streams.memory = reservations.emplace_back(result.memory);
   }
-  const size_t work_bytes = 500 * streams.size();
-  co_return co_await run_sized_work(gateway.get_runtime(), work_bytes, [streams = std::move(streams), coverage] {
-    std::set<std::string_view> keys;
-    for (const LabelCount& stream : streams) keys.insert(stream.key);
-    std::string body = R"({"status":"success","data":[)";
-    for (const std::string_view key : keys) {
-      append_labels_json(body, key);
-      body.push_back(',');
-    }
-    close_json_list(body, ']');
-    return make_loki_response(body + '}', coverage);
-  });
+  co_return co_await make_key_response(gateway.get_runtime(), std::move(streams), append_labels_json);
+}
+
+// Returns a request for the line bytes of each stream: in all of the time range, or in each step of it.
+MetricRequest make_bytes_request(const QueryParameters& parameters, bool is_instant, std::string_view filters = "") {
+  const TimeRange time_range = parameters.get_time_range();
+  const uint64_t length_ns = static_cast<uint64_t>(time_range.max_ns) - static_cast<uint64_t>(time_range.min_ns) + 1;
+  const Duration whole_range(std::clamp<uint64_t>(length_ns, 1, INT64_MAX));
+  const Duration step =
+      is_instant ? whole_range : parameters.find_duration("step").value_or(std::max<Duration>(whole_range / 250, 1s));
+  const int64_t end_ns = is_instant && time_range.max_ns < INT64_MAX ? time_range.max_ns + 1 : parameters.get_end_ns();
+  // The line break ends a trailing comment, and the offset turns the window (start, end] into [start, end).
+  return {
+      .query = fmt::format("bytes_over_time({}\n{}[{}ns] offset 1ns)", parameters.get_query(), filters, step.count()),
+      .start_ns = is_instant ? end_ns : parameters.get_start_ns(),
+      .end_ns = end_ns,
+      .step = step,
+      .uses_service_alias = true};
 }
 
 Task<HttpResponse> serve_index_stats(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  const LabelCountResult streams = co_await count_streams(gateway, parameters, parameters.get_query());
+  const LabelCountResult streams = *co_await count_streams(gateway, parameters, parameters.get_query());
   uint64_t line_count = 0;
   for (const LabelCount& stream : streams.counts) line_count += stream.line_count;
-  const double line_bytes = co_await estimate_line_bytes(gateway, parameters);
-  const json::object body{{"streams", streams.counts.size()},
-                          {"chunks", streams.counts.size()},
-                          {"entries", line_count},
-                          {"bytes", static_cast<uint64_t>(line_count * line_bytes)}};
+  MetricRequest metric = make_bytes_request(parameters, /*is_instant=*/true);
+  metric.query = fmt::format("sum({})", metric.query);
+  const MetricResult bytes = *co_await gateway.query_metric(metric, parameters.get_read_options());
+  const json::object body{
+      {"streams", streams.counts.size()},
+      {"chunks", streams.counts.size()},
+      {"entries", line_count},
+      {"bytes", bytes.series.empty() ? 0 : static_cast<uint64_t>(bytes.series[0].samples[0].value)}};
   co_return make_loki_response(json::serialize(body), streams.coverage);
 }
 
-// Volumes are grouped by `targetLabels`, or by the labels of the selector.
-std::string format_volume_labels(const QueryParameters& parameters) {
-  if (const auto target_labels = parameters.find_text("targetLabels")) return std::string(*target_labels);
+std::vector<std::string> get_selector_labels(const QueryParameters& parameters) {
   std::vector<std::string> names;
   for (const logql::Stage& stage : logql::parse_log_query(parameters.get_query()).stages) {
     const auto* matcher = std::get_if<logql::LabelFilter>(&stage);
     if (matcher != nullptr && !matcher->name.empty()) names.push_back(matcher->name);
   }
-  return names.empty() ? std::string(kServiceAliasLabel) : fmt::to_string(fmt::join(names, ","));
+  if (names.empty()) names.emplace_back(kServiceAliasLabel);
+  return names;
+}
+
+// Returns, for the `limit` label names with the most bytes, the sum of the series that have that label.
+std::vector<Series> sum_by_label_name(const std::vector<Series>& streams, size_t limit) {
+  std::map<std::string_view, std::map<uint32_t, double>> sums;
+  for (const Series& stream : streams) {
+    visit_key_labels(stream.key, [&](std::string_view name, std::string_view) {
+      std::map<uint32_t, double>& points = sums[name];
+      for (const Sample& sample : stream.samples) points[sample.point_index] += sample.value;
+    });
+  }
+  std::multimap<double, Series, std::greater<>> ranking;
+  for (const auto& [name, points] : sums) {
+    Series series{.key = fmt::format("{}=\xff", name)};
+    double total = 0;
+    for (const auto& [point_index, value] : points) {
+      series.samples.push_back({point_index, value});
+      total += value;
+    }
+    ranking.emplace(total, std::move(series));
+  }
+  std::vector<Series> largest;
+  for (auto& [total, series] : ranking) {
+    if (largest.size() < limit) largest.push_back(std::move(series));
+  }
+  return largest;
 }
 
 Task<HttpResponse> serve_volume(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  if (parameters.find_text("aggregateBy").value_or("series") != "series") {
-    throw_failure(ErrorCode::kUnsupported, "aggregateBy supports only series");
+  const std::string_view aggregation = parameters.find_text("aggregateBy").value_or("series");
+  if (aggregation != "series" && aggregation != "labels") {
+    throw_failure(ErrorCode::kBadRequest, "invalid aggregateBy \"{}\": expected series or labels", aggregation);
+  }
+  // Only streams that have every target label count.
+  std::vector<std::string> names = absl::StrSplit(std::string(parameters.find_text("targetLabels").value_or("")),
+                                                  absl::ByAnyChar(", "), absl::SkipEmpty());
+  std::string filters;
+  for (std::string& name : names) {
+    name = logql::sanitize_label_name(name);
+    filters += fmt::format(R"(| {} != "" )", name);
   }
   const bool is_instant = !request.path.ends_with("_range");
-  const TimeRange time_range = parameters.get_time_range();
-  const uint64_t length_ns = static_cast<uint64_t>(time_range.max_ns) - static_cast<uint64_t>(time_range.min_ns) + 1;
-  const Duration whole_range(std::clamp<uint64_t>(length_ns, 1, INT64_MAX));
-  MetricRequest metric{
-      .start_ns = is_instant ? parameters.get_end_ns() : parameters.get_start_ns(),
-      .end_ns = parameters.get_end_ns(),
-      .step = is_instant ? whole_range
-                         : parameters.find_duration("step").value_or(std::max<Duration>(whole_range / 250, 1s))};
-  const double line_bytes = co_await estimate_line_bytes(gateway, parameters);
-  // The offset turns the window (start, end] into [start, end).
-  metric.query = fmt::format("topk({}, sum by ({}) (count_over_time({}\n[{}ns] offset 1ns)) * {})",
-                             parameters.get_limit("limit", kDefaultVolumeLimit), format_volume_labels(parameters),
-                             parameters.get_query(), metric.step.count(), std::max(std::round(line_bytes), 1.0));
-  MetricResult result = co_await gateway.query_metric(metric, parameters.get_read_options());
-  co_return co_await make_loki_metric_response(gateway.get_runtime(), std::move(result), metric, is_instant);
+  const uint32_t limit = parameters.get_limit("limit", kDefaultVolumeLimit);
+  MetricRequest metric = make_bytes_request(parameters, is_instant, filters);
+  if (names.empty() && aggregation == "series") names = get_selector_labels(parameters);
+  if (!names.empty()) metric.query = fmt::format("sum by ({}) ({})", fmt::join(names, ","), metric.query);
+  if (aggregation == "series") metric.query = fmt::format("topk({}, {})", limit, metric.query);
+  if (is_instant) metric.query = fmt::format("sort_desc({})", metric.query);
+  MetricResult result = *co_await gateway.query_metric(metric, parameters.get_read_options());
+  if (aggregation == "labels") {
+    result.series = *co_await run_sized_work(
+        gateway.get_runtime(), SIZE_MAX,
+        [streams = std::move(result.series), limit] { return sum_by_label_name(streams, limit); });
+  }
+  co_return co_await make_loki_metric_response(std::move(result), metric, is_instant);
 }
 
 struct DetectedField {
@@ -174,7 +210,10 @@ struct DetectedFields {
 std::map<std::string, DetectedField> collect_fields(const std::vector<ResultLine>& lines) {
   std::map<std::string, DetectedField> fields;
   for (const ResultLine& line : lines) {
-    const json::value entry = json::parse(line.text.get_view());
+    if (line.text.size() > kMaxSampledLineBytes) continue;
+    std::string text;
+    append_escaping_controls(text, line.text.get_view());
+    const json::value entry = json::parse(text);
     const bool is_json = entry.at(1).as_string().starts_with('{');
     for (const auto& [category, labels] : entry.at(2).as_object()) {
       for (const auto& [name, value] : labels.as_object()) {
@@ -188,11 +227,18 @@ std::map<std::string, DetectedField> collect_fields(const std::vector<ResultLine
   return fields;
 }
 
-Task<DetectedFields> detect_fields(QueryGateway& gateway, const QueryParameters& parameters) {
-  LogResult sample = co_await sample_lines(gateway, parameters, "| json | logfmt",
-                                           parameters.get_limit("line_limit", kFieldSampleSize));
-  const size_t work_bytes = 8 * estimate_json_bytes(sample.lines);
-  co_return co_await run_sized_work(gateway.get_runtime(), work_bytes, [sample = std::move(sample)] {
+Task<Result<DetectedFields>> detect_fields(QueryGateway& gateway, const QueryParameters& parameters) {
+  // The line break ends a trailing comment.
+  Result<LogResult> sample =
+      co_await gateway.query_logs({.query = parameters.get_optional_query() + "\n| json | logfmt",
+                                   .time_range = parameters.get_time_range(),
+                                   .limit = parameters.get_limit("line_limit", kFieldSampleSize),
+                                   .format = LineFormat::kLokiCategorized},
+                                  parameters.get_read_options());
+  if (!sample) co_return sample.get_error();
+  size_t work_bytes = 0;
+  for (const ResultLine& line : sample->lines) work_bytes += 8 * line.text.size();
+  co_return co_await run_sized_work(gateway.get_runtime(), work_bytes, [sample = std::move(*sample)] {
     return DetectedFields{collect_fields(sample.lines), sample.coverage};
   });
 }
@@ -214,7 +260,7 @@ std::string_view detect_type(const std::set<std::string>& values) {
 Task<HttpResponse> serve_detected_fields(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
   const uint32_t limit = parameters.get_limit("limit", kDefaultFieldLimit);
-  const DetectedFields detected = co_await detect_fields(gateway, parameters);
+  const DetectedFields detected = *co_await detect_fields(gateway, parameters);
   json::array fields;
   for (const auto& [name, field] : detected.fields) {
     if (fields.size() == limit) break;
@@ -231,7 +277,7 @@ Task<HttpResponse> serve_detected_fields(QueryGateway& gateway, HttpRequest requ
 Task<HttpResponse> serve_detected_field_values(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
   const uint32_t limit = parameters.get_limit("limit", kDefaultFieldLimit);
-  DetectedFields detected = co_await detect_fields(gateway, parameters);
+  DetectedFields detected = *co_await detect_fields(gateway, parameters);
   const std::set<std::string>& all_values = detected.fields[parameters.get_path_label_name()].values;
   json::array values(all_values.begin(), all_values.end());
   values.resize(std::min<size_t>(values.size(), limit));
@@ -240,7 +286,7 @@ Task<HttpResponse> serve_detected_field_values(QueryGateway& gateway, HttpReques
 
 Task<HttpResponse> serve_detected_labels(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  const LabelCountResult streams = co_await count_streams(gateway, parameters, parameters.get_optional_query());
+  const LabelCountResult streams = *co_await count_streams(gateway, parameters, parameters.get_optional_query());
   std::map<std::string_view, std::set<std::string_view>> values;
   for (const LabelCount& stream : streams.counts) {
     visit_key_labels(stream.key, [&](std::string_view name, std::string_view value) { values[name].insert(value); });

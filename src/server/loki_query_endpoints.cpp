@@ -1,7 +1,6 @@
 #include "server/loki_query_endpoints.h"
 
 #include <cmath>
-#include <map>
 
 #include "query/logql/parser.h"
 #include "server/positions.h"
@@ -24,21 +23,28 @@ LineFormat get_line_format(const HttpRequest& request) {
   return flags.find("categorize-labels") == std::string_view::npos ? LineFormat::kLoki : LineFormat::kLokiCategorized;
 }
 
+// Each run of `lines` with one stream becomes an element.
+void add_stream_runs(JsonFragments& output, std::ranges::range auto&& lines) {
+  const ResultLine* previous = nullptr;
+  for (const ResultLine& line : lines) {
+    if (previous != nullptr && line.stream.get_view() == previous->stream.get_view()) {
+      output.add_literal(",");
+    } else {
+      output.add_literal(previous == nullptr ? R"({"stream":)" : R"(]},{"stream":)");
+      output.add_fragment(line.stream);
+      output.add_literal(R"(,"values":[)");
+    }
+    output.add_fragment(line.text);
+    previous = &line;
+  }
+  output.add_literal("]}");
+}
+
 // Loki groups entries by stream. A tail keeps their order instead, as its clients print each frame as it comes.
-void append_streams(std::string& output, const std::vector<ResultLine>& lines, bool keeps_order) {
-  std::map<std::pair<size_t, std::string_view>, std::vector<std::string_view>> streams;
-  size_t run_index = 0;
-  for (size_t index = 0; index < lines.size(); ++index) {
-    const std::string_view stream = lines[index].stream.get_view();
-    if (keeps_order && index > 0 && stream != lines[index - 1].stream.get_view()) ++run_index;
-    streams[{run_index, stream}].push_back(lines[index].text.get_view());
-  }
-  output.push_back('[');
-  for (const auto& [key, entries] : streams) {
-    fmt::format_to(std::back_inserter(output), R"({{"stream":{},"values":[{}]}},)", key.second,
-                   fmt::join(entries, ","));
-  }
-  close_json_list(output, ']');
+void add_grouped_streams(JsonFragments& output, const std::vector<ResultLine>& lines) {
+  std::vector<std::reference_wrapper<const ResultLine>> order(lines.begin(), lines.end());
+  std::ranges::sort(order, {}, [](const ResultLine& line) { return std::pair(line.stream.get_view(), &line); });
+  add_stream_runs(output, order);
 }
 
 // Grafana's parser streams, so it needs resultType and encodingFlags before result.
@@ -46,7 +52,23 @@ std::string start_result(std::string_view result_type, std::string_view flags = 
   return fmt::format(R"({{"status":"success","data":{{"resultType":"{}",{}"result":)", result_type, flags);
 }
 
-std::string finish_result(std::string body) { return std::move(body.append(R"(,"stats":{}}})")); }
+std::string finish_result(const Coverage& coverage, uint64_t entry_count) {
+  const ScanStatistics& statistics = coverage.statistics;
+  const double seconds = std::chrono::duration<double>(std::max<Duration>(coverage.elapsed_time, 1us)).count();
+  return fmt::format(R"(,"stats":{{"summary":{{"bytesProcessedPerSecond":{:.0f},"linesProcessedPerSecond":{:.0f},)"
+                     R"("totalBytesProcessed":{},"totalLinesProcessed":{},"totalPostFilterLines":{},)"
+                     R"("totalEntriesReturned":{},"execTime":{:.6f},"shards":{}}}}}}}}})",
+                     statistics.scanned_byte_count / seconds, statistics.scanned_line_count / seconds,
+                     statistics.scanned_byte_count, statistics.scanned_line_count, statistics.matched_line_count,
+                     entry_count, seconds, coverage.positions.size());
+}
+
+// `start` begins a JSON object.
+std::string add_warnings(std::string start, const Coverage& coverage) {
+  if (coverage.missing_shards.empty()) return start;
+  return start.insert(1,
+                      fmt::format(R"("warnings":["missing shards: {}"],)", fmt::join(coverage.missing_shards, ", ")));
+}
 
 void append_sample(std::string& output, const MetricRequest& request, const Sample& sample) {
   append_point_time(output.append("["), request, sample);
@@ -55,52 +77,41 @@ void append_sample(std::string& output, const MetricRequest& request, const Samp
   output += std::isfinite(value) ? fmt::format(R"(,"{}"])", value) : fmt::format(R"(,"{}"])", special_text);
 }
 
-std::string format_metric(const MetricResult& result, const MetricRequest& request, bool is_instant) {
-  if (is_instant && result.is_scalar) {
-    std::string body = start_result("scalar");
-    append_sample(body, request, result.series[0].samples[0]);
-    return finish_result(std::move(body));
+void append_series(std::string& output, const Series& series, const MetricRequest& request, bool is_instant) {
+  append_labels_json(output.append(R"({"metric":)"), series.key);
+  output.append(is_instant ? R"(,"value":)" : R"(,"values":[)");
+  for (const Sample& sample : series.samples) {
+    append_sample(output, request, sample);
+    output.push_back(',');
   }
-  std::string body = start_result(is_instant ? "vector" : "matrix") + '[';
-  for (const Series& series : result.series) {
-    append_labels_json(body.append(R"({"metric":)"), series.key);
-    body.append(is_instant ? R"(,"value":)" : R"(,"values":[)");
-    for (const Sample& sample : series.samples) {
-      append_sample(body, request, sample);
-      body.push_back(',');
-    }
-    close_json_list(body, is_instant ? '}' : ']');
-    body.append(is_instant ? "," : "},");
-  }
-  close_json_list(body, ']');
-  return finish_result(std::move(body));
+  close_json_list(output, is_instant ? '}' : ']');
+  if (!is_instant) output.push_back('}');
 }
 
 Task<HttpResponse> serve_log_query(QueryGateway& gateway, const QueryParameters& parameters, LineFormat format) {
-  if (parameters.find_text("interval") && parameters.find_duration("interval") != 0s) {
-    throw_failure(ErrorCode::kUnsupported, "the parameter interval is not supported");
-  }
-  LogResult result = co_await gateway.query_logs({.query = parameters.get_query(),
-                                                  .time_range = parameters.get_time_range(),
-                                                  .is_forward = parameters.find_is_forward().value_or(false),
-                                                  .limit = parameters.get_limit("limit", kDefaultLineLimit),
-                                                  .format = format},
-                                                 parameters.get_read_options());
-  const size_t work_bytes = 2 * estimate_json_bytes(result.lines);
-  std::string body =
-      co_await run_sized_work(gateway.get_runtime(), work_bytes, [lines = std::move(result.lines), format] {
-        std::string text = start_result("streams", format == LineFormat::kLokiCategorized ? kEncodingFlags : "");
-        append_streams(text, lines, /*keeps_order=*/false);
-        return finish_result(std::move(text));
-      });
-  co_return make_loki_response(std::move(body), result.coverage);
+  LogScan scan{.query = parameters.get_query(),
+               .time_range = parameters.get_time_range(),
+               .is_forward = parameters.find_is_forward().value_or(false),
+               .limit = parameters.get_limit("limit", kDefaultLineLimit),
+               .format = format};
+  JsonLines body{.query = gateway.start_log_query(std::move(scan), parameters.get_read_options(),
+                                                  parameters.find_duration("interval").value_or(0s)),
+                 .add_page = add_grouped_streams};
+  body.first_page = *co_await body.query->read_page();
+  const Coverage coverage = body.query->get_coverage();
+  body.prefix =
+      add_warnings(start_result("streams", format == LineFormat::kLokiCategorized ? kEncodingFlags : ""), coverage);
+  body.make_suffix = [&query = *body.query](const LineKey&) {
+    return finish_result(query.get_coverage(), query.get_line_count());
+  };
+  co_return attach_positions(co_await make_lines_response(std::move(body)), coverage.positions);
 }
 
 Task<HttpResponse> serve_metric_query(QueryGateway& gateway, MetricRequest request, ReadOptions options,
                                       bool is_instant) {
   request.uses_service_alias = true;
-  MetricResult result = co_await gateway.query_metric(request, std::move(options));
-  co_return co_await make_loki_metric_response(gateway.get_runtime(), std::move(result), request, is_instant);
+  MetricResult result = *co_await gateway.query_metric(request, std::move(options));
+  co_return co_await make_loki_metric_response(std::move(result), request, is_instant);
 }
 
 Task<HttpResponse> serve_range_query(QueryGateway& gateway, HttpRequest request) {
@@ -125,31 +136,39 @@ Task<HttpResponse> serve_instant_query(QueryGateway& gateway, HttpRequest reques
                                         parameters.get_read_options(), /*is_instant=*/true);
 }
 
-Task<TailResult> poll_with_retries(QueryGateway& gateway, const TailRequest& request) {
+Task<Result<TailResult>> poll_with_retries(QueryGateway& gateway, const TailRequest& request) {
   Runtime& runtime = gateway.get_runtime();
   const TimePoint deadline = runtime.get_time() + kTailRetryPeriod;
   while (true) {
-    try {
-      co_return co_await gateway.tail_logs(request);
-    } catch (const Failure& failure) {
-      if (is_final_error(failure.get_error()) || runtime.get_time() >= deadline) throw;
-    }
+    Result<TailResult> result = co_await gateway.tail_logs(request);
+    if (result || is_final_error(result.get_error()) || runtime.get_time() >= deadline) co_return result;
     co_await sleep_for(runtime, kTailRetryDelay);
   }
 }
 
-std::string format_tail_frame(const std::vector<ResultLine>& lines, LineFormat format) {
-  std::string frame = fmt::format(R"({{{}"streams":)", format == LineFormat::kLokiCategorized ? kEncodingFlags : "");
-  append_streams(frame, lines, /*keeps_order=*/true);
-  return std::move(frame.append(R"(,"dropped_entries":null})"));
+Task<Status> send_tail_message(WebSocket& socket, TailResult result, LineFormat format) {
+  if (result.lines.empty()) co_return co_await socket.send_ping();
+  JsonFragments fragments;
+  fragments.add_literal("{");
+  if (format == LineFormat::kLokiCategorized) fragments.add_literal(kEncodingFlags);
+  fragments.add_literal(R"("streams":[)");
+  add_stream_runs(fragments, result.lines);
+  fragments.add_literal(R"(],"dropped_entries":null})");
+  Status status = Ok{};
+  while (status && !fragments.empty()) {
+    std::string chunk;
+    fragments.fill_chunk(chunk);
+    status = co_await socket.send_text(std::move(chunk), /*ends_message=*/fragments.empty());
+  }
+  co_return status;
 }
 
 // A Failure becomes the reason in the close frame, which clients print.
 Task<> stream_tail(QueryGateway& gateway, TailRequest request, TailResult result, WebSocket& socket) {
-  while (co_await (result.lines.empty() ? socket.send_ping()
-                                        : socket.send_text(format_tail_frame(result.lines, request.format)))) {
-    request.cursor = std::move(result.cursor);
-    result = co_await poll_with_retries(gateway, request);
+  while (true) {
+    request.cursor = result.cursor;
+    if (!co_await send_tail_message(socket, std::move(result), request.format)) co_return;
+    result = *co_await poll_with_retries(gateway, request);
   }
 }
 
@@ -158,33 +177,43 @@ Task<HttpResponse> serve_tail(QueryGateway& gateway, HttpRequest request) {
   TailRequest tail{.query = parameters.get_query(),
                    .format = get_line_format(request),
                    .history_limit = parameters.get_limit("limit", kDefaultLineLimit),
-                   .history_start_ns = parameters.get_start_ns()};
+                   .history_start_ns = parameters.get_start_ns(),
+                   .tenant = request.tenant};
   // Before the upgrade, so that a bad query gets an HTTP error, and so that the client misses no line inserted after
   // it.
-  TailResult history = co_await gateway.tail_logs(tail);
+  TailResult history = *co_await gateway.tail_logs(tail);
   co_return HttpResponse{
-      .run_web_socket = [&gateway, tail = std::move(tail), history = std::move(history)](WebSocket& socket) {
-        return stream_tail(gateway, tail, history, socket);
+      .run_web_socket = [&gateway, tail = std::move(tail), history = std::move(history)](WebSocket& socket) mutable {
+        return stream_tail(gateway, tail, std::move(history), socket);
       }};
 }
 
 }  // namespace
 
 HttpResponse make_loki_response(std::string body, const Coverage& coverage) {
-  if (!coverage.missing_shards.empty()) {
-    body.insert(1, fmt::format(R"("warnings":["missing shards: {}"],)", fmt::join(coverage.missing_shards, ", ")));
-  }
-  HttpResponse response = make_json_text_response(std::move(body.append("\n")));
-  add_positions_header(response, coverage.positions);
-  return response;
+  return attach_positions(make_json_text_response(add_warnings(std::move(body), coverage) + '\n'), coverage.positions);
 }
 
-Task<HttpResponse> make_loki_metric_response(Runtime& runtime, MetricResult result, MetricRequest request,
-                                             bool is_instant) {
-  const size_t work_bytes = 8 * estimate_json_bytes(result.series);
-  return run_sized_work(runtime, work_bytes, [result = std::move(result), request = std::move(request), is_instant] {
-    return make_loki_response(format_metric(result, request, is_instant), result.coverage);
-  });
+Task<HttpResponse> make_loki_list_response(JsonList body, Coverage coverage) {
+  body.prefix = add_warnings(std::move(body.prefix), coverage);
+  co_return attach_positions(co_await make_list_response(std::move(body)), coverage.positions);
+}
+
+Task<HttpResponse> make_loki_metric_response(MetricResult result, MetricRequest request, bool is_instant) {
+  Coverage coverage = std::move(result.coverage);
+  std::string suffix = finish_result(coverage, result.series.size());
+  if (is_instant && result.is_scalar) {
+    std::string body = start_result("scalar");
+    append_sample(body, request, result.series[0].samples[0]);
+    co_return make_loki_response(body + suffix, coverage);
+  }
+  JsonList body{.prefix = start_result(is_instant ? "vector" : "matrix"),
+                .element_count = result.series.size(),
+                .suffix = std::move(suffix)};
+  body.append_element = [result = std::move(result), request, is_instant](std::string& output, size_t index) {
+    append_series(output, result.series[index], request, is_instant);
+  };
+  co_return co_await make_loki_list_response(std::move(body), std::move(coverage));
 }
 
 void add_loki_query_routes(Routes& routes, QueryGateway& gateway) {

@@ -3,6 +3,7 @@
 
 #include "query/gateway/query_gateway.h"
 #include "server/router.h"
+#include "server/streamed_json.h"
 
 namespace wintrail {
 
@@ -13,8 +14,8 @@ void add_loki_metadata_routes(Routes& routes, QueryGateway& gateway);
 
 // `body` is a complete JSON document.
 HttpResponse make_loki_response(std::string body, const Coverage& coverage);
+Task<HttpResponse> make_loki_list_response(JsonList body, Coverage coverage);
 // Formats a metric result as a "matrix", or as the "vector" or "scalar" of its one point.
-Task<HttpResponse> make_loki_metric_response(Runtime& runtime, MetricResult result, MetricRequest request,
-                                             bool is_instant);
+Task<HttpResponse> make_loki_metric_response(MetricResult result, MetricRequest request, bool is_instant);
 
 }  // namespace wintrail

@@ -115,7 +115,8 @@ Task<Status> Node::serve_cluster() {
   const Result<NodeId> node = co_await join_cluster(loop_, directory_, options_.record, has_new_data_directory_);
   Status status = capture_failure([&] {
     services_.emplace(options_, *node, loop_, *file_system_, store_, directory_);
-    dispatcher_.add_service_routes(services_->make_routes(*store_client_));
+    dispatcher_.add_service_routes(services_->make_routes(*store_client_),
+                                   [this] { return directory_.confirm_format_version(); });
   });
   if (!status) co_return status;
   spdlog::info("serving as node {} of cluster {:016x}", *node, options_.cluster_id);

@@ -12,6 +12,7 @@
 #include "server/query_parameters.h"
 #include "server/responses.h"
 #include "server/result_json.h"
+#include "server/streamed_json.h"
 
 namespace wintrail {
 namespace {
@@ -21,42 +22,41 @@ constexpr uint32_t kDefaultTailLimit = 1000;
 constexpr uint32_t kDefaultValueLimit = 1000;
 constexpr Duration kMaxTailWait = 60s;
 
-// Closes `body`, which is an open JSON object with at least one member.
-HttpResponse finish_response(std::string body, const Coverage& coverage, bool allows_partial) {
-  body.append(R"(,"positions":)").append(format_positions_json(coverage.positions));
-  if (allows_partial) body += fmt::format(R"(,"missing_shards":[{}])", fmt::join(coverage.missing_shards, ","));
-  HttpResponse response = make_json_text_response(std::move(body.append("}\n")));
-  add_positions_header(response, coverage.positions);
-  return response;
+// The last members of every response, and the end of its object.
+std::string format_coverage(const Coverage& coverage, bool allows_partial) {
+  std::string text = R"(,"positions":)" + format_positions_json(coverage.positions);
+  if (allows_partial) text += fmt::format(R"(,"missing_shards":[{}])", fmt::join(coverage.missing_shards, ","));
+  return text + '}';
 }
 
-Task<std::string> format_lines(Runtime& runtime, std::vector<ResultLine> lines, std::optional<std::string> cursor) {
-  const size_t byte_count = estimate_json_bytes(lines);
-  return run_sized_work(runtime, byte_count, [lines = std::move(lines), cursor = std::move(cursor), byte_count] {
-    std::string body = R"({"lines":[)";
-    body.reserve(byte_count + 4096);
-    for (const ResultLine& line : lines) body.append(line.text.get_view()).push_back(',');
-    close_json_list(body, ']');
-    body.append(R"(,"next_cursor":)").append(cursor ? '"' + *cursor + '"' : "null");
-    return body;
-  });
+std::string format_statistics(const Coverage& coverage) {
+  const ScanStatistics& statistics = coverage.statistics;
+  return fmt::format(R"(,"statistics":{{"seconds":{:.6f},"scanned_lines":{},"scanned_bytes":{},"matched_lines":{}}})",
+                     std::chrono::duration<double>(coverage.elapsed_time).count(), statistics.scanned_line_count,
+                     statistics.scanned_byte_count, statistics.matched_line_count);
 }
 
-std::string format_series(const std::vector<Series>& series, const MetricRequest& request) {
-  std::string body = R"({"series":[)";
-  for (const Series& member : series) {
-    append_labels_json(body.append(R"({"labels":)"), member.key);
-    body.append(R"(,"values":[)");
-    for (const Sample& sample : member.samples) {
-      append_point_time(body.append("["), request, sample);
-      // JSON has no NaN or infinity.
-      body.append(std::isfinite(sample.value) ? fmt::format(",{}],", sample.value) : ",null],");
-    }
-    close_json_list(body, ']');
-    body.append("},");
+std::string format_cursor(const std::optional<std::string>& cursor) {
+  return R"(,"next_cursor":)" + (cursor ? '"' + *cursor + '"' : "null");
+}
+
+void add_lines(JsonFragments& output, const std::vector<ResultLine>& lines) {
+  for (const ResultLine& line : lines) {
+    if (&line != lines.data()) output.add_literal(",");
+    output.add_fragment(line.text);
   }
-  close_json_list(body, ']');
-  return body;
+}
+
+void append_series(std::string& output, const Series& series, const MetricRequest& request) {
+  append_labels_json(output.append(R"({"labels":)"), series.key);
+  output.append(R"(,"values":[)");
+  for (const Sample& sample : series.samples) {
+    append_point_time(output.append("["), request, sample);
+    // JSON has no NaN or infinity.
+    output.append(std::isfinite(sample.value) ? fmt::format(",{}],", sample.value) : ",null],");
+  }
+  close_json_list(output, ']');
+  output.push_back('}');
 }
 
 LineFormat get_line_format(const HttpRequest& request) {
@@ -93,24 +93,37 @@ MetricRequest make_metric_request(const QueryParameters& parameters) {
   return {parameters.get_query(), instant_ns, instant_ns};
 }
 
+Task<HttpResponse> serve_log_query(QueryGateway& gateway, LogScan scan, ReadOptions options) {
+  JsonLines body{.prefix = R"({"lines":)", .query = gateway.start_log_query(scan, options), .add_page = add_lines};
+  body.first_page = *co_await body.query->read_page();
+  const Positions positions = body.query->get_coverage().positions;
+  body.make_suffix = [&query = *body.query, scan, allows_partial = options.allows_partial](const LineKey& last_key) {
+    std::optional<std::string> cursor;
+    if (query.has_more()) cursor = encode_cursor(PageCursor{last_key, scan.time_range, scan.is_forward});
+    return format_cursor(cursor) + format_statistics(query.get_coverage()) +
+           format_coverage(query.get_coverage(), allows_partial);
+  };
+  co_return attach_positions(co_await make_lines_response(std::move(body)), positions);
+}
+
+Task<HttpResponse> serve_metric_query(QueryGateway& gateway, MetricRequest request, ReadOptions options) {
+  MetricResult result = *co_await gateway.query_metric(request, options);
+  const Coverage coverage = std::move(result.coverage);
+  JsonList body{.prefix = R"({"series":)",
+                .element_count = result.series.size(),
+                .suffix = format_statistics(coverage) + format_coverage(coverage, options.allows_partial)};
+  body.append_element = [result = std::move(result), request](std::string& output, size_t index) {
+    append_series(output, result.series[index], request);
+  };
+  co_return attach_positions(co_await make_list_response(std::move(body)), coverage.positions);
+}
+
 Task<HttpResponse> serve_query(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
   const ReadOptions options = parameters.get_read_options();
-  if (logql::is_log_query(parameters.get_query())) {
-    const LogScan scan = make_log_scan(parameters, get_line_format(request));
-    LogResult result = co_await gateway.query_logs(scan, options);
-    std::optional<std::string> cursor;
-    if (result.has_more) cursor = encode_cursor(PageCursor{result.lines.back().key, scan.time_range, scan.is_forward});
-    co_return finish_response(co_await format_lines(gateway.get_runtime(), std::move(result.lines), cursor),
-                              result.coverage, options.allows_partial);
-  }
-  const MetricRequest metric = make_metric_request(parameters);
-  MetricResult result = co_await gateway.query_metric(metric, options);
-  const size_t work_bytes = 8 * estimate_json_bytes(result.series);
-  std::string body =
-      co_await run_sized_work(gateway.get_runtime(), work_bytes,
-                              [series = std::move(result.series), metric] { return format_series(series, metric); });
-  co_return finish_response(std::move(body), result.coverage, options.allows_partial);
+  return logql::is_log_query(parameters.get_query())
+             ? serve_log_query(gateway, make_log_scan(parameters, get_line_format(request)), options)
+             : serve_metric_query(gateway, make_metric_request(parameters), options);
 }
 
 Task<HttpResponse> serve_tail(QueryGateway& gateway, HttpRequest request) {
@@ -120,41 +133,48 @@ Task<HttpResponse> serve_tail(QueryGateway& gateway, HttpRequest request) {
                    .history_limit = parameters.get_limit("history", 0),
                    .history_start_ns = parameters.get_start_ns(),
                    .limit = parameters.get_limit("limit", kDefaultTailLimit),
-                   .wait = std::min(parameters.find_duration("wait").value_or(10s), kMaxTailWait)};
+                   .wait = std::min(parameters.find_duration("wait").value_or(10s), kMaxTailWait),
+                   .tenant = request.tenant};
   if (const auto cursor = parameters.find_text("cursor")) tail.cursor = decode_tail_cursor(*cursor);
-  TailResult result = co_await gateway.tail_logs(std::move(tail));
+  TailResult result = *co_await gateway.tail_logs(std::move(tail));
   Coverage coverage;
   for (const TailCursor::Shard& shard : result.cursor.shards) coverage.positions[shard.shard] = shard.position;
-  co_return finish_response(
-      co_await format_lines(gateway.get_runtime(), std::move(result.lines), encode_cursor(result.cursor)), coverage,
-      /*allows_partial=*/false);
+  JsonLines body{.prefix = R"({"lines":)", .first_page = std::move(result.lines), .add_page = add_lines};
+  body.make_suffix = [suffix = format_cursor(encode_cursor(result.cursor)) +
+                               format_coverage(coverage, /*allows_partial=*/false),
+                      memory = result.memory](const LineKey&) { return suffix; };
+  co_return attach_positions(co_await make_lines_response(std::move(body)), coverage.positions);
+}
+
+Task<HttpResponse> make_label_response(std::string_view member_name, LabelCountResult result, bool allows_partial,
+                                       void (*append_count)(std::string&, const LabelCount&)) {
+  const Coverage coverage = std::move(result.coverage);
+  JsonList body{
+      .prefix = fmt::format(R"({{"{}":)", member_name),
+      .element_count = result.counts.size(),
+      .suffix = fmt::format(R"(,"truncated":{}{})", result.is_truncated, format_coverage(coverage, allows_partial))};
+  body.append_element = [result = std::move(result), append_count](std::string& output, size_t index) {
+    append_count(output, result.counts[index]);
+  };
+  co_return attach_positions(co_await make_list_response(std::move(body)), coverage.positions);
 }
 
 Task<HttpResponse> serve_fields(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  const LabelCountResult result = co_await list_label_names(gateway, parameters);
-  std::string body = R"({"fields":[)";
-  for (const LabelCount& name : result.counts) {
-    append_json_string(body, name.key);
-    body.push_back(',');
-  }
-  close_json_list(body, ']');
-  body += fmt::format(R"(,"truncated":{})", result.is_truncated);
-  co_return finish_response(std::move(body), result.coverage, parameters.get_read_options().allows_partial);
+  co_return co_await make_label_response(
+      "fields", *co_await list_label_names(gateway, parameters), parameters.get_read_options().allows_partial,
+      [](std::string& output, const LabelCount& name) { append_json_string(output, name.key); });
 }
 
 Task<HttpResponse> serve_field_values(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  const LabelCountResult result = co_await count_label_values(gateway, parameters, parameters.get_path_label_name(),
-                                                              parameters.get_limit("limit", kDefaultValueLimit));
-  std::string body = R"({"values":[)";
-  for (const LabelCount& value : result.counts) {
-    append_json_string(body.append(R"({"value":)"), value.key);
-    body += fmt::format(R"(,"count":{}}},)", value.line_count);
-  }
-  close_json_list(body, ']');
-  body += fmt::format(R"(,"truncated":{})", result.is_truncated);
-  co_return finish_response(std::move(body), result.coverage, parameters.get_read_options().allows_partial);
+  LabelCountResult result = *co_await count_label_values(gateway, parameters, parameters.get_path_label_name(),
+                                                         parameters.get_limit("limit", kDefaultValueLimit));
+  co_return co_await make_label_response("values", std::move(result), parameters.get_read_options().allows_partial,
+                                         [](std::string& output, const LabelCount& value) {
+                                           append_json_string(output.append(R"({"value":)"), value.key);
+                                           output += fmt::format(R"(,"count":{}}})", value.line_count);
+                                         });
 }
 
 }  // namespace

@@ -28,9 +28,10 @@ bool is_rsyslog(const HttpRequest& request) {
 RequestDispatcher::RequestDispatcher(Runtime& runtime, AccessControl access_control, Routes startup_routes)
     : runtime_(runtime), access_control_(std::move(access_control)), startup_routes_(std::move(startup_routes)) {}
 
-void RequestDispatcher::add_service_routes(Routes routes) {
+void RequestDispatcher::add_service_routes(Routes routes, FormatVersionSource get_format_version) {
   WINTRAIL_CHECK(service_routes_.empty(), "service routes were added twice");
   service_routes_ = std::move(routes);
+  get_format_version_ = std::move(get_format_version);
 }
 
 const Route* RequestDispatcher::select_route(const HttpRequest& request) {
@@ -42,11 +43,14 @@ const Route* RequestDispatcher::select_route(const HttpRequest& request) {
   return last_match_.route;
 }
 
-std::optional<HttpResponse> RequestDispatcher::inspect_headers(const HttpRequest& request) {
+std::optional<HttpResponse> RequestDispatcher::inspect_headers(HttpRequest& request) {
   const Route* route = select_route(request);
   const Status status = access_control_.authorize_request(request, route != nullptr ? route->right : Right::kNone);
   if (!status) return refuse_request(request, status.get_error());
   if (route == nullptr) return refuse_unrouted_request(request);
+  const Result<std::string> tenant = access_control_.resolve_tenant(request, *route, /*supports_tenants=*/true);
+  if (!tenant) return refuse_request(request, tenant.get_error());
+  request.tenant = *tenant;
   return std::nullopt;
 }
 
@@ -59,6 +63,10 @@ Task<HttpResponse> RequestDispatcher::handle_request(HttpRequest request) {
   const bool tolerates_polling = is_insert && !is_sender_waiting(request);
   HttpResponse response;
   try {
+    // Format version 1 cannot keep tenants apart.
+    if (!request.tenant.empty() && *co_await get_format_version_() < 2) {
+      request.tenant = *access_control_.resolve_tenant(request, *route, /*supports_tenants=*/false);
+    }
     response = co_await route->handler(std::move(request));
   } catch (const Failure& failure) {
     response = format_error(is_insert, failure.get_error());

@@ -14,14 +14,17 @@ namespace wintrail {
 
 class RequestDispatcher {
  public:
+  // Yields ClusterMap::format_version.
+  using FormatVersionSource = std::function<Task<Result<uint32_t>>()>;
+
   // Until add_service_routes, a request that `startup_routes` does not match gets 503.
   RequestDispatcher(Runtime& runtime, AccessControl access_control, Routes startup_routes);
 
-  void add_service_routes(Routes routes);
+  void add_service_routes(Routes routes, FormatVersionSource get_format_version);
   void set_access_control(AccessControl access_control) { access_control_ = std::move(access_control); }
 
-  // Returns the refusal of a request whose body need not be read.
-  std::optional<HttpResponse> inspect_headers(const HttpRequest& request);
+  // Returns the refusal of a request whose body need not be read, or else sets its tenant.
+  std::optional<HttpResponse> inspect_headers(HttpRequest& request);
   // Requires that inspect_headers has accepted `request`.
   Task<HttpResponse> handle_request(HttpRequest request);
   HttpResponse refuse_request(const HttpRequest& request, const Error& error);
@@ -50,6 +53,7 @@ class RequestDispatcher {
   // Neither changes once it is set, so running handlers can refer to their routes.
   Routes startup_routes_;
   Routes service_routes_;
+  FormatVersionSource get_format_version_;
   // Each request is routed twice, and most repeat the path of the one before.
   RouteMatch last_match_;
   // Keyed by route, never by path, so that clients cannot create series.

@@ -2,6 +2,7 @@
 
 #include "common/json_text.h"
 #include "query/series_key.h"
+#include "server/positions.h"
 
 namespace wintrail {
 
@@ -29,16 +30,9 @@ void append_point_time(std::string& output, const MetricRequest& request, const 
   while (output.back() == '0' && output.end()[-2] != '.') output.pop_back();
 }
 
-size_t estimate_json_bytes(const std::vector<ResultLine>& lines) {
-  size_t byte_count = 0;
-  for (const ResultLine& line : lines) byte_count += line.text.size() + line.stream.size() + 1;
-  return byte_count;
-}
-
-size_t estimate_json_bytes(const std::vector<Series>& series) {
-  size_t byte_count = 0;
-  for (const Series& member : series) byte_count += member.key.size() + 32 * (member.samples.size() + 1);
-  return byte_count;
+HttpResponse attach_positions(HttpResponse response, const Positions& positions) {
+  add_positions_header(response, positions);
+  return response;
 }
 
 }  // namespace wintrail

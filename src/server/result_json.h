@@ -4,7 +4,8 @@
 #include <string>
 #include <string_view>
 #include <vector>
-#include "query/messages.h"
+
+#include "io/http.h"
 #include "query/requests.h"
 
 namespace wintrail {
@@ -14,8 +15,7 @@ void close_json_list(std::string& output, char bracket);
 void append_labels_json(std::string& output, std::string_view series_key);
 // Appends the time of a point as exact decimal seconds.
 void append_point_time(std::string& output, const MetricRequest& request, const Sample& sample);
-// Estimates the length of the JSON.
-size_t estimate_json_bytes(const std::vector<ResultLine>& lines);
-size_t estimate_json_bytes(const std::vector<Series>& series);
+// Adds the Wintrail-Positions header.
+HttpResponse attach_positions(HttpResponse response, const Positions& positions);
 
 }  // namespace wintrail

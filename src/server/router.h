@@ -20,6 +20,8 @@ struct Route {
   std::string path_pattern;
   Right right = Right::kAdmin;
   HttpHandler handler;
+  // The handler reveals and changes only what belongs to HttpRequest::tenant. Inserts always do.
+  bool is_tenant_scoped = false;
 };
 
 using Routes = std::vector<Route>;

@@ -8,21 +8,26 @@ namespace {
 
 // A shard that has all of a page of 100 lines in one granule can return it in one round.
 constexpr size_t kMinRequestLines = 128;
+// Beyond this many shards, a page grows rather than let each request return only a few lines.
+constexpr uint64_t kMaxPageDivisor = 128;
 
 }  // namespace
 
-LineMerger::LineMerger(std::vector<ShardQueryRequest> requests, uint32_t limit, std::shared_ptr<QueryMemory> memory)
-    : next_requests_(std::move(requests)),
-      capacity_(size_t{limit} + 1),
-      is_forward_(!next_requests_.empty() && next_requests_[0].log_scan->is_forward),
-      memory_(std::move(memory)) {
-  for (ShardQueryRequest& request : next_requests_) {
-    const size_t share = std::max(capacity_ * 5 / (4 * next_requests_.size()), kMinRequestLines);
-    request.log_scan->limit = limit == 0 ? 0 : std::min(capacity_, share);
+LineMerger::LineMerger(uint32_t limit, bool is_forward, uint64_t page_bytes, std::shared_ptr<QueryMemory> memory)
+    : capacity_(limit == 0 ? 0 : size_t{limit} + 1),
+      is_forward_(is_forward),
+      page_bytes_(page_bytes),
+      memory_(std::move(memory)) {}
+
+void LineMerger::add_shards(std::vector<ShardQueryRequest> requests) {
+  for (ShardQueryRequest& request : requests) {
+    const size_t share = std::max(capacity_ * 5 / (4 * requests.size()), kMinRequestLines);
+    request.log_scan->limit = std::min(capacity_, share);
     // Two standard deviations above the mean, if the lines are spread over the shards at random.
-    const double mean = static_cast<double>(capacity_) / static_cast<double>(next_requests_.size());
+    const double mean = static_cast<double>(capacity_) / static_cast<double>(requests.size());
     request.log_scan->sufficient_line_count = static_cast<uint32_t>(mean + 2 * std::sqrt(mean)) + 1;
-    requests_[request.shard] = request;
+    const ShardId shard = request.shard;
+    sources_[shard].request = std::move(request);
   }
 }
 
@@ -33,47 +38,120 @@ bool LineMerger::precedes(const LineKey& left, const LineKey& right) const {
   return is_forward_ == (order < 0);
 }
 
-void LineMerger::merge_lines(std::vector<ResultLine> lines) {
-  std::vector<ResultLine> merged;
-  merged.reserve(std::min(capacity_, lines_.size() + lines.size()));
-  auto old_line = lines_.begin();
-  auto new_line = lines.begin();
-  while (merged.size() < capacity_ && (old_line != lines_.end() || new_line != lines.end())) {
-    const bool takes_new =
-        old_line == lines_.end() || (new_line != lines.end() && precedes(new_line->key, old_line->key));
-    merged.push_back(std::move(takes_new ? *new_line++ : *old_line++));
+size_t LineMerger::count_preceding_lines(const Source& source) const {
+  const auto is_preceding = [&](const ResultLine& line) { return !precedes(*source.frontier, line.key); };
+  return std::ranges::partition_point(lines_, is_preceding) - lines_.begin();
+}
+
+const LineMerger::Source* LineMerger::find_blocking_source() const {
+  const Source* blocking = nullptr;
+  for (const auto& [shard, source] : sources_) {
+    if (source.frontier && (blocking == nullptr || precedes(*source.frontier, *blocking->frontier))) blocking = &source;
   }
+  return blocking;
+}
+
+size_t LineMerger::count_final_lines() const {
+  const Source* blocking = find_blocking_source();
+  return blocking == nullptr ? lines_.size() : count_preceding_lines(*blocking);
+}
+
+std::vector<ShardQueryRequest> LineMerger::make_requests() {
+  memory_->release_bytes(std::exchange(releasable_bytes_, 0));
+  const Source* blocking = find_blocking_source();
+  const size_t final_count = count_final_lines();
+  uint64_t final_bytes = 0;
+  for (size_t index = 0; index < final_count; ++index) final_bytes += get_line_bytes(lines_[index]);
+  // The last page must know whether more lines follow.
+  const bool is_page_ready = final_bytes >= page_bytes_ / 2 && final_count + 1 != capacity_;
+
+  std::vector<ShardQueryRequest> requests;
+  const auto active_count = static_cast<uint64_t>(
+      std::ranges::count_if(sources_, [](const auto& entry) { return entry.second.is_new || entry.second.frontier; }));
+  for (auto& [shard, source] : sources_) {
+    LogScan& scan = *source.request.log_scan;
+    scan.max_bytes = (page_bytes_ / std::clamp<uint64_t>(active_count, 1, kMaxPageDivisor)) + 1;
+    if (!std::exchange(source.is_new, false)) {
+      if (is_page_ready || !source.frontier) continue;
+      const size_t preceding_count = count_preceding_lines(source);
+      scan.needs_first_line = &source == blocking;
+      if (preceding_count == capacity_) continue;
+      // Another shard is asked ahead of need only if its buffer is low and its next line may fit.
+      const bool may_be_oversized = source.is_frontier_pending && source.buffered_bytes == 0;
+      if (!scan.needs_first_line && (source.buffered_bytes > scan.max_bytes / 2 || may_be_oversized)) continue;
+      // Often one shard has a long run of the lines, such as those of one upload.
+      if (scan.needs_first_line) scan.max_bytes = std::max(scan.max_bytes, page_bytes_ / 8);
+      scan.limit = std::min(capacity_ - preceding_count, size_t{4} * scan.limit);
+      scan.sufficient_line_count = scan.limit;
+      if (lines_.size() == capacity_) {
+        (is_forward_ ? scan.time_range.max_ns : scan.time_range.min_ns) = lines_.back().key.timestamp_ns;
+      }
+    }
+    requests.push_back(source.request);
+  }
+  return requests;
+}
+
+void LineMerger::release_bytes(const ResultLine& line) {
+  sources_.at(line.key.shard).buffered_bytes -= get_line_bytes(line);
+  releasable_bytes_ += get_line_bytes(line);
+}
+
+void LineMerger::merge_lines(std::vector<ResultLine> lines) {
+  const auto is_ordered = [this](const ResultLine* left, const ResultLine* right) {
+    return precedes(left->key, right->key);
+  };
+  const auto get_address = [](ResultLine& line) { return &line; };
+  std::vector<ResultLine*> old_order(lines_.size());
+  std::vector<ResultLine*> new_order(lines.size());
+  std::ranges::transform(lines_, old_order.begin(), get_address);
+  std::ranges::transform(lines, new_order.begin(), get_address);
+  std::ranges::sort(new_order, is_ordered);
+  std::vector<ResultLine*> order(old_order.size() + new_order.size());
+  std::ranges::merge(old_order, new_order, order.begin(), is_ordered);
+  std::deque<ResultLine> merged;
+  for (ResultLine* line : order) merged.size() < capacity_ ? merged.push_back(std::move(*line)) : release_bytes(*line);
   lines_ = std::move(merged);
 }
 
 void LineMerger::add_replies(const std::vector<std::pair<ShardId, ShardQueryReply>>& replies) {
-  std::vector<ShardQueryRequest*> unfinished;
+  std::vector<ResultLine> lines;
   for (const auto& [shard, reply] : replies) {
     auto result = decode_value<LogScanResult>(reply.results.at(0));
-    if (result.may_have_more && !result.lines.empty()) {
-      // Later rounds read the blocks of the first, whose position the answer reports, even from another replica.
-      ShardQueryRequest& request = requests_.at(shard);
-      request.requirement = {.min_position = reply.position, .allows_stale = true};
-      request.log_scan->blocks.last = std::min(request.log_scan->blocks.last, reply.last_block);
-      request.log_scan->after = result.lines.back().key;
-      unfinished.push_back(&request);
-    }
-    const size_t old_count = lines_.size();
-    merge_lines(std::move(result.lines));
-    memory_->add_bytes((lines_.size() - old_count) * sizeof(ResultLine));
+    Source& source = sources_.at(shard);
+    // Later rounds read the blocks of the first, whose position the answer reports, even from another replica.
+    LogScan& scan = *source.request.log_scan;
+    source.request.requirement = {.min_position = reply.position, .allows_stale = true};
+    scan.blocks.last = std::min(scan.blocks.last, reply.last_block);
+    if (!result.lines.empty()) scan.after = result.lines.back().key;
+    source.is_frontier_pending = result.next_key.has_value();
+    // A shard's search costs in proportion to the limit, however few of the lines fit.
+    if (source.is_frontier_pending) scan.limit = (result.lines.size() / 2) + 1;
+    source.frontier = std::move(result.next_key);
+    if (!source.frontier && result.may_have_more && !result.lines.empty()) source.frontier = scan.after;
+
+    uint64_t byte_count = 0;
+    for (const ResultLine& line : result.lines) byte_count += get_line_bytes(line);
+    source.buffered_bytes += byte_count;
+    memory_->release_bytes(reply.results[0].size());
+    memory_->add_bytes(byte_count);
+    std::ranges::move(result.lines, std::back_inserter(lines));
   }
-  for (ShardQueryRequest* request : unfinished) {
-    LogScan& scan = *request->log_scan;
-    const auto is_settled = [&](const ResultLine& line) { return !precedes(*scan.after, line.key); };
-    const size_t settled_count = std::ranges::partition_point(lines_, is_settled) - lines_.begin();
-    if (settled_count == capacity_) continue;
-    scan.limit = std::min(capacity_ - settled_count, size_t{4} * scan.limit);
-    scan.sufficient_line_count = scan.limit;
-    if (lines_.size() == capacity_) {
-      (is_forward_ ? scan.time_range.max_ns : scan.time_range.min_ns) = lines_.back().key.timestamp_ns;
-    }
-    next_requests_.push_back(*request);
-  }
+  merge_lines(std::move(lines));
 }
+
+std::vector<ResultLine> LineMerger::take_page() {
+  const size_t line_count = std::min(count_final_lines(), std::max<size_t>(capacity_, 1) - 1);
+  std::vector<ResultLine> page;
+  page.reserve(line_count);
+  for (; page.size() < line_count; lines_.pop_front()) {
+    release_bytes(lines_.front());
+    page.push_back(std::move(lines_.front()));
+  }
+  capacity_ -= line_count;
+  return page;
+}
+
+bool LineMerger::is_finished() const { return capacity_ <= 1 || find_blocking_source() == nullptr; }
 
 }  // namespace wintrail

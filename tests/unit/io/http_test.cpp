@@ -64,7 +64,7 @@ class HttpTest : public testing::Test {
   }
 
   Task<> run_web_socket(WebSocket& socket) {
-    EXPECT_TRUE(co_await socket.send_text(std::string(3'000'000, 'x') + "end"));
+    EXPECT_TRUE(co_await socket.send_text(std::string(3'000'000, 'x') + "end", /*ends_message=*/true));
     if (last_request->path == "/socket/fail") throw_failure(ErrorCode::kBadRequest, "the reason");
     co_await wait_for_release();
   }

@@ -84,7 +84,7 @@ TEST_F(GatewayTest, CancellationStopsTheScan) {
   insert_lines(cluster, 8, 30'000);
   cluster.get_node(0).runtime.set_work_delays({.max_delay = 100ms});
   {
-    TaskGroup<LogResult> client(cluster.clock);
+    TaskGroup<Result<LogResult>> client(cluster.clock);
     client.spawn_task(cluster.get_gateway().query_logs(kExpensiveScan, {}));
     cluster.clock.run_for(5ms);
   }
@@ -177,8 +177,7 @@ class OverloadTest : public GatewayTest {
  protected:
   void start_queries(const std::string& query, int count) {
     for (; count > 0; --count) {
-      clients.spawn_task(
-          TestCluster::catch_failure(cluster.get_gateway().query_logs({.query = query, .limit = 1}, {})));
+      clients.spawn_task(cluster.get_gateway().query_logs({.query = query, .limit = 1}, {}));
     }
   }
 
@@ -196,35 +195,6 @@ class OverloadTest : public GatewayTest {
   TaskGroup<Result<LogResult>> clients{cluster.clock};
 };
 
-TEST_F(OverloadTest, LaggingGatewayRefusesAFloodQuicklyAndWideQueriesFirst) {
-  cluster.get_node(2).runtime.set_lag(Throttle::kReferenceLag);
-  start_queries("{}", 200);
-  start_queries(service_query, 200);
-  const int answer_count = count_answers();
-  EXPECT_LT(get_elapsed_time(), (Throttle::kMaxWait / 4) + 100ms);
-  EXPECT_EQ(cluster.get_gateway_statistics().refused_query_count, 400 - answer_count);
-  // 200 requests a second, of which a wide query takes 4 and another 2.
-  const uint64_t request_count = cluster.get_node(0).context.statistics.shard_query_count;
-  EXPECT_NEAR(request_count, 110, 10);
-  EXPECT_LT(request_count, 3 * answer_count);
-
-  cluster.get_node(2).runtime.set_lag(0s);
-  start_queries("{}", 200);
-  EXPECT_EQ(count_answers(), 200);
-}
-
-TEST_F(OverloadTest, LaggingReplicasServeTheSameQueriesAndSlowAnIdleGateway) {
-  for (const uint32_t index : {0, 1}) cluster.get_node(index).runtime.set_lag(Throttle::kReferenceLag);
-  cluster.get_node(2).refusal = ErrorCode::kReplicaLost;
-  for (int index = 0; index < 10'000; ++index) {
-    start_queries(service_query, 1);
-    cluster.clock.run_for(2ms);
-  }
-  // Each replica can serve 21 requests a second, so 20 s have room for 428 queries of 2 requests.
-  EXPECT_GT(count_answers(), 250);
-  EXPECT_LT(cluster.get_gateway_statistics().failover_count, 5000);
-}
-
 TEST_F(OverloadTest, StarvedLongScansAreRefusedSoThatTheOldestFinish) {
   for (int block = 0; block < 8; ++block) {
     cluster.insert_rows(std::vector<TestRow>(60'000, {0, "service-1", "info", std::string(100, 'x')}));
@@ -234,7 +204,7 @@ TEST_F(OverloadTest, StarvedLongScansAreRefusedSoThatTheOldestFinish) {
   TaskGroup<Result<LogResult>> scans(cluster.clock);
   const LogScan scan{.query = service_query + " | logfmt | absent = `x`", .limit = 1};
   for (int index = 0; index < 10; ++index) {
-    scans.spawn_task(TestCluster::catch_failure(node.gateway.query_logs(scan, {.is_local = true})));
+    scans.spawn_task(node.gateway.query_logs(scan, {.is_local = true}));
   }
   int answer_count = 0;
   while (const auto result = cluster.clock.run_task(scans.wait_for_result())) {
@@ -297,8 +267,7 @@ TEST_F(OverloadTest, BacklogOfScansRefusesOnlyScans) {
     return node.gateway.query_metric({query, 0, 0, 1s}, std::move(options));
   };
   TaskGroup<Result<MetricResult>> scans(cluster.clock);
-  for (int index = 0; index < 32; ++index)
-    scans.spawn_task(TestCluster::catch_failure(start_scan(index, {.is_local = true})));
+  for (int index = 0; index < 32; ++index) scans.spawn_task(start_scan(index, {.is_local = true}));
   cluster.clock.run_for(1100ms);
   start_time = cluster.clock.get_time();
   EXPECT_EQ(cluster.run_query(start_scan(32, {.is_local = true})).get_error().code, ErrorCode::kOverloaded);

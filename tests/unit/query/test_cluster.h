@@ -75,17 +75,8 @@ class TestCluster {
   const QueryStatistics& get_gateway_statistics() { return nodes_.back()->context.statistics; }
 
   template <class T>
-  Result<T> run_query(Task<T> query) {
-    return clock.run_task(catch_failure(std::move(query)));
-  }
-
-  template <class T>
-  static Task<Result<T>> catch_failure(Task<T> query) {
-    try {
-      co_return co_await query;
-    } catch (const Failure& failure) {
-      co_return failure.get_error();
-    }
+  Result<T> run_query(Task<Result<T>> query) {
+    return clock.run_task(std::move(query));
   }
 
   SimulatedRuntime clock;

@@ -15,13 +15,17 @@ Task<HttpResponse> echo_body(HttpRequest request) {
   co_return make_response(request.body, "text/plain");
 }
 
+Task<Result<uint32_t>> get_format_version() { co_return 2U; }
+
 class RequestDispatcherTest : public testing::Test {
  protected:
-  HttpResponse send_request(const HttpRequest& request) {
+  HttpResponse send_request(HttpRequest request) {
     if (std::optional<HttpResponse> refusal = dispatcher.inspect_headers(request)) return *refusal;
     return runtime.run_task(dispatcher.handle_request(request));
   }
-  void start_services() { dispatcher.add_service_routes({{{"POST"}, "/*/insert", Right::kInsert, echo_body}}); }
+  void start_services() {
+    dispatcher.add_service_routes({{{"POST"}, "/*/insert", Right::kInsert, echo_body}}, get_format_version);
+  }
 
   SimulatedRuntime runtime;
   RequestDispatcher dispatcher{runtime, AccessControl({}, ""), {{{"GET"}, "/ready", Right::kNone, echo_body}}};
@@ -49,7 +53,7 @@ TEST_F(RequestDispatcherTest, RefusesInsertsAsTransientUntilServicesStart) {
 TEST_F(RequestDispatcherTest, EveryTransientRefusalOfRsyslogClosesItsConnection) {
   HttpRequest request{"POST", "/_bulk", {}, {{"accept", "*/*"}, {"content-type", "application/json; charset=utf-8"}}};
   EXPECT_TRUE(send_request(request).drops_connection);
-  dispatcher.add_service_routes({{{"POST"}, "/_bulk", Right::kInsert, echo_body}});
+  dispatcher.add_service_routes({{{"POST"}, "/_bulk", Right::kInsert, echo_body}}, get_format_version);
   EXPECT_FALSE(send_request(request).drops_connection);
   EXPECT_TRUE(dispatcher.refuse_request(request, {ErrorCode::kOverloaded, "full"}).drops_connection);
   request.body = "throw";

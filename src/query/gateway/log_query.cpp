@@ -1,0 +1,68 @@
+#include "query/gateway/log_query.h"
+
+namespace wintrail {
+
+LogQuery::LogQuery(QueryContext& context, ShardClient& client, ClusterMapSource get_map, LogScan scan,
+                   ReadOptions options, Duration interval)
+    : context_(context),
+      client_(client),
+      get_map_(std::move(get_map)),
+      scan_(std::move(scan)),
+      options_(std::move(options)),
+      interval_(interval),
+      remaining_line_count_(scan_.limit),
+      running_(context, options_.tenant, scan_.query) {}
+
+Task<Result<std::vector<ResultLine>>> LogQuery::read_page() {
+  Result<std::vector<ResultLine>> page =
+      co_await running_.run_step(interval_ > 0s ? read_spaced_lines() : read_next_page());
+  running_.record_progress(coverage_);
+  if (page) line_count_ += page->size();
+  if (page && is_finished_) running_.record_success();
+  co_return page;
+}
+
+Task<Result<std::vector<ResultLine>>> LogQuery::read_next_page() {
+  if (!reader_) {
+    ScatterGather shards(context_, client_, get_map_, options_);
+    if (const Status status = co_await shards.route_request({.log_scan = scan_}); !status) co_return status.get_error();
+    reader_.emplace(std::move(shards), scan_, context_.options.page_bytes);
+  }
+  Result<std::vector<ResultLine>> page = co_await reader_->read_page();
+  if (!page) co_return page;
+  const Coverage& coverage = reader_->get_shards().get_coverage();
+  if (coverage_.positions.empty()) coverage_ = coverage;
+  // The response has reported which shards it lacks.
+  if (!std::ranges::includes(coverage_.missing_shards, coverage.missing_shards)) {
+    co_return make_error(ErrorCode::kDataUnavailable, "a shard became unavailable during the query");
+  }
+  (coverage_.statistics = earlier_statistics_) += coverage.statistics;
+  is_finished_ = reader_->is_finished();
+  // Once a response has begun, a refusal would break it off, so new queries are refused instead.
+  reader_->get_shards().get_memory()->set_guaranteed_bytes(3 * context_.options.page_bytes);
+  co_return page;
+}
+
+// Each page starts a new reader at the next line that can be returned, so the lines between are never read.
+Task<Result<std::vector<ResultLine>>> LogQuery::read_spaced_lines() {
+  if (running_.get_elapsed_time() >= context_.options.timeout) co_return make_time_limit_error(context_.options);
+  reader_.reset();
+  earlier_statistics_ = coverage_.statistics;
+  Result<std::vector<ResultLine>> page = co_await read_next_page();
+  if (!page) co_return page;
+  std::vector<ResultLine> lines;
+  TimeRange& range = scan_.time_range;
+  for (ResultLine& line : *page) {
+    const int64_t time_ns = line.key.timestamp_ns;
+    if (remaining_line_count_ == 0 || !range.contains(time_ns, time_ns)) continue;
+    const bool overflows = scan_.is_forward ? __builtin_add_overflow(time_ns, interval_.count(), &range.min_ns)
+                                            : __builtin_sub_overflow(time_ns, interval_.count(), &range.max_ns);
+    remaining_line_count_ = overflows ? 0 : remaining_line_count_ - 1;
+    lines.push_back(std::move(line));
+  }
+  is_finished_ |= remaining_line_count_ == 0;
+  scan_.limit = std::min<size_t>(remaining_line_count_, 4 * lines.size());
+  co_return lines;
+}
+
+}  // namespace wintrail

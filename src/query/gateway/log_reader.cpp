@@ -1,0 +1,31 @@
+#include "query/gateway/log_reader.h"
+
+#include "query/gateway/sized_work.h"
+
+namespace wintrail {
+
+LogReader::LogReader(ScatterGather shards, const LogScan& scan, uint64_t page_bytes, RequestAdapter adapt_request)
+    : shards_(std::move(shards)),
+      adapt_request_(std::move(adapt_request)),
+      merger_(std::make_shared<LineMerger>(scan.limit, scan.is_forward, page_bytes, shards_.get_memory())) {}
+
+Task<Result<std::vector<ResultLine>>> LogReader::read_page() {
+  shards_.restart_time_limit();
+  while (true) {
+    std::vector<ShardQueryRequest> first_requests = shards_.take_first_requests();
+    if (adapt_request_) std::ranges::for_each(first_requests, std::ref(adapt_request_));
+    merger_->add_shards(std::move(first_requests));
+    std::vector<ShardQueryRequest> requests = merger_->make_requests();
+    if (requests.empty()) co_return merger_->take_page();
+
+    Result<ShardReplies> replies = co_await shards_.gather_replies(std::move(requests));
+    if (!replies) co_return replies.get_error();
+    const size_t byte_count = count_result_bytes(*replies);
+    const Status status =
+        co_await run_sized_work(shards_.get_runtime(), byte_count,
+                                [merger = merger_, replies = std::move(*replies)] { merger->add_replies(replies); });
+    if (!status) co_return status.get_error();
+  }
+}
+
+}  // namespace wintrail

@@ -1,0 +1,33 @@
+// Reads the lines of one log query from the shards, a page at a time. All pages reflect the positions of the first.
+// For the event loop thread.
+#pragma once
+
+#include <functional>
+
+#include "query/gateway/line_merger.h"
+#include "query/gateway/scatter_gather.h"
+
+namespace wintrail {
+
+class LogReader {
+ public:
+  // Adapts the first request to a shard.
+  using RequestAdapter = std::function<void(ShardQueryRequest&)>;
+
+  // `shards` must have routed a request with `scan`.
+  LogReader(ScatterGather shards, const LogScan& scan, uint64_t page_bytes, RequestAdapter adapt_request = nullptr);
+
+  // Requires that the previous page is no longer used. Only the last page can be empty.
+  Task<Result<std::vector<ResultLine>>> read_page();
+  bool is_finished() const { return merger_->is_finished(); }
+  // True if a line may follow those that were read. Exact after the last page.
+  bool has_more() const { return !is_finished() || merger_->has_more(); }
+  const ScatterGather& get_shards() const { return shards_; }
+
+ private:
+  ScatterGather shards_;
+  RequestAdapter adapt_request_;
+  std::shared_ptr<LineMerger> merger_;  // A worker may outlive a cancelled query.
+};
+
+}  // namespace wintrail

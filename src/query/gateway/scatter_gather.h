@@ -1,0 +1,61 @@
+// The requests of one client query to the shards: which shards it asks, and what their replies cover and cost.
+// For the event loop thread. A cancelled coroutine stops its shards' work.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "query/gateway/shard_client.h"
+
+namespace wintrail {
+
+using ShardReplies = std::vector<std::pair<ShardId, ShardQueryReply>>;
+
+size_t count_result_bytes(const ShardReplies& replies);
+
+class ScatterGather {
+ public:
+  // `context` and `client` must outlive this.
+  ScatterGather(QueryContext& context, ShardClient& client, ClusterMapSource get_map, ReadOptions options);
+
+  // Compiles the queries of `request`, which checks them, and selects the shards that can hold their lines.
+  Task<Status> route_request(ShardQueryRequest request);
+  // Also selects `shard`, unless the options name one shard.
+  Status add_shard(ShardId shard);
+  // Returns a copy of the request for each selected shard that has had none. Replies may select more shards.
+  std::vector<ShardQueryRequest> take_first_requests();
+  // A shard has no reply only if the options allow a partial answer.
+  Task<Result<ShardReplies>> gather_replies(std::vector<ShardQueryRequest> requests);
+  // Routes `request`, and sends it once to each shard.
+  Task<Result<ShardReplies>> scatter_request(ShardQueryRequest request);
+
+  // The time limit does not count the time that a client takes to read a page.
+  void restart_time_limit();
+
+  Runtime& get_runtime() const { return context_.runtime; }
+  const std::shared_ptr<QueryMemory>& get_memory() const { return memory_; }
+  // Of each shard's first reply, except for the statistics.
+  const Coverage& get_coverage() const { return coverage_; }
+  const std::map<ShardId, BlockNumber>& get_last_blocks() const { return last_blocks_; }
+
+ private:
+  void select_shard(ShardId shard);
+  // std::nullopt stands for all services.
+  void select_shards(const std::optional<std::vector<std::string>>& services);
+  bool may_omit_shard(ShardId shard, const Error& error) const;
+
+  QueryContext& context_;
+  ShardClient& client_;
+  ClusterMapSource get_map_;
+  ReadOptions options_;
+  TimePoint deadline_;
+  std::shared_ptr<QueryMemory> memory_;
+  ShardQueryRequest request_;
+  std::set<ShardId> selected_shards_;
+  std::vector<ShardId> new_shards_;
+  Coverage coverage_;
+  std::map<ShardId, BlockNumber> last_blocks_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "io/async.h"
+
+namespace wintrail {
+
+// Runs `function` where its `byte_count` bytes of input do least harm: a small job on the event loop, which saves two
+// thread switches, and a large one behind the first slices of other queries.
+template <class Function>
+Task<ResultOf<Function>> run_sized_work(Runtime& runtime, size_t byte_count, Function function) {
+  constexpr size_t kMaxInlineBytes = size_t{256} << 10;
+  constexpr size_t kMaxShortBytes = size_t{4} << 20;
+  if (byte_count <= kMaxInlineBytes) co_return capture_failure(function);
+  const WorkClass work_class = byte_count <= kMaxShortBytes ? WorkClass::kQuery : WorkClass::kLongQuery;
+  co_return co_await run_work(runtime, work_class, std::move(function));
+}
+
+}  // namespace wintrail

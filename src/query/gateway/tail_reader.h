@@ -1,0 +1,26 @@
+// Live tails. A tail follows blocks instead of time, so it delivers each line once, in the order in which blocks became
+// visible, however often a call fails and is repeated. For the event loop thread.
+#pragma once
+
+#include "query/gateway/shard_client.h"
+
+namespace wintrail {
+
+class TailReader {
+ public:
+  TailReader(QueryContext& context, ShardClient& client, ClusterMapSource get_map)
+      : context_(context), client_(client), get_map_(std::move(get_map)) {}
+
+  Task<Result<TailResult>> read_lines(TailRequest request);
+
+ private:
+  Task<Result<TailResult>> read_history(TailRequest request);
+  Task<Result<TailResult>> read_new_lines(const TailRequest& request, TailCursor cursor);
+  Task<> wait_for_new_blocks(const TailCursor& cursor, TimePoint deadline);
+
+  QueryContext& context_;
+  ShardClient& client_;
+  ClusterMapSource get_map_;
+};
+
+}  // namespace wintrail
