@@ -3,6 +3,7 @@
 #include <protozero/exception.hpp>
 
 #include "common/encoding.h"
+#include "common/utf8.h"
 #include "ingest/decoders.h"
 #include "ingest/decompressor.h"
 #include "io/http.h"
@@ -47,6 +48,8 @@ void decode_body(std::string_view body, const InsertRequest& request, DecodeCont
     case BodyFormat::kLokiJson:
       return decode_loki_json(body, request.parameters, context);
     case BodyFormat::kElasticsearchBulk:
+      if (request.document_id)
+        return decode_elasticsearch_document(body, *request.document_id, request.parameters, context);
       return decode_elasticsearch_bulk(body, request.parameters, context);
   }
 } catch (const protozero::exception& exception) {
@@ -59,6 +62,11 @@ std::string encode_key_context(const InsertRequest& request) {
   std::string context = encode_value(request.format == BodyFormat::kText ? BodyFormat::kLines : request.format);
   encoding::append_value(context, request.parameters);
   encoding::append_value(context, request.idempotency_key);
+  // Appended only if present, so that other requests keep the keys of format version 1.
+  if (!request.tenant.empty() || request.document_id) {
+    encoding::append_value(context, request.tenant);
+    encoding::append_value(context, request.document_id);
+  }
   return context;
 }
 
@@ -66,18 +74,25 @@ std::string encode_key_context(const InsertRequest& request) {
 
 DecodedBatch decode_batch(InsertRequest& request, const ShardRouter& router, int64_t arrival_time_ns,
                           uint64_t max_body_bytes) {
+  // kTenantSeparator in a name would yield another tenant's service keys.
+  if (!is_valid_utf8(request.tenant)) throw_failure(ErrorCode::kBadRequest, "the tenant name is not valid UTF-8");
   thread_local std::unique_ptr<ThreadBuffers> retained_buffers;
   // A Failure destroys the buffers, and with them the rows that were added before it.
   auto buffers = retained_buffers ? std::move(retained_buffers) : std::make_unique<ThreadBuffers>();
   const std::string_view body = decompress_request(request, max_body_bytes, *buffers);
-  RowSink& sink = buffers->context.sink;
-  sink.start_batch(router, arrival_time_ns, kMaxRowExpansion * max_body_bytes);
-  decode_body(body, request, buffers->context);
+  DecodeContext& context = buffers->context;
+  RowSink& sink = context.sink;
+  sink.start_batch(router, request, arrival_time_ns, kMaxRowExpansion * max_body_bytes);
+  context.cursor.reset_non_finite_numbers(/*are_accepted=*/!sink.writes_version_1());
+  decode_body(body, request, context);
 
   DecodedBatch batch{.pieces = sink.finish_pieces(), .body_bytes = body.size()};
-  if (request.idempotency_key || sink.has_distinctive_timestamps()) {
-    batch.key = compute_batch_key(encode_key_context(request), body);
-  }
+  batch.identifies_retry = request.idempotency_key || sink.has_retry_evidence(batch.pieces);
+  std::string key_context = encode_key_context(request);
+  // Version 1 takes a line with NaN for text, and so routes it to another group. Under one key, a retry after the
+  // upgrade would lose the line if only its new group had stored a piece of the first attempt.
+  if (context.cursor.has_read_non_finite_number()) key_context += "\xff";
+  batch.content_hash = compute_batch_key(key_context, body);
   batch.report = std::move(sink.get_report());
   if (std::max<uint64_t>(body.size(), sink.get_encoded_bytes()) <= kMaxRetainedBytes) {
     retained_buffers = std::move(buffers);

@@ -1,15 +1,15 @@
 // Turns a request into pieces: decompresses, decodes, routes and hashes it. For any thread; each keeps its own buffers.
 #pragma once
 
-#include <optional>
-
 #include "ingest/row_sink.h"
 
 namespace wintrail {
 
 struct DecodedBatch {
-  // Absent if an identical request would not show that it is a retry. The gateway then draws a random key.
-  std::optional<BatchKey> key;
+  // Of the tenant, the Idempotency-Key, the parameters and the decompressed body.
+  BatchKey content_hash;
+  // Another request with this hash is a retry, so the hash is the batch key. Otherwise the gateway draws a random one.
+  bool identifies_retry = false;
   std::vector<DecodedPiece> pieces;  // In group order. They depend only on the request and on the arrival time.
   DecodeReport report;
   uint64_t body_bytes = 0;  // After decompression.

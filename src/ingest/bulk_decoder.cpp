@@ -2,6 +2,7 @@
 #include "ingest/decoders.h"
 #include "ingest/event_mapper.h"
 #include "ingest/line_reader.h"
+#include "io/http.h"
 
 namespace wintrail {
 namespace {
@@ -48,7 +49,10 @@ void add_document(LineReader& reader, const BulkAction& action, EventMapper& map
   const bool is_object = reader.read_object(event);
   if (!is_object) event.clear_fields();
   if (!action.index.empty()) event.add_field("_index", action.index);
-  if (!action.id.empty()) event.add_field("_id", action.id);
+  if (!action.id.empty()) {
+    event.add_field("_id", action.id);
+    context.sink.count_identified_row();
+  }
   const std::string_view service = is_valid_service(action.index) ? action.index : kUnknownService;
   if (is_object) return mapper.add_event(event, reader.get_line_number(), service);
   mapper.add_text(reader.get_line(), event.fields, service);
@@ -62,13 +66,18 @@ void decode_elasticsearch_bulk(std::string_view body, const DecodeParameters& pa
   BulkAction action;
   std::string action_line;
   uint64_t rejected_count = 0;
+  DecodeReport& report = context.sink.get_report();
   for (LineReader reader(body, context.cursor, context.sink); reader.advance_line();) {
     // Shippers repeat one action line throughout a request.
     if (reader.get_line() != action_line) {
       action = read_action(reader, parameters.default_index, context.shared_fields);
       action_line = reader.get_line();
+      if (report.bulk_indexes.empty() || report.bulk_indexes.back().index != action.index) {
+        report.bulk_indexes.push_back({std::string(action.index)});
+      }
     }
-    context.sink.get_report().bulk_items.push_back(action.item);
+    report.bulk_items.push_back(action.item);
+    ++report.bulk_indexes.back().item_count;
     if (is_rejected(action.item) && ++rejected_count > kMaxRejectedCount) {
       throw_failure(ErrorCode::kTooLarge, "the request has more than {} update or delete actions", kMaxRejectedCount);
     }
@@ -79,6 +88,18 @@ void decode_elasticsearch_bulk(std::string_view body, const DecodeParameters& pa
     }
     if (action.item != BulkItem::kUpdateRejected) add_document(reader, action, mapper, context);
   }
+}
+
+void decode_elasticsearch_document(std::string_view body, std::string_view id, const DecodeParameters& parameters,
+                                   DecodeContext& context) {
+  std::string line;
+  line.reserve(body.size() + kBodyPadding);
+  line = body;
+  std::ranges::replace_if(line, [](char character) { return character == '\n' || character == '\r'; }, ' ');
+  LineReader reader(line, context.cursor, context.sink);
+  if (!reader.advance_line()) throw_failure(ErrorCode::kBadRequest, "the request body has no document");
+  EventMapper mapper(parameters, context.sink);
+  add_document(reader, {.index = parameters.default_index, .id = id}, mapper, context);
 }
 
 }  // namespace wintrail

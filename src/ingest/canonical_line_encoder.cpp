@@ -34,6 +34,7 @@ class LeafEncoder {
       if (const CoreRole role = find_core_role(leaf.key, std::equal_to()); role != kNoRole) {
         return std::exchange(core_values_[role], leaf.value).data() == nullptr && leaf.type == FieldType::kString;
       }
+      if (leaf.key.size() == std::string_view("service_name").size() && is_service_label(leaf.key)) return false;
     }
     path_bytes_ += leaf.parent.size() + leaf.key.size();
     const uint32_t kind = static_cast<uint32_t>(leaf.type) | values_.add_value(leaf.value);
@@ -79,8 +80,7 @@ WINTRAIL_KERNEL bool CanonicalLineEncoder::encode_chunk(std::string_view lines) 
     LeafEncoder encoder(buffers_, core_values);
     const char* const end = ObjectScanner({line, lines.end()}, buffers_.arena).scan_object(encoder);
     const auto& [timestamp, service, level, message] = core_values;
-    if (end == nullptr || message.data() == nullptr || !is_valid_service(service) || !is_level_name(level))
-      return false;
+    if (end == nullptr || message.empty() || !is_valid_service(service) || !is_level_name(level)) return false;
     const std::optional<int64_t> timestamp_ns = timestamp_parser_.parse_text(timestamp);
     if (!timestamp_ns || !reader_.skip_line(end)) return false;
     sink_.add_encoded_row(encoder.make_row(*timestamp_ns), encoder.get_path_bytes());

@@ -1,7 +1,8 @@
 // Encodes JSON lines into rows while it scans them, without a FieldList. See journal/json-parsing.md.
 //
 // It takes only the lines that EventMapper would not change: those whose timestamp, service, level and message are
-// strings under these very names, with a normalised level and no other member of such a name.
+// strings under these very names, with a normalised level, a message that is not empty, and no other member of such a
+// name or named service_name.
 #pragma once
 
 #include "common/timestamp.h"

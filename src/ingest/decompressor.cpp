@@ -1,10 +1,13 @@
 #include "ingest/decompressor.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <libdeflate.h>
+#include <lz4frame.h>
 #include <snappy.h>
 #include <zstd.h>
 #include <zstd_errors.h>
 
+#include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
 
 #include "common/result.h"
@@ -12,6 +15,19 @@
 
 namespace wintrail {
 namespace {
+
+// The first chunk of a framed snappy stream. No valid raw block starts with it.
+constexpr std::string_view kSnappyStreamHeader("\xff\x06\0\0sNaPpY", 10);
+
+uint32_t compute_snappy_checksum(std::string_view bytes) {
+  boost::crc_optimal<32, 0x1edc6f41, 0xffffffff, 0xffffffff, true, true> crc32c;
+  crc32c.process_bytes(bytes.data(), bytes.size());
+  return std::rotr(static_cast<uint32_t>(crc32c.checksum()), 15) + 0xa282ead8;
+}
+
+uint32_t load_uint32(const char* bytes) {
+  return boost::endian::load_little_u32(reinterpret_cast<const uint8_t*>(bytes));
+}
 
 [[noreturn]] void throw_too_large(size_t max_bytes) {
   throw_failure(ErrorCode::kTooLarge, "the request body exceeds {} bytes after decompression; send smaller batches",
@@ -32,6 +48,8 @@ bool has_zlib_header(std::string_view body) {
 
 Compression detect_compression(std::string_view body) {
   if (body.starts_with("\x1f\x8b\x08")) return Compression::kGzip;
+  if (body.starts_with(kSnappyStreamHeader)) return Compression::kSnappy;
+  if (body.starts_with("\x04\x22\x4d\x18")) return Compression::kLz4;
   return body.starts_with("\x28\xb5\x2f\xfd") ? Compression::kZstd : Compression::kNone;
 }
 
@@ -40,8 +58,8 @@ uint64_t estimate_decompressed_size(std::string_view body, Compression compressi
   if (compression == Compression::kNone) return body.size();
   size_t size = kTypicalRatio * body.size();
   if (compression == Compression::kGzip && body.size() >= sizeof(uint32_t)) {
-    size = boost::endian::load_little_u32(reinterpret_cast<const uint8_t*>(body.end() - sizeof(uint32_t)));
-  } else if (compression == Compression::kSnappy) {
+    size = load_uint32(body.end() - sizeof(uint32_t));
+  } else if (compression == Compression::kSnappy && !body.starts_with(kSnappyStreamHeader)) {
     snappy::GetUncompressedLength(body.data(), body.size(), &size);
   } else if (compression == Compression::kZstd) {
     const uint64_t declared_size = ZSTD_getFrameContentSize(body.data(), body.size());
@@ -62,6 +80,7 @@ std::string_view Decompressor::decompress_body(std::string_view body, Compressio
   size_t size = 0;
   if (!body.empty()) {
     size = compression == Compression::kZstd     ? decompress_zstd(body, max_bytes)
+           : compression == Compression::kLz4    ? decompress_lz4(body, max_bytes)
            : compression == Compression::kSnappy ? decompress_snappy(body, max_bytes)
                                                  : inflate_body(body, compression, max_bytes);
   }
@@ -98,11 +117,62 @@ size_t Decompressor::decompress_zstd(std::string_view body, size_t max_bytes) {
   return size;
 }
 
+// A chunk of a framed stream has a type byte, a 24-bit size and its content. Data follows a checksum of its plain form.
 size_t Decompressor::decompress_snappy(std::string_view body, size_t max_bytes) {
+  constexpr uint8_t kCompressedType = 0;
+  constexpr uint8_t kUncompressedType = 1;
+  constexpr uint8_t kFirstSkippableType = 0x80;
+  if (!body.starts_with(kSnappyStreamHeader)) return decompress_snappy_block(body, 0, max_bytes);
+  const auto consume_bytes = [](std::string_view& bytes, size_t byte_count) {
+    if (byte_count > bytes.size()) throw_corrupt("snappy");
+    return std::exchange(bytes, bytes.substr(byte_count)).substr(0, byte_count);
+  };
   size_t size = 0;
-  if (!snappy::GetUncompressedLength(body.data(), body.size(), &size)) throw_corrupt("snappy");
-  check_body_size(size, max_bytes);
-  if (!snappy::RawUncompress(body.data(), body.size(), buffer_.get())) throw_corrupt("snappy");
+  while (!body.empty()) {
+    const uint32_t header = load_uint32(consume_bytes(body, sizeof header).begin());
+    const auto type = static_cast<uint8_t>(header);
+    std::string_view chunk = consume_bytes(body, header >> 8);
+    if (type >= kFirstSkippableType) continue;
+    if (type > kUncompressedType) throw_corrupt("snappy");
+    const uint32_t checksum = load_uint32(consume_bytes(chunk, sizeof checksum).begin());
+    const size_t offset = size;
+    if (type == kCompressedType) {
+      size = decompress_snappy_block(chunk, offset, max_bytes);
+    } else {
+      check_body_size(offset + chunk.size(), max_bytes);
+      size += chunk.copy(&buffer_[offset], chunk.size());
+    }
+    if (compute_snappy_checksum({&buffer_[offset], size - offset}) != checksum) throw_corrupt("snappy");
+  }
+  return size;
+}
+
+size_t Decompressor::decompress_snappy_block(std::string_view block, size_t offset, size_t max_bytes) {
+  size_t size = 0;
+  if (!snappy::GetUncompressedLength(block.data(), block.size(), &size)) throw_corrupt("snappy");
+  check_body_size(offset + size, max_bytes);
+  if (!snappy::RawUncompress(block.data(), block.size(), &buffer_[offset])) throw_corrupt("snappy");
+  return offset + size;
+}
+
+size_t Decompressor::decompress_lz4(std::string_view body, size_t max_bytes) {
+  LZ4F_dctx* context = nullptr;
+  WINTRAIL_CHECK(LZ4F_createDecompressionContext(&context, LZ4F_VERSION) == 0, "cannot allocate an lz4 context");
+  const absl::Cleanup free_context = [context] { LZ4F_freeDecompressionContext(context); };
+  const LZ4F_decompressOptions_t options{.stableDst = 1};
+  size_t size = 0;
+  size_t missing_bytes = 0;
+  while (!body.empty()) {
+    size_t input_size = body.size();
+    // One byte of the padding shows that the output exceeds the limit.
+    size_t output_size = max_bytes + 1 - size;
+    missing_bytes = LZ4F_decompress(context, &buffer_[size], &output_size, body.data(), &input_size, &options);
+    if (LZ4F_isError(missing_bytes) != 0) throw_corrupt("lz4");
+    body.remove_prefix(input_size);
+    size += output_size;
+    check_body_size(size, max_bytes);
+  }
+  if (missing_bytes != 0) throw_corrupt("lz4");
   return size;
 }
 

@@ -11,7 +11,7 @@ struct ZSTD_DCtx_s;
 
 namespace wintrail {
 
-// Recognises gzip and zstd by their magic numbers, neither of which is valid UTF-8.
+// Recognises gzip, zstd, framed snappy and lz4 by their magic numbers, with which no text starts.
 Compression detect_compression(std::string_view body);
 
 // Returns the size that the body declares, or else a typical one. Nothing may rely on it being right.
@@ -35,6 +35,9 @@ class Decompressor {
   size_t inflate_body(std::string_view body, Compression compression, size_t max_bytes);
   size_t decompress_zstd(std::string_view body, size_t max_bytes);
   size_t decompress_snappy(std::string_view body, size_t max_bytes);
+  // Writes at `offset` in the buffer, and returns the end of the output.
+  size_t decompress_snappy_block(std::string_view block, size_t offset, size_t max_bytes);
+  size_t decompress_lz4(std::string_view body, size_t max_bytes);
 
   // Sized for the limit. It is not initialised, so only the pages that a body has filled use memory.
   std::unique_ptr<char[]> buffer_;

@@ -1,9 +1,12 @@
 #include "ingest/event_mapper.h"
 
+#include <absl/strings/ascii.h>
+
 #include <charconv>
 #include <ranges>
 
 #include "ingest/level.h"
+#include "ingest/level_detection.h"
 #include "ingest/name_table.h"
 
 namespace wintrail {
@@ -66,6 +69,7 @@ constexpr auto kAliases = std::to_array<FieldAlias>({
     {"severity", kLevelRole},
     {"severity_text", kLevelRole},
     {"severitytext", kLevelRole},
+    {"level_name", kLevelRole},
     {"priority", kLevelRole, {"__realtime_timestamp", "_systemd_unit", "timereported"}},
     {"message", kMessageRole},
     {"msg", kMessageRole},
@@ -81,9 +85,24 @@ constexpr NameTable kAliasTable(kAliases);
 constexpr std::array<FieldAlias, 4> kCustomAliases = {
     {{{}, kTimestampRole}, {{}, kServiceRole}, {{}, kLevelRole}, {{}, kMessageRole}}};
 
-// Under a name such as "time" or "date", a smaller number is a duration or a counter, and shorter text is a day.
-constexpr int64_t kMinPlausibleEpochNs = 100'000'000'000'000'000;
+// Under a name such as "time" or "date", a bare day or a time before March 1973 is other data. So is a number that is
+// not between 2000 and a year from now: 250000000 is far more often a duration in nanoseconds than a second in 1977.
 constexpr size_t kDateLength = 10;
+constexpr int64_t kMinPlausibleTimeNs = 100'000'000'000'000'000;
+constexpr int64_t kMinPlausibleEpochNs = 946'684'800'000'000'000;
+constexpr int64_t kYearNs = int64_t{366} * 86'400'000'000'000;
+
+bool is_ambiguous_time_name(const FieldAlias& alias) { return !alias.name.empty() && !alias.name.ends_with("stamp"); }
+
+// For the text of a valid timestamp. Every date has a separator or a letter among its first nine characters.
+bool is_epoch_time(const Field& field) {
+  return field.type == FieldType::kJson || std::ranges::all_of(field.value.substr(0, 9), absl::ascii_isdigit);
+}
+
+bool is_level_number(std::string_view text) {
+  if (text.starts_with('-')) text.remove_prefix(1);
+  return !text.empty() && absl::ascii_isdigit(text.front()) && absl::ascii_isdigit(text.back());
+}
 
 // A dot in `name` also matches a path separator.
 bool matches_custom_name(std::string_view path, std::string_view name) {
@@ -119,13 +138,6 @@ bool has_expected_type(const Field& field, CoreRole role) {
   }
 }
 
-std::optional<int64_t> parse_field_timestamp(const Field& field, const FieldAlias& alias, TimestampParser& parser) {
-  const std::optional<int64_t> timestamp_ns = parser.parse_text(field.value);
-  if (!timestamp_ns || alias.name.empty() || alias.name.ends_with("timestamp")) return timestamp_ns;
-  const bool is_day = field.value.size() == kDateLength && parse_rfc3339(field.value);
-  return *timestamp_ns < kMinPlausibleEpochNs || is_day ? std::nullopt : timestamp_ns;
-}
-
 // journald writes a message that has control characters as an array of bytes. Returns an empty string for any other
 // `json_text`.
 std::string_view decode_byte_array(std::string_view json_text, TextArena& arena) {
@@ -149,6 +161,26 @@ std::string_view consume_field(Field& field) {
 
 }  // namespace
 
+std::string_view find_level_name(std::string_view level_text, std::span<const Field> fields) {
+  if (!is_level_number(level_text)) return {};
+  const FieldAlias* best_alias = nullptr;
+  std::string_view best_level;
+  for (const Field& field : fields) {
+    const FieldAlias* alias = kAliasTable.find_entry(field.path);
+    if (alias == nullptr || (best_alias != nullptr && alias >= best_alias) || alias->role != kLevelRole ||
+        !alias->required_fields[0].empty() || field.type != FieldType::kString || is_level_number(field.value)) {
+      continue;
+    }
+    std::string_view level = normalize_level(field.value);
+    // A custom level of Python or Monolog.
+    if (level.empty() && alias->name.ends_with("name") && field.value.size() <= kMaxLevelBytes) level = field.value;
+    if (level.empty()) continue;
+    best_alias = alias;
+    best_level = level;
+  }
+  return best_level;
+}
+
 EventMapper::EventMapper(const DecodeParameters& parameters, RowSink& sink)
     : sink_(sink),
       default_service_(parameters.default_service),
@@ -162,7 +194,7 @@ void EventMapper::add_event(FieldList& event, uint64_t line_number, std::string_
 
 bool EventMapper::add_canonical_event(FieldList& event) {
   const auto& [timestamp, service, level, message] = event.core_values;
-  if (level.data() == nullptr || message.data() == nullptr || !is_valid_service(service)) return false;
+  if (level.data() == nullptr || message.empty() || !is_valid_service(service) || is_level_number(level)) return false;
   const std::optional<int64_t> timestamp_ns = timestamp_parser_.parse_text(timestamp);
   Row row{.service = service, .level = normalize_level(level), .message = message};
   if (!timestamp_ns || row.level.empty()) return false;
@@ -179,23 +211,34 @@ void EventMapper::add_aliased_event(FieldList& event, uint64_t line_number, std:
   }
   select_candidates(event);
   Row row;
-  row.level = take_level();
+  row.level = take_level(event);
   row.message = take_message(event);
   row.service = take_service(fallback_service);
   const std::optional<int64_t> timestamp_ns = take_timestamp(event, line_number);
   std::erase_if(event.fields, [](const Field& field) { return field.path.data() == nullptr; });
   event.rename_reserved_fields();
+  // Queries take the fields for the line of a row that has no message, so an empty message is marked.
+  if (row.message.empty() && candidates_[kMessageRole].field != nullptr && !sink_.writes_version_1())
+    event.add_field("message", "");
   row.fields = event.fields;
   sink_.add_row(row, timestamp_ns);
 }
 
 void EventMapper::add_text(std::string_view text, std::span<const Field> fields, std::string_view fallback_service) {
   Row row{.service = default_service_.empty() ? fallback_service : default_service_, .message = text, .fields = fields};
+  // On a row with a stream label, the detected level does not hide a `level` that a query parses from the text.
+  static const std::string kServicePath = std::string(kStreamLabelPrefix) + "service";
+  const Field service_label{kServicePath, row.service};
+  if (fields.empty() && !sink_.writes_version_1()) {
+    row.fields = {&service_label, 1};
+    row.level = normalize_level(detect_line_level(text));
+  }
   sink_.add_row(row, std::nullopt);
 }
 
 void EventMapper::select_candidates(FieldList& event) {
   candidates_ = {};
+  alias_counts_ = {};
   if (has_custom_names_) select_custom_candidates(event);
   // Searching for an alias's required fields reads the whole event, so a repeated key must not search again.
   std::array<bool, kNoRole> has_searched{};
@@ -203,6 +246,7 @@ void EventMapper::select_candidates(FieldList& event) {
   for (Field& field : std::views::reverse(event.fields)) {
     const FieldAlias* alias = kAliasTable.find_entry(field.path);
     if (alias == nullptr) continue;
+    ++alias_counts_[alias->role];
     Candidate& candidate = candidates_[alias->role];
     if (candidate.field != nullptr && !outranks_candidate(field, *alias, *candidate.field, *candidate.alias)) continue;
     if (!has_expected_type(field, alias->role) || (has_custom_names_ && find_custom_role(field) != kNoRole)) continue;
@@ -226,15 +270,42 @@ void EventMapper::select_custom_candidates(FieldList& event) {
   }
 }
 
+std::optional<int64_t> EventMapper::parse_field_timestamp(const Field& field, const FieldAlias& alias) {
+  const std::optional<int64_t> timestamp_ns = timestamp_parser_.parse_text(field.value);
+  if (!timestamp_ns || !is_ambiguous_time_name(alias)) return timestamp_ns;
+  if (*timestamp_ns < kMinPlausibleTimeNs || (field.value.size() == kDateLength && parse_rfc3339(field.value))) {
+    return std::nullopt;
+  }
+  const bool is_in_range =
+      *timestamp_ns >= kMinPlausibleEpochNs && *timestamp_ns - kYearNs <= sink_.get_arrival_time_ns();
+  return is_in_range || !is_epoch_time(field) ? timestamp_ns : std::nullopt;
+}
+
+// 1200000000 under "time" is a second in 2008, unless the event also has a time that is over a year later.
+void EventMapper::replace_unlikely_timestamp(FieldList& event, int64_t& timestamp_ns) {
+  Candidate& candidate = candidates_[kTimestampRole];
+  if (!is_ambiguous_time_name(*candidate.alias) || !is_epoch_time(*candidate.field)) return;
+  for (Field& field : event.fields) {
+    const FieldAlias* alias = kAliasTable.find_entry(field.path);
+    if (alias == nullptr || alias->role != kTimestampRole) continue;
+    const std::optional<int64_t> other_ns = parse_field_timestamp(field, *alias);
+    if (!other_ns || std::min(*other_ns, sink_.get_arrival_time_ns()) <= timestamp_ns + kYearNs) continue;
+    candidate = {&field, alias};
+    timestamp_ns = *other_ns;
+    return;
+  }
+}
+
 std::optional<int64_t> EventMapper::take_timestamp(FieldList& event, uint64_t line_number) {
   const Candidate& candidate = candidates_[kTimestampRole];
   if (candidate.field == nullptr) return std::nullopt;
-  std::optional<int64_t> timestamp_ns = parse_field_timestamp(*candidate.field, *candidate.alias, timestamp_parser_);
+  std::optional<int64_t> timestamp_ns = parse_field_timestamp(*candidate.field, *candidate.alias);
+  if (timestamp_ns && alias_counts_[kTimestampRole] > 1) replace_unlikely_timestamp(event, *timestamp_ns);
   if (timestamp_ns) return consume_field(*candidate.field), timestamp_ns;
   for (Field& field : event.fields) {
     const FieldAlias* alias = kAliasTable.find_entry(field.path);
     if (alias == nullptr || alias->role != kTimestampRole || &field == candidate.field) continue;
-    timestamp_ns = parse_field_timestamp(field, *alias, timestamp_parser_);
+    timestamp_ns = parse_field_timestamp(field, *alias);
     if (!timestamp_ns) continue;
     consume_field(field);
     break;
@@ -255,8 +326,13 @@ std::string_view EventMapper::take_service(std::string_view fallback_service) {
   return default_service_.empty() ? fallback_service : default_service_;
 }
 
-std::string_view EventMapper::take_level() {
+std::string_view EventMapper::take_level(FieldList& event) {
   if (Field* field = candidates_[kLevelRole].field) {
+    const bool may_have_name = alias_counts_[kLevelRole] > 1 && !candidates_[kLevelRole].alias->name.empty();
+    if (const std::string_view name = may_have_name ? find_level_name(field->value, event.fields) : ""; !name.empty()) {
+      field->path = "level";
+      return name;
+    }
     bool is_consumed = false;
     const std::string_view level = FieldList::convert_level(*field, is_consumed);
     if (is_consumed) consume_field(*field);

@@ -12,6 +12,10 @@ namespace wintrail {
 
 struct FieldAlias;
 
+// Loggers number their levels on different scales: 40 is a warning in pino and an error in Python. If `level_text` is a
+// number, returns the level that another of `fields` gives by name. Otherwise returns an empty string.
+std::string_view find_level_name(std::string_view level_text, std::span<const Field> fields);
+
 class EventMapper {
  public:
   // Both arguments must outlive the mapper.
@@ -39,9 +43,11 @@ class EventMapper {
   void select_candidates(FieldList& event);
   void select_custom_candidates(FieldList& event);
   CoreRole find_custom_role(const Field& field) const;
+  std::optional<int64_t> parse_field_timestamp(const Field& field, const FieldAlias& alias);
+  void replace_unlikely_timestamp(FieldList& event, int64_t& timestamp_ns);
   std::optional<int64_t> take_timestamp(FieldList& event, uint64_t line_number);
   std::string_view take_service(std::string_view fallback_service);
-  std::string_view take_level();
+  std::string_view take_level(FieldList& event);
   std::string_view take_message(FieldList& event);
 
   RowSink& sink_;
@@ -51,6 +57,8 @@ class EventMapper {
   std::array<std::string_view, kNoRole> custom_names_;
   bool has_custom_names_ = false;
   std::array<Candidate, kNoRole> candidates_;
+  // How many fields of the event have an alias of each role.
+  std::array<uint32_t, kNoRole> alias_counts_{};
 };
 
 }  // namespace wintrail

@@ -96,7 +96,7 @@ void FieldList::read_event(JsonCursor& cursor) {
 
 void FieldList::read_value(JsonCursor& cursor, std::string_view path) {
   const char first = cursor.peek_character();
-  if (first == '"') return add_field(path, cursor.read_string(arena));
+  if (first == '"' || cursor.is_at_non_finite_number()) return add_field(path, cursor.read_as_text(arena));
   if (first != '{' || cursor.is_at_empty_object() || path.size() > kMaxParentPathBytes) {
     return add_field(path, cursor.read_json_text(arena), FieldType::kJson);
   }

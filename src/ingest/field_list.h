@@ -43,7 +43,6 @@ inline bool is_number(const Field& field) {
 struct FieldList {
   // Every leaf repeats its parents' path, so an object below a longer path is kept as JSON text instead.
   static constexpr size_t kMaxParentPathBytes = 256;
-  static constexpr size_t kMaxLevelBytes = 64;
   // A field takes up to 60 times the memory of its JSON text.
   static constexpr size_t kMaxFieldCount = 250'000;
 

@@ -5,6 +5,7 @@
 #include "common/fair_budget.h"
 #include "ingest/admission_window.h"
 #include "ingest/batch_decoder.h"
+#include "ingest/batch_key_pool.h"
 #include "ingest/decompressor.h"
 
 namespace wintrail {
@@ -71,6 +72,8 @@ class IngestGateway::Pipeline {
  public:
   Pipeline(NodeEnvironment environment, PieceSender::LocalWriter local_writer, const IngestOptions& options)
       : runtime_(environment.runtime),
+        directory_(environment.directory),
+        key_pool_(runtime_),
         max_request_bytes_(options.max_request_bytes),
         router_(*environment.directory.get_map()),
         piece_budget_(options.buffer_bytes / 2),
@@ -122,6 +125,7 @@ class IngestGateway::Pipeline {
       co_return Error{ErrorCode::kOverloaded, "the cluster is overloaded, and this sender has used its share"};
     }
 
+    request.format_version = directory_.get_map()->format_version;
     const BodyFormat format = request.format;
     const bool is_sender_waiting = request.is_sender_waiting;
     const std::shared_ptr<uint64_t> sender_service_hash = request.sender_service_hash;
@@ -133,12 +137,14 @@ class IngestGateway::Pipeline {
     }
     if (!*batch) co_return batch->get_error();
 
-    const BatchKey key = (*batch)->key ? *(*batch)->key : draw_batch_key();
+    BatchKeyLease key_lease(key_pool_, (*batch)->content_hash, (*batch)->identifies_retry);
+    const BatchKey key = key_lease.get_key();
     FairBudget::Reservation reservation = reserve_pieces(**batch, key, sender_service_hash.get());
     if (!reservation) co_return make_overload_error("decoded lines");
     const auto replies =
         co_await sender_.send_pieces(make_piece_requests(**batch, key, is_sender_waiting), std::move(reservation));
     if (!replies) co_return replies.get_error();
+    key_lease.mark_acknowledged();
     window_.record_acknowledgement(cost);
     co_return record_success(format, std::move(**batch), key, *replies);
   }
@@ -206,12 +212,6 @@ class IngestGateway::Pipeline {
     return piece_budget_.reserve_bytes(service_hash, row_bytes + (kPieceOverheadBytes * (batch.pieces.size() + 1)));
   }
 
-  BatchKey draw_batch_key() {
-    const uint64_t bits = runtime_.draw_random();
-    return {static_cast<uint32_t>(bits >> 32), static_cast<uint32_t>(bits),
-            static_cast<uint32_t>(runtime_.draw_random())};
-  }
-
   bool is_grant_needed(const DecodedPiece& piece) const {
     return piece.rows.size() > kMaxUngrantedBytes ||
            (piece.is_single_service && piece.rows.size() >= kMinGrantedPieceBytes &&
@@ -251,6 +251,8 @@ class IngestGateway::Pipeline {
   }
 
   Runtime& runtime_;
+  ClusterDirectory& directory_;
+  BatchKeyPool key_pool_;
   uint64_t max_request_bytes_;
   ShardRouter router_;
   FairBudget piece_budget_;  // Outlives sender_, which holds reservations.

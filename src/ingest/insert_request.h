@@ -27,7 +27,8 @@ enum class BodyFormat : uint8_t {
 inline constexpr std::array<std::string_view, 7> kBodyFormatNames = {
     "ndjson", "text", "otlp_protobuf", "otlp_json", "loki_protobuf", "loki_json", "elasticsearch_bulk"};
 
-enum class Compression : uint8_t { kNone, kGzip, kDeflate, kZstd, kSnappy };
+// kSnappy is a raw block or a framed stream, and kLz4 a sequence of frames.
+enum class Compression : uint8_t { kNone, kGzip, kDeflate, kZstd, kSnappy, kLz4 };
 
 // An empty string selects the default.
 struct DecodeParameters {
@@ -49,6 +50,10 @@ struct InsertRequest {
   DecodeParameters parameters;
   std::optional<std::string> idempotency_key;
   std::string tenant;  // Empty for the default tenant.
+  // The gateway sets it to ClusterMap::format_version. At 1, rows have no stream labels and no field with a core name.
+  uint32_t format_version = 2;
+  // With kElasticsearchBulk: the body is one document with this id, which may be empty, and has no action line.
+  std::optional<std::string> document_id;
   // The client appears to send its next request only after this one is answered.
   bool is_sender_waiting = false;
   // The hash of a service in this sender's previous batch, or 0. It selects the share of a request that is not decoded
@@ -68,6 +73,12 @@ inline bool is_rejected(BulkItem item) {
   return item == BulkItem::kUpdateRejected || item == BulkItem::kDeleteRejected;
 }
 
+// Consecutive items of a bulk request that name the same index.
+struct BulkIndexRun {
+  std::string index;
+  uint64_t item_count = 0;
+};
+
 // What the decoder has to tell the client.
 struct DecodeReport {
   static constexpr size_t kMaxWarningCount = 100;
@@ -76,6 +87,7 @@ struct DecodeReport {
   uint64_t warning_count = 0;
   std::vector<LineWarning> warnings;  // The first kMaxWarningCount.
   std::vector<BulkItem> bulk_items;
+  std::vector<BulkIndexRun> bulk_indexes;
 };
 
 struct InsertResult {

@@ -108,12 +108,30 @@ void JsonCursor::set_error(JsonError error) {
 }
 
 // Only whitespace can lie between the end of a token and the start of the next.
-std::string_view JsonCursor::read_token() {
+std::string_view JsonCursor::peek_token() const {
   const char* begin = text_ + token_[0];
   const char* end = text_ + token_[1];
-  ++token_;
   while (end[-1] == ' ' || end[-1] == '\n' || end[-1] == '\r' || end[-1] == '\t') --end;
   return {begin, end};
+}
+
+std::string_view JsonCursor::read_token() {
+  const std::string_view token = peek_token();
+  ++token_;
+  return token;
+}
+
+bool JsonCursor::is_at_non_finite_number() const {
+  if (!accepts_non_finite_numbers_ || is_at_end()) return false;
+  std::string_view token = peek_token();
+  if (token.starts_with('-') || token.starts_with('+')) token.remove_prefix(1);
+  return equals_ignoring_case(token, "nan") || equals_ignoring_case(token, "inf") ||
+         equals_ignoring_case(token, "infinity");
+}
+
+std::string_view JsonCursor::read_non_finite_number() {
+  has_read_non_finite_number_ = true;
+  return read_token();
 }
 
 std::string_view JsonCursor::read_unusual_string(TextArena& arena) {
@@ -157,7 +175,7 @@ std::string_view JsonCursor::read_json_text(TextArena& arena) {
 
 void JsonCursor::append_value(std::string& output, TextArena& arena) {
   const char first = peek_character();
-  if (first == '"') return append_json_string(output, read_string(arena));
+  if (first == '"' || is_at_non_finite_number()) return append_json_string(output, read_as_text(arena));
   if (first != '[' && first != '{') return void(output += read_literal());
   output += first;
   const auto append_element = [&] {

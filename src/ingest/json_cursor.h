@@ -36,6 +36,14 @@ class JsonCursor {
   // Failure(kBadRequest) unless it reads the whole body without an error.
   void read_document(std::string_view body, const std::function<void()>& read_root);
 
+  // Whether NaN and Infinity, which Python and other languages write into JSON, are read as strings or are errors.
+  void reset_non_finite_numbers(bool are_accepted) {
+    accepts_non_finite_numbers_ = are_accepted;
+    has_read_non_finite_number_ = false;
+  }
+  bool has_read_non_finite_number() const { return has_read_non_finite_number_; }
+  bool is_at_non_finite_number() const;
+
   // The first character of the next token.
   char peek_character() const { return text_[*token_]; }
   bool is_at_end() const { return token_ == end_token_; }
@@ -150,15 +158,16 @@ class JsonCursor {
   // Returns the text of a number, boolean or null. It is valid JSON even after an error, because the enveloped formats
   // process a row before they check for one.
   std::string_view read_literal();
-  // Returns the JSON text of any value, without whitespace.
+  // Returns the JSON text of any value but a non-finite number, without whitespace.
   std::string_view read_json_text(TextArena& arena);
-  // Returns the content of a string, or the JSON text of any other value.
+  // Returns the content of a string, the text of a non-finite number, or the JSON text of any other value.
   std::string_view read_as_text(TextArena& arena) {
-    return peek_character() == '"' ? read_string(arena) : read_json_text(arena);
+    if (peek_character() == '"') return read_string(arena);
+    return is_at_non_finite_number() ? read_non_finite_number() : read_json_text(arena);
   }
   void skip_value(TextArena& arena);
   // Reads a null, if that is the next value.
-  bool consume_null() { return peek_character() == 'n' && !read_literal().empty(); }
+  bool consume_null() { return peek_character() == 'n' && !is_at_non_finite_number() && !read_literal().empty(); }
   // True if the next value is an object with no members.
   bool is_at_empty_object() const { return peek_character() == '{' && text_[token_[1]] == '}'; }
 
@@ -192,7 +201,9 @@ class JsonCursor {
     if (!consume_character(closing)) set_error();
   }
 
+  std::string_view peek_token() const;
   std::string_view read_token();
+  std::string_view read_non_finite_number();
   // Handles errors, escapes, and whitespace after the string.
   std::string_view read_unusual_string(TextArena& arena);
   void throw_missing_member(std::string_view name) const;
@@ -206,6 +217,8 @@ class JsonCursor {
   const char* next_backslash_ = nullptr;
   int depth_ = 0;
   JsonError error_ = JsonError::kNone;
+  bool accepts_non_finite_numbers_ = false;
+  bool has_read_non_finite_number_ = false;
   size_t error_offset_ = 0;
   std::string json_text_;
 };

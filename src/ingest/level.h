@@ -10,6 +10,9 @@ namespace wintrail {
 // In order of severity.
 inline constexpr std::array<std::string_view, 6> kLevelNames = {"trace", "debug", "info", "warn", "error", "fatal"};
 
+// Longer text is not taken for a level.
+inline constexpr size_t kMaxLevelBytes = 64;
+
 // Whether `text` is an element of kLevelNames, without a branch on which one. Eight bytes must be readable at its
 // start.
 inline bool is_level_name(std::string_view text) {

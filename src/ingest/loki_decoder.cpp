@@ -1,15 +1,17 @@
-// Loki's push API. Labels and structured metadata become fields, and the line is the message, unparsed as in Loki.
+// Loki's push API. Labels become stream labels, structured metadata becomes fields, and the line is the message.
 
 #include "common/go_string.h"
 #include "common/timestamp.h"
 #include "ingest/decoders.h"
 #include "ingest/level.h"
+#include "ingest/level_detection.h"
 #include "ingest/protobuf.h"
 
 namespace wintrail {
 namespace {
 
-// Loki's own order. These labels stay fields, because dashboards select by them.
+// Both are in Loki's order.
+constexpr auto kServiceLabels = std::to_array<std::string_view>({"service_name", "service"});
 constexpr auto kInferredServiceLabels = std::to_array<std::string_view>(
     {"app", "application", "app_name", "name", "app_kubernetes_io_name", "container", "container_name",
      "k8s_container_name", "component", "workload", "job", "k8s_job_name"});
@@ -25,43 +27,89 @@ class StreamWriter {
 
   // Call this once the labels are in shared_fields.
   void start_stream() {
-    service_ = take_service();
-    level_ = take_level(labels_);
-    labels_.rename_reserved_fields();
+    service_ = select_service();
+    if (sink_.writes_version_1()) return start_version_1_stream();
+    level_ = detect_label_level(labels_.fields);
+    convert_to_stream_labels();
   }
 
   // Call this once the entry's metadata is in row_fields.
   void add_entry(std::optional<int64_t> timestamp_ns, std::string_view line) {
-    Row row{.service = service_, .level = level_, .message = line, .fields = labels_.fields};
+    Row row{.service = service_, .message = line, .fields = labels_.fields};
+    if (sink_.writes_version_1()) {
+      row.level = level_.empty() ? take_version_1_level(entry_) : level_;
+    } else {
+      row.level = detect_entry_level(line);
+    }
     if (!entry_.fields.empty()) {
-      if (level_.empty()) row.level = take_level(entry_);
       entry_.prepend_fields(labels_);
-      entry_.rename_reserved_fields();
+      if (sink_.writes_version_1()) entry_.rename_reserved_fields();
       row.fields = entry_.fields;
     }
     sink_.add_row(row, timestamp_ns);
   }
 
  private:
-  std::string_view take_service() {
-    std::string_view service;
-    for (const std::string_view name : {"service_name", "service"}) {
+  // Returns the first value of a label in `names` that is a valid service, or an empty string.
+  std::string_view find_service(std::span<const std::string_view> names) const {
+    for (const std::string_view name : names) {
       const size_t index = labels_.find_field(name);
-      if (index == labels_.fields.size()) continue;
-      const std::string_view value = labels_.fields[index].value;
-      if (service.empty() ? is_valid_service(value) : value == service) service = labels_.take_field(index);
-    }
-    if (service.empty()) service = default_service_;
-    for (size_t rank = 0; rank < kInferredServiceLabels.size() && service.empty(); ++rank) {
-      const size_t index = labels_.find_field(kInferredServiceLabels[rank]);
       if (index < labels_.fields.size() && is_valid_service(labels_.fields[index].value)) {
-        service = labels_.fields[index].value;
+        return labels_.fields[index].value;
       }
     }
+    return {};
+  }
+
+  std::string_view select_service() const {
+    std::string_view service = find_service(kServiceLabels);
+    if (service.empty()) service = default_service_;
+    if (service.empty()) service = find_service(kInferredServiceLabels);
     return service.empty() ? kUnknownService : service;
   }
 
-  static std::string_view take_level(FieldList& list) {
+  // Equal label sets give equal fields: sorted by name, without empty values, and with the last value of a repeated
+  // name.
+  void convert_to_stream_labels() {
+    std::vector<Field>& labels = labels_.fields;
+    std::erase_if(labels, [](const Field& label) { return label.value.empty(); });
+    if (labels.empty()) labels_.add_field("service_name", service_);
+    size_t path_bytes = 0;
+    for (const Field& label : labels) path_bytes += kStreamLabelPrefix.size() + label.path.size();
+    // In one block of the arena, the addresses of the paths give their input order.
+    labels_.arena.reserve_bytes(path_bytes);
+    const bool is_sorted = std::ranges::adjacent_find(labels, std::greater_equal(), &Field::path) == labels.end();
+    for (Field& label : labels) {
+      label.path = labels_.arena.store_text(kStreamLabelPrefix, label.path);
+      label.type = FieldType::kString;
+    }
+    if (is_sorted) return;
+    std::ranges::sort(labels, [](const Field& left, const Field& right) {
+      const int order = left.path.compare(right.path);
+      return order != 0 ? order < 0 : left.path.data() > right.path.data();
+    });
+    labels.erase(std::ranges::unique(labels, are_texts_equal, &Field::path).begin(), labels.end());
+  }
+
+  std::string_view detect_entry_level(std::string_view line) const {
+    for (const Field& field : entry_.fields) {
+      if (field.path == "detected_level") return normalize_loki_level(field.value);
+    }
+    if (!level_.empty()) return level_;
+    const std::string_view level = detect_label_level(entry_.fields);
+    return level.empty() ? detect_line_level(line) : level;
+  }
+
+  // Labels are ordinary fields, except for those that give the service and the level.
+  void start_version_1_stream() {
+    std::erase_if(labels_.fields, [this](const Field& label) {
+      return label.value == service_ && std::ranges::count(kServiceLabels, label.path) > 0;
+    });
+    level_ = take_version_1_level(labels_);
+    labels_.rename_reserved_fields();
+  }
+
+  static std::string_view take_version_1_level(FieldList& list) {
     if (const size_t index = list.find_field("level"); index < list.fields.size()) return list.take_level(index);
     for (const Field& field : list.fields) {
       if (field.path == "detected_level" || field.path == "severity") return normalize_level(field.value);
@@ -194,12 +242,32 @@ void read_json_entry(StreamWriter& writer, DecodeContext& context) {
   writer.add_entry(timestamp_ns, texts[1]);
 }
 
+void read_json_labels(DecodeContext& context) {
+  JsonCursor& cursor = context.cursor;
+  FieldList& labels = context.shared_fields;
+  // A stream label has no nesting, so {"a":{"b":1}} gives a_b.
+  const auto read_other_value = [&](std::string_view name) {
+    const size_t first_index = labels.fields.size();
+    labels.read_value(cursor, name);
+    if (context.sink.writes_version_1()) return;
+    for (Field& label : std::span(labels.fields).subspan(first_index)) {
+      std::string path(label.path);
+      std::ranges::replace(path, kPathSeparator, '_');
+      label.path = labels.arena.store_text(path);
+    }
+  };
+  cursor.visit_members(
+      labels.arena, [&](std::string_view name, std::string_view value) { labels.add_field(name, value); },
+      [&](std::string_view name, std::string_view text) { labels.add_field(name, text, FieldType::kJson); },
+      read_other_value);
+}
+
 void read_json_stream(StreamWriter& writer, DecodeContext& context) {
   JsonCursor& cursor = context.cursor;
   FieldList& labels = context.shared_fields;
   labels.clear_fields();
   cursor.visit_header_and_list(
-      "stream", "values", labels.arena, [&] { labels.read_object(cursor); }, [&] { writer.start_stream(); },
+      "stream", "values", labels.arena, [&] { read_json_labels(context); }, [&] { writer.start_stream(); },
       [&] { read_json_entry(writer, context); });
 }
 

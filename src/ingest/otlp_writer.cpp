@@ -1,7 +1,10 @@
 #include "ingest/otlp_writer.h"
 
 #include "common/json_text.h"
+#include "ingest/event_mapper.h"
 #include "ingest/level.h"
+#include "ingest/level_detection.h"
+#include "ingest/name_table.h"
 #include "io/http.h"
 
 namespace wintrail {
@@ -9,6 +12,30 @@ namespace {
 
 constexpr uint64_t kSeveritiesPerLevel = 4;
 constexpr size_t kMaxValueDepth = 32;
+
+struct AttributeName {
+  std::string_view name;
+};
+
+// With service.name, these are the resource attributes that Loki makes stream labels by default.
+constexpr auto kStreamAttributes = std::to_array<AttributeName>({{"service.namespace"},
+                                                                 {"service.instance.id"},
+                                                                 {"deployment.environment"},
+                                                                 {"deployment.environment.name"},
+                                                                 {"cloud.region"},
+                                                                 {"cloud.availability_zone"},
+                                                                 {"container.name"},
+                                                                 {"k8s.cluster.name"},
+                                                                 {"k8s.container.name"},
+                                                                 {"k8s.cronjob.name"},
+                                                                 {"k8s.daemonset.name"},
+                                                                 {"k8s.deployment.name"},
+                                                                 {"k8s.job.name"},
+                                                                 {"k8s.namespace.name"},
+                                                                 {"k8s.pod.name"},
+                                                                 {"k8s.replicaset.name"},
+                                                                 {"k8s.statefulset.name"}});
+constexpr NameTable kStreamAttributeTable(kStreamAttributes);
 
 void add_text_field(FieldList& list, std::string_view path, std::string_view value) {
   if (!value.empty()) list.add_field(path, value);
@@ -57,7 +84,27 @@ void OtlpWriter::start_resource() {
   } else {
     service_ = default_service_.empty() ? kUnknownService : default_service_;
   }
+  if (!context_.sink.writes_version_1()) mark_stream_labels();
   resource_field_count_ = resource.fields.size();
+}
+
+// Moves the stream labels to the front, sorted by name.
+void OtlpWriter::mark_stream_labels() {
+  static const std::string kServiceNamePath = std::string(kStreamLabelPrefix) + "service_name";
+  FieldList& resource = context_.shared_fields;
+  auto labels_end = resource.fields.begin();
+  for (auto field = labels_end; field != resource.fields.end(); ++field) {
+    const AttributeName* attribute = kStreamAttributeTable.find_entry(field->path);
+    if (attribute == nullptr || attribute->name != field->path || field->value.empty()) continue;
+    const std::string_view path = resource.arena.store_text(kStreamLabelPrefix, field->path);
+    const auto position = std::ranges::lower_bound(resource.fields.begin(), labels_end, path, {}, &Field::path);
+    if (position->path == path) continue;
+    field->path = path;
+    std::rotate(position, field, field + 1);
+    ++labels_end;
+  }
+  // A row without a stream label would have the series of its service and level.
+  if (labels_end == resource.fields.begin()) resource.fields.insert(labels_end, {kServiceNamePath, service_});
 }
 
 void OtlpWriter::add_scope_name(std::string_view name, std::string_view version) {
@@ -75,7 +122,7 @@ void OtlpWriter::add_record(const OtlpRecord& record) {
   const bool has_body = record.body.type == FieldType::kString || record.body.text != "null";
   Row row{.service = service_, .level = convert_severity(record), .message = has_body ? record.body.text : ""};
   const std::optional<int64_t> timestamp_ns = convert_times(record);
-  list.rename_reserved_fields();
+  if (context_.sink.writes_version_1()) list.rename_reserved_fields();
   row.fields = list.fields;
   context_.sink.add_row(row, timestamp_ns);
 }
@@ -84,13 +131,23 @@ std::string_view OtlpWriter::convert_severity(const OtlpRecord& record) {
   FieldList& list = context_.row_fields;
   const uint64_t offset = record.severity_number - 1;
   const bool has_level = offset < kSeveritiesPerLevel * kLevelNames.size();
-  if (!has_level || offset % kSeveritiesPerLevel != 0)
-    add_number_field(list, "severity_number", record.severity_number);
-  const std::string_view level = has_level ? kLevelNames[offset / kSeveritiesPerLevel] : "";
-  if (record.severity_text != level) add_text_field(list, "level", record.severity_text);
-  if (has_level) return level;
-  const size_t index = record.severity_text.empty() ? list.find_field("level") : list.fields.size() - 1;
-  return index < list.fields.size() ? list.take_level(index) : "";
+  const std::string_view level = has_level ? kLevelNames[offset / kSeveritiesPerLevel] : detect_level(record);
+  // Queries for Loki filter on these two.
+  add_number_field(list, "severity_number", record.severity_number);
+  add_text_field(list, "severity_text", record.severity_text);
+  if (!are_texts_equal(record.severity_text, level)) add_text_field(list, "level_raw", record.severity_text);
+  return level;
+}
+
+// For a record without a valid severity number.
+std::string_view OtlpWriter::detect_level(const OtlpRecord& record) {
+  const FieldList& list = context_.row_fields;
+  std::string_view text = record.severity_text;
+  if (text.empty() || text.size() > kMaxLevelBytes) text = detect_label_level(list.fields);
+  if (text.empty()) text = detect_line_level(record.body.text);
+  std::string_view level = find_level_name(text, list.fields);
+  if (level.empty()) level = normalize_level(text);
+  return level.empty() ? text : level;
 }
 
 std::optional<int64_t> OtlpWriter::convert_times(const OtlpRecord& record) {

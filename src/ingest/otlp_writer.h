@@ -61,6 +61,8 @@ class OtlpWriter {
  private:
   void add_map(FieldList& list, std::string_view path, std::string_view json_text);
   std::string_view convert_severity(const OtlpRecord& record);
+  std::string_view detect_level(const OtlpRecord& record);
+  void mark_stream_labels();
   std::optional<int64_t> convert_times(const OtlpRecord& record);
 
   std::string_view default_service_;

@@ -1,5 +1,10 @@
 #include "ingest/row_sink.h"
 
+#include "ingest/text.h"
+#include "part/codec/buffer.h"
+#include "part/service_alias.h"
+#include "part/service_key.h"
+
 namespace wintrail {
 namespace {
 
@@ -9,28 +14,69 @@ constexpr uint64_t kMaxSharedBufferBytes = 256 << 10;
 
 }  // namespace
 
-void RowSink::start_batch(const ShardRouter& router, int64_t arrival_time_ns, uint64_t max_encoded_bytes) {
+void RowSink::start_batch(const ShardRouter& router, const InsertRequest& request, int64_t arrival_time_ns,
+                          uint64_t max_encoded_bytes) {
   router_ = router;
   groups_.resize(router.get_group_count());
-  arrival_time_ns_ = arrival_time_ns;
+  tenant_ = request.tenant;
+  const std::string tenant_prefix = make_tenant_prefix(tenant_);
+  tenant_prefix_size_ = tenant_prefix.size();
+  service_key_.resize(tenant_prefix_size_ + kMaxServiceBytes + columnar::kPaddingBytes);
+  std::ranges::copy(tenant_prefix, service_key_.begin());
+  alias_keys_.clear();
+  last_alias_service_.clear();
+  writes_version_1_ = request.format_version == 1;
+  arrival_time_ns_ = next_assigned_time_ns_ = arrival_time_ns;
   max_encoded_bytes_ = max_encoded_bytes;
   encoded_bytes_ = path_bytes_ = 0;
   report_ = {};
-  own_timestamp_count_ = 0;
-  has_fine_timestamps_ = false;
+  evidence_ = {};
+  identified_row_count_ = 0;
 }
 
 void RowSink::add_row(Row& row, std::optional<int64_t> own_timestamp_ns) {
-  row.timestamp_ns = own_timestamp_ns.value_or(arrival_time_ns_);
-  if (own_timestamp_ns) record_timestamp(*own_timestamp_ns);
-  for (const Field& field : row.fields) path_bytes_ += field.path.size();
+  row.timestamp_ns = own_timestamp_ns ? *own_timestamp_ns : next_assigned_time_ns_++;
+  if (own_timestamp_ns) evidence_.add_timestamp(*own_timestamp_ns);
+  for (const Field& field : row.fields) {
+    path_bytes_ += field.path.size();
+    std::string_view name = field.path;
+    name.remove_prefix(is_stream_label(name) ? kStreamLabelPrefix.size() : 0);
+    if (is_service_label(name) && !are_texts_equal(field.value, row.service)) add_alias_rows(field.value, row.service);
+  }
+  if (tenant_prefix_size_ > 0) row.service = write_service_key(row.service);
   route_row(row, &RowBatchBuilder::add_row);
 }
 
-void RowSink::add_encoded_row(const EncodedRow& row, uint64_t path_bytes) {
-  record_timestamp(row.timestamp_ns);
+void RowSink::add_encoded_row(EncodedRow row, uint64_t path_bytes) {
+  evidence_.add_timestamp(row.timestamp_ns);
   path_bytes_ += path_bytes;
+  if (tenant_prefix_size_ > 0) row.service = write_service_key(row.service);
   route_row(row, &RowBatchBuilder::add_encoded_row);
+}
+
+std::string_view RowSink::write_service_key(std::string_view service) {
+  WINTRAIL_CHECK(service.size() <= kMaxServiceBytes, "a service has {} bytes", service.size());
+  return {service_key_.data(), std::ranges::copy(service, &service_key_[tenant_prefix_size_]).out};
+}
+
+void RowSink::add_alias_rows(std::string_view label_value, std::string_view service) {
+  if (writes_version_1_ || !is_valid_service(label_value)) return;
+  if (service == last_alias_service_ && label_value == last_alias_label_value_) return;
+  last_alias_label_value_ = label_value;
+  last_alias_service_ = service;
+  const auto [key, is_new] = alias_keys_.insert(make_alias_key(tenant_, label_value, service));
+  if (!is_new) return;
+  const Row row{.timestamp_ns = kAliasTimestampNs, .service = *key};
+  const auto add_to_group = [&](Group& group) {
+    const uint64_t previous_bytes = group.builder.get_byte_count();
+    group.builder.add_row(row);
+    ++group.alias_row_count;
+    encoded_bytes_ += group.builder.get_byte_count() - previous_bytes;
+  };
+  const uint32_t label_group = router_->select_group(write_service_key(label_value));
+  const uint32_t service_group = router_->select_group(write_service_key(service));
+  add_to_group(groups_[label_group]);
+  if (service_group != label_group) add_to_group(groups_[service_group]);
 }
 
 template <class AnyRow>
@@ -58,17 +104,15 @@ template <class AnyRow>
   }
 }
 
-// A program can log the same text twice within a second or a millisecond, and a shipper can send each in its own
-// request. So a timestamp must be finer than a millisecond, or the body must span several that are finer than a second.
-void RowSink::record_timestamp(int64_t timestamp_ns) {
-  if (own_timestamp_count_++ == 0) first_timestamp_ns_ = timestamp_ns;
-  if (has_fine_timestamps_) return;
-  const bool has_fraction = timestamp_ns % 1'000'000'000 != 0 || first_timestamp_ns_ % 1'000'000'000 != 0;
-  has_fine_timestamps_ = timestamp_ns % 1'000'000 != 0 || (has_fraction && timestamp_ns != first_timestamp_ns_);
-}
-
-bool RowSink::has_distinctive_timestamps() const {
-  return has_fine_timestamps_ && 2 * own_timestamp_count_ > report_.line_count;
+bool RowSink::has_retry_evidence(const std::vector<DecodedPiece>& pieces) {
+  if (identified_row_count_ == report_.line_count) return true;
+  if (report_.line_count < RetryEvidence::kMinDistinctCount) return false;
+  // Timestamps settle most batches, so the decoders do not search the rows' text.
+  for (const DecodedPiece& piece : pieces) {
+    if (evidence_.is_sufficient()) break;
+    visit_batch_rows(piece.rows, [this](const Row& row) { evidence_.add_row_text(row); });
+  }
+  return evidence_.is_sufficient();
 }
 
 std::vector<DecodedPiece> RowSink::finish_pieces() {
@@ -78,8 +122,8 @@ std::vector<DecodedPiece> RowSink::finish_pieces() {
   SharedArena arena(encoded_bytes_ <= kMaxSharedBufferBytes ? encoded_bytes_ : 0);
   for (uint32_t index = 0; index < groups_.size(); ++index) {
     Group& group = groups_[index];
-    const uint64_t row_count = group.builder.get_row_count();
-    if (row_count == 0) continue;
+    if (group.builder.get_row_count() == 0) continue;
+    const uint64_t row_count = group.builder.get_row_count() - std::exchange(group.alias_row_count, 0);
     const bool is_single_service = 8 * group.lead_bytes >= 7 * group.builder.get_byte_count();
     pieces.push_back({index, group.builder.finish(&arena), row_count, group.leading_service_hash, is_single_service});
     group.lead_bytes = 0;

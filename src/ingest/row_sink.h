@@ -1,12 +1,15 @@
 // Receives the rows of one batch from any decoder, and sorts them into one piece per shard group.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <optional>
 #include <vector>
 
 #include "common/result.h"
 #include "coordination/routing.h"
 #include "ingest/insert_request.h"
+#include "ingest/retry_evidence.h"
 #include "part/row_batch.h"
 
 namespace wintrail {
@@ -17,10 +20,16 @@ inline constexpr size_t kMaxServiceBytes = 1024;
 
 inline bool is_valid_service(std::string_view name) { return !name.empty() && name.size() <= kMaxServiceBytes; }
 
+// Whether queries see a field or stream label with this `name` as `service` or `service_name`.
+[[gnu::always_inline]] inline bool is_service_label(std::string_view name) {
+  constexpr std::string_view kPrefix = "service";
+  return name.starts_with(kPrefix) && (name.size() == kPrefix.size() || name.substr(kPrefix.size() + 1) == "name");
+}
+
 struct DecodedPiece {
   uint32_t group = 0;
   SharedBytes rows;
-  uint64_t row_count = 0;
+  uint64_t row_count = 0;          // Without alias rows.
   uint64_t service_hash = 0;       // Of the service with most of the piece's bytes, if there is one.
   bool is_single_service = false;  // That service has nearly all of them.
 };
@@ -28,12 +37,20 @@ struct DecodedPiece {
 // The builders' buffers are reused from batch to batch. After a Failure, discard the sink.
 class RowSink {
  public:
-  void start_batch(const ShardRouter& router, int64_t arrival_time_ns, uint64_t max_encoded_bytes);
+  void start_batch(const ShardRouter& router, const InsertRequest& request, int64_t arrival_time_ns,
+                   uint64_t max_encoded_bytes);
+  // See InsertRequest::format_version.
+  bool writes_version_1() const { return writes_version_1_; }
+  int64_t get_arrival_time_ns() const { return arrival_time_ns_; }
 
-  // Sets row.timestamp_ns to `own_timestamp_ns`, or else to the arrival time. Throws Failure(kTooLarge).
+  // Sets row.timestamp_ns to `own_timestamp_ns`, or else to the arrival time plus a nanosecond for each earlier row
+  // without one, because Loki's clients page by time alone. Replaces row.service, which must be valid, with its key.
+  // Throws Failure(kTooLarge).
   void add_row(Row& row, std::optional<int64_t> own_timestamp_ns);
-  // For a row with its own timestamp. `path_bytes` is the total size of its fields' paths.
-  void add_encoded_row(const EncodedRow& row, uint64_t path_bytes);
+  // For a row with its own timestamp and no service label. `path_bytes` is the total size of its fields' paths.
+  void add_encoded_row(EncodedRow row, uint64_t path_bytes);
+  // Call this for each row that has a document id from its sender.
+  void count_identified_row() { ++identified_row_count_; }
   // `make_message` is called only for the warnings that are reported.
   template <class MessageMaker>
   void add_warning(uint64_t line_number, MessageMaker make_message) {
@@ -43,9 +60,9 @@ class RowSink {
   DecodeReport& get_report() { return report_; }
   uint64_t get_encoded_bytes() const { return encoded_bytes_; }
 
-  // True if the rows' own timestamps make it implausible that anyone sends the same body twice on purpose.
-  bool has_distinctive_timestamps() const;
   std::vector<DecodedPiece> finish_pieces();
+  // True if nobody would send the same rows twice on purpose. `pieces` is the result of finish_pieces.
+  bool has_retry_evidence(const std::vector<DecodedPiece>& pieces);
 
  private:
   struct Group {
@@ -53,22 +70,35 @@ class RowSink {
     // A Boyer-Moore majority vote, weighted by bytes.
     uint64_t leading_service_hash = 0;
     uint64_t lead_bytes = 0;
+    uint64_t alias_row_count = 0;
   };
 
   template <class AnyRow>
   void route_row(const AnyRow& row, void (RowBatchBuilder::*add_to_builder)(const AnyRow&));
-  void record_timestamp(int64_t timestamp_ns);
+  // The result is padded, and valid until the next call.
+  std::string_view write_service_key(std::string_view service);
+  // Lets a query for the service `label_value` find the rows that are stored under `service`. See service_alias.h.
+  void add_alias_rows(std::string_view label_value, std::string_view service);
 
   std::optional<ShardRouter> router_;
   std::vector<Group> groups_;
+  std::string tenant_;
+  // Starts with the tenant's prefix.
+  std::string service_key_;
+  size_t tenant_prefix_size_ = 0;
+  absl::flat_hash_set<std::string> alias_keys_;
+  // The arguments of the last add_alias_rows call, which the rows of a stream repeat.
+  std::string last_alias_label_value_;
+  std::string last_alias_service_;
+  bool writes_version_1_ = false;
   int64_t arrival_time_ns_ = 0;
+  int64_t next_assigned_time_ns_ = 0;
   uint64_t max_encoded_bytes_ = 0;
   uint64_t encoded_bytes_ = 0;
   uint64_t path_bytes_ = 0;
   DecodeReport report_;
-  uint64_t own_timestamp_count_ = 0;
-  int64_t first_timestamp_ns_ = 0;
-  bool has_fine_timestamps_ = false;
+  RetryEvidence evidence_;
+  uint64_t identified_row_count_ = 0;
 };
 
 }  // namespace wintrail

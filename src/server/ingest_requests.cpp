@@ -22,10 +22,12 @@ Compression select_compression(const HttpRequest& request, BodyFormat format) {
   if (encoding == "gzip" || encoding == "x-gzip") return Compression::kGzip;
   if (encoding == "deflate" || encoding == "zlib") return Compression::kDeflate;
   if (encoding == "zstd") return Compression::kZstd;
-  if (encoding == "snappy") return Compression::kSnappy;
+  if (encoding == "snappy" || encoding == "x-snappy-framed") return Compression::kSnappy;
+  if (encoding == "lz4") return Compression::kLz4;
   if (!encoding.empty() && encoding != "identity" && encoding != "none") {
     throw_failure(ErrorCode::kUnsupported,
-                  "Content-Encoding \"{}\" is not supported; use gzip, deflate, zstd or snappy", repair_utf8(encoding));
+                  "Content-Encoding \"{}\" is not supported; use gzip, deflate, zstd, snappy or lz4",
+                  repair_utf8(encoding));
   }
   // A compressed file that is posted without the header would otherwise be stored as garbage.
   const bool is_protobuf = format == BodyFormat::kLokiProtobuf || format == BodyFormat::kOtlpProtobuf;
@@ -60,6 +62,7 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
   InsertRequest insert{.format = format,
                        .compression = select_compression(request, format),
                        .parameters = parse_decode_parameters(request, default_index),
+                       .tenant = request.tenant,
                        .is_sender_waiting = is_sender_waiting(request),
                        .sender_service_hash = request.connection_tag};
   if (const auto key = request.find_header("idempotency-key"); key && !key->empty()) insert.idempotency_key = *key;

@@ -1,19 +1,22 @@
-// The first byte selects the protocol and the compression. Whatever is accepted must yield rows that a query can write
-// as valid JSON.
+// The first byte selects the protocol, the compression and the format version. Whatever is accepted must yield rows
+// that a query can write as valid JSON.
 #include <snappy.h>
 
 #include <boost/json/parse.hpp>
 
 #include "ingest/batch_decoder.h"
 #include "ingest/text.h"
+#include "part/service_alias.h"
 
 namespace wintrail {
 namespace {
 
-void check_field(const Field& field) {
-  std::string path(field.path);
+void check_field(const Field& field, uint32_t format_version) {
+  const bool is_label = format_version > 1 && is_stream_label(field.path);
+  std::string path(field.path.substr(is_label ? kStreamLabelPrefix.size() : 0));
   const std::string_view first_key = field.path.substr(0, field.path.find(kPathSeparator));
-  WINTRAIL_CHECK(first_key != "timestamp" && first_key != "service" && first_key != "level" && first_key != "message",
+  WINTRAIL_CHECK(format_version > 1 || (first_key != "timestamp" && first_key != "service" && first_key != "level" &&
+                                        first_key != "message"),
                  "field {} collides with a core field", first_key);
   std::ranges::replace(path, kPathSeparator, '.');
   WINTRAIL_CHECK(is_valid_utf8(path) && is_valid_utf8(field.value), "a field is not valid UTF-8");
@@ -23,15 +26,16 @@ void check_field(const Field& field) {
   WINTRAIL_CHECK(!error || error == boost::json::error::exponent_overflow, "invalid JSON value {}", field.value);
 }
 
-void check_batch(const DecodedBatch& batch) {
+void check_batch(const DecodedBatch& batch, uint32_t format_version) {
   uint64_t row_count = 0;
   for (const DecodedPiece& piece : batch.pieces) {
     visit_batch_rows(piece.rows, [&](const Row& row) {
+      if (row.timestamp_ns == kAliasTimestampNs && row.service.starts_with(kTenantSeparator)) return;
       ++row_count;
       WINTRAIL_CHECK(is_valid_service(row.service), "invalid service of {} bytes", row.service.size());
       WINTRAIL_CHECK(is_valid_utf8(row.service) && is_valid_utf8(row.level) && is_valid_utf8(row.message),
                      "a core field is not valid UTF-8");
-      std::ranges::for_each(row.fields, check_field);
+      for (const Field& field : row.fields) check_field(field, format_version);
     });
   }
   WINTRAIL_CHECK(row_count == batch.report.line_count, "{} rows for {} lines", row_count, batch.report.line_count);
@@ -46,7 +50,7 @@ std::string describe_json_line(std::string line, const ShardRouter& router) {
   const auto batch = capture_failure([&] { return decode_batch(request, router, 0, 1 << 17); });
   if (!batch || (batch->report.warning_count > 0 && batch->report.warnings.back().message.ends_with("message")))
     return {};
-  check_batch(*batch);
+  check_batch(*batch, request.format_version);
   std::string text;
   visit_batch_rows(batch->pieces.at(0).rows, [&](const Row& row) {
     text = fmt::format("{}\n{}\n{}\n{}", row.timestamp_ns, row.service, row.level, row.message);
@@ -60,7 +64,7 @@ std::string describe_json_line(std::string line, const ShardRouter& router) {
 void compare_scanner_with_cursor(std::string_view body, const ShardRouter& router) {
   if (!body.starts_with('{')) return;
   const std::string_view members = body.substr(1, body.find_first_of("\r\n") - 1);
-  for (const char* core : {"", R"("timestamp":"2027-01-08T02:37:36Z","service":"a","level":"info","message":"",)"}) {
+  for (const char* core : {"", R"("timestamp":"2027-01-08T02:37:36Z","service":"a","level":"info","message":"m",)"}) {
     WINTRAIL_CHECK(describe_json_line(fmt::format("{{{}{}", core, members), router) ==
                        describe_json_line(fmt::format("{{\t{}{}", core, members), router),
                    "the scanner and the cursor disagree");
@@ -72,14 +76,16 @@ void compare_scanner_with_cursor(std::string_view body, const ShardRouter& route
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size == 0) return 0;
   const std::string_view body(reinterpret_cast<const char*>(data + 1), size - 1);
-  InsertRequest request{
-      .format = static_cast<BodyFormat>((data[0] & 7) % kBodyFormatNames.size()),
-      .compression = data[0] < 0xe0 ? Compression::kNone : static_cast<Compression>(1 + (data[0] >> 3 & 3)),
-      .body = std::string(body)};
+  InsertRequest request{.format = static_cast<BodyFormat>((data[0] & 7) % kBodyFormatNames.size()),
+                        .compression = data[0] < 0xd8   ? Compression::kNone
+                                       : data[0] < 0xe0 ? Compression::kLz4
+                                                        : static_cast<Compression>(1 + (data[0] >> 3 & 3)),
+                        .body = std::string(body),
+                        .format_version = (data[0] & 0xc0) == 0x80 ? 1U : 2U};
   if (request.format == BodyFormat::kLokiProtobuf) snappy::Compress(body.data(), body.size(), &request.body);
   const ShardRouter router(ClusterMap{.shards_per_group = 1, .shards = std::vector<ShardPlacement>(2)});
   const auto batch = capture_failure([&] { return decode_batch(request, router, 0, 1 << 16); });
-  if (batch) check_batch(*batch);
+  if (batch) check_batch(*batch, request.format_version);
   if (request.format == BodyFormat::kLines) compare_scanner_with_cursor(body, router);
   return 0;
 }

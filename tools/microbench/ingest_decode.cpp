@@ -23,6 +23,7 @@ namespace {
 using protozero::pbf_writer;
 
 constexpr uint64_t kMaxBodyBytes = uint64_t{64} << 20;
+constexpr int64_t kArrivalTimeNs = 2'000'000'000'000'000'000;
 constexpr int kRunCount = 7;
 
 ShardRouter make_router(size_t shard_count) {
@@ -121,9 +122,10 @@ std::string encode_streams(const std::string& ndjson, BodyFormat format) {
   InsertRequest request{.body = ndjson};
   const bool is_loki = format == BodyFormat::kLokiJson || format == BodyFormat::kLokiProtobuf;
   std::map<std::pair<std::string, std::string>, std::string> streams;
-  visit_batch_rows(decode_batch(request, make_router(1), 0, kMaxBodyBytes).pieces.at(0).rows, [&](const Row& row) {
-    append_record(streams[{std::string(row.service), std::string(is_loki ? row.level : "")}], row, format);
-  });
+  visit_batch_rows(
+      decode_batch(request, make_router(1), kArrivalTimeNs, kMaxBodyBytes).pieces.at(0).rows, [&](const Row& row) {
+        append_record(streams[{std::string(row.service), std::string(is_loki ? row.level : "")}], row, format);
+      });
   std::string body;
   for (const auto& [labels, records] : streams) append_stream(body, labels.first, labels.second, records, format);
   if (format == BodyFormat::kOtlpProtobuf) return body;
@@ -169,7 +171,7 @@ void measure_requests(std::string_view name, const std::vector<InsertRequest>& r
     for (const InsertRequest& original : requests) {
       request = original;
       const double start_seconds = read_cpu_seconds();
-      const DecodedBatch batch = decode_batch(request, router, 0, kMaxBodyBytes);
+      const DecodedBatch batch = decode_batch(request, router, kArrivalTimeNs, kMaxBodyBytes);
       cpu_seconds += read_cpu_seconds() - start_seconds;
       line_count += batch.report.line_count;
       body_bytes += batch.body_bytes;

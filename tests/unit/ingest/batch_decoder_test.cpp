@@ -1,7 +1,10 @@
 #include <libdeflate.h>
+#include <lz4frame.h>
 #include <zstd.h>
 
 #include "decoding.h"
+#include "part/service_alias.h"
+#include "part/service_key.h"
 
 namespace wintrail {
 namespace {
@@ -14,6 +17,10 @@ std::string compress_body(std::string_view body, Compression compression) {
   std::string output(body.size() + 1024, '\0');
   if (compression == Compression::kZstd) {
     output.resize(ZSTD_compress(output.data(), output.size(), body.data(), body.size(), 1));
+    return output;
+  }
+  if (compression == Compression::kLz4) {
+    output.resize(LZ4F_compressFrame(output.data(), output.size(), body.data(), body.size(), nullptr));
     return output;
   }
   const std::unique_ptr<libdeflate_compressor, decltype(&libdeflate_free_compressor)> compressor(
@@ -30,7 +37,8 @@ class CompressedBody : public testing::TestWithParam<Compression> {
   }
 };
 INSTANTIATE_TEST_SUITE_P(All, CompressedBody,
-                         testing::Values(Compression::kGzip, Compression::kDeflate, Compression::kZstd));
+                         testing::Values(Compression::kGzip, Compression::kDeflate, Compression::kZstd,
+                                         Compression::kLz4));
 
 TEST_P(CompressedBody, HasTheRowsAndTheKeyOfThePlainBody) {
   InsertRequest request = make_request(kStampedLine);
@@ -38,7 +46,7 @@ TEST_P(CompressedBody, HasTheRowsAndTheKeyOfThePlainBody) {
   const DecodedBatch plain = decode_request({.body = std::string(kStampedLine) + kStampedLine});
   const DecodedBatch batch = decode_request(request);
   EXPECT_EQ(format_rows(batch), format_rows(plain));
-  EXPECT_EQ(batch.key.value(), plain.key.value());
+  EXPECT_EQ(batch.content_hash, plain.content_hash);
 }
 
 TEST_P(CompressedBody, IsLimitedAfterDecompression) {
@@ -53,20 +61,68 @@ TEST_P(CompressedBody, IsRefusedWhenTruncated) {
   }
 }
 
-bool has_key(std::initializer_list<const char*> timestamps) {
-  std::string body;
-  for (const char* timestamp : timestamps) body += fmt::format("{{\"timestamp\":\"{}\"}}\n", timestamp);
-  return decode_request({.body = body}).key.has_value();
+// 0xe3069283 is the published CRC-32C of "123456789", and e5 b0 8a c7 its masked form.
+TEST(FramedSnappy, ReadsEachChunkTypeAndVerifiesChecksums) {
+  using namespace std::string_literals;
+  const std::string body = "\xff\x06\0\0sNaPpY"s + "\x01\x0d\0\0\xe5\xb0\x8a\xc7"s + "123456789" + "\xfe\x01\0\0\0"s +
+                           "\0\x0f\0\0\xe5\xb0\x8a\xc7\x09\x20"s + "123456789";
+  EXPECT_EQ(format_rows(decode_request({.compression = Compression::kSnappy, .body = body})),
+            decode_rows("123456789123456789"));
+  const std::string truncated = body.substr(0, body.size() - 1);
+  for (const std::string& corrupt : {truncated, truncated + "0", body + "\x02\0\0\0"s, body + "\x01\0\0\0"s}) {
+    EXPECT_EQ(get_decode_error({.compression = Compression::kSnappy, .body = corrupt}).code, ErrorCode::kBadRequest);
+  }
 }
 
-TEST(BatchKey, ComesFromTheBodyOnlyIfItsTimestampsShowARetry) {
-  EXPECT_TRUE(has_key({"1799375856.000001"}));
-  EXPECT_TRUE(has_key({"1799375856.001", "1799375856.002"}));
-  EXPECT_TRUE(has_key({"1799375856.001", "1799375857", "none"}));
-  EXPECT_FALSE(has_key({"none"}));
-  EXPECT_FALSE(has_key({"1799375856", "1799375857.000000"}));
-  EXPECT_FALSE(has_key({"1799375856.001", "1799375856.001"}));
-  EXPECT_FALSE(has_key({"1799375856.000001", "none"}));
+// Formats `line_format` with each number from 10.
+bool identifies_retry(std::string_view line_format, int line_count, BodyFormat format = BodyFormat::kLines) {
+  std::string body;
+  for (int index = 0; index < line_count; ++index) body += fmt::format(fmt::runtime(line_format), 10 + index) + '\n';
+  return decode_request({.format = format, .body = body}).identifies_retry;
+}
+
+TEST(BatchKey, ComesFromTheBodyWithTenSubSecondTimesOrTraceIds) {
+  for (const char* line_format :
+       {R"({{"timestamp":1799375856.0{}}})", R"({{"time":"2027-01-08T02:37:{}.5Z"}})",
+        "2027-01-08 02:37:36,0{} a\n at b", "17993758{}.250 GET",
+        R"({{"time":1799375856,"msg":"I0108 02:37:36.0000{} a"}})", R"({{"traceId":"00000000000000{}"}})",
+        R"({{"trace":{{"id":"00000000000000{}"}}}})"}) {
+    EXPECT_TRUE(identifies_retry(line_format, 10)) << line_format;
+    EXPECT_FALSE(identifies_retry(line_format, 9)) << line_format;
+  }
+  for (size_t offset = 0; offset < 200; ++offset) {
+    EXPECT_TRUE(identifies_retry(std::string(offset, 'a') + " 17993758{}.1", 10)) << offset;
+  }
+}
+
+TEST(BatchKey, IsRandomForBodiesThatDistinctEventsCanRepeat) {
+  for (const char* line_format :
+       {"line {}", R"({{"timestamp":17993758{}}})", R"({{"timestamp":1799375856.000001,"n":{}}})", "02:37:{}.000 a",
+        "02:37:36.123456 frame {}", "10.0.0.{} took 1.5", R"({{"trace_id":"{}"}})",
+        R"({{"trace_id":"0000000000000001","n":{}}})"}) {
+    EXPECT_FALSE(identifies_retry(line_format, 40)) << line_format;
+  }
+}
+
+TEST(BatchKey, ComesFromTheBodyIfEveryDocumentHasAnId) {
+  EXPECT_TRUE(identifies_retry("{{\"create\":{{\"_id\":\"{}\"}}}}\n{{}}", 1, BodyFormat::kElasticsearchBulk));
+  EXPECT_FALSE(identifies_retry("{{\"create\":{{\"_id\":\"{}\"}}}}\n{{}}\n{{\"create\":{{}}}}\n{{}}", 1,
+                                BodyFormat::kElasticsearchBulk));
+}
+
+TEST(BatchKey, OfTheDefaultTenantIsThatOfFormatVersion1) {
+  const BatchKey expected_key{0x847e2422, 0xb10d8456, 0xda5763bb};
+  for (const uint32_t format_version : {1, 2}) {
+    EXPECT_EQ(decode_request({.body = "a", .idempotency_key = "1", .format_version = format_version}).content_hash,
+              expected_key);
+  }
+}
+
+TEST(BatchKey, DiffersBetweenFormatVersionsThatRouteALineDifferently) {
+  const std::string body = R"({"service":"a","loss":NaN})";
+  const DecodedBatch old_batch = decode_request({.body = body, .format_version = 1});
+  EXPECT_THAT(format_rows(old_batch), ElementsAre("arrival|unknown_service||" + body));
+  EXPECT_NE(old_batch.content_hash, decode_request({.body = body}).content_hash);
 }
 
 TEST(BatchKey, CoversTheHeaderTheParametersAndTheBody) {
@@ -76,12 +132,14 @@ TEST(BatchKey, CoversTheHeaderTheParametersAndTheBody) {
       {.body = "a", .idempotency_key = "2"},
       {.body = "a", .parameters = {.default_service = "s"}, .idempotency_key = "1"},
       {.body = "a", .parameters = {.message_field = "s"}, .idempotency_key = "1"},
+      {.body = "a", .idempotency_key = "1", .tenant = "s"},
+      {.body = "a", .idempotency_key = "1", .tenant = "t"},
       {.body = kStampedLine, .idempotency_key = "1"},
       {.body = kStampedLine}};
   std::set<BatchKey> keys;
   for (const InsertRequest& request : requests) {
-    keys.insert(decode_request(request).key.value());
-    EXPECT_TRUE(keys.contains(decode_request(request).key.value()));
+    keys.insert(decode_request(request).content_hash);
+    EXPECT_TRUE(keys.contains(decode_request(request).content_hash));
   }
   EXPECT_EQ(keys.size(), requests.size());
 }
@@ -101,10 +159,56 @@ TEST(Routing, PutsEachServiceInItsGroupAndChargesTheMajority) {
   EXPECT_EQ(batch.pieces[router.select_group("hot")].service_hash, compute_checksum("hot"));
 }
 
+TEST(Routing, UsesTheServiceKeyOfTheTenant) {
+  const std::string body = R"({"timestamp":"2027-01-08T02:37:36Z","service":"a","level":"info","message":"canonical"}
+{"service":"a"}
+text)";
+  const DecodedBatch batch = decode_request({.body = body, .parameters = {.default_service = "a"}, .tenant = "t"}, 64);
+  ASSERT_EQ(batch.pieces.size(), 1U);
+  EXPECT_EQ(batch.pieces[0].row_count, 3U);
+  EXPECT_EQ(batch.pieces[0].group, make_router(64).select_group(make_service_key("t", "a")));
+  visit_batch_rows(batch.pieces[0].rows, [](const Row& row) { EXPECT_EQ(row.service, make_service_key("t", "a")); });
+}
+
+TEST(Routing, NoInputYieldsTheKeyOfAnotherTenantOrAStreamLabel) {
+  EXPECT_THAT(decode_rows("{\"service\":\"\xfft\xffs\",\"\xfe\xffk\":1,\"\\u00fe\\u00ff\":2}"),
+              ElementsAre("arrival|�t�s|||��k=1|þÿ=2"));
+  EXPECT_EQ(get_decode_error({.body = "a", .tenant = "t\xffs"}).code, ErrorCode::kBadRequest);
+}
+
+TEST(Routing, AddsOneAliasRowToTheGroupOfEachServiceName) {
+  const ShardRouter router = make_router(4096);
+  const std::string line =
+      R"({"timestamp":"2027-01-08T02:37:36Z","service":"a","level":"info","message":"m","service_name":"b"})";
+  const std::string push =
+      R"({"streams":[{"stream":{"service":"b","service_name":"a"},"values":[["1","x"],["2","y"]]}]})";
+  for (const InsertRequest& request : {InsertRequest{.body = fmt::format("{0}\n{0}", line), .tenant = "t"},
+                                       InsertRequest{.format = BodyFormat::kLokiJson, .body = push, .tenant = "t"}}) {
+    std::vector<uint32_t> alias_groups;
+    uint64_t row_count = 0;
+    for (const DecodedPiece& piece : decode_request(request, 4096).pieces) {
+      row_count += piece.row_count;
+      visit_batch_rows(piece.rows, [&](const Row& row) {
+        if (row.service == make_alias_key("t", "b", "a")) alias_groups.push_back(piece.group);
+      });
+    }
+    EXPECT_EQ(row_count, 2U);
+    EXPECT_THAT(alias_groups, testing::UnorderedElementsAre(router.select_group(make_service_key("t", "a")),
+                                                            router.select_group(make_service_key("t", "b"))));
+  }
+}
+
+TEST(BatchDecoder, GivesLinesWithoutATimestampIncreasingTimes) {
+  std::vector<int64_t> offsets_ns;
+  visit_batch_rows(decode_request({.body = "a\n{}\na"}).pieces.at(0).rows,
+                   [&](const Row& row) { offsets_ns.push_back(row.timestamp_ns - kArrivalTimeNs); });
+  EXPECT_THAT(offsets_ns, ElementsAre(0, 1, 2));
+}
+
 TEST(BatchDecoder, RefusedRequestLeavesNoRowsForTheNext) {
   const InsertRequest request{.format = BodyFormat::kElasticsearchBulk, .body = "{\"index\":{}}\n{}\nbroken\n"};
   EXPECT_EQ(get_decode_error(request).code, ErrorCode::kBadRequest);
-  EXPECT_THAT(decode_rows("a"), ElementsAre("arrival|unknown_service||a"));
+  EXPECT_THAT(decode_rows(R"({"msg":"a"})"), ElementsAre("arrival|unknown_service||a"));
 }
 
 }  // namespace

@@ -8,7 +8,7 @@
 
 namespace wintrail {
 
-inline constexpr int64_t kArrivalTimeNs = 7;
+inline constexpr int64_t kArrivalTimeNs = 1'800'000'000'000'000'000;
 inline constexpr uint64_t kMaxTestBodyBytes = 4 << 20;
 
 inline ShardRouter make_router(size_t shard_count = 1) {
@@ -19,14 +19,16 @@ inline DecodedBatch decode_request(InsertRequest request, size_t shard_count = 1
   return decode_batch(request, make_router(shard_count), kArrivalTimeNs, kMaxTestBodyBytes);
 }
 
-// "timestamp|service|level|message|path='string'|path=json". A slash stands for the path separator, and "arrival" for
-// kArrivalTimeNs.
+// "timestamp|service|level|message|path='string'|path=json". A slash stands for the path separator, # for the prefix of
+// a stream label, and "arrival" for a time in the second of kArrivalTimeNs.
 inline std::string format_row(const Row& row) {
-  std::string text =
-      fmt::format("{}|{}|{}|{}", row.timestamp_ns == kArrivalTimeNs ? "arrival" : std::to_string(row.timestamp_ns),
-                  row.service, row.level, row.message);
+  std::string text = fmt::format(
+      "{}|{}|{}|{}",
+      row.timestamp_ns / 1'000'000'000 == kArrivalTimeNs / 1'000'000'000 ? "arrival" : std::to_string(row.timestamp_ns),
+      row.service, row.level, row.message);
   for (const Field& field : row.fields) {
     std::string path(field.path);
+    if (is_stream_label(path)) path.replace(0, kStreamLabelPrefix.size(), "#");
     std::ranges::replace(path, kPathSeparator, '/');
     text += fmt::format("|{0}={1}{2}{1}", path, field.type == FieldType::kString ? "'" : "", field.value);
   }

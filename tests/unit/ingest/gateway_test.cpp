@@ -148,6 +148,15 @@ TEST_F(Gateway, AvoidsAStartingReplicaForASecond) {
   EXPECT_THAT(list_nodes_and_resends(), ElementsAre(Pair(0, false), Pair(1, false), Pair(1, false), Pair(0, false)));
 }
 
+TEST_F(Gateway, StoresKeylessRetriesOnceWhileOneShardRefuses) {
+  failing_shard = ShardId(1);
+  for (int retry_count = 0; retry_count < 3; ++retry_count) EXPECT_FALSE(insert_body(make_mixed_body()));
+  failing_shard.reset();
+  EXPECT_TRUE(insert_body(make_mixed_body()));
+  EXPECT_EQ(stored_keys.size(), 2U);
+  EXPECT_EQ(insert_body(make_mixed_body())->deduplicated_line_count, 0U);
+}
+
 TEST_F(Gateway, HedgesASlowWriterWithTheSameKey) {
   scripts[0].delay = 1min;
   ASSERT_TRUE(insert_body("a"));

@@ -58,6 +58,45 @@ TEST(LineDecoder, LeavesAmbiguousNamesAlone) {
   });
 }
 
+TEST(LineDecoder, DoesNotTakeADurationForATime) {
+  expect_rows({
+      {R"({"time":250000000})", "arrival|unknown_service|||time=250000000"},
+      {R"({"ts":"2500000000"})", "arrival|unknown_service|||ts='2500000000'"},
+      {R"({"time":2.5e11})", "arrival|unknown_service|||time=2.5e11"},
+      {R"({"time":1200000000,"ts":1799375856})", "1799375856000000000|unknown_service|||time=1200000000"},
+      {R"({"time":1200000000})", "1200000000000000000|unknown_service||"},
+      {R"({"timestamp":250000000})", "250000000000000000|unknown_service||"},
+      {R"({"time":"2100-01-01T00:00:00Z"})", "4102444800000000000|unknown_service||"},
+  });
+}
+
+TEST(LineDecoder, PrefersALevelNameToANumber) {
+  expect_rows({
+      {R"({"level":40,"levelname":"ERROR"})", "arrival|unknown_service|error||level_raw=40|levelname='ERROR'"},
+      {R"({"level":25,"levelname":"SUCCESS"})", "arrival|unknown_service|SUCCESS||level_raw=25|levelname='SUCCESS'"},
+      {R"({"level":400,"level_name":"ERROR"})", "arrival|unknown_service|error||level_raw=400|level_name='ERROR'"},
+      {R"({"timestamp":"1799375856","service":"a","level":"0","message":"m","severity":"INFO"})",
+       "1799375856000000000|a|info|m|severity='INFO'|level_raw='0'"},
+      {R"({"level":30,"severity":"high"})", "arrival|unknown_service|info||level_raw=30|severity='high'"},
+  });
+}
+
+TEST(LineDecoder, ReadsNonFiniteNumbersAsStrings) {
+  expect_rows({{R"({"service":"s","a":NaN,"b":{"c": -Infinity },"d":[1,Infinity,{"e":nan}],"f":+Inf})",
+                R"(arrival|s|||a='NaN'|b/c='-Infinity'|d=[1,"Infinity",{"e":"nan"}]|f='+Inf')"},
+               {R"([{"a":-nan}])", "arrival|unknown_service|||a='-nan'"}});
+}
+
+TEST(LineDecoder, MarksAnEmptyMessage) {
+  expect_rows({{R"({"timestamp":"1799375856","service":"a","level":"info","message":""})",
+                "1799375856000000000|a|info||message=''"},
+               {R"({"msg":"","a":1})", "arrival|unknown_service|||a=1|message=''"}});
+}
+
+TEST(LineDecoder, DetectsTheLevelOfText) {
+  expect_rows({{"[CRITICAL] a", "arrival|unknown_service|fatal|[CRITICAL] a|#service='unknown_service'"}});
+}
+
 TEST(LineDecoder, KeepsSecondAliasesAndUnexpectedTypesAsFields) {
   expect_rows({
       {R"({"msg":"b","Message":"c","message":"a","message":"d"})",
@@ -80,12 +119,12 @@ TEST(LineDecoder, KeepsValuesExactly) {
 
 TEST(LineDecoder, ParametersNameTheServiceAndTheFields) {
   const DecodeParameters parameters{.default_service = "shop", .timestamp_field = "at", .message_field = "data.text"};
-  EXPECT_THAT(
-      decode_rows(R"({"at":1799375856,"time":1,"data":{"text":"a"},"message":"b","app":"c"}
+  EXPECT_THAT(decode_rows(R"({"at":1799375856,"time":1,"data":{"text":"a"},"message":"b","app":"c"}
                              {"service":"own"})"
-                  "\ntext",
-                  BodyFormat::kLines, parameters),
-      ElementsAre("1799375856000000000|shop||a|time=1|app='c'|message_raw='b'", "arrival|own||", "arrival|shop||text"));
+                          "\ntext",
+                          BodyFormat::kLines, parameters),
+              ElementsAre("1799375856000000000|shop||a|time=1|app='c'|message_raw='b'", "arrival|own||",
+                          "arrival|shop||text|#service='shop'"));
 }
 
 TEST(LineDecoder, FileConventionsDoNotChangeTheRows) {
@@ -103,10 +142,11 @@ TEST(LineDecoder, FileConventionsDoNotChangeTheRows) {
 TEST(LineDecoder, StoresInvalidLinesAsMessages) {
   const std::string too_deep = R"({"a":)" + std::string(100, '[') + std::string(100, ']') + "}";
   for (const std::string line : {"text", "[1]", "42", "{", R"({"a":)", R"({"a":"b)", R"({"a":1,})", R"({"a":1}})",
-                                 R"({"a":1} x)", R"({"a":01})", R"({"a":NaN})", R"({"a":[1,]})", R"({"a":"\x"})",
+                                 R"({"a":1} x)", R"({"a":01})", R"({"a":NaNa})", R"({"a":[1,]})", R"({"a":"\x"})",
                                  R"({"a" 1})", R"({a:1})", "{\"a\":\"\t\"}", too_deep.c_str()}) {
     const DecodedBatch batch = decode_request({.body = "{\"msg\":\"a\"}\n\n" + line + "\n{\"msg\":\"b\"}"});
-    EXPECT_THAT(format_rows(batch), ElementsAre("arrival|unknown_service||a", "arrival|unknown_service||" + line,
+    EXPECT_THAT(format_rows(batch), ElementsAre("arrival|unknown_service||a",
+                                                "arrival|unknown_service||" + line + "|#service='unknown_service'",
                                                 "arrival|unknown_service||b"));
     EXPECT_THAT(batch.report.warnings, ElementsAre(FieldsAre(3, HasSubstr("stored as a message")))) << line;
   }
@@ -128,7 +168,7 @@ TEST(LineDecoder, BoundsWarningsAndOmitsThemForText) {
   EXPECT_EQ(report.warnings.size(), DecodeReport::kMaxWarningCount);
   const DecodedBatch text = decode_request({.format = BodyFormat::kText, .body = body});
   EXPECT_EQ(text.report.warning_count, 0U);
-  EXPECT_EQ(format_rows(text).back(), "arrival|unknown_service||  indented");
+  EXPECT_EQ(format_rows(text).back(), "arrival|unknown_service||  indented|#service='unknown_service'");
 }
 
 TEST(LineDecoder, LongParentPathIsNotRepeatedForEachLeaf) {
@@ -206,7 +246,6 @@ std::string draw_value(SeededRandom& random, int depth) {
 
 // A tab after the brace makes ObjectScanner decline a line, so that JsonCursor reads it.
 TEST(LineDecoder, ScannerAgreesWithCursor) {
-  constexpr std::string_view kMessagePrefix = "arrival|unknown_service||{\t";
   SeededRandom random(3);
   for (int iteration = 0; iteration < 30'000; ++iteration) {
     const std::string members = draw_members(random, 0);
@@ -223,7 +262,7 @@ TEST(LineDecoder, ScannerAgreesWithCursor) {
     const DecodedBatch indexed = decode_request({.body = fmt::format("{{\t{0}\n{{\t{0}", rest)});
     std::vector<std::string> expected = format_rows(indexed);
     for (std::string& row : expected) {
-      if (row.starts_with(kMessagePrefix)) row.erase(kMessagePrefix.size() - 1, 1);
+      if (row.ends_with("|#service='unknown_service'")) row.erase(row.find('\t'), 1);
     }
     ASSERT_EQ(format_rows(scanned), expected) << line;
     ASSERT_EQ(scanned.report.warning_count, indexed.report.warning_count) << line;
@@ -243,7 +282,7 @@ RC_GTEST_PROP(LineDecoder, AnyTextSurvivesEscaping, (const std::vector<uint8_t>&
   std::string text;
   for (const uint8_t byte : bytes) text += byte < 0x80 ? std::string(1, static_cast<char>(byte)) : "日😀";
   const std::string line = boost::json::serialize(boost::json::object{{"message", text}, {"k" + text, text}});
-  RC_PRE(text.find('/') == std::string::npos);
+  RC_PRE(!text.empty() && text.find('/') == std::string::npos);
   RC_ASSERT(decode_rows(line).at(0) == fmt::format("arrival|unknown_service||{0}|k{0}='{0}'", text));
 }
 

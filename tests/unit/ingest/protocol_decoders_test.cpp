@@ -41,10 +41,13 @@ std::string compress_snappy(const std::string& bytes) {
 }
 
 const std::vector<std::string> kOtlpRows = {
-    "1799375856000000001|shop|warn|paid|host.name='h'|scope_name='library'|count=-9007199254740993|ratio=0.5|"
-    "user/id='7'|user/tags=[true,\"a\",null]|message_raw='AQI='|trace_id='ab01'|severity_number=14|level_raw='Warning'|"
+    "1799375856000000001|shop|warn|paid|#service_name='shop'|host.name='h'|scope_name='library'|count=-"
+    "9007199254740993|ratio=0.5|"
+    "user/id='7'|user/"
+    "tags=[true,\"a\",null]|message='AQI='|trace_id='ab01'|severity_number=14|severity_text='Warning'|level_raw='"
+    "Warning'|"
     "observed_timestamp=1799375856000000002",
-    "1799375856000000003|shop|info|{\"a\":1}|host.name='h'"};
+    "1799375856000000003|shop|info|{\"a\":1}|#service_name='shop'|host.name='h'|severity_number=9"};
 
 TEST(OtlpDecoder, ReadsProtobuf) {
   const std::string tags =
@@ -57,7 +60,7 @@ TEST(OtlpDecoder, ReadsProtobuf) {
       encode_pair(6, "ratio", encode_fixed64(4, std::bit_cast<uint64_t>(0.5))) +
       encode_pair(6, "user", encode_bytes(6, user)) + encode_pair(6, "message", encode_bytes(7, "\1\2")) +
       encode_bytes(9, "\xab\1") + encode_bytes(10, "\0\0"s) + encode_varint(99, 1);
-  const std::string second_record = encode_fixed64(11, 1799375856000000003) + encode_bytes(3, "info") +
+  const std::string second_record = encode_fixed64(11, 1799375856000000003) + encode_varint(2, 9) +
                                     encode_bytes(5, encode_bytes(6, encode_pair(1, "a", encode_varint(3, 1))));
   const std::string resource =
       encode_pair(1, "service.name", encode_bytes(1, "shop")) + encode_pair(1, "host.name", encode_bytes(1, "h"));
@@ -97,7 +100,27 @@ TEST(OtlpDecoder, AcceptsEmptyRequestsAndRefusesForeignOnes) {
 TEST(OtlpDecoder, ReadsIntegersInFloatingPointNotation) {
   const std::string body =
       R"({"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":1.799375856e+18,"severityNumber":9.0}]}]}]})";
-  EXPECT_THAT(decode_rows(body, BodyFormat::kOtlpJson), ElementsAre("1799375856000000000|unknown_service|info|"));
+  EXPECT_THAT(
+      decode_rows(body, BodyFormat::kOtlpJson),
+      ElementsAre("1799375856000000000|unknown_service|info||#service_name='unknown_service'|severity_number=9"));
+}
+
+TEST(OtlpDecoder, MakesStreamLabelsOfSomeResourceAttributes) {
+  const std::string body = R"({"resourceLogs":[{"resource":{"attributes":[{"key":"os","value":{"stringValue":"o"}},
+    {"key":"k8s.pod.name","value":{"stringValue":"p"}},{"key":"cloud.region","value":{"stringValue":"r"}}]},
+    "scopeLogs":[{"logRecords":[{"attributes":[{"key":"level","value":{"stringValue":"WARN"}}]}]}]}]})";
+  EXPECT_THAT(decode_rows(body, BodyFormat::kOtlpJson),
+              ElementsAre("arrival|unknown_service|warn||#cloud.region='r'|#k8s.pod.name='p'|os='o'|level='WARN'"));
+  EXPECT_THAT(format_rows(decode_request({.format = BodyFormat::kOtlpJson, .body = body, .format_version = 1})),
+              ElementsAre("arrival|unknown_service|warn||os='o'|k8s.pod.name='p'|cloud.region='r'|level_raw='WARN'"));
+}
+
+TEST(OtlpDecoder, DetectsTheLevelWithoutASeverityNumber) {
+  const std::string body = R"({"resourceLogs":[{"scopeLogs":[{"logRecords":[{"severityText":"SEVERE"},
+    {"body":{"stringValue":"ERROR: a"},"attributes":[{"key":"loss","value":{"doubleValue":NaN}}]},
+    {"attributes":[{"key":"level","value":{"intValue":40}},{"key":"levelname","value":{"stringValue":"ERROR"}}]}]}]}]})";
+  EXPECT_THAT(decode_rows(body, BodyFormat::kOtlpJson),
+              testing::AllOf(testing::SizeIs(3), testing::Each(HasSubstr("service|error|"))));
 }
 
 TEST(OtlpDecoder, LimitsNestingAndExpansion) {
@@ -117,9 +140,10 @@ TEST(OtlpDecoder, LimitsNestingAndExpansion) {
             ErrorCode::kTooLarge);
 }
 
-const std::vector<std::string> kLokiRows = {"1799375856000000001|shop|warn|a|job='\"j\"'|level_raw='WARN'|trace_id='t'",
-                                            "1799375856000000000|shop|warn|b�|job='\"j\"'|level_raw='WARN'",
-                                            "1799375856000000000|web|error|c|app='web'"};
+const std::vector<std::string> kLokiRows = {
+    "1799375856000000001|shop|warn|a|#job='\"j\"'|#level='WARN'|#service_name='shop'|trace_id='t'",
+    "1799375856000000000|shop|warn|b�|#job='\"j\"'|#level='WARN'|#service_name='shop'",
+    "1799375856000000000|web|error|c|#app='web'|level='error'"};
 
 TEST(LokiDecoder, ReadsSnappyProtobuf) {
   const std::string seconds = encode_varint(1, 1799375856);
@@ -142,6 +166,29 @@ TEST(LokiDecoder, ReadsJson) {
                            R"("]]},
     {"values":[["1799375856000000000","c",{"level":"error"}]],"stream":{"app":"web"}}]})";
   EXPECT_EQ(decode_rows(body, BodyFormat::kLokiJson), kLokiRows);
+  EXPECT_THAT(format_rows(decode_request({.format = BodyFormat::kLokiJson, .body = body, .format_version = 1})),
+              ElementsAre("1799375856000000001|shop|warn|a|job='\"j\"'|level_raw='WARN'|trace_id='t'",
+                          "1799375856000000000|shop|warn|b�|job='\"j\"'|level_raw='WARN'",
+                          "1799375856000000000|web|error|c|app='web'"));
+}
+
+std::string decode_loki_entry(std::string_view labels, std::string_view line, std::string_view metadata = "{}") {
+  return decode_rows(fmt::format(R"({{"streams":[{{"stream":{},"values":[["0","{}",{}]]}}]}})", labels, line, metadata),
+                     BodyFormat::kLokiJson)
+      .at(0);
+}
+
+TEST(LokiDecoder, GivesEqualLabelSetsEqualFields) {
+  EXPECT_EQ(decode_loki_entry(R"({"z":"old","e":"","a":{"b":1},"z":"new"})", "x", R"({"z":NaN})"),
+            "0|unknown_service||x|#a_b='1'|#z='new'|z='NaN'");
+  EXPECT_EQ(decode_loki_entry("{}", ""), "0|unknown_service|||#service_name='unknown_service'");
+}
+
+TEST(LokiDecoder, TakesTheLevelFromLabelsThenMetadataThenTheLine) {
+  EXPECT_THAT(decode_loki_entry(R"({"lvl":"DBG"})", "info", R"({"detected_level":"WRN"})"), HasSubstr("|warn|info|"));
+  EXPECT_THAT(decode_loki_entry(R"({"lvl":"DBG"})", "info", R"({"level":"err"})"), HasSubstr("|debug|info|"));
+  EXPECT_THAT(decode_loki_entry("{}", "info", R"({"lvl":"err","Severity":"notice"})"), HasSubstr("|notice|info|"));
+  EXPECT_THAT(decode_loki_entry("{}", "CRITICAL"), HasSubstr("|critical|CRITICAL|"));
 }
 
 TEST(LokiDecoder, RefusesAMalformedLevel) {
@@ -152,7 +199,7 @@ TEST(LokiDecoder, RefusesAMalformedLevel) {
 TEST(LokiDecoder, KeepsUnreadableLabelsAndTimestamps) {
   const std::string stream = encode_bytes(1, "{a=b}") + encode_pair(2, encode_varint(1, 1'000'000'000'000), "x");
   EXPECT_THAT(decode_rows(compress_snappy(encode_bytes(1, stream)), BodyFormat::kLokiProtobuf),
-              ElementsAre("arrival|unknown_service||x|labels='{a=b}'|timestamp_raw='1000000000000000000000'"));
+              ElementsAre("arrival|unknown_service||x|#labels='{a=b}'|timestamp='1000000000000000000000'"));
 }
 
 TEST(BulkDecoder, ReadsActionsAndDocuments) {
@@ -186,7 +233,7 @@ TEST(BulkDecoder, NamesTheLineOfABrokenAction) {
 TEST(LokiDecoder, ReadsTwoDigitsOfAHexadecimalEscape) {
   const std::string stream = encode_bytes(1, R"({a="\x41bc"})") + encode_bytes(2, encode_bytes(2, "x"));
   EXPECT_THAT(decode_rows(compress_snappy(encode_bytes(1, stream)), BodyFormat::kLokiProtobuf),
-              ElementsAre("arrival|unknown_service||x|a='Abc'"));
+              ElementsAre("arrival|unknown_service||x|#a='Abc'"));
 }
 
 TEST(JsonEnvelopes, RefuseLinesUnderAnUnknownName) {

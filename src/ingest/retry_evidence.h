@@ -1,0 +1,47 @@
+// Decides whether a second request with the same body must be a retry. A wrong yes loses acknowledged lines, and a
+// wrong no only stores a retry twice. See journal/batch-keys.md.
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "part/row.h"
+
+namespace wintrail {
+
+class RetryEvidence {
+ public:
+  // Replicas of one scheduled job can log a few lines in the same milliseconds, but not this many.
+  static constexpr size_t kMinDistinctCount = 10;
+
+  // For a row's own timestamp, not an arrival time.
+  void add_timestamp(int64_t timestamp_ns) {
+    if (!timestamps_.is_full() && timestamp_ns % 1'000'000'000 != 0) timestamps_.add_value(timestamp_ns);
+  }
+  // Adds the row's trace id, and the first sub-second time in its message.
+  void add_row_text(const Row& row);
+
+  bool is_sufficient() const { return timestamps_.is_full() || message_times_.is_full() || trace_ids_.is_full(); }
+
+ private:
+  class DistinctValues {
+   public:
+    bool is_full() const { return count_ == values_.size(); }
+    // Requires !is_full().
+    void add_value(uint64_t value) {
+      const auto* end = values_.cbegin() + count_;
+      if (std::find(values_.cbegin(), end, value) == end) values_[count_++] = value;
+    }
+
+   private:
+    std::array<uint64_t, kMinDistinctCount> values_{};
+    size_t count_ = 0;
+  };
+
+  // Counted apart, because one event can have all three.
+  DistinctValues timestamps_;
+  DistinctValues message_times_;
+  DistinctValues trace_ids_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,48 @@
+#include "ingest/batch_key_pool.h"
+
+#include <gtest/gtest.h>
+
+#include "support/simulated_runtime.h"
+
+namespace wintrail {
+namespace {
+
+class BatchKeyPoolTest : public testing::Test {
+ protected:
+  static constexpr BatchKey kContentHash{1, 2, 3};
+
+  BatchKey run_failed_request(BatchKey content_hash = kContentHash) {
+    return BatchKeyLease(pool, content_hash, false).get_key();
+  }
+
+  SimulatedRuntime runtime;
+  BatchKeyPool pool{runtime};
+};
+
+TEST_F(BatchKeyPoolTest, ReusesAKeyForOneRequestAtATimeUntilItIsAcknowledged) {
+  const BatchKey key = run_failed_request();
+  EXPECT_EQ(run_failed_request(), key);
+  EXPECT_NE(run_failed_request({4, 5, 6}), key);
+  {
+    BatchKeyLease retry(pool, kContentHash, false);
+    BatchKeyLease concurrent_request(pool, kContentHash, false);
+    EXPECT_EQ(retry.get_key(), key);
+    EXPECT_NE(concurrent_request.get_key(), key);
+    retry.mark_acknowledged();
+    concurrent_request.mark_acknowledged();
+  }
+  EXPECT_NE(run_failed_request(), key);
+}
+
+TEST_F(BatchKeyPoolTest, ExpiresAKeyThatIsNotRetried) {
+  const BatchKey key = run_failed_request();
+  for (int retry_count = 0; retry_count < 5; ++retry_count) {
+    runtime.run_for(BatchKeyPool::kGenerationDuration);
+    EXPECT_EQ(run_failed_request(), key);
+  }
+  runtime.run_for(2 * BatchKeyPool::kGenerationDuration);
+  EXPECT_NE(run_failed_request(), key);
+}
+
+}  // namespace
+}  // namespace wintrail
