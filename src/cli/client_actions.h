@@ -59,10 +59,16 @@ struct StatusCommandOptions {
   ColorMode color = ColorMode::kAuto;
 };
 
+struct RetentionCommandOptions {
+  std::string retention;
+  bool is_confirmed = false;
+};
+
 ExitCode run_insert(const ConnectionOptions& connection, const InsertCommandOptions& options);
 ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOptions& options);
 ExitCode run_tail(const ConnectionOptions& connection, const TailCommandOptions& options);
 ExitCode run_status(const ConnectionOptions& connection, const StatusCommandOptions& options);
+ExitCode run_set_retention(const ConnectionOptions& connection, const RetentionCommandOptions& options);
 // Posts to /api/v1/admin/`operation`, and prints `confirmation` on success.
 ExitCode run_admin(const ConnectionOptions& connection, const std::string& operation, const NameValuePairs& parameters,
                    const std::string& confirmation);

@@ -122,6 +122,14 @@ void register_status_command(CLI::App& parent, const SharedConnection& connectio
   set_command_action(command, [=] { return run_status(*connection, *options); });
 }
 
+void register_retention_command(CLI::App& parent, const SharedConnection& connection) {
+  const auto options = std::make_shared<RetentionCommandOptions>();
+  CLI::App& command = add_client_command(parent, connection, "set-retention", "Change how long lines are kept");
+  command.add_option("duration", options->retention, "From the time of a line's insert, such as 30d")->required();
+  command.add_flag("-y,--yes", options->is_confirmed, "Shorten the retention without asking");
+  set_command_action(command, [=] { return run_set_retention(*connection, *options); });
+}
+
 struct AdminOperation {
   std::string path;  // Its last segment names the command.
   std::vector<std::string> node_parameters;
@@ -149,6 +157,7 @@ void register_admin_commands(CLI::App& parent, const SharedConnection& connectio
   };
   const std::string moving = "Replicas move in the background; `wintrail status` shows the progress.";
   CLI::App& admin = *add_client_command(parent, connection, "admin", "Change the cluster").require_subcommand(1);
+  register_retention_command(admin, connection);
   add_operation(admin, {"replace-node", {"old", "new"}, "Move one node's replicas to another", moving});
   add_operation(admin, {"drain", {"node"}, "Move all replicas off a node", moving});
   add_operation(admin, {"undrain", {"node"}, "Let a drained node hold replicas again", "The node is active."});

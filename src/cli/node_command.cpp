@@ -52,7 +52,8 @@ void add_replica_options(CLI::App& command, NodeOptions& options) {
   add_duration_option(command, "--part-interval", replica.part_interval, "How long a shard buffers lines");
   command.add_option("--log-retention-entries", replica.log_retention_entries, "Log entries that the store keeps")
       ->check(CLI::Range(1, INT32_MAX));
-  add_duration_option(command, "--retention", replica.retention, "How long lines are kept after their insert");
+  add_duration_option(command, "--retention", replica.retention,
+                      "A new cluster's retention; `admin set-retention` changes it later");
   add_size_option(command, "--send-bandwidth", replica.send_bytes_per_second, "Per second, to replicas that catch up");
   add_size_option(command, "--scrub-bandwidth", replica.scrub_bytes_per_second, "Per second, to verify stored parts");
   add_size_option(command, "--insert-buffer", replica.insert_buffer_bytes, "Unacknowledged rows in this node's shards");

@@ -3,6 +3,7 @@
 
 #include "cli/client_actions.h"
 #include "cli/status_report.h"
+#include "common/units.h"
 
 namespace wintrail {
 namespace {
@@ -27,6 +28,22 @@ std::string format_restore_table(const json::array& shards) {
   return format_table(TextStyler(ColorMode::kAuto), rows);
 }
 
+std::string describe_shortening(const json::value& preview) {
+  const auto get_count = [&](std::string_view key) { return preview.at(key).to_number<uint64_t>(); };
+  const auto format_seconds = [&](std::string_view key) {
+    return preview.at(key).is_null() ? "unlimited" : format_duration(std::chrono::seconds(get_count(key)));
+  };
+  std::string text =
+      fmt::format("Shortening the retention from {} to {} deletes {} lines ({} per copy) now, irreversibly.\n",
+                  format_seconds("previous_retention_seconds"), format_seconds("retention_seconds"),
+                  format_count(get_count("expired_lines")), format_byte_count(get_count("expired_bytes")));
+  if (const uint64_t shard_count = get_count("unknown_shards"); shard_count > 0) {
+    text +=
+        fmt::format("It also deletes an unknown number of lines from {} shards that did not answer.\n", shard_count);
+  }
+  return text;
+}
+
 }  // namespace
 
 ExitCode run_status(const ConnectionOptions& connection, const StatusCommandOptions& options) {
@@ -36,6 +53,22 @@ ExitCode run_status(const ConnectionOptions& connection, const StatusCommandOpti
   write_output(options.prints_json ? body
                                    : format_status_report(status, TextStyler(options.color), options.lists_everything));
   return status.at("health") == "healthy" ? ExitCode::kSuccess : ExitCode::kDegraded;
+}
+
+ExitCode run_set_retention(const ConnectionOptions& connection, const RetentionCommandOptions& options) {
+  const HttpRequest request{.method = "POST",
+                            .path = "/api/v1/admin/set-retention",
+                            .parameters = {{"retention", options.retention}, {"dry_run", "true"}}};
+  const json::value preview = json::parse(send_one_request(connection, request, {.retry_timeout = 15s}));
+  NameValuePairs parameters = {{"retention", options.retention}};
+  if (preview.at("needs_confirmation").as_bool()) {
+    write_output(describe_shortening(preview));
+    if (!options.is_confirmed) require_confirmation("Shorten the retention?");
+    parameters.emplace_back("confirm", "true");
+  }
+  const std::chrono::seconds retention(preview.at("retention_seconds").to_number<int64_t>());
+  return run_admin(connection, "set-retention", parameters,
+                   fmt::format("The retention is {}.", format_duration(retention)));
 }
 
 ExitCode run_admin(const ConnectionOptions& connection, const std::string& operation, const NameValuePairs& parameters,

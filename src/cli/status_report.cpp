@@ -75,6 +75,12 @@ std::vector<std::string> list_problems(const json::value& status) {
   return problems;
 }
 
+std::string format_retention(const json::value& status) {
+  const json::value* seconds = status.as_object().if_contains("retention_seconds");
+  if (seconds == nullptr || seconds->is_null()) return "";
+  return ", retention " + format_duration(std::chrono::seconds(seconds->to_number<int64_t>()));
+}
+
 std::string format_summary(const json::value& status, const TextStyler& styler) {
   const json::array& nodes = status.at("nodes").as_array();
   const json::array& shards = status.at("shards").as_array();
@@ -90,11 +96,11 @@ std::string format_summary(const json::value& status, const TextStyler& styler) 
       std::ranges::count_if(nodes, [](const json::value& node) { return get_flag(node, "reachable"); });
   const std::string health = get_text(status, "health");
   return fmt::format(
-      "{}  {}/{} nodes up, {}/{} shards healthy, store {}\n{} lines in {} per copy; cluster {}, epoch {}\n",
+      "{}  {}/{} nodes up, {}/{} shards healthy, store {}\n{} lines in {} per copy{}; cluster {}, epoch {}\n",
       styler.format_text(absl::AsciiStrToUpper(health), get_health_style(health)), up_count, nodes.size(),
       healthy_count, shards.size(), get_flag(status, "store_quorum") ? "has a quorum" : "has no quorum",
-      format_count(row_count), format_byte_count(byte_count), styler.format_text(get_text(status, "cluster_id")),
-      get_count(status, "epoch"));
+      format_count(row_count), format_byte_count(byte_count), format_retention(status),
+      styler.format_text(get_text(status, "cluster_id")), get_count(status, "epoch"));
 }
 
 // In both kinds of row, the second cell is green if nothing is wrong.

@@ -1,6 +1,8 @@
 #include "cli/terminal.h"
 
+#include <absl/strings/ascii.h>
 #include <unistd.h>
+#include <iostream>
 
 #include <algorithm>
 #include <csignal>
@@ -100,6 +102,16 @@ void print_diagnostic(std::string_view message) {
     start = end + 1;
   }
   std::fputs(text.c_str(), stderr);
+}
+
+void require_confirmation(std::string_view question) {
+  fmt::print(stderr, "{} [y/N] ", question);
+  std::string answer;
+  if (!std::getline(std::cin, answer) || isatty(STDIN_FILENO) == 0) fmt::print(stderr, "\n");
+  answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));
+  if (answer != "y" && answer != "yes") {
+    throw_failure(ErrorCode::kBadRequest, "nothing was changed; answer yes, or pass --yes");
+  }
 }
 
 void print_progress(std::string_view text) {

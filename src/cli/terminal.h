@@ -43,6 +43,8 @@ std::string format_count(uint64_t count);
 void write_output(std::string_view text);
 // Prints "wintrail: <message>" to standard error, over the progress line if there is one.
 void print_diagnostic(std::string_view message);
+// Asks `question` on standard error. Throws Failure(kBadRequest) unless the next line of standard input is y or yes.
+void require_confirmation(std::string_view question);
 // Replaces the progress line if standard error is a terminal.
 void print_progress(std::string_view text);
 

@@ -5,6 +5,7 @@
 #include "common/checksum.h"
 #include "common/encoding.h"
 #include "common/record.h"
+#include "common/units.h"
 #include "coordination/log_store.h"
 
 namespace wintrail {
@@ -90,6 +91,9 @@ Task<> ClusterDirectory::wait_for_tick() {
 
 void ClusterDirectory::adopt_map(ClusterMap map) {
   if (map.cluster_id != cluster_id_ || (map_ && !is_older(*map_, map))) return;
+  if (map.retention && (!map_ || map_->retention != map.retention)) {
+    spdlog::info("the cluster's retention is {}", format_duration(*map.retention));
+  }
   map_ = std::make_shared<const ClusterMap>(std::move(map));
   version_value_ = format_version_value(*map_);
   changed_.notify_all();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/units.h"
 #include "coordination/placement.h"
 
 namespace wintrail {
@@ -50,6 +51,10 @@ Task<> SettingsNegotiator::run_rounds() {
       const std::vector<NodeId> nodes = list_present_nodes(*directory_.get_map());
       const bool is_first_node = !nodes.empty() && nodes.front() == local_node_;
       if (!is_first_node || !co_await negotiate_settings()) co_await sleep_for(runtime_, kRoundInterval);
+    }
+    if (directory_.get_map()->retention != configured_retention_) {
+      spdlog::warn("--retention {} is ignored; change the cluster's retention with `wintrail admin set-retention`",
+                   format_duration(configured_retention_));
     }
     co_await mark_data_directory();
     // restore-log can bring back a map from before the change.

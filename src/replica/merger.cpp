@@ -53,7 +53,7 @@ Task<> Merger::run_lane(Lane lane) {
 std::vector<std::span<const LoggedPart>> Merger::list_runs() const {
   const NodeContext& context = core_.context;
   const ShardState& state = core_.log.get_state();
-  const MergeLimits limits{context.options.retention / kPartsPerRetention, context.runtime.get_unix_time_ns(),
+  const MergeLimits limits{context.get_expected_retention() / kPartsPerRetention, context.runtime.get_unix_time_ns(),
                            core_.shard};
   std::vector<std::span<const LoggedPart>> runs;
   const auto add_runs = [&](BlockRange blocks) {

@@ -28,6 +28,8 @@ struct NodeContext : NodeEnvironment {
 
   TimePoint get_time() const { return runtime.get_time(); }
   const ShardPlacement& get_placement(ShardId shard) const { return directory.get_map()->shards.at(shard.value); }
+  // For planning only. Nothing expires until the map has a retention.
+  Duration get_expected_retention() const { return directory.get_map()->retention.value_or(options.retention); }
 
   ReplicaOptions options;
   std::string shards_directory;

@@ -10,6 +10,7 @@ namespace wintrail {
 struct ReplicaOptions {
   Duration part_interval = 1s;
   uint64_t log_retention_entries = 1000;
+  // What this node proposes for a cluster that has no ClusterMap::retention yet.
   Duration retention = std::chrono::days(30);
   uint64_t send_bytes_per_second = 100'000'000;
   uint64_t scrub_bytes_per_second = 2'000'000;

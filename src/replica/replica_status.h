@@ -5,6 +5,7 @@
 
 #include "io/network.h"
 #include "replication/logged_part.h"
+#include "replication/retention_policy.h"
 
 namespace wintrail {
 
@@ -75,6 +76,7 @@ struct ReplicaStatistics {
   uint64_t corrupt_part_count = 0;
   uint64_t scrubbed_byte_count = 0;
   uint64_t disk_error_count = 0;
+  PartTotals expired;  // By the entries that this node appended.
 };
 
 }  // namespace wintrail

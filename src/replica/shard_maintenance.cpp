@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/units.h"
+
 namespace wintrail {
 namespace {
 
@@ -39,6 +41,7 @@ ShardMaintenance::ShardMaintenance(ShardCore& core, Quorum& quorum) : core_(core
 Task<> ShardMaintenance::run_maintenance() {
   while (true) {
     co_await core_.context.tick.wait_for_notification(kNoDeadline);
+    observe_future_parts();
     if (!has_work()) continue;
     co_await sleep_for(core_.context.runtime, core_.get_rank() * kDelayPerRank);
     co_await repair_map();
@@ -53,38 +56,59 @@ Task<> ShardMaintenance::run_maintenance() {
 bool ShardMaintenance::has_work() const {
   return core_.check_proposal() &&
          (needs_map_repair() || find_next_replicas() || !core_.log.get_state().previous_replicas.empty() ||
-          is_move_finished() || has_abandoned_stage() ||
-          !find_expired_blocks(core_.context.runtime.get_unix_time_ns()).empty());
+          is_move_finished() || has_abandoned_stage() || !find_expired_parts().empty());
 }
 
-BlockRange ShardMaintenance::find_expired_blocks(int64_t now_ns) const {
+// Times the parts whose insert time is in the future, for a shard that gets no later part with a correct one.
+void ShardMaintenance::observe_future_parts() {
   const ShardState& state = core_.log.get_state();
-  BlockRange blocks{state.blocks.first, state.blocks.first - 1};
-  for (const LoggedPart& part : state.parts) {
-    if (now_ns - part.max_insert_time_ns < core_.context.options.retention.count()) break;
-    blocks.last = part.blocks.last;
+  if (observation_.log_generation != core_.log.get_generation()) observation_ = {};
+  if (state.parts.empty() || state.parts.front().blocks.last <= observation_.last_block ||
+      state.parts.front().max_insert_time_ns <= core_.context.runtime.get_unix_time_ns()) {
+    return;
   }
-  return blocks;
+  observation_ = {core_.context.get_time(), state.blocks.last, core_.log.get_generation()};
 }
 
-// Deletion cannot be undone, so it takes the earlier of two machines' clocks.
+std::span<const LoggedPart> ShardMaintenance::find_expired_parts(std::optional<int64_t> peer_time_ns) const {
+  const NodeContext& context = core_.context;
+  const std::optional<Duration> retention = context.directory.get_map()->retention;
+  if (!retention) return {};
+  const int64_t own_time_ns = context.runtime.get_unix_time_ns();
+  ExpiryEvidence evidence{own_time_ns, peer_time_ns.value_or(own_time_ns)};
+  if (observation_.log_generation == core_.log.get_generation() &&
+      context.get_time() - observation_.time >= *retention) {
+    evidence.last_aged_block = observation_.last_block;
+  }
+  return select_expired_parts(core_.log.get_state().parts, *retention, evidence);
+}
+
+// Deletion cannot be undone, so it takes the store's retention and two machines' clocks.
 Task<> ShardMaintenance::drop_expired_parts() {
   NodeContext& context = core_.context;
+  if (find_expired_parts().empty() || !co_await context.directory.refresh_map()) co_return;
   for (const NodeId peer : core_.log.list_peers()) {
-    const int64_t own_time_ns = context.runtime.get_unix_time_ns();
-    if (find_expired_blocks(own_time_ns).empty()) co_return;
     const auto status = co_await call_node(context.network, peer, ReplicaStatusRequest{core_.shard});
     if (!status) continue;
-    const BlockRange blocks = find_expired_blocks(std::min(own_time_ns, status->unix_time_ns));
-    if (blocks.empty()) continue;
-    co_await propose_entry(core_.log.get_state().head, {.type = EntryType::kDropRange, .part = {.blocks = blocks}});
+    const std::span<const LoggedPart> parts = find_expired_parts(status->unix_time_ns);
+    if (parts.empty()) continue;
+    const BlockRange blocks{parts.front().blocks.first, parts.back().blocks.last};
+    const PartTotals totals = sum_parts(parts);
+    if (co_await propose_entry(core_.log.get_state().head,
+                               {.type = EntryType::kDropRange, .part = {.blocks = blocks}})) {
+      context.statistics.expired += totals;
+      spdlog::info("shard {}: dropped {} lines ({}, blocks {} to {}) older than the retention of {}", core_.shard,
+                   totals.row_count, format_byte_count(totals.byte_count), blocks.first, blocks.last,
+                   format_duration(context.get_expected_retention()));
+    }
     co_return;
   }
 }
 
 bool ShardMaintenance::has_abandoned_stage() const {
   const NodeContext& context = core_.context;
-  return core_.parts.has_abandoned_stage(context.get_time() - std::min(context.options.retention, kMaxStageTime));
+  return core_.parts.has_abandoned_stage(context.get_time() -
+                                         std::min(context.get_expected_retention(), kMaxStageTime));
 }
 
 // A timer must not delete a staged part, because its append may still be in flight. So an idle shard advances its log
@@ -189,17 +213,19 @@ Task<bool> ShardMaintenance::find_agreeing_voter() {
   co_return false;
 }
 
-Task<> ShardMaintenance::propose_entry(ChainPoint head, LogEntry entry) {
+Task<bool> ShardMaintenance::propose_entry(ChainPoint head, LogEntry entry) {
   // These entries stage nothing, so without this a lagging replica alone could fork a rolled-back store's log.
-  if (!co_await find_agreeing_voter()) co_return;
+  if (!co_await find_agreeing_voter()) co_return false;
   const auto lock = co_await core_.follower.lock_appends();
   // An insert may slip in while the lock is awaited. That spoils none of these entries, and append_entry validates.
   if (core_.log.get_chain().relate_point(head) != ChainRelation::kContained ||
       (entry.type == EntryType::kChangeReplicas && entry.map_version == 0 && core_.log.get_state().head != head)) {
-    co_return;
+    co_return false;
   }
   const auto is_appended = co_await core_.follower.append_entry(std::move(entry));
-  if (is_appended && *is_appended) quorum_.announce_entries();
+  if (!is_appended || !*is_appended) co_return false;
+  quorum_.announce_entries();
+  co_return true;
 }
 
 }  // namespace wintrail

@@ -13,9 +13,17 @@ class ShardMaintenance {
   ShardMaintenance(ShardCore& core, Quorum& quorum);
 
  private:
+  // The blocks up to `last_block` existed at `time`.
+  struct BlockObservation {
+    TimePoint time;
+    BlockNumber last_block;
+    uint64_t log_generation = 0;
+  };
+
   Task<> run_maintenance();
   bool has_work() const;
-  BlockRange find_expired_blocks(int64_t now_ns) const;
+  void observe_future_parts();
+  std::span<const LoggedPart> find_expired_parts(std::optional<int64_t> peer_time_ns = {}) const;
   Task<> drop_expired_parts();
   bool has_abandoned_stage() const;
   Task<> expire_abandoned_stages();
@@ -27,11 +35,12 @@ class ShardMaintenance {
   bool is_move_finished() const;
   Task<> record_finished_move();
   Task<bool> find_agreeing_voter();
-  // Appends `entry` unless the log has moved past `head`.
-  Task<> propose_entry(ChainPoint head, LogEntry entry);
+  // Appends `entry` unless the log has moved past `head`. Yields true if it is known to be appended.
+  Task<bool> propose_entry(ChainPoint head, LogEntry entry);
 
   ShardCore& core_;
   Quorum& quorum_;
+  BlockObservation observation_;
   TaskScope tasks_;
 };
 

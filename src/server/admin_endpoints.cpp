@@ -7,6 +7,7 @@
 #include "replica/restore_log.h"
 #include "server/parameters.h"
 #include "server/responses.h"
+#include "server/retention_endpoint.h"
 
 namespace wintrail {
 namespace {
@@ -66,6 +67,7 @@ void add_admin_routes(Routes& routes, NodeEnvironment environment, HttpClient& s
   const auto add_edit = [&](std::string_view name, MapEdit edit) {
     add_route(name, std::bind_front(edit_map, environment, std::move(edit)));
   };
+  add_route("set-retention", std::bind_front(set_retention, environment));
   add_edit("merges/pause", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = true; });
   add_edit("merges/resume", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = false; });
   add_edit("rebalance", [](ClusterMap& map, const HttpRequest&) { start_rebalance(map); });

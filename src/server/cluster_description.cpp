@@ -146,6 +146,8 @@ json::object describe_cluster(const ClusterMap& map, const NodeStatuses& statuse
           {"health", get_health_name(health)},
           {"epoch", map.epoch.value},
           {"map_version", map.version},
+          {"format_version", map.format_version},
+          {"retention_seconds", map.retention ? json::value(*map.retention / 1s) : json::value()},
           {"store_quorum", has_store_quorum},
           {"store_needs_restore", is_store_behind},
           {"merges_paused", map.are_merges_paused},

@@ -82,6 +82,10 @@ void add_metrics(MetricSet& metrics, const ReplicaStatistics& statistics) {
   metrics.add_counter("wintrail_corrupt_parts_total", "Parts found damaged", statistics.corrupt_part_count);
   metrics.add_counter("wintrail_scrubbed_bytes_total", "Part bytes verified", statistics.scrubbed_byte_count);
   metrics.add_counter("wintrail_disk_errors_total", "Failed disk operations", statistics.disk_error_count);
+  metrics.add_counter("wintrail_expired_parts_total", "Parts whose expiry this node logged",
+                      statistics.expired.part_count);
+  metrics.add_counter("wintrail_expired_lines_total", "Lines in expired parts", statistics.expired.row_count);
+  metrics.add_counter("wintrail_expired_bytes_total", "Size of expired parts", statistics.expired.byte_count);
 }
 
 void add_metrics(MetricSet& metrics, const IngestStatistics& statistics) {
@@ -132,6 +136,9 @@ void add_metrics(MetricSet& metrics, const ClusterMap& map) {
   metrics.add_gauge("wintrail_cluster_epoch", "Grows with each restore-log", map.epoch.value);
   metrics.add_gauge("wintrail_cluster_shards", "Shards in the cluster", map.shards.size());
   metrics.add_gauge("wintrail_merges_paused", "1 while merges are paused", map.are_merges_paused);
+  metrics.add_gauge("wintrail_cluster_format_version", "The format version in use", map.format_version);
+  metrics.add_gauge("wintrail_retention_seconds", "The cluster's retention, or 0 while it has none",
+                    convert_to_seconds(map.retention.value_or(0s)));
 }
 
 void add_metrics(MetricSet& metrics, const NodeStatus& status) {

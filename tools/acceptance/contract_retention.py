@@ -64,8 +64,11 @@ def expire_interrupted_insert(environment: Environment) -> None:
 
 
 @register_scenario
-def expire_by_shortest_retention(environment: Environment) -> None:
-    """Only one node has the short retention, and it is not the shard's writer."""
+def expire_by_cluster_retention(environment: Environment) -> None:
+    """One node's short retention deletes nothing. The same value deletes everything once an operator confirms it."""
     cluster = LocalCluster(environment, "", "--shards 1 --set node-2.retention=10s")
     cluster.insert(b"line\n")
+    time.sleep(20)
+    cluster.expect_equal("OP13", "lines after twice one node's retention", len(cluster.read_lines("{}")), 1)
+    cluster.run_client("admin", "set-retention", "10s", "--yes")
     _expect_deletion(cluster)

@@ -1,0 +1,31 @@
+#include "replication/retention_policy.h"
+
+namespace wintrail {
+
+std::span<const LoggedPart> select_expired_parts(std::span<const LoggedPart> parts, Duration retention,
+                                                 const ExpiryEvidence& evidence) {
+  const auto [earlier_time_ns, later_time_ns] = std::minmax(evidence.own_time_ns, evidence.peer_time_ns);
+  size_t expired_count = 0;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    const LoggedPart& part = parts[index];
+    const bool is_in_future = part.max_insert_time_ns > later_time_ns;
+    if (!is_in_future && earlier_time_ns - part.max_insert_time_ns < retention.count()) break;
+    if (!is_in_future || part.blocks.last <= evidence.last_aged_block) expired_count = index + 1;
+  }
+  return parts.first(expired_count);
+}
+
+PartTotals& PartTotals::operator+=(const PartTotals& other) {
+  part_count += other.part_count;
+  row_count += other.row_count;
+  byte_count += other.byte_count;
+  return *this;
+}
+
+PartTotals sum_parts(std::span<const LoggedPart> parts) {
+  PartTotals totals;
+  for (const LoggedPart& part : parts) totals += {1, part.summary.row_count, part.summary.byte_count};
+  return totals;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,97 @@
+#include "server/retention_endpoint.h"
+
+#include "common/units.h"
+#include "replica/restore_log.h"
+#include "replication/retention_policy.h"
+#include "server/parameters.h"
+#include "server/responses.h"
+
+namespace wintrail {
+namespace {
+
+namespace json = boost::json;
+
+// Each reply lists all of a shard's parts.
+constexpr size_t kMaxConcurrentShards = 16;
+
+struct DeletionEstimate {
+  PartTotals totals;
+  size_t unknown_shard_count = 0;
+};
+
+Duration parse_retention(const HttpRequest& request) {
+  const Duration retention = parse_duration(request.find_parameter("retention").value_or(""));
+  if (retention < 1s) throw_failure(ErrorCode::kBadRequest, "retention must be at least 1s, such as 30d");
+  return retention;
+}
+
+bool is_shortening(const ClusterMap& map, Duration retention) { return !map.retention || retention < *map.retention; }
+
+Task<Result<PartTotals>> sum_expired_parts(NodeEnvironment environment, Semaphore& permits, ShardId shard,
+                                           Duration retention) {
+  const Semaphore::Permit permit = co_await permits.acquire_permit();
+  const ReplicaSet replicas = environment.directory.get_map()->shards.at(shard.value).replicas;
+  for (const NodeId node : replicas) {
+    const auto status =
+        co_await call_node(environment.network, node, ReplicaStatusRequest{shard, StatusDetail::kParts});
+    if (!status || status->state != ReplicaState::kActive) continue;
+    co_return sum_parts(
+        select_expired_parts(status->parts, retention, {environment.runtime.get_unix_time_ns(), status->unix_time_ns}));
+  }
+  co_return make_error(ErrorCode::kDataUnavailable, "shard {} has no active replica", shard);
+}
+
+Task<DeletionEstimate> estimate_deletion(NodeEnvironment environment, Duration retention) {
+  Semaphore permits(environment.runtime, kMaxConcurrentShards);
+  TaskGroup<Result<PartTotals>> shards(environment.runtime);
+  for (ShardId shard; shard.value < environment.directory.get_map()->shards.size(); shard = shard + 1) {
+    shards.spawn_task(sum_expired_parts(environment, permits, shard, retention));
+  }
+  DeletionEstimate estimate;
+  while (const auto totals = co_await shards.wait_for_result()) {
+    if (*totals) {
+      estimate.totals += **totals;
+    } else {
+      ++estimate.unknown_shard_count;
+    }
+  }
+  co_return estimate;
+}
+
+}  // namespace
+
+Task<HttpResponse> set_retention(NodeEnvironment environment, HttpRequest request) {
+  const Duration retention = parse_retention(request);
+  const bool is_dry_run = get_boolean_parameter(request, "dry_run");
+  const bool is_confirmed = get_boolean_parameter(request, "confirm");
+  (co_await environment.directory.refresh_map()).throw_if_error();
+  const std::shared_ptr<const ClusterMap> old_map = environment.directory.get_map();
+  if (old_map->format_version < 2) {
+    throw_failure(ErrorCode::kConflict, "the retention can be set once every node is upgraded; see `wintrail status`");
+  }
+  const DeletionEstimate estimate = co_await estimate_deletion(environment, retention);
+  if (!is_dry_run) {
+    const auto edit_map = [&](ClusterMap& map) {
+      if (is_shortening(map, retention) && !is_confirmed) {
+        throw_failure(ErrorCode::kConflict,
+                      "shortening the retention to {} deletes {}{} lines now; repeat the request with confirm=true",
+                      format_duration(retention), estimate.unknown_shard_count > 0 ? "at least " : "",
+                      estimate.totals.row_count);
+      }
+      map.retention = retention;
+    };
+    (co_await environment.directory.update_map(edit_map)).throw_if_error();
+    co_await collect_cluster_maps(environment);
+  }
+  json::object body = {{"applied", !is_dry_run},
+                       {"retention_seconds", retention / 1s},
+                       {"previous_retention_seconds", nullptr},
+                       {"needs_confirmation", is_shortening(*old_map, retention)},
+                       {"expired_lines", estimate.totals.row_count},
+                       {"expired_bytes", estimate.totals.byte_count},
+                       {"unknown_shards", estimate.unknown_shard_count}};
+  if (old_map->retention) body["previous_retention_seconds"] = *old_map->retention / 1s;
+  co_return make_json_response(std::move(body));
+}
+
+}  // namespace wintrail

@@ -1,0 +1,42 @@
+"""The retention belongs to the cluster: no node's configuration shortens it."""
+
+import time
+
+from local_cluster import wait_until
+from operated_cluster import NODES, OperatedCluster
+
+BASE_PORT = 8700
+DAY_SECONDS = 86400
+
+
+def test_only_a_confirmed_command_shortens_the_retention(tmp_path):
+    options = ["--shards", 2, "--set", "node.retention=90d", "--set", "node-2.retention=1s"]
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, options, ["--part-interval", "100ms"]) as cluster:
+        wait_until(lambda: cluster.get_status()["retention_seconds"] == 90 * DAY_SECONDS, "the longest value applies")
+        cluster.insert_lines()
+        configuration = cluster.directory / "config/node-0/config.toml"
+        configuration.write_text(configuration.read_text().replace("90d", "1s"))
+        cluster.kill_processes("node-0")
+        cluster.run_cluster_command("start", "node-0")
+        cluster.wait_until_healthy()
+        time.sleep(3)
+        assert "--retention 1s is ignored" in cluster.read_log("node-0")
+        assert "retention 90d" in cluster.run_text_command("status").stdout
+
+        for answer in ["", "n\n"]:
+            declined = cluster.run_text_command("admin", "set-retention", "1s", stdin=answer, check=False)
+            assert declined.returncode != 0 and "deletes 80 lines" in declined.stdout and "--yes" in declined.stderr
+        unconfirmed = cluster.send_request("POST", "/api/v1/admin/set-retention", retention="1s")
+        assert unconfirmed.status == 409 and b"80 lines" in unconfirmed.body
+        for invalid in ["30", "0s", "soon"]:
+            assert "30d" in cluster.run_text_command("admin", "set-retention", invalid, "--yes", check=False).stderr
+        cluster.run_text_command("admin", "set-retention", "120d")
+        cluster.run_text_command("admin", "set-retention", "7d", stdin="Yes\r\n")
+        assert cluster.get_status()["retention_seconds"] == 7 * DAY_SECONDS
+        cluster.check_lines()
+
+        cluster.run_text_command("admin", "set-retention", "1s", "--yes")
+        wait_until(lambda: sum(cluster.read_metric("wintrail_expired_lines_total", name) for name in NODES) == 80,
+                   "every line is counted as expired")
+        assert cluster.export_lines("operated") == []
+        assert any("older than the retention of 1s" in cluster.read_log(name) for name in NODES)

@@ -1,0 +1,60 @@
+#include "simulation/scenario.h"
+
+namespace wintrail {
+namespace {
+
+class Retention : public Scenario {
+ protected:
+  Retention() { options.replica.retention = 20s; }
+
+  void insert_with_future_clock() {
+    cluster->set_wall_clock_offset(kNodeA, std::chrono::days(3650));
+    insert_pieces(kNodeA, 1);
+    cluster->set_wall_clock_offset(kNodeA, 0s);
+  }
+};
+
+TEST_F(Retention, FuturePartDoesNotBlockLaterPartsAcrossRestarts) {
+  start_cluster();
+  set_merges_paused(true);
+  insert_with_future_clock();
+  cluster->run_for(5s);
+  insert_pieces(kNodeA, 3);
+  // No process lives for a whole retention.
+  for (int round = 0; round < 3; ++round) {
+    for (const NodeId node : cluster->get_nodes()) {
+      restart_node(node);
+      cluster->run_for(4s);
+    }
+  }
+  EXPECT_EQ(get_status(kNodeA).target_part_count, 0);
+}
+
+TEST_F(Retention, FuturePartExpiresOnAnIdleShardAndIsCounted) {
+  start_cluster();
+  insert_with_future_clock();
+  const uint64_t row_count = get_status(kNodeA).target_row_count;
+  cluster->run_for(30s);
+  EXPECT_EQ(get_status(kNodeA).target_part_count, 0);
+  uint64_t expired_row_count = 0;
+  for (const NodeId node : cluster->get_nodes()) expired_row_count += get_statistics(node).expired.row_count;
+  EXPECT_EQ(expired_row_count, row_count);
+}
+
+TEST_F(Retention, NodeThatMissedAnExtensionDropsNothing) {
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  cluster->kill_node(kNodeA);
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeB, [](ClusterMap& map) { map.retention = 1h; })));
+  cluster->run_for(1min);
+  cluster->intercept_transactions([](NodeId node, const Transaction& transaction) {
+    const bool reads_map = std::ranges::any_of(transaction.reads, [](const auto& read) { return read.begin == "map"; });
+    return node == kNodeA && reads_map ? TransactionDelays{.request = 4s} : TransactionDelays{};
+  });
+  cluster->start_node(kNodeA);
+  cluster->run_for(20s);
+  EXPECT_EQ(count_entries(EntryType::kDropRange), 0);
+}
+
+}  // namespace
+}  // namespace wintrail
