@@ -284,7 +284,8 @@ uint64_t derive_salt(std::span<const KeyedRows> batches, int64_t insert_time_ns)
 }  // namespace
 }  // namespace columnar
 
-BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns, std::optional<int64_t> window_end_ns) {
+BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns, std::optional<int64_t> window_end_ns,
+                     uint32_t /*format_version*/) {
   using namespace columnar;
   PartWriter writer(nullptr, derive_salt(batches, insert_time_ns), kBuildOptions);
   writer.reserve_bytes(count_bytes(batches) / 4);

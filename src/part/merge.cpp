@@ -217,7 +217,7 @@ class Merger {
 }  // namespace columnar
 
 PartSummary merge_parts(std::span<const std::unique_ptr<PartInput>> sources, WritableFile& output,
-                        const std::atomic<bool>& is_cancelled) {
+                        const std::atomic<bool>& is_cancelled, const MergeOptions& /*options*/) {
   WINTRAIL_CHECK(!sources.empty(), "a merge needs at least one source");
   return columnar::Merger(sources, output, is_cancelled).merge();
 }

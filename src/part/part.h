@@ -17,6 +17,19 @@
 
 namespace wintrail {
 
+// The newest format, and the greatest that this program reads.
+inline constexpr uint32_t kPartFormatVersion = 2;
+
+// Rows whose timestamps lie far from those of most rows are stored apart, so that a late batch or a wrong clock widens
+// no other time range. Each such set of rows, and the ordinary rows, is a segment. Their ranges may overlap.
+struct TimeSegment {
+  int64_t min_timestamp_ns = 0;
+  int64_t max_timestamp_ns = 0;
+  uint64_t row_count = 0;
+
+  bool operator==(const TimeSegment&) const = default;
+};
+
 struct PartSummary {
   uint64_t checksum = 0;  // compute_checksum of the whole file.
   uint64_t byte_count = 0;
@@ -24,9 +37,16 @@ struct PartSummary {
   int64_t min_timestamp_ns = 0;
   int64_t max_timestamp_ns = 0;
   uint64_t salt = 0;  // Of the checksums of its sections; see PartInput.
+  uint32_t format_version = 1;
+  std::vector<TimeSegment> segments;  // Empty if there is only one; see list_time_segments.
 
   bool operator==(const PartSummary&) const = default;
 };
+
+inline std::vector<TimeSegment> list_time_segments(const PartSummary& part) {
+  if (!part.segments.empty()) return part.segments;
+  return {{part.min_timestamp_ns, part.max_timestamp_ns, part.row_count}};
+}
 
 // The rows of one batch that belong to one shard, encoded by RowBatchBuilder.
 struct KeyedRows {
@@ -42,13 +62,18 @@ struct BuiltPart {
 // Encodes one block. Rows with equal service and timestamp keep their input order.
 // Merges count the age of batch keys from `window_end_ns`, which is earlier if the time is uncertain.
 BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
-                     std::optional<int64_t> window_end_ns = std::nullopt);
+                     std::optional<int64_t> window_end_ns = std::nullopt, uint32_t format_version = kPartFormatVersion);
+
+struct MergeOptions {
+  // The result has the greatest of this and the sources' versions.
+  uint32_t format_version = kPartFormatVersion;
+};
 
 // Streams the merge of `sources`, which are adjacent and in block order, to `output` in bounded memory, without
-// syncing it. The bytes depend only on the sources' bytes, on every processor. Throws Failure(kCancelled) soon after
-// `is_cancelled` becomes true.
+// syncing it. The bytes depend only on the sources' bytes and `options`, on every processor. Throws Failure(kCancelled)
+// soon after `is_cancelled` becomes true.
 PartSummary merge_parts(std::span<const std::unique_ptr<PartInput>> sources, WritableFile& output,
-                        const std::atomic<bool>& is_cancelled);
+                        const std::atomic<bool>& is_cancelled, const MergeOptions& options = {});
 
 // The salt that a file says it has, for reading a part without its log entry.
 uint64_t read_part_salt(const ReadableFile& file);

@@ -33,7 +33,7 @@ void PartWriter::end_granule() {
   GranuleLocation location = *granule.location;
   location.is_copyable = is_copyable;
   const uint32_t granule_index = record_granule(granule, location);
-  if (counts_rows_) histogram_.add_rows(encoder_.get_timestamps(), encoder_.get_level_indexes(), granule.levels);
+  if (counts_rows_) histogram_.add_granule(granule, encoder_.get_timestamps(), encoder_.get_level_indexes());
   id_hashes_.clear();
   encoder_.collect_ids(id_hashes_);
   id_index_.add_granule(granule_index, id_hashes_);

@@ -6,10 +6,10 @@
 #include "common/result.h"
 #include "part/file/id_index.h"
 #include "part/file/time_histogram.h"
-#include "part/granule/digit_filter.h"
+#include "part/granule/column_reader.h"
 #include "part/granule/granule_decoder.h"
 #include "part/granule/limits.h"
-#include "part/granule/message_search.h"
+#include "part/granule/row_search.h"
 #include "part/part_cache.h"
 #include "part/service_key.h"
 
@@ -23,31 +23,56 @@ bool overlaps_time_range(const auto& item, const GranuleFilter& filter) {
   return item.min_timestamp_ns <= filter.max_timestamp_ns && item.max_timestamp_ns >= filter.min_timestamp_ns;
 }
 
-std::span<const IndexPageEntry> select_service_pages(std::span<const IndexPageEntry> pages,
-                                                     const GranuleFilter& filter) {
-  if (!filter.service) return pages;
-  const std::string_view prefix = filter.service->substr(0, IndexPageEntry::kServicePrefixBytes);
-  const auto first = std::ranges::partition_point(pages, [&](auto& page) { return page.last_service_prefix < prefix; });
-  return {first,
-          std::partition_point(first, pages.end(), [&](auto& page) { return page.first_service_prefix <= prefix; })};
-}
+// The service keys that pass a filter.
+class ServiceRange {
+ public:
+  explicit ServiceRange(const GranuleFilter& filter)
+      : service_(filter.service),
+        is_default_tenant_(filter.tenant && filter.tenant->empty()),
+        tenant_prefix_(service_ ? "" : make_tenant_prefix(filter.tenant.value_or(""))) {}
 
-std::span<const Granule> select_service_granules(std::span<const Granule> granules, const GranuleFilter& filter) {
-  if (!filter.service) return granules;
-  const auto first = std::ranges::partition_point(
-      granules, [&](const Granule& granule) { return granule.runs.back().service < *filter.service; });
-  // Most services are in one granule, so the end is searched for from the start.
-  return {first, std::find_if(first, granules.end(),
-                              [&](const Granule& granule) { return granule.runs[0].service > *filter.service; })};
+  // Returns the `items` that may have such a key. They are in service order, and get_bounds returns the first and the
+  // last key of one, cut to `max_size` bytes.
+  template <class Item, class GetBounds>
+  std::span<const Item> select_items(std::span<const Item> items, GetBounds get_bounds,
+                                     size_t max_size = SIZE_MAX) const {
+    const std::string_view lowest = service_.value_or(tenant_prefix_).substr(0, max_size);
+    const auto is_above = [&](std::string_view key) {
+      if (service_) return key > lowest;
+      return is_default_tenant_ ? key.starts_with(kTenantSeparator) : key.substr(0, lowest.size()) > lowest;
+    };
+    const auto first = lowest.empty() ? items.begin() : std::ranges::partition_point(items, [&](const Item& item) {
+      return get_bounds(item).second < lowest;
+    });
+    const auto starts_in_range = [&](const Item& item) { return !is_above(get_bounds(item).first); };
+    // Most services are in one item, so their end is searched for from the start.
+    return {first, service_ ? std::find_if_not(first, items.end(), starts_in_range)
+                            : std::partition_point(first, items.end(), starts_in_range)};
+  }
+
+ private:
+  std::optional<std::string_view> service_;
+  bool is_default_tenant_;
+  std::string tenant_prefix_;
+};
+
+using ServiceBounds = std::pair<std::string_view, std::string_view>;
+
+ServiceBounds get_page_bounds(const IndexPageEntry& page) {
+  return {page.first_service_prefix, page.last_service_prefix};
 }
+ServiceBounds get_granule_bounds(const Granule& granule) {
+  return {granule.runs[0].service, granule.runs.back().service};
+}
+ServiceBounds get_run_bounds(const ServiceRun& run) { return {run.service, run.service}; }
 
 // Returns the runs for a GranuleMatch; none if the granule does not pass `filter`.
-std::span<const ServiceRun> select_runs(const Granule& granule, const GranuleFilter& filter) {
+std::span<const ServiceRun> select_runs(const Granule& granule, const GranuleFilter& filter,
+                                        const ServiceRange& services) {
   if (!overlaps_time_range(granule, filter)) return {};
-  if (!filter.service) return granule.runs;
-  const auto run = std::ranges::lower_bound(granule.runs, *filter.service, {}, &ServiceRun::service);
-  if (run == granule.runs.end() || run->service != *filter.service || !overlaps_time_range(*run, filter)) return {};
-  return {run, 1};
+  const std::span<const ServiceRun> runs = services.select_items(granule.runs, get_run_bounds);
+  if (filter.service && !runs.empty() && !overlaps_time_range(runs[0], filter)) return {};
+  return runs;
 }
 
 }  // namespace
@@ -98,7 +123,9 @@ PartReader::~PartReader() = default;
 
 std::vector<GranuleMatch> PartReader::find_granules(const GranuleFilter& filter) const {
   const Footer& footer = state_->load_footer();
-  const std::span<const IndexPageEntry> entries = select_service_pages(footer.index_pages, filter);
+  const ServiceRange services(filter);
+  const auto entries =
+      services.select_items(std::span(footer.index_pages), get_page_bounds, IndexPageEntry::kServicePrefixBytes);
   std::vector<uint32_t> token_granules;
   if (!filter.id_tokens.empty() && !entries.empty()) {
     token_granules = find_token_granules(state_->file, footer.id_segments, filter.id_tokens);
@@ -111,13 +138,16 @@ std::vector<GranuleMatch> PartReader::find_granules(const GranuleFilter& filter)
   for (const IndexPageEntry& entry : entries) {
     if (!overlaps_time_range(entry, filter) || !may_have_tokens(entry.first_granule, entry.granule_count)) continue;
     const std::shared_ptr<const IndexPage> page = state_->load_index_page(entry);
-    for (const Granule& granule : select_service_granules(page->get_granules(), filter)) {
+    for (const Granule& granule : services.select_items(page->get_granules(), get_granule_bounds)) {
       if (!may_have_tokens(granule.index, 1)) continue;
-      if (const auto runs = select_runs(granule, filter); !runs.empty()) matches.push_back({{page, &granule}, runs});
+      if (const auto runs = select_runs(granule, filter, services); !runs.empty())
+        matches.push_back({{page, &granule}, runs});
     }
   }
   return matches;
 }
+
+RowTraits PartReader::load_traits() const { return {}; }
 
 std::shared_ptr<const TimeHistogram> PartReader::load_time_histogram(std::string_view tenant) const {
   const Footer& footer = state_->load_footer();
@@ -133,7 +163,8 @@ struct GranuleReader::State {
   std::shared_ptr<const Granule> granule;
   GranuleDecoder decoder;
   ByteBuffer message;
-  ByteBuffer folded_message;
+  RowSearch search;
+  ColumnReader column_reader;
   Buffer<Field> fields;
   Buffer<uint32_t> rows;
   // One for each call of read_field_column on this granule.
@@ -149,6 +180,7 @@ void GranuleReader::open_granule(const PartReader& part, std::shared_ptr<const G
   if (state_->granule != nullptr && state_->granule->location->weight > 4 * kFullGranuleWeight) *state_ = {};
   state_->granule = std::move(granule);
   state_->decoder.open_granule(part.state_->file, *state_->granule);
+  state_->column_reader.open_granule(state_->decoder);
   state_->column_storage.clear();
   state_->columns.clear();
 }
@@ -164,48 +196,12 @@ std::span<const uint32_t> GranuleReader::find_message_rows(std::string_view subs
                                                            uint32_t end_row, bool ignores_ascii_case) {
   WINTRAIL_CHECK(first_row <= end_row && end_row <= state_->granule->row_count, "rows {} to {} are out of range",
                  first_row, end_row);
-  Buffer<uint32_t>& rows = state_->rows;
-  rows.resize(end_row - first_row);
-  if (substring.empty()) {
-    std::iota(rows.begin(), rows.end(), first_row);
-    return rows;
-  }
-  const Buffer<TemplateMatch> matches = match_templates(
-      state_->decoder.read_templates().templates, substring, ignores_ascii_case, [&](std::string_view text) {
-        return find_substring(state_->decoder.read_hex_text().get_view(), text, 0) != std::string_view::npos;
-      });
-  const LineDecoder& lines = state_->decoder.read_templates().lines;
-  const Buffer<TemplateMatch> line_matches = match_lines(lines.get_dictionary(), substring, ignores_ascii_case);
-  const auto has_candidate = [](const Buffer<TemplateMatch>& entries) {
-    return std::ranges::count(entries, TemplateMatch::kNever) != std::ssize(entries);
-  };
-  const bool has_candidate_line = has_candidate(line_matches);
-  if (!has_candidate(matches) && !has_candidate_line) return {};
-  const uint32_t* template_indexes = state_->decoder.read_template_indexes().template_indexes.data();
-  uint32_t* next = rows.data();
-#pragma unroll 4
-  for (uint32_t row = first_row; row < end_row; ++row) {
-    *next = row;
-    next += static_cast<size_t>(has_candidate_line || matches[template_indexes[row]] != TemplateMatch::kNever);
-  }
-  std::optional<DigitFilter> digits;
-  rows.set_end(std::remove_if(rows.begin(), next, [&](uint32_t row) {
-    TemplateMatch match = matches[template_indexes[row]];
-    if (has_candidate_line) {
-      for (const uint32_t line : lines.get_row_lines(row)) match = std::max(match, line_matches[line]);
-    }
-    if (match != TemplateMatch::kDependsOnVariables) return match == TemplateMatch::kNever;
-    if (!digits) {
-      const std::string_view hex_run = find_hex_run(substring, ignores_ascii_case);
-      digits.emplace(state_->decoder.read_messages(), substring, hex_run, next - rows.data());
-    }
-    if (!digits->may_match_row(row)) return true;
-    const std::string_view message = read_message(row);
-    if (ignores_ascii_case) fold_ascii_case(message, state_->folded_message);
-    return find_substring(ignores_ascii_case ? state_->folded_message.get_view() : message, substring, 0) ==
-           std::string_view::npos;
-  }));
-  return rows;
+  return state_->search.find_message_rows(state_->decoder, substring, first_row, end_row, ignores_ascii_case);
+}
+
+std::span<const uint32_t> GranuleReader::find_field_rows(std::string_view substring, bool ignores_ascii_case) {
+  state_->decoder.read_all_fields().find_rows(substring, ignores_ascii_case, state_->rows);
+  return state_->rows;
 }
 
 std::string_view GranuleReader::read_message(uint32_t row) {
@@ -222,6 +218,41 @@ FieldColumn GranuleReader::read_field_column(uint32_t key_index) {
   const FieldDecoder& fields = state_->decoder.read_field_values(key_index);
   return state_->columns[key_index] = fields.get_column(key_index, state_->column_storage.emplace_back());
 }
+
+std::span<const uint32_t> GranuleReader::read_record_keys(uint32_t record) {
+  return state_->decoder.read_field_keys().get_record_keys(record);
+}
+
+std::span<const ColumnKey> GranuleReader::find_columns(ColumnSource source, NameCode name) {
+  return state_->column_reader.find_columns(source, name);
+}
+
+std::optional<Column> GranuleReader::read_column(const ColumnKey& key) {
+  return state_->column_reader.read_column(key);
+}
+
+std::optional<MatchColumn> GranuleReader::match_column(const ColumnKey& key, std::string_view value) {
+  return state_->column_reader.match_column(key, value);
+}
+
+std::optional<NumberColumn> GranuleReader::read_number_column(const ColumnKey&) { return std::nullopt; }
+std::optional<NumberRange> GranuleReader::read_number_range(const ColumnKey&) { return std::nullopt; }
+
+std::span<const uint32_t> GranuleReader::read_row_entries(EntryKind kind) {
+  WINTRAIL_CHECK(kind != EntryKind::kRow, "kind must be kRecord or kTemplate");
+  return state_->column_reader.read_row_entries(kind);
+}
+
+std::span<const uint32_t> GranuleReader::read_entry_row_counts(EntryKind kind) {
+  WINTRAIL_CHECK(kind != EntryKind::kRow, "kind must be kRecord or kTemplate");
+  return state_->column_reader.read_entry_row_counts(kind);
+}
+
+std::span<const MessageFormat> GranuleReader::read_message_formats() {
+  return state_->column_reader.read_message_formats();
+}
+
+bool GranuleReader::has_message_object(std::string_view) { return false; }
 
 Row GranuleReader::read_row(uint32_t row) {
   const Granule& granule = *state_->granule;

@@ -1,10 +1,10 @@
 // Reads rows and metadata from a part. Everything here blocks, verifies checksums, and throws Failure (kCorrupt, or
 // what the file system throws).
 //
-// A part's rows are sorted by (service as unsigned bytes, timestamp, block, input order). Merges keep that order, so
-// (service, timestamp, block, rank among the rows that equal it in those three) identifies a row for as long as it
-// exists. Consecutive rows form granules, of up to about 10,000 rows. The rows of one service in one granule are a run.
-// Rows with an equal key may span granules.
+// A part is one or more time segments (part.h). The rows of each are sorted by (service as unsigned bytes, timestamp,
+// block, input order). Rows that are equal in the first three share a segment, and merges keep their order, so those
+// three and the rank among such rows identify a row for as long as it exists. Consecutive rows of a segment form
+// granules, of up to 8,192 rows. The rows of one service in one granule are a run. Equal rows may span granules.
 #pragma once
 
 #include <cstdint>
@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "part/column.h"
 #include "part/id_token.h"
 #include "part/part_input.h"
 #include "part/row.h"
@@ -30,7 +31,7 @@ struct LevelCount {
   uint32_t row_count = 0;
 };
 
-// Timestamps never decrease within a run. Skewed timestamps therefore widen only a service's first and last run.
+// Timestamps never decrease within a run.
 struct ServiceRun {
   std::string_view service;
   uint32_t first_row = 0;  // Rows are numbered from 0 in each granule.
@@ -38,6 +39,18 @@ struct ServiceRun {
   int64_t min_timestamp_ns = 0;  // Of the first row.
   int64_t max_timestamp_ns = 0;  // Of the last row.
   std::span<const LevelCount> level_counts;
+};
+
+// What some row of a granule or part may have. The defaults are those of format version 1, whose fields never
+// replace a built-in label.
+struct RowTraits {
+  bool has_empty_message = true;
+  bool has_stream_label = false;
+  // A field or stream label whose path has the NameCode of this name.
+  bool has_level_key = false;
+  bool has_detected_level_key = false;
+  bool has_service_key = false;
+  bool has_service_name_key = false;
 };
 
 struct GranuleLocation;
@@ -54,6 +67,8 @@ struct Granule {
   std::span<const std::string_view> levels;  // Distinct.
   std::span<const ServiceRun> runs;          // In row order.
   const GranuleLocation* location = nullptr;
+  uint32_t segment_index = 0;  // Into list_time_segments. It never decreases from one granule to the next.
+  RowTraits traits;
 };
 
 // The memory of a GranuleReader that has read all of `granule` and no other.
@@ -62,21 +77,33 @@ uint64_t estimate_decoded_bytes(const Granule& granule);
 struct GranuleMatch {
   // Keeps everything that it refers to alive, even after the reader is destroyed.
   std::shared_ptr<const Granule> granule;
-  // The run of GranuleFilter::service; without one, all runs of the granule, whatever their time range.
+  // The run of GranuleFilter::service; without one, all runs of the tenant, whatever their time range.
   std::span<const ServiceRun> runs;
 };
 
+// A row has a field or a stream label with this name and, if one is given, exactly this value.
+struct RequiredField {
+  NameCode name{};
+  std::optional<std::string_view> value;
+};
+
 struct GranuleFilter {
-  std::optional<std::string_view> service;
+  std::optional<std::string_view> service;  // A service key.
   // Both inclusive.
   int64_t min_timestamp_ns = std::numeric_limits<int64_t>::min();
   int64_t max_timestamp_ns = std::numeric_limits<int64_t>::max();
   // Results of find_id_tokens, all of which a row must contain. About one granule in 4,000 passes a token by chance.
   std::span<const std::string_view> id_tokens;
+  // Applies if there is no `service`. Without a value, all tenants pass.
+  std::optional<std::string_view> tenant = std::string_view();
+  std::optional<uint32_t> segment_index;
+  // A row must have all of them. Merged parts index every key, and the values of keys that have few.
+  std::span<const RequiredField> required_fields;
 };
 
-// For each level, (slot, row count) in ascending order. Slot 2s is exactly the Unix second s, and slot 2s + 1 is the
-// open interval (s, s + 1). So both LogQL's windows (a, b] and time ranges [a, b) on whole seconds are unions of slots.
+// For each make_service_key(tenant, level), (slot, row count) in ascending order. Slot 2s is exactly the Unix second s,
+// and slot 2s + 1 is the open interval (s, s + 1). So both LogQL's windows (a, b] and time ranges [a, b) on whole
+// seconds are unions of slots.
 using TimeHistogram = std::map<std::string, std::vector<std::pair<int64_t, uint64_t>>>;
 
 // A node's decoded part metadata, least recently used first out. Thread-safe. It holds no file descriptors, and
@@ -105,6 +132,7 @@ class PartReader {
   // Returns, in row order, every granule that may hold a row that passes `filter`. Decodes only the index pages that
   // cover the service, the time range and the granules with the tokens.
   std::vector<GranuleMatch> find_granules(const GranuleFilter& filter) const;
+  RowTraits load_traits() const;
   // Returns null if the part has none for exactly the rows of `tenant`.
   std::shared_ptr<const TimeHistogram> load_time_histogram(std::string_view tenant = {}) const;
 
@@ -158,8 +186,33 @@ class GranuleReader {
 
   // In no particular order. A key is listed twice if only some of its values look like trace ids. Reads no values.
   std::span<const FieldKey> read_field_keys();
+  // The keys of a record's fields, in order, as indexes into read_field_keys().
+  std::span<const uint32_t> read_record_keys(uint32_t record);
   // `key_index` is an index into read_field_keys().
   FieldColumn read_field_column(uint32_t key_index);
+
+  // Returns, in ascending order, the rows with a field value that contains `substring`; see find_message_rows.
+  std::span<const uint32_t> find_field_rows(std::string_view substring, bool ignores_ascii_case = false);
+
+  // Returns every key whose path has the code `name`. Several may have one path. Valid until the next call.
+  std::span<const ColumnKey> find_columns(ColumnSource source, NameCode name);
+  // These three return nothing if a row has the key twice, so that only whole rows give the order of its values.
+  std::optional<Column> read_column(const ColumnKey& key);
+  // Cheaper than read_column, since it compares in the stored form. Valid until the next call.
+  std::optional<MatchColumn> match_column(const ColumnKey& key, std::string_view value);
+  // Also returns nothing unless all values are decimals that are stored as numbers. read_column then has their text.
+  std::optional<NumberColumn> read_number_column(const ColumnKey& key);
+  // Bounds the values without decoding them. Returns nothing unless all are decimals and bounds are stored.
+  std::optional<NumberRange> read_number_range(const ColumnKey& key);
+
+  // For records and templates: each row's entry, and each entry's row count, which merged parts store.
+  std::span<const uint32_t> read_row_entries(EntryKind kind);
+  std::span<const uint32_t> read_entry_row_counts(EntryKind kind);
+
+  // For each template. A message has the columns of kJsonMessage or kLogfmtMessage only if it has that format.
+  std::span<const MessageFormat> read_message_formats();
+  // Whether a kJson message has a non-empty object at `path`. Only its members are columns.
+  bool has_message_object(std::string_view path);
 
   // Valid until the next read_message, read_row or find_message_rows.
   Row read_row(uint32_t row);

@@ -9,9 +9,10 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
   const auto writer = core.directory.make_writer(id);
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
   const absl::Cleanup cancel_merge = [&] { *is_cancelled = true; };
+  const MergeOptions options{expected ? expected->format_version : core.context.directory.get_map()->format_version};
   const auto summary = co_await run_work(
       core.context.runtime, source_bytes <= kSmallMergeBytes ? WorkClass::kSmallMerge : WorkClass::kLargeMerge,
-      [&file_system = core.context.file_system, sources, expected, writer, is_cancelled, path = core.path,
+      [&file_system = core.context.file_system, sources, expected, options, writer, is_cancelled, path = core.path,
        required_bytes = 2 * source_bytes + core.context.options.reserved_disk_bytes] {
         // Inserts have the first claim on a disk that is nearly full.
         if (file_system.get_free_bytes(path) < required_bytes) {
@@ -20,7 +21,7 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
         std::vector<std::unique_ptr<PartInput>> files;
         files.reserve(sources.size());
         for (const VisiblePart& source : sources) files.push_back(source.make_input(file_system));
-        const PartSummary merged = merge_parts(files, *writer, *is_cancelled);
+        const PartSummary merged = merge_parts(files, *writer, *is_cancelled, options);
         // A start adopts files by name and size, so other bytes must never get the logged part's name.
         if (expected && merged != *expected)
           throw_failure(ErrorCode::kConflict, "the merge gave other bytes than the logged ones");

@@ -85,7 +85,7 @@ Rows OpenPart::read_granule_rows(const Granule& granule) {
 
 Rows OpenPart::read_all_rows() {
   Rows rows;
-  visit_granules({}, [&](const GranuleMatch& match) {
+  visit_granules({.tenant = std::nullopt}, [&](const GranuleMatch& match) {
     std::ranges::move(read_granule_rows(*match.granule), std::back_inserter(rows));
   });
   return rows;

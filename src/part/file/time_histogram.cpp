@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/encoding.h"
+#include "part/service_key.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 // These bound the memory of a merge. A part that exceeds one has no histogram, and queries read its granules.
 constexpr size_t kMaxEntryCount = size_t{1} << 18;
 constexpr size_t kMaxLevelCount = 256;
+constexpr size_t kMaxLevelCountWithTenants = 4096;
 constexpr size_t kMaxLevelBytes = 256;
 
 constexpr int64_t kSecondNs = 1'000'000'000;
@@ -53,11 +55,30 @@ void TimeHistogramWriter::add_count(std::string_view level, int64_t time_slot, u
   const auto [entry, is_new] = counts->second.try_emplace(time_slot);
   entry->second += row_count;
   entry_count_ += is_new ? 1 : 0;
-  is_omitted_ = entry_count_ > kMaxEntryCount || counts_.size() > kMaxLevelCount || level.size() > kMaxLevelBytes;
+  is_omitted_ =
+      entry_count_ > kMaxEntryCount || counts_.size() > kMaxLevelCountWithTenants || level.size() > kMaxLevelBytes;
+}
+
+void TimeHistogramWriter::add_granule(const Granule& granule, std::span<const int64_t> timestamps,
+                                      std::span<const uint32_t> level_indexes) {
+  for (auto run = granule.runs.begin(); run != granule.runs.end() && !is_omitted_;) {
+    const std::string_view tenant = get_key_tenant(run->service);
+    const uint32_t first_row = run->first_row;
+    run = std::find_if(run, granule.runs.end(),
+                       [&](const ServiceRun& next) { return get_key_tenant(next.service) != tenant; });
+    const uint32_t row_count = (run == granule.runs.end() ? granule.row_count : run->first_row) - first_row;
+    std::vector<std::string> keys;
+    for (const std::string_view level : granule.levels) {
+      // Such a level is not UTF-8, and could pass for the key of another tenant.
+      is_omitted_ |= level.starts_with(kTenantSeparator);
+      keys.push_back(make_service_key(tenant, level));
+    }
+    add_rows(timestamps.subspan(first_row, row_count), level_indexes.subspan(first_row, row_count), keys);
+  }
 }
 
 void TimeHistogramWriter::add_rows(std::span<const int64_t> timestamps, std::span<const uint32_t> level_indexes,
-                                   std::span<const std::string_view> levels) {
+                                   std::span<const std::string> levels) {
   // A granule has few distinct (slot, level) pairs, so a direct-mapped table absorbs nearly every row.
   struct Counter {
     int64_t time_slot = 0;
@@ -89,7 +110,8 @@ void TimeHistogramWriter::add_part(const PartInput& file, FileRange range) {
 }
 
 FileRange TimeHistogramWriter::finish(SectionWriter& output) {
-  if (is_omitted_) return {};
+  const auto default_tenant_end = counts_.lower_bound(std::string(1, kTenantSeparator));
+  if (is_omitted_ || std::cmp_greater(std::distance(counts_.begin(), default_tenant_end), kMaxLevelCount)) return {};
   TimeHistogram histogram;
   for (const auto& [level, unsorted_counts] : counts_) {
     auto& counts = histogram[level];

@@ -1,5 +1,6 @@
-// A part's row counts by level and second, which answer a histogram over all services without reading a granule.
-// One section: the encoding (common/encoding.h) of a TimeHistogram whose slots are differences from the previous.
+// A part's row counts by tenant, level and second, which answer a histogram over all services without reading a
+// granule. One section: the encoding (common/encoding.h) of a TimeHistogram whose slots are differences from the
+// previous.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -20,15 +21,17 @@ size_t estimate_memory_bytes(const TimeHistogram& histogram);
 
 class TimeHistogramWriter {
  public:
-  // `level_indexes` are indexes into `levels`.
-  void add_rows(std::span<const int64_t> timestamps, std::span<const uint32_t> level_indexes,
-                std::span<const std::string_view> levels);
+  void add_granule(const Granule& granule, std::span<const int64_t> timestamps,
+                   std::span<const uint32_t> level_indexes);
   // Adds the histogram of a merge source. If `range` is empty, the source has none, and neither has the result.
   void add_part(const PartInput& file, FileRange range);
   // Returns an empty range if the part gets no histogram.
   FileRange finish(SectionWriter& output);
 
  private:
+  // `level_indexes` are indexes into `levels`, which are keys of the histogram.
+  void add_rows(std::span<const int64_t> timestamps, std::span<const uint32_t> level_indexes,
+                std::span<const std::string> levels);
   void add_count(std::string_view level, int64_t time_slot, uint64_t row_count);
 
   std::map<std::string, absl::flat_hash_map<int64_t, uint64_t>, std::less<>> counts_;

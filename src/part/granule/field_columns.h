@@ -18,6 +18,7 @@
 #include "part/codec/integer_codec.h"
 #include "part/granule/field_record.h"
 #include "part/granule/key_table.h"
+#include "part/granule/occurrences.h"
 #include "part/reader.h"
 
 namespace wintrail::columnar {
@@ -67,7 +68,12 @@ class FieldDecoder {
   };
   // Needs the hex values for a hex key, and the key's page otherwise. The result refers to `storage`.
   FieldColumn get_column(uint32_t key_index, ColumnStorage& storage) const;
-  // Needs every step.
+  void list_occurrences(uint32_t key_index, Occurrences& occurrences) const;
+  size_t get_record_count() const { return record_shapes_.size(); }
+  std::span<const uint32_t> get_row_records() const { return row_records_; }
+  std::span<const uint32_t> get_record_keys(uint32_t record) const { return shapes_[record_shapes_[record]]; }
+  // These need every step.
+  void find_rows(std::string_view substring, bool ignores_ascii_case, Buffer<uint32_t>& rows) const;
   void list_row_fields(uint32_t row, Buffer<Field>& fields);
 
  private:

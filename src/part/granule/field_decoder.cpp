@@ -270,6 +270,57 @@ Buffer<uint32_t> FieldDecoder::extract_values(const KeyPositions& positions, Buf
   return indexes;
 }
 
+void FieldDecoder::list_occurrences(uint32_t key_index, Occurrences& occurrences) const {
+  const KeyPositions positions(*this, key_index);
+  occurrences.clear();
+  for (uint32_t record = 0; record < record_shapes_.size(); ++record) {
+    for (size_t count = positions[record_shapes_[record]].size(); count > 0; --count)
+      occurrences.entries.push_back(record);
+  }
+  if (is_hex_key(key_index)) {
+    for (uint32_t row = 0; row < row_records_.size(); ++row) {
+      for (const KeyPositions::Position& position : positions[record_shapes_[row_records_[row]]]) {
+        occurrences.values.push_back(hex_values_[hex_offsets_[row] + position.rank]);
+      }
+    }
+  } else if (is_transposed()) {
+    const Column& column = columns_[key_index];
+    occurrences.codes.append(value_indexes_.get_span(column.first_occurrence, column.occurrence_count));
+    occurrences.values.append(pages_[column.page_index].values.get_span(column.first_value, column.value_count));
+  } else {
+    Buffer<std::string_view> values;
+    occurrences.codes = extract_values(positions, values);
+    occurrences.values.append(values);
+  }
+  for (uint32_t& code : occurrences.codes) ++code;
+}
+
+void FieldDecoder::find_rows(std::string_view substring, bool ignores_ascii_case, Buffer<uint32_t>& rows) const {
+  ByteBuffer folded;
+  const auto contains_substring = [&](std::string_view text) {
+    if (ignores_ascii_case) fold_ascii_case(text, folded);
+    return substring.empty() ||
+           find_substring(ignores_ascii_case ? folded.get_view() : text, substring, 0) != std::string_view::npos;
+  };
+  const Buffer<bool> record_matches(records_.size(), false);
+  for (size_t index = 0; index < records_.size(); ++index) {
+    if (!contains_substring(records_[index])) continue;
+    for (ByteReader record(records_[index]); !record.empty() && !record_matches[index];) {
+      record_matches[index] = contains_substring(read_record_value(record));
+    }
+  }
+  const bool may_match_hex_value = contains_substring(hex_values_.bytes.get_view());
+  rows.clear();
+  for (uint32_t row = 0; row < row_records_.size(); ++row) {
+    bool matches = record_matches[row_records_[row]];
+    for (uint32_t index = hex_offsets_[row]; may_match_hex_value && !matches && index < hex_offsets_[row + 1];
+         ++index) {
+      matches = contains_substring(hex_values_[index]);
+    }
+    if (matches) rows.push_back(row);
+  }
+}
+
 FieldColumn FieldDecoder::get_column(uint32_t key_index, ColumnStorage& storage) const {
   const KeyPositions positions(*this, key_index);
   // Sets the occurrences, each with the value index get_value_index(row, position, index among the row's).

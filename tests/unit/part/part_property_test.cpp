@@ -78,7 +78,7 @@ void check_filters(const PartReader& reader, const Granule& granule, const Rows&
     std::vector<std::string_view> tokens = find_id_tokens(row.message);
     for (const OwnedField& field : row.fields)
       std::ranges::copy(find_id_tokens(field.value), std::back_inserter(tokens));
-    ASSERT_TRUE(has_granule(reader.find_granules({.id_tokens = tokens}), granule.index)) << row;
+    ASSERT_TRUE(has_granule(reader.find_granules({.id_tokens = tokens, .tenant = std::nullopt}), granule.index)) << row;
     const auto matches = reader.find_granules({row.service, row.timestamp_ns, row.timestamp_ns});
     ASSERT_TRUE(has_granule(matches, granule.index)) << row;
     for (const GranuleMatch& match : matches) {
@@ -100,7 +100,7 @@ void check_part(const BuiltPart& part, const Rows& expected, SeededRandom& rando
   EXPECT_EQ(part.summary, summary);
   OpenPart open_part(part.bytes);
   size_t row_count = 0;
-  open_part.visit_granules({}, [&](const GranuleMatch& match) {
+  open_part.visit_granules({.tenant = std::nullopt}, [&](const GranuleMatch& match) {
     ASSERT_LE(row_count + match.granule->row_count, expected.size());
     const Rows rows(&expected[row_count], &expected[row_count] + match.granule->row_count);
     row_count += rows.size();
@@ -163,7 +163,7 @@ TEST(PartProperties, SubstringsOfVariablesAreFound) {
     const BuiltPart part = build_block(rows);
     OpenPart open_part(part.bytes);
     size_t granule_count = 0;
-    open_part.visit_granules({}, [&](const GranuleMatch&) {
+    open_part.visit_granules({.tenant = std::nullopt}, [&](const GranuleMatch&) {
       ASSERT_EQ(++granule_count, 1);
       for (int round = 0; round < 60; ++round) check_substring_search(open_part.granule_reader, rows, random);
     });

@@ -1,0 +1,73 @@
+// The values of one key in one granule, as GranuleReader returns them.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "part/row.h"
+
+namespace wintrail {
+
+// Keys are looked up by this code of their path. It depends only on the ASCII letters and digits, in order, so a path
+// and every label name that differs from it in other bytes have the same code. Part of the format.
+enum class NameCode : uint64_t {};
+NameCode compute_name_code(std::string_view name);
+
+enum class ColumnSource : uint8_t { kFields, kJsonMessage, kLogfmtMessage };
+
+// What a message's template says about its syntax. The values are part of the format.
+enum class MessageFormat : uint8_t {
+  // Its first byte other than white space is not '{', and it is not kLogfmt. A lenient parser may find pairs in it.
+  kText,
+  // One JSON object, which is valid except that a number may have leading zeros and a \u escape too few digits.
+  kJson,
+  // Only pairs, with spaces between them. A key is [A-Za-z_@][A-Za-z0-9_@./-]*. A value is a JSON string, or any number
+  // of bytes above the space other than '"' and '='.
+  kLogfmt,
+  // Anything else. It has no columns, and must be rendered to be parsed.
+  kUnknown,
+};
+
+// The values with one path and one type. The values of a message are its exact text: for kString the bytes between the
+// quotes, with their escapes; for kJson any other JSON value but a non-empty object, or an unquoted logfmt value.
+struct ColumnKey {
+  std::string_view path;
+  FieldType type = FieldType::kString;
+  ColumnSource source = ColumnSource::kFields;
+  uint32_t index = 0;
+};
+
+// What a column has an element for. Rows with equal fields, trace ids aside, share a record, and rows whose messages
+// differ only in numbers and hex values share a template.
+enum class EntryKind : uint8_t { kRow, kRecord, kTemplate };
+
+inline constexpr uint32_t kAbsentCode = 0;
+
+struct Column {
+  EntryKind entry_kind = EntryKind::kRow;
+  // For each entry, an index into `values`.
+  std::span<const uint32_t> codes;
+  // values[kAbsentCode] is empty. The others are padded, and are distinct unless they rarely repeat.
+  std::span<const std::string_view> values;
+};
+
+enum class ValueMatch : uint8_t { kAbsent, kDifferent, kEqual };
+
+struct MatchColumn {
+  EntryKind entry_kind = EntryKind::kRow;
+  std::span<const ValueMatch> matches;  // For each entry.
+};
+
+struct NumberRange {
+  double min_value = 0;
+  double max_value = 0;
+};
+
+struct NumberColumn {
+  EntryKind entry_kind = EntryKind::kRow;
+  // For each entry, what strtod gives for its value, or NaN if it lacks the key.
+  std::span<const double> numbers;
+};
+
+}  // namespace wintrail

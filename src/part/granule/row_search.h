@@ -1,0 +1,24 @@
+// Finds the rows of a granule that contain a substring; see GranuleReader.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "part/granule/granule_decoder.h"
+
+namespace wintrail::columnar {
+
+// A result is valid until the next call.
+class RowSearch {
+ public:
+  std::span<const uint32_t> find_message_rows(GranuleDecoder& decoder, std::string_view substring, uint32_t first_row,
+                                              uint32_t end_row, bool ignores_ascii_case);
+
+ private:
+  ByteBuffer message_;
+  ByteBuffer folded_message_;
+  Buffer<uint32_t> rows_;
+};
+
+}  // namespace wintrail::columnar
