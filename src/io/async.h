@@ -81,15 +81,31 @@ inline Task<> sleep_for(Runtime& runtime, Duration duration) {
 // Runs `function` on a worker thread and yields its value or its Failure. The function still runs if the caller is
 // cancelled, so it must own everything that it uses: capture by value.
 template <class Function>
-Task<ResultOf<Function>> run_work(Runtime& runtime, WorkClass work_class, Function function) {
+Task<ResultOf<Function>> run_work(Runtime& runtime, WorkTag tag, Function function) {
   using WorkResult = ResultOf<Function>;
   const auto result = std::make_shared<std::optional<WorkResult>>();
   const Future<Ok> done(runtime);
   runtime.submit_work(
-      work_class, [result, function = std::move(function)]() mutable { result->emplace(capture_failure(function)); },
+      tag, [result, function = std::move(function)]() mutable { result->emplace(capture_failure(function)); },
       [done] { done.set_value({}); });
   co_await done.wait_until(kNoDeadline);
   co_return std::move(**result);
+}
+
+// Like run_work, for work that is useless once its caller has left. Unless it has started, it leaves the queue when the
+// caller is cancelled, or at `start_deadline`, which yields std::nullopt.
+template <class Function>
+Task<std::optional<ResultOf<Function>>> run_cancellable_work(Runtime& runtime, WorkTag tag, TimePoint start_deadline,
+                                                             Function function) {
+  const auto result = std::make_shared<std::optional<ResultOf<Function>>>();
+  const Future<Ok> done(runtime);
+  const WorkId work = runtime.submit_work(
+      tag, [result, function = std::move(function)]() mutable { result->emplace(capture_failure(function)); },
+      [done] { done.set_value({}); });
+  absl::Cleanup cancel_work = [&runtime, work] { runtime.cancel_work(work); };
+  if (!co_await done.wait_until(start_deadline) && !runtime.cancel_work(work)) co_await done.wait_until(kNoDeadline);
+  std::move(cancel_work).Cancel();
+  co_return std::move(*result);
 }
 
 // A condition variable.

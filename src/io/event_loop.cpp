@@ -1,6 +1,5 @@
 #include "io/event_loop.h"
 
-#include <sched.h>
 #include <sys/resource.h>
 
 #include <boost/asio/executor_work_guard.hpp>
@@ -12,6 +11,7 @@
 #include <map>
 #include <random>
 
+#include "io/cpu.h"
 #include "io/lag_monitor.h"
 #include "io/timer_queue.h"
 #include "io/worker_pool.h"
@@ -24,43 +24,11 @@ namespace asio = boost::asio;
 // Callbacks that keep posting callbacks yield to the sockets and timers after this many generations.
 constexpr int kMaxGenerationsPerTurn = 16;
 
-size_t count_usable_cores() {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
-  return std::max(1U, std::thread::hardware_concurrency());
-}
-
-WorkerPoolOptions get_pool_options(WorkClass work_class, const EventLoopOptions& options) {
-  const size_t cores = options.thread_count > 0 ? options.thread_count : count_usable_cores();
-  const Duration timeout = options.worker_idle_timeout;
-  switch (work_class) {
-    case WorkClass::kHandshake:
-      return {"handshake", cores, 0, timeout};
-    case WorkClass::kClientHandshake:
-      return {"tls-accept", (cores + 1) / 2, 4, timeout};
-    case WorkClass::kDecode:
-      return {"decode", cores, 0, timeout};
-    case WorkClass::kSeal:
-      return {"seal", cores, 0, timeout};
-    case WorkClass::kDisk:
-      return {"disk", std::max<size_t>(32, 2 * cores), 0, timeout};
-    case WorkClass::kQuery:
-      // A slice may wait for the disk or run over its estimate, and a cheap one must not queue behind it. So many
-      // threads at the normal priority would starve the event loop and the inserts.
-      return {"query", std::max<size_t>(8, cores), 5, timeout};
-    case WorkClass::kLongQuery:
-      return {"long-query", std::max<size_t>(4, cores), 12, timeout};
-    case WorkClass::kTransfer:
-      return {"transfer", std::max<size_t>(8, cores), 4, timeout};
-    case WorkClass::kSmallMerge:
-      // A node's shards reach their fan-in together. One thread merges faster than the event loop can take in rows, and
-      // spreads the burst of CPU and of transfers that would otherwise delay queries. See journal/ingest-roofline.md.
-      return {"small-merge", 1 + (cores / 64), 4, timeout};
-    case WorkClass::kLargeMerge:
-      return {"large-merge", (cores + 1) / 2, 12, timeout};
-  }
-  std::abort();
-}
+// The loop has spare time until its CPU time is this far ahead of half the elapsed time. So it may use a whole core for
+// twice as long, which covers the requests of one poll period.
+constexpr Duration kMaxCpuDebt = 10ms;
+// Reading the CPU time is a system call.
+constexpr Duration kCpuSamplePeriod = 1ms;
 
 void raise_open_file_limit() {
   rlimit limit{};
@@ -107,7 +75,9 @@ Task<> run_and_stop_loop(EventLoop& loop, Task<> task, std::exception_ptr& outco
 }  // namespace
 
 struct EventLoop::State {
-  explicit State(EventLoopOptions loop_options) : options(loop_options) {}
+  explicit State(const EventLoopOptions& options)
+      : workers(options.thread_count > 0 ? options.thread_count : count_usable_cores(), options.worker_idle_timeout,
+                [this](WorkItem item) { deliver_to_loop(std::move(item)); }) {}
 
   // One Asio handler runs all the posted callbacks of a turn.
   void schedule_turn() {
@@ -168,7 +138,6 @@ struct EventLoop::State {
     return std::exchange(delivered, {});
   }
 
-  const EventLoopOptions options;
   // Other threads may post and stop, but only the loop thread touches sockets.
   asio::io_context context{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO};
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
@@ -181,6 +150,10 @@ struct EventLoop::State {
   TimePoint expected_wake_time;
   LagMonitor lag_monitor;
 
+  TimePoint cpu_sample_time;
+  Duration sampled_cpu_time{};
+  Duration cpu_debt{};
+
   std::vector<Callback> posted;
   std::vector<Callback> after_turn;
   std::vector<Callback> running;
@@ -188,8 +161,7 @@ struct EventLoop::State {
 
   std::mutex delivered_mutex;
   std::vector<WorkItem> delivered;
-  std::map<WorkClass, WorkerPool> pools;
-  bool are_workers_joined = false;
+  WorkerPool workers;
 };
 
 EventLoop::EventLoop(EventLoopOptions options) {
@@ -222,8 +194,7 @@ void EventLoop::set_signal_handler(int signal_number, std::function<void()> hand
 }
 
 void EventLoop::join_workers() {
-  state_->are_workers_joined = true;
-  state_->pools.clear();
+  state_->workers.join_threads();
   state_->take_delivered();
 }
 
@@ -264,20 +235,25 @@ bool EventLoop::is_saturated() const { return state_->lag_monitor.is_saturated(g
 
 Duration EventLoop::get_lag() const { return state_->lag_monitor.get_lag(get_time()); }
 
-Duration EventLoop::get_thread_cpu_time() const {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+Duration EventLoop::get_thread_cpu_time() const { return read_thread_cpu_time(); }
+
+bool EventLoop::has_spare_time() {
+  State& state = *state_;
+  if (const Duration elapsed = get_time() - state.cpu_sample_time; elapsed >= kCpuSamplePeriod) {
+    const Duration cpu_time = read_thread_cpu_time() - state.sampled_cpu_time;
+    state.cpu_debt = std::clamp<Duration>(state.cpu_debt + cpu_time - (elapsed / 2), 0s, 4 * kMaxCpuDebt);
+    state.cpu_sample_time += elapsed;
+    state.sampled_cpu_time += cpu_time;
+  }
+  return state.cpu_debt < kMaxCpuDebt;
 }
 
-void EventLoop::submit_work(WorkClass work_class, Callback work, Callback on_done) {
-  if (state_->are_workers_joined) return;
-  auto pool = state_->pools.find(work_class);
-  if (pool == state_->pools.end()) {
-    const auto on_finished = [state = state_.get()](WorkItem item) { state->deliver_to_loop(std::move(item)); };
-    pool = state_->pools.try_emplace(work_class, get_pool_options(work_class, state_->options), on_finished).first;
-  }
-  pool->second.submit_item({std::move(work), std::move(on_done)});
+WorkId EventLoop::submit_work(WorkTag tag, Callback work, Callback on_done) {
+  return state_->workers.submit_item(tag, {std::move(work), std::move(on_done)});
 }
+
+bool EventLoop::cancel_work(WorkId work) { return state_->workers.cancel_item(work); }
+
+WorkStatistics EventLoop::get_work_statistics() const { return state_->workers.get_statistics(); }
 
 }  // namespace wintrail

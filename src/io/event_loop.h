@@ -1,4 +1,4 @@
-// The production Runtime: one Asio reactor thread, and a pool of worker threads for each WorkClass.
+// The production Runtime: one Asio reactor thread, and a pool of worker threads.
 //
 // Shutdown order: stop_loop, run_loop returns, join_workers, destroy the components, destroy the EventLoop.
 #pragma once
@@ -17,8 +17,7 @@ class io_context;  // NOLINT(readability-identifier-naming): the name is from As
 namespace wintrail {
 
 struct EventLoopOptions {
-  // The thread limit of each CPU-bound WorkClass; 0 selects the number of usable cores. Merge classes get fewer
-  // threads, and classes that block on the disk get more.
+  // The cores that the WorkScheduler may keep busy; 0 selects all usable ones.
   size_t thread_count = 0;
   Duration worker_idle_timeout = 30s;
 };
@@ -56,6 +55,7 @@ class EventLoop final : public Runtime {
   void join_workers();
   // Runs `callback` after the ready sockets, due timers and posted callbacks of this loop turn, to batch their output.
   void post_after_turn(Callback callback);
+  WorkStatistics get_work_statistics() const;
   // For src/io only.
   boost::asio::io_context& get_io_context();
 
@@ -66,7 +66,9 @@ class EventLoop final : public Runtime {
   TimerId schedule_timer(TimePoint deadline, Callback callback) override;
   void cancel_timer(TimerId timer) override;
   // `work` is destroyed on the event loop, before `on_done` runs.
-  void submit_work(WorkClass work_class, Callback work, Callback on_done) override;
+  WorkId submit_work(WorkTag tag, Callback work, Callback on_done) override;
+  bool cancel_work(WorkId work) override;
+  bool has_spare_time() override;
   bool is_saturated() const override;
   Duration get_lag() const override;
   Duration get_thread_cpu_time() const override;

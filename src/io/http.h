@@ -32,9 +32,20 @@ struct HttpRequest {
   std::optional<Duration> connection_idle_time;
   // Server only: a value that handlers keep from one request of a connection to the next. It starts at 0.
   std::shared_ptr<uint64_t> connection_tag;
+  // Server only: see HttpServerOptions::acquire_body_credit.
+  std::shared_ptr<void> body_credit;
 
   std::optional<std::string_view> find_parameter(std::string_view name) const;
   std::optional<std::string_view> find_header(std::string_view lower_case_name) const;
+};
+
+inline constexpr size_t kBodyStepBytes = size_t{256} << 10;
+
+// The state of a request body before its next step is read.
+struct BodyProgress {
+  std::optional<size_t> declared_bytes;  // Absent for a chunked body.
+  size_t received_bytes = 0;
+  size_t next_bytes = 0;  // At most kBodyStepBytes.
 };
 
 // The server side of a WebSocket.

@@ -1,5 +1,7 @@
 #include "io/http_connection.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "io/uninitialized_string.h"
 
 namespace wintrail {
@@ -7,8 +9,6 @@ namespace {
 
 // Small enough for the allocator's thread cache, and for the body bytes that arrive with a header to be cheap to copy.
 constexpr size_t kReadBytes = 14'000;
-// Bounds the time of one read, so that other connections are not delayed.
-constexpr size_t kMaxBodyReadBytes = size_t{1} << 20;
 // Many clients send their whole body before they read a refusal, so lingering continues while they upload.
 constexpr Duration kLingerTimeout = 2s;
 constexpr size_t kMinLingerBytesPerSecond = size_t{64} << 10;
@@ -61,15 +61,31 @@ Task<> HttpConnection::read_header(HttpParser& parser, TimePoint deadline) {
   }
 }
 
-Task<> HttpConnection::read_body(HttpParser& parser, TransferDeadline deadline, UploadPacer::Upload* upload) {
+Task<> HttpConnection::read_body(HttpParser& parser, TransferDeadline deadline, BodyStepHook before_step) {
   const HttpMessage& message = parser.get_message();
-  if (message.is_done) co_return;
-  if (message.content_length) co_return co_await read_sized_body(parser, deadline, upload);
-  for (parse_buffered_input(parser); !message.is_done; parse_buffered_input(parser)) {
+  const std::optional<size_t> declared_bytes = message.content_length;
+  for (size_t offset = 0; !message.is_done; offset += kBodyStepBytes) {
+    const size_t step_bytes = std::min(kBodyStepBytes, declared_bytes.value_or(SIZE_MAX) - offset);
+    if (before_step) {
+      const TimePoint start = stream_->get_loop().get_time();
+      co_await before_step({declared_bytes, offset, step_bytes});
+      deadline.time += stream_->get_loop().get_time() - start;
+    }
+    if (declared_bytes) {
+      co_await read_sized_body(parser, offset + step_bytes, deadline);
+    } else {
+      co_await read_unsized_body(parser, offset + step_bytes, deadline);
+    }
+  }
+}
+
+Task<> HttpConnection::read_unsized_body(HttpParser& parser, size_t target_bytes, TransferDeadline& deadline) {
+  const HttpMessage& message = parser.get_message();
+  for (parse_buffered_input(parser); !message.is_done && message.body.size() < target_bytes;
+       parse_buffered_input(parser)) {
     if (!co_await wait_for_body_bytes(*stream_, deadline.time)) throw_timeout("body");
     if (const std::optional<size_t> count = append_available(*stream_, unparsed_, 8 * kReadBytes)) {
       deadline.record_progress(stream_->get_loop(), *count);
-      if (upload != nullptr) deadline.time += co_await upload->wait_for_turn(message.body.size(), *count);
     } else {
       parser.parse_end_of_input();
       if (!message.is_done) throw_closed(*stream_);
@@ -78,22 +94,35 @@ Task<> HttpConnection::read_body(HttpParser& parser, TransferDeadline deadline, 
 }
 
 // Bypasses the parser, so that the kernel copies straight into the body.
-Task<> HttpConnection::read_sized_body(HttpParser& parser, TransferDeadline deadline, UploadPacer::Upload* upload) {
+Task<> HttpConnection::read_sized_body(HttpParser& parser, size_t target_bytes, TransferDeadline& deadline) {
   HttpMessage& message = parser.get_message();
   const size_t size = *message.content_length;
   parser.reserve_body(size);
-  message.body.append(unparsed_, 0, size);
-  discard_input(size);
+  const size_t missing_bytes = size - message.body.size();
+  message.body.append(unparsed_, 0, missing_bytes);
+  discard_input(missing_bytes);
   // The first read does not wait: the body usually arrived with the header.
-  for (bool is_first = true; message.body.size() < size; is_first = false) {
+  for (bool is_first = true; message.body.size() < target_bytes; is_first = false) {
     if (!is_first && !co_await wait_for_body_bytes(*stream_, deadline.time)) throw_timeout("body");
-    const auto count =
-        append_available(*stream_, message.body, std::min(size - message.body.size(), kMaxBodyReadBytes));
+    const auto count = append_available(*stream_, message.body, target_bytes - message.body.size());
     if (!count) throw_closed(*stream_);
     deadline.record_progress(stream_->get_loop(), *count);
-    if (upload != nullptr && message.body.size() < size) deadline.time += co_await upload->wait_for_turn(size, *count);
   }
-  message.is_done = true;
+  message.is_done = message.body.size() == size;
+  // A fast sender must not delay other connections.
+  if (!message.is_done) co_await yield_to_sockets(stream_->get_loop());
+}
+
+Task<bool> HttpConnection::skip_body(size_t byte_count, TransferDeadline deadline) {
+  while (unparsed_.size() < byte_count) {
+    byte_count -= unparsed_.size();
+    deadline.record_progress(stream_->get_loop(), unparsed_.size());
+    discard_input(unparsed_.size());
+    if (!co_await wait_for_body_bytes(*stream_, deadline.time)) co_return false;
+    if (!append_available(*stream_, unparsed_, std::min(byte_count, kBodyStepBytes))) co_return false;
+  }
+  discard_input(byte_count);
+  co_return true;
 }
 
 Task<bool> HttpConnection::write_message(std::string_view header, std::string_view body, TransferDeadline deadline) {

@@ -3,17 +3,21 @@
 
 #include "io/http_parser.h"
 #include "io/stream.h"
-#include "io/upload_pacer.h"
 
 namespace wintrail {
 
 class HttpConnection {
  public:
+  // Awaited before each step of a body. May throw Failure.
+  using BodyStepHook = std::function<Task<>(BodyProgress)>;
+
   explicit HttpConnection(std::unique_ptr<Stream> stream) : stream_(std::move(stream)) {}
 
   // Both throw the parser's Failure, kTimeout at the deadline, or kUnreachable if the stream closes.
   Task<> read_header(HttpParser& parser, TimePoint deadline);
-  Task<> read_body(HttpParser& parser, TransferDeadline deadline, UploadPacer::Upload* upload = nullptr);
+  Task<> read_body(HttpParser& parser, TransferDeadline deadline, BodyStepHook before_step = {});
+  // Skips a body of `byte_count` bytes. Yields false if the stream closes or the deadline passes.
+  Task<bool> skip_body(size_t byte_count, TransferDeadline deadline);
   // Yields false if the stream broke or the deadline passed.
   Task<bool> write_message(std::string_view header, std::string_view body, TransferDeadline deadline);
   // Likewise for a response with a body_producer. The time that the producer takes does not count against `deadline`.
@@ -31,7 +35,9 @@ class HttpConnection {
 
  private:
   void parse_buffered_input(HttpParser& parser);
-  Task<> read_sized_body(HttpParser& parser, TransferDeadline deadline, UploadPacer::Upload* upload);
+  // Both read until the body has `target_bytes` or is complete.
+  Task<> read_sized_body(HttpParser& parser, size_t target_bytes, TransferDeadline& deadline);
+  Task<> read_unsized_body(HttpParser& parser, size_t target_bytes, TransferDeadline& deadline);
   void discard_input(size_t byte_count);
 
   std::unique_ptr<Stream> stream_;

@@ -119,11 +119,15 @@ class BeastParser final : public HttpParser, private http::basic_parser<kIsReque
 
 }  // namespace
 
-void HttpParser::reserve_body(size_t byte_count) {
+void HttpParser::check_body_size(size_t byte_count) const {
   if (byte_count > options_.max_body_bytes) {
     throw_failure(ErrorCode::kTooLarge, "the HTTP body has at least {} bytes, but the limit is {}", byte_count,
                   options_.max_body_bytes);
   }
+}
+
+void HttpParser::reserve_body(size_t byte_count) {
+  check_body_size(byte_count);
   if (byte_count > reserved_bytes_) {
     reserved_bytes_ = std::clamp(2 * reserved_bytes_, byte_count, options_.max_body_bytes);
     if (options_.on_body_growth) options_.on_body_growth(reserved_bytes_);

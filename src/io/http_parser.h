@@ -42,6 +42,7 @@ class HttpParser {
   virtual size_t parse_bytes(std::string_view bytes) = 0;
   // Completes a response that is delimited by the end of the connection; does nothing for other messages.
   virtual void parse_end_of_input() = 0;
+  void check_body_size(size_t byte_count) const;
   // Makes the body's capacity at least `byte_count` + kBodyPadding.
   void reserve_body(size_t byte_count);
 

@@ -10,7 +10,6 @@
 #include "io/event_loop.h"
 #include "io/http.h"
 #include "io/tls.h"
-#include "io/upload_pacer.h"
 
 namespace wintrail {
 
@@ -41,8 +40,10 @@ struct HttpServerOptions {
   // The request has no body, and is empty if its headers were not parsed. After a Failure of
   // handle_request, it has only its method and path.
   std::function<HttpResponse(const HttpRequest&, const Error&)> make_error_response;
-  // Optional.
-  UploadPacer::LimitSource get_congestion_limit;
+  // Optional. Awaited before each step of a body is read, while TCP holds back the sender. The body's timeout pauses
+  // meanwhile and a disconnect is not noticed, so the wait must be bounded. An error refuses the request. What it
+  // reserves belongs in HttpRequest::body_credit.
+  std::function<Task<Status>(HttpRequest&, BodyProgress)> acquire_body_credit;
 };
 
 struct HttpServerStatistics {

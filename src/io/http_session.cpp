@@ -10,6 +10,8 @@ namespace wintrail {
 namespace {
 
 constexpr size_t kUsualHeaderBytes = 500;
+// Skipping this much of a refused body costs less than the client's next connection and handshake would.
+constexpr size_t kMaxSkippedBodyBytes = size_t{1} << 20;
 
 constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
 constexpr Duration kMaxResetCheckInterval = 100ms;
@@ -31,8 +33,12 @@ const std::string& format_http_date(int64_t unix_time_ns) {
 struct HttpSession::Exchange {
   void finish_receiving() {
     HttpMessage& message = parser->get_message();
-    request.body = std::move(message.body);
-    keeps_alive = message.is_done && message.keeps_alive;
+    // A client that expects 100-continue may or may not send its body after a refusal.
+    if (!message.is_done && message.content_length && !expects_continue)
+      unread_body_bytes = *message.content_length - message.body.size();
+    const bool can_skip_body = unread_body_bytes > 0 && unread_body_bytes <= kMaxSkippedBodyBytes;
+    keeps_alive = message.keeps_alive && (message.is_done || can_skip_body);
+    if (!response) request.body = std::move(message.body);
     is_http_1_0 = message.is_http_1_0;
     parser.reset();
     body_reservation.reset();
@@ -51,6 +57,8 @@ struct HttpSession::Exchange {
   HttpRequest request;
   bool keeps_alive = false;
   bool is_http_1_0 = false;
+  bool expects_continue = false;
+  size_t unread_body_bytes = 0;
   std::optional<HttpResponse> response;
   std::function<void()> on_handler_done;
   bool has_sent_status_prefix = false;
@@ -64,7 +72,7 @@ Task<> HttpSession::serve_requests() {
   const TimePoint header_deadline = server_.loop.get_time() + limits.header_timeout;
   if (server_.options.tls) {
     try {
-      co_await connection_.get_stream().accept_tls(*server_.options.tls, header_deadline, &server_.handshakes);
+      co_await connection_.get_stream().accept_tls(*server_.options.tls, header_deadline, WorkClass::kClientHandshake);
     } catch (const Failure&) {
       co_return;  // OpenSSL has sent the client an alert.
     }
@@ -125,30 +133,44 @@ Task<bool> HttpSession::receive_request(Exchange& exchange) {
     co_await connection_.read_header(*exchange.parser, server_.loop.get_time() + options.limits.header_timeout);
     exchange.request.method = std::move(message.method);
     exchange.request.headers = std::move(message.headers);
+    exchange.expects_continue =
+        !message.is_http_1_0 &&
+        is_equal_ignoring_case(exchange.request.find_header("expect").value_or(""), "100-continue");
     parse_request_target(message.target, exchange.request);
     if (refusal_) throw Failure(*refusal_);
     if (options.inspect_headers) exchange.response = options.inspect_headers(exchange.request);
     if (!exchange.response) co_await receive_body(exchange);
   } catch (const Failure& failure) {
     if (!connection_.get_stream().get_close_reason().empty()) co_return false;
-    std::string().swap(message.body);
+    exchange.request.body_credit.reset();
+    // After a protocol error or a timeout, the rest of the input is not worth waiting for.
+    const ErrorCode code = failure.get_error().code;
+    message.keeps_alive &= message.is_done || (code != ErrorCode::kBadRequest && code != ErrorCode::kTooLarge &&
+                                               code != ErrorCode::kTimeout);
     exchange.response = options.make_error_response(exchange.request, failure.get_error());
-    if (!message.is_header_done && failure.get_error().code == ErrorCode::kTooLarge) exchange.response->status = 431;
+    if (!message.is_header_done && code == ErrorCode::kTooLarge) exchange.response->status = 431;
   }
   co_return true;
 }
 
 Task<> HttpSession::receive_body(Exchange& exchange) {
   const HttpMessage& message = exchange.parser->get_message();
-  exchange.parser->reserve_body(message.content_length.value_or(0));
-  if (message.is_done) co_return;
-  if (!message.is_http_1_0 &&
-      is_equal_ignoring_case(exchange.request.find_header("expect").value_or(""), "100-continue")) {
-    // A broken stream also fails the read below.
+  exchange.parser->check_body_size(message.content_length.value_or(0));
+  if (message.is_done) co_return exchange.parser->reserve_body(0);
+  co_await connection_.read_body(*exchange.parser, make_body_deadline(), [this, &exchange](BodyProgress progress) {
+    return start_body_step(exchange, progress);
+  });
+}
+
+Task<> HttpSession::start_body_step(Exchange& exchange, BodyProgress progress) {
+  if (const auto& acquire_credit = server_.options.acquire_body_credit) {
+    (co_await acquire_credit(exchange.request, progress)).throw_if_error();
+  }
+  exchange.parser->reserve_body(progress.declared_bytes.value_or(0));
+  if (std::exchange(exchange.expects_continue, false)) {
+    // A broken stream also fails the next read.
     co_await connection_.write_message("HTTP/1.1 100 Continue\r\n\r\n", {}, make_body_deadline());
   }
-  UploadPacer::Upload upload(server_.pacer);
-  co_await connection_.read_body(*exchange.parser, make_body_deadline(), &upload);
 }
 
 void HttpSession::reserve_body_bytes(Exchange& exchange, size_t byte_count) const {
@@ -231,6 +253,8 @@ Task<bool> HttpSession::send_response(Exchange& exchange) {
   }
   exchange.response.reset();
   if (!keeps_alive) co_await connection_.linger(server_.options.limits.body_timeout);
+  if (keeps_alive && exchange.unread_body_bytes > 0)
+    co_return co_await connection_.skip_body(exchange.unread_body_bytes, make_body_deadline());
   co_return keeps_alive;
 }
 

@@ -3,7 +3,6 @@
 
 #include "common/fair_budget.h"
 #include "io/batch_poller.h"
-#include "io/handshake_queue.h"
 #include "io/http_connection.h"
 #include "io/http_server.h"
 
@@ -18,8 +17,6 @@ struct HttpServerContext {
   const HttpServerOptions options;
   FairBudget body_budget;
   BatchPoller poller{loop, [this] { return is_busy(); }};
-  HandshakeQueue handshakes{loop};
-  UploadPacer pacer{loop, options.get_congestion_limit};
   size_t active_request_count = 0;
   bool is_stopping = false;
 };
@@ -46,6 +43,7 @@ class HttpSession {
   Task<bool> send_response(Exchange& exchange);
 
   Task<> receive_body(Exchange& exchange);
+  Task<> start_body_step(Exchange& exchange, BodyProgress progress);
   Task<> run_handler(Exchange& exchange);
   Task<> run_web_socket_until_stop(Exchange& exchange);
   void reserve_body_bytes(Exchange& exchange, size_t byte_count) const;

@@ -6,6 +6,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <array>
 #include <cstdint>
 
 #include "common/time.h"
@@ -14,20 +15,43 @@ namespace wintrail {
 
 using Callback = absl::AnyInvocable<void()>;
 using TimerId = uint64_t;
+using WorkId = uint64_t;
 
-// Each class has its own threads, so that one kind of work cannot queue behind another.
+// Each class has a fixed priority and a limit on its threads; see work_scheduler.h.
 enum class WorkClass : uint8_t {
   kHandshake,        // TLS handshakes, other than those of incoming HTTP connections.
   kClientHandshake,  // Those, which arrive in thousands after a restart.
+  kSocket,           // Socket calls and TLS records for which the event loop has no time.
   kDecode,           // Parsing of insert requests.
   kSeal,             // Encoding of inserted parts, and loading of batch keys.
   kDisk,             // Writes and fsyncs that an acknowledgement waits for.
   kQuery,            // The first slices of each query.
-  kLongQuery,        // Later slices of expensive queries, at a lower priority.
-  kTransfer,         // File reads and writes of fetches and clones; file deletion.
-  kSmallMerge,       // Reserved, so that large merges cannot let small parts pile up.
-  kLargeMerge,       // Large merges and the scrub, at the lowest priority.
+  kSmallMerge,       // Apart from large merges, so that those cannot let small parts pile up.
+  kTransfer,         // File reads and writes of fetches and clones; file deletion; the scrub.
+  kLongQuery,        // Later slices of expensive queries.
+  kLargeMerge,
 };
+inline constexpr size_t kWorkClassCount = static_cast<size_t>(WorkClass::kLargeMerge) + 1;
+
+// Where a work item queues.
+struct WorkTag {
+  // NOLINTNEXTLINE(google-explicit-constructor): most work needs only its class.
+  WorkTag(WorkClass item_class, uint64_t item_flow = 0, uint64_t item_rank = 0)
+      : work_class(item_class), flow(item_flow), rank(item_rank) {}
+
+  WorkClass work_class;
+  // The flows of a class, such as tenants or client hosts, get equal shares of its CPU time.
+  uint64_t flow;
+  // The items of a flow start in the order of their ranks, and then of their submission.
+  uint64_t rank;
+};
+
+struct WorkClassStatistics {
+  uint64_t queued_count = 0;
+  uint64_t running_count = 0;
+  Duration cpu_time{};
+};
+using WorkStatistics = std::array<WorkClassStatistics, kWorkClassCount>;
 
 // Every method must be called on the event loop thread, unless it says otherwise.
 class Runtime {
@@ -47,7 +71,12 @@ class Runtime {
   // Does nothing if the timer has fired.
   virtual void cancel_timer(TimerId timer) = 0;
   // Runs `work` on a worker thread, then `on_done` on the event loop. Work items may run in any order.
-  virtual void submit_work(WorkClass work_class, Callback work, Callback on_done) = 0;
+  virtual WorkId submit_work(WorkTag tag, Callback work, Callback on_done) = 0;
+  // Destroys both callbacks without running them, or returns false if the work has started.
+  virtual bool cancel_work(WorkId work) = 0;
+  // True while the event loop's thread uses less than half a core. Short jobs then run on it, which saves two thread
+  // switches and the cache misses; otherwise they belong on workers.
+  virtual bool has_spare_time() { return true; }
 
   // True while the event loop persistently runs late, because it has too much work or too little CPU. Callers refuse
   // or defer new work then. One stall, however long, does not count.

@@ -11,7 +11,7 @@
 #include <algorithm>
 #include <system_error>
 
-#include "io/handshake_queue.h"
+#include "io/async.h"
 
 namespace wintrail {
 namespace {
@@ -65,10 +65,13 @@ void Stream::create_tls_session(const TlsContext& context) {
   }
 }
 
-Task<> Stream::accept_tls(const TlsContext& context, TimePoint deadline, HandshakeQueue* queue) {
+Task<> Stream::accept_tls(const TlsContext& context, TimePoint deadline, WorkClass work_class) {
   create_tls_session(context);
   SSL_set_accept_state(tls_.get());
-  return run_tls_handshake(deadline, queue);
+  // Client hosts share the CPU equally. A host's newest connection goes first, because under overload its oldest are
+  // about to time out.
+  const auto rank = static_cast<uint64_t>((kNoDeadline - get_loop().get_time()).count());
+  return run_tls_handshake(deadline, {work_class, std::hash<std::string>()(socket_.get_remote_host()), rank});
 }
 
 Task<> Stream::connect_tls(const TlsContext& context, std::string host, TimePoint deadline) {
@@ -82,7 +85,7 @@ Task<> Stream::connect_tls(const TlsContext& context, std::string host, TimePoin
       throw_failure(ErrorCode::kUnreachable, "'{}' is not a valid TLS host name", host);
     }
   }
-  return run_tls_handshake(deadline, nullptr);
+  return run_tls_handshake(deadline, WorkClass::kHandshake);
 }
 
 // On a worker thread, because OpenSSL's error queue belongs to the thread that made the call.
@@ -105,26 +108,16 @@ void Stream::end_handshake_loan() {
   }
 }
 
-Task<Stream::HandshakeStep> Stream::run_handshake_step(TimePoint deadline, HandshakeQueue* queue) {
-  const auto step = std::make_shared<HandshakeStep>();
-  const auto run_step = [step, loan = handshake_loan_, deadline] {
+Task<Stream::HandshakeStep> Stream::run_handshake_step(TimePoint deadline, WorkTag tag) {
+  const auto step = co_await run_cancellable_work(get_loop(), tag, deadline, [loan = handshake_loan_] {
     const std::scoped_lock lock(loan->mutex);
-    // After a long wait in the queue, the CPU is better spent on a connection whose deadline has not passed.
-    if (std::chrono::steady_clock::now() >= deadline) throw_failure(ErrorCode::kUnreachable, "TLS handshake timed out");
-    if (loan->stream != nullptr) *step = loan->stream->advance_handshake();
-    return Ok{};
-  };
-  if (queue == nullptr) {
-    *co_await run_work(get_loop(), WorkClass::kHandshake, run_step);
-  } else if (SSL_in_before(tls_.get()) == 1) {
-    co_await queue->run_first_step(socket_.get_remote_host(), run_step);
-  } else {
-    co_await queue->run_step(run_step);
-  }
-  co_return *step;
+    return loan->stream != nullptr ? loan->stream->advance_handshake() : HandshakeStep{};
+  });
+  if (!step) throw_failure(ErrorCode::kUnreachable, "TLS handshake timed out");
+  co_return **step;
 }
 
-Task<> Stream::run_tls_handshake(TimePoint deadline, HandshakeQueue* queue) {
+Task<> Stream::run_tls_handshake(TimePoint deadline, WorkTag tag) {
   handshake_loan_ = std::make_shared<HandshakeLoan>();
   handshake_loan_->stream = this;
   HandshakeStep step{.direction = SSL_is_server(tls_.get()) == 1 ? Socket::kRead : Socket::kWrite};
@@ -133,7 +126,8 @@ Task<> Stream::run_tls_handshake(TimePoint deadline, HandshakeQueue* queue) {
     if (!co_await socket_.wait_until_ready(*step.direction, deadline)) {
       throw_failure(ErrorCode::kUnreachable, "TLS handshake timed out");
     }
-    step = co_await run_handshake_step(deadline, queue);
+    step = co_await run_handshake_step(deadline, tag);
+    tag.rank = 0;  // A handshake that has begun is finished first.
   }
   end_handshake_loan();
   has_buffered_input_ = SSL_has_pending(tls_.get()) == 1;

@@ -24,8 +24,6 @@ struct TransferDeadline {
   void record_progress(const Runtime& runtime, size_t byte_count);
 };
 
-class HandshakeQueue;
-
 // One coroutine may read while another writes.
 class Stream {
  public:
@@ -38,8 +36,7 @@ class Stream {
   ~Stream() { end_handshake_loan(); }
 
   // Both throw Failure(kUnreachable). A handshake can take milliseconds of CPU, so it runs on worker threads.
-  // Without a `queue`, every step runs as WorkClass::kHandshake.
-  Task<> accept_tls(const TlsContext& context, TimePoint deadline, HandshakeQueue* queue = nullptr);
+  Task<> accept_tls(const TlsContext& context, TimePoint deadline, WorkClass work_class = WorkClass::kHandshake);
   Task<> connect_tls(const TlsContext& context, std::string host, TimePoint deadline);
 
   // These never block. They return the number of bytes transferred, possibly 0, or std::nullopt if the stream is closed
@@ -81,8 +78,8 @@ class Stream {
   };
 
   void create_tls_session(const TlsContext& context);
-  Task<> run_tls_handshake(TimePoint deadline, HandshakeQueue* queue);
-  Task<HandshakeStep> run_handshake_step(TimePoint deadline, HandshakeQueue* queue);
+  Task<> run_tls_handshake(TimePoint deadline, WorkTag tag);
+  Task<HandshakeStep> run_handshake_step(TimePoint deadline, WorkTag tag);
   HandshakeStep advance_handshake();
   // Waits for a step that is running, and voids one that is queued.
   void end_handshake_loan();

@@ -1,4 +1,6 @@
-// The threads of one WorkClass. They start on demand and exit when idle. The most recently idle thread is woken
+// The worker threads of a process, which run what a WorkScheduler starts. They start on demand and exit when idle.
+//
+// A thread keeps one priority, because raising it again needs a privilege. The most recently idle thread is woken
 // first, so that a light load stays on one warm thread and the others can exit.
 #pragma once
 
@@ -10,54 +12,56 @@
 #include <thread>
 #include <vector>
 
-#include "io/runtime.h"
+#include "io/work_scheduler.h"
 
 namespace wintrail {
-
-struct WorkItem {
-  Callback work;
-  Callback on_done;
-};
-
-struct WorkerPoolOptions {
-  const char* thread_name;
-  size_t max_thread_count;
-  int nice_increment;
-  Duration idle_timeout;
-};
 
 // Methods are for the event loop thread.
 class WorkerPool {
  public:
   // `on_finished` runs on the worker thread, after the item's work.
-  WorkerPool(WorkerPoolOptions options, std::function<void(WorkItem)> on_finished)
-      : options_(options), on_finished_(std::move(on_finished)) {}
+  WorkerPool(size_t core_count, Duration idle_timeout, std::function<void(WorkItem)> on_finished);
   ~WorkerPool() { join_threads(); }
 
-  void submit_item(WorkItem item);
+  WorkId submit_item(WorkTag tag, WorkItem item);
+  // Returns false if the item has started.
+  bool cancel_item(WorkId id);
   // Waits for the running items and discards the others, including those submitted later.
   void join_threads();
+  WorkStatistics get_statistics() const;
 
  private:
   struct Worker {
+    WorkPriority priority;
     std::thread thread;
-    std::condition_variable woken;
+    // Shared, because it is notified after the mutex has been released, when the worker may have exited.
+    std::shared_ptr<std::condition_variable> woken = std::make_shared<std::condition_variable>();
     bool is_idle = false;
     bool has_exited = false;
   };
+  struct PriorityState {
+    // Started by the scheduler, and not yet taken by a thread.
+    std::deque<StartedWork> ready_items;
+    std::vector<Worker*> idle_workers;
+    size_t live_worker_count = 0;
+    size_t unfinished_item_count = 0;  // Ready or running.
+  };
 
-  void start_worker();
+  PriorityState& get_state(WorkPriority priority) { return priorities_[static_cast<size_t>(priority)]; }
+  // Finds a thread for each item that may start, and releases `lock`. Returns an item for `caller`, unless it is null.
+  std::optional<StartedWork> dispatch_items(std::unique_lock<std::mutex> lock, const Worker* caller);
+  void start_worker(WorkPriority priority);
   void run_worker(Worker& worker);
-  // Returns false if the worker must exit.
-  bool wait_for_item(Worker& worker, std::unique_lock<std::mutex>& lock);
+  // Returns std::nullopt if the worker must exit.
+  std::optional<StartedWork> wait_for_item(Worker& worker);
 
-  const WorkerPoolOptions options_;
+  const Duration idle_timeout_;
   const std::function<void(WorkItem)> on_finished_;
-  std::mutex mutex_;
-  std::deque<WorkItem> queue_;
-  std::list<Worker> workers_;  // Only the event loop thread adds and removes entries.
-  std::vector<Worker*> idle_workers_;
-  size_t live_worker_count_ = 0;
+  const int base_nice_value_;
+  mutable std::mutex mutex_;
+  WorkScheduler scheduler_;
+  std::array<PriorityState, kWorkPriorityCount> priorities_;
+  std::list<Worker> workers_;
   bool is_stopped_ = false;
 };
 

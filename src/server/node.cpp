@@ -77,8 +77,7 @@ HttpServerOptions Node::make_server_options() {
           .limits = options_.http,
           .handle_request = std::bind_front(&RequestDispatcher::handle_request, &dispatcher_),
           .inspect_headers = std::bind_front(&RequestDispatcher::inspect_headers, &dispatcher_),
-          .make_error_response = std::bind_front(&RequestDispatcher::refuse_request, &dispatcher_),
-          .get_congestion_limit = [this] { return services_ ? services_->get_upload_limit() : std::nullopt; }};
+          .make_error_response = std::bind_front(&RequestDispatcher::refuse_request, &dispatcher_)};
 }
 
 Task<HttpResponse> Node::get_readiness() const {

@@ -25,7 +25,6 @@ class NodeServices {
   Routes make_routes(HttpClient& store_client);
   // Fails while a restart of another node could make one of this node's shards unavailable, or during a shutdown.
   Status check_readiness() const;
-  std::optional<uint64_t> get_upload_limit() { return gateway_.get_upload_limit(); }
   void collect_metrics(MetricSet& metrics) const;
   // Makes gateways choose other writers, and returns when every piece that this node has accepted is answered.
   Task<> drain_inserts();

@@ -40,14 +40,15 @@ Duration NodeRuntime::draw_work_delay() {
                                                       : random_.draw_duration(0s, delays_.max_delay);
 }
 
-void NodeRuntime::submit_work(WorkClass work_class, Callback work, Callback on_done) {
+WorkId NodeRuntime::submit_work(WorkTag tag, Callback work, Callback on_done) {
+  const WorkClass work_class = tag.work_class;
   const bool uses_disk = work_class == WorkClass::kDisk || work_class == WorkClass::kTransfer;
-  schedule_timer(get_time() + draw_work_delay() + (uses_disk ? delays_.disk_delay : 0s) +
-                     (work_class == WorkClass::kLongQuery ? delays_.long_query_delay : 0s),
-                 [this, work = std::move(work), on_done = std::move(on_done)]() mutable {
-                   work();
-                   schedule_timer(get_time() + draw_work_delay(), std::move(on_done));
-                 });
+  return schedule_timer(get_time() + draw_work_delay() + (uses_disk ? delays_.disk_delay : 0s) +
+                            (work_class == WorkClass::kLongQuery ? delays_.long_query_delay : 0s),
+                        [this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+                          work();
+                          schedule_timer(get_time() + draw_work_delay(), std::move(on_done));
+                        });
 }
 
 }  // namespace wintrail

@@ -34,7 +34,8 @@ class NodeRuntime : public Runtime {
   void post_callback(Callback callback) override { schedule_timer(get_time(), std::move(callback)); }
   TimerId schedule_timer(TimePoint deadline, Callback callback) override;
   void cancel_timer(TimerId timer) override { callbacks_.extract(timer); }
-  void submit_work(WorkClass work_class, Callback work, Callback on_done) override;
+  WorkId submit_work(WorkTag tag, Callback work, Callback on_done) override;
+  bool cancel_work(WorkId work) override { return static_cast<bool>(callbacks_.extract(work)); }
 
   // Like SIGSTOP: no callback or work item runs until resume_process, while time passes.
   void halt_process() { is_halted_ = true; }

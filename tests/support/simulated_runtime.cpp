@@ -10,9 +10,11 @@ TimerId SimulatedRuntime::schedule_timer(TimePoint deadline, Callback callback) 
 
 void SimulatedRuntime::cancel_timer(TimerId timer) { callbacks_.extract(timer); }
 
-void SimulatedRuntime::submit_work(WorkClass /*work_class*/, Callback work, Callback on_done) {
-  post_callback(std::move(work));
-  post_callback(std::move(on_done));
+WorkId SimulatedRuntime::submit_work(WorkTag /*tag*/, Callback work, Callback on_done) {
+  return schedule_timer(time_, [work = std::move(work), on_done = std::move(on_done)]() mutable {
+    std::exchange(work, nullptr)();
+    on_done();
+  });
 }
 
 bool SimulatedRuntime::run_next_event(TimePoint deadline) {

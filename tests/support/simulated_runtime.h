@@ -22,7 +22,8 @@ class SimulatedRuntime : public Runtime {
   void post_callback(Callback callback) override { schedule_timer(time_, std::move(callback)); }
   TimerId schedule_timer(TimePoint deadline, Callback callback) override;
   void cancel_timer(TimerId timer) override;
-  void submit_work(WorkClass work_class, Callback work, Callback on_done) override;
+  WorkId submit_work(WorkTag tag, Callback work, Callback on_done) override;
+  bool cancel_work(WorkId work) override { return static_cast<bool>(callbacks_.extract(work)); }
 
   // Runs the earliest event if it is due by `deadline`. Returns false if there is none.
   bool run_next_event(TimePoint deadline = kNoDeadline);

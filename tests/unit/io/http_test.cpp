@@ -75,6 +75,11 @@ class HttpTest : public testing::Test {
     co_await released.wait_for_notification(kNoDeadline);
   }
 
+  Task<Status> wait_for_credit(Status outcome) {
+    co_await wait_for_release();
+    co_return outcome;
+  }
+
   Task<Result<HttpResponse>> start_request(HttpRequest request, Duration timeout = kTestTimeout) {
     return client->send_request(fmt::format("{}://{}:{}", options.tls ? "https" : "http", host, port),
                                 std::move(request), timeout);
@@ -195,6 +200,42 @@ TEST_F(HttpTest, SendsContinueOnlyForAnAcceptableRequest) {
   EXPECT_EQ(raw.read_until("\r\n\r\n"), "HTTP/1.1 100 Continue\r\n\r\n");
   raw.send_bytes("body");
   EXPECT_THAT(raw.read_until("body"), EndsWith("body"));
+}
+
+TEST_F(HttpTest, ReadsABodyOnlyAsFarAsItsCredit) {
+  std::vector<std::tuple<std::optional<size_t>, size_t, size_t>> steps;
+  options.acquire_body_credit = [&](HttpRequest& request, BodyProgress progress) {
+    steps.emplace_back(progress.declared_bytes, progress.received_bytes, progress.next_bytes);
+    request.body_credit = std::make_shared<int>();
+    return wait_for_credit(Ok{});
+  };
+  start_server();
+  const std::string body = make_random_bytes(kBodyStepBytes + 5);
+  RunningTask request(loop, start_request({.method = "POST", .body = body}));
+  for (const size_t step_count : {1, 2}) {
+    ASSERT_TRUE(run_until(loop, [&] { return steps.size() == step_count; }));
+    EXPECT_FALSE(last_request);
+    released.notify_all();
+  }
+  EXPECT_TRUE(request.wait_for_value()->body == body);
+  EXPECT_TRUE(last_request->body_credit);
+  EXPECT_THAT(steps, testing::ElementsAre(std::tuple(body.size(), 0, kBodyStepBytes),
+                                          std::tuple(body.size(), kBodyStepBytes, 5)));
+}
+
+TEST_F(HttpTest, ARefusalBeforeASmallBodyKeepsTheConnection) {
+  options.acquire_body_credit = [&](HttpRequest& /*request*/, BodyProgress /*progress*/) {
+    return wait_for_credit(make_error(ErrorCode::kOverloaded, "no credit"));
+  };
+  start_server();
+  RawClient raw(loop, port);
+  const std::string body = std::string(50'000, '\n') + "GET /inner HTTP/1.1\r\n\r\n";
+  raw.send_bytes(
+      fmt::format("POST / HTTP/1.1\r\nContent-Length: {}\r\n\r\n{}GET /next HTTP/1.0\r\n\r\n", body.size(), body));
+  wait_for_waiting_count(1);
+  released.notify_all();
+  EXPECT_THAT(raw.read_until_closed(),
+              AllOf(HasSubstr("[overloaded]HTTP/1.1 200"), HasSubstr("/next"), Not(HasSubstr("/inner"))));
 }
 
 TEST_F(HttpTest, RefusesMalformedAndOversizedRequests) {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "io/handshake_queue.h"
+#include "io/throttle.h"
 #include "support/node_runtime.h"
 
 namespace wintrail {
@@ -81,41 +81,6 @@ TEST_F(ThrottleTest, CancelledWorkIsNotCharged) {
   start_work(3, 1ms);
   clock.run_for(100ms);
   EXPECT_THAT(admitted_ranks, ElementsAre(1, 3));
-}
-
-class HandshakeQueueTest : public testing::Test {
- protected:
-  void start_handshake(const std::string& host, int index) {
-    scope.spawn_task(queue.run_first_step(host, [this, index] {
-      order.push_back(index);
-      return Ok{};
-    }));
-  }
-  ptrdiff_t find_position(int index) const { return std::ranges::find(order, index) - order.begin(); }
-
-  SimulatedRuntime clock{1};
-  NodeRuntime runtime{clock, 1};
-  HandshakeQueue queue{runtime};
-  std::vector<int> order;
-  TaskScope scope;
-};
-
-TEST_F(HandshakeQueueTest, BacklogDelaysNeitherAnotherHostNorTheNewestAndOldestConnections) {
-  runtime.set_lag(1h);
-  for (int index = 0; index < 1000; ++index) start_handshake("storm", index);
-  start_handshake("other", 1000);
-  clock.run_for(1h);
-  ASSERT_EQ(order.size(), 1001);
-  for (const int index : {0, 1, 2, 999, 1000}) EXPECT_LT(find_position(index), 10) << index;
-}
-
-TEST_F(HandshakeQueueTest, CancelledHandshakesLeaveTheQueueUsable) {
-  for (int index = 0; index < 100; ++index) start_handshake("storm", index);
-  scope.cancel_tasks();
-  start_handshake("storm", 100);
-  clock.run_for(1min);
-  EXPECT_THAT(order, testing::Contains(100));
-  EXPECT_LE(order.size(), HandshakeQueue::kMaxFirstStepCount + 1);
 }
 
 }  // namespace
