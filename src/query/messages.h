@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "io/network.h"
+#include "query/logql/ast.h"
 #include "replica/snapshot.h"
 
 namespace wintrail {
@@ -64,6 +65,7 @@ struct LogScan {
   uint64_t max_bytes = 0;
   // The first line is returned even if it exceeds max_bytes.
   bool needs_first_line = false;
+  logql::Dialect dialect = logql::Dialect::kNative;
 };
 
 struct LogScanResult {
@@ -77,7 +79,7 @@ struct LogScanResult {
 struct LabelSelection {
   enum class Mode : uint8_t {
     kNamed,       // Exactly `names`.
-    kStream,      // The service, the level, the labels that stages add, and `names`.
+    kStream,      // The stream labels, the service, the level, the labels that stages add, and `names`.
     kAllExcept,   // Everything but `names`.
     kLabelNames,  // Instead of counting lines, lists label names as series keys.
   };
@@ -86,7 +88,24 @@ struct LabelSelection {
   std::vector<std::string> names;  // Sorted and distinct.
   // kStream and kAllExcept call the service `service_name`.
   bool uses_service_alias = false;
+  // kStream also takes the fields of rows with stream labels, which are Loki's structured metadata.
+  bool includes_metadata = false;
 };
+
+// What a bucket keeps of its lines. All but kCount are for the samples of a query with an unwrap stage.
+enum class Accumulation : uint8_t {
+  kCount,
+  kSum,
+  kMin,
+  kMax,
+  kVariance,
+  kDistribution,  // The count of each distinct value.
+  kFirst,
+  kLast,
+  kSequence,  // Every value with its timestamp.
+};
+
+inline bool needs_timestamps(Accumulation accumulation) { return accumulation >= Accumulation::kFirst; }
 
 // Window i covers the `range` from time_range.min_ns + i * step. The last window ends with time_range.
 struct CountScan {
@@ -98,6 +117,10 @@ struct CountScan {
   bool counts_bytes = false;
   // If not 0, the scan stops early, with incomplete counts, once it has this many series.
   uint64_t sufficient_series_count = 0;
+  logql::Dialect dialect = logql::Dialect::kNative;
+  Accumulation accumulation = Accumulation::kCount;
+  // A line with __error__ gets an error key (see series_key.h), which fails the query if a window holds it.
+  bool fails_on_error = false;
 };
 
 struct BucketCount {

@@ -51,6 +51,7 @@ struct MetricRequest {
   int64_t end_ns = 0;
   Duration step = 1s;
   bool uses_service_alias = false;
+  logql::Dialect dialect = logql::Dialect::kNative;
 };
 
 struct Sample {

@@ -1,4 +1,4 @@
-// A label set as one string: "<name>=<value>\xff" for each label with a value, sorted by name. A name holds no '=',
+// A label set as one string: "<name>=<value>\xff" for each label, sorted by name. A name holds no '=',
 // and UTF-8 no 0xff.
 #pragma once
 
@@ -7,8 +7,15 @@
 
 namespace wintrail {
 
+// Starts the key of the lines whose error fails a query. The error's description follows.
+inline constexpr char kErrorKeyPrefix = '\xfe';
+
+inline void append_possibly_empty_label(std::string& key, std::string_view name, std::string_view value) {
+  key.append(name).append(1, '=').append(value).push_back('\xff');
+}
+
 inline void append_key_label(std::string& key, std::string_view name, std::string_view value) {
-  if (!value.empty()) key.append(name).append(1, '=').append(value).push_back('\xff');
+  if (!value.empty()) append_possibly_empty_label(key, name, value);
 }
 
 // Calls visit(name, value) for each label.

@@ -5,94 +5,142 @@
 namespace wintrail {
 namespace {
 
-constexpr uint64_t kSeriesOverheadBytes = 128;
 // The shared counters are atomic, so they are updated in steps.
 constexpr uint64_t kChargeStepBytes = uint64_t{16} << 10;
 
 }  // namespace
 
 void SeriesTable::charge_bytes(uint64_t byte_count) {
-  used_bytes_ += byte_count;
-  if (used_bytes_ < charged_bytes_ + kChargeStepBytes) return;
-  memory_.add_bytes(used_bytes_ - std::exchange(charged_bytes_, used_bytes_));
+  contents_.used_bytes += byte_count;
+  if (contents_.used_bytes < contents_.charged_bytes + kChargeStepBytes) return;
+  memory_.add_bytes(contents_.used_bytes - std::exchange(contents_.charged_bytes, contents_.used_bytes));
 }
 
-BucketCounts& SeriesTable::get_counts(std::string_view key) {
-  const auto [entry, is_new] = series_.try_emplace(absl::string_view(key.data(), key.size()));
+SeriesTable::SeriesId SeriesTable::find_series(std::string_view key) {
+  const SeriesId series = contents_.keys.insert_key(key);
+  if (series < contents_.cells.size()) return series;
+  contents_.cells.emplace_back();
+  if (series >= max_series_count_) {
+    throw_failure(ErrorCode::kLimitExceeded,
+                  "the query has more than the limit of {} series; aggregate with sum by (...) over fewer labels",
+                  max_series_count_);
+  }
+  charge_bytes(SeriesIndex::kBytesPerKey + sizeof(BucketCounts) + key.size());
+  return series;
+}
+
+uint64_t& SeriesTable::find_cell(SeriesId series, uint64_t bucket) {
+  BucketCounts& cells = contents_.cells[series];
+  auto* cell = cells.end();
+  if (!cells.empty() && cells.back().bucket >= bucket) {
+    cell = cells.back().bucket == bucket ? &cells.back()
+                                         : std::ranges::lower_bound(cells, bucket, {}, &BucketCount::bucket);
+    if (cell->bucket == bucket) return cell->count;
+  }
+  const size_t old_capacity = cells.capacity();
+  cell = cells.insert(cell, BucketCount{bucket, 0});
+  charge_bytes((cells.capacity() - old_capacity) * sizeof *cell);
+  return cell->count;
+}
+
+template <class Change>
+void SeriesTable::change_accumulator(SeriesId series, uint64_t bucket, Change change) {
+  uint64_t& cell = find_cell(series, bucket);
+  const bool is_new = cell == 0;
   if (is_new) {
-    if (series_.size() > max_series_count_) {
-      throw_failure(ErrorCode::kLimitExceeded,
-                    "the query has more than the limit of {} series; aggregate with sum by (...) over fewer labels",
-                    max_series_count_);
-    }
-    charge_bytes(kSeriesOverheadBytes + key.size());
+    contents_.accumulators.emplace_back();
+    cell = contents_.accumulators.size();
   }
-  return entry->second;
+  ValueAccumulator& accumulator = contents_.accumulators[cell - 1];
+  const uint64_t old_bytes = accumulator.get_allocated_bytes();
+  change(accumulator);
+  charge_bytes((is_new ? sizeof accumulator : 0) + accumulator.get_allocated_bytes() - old_bytes);
 }
 
-void SeriesTable::add_to_counts(BucketCounts& counts, BucketCount count) {
-  auto* const entry = counts.empty() || counts.back().bucket < count.bucket
-                          ? counts.end()
-                          : std::ranges::lower_bound(counts, count.bucket, {}, &BucketCount::bucket);
-  if (entry != counts.end() && entry->bucket == count.bucket) {
-    entry->count += count.count;
-    return;
-  }
-  const size_t old_capacity = counts.capacity();
-  counts.insert(entry, count);
-  charge_bytes((counts.capacity() - old_capacity) * sizeof count);
+void SeriesTable::add_values(SeriesId series, uint64_t bucket, std::span<const double> values,
+                             std::span<const int64_t> timestamps) {
+  if (values.empty()) return;
+  change_accumulator(series, bucket,
+                     [&](ValueAccumulator& total) { total.add_values(accumulation_, values, timestamps); });
 }
-
-void SeriesTable::add_count(std::string_view key, BucketCount count) { add_to_counts(get_counts(key), count); }
 
 void SeriesTable::add_table(SeriesTable& other) {
-  if (series_.size() < other.series_.size()) {
-    series_.swap(other.series_);
-    std::swap(used_bytes_, other.used_bytes_);
-    std::swap(charged_bytes_, other.charged_bytes_);
+  // The order of two tables decides between samples with one timestamp.
+  if (get_series_count() < (needs_timestamps(accumulation_) ? 1 : other.get_series_count())) {
+    std::swap(contents_, other.contents_);
   }
-  for (const auto& [key, added_counts] : other.series_) {
-    BucketCounts& counts = get_counts(key);
-    for (const BucketCount& count : added_counts) add_to_counts(counts, count);
+  for (SeriesId other_series = 0; other_series < other.get_series_count(); ++other_series) {
+    const SeriesId series = find_series(other.contents_.keys.get_key(other_series));
+    for (const BucketCount& cell : other.contents_.cells[other_series]) {
+      if (accumulation_ == Accumulation::kCount) {
+        add_count(series, cell);
+      } else if (cell.count > 0) {  // A cell has no accumulator if the memory limit was reached in between.
+        change_accumulator(series, cell.bucket, [&](ValueAccumulator& total) {
+          total.merge(accumulation_, std::move(other.contents_.accumulators[cell.count - 1]));
+        });
+      }
+    }
   }
   other.clear();
 }
 
-void SeriesTable::add_encoded_counts(std::string_view encoded, uint64_t first_bucket) {
+void SeriesTable::add_encoded_counts(std::string_view encoded, uint64_t first_bucket, BucketRange range) {
   const SharedBytes no_buffer;
   for (encoding::Decoder input(no_buffer, encoded, 0); !input.empty();) {
-    BucketCounts& counts = get_counts(input.read_view());
+    const std::string_view key = input.read_view();
+    std::optional<SeriesId> series;
     for (auto bucket_count = input.read<uint64_t>(); bucket_count > 0; --bucket_count) {
-      add_to_counts(counts, {first_bucket + input.read<uint64_t>(), input.read<uint64_t>()});
+      const auto bucket = input.read<uint64_t>();
+      const bool is_in_range = bucket >= range.first && bucket < range.end;
+      if (is_in_range && !series) series = find_series(key);
+      if (accumulation_ == Accumulation::kCount) {
+        const auto count = input.read<uint64_t>();
+        if (is_in_range) add_count(*series, {first_bucket + bucket, count});
+      } else if (is_in_range) {
+        change_accumulator(*series, first_bucket + bucket,
+                           [&](ValueAccumulator& total) { total.merge_encoding(accumulation_, input); });
+      } else {
+        ValueAccumulator().merge_encoding(accumulation_, input);
+      }
     }
   }
 }
 
 std::string SeriesTable::encode_counts(uint64_t first_bucket) const {
   std::string encoded;
-  for (const auto& [key, counts] : series_) {
-    encoding::append_value(encoded, key);
-    encoding::append_varint(encoded, counts.size());
-    for (const BucketCount& count : counts) {
-      encoding::append_varint(encoded, count.bucket - first_bucket);
-      encoding::append_varint(encoded, count.count);
+  for (SeriesId series = 0; series < get_series_count(); ++series) {
+    const BucketCounts& cells = contents_.cells[series];
+    if (cells.empty()) continue;
+    const std::string_view key = contents_.keys.get_key(series);
+    encoding::append_varint(encoded, key.size());
+    encoded.append(key);
+    encoding::append_varint(encoded, cells.size());
+    for (const BucketCount& cell : cells) {
+      encoding::append_varint(encoded, cell.bucket - first_bucket);
+      if (accumulation_ == Accumulation::kCount) {
+        encoding::append_varint(encoded, cell.count);
+      } else {
+        contents_.accumulators.at(cell.count - 1).append_encoding(accumulation_, encoded);
+      }
     }
   }
   return encoded;
 }
 
 std::vector<SeriesCounts> SeriesTable::take_series() {
-  std::vector<SeriesCounts> series;
-  series.reserve(series_.size());
-  for (auto& [key, counts] : series_) series.push_back({key, std::move(counts)});
+  std::vector<SeriesCounts> result;
+  result.reserve(get_series_count());
+  for (SeriesId series = 0; series < get_series_count(); ++series) {
+    BucketCounts& cells = contents_.cells[series];
+    if (!cells.empty()) result.push_back({std::string(contents_.keys.get_key(series)), std::move(cells)});
+  }
   clear();
-  return series;
+  return result;
 }
 
 void SeriesTable::clear() {
-  series_.clear();
-  used_bytes_ = 0;
-  if (charged_bytes_ > 0) memory_.release_bytes(std::exchange(charged_bytes_, 0));
+  const Contents contents = std::exchange(contents_, {});
+  if (contents.charged_bytes > 0) memory_.release_bytes(contents.charged_bytes);
 }
 
 }  // namespace wintrail

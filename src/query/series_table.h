@@ -1,47 +1,78 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <span>
 #include <string>
 #include <vector>
 
 #include "query/messages.h"
 #include "query/query_memory.h"
+#include "query/series_index.h"
+#include "query/value_accumulator.h"
 
 namespace wintrail {
 
-// Counts by series and bucket. For one thread at a time. Adding throws Failure past the series or memory limit.
+struct BucketRange {
+  uint64_t first = 0;
+  uint64_t end = UINT64_MAX;
+};
+
+// Counts, or accumulated samples, by series and bucket. For one thread at a time. Adding throws Failure past the series
+// or memory limit.
 class SeriesTable {
  public:
-  // `memory` must outlive the table.
-  SeriesTable(QueryMemory& memory, uint64_t max_series_count) : memory_(memory), max_series_count_(max_series_count) {}
-  SeriesTable(const SeriesTable&) = delete;
-  ~SeriesTable() { memory_.release_bytes(charged_bytes_); }
+  // Dense, from 0. Valid until the table takes part in add_table or is emptied.
+  using SeriesId = uint32_t;
 
-  void add_count(std::string_view key, BucketCount count);
-  // Empties `other`, which must count against the same memory.
+  // `memory` must outlive the table.
+  SeriesTable(QueryMemory& memory, uint64_t max_series_count, Accumulation accumulation = Accumulation::kCount)
+      : memory_(memory), max_series_count_(max_series_count), accumulation_(accumulation) {}
+  SeriesTable(const SeriesTable&) = delete;
+  ~SeriesTable() { memory_.release_bytes(contents_.charged_bytes); }
+
+  // Adds the series if it is new. A series that gets no bucket is left out of the encoding.
+  SeriesId find_series(std::string_view key);
+  // For kCount.
+  void add_count(SeriesId series, BucketCount count) { find_cell(series, count.bucket) += count.count; }
+  void add_count(std::string_view key, BucketCount count) { add_count(find_series(key), count); }
+  // For the other accumulations. `timestamps` is read only if needs_timestamps(accumulation).
+  void add_values(SeriesId series, uint64_t bucket, std::span<const double> values,
+                  std::span<const int64_t> timestamps);
+
+  // Empties `other`, which must have the same memory and accumulation.
   void add_table(SeriesTable& other);
-  // Adds the result of encode_counts, with `first_bucket` added to each bucket.
-  void add_encoded_counts(std::string_view encoded, uint64_t first_bucket = 0);
-  // For each series, its key, its bucket count, and each bucket less `first_bucket` with its count.
+  // Adds those buckets of a result of encode_counts whose encoded number is in `range`, with `first_bucket` added to
+  // each, modulo 2^64.
+  void add_encoded_counts(std::string_view encoded, uint64_t first_bucket = 0, BucketRange range = {});
+  // For each series, its key, its bucket count, and each bucket less `first_bucket` with its count or accumulator.
   std::string encode_counts(uint64_t first_bucket = 0) const;
 
-  size_t get_series_count() const { return series_.size(); }
-  bool contains_series(const std::string& key) const { return series_.contains(key); }
-  // Empties the table. The series are in no particular order.
+  size_t get_series_count() const { return contents_.cells.size(); }
+  bool contains_series(std::string_view key) const { return contents_.keys.contains_key(key); }
+  // For kCount. Empties the table. The series are in no particular order.
   std::vector<SeriesCounts> take_series();
+  void clear();
 
  private:
-  BucketCounts& get_counts(std::string_view key);
-  void clear();
-  void add_to_counts(BucketCounts& counts, BucketCount count);
+  struct Contents {
+    SeriesIndex keys;
+    // By series. Unless the accumulation is kCount, a count is 1 more than an index of `accumulators`.
+    std::vector<BucketCounts> cells;
+    std::vector<ValueAccumulator> accumulators;
+    uint64_t used_bytes = 0;
+    uint64_t charged_bytes = 0;
+  };
+
+  // A new cell is 0.
+  uint64_t& find_cell(SeriesId series, uint64_t bucket);
+  // Calls change(accumulator), and charges for its growth.
+  template <class Change>
+  void change_accumulator(SeriesId series, uint64_t bucket, Change change);
   void charge_bytes(uint64_t byte_count);
 
   QueryMemory& memory_;
   uint64_t max_series_count_;
-  absl::flat_hash_map<std::string, BucketCounts> series_;
-  uint64_t used_bytes_ = 0;
-  uint64_t charged_bytes_ = 0;
+  Accumulation accumulation_;
+  Contents contents_;
 };
 
 }  // namespace wintrail

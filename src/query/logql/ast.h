@@ -1,4 +1,4 @@
-// The syntax tree of the LogQL subset that docs/query.md describes. Label names are already sanitised.
+// The syntax tree of the LogQL that docs/logql.md describes. Label names are already sanitised.
 #pragma once
 
 #include <cstdint>
@@ -10,6 +10,9 @@
 #include "common/time.h"
 
 namespace wintrail::logql {
+
+// The API that a query came through. See docs/logql.md for the differences. The values are part of the wire format.
+enum class Dialect : uint8_t { kNative, kLoki };
 
 enum class Comparison : uint8_t {
   kEqual,
@@ -24,23 +27,28 @@ enum class Comparison : uint8_t {
 
 // A matcher of a selector, or a label filter stage.
 struct LabelFilter {
-  enum class Kind : uint8_t { kText, kNumber, kDuration, kBytes, kAnd, kOr };
+  enum class Kind : uint8_t { kText, kNumber, kDuration, kBytes, kAddress, kAnd, kOr };
 
   Kind kind = Kind::kText;
   std::string name;
   Comparison comparison = Comparison::kEqual;
-  std::string text;                   // For kText.
+  std::string text;                   // For kText and kAddress.
   double number = 0;                  // For kNumber, kDuration (nanoseconds) and kBytes.
   std::vector<LabelFilter> operands;  // For kAnd and kOr.
+  Dialect dialect = Dialect::kNative;
+  bool is_in_selector = false;
 };
 
-// Matches a message that matches any of `alternatives`, or none of them if negated.
+// Matches a line that matches any of `alternatives` or `address_ranges`, or none of them if negated.
 struct LineFilter {
   enum class Kind : uint8_t { kSubstring, kRegex, kPattern };
 
   Kind kind = Kind::kSubstring;
   bool is_negated = false;
   std::vector<std::string> alternatives;
+  std::vector<std::string> address_ranges;  // The arguments of ip().
+  // For any_field(): the value of each stored field is searched too.
+  bool searches_fields = false;
 };
 
 // `name="source"` in a json or logfmt stage.
@@ -88,12 +96,30 @@ struct LabelFormatStage {
 
 struct DecolorizeStage {};
 
+struct UnpackStage {};
+
+// Takes a line's sample from a label. Only label filters follow it.
+struct UnwrapStage {
+  std::string name;
+  LabelFilter::Kind conversion = LabelFilter::Kind::kNumber;  // Or kDuration or kBytes.
+};
+
 using Stage = std::variant<LabelFilter, LineFilter, JsonStage, LogfmtStage, RegexpStage, PatternStage, ProjectionStage,
-                           LineFormatStage, LabelFormatStage, DecolorizeStage>;
+                           LineFormatStage, LabelFormatStage, DecolorizeStage, UnpackStage, UnwrapStage>;
 
 struct LogQuery {
   std::string text;           // Parses to this query; it is what shards receive.
   std::vector<Stage> stages;  // The selector's matchers come first.
+  Dialect dialect = Dialect::kNative;
+  // If set, nothing reads another label after the last stage, so parsers skip those that no stage reads either.
+  std::optional<std::vector<std::string>> output_labels;
+
+  const UnwrapStage* find_unwrap_stage() const {
+    for (const Stage& stage : stages) {
+      if (const auto* unwrap = std::get_if<UnwrapStage>(&stage)) return unwrap;
+    }
+    return nullptr;
+  }
 };
 
 struct Grouping {

@@ -13,7 +13,9 @@
 namespace wintrail::logql {
 namespace {
 
+// Names may have letters of any script. U+0080 to U+00BF and U+2000 to U+2FFF are spaces, quotes and symbols instead.
 bool is_name_character(char character) {
+  if (!absl::ascii_isascii(character)) return character != '\xc2' && character != '\xe2';
   return absl::ascii_isalnum(character) || character == '_' || character == '.';
 }
 
@@ -66,8 +68,13 @@ void Lexer::throw_syntax_error(size_t offset, std::string_view problem) const {
 
 void Lexer::skip_spaces_and_comments() {
   while (offset_ < source_.size()) {
-    if (source_[offset_] == '#') {
+    const std::string_view remainder = source_.substr(offset_);
+    if (remainder.starts_with('#') || remainder.starts_with("//")) {
       offset_ = std::min(source_.find('\n', offset_), source_.size());
+    } else if (remainder.starts_with("/*")) {
+      const size_t length = remainder.find("*/", 2);
+      if (length == std::string_view::npos) throw_syntax_error(offset_, "the comment has no closing */");
+      offset_ += length + 2;
     } else if (absl::ascii_isspace(source_[offset_])) {
       ++offset_;
     } else {
@@ -86,6 +93,7 @@ void Lexer::scan_token() {
   if (!is_name_character(first)) return scan_symbol();
   token_.kind = Token::Kind::kIdentifier;
   while (offset_ < source_.size() && is_name_character(source_[offset_])) token_.text.push_back(source_[offset_++]);
+  if (!is_valid_utf8(token_.text)) throw_syntax_error(token_.offset, "the name is not valid UTF-8");
 }
 
 void Lexer::scan_string() {

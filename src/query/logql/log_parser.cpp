@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/result.h"
+#include "common/utf8.h"
 #include "query/logql/literals.h"
 #include "query/logql/parser.h"
 
@@ -38,11 +39,13 @@ void LogParser::increase_depth() {
 }
 
 LogQuery LogParser::parse_log_query() {
-  LogQuery query;
+  LogQuery query{.dialect = dialect_};
   const size_t offset = lexer_.peek_token().offset;
   lexer_.expect_token("{");
   while (!lexer_.accept_token("}")) {
-    query.stages.emplace_back(parse_text_matcher(parse_label_name()));
+    LabelFilter matcher = parse_text_matcher(parse_label_name());
+    matcher.is_in_selector = true;
+    query.stages.emplace_back(std::move(matcher));
     if (!lexer_.accept_token(",") && !lexer_.is_next("}")) lexer_.throw_unexpected("',' or '}'");
   }
   query.text = lexer_.get_source_since(offset);
@@ -52,7 +55,9 @@ LogQuery LogParser::parse_log_query() {
 
 void LogParser::parse_stages(LogQuery& query) {
   const size_t offset = lexer_.peek_token().offset;
+  bool is_unwrapped = query.find_unwrap_stage() != nullptr;
   while (true) {
+    const size_t stage_offset = lexer_.peek_token().offset;
     if (std::optional<LineFilter> filter = accept_line_filter()) {
       query.stages.emplace_back(std::move(*filter));
     } else if (lexer_.accept_token("|")) {
@@ -60,13 +65,17 @@ void LogParser::parse_stages(LogQuery& query) {
     } else {
       break;
     }
+    if (is_unwrapped && !std::holds_alternative<LabelFilter>(query.stages.back())) {
+      lexer_.throw_syntax_error(stage_offset, "only label filters may follow unwrap");
+    }
+    is_unwrapped |= std::holds_alternative<UnwrapStage>(query.stages.back());
   }
   query.text += lexer_.get_source_since(offset);
 }
 
 std::string LogParser::parse_label_name() {
   count_term();
-  if (lexer_.peek_token().kind == Token::Kind::kString) return sanitize_label_name(lexer_.take_token().text);
+  if (lexer_.peek_token().kind == Token::Kind::kString) return sanitize_label_name(repair_utf8(parse_string()));
   return sanitize_label_name(lexer_.expect_kind(Token::Kind::kIdentifier, "a label name"));
 }
 
@@ -77,9 +86,32 @@ std::optional<Comparison> LogParser::accept_comparison() {
   return std::nullopt;
 }
 
-std::string LogParser::parse_string() {
-  if (lexer_.is_next("ip")) throw_failure(ErrorCode::kUnsupported, "the filter function ip() is not supported");
-  return lexer_.expect_kind(Token::Kind::kString, "a quoted string");
+std::string LogParser::parse_string() { return lexer_.expect_kind(Token::Kind::kString, "a quoted string"); }
+
+std::optional<std::string> LogParser::accept_call(std::string_view function) {
+  if (!lexer_.accept_token(function)) return std::nullopt;
+  lexer_.expect_token("(");
+  std::string argument = parse_string();
+  lexer_.expect_token(")");
+  return argument;
+}
+
+void LogParser::parse_line_filter_operand(LineFilter& filter) {
+  count_term();
+  const size_t offset = lexer_.peek_token().offset;
+  std::optional<std::string> field_text = accept_call("any_field");
+  if (filter.alternatives.empty() && filter.address_ranges.empty()) filter.searches_fields = field_text.has_value();
+  if (filter.searches_fields != field_text.has_value()) {
+    lexer_.throw_syntax_error(offset, "any_field() must enclose every operand of 'or', or none");
+  }
+  if (field_text) {
+    filter.alternatives.push_back(*std::move(field_text));
+  } else if (std::optional<std::string> range = accept_call("ip")) {
+    if (filter.kind != LineFilter::Kind::kSubstring) lexer_.throw_syntax_error(offset, "ip() needs |= or !=");
+    filter.address_ranges.push_back(*std::move(range));
+  } else {
+    filter.alternatives.push_back(parse_string());
+  }
 }
 
 std::optional<LineFilter> LogParser::accept_line_filter() {
@@ -91,8 +123,7 @@ std::optional<LineFilter> LogParser::accept_line_filter() {
     if (!lexer_.accept_token(symbol)) continue;
     LineFilter filter{.kind = kind, .is_negated = symbol[0] == '!'};
     do {
-      count_term();
-      filter.alternatives.push_back(parse_string());
+      parse_line_filter_operand(filter);
     } while (lexer_.accept_token("or"));
     return filter;
   }
@@ -121,6 +152,8 @@ Stage LogParser::parse_piped_stage() {
   if (lexer_.accept_token("line_format")) return LineFormatStage{parse_string()};
   if (lexer_.accept_token("label_format")) return parse_label_format_stage();
   if (lexer_.accept_token("decolorize")) return DecolorizeStage{};
+  if (lexer_.accept_token("unpack")) return UnpackStage{};
+  if (lexer_.accept_token("unwrap")) return parse_unwrap_stage();
   throw_failure(ErrorCode::kUnsupported, "the pipeline stage '{}' is not supported", first.text);
 }
 
@@ -130,7 +163,7 @@ LabelFilter LogParser::parse_text_matcher(std::string name) {
   if (!comparison || !applies_to_text(*comparison)) {
     lexer_.throw_syntax_error(offset, fmt::format("expected =, !=, =~ or !~ after the label '{}'", name));
   }
-  return {.name = std::move(name), .comparison = *comparison, .text = parse_string()};
+  return {.name = std::move(name), .comparison = *comparison, .text = parse_string(), .dialect = dialect_};
 }
 
 LabelFilter LogParser::parse_disjunction() {
@@ -174,13 +207,16 @@ LabelFilter LogParser::parse_label_predicate() {
     lexer_.expect_token(")");
     return filter;
   }
-  LabelFilter filter{.name = parse_label_name()};
+  LabelFilter filter{.name = parse_label_name(), .dialect = dialect_};
   const std::optional<Comparison> comparison = accept_comparison();
   if (!comparison) lexer_.throw_unexpected(fmt::format("a comparison after the label '{}'", filter.name));
   filter.comparison = *comparison;
   const bool is_quantity = lexer_.peek_token().kind == Token::Kind::kQuantity || lexer_.is_next("-");
   if (!applies_to_text(*comparison) || (is_quantity && !is_regex(*comparison))) {
     parse_quantity(filter);
+  } else if (std::optional<std::string> range = is_regex(*comparison) ? std::nullopt : accept_call("ip")) {
+    filter.kind = LabelFilter::Kind::kAddress;
+    filter.text = *std::move(range);
   } else {
     filter.text = parse_string();
   }
@@ -242,11 +278,30 @@ ProjectionStage LogParser::parse_projection_stage(bool is_keep) {
 LabelFormatStage LogParser::parse_label_format_stage() {
   LabelFormatStage stage;
   do {
+    const size_t offset = lexer_.peek_token().offset;
     std::string name = parse_label_name();
+    if (dialect_ == Dialect::kLoki &&
+        std::ranges::count(stage.assignments, name, &LabelFormatStage::Assignment::name) > 0) {
+      lexer_.throw_syntax_error(offset, fmt::format("label_format sets the label '{}' twice", name));
+    }
     lexer_.expect_token("=");
     const bool is_template = lexer_.peek_token().kind == Token::Kind::kString;
     stage.assignments.push_back({std::move(name), is_template ? parse_string() : parse_label_name(), is_template});
   } while (lexer_.accept_token(","));
+  return stage;
+}
+
+UnwrapStage LogParser::parse_unwrap_stage() {
+  const size_t offset = lexer_.peek_token().offset;
+  UnwrapStage stage{.name = parse_label_name()};
+  if (!lexer_.accept_token("(")) return stage;
+  if (stage.name != "bytes" && stage.name != "duration" && stage.name != "duration_seconds") {
+    lexer_.throw_syntax_error(offset,
+                              fmt::format("expected bytes, duration or duration_seconds, found '{}'", stage.name));
+  }
+  stage.conversion = stage.name == "bytes" ? LabelFilter::Kind::kBytes : LabelFilter::Kind::kDuration;
+  stage.name = parse_label_name();
+  lexer_.expect_token(")");
   return stage;
 }
 

@@ -12,7 +12,7 @@ namespace wintrail::logql {
 
 class LogParser {
  public:
-  explicit LogParser(std::string_view source) : lexer_(source) {}
+  LogParser(std::string_view source, Dialect dialect) : lexer_(source), dialect_(dialect) {}
 
   Lexer& get_lexer() { return lexer_; }
 
@@ -20,6 +20,7 @@ class LogParser {
   // Appends the stages that follow, if any, to `query`.
   void parse_stages(LogQuery& query);
   std::string parse_label_name();
+  std::string parse_string();
   std::optional<Comparison> accept_comparison();
 
   // Enforces kMaxTermCount.
@@ -33,6 +34,7 @@ class LogParser {
  private:
   void increase_depth();
   std::optional<LineFilter> accept_line_filter();
+  void parse_line_filter_operand(LineFilter& filter);
   Stage parse_piped_stage();
   LabelFilter parse_text_matcher(std::string name);
   LabelFilter parse_disjunction();
@@ -41,13 +43,16 @@ class LogParser {
   bool accept_filter_separator();
   LabelFilter parse_label_predicate();
   void parse_quantity(LabelFilter& filter);
-  std::string parse_string();
+  // Parses `function("argument")` if it is next, and returns the argument.
+  std::optional<std::string> accept_call(std::string_view function);
   std::vector<Extraction> parse_extractions();
   LogfmtStage parse_logfmt_stage();
   ProjectionStage parse_projection_stage(bool is_keep);
   LabelFormatStage parse_label_format_stage();
+  UnwrapStage parse_unwrap_stage();
 
   Lexer lexer_;
+  Dialect dialect_;
   int depth_ = 0;
   int term_count_ = 0;
 };

@@ -48,7 +48,7 @@ bool starts_with_selector(Lexer lexer) {
 
 class QueryParser {
  public:
-  explicit QueryParser(std::string_view text) : log_parser_(text), lexer_(log_parser_.get_lexer()) {}
+  QueryParser(std::string_view text, Dialect dialect) : log_parser_(text, dialect), lexer_(log_parser_.get_lexer()) {}
 
   Query parse_whole_query() {
     Query query = starts_with_selector(lexer_) ? Query(parse_parenthesized_log_query()) : Query(parse_expression(1));
@@ -165,6 +165,7 @@ class QueryParser {
     lexer_.expect_token("]");
     if (lexer_.accept_token("offset")) call.offset = lexer_.accept_token("-") ? -parse_duration() : parse_duration();
     log_parser_.parse_stages(call.log_query);
+    if (call.log_query.find_unwrap_stage()) throw_failure(ErrorCode::kUnsupported, "'unwrap' is not supported");
   }
 
   Duration parse_duration() {
@@ -203,15 +204,15 @@ class QueryParser {
 
 bool is_log_query(std::string_view text) { return starts_with_selector(Lexer(text)); }
 
-Query parse_query(std::string_view text) {
+Query parse_query(std::string_view text, Dialect dialect) {
   if (text.size() > kMaxQueryBytes) {
     throw_failure(ErrorCode::kLimitExceeded, "the query has {} bytes; the limit is {}", text.size(), kMaxQueryBytes);
   }
-  return QueryParser(text).parse_whole_query();
+  return QueryParser(text, dialect).parse_whole_query();
 }
 
-LogQuery parse_log_query(std::string_view text) {
-  Query query = parse_query(text);
+LogQuery parse_log_query(std::string_view text, Dialect dialect) {
+  Query query = parse_query(text, dialect);
   if (auto* log_query = std::get_if<LogQuery>(&query)) return std::move(*log_query);
   throw_failure(ErrorCode::kBadRequest, "expected a log query, but got a metric query");
 }

@@ -16,9 +16,9 @@ inline constexpr int kMaxTermCount = 1000;
 // Tells a log query from a metric query by its first tokens.
 bool is_log_query(std::string_view text);
 
-Query parse_query(std::string_view text);
+Query parse_query(std::string_view text, Dialect dialect = Dialect::kNative);
 
-// Also refuses a metric query.
-LogQuery parse_log_query(std::string_view text);
+// Parses a selector and its stages, which may include an unwrap stage. Refuses a metric query.
+LogQuery parse_log_query(std::string_view text, Dialect dialect = Dialect::kNative);
 
 }  // namespace wintrail::logql

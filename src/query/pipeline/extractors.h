@@ -1,7 +1,10 @@
-// The json and logfmt stages, which add labels from a line's message, and set __error__ if it does not parse.
+// The parser stages, which add labels from a line's text, and set __error__ if it does not parse.
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <string>
+#include <vector>
 
 #include "query/logql/ast.h"
 #include "query/pipeline/log_line.h"
@@ -11,8 +14,37 @@ namespace wintrail {
 // Changes a line, and returns false to discard it. Threads may share one.
 using LineStage = std::function<bool(LogLine&)>;
 
+// What the parsers of a query must extract.
+struct ParserHints {
+  // The labels that the query names. Distinct.
+  std::vector<std::string> names;
+  // If true, nothing reads any other label.
+  bool is_complete = false;
+
+  bool needs_no_label() const { return is_complete && names.empty(); }
+};
+
+// Adds the keys of one line to it as labels, under the rules that json, logfmt and unpack share.
+class ParsedLabelWriter {
+ public:
+  ParsedLabelWriter(LogLine& line, const ParserHints& hints) : line_(line), hints_(hints) {}
+
+  // False if the query cannot read the label of `key`. With `is_prefix`, of any key that starts with `key`.
+  bool is_key_needed(std::string_view key, bool is_prefix = false) const;
+  // `value` must live as long as the line, and so must `key` unless `is_key_temporary`.
+  void add_label(std::string_view key, std::string_view value, bool is_key_temporary);
+  // As in Loki, a parser then stops, so a later syntax error is not reported.
+  bool has_all_labels() const { return hints_.is_complete && named_label_count_ == hints_.names.size(); }
+
+ private:
+  LogLine& line_;
+  const ParserHints& hints_;
+  size_t named_label_count_ = 0;
+};
+
 // Throws Failure(kBadRequest) for an invalid path expression.
-LineStage make_json_stage(const logql::JsonStage& stage);
-LineStage make_logfmt_stage(const logql::LogfmtStage& stage);
+LineStage make_json_stage(const logql::JsonStage& stage, const ParserHints& hints);
+LineStage make_unpack_stage(const ParserHints& hints);
+LineStage make_logfmt_stage(const logql::LogfmtStage& stage, const ParserHints& hints);
 
 }  // namespace wintrail

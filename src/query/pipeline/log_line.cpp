@@ -1,5 +1,6 @@
 #include "query/pipeline/log_line.h"
 
+#include <absl/container/inlined_vector.h>
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
@@ -7,89 +8,205 @@
 #include "common/result.h"
 #include "common/timestamp.h"
 #include "common/utf8.h"
-#include "query/logql/literals.h"
+#include "part/service_key.h"
+#include "query/pipeline/field_json.h"
 
 namespace wintrail {
 namespace {
+
+using logql::Dialect;
+using Origin = Label::Origin;
 
 // Stages may add this much text to a line, plus a multiple of its message.
 constexpr size_t kBaseGrowthBytes = size_t{4} << 20;
 constexpr size_t kGrowthFactor = 4;
 // Each new label is compared with the existing ones, so the count bounds the time that a line takes.
 constexpr size_t kMaxParsedLabelCount = 10'000;
+// What ingest stores for a line without a service. No client has pushed it, so it hides no parsed label.
+constexpr std::string_view kPlaceholderService = "unknown_service";
+
+bool is_ascii(std::string_view text) {
+  uint8_t bits = 0;
+  for (const char character : text) bits |= static_cast<uint8_t>(character);
+  return bits < 0x80;
+}
 
 }  // namespace
 
-LabelSource get_label_source(std::string_view name) {
-  name = resolve_label_alias(name);
-  if (name == kServiceLabel) return LabelSource::kService;
-  if (name == kLevelLabel) return LabelSource::kLevel;
-  if (name == kMessageLabel) return LabelSource::kMessage;
-  return name == kTimestampLabel ? LabelSource::kTimestamp : LabelSource::kField;
+bool has_derived_text(const Row& row) {
+  return row.message.empty() && !row.fields.empty() && std::ranges::none_of(row.fields, [](const Field& field) {
+           return is_stream_label(field.path) || field.path == kMessageLabel;
+         });
 }
 
-std::string_view resolve_label_alias(std::string_view name) {
-  if (name == kServiceAliasLabel) return kServiceLabel;
-  return name == kDetectedLevelLabel ? kLevelLabel : name;
-}
-
-std::string_view get_level_label_value(std::string_view name, std::string_view level) {
-  return level.empty() && name == kDetectedLevelLabel ? "unknown" : level;
-}
-
-std::string_view get_field_label_name(std::string_view path, std::string& buffer) {
-  const bool is_clean = !path.empty() && !absl::ascii_isdigit(path[0]) && std::ranges::all_of(path, [](char character) {
-    return absl::ascii_isalnum(character) || character == '_';
-  });
-  if (is_clean && get_label_source(path) == LabelSource::kField) return path;
-  buffer = logql::sanitize_label_name(path);
-  if (get_label_source(buffer) != LabelSource::kField) buffer += kConflictSuffix;
-  return buffer;
-}
-
-void LogLine::load_row(const Row& row) {
+void LogLine::load_row(const Row& row, Dialect dialect) {
+  dialect_ = dialect;
   timestamp_ns_ = row.timestamp_ns;
+  service_ = get_key_service(row.service);
+  level_ = row.level;
   message_ = row.message;
+  fields_ = row.fields;
+  sample_label_ = {};
+  has_stream_labels_ = has_non_ascii_names_ = has_error_ = is_level_removed_ = are_line_labels_hidden_ = false;
+  is_message_derived_ = has_derived_text(row);
+  derived_text_.clear();
   labels_.clear();
-  stored_texts_.clear();
+  storage_->arena.release();
+  remaining_bytes_ = SIZE_MAX;
+  for (const Field& field : row.fields) load_label(field);
+  if (has_stream_labels_) rename_conflicting_fields();
   remaining_bytes_ = kBaseGrowthBytes + kGrowthFactor * row.message.size();
-  labels_.push_back({kServiceLabel, row.service, Label::Origin::kStream});
-  if (!row.level.empty()) labels_.push_back({kLevelLabel, row.level, Label::Origin::kStream});
-  for (const Field& field : row.fields) {
-    std::string buffer;
-    std::string_view name = get_field_label_name(field.path, buffer);
-    if (!buffer.empty()) name = stored_texts_.emplace_back(std::move(buffer));
-    labels_.push_back({name, field.value, Label::Origin::kField, &field});
-  }
 }
 
-const Label* LogLine::find_label(std::string_view name) const {
-  const auto label =
-      std::find_if(labels_.rbegin(), labels_.rend(), [&](const Label& candidate) { return candidate.name == name; });
+void LogLine::load_label(const Field& field) {
+  Label label{get_field_label_name(field.path, name_buffer_), field.value,
+              is_stream_label(field.path) ? Origin::kStream : Origin::kField, &field};
+  if (label.name.data() == name_buffer_.data()) {
+    label.name = store_text(label.name);
+    has_non_ascii_names_ |= !is_ascii(label.name);
+  }
+  has_stream_labels_ |= label.origin == Origin::kStream;
+  if (label.value.empty() && get_label_source(label.name) != LabelSource::kField) return;
+  if (dialect_ == Dialect::kNative && label.name == kLevelLabel) label.value = level_;
+  labels_.push_back(label);
+}
+
+void LogLine::rename_conflicting_fields() {
+  absl::InlinedVector<std::string_view, 32> stream_names;
+  for (const Label& label : labels_) {
+    if (label.origin == Origin::kStream) stream_names.push_back(label.name);
+  }
+  if (stream_names.size() == labels_.size()) return;
+  std::ranges::sort(stream_names);
+  const auto is_conflicting = [&](const Label& label) {
+    return label.origin == Origin::kField && std::ranges::binary_search(stream_names, label.name);
+  };
+  bool has_conflict = false;
+  for (Label& label : labels_) {
+    // Loki renames once, and drops a field that still conflicts.
+    for (bool may_rename = true; may_rename && is_conflicting(label); may_rename = dialect_ == Dialect::kNative) {
+      label.name = store_text(name_buffer_.assign(label.name).append(kConflictSuffix));
+      label.value = label.field->value;
+      has_conflict = true;
+    }
+  }
+  if (has_conflict) std::erase_if(labels_, is_conflicting);
+}
+
+std::string_view LogLine::get_derived_text() const {
+  if (!derived_text_.empty()) return derived_text_;
+  absl::InlinedVector<Field, 32> fields(fields_.begin(), fields_.end());
+  derived_text_.push_back('{');
+  append_field_members(derived_text_, fields);
+  return derived_text_.append(1, '}');
+}
+
+Label* LogLine::find_label(std::string_view name) {
+  const auto label = std::find_if(labels_.rbegin(), labels_.rend(), [&](const Label& candidate) {
+    return candidate.name == name || (has_non_ascii_names_ && is_label_named(candidate.name, name));
+  });
   return label == labels_.rend() ? nullptr : &*label;
 }
 
-std::string_view LogLine::get_label_value(std::string_view name) {
-  if (const Label* label = find_label(resolve_label_alias(name))) return label->value;
-  if (name == kMessageLabel) return message_;
-  if (name == kTimestampLabel) return stored_texts_.emplace_back(format_rfc3339(timestamp_ns_));
-  return get_level_label_value(name, "");
+std::optional<std::string_view> LogLine::find_label_value(std::string_view name) {
+  if (const Label* label = find_label(name)) {
+    // Columns do not tell an empty field from an absent one.
+    return label->value.empty() && label->origin != Origin::kStage ? std::nullopt : std::optional(label->value);
+  }
+  const LabelSource source = get_label_source(name);
+  if (source == LabelSource::kField || !is_built_in_visible(name, has_stream_labels_, dialect_)) return std::nullopt;
+  std::string_view value;
+  if (source == LabelSource::kService) {
+    value = service_;
+  } else if (source == LabelSource::kLevel) {
+    if (!is_level_removed_) value = get_level_label_value(name, level_);
+  } else if (!are_line_labels_hidden_) {
+    value = source == LabelSource::kMessage ? message_ : store_text(format_rfc3339(timestamp_ns_));
+  }
+  return value.empty() ? std::nullopt : std::optional(value);
+}
+
+std::string_view LogLine::get_error() const {
+  if (!has_error_) return {};
+  const auto label = std::ranges::find(labels_, kErrorLabel, &Label::name);
+  return label == labels_.end() ? "" : label->value;
+}
+
+std::string_view* LogLine::find_implicit_stream_label(std::string_view name) {
+  if (has_stream_labels_) return nullptr;
+  const LabelSource source = get_label_source(name);
+  return source == LabelSource::kService ? &service_ : source == LabelSource::kLevel ? &level_ : nullptr;
+}
+
+void LogLine::remove_level() {
+  level_ = {};
+  is_level_removed_ = true;
+}
+
+void LogLine::set_message(std::string_view message) {
+  message_ = replace_invalid_utf8(message);
+  is_message_derived_ = false;
 }
 
 void LogLine::set_label(std::string_view name, std::string_view value) {
-  name = resolve_label_alias(name);
-  remove_labels([&](const Label& label) { return label.name == name; });
-  const bool is_stream_label = name == kServiceLabel || name == kLevelLabel;
-  labels_.push_back(
-      {name, replace_invalid_utf8(value), is_stream_label ? Label::Origin::kStream : Label::Origin::kStage});
+  std::erase_if(labels_, [&](const Label& label) { return label.name == name; });
+  value = replace_invalid_utf8(value);
+  if (std::string_view* implicit_label = find_implicit_stream_label(name)) {
+    *implicit_label = value;
+    is_level_removed_ &= implicit_label != &level_;
+    return;
+  }
+  has_non_ascii_names_ |= !is_ascii(name);
+  labels_.push_back({name, value});
 }
 
-void LogLine::add_parsed_label(std::string_view name, std::string_view value) {
-  if (labels_.size() >= kMaxParsedLabelCount) return set_label(kErrorLabel, "TooManyLabels");
-  const Label* existing = find_label(resolve_label_alias(name));
-  const bool is_taken = existing != nullptr && existing->origin != Label::Origin::kStage;
-  set_label(is_taken ? store_text(std::string(name).append(kConflictSuffix)) : name, value);
+bool LogLine::add_parsed_label(std::string_view name, std::string_view value, bool replaces_stage_label) {
+  if (labels_.size() >= kMaxParsedLabelCount) {
+    if (!has_error_) set_error("TooManyLabels", "");
+    return false;
+  }
+  Label* existing = find_label(name);
+  if (existing != nullptr && existing->value == kPlaceholderService && existing->origin == Origin::kStream) {
+    *existing = {name, replace_invalid_utf8(value)};
+    return true;
+  }
+  const bool is_implicit_stream_label =
+      !has_stream_labels_ && ((name == kServiceLabel && !service_.empty() && service_ != kPlaceholderService) ||
+                              (name == kLevelLabel && !level_.empty()));
+  const bool is_renamed = is_implicit_stream_label || (existing != nullptr && existing->origin != Origin::kStage);
+  if (is_renamed) {
+    name = store_text(name_buffer_.assign(name).append(kConflictSuffix));
+    existing = find_label(name);
+  }
+  if (existing == nullptr) {
+    has_non_ascii_names_ |= !is_ascii(name);
+    labels_.push_back({name, replace_invalid_utf8(value)});
+  } else if (existing->origin == Origin::kStage ? replaces_stage_label
+                                                : existing->origin == Origin::kField && dialect_ == Dialect::kLoki) {
+    *existing = {name, replace_invalid_utf8(value)};
+  } else {
+    return false;
+  }
+  return !is_renamed;
 }
+
+void LogLine::add_empty_label(std::string_view name) {
+  if (dialect_ == Dialect::kLoki && find_label(name) == nullptr && !find_label_value(name))
+    labels_.push_back({name, ""});
+}
+
+void LogLine::set_error(std::string_view error, std::string_view details) {
+  has_error_ = true;
+  set_label(kErrorLabel, error);
+  if (dialect_ == Dialect::kLoki && !details.empty()) set_label(kErrorDetailsLabel, store_text(details));
+}
+
+void LogLine::set_sample(std::string_view label_name, double sample) {
+  sample_label_ = label_name;
+  sample_ = sample;
+}
+
+void LogLine::begin_parsing() { are_line_labels_hidden_ = has_stream_labels_ || dialect_ == Dialect::kLoki; }
 
 void LogLine::check_growth(size_t byte_count) const {
   if (byte_count > remaining_bytes_) {
@@ -98,15 +215,16 @@ void LogLine::check_growth(size_t byte_count) const {
   }
 }
 
-std::string_view LogLine::store_text(std::string text) {
+std::string_view LogLine::store_text(std::string_view text) {
   check_growth(text.size());
   remaining_bytes_ -= text.size();
-  return stored_texts_.emplace_back(std::move(text));
+  auto* const copy = static_cast<char*>(storage_->arena.allocate(text.size(), 1));
+  return {copy, text.copy(copy, text.size())};
 }
 
-// An escape in logfmt, or \C in a regular expression, can yield bytes that a JSON response must not hold.
+// An escape in a template, or \C in a regular expression, can yield bytes that a JSON response must not hold.
 std::string_view LogLine::replace_invalid_utf8(std::string_view text) {
-  return is_valid_utf8(text) ? text : store_text(repair_utf8(text));
+  return is_ascii(text) || is_valid_utf8(text) ? text : store_text(repair_utf8(text));
 }
 
 }  // namespace wintrail

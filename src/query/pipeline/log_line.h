@@ -1,36 +1,21 @@
-// A row as pipeline stages see it: a message and a set of labels. An empty label is the same as an absent one.
+// A row as pipeline stages see it: a line of text and a set of labels. label_names.h says how stored names resolve. A
+// label that a stage adds ranks below the stored labels and above the built-in ones.
 #pragma once
 
-#include <deque>
+#include <array>
+#include <memory>
+#include <memory_resource>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "part/row.h"
+#include "query/pipeline/label_names.h"
 
 namespace wintrail {
 
-inline constexpr std::string_view kServiceLabel = "service";
-inline constexpr std::string_view kServiceAliasLabel = "service_name";
-inline constexpr std::string_view kLevelLabel = "level";
-// The level, or "unknown" for a line without one, as Grafana expects.
-inline constexpr std::string_view kDetectedLevelLabel = "detected_level";
-inline constexpr std::string_view kMessageLabel = "message";
-inline constexpr std::string_view kTimestampLabel = "timestamp";
-inline constexpr std::string_view kErrorLabel = "__error__";
-// Appended to a name that is already taken.
-inline constexpr std::string_view kConflictSuffix = "_extracted";
-
-// Where the value of a label comes from, before any stage has run.
-enum class LabelSource : uint8_t { kService, kLevel, kField, kMessage, kTimestamp };
-
-LabelSource get_label_source(std::string_view name);
-// Maps service_name to service, and detected_level to level.
-std::string_view resolve_label_alias(std::string_view name);
-// Returns the value of the label `name`, whose source is kLevel, on a row with `level`.
-std::string_view get_level_label_value(std::string_view name, std::string_view level);
-// Returns the label name of a stored field. The result refers to `path` or to `buffer`.
-std::string_view get_field_label_name(std::string_view path, std::string& buffer);
+// True if the row is an event without a message key. Its line is then the JSON object of its fields.
+bool has_derived_text(const Row& row);
 
 struct Label {
   enum class Origin : uint8_t { kStream, kField, kStage };
@@ -38,44 +23,109 @@ struct Label {
   std::string_view name;
   std::string_view value;
   Origin origin = Origin::kStage;
-  const Field* field = nullptr;  // For kField.
+  const Field* field = nullptr;  // For kStream and kField.
 };
 
 class LogLine {
  public:
-  // The line refers to the text and fields of `row`.
-  void load_row(const Row& row);
+  // The line refers to the text and fields of `row`. Its service may be a service key.
+  void load_row(const Row& row, logql::Dialect dialect = logql::Dialect::kNative);
 
+  logql::Dialect get_dialect() const { return dialect_; }
   int64_t get_timestamp_ns() const { return timestamp_ns_; }
-  std::string_view get_message() const { return message_; }
-  // Several fields may have one name, in which case the last one counts.
+  // Returns the line's text, which is derived from the fields if is_message_derived().
+  std::string_view get_message() const { return is_message_derived_ ? get_derived_text() : message_; }
+  bool is_message_derived() const { return is_message_derived_; }
+  // These two describe the stored row, whatever the stages have done.
+  bool has_stream_labels() const { return has_stream_labels_; }
+  std::span<const Field> get_fields() const { return fields_; }
+
+  // All but the built-in labels. Several fields may have one name, in which case the last one counts.
   const std::vector<Label>& get_labels() const { return labels_; }
-  // Resolves aliases, `message` and `timestamp` too.
-  std::string_view get_label_value(std::string_view name);
+  // The built-in service_name and detected_level (without "unknown"). Empty if a stage has removed them.
+  std::string_view get_service() const { return service_; }
+  std::string_view get_level() const { return level_; }
+  // These resolve built-in labels too.
+  std::optional<std::string_view> find_label_value(std::string_view name);
+  std::string_view get_label_value(std::string_view name) { return find_label_value(name).value_or(""); }
+  // Returns the __error__ that a stage has set, or the empty text.
+  std::string_view get_error() const;
+
+  // The results of an unwrap stage.
+  double get_sample() const { return sample_; }
+  std::string_view get_sample_label() const { return sample_label_; }
 
   // The text that these take must live until the next load_row.
-  void set_message(std::string_view message) { message_ = replace_invalid_utf8(message); }
+  void set_message(std::string_view message);
   void set_label(std::string_view name, std::string_view value);
-  // Like set_label, but adds kConflictSuffix rather than replace a stored label.
-  void add_parsed_label(std::string_view name, std::string_view value);
+  // Adds kConflictSuffix if a stored label has the name. Replaces the label of a stage only if `replaces_stage_label`,
+  // and a field with the suffixed name only in the Loki dialect. Returns true if it has set a label called `name`.
+  bool add_parsed_label(std::string_view name, std::string_view value, bool replaces_stage_label = false);
+  // In the Loki dialect, adds an empty label unless the line has a value for `name`.
+  void add_empty_label(std::string_view name);
+  // Only the Loki dialect keeps the details.
+  void set_error(std::string_view error, std::string_view details);
+  void set_sample(std::string_view label_name, double sample);
+  // From a parser on, `message` and `timestamp` mean parsed labels, except on a native query's row without a stream.
+  void begin_parsing();
+
+  // Removes each label, built-in ones included, for which is_listed(name, value) is `removes_listed`.
   template <class Predicate>
-  void remove_labels(Predicate should_remove) {
-    std::erase_if(labels_, should_remove);
+  void remove_labels(Predicate is_listed, bool removes_listed = true) {
+    const auto is_built_in_removed = [&](std::string_view name, std::string_view alias, std::string_view value) {
+      return ((is_alias_of_built_in(name) && is_listed(name, value)) ||
+              is_listed(alias, get_level_label_value(alias, value))) == removes_listed;
+    };
+    if (is_built_in_removed(kServiceLabel, kServiceAliasLabel, service_)) service_ = {};
+    if (is_built_in_removed(kLevelLabel, kDetectedLevelLabel, level_)) remove_level();
+    std::erase_if(labels_, [&](const Label& label) { return is_listed(label.name, label.value) == removes_listed; });
   }
 
-  // Keeps `text` until the next load_row. Throws Failure(kLimitExceeded) if stages inflate the line without bound.
-  std::string_view store_text(std::string text);
+  // Keeps a copy of `text` until the next load_row. Throws Failure(kLimitExceeded) if stages inflate the line without
+  // bound.
+  std::string_view store_text(std::string_view text);
   // Throws as store_text would for a text of `byte_count` bytes.
   void check_growth(size_t byte_count) const;
 
  private:
-  const Label* find_label(std::string_view name) const;
+  struct TextStorage {
+    std::array<char, 4096> first_block;
+    std::pmr::monotonic_buffer_resource arena{first_block.data(), first_block.size()};
+  };
+
+  void load_label(const Field& field);
+  void rename_conflicting_fields();
+  Label* find_label(std::string_view name);
+  // True if `name`, which is service or level, is another name of service_name or detected_level on this line.
+  bool is_alias_of_built_in(std::string_view name) const {
+    return is_built_in_visible(name, has_stream_labels_, dialect_);
+  }
+  // A row without stream labels has its service and level in their role. Returns that one, if `name` is its name.
+  std::string_view* find_implicit_stream_label(std::string_view name);
+  void remove_level();
+  std::string_view get_derived_text() const;
   std::string_view replace_invalid_utf8(std::string_view text);
 
+  logql::Dialect dialect_ = logql::Dialect::kNative;
   int64_t timestamp_ns_ = 0;
+  std::string_view service_;
+  std::string_view level_;
   std::string_view message_;
+  std::span<const Field> fields_;
   std::vector<Label> labels_;
-  std::deque<std::string> stored_texts_;
+  double sample_ = 0;
+  std::string_view sample_label_;
+
+  bool has_stream_labels_ = false;
+  bool has_non_ascii_names_ = false;
+  bool has_error_ = false;  // A stage has set __error__, but a later one may have removed it.
+  bool is_message_derived_ = false;
+  bool is_level_removed_ = false;
+  bool are_line_labels_hidden_ = false;  // The built-in `message` and `timestamp`.
+
+  mutable std::string derived_text_;  // Empty until it is first read.
+  std::string name_buffer_;
+  std::unique_ptr<TextStorage> storage_ = std::make_unique_for_overwrite<TextStorage>();
   size_t remaining_bytes_ = 0;
 };
 

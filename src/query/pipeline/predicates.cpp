@@ -54,6 +54,13 @@ std::shared_ptr<const RE2> RegexCompiler::compile_regex(const std::string& expre
   options.set_max_mem(kMaxRegexMemoryBytes);
   options.set_dot_nl(dot_matches_newline);
   auto regex = std::make_shared<const RE2>(expression, options);
+  if (regex->error_code() == RE2::ErrorBadPerlOp) {
+    // Go also spells a named capture (?<name>...), which RE2 learned only in 2023.
+    static const re2::LazyRE2 kNamedCapture = {R"(\(\?(<\w+>))"};
+    std::string respelled = expression;
+    RE2::GlobalReplace(&respelled, *kNamedCapture, R"((?P\1)");
+    regex = std::make_shared<const RE2>(respelled, options);
+  }
   if (!regex->ok()) {
     throw_failure(regex->error_code() == RE2::ErrorPatternTooLarge ? ErrorCode::kLimitExceeded : ErrorCode::kBadRequest,
                   "invalid regular expression `{}`: {}", expression, regex->error());
@@ -62,9 +69,17 @@ std::shared_ptr<const RE2> RegexCompiler::compile_regex(const std::string& expre
 }
 
 LabelPredicate::LabelPredicate(const logql::LabelFilter& filter, RegexCompiler& compiler)
-    : kind_(filter.kind), name_(filter.name), comparison_(filter.comparison), number_(filter.number) {
+    : kind_(filter.kind),
+      name_(filter.name),
+      comparison_(filter.comparison),
+      number_(filter.number),
+      name_dialect_(filter.dialect) {
   for (const logql::LabelFilter& operand : filter.operands) operands_.emplace_back(operand, compiler);
   if (kind_ == FilterKind::kText) compile_text_match(filter.text, compiler);
+  if (kind_ == FilterKind::kAddress) address_range_.emplace(filter.text);
+  passes_invalid_values_ =
+      filter.dialect == logql::Dialect::kLoki && kind_ >= FilterKind::kNumber && kind_ <= FilterKind::kBytes;
+  if (filter.is_in_selector && name_ == kServiceLabel && !matches_value("")) name_dialect_ = logql::Dialect::kNative;
 }
 
 void LabelPredicate::compile_text_match(const std::string& text, RegexCompiler& compiler) {
@@ -97,10 +112,43 @@ bool LabelPredicate::matches_value(std::string_view value) const {
     if (values_.empty()) return (value.size() >= min_length_) != is_negated();
     return std::binary_search(values_.begin(), values_.end(), value) != is_negated();
   }
-  const std::optional<double> number = kind_ == FilterKind::kNumber     ? logql::parse_number(value)
-                                       : kind_ == FilterKind::kDuration ? logql::parse_duration_ns(value)
-                                                                        : logql::parse_byte_size(value);
-  return number && logql::compare_numbers(*number, comparison_, number_);
+  if (value.empty()) return false;
+  if (address_range_) return address_range_->occurs_in(value) != is_negated();
+  const std::optional<double> number = logql::parse_label_value(kind_, value);
+  return number ? matches_number(*number) : passes_invalid_values_;
+}
+
+bool LabelPredicate::is_invalid_value(std::string_view value) const {
+  return passes_invalid_values_ && !value.empty() && !logql::parse_label_value(kind_, value);
+}
+
+bool LabelPredicate::may_set_error() const {
+  return passes_invalid_values_ || std::ranges::any_of(operands_, &LabelPredicate::may_set_error);
+}
+
+bool LabelPredicate::reads_error() const {
+  return (address_range_ && name_dialect_ == logql::Dialect::kLoki) || name_ == kErrorLabel ||
+         name_ == kErrorDetailsLabel || std::ranges::any_of(operands_, &LabelPredicate::reads_error);
+}
+
+bool LabelPredicate::matches_quantity(LogLine& line, std::string_view value) const {
+  if (const std::optional<double> number = logql::parse_label_value(kind_, value)) return matches_number(*number);
+  if (!passes_invalid_values_ || name_ == kErrorLabel || name_ == kErrorDetailsLabel) return false;
+  if (line.get_error().empty()) line.set_error("LabelFilterErr", logql::describe_invalid_value(kind_, value));
+  return true;
+}
+
+bool LabelPredicate::matches_line(LogLine& line) const {
+  const auto matches = [&](const LabelPredicate& operand) { return operand.matches_line(line); };
+  // As in Loki, `and` runs all its operands, so each of them may set the error.
+  if (is_conjunction()) return std::ranges::count_if(operands_, matches) == std::ssize(operands_);
+  if (!is_leaf()) return std::ranges::any_of(operands_, matches);
+  std::optional<std::string_view> value = line.find_label_value(name_);
+  if (!value && name_dialect_ != line.get_dialect() && name_ == kServiceLabel) value = line.get_service();
+  if (kind_ == FilterKind::kText) return matches_value(value.value_or(""));
+  if (!address_range_) return value && matches_quantity(line, *value);
+  if (name_dialect_ == logql::Dialect::kLoki && !line.get_error().empty()) return true;
+  return value && address_range_->occurs_in(*value) != is_negated();
 }
 
 const std::vector<std::string>* LabelPredicate::find_accepted_values() const {
@@ -127,7 +175,9 @@ IdTokenSets LabelPredicate::find_id_token_sets() const {
 }
 
 MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompiler& compiler)
-    : is_negated_(filter.is_negated) {
+    : is_negated_(filter.is_negated),
+      searches_fields_(filter.searches_fields),
+      address_ranges_(filter.address_ranges.begin(), filter.address_ranges.end()) {
   for (const std::string& alternative : filter.alternatives) {
     std::vector<RegexBranch> branches;
     if (filter.kind == logql::LineFilter::Kind::kSubstring) {
@@ -145,21 +195,31 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
     std::ranges::transform(branches, std::back_inserter(substrings_), get_longest_literal);
     std::ranges::transform(branches, std::back_inserter(id_token_sets_), find_branch_id_tokens);
   }
+  if (!address_ranges_.empty()) {
+    is_substring_search_ = false;
+    substrings_.clear();
+    id_token_sets_.clear();
+  }
   if (std::ranges::count(substrings_, "", &RequiredLiteral::text) > 0) substrings_.clear();
   clear_if_any_empty(id_token_sets_);
 }
 
-bool MessagePredicate::matches_message(std::string_view message) const {
-  const auto contains_text = [&](const std::string& text) {
-    return text.empty() || (!message.empty() && memmem(message.data(), message.size(), text.data(), text.size()));
+bool MessagePredicate::is_found_in(std::string_view text) const {
+  const auto contains_text = [&](const std::string& substring) {
+    return substring.empty() || (!text.empty() && memmem(text.data(), text.size(), substring.data(), substring.size()));
   };
-  const auto matches_regex = [&](const auto& regex) {
-    return RE2::PartialMatch({message.data(), message.size()}, *regex);
-  };
-  const auto matches_pattern = [&](const LinePattern& pattern) { return pattern.matches_line(message); };
+  const auto matches_regex = [&](const auto& regex) { return RE2::PartialMatch({text.data(), text.size()}, *regex); };
+  const auto matches_pattern = [&](const LinePattern& pattern) { return pattern.matches_line(text); };
+  const auto contains_address = [&](const AddressRange& range) { return range.occurs_in(text); };
+  return std::ranges::any_of(plain_texts_, contains_text) || std::ranges::any_of(regexes_, matches_regex) ||
+         std::ranges::any_of(patterns_, matches_pattern) || std::ranges::any_of(address_ranges_, contains_address);
+}
+
+bool MessagePredicate::matches_line(const LogLine& line) const {
+  if (!searches_fields_) return matches_message(line.get_message());
   return is_negated_ !=
-         (std::ranges::any_of(plain_texts_, contains_text) || std::ranges::any_of(regexes_, matches_regex) ||
-          std::ranges::any_of(patterns_, matches_pattern));
+         (is_found_in(line.is_message_derived() ? "" : line.get_message()) ||
+          std::ranges::any_of(line.get_fields(), [&](const Field& field) { return is_found_in(field.value); }));
 }
 
 }  // namespace wintrail

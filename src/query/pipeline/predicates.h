@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "query/logql/ast.h"
+#include "query/pipeline/address_range.h"
 #include "query/pipeline/line_pattern.h"
 #include "query/pipeline/log_line.h"
 #include "query/pipeline/regex_analysis.h"
@@ -43,13 +44,27 @@ class LabelPredicate {
 
   // For a leaf.
   const std::string& get_name() const { return name_; }
+  logql::LabelFilter::Kind get_kind() const { return kind_; }
+  // The dialect in which the name resolves. In a selector, `service` selects a service through either API.
+  logql::Dialect get_dialect() const { return name_dialect_; }
+  // For a stored value, which is absent if it is empty, on a line without __error__.
   bool matches_value(std::string_view value) const;
+  // For kNumber, kDuration and kBytes.
+  bool matches_number(double number) const { return logql::compare_numbers(number, comparison_, number_); }
+  // True if the filter passes the stored `value` because it cannot convert it, and sets __error__.
+  bool is_invalid_value(std::string_view value) const;
   // For a leaf: true for filters such as `=~ ".+"` and `!= ""`.
   bool accepts_every_nonempty_value() const;
   // For a leaf: all the values that match, sorted, if the filter lists them.
   const std::vector<std::string>* find_accepted_values() const;
 
-  // `get_value` maps a label name to its value.
+  // Sets __error__ where Loki does.
+  bool matches_line(LogLine& line) const;
+  bool may_set_error() const;
+  // True if the result depends on whether the line has an error.
+  bool reads_error() const;
+
+  // `get_value` maps a label name to its stored value.
   template <class Lookup>
   bool matches_labels(const Lookup& get_value) const {
     if (is_leaf()) return matches_value(get_value(name_));
@@ -64,11 +79,15 @@ class LabelPredicate {
  private:
   void compile_text_match(const std::string& text, RegexCompiler& compiler);
   bool is_negated() const;
+  bool matches_quantity(LogLine& line, std::string_view value) const;
 
   logql::LabelFilter::Kind kind_;
   std::string name_;
   logql::Comparison comparison_;
   double number_;
+  logql::Dialect name_dialect_;
+  bool passes_invalid_values_ = false;
+  std::optional<AddressRange> address_range_;
   // A text matches if it matches regex_, or without one if it is in values_, or without those if it is long enough.
   std::shared_ptr<const re2::RE2> regex_;
   std::vector<std::string> values_;
@@ -80,10 +99,15 @@ class MessagePredicate {
  public:
   MessagePredicate(const logql::LineFilter& filter, RegexCompiler& compiler);
 
-  bool matches_message(std::string_view message) const;
+  bool matches_line(const LogLine& line) const;
+  // Only if not searches_fields().
+  bool matches_message(std::string_view message) const { return is_found_in(message) != is_negated_; }
+  // True if the filter looks in the message, unless that is derived, and in the value of each stored field.
+  bool searches_fields() const { return searches_fields_; }
 
   // The rest describes the filter without its negation.
   bool is_negated() const { return is_negated_; }
+  bool is_found_in(std::string_view text) const;
   // A match contains one of these. Empty if nothing is known.
   const std::vector<RequiredLiteral>& get_substrings() const { return substrings_; }
   // True if containing one of the substrings is also sufficient.
@@ -92,11 +116,13 @@ class MessagePredicate {
 
  private:
   bool is_negated_;
+  bool searches_fields_;
   bool is_substring_search_ = true;
   std::vector<RequiredLiteral> substrings_;
   std::vector<std::string> plain_texts_;
   std::vector<std::shared_ptr<const re2::RE2>> regexes_;
   std::vector<LinePattern> patterns_;
+  std::vector<AddressRange> address_ranges_;
   IdTokenSets id_token_sets_;
 };
 

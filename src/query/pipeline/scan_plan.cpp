@@ -9,12 +9,14 @@ constexpr size_t kMaxIdTokenSetCount = 100;
 class PlanBuilder {
  public:
   ScanPlan build_plan(const logql::LogQuery& query) {
+    plan_.dialect = query.dialect;
+    hints_ = make_parser_hints(query);
     for (const logql::Stage& stage : query.stages) {
       const auto* label_filter = std::get_if<logql::LabelFilter>(&stage);
       const auto* line_filter = std::get_if<logql::LineFilter>(&stage);
       if (label_filter != nullptr && !are_labels_changed_) {
         add_label_filter(LabelPredicate(*label_filter, compiler_), stage);
-      } else if (line_filter != nullptr && !is_message_changed_) {
+      } else if (line_filter != nullptr && !is_message_changed_ && !line_filter->searches_fields) {
         add_message_filter(MessagePredicate(*line_filter, compiler_));
       } else {
         add_line_stage(stage);
@@ -27,11 +29,10 @@ class PlanBuilder {
   void add_label_filter(const LabelPredicate& predicate, const logql::Stage& stage) {
     // `message` is a label too, so line_format changes what such a filter sees.
     if (!is_message_changed_) narrow_id_tokens(predicate.find_id_token_sets());
-    if (predicate.reads_only(LabelSource::kService, LabelSource::kField)) {
-      add_column_filter(predicate);
-    } else {
-      add_line_stage(stage);
-    }
+    const bool reads_columns = predicate.reads_only(LabelSource::kService, LabelSource::kField);
+    if (reads_columns) add_column_filter(predicate);
+    if (!reads_columns || predicate.may_set_error()) add_line_stage(stage);
+    are_labels_changed_ = predicate.may_set_error();
   }
 
   void add_column_filter(const LabelPredicate& predicate) {
@@ -74,9 +75,10 @@ class PlanBuilder {
   }
 
   void add_line_stage(const logql::Stage& stage) {
-    plan_.line_stages.push_back(compile_stage(stage, compiler_));
+    plan_.line_stages.push_back(compile_stage(stage, compiler_, hints_));
     auto& changed_labels = plan_.changed_labels.emplace_back();
-    if (std::holds_alternative<logql::LabelFilter>(stage) || std::holds_alternative<logql::LineFilter>(stage)) {
+    if (std::holds_alternative<logql::LabelFilter>(stage) || std::holds_alternative<logql::LineFilter>(stage) ||
+        std::holds_alternative<logql::UnwrapStage>(stage)) {
       plan_.filtering_stage_count = plan_.line_stages.size();
     } else if (std::holds_alternative<logql::LineFormatStage>(stage) ||
                std::holds_alternative<logql::DecolorizeStage>(stage)) {
@@ -84,6 +86,9 @@ class PlanBuilder {
     } else {
       are_labels_changed_ = true;
     }
+    is_message_changed_ |= std::holds_alternative<logql::UnpackStage>(stage);
+    are_labels_changed_ |=
+        std::holds_alternative<logql::UnwrapStage>(stage) || std::holds_alternative<logql::LineFormatStage>(stage);
     if (const auto* projection = std::get_if<logql::ProjectionStage>(&stage); projection && !projection->is_keep) {
       changed_labels.emplace();
       for (const logql::LabelFilter& matcher : projection->matchers) {
@@ -93,6 +98,7 @@ class PlanBuilder {
   }
 
   RegexCompiler compiler_;
+  ParserHints hints_;
   ScanPlan plan_;
   bool are_labels_changed_ = false;
   bool is_message_changed_ = false;

@@ -11,6 +11,7 @@
 namespace wintrail {
 
 struct ScanPlan {
+  logql::Dialect dialect = logql::Dialect::kNative;
   // If set, only these services can match. Sorted.
   std::optional<std::vector<std::string>> services;
   IdTokenSets id_token_sets;

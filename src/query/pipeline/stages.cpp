@@ -3,56 +3,94 @@
 #include <absl/container/inlined_vector.h>
 #include <re2/re2.h>
 
+#include <set>
+
 #include "common/result.h"
 #include "query/logql/literals.h"
-#include "query/pipeline/line_template.h"
+#include "query/template/line_template.h"
 
 namespace wintrail {
 namespace {
 
+constexpr std::string_view kTemplateError = "TemplateFormatErr";
+
+// Checks the capture names of a regexp or pattern stage.
+void check_capture_names(const std::vector<std::string>& names, std::string_view stage, std::string_view example) {
+  if (names.empty()) throw_failure(ErrorCode::kBadRequest, "{} has no named capture such as {}", stage, example);
+  std::set<std::string_view> distinct_names;
+  for (const std::string& name : names) {
+    if (!distinct_names.insert(name).second) {
+      throw_failure(ErrorCode::kBadRequest, "{} has the duplicate capture name '{}'", stage, name);
+    }
+  }
+}
+
+// Returns std::nullopt after setting __error__.
+std::optional<std::string_view> expand_template(const LineTemplate& line_template, LogLine& line) {
+  const Result<std::string> text = line_template.expand_line(line);
+  if (text) return line.store_text(*text);
+  line.set_error(kTemplateError, text.get_error().message);
+  return std::nullopt;
+}
+
+void rename_label(LogLine& line, std::string_view source, std::string_view name) {
+  const std::optional<std::string_view> value = line.find_label_value(source);
+  if (!value) return;
+  line.remove_labels([&](std::string_view label_name, std::string_view) { return is_label_named(label_name, source); });
+  line.set_label(name, *value);
+}
+
 struct StageCompiler {
   RegexCompiler& compiler;
+  const ParserHints& hints;
 
   LineStage operator()(const logql::LabelFilter& filter) const {
-    return [predicate = LabelPredicate(filter, compiler)](LogLine& line) {
-      return predicate.matches_labels([&](std::string_view name) { return line.get_label_value(name); });
-    };
+    return [predicate = LabelPredicate(filter, compiler)](LogLine& line) { return predicate.matches_line(line); };
   }
 
   LineStage operator()(const logql::LineFilter& filter) const {
-    return [predicate = MessagePredicate(filter, compiler)](LogLine& line) {
-      return predicate.matches_message(line.get_message());
-    };
+    return [predicate = MessagePredicate(filter, compiler)](LogLine& line) { return predicate.matches_line(line); };
   }
 
-  LineStage operator()(const logql::JsonStage& stage) const { return make_json_stage(stage); }
-  LineStage operator()(const logql::LogfmtStage& stage) const { return make_logfmt_stage(stage); }
+  LineStage operator()(const logql::JsonStage& stage) const { return make_json_stage(stage, hints); }
+  LineStage operator()(const logql::LogfmtStage& stage) const { return make_logfmt_stage(stage, hints); }
+  LineStage operator()(const logql::UnpackStage&) const { return make_unpack_stage(hints); }
 
   LineStage operator()(const logql::RegexpStage& stage) const {
     auto regex = compiler.compile_regex(stage.expression, /*dot_matches_newline=*/false);
-    std::map<int, std::string> names = regex->CapturingGroupNames();
-    if (names.empty()) {
-      throw_failure(ErrorCode::kBadRequest, "regexp `{}` has no named capture such as (?P<name>.*)", stage.expression);
+    std::vector<int> group_indexes;
+    std::vector<std::string> names;
+    for (const auto& [index, name] : regex->CapturingGroupNames()) {
+      group_indexes.push_back(index);
+      names.push_back(logql::sanitize_label_name(name));
     }
-    for (auto& [index, name] : names) name = logql::sanitize_label_name(name);
-    return [regex = std::move(regex), names = std::move(names)](LogLine& line) {
-      absl::InlinedVector<re2::StringPiece, 16> groups(names.rbegin()->first + 1);
-      const std::string_view message = line.get_message();
-      if (regex->Match({message.data(), message.size()}, 0, message.size(), RE2::UNANCHORED, groups.data(),
-                       static_cast<int>(groups.size()))) {
-        for (const auto& [index, name] : names)
-          line.add_parsed_label(name, {groups[index].data(), groups[index].size()});
-      }
-      return true;
-    };
+    check_capture_names(names, fmt::format("regexp `{}`", stage.expression), "(?P<name>.*)");
+    return
+        [regex = std::move(regex), group_indexes = std::move(group_indexes), names = std::move(names)](LogLine& line) {
+          line.begin_parsing();
+          absl::InlinedVector<re2::StringPiece, 16> groups(group_indexes.back() + 1);
+          const std::string_view message = line.get_message();
+          if (regex->Match({message.data(), message.size()}, 0, message.size(), RE2::UNANCHORED, groups.data(),
+                           static_cast<int>(groups.size()))) {
+            for (size_t index = 0; index < names.size(); ++index) {
+              const re2::StringPiece group = groups[group_indexes[index]];
+              line.add_parsed_label(names[index], {group.data(), group.size()});
+            }
+          }
+          return true;
+        };
   }
 
   LineStage operator()(const logql::PatternStage& stage) const {
     LinePattern pattern(stage.pattern);
-    if (std::ranges::all_of(pattern.get_captures(), [](const auto& capture) { return capture.name == "_"; })) {
-      throw_failure(ErrorCode::kBadRequest, "pattern `{}` has no named capture such as <name>", stage.pattern);
+    std::vector<std::string> names;
+    for (const LinePattern::Capture& capture : pattern.get_captures()) {
+      if (capture.name != "_") names.push_back(capture.name);
     }
+    check_capture_names(names, fmt::format("pattern `{}`", stage.pattern), "<name>");
     return [pattern = std::move(pattern)](LogLine& line) {
+      line.begin_parsing();
+      if (line.get_message().empty()) return true;
       pattern.match_text(line.get_message(), [&](const LinePattern::Capture& capture, std::string_view value) {
         if (capture.name != "_") line.add_parsed_label(capture.name, value);
       });
@@ -65,38 +103,40 @@ struct StageCompiler {
     matchers.reserve(stage.matchers.size());
     for (const logql::LabelFilter& matcher : stage.matchers) matchers.emplace_back(matcher, compiler);
     return [matchers = std::move(matchers), is_keep = stage.is_keep](LogLine& line) {
-      line.remove_labels([&](const Label& label) {
-        const bool is_listed = std::ranges::any_of(matchers, [&](const LabelPredicate& matcher) {
-          return resolve_label_alias(matcher.get_name()) == label.name && matcher.matches_value(label.value);
-        });
-        return is_keep ? !is_listed && label.name != kErrorLabel : is_listed;
-      });
+      const auto is_listed = [&](std::string_view name, std::string_view value) {
+        return (is_keep && (name == kErrorLabel || name == kErrorDetailsLabel)) ||
+               std::ranges::any_of(matchers, [&](const LabelPredicate& matcher) {
+                 return is_label_named(name, matcher.get_name()) && matcher.matches_value(value);
+               });
+      };
+      line.remove_labels(is_listed, /*removes_listed=*/!is_keep);
       return true;
     };
   }
 
   LineStage operator()(const logql::LineFormatStage& stage) const {
-    return [format = compile_template(stage.template_text)](LogLine& line) {
-      line.set_message(line.store_text(format(line)));
+    return [line_template = LineTemplate(stage.template_text)](LogLine& line) {
+      if (const std::optional<std::string_view> text = expand_template(line_template, line)) line.set_message(*text);
       return true;
     };
   }
 
   LineStage operator()(const logql::LabelFormatStage& stage) const {
     std::vector<LineTemplate> templates;
-    templates.reserve(stage.assignments.size());
     for (const auto& assignment : stage.assignments) {
-      templates.push_back(assignment.is_template ? compile_template(assignment.source) : nullptr);
+      if (assignment.is_template) templates.emplace_back(assignment.source);
     }
     return [assignments = stage.assignments, templates = std::move(templates)](LogLine& line) {
-      for (size_t index = 0; index < assignments.size(); ++index) {
-        const auto& assignment = assignments[index];
-        if (assignment.is_template) {
-          line.set_label(assignment.name, line.store_text(templates[index](line)));
-        } else if (const std::string_view value = line.get_label_value(assignment.source); !value.empty()) {
-          line.remove_labels([&](const Label& label) { return label.name == resolve_label_alias(assignment.source); });
-          line.set_label(assignment.name, value);
+      absl::InlinedVector<std::optional<std::string_view>, 4> values;
+      size_t template_index = 0;
+      for (const auto& assignment : assignments) {
+        if (!assignment.is_template) {
+          rename_label(line, assignment.source, assignment.name);
+          continue;
         }
+        // As in Loki, all the templates of a stage see the labels that its first template sees.
+        while (values.size() < templates.size()) values.push_back(expand_template(templates[values.size()], line));
+        if (const auto value = values[template_index++]) line.set_label(assignment.name, *value);
       }
       return true;
     };
@@ -104,19 +144,65 @@ struct StageCompiler {
 
   LineStage operator()(const logql::DecolorizeStage&) const {
     return [](LogLine& line) {
-      static const re2::LazyRE2 kControlSequence = {R"((?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~])"};
+      static const re2::LazyRE2 kControlSequence = {
+          R"((?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~]|\x1b\][^\x07]*\x07|\x1b[()][0-9A-Z])"};
+      if (line.get_message().find_first_of("\x1b\x9b") == std::string_view::npos) return true;
       std::string message(line.get_message());
-      if (RE2::GlobalReplace(&message, *kControlSequence, "") > 0)
-        line.set_message(line.store_text(std::move(message)));
+      if (RE2::GlobalReplace(&message, *kControlSequence, "") > 0) line.set_message(line.store_text(message));
+      return true;
+    };
+  }
+
+  LineStage operator()(const logql::UnwrapStage& stage) const {
+    return [stage](LogLine& line) {
+      const std::string_view value = line.get_label_value(stage.name);
+      if (value.empty()) return false;
+      const std::optional<double> sample = logql::convert_sample(stage, value);
+      if (!sample) line.set_error("SampleExtractionErr", logql::describe_invalid_value(stage.conversion, value));
+      line.set_sample(stage.name, sample.value_or(0));
       return true;
     };
   }
 };
 
+// Adds the labels that a stage reads. Matchers of drop and keep read only the label that they decide on.
+struct HintCollector {
+  ParserHints& hints;
+
+  void operator()(const logql::LabelFilter& filter) const {
+    if (filter.operands.empty() && !filter.is_in_selector) hints.names.push_back(filter.name);
+    std::ranges::for_each(filter.operands, *this);
+  }
+  void operator()(const logql::UnwrapStage& stage) const { hints.names.push_back(stage.name); }
+  void operator()(const logql::LineFormatStage& stage) const {
+    const LineTemplate line_template(stage.template_text);
+    std::ranges::copy(line_template.get_label_names(), std::back_inserter(hints.names));
+    hints.is_complete &= !line_template.reads_all_labels();
+  }
+  void operator()(const logql::LabelFormatStage& stage) const {
+    for (const auto& assignment : stage.assignments) {
+      if (assignment.is_template) {
+        (*this)(logql::LineFormatStage{assignment.source});
+      } else {
+        hints.names.push_back(assignment.source);
+      }
+    }
+  }
+  void operator()(const auto&) const {}
+};
+
 }  // namespace
 
-LineStage compile_stage(const logql::Stage& stage, RegexCompiler& compiler) {
-  return std::visit(StageCompiler{compiler}, stage);
+ParserHints make_parser_hints(const logql::LogQuery& query) {
+  ParserHints hints{query.output_labels.value_or(std::vector<std::string>()), query.output_labels.has_value()};
+  for (const logql::Stage& stage : query.stages) std::visit(HintCollector{hints}, stage);
+  std::ranges::sort(hints.names);
+  hints.names.erase(std::ranges::unique(hints.names).begin(), hints.names.end());
+  return hints;
+}
+
+LineStage compile_stage(const logql::Stage& stage, RegexCompiler& compiler, const ParserHints& hints) {
+  return std::visit(StageCompiler{compiler, hints}, stage);
 }
 
 }  // namespace wintrail

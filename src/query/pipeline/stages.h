@@ -6,7 +6,8 @@
 
 namespace wintrail {
 
-// Throws Failure with kBadRequest, kUnsupported or kLimitExceeded.
-LineStage compile_stage(const logql::Stage& stage, RegexCompiler& compiler);
+// These throw Failure with kBadRequest, kUnsupported or kLimitExceeded.
+ParserHints make_parser_hints(const logql::LogQuery& query);
+LineStage compile_stage(const logql::Stage& stage, RegexCompiler& compiler, const ParserHints& hints);
 
 }  // namespace wintrail

@@ -24,7 +24,7 @@ class CountJob : public ScanJob {
   CountJob(ScanContext& context, CountScan scan)
       : context_(context),
         scan_(std::move(scan)),
-        plans_(scan_.query),
+        plans_(parse_scan_query(scan_)),
         table_(context.memory, context.max_series_count) {
     int64_t length_ns = 0;
     if (scan_.step <= 0s || scan_.range <= 0s ||
@@ -36,8 +36,10 @@ class CountJob : public ScanJob {
       if (scan_.time_range.overlaps(summary.min_timestamp_ns, summary.max_timestamp_ns)) parts_.push_back(&visible);
     }
     if (context.caches->counts.is_enabled() && scan_.labels.mode != LabelSelection::Mode::kLabelNames) {
-      query_hash_ =
-          compute_batch_key(encode_value(std::pair(scan_.labels, scan_.counts_bytes)) + context.tenant, scan_.query);
+      query_hash_ = compute_batch_key(encode_value(std::pair(std::pair(scan_.labels, scan_.counts_bytes),
+                                                             std::pair(scan_.dialect, scan_.fails_on_error))) +
+                                          context.tenant,
+                                      scan_.query);
     }
     // A scan that may stop early needs its series in one table.
     caches_parts_ = query_hash_ && scan_.sufficient_series_count == 0;

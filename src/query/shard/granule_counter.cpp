@@ -366,30 +366,15 @@ void GranuleCounter::count_lines(const RowList& rows) {
     LogLine* line = scanner_.read_line(row, stage_count_);
     if (line == nullptr) continue;
     if (scan_.labels.mode == Mode::kLabelNames) {
-      for (const Label& label : line->get_labels()) table_.add_count(std::string(label.name), {0, 1});
+      for (const Label& label : line->get_labels()) table_.add_count(label.name, {0, 1});
+      if (!line->get_service().empty()) table_.add_count(kServiceLabel, {0, 1});
+      if (!line->get_level().empty()) table_.add_count(kLevelLabel, {0, 1});
       continue;
     }
-    make_line_key(*line);
+    key_ = key_builder_.make_key(*line);
     switch_bucket(line->get_timestamp_ns());
     add_series_count(scan_.counts_bytes ? line->get_message().size() : 1);
   }
-}
-
-void GranuleCounter::make_line_key(LogLine& line) {
-  const LabelSelection& selection = scan_.labels;
-  std::vector<std::string_view> names(names_.begin(), names_.end());
-  if (selection.mode != Mode::kNamed) {
-    for (const Label& label : line.get_labels()) {
-      if (selection.mode == Mode::kStream ? label.origin == Label::Origin::kStage
-                                          : !is_listed(selection.names, label.name)) {
-        names.push_back(label.name == kServiceLabel ? get_service_name(selection) : label.name);
-      }
-    }
-    std::ranges::sort(names);
-    names.erase(std::ranges::unique(names).begin(), names.end());
-  }
-  key_.clear();
-  for (const std::string_view name : names) append_key_label(key_, name, line.get_label_value(name));
 }
 
 void GranuleCounter::list_label_names(const RowList& rows) {

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "query/pipeline/series_key_builder.h"
 #include "query/series_table.h"
 #include "query/shard/template_scanner.h"
 #include "query/window_buckets.h"
@@ -47,7 +48,6 @@ class GranuleCounter {
   void count_selected_rows(const RowList& rows);
   void assign_groups(const RowList& rows);
   void count_lines(const RowList& rows);
-  void make_line_key(LogLine& line);
   void list_label_names(const RowList& rows);
 
   // Counts are pending for one bucket and, if the series name it, one service. A group numbers a combination of the
@@ -64,6 +64,7 @@ class GranuleCounter {
   GranuleScanner scanner_;
   TemplateScanner templates_{scanner_, slice_};
   WindowBuckets buckets_;
+  SeriesKeyBuilder key_builder_{scan_};
 
   std::vector<std::string> names_;  // The series' labels, unless they depend on the line.
   std::vector<LabelSource> sources_;

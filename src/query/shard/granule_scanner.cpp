@@ -207,9 +207,7 @@ std::string_view GranuleScanner::read_message(uint32_t row) {
 
 LogLine* GranuleScanner::read_line(uint32_t row, size_t stage_count) {
   begin_row_read();
-  Row stored = get_reader().read_row(row);
-  stored.service = get_key_service(stored.service);
-  line_.load_row(stored);
+  line_.load_row(get_reader().read_row(row), plan_.dialect);
   slice_.add_cost((stage_count + 1) * (kLineCostNs + line_.get_message().size()));
   return plan_.run_stages(line_, stage_count) ? &line_ : nullptr;
 }

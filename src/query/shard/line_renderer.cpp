@@ -7,6 +7,7 @@
 
 #include "common/json_text.h"
 #include "common/timestamp.h"
+#include "query/pipeline/field_json.h"
 
 namespace wintrail {
 namespace {
@@ -24,60 +25,43 @@ void append_member(std::string& output, std::string_view key, std::string_view v
   append_json_string(output, value);
 }
 
-// Restores nesting: closes the objects of `open_prefix` that `field` is outside of, and opens those that it needs.
-// A prefix ends with a separator. Returns the new prefix.
-std::string_view append_field(std::string& output, const Field& field, std::string_view open_prefix) {
-  std::string_view path = field.path;
-  while (!path.starts_with(open_prefix)) {
-    output.push_back('}');
-    open_prefix.remove_suffix(1);
-    open_prefix = open_prefix.substr(0, open_prefix.rfind(kPathSeparator) + 1);
-  }
-  path.remove_prefix(open_prefix.size());
-  for (size_t end = 0; (end = path.find(kPathSeparator)) != std::string_view::npos; path.remove_prefix(end + 1)) {
-    append_key(output, path.substr(0, end));
-    output.push_back('{');
-  }
-  append_key(output, path);
-  if (field.type == FieldType::kString) {
-    append_json_string(output, field.value);
-  } else {
-    output.append(field.value);
-  }
-  return field.path.substr(0, field.path.size() - path.size());
-}
-
 void append_native_line(std::string& output, const LogLine& line, const LineKey& key, LineFormat format) {
-  output.append(R"({"timestamp":")");
-  append_rfc3339(output, line.get_timestamp_ns());
-  output.push_back('"');
-  for (const Label& label : line.get_labels()) {
-    if (label.origin == Origin::kStream) append_member(output, label.name, label.value);
-  }
-  append_member(output, kMessageLabel, line.get_message());
+  std::array<std::pair<std::string_view, std::string_view>, 3> built_ins = {
+      {{kServiceLabel, line.get_service()},
+       {kLevelLabel, line.get_level()},
+       {kMessageLabel, line.is_message_derived() ? "" : line.get_message()}}};
   const auto is_provenance_key = [&](std::string_view name) {
     return format == LineFormat::kNativeWithProvenance && (name == "_shard" || name == "_block");
   };
+  absl::InlinedVector<Field, 32> fields;
   std::forward_list<std::string> renamed_paths;
-  std::string_view open_prefix;
   for (const Label& label : line.get_labels()) {
-    if (label.origin != Origin::kField) continue;
-    const std::string_view path = label.field->path;
-    const std::string_view name = path.substr(0, path.find(kPathSeparator));
-    if (!is_provenance_key(name)) {
-      open_prefix = append_field(output, *label.field, open_prefix);
+    const bool is_stored = label.origin != Origin::kStage;
+    Field field = is_stored ? *label.field : Field{label.name, label.value};
+    if (label.origin == Origin::kStream) field.path.remove_prefix(kStreamLabelPrefix.size());
+    auto* const built_in =
+        std::ranges::find(built_ins, field.path == kDetectedLevelLabel ? "" : resolve_label_alias(label.name),
+                          [](const auto& member) { return member.first; });
+    if (is_stored && built_in != built_ins.end() && built_in->second == field.value) continue;
+    if (!is_stored && (label.name == kServiceLabel || label.name == kLevelLabel)) {
+      built_in->second = label.value;
       continue;
     }
-    const std::string& renamed_path =
-        renamed_paths.emplace_front(std::string(path).insert(name.size(), kConflictSuffix));
-    open_prefix = append_field(output, {renamed_path, label.field->value, label.field->type}, open_prefix);
+    const std::string_view name = field.path.substr(0, field.path.find(kPathSeparator));
+    const bool is_built_in = get_label_source(name) != LabelSource::kField && resolve_label_alias(name) == name;
+    if (is_built_in || is_provenance_key(name)) {
+      field.path = renamed_paths.emplace_front(
+          std::string(field.path).insert(name.size(), is_built_in && is_stored ? "_raw" : kConflictSuffix));
+    }
+    fields.push_back(field);
   }
-  output.append(std::ranges::count(open_prefix, kPathSeparator), '}');
-  for (const Label& label : line.get_labels()) {
-    if (label.origin != Origin::kStage) continue;
-    const bool is_taken = get_label_source(label.name) != LabelSource::kField || is_provenance_key(label.name);
-    append_member(output, std::string(label.name).append(is_taken ? kConflictSuffix : ""), label.value);
+  output.append(R"({"timestamp":")");
+  append_rfc3339(output, line.get_timestamp_ns());
+  output.push_back('"');
+  for (const auto& [name, value] : built_ins) {
+    if (!value.empty() || name == kMessageLabel) append_member(output, name, value);
   }
+  append_field_members(output, fields);
   if (format == LineFormat::kNativeWithProvenance) {
     fmt::format_to(std::back_inserter(output), R"(,"_shard":{},"_block":{})", key.shard, key.block);
   }
@@ -86,20 +70,21 @@ void append_native_line(std::string& output, const LogLine& line, const LineKey&
 
 // Appends an object of the labels with the given origin, or of all labels, sorted by name.
 void append_loki_labels(std::string& output, const LogLine& line, std::optional<Origin> origin) {
-  absl::InlinedVector<std::tuple<std::string_view, size_t, std::string_view>, 16> labels;
-  std::string_view level;
-  for (const Label& label : line.get_labels()) {
-    if (label.name == kLevelLabel) level = label.value;
-    if (origin && label.origin != origin) continue;
-    labels.emplace_back(label.name == kServiceLabel ? kServiceAliasLabel : label.name, labels.size(), label.value);
+  absl::InlinedVector<Label, 16> labels;
+  if (!line.get_service().empty()) labels.push_back({kServiceAliasLabel, line.get_service(), Origin::kStream});
+  if (!line.get_level().empty()) {
+    labels.push_back({kDetectedLevelLabel, line.get_level(), Origin::kField});
+    if (!line.has_stream_labels()) labels.push_back({kLevelLabel, line.get_level(), Origin::kStream});
   }
-  if (!level.empty() && (!origin || origin == Origin::kField)) labels.emplace_back(kDetectedLevelLabel, 0, level);
-  std::ranges::sort(labels);
+  labels.insert(labels.end(), line.get_labels().begin(), line.get_labels().end());
+  absl::InlinedVector<std::pair<std::string_view, const Label*>, 16> order;
+  for (const Label& label : labels) order.emplace_back(label.name, &label);
+  std::ranges::sort(order);
   output.push_back('{');
   for (size_t index = 0; index < labels.size(); ++index) {
-    const auto& [name, order, value] = labels[index];
-    const bool is_overridden = index + 1 < labels.size() && std::get<0>(labels[index + 1]) == name;
-    if (!is_overridden) append_member(output, name, value);
+    const Label& label = *order[index].second;
+    const bool is_overridden = index + 1 < labels.size() && order[index + 1].first == label.name;
+    if (!is_overridden && (!origin || label.origin == origin)) append_member(output, label.name, label.value);
   }
   output.push_back('}');
 }

@@ -55,7 +55,8 @@ struct Hit {
 
 class LogJob : public ScanJob {
  public:
-  LogJob(ScanContext& context, LogScan scan) : context_(context), scan_(std::move(scan)), plans_(scan_.query) {
+  LogJob(ScanContext& context, LogScan scan)
+      : context_(context), scan_(std::move(scan)), plans_(parse_scan_query(scan_)) {
     if (scan_.limit == 0 || (scan_.after && !start_after_cursor())) return;
     for (const VisiblePart& visible : context.snapshot->parts) {
       const LoggedPart& part = visible.part;

@@ -7,8 +7,8 @@
 #include <mutex>
 #include <vector>
 
-#include "query/logql/parser.h"
 #include "query/pipeline/scan_plan.h"
+#include "query/pipeline/scan_query.h"
 
 namespace wintrail {
 
@@ -17,8 +17,8 @@ class PlanPool {
   // Returns its plan to the pool when destroyed.
   using Lease = std::unique_ptr<const ScanPlan, std::function<void(const ScanPlan*)>>;
 
-  // These throw what parse_log_query and make_scan_plan throw.
-  explicit PlanPool(std::string_view query) : query_(logql::parse_log_query(query)) {}
+  explicit PlanPool(logql::LogQuery query) : query_(std::move(query)) {}
+  // Throws what make_scan_plan throws.
   Lease lease_plan() {
     std::unique_ptr<const ScanPlan> plan = take_idle_plan();
     if (!plan) plan = std::make_unique<const ScanPlan>(make_scan_plan(query_));

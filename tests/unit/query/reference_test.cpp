@@ -32,6 +32,7 @@ TestRow draw_row(SeededRandom& random, int64_t base_ns, uint64_t number) {
         (random.draw_bool(0.3) ? draw_id(random) : random.draw_element(kWords)) + random.draw_element({" ", "", "-"});
   }
   row.fields.push_back({"number", std::to_string(number), FieldType::kJson});
+  if (row.message.empty()) row.fields.push_back({"message", ""});
   if (random.draw_bool(0.8)) row.fields.push_back({"host", fmt::format("h{}", random.draw_index(4))});
   if (random.draw_bool(0.4)) row.fields.push_back({"trace_id", draw_id(random)});
   // Several paths and types with one label name.
@@ -398,6 +399,7 @@ void insert_busy_service(TestCluster& cluster, int batch_count, size_t batch_row
              random.draw_element(kLevels),
              random.draw_element(messages) + (random.draw_bool(0.2) ? std::to_string(random.draw_index(400)) : ""),
              {{"number", std::to_string(number++), FieldType::kJson}}};
+      if (row.message.empty()) row.fields.push_back({"message", ""});
     }
     cluster.insert_rows(std::move(rows));
     if (random.draw_bool(0.2)) cluster.merge_random_parts();

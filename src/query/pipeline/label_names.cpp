@@ -1,0 +1,42 @@
+#include "query/pipeline/label_names.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "query/logql/literals.h"
+
+namespace wintrail {
+
+LabelSource get_label_source(std::string_view name) {
+  name = resolve_label_alias(name);
+  if (name == kServiceLabel) return LabelSource::kService;
+  if (name == kLevelLabel) return LabelSource::kLevel;
+  if (name == kMessageLabel) return LabelSource::kMessage;
+  return name == kTimestampLabel ? LabelSource::kTimestamp : LabelSource::kField;
+}
+
+std::string_view resolve_label_alias(std::string_view name) {
+  if (name == kServiceAliasLabel) return kServiceLabel;
+  return name == kDetectedLevelLabel ? kLevelLabel : name;
+}
+
+std::string_view get_level_label_value(std::string_view name, std::string_view level) {
+  return level.empty() && name == kDetectedLevelLabel ? "unknown" : level;
+}
+
+std::string_view get_field_label_name(std::string_view path, std::string& buffer) {
+  if (is_stream_label(path)) path.remove_prefix(kStreamLabelPrefix.size());
+  const bool is_clean = !path.empty() && !absl::ascii_isdigit(path[0]) && std::ranges::all_of(path, [](char character) {
+    return absl::ascii_isalnum(character) || character == '_';
+  });
+  if (is_clean) return path;
+  return buffer = logql::sanitize_label_name(path);
+}
+
+bool is_label_named(std::string_view label_name, std::string_view queried_name) {
+  if (label_name.size() <= queried_name.size()) return label_name == queried_name;
+  return !std::ranges::all_of(label_name, absl::ascii_isascii) && logql::fold_label_name(label_name) == queried_name;
+}
+
+}  // namespace wintrail

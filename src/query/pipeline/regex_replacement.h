@@ -1,0 +1,15 @@
+#pragma once
+
+#include <re2/re2.h>
+
+#include <span>
+#include <string>
+
+namespace wintrail {
+
+// Appends `replacement` with Go's $1, $name, ${name} and $$ expanded from the `groups` of a match of `regex`. Throws
+// Failure(kLimitExceeded).
+void append_replacement(std::string& output, re2::StringPiece replacement, const RE2& regex,
+                        std::span<const re2::StringPiece> groups);
+
+}  // namespace wintrail

@@ -1,0 +1,178 @@
+#include "query/template/line_template.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "query/template/template_syntax.h"
+
+namespace wintrail {
+namespace {
+
+using Expression = TemplateExpression;
+using Statement = TemplateStatement;
+
+// Loops could otherwise run for hours on one line. A value costs its bytes, and at least kStepCost.
+constexpr uint64_t kStepCost = 128;
+constexpr uint64_t kBaseCostLimit = uint64_t{16} << 20;
+constexpr uint64_t kCostLimitFactor = 32;
+
+class TemplateInterpreter {
+ public:
+  TemplateInterpreter(const TemplateSyntax& syntax, LogLine& line) : line_(line), variables_(syntax.variable_count) {}
+
+  // Returns kBreak or kContinue if one of them has ended the statements.
+  std::optional<Statement::Kind> run_statements(const std::vector<Statement>& statements) {
+    for (const Statement& statement : statements) {
+      if (const std::optional<Statement::Kind> jump = run_statement(statement)) return jump;
+    }
+    return std::nullopt;
+  }
+
+  std::string take_output() { return std::move(output_); }
+
+ private:
+  std::optional<Statement::Kind> run_statement(const Statement& statement) {
+    if (statement.kind == Statement::Kind::kBreak || statement.kind == Statement::Kind::kContinue)
+      return statement.kind;
+    if (statement.kind == Statement::Kind::kPrint) {
+      print_expression(statement.expression);
+      return std::nullopt;
+    }
+    const TemplateValue value = evaluate_expression(statement.expression);
+    if (statement.kind == Statement::Kind::kRange) {
+      return run_loop(statement, value) ? std::nullopt : run_statements(statement.else_body);
+    }
+    for (const size_t variable : statement.variables) variables_[variable] = value;
+    return run_statements(is_true_value(value) ? statement.body : statement.else_body);
+  }
+
+  void print_expression(const Expression& expression) {
+    const auto* text = std::get_if<std::string>(&expression.value);
+    if (expression.kind == Expression::Kind::kLabel) {
+      output_.append(line_.get_label_value(*text));
+    } else if (expression.kind == Expression::Kind::kConstant && text != nullptr) {
+      output_.append(*text);
+    } else if (const TemplateValue value = evaluate_expression(expression);
+               std::holds_alternative<std::monostate>(value)) {
+      output_.append("<no value>");
+    } else {
+      append_template_value(output_, value);
+    }
+    add_cost({});
+    line_.check_growth(output_.size());
+  }
+
+  // Returns false if `range` is empty.
+  bool run_loop(const Statement& loop, const TemplateValue& range) {
+    bool has_run = false;
+    const auto run_iteration = [&](const TemplateValue& key, const TemplateValue& element) {
+      has_run = true;
+      add_cost(element);
+      if (loop.key_variable) variables_[*loop.key_variable] = key;
+      for (const size_t variable : loop.variables) variables_[variable] = element;
+      return run_statements(loop.body) != Statement::Kind::kBreak;
+    };
+    if (const auto* map = std::get_if<TemplateMapPointer>(&range)) {
+      for (const auto& [key, element] : (*map)->members) {
+        if (!run_iteration(key, element)) break;
+      }
+    } else if (const auto* list = std::get_if<TemplateListPointer>(&range)) {
+      for (int64_t index = 0; index < std::ssize((*list)->elements) && run_iteration(index, (*list)->elements[index]);)
+        ++index;
+    } else if (const auto* count = std::get_if<int64_t>(&range)) {
+      for (int64_t index = 0; index < *count && run_iteration(index, index);) ++index;
+    } else if (!std::holds_alternative<std::monostate>(range)) {
+      throw_failure(ErrorCode::kBadRequest, "range cannot iterate over {}", get_type_name(range));
+    }
+    return has_run;
+  }
+
+  void add_cost(const TemplateValue& value) {
+    const auto* text = std::get_if<std::string>(&value);
+    cost_ += kStepCost + (text != nullptr ? text->size() : 0);
+    if (cost_ > kBaseCostLimit && cost_ - kBaseCostLimit > kCostLimitFactor * line_.get_message().size()) {
+      throw_failure(ErrorCode::kLimitExceeded, "a template takes more than {} steps or {} bytes for one line",
+                    kBaseCostLimit / kStepCost, kBaseCostLimit);
+    }
+  }
+
+  TemplateValue evaluate_expression(const Expression& expression) {
+    TemplateValue value;
+    switch (expression.kind) {
+      case Expression::Kind::kConstant:
+        value = expression.value;
+        break;
+      case Expression::Kind::kLabel:
+        value = std::string(line_.get_label_value(std::get<std::string>(expression.value)));
+        break;
+      case Expression::Kind::kAllLabels:
+        value = get_label_map();
+        break;
+      case Expression::Kind::kVariable:
+        value = variables_[expression.variable];
+        break;
+      case Expression::Kind::kMember:
+        value = get_element(evaluate_expression(expression.operands[0]), expression.value);
+        break;
+      case Expression::Kind::kCall:
+        value = call_function(*expression.function, expression.operands);
+    }
+    add_cost(value);
+    return value;
+  }
+
+  TemplateValue call_function(const TemplateFunction& function, const std::vector<Expression>& operands) {
+    absl::InlinedVector<TemplateValue, 4> arguments;
+    for (const Expression& operand : operands) {
+      arguments.push_back(evaluate_expression(operand));
+      if (function.evaluate == nullptr && is_true_value(arguments.back()) == (function.name == "or")) break;
+    }
+    if (function.evaluate == nullptr) return std::move(arguments.back());
+    TemplateValue result = function.evaluate({arguments, line_});
+    // A function may have converted a map to text.
+    for (const TemplateValue& argument : arguments) add_cost(argument);
+    return result;
+  }
+
+  const TemplateMapPointer& get_label_map() {
+    if (label_map_) return label_map_;
+    TemplateMap map{.default_value = std::string()};
+    for (const Label& label : line_.get_labels())
+      map.members.insert_or_assign(std::string(label.name), std::string(label.value));
+    const bool is_native = line_.get_dialect() == logql::Dialect::kNative;
+    for (const std::string_view name : {is_native ? kServiceLabel : kServiceAliasLabel, kLevelLabel}) {
+      if (const auto value = line_.find_label_value(name))
+        map.members.try_emplace(std::string(name), std::string(*value));
+    }
+    return label_map_ = std::make_shared<const TemplateMap>(std::move(map));
+  }
+
+  LogLine& line_;
+  std::vector<TemplateValue> variables_;
+  TemplateMapPointer label_map_;
+  std::string output_;
+  uint64_t cost_ = 0;
+};
+
+}  // namespace
+
+LineTemplate::LineTemplate(std::string_view source) {
+  Result<TemplateSyntax> syntax = capture_failure([&] { return parse_template(source); });
+  if (!syntax) throw_failure(syntax.get_error().code, "in the template `{}`: {}", source, syntax.get_error().message);
+  syntax_ = std::make_shared<const TemplateSyntax>(*std::move(syntax));
+}
+
+Result<std::string> LineTemplate::expand_line(LogLine& line) const {
+  Result<std::string> text = capture_failure([&] {
+    TemplateInterpreter interpreter(*syntax_, line);
+    interpreter.run_statements(syntax_->statements);
+    return interpreter.take_output();
+  });
+  if (!text && text.get_error().code != ErrorCode::kBadRequest) throw Failure(text.get_error());
+  return text;
+}
+
+const std::vector<std::string>& LineTemplate::get_label_names() const { return syntax_->label_names; }
+bool LineTemplate::reads_all_labels() const { return syntax_->reads_all_labels; }
+bool LineTemplate::reads_clock() const { return syntax_->reads_clock; }
+
+}  // namespace wintrail
