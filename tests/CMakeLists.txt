@@ -26,4 +26,4 @@ foreach(module ${modules})
   set_tests_properties(${module}_tests PROPERTIES ENVIRONMENT RC_PARAMS=seed=1)
 endforeach()
 
-wintrail_add_optional_subdirectories(simulation)
+wintrail_add_optional_subdirectories(load_simulation simulation)

@@ -75,6 +75,7 @@ class IngestGateway::Pipeline {
         directory_(environment.directory),
         key_pool_(runtime_),
         max_request_bytes_(options.max_request_bytes),
+        decode_(options.decode),
         router_(*environment.directory.get_map()),
         piece_budget_(options.buffer_bytes / 2),
         sender_(environment, std::move(local_writer), options.part_interval, options.request_timeout),
@@ -172,7 +173,7 @@ class IngestGateway::Pipeline {
     if (byte_count > (has_inline_time ? kMaxInlineBytes : kAlwaysInlineBytes)) return std::nullopt;
     const uint64_t max_bytes = std::min(max_request_bytes_, 4 * kMaxInlineBytes);
     Result<DecodedBatch> batch =
-        capture_failure([&] { return decode_batch(request, router_, runtime_.get_unix_time_ns(), max_bytes); });
+        capture_failure([&] { return decode_(request, router_, runtime_.get_unix_time_ns(), max_bytes); });
     if (has_inline_time) {
       inline_debt_end_ = std::max(inline_debt_end_, start) + (kInlineTimeDivisor * (runtime_.get_time() - start));
     }
@@ -195,9 +196,9 @@ class IngestGateway::Pipeline {
   Task<> decode_on_worker(InsertRequest request, FairBudget::Reservation /*reservation*/, Semaphore& permits,
                           DecodeFuture batch) {
     auto decode = [request = std::move(request), router = router_, arrival_time_ns = runtime_.get_unix_time_ns(),
-                   max_bytes = max_request_bytes_]() mutable {
+                   max_bytes = max_request_bytes_, decode_request = decode_]() mutable {
       InsertRequest owned_request = std::move(request);
-      return decode_batch(owned_request, router, arrival_time_ns, max_bytes);
+      return decode_request(owned_request, router, arrival_time_ns, max_bytes);
     };
     const Semaphore::Permit permit = co_await permits.acquire_permit();
     batch.set_value(co_await run_work(runtime_, WorkClass::kDecode, std::move(decode)));
@@ -254,6 +255,7 @@ class IngestGateway::Pipeline {
   ClusterDirectory& directory_;
   BatchKeyPool key_pool_;
   uint64_t max_request_bytes_;
+  decltype(IngestOptions::decode) decode_;
   ShardRouter router_;
   FairBudget piece_budget_;  // Outlives sender_, which holds reservations.
   PieceSender sender_;

@@ -8,7 +8,7 @@
 #include <memory>
 #include <string>
 
-#include "ingest/insert_request.h"
+#include "ingest/batch_decoder.h"
 #include "ingest/piece_sender.h"
 
 namespace wintrail {
@@ -24,6 +24,8 @@ struct IngestOptions {
   Duration part_interval = 1s;
   // Reported to Elasticsearch clients. Filebeat refuses a server that is older than itself.
   std::string elasticsearch_version = "8.19.0";
+  // The load simulation wraps this, to charge its CPU time.
+  std::function<decltype(decode_batch)> decode = decode_batch;
 };
 
 // Counters since the start, except where noted.

@@ -1,0 +1,7 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(wintrail-load-simulator ${sources})
+target_link_libraries(wintrail-load-simulator wintrail_ingest wintrail_query wintrail_test_support ${WINTRAIL_ALLOCATOR})
+
+foreach(scenario steady slow-store)
+  add_test(NAME load_simulation_${scenario} COMMAND wintrail-load-simulator ${scenario} --scale 8)
+endforeach()

@@ -1,0 +1,65 @@
+// Disturbs a ModeledCluster under ordinary load, prints what the ordinary clients saw in each phase, and checks it.
+#pragma once
+
+#include <list>
+
+#include "load_simulation/modeled_clients.h"
+
+namespace wintrail {
+
+struct LoadOptions {
+  ModeledClusterOptions cluster;
+  uint32_t gateway_count = 15;
+  uint32_t agent_count = 4000;  // Each sends 125 kB a second, which is 500 lines of 250 bytes.
+  uint32_t queries_per_second = 500;
+  // Divides every client count. See CostModel::scale_costs.
+  int scale = 1;
+};
+
+// For the ordinary clients' requests that were due in one phase.
+struct PhaseLimits {
+  Duration insert_p99 = Duration::max();
+  Duration insert_maximum = Duration::max();
+  Duration query_p99 = Duration::max();
+  // The bytes acknowledged to all clients during the phase, relative to the ordinary load.
+  double min_goodput = 0;
+};
+
+class LoadScenario {
+ public:
+  static constexpr uint64_t kAgentBatchBytes = 125'000;
+
+  explicit LoadScenario(const LoadOptions& options, bool keeps_connections = true);
+
+  const LoadOptions& get_options() const { return options_; }
+  ModeledCluster& get_cluster() { return cluster_; }
+  // `group.client_count` is divided by the scale, and `group.gateway_count` is set.
+  ClientGroup& start_clients(ClientGroupOptions group);
+  void run_phase(std::string name, Duration duration, PhaseLimits limits);
+  // Lets the last phase's requests finish, prints the report, and exits with status 1 if a limit was exceeded.
+  [[noreturn]] void exit_with_report();
+
+ private:
+  struct Phase {
+    std::string name;
+    PhaseLimits limits;
+    TimePoint start_time;
+    TimePoint end_time;
+    Duration cpu_time{};
+    uint64_t call_count = 0;
+    uint64_t part_count = 0;
+  };
+
+  // Returns false if a limit was exceeded.
+  bool report_phase(const Phase& phase) const;
+
+  LoadOptions options_;
+  ModeledCluster cluster_;
+  // Each with the size of its batches.
+  std::list<std::pair<uint64_t, ClientGroup>> groups_;
+  const ClientGroup& agents_;
+  const ClientGroup& readers_;
+  std::vector<Phase> phases_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,107 @@
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "load_simulation/load_scenario.h"
+
+namespace wintrail {
+namespace {
+
+constexpr PhaseLimits kNormalLimits{.insert_p99 = 1200ms, .insert_maximum = 2500ms, .query_p99 = 50ms};
+constexpr PhaseLimits kFaultLimits{.insert_maximum = 2500ms, .query_p99 = 50ms};
+constexpr Duration kOverloadTime = 10s;
+constexpr Duration kRecoveryTime = 10s;
+
+void run_recovery(LoadScenario& scenario) {
+  scenario.run_phase("recovery", kRecoveryTime, {});
+  scenario.run_phase("after", 2s, kNormalLimits);
+}
+
+void run_overload(LoadScenario& scenario, ClientGroupOptions clients, PhaseLimits limits) {
+  ClientGroup& group = scenario.start_clients(std::move(clients));
+  scenario.run_phase("overload", kOverloadTime, limits);
+  group.stop_clients();
+  run_recovery(scenario);
+}
+
+void run_steady_load(LoadScenario& scenario) { scenario.run_phase("steady", 10s, kNormalLimits); }
+
+// Six times the load, of the same services. The cluster can carry about half of it.
+void run_burst(LoadScenario& scenario) {
+  run_overload(scenario,
+               {.client_count = 5 * scenario.get_options().agent_count, .batch_bytes = LoadScenario::kAgentBatchBytes},
+               {.min_goodput = 1});
+}
+
+// One service sends 3M lines a second, which is more than its writers' links carry.
+void run_storm(LoadScenario& scenario) {
+  run_overload(scenario, {.client_count = 750, .batch_bytes = 1'000'000, .service = "storm"},
+               {.insert_maximum = 2500ms, .min_goodput = 1.5});
+}
+
+void run_query_flood(LoadScenario& scenario) {
+  run_overload(scenario, {.client_count = 100 * scenario.get_options().queries_per_second},
+               {.insert_maximum = 2500ms, .min_goodput = 0.95});
+}
+
+void run_slow_store(LoadScenario& scenario) {
+  scenario.get_cluster().set_added_store_delay(700ms);
+  scenario.run_phase("slow store", kOverloadTime, {.insert_maximum = 2500ms, .min_goodput = 0.9});
+  scenario.get_cluster().set_added_store_delay(0s);
+  run_recovery(scenario);
+}
+
+// No client is connected to the last machines, unless there are as many gateways as machines.
+void run_bad_machines(LoadScenario& scenario) {
+  size_t machine_index = scenario.get_options().cluster.machine_count;
+  const auto run_fault = [&](const std::string& name, const std::function<void(ModeledMachine&, bool)>& set_fault) {
+    ModeledMachine& machine = scenario.get_cluster().get_machine(--machine_index);
+    set_fault(machine, true);
+    scenario.run_phase(name, 6s, kFaultLimits);
+    set_fault(machine, false);
+    scenario.run_phase("  its end", 2s, kFaultLimits);
+  };
+  run_fault("frozen", [](ModeledMachine& machine, bool is_active) { machine.is_frozen = is_active; });
+  run_fault("200 busy threads", [](ModeledMachine& machine, bool is_active) {
+    machine.add_threads(WorkPriority::kInsert, is_active ? 200 : -200);
+  });
+  run_fault("150 ms delay",
+            [](ModeledMachine& machine, bool is_active) { machine.added_link_delay = is_active ? 150ms : 0ms; });
+  run_fault("1/16 link rate",
+            [](ModeledMachine& machine, bool is_active) { machine.link_ns_per_byte *= is_active ? 16 : 1.0 / 16; });
+}
+
+int run_load_simulator(int argument_count, char** arguments) {
+  const std::map<std::string, void (*)(LoadScenario&)> scenarios = {
+      {"steady", run_steady_load},      {"burst", run_burst},           {"storm", run_storm},
+      {"query-flood", run_query_flood}, {"slow-store", run_slow_store}, {"bad-machines", run_bad_machines}};
+  std::string name;
+  LoadOptions options;
+  bool reconnects = false;
+  bool prints_logs = false;
+  CLI::App app("Runs gateways, replicas and queries under load, on modeled processors and links.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("scenario", name)->required()->check(CLI::IsMember(scenarios));
+  app.add_option("--seed", options.cluster.seed);
+  app.add_option("--machines", options.cluster.machine_count)->check(CLI::Range(4, 1000));
+  app.add_option("--nodes", options.cluster.node_count);
+  app.add_option("--shards", options.cluster.shard_count);
+  app.add_option("--gateways", options.gateway_count, "The nodes that clients connect to")->check(CLI::PositiveNumber);
+  app.add_option("--agents", options.agent_count, "Each sends 500 lines a second");
+  app.add_option("--queries", options.queries_per_second, "Per second");
+  app.add_option("--scale", options.scale, "Divides the load and multiplies its costs")->check(CLI::PositiveNumber);
+  app.add_flag("--reconnect", reconnects, "Agents open a connection for each request");
+  app.add_flag("--logs", prints_logs, "Print the nodes' logs");
+  CLI11_PARSE(app, argument_count, arguments);
+
+  if (!prints_logs) spdlog::set_level(spdlog::level::off);
+  LoadScenario scenario(options, !reconnects);
+  scenario.run_phase("start", 3s, {});
+  scenarios.at(name)(scenario);
+  scenario.exit_with_report();
+}
+
+}  // namespace
+}  // namespace wintrail
+
+int main(int argument_count, char** arguments) { return wintrail::run_load_simulator(argument_count, arguments); }

@@ -1,0 +1,124 @@
+#include "load_simulation/modeled_clients.h"
+
+#include <cmath>
+
+#include "query/gateway/query_gateway.h"
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kClientTimeout = 5s;
+constexpr Duration kRetryDelay = 1s;
+constexpr size_t kDistinctBodyCount = 64;
+constexpr double kServiceCount = 30'000;
+// Costs follow bytes, and long lines are quicker to simulate.
+constexpr size_t kLineBytes = 5000;
+
+Task<Status> query_newest_lines(ModeledNode& node, std::string service) {
+  const LogScan scan{.query = fmt::format(R"({{service="{}"}})", service),
+                     .time_range = {0, node.runtime.get_unix_time_ns()},
+                     .limit = 1};
+  const Result<LogResult> result = co_await node.queries->get_gateway().query_logs(scan, {});
+  co_return result ? Status(Ok{}) : result.get_error();
+}
+
+Task<Status> upload_batch(ModeledNode& node, const CostModel& costs, ModeledConnection& connection,
+                          InsertRequest request, const std::string& body) {
+  co_await connection.transmit_bytes(body.size());
+  co_await sleep_for(node.runtime, 0s);
+  node.runtime.charge_cpu_time(CostModel::get_byte_cost(costs.socket_ns_per_byte, body.size()));
+  request.body = body;
+  const Result<InsertResult> result = co_await node.gateway->insert_batch(std::move(request));
+  co_return result ? Status(Ok{}) : result.get_error();
+}
+
+}  // namespace
+
+ClientGroup::ClientGroup(ModeledCluster& cluster, ClientGroupOptions options)
+    : cluster_(cluster),
+      clock_(cluster.get_clock()),
+      options_(std::move(options)),
+      random_(clock_.draw_random()),
+      clients_(options_.client_count) {
+  while (bodies_.size() < (options_.service.empty() ? kDistinctBodyCount : 1)) bodies_.push_back(make_body());
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    clients_[index].gateway_index = index % options_.gateway_count;
+    tasks_.spawn_task(run_client(clients_[index]));
+  }
+}
+
+// Zipf's law: the busiest service has about 7% of the lines.
+std::string ClientGroup::draw_service() {
+  if (!options_.service.empty()) return options_.service;
+  const double fraction = std::ldexp(static_cast<double>(random_.draw_bits()), -64);
+  return fmt::format("service-{}", static_cast<int>(std::pow(kServiceCount, fraction)));
+}
+
+std::string ClientGroup::make_body() {
+  std::string body;
+  while (body.size() < options_.batch_bytes) {
+    body += fmt::format("{{\"service\":\"{}\",\"message\":\"{:x<{}}\"}}\n", draw_service(), "", kLineBytes);
+  }
+  return body;
+}
+
+Task<> ClientGroup::run_client(Client& client) {
+  co_await sleep_for(clock_, random_.draw_duration(0s, 1s));
+  while (true) {
+    tasks_.spawn_task(retry_request(client));
+    co_await sleep_for(clock_, 1s);
+  }
+}
+
+Task<> ClientGroup::retry_request(Client& client) {
+  RequestRecord& record = records_.emplace_back(clock_.get_time());
+  for (const uint64_t request_id = random_.draw_bits();; ++record.failed_attempt_count) {
+    TaskGroup<Status> attempt(clock_);
+    attempt.spawn_task(send_request(client, request_id));
+    const std::optional<Status> status = co_await attempt.wait_for_result(clock_.get_time() + kClientTimeout);
+    if (!status) {
+      client = {.gateway_index = random_.draw_bits() % options_.gateway_count};
+    } else if (!*status) {
+      co_await sleep_for(clock_, kRetryDelay);
+    } else {
+      record.success_time = clock_.get_time();
+      co_return;
+    }
+  }
+}
+
+Task<Status> ClientGroup::send_request(Client& client, uint64_t request_id) {
+  const CostModel& costs = cluster_.get_options().costs;
+  const size_t gateway_index = client.gateway_index;
+  ModeledNode& node = cluster_.get_node(gateway_index);
+  ModeledRuntime& runtime = node.runtime;
+  const bool is_new_connection = client.idle_connections.empty();
+  const auto connection_tag = is_new_connection ? std::make_shared<uint64_t>() : client.idle_connections.back();
+  if (!is_new_connection) client.idle_connections.pop_back();
+
+  ModeledConnection connection(clock_, machine_, runtime.get_machine(), costs.link_delay);
+  co_await connection.transmit_bytes(0);
+  co_await sleep_for(runtime, 0s);
+  if (is_new_connection) {
+    (void)co_await run_cancellable_work(runtime, WorkClass::kClientHandshake, kNoDeadline,
+                                        [&runtime, &costs] { runtime.charge_cpu_time(costs.handshake_cost); });
+  }
+  runtime.charge_cpu_time(costs.request_cost);
+  Status status = Ok{};
+  if (options_.batch_bytes == 0) {
+    status = co_await query_newest_lines(node, draw_service());
+  } else {
+    const InsertRequest request{.idempotency_key = fmt::to_string(request_id),
+                                .tenant = options_.tenant,
+                                .is_sender_waiting = is_new_connection,
+                                .sender_service_hash = connection_tag};
+    status = co_await upload_batch(node, costs, connection, request, bodies_[request_id % bodies_.size()]);
+  }
+  co_await ModeledConnection(clock_, runtime.get_machine(), machine_, costs.link_delay).transmit_bytes(0);
+  if (options_.keeps_connections && client.gateway_index == gateway_index) {
+    client.idle_connections.push_back(connection_tag);
+  }
+  co_return status;
+}
+
+}  // namespace wintrail

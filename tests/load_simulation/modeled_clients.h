@@ -1,0 +1,59 @@
+// Open-loop HTTP clients of a ModeledCluster. A client that gets no answer in time closes its connection, and pays for
+// a new one at another gateway. After a refusal it waits a second. Latency counts from the time a request was due.
+#pragma once
+
+#include "load_simulation/modeled_cluster.h"
+
+namespace wintrail {
+
+struct RequestRecord {
+  TimePoint due_time;
+  TimePoint success_time = kNoDeadline;
+  uint32_t failed_attempt_count = 0;
+};
+
+struct ClientGroupOptions {
+  uint32_t client_count = 0;   // Each makes one request a second.
+  uint32_t gateway_count = 0;  // The first nodes of the cluster.
+  // 0 makes the clients ask for the newest lines of a service instead of inserting.
+  uint64_t batch_bytes = 0;
+  // Empty for batches that mix many services.
+  std::string service;
+  std::string tenant;
+  bool keeps_connections = true;
+};
+
+// Destruction stops the clients.
+class ClientGroup {
+ public:
+  ClientGroup(ModeledCluster& cluster, ClientGroupOptions options);
+
+  const std::deque<RequestRecord>& get_records() const { return records_; }
+  // Also abandons the requests in progress.
+  void stop_clients() { tasks_.cancel_tasks(); }
+
+ private:
+  struct Client {
+    size_t gateway_index = 0;
+    // Each is represented by its HttpRequest::connection_tag.
+    std::vector<std::shared_ptr<uint64_t>> idle_connections;
+  };
+
+  std::string draw_service();
+  std::string make_body();
+  Task<> run_client(Client& client);
+  Task<> retry_request(Client& client);
+  Task<Status> send_request(Client& client, uint64_t request_id);
+
+  ModeledCluster& cluster_;
+  SimulatedRuntime& clock_;
+  ClientGroupOptions options_;
+  SeededRandom random_;
+  ModeledMachine machine_;  // Its link has no limit.
+  std::vector<std::string> bodies_;
+  std::vector<Client> clients_;
+  std::deque<RequestRecord> records_;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

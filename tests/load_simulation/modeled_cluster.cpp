@@ -1,0 +1,73 @@
+#include "load_simulation/modeled_cluster.h"
+
+#include "coordination/placement.h"
+#include "ingest/batch_decoder.h"
+
+namespace wintrail {
+namespace {
+
+constexpr const char* kDataDirectory = "/data";
+
+}  // namespace
+
+ModeledCluster::ModeledCluster(const ModeledClusterOptions& options)
+    : options_(options),
+      clock_(options.seed),
+      store_(clock_, options.seed),
+      machines_(options.machine_count, {.link_ns_per_byte = options.costs.link_ns_per_byte}) {
+  ClusterMap map{.cluster_id = ClusterId(1), .format_version = kClusterFormatVersion};
+  for (uint32_t index = 0; index < options.node_count; ++index) {
+    map.nodes.push_back({fmt::format("node-{}", index), fmt::format("machine-{}", index % options.machine_count)});
+  }
+  place_shards(map, options.shard_count);
+  clock_.run_task(initialize_cluster(store_, map)).throw_if_error();
+  store_.set_interceptor([this](NodeId /*node*/, const Transaction& /*transaction*/) {
+    const CostModel& costs = options_.costs;
+    const TimePoint now = clock_.get_time();
+    store_queue_end_time_ = std::max(store_queue_end_time_, now) + costs.store_transaction_time;
+    return TransactionDelays{costs.store_delay + (store_queue_end_time_ - now), costs.store_delay + added_store_delay_};
+  });
+  for (NodeId id; id.value < options.node_count; id = id + 1) {
+    ModeledMachine& machine = machines_[id.value % options.machine_count];
+    // NOLINTNEXTLINE(modernize-make-unique): the runtime cannot be moved into the aggregate.
+    ModeledNode& node = *nodes_.emplace_back(new ModeledNode{{clock_, machine, options_.costs}, MemoryFileSystem()});
+    node.network.emplace(clock_, node.runtime, options_.costs, endpoints_);
+    node.store = store_.connect_node(id, node.runtime);
+    node.directory.emplace(node.runtime, node.disk, *node.store, map.cluster_id, kDataDirectory).start_polling();
+  }
+  clock_.run_for(2s);
+  for (NodeId id; id.value < options.node_count; id = id + 1) start_services(id, *nodes_[id.value]);
+  clock_.run_for(3s);
+}
+
+void ModeledCluster::start_services(NodeId id, ModeledNode& node) {
+  const NodeEnvironment environment{id, node.runtime, node.disk, *node.network, *node.store, *node.directory};
+  node.replicas.emplace(environment, ReplicaOptions{.scrub_bytes_per_second = 0}, kDataDirectory);
+  const auto decode = [this, &node](InsertRequest& request, const auto&... arguments) {
+    DecodedBatch batch = decode_batch(request, arguments...);
+    node.runtime.charge_cpu_time(CostModel::get_byte_cost(options_.costs.decode_ns_per_byte, batch.body_bytes));
+    return batch;
+  };
+  node.gateway.emplace(environment, *node.replicas, IngestOptions{.decode = decode});
+  node.queries.emplace(environment, *node.replicas);
+}
+
+Duration ModeledCluster::sum_cpu_time() const {
+  Duration time{};
+  for (const auto& node : nodes_) time += node->runtime.get_cpu_time();
+  return time;
+}
+
+uint64_t ModeledCluster::count_calls() const {
+  uint64_t count = 0;
+  for (const auto& node : nodes_) count += node->network->get_call_count();
+  return count;
+}
+
+uint64_t ModeledCluster::count_sealed_parts() const {
+  uint64_t count = 0;
+  for (const auto& node : nodes_) count += node->replicas->get_statistics().sealed_part_count;
+  return count;
+}
+
+}  // namespace wintrail
