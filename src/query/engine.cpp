@@ -52,8 +52,7 @@ QueryGateway& QueryEngine::get_gateway() { return state_->gateway; }
 QueryStatistics QueryEngine::get_statistics() const {
   QueryStatistics statistics = state_->context.statistics;
   statistics.index_cache_bytes = state_->server.get_cache_bytes();
-  statistics.throttled_count = state_->server.get_throttled_count();
-  statistics.event_loop_lag = state_->context.runtime.get_lag();
+  statistics.parked_query_count = state_->server.get_parked_query_count();
   return statistics;
 }
 

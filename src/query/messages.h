@@ -178,7 +178,7 @@ struct ShardQueryRequest {
   Duration timeout{};
   std::optional<LogScan> log_scan;
   std::vector<CountScan> count_scans;
-  // Under overload, a replica serves low ranks first. See Throttle.
+  // Under overload, a replica serves low ranks first. See QueryQueue.
   uint64_t rank = 0;
   // No scan sees a row of another tenant.
   std::string tenant;

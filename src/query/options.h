@@ -20,7 +20,7 @@ struct QueryOptions {
   // Series that an aggregation may hold before topk. 30,000 services by 6 levels must fit.
   uint64_t max_series_count = 200'000;
   // Client queries that one gateway runs at a time.
-  uint32_t max_concurrent_queries = 1024;
+  uint32_t max_concurrent_queries = 4096;
   // Live tails that one gateway runs at a time.
   uint32_t max_concurrent_tails = 256;
   // Indexes of parts, for each replica that the node holds when it starts. Its replicas share one cache.
@@ -50,12 +50,11 @@ struct QueryStatistics {
   uint64_t failover_count = 0;
   uint64_t shard_query_count = 0;  // Served by this node's replicas.
   uint64_t scanned_row_count = 0;
-  uint64_t throttled_count = 0;  // Queries and slices that waited for a Throttle.
 
   uint64_t running_query_count = 0;
   uint64_t running_tail_count = 0;
   uint64_t index_cache_bytes = 0;
-  Duration event_loop_lag{};
+  uint64_t parked_query_count = 0;  // See QueryQueue.
 };
 
 }  // namespace wintrail

@@ -2,6 +2,8 @@
 
 #include <ctime>
 
+#include "io/work_scheduler.h"
+
 namespace wintrail {
 namespace {
 
@@ -123,13 +125,24 @@ void add_metrics(MetricSet& metrics, const QueryStatistics& statistics) {
   metrics.add_counter("wintrail_query_failovers_total", "Shard queries retried elsewhere", statistics.failover_count);
   metrics.add_counter("wintrail_shard_queries_total", "Shard queries served", statistics.shard_query_count);
   metrics.add_counter("wintrail_scanned_rows_total", "Lines that queries scanned", statistics.scanned_row_count);
-  metrics.add_counter("wintrail_query_throttle_waits_total", "Queries and slices that waited because CPU was short",
-                      statistics.throttled_count);
-  metrics.add_gauge("wintrail_event_loop_lag_seconds", "Mean delay of recent timers",
-                    convert_to_seconds(statistics.event_loop_lag));
+  metrics.add_gauge("wintrail_parked_queries", "Queries that have waited 2 s or more for CPU",
+                    statistics.parked_query_count);
   metrics.add_gauge("wintrail_running_queries", "Queries in progress", statistics.running_query_count);
   metrics.add_gauge("wintrail_running_tails", "Live tails in progress", statistics.running_tail_count);
   metrics.add_gauge("wintrail_index_cache_bytes", "Cached part indexes", statistics.index_cache_bytes);
+}
+
+void add_metrics(MetricSet& metrics, const EventLoop& loop) {
+  metrics.add_counter("wintrail_event_loop_cpu_seconds_total", "CPU time of the event loop's thread",
+                      convert_to_seconds(loop.get_thread_cpu_time()));
+  const WorkStatistics statistics = loop.get_work_statistics();
+  for (size_t index = 0; index < kWorkClassCount; ++index) {
+    const MetricSet::Labels labels = {{"class", get_work_class_name(static_cast<WorkClass>(index))}};
+    metrics.add_counter("wintrail_work_cpu_seconds_total", "CPU time of worker threads",
+                        convert_to_seconds(statistics[index].cpu_time), labels);
+    metrics.add_gauge("wintrail_queued_work_items", "Work that waits for a core", statistics[index].queued_count,
+                      labels);
+  }
 }
 
 void add_metrics(MetricSet& metrics, const ClusterMap& map) {

@@ -20,6 +20,7 @@ void add_metrics(MetricSet& metrics, const EtcdStatistics& statistics);
 void add_metrics(MetricSet& metrics, const ReplicaStatistics& statistics);
 void add_metrics(MetricSet& metrics, const IngestStatistics& statistics);
 void add_metrics(MetricSet& metrics, const QueryStatistics& statistics);
+void add_metrics(MetricSet& metrics, const EventLoop& loop);
 void add_metrics(MetricSet& metrics, const ClusterMap& map);
 void add_metrics(MetricSet& metrics, const NodeStatus& status);
 

@@ -92,6 +92,7 @@ Task<HttpResponse> Node::get_metrics() {
   add_process_metrics(metrics);
   if (allocator_statistics) add_metrics(metrics, *allocator_statistics);
   metrics.add_gauge("wintrail_ready", "1 if /ready answers 200", services_ && services_->check_readiness());
+  add_metrics(metrics, loop_);
   add_metrics(metrics, server_->get_statistics());
   add_metrics(metrics, store_.get_statistics());
   dispatcher_.collect_metrics(metrics);

@@ -124,8 +124,10 @@ bool ScatterGather::may_omit_shard(ShardId shard, const Error& error) const {
 
 Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryRequest> requests) {
   TaskGroup<ShardResult> calls(context_.runtime);
+  if (rank_ == 0) rank_ = draw_query_rank(context_.runtime, requests.size());
   for (ShardQueryRequest& request : requests) {
     const ShardId shard = request.shard;
+    request.rank = rank_;
     calls.spawn_task(attach_shard(shard, client_.query_shard(std::move(request), options_, requests.size())));
   }
   ShardReplies replies;

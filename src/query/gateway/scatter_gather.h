@@ -50,6 +50,7 @@ class ScatterGather {
   ClusterMapSource get_map_;
   ReadOptions options_;
   TimePoint deadline_;
+  uint64_t rank_ = 0;
   std::shared_ptr<QueryMemory> memory_;
   ShardQueryRequest request_;
   std::set<ShardId> selected_shards_;

@@ -13,7 +13,7 @@ constexpr Duration kMinHedgeDelay = 10ms;
 constexpr Duration kMinRelaxedHedgeDelay = 80ms;
 constexpr size_t kMaxUrgentShardCount = 32;
 // From this lag on, the cluster is probably short of CPU, and a second request would make that worse.
-constexpr Duration kMaxHedgingLag = Throttle::kReferenceLag;
+constexpr Duration kMaxHedgingLag = 15ms;
 constexpr Duration kMaxProbeInterval = 200ms;
 constexpr Duration kStallTimeout = 2s;
 constexpr Duration kSuspectPeriod = 300ms;

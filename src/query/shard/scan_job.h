@@ -42,16 +42,15 @@ struct ScanContext {
   std::atomic<bool> is_cancelled = false;
 };
 
-// One turn on a worker thread. It ends when its estimated cost or its thread's CPU time reaches kLength. A simulation
+// One turn on a worker thread. It ends when its estimated cost or its thread's CPU time reaches `length`. A simulation
 // has only the former, and repeats exactly; with cold caches the latter is many times larger.
 struct Slice {
-  static constexpr Duration kLength = 10ms;
-
   ScanContext& context;
   const Runtime& runtime;
+  const Duration length;
   const TimePoint start_time = runtime.get_time();
   const Duration start_cpu_time = runtime.get_thread_cpu_time();
-  int64_t remaining_ns = kLength.count();
+  int64_t remaining_ns = length.count();
   uint64_t scanned_row_count = 0;
   // The part to blame if a read fails.
   std::optional<PartId> current_part;
@@ -64,7 +63,7 @@ struct Slice {
   bool is_over() const {
     // Reading the CPU time is a system call, and reading the elapsed time is not.
     return remaining_ns <= 0 || context.is_cancelled.load(std::memory_order_relaxed) ||
-           (runtime.get_time() - start_time >= kLength && get_cpu_time() >= kLength);
+           (runtime.get_time() - start_time >= length && get_cpu_time() >= length);
   }
 };
 

@@ -1,44 +1,17 @@
 #include "query/shard/shard_server.h"
 
-#include "common/checksum.h"
 #include "common/units.h"
 
 namespace wintrail {
 namespace {
 
-// A log query keeps the normal priority for a few slices, which cover the newest lines of even a quiet service. A count
-// has a longer latency limit, and is often expensive.
-constexpr uint64_t kUrgentLogSliceCount = 3;
-constexpr uint64_t kUrgentCountSliceCount = 1;
-// A query's slices after these queue for the node's permits, so that they cannot crowd out a medium query's slices.
-constexpr uint64_t kUnqueuedSliceCount = 4;
-constexpr size_t kLongSlicePermitCount = 16;
-constexpr Throttle::Options kFirstSliceThrottle{.reference_cores = 0.03, .may_refuse = true};
-constexpr Throttle::Options kLaterSliceThrottle{.reference_cores = 0.02};
-constexpr int kCostSmoothingDivisor = 8;
-// The event loops' work for one request: the call, the freshness probe and the thread switches.
-constexpr Duration kRequestCost = 400us;
-// A request is refused when it needs its first slice of a class in which this many have been unfinished for this long.
-// It takes more than a few slow disk reads, and a burst that drains sooner is served.
-constexpr size_t kMaxLateSliceCount = 32;
-constexpr Duration kMaxUrgentSliceDelay = 500ms;
-constexpr Duration kMaxMediumSliceDelay = 1s;
-// A long query has several slices waiting, and a replica that takes over with cold caches has many such queries.
-constexpr size_t kMaxLateLongSliceCount = 128;
-constexpr Duration kMaxLongSliceDelay = 2s;
-// A scan whose slice takes longer than this counts as long.
-constexpr Duration kProgressCheckPeriod = 1s;
+// Parallelism grows with the work done, so a query that is about to end does not wake many threads.
+constexpr Duration kCpuTimePerParallelSlice = 5ms;
 constexpr Duration kIdlePartTimeout = 2s;
-constexpr size_t kMaxRunningRequestCount = 16'384;
+constexpr size_t kMaxRunningRequestCount = 65'536;
 
 bool indicates_damage(ErrorCode code) {
   return code == ErrorCode::kCorrupt || code == ErrorCode::kNotFound || code == ErrorCode::kDiskFailure;
-}
-
-uint64_t hash_query_text(const ShardQueryRequest& request) {
-  uint64_t hash = request.log_scan ? compute_checksum(request.log_scan->query) : 0;
-  for (const CountScan& scan : request.count_scans) hash += compute_checksum(scan.query) + 1;
-  return hash;
 }
 
 }  // namespace
@@ -68,15 +41,14 @@ class ShardServer::Execution {
         request_(std::move(request)) {}
 
   // A slice that runs alone may also end phases and start jobs.
-  SliceOutcome run_slice(bool is_alone) {
-    Slice slice{context, runtime_};
+  SliceOutcome run_slice(Duration length, bool is_alone) {
+    Slice slice{context, runtime_, length};
     const Result<bool> has_more = capture_failure([&] { return is_alone ? run_jobs(slice) : job_->run_steps(slice); });
     if (!has_more)
       return {false, slice.scanned_row_count, has_more.get_error(), slice.current_part, slice.get_cpu_time()};
     return {*has_more, slice.scanned_row_count, {}, {}, slice.get_cpu_time()};
   }
 
-  bool is_log_query() const { return request_.count_scans.empty(); }
   const ShardQueryRequest& get_request() const { return request_; }
   // Only while no slice is running.
   bool is_finished() const { return results.size() == request_.count_scans.size() + (request_.log_scan ? 1 : 0); }
@@ -110,30 +82,17 @@ ShardServer::ShardServer(QueryContext& context, ShardAccess source)
     : context_(context),
       source_(std::move(source)),
       caches_(std::make_shared<ScanCaches>(context.options, context.file_system)),
-      long_slice_permits_(context.runtime, kLongSlicePermitCount),
-      first_slice_throttle_(context.runtime, kFirstSliceThrottle),
-      later_slice_throttle_(context.runtime, kLaterSliceThrottle),
-      urgent_slices_(kMaxLateSliceCount, kMaxUrgentSliceDelay),
-      medium_slices_(kMaxLateSliceCount, kMaxMediumSliceDelay),
-      long_slices_(kMaxLateLongSliceCount, kMaxLongSliceDelay) {
+      queue_(context.runtime) {
   Network& network = context.network;
   serve_requests<ShardQueryRequest>(network, [this](NodeId, auto request) { return serve_query(std::move(request)); });
   serve_requests<ShardProgressRequest>(network, [this](NodeId, auto request) { return serve_progress(request); });
   serve_requests<ShardTailRequest>(network, [this](NodeId, auto request) { return serve_tail(request); });
 }
 
-Status ShardServer::check_capacity(const ShardQueryRequest& request) {
-  if (running_requests_.size() >= kMaxRunningRequestCount) {
-    return make_error(ErrorCode::kOverloaded, "the node is running {} shard queries", running_requests_.size());
-  }
-  if (const Status status = first_slice_throttle_.check_capacity(request.rank); !status) return status;
-  const TimePoint now = context_.runtime.get_time();
-  if (const Status status = long_scans_.check_capacity(hash_query_text(request), now); !status) return status;
-  return urgent_slices_.check_capacity(now);
-}
-
 Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request) {
-  if (const Status status = check_capacity(request); !status) co_return status.get_error();
+  if (running_requests_.size() >= kMaxRunningRequestCount) {
+    co_return make_error(ErrorCode::kOverloaded, "the node is running {} shard queries", running_requests_.size());
+  }
   const TimePoint start = context_.runtime.get_time();
   const TimePoint deadline = start + request.timeout;
   ShardProgressReply progress;
@@ -157,24 +116,20 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
 
 Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, ShardProgressReply& progress,
                                      TimePoint deadline) {
-  TaskGroup<Result<SliceOutcome>> slices(context_.runtime);
-  uint64_t started_count = 0;
-  Duration cpu_time{};  // A slice that ended early by its estimate counts in full.
-  std::optional<LongScanLimiter::Entry> long_scan;
+  const ShardQueryRequest& request = execution->get_request();
+  QueryQueue::Entry entry(queue_, request.tenant, request.rank, deadline, progress.finished_slice_count);
+  TaskGroup<SliceOutcome> slices(context_.runtime);
+  uint64_t running_count = 0;
+  const auto start_slice = [&](bool is_alone) {
+    ++running_count;
+    slices.spawn_task(run_slice(execution, entry, is_alone));
+  };
   while (!slices.empty() || !execution->is_finished()) {
-    if (slices.empty()) slices.spawn_task(run_slice(execution, started_count++, /*is_alone=*/true));
-    const std::optional<Result<SliceOutcome>> result =
-        co_await slices.wait_for_result(std::min(deadline, context_.runtime.get_time() + kProgressCheckPeriod));
-    const TimePoint now = context_.runtime.get_time();
-    if (!result && now >= deadline) co_return make_time_limit_error(context_.options);
-    if (!result || (progress.finished_slice_count >= kUnqueuedSliceCount && (*result)->has_more_steps)) {
-      if (!long_scan) long_scan.emplace(long_scans_, hash_query_text(execution->get_request()), now);
-      if (const Status status = long_scan->check_progress(cpu_time, now, deadline); !status) co_return status;
-    }
-    if (!result) continue;
-    const SliceOutcome& outcome = **result;
-    ++progress.finished_slice_count;
-    cpu_time += std::max(outcome.cpu_time, Slice::kLength);
+    if (slices.empty()) start_slice(/*is_alone=*/true);
+    const std::optional<SliceOutcome> result = co_await slices.wait_for_result(deadline);
+    if (!result) co_return make_time_limit_error(context_.options);
+    const SliceOutcome& outcome = *result;
+    --running_count;
     context_.statistics.scanned_row_count += outcome.scanned_row_count;
     if (outcome.error && outcome.last_part && indicates_damage(outcome.error->code)) {
       source_.report_suspect_part(execution->context.snapshot->shard, *outcome.last_part);
@@ -183,48 +138,24 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Shard
     }
     if (outcome.error) co_return *outcome.error;
     if (!outcome.has_more_steps) continue;
-    // Parallelism grows with the work done, so a query that is about to end does not wake many threads.
     const uint64_t target_count =
-        std::min<uint64_t>(progress.finished_slice_count, context_.options.max_parallel_slices);
-    const bool is_alone = target_count <= 1;
+        std::min<uint64_t>(entry.get_cpu_time() / kCpuTimePerParallelSlice, context_.options.max_parallel_slices);
     do {
-      slices.spawn_task(run_slice(execution, started_count++, is_alone));
-    } while (started_count - progress.finished_slice_count < target_count);
+      start_slice(/*is_alone=*/target_count <= 1);
+    } while (running_count < target_count);
   }
   co_return Ok{};
 }
 
-Task<Result<ShardServer::SliceOutcome>> ShardServer::run_slice(std::shared_ptr<Execution> execution,
-                                                               uint64_t slice_index, bool is_alone) {
-  const bool is_first = slice_index == 0;
-  const uint64_t urgent_count = execution->is_log_query() ? kUrgentLogSliceCount : kUrgentCountSliceCount;
-  const bool is_urgent = slice_index < urgent_count;
-  SliceBacklog& backlog = is_urgent                           ? urgent_slices_
-                          : slice_index < kUnqueuedSliceCount ? medium_slices_
-                                                              : long_slices_;
-  const TimePoint now = context_.runtime.get_time();
-  if (slice_index == urgent_count || slice_index == kUnqueuedSliceCount) {
-    if (const Status status = backlog.check_capacity(now); !status) co_return SliceOutcome{.error = status.get_error()};
-  }
-  // A slice that the throttle may refuse joins the backlog afterwards, or the backlog would refuse every rank.
-  std::optional<SliceBacklog::Entry> backlog_entry;
-  if (!is_urgent) backlog_entry.emplace(backlog, now);
-  Semaphore::Permit permit;
-  if (slice_index >= kUnqueuedSliceCount) permit = co_await long_slice_permits_.acquire_permit();
-  Throttle& throttle = is_first ? first_slice_throttle_ : later_slice_throttle_;
-  const Duration estimate = is_first ? mean_first_slice_time_ : Slice::kLength;
-  const Status status = co_await throttle.admit_work(is_first ? execution->get_request().rank : 0,
-                                                     estimate + (is_first ? kRequestCost : 0s));
-  if (!status) co_return SliceOutcome{.error = status.get_error()};
-  if (is_urgent) backlog_entry.emplace(backlog, context_.runtime.get_time());
-  Result<SliceOutcome> outcome =
-      co_await run_work(context_.runtime, is_urgent ? WorkClass::kQuery : WorkClass::kLongQuery,
-                        [execution, is_alone] { return execution->run_slice(is_alone); });
-  if (outcome && outcome->cpu_time > 0s) {
-    throttle.add_cost(outcome->cpu_time - estimate);
-    if (is_first) mean_first_slice_time_ += (outcome->cpu_time - mean_first_slice_time_) / kCostSmoothingDivisor;
-  }
-  co_return outcome;
+Task<ShardServer::SliceOutcome> ShardServer::run_slice(std::shared_ptr<Execution> execution, QueryQueue::Entry& entry,
+                                                       bool is_alone) {
+  const auto outcome = std::make_shared<SliceOutcome>();
+  const Status status = co_await entry.run_slice([execution, outcome, is_alone](Duration length) {
+    *outcome = execution->run_slice(length, is_alone);
+    return outcome->cpu_time;
+  });
+  if (!status) outcome->error = status.get_error();
+  co_return std::move(*outcome);
 }
 
 Task<> ShardServer::close_idle_parts() {

@@ -195,26 +195,6 @@ class OverloadTest : public GatewayTest {
   TaskGroup<Result<LogResult>> clients{cluster.clock};
 };
 
-TEST_F(OverloadTest, StarvedLongScansAreRefusedSoThatTheOldestFinish) {
-  for (int block = 0; block < 8; ++block) {
-    cluster.insert_rows(std::vector<TestRow>(60'000, {0, "service-1", "info", std::string(100, 'x')}));
-  }
-  TestNode& node = cluster.get_node(0);
-  node.runtime.set_work_delays({.long_query_delay = 1500ms});
-  TaskGroup<Result<LogResult>> scans(cluster.clock);
-  const LogScan scan{.query = service_query + " | logfmt | absent = `x`", .limit = 1};
-  for (int index = 0; index < 10; ++index) {
-    scans.spawn_task(node.gateway.query_logs(scan, {.is_local = true}));
-  }
-  int answer_count = 0;
-  while (const auto result = cluster.clock.run_task(scans.wait_for_result())) {
-    EXPECT_TRUE(*result || result->get_error().code == ErrorCode::kOverloaded) << result->get_error().message;
-    answer_count += *result ? 1 : 0;
-  }
-  EXPECT_GE(answer_count, 1);
-  EXPECT_LE(answer_count, LongScanLimiter::kMaxScanCount);
-}
-
 TEST_F(OverloadTest, ScanThatGetsNoCpuIsRefusedBeforeTheTimeLimit) {
   for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
     cluster.get_node(index).runtime.set_work_delays({.stall_probability = 1, .max_stall = 1000h});
@@ -240,40 +220,24 @@ TEST_F(OverloadTest, HedgesHaveABudget) {
   EXPECT_EQ(cluster.get_gateway_statistics().hedged_request_count, 200);
 }
 
-TEST_F(OverloadTest, BackloggedReplicasRefuseWithoutRetries) {
-  const auto count_requests = [&] {
-    return cluster.get_node(0).context.statistics.shard_query_count + cluster.get_gateway_statistics().failover_count;
-  };
-  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
-    cluster.get_node(index).runtime.set_work_delays({.stall_probability = 1, .max_stall = 1000h});
+TEST_F(OverloadTest, ScansThatWaitForCpuFailNoCheapQuery) {
+  for (int block = 0; block < 4; ++block) {
+    cluster.insert_rows(std::vector<TestRow>(60'000, {0, "service-1", "info", std::string(100, 'x')}));
   }
-  start_queries(service_query, 20);
-  cluster.clock.run_for(10s);
-  const uint64_t request_count = count_requests();
-  start_time = cluster.clock.get_time();
-  const auto result = cluster.run_query(cluster.get_gateway().query_logs({.query = service_query, .limit = 1}, {}));
-  EXPECT_EQ(result.get_error().code, ErrorCode::kOverloaded);
-  EXPECT_LT(get_elapsed_time(), 50ms);
-  EXPECT_LE(count_requests() - request_count, 6);
-}
-
-TEST_F(OverloadTest, BacklogOfScansRefusesOnlyScans) {
-  cluster.insert_rows(std::vector<TestRow>(60'000, {0, "service-1", "info", std::string(100, 'x')}));
   TestNode& node = cluster.get_node(0);
   node.runtime.set_work_delays({.long_query_delay = 1h});
-  // The expressions differ, so no count comes from the cache.
-  const auto start_scan = [&](int index, ReadOptions options) {
-    const std::string query = fmt::format("sum(count_over_time({} |~ `[0-9]{{{}}}` [1s]))", service_query, index + 1);
-    return node.gateway.query_metric({query, 0, 0, 1s}, std::move(options));
-  };
-  TaskGroup<Result<MetricResult>> scans(cluster.clock);
-  for (int index = 0; index < 32; ++index) scans.spawn_task(start_scan(index, {.is_local = true}));
-  cluster.clock.run_for(1100ms);
+  for (int index = 0; index < 32; ++index) {
+    const std::string query = fmt::format("{} | logfmt | absent = `{}`", service_query, index);
+    clients.spawn_task(node.gateway.query_logs({.query = query, .limit = 1}, {.is_local = true}));
+  }
+  cluster.clock.run_for(10s);
+  EXPECT_EQ(node.server.get_parked_query_count(), 32);
   start_time = cluster.clock.get_time();
-  EXPECT_EQ(cluster.run_query(start_scan(32, {.is_local = true})).get_error().code, ErrorCode::kOverloaded);
-  EXPECT_TRUE(cluster.run_query(node.gateway.query_logs({.query = service_query, .limit = 1}, {.is_local = true})));
-  EXPECT_TRUE(cluster.run_query(start_scan(33, {})));  // Another replica answers.
+  EXPECT_TRUE(cluster.run_query(
+      node.gateway.query_logs({.query = R"({service="service-2"})", .limit = 1}, {.is_local = true})));
   EXPECT_LT(get_elapsed_time(), 100ms);
+  node.runtime.set_work_delays({});
+  EXPECT_EQ(count_answers(), 32);
 }
 
 TEST(LimitTest, LargePageTakesSeveralReplies) {

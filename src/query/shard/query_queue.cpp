@@ -1,0 +1,94 @@
+#include "query/shard/query_queue.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/checksum.h"
+#include "common/units.h"
+
+namespace wintrail {
+namespace {
+
+// Every query of a flood gets a first slice, so that one is short. Later ones save thread switches.
+constexpr Duration kMinSliceLength = 1ms;
+constexpr Duration kMaxSliceLength = 10ms;
+constexpr int kSliceGrowthFactor = 3;
+// Gateways take a request without progress for 2 s to be stuck.
+constexpr Duration kProgressPeriod = 1s;
+constexpr uint64_t kRanksPerShard = 1 << 20;
+constexpr int kRankBits = 48;
+
+}  // namespace
+
+uint64_t draw_query_rank(Runtime& runtime, size_t shard_count) {
+  return (runtime.draw_random() % kRanksPerShard + 1) * shard_count;
+}
+
+QueryQueue::Entry::Entry(QueryQueue& queue, std::string_view tenant, uint64_t rank, TimePoint deadline,
+                         uint64_t& progress_count)
+    : queue_(queue),
+      tenant_hash_(compute_checksum(tenant)),
+      rank_(rank),
+      deadline_(deadline),
+      progress_count_(progress_count) {}
+
+QueryQueue::Entry::~Entry() {
+  if (is_parked_ && --queue_.parked_request_counts_[rank_] == 0) queue_.parked_request_counts_.erase(rank_);
+}
+
+WorkTag QueryQueue::Entry::select_tag() const {
+  if (cpu_time_ < kShortQueryCpuTime) {
+    const uint64_t level = std::bit_width(static_cast<uint64_t>(2 * cpu_time_ / kMinSliceLength));
+    return {WorkClass::kQuery, tenant_hash_, (level << kRankBits) + rank_};
+  }
+  // Each eightfold range of CPU time is a flow, so that neither medium nor huge queries can starve the others.
+  const uint64_t level = (std::bit_width(static_cast<uint64_t>(cpu_time_ / kShortQueryCpuTime)) - 1) / 3;
+  return {WorkClass::kLongQuery, tenant_hash_ + level, rank_};
+}
+
+Status QueryQueue::Entry::park_query() {
+  if (is_parked_) return Ok{};
+  auto& request_counts = queue_.parked_request_counts_;
+  if (request_counts.size() >= kMaxParkedQueryCount && !request_counts.contains(rank_)) {
+    return make_error(ErrorCode::kOverloaded,
+                      "the node is short of CPU: its limit of {} queries have waited for {} or more",
+                      kMaxParkedQueryCount, format_duration(kParkingDelay));
+  }
+  ++request_counts[rank_];
+  is_parked_ = true;
+  return Ok{};
+}
+
+// Fails ahead of the time limit, whose error would blame a query that has mostly waited.
+Status QueryQueue::Entry::check_deadline() const {
+  if (queue_.runtime_.get_time() + (2 * kProgressPeriod) < deadline_) return Ok{};
+  return make_error(ErrorCode::kOverloaded,
+                    "the node is short of CPU: the query had run for only {} when its time limit neared",
+                    format_duration(floor<std::chrono::milliseconds>(cpu_time_)));
+}
+
+Task<Status> QueryQueue::Entry::run_slice(SliceFunction function) {
+  Runtime& runtime = queue_.runtime_;
+  const Duration length = std::clamp(kSliceGrowthFactor * cpu_time_, kMinSliceLength, kMaxSliceLength);
+  const WorkTag tag = select_tag();
+  if (const Status status = is_parked_ ? check_deadline() : Ok{}; !status) co_return status;
+  for (const TimePoint parking_time = runtime.get_time() + kParkingDelay;;) {
+    const uint64_t finished_count = queue_.finished_slice_counts_[tag.work_class];
+    const std::optional<Result<Duration>> cpu_time = co_await run_cancellable_work(
+        runtime, tag, runtime.get_time() + kProgressPeriod, [function, length] { return function(length); });
+    if (cpu_time) {
+      if (!*cpu_time) co_return cpu_time->get_error();
+      // A simulation measures no CPU time.
+      cpu_time_ += **cpu_time > 0s ? **cpu_time : length;
+      ++queue_.finished_slice_counts_[tag.work_class];
+      ++progress_count_;
+      co_return Ok{};
+    }
+    if (finished_count != queue_.finished_slice_counts_[tag.work_class]) ++progress_count_;
+    if (const Status status = check_deadline(); !status) co_return status;
+    if (runtime.get_time() < parking_time) continue;
+    if (const Status status = park_query(); !status) co_return status;
+  }
+}
+
+}  // namespace wintrail

@@ -1,0 +1,70 @@
+// Places the slices of shard queries in the node's WorkScheduler. For the event loop thread.
+//
+// A query's cost is unknown until it has run, so the request that has used the least CPU time goes first, and a cheap
+// query overtakes any number of expensive ones. Requests of similar cost run in the order of their ranks, which is the
+// same on every node, so under overload some queries finish instead of all timing out. See journal/cpu-scheduler.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <string_view>
+
+#include "io/async.h"
+
+namespace wintrail {
+
+class QueryQueue {
+ public:
+  // A request runs as WorkClass::kLongQuery once it has used this much CPU time.
+  static constexpr Duration kShortQueryCpuTime = 20ms;
+  // A query whose slice has not started within this time is parked, or refused if kMaxParkedQueryCount are. That bounds
+  // the memory and the gateway slots that a flood can hold.
+  static constexpr Duration kParkingDelay = 2s;
+  static constexpr size_t kMaxParkedQueryCount = 256;
+
+  // Runs on a worker thread for about `length`, and returns the CPU time that it took.
+  using SliceFunction = std::function<Duration(Duration length)>;
+
+  // One shard request. Must outlive its coroutines, and not the queue.
+  class Entry {
+   public:
+    // Increments `progress_count` for each finished slice, and each second that it waits while other requests advance.
+    Entry(QueryQueue& queue, std::string_view tenant, uint64_t rank, TimePoint deadline, uint64_t& progress_count);
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    ~Entry();
+
+    // Yields kOverloaded if the slice was refused, or was still waiting shortly before the deadline.
+    Task<Status> run_slice(SliceFunction function);
+    Duration get_cpu_time() const { return cpu_time_; }
+
+   private:
+    WorkTag select_tag() const;
+    Status check_deadline() const;
+    Status park_query();
+
+    QueryQueue& queue_;
+    uint64_t tenant_hash_;
+    uint64_t rank_;
+    TimePoint deadline_;
+    uint64_t& progress_count_;
+    Duration cpu_time_{};
+    bool is_parked_ = false;
+  };
+
+  explicit QueryQueue(Runtime& runtime) : runtime_(runtime) {}
+
+  size_t get_parked_query_count() const { return parked_request_counts_.size(); }
+
+ private:
+  Runtime& runtime_;
+  // By rank, which identifies a query.
+  absl::flat_hash_map<uint64_t, size_t> parked_request_counts_;
+  absl::flat_hash_map<WorkClass, uint64_t> finished_slice_counts_;
+};
+
+// Returns ShardQueryRequest::rank. Under overload, a query's chance to run is inversely proportional to `shard_count`.
+uint64_t draw_query_rank(Runtime& runtime, size_t shard_count);
+
+}  // namespace wintrail

@@ -1,0 +1,120 @@
+#include "query/shard/query_queue.h"
+
+#include <gmock/gmock.h>
+
+#include "io/work_scheduler.h"
+#include "support/simulated_runtime.h"
+
+namespace wintrail {
+namespace {
+
+// One core, which the items that a WorkScheduler has started share by their weights.
+class OneCoreRuntime : public SimulatedRuntime {
+ public:
+  OneCoreRuntime() { run_tick(); }
+
+  WorkId submit_work(WorkTag tag, Callback work, Callback on_done) override {
+    return scheduler_.add_item(tag, {std::move(work), std::move(on_done)});
+  }
+  bool cancel_work(WorkId work) override { return scheduler_.remove_item(work).has_value(); }
+  // For work items.
+  Duration spend_cpu_time(Duration cpu_time) { return running_.back().cpu_time = cpu_time; }
+
+ private:
+  static constexpr Duration kTick = 100us;
+
+  struct RunningWork {
+    StartedWork started;
+    Duration cpu_time{};
+    Duration received_time{};
+    int get_weight() const { return get_cpu_weight(get_priority(started.tag.work_class)); }
+  };
+
+  void run_tick() {
+    while (auto started = scheduler_.start_next_item()) running_.emplace_back(std::move(*started)).started.item.work();
+    int total_weight = 0;
+    for (const RunningWork& work : running_) total_weight += work.get_weight();
+    running_.remove_if([&](RunningWork& work) {
+      work.received_time += kTick * work.get_weight() / total_weight;
+      if (work.received_time < work.cpu_time) return false;
+      scheduler_.finish_item(work.started.tag, work.cpu_time);
+      work.started.item.on_done();
+      return true;
+    });
+    SimulatedRuntime::schedule_timer(SimulatedRuntime::get_time() + kTick, [this] { run_tick(); });
+  }
+
+  WorkScheduler scheduler_{1};
+  std::list<RunningWork> running_;
+};
+
+class QueryQueueTest : public testing::Test {
+ protected:
+  struct Outcomes {
+    std::vector<Duration> answer_times;
+    std::vector<Duration> refusal_times;
+  };
+
+  Task<> run_query(Duration cost, Outcomes& outcomes, std::string tenant) {
+    const TimePoint start = runtime.get_time();
+    QueryQueue::Entry entry(queue, tenant, draw_query_rank(runtime, 1), start + 30s, progress_counts.emplace_back());
+    while (entry.get_cpu_time() < cost) {
+      const Duration remaining = cost - entry.get_cpu_time();
+      const Status status = co_await entry.run_slice(
+          [this, remaining](Duration length) { return runtime.spend_cpu_time(std::min(length, remaining)); });
+      if (status) continue;
+      EXPECT_EQ(status.get_error().code, ErrorCode::kOverloaded);
+      co_return outcomes.refusal_times.push_back(runtime.get_time() - start);
+    }
+    outcomes.answer_times.push_back(runtime.get_time() - start);
+  }
+  void start_queries(int query_count, Duration cost, Outcomes& outcomes, const std::string& tenant = "") {
+    for (int index = 0; index < query_count; ++index) scope.spawn_task(run_query(cost, outcomes, tenant));
+  }
+
+  OneCoreRuntime runtime;
+  QueryQueue queue{runtime};
+  std::deque<uint64_t> progress_counts;
+  Outcomes cheap;
+  Outcomes expensive;
+  TaskScope scope;
+};
+
+TEST_F(QueryQueueTest, ABurstOfScansWaitsItsTurnAndReportsProgress) {
+  start_queries(12, 2s, expensive);
+  runtime.run_for(3s);
+  const std::deque<uint64_t> earlier_counts = progress_counts;
+  start_queries(1, 100ms, cheap);
+  runtime.run_for(1500ms);
+  EXPECT_THAT(cheap.answer_times, testing::ElementsAre(testing::Lt(500ms)));
+  for (size_t index = 0; index < earlier_counts.size(); ++index)
+    EXPECT_GT(progress_counts[index], earlier_counts[index]);
+  runtime.run_for(30s);
+  ASSERT_EQ(expensive.answer_times.size(), 12);
+  EXPECT_LT(expensive.answer_times.front(), 8s);
+}
+
+TEST_F(QueryQueueTest, AFloodAtTenTimesTheCapacityFailsNoCheapQueryAndSomeOfItFinishes) {
+  for (int tenth = 0; tenth < 600; ++tenth) {
+    start_queries(5, 200ms, expensive);
+    start_queries(2, 3ms, cheap);
+    runtime.run_for(100ms);
+    ASSERT_LT(scope.get_task_count(), 2 * QueryQueue::kMaxParkedQueryCount);
+  }
+  EXPECT_EQ(cheap.answer_times.size(), 1200);
+  EXPECT_LT(std::ranges::max(cheap.answer_times), 100ms);
+  EXPECT_GT(expensive.answer_times.size(), 10);
+  EXPECT_LT(std::ranges::max(expensive.refusal_times), 30s);
+  scope.cancel_tasks();
+  EXPECT_EQ(queue.get_parked_query_count(), 0);
+}
+
+TEST_F(QueryQueueTest, OneTenantsCheapQueriesCannotStarveAnotherTenant) {
+  start_queries(5000, 1ms, cheap, "storm");
+  start_queries(10, 15ms, expensive, "other");
+  runtime.run_for(500ms);
+  EXPECT_EQ(expensive.answer_times.size(), 10);
+}
+
+}  // namespace
+}  // namespace wintrail
