@@ -131,11 +131,6 @@ struct BucketCount {
 // Sorted by bucket. An instant query has one.
 using BucketCounts = absl::InlinedVector<BucketCount, 1>;
 
-struct SeriesCounts {
-  std::string key;  // See series_key.h.
-  BucketCounts counts;
-};
-
 struct CountScanResult {
   std::string counts;  // From SeriesTable::encode_counts.
   bool is_truncated = false;

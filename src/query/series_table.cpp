@@ -3,18 +3,6 @@
 #include <algorithm>
 
 namespace wintrail {
-namespace {
-
-// The shared counters are atomic, so they are updated in steps.
-constexpr uint64_t kChargeStepBytes = uint64_t{16} << 10;
-
-}  // namespace
-
-void SeriesTable::charge_bytes(uint64_t byte_count) {
-  contents_.used_bytes += byte_count;
-  if (contents_.used_bytes < contents_.charged_bytes + kChargeStepBytes) return;
-  memory_.add_bytes(contents_.used_bytes - std::exchange(contents_.charged_bytes, contents_.used_bytes));
-}
 
 SeriesTable::SeriesId SeriesTable::find_series(std::string_view key) {
   const SeriesId series = contents_.keys.insert_key(key);
@@ -25,7 +13,7 @@ SeriesTable::SeriesId SeriesTable::find_series(std::string_view key) {
                   "the query has more than the limit of {} series; aggregate with sum by (...) over fewer labels",
                   max_series_count_);
   }
-  charge_bytes(SeriesIndex::kBytesPerKey + sizeof(BucketCounts) + key.size());
+  contents_.charge.add_bytes(SeriesIndex::kBytesPerKey + sizeof(BucketCounts) + key.size());
   return series;
 }
 
@@ -39,7 +27,7 @@ uint64_t& SeriesTable::find_cell(SeriesId series, uint64_t bucket) {
   }
   const size_t old_capacity = cells.capacity();
   cell = cells.insert(cell, BucketCount{bucket, 0});
-  charge_bytes((cells.capacity() - old_capacity) * sizeof *cell);
+  contents_.charge.add_bytes((cells.capacity() - old_capacity) * sizeof *cell);
   return cell->count;
 }
 
@@ -54,7 +42,7 @@ void SeriesTable::change_accumulator(SeriesId series, uint64_t bucket, Change ch
   ValueAccumulator& accumulator = contents_.accumulators[cell - 1];
   const uint64_t old_bytes = accumulator.get_allocated_bytes();
   change(accumulator);
-  charge_bytes((is_new ? sizeof accumulator : 0) + accumulator.get_allocated_bytes() - old_bytes);
+  contents_.charge.add_bytes((is_new ? sizeof accumulator : 0) + accumulator.get_allocated_bytes() - old_bytes);
 }
 
 void SeriesTable::add_values(SeriesId series, uint64_t bucket, std::span<const double> values,
@@ -120,27 +108,17 @@ std::string SeriesTable::encode_counts(uint64_t first_bucket) const {
       if (accumulation_ == Accumulation::kCount) {
         encoding::append_varint(encoded, cell.count);
       } else {
-        contents_.accumulators.at(cell.count - 1).append_encoding(accumulation_, encoded);
+        get_accumulator(cell).append_encoding(accumulation_, encoded);
       }
     }
   }
   return encoded;
 }
 
-std::vector<SeriesCounts> SeriesTable::take_series() {
-  std::vector<SeriesCounts> result;
-  result.reserve(get_series_count());
-  for (SeriesId series = 0; series < get_series_count(); ++series) {
-    BucketCounts& cells = contents_.cells[series];
-    if (!cells.empty()) result.push_back({std::string(contents_.keys.get_key(series)), std::move(cells)});
-  }
-  clear();
-  return result;
+void SeriesTable::read_cells(SeriesId series, std::vector<BucketCount>& cells) const {
+  cells.assign(contents_.cells[series].begin(), contents_.cells[series].end());
 }
 
-void SeriesTable::clear() {
-  const Contents contents = std::exchange(contents_, {});
-  if (contents.charged_bytes > 0) memory_.release_bytes(contents.charged_bytes);
-}
+void SeriesTable::clear() { std::exchange(contents_, {MemoryCharge(memory_)}); }
 
 }  // namespace wintrail

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "query/memory_charge.h"
 #include "query/messages.h"
-#include "query/query_memory.h"
 #include "query/series_index.h"
 #include "query/value_accumulator.h"
 
@@ -27,7 +27,6 @@ class SeriesTable {
   SeriesTable(QueryMemory& memory, uint64_t max_series_count, Accumulation accumulation = Accumulation::kCount)
       : memory_(memory), max_series_count_(max_series_count), accumulation_(accumulation) {}
   SeriesTable(const SeriesTable&) = delete;
-  ~SeriesTable() { memory_.release_bytes(contents_.charged_bytes); }
 
   // Adds the series if it is new. A series that gets no bucket is left out of the encoding.
   SeriesId find_series(std::string_view key);
@@ -48,18 +47,20 @@ class SeriesTable {
 
   size_t get_series_count() const { return contents_.cells.size(); }
   bool contains_series(std::string_view key) const { return contents_.keys.contains_key(key); }
-  // For kCount. Empties the table. The series are in no particular order.
-  std::vector<SeriesCounts> take_series();
+  std::string_view get_key(SeriesId series) const { return contents_.keys.get_key(series); }
+  // Replaces `cells` with those of `series`, sorted by bucket.
+  void read_cells(SeriesId series, std::vector<BucketCount>& cells) const;
+  // Unless the accumulation is kCount, a cell's count stands for this.
+  const ValueAccumulator& get_accumulator(BucketCount cell) const { return contents_.accumulators.at(cell.count - 1); }
   void clear();
 
  private:
   struct Contents {
+    MemoryCharge charge;
     SeriesIndex keys;
     // By series. Unless the accumulation is kCount, a count is 1 more than an index of `accumulators`.
     std::vector<BucketCounts> cells;
     std::vector<ValueAccumulator> accumulators;
-    uint64_t used_bytes = 0;
-    uint64_t charged_bytes = 0;
   };
 
   // A new cell is 0.
@@ -67,12 +68,11 @@ class SeriesTable {
   // Calls change(accumulator), and charges for its growth.
   template <class Change>
   void change_accumulator(SeriesId series, uint64_t bucket, Change change);
-  void charge_bytes(uint64_t byte_count);
 
   QueryMemory& memory_;
   uint64_t max_series_count_;
   Accumulation accumulation_;
-  Contents contents_;
+  Contents contents_{MemoryCharge(memory_)};
 };
 
 }  // namespace wintrail

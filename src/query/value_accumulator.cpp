@@ -40,6 +40,11 @@ void ValueAccumulator::Summary::merge(Accumulation accumulation, const Summary& 
   count = total_count;
 }
 
+void ValueAccumulator::Summary::add_value(Accumulation accumulation, double sample, int64_t sample_timestamp_ns) {
+  // The deviation of an infinite value from itself is NaN.
+  merge(accumulation, {1, sample, std::isfinite(sample) ? 0 : NAN, sample_timestamp_ns});
+}
+
 ValueAccumulator::Samples& ValueAccumulator::get_samples() {
   if (!samples_) samples_ = std::make_unique<Samples>();
   return *samples_;
@@ -57,9 +62,7 @@ void ValueAccumulator::add_values(Accumulation accumulation, std::span<const dou
     for (size_t index = 0; index < values.size(); ++index) sequence.push_back({timestamps[index], values[index]});
   } else {
     for (size_t index = 0; index < values.size(); ++index) {
-      // The deviation of an infinite value from itself is NaN.
-      summary_.merge(accumulation, {1, values[index], std::isfinite(values[index]) ? 0 : NAN,
-                                    needs_timestamps(accumulation) ? timestamps[index] : 0});
+      summary_.add_value(accumulation, values[index], needs_timestamps(accumulation) ? timestamps[index] : 0);
     }
   }
 }

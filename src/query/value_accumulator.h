@@ -31,6 +31,7 @@ class ValueAccumulator {
 
     // Of two samples with one timestamp, that of `other` counts as the later.
     void merge(Accumulation accumulation, const Summary& other);
+    void add_value(Accumulation accumulation, double sample, int64_t sample_timestamp_ns);
   };
 
   // `timestamps` is read only if needs_timestamps(accumulation).

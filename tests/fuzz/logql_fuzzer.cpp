@@ -1,20 +1,20 @@
-// The input is a query, then a NUL, then a message for the query's stages to parse.
+// The input is a query, then a NUL, then a message for the query's stages to parse, which is also a shard's counts.
 #include <boost/json/parse.hpp>
 
-#include "query/gateway/metric_evaluator.h"
 #include "query/logql/parser.h"
+#include "query/metric/metric_evaluator.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/shard/line_renderer.h"
 
 namespace wintrail {
 namespace {
 
-void run_log_query(std::string_view query, std::string_view message) {
-  const ScanPlan plan = make_scan_plan(logql::parse_log_query(query));
+void run_log_query(std::string_view query, std::string_view message, logql::Dialect dialect) {
+  const ScanPlan plan = make_scan_plan(logql::parse_log_query(query, dialect));
   for (const MessagePredicate& filter : plan.message_filters) filter.matches_message(message);
   LogLine line;
   const Field field{"host", "h1"};
-  line.load_row({1, "api", "info", "", {&field, 1}});
+  line.load_row({1, "api", "info", "", {&field, 1}}, dialect);
   line.set_message(message);
   if (!plan.run_stages(line, plan.line_stages.size())) return;
   for (const LineFormat format : {LineFormat::kNative, LineFormat::kLokiCategorized}) {
@@ -26,15 +26,26 @@ void run_log_query(std::string_view query, std::string_view message) {
   }
 }
 
-void run_metric_query(std::string_view query) {
-  const MetricPlan plan = make_metric_plan({std::string(query), 0, 5'000'000'000, 1s});
+void run_metric_query(std::string_view query, std::string_view reply, logql::Dialect dialect) {
+  const MetricPlan plan = make_metric_plan({std::string(query), 0, 5'000'000'000, 1s, false, dialect});
   // Shards parse this text again.
   for (const CountScan& scan : plan.scans) {
     WINTRAIL_CHECK(capture_failure([&] { logql::parse_log_query(scan.query); }), "cannot parse {}", scan.query);
   }
-  const std::vector<SeriesCounts> counts = {{"a=1\xff", {{0, 1}, {3, 2}}}, {"a=2\xff", {{1, 5}}}};
   QueryMemory memory({}, std::make_shared<std::atomic<uint64_t>>(0));
-  evaluate_metric(plan, std::vector(plan.scans.size(), counts), memory);
+  std::deque<SeriesTable> tables;
+  for (const CountScan& scan : plan.scans) {
+    SeriesTable& table = tables.emplace_back(memory, 1000, scan.accumulation);
+    for (const auto& [key, bucket] : {std::pair("a=1\xff", 0U), std::pair("a=1\xff", 3U), std::pair("a=2\xff", 1U)}) {
+      if (scan.accumulation == Accumulation::kCount) {
+        table.add_count(key, {bucket, 2});
+      } else {
+        table.add_values(table.find_series(key), bucket, std::array{1.5, -2.0 * bucket}, std::array<int64_t, 2>{0, 0});
+      }
+    }
+    table.add_encoded_counts(reply);
+  }
+  evaluate_metric(plan, tables, memory, std::atomic<bool>(false));
 }
 
 }  // namespace
@@ -43,8 +54,10 @@ void run_metric_query(std::string_view query) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view input(reinterpret_cast<const char*>(data), size);
   const std::string_view query = input.substr(0, input.find('\0'));
-  (void)wintrail::capture_failure(
-      [&] { wintrail::run_log_query(query, input.substr(std::min(query.size() + 1, size))); });
-  (void)wintrail::capture_failure([&] { wintrail::run_metric_query(query); });
+  const std::string_view remainder = input.substr(std::min(query.size() + 1, size));
+  for (const auto dialect : {wintrail::logql::Dialect::kNative, wintrail::logql::Dialect::kLoki}) {
+    (void)wintrail::capture_failure([&] { wintrail::run_log_query(query, remainder, dialect); });
+    (void)wintrail::capture_failure([&] { wintrail::run_metric_query(query, remainder, dialect); });
+  }
   return 0;
 }

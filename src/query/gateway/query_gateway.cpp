@@ -1,20 +1,14 @@
 #include "query/gateway/query_gateway.h"
 
-#include "query/gateway/metric_evaluator.h"
 #include "query/gateway/sized_work.h"
+#include "query/metric/metric_evaluator.h"
 #include "query/series_table.h"
 
 namespace wintrail {
 namespace {
 
-struct SummedCounts {
-  std::vector<SeriesCounts> series;
-  bool is_truncated = false;
-};
-
-SummedCounts sum_replies(const ShardReplies& replies, size_t scan_index, QueryMemory& memory,
-                         uint64_t max_series_count) {
-  SeriesTable table(memory, max_series_count);
+// Returns true if a shard stopped early.
+bool add_replies(SeriesTable& table, const ShardReplies& replies, size_t scan_index, uint64_t max_series_count) {
   bool is_truncated = false;
   for (const auto& [shard, reply] : replies) {
     const auto result = decode_value<CountScanResult>(reply.results.at(scan_index));
@@ -22,7 +16,7 @@ SummedCounts sum_replies(const ShardReplies& replies, size_t scan_index, QueryMe
     table.add_encoded_counts(result.counts);
     if (result.is_truncated && table.get_series_count() > max_series_count / 2) break;
   }
-  return {table.take_series(), is_truncated};
+  return is_truncated;
 }
 
 }  // namespace
@@ -69,22 +63,29 @@ Task<Result<MetricResult>> QueryGateway::query_metric(MetricRequest request, Rea
 Task<Result<MetricResult>> QueryGateway::run_metric_query(MetricRequest request, ReadOptions options) {
   const auto plan = capture_failure([&] { return std::make_shared<const MetricPlan>(make_metric_plan(request)); });
   if (!plan) co_return plan.get_error();
+  const TimePoint deadline = context_.runtime.get_time() + context_.options.timeout;
   ScatterGather shards(context_, client_, get_map_, std::move(options));
   Result<ShardReplies> replies = co_await shards.scatter_request({.count_scans = (*plan)->scans});
   if (!replies) co_return replies.get_error();
   // One count can reach every window.
   const size_t work_bytes = 4 * count_result_bytes(*replies) * (*plan)->point_count;
-  Result<std::vector<Series>> series =
-      co_await run_sized_work(context_.runtime, work_bytes,
-                              [plan = *plan, replies = std::move(*replies), memory = shards.get_memory(),
-                               max_count = context_.options.max_series_count] {
-                                std::vector<std::vector<SeriesCounts>> counts;
-                                counts.reserve(plan->scans.size());
-                                for (size_t index = 0; index < plan->scans.size(); ++index) {
-                                  counts.push_back(sum_replies(replies, index, *memory, max_count).series);
-                                }
-                                return evaluate_metric(*plan, std::move(counts), *memory);
-                              });
+  const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
+  const absl::Cleanup cancel_evaluation = [is_cancelled] { *is_cancelled = true; };
+  TaskGroup<Result<std::vector<Series>>> evaluation(context_.runtime);
+  evaluation.spawn_task(run_sized_work(context_.runtime, work_bytes,
+                                       [plan = *plan, replies = std::move(*replies), memory = shards.get_memory(),
+                                        max_count = context_.options.max_series_count, is_cancelled] {
+                                         std::deque<SeriesTable> tables;
+                                         for (size_t index = 0; index < plan->scans.size(); ++index) {
+                                           add_replies(
+                                               tables.emplace_back(*memory, max_count, plan->scans[index].accumulation),
+                                               replies, index, max_count);
+                                         }
+                                         return evaluate_metric(*plan, tables, *memory, *is_cancelled);
+                                       }));
+  std::optional<Result<std::vector<Series>>> outcome = co_await evaluation.wait_for_result(deadline);
+  if (!outcome) co_return make_time_limit_error(context_.options);
+  Result<std::vector<Series>>& series = *outcome;
   if (!series) co_return series.get_error();
   co_return MetricResult{std::move(*series), (*plan)->expression.is_scalar(), shards.get_coverage(),
                          shards.get_memory()};
@@ -108,10 +109,13 @@ Task<Result<LabelCountResult>> QueryGateway::run_label_count(LabelCountRequest r
   Result<LabelCountResult> result = co_await run_sized_work(
       context_.runtime, work_bytes,
       [replies = std::move(*replies), memory = shards.get_memory(), max_count = context_.options.max_series_count] {
-        SummedCounts sum = sum_replies(replies, 0, *memory, max_count);
-        LabelCountResult counts{.is_truncated = sum.is_truncated, .memory = memory};
-        for (SeriesCounts& series : sum.series)
-          counts.counts.push_back({std::move(series.key), series.counts.at(0).count});
+        SeriesTable table(*memory, max_count);
+        LabelCountResult counts{.is_truncated = add_replies(table, replies, 0, max_count), .memory = memory};
+        std::vector<BucketCount> cells;
+        for (SeriesTable::SeriesId series = 0; series < table.get_series_count(); ++series) {
+          table.read_cells(series, cells);
+          counts.counts.push_back({std::string(table.get_key(series)), cells.at(0).count});
+        }
         std::ranges::sort(counts.counts, {}, &LabelCount::key);
         return counts;
       });

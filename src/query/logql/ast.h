@@ -132,19 +132,36 @@ enum class Operation : uint8_t {
   kVector,
   // Range aggregations.
   kCountOverTime,
-  kRate,
   kBytesOverTime,
   kBytesRate,
+  // Range aggregations that may unwrap.
+  kRate,
+  kAbsentOverTime,
+  // Range aggregations that must unwrap.
+  kRateCounter,
+  kSumOverTime,
+  // Those of them that may have a grouping.
+  kAverageOverTime,
+  kMinOverTime,
+  kMaxOverTime,
+  kVarianceOverTime,
+  kDeviationOverTime,
+  kFirstOverTime,
+  kLastOverTime,
+  kQuantileOverTime,
   // Vector aggregations.
   kSum,
   kMin,
   kMax,
   kAverage,
+  kVariance,
+  kDeviation,
   kCount,
   kTopK,
   kBottomK,
   kSort,
   kSortDescending,
+  kLabelReplace,
   // Binary operators.
   kAdd,
   kSubtract,
@@ -158,9 +175,22 @@ enum class Operation : uint8_t {
   kUnless,
 };
 
+struct LabelReplacement {
+  std::string name;
+  std::string replacement;
+  std::string source_name;
+  std::string expression;
+};
+
+// group_left or group_right.
+struct ManyToOneMatching {
+  size_t many_operand_index = 0;
+  std::vector<std::string> included_names;  // Of the other operand.
+};
+
 struct MetricExpression {
   Operation operation = Operation::kNumber;
-  double number = 0;  // The literal, or the k of topk and bottomk.
+  double number = 0;  // The literal, the quantile, or the k of topk and bottomk.
   LogQuery log_query;
   Duration range{};
   Duration offset{};
@@ -168,10 +198,12 @@ struct MetricExpression {
   std::optional<Grouping> grouping;
   Comparison comparison = Comparison::kEqual;
   bool returns_bool = false;
+  std::optional<ManyToOneMatching> matching;
+  LabelReplacement label_replacement;
   std::vector<MetricExpression> operands;
 
   bool is_range_aggregation() const {
-    return operation >= Operation::kCountOverTime && operation <= Operation::kBytesRate;
+    return operation >= Operation::kCountOverTime && operation <= Operation::kQuantileOverTime;
   }
   bool is_binary() const { return operation >= Operation::kAdd; }
   bool is_scalar() const {

@@ -55,7 +55,12 @@ std::string describe_invalid_duration(std::string_view value) {
 std::optional<double> parse_number(std::string_view text) {
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
   double value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  // A hexadecimal number needs its exponent.
+  const bool is_hexadecimal =
+      (text.starts_with("0x") || text.starts_with("0X")) && text.find_first_of("pP") != std::string_view::npos;
+  const auto [end, error] = is_hexadecimal
+                                ? std::from_chars(text.begin() + 2, text.end(), value, std::chars_format::hex)
+                                : std::from_chars(text.begin(), text.end(), value);
   if (error != std::errc() || end != text.end() || text.ends_with(')')) return std::nullopt;
   return value;
 }

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "common/result.h"
 #include "common/units.h"
+#include "common/utf8.h"
 #include "query/logql/literals.h"
 #include "query/logql/log_parser.h"
 
@@ -16,15 +18,30 @@ constexpr std::pair<std::string_view, Operation> kFunctions[] = {{"vector", Oper
                                                                  {"rate", Operation::kRate},
                                                                  {"bytes_over_time", Operation::kBytesOverTime},
                                                                  {"bytes_rate", Operation::kBytesRate},
+                                                                 {"absent_over_time", Operation::kAbsentOverTime},
+                                                                 {"rate_counter", Operation::kRateCounter},
+                                                                 {"sum_over_time", Operation::kSumOverTime},
+                                                                 {"avg_over_time", Operation::kAverageOverTime},
+                                                                 {"min_over_time", Operation::kMinOverTime},
+                                                                 {"max_over_time", Operation::kMaxOverTime},
+                                                                 {"stdvar_over_time", Operation::kVarianceOverTime},
+                                                                 {"stddev_over_time", Operation::kDeviationOverTime},
+                                                                 {"first_over_time", Operation::kFirstOverTime},
+                                                                 {"last_over_time", Operation::kLastOverTime},
+                                                                 {"quantile_over_time", Operation::kQuantileOverTime},
                                                                  {"sum", Operation::kSum},
                                                                  {"min", Operation::kMin},
                                                                  {"max", Operation::kMax},
                                                                  {"avg", Operation::kAverage},
+                                                                 {"stdvar", Operation::kVariance},
+                                                                 {"stddev", Operation::kDeviation},
                                                                  {"count", Operation::kCount},
+                                                                 {"approx_topk", Operation::kTopK},
                                                                  {"topk", Operation::kTopK},
                                                                  {"bottomk", Operation::kBottomK},
                                                                  {"sort", Operation::kSort},
-                                                                 {"sort_desc", Operation::kSortDescending}};
+                                                                 {"sort_desc", Operation::kSortDescending},
+                                                                 {"label_replace", Operation::kLabelReplace}};
 
 struct BinaryOperator {
   std::string_view symbol;
@@ -91,9 +108,7 @@ class QueryParser {
       lexer_.take_token();
     }
     expression.grouping = accept_grouping("on", "ignoring");
-    if (lexer_.is_next("group_left") || lexer_.is_next("group_right")) {
-      throw_failure(ErrorCode::kUnsupported, "the modifier '{}' is not supported", lexer_.peek_token().text);
-    }
+    if (expression.grouping) expression.matching = accept_many_to_one_matching();
     const bool is_right_associative = expression.operation == Operation::kPower;
     expression.operands.push_back(std::move(left));
     expression.operands.push_back(parse_expression(binary_operator.precedence + (is_right_associative ? 0 : 1)));
@@ -114,8 +129,9 @@ class QueryParser {
       return {.number = parse_signed_number()};
     }
     for (const auto& [name, operation] : kFunctions) {
-      if (lexer_.accept_token(name)) return parse_call(operation);
+      if (lexer_.accept_token(name)) return parse_call(name, operation);
     }
+    if (lexer_.accept_token("approx_count_distinct")) return parse_distinct_count();
     Lexer lookahead = lexer_;
     const Token name = lookahead.take_token();
     if (name.kind == Token::Kind::kIdentifier &&
@@ -126,21 +142,68 @@ class QueryParser {
                                                 : "a selector such as {service=\"api\"}, or a function");
   }
 
-  MetricExpression parse_call(Operation operation) {
+  MetricExpression parse_call(std::string_view name, Operation operation) {
     MetricExpression call{.operation = operation};
-    const bool takes_grouping = operation >= Operation::kSum && operation <= Operation::kBottomK;
+    const bool takes_grouping = operation >= Operation::kAverageOverTime && operation <= Operation::kBottomK;
     if (takes_grouping) call.grouping = accept_grouping("by", "without");
     lexer_.expect_token("(");
     if (operation == Operation::kVector) {
       call.number = parse_signed_number();
     } else if (call.is_range_aggregation()) {
-      parse_log_range(call);
+      parse_range_arguments(name, call);
     } else {
       parse_aggregation_arguments(call);
     }
+    if (operation == Operation::kLabelReplace) call.label_replacement = parse_label_replacement();
     lexer_.expect_token(")");
-    if (takes_grouping && !call.grouping) call.grouping = accept_grouping("by", "without");
+    const size_t offset = lexer_.peek_token().offset;
+    if (!call.grouping) call.grouping = accept_grouping("by", "without");
+    if (call.grouping && !takes_grouping) lexer_.throw_syntax_error(offset, fmt::format("{} takes no grouping", name));
     return call;
+  }
+
+  void parse_range_arguments(std::string_view name, MetricExpression& call) {
+    const size_t offset = lexer_.peek_token().offset;
+    if (call.operation == Operation::kQuantileOverTime) {
+      call.number = parse_signed_number();
+      if (call.number < 0) lexer_.throw_syntax_error(offset, fmt::format("the quantile {} is negative", call.number));
+      lexer_.expect_token(",");
+    }
+    parse_log_range(call);
+    const bool has_unwrap = call.log_query.find_unwrap_stage() != nullptr;
+    if (has_unwrap ? call.operation < Operation::kRate : call.operation >= Operation::kRateCounter) {
+      lexer_.throw_syntax_error(offset, fmt::format("{} {} unwrap stage", name, has_unwrap ? "takes no" : "needs an"));
+    }
+  }
+
+  LabelReplacement parse_label_replacement() {
+    LabelReplacement arguments;
+    for (std::string* argument :
+         {&arguments.name, &arguments.replacement, &arguments.source_name, &arguments.expression}) {
+      lexer_.expect_token(",");
+      *argument = repair_utf8(log_parser_.parse_string());
+    }
+    arguments.name = sanitize_label_name(arguments.name);
+    arguments.source_name = sanitize_label_name(arguments.source_name);
+    return arguments;
+  }
+
+  // Counts exactly, as count by (GROUP) (sum by (GROUP, NAME) (count_over_time(QUERY | NAME != "" [RANGE]))).
+  MetricExpression parse_distinct_count() {
+    lexer_.expect_token("(");
+    const std::string name = log_parser_.parse_label_name();
+    lexer_.expect_token(",");
+    MetricExpression line_count{.operation = Operation::kCountOverTime};
+    parse_range_arguments("approx_count_distinct", line_count);
+    lexer_.expect_token(")");
+    line_count.log_query =
+        parse_log_query(fmt::format("{} | `{}` != ``", line_count.log_query.text, name), line_count.log_query.dialect);
+    Grouping groups = accept_grouping("by", "without").value_or(Grouping{.is_without = true});
+    Grouping values = groups;
+    (groups.is_without ? groups : values).names.push_back(name);
+    MetricExpression sum{
+        .operation = Operation::kSum, .grouping = std::move(values), .operands = {std::move(line_count)}};
+    return {.operation = Operation::kCount, .grouping = std::move(groups), .operands = {std::move(sum)}};
   }
 
   void parse_aggregation_arguments(MetricExpression& call) {
@@ -165,7 +228,6 @@ class QueryParser {
     lexer_.expect_token("]");
     if (lexer_.accept_token("offset")) call.offset = lexer_.accept_token("-") ? -parse_duration() : parse_duration();
     log_parser_.parse_stages(call.log_query);
-    if (call.log_query.find_unwrap_stage()) throw_failure(ErrorCode::kUnsupported, "'unwrap' is not supported");
   }
 
   Duration parse_duration() {
@@ -187,12 +249,26 @@ class QueryParser {
   std::optional<Grouping> accept_grouping(std::string_view include_keyword, std::string_view exclude_keyword) {
     Grouping grouping{.is_without = lexer_.accept_token(exclude_keyword)};
     if (!grouping.is_without && !lexer_.accept_token(include_keyword)) return std::nullopt;
+    grouping.names = parse_label_names();
+    return grouping;
+  }
+
+  std::optional<ManyToOneMatching> accept_many_to_one_matching() {
+    ManyToOneMatching matching{.many_operand_index = lexer_.is_next("group_right") ? 1U : 0U};
+    if (!lexer_.accept_token("group_left") && !lexer_.accept_token("group_right")) return std::nullopt;
+    if (lexer_.is_next("(")) matching.included_names = parse_label_names();
+    return matching;
+  }
+
+  // The result is sorted and distinct.
+  std::vector<std::string> parse_label_names() {
+    std::set<std::string> names;
     lexer_.expect_token("(");
     while (!lexer_.accept_token(")")) {
-      grouping.names.push_back(log_parser_.parse_label_name());
+      names.insert(log_parser_.parse_label_name());
       if (!lexer_.accept_token(",") && !lexer_.is_next(")")) lexer_.throw_unexpected("',' or ')'");
     }
-    return grouping;
+    return {names.begin(), names.end()};
   }
 
   LogParser log_parser_;

@@ -20,6 +20,8 @@ struct ParserHints {
   std::vector<std::string> names;
   // If true, nothing reads any other label.
   bool is_complete = false;
+  // A template calls `now`.
+  bool reads_clock = false;
 
   bool needs_no_label() const { return is_complete && names.empty(); }
 };

@@ -178,6 +178,7 @@ struct HintCollector {
     const LineTemplate line_template(stage.template_text);
     std::ranges::copy(line_template.get_label_names(), std::back_inserter(hints.names));
     hints.is_complete &= !line_template.reads_all_labels();
+    hints.reads_clock |= line_template.reads_clock();
   }
   void operator()(const logql::LabelFormatStage& stage) const {
     for (const auto& assignment : stage.assignments) {

@@ -8,8 +8,10 @@
 namespace wintrail {
 
 struct MetricPlan {
+  // A vector aggregation that shards compute has become the grouping of its range aggregation.
   logql::MetricExpression expression;
   uint32_t point_count = 0;
+  logql::Dialect dialect = logql::Dialect::kNative;
   // One for each range aggregation, in the order of a depth-first, left-to-right walk of `expression`.
   std::vector<CountScan> scans;
 };

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <utility>
+
+#include "query/query_memory.h"
+
+namespace wintrail {
+
+// The bytes that one data structure counts against a query's memory, until it is destroyed. For one thread at a time.
+class MemoryCharge {
+ public:
+  // `memory` must outlive the charge.
+  explicit MemoryCharge(QueryMemory& memory) : memory_(&memory) {}
+  MemoryCharge(MemoryCharge&& other) noexcept : memory_(other.memory_) { *this = std::move(other); }
+  MemoryCharge& operator=(MemoryCharge&& other) noexcept {
+    std::swap(memory_, other.memory_);
+    std::swap(used_bytes_, other.used_bytes_);
+    std::swap(charged_bytes_, other.charged_bytes_);
+    return *this;
+  }
+  ~MemoryCharge() {
+    if (charged_bytes_ > 0) memory_->release_bytes(charged_bytes_);
+  }
+
+  // Throws what QueryMemory::add_bytes throws.
+  void add_bytes(uint64_t byte_count) {
+    used_bytes_ += byte_count;
+    if (used_bytes_ >= charged_bytes_ + kStepBytes)
+      memory_->add_bytes(used_bytes_ - std::exchange(charged_bytes_, used_bytes_));
+  }
+  // The query stays charged for them, but later additions use them first.
+  void remove_bytes(uint64_t byte_count) { used_bytes_ -= byte_count; }
+
+ private:
+  // The shared counters are atomic, so they are updated in steps.
+  static constexpr uint64_t kStepBytes = uint64_t{16} << 10;
+
+  QueryMemory* memory_;
+  uint64_t used_bytes_ = 0;
+  uint64_t charged_bytes_ = 0;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,23 @@
+// Operations on the labels of series keys. See series_key.h.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "query/logql/ast.h"
+
+namespace wintrail {
+
+// Returns the empty text for an absent label. In the native dialect, service and service_name stand in for each other.
+std::string_view get_key_label(std::string_view key, std::string_view name, logql::Dialect dialect);
+
+// Returns `key` with the label `name` set to `value`, or without it if `value` is empty.
+std::string set_key_label(std::string_view key, std::string_view name, std::string_view value);
+
+// Replaces `output` with the labels of `key` that `grouping` selects.
+void project_key(std::string_view key, const logql::Grouping& grouping, logql::Dialect dialect, std::string& output);
+
+// Returns {name="value", ...}.
+std::string describe_key(std::string_view key);
+
+}  // namespace wintrail

@@ -1,0 +1,134 @@
+#include "query/metric/metric_evaluator.h"
+
+#include <algorithm>
+
+#include "query/metric/binary_operators.h"
+#include "query/metric/vector_aggregations.h"
+#include "query/metric/window_aggregator.h"
+#include "query/pipeline/predicates.h"
+
+namespace wintrail {
+namespace {
+
+using logql::MetricExpression;
+using logql::Operation;
+
+// A sample, and its text in the response.
+constexpr uint64_t kSampleBytes = 32;
+
+size_t count_scans(const MetricExpression& expression) {
+  size_t count = expression.is_range_aggregation() ? 1 : 0;
+  for (const MetricExpression& operand : expression.operands) count += count_scans(operand);
+  return count;
+}
+
+bool is_sort(Operation operation) { return operation == Operation::kSort || operation == Operation::kSortDescending; }
+bool is_extreme_selection(Operation operation) {
+  return operation == Operation::kTopK || operation == Operation::kBottomK;
+}
+
+bool contains_sort(const MetricExpression& expression) {
+  return is_sort(expression.operation) || std::ranges::any_of(expression.operands, contains_sort);
+}
+
+// Joins neighbours that have one key and no common point, such as the two operands of `or` yield.
+void join_equal_series(std::vector<Series>& series) {
+  for (size_t index = 1; index < series.size(); ++index) {
+    if (series[index - 1].key != series[index].key) continue;
+    std::vector<Sample>& previous = series[index - 1].samples;
+    std::vector<Sample> joined;
+    std::ranges::set_union(previous, series[index].samples, std::back_inserter(joined), {}, &Sample::point_index,
+                           &Sample::point_index);
+    if (joined.size() < previous.size() + series[index].samples.size()) continue;
+    series[index].samples = std::move(joined);
+    std::exchange(previous, {});
+  }
+  std::erase_if(series, [](const Series& member) { return member.samples.empty(); });
+}
+
+class Evaluator {
+ public:
+  Evaluator(const MetricPlan& plan, std::deque<SeriesTable>& tables, const EvaluationContext& context)
+      : plan_(plan), tables_(tables), context_(context) {}
+
+  std::vector<Series> evaluate_plan() {
+    const MetricExpression& expression = plan_.expression;
+    std::vector<Series> series = collect_series([&](SeriesSink sink) { evaluate_expression(expression, 0, sink); });
+    if (plan_.point_count == 1 && is_extreme_selection(expression.operation)) {
+      sort_by_value(series, expression.operation);
+    } else if (plan_.point_count > 1 || !contains_sort(expression)) {
+      std::ranges::sort(series, {}, [&](const Series& member) {
+        context_.check_cancellation();
+        return std::string_view(member.key);
+      });
+      join_equal_series(series);
+    }
+    return series;
+  }
+
+ private:
+  // `scan_index` is that of the expression's first range aggregation.
+  void evaluate_expression(const MetricExpression& expression, size_t scan_index, SeriesSink sink) {
+    const Operation operation = expression.operation;
+    const auto first_operand = [&](SeriesSink operand_sink) {
+      evaluate_expression(expression.operands[0], scan_index, operand_sink);
+    };
+    const auto second_operand = [&](SeriesSink operand_sink) {
+      evaluate_expression(expression.operands[1], scan_index + count_scans(expression.operands[0]), operand_sink);
+    };
+    if (operation == Operation::kVector || expression.is_scalar()) {
+      std::vector<Sample> samples(plan_.point_count, {0, evaluate_scalar(expression)});
+      for (uint32_t index = 0; index < plan_.point_count; ++index) samples[index].point_index = index;
+      sink("", samples);
+    } else if (expression.is_range_aggregation()) {
+      aggregate_windows(expression, plan_.scans[scan_index], tables_[scan_index], context_, sink);
+      tables_[scan_index].clear();
+    } else if (expression.is_binary()) {
+      apply_binary_operator(expression, context_, first_operand, second_operand, sink);
+    } else if (operation == Operation::kLabelReplace) {
+      replace_label(expression.label_replacement, regex_compiler_, context_, first_operand, sink);
+    } else if (is_extreme_selection(operation)) {
+      select_extremes(expression, context_, first_operand, sink);
+    } else if (!is_sort(operation)) {
+      aggregate_groups(expression, context_, first_operand, sink);
+    } else if (plan_.point_count > 1) {
+      first_operand(sink);
+    } else {
+      std::vector<Series> series = collect_series(first_operand);
+      sort_by_value(series, operation);
+      for (Series& member : series) sink(member.key, member.samples);
+    }
+  }
+
+  std::vector<Series> collect_series(SeriesSource source) const {
+    std::vector<Series> series;
+    source([&](std::string_view key, std::span<Sample> samples) {
+      context_.check_cancellation();
+      context_.memory.add_bytes(key.size() + (kSampleBytes * (samples.size() + 2)));
+      series.push_back({std::string(key), {samples.begin(), samples.end()}});
+    });
+    return series;
+  }
+
+  void sort_by_value(std::vector<Series>& series, Operation operation) const {
+    std::ranges::sort(series, {}, [&](const Series& member) {
+      context_.check_cancellation();
+      return std::pair(make_preference_key(operation, member.samples[0].value), std::string_view(member.key));
+    });
+  }
+
+  const MetricPlan& plan_;
+  std::deque<SeriesTable>& tables_;
+  const EvaluationContext& context_;
+  RegexCompiler regex_compiler_;
+};
+
+}  // namespace
+
+std::vector<Series> evaluate_metric(const MetricPlan& plan, std::deque<SeriesTable>& tables, QueryMemory& memory,
+                                    const std::atomic<bool>& is_cancelled) {
+  const EvaluationContext context{plan.point_count, plan.dialect, memory, is_cancelled};
+  return Evaluator(plan, tables, context).evaluate_plan();
+}
+
+}  // namespace wintrail

@@ -1,0 +1,166 @@
+#include "query/metric/metric_plan.h"
+
+#include <algorithm>
+
+#include "query/logql/parser.h"
+#include "query/pipeline/stages.h"
+
+namespace wintrail {
+namespace {
+
+using logql::MetricExpression;
+using logql::Operation;
+using Mode = LabelSelection::Mode;
+
+constexpr size_t kMaxRangeAggregationCount = 16;
+
+// True if shards can do the work of the vector aggregation `expression` as they accumulate its operand.
+bool is_pushed_down(const MetricExpression& expression) {
+  if (expression.operands.size() != 1 || expression.operands[0].grouping) return false;
+  const MetricExpression& operand = expression.operands[0];
+  if (expression.operation == Operation::kSum) {
+    return (operand.operation >= Operation::kCountOverTime && operand.operation <= Operation::kRate) ||
+           operand.operation == Operation::kSumOverTime;
+  }
+  const bool is_same_extreme =
+      (expression.operation == Operation::kMin && operand.operation == Operation::kMinOverTime) ||
+      (expression.operation == Operation::kMax && operand.operation == Operation::kMaxOverTime);
+  // The operand's series lack the unwrapped label.
+  return is_same_extreme &&
+         (!expression.grouping ||
+          std::ranges::count(expression.grouping->names, operand.log_query.find_unwrap_stage()->name) == 0);
+}
+
+void push_down_groupings(MetricExpression& expression) {
+  std::ranges::for_each(expression.operands, push_down_groupings);
+  if (!is_pushed_down(expression)) return;
+  MetricExpression operand = std::move(expression.operands[0]);
+  operand.grouping = expression.grouping.value_or(logql::Grouping{});
+  expression = std::move(operand);
+}
+
+// Returns the labels that the operands of `expression` must carry, if its result must carry `required`.
+LabelSelection find_operand_labels(const MetricExpression& expression, size_t operand_index, LabelSelection required) {
+  const logql::Grouping grouping = expression.grouping.value_or(logql::Grouping{});
+  if (grouping.is_without && !expression.is_binary()) return {Mode::kAllExcept};
+  if (expression.operation >= Operation::kSum && expression.operation <= Operation::kCount)
+    return {Mode::kStream, grouping.names};
+  if (required.mode != Mode::kStream) return required;
+  if (!grouping.is_without) std::ranges::copy(grouping.names, std::back_inserter(required.names));
+  if (expression.matching && expression.matching->many_operand_index != operand_index) {
+    std::ranges::copy(expression.matching->included_names, std::back_inserter(required.names));
+  }
+  if (expression.operation == Operation::kLabelReplace)
+    required.names.push_back(expression.label_replacement.source_name);
+  return required;
+}
+
+Accumulation select_accumulation(const MetricExpression& aggregation) {
+  switch (aggregation.operation) {
+    case Operation::kRateCounter:
+      return Accumulation::kSequence;
+    case Operation::kMinOverTime:
+      return Accumulation::kMin;
+    case Operation::kMaxOverTime:
+      return Accumulation::kMax;
+    case Operation::kVarianceOverTime:
+    case Operation::kDeviationOverTime:
+      return Accumulation::kVariance;
+    case Operation::kFirstOverTime:
+      return Accumulation::kFirst;
+    case Operation::kLastOverTime:
+      return Accumulation::kLast;
+    case Operation::kQuantileOverTime:
+      return Accumulation::kDistribution;
+    default:
+      return aggregation.log_query.find_unwrap_stage() != nullptr ? Accumulation::kSum : Accumulation::kCount;
+  }
+}
+
+LabelSelection select_labels(const MetricExpression& aggregation, LabelSelection labels, const MetricRequest& request) {
+  if (aggregation.operation == Operation::kAbsentOverTime) labels = {Mode::kNamed};
+  if (const auto& grouping = aggregation.grouping)
+    labels = {grouping->is_without ? Mode::kAllExcept : Mode::kNamed, grouping->names};
+  for (const logql::Stage& stage : aggregation.log_query.stages) {
+    const auto* projection = std::get_if<logql::ProjectionStage>(&stage);
+    if (labels.mode != Mode::kStream || projection == nullptr || !projection->is_keep) continue;
+    for (const logql::LabelFilter& matcher : projection->matchers) labels.names.push_back(matcher.name);
+  }
+  std::ranges::sort(labels.names);
+  labels.names.erase(std::ranges::unique(labels.names).begin(), labels.names.end());
+  labels.uses_service_alias = request.uses_service_alias;
+  labels.includes_metadata = request.dialect == logql::Dialect::kLoki;
+  return labels;
+}
+
+CountScan make_count_scan(const MetricExpression& aggregation, LabelSelection labels, const MetricRequest& request,
+                          uint32_t point_count) {
+  logql::LogQuery query = aggregation.log_query;
+  if (labels.mode == Mode::kNamed) query.output_labels = labels.names;
+  const ParserHints hints = make_parser_hints(query);
+  // Counts are cached, so they must depend on nothing but the lines.
+  if (hints.reads_clock)
+    throw_failure(ErrorCode::kUnsupported, "the template function 'now' is not supported in a metric query");
+  // As in Loki, a grouped query that names __error__ counts the lines with an error instead of failing.
+  const bool counts_errors = query.output_labels && std::ranges::count(hints.names, kErrorLabel) > 0;
+  const Accumulation accumulation = select_accumulation(aggregation);
+
+  // The window of time t is (t - offset - range, t - offset].
+  const __int128_t first_end_ns = __int128_t{request.start_ns} - aggregation.offset.count();
+  const __int128_t min_ns = first_end_ns - aggregation.range.count() + 1;
+  const __int128_t max_ns = first_end_ns + __int128_t{request.step.count()} * (point_count - 1);
+  if (min_ns < INT64_MIN || max_ns > INT64_MAX || max_ns - min_ns > INT64_MAX) {
+    throw_failure(ErrorCode::kBadRequest, "the windows must lie between the years 1678 and 2262, within 292 years");
+  }
+  return {.query = aggregation.log_query.text,
+          .time_range = {static_cast<int64_t>(min_ns), static_cast<int64_t>(max_ns)},
+          .step = point_count == 1 ? aggregation.range : request.step,
+          .range = aggregation.range,
+          .labels = std::move(labels),
+          .counts_bytes =
+              aggregation.operation == Operation::kBytesOverTime || aggregation.operation == Operation::kBytesRate,
+          .dialect = request.dialect,
+          .accumulation = accumulation,
+          .fails_on_error =
+              !counts_errors && (request.dialect == logql::Dialect::kLoki || accumulation != Accumulation::kCount)};
+}
+
+void collect_scans(const MetricExpression& expression, const LabelSelection& required, const MetricRequest& request,
+                   MetricPlan& plan) {
+  if (expression.is_range_aggregation()) {
+    if (plan.scans.size() == kMaxRangeAggregationCount) {
+      throw_failure(ErrorCode::kLimitExceeded, "the query has more than {} range aggregations", plan.scans.size());
+    }
+    plan.scans.push_back(
+        make_count_scan(expression, select_labels(expression, required, request), request, plan.point_count));
+  }
+  for (size_t index = 0; index < expression.operands.size(); ++index) {
+    collect_scans(expression.operands[index], find_operand_labels(expression, index, required), request, plan);
+  }
+}
+
+uint32_t count_points(const MetricRequest& request) {
+  if (request.step <= 0s) throw_failure(ErrorCode::kBadRequest, "step must be positive");
+  if (request.end_ns < request.start_ns) throw_failure(ErrorCode::kBadRequest, "end must not be before start");
+  const uint64_t step_count =
+      (static_cast<uint64_t>(request.end_ns) - static_cast<uint64_t>(request.start_ns)) / request.step.count();
+  if (step_count >= kMaxPointCount) {
+    throw_failure(ErrorCode::kLimitExceeded, "the time range has {} steps; the limit is {}, so use a larger step",
+                  step_count, kMaxPointCount - 1);
+  }
+  return static_cast<uint32_t>(step_count + 1);
+}
+
+}  // namespace
+
+MetricPlan make_metric_plan(const MetricRequest& request) {
+  logql::Query query = logql::parse_query(request.query, request.dialect);
+  auto* expression = std::get_if<MetricExpression>(&query);
+  if (expression == nullptr) throw_failure(ErrorCode::kBadRequest, "expected a metric query, but got a log query");
+  MetricPlan plan{std::move(*expression), count_points(request), request.dialect};
+  push_down_groupings(plan.expression);
+  collect_scans(plan.expression, {Mode::kStream}, request, plan);
+  return plan;
+}
+
+}  // namespace wintrail

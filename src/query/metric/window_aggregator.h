@@ -1,0 +1,16 @@
+#pragma once
+
+#include "query/metric/series_stream.h"
+#include "query/series_table.h"
+
+namespace wintrail {
+
+// Evaluates the range aggregation `expression` on `table`, which holds all the shards' results for `scan`. Throws
+// Failure(kBadRequest) if a window holds a line with an error key.
+void aggregate_windows(const logql::MetricExpression& expression, const CountScan& scan, const SeriesTable& table,
+                       const EvaluationContext& context, SeriesSink sink);
+
+// Returns the result of a range or vector aggregation whose samples are in `summary`.
+double get_summary_value(const ValueAccumulator::Summary& summary, logql::Operation operation);
+
+}  // namespace wintrail
