@@ -53,7 +53,8 @@ std::string normalize_url(std::string url, bool prefers_tls, bool has_token) {
 }  // namespace
 
 ApiClient::ApiClient(EventLoop& loop, const ConnectionOptions& options)
-    : loop_(loop), token_(load_token(options.token_file)) {
+    : loop_(loop), token_(load_token(options.token_file)), tenant_(options.tenant.empty() ? get_environment_variable("WINTRAIL_TENANT") : options.tenant) {
+  if (std::ranges::any_of(tenant_, absl::ascii_iscntrl)) throw_failure(ErrorCode::kBadRequest, "the tenant must not hold a control character");
   const std::string ca_file = options.ca_file.empty() ? get_environment_variable("WINTRAIL_CA_FILE") : options.ca_file;
   const std::string default_urls = get_environment_variable("WINTRAIL_URL", kDefaultUrl);
   for (const std::string& list : options.urls.empty() ? std::vector{default_urls} : options.urls) {
@@ -70,6 +71,7 @@ bool ApiClient::has_remote_url() const { return !std::ranges::all_of(urls_, is_l
 
 Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy policy) {
   if (!token_.empty()) request.headers.emplace_back("authorization", "Bearer " + token_);
+  if (!tenant_.empty()) request.headers.emplace_back("x-scope-orgid", tenant_);
   const TimePoint start_time = loop_.get_time();
   bool is_outcome_unknown = false;
   for (size_t attempt = 0;; ++attempt) {

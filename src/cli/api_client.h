@@ -10,11 +10,12 @@
 
 namespace wintrail {
 
-// An empty field falls back to WINTRAIL_URL, WINTRAIL_TOKEN or WINTRAIL_CA_FILE.
+// An empty field falls back to WINTRAIL_URL, WINTRAIL_TOKEN, WINTRAIL_CA_FILE or WINTRAIL_TENANT.
 struct ConnectionOptions {
   std::vector<std::string> urls;
   std::string token_file;
   std::string ca_file;
+  std::string tenant;
 };
 
 struct RetryPolicy {
@@ -41,6 +42,7 @@ class ApiClient {
   EventLoop& loop_;
   std::vector<std::string> urls_;
   std::string token_;
+  std::string tenant_;
   std::unique_ptr<HttpClient> http_client_;
   // The URL that has not failed most recently.
   size_t url_index_ = 0;

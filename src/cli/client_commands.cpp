@@ -16,6 +16,7 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
       ->group(group);
   command.add_option("--token-file", options.token_file, "File that holds the token (or set WINTRAIL_TOKEN)")
       ->group(group);
+  command.add_option("--tenant", options.tenant, "Tenant to read or write (WINTRAIL_TENANT)")->group(group);
   command.add_option("--ca-file", options.ca_file, "Certificate authority to trust (WINTRAIL_CA_FILE)")->group(group);
 }
 

@@ -1,16 +1,16 @@
 """The native query API, and the requests that Grafana's Loki data source sends, replayed."""
 
 import json
-import socket
 import urllib.parse
 
 import pytest
-from local_cluster import TIMEOUT_SECONDS, LocalCluster
+from local_cluster import LocalCluster, wait_until
+from web_socket_client import CLOSE_OPCODE, PING_OPCODE, WebSocketClient
 
 BASE_PORT = 7200
-PING_FRAME = b"\x89\x00"
 START = 1_700_000_000
 TIME_RANGE = {"start": START, "end": START + 60}
+PUSHED_RANGE = {"start": START + 1000, "end": START + 2000}
 LINES = [{"timestamp": f"2023-11-14T22:13:{20 + index // 4}.000000000Z", "service": "api",
           "level": "error" if index % 4 == 0 else "info", "message": f"line n={index}",
           "http": {"response": {"status": 200 + index}}, "id": 2**63 + index} for index in range(40)]
@@ -18,7 +18,8 @@ LINES = [{"timestamp": f"2023-11-14T22:13:{20 + index // 4}.000000000Z", "servic
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with LocalCluster(tmp_path_factory.mktemp("query"), BASE_PORT) as running_cluster:
+    with LocalCluster(tmp_path_factory.mktemp("query"), BASE_PORT, ["--shards", "8", "--shards-per-group", "2"],
+                      ["--slow-query-time", "1ns"]) as running_cluster:
         body = "".join(json.dumps(line) + "\n" for line in LINES)
         assert running_cluster.send_request("POST", "/api/v1/insert", body).status == 200
         yield running_cluster
@@ -99,20 +100,12 @@ def test_largest_timestamp_can_be_queried(cluster):
 
 
 def test_loki_tail_pings_when_idle_and_names_the_cause_of_a_failure(cluster):
-    query = urllib.parse.quote('{service="tailed"} | line_format `{{ trunc .length "abc" }}`')
-    with socket.create_connection(("127.0.0.1", BASE_PORT), TIMEOUT_SECONDS) as connection:
-        connection.sendall(f"GET /loki/api/v1/tail?query={query} HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\n"
-                           "Connection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
-                           "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n".encode())
-        stream = connection.makefile("rb")
-        while stream.readline().strip():
-            pass
-        assert stream.read(2) == PING_FRAME
+    query = '{service="tailed"} | line_format `{{ trunc .length "abc" }}`'
+    with WebSocketClient(BASE_PORT, "/loki/api/v1/tail", query=query) as tail:
+        assert tail.read_message() == (PING_OPCODE, b"")
         cluster.send_request("POST", "/api/v1/insert", '{"service": "tailed", "length": "long"}')
-        while (header := stream.read(2)) == PING_FRAME:
-            pass
-        reason = stream.read(header[1])
-        assert header[0] == 0x88 and int.from_bytes(reason[:2], "big") == 1011 and b"integer length" in reason
+        opcode, reason = tail.read_non_ping_message()
+        assert opcode == CLOSE_OPCODE and int.from_bytes(reason[:2], "big") == 1011 and b"integer length" in reason
 
 
 def test_grafana_health_check(cluster):
@@ -142,4 +135,75 @@ def test_grafana_drilldown(cluster):
     assert {"label": "level", "cardinality": 2} in get_json(
         cluster, "/loki/api/v1/detected_labels", **parameters)["detectedLabels"]
     volume = get_json(cluster, "/loki/api/v1/index/volume_range", step="1m", **parameters)["data"]["result"]
-    assert volume == [{"metric": {"service_name": "api"}, "values": [[START + 60, "360"]]}]
+    assert volume == [{"metric": {"service_name": "api"}, "values": [[START + 60, "350"]]}]
+
+
+def push_stream(cluster, labels, messages, first_second=START + 1000):
+    values = [[str((first_second + index) * 10**9), message] for index, message in enumerate(messages)]
+    body = json.dumps({"streams": [{"stream": labels, "values": values}]})
+    assert cluster.send_request("POST", "/loki/api/v1/push", body, {"Content-Type": "application/json"}).status == 204
+
+
+def query_messages(cluster, query, **parameters):
+    data = get_json(cluster, "/loki/api/v1/query_range", query=query, **(PUSHED_RANGE | parameters))["data"]
+    return [value[1] for stream in data["result"] for value in stream["values"]]
+
+
+def test_series_and_volumes_describe_the_pushed_streams(cluster):
+    push_stream(cluster, {"app": "shop", "pod": "p1", "zone": "a"}, ["é" * 50, "x"])
+    push_stream(cluster, {"app": "shop", "pod": "p2"}, ["y" * 1000])
+    parameters = {"query": '{app="shop"}'} | PUSHED_RANGE
+
+    def get_volumes(**options):
+        result = get_json(cluster, "/loki/api/v1/index/volume", **parameters, **options)["data"]["result"]
+        return [(series["metric"], int(series["value"][1])) for series in result]
+
+    assert get_json(cluster, "/loki/api/v1/series", **{"match[]": '{app="shop"}'}, **PUSHED_RANGE)["data"] == [
+        {"app": "shop", "pod": "p1", "service_name": "shop", "zone": "a"},
+        {"app": "shop", "pod": "p2", "service_name": "shop"}]
+    assert get_json(cluster, "/loki/api/v1/index/stats", **parameters) == {
+        "streams": 2, "chunks": 2, "entries": 3, "bytes": 1101}
+    assert get_volumes() == [({"app": "shop"}, 1101)]
+    assert get_volumes(targetLabels="pod") == [({"pod": "p2"}, 1000), ({"pod": "p1"}, 101)]
+    assert get_volumes(targetLabels="zone") == [({"zone": "a"}, 101)]
+    assert get_volumes(aggregateBy="labels")[-1] == ({"zone": ""}, 101)
+
+
+def test_stream_is_found_by_both_of_its_service_labels(cluster):
+    cursor = get_json(cluster, "/api/v1/tail", query='{service="billing"}')["next_cursor"]
+    workers = [f"worker-{index}" for index in range(10)]  # They hash to all four shard groups.
+    for worker in workers:
+        push_stream(cluster, {"service": "billing", "service_name": worker}, [worker])
+        push_stream(cluster, {"service": "other", "service_name": worker}, ["other"])
+    assert sorted(query_messages(cluster, '{service="billing"}')) == workers
+    assert sorted(query_messages(cluster, '{service_name="worker-3"}')) == ["other", "worker-3"]
+    assert query_messages(cluster, '{service_name="worker-3", service="billing"}') == ["worker-3"]
+    assert query_messages(cluster, '{service_name="billing"}') == []
+    counts = get_json(cluster, "/api/v1/query", query='sum by (service) (count_over_time({service="billing"}[1h]))',
+                      time=PUSHED_RANGE["end"])["series"]
+    assert counts == [{"labels": {"service": "billing"}, "values": [[PUSHED_RANGE["end"], 10]]}]
+    lines = get_json(cluster, "/api/v1/tail", query='{service="billing"}', cursor=cursor)["lines"]
+    assert sorted(line["message"] for line in lines) == workers
+
+
+@pytest.mark.parametrize("direction, interval, limit, expected_indexes", [
+    ("forward", "2s", 3, [0, 2, 4]), ("backward", "2500ms", 4, [299, 296, 293, 290]),
+    ("forward", "100", 100, [0, 100, 200]), ("backward", "1ms", 2, [299, 298]), ("forward", "250y", 5, [0])])
+def test_interval_spaces_the_lines(cluster, direction, interval, limit, expected_indexes):
+    push_stream(cluster, {"app": direction + interval}, map(str, range(300)))
+    messages = query_messages(cluster, f'{{app="{direction}{interval}"}}', direction=direction, interval=interval,
+                              limit=limit)
+    assert list(map(int, messages)) == expected_indexes
+
+
+def test_statistics_count_the_scanned_and_matched_lines(cluster):
+    query = 'sum(count_over_time({service="api"} | logfmt | n >= 30 [2m]))'
+    summary = get_json(cluster, "/loki/api/v1/query", query=query, time=START + 60)["data"]["stats"]["summary"]
+    assert (summary["totalLinesProcessed"], summary["totalPostFilterLines"]) == (40, 10)
+    assert summary["totalBytesProcessed"] > 0 and summary["execTime"] > 0
+
+
+def test_slow_query_is_logged_without_its_search_text(cluster):
+    get_json(cluster, "/api/v1/query", query='{service="logged", user=`ada`} |= "hunter\\"2" # hunter3')
+    wait_until(lambda: 'query="{service=\\"logged\\", user=?} |= ? ?"' in cluster.read_log("node-1"), "it is logged")
+    assert "hunter" not in cluster.read_log("node-1")

@@ -34,6 +34,53 @@ TEST(AccessControlTest, TokenHasOnlyItsOwnRights) {
   EXPECT_EQ(authorize_headers(access, headers, Right::kAdmin), "forbidden");
 }
 
+class TenantTest : public testing::Test {
+ protected:
+  // Returns the tenant, or the name of the error.
+  std::string resolve_tenant(std::string_view secret, std::initializer_list<std::string> names) const {
+    HttpRequest request{.headers = {{"authorization", fmt::format("Bearer {}-secret-0123456789", secret)}}};
+    for (const std::string& name : names) request.headers.emplace_back("x-scope-orgid", name);
+    const Result<std::string> tenant = access.resolve_tenant(request, route, supports_tenants);
+    return tenant ? *tenant : std::string(get_error_name(tenant.get_error().code));
+  }
+
+  static std::string make_token_file(std::string_view binding) {
+    return fmt::format("{}[[tokens]]\nsecret = 'bound-secret-0123456789'\nrights = ['query']\n{}", kTokenFile, binding);
+  }
+
+  const AccessControl access{parse_token_file(make_token_file("tenants = ['a', 'b']")), ""};
+  Route route{.right = Right::kQuery, .is_tenant_scoped = true};
+  bool supports_tenants = true;
+};
+
+TEST_F(TenantTest, UnboundTokenReachesEveryTenant) {
+  EXPECT_EQ(resolve_tenant("insert", {}), "");
+  EXPECT_EQ(resolve_tenant("insert", {"default"}), "");
+  EXPECT_EQ(resolve_tenant("insert", {"c"}), "c");
+  EXPECT_EQ(resolve_tenant("insert", {"c", "d"}), "bad_request");
+}
+
+TEST_F(TenantTest, BoundTokenReachesOnlyItsTenants) {
+  EXPECT_EQ(resolve_tenant("bound", {}), "a");
+  EXPECT_EQ(resolve_tenant("bound", {""}), "a");
+  EXPECT_EQ(resolve_tenant("bound", {"b"}), "b");
+  for (const char* name : {"c", "A", "default"}) EXPECT_EQ(resolve_tenant("bound", {name}), "forbidden");
+  route.is_tenant_scoped = false;
+  EXPECT_EQ(resolve_tenant("bound", {"a"}), "forbidden");
+}
+
+TEST_F(TenantTest, BoundTokenWaitsForTheUpgrade) {
+  supports_tenants = false;
+  EXPECT_EQ(resolve_tenant("insert", {"c"}), "");
+  EXPECT_EQ(resolve_tenant("bound", {}), "data_unavailable");
+}
+
+TEST_F(TenantTest, InvalidBindingIsRefused) {
+  for (const char* binding : {"tenant = 'a'", "tenants = 'a'", "tenants = []", "tenants = ['']", "tenants = [1]"}) {
+    EXPECT_THROW(parse_token_file(make_token_file(binding)), Failure) << binding;
+  }
+}
+
 TEST(AccessControlTest, MissingOrWrongTokenIsUnauthorized) {
   const AccessControl access(parse_token_file(kTokenFile), "");
   EXPECT_EQ(authorize_headers(access, {}, Right::kNone), "ok");

@@ -1,0 +1,66 @@
+"""Every accepted line can be read back through each endpoint, in memory that does not grow with the result."""
+
+import contextlib
+import json
+import time
+
+import pytest
+from local_cluster import LocalCluster, make_lines
+from web_socket_client import WebSocketClient
+
+BASE_PORT = 7350
+MEBIBYTE = 1 << 20
+LINE_COUNT = 100_000
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("large"), BASE_PORT) as running_cluster:
+        running_cluster.run_command("insert", stdin=make_lines("wide", LINE_COUNT).replace(b"line ", b"x" * 1000))
+        yield running_cluster
+
+
+def test_slow_clients_hold_a_page_each(cluster):
+    initial_bytes = cluster.read_metric("wintrail_memory_live_bytes")
+    with contextlib.ExitStack() as stack:
+        responses = []
+        for _ in range(80):
+            connection = stack.enter_context(contextlib.closing(cluster.open_connection()))
+            connection.request("GET", f"/api/v1/query?query={{service=%22wide%22}}&limit={LINE_COUNT}")
+            responses.append(connection.getresponse())
+        assert {response.status for response in responses} == {200}
+        # The 80 results together have 8 GB.
+        assert cluster.read_metric("wintrail_memory_live_bytes") - initial_bytes < 1024 * MEBIBYTE
+        cluster.run_command("insert", stdin=json.dumps({"service": "wide", "time": time.time() - 600}).encode())
+        answer = json.loads(responses[-1].read())
+    # The later pages reflect the positions of the first, which lack the last insert.
+    assert sorted(line["index"] for line in answer["lines"]) == list(range(LINE_COUNT))
+    assert answer["next_cursor"] is None
+
+
+def test_loki_result_of_several_pages_is_complete(cluster):
+    data = cluster.send_request("GET", "/loki/api/v1/query_range", query='{service="wide"} |= "xxx" | drop index',
+                                limit=20_000).parse_json()["data"]
+    entries = [value for stream in data["result"] for value in stream["values"]]
+    assert len({text for _, text in entries}) == data["stats"]["summary"]["totalEntriesReturned"] == 20_000
+    assert entries == sorted(entries, key=lambda entry: -int(entry[0]))
+
+
+def test_line_of_50_megabytes_of_nul_bytes_is_readable(cluster):
+    query = '{service="truncated"}'
+    messages = ["before", "\0" * 50_000_000 + "text", "after"]
+    cursor = cluster.send_request("GET", "/api/v1/tail", query=query).parse_json()["next_cursor"]
+    with WebSocketClient(BASE_PORT, "/loki/api/v1/tail", query=query) as tail:
+        assert cluster.send_request("POST", "/api/v1/insert", "\n".join(messages), service="truncated").status == 200
+        received = []
+        while len(received) < len(messages):
+            streams = json.loads(tail.read_non_ping_message()[1])["streams"]
+            received += [value[1] for stream in streams for value in stream["values"]]
+    polled = []
+    while len(polled) < len(messages):
+        answer = cluster.send_request("GET", "/api/v1/tail", query=query, cursor=cursor).parse_json()
+        polled += [line["message"] for line in answer["lines"]]
+        cursor = answer["next_cursor"]
+    exported = [line["message"] for line in cluster.export_lines("truncated")]
+    # A failed comparison of the lists would print 300 MB.
+    assert [texts == messages for texts in (received, polled, exported)] == [True] * 3
