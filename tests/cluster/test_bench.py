@@ -25,13 +25,14 @@ def run_bench(*arguments, expected_exit_code=0):
 def test_reports_of_two_generators_merge(cluster, tmp_path):
     paths = [tmp_path / f"{index}.json" for index in range(2)]
     for index, path in enumerate(paths):
-        run_bench("run", "--cluster-dir", cluster.directory, *SMALL_LOAD, "--shape", "mixed", "--skew-fraction", 0.01,
+        run_bench("run", "--cluster-dir", cluster.directory, *SMALL_LOAD, "--scan-interval", "500ms",
                   "--duration", "4s", "--query-rate", 200, "--storm-rate", 1000, "--storm-start", "1s",
                   "--storm-duration", "1s", "--generator-index", index, "--generator-count", 2, "--json", path)
     run_bench("merge", *paths, "--json", tmp_path / "merged.json")
     counters = json.loads((tmp_path / "merged.json").read_text())["counters"]
     assert counters["audited_lines"] == counters["acknowledged_lines"] == pytest.approx(9000, abs=50)
     assert counters["checked_answers"] > 100
+    assert {"status_by_route", "full_scan"} <= json.loads((tmp_path / "merged.json").read_text())["latencies"].keys()
     assert counters["wrong_answers"] == counters["failed_queries"] == 0
 
 

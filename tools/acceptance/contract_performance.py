@@ -34,7 +34,8 @@ _QUERIES = [("M4", 0.05, 55, '{service="SERVICE"}'),
 def _start_load(cluster: LocalCluster, seconds: int) -> subprocess.Popen[bytes]:
     return subprocess.Popen([cluster.binary.with_name("wintrail-bench"), "run", "--cluster-dir", cluster.directory,
                              "--rate", str(_LINE_RATE), "--services", "3000", "--senders", "400", "--query-rate", "0",
-                             "--duration", f"{seconds}s"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+                             "--shape", "standard", "--duration", f"{seconds}s"],
+                            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
 
 def _restart_nodes(cluster: LocalCluster, node_flags: str) -> None:

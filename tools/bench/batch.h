@@ -21,6 +21,23 @@ Level parse_level(std::string_view name);
 inline constexpr std::array<std::string_view, 6> kSearchTerms = {"timeout",   "failed", "aborted",
                                                                  "completed", "GET /",  "OutOfMemory"};
 
+// A host's class is the value of its name's last hexadecimal digit, modulo this.
+inline constexpr size_t kHostClassCount = 8;
+inline constexpr size_t kRouteCount = 8;
+// The first duration of each class but the first. They are close to the 99th percentile, so that they check it tightly.
+inline constexpr std::array<uint32_t, 7> kDurationBoundsMs = {2000, 2450, 2560, 2587, 2615, 2720, 3100};
+
+// Where a line has the values of its request: nowhere, in fields, or in a message of JSON or logfmt.
+enum class RequestFormat : uint8_t { kNone, kFields, kJson, kLogfmt };
+
+struct RequestFacts {
+  RequestFormat format = RequestFormat::kNone;
+  uint8_t route_index = 0;
+  uint8_t duration_class = 0;
+  bool is_server_error = false;
+  bool is_tracked_customer = false;
+};
+
 struct LineRecord {
   int64_t timestamp_ns = 0;
   uint32_t message_hash = 0;
@@ -28,6 +45,9 @@ struct LineRecord {
   Level level = Level::kOther;
   // Bit i is set if the message contains kSearchTerms[i].
   uint8_t search_term_bits = 0;
+  // Only generated lines have these two.
+  uint8_t host_class = 0;
+  RequestFacts request;
 
   bool has_search_term(size_t term_index) const { return ((search_term_bits >> term_index) & 1U) != 0; }
 };

@@ -47,6 +47,8 @@ class CheckedQuery {
 // Returns `text` as a LogQL string literal.
 std::string quote_string(std::string_view text);
 std::string make_service_selector(std::string_view service);
+// Selects the lines of `service`, and makes labels of the values of their requests.
+std::string make_request_pipeline(const Ledger& ledger, ServiceIndex service);
 
 // Log queries.
 std::unique_ptr<CheckedQuery> make_newest_lines_query(const Ledger& ledger, ServiceIndex service, LineFilter filter,
@@ -59,10 +61,18 @@ std::unique_ptr<CheckedQuery> make_content_query(const Ledger& ledger, std::stri
 
 // Metric queries.
 std::unique_ptr<CheckedQuery> make_level_counts_query(const Ledger& ledger, ServiceIndex service, int64_t now_ns);
-// Counts kSearchTerms[term_index]. A comment makes the text unique, so that no count is reused from an earlier query.
+// Counts kSearchTerms[term_index]. A second filter, which every line passes, makes the query one that was never seen.
 std::unique_ptr<CheckedQuery> make_substring_count_query(const Ledger& ledger, ServiceIndex service, size_t term_index,
                                                          int64_t now_ns);
 std::unique_ptr<CheckedQuery> make_top_errors_query(const Ledger& ledger, int64_t now_ns);
+// The same for lines whose field `status` is 500 or more, in the last five minutes.
+std::unique_ptr<CheckedQuery> make_top_statuses_query(const Ledger& ledger, int64_t now_ns);
+// The same as make_substring_count_query for all services.
+std::unique_ptr<CheckedQuery> make_full_scan_query(const Ledger& ledger, size_t term_index, int64_t now_ns);
+// These three need generated lines, and the last two a service with requests.
+std::unique_ptr<CheckedQuery> make_errors_by_host_query(const Ledger& ledger, ServiceIndex service, int64_t now_ns);
+std::unique_ptr<CheckedQuery> make_status_by_route_query(const Ledger& ledger, ServiceIndex service, int64_t now_ns);
+std::unique_ptr<CheckedQuery> make_percentile_query(const Ledger& ledger, ServiceIndex service, int64_t now_ns);
 // Counts the lines of every service in `bucket`. `selector` must match all of the ledger's services.
 std::unique_ptr<CheckedQuery> make_audit_query(const Ledger& ledger, std::string_view selector, Bucket bucket,
                                                int64_t now_ns);

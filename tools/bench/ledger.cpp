@@ -26,6 +26,10 @@ void count_line(LineCounts& counts, const LineRecord& record, int increment) {
   for (uint8_t bits = record.search_term_bits; bits != 0; bits &= bits - 1) {
     counts.by_search_term[std::countr_zero(bits)] += increment;
   }
+  if (record.level == Level::kError) counts.errors_by_host_class[record.host_class] += increment;
+  if (record.request.format == RequestFormat::kNone) return;
+  counts.by_duration_class[record.request.duration_class] += increment;
+  if (record.request.is_server_error) counts.server_errors_by_route[record.request.route_index] += increment;
 }
 
 }  // namespace
@@ -59,7 +63,9 @@ struct alignas(64) Ledger::ServiceState {
   std::atomic<const RecentLines::Entry*> next_entry = nullptr;
   RecentLines recent_lines;
   std::vector<BucketState> buckets;  // Ascending.
+  std::atomic<RequestFormat> request_format = RequestFormat::kNone;
   RecentLines recent_errors;
+  RecentLines customer_lines;
   std::string name;
 };
 
@@ -91,6 +97,8 @@ std::optional<ServiceIndex> Ledger::find_service(std::string_view name) const {
 }
 
 const std::string& Ledger::get_service_name(ServiceIndex service) const { return services_[service]->name; }
+
+RequestFormat Ledger::get_request_format(ServiceIndex service) const { return services_[service]->request_format; }
 
 std::optional<ServiceIndex> Ledger::draw_service(Random& random) const {
   const uint64_t sample_count = (sent_line_count_ + kServiceSampleStride - 1) / kServiceSampleStride;
@@ -132,6 +140,8 @@ BatchId Ledger::record_sent(const Batch& batch, int64_t now_ns) {
     state.next_entry.store(std::to_address(state.recent_lines.get_entries().end()), std::memory_order_relaxed);
     if (record.level == Level::kError && record.has_search_term(0))
       state.recent_errors.add_line(entry, history_, now_ns);
+    if (record.request.format != RequestFormat::kNone) state.request_format.store(record.request.format, std::memory_order_relaxed);
+    if (record.request.is_tracked_customer) state.customer_lines.add_line(entry, history_, now_ns);
     newest_ns = std::max(newest_ns, std::min(record.timestamp_ns, now_ns));
   });
   // A lost update only ends the query range one bucket early, for a moment.
@@ -197,7 +207,7 @@ SentLines Ledger::get_sent_lines(ServiceIndex service, LineFilter filter, int64_
   const int64_t expiry_ns = get_expiry_ns(query_start_ns);
   ServiceState& state = *services_[service];
   const std::lock_guard lock(state.mutex);
-  const RecentLines& recent = filter == LineFilter::kAll ? state.recent_lines : state.recent_errors;
+  const RecentLines& recent = filter == LineFilter::kAll ? state.recent_lines : filter == LineFilter::kTrackedCustomer ? state.customer_lines : state.recent_errors;
   SentLines sent{.floor_ns = recent.get_floor_ns()};
   for (const RecentLines::Entry& entry : recent.get_entries()) {
     if (entry.timestamp_ns < start_ns || entry.timestamp_ns >= end_ns) continue;

@@ -34,13 +34,16 @@ struct BucketRange {
 struct LineCounts {
   std::array<uint32_t, kLevelNames.size() + 1> by_level{};
   std::array<uint32_t, kSearchTerms.size()> by_search_term{};
+  std::array<uint32_t, kDurationBoundsMs.size() + 1> by_duration_class{};
+  std::array<uint32_t, kHostClassCount> errors_by_host_class{};
+  std::array<uint32_t, kRouteCount> server_errors_by_route{};
 
   uint64_t get_total() const;
   uint32_t get_level_count(Level level) const { return by_level[static_cast<size_t>(level)]; }
 };
 using BucketCounts = std::vector<std::pair<Bucket, LineCounts>>;
 
-enum class LineFilter : uint8_t { kAll, kErrorsWithSearchTerm };
+enum class LineFilter : uint8_t { kAll, kErrorsWithSearchTerm, kTrackedCustomer };
 
 struct SentLine {
   int64_t timestamp_ns;
@@ -73,6 +76,8 @@ class Ledger {
   std::optional<ServiceIndex> add_service(std::string_view name);
   std::optional<ServiceIndex> find_service(std::string_view name) const;
   const std::string& get_service_name(ServiceIndex service) const;
+  // kNone until a line with a request has been sent.
+  RequestFormat get_request_format(ServiceIndex service) const;
   ServiceIndex get_service_count() const { return service_count_; }
   // Samples by recent traffic. Returns std::nullopt if nothing was sent.
   std::optional<ServiceIndex> draw_service(Random& random) const;

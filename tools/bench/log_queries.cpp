@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "bench/checked_query.h"
+#include "bench/requests.h"
 #include "common/timestamp.h"
 
 namespace wintrail::bench {
@@ -36,6 +37,9 @@ class NewestLinesQuery final : public CheckedQuery {
     std::string query = filter == LineFilter::kAll ? make_service_selector(name)
                                                    : fmt::format(R"({{service={}, level="error"}} |= "{}")",
                                                                  quote_string(name), kSearchTerms[0]);
+    if (filter == LineFilter::kTrackedCustomer) {
+      query = fmt::format(R"({} | customer_id="{}")", make_request_pipeline(ledger, service), kTrackedCustomer);
+    }
     parameters_ = make_log_parameters(std::move(query), range_.get_start_ns(), range_.get_end_ns(), kNewestLineCount);
   }
 
@@ -71,8 +75,12 @@ class NewestLinesQuery final : public CheckedQuery {
       result.add_problem(fmt::format("line is out of order or out of range: {:.300}", json::serialize(line)));
     }
     if (get_text_field(line, "service") != ledger_.get_service_name(service_) ||
-        (filter_ != LineFilter::kAll && (record.level != Level::kError || !record.has_search_term(0)))) {
+        (filter_ == LineFilter::kErrorsWithSearchTerm && (record.level != Level::kError || !record.has_search_term(0)))) {
       result.add_problem(fmt::format("line does not match the query: {:.300}", json::serialize(line)));
+    }
+    if (filter_ == LineFilter::kTrackedCustomer && get_text_field(line, "customer_id") != kTrackedCustomer &&
+        get_text_field(line, "message").find(kTrackedCustomer) == std::string_view::npos) {
+      result.add_problem(fmt::format("line is of another customer: {:.300}", json::serialize(line)));
     }
     return record;
   }

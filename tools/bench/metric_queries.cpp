@@ -1,9 +1,8 @@
 #include <algorithm>
 #include <boost/json/value.hpp>
-#include <cmath>
-#include <functional>
+#include <numeric>
 
-#include "bench/checked_query.h"
+#include "bench/metric_query.h"
 #include "common/timestamp.h"
 
 namespace wintrail::bench {
@@ -15,31 +14,8 @@ constexpr size_t kTopServiceCount = 10;
 // The ledger lists services roughly by traffic. Reading the lower bounds of all would delay the query.
 constexpr ServiceIndex kTopCandidateCount = 256;
 
-using CountSelector = std::function<uint64_t(const LineCounts&)>;
-using CountsByBucket = std::map<Bucket, uint64_t>;
-
-NameValuePairs make_range_parameters(std::string query, BucketRange range) {
-  return {{"query", std::move(query)},
-          {"start", format_rfc3339(range.first * kBucketNs)},
-          {"end", format_rfc3339((range.last * kBucketNs) + kSecondNs)},
-          {"step", "60s"}};
-}
-
 NameValuePairs make_instant_parameters(std::string query, BucketRange range) {
   return {{"query", std::move(query)}, {"time", format_rfc3339(range.last * kBucketNs)}};
-}
-
-std::string_view get_label(const json::value& series, std::string_view name) {
-  const json::value* value = series.at("labels").as_object().if_contains(name);
-  return value != nullptr ? std::string_view(value->as_string()) : std::string_view();
-}
-
-void add_series_values(const json::value& series, CountsByBucket& counts) {
-  for (const json::value& point : series.at("values").as_array()) {
-    const int64_t time_ns = std::llround(point.at(0).to_number<double>()) * kSecondNs;
-    if (time_ns % kBucketNs != 0) throw std::runtime_error("a point is not on a step");
-    counts[get_bucket(time_ns)] += point.at(1).to_number<uint64_t>();
-  }
 }
 
 uint64_t get_instant_value(const json::value& series) { return series.at("values").at(0).at(1).to_number<uint64_t>(); }
@@ -60,43 +36,16 @@ CountSelector select_possible_level(Level level) {
   };
 }
 
-class MetricQuery : public CheckedQuery {
- protected:
-  MetricQuery(const Ledger& ledger, BucketRange range) : ledger_(ledger), range_(range) {}
+// The excluded word is in no line, and differs for each `now_ns`.
+std::string make_unseen_filters(size_t term_index, int64_t now_ns) {
+  std::string word = "q";
+  for (Random random(now_ns); word.size() < 10;) word += static_cast<char>('g' + random.draw_below(20));
+  return fmt::format(R"(|= {} != "{}")", quote_string(kSearchTerms[term_index]), word);
+}
 
-  struct Comparison {
-    uint64_t acknowledged = 0;
-    uint64_t sent = 0;
-    uint64_t returned = 0;
-  };
-
-  void check_count(const Comparison& count, std::string_view subject, Bucket bucket, CheckResult& result) const {
-    result.required_line_count += count.acknowledged;
-    if (count.returned < count.acknowledged) {
-      result.missing_line_count += count.acknowledged - count.returned;
-    } else if (count.returned > count.sent && ledger_.knows_all_lines()) {
-      result.excess_line_count += count.returned - count.sent;
-    } else {
-      return;
-    }
-    if (!result.is_correct()) return;
-    result.add_problem(fmt::format("the count of {} at {} is {}, with {} acknowledged and {} sent", subject,
-                                   format_rfc3339(bucket * kBucketNs), count.returned, count.acknowledged, count.sent));
-  }
-
-  void check_series(const CountsByBucket& returned, const BucketCounts& acknowledged, const CountSelector& select_lower,
-                    const BucketCounts& sent, const CountSelector& select_upper, std::string_view subject,
-                    CheckResult& result) const {
-    std::map<Bucket, Comparison> comparisons;
-    for (const auto& [bucket, count] : returned) comparisons[bucket].returned = count;
-    for (const auto& [bucket, counts] : acknowledged) comparisons[bucket].acknowledged = select_lower(counts);
-    for (const auto& [bucket, counts] : sent) comparisons[bucket].sent = select_upper(counts);
-    for (const auto& [bucket, comparison] : comparisons) check_count(comparison, subject, bucket, result);
-  }
-
-  const Ledger& ledger_;
-  const BucketRange range_;
-};
+CountSelector select_search_term(size_t term_index) {
+  return [term_index](const LineCounts& counts) { return counts.by_search_term[term_index]; };
+}
 
 class LevelCountsQuery final : public MetricQuery {
  public:
@@ -136,12 +85,10 @@ class SubstringCountQuery final : public MetricQuery {
   SubstringCountQuery(const Ledger& ledger, ServiceIndex service, size_t term_index, int64_t now_ns)
       : MetricQuery(ledger, ledger.get_last_hour()),
         service_(service),
-        select_count_([term_index](const LineCounts& counts) { return counts.by_search_term[term_index]; }),
+        select_count_(select_search_term(term_index)),
         acknowledged_(sum_counts(ledger.get_acknowledged_counts(service, range_, now_ns), select_count_)) {
     const std::string selector = make_service_selector(ledger.get_service_name(service));
-    parameters_ = make_instant_parameters(fmt::format("sum(count_over_time({} # {}\n|= {} [1h]))", selector, now_ns,
-                                                      quote_string(kSearchTerms[term_index])),
-                                          range_);
+    parameters_ = make_instant_parameters(fmt::format("sum(count_over_time({} {} [1h]))", selector, make_unseen_filters(term_index, now_ns)), range_);
   }
 
  private:
@@ -157,16 +104,23 @@ class SubstringCountQuery final : public MetricQuery {
   uint64_t acknowledged_;
 };
 
-class TopErrorsQuery final : public MetricQuery {
+class TopServicesQuery final : public MetricQuery {
  public:
-  TopErrorsQuery(const Ledger& ledger, int64_t now_ns) : MetricQuery(ledger, ledger.get_last_hour()) {
+  struct Subject {
+    std::string log_query;
+    CountSelector select_lower;
+    CountSelector select_upper;
+    // The counts of other services are 0.
+    std::optional<RequestFormat> request_format;
+  };
+
+  TopServicesQuery(const Ledger& ledger, BucketRange range, Subject subject, int64_t now_ns)
+      : MetricQuery(ledger, range), subject_(std::move(subject)) {
     for (ServiceIndex service = 0; service < std::min(ledger.get_service_count(), kTopCandidateCount); ++service) {
-      acknowledged_[service] =
-          sum_counts(ledger.get_acknowledged_counts(service, range_, now_ns), select_certain_level(Level::kError));
+      acknowledged_[service] = count_lines(service, ledger.get_acknowledged_counts(service, range_, now_ns), subject_.select_lower);
     }
-    parameters_ = make_instant_parameters(
-        fmt::format(R"(topk({}, sum by (service) (count_over_time({{level="error"}}[1h]))))", kTopServiceCount),
-        range_);
+    parameters_ = make_instant_parameters(fmt::format("topk({}, sum by (service) (count_over_time({}[{}m])))", kTopServiceCount,
+                    subject_.log_query, range.last - range.first + 1), range_);
   }
 
  private:
@@ -182,18 +136,24 @@ class TopErrorsQuery final : public MetricQuery {
       least_count = std::min(least_count, get_instant_value(series));
       const std::optional<ServiceIndex> service = ledger_.find_service(name);
       if (!service) continue;
-      const uint64_t sent = sum_counts(ledger_.get_sent_counts(*service, range_), select_possible_level(Level::kError));
+      const uint64_t sent = count_lines(*service, ledger_.get_sent_counts(*service, range_), subject_.select_upper);
       check_count({omitted[*service], sent, get_instant_value(series)}, name, range_.last, result);
       omitted.erase(*service);
     }
     for (const auto& [service, count] : omitted) {
       if (count <= least_count) continue;
       result.missing_line_count += count - least_count;
-      result.add_problem(fmt::format("service {} has {} acknowledged errors but ranks below a count of {}",
+      result.add_problem(fmt::format("service {} has {} acknowledged lines but ranks below a count of {}",
                                      ledger_.get_service_name(service), count, least_count));
     }
   }
 
+  uint64_t count_lines(ServiceIndex service, const BucketCounts& counts, const CountSelector& select_count) const {
+    const bool can_match = !subject_.request_format || ledger_.get_request_format(service) == subject_.request_format;
+    return can_match ? sum_counts(counts, select_count) : 0;
+  }
+
+  Subject subject_;
   std::map<ServiceIndex, uint64_t> acknowledged_;
 };
 
@@ -236,7 +196,23 @@ std::unique_ptr<CheckedQuery> make_substring_count_query(const Ledger& ledger, S
 }
 
 std::unique_ptr<CheckedQuery> make_top_errors_query(const Ledger& ledger, int64_t now_ns) {
-  return std::make_unique<TopErrorsQuery>(ledger, now_ns);
+  TopServicesQuery::Subject subject{R"({level="error"})", select_certain_level(Level::kError), select_possible_level(Level::kError)};
+  return std::make_unique<TopServicesQuery>(ledger, ledger.get_last_hour(), std::move(subject), now_ns);
+}
+
+std::unique_ptr<CheckedQuery> make_top_statuses_query(const Ledger& ledger, int64_t now_ns) {
+  const auto select_count = [](const LineCounts& counts) {
+    return std::reduce(counts.server_errors_by_route.begin(), counts.server_errors_by_route.end());
+  };
+  TopServicesQuery::Subject subject{"{} | status >= 500 ", select_count, select_count, RequestFormat::kFields};
+  const Bucket last = ledger.get_last_hour().last;
+  return std::make_unique<TopServicesQuery>(ledger, BucketRange{last - 4, last}, std::move(subject), now_ns);
+}
+
+std::unique_ptr<CheckedQuery> make_full_scan_query(const Ledger& ledger, size_t term_index, int64_t now_ns) {
+  TopServicesQuery::Subject subject{fmt::format("{{}} {} ", make_unseen_filters(term_index, now_ns)),
+                                    select_search_term(term_index), select_search_term(term_index)};
+  return std::make_unique<TopServicesQuery>(ledger, ledger.get_last_hour(), std::move(subject), now_ns);
 }
 
 std::unique_ptr<CheckedQuery> make_audit_query(const Ledger& ledger, std::string_view selector, Bucket bucket,

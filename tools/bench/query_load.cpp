@@ -27,9 +27,19 @@ std::unique_ptr<CheckedQuery> draw_id_lookup(const Ledger& ledger, Random& rando
   return nullptr;
 }
 
+// Samples by traffic, among the services that the query applies to.
+std::optional<ServiceIndex> draw_service(Series series, const Ledger& ledger, Random& random) {
+  const bool needs_requests = series == Series::kStatusByRoute || series == Series::kCustomerLines || series == Series::kPercentile;
+  for (int draw = 0; draw < kMaxSampleDraws; ++draw) {
+    const std::optional<ServiceIndex> service = ledger.draw_service(random);
+    if (!service || !needs_requests || ledger.get_request_format(*service) != RequestFormat::kNone) return service;
+  }
+  return std::nullopt;
+}
+
 // Returns null if nothing suitable has been sent yet.
 std::unique_ptr<CheckedQuery> draw_query(Series series, const Ledger& ledger, Random& random) {
-  const std::optional<ServiceIndex> service = ledger.draw_service(random);
+  const std::optional<ServiceIndex> service = draw_service(series, ledger, random);
   if (!service) return nullptr;
   const int64_t now_ns = get_now_ns();
   switch (series) {
@@ -43,6 +53,18 @@ std::unique_ptr<CheckedQuery> draw_query(Series series, const Ledger& ledger, Ra
       return make_substring_count_query(ledger, *service, random.draw_below(kSearchTerms.size()), now_ns);
     case Series::kTopErrors:
       return make_top_errors_query(ledger, now_ns);
+    case Series::kErrorsByHost:
+      return make_errors_by_host_query(ledger, *service, now_ns);
+    case Series::kStatusByRoute:
+      return make_status_by_route_query(ledger, *service, now_ns);
+    case Series::kCustomerLines:
+      return make_newest_lines_query(ledger, *service, LineFilter::kTrackedCustomer, now_ns);
+    case Series::kTopStatuses:
+      return make_top_statuses_query(ledger, now_ns);
+    case Series::kPercentile:
+      return make_percentile_query(ledger, *service, now_ns);
+    case Series::kFullScan:
+      return make_full_scan_query(ledger, random.draw_below(kSearchTerms.size()), now_ns);
     default:
       return draw_id_lookup(ledger, random, now_ns);
   }
@@ -73,14 +95,19 @@ Task<> run_query_load(LoadContext context, QueryLoadOptions options) {
   Random random(context.runtime.draw_random());
   TaskGroup<Ok> queries(context.runtime);
   int64_t due_ns = context.schedule.start_ns + options.delay.count();
-  while (co_await wait_until_due(context, due_ns)) {
-    const Series series = draw_series(options.weights, random);
+  int64_t scan_due_ns = options.full_scan_interval > 0s ? due_ns + options.full_scan_interval.count() : INT64_MAX;
+  while (co_await wait_until_due(context, std::min(due_ns, scan_due_ns))) {
+    const Series series = scan_due_ns < due_ns ? Series::kFullScan : draw_series(options.weights, random);
     if (std::unique_ptr<CheckedQuery> query = draw_query(series, context.ledger, random)) {
-      queries.spawn_task(run_query(context, std::move(query), series, random.draw_bits(), due_ns));
+      queries.spawn_task(run_query(context, std::move(query), series, random.draw_bits(), std::min(due_ns, scan_due_ns)));
     }
     // Discards the results of finished queries.
     while (co_await queries.wait_for_result(TimePoint::min())) continue;
-    due_ns += static_cast<int64_t>(-std::log1p(-random.draw_fraction()) / options.queries_per_second * kSecondNs);
+    if (series == Series::kFullScan) {
+      scan_due_ns += options.full_scan_interval.count();
+    } else {
+      due_ns += static_cast<int64_t>(-std::log1p(-random.draw_fraction()) / options.queries_per_second * kSecondNs);
+    }
   }
   while (!queries.empty()) co_await queries.wait_for_result();
 }

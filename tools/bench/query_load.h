@@ -5,14 +5,18 @@
 namespace wintrail::bench {
 
 inline constexpr std::array kQuerySeries = {Series::kNewestLines,    Series::kNewestErrors, Series::kLevelCounts,
-                                            Series::kSubstringCount, Series::kTopErrors,    Series::kIdLookup};
+                                            Series::kSubstringCount, Series::kTopErrors,    Series::kIdLookup, Series::kErrorsByHost, Series::kStatusByRoute, Series::kCustomerLines, Series::kTopStatuses, Series::kPercentile};
+inline constexpr std::array kBasicWeights = {55, 15, 18, 8, 1, 3};
+inline constexpr std::array kIncidentWeights = {33, 10, 11, 5, 3, 5, 9, 10, 6, 2, 6};
 
 struct QueryLoadOptions {
   double queries_per_second = 0;
   // From the start of the run to the first query.
   Duration delay = 2s;
-  // The relative frequency of each of kQuerySeries.
-  std::vector<double> weights = {55, 15, 18, 8, 1, 3};
+  // The relative frequency of each of kQuerySeries. Missing ones are 0.
+  std::vector<double> weights{kBasicWeights.begin(), kBasicWeights.end()};
+  // Between scans of all services, which are sent beside the others; 0 for none.
+  Duration full_scan_interval{};
 };
 
 // Sends queries at Poisson-distributed times until the schedule ends, and checks each answer.

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "bench/clock.h"
+#include "bench/requests.h"
 #include "common/json_text.h"
 #include "common/result.h"
 #include "common/timestamp.h"
@@ -14,6 +15,17 @@ namespace {
 constexpr int64_t kHourNs = 3600 * kSecondNs;
 constexpr double kTraceIdFraction = 0.4;
 constexpr size_t kPrefetchDistance = 2;
+constexpr double kIncidentStackTraceFraction = 0.015;
+constexpr double kIncidentWideEventFraction = 0.02;
+// With each one's share of the traffic.
+constexpr std::array<std::pair<LineShape, double>, 5> kIncidentShapes = {
+    {{LineShape::kJson, 0.17}, {LineShape::kContainer, 0.22}, {LineShape::kLogfmt, 0.14}, {LineShape::kStandard, 0.35}, {LineShape::kRequest, 0.12}}};
+
+RequestFormat get_request_format(LineShape shape) {
+  if (shape == LineShape::kRequest) return RequestFormat::kFields;
+  if (shape == LineShape::kJson) return RequestFormat::kJson;
+  return shape == LineShape::kLogfmt ? RequestFormat::kLogfmt : RequestFormat::kNone;
+}
 
 LineShape draw_mixed_shape(Random& random) {
   const uint64_t percentile = random.draw_below(100);
@@ -30,24 +42,30 @@ Workload::Workload(WorkloadOptions options) : options_(std::move(options)) {
                   "generator index {} must be below the generator count {}, at most {} services",
                   options_.generator_index, options_.generator_count, options_.service_count);
   }
+  const bool is_incident = options_.shape == LineShape::kIncident;
   const auto get_weight = [this](uint32_t rank) { return std::pow(rank + 1.0, -options_.zipf_exponent); };
   double total_weight = 0;
   for (uint32_t rank = 0; rank < options_.service_count; ++rank) total_weight += get_weight(rank);
 
   // Giving each service to the least loaded generator balances them, and every generator computes the same result.
   std::vector<double> generator_shares(options_.generator_count);
+  // Likewise for shapes. A random choice would let the few busiest services decide the mean size of a line.
+  std::array<double, kIncidentShapes.size()> shape_fills{};
   for (uint32_t rank = 0; rank < options_.service_count; ++rank) {
     const auto least_loaded = std::ranges::min_element(generator_shares);
     const double share = get_weight(rank) / total_weight;
     *least_loaded += share;
-    if (least_loaded - generator_shares.begin() == options_.generator_index) add_service(rank, share);
+    const size_t shape_index = std::ranges::min_element(shape_fills) - shape_fills.begin();
+    shape_fills[shape_index] += share / kIncidentShapes[shape_index].second;
+    if (least_loaded - generator_shares.begin() != options_.generator_index) continue;
+    add_service(rank, share, is_incident ? kIncidentShapes[shape_index].first : options_.shape);
   }
   traffic_share_ = generator_shares[options_.generator_index];
   build_alias_table();
-  add_service(options_.service_count, 0);
+  add_service(options_.service_count, 0, is_incident ? LineShape::kStandard : options_.shape);
 }
 
-void Workload::add_service(uint32_t rank, double traffic_share) {
+void Workload::add_service(uint32_t rank, double traffic_share, LineShape shape) {
   Random schema(options_.schema_seed, rank);
   const uint64_t schema_seed = schema.draw_bits();
   const std::string_view noun = rank == options_.service_count ? "storm" : draw_noun(schema);
@@ -55,7 +73,7 @@ void Workload::add_service(uint32_t rank, double traffic_share) {
                        .schema_seed = schema_seed,
                        .messages = MessageMix(schema_seed),
                        .host_count = 2 + (1600 / (rank + 8)),
-                       .shape = options_.shape == LineShape::kMixed ? draw_mixed_shape(schema) : options_.shape,
+                       .shape = shape == LineShape::kMixed ? draw_mixed_shape(schema) : shape,
                        .traffic_share = traffic_share});
 }
 
@@ -112,21 +130,31 @@ std::optional<Batch> LineGenerator::take_batch(const BatchRequest& request) {
 }
 
 int64_t LineGenerator::draw_skew_ns() {
-  const double fraction = workload_.get_options().skew_fraction;
-  if (fraction == 0 || random_.draw_fraction() >= fraction) return 0;
-  return static_cast<int64_t>(random_.draw_below(8 * kHourNs)) - (6 * kHourNs);
+  const WorkloadOptions& options = workload_.get_options();
+  if (options.skew_fraction + options.late_fraction == 0) return 0;
+  const double fraction = random_.draw_fraction();
+  if (fraction < options.skew_fraction) return static_cast<int64_t>(random_.draw_below(8 * kHourNs)) - (6 * kHourNs);
+  if (fraction >= options.skew_fraction + options.late_fraction) return 0;
+  return -static_cast<int64_t>(random_.draw_below(300 * kSecondNs));
 }
 
 void LineGenerator::append_line(Batch& batch, ServiceIndex service_index, int64_t timestamp_ns) {
   const Workload::Service& service = workload_.get_services()[service_index];
   message_.clear();
   Level level = Level::kError;
-  if (service.shape == LineShape::kStackTrace) {
+  const double kind = workload_.get_options().shape == LineShape::kIncident ? random_.draw_fraction() : 0.5;
+  const RequestFormat format = get_request_format(service.shape);
+  std::optional<RequestLine> request;
+  if (service.shape == LineShape::kStackTrace || kind < kIncidentStackTraceFraction) {
     append_stack_trace(message_, service.schema_seed, random_);
+  } else if (format != RequestFormat::kNone) {
+    request.emplace(service.schema_seed, random_).append_message(message_, format);
+    level = request->get_level();
   } else {
     level = service.messages.append_message(message_, random_);
   }
-  batch.records.push_back(describe_line(service_index, timestamp_ns, level, message_));
+  LineRecord& record = batch.records.emplace_back(describe_line(service_index, timestamp_ns, level, message_));
+  if (request) record.request = request->get_facts(format);
 
   std::string& body = batch.body;
   body += R"({"timestamp":")";
@@ -136,6 +164,7 @@ void LineGenerator::append_line(Batch& batch, ServiceIndex service_index, int64_
   body.append(kLevelNames[static_cast<size_t>(level)]).append(R"(","host":")").append(service.name).append("-");
   const uint64_t host_seed = Random(service.schema_seed, random_.draw_below(service.host_count)).draw_bits();
   append_hex(body, host_seed, 5);
+  record.host_class = (host_seed >> 16) % kHostClassCount;
   if (random_.draw_fraction() < kTraceIdFraction) {
     body += R"(","trace_id":")";
     append_hex(body, random_.draw_bits(), 16);
@@ -143,9 +172,10 @@ void LineGenerator::append_line(Batch& batch, ServiceIndex service_index, int64_
   }
   body += R"(","message":)";
   append_json_string(body, message_);
-  if (service.shape == LineShape::kContainer)
+  if (request && format == RequestFormat::kFields) request->append_values(body, format);
+  if (service.shape == LineShape::kContainer || service.shape == LineShape::kJson)
     append_container_fields(body, service.name, service.schema_seed, host_seed);
-  if (service.shape == LineShape::kNested) append_event_fields(body, service.schema_seed, random_);
+  if (service.shape == LineShape::kNested || kind > 1 - kIncidentWideEventFraction) append_event_fields(body, service.schema_seed, random_);
   body += "}\n";
 }
 

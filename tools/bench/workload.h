@@ -9,8 +9,9 @@
 
 namespace wintrail::bench {
 
-// kMixed gives each service one of the other shapes.
-enum class LineShape : uint8_t { kStandard, kContainer, kNested, kStackTrace, kMixed };
+// kMixed gives each service one of the four shapes before it. kIncident gives each one of the small shapes, and makes
+// a few percent of its lines wide events and stack traces.
+enum class LineShape : uint8_t { kStandard, kContainer, kNested, kStackTrace, kMixed, kRequest, kJson, kLogfmt, kIncident };
 
 struct WorkloadOptions {
   LineShape shape = LineShape::kStandard;
@@ -18,6 +19,8 @@ struct WorkloadOptions {
   double zipf_exponent = 1.0;
   // The share of lines whose timestamp is up to six hours late or two hours ahead.
   double skew_fraction = 0;
+  // The share of lines that are up to five minutes late.
+  double late_fraction = 0;
   // Starts each service name. A random one keeps the lines of different runs and generators apart.
   std::string service_prefix;
   // Fixes the services and their log statements. The values in the lines come from each LineGenerator's seed.
@@ -56,7 +59,7 @@ class Workload {
     ServiceIndex alias;
   };
 
-  void add_service(uint32_t rank, double traffic_share);
+  void add_service(uint32_t rank, double traffic_share, LineShape shape);
   void build_alias_table();
 
   WorkloadOptions options_;

@@ -18,7 +18,7 @@ IDLE_MERGE_SECONDS = 25
 # A node returns its free pages after a whole quiet interval of 30 s.
 PURGE_SECONDS = 62
 # The share of one of 60 shards at 2M lines/s.
-SHARD_LOAD = ("--rate", 33_334, "--services", 500, "--senders", 67, "--query-rate", 8)
+SHARD_LOAD = ("--shape", "standard", "--rate", 33_334, "--services", 500, "--senders", 67, "--query-rate", 8)
 # The default caches are still filling at ten times the data, which would hide any growth that has no bound.
 SMALL_CACHES = ("--index-cache", "1MiB", "--granule-cache", 0, "--count-cache", 0, "--template-cache", 0)
 LIVE_SAMPLE_COUNT = 23

@@ -57,7 +57,7 @@ def run_flood(arguments: argparse.Namespace, bench_flags: list[str]) -> Json:
             cluster.drop_caches()
             os.sched_setaffinity(0, cores[:-arguments.cores])
             subprocess.run(cluster.make_bench_command(
-                *workload_flags, "--shared-services", "--senders=100", f"--rate={arguments.rate}",
+                *workload_flags, "--shape=standard", "--shared-services", "--senders=100", f"--rate={arguments.rate}",
                 f"--query-rate={arguments.query_rate}", f"--query-delay={NORMAL_SECONDS}s",
                 f"--duration={NORMAL_SECONDS + arguments.flood_duration}s", f"--json={report_path}",
                 f"--start-time={int(time.time()) + CONNECT_SECONDS}", *bench_flags), stdout=subprocess.DEVNULL)

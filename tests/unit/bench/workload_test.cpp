@@ -39,6 +39,7 @@ TEST(WorkloadTest, ShapesHaveTheirDocumentedSizes) {
   EXPECT_NEAR(estimate_size(LineShape::kContainer), 500, 25);
   EXPECT_NEAR(estimate_size(LineShape::kNested), 2000, 200);
   EXPECT_NEAR(estimate_size(LineShape::kStackTrace), 3000, 500);
+  EXPECT_NEAR(estimate_size(LineShape::kIncident), 450, 50);
 }
 
 TEST(WorkloadTest, TrafficFollowsTheZipfDistribution) {

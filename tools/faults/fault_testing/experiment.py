@@ -70,8 +70,9 @@ class Experiment:
     def run_benchmark(self, name: str, flags: str, urls: list[str] | None = None) -> Iterator[dict[str, Any]]:
         """Runs wintrail-bench, which audits its own lines, during the block. Then fills the dict with its report."""
         report_path = self.settings.output_directory / f"{name}.json"
-        command = [str(self.settings.binary_directory / "wintrail-bench"), "run", "--duration", "24h", "--json",
-                   str(report_path), "--url", ",".join(urls or self.cluster.urls), *self.cluster.credential_flags]
+        command = [str(self.settings.binary_directory / "wintrail-bench"), "run", "--shape", "standard",
+                   "--duration", "24h", "--json", str(report_path), "--url", ",".join(urls or self.cluster.urls),
+                   *self.cluster.credential_flags]
         report: dict[str, Any] = {}
         with report_path.with_suffix(".log").open("w") as log:
             with subprocess.Popen(command + flags.split(), stdout=log, stderr=log) as benchmark:
