@@ -33,3 +33,15 @@ and had the larger index cache.
 
 A refill reads only the blocks of the shard's first reply, so the reported position is exact even if another replica
 answers it.
+
+## Streaming the answer
+
+80 clients that each read 100,000 lines of 1 KB slowly held 8.4 GB, because the finished body was charged to nothing. A line of
+50 MB of NUL bytes could not be read at all: escaping made it 300 MB, past the query's memory and the peer frame.
+
+Charging the body would have bounded the memory by refusing 70 of those 80 clients. Instead the merge of the shards' lines
+now ends a page at about 4 MiB, and the response pulls the next page as the socket drains. Each request carries a byte budget.
+A shard whose next line does not fit returns only its key, and only the shard that blocks the merge may exceed the budget, so
+60 shards with huge lines send one at a time. Control characters travel unescaped, and are escaped a chunk at a time.
+
+The cost: a shard that becomes unavailable after the first page resets the connection, where it used to give a 503.

@@ -53,8 +53,11 @@ std::string normalize_url(std::string url, bool prefers_tls, bool has_token) {
 }  // namespace
 
 ApiClient::ApiClient(EventLoop& loop, const ConnectionOptions& options)
-    : loop_(loop), token_(load_token(options.token_file)), tenant_(options.tenant.empty() ? get_environment_variable("WINTRAIL_TENANT") : options.tenant) {
-  if (std::ranges::any_of(tenant_, absl::ascii_iscntrl)) throw_failure(ErrorCode::kBadRequest, "the tenant must not hold a control character");
+    : loop_(loop),
+      token_(load_token(options.token_file)),
+      tenant_(options.tenant.empty() ? get_environment_variable("WINTRAIL_TENANT") : options.tenant) {
+  if (std::ranges::any_of(tenant_, absl::ascii_iscntrl))
+    throw_failure(ErrorCode::kBadRequest, "the tenant must not hold a control character");
   const std::string ca_file = options.ca_file.empty() ? get_environment_variable("WINTRAIL_CA_FILE") : options.ca_file;
   const std::string default_urls = get_environment_variable("WINTRAIL_URL", kDefaultUrl);
   for (const std::string& list : options.urls.empty() ? std::vector{default_urls} : options.urls) {

@@ -8,6 +8,7 @@ import re
 import socket
 import subprocess
 import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -137,7 +138,8 @@ def test_connections_past_the_limit_are_refused(cluster):
 
 @pytest.mark.parametrize("parameters, expected_word", [
     ({"query": 'sum by (index) (count_over_time({service="wide"}[1h]))'}, "series"),
-    ({"query": '{service="wide"}', "limit": WIDE_LINE_COUNT}, "memory"),
+    ({"query": 'sum by (index) (count_over_time({service="wide"} | index < 900 [2h]))', "step": "1s",
+      "start": int(time.time()), "end": int(time.time()) + 10_000}, "memory"),
     ({"query": '{service="wide"}', "limit": WIDE_LINE_COUNT + 1}, "limit"),
     ({"query": "sum(" * 1000 + "rate({}[1m])" + ")" * 1000}, "64"),
     ({"query": "rate({}[1m])", "step": "1ms"}, "step"),

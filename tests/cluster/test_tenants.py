@@ -16,8 +16,8 @@ SERVICES = ["api", "b", "bapi", "web"]
 SHARED_ID = "4bf92f3577b34da6"
 SELECTORS = ["{}", '{service="api"}', '{service=~".+"}', '{service_name=~"b.*"}', '{service!="web"}', '{level="error"}',
              '{pod="pod-1"}', '{service="billing"}', f'{{trace_id="{SHARED_ID}"}}', '{service=~"(?s).*api"}']
-STAGES = ["", '|= "timeout"', '!= "timeout"', '|= "ms=1"', f'|~ `\\b{SHARED_ID}\\b`', '| logfmt | ms > 3 | __error__=""',
-          '| detected_level="error"']
+STAGES = ["", '|= "timeout"', '!= "timeout"', '|= "ms=1"', f'|~ `\\b{SHARED_ID}\\b`',
+          '| logfmt | ms > 3 | __error__=""', '| detected_level="error"']
 METRICS = ["sum(count_over_time(%s[1m]))", "sum by (level) (count_over_time(%s[10s]))", "rate(%s[20s])",
            "topk(9, sum by (service) (bytes_over_time(%s[1m])))", "sum by (pod, owner) (count_over_time(%s[1m]))",
            'max(max_over_time(%s | logfmt | unwrap ms | __error__="" [1m]))', "absent_over_time(%s[1s])"]

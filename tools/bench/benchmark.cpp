@@ -46,15 +46,16 @@ BenchmarkOptions complete_options(BenchmarkOptions options) {
   options.inserts.is_closed_loop |= options.senders.kind == ClientKind::kShipper;
   options.queries.queries_per_second /= options.workload.generator_count;
   if (options.workload.generator_index != 0) {
- options.storm_lines_per_second = 0;
- options.queries.full_scan_interval = 0s;
-}
+    options.storm_lines_per_second = 0;
+    options.queries.full_scan_interval = 0s;
+  }
   if (!options.input_paths.empty()) {
     if (options.senders.kind == ClientKind::kDirect || options.storm_lines_per_second > 0) {
       throw_failure(ErrorCode::kBadRequest, "--clients direct and --storm-rate need generated lines, not --input");
     }
     if (options.queries.weights.size() > kBasicWeights.size()) {
-      throw_failure(ErrorCode::kBadRequest, "with --input, --query-mix takes only the first {} weights", kBasicWeights.size());
+      throw_failure(ErrorCode::kBadRequest, "with --input, --query-mix takes only the first {} weights",
+                    kBasicWeights.size());
     }
     options.ledger.has_distinct_lines = false;
     // Generators that replay may share services.

@@ -36,7 +36,9 @@ std::string make_service_selector(std::string_view service) {
 std::string make_request_pipeline(const Ledger& ledger, ServiceIndex service) {
   const RequestFormat format = ledger.get_request_format(service);
   // Stack traces are not JSON.
-  const char* parser = format == RequestFormat::kJson ? R"( | json | __error__="")" : format == RequestFormat::kLogfmt ? " | logfmt" : "";
+  const char* parser = format == RequestFormat::kJson     ? R"( | json | __error__="")"
+                       : format == RequestFormat::kLogfmt ? " | logfmt"
+                                                          : "";
   return make_service_selector(ledger.get_service_name(service)) + parser;
 }
 

@@ -22,12 +22,14 @@ class GroupedCountsQuery final : public MetricQuery {
     std::array<uint32_t, kRouteCount> LineCounts::* class_counts;
   };
 
-  GroupedCountsQuery(const Ledger& ledger, ServiceIndex service, std::string_view log_query, Grouping grouping, int64_t now_ns)
+  GroupedCountsQuery(const Ledger& ledger, ServiceIndex service, std::string_view log_query, Grouping grouping,
+                     int64_t now_ns)
       : MetricQuery(ledger, ledger.get_last_hour()),
         service_(service),
         grouping_(grouping),
         acknowledged_(ledger.get_acknowledged_counts(service, range_, now_ns)) {
-    parameters_ = make_range_parameters(fmt::format("sum by ({}) (count_over_time({} [1m]))", grouping.label, log_query), range_);
+    parameters_ =
+        make_range_parameters(fmt::format("sum by ({}) (count_over_time({} [1m]))", grouping.label, log_query), range_);
   }
 
  private:
@@ -39,7 +41,8 @@ class GroupedCountsQuery final : public MetricQuery {
     const BucketCounts sent = ledger_.get_sent_counts(service_, range_);
     for (size_t index = 0; index < returned.size(); ++index) {
       const auto select_count = [&](const LineCounts& counts) { return (counts.*grouping_.class_counts)[index]; };
-      check_series(returned[index], acknowledged_, select_count, sent, select_count, fmt::format("{} class {}", grouping_.label, index), result);
+      check_series(returned[index], acknowledged_, select_count, sent, select_count,
+                   fmt::format("{} class {}", grouping_.label, index), result);
     }
   }
 
@@ -53,7 +56,9 @@ class PercentileQuery final : public MetricQuery {
   PercentileQuery(const Ledger& ledger, ServiceIndex service, int64_t now_ns)
       : MetricQuery(ledger, ledger.get_last_hour()), service_(service) {
     for (const auto& entry : ledger.get_acknowledged_counts(service, range_, now_ns)) acknowledged_.insert(entry);
-    parameters_ = make_range_parameters(fmt::format("quantile_over_time({}, {} | unwrap duration_ms [1m]) by (service)", kQuantile, make_request_pipeline(ledger, service)), range_);
+    parameters_ = make_range_parameters(fmt::format("quantile_over_time({}, {} | unwrap duration_ms [1m]) by (service)",
+                                                    kQuantile, make_request_pipeline(ledger, service)),
+                                        range_);
   }
 
  private:
@@ -78,7 +83,8 @@ class PercentileQuery final : public MetricQuery {
       const Split most = split_durations(sent, index + 1);
       if (percentile < kDurationBoundsMs[index]
               ? most.below_count == 0 || most.below_count <= std::floor(get_rank(most.below_count + least.above_count))
-              : most.above_count == 0 || least.below_count > std::ceil(get_rank(least.below_count + most.above_count))) {
+              : most.above_count == 0 ||
+                    least.below_count > std::ceil(get_rank(least.below_count + most.above_count))) {
         return false;
       }
     }
@@ -94,7 +100,8 @@ class PercentileQuery final : public MetricQuery {
         const Bucket bucket = get_point_bucket(point);
         const auto percentile = point.at(1).to_number<double>();
         if (ledger_.knows_all_lines() && !is_possible(percentile, unanswered[bucket], sent[bucket])) {
-          result.add_problem(fmt::format("the sent lines cannot have the percentile {} at {}", percentile, format_rfc3339(bucket * kBucketNs)));
+          result.add_problem(fmt::format("the sent lines cannot have the percentile {} at {}", percentile,
+                                         format_rfc3339(bucket * kBucketNs)));
         }
         unanswered.erase(bucket);
         sent.erase(bucket);
@@ -116,14 +123,16 @@ size_t find_host_class(std::string_view host) {
 }  // namespace
 
 std::unique_ptr<CheckedQuery> make_errors_by_host_query(const Ledger& ledger, ServiceIndex service, int64_t now_ns) {
-  const std::string selector = fmt::format(R"({{service={}, level="error"}})", quote_string(ledger.get_service_name(service)));
+  const std::string selector =
+      fmt::format(R"({{service={}, level="error"}})", quote_string(ledger.get_service_name(service)));
   const GroupedCountsQuery::Grouping grouping{"host", find_host_class, &LineCounts::errors_by_host_class};
   return std::make_unique<GroupedCountsQuery>(ledger, service, selector, grouping, now_ns);
 }
 
 std::unique_ptr<CheckedQuery> make_status_by_route_query(const Ledger& ledger, ServiceIndex service, int64_t now_ns) {
   const GroupedCountsQuery::Grouping grouping{"route", find_route_index, &LineCounts::server_errors_by_route};
-  return std::make_unique<GroupedCountsQuery>(ledger, service, make_request_pipeline(ledger, service) + " | status >= 500", grouping, now_ns);
+  return std::make_unique<GroupedCountsQuery>(
+      ledger, service, make_request_pipeline(ledger, service) + " | status >= 500", grouping, now_ns);
 }
 
 std::unique_ptr<CheckedQuery> make_percentile_query(const Ledger& ledger, ServiceIndex service, int64_t now_ns) {

@@ -140,7 +140,8 @@ BatchId Ledger::record_sent(const Batch& batch, int64_t now_ns) {
     state.next_entry.store(std::to_address(state.recent_lines.get_entries().end()), std::memory_order_relaxed);
     if (record.level == Level::kError && record.has_search_term(0))
       state.recent_errors.add_line(entry, history_, now_ns);
-    if (record.request.format != RequestFormat::kNone) state.request_format.store(record.request.format, std::memory_order_relaxed);
+    if (record.request.format != RequestFormat::kNone)
+      state.request_format.store(record.request.format, std::memory_order_relaxed);
     if (record.request.is_tracked_customer) state.customer_lines.add_line(entry, history_, now_ns);
     newest_ns = std::max(newest_ns, std::min(record.timestamp_ns, now_ns));
   });
@@ -207,7 +208,9 @@ SentLines Ledger::get_sent_lines(ServiceIndex service, LineFilter filter, int64_
   const int64_t expiry_ns = get_expiry_ns(query_start_ns);
   ServiceState& state = *services_[service];
   const std::lock_guard lock(state.mutex);
-  const RecentLines& recent = filter == LineFilter::kAll ? state.recent_lines : filter == LineFilter::kTrackedCustomer ? state.customer_lines : state.recent_errors;
+  const RecentLines& recent = filter == LineFilter::kAll               ? state.recent_lines
+                              : filter == LineFilter::kTrackedCustomer ? state.customer_lines
+                                                                       : state.recent_errors;
   SentLines sent{.floor_ns = recent.get_floor_ns()};
   for (const RecentLines::Entry& entry : recent.get_entries()) {
     if (entry.timestamp_ns < start_ns || entry.timestamp_ns >= end_ns) continue;

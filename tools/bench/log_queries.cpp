@@ -75,7 +75,8 @@ class NewestLinesQuery final : public CheckedQuery {
       result.add_problem(fmt::format("line is out of order or out of range: {:.300}", json::serialize(line)));
     }
     if (get_text_field(line, "service") != ledger_.get_service_name(service_) ||
-        (filter_ == LineFilter::kErrorsWithSearchTerm && (record.level != Level::kError || !record.has_search_term(0)))) {
+        (filter_ == LineFilter::kErrorsWithSearchTerm &&
+         (record.level != Level::kError || !record.has_search_term(0)))) {
       result.add_problem(fmt::format("line does not match the query: {:.300}", json::serialize(line)));
     }
     if (filter_ == LineFilter::kTrackedCustomer && get_text_field(line, "customer_id") != kTrackedCustomer &&

@@ -36,14 +36,18 @@ void add_start_time_option(CLI::App& command, int64_t& start_ns, const std::stri
 }
 
 void add_workload_options(CLI::App& command, WorkloadOptions& options) {
-  add_choice_option(command, "--shape", options.shape, {"standard", "container", "nested", "stack-trace", "mixed", "request", "json", "logfmt", "incident"}, "The kind of lines; incident also selects late lines and its own query mix");
+  add_choice_option(
+      command, "--shape", options.shape,
+      {"standard", "container", "nested", "stack-trace", "mixed", "request", "json", "logfmt", "incident"},
+      "The kind of lines; incident also selects late lines and its own query mix");
   command.add_option("--services", options.service_count, "Number of services")->check(CLI::Range(1, 1'000'000));
   command.add_option("--service-prefix", options.service_prefix,
                      "Starts each service's name; by default `run` draws a new one, and `generate` uses svc");
   command.add_option("--zipf", options.zipf_exponent, "Exponent of the services' traffic")->check(CLI::Range(0.0, 3.0));
   command.add_option("--skew-fraction", options.skew_fraction, "Share of lines that are hours late or ahead")
       ->check(CLI::Range(0.0, 1.0));
-  command.add_option("--late-fraction", options.late_fraction, "Share of lines that are minutes late")->check(CLI::Range(0.0, 1.0));
+  command.add_option("--late-fraction", options.late_fraction, "Share of lines that are minutes late")
+      ->check(CLI::Range(0.0, 1.0));
   command.add_option("--schema-seed", options.schema_seed, "Selects the services and their log statements");
 }
 
@@ -57,7 +61,8 @@ void apply_incident_defaults(const CLI::App& command, BenchmarkOptions& options)
   if (!options.input_paths.empty()) options.workload.shape = LineShape::kStandard;
   if (options.workload.shape != LineShape::kIncident) return;
   apply_incident_defaults(command, options.workload);
-  if (command.count("--query-mix") == 0) options.queries.weights.assign(kIncidentWeights.begin(), kIncidentWeights.end());
+  if (command.count("--query-mix") == 0)
+    options.queries.weights.assign(kIncidentWeights.begin(), kIncidentWeights.end());
   if (command.count("--scan-interval") == 0) options.queries.full_scan_interval = 5s;
 }
 
@@ -124,10 +129,11 @@ void add_schedule_options(CLI::App& command, BenchmarkOptions& options) {
   command
       .add_option("--query-mix", options.queries.weights,
                   "Weights of newest lines, newest errors, level counts, substring count, top errors, id lookup, "
-"errors by host, status by route, customer lines, top statuses and percentile")
+                  "errors by host, status by route, customer lines, top statuses and percentile")
       ->delimiter(',')
       ->expected(1, kQuerySeries.size());
-  add_duration_option(command, "--scan-interval", options.queries.full_scan_interval, "Time between scans of all services; 0 for none");
+  add_duration_option(command, "--scan-interval", options.queries.full_scan_interval,
+                      "Time between scans of all services; 0 for none");
   command.add_flag("--faults", options.has_faults, "Machines will fail: judge requests to failed gateways separately");
 
   add_start_time_option(command, options.start_ns, "When all generators start; default: now");
@@ -195,7 +201,10 @@ void register_generate_command(CLI::App& parent) {
   command.add_option("--rate", options->lines_per_second, "Lines per second of log time")->check(CLI::PositiveNumber);
   add_start_time_option(command, options->start_ns, "The first timestamp; by default the last one is now");
   command.add_option("--seed", options->seed, "Selects the values in the lines");
-  set_command_action(command, [&command, options] { apply_incident_defaults(command, options->workload); return generate_lines(*options); });
+  set_command_action(command, [&command, options] {
+    apply_incident_defaults(command, options->workload);
+    return generate_lines(*options);
+  });
 }
 
 ExitCode get_exit_code(ErrorCode code) {

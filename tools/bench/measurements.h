@@ -33,10 +33,15 @@ enum class Series : uint8_t {
   kQueryRefused,  // Answered with status 503, which also counts as a failed query.
   kGeneratorLag,  // From the time when a batch was due to its first attempt.
 };
-inline constexpr std::array<std::string_view, 18> kSeriesNames = {
-    "insert",        "insert_gateway_failed", "storm_insert",    "newest_lines",
-    "newest_errors", "level_counts",          "substring_count", "top_errors",
-    "id_lookup", "errors_by_host", "status_by_route", "customer_lines", "top_statuses", "percentile", "full_scan",   "query_gateway_failed",  "query_refused",   "generator_lag"};
+inline constexpr std::array<std::string_view, 18> kSeriesNames = {"insert",          "insert_gateway_failed",
+                                                                  "storm_insert",    "newest_lines",
+                                                                  "newest_errors",   "level_counts",
+                                                                  "substring_count", "top_errors",
+                                                                  "id_lookup",       "errors_by_host",
+                                                                  "status_by_route", "customer_lines",
+                                                                  "top_statuses",    "percentile",
+                                                                  "full_scan",       "query_gateway_failed",
+                                                                  "query_refused",   "generator_lag"};
 
 enum class Counter : uint8_t {
   kAcknowledgedLines,

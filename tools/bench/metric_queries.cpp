@@ -88,7 +88,8 @@ class SubstringCountQuery final : public MetricQuery {
         select_count_(select_search_term(term_index)),
         acknowledged_(sum_counts(ledger.get_acknowledged_counts(service, range_, now_ns), select_count_)) {
     const std::string selector = make_service_selector(ledger.get_service_name(service));
-    parameters_ = make_instant_parameters(fmt::format("sum(count_over_time({} {} [1h]))", selector, make_unseen_filters(term_index, now_ns)), range_);
+    parameters_ = make_instant_parameters(
+        fmt::format("sum(count_over_time({} {} [1h]))", selector, make_unseen_filters(term_index, now_ns)), range_);
   }
 
  private:
@@ -117,10 +118,13 @@ class TopServicesQuery final : public MetricQuery {
   TopServicesQuery(const Ledger& ledger, BucketRange range, Subject subject, int64_t now_ns)
       : MetricQuery(ledger, range), subject_(std::move(subject)) {
     for (ServiceIndex service = 0; service < std::min(ledger.get_service_count(), kTopCandidateCount); ++service) {
-      acknowledged_[service] = count_lines(service, ledger.get_acknowledged_counts(service, range_, now_ns), subject_.select_lower);
+      acknowledged_[service] =
+          count_lines(service, ledger.get_acknowledged_counts(service, range_, now_ns), subject_.select_lower);
     }
-    parameters_ = make_instant_parameters(fmt::format("topk({}, sum by (service) (count_over_time({}[{}m])))", kTopServiceCount,
-                    subject_.log_query, range.last - range.first + 1), range_);
+    parameters_ =
+        make_instant_parameters(fmt::format("topk({}, sum by (service) (count_over_time({}[{}m])))", kTopServiceCount,
+                                            subject_.log_query, range.last - range.first + 1),
+                                range_);
   }
 
  private:
@@ -196,7 +200,8 @@ std::unique_ptr<CheckedQuery> make_substring_count_query(const Ledger& ledger, S
 }
 
 std::unique_ptr<CheckedQuery> make_top_errors_query(const Ledger& ledger, int64_t now_ns) {
-  TopServicesQuery::Subject subject{R"({level="error"})", select_certain_level(Level::kError), select_possible_level(Level::kError)};
+  TopServicesQuery::Subject subject{R"({level="error"})", select_certain_level(Level::kError),
+                                    select_possible_level(Level::kError)};
   return std::make_unique<TopServicesQuery>(ledger, ledger.get_last_hour(), std::move(subject), now_ns);
 }
 

@@ -32,28 +32,29 @@ void add_series_values(const json::value& series, CountsByBucket& counts) {
   }
 }
 
-  void MetricQuery::check_count(const Comparison& count, std::string_view subject, Bucket bucket, CheckResult& result) const {
-    result.required_line_count += count.acknowledged;
-    if (count.returned < count.acknowledged) {
-      result.missing_line_count += count.acknowledged - count.returned;
-    } else if (count.returned > count.sent && ledger_.knows_all_lines()) {
-      result.excess_line_count += count.returned - count.sent;
-    } else {
-      return;
-    }
-    if (!result.is_correct()) return;
-    result.add_problem(fmt::format("the count of {} at {} is {}, with {} acknowledged and {} sent", subject,
-                                   format_rfc3339(bucket * kBucketNs), count.returned, count.acknowledged, count.sent));
+void MetricQuery::check_count(const Comparison& count, std::string_view subject, Bucket bucket,
+                              CheckResult& result) const {
+  result.required_line_count += count.acknowledged;
+  if (count.returned < count.acknowledged) {
+    result.missing_line_count += count.acknowledged - count.returned;
+  } else if (count.returned > count.sent && ledger_.knows_all_lines()) {
+    result.excess_line_count += count.returned - count.sent;
+  } else {
+    return;
   }
+  if (!result.is_correct()) return;
+  result.add_problem(fmt::format("the count of {} at {} is {}, with {} acknowledged and {} sent", subject,
+                                 format_rfc3339(bucket * kBucketNs), count.returned, count.acknowledged, count.sent));
+}
 
-  void MetricQuery::check_series(const CountsByBucket& returned, const BucketCounts& acknowledged, const CountSelector& select_lower,
-                    const BucketCounts& sent, const CountSelector& select_upper, std::string_view subject,
-                    CheckResult& result) const {
-    std::map<Bucket, Comparison> comparisons;
-    for (const auto& [bucket, count] : returned) comparisons[bucket].returned = count;
-    for (const auto& [bucket, counts] : acknowledged) comparisons[bucket].acknowledged = select_lower(counts);
-    for (const auto& [bucket, counts] : sent) comparisons[bucket].sent = select_upper(counts);
-    for (const auto& [bucket, comparison] : comparisons) check_count(comparison, subject, bucket, result);
-  }
+void MetricQuery::check_series(const CountsByBucket& returned, const BucketCounts& acknowledged,
+                               const CountSelector& select_lower, const BucketCounts& sent,
+                               const CountSelector& select_upper, std::string_view subject, CheckResult& result) const {
+  std::map<Bucket, Comparison> comparisons;
+  for (const auto& [bucket, count] : returned) comparisons[bucket].returned = count;
+  for (const auto& [bucket, counts] : acknowledged) comparisons[bucket].acknowledged = select_lower(counts);
+  for (const auto& [bucket, counts] : sent) comparisons[bucket].sent = select_upper(counts);
+  for (const auto& [bucket, comparison] : comparisons) check_count(comparison, subject, bucket, result);
+}
 
 }  // namespace wintrail::bench

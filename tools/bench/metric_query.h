@@ -28,7 +28,8 @@ class MetricQuery : public CheckedQuery {
 
   void check_count(const Comparison& count, std::string_view subject, Bucket bucket, CheckResult& result) const;
   void check_series(const CountsByBucket& returned, const BucketCounts& acknowledged, const CountSelector& select_lower,
-                    const BucketCounts& sent, const CountSelector& select_upper, std::string_view subject, CheckResult& result) const;
+                    const BucketCounts& sent, const CountSelector& select_upper, std::string_view subject,
+                    CheckResult& result) const;
 
   const Ledger& ledger_;
   const BucketRange range_;

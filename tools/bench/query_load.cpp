@@ -29,7 +29,8 @@ std::unique_ptr<CheckedQuery> draw_id_lookup(const Ledger& ledger, Random& rando
 
 // Samples by traffic, among the services that the query applies to.
 std::optional<ServiceIndex> draw_service(Series series, const Ledger& ledger, Random& random) {
-  const bool needs_requests = series == Series::kStatusByRoute || series == Series::kCustomerLines || series == Series::kPercentile;
+  const bool needs_requests =
+      series == Series::kStatusByRoute || series == Series::kCustomerLines || series == Series::kPercentile;
   for (int draw = 0; draw < kMaxSampleDraws; ++draw) {
     const std::optional<ServiceIndex> service = ledger.draw_service(random);
     if (!service || !needs_requests || ledger.get_request_format(*service) != RequestFormat::kNone) return service;
@@ -99,7 +100,8 @@ Task<> run_query_load(LoadContext context, QueryLoadOptions options) {
   while (co_await wait_until_due(context, std::min(due_ns, scan_due_ns))) {
     const Series series = scan_due_ns < due_ns ? Series::kFullScan : draw_series(options.weights, random);
     if (std::unique_ptr<CheckedQuery> query = draw_query(series, context.ledger, random)) {
-      queries.spawn_task(run_query(context, std::move(query), series, random.draw_bits(), std::min(due_ns, scan_due_ns)));
+      queries.spawn_task(
+          run_query(context, std::move(query), series, random.draw_bits(), std::min(due_ns, scan_due_ns)));
     }
     // Discards the results of finished queries.
     while (co_await queries.wait_for_result(TimePoint::min())) continue;

@@ -4,8 +4,10 @@
 
 namespace wintrail::bench {
 
-inline constexpr std::array kQuerySeries = {Series::kNewestLines,    Series::kNewestErrors, Series::kLevelCounts,
-                                            Series::kSubstringCount, Series::kTopErrors,    Series::kIdLookup, Series::kErrorsByHost, Series::kStatusByRoute, Series::kCustomerLines, Series::kTopStatuses, Series::kPercentile};
+inline constexpr std::array kQuerySeries = {Series::kNewestLines,    Series::kNewestErrors,  Series::kLevelCounts,
+                                            Series::kSubstringCount, Series::kTopErrors,     Series::kIdLookup,
+                                            Series::kErrorsByHost,   Series::kStatusByRoute, Series::kCustomerLines,
+                                            Series::kTopStatuses,    Series::kPercentile};
 inline constexpr std::array kBasicWeights = {55, 15, 18, 8, 1, 3};
 inline constexpr std::array kIncidentWeights = {33, 10, 11, 5, 3, 5, 9, 10, 6, 2, 6};
 

@@ -30,19 +30,23 @@ constexpr uint32_t kTrackedCustomerNumber = 100'002;
 struct Syntax {
   std::string_view method, route, status, duration, byte_count, customer, request_id, end;
 };
-constexpr Syntax kJsonSyntax = {R"(,"method":")", R"(","route":")",    R"(","status":)",     R"(,"duration_ms":)",
-                                R"(,"bytes":)",   R"(,"customer_id":"cus_)", R"(","request_id":")", "\""};
-constexpr Syntax kLogfmtSyntax = {" method=", " route=", " status=", " duration_ms=", " bytes=", " customer_id=cus_", " request_id=", ""};
+constexpr Syntax kJsonSyntax = {
+    R"(,"method":")", R"(","route":")",          R"(","status":)",      R"(,"duration_ms":)",
+    R"(,"bytes":)",   R"(,"customer_id":"cus_)", R"(","request_id":")", "\""};
+constexpr Syntax kLogfmtSyntax = {
+    " method=", " route=", " status=", " duration_ms=", " bytes=", " customer_id=cus_", " request_id=", ""};
 
 }  // namespace
 
 size_t find_route_index(std::string_view route) {
-  return std::ranges::find_if(kRoutes, [route](const Route& known) { return route.ends_with(known.suffix); }) - kRoutes.begin();
+  return std::ranges::find_if(kRoutes, [route](const Route& known) { return route.ends_with(known.suffix); }) -
+         kRoutes.begin();
 }
 
 RequestLine::RequestLine(uint64_t schema_seed, Random& random)
     : route_index_(std::min(random.draw_below(kRouteCount), random.draw_below(kRouteCount))),
-      status_(random.draw_below(16) == 0 ? random.draw_item(kFailureStatuses) : random.draw_skewed_item(kSuccessStatuses)),
+      status_(random.draw_below(16) == 0 ? random.draw_item(kFailureStatuses)
+                                         : random.draw_skewed_item(kSuccessStatuses)),
       duration_ms_(1 + random.draw_skewed(4000)),
       customer_(kFirstCustomer + random.draw_skewed(kCustomerCount)),
       byte_count_(random.draw_skewed(100'000)),
@@ -51,12 +55,15 @@ RequestLine::RequestLine(uint64_t schema_seed, Random& random)
   noun_ = draw_noun(schema);
 }
 
-Level RequestLine::get_level() const { return status_ >= 500 ? Level::kError : status_ >= 400 ? Level::kWarn : Level::kInfo; }
+Level RequestLine::get_level() const {
+  return status_ >= 500 ? Level::kError : status_ >= 400 ? Level::kWarn : Level::kInfo;
+}
 
 RequestFacts RequestLine::get_facts(RequestFormat format) const {
   return {.format = format,
           .route_index = route_index_,
-          .duration_class = static_cast<uint8_t>(std::ranges::upper_bound(kDurationBoundsMs, duration_ms_) - kDurationBoundsMs.begin()),
+          .duration_class = static_cast<uint8_t>(std::ranges::upper_bound(kDurationBoundsMs, duration_ms_) -
+                                                 kDurationBoundsMs.begin()),
           .is_server_error = status_ >= 500,
           .is_tracked_customer = customer_ == kTrackedCustomerNumber};
 }
@@ -75,7 +82,9 @@ void RequestLine::append_values(std::string& output, RequestFormat format) const
 }
 
 void RequestLine::append_message(std::string& output, RequestFormat format) const {
-  const std::string_view text = status_ == 504 ? "upstream timeout" : status_ >= 500 ? "request failed" : "request completed";
+  const std::string_view text = status_ == 504   ? "upstream timeout"
+                                : status_ >= 500 ? "request failed"
+                                                 : "request completed";
   if (format == RequestFormat::kFields) {
     output += text;
     return;

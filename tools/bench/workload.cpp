@@ -18,8 +18,11 @@ constexpr size_t kPrefetchDistance = 2;
 constexpr double kIncidentStackTraceFraction = 0.015;
 constexpr double kIncidentWideEventFraction = 0.02;
 // With each one's share of the traffic.
-constexpr std::array<std::pair<LineShape, double>, 5> kIncidentShapes = {
-    {{LineShape::kJson, 0.17}, {LineShape::kContainer, 0.22}, {LineShape::kLogfmt, 0.14}, {LineShape::kStandard, 0.35}, {LineShape::kRequest, 0.12}}};
+constexpr std::array<std::pair<LineShape, double>, 5> kIncidentShapes = {{{LineShape::kJson, 0.17},
+                                                                          {LineShape::kContainer, 0.22},
+                                                                          {LineShape::kLogfmt, 0.14},
+                                                                          {LineShape::kStandard, 0.35},
+                                                                          {LineShape::kRequest, 0.12}}};
 
 RequestFormat get_request_format(LineShape shape) {
   if (shape == LineShape::kRequest) return RequestFormat::kFields;
@@ -175,7 +178,8 @@ void LineGenerator::append_line(Batch& batch, ServiceIndex service_index, int64_
   if (request && format == RequestFormat::kFields) request->append_values(body, format);
   if (service.shape == LineShape::kContainer || service.shape == LineShape::kJson)
     append_container_fields(body, service.name, service.schema_seed, host_seed);
-  if (service.shape == LineShape::kNested || kind > 1 - kIncidentWideEventFraction) append_event_fields(body, service.schema_seed, random_);
+  if (service.shape == LineShape::kNested || kind > 1 - kIncidentWideEventFraction)
+    append_event_fields(body, service.schema_seed, random_);
   body += "}\n";
 }
 

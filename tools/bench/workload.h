@@ -11,7 +11,17 @@ namespace wintrail::bench {
 
 // kMixed gives each service one of the four shapes before it. kIncident gives each one of the small shapes, and makes
 // a few percent of its lines wide events and stack traces.
-enum class LineShape : uint8_t { kStandard, kContainer, kNested, kStackTrace, kMixed, kRequest, kJson, kLogfmt, kIncident };
+enum class LineShape : uint8_t {
+  kStandard,
+  kContainer,
+  kNested,
+  kStackTrace,
+  kMixed,
+  kRequest,
+  kJson,
+  kLogfmt,
+  kIncident
+};
 
 struct WorkloadOptions {
   LineShape shape = LineShape::kStandard;

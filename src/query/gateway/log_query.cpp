@@ -60,7 +60,7 @@ Task<Result<std::vector<ResultLine>>> LogQuery::read_spaced_lines() {
     remaining_line_count_ = overflows ? 0 : remaining_line_count_ - 1;
     lines.push_back(std::move(line));
   }
-  is_finished_ |= remaining_line_count_ == 0;
+  is_finished_ = remaining_line_count_ == 0 || !reader_->has_more();
   scan_.limit = std::min<size_t>(remaining_line_count_, 4 * lines.size());
   co_return lines;
 }

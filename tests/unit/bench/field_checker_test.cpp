@@ -26,14 +26,16 @@ class FieldCheckerTest : public testing::Test {
     for (std::string line; std::getline(body, line);) lines.push_back(json::parse(line));
   }
 
-  static bool is_accepted(const CheckedQuery& query, std::string_view label, const std::map<std::string, double>& values) {
+  static bool is_accepted(const CheckedQuery& query, std::string_view label,
+                          const std::map<std::string, double>& values) {
     json::array series;
     for (const auto& [name, value] : values) {
       json::array points;
       points.emplace_back(json::array{kBucket * 60.0, value});
       series.push_back({{"labels", json::object{{label, name}}}, {"values", points}});
     }
-    return query.check_response(json::serialize(json::object{{"series", series}, {"positions", json::object()}})).is_correct();
+    return query.check_response(json::serialize(json::object{{"series", series}, {"positions", json::object()}}))
+        .is_correct();
   }
 
   void check_error_counts(const CheckedQuery& query, std::string_view label) const {
@@ -52,9 +54,13 @@ class FieldCheckerTest : public testing::Test {
   std::vector<json::value> lines;
 };
 
-TEST_F(FieldCheckerTest, ErrorsByHostMustBeExact) { check_error_counts(*make_errors_by_host_query(ledger, 0, kNowNs), "host"); }
+TEST_F(FieldCheckerTest, ErrorsByHostMustBeExact) {
+  check_error_counts(*make_errors_by_host_query(ledger, 0, kNowNs), "host");
+}
 
-TEST_F(FieldCheckerTest, StatusByRouteMustBeExact) { check_error_counts(*make_status_by_route_query(ledger, 0, kNowNs), "route"); }
+TEST_F(FieldCheckerTest, StatusByRouteMustBeExact) {
+  check_error_counts(*make_status_by_route_query(ledger, 0, kNowNs), "route");
+}
 
 TEST_F(FieldCheckerTest, PercentileMustHaveTheRightRank) {
   std::vector<double> durations;
