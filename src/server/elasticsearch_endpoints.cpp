@@ -1,7 +1,11 @@
 #include "server/elasticsearch_endpoints.h"
 
+#include <absl/strings/str_split.h>
+
 #include <boost/json/value.hpp>
 
+#include "common/json_text.h"
+#include "common/utf8.h"
 #include "server/ingest_requests.h"
 #include "server/positions.h"
 #include "server/responses.h"
@@ -15,17 +19,33 @@ HttpResponse add_product_header(HttpResponse response) {
   return response;
 }
 
+// The Java client requires this member. It is empty for a name longer than Elasticsearch allows, which bounds the
+// response.
+std::string format_index_member(std::string_view index) {
+  constexpr size_t kMaxQuotedBytes = 257;
+  std::string name;
+  append_json_string(name, index);
+  return fmt::format(R"({{"_index":{},)", name.size() <= kMaxQuotedBytes ? name : R"("")");
+}
+
 // Vector and Fluent Bit search the response for text, so it must be compact and in this order.
-std::string format_bulk_response(const std::vector<BulkItem>& items) {
+std::string format_bulk_response(const DecodeReport& report) {
+  const std::vector<BulkItem>& items = report.bulk_items;
   static constexpr std::array<std::string_view, 4> kItemPrefixes = {R"({"index":)", R"({"create":)", R"({"update":)",
                                                                     R"({"delete":)"};
-  static constexpr std::string_view kStored = R"({"status":201}},)";
+  static constexpr std::string_view kStored = R"("status":201}},)";
   static constexpr std::string_view kRejected =
-      R"({"status":400,"error":{"type":"illegal_argument_exception","reason":"stored lines are immutable"}}},)";
+      R"("status":400,"error":{"type":"illegal_argument_exception","reason":"stored lines are immutable"}}},)";
   std::string body = fmt::format(R"({{"took":0,"errors":{},"items":[)", std::ranges::any_of(items, is_rejected));
-  body.reserve(body.size() + (items.size() * (kItemPrefixes[1].size() + kStored.size())) + 2);
-  for (const BulkItem item : items) {
-    body.append(kItemPrefixes[static_cast<size_t>(item)]).append(is_rejected(item) ? kRejected : kStored);
+  std::span remaining_items(items);
+  for (const BulkIndexRun& run : report.bulk_indexes) {
+    const std::string index_member = format_index_member(run.index);
+    for (const BulkItem item : remaining_items.first(run.item_count)) {
+      body.append(kItemPrefixes[static_cast<size_t>(item)])
+          .append(index_member)
+          .append(is_rejected(item) ? kRejected : kStored);
+    }
+    remaining_items = remaining_items.subspan(run.item_count);
   }
   if (!items.empty()) body.pop_back();
   return std::move(body.append("]}"));
@@ -37,9 +57,42 @@ Task<HttpResponse> serve_bulk(IngestGateway& gateway, HttpRequest request) {
                                                                 first_segment == "_bulk" ? "" : first_segment);
   // The whole request fails, because most shippers do not resend single items.
   if (!result) co_return add_product_header(make_insert_error_response(result.get_error()));
-  HttpResponse response = make_json_text_response(format_bulk_response(result->report.bulk_items));
+  HttpResponse response = make_json_text_response(format_bulk_response(result->report));
   add_positions_header(response, result->positions);
   co_return add_product_header(std::move(response));
+}
+
+// The path is /INDEX/TYPE or /INDEX/TYPE/ID.
+Task<HttpResponse> serve_document(IngestGateway& gateway, HttpRequest request) {
+  const std::vector<std::string> segments = absl::StrSplit(request.path, '/');
+  const std::string id = segments.size() > 3 ? segments[3] : "";
+  const Result<InsertResult> result =
+      co_await insert_http_body(gateway, request, BodyFormat::kElasticsearchBulk, segments[1], id);
+  if (!result) co_return add_product_header(make_insert_error_response(result.get_error()));
+  const boost::json::value shards = {{"total", 1}, {"successful", 1}, {"failed", 0}};
+  HttpResponse response = make_json_response({{"_index", segments[1]},
+                                              {"_id", id},
+                                              {"_version", 1},
+                                              {"result", "created"},
+                                              {"_shards", shards},
+                                              {"_seq_no", 0},
+                                              {"_primary_term", 1}},
+                                             201);
+  add_positions_header(response, result->positions);
+  co_return add_product_header(std::move(response));
+}
+
+// Logstash checks for its rollover alias, and creates an index with a name such as <logstash-{now/d}-000001>. An index
+// is only a field here, so each one exists.
+Task<HttpResponse> serve_index(HttpRequest request) {
+  const std::string_view name = std::string_view(request.path).substr(1);
+  const bool has_date_math = name.starts_with('<') && name.ends_with('>');
+  // A PUT to any other path may carry lines, and must not be acknowledged.
+  if (!has_date_math && (name.starts_with('_') || name.find('/') != std::string_view::npos)) {
+    throw_failure(ErrorCode::kNotFound, "no endpoint {} {}", request.method, request.path);
+  }
+  co_return add_product_header(
+      make_json_response({{"acknowledged", true}, {"shards_acknowledged", true}, {"index", repair_utf8(name)}}));
 }
 
 Task<HttpResponse> serve_constant(HttpResponse response, HttpRequest /*request*/) { co_return response; }
@@ -70,9 +123,16 @@ void add_elasticsearch_routes(Routes& routes, IngestGateway& gateway) {
   add_constant({"GET", "HEAD"}, "/_cat/health", make_response("wintrail green\n", "text/plain"));
   // Shippers install mappings and lifecycle policies at start-up. Fields need no mapping here, so nothing is kept.
   for (const char* path : {"/_ilm/policy/*", "/_index_template/*", "/_component_template/*", "/_template/*",
-                           "/_ingest/pipeline/*", "/_data_stream/*"}) {
+                           "/_ingest/pipeline/*", "/_data_stream/*", "/_alias/*"}) {
     add_probe(path, "{}");
     add_constant({"PUT", "POST"}, path, make_json_text_response(R"({"acknowledged":true})"));
+  }
+  // rsyslog's default type is "events" in some versions.
+  for (const char* path : {"/*/_doc", "/*/_doc/*", "/*/_create/*", "/*/events"}) {
+    routes.push_back({{"POST", "PUT"}, path, Right::kInsert, std::bind_front(serve_document, std::ref(gateway))});
+  }
+  for (const char* path : {"/*", "/*/*"}) {
+    routes.push_back({{"HEAD", "PUT"}, path, Right::kInsert, serve_index, /*is_catch_all=*/true});
   }
 }
 

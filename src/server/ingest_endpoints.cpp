@@ -47,12 +47,18 @@ Task<HttpResponse> serve_loki_push(IngestGateway& gateway, HttpRequest request) 
   co_return result ? add_positions({.status = 204}, *result) : make_insert_error_response(result.get_error());
 }
 
+void replace_header(HttpResponse& response, std::string_view name, std::string_view value) {
+  std::ranges::find(response.headers, name, &NameValuePairs::value_type::first)->second = value;
+}
+
 // OTLP errors are a google.rpc.Status in the request's encoding. The JSON form keeps the native members beside it.
 HttpResponse make_otlp_error_response(const Error& error, bool is_json) {
   constexpr int kInvalidArgument = 3;
   constexpr int kUnavailable = 14;
   HttpResponse response = make_insert_error_response(error);
   const int code = response.status == 503 ? kUnavailable : kInvalidArgument;
+  // The JavaScript exporter waits this long instead of its own backoff. Its five retries must span its 10 s timeout.
+  if (response.status == 503) replace_header(response, "Retry-After", "2");
   if (is_json) {
     std::string members = fmt::format(R"("code":{},"message":)", code);
     append_json_string(members, error.message);
@@ -63,7 +69,7 @@ HttpResponse make_otlp_error_response(const Error& error, bool is_json) {
   protozero::pbf_writer status(response.body);
   status.add_int32(1, code);
   status.add_string(2, fmt::format("{}: {}", get_error_name(error.code), error.message));
-  std::ranges::find(response.headers, "Content-Type", &NameValuePairs::value_type::first)->second = kProtobufType;
+  replace_header(response, "Content-Type", kProtobufType);
   return response;
 }
 

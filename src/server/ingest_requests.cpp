@@ -54,7 +54,8 @@ DecodeParameters parse_decode_parameters(const HttpRequest& request, std::string
           .default_index = check_name("the index", default_index)};
 }
 
-InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::string_view default_index) {
+InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::string_view default_index,
+                                  std::optional<std::string_view> document_id) {
   if (has_content_type(request, "multipart/")) {
     throw_failure(ErrorCode::kUnsupported,
                   "a multipart form is not supported; send the file itself, as curl --data-binary does");
@@ -66,6 +67,7 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
                        .is_sender_waiting = is_sender_waiting(request),
                        .sender_service_hash = request.connection_tag};
   if (const auto key = request.find_header("idempotency-key"); key && !key->empty()) insert.idempotency_key = *key;
+  if (document_id) insert.document_id = check_name("the document id", *document_id);
   insert.body = std::move(request.body);
   return insert;
 }
@@ -83,8 +85,10 @@ bool has_content_type(const HttpRequest& request, std::string_view lower_case_te
 }
 
 Task<Result<InsertResult>> insert_http_body(IngestGateway& gateway, HttpRequest& request, BodyFormat format,
-                                            std::string_view default_index) {
-  Result<InsertRequest> insert = capture_failure([&] { return make_insert_request(request, format, default_index); });
+                                            std::string_view default_index,
+                                            std::optional<std::string_view> document_id) {
+  Result<InsertRequest> insert =
+      capture_failure([&] { return make_insert_request(request, format, default_index, document_id); });
   request = {};
   return insert ? gateway.insert_batch(std::move(*insert)) : yield_error(insert.get_error());
 }

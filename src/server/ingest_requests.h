@@ -15,6 +15,7 @@ bool has_content_type(const HttpRequest& request, std::string_view lower_case_te
 // Applies the headers and parameters that all protocols share, and inserts the body. Empties `request`, which is
 // cheaper now than after the insert, when it has left the cache.
 Task<Result<InsertResult>> insert_http_body(IngestGateway& gateway, HttpRequest& request, BodyFormat format,
-                                            std::string_view default_index = {});
+                                            std::string_view default_index = {},
+                                            std::optional<std::string_view> document_id = {});
 
 }  // namespace wintrail

@@ -18,9 +18,13 @@ HttpResponse format_error(bool is_insert, const Error& error) {
 // rsyslog 8.2302 ignores the status and resends only after a broken connection. It is the only shipper that sends
 // these headers and no User-Agent.
 bool is_rsyslog(const HttpRequest& request) {
-  return request.path.ends_with("/_bulk") && !request.find_header("user-agent") &&
-         request.find_header("accept") == "*/*" &&
+  return request.method == "POST" && !request.find_header("user-agent") && request.find_header("accept") == "*/*" &&
          request.find_header("content-type") == "application/json; charset=utf-8";
+}
+
+// A token that this node refuses may be one that it has not loaded yet.
+bool can_succeed_later(const HttpResponse& response) {
+  return response.status == 503 || response.status == 401 || response.status == 403;
 }
 
 }  // namespace
@@ -74,7 +78,7 @@ Task<HttpResponse> RequestDispatcher::handle_request(HttpRequest request) {
     spdlog::error("handler of {} failed: {}", route->path_pattern, exception.what());
     response = format_error(is_insert, {ErrorCode::kInternal, exception.what(), /*is_outcome_unknown=*/true});
   }
-  response.drops_connection = response.status == 503 && ignores_status;
+  response.drops_connection = can_succeed_later(response) && ignores_status;
   response.tolerates_polling = tolerates_polling;
   get_route_statistics(route).durations.add_duration(runtime_.get_time() - start_time);
   co_return finish_response(route, std::move(response));
@@ -85,7 +89,7 @@ HttpResponse RequestDispatcher::refuse_request(const HttpRequest& request, const
   const bool is_insert =
       route != nullptr ? route->right == Right::kInsert : service_routes_.empty() && request.method == "POST";
   HttpResponse response = format_error(is_insert, error);
-  response.drops_connection = response.status == 503 && is_rsyslog(request);
+  response.drops_connection = can_succeed_later(response) && is_rsyslog(request);
   return finish_response(route, std::move(response));
 }
 
@@ -96,7 +100,8 @@ HttpResponse RequestDispatcher::refuse_unrouted_request(const HttpRequest& reque
   std::set<std::string_view> methods;
   for (const Routes* routes : {&startup_routes_, &service_routes_}) {
     for (const Route& route : *routes) {
-      if (matches_path(route.path_pattern, request.path)) methods.insert(route.methods.begin(), route.methods.end());
+      if (!route.is_catch_all && matches_path(route.path_pattern, request.path))
+        methods.insert(route.methods.begin(), route.methods.end());
     }
   }
   if (methods.empty()) return refuse_request(request, make_error(ErrorCode::kNotFound, "no endpoint {}", request.path));

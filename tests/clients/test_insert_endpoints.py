@@ -9,6 +9,7 @@ from local_cluster import LocalCluster
 
 BASE_PORT = 6200
 JSON_TYPE = {"Content-Type": "application/json"}
+FRAMED_SNAPPY_BODY = b"\xff\x06\0\0sNaPpY\0\x0f\0\0\xe5\xb0\x8a\xc7\x09\x20123456789"
 PROTOBUF_TYPE = {"Content-Type": "application/x-protobuf"}
 
 
@@ -106,9 +107,39 @@ def test_otlp_answers_in_the_encoding_of_the_request(cluster):
 def test_bulk_response_has_the_text_that_shippers_search_for(cluster):
     response = cluster.send_request("POST", "/shop/_bulk", b'{"create":{}}\n{"message":"a"}\n', filter_path="errors")
     assert (response.status, response.headers["X-Elastic-Product"]) == (200, "Elasticsearch")
-    assert b'"errors":false,"items":[{"create":{"status":201}}]' in response.body
+    assert b'"errors":false,"items":[{"create":{"_index":"shop","status":201}}]' in response.body
     assert list_messages(cluster, "shop") == ["a"]
     assert b'"errors":true' in cluster.send_request("POST", "/_bulk", b'{"delete":{"_id":"1"}}\n').body
+
+
+def test_each_bulk_item_names_its_index(cluster):
+    body = b'{"index":{"_index":"a"}}\n{}\n' * 2 + b'{"delete":{"_index":"b\\""}}\n{"create":{}}\n{}\n'
+    items = cluster.send_request("POST", "/c/_bulk", body).parse_json()["items"]
+    assert [result["_index"] for item in items for result in item.values()] == ["a", "a", 'b"', "c"]
+
+
+def test_single_documents_are_stored_and_an_id_identifies_a_retry(cluster):
+    for method, path in [("POST", "/single/_doc"), ("PUT", "/single/_doc/1"), ("PUT", "/single/_create/2")] * 2:
+        response = cluster.send_request(method, path, json.dumps({"message": "a", "b": {"c": 1}}, indent=1))
+        assert (response.status, response.parse_json()["result"]) == (201, "created")
+    assert [(line.get("_id"), line["b"]) for line in cluster.export_lines("single")] == [
+        (document_id, {"c": 1}) for document_id in (None, "1", "2", None)]
+
+
+def test_logstash_sets_up_index_lifecycle_management(cluster):
+    for method, path in [("HEAD", "/logstash"), ("PUT", "/%3Clogstash-%7Bnow%2Fd%7D-000001%3E"),
+                         ("GET", "/_ilm/policy/logstash-policy"), ("PUT", "/_index_template/logstash")]:
+        assert cluster.send_request(method, path).status == 200, path
+    for method, path in [("GET", "/logstash"), ("PUT", "/v1/logs"), ("PUT", "/_unknown")]:
+        assert cluster.send_request(method, path).status == 404, path
+
+
+@pytest.mark.parametrize("encoding, body", [
+    ("snappy", FRAMED_SNAPPY_BODY), ("x-snappy-framed", FRAMED_SNAPPY_BODY),
+    ("lz4", b"\x04\x22\x4d\x18\x60\x40\x82\x09\0\0\x80123456789\0\0\0\0")], ids=["snappy", "framed", "lz4"])
+def test_framed_encodings_of_the_collector(cluster, encoding, body):
+    insert_body(cluster, body, {"Content-Encoding": encoding}, service=encoding)
+    assert list_messages(cluster, encoding) == ["123456789"]
 
 
 @pytest.mark.parametrize("path", ["/", "/_cluster/health", "/_cat/health", "/_license", "/_index_template/filebeat"])

@@ -91,6 +91,13 @@ def test_unsupported_stage_is_refused(run_logcli):
     assert "failed" in run_logcli("query", '{service_name="db"} | unpack', expected_exit_code=1).lower()
 
 
+def test_paged_query_returns_a_whole_plain_text_batch(cluster, run_logcli):
+    messages = [f"text {index}" for index in range(LINE_COUNT)]
+    assert cluster.send_request("POST", "/api/v1/insert", "\n".join(messages), service="text").status == 200
+    output = run_logcli("query", '{service_name="text"}', "--limit=0", "--forward", "--output=raw")
+    assert output.splitlines() == messages
+
+
 def test_tail_survives_a_replica_that_dies(cluster, logcli):
     def make_batch(batch):
         return [{"service": "tailed", "message": f"{batch}-{index}"} for index in range(50)]

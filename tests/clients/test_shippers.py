@@ -3,6 +3,7 @@
 import itertools
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import time
@@ -17,7 +18,9 @@ from local_cluster import LocalCluster, wait_until
 
 BASE_PORT = 6100
 SYSLOG_PORT = 6099
+TOKEN_CLUSTER_BASE_PORT = 6300
 LINE_COUNT = 600
+RSYSLOG_TOKEN = "rsyslog-secret-0123456789"
 CLIENTS_DIRECTORY = Path(__file__).resolve().parent
 RSYSLOG_DIRECTORY = CLIENTS_DIRECTORY.parents[1] / "build/clients/rsyslog/usr"
 
@@ -48,9 +51,11 @@ def is_syslog_port_open():
 
 
 @contextmanager
-def run_rsyslog(port, work_directory):
+def run_rsyslog(port, work_directory, bulk_mode="on", ca_file=None):
     library_directory = next(RSYSLOG_DIRECTORY.glob("lib/*/rsyslog")).parent
-    environment = {"LD_LIBRARY_PATH": library_directory, "SYSLOG_PORT": str(SYSLOG_PORT), "WINTRAIL_PORT": str(port)}
+    environment = {"LD_LIBRARY_PATH": library_directory, "SYSLOG_PORT": str(SYSLOG_PORT), "WINTRAIL_PORT": str(port),
+                   "WORK_DIRECTORY": work_directory, "BULK_MODE": bulk_mode, "TOKEN": RSYSLOG_TOKEN,
+                   "USE_HTTPS": "on" if ca_file else "off", "CA_FILE": ca_file or "/dev/null"}
     command = [RSYSLOG_DIRECTORY / "sbin/rsyslogd", "-n", "-f", CLIENTS_DIRECTORY / "rsyslog.conf", "-i",
                work_directory / "rsyslog.pid", "-M", library_directory / "rsyslog"]
     with subprocess.Popen(command, env=environment) as process:
@@ -61,16 +66,16 @@ def run_rsyslog(port, work_directory):
             process.kill()
 
 
-def send_syslog_lines(service):
+def send_syslog_lines(service, line_count=LINE_COUNT, interval_seconds=0.002):
     with socket.create_connection(("127.0.0.1", SYSLOG_PORT)) as connection:
-        for index in range(LINE_COUNT):
+        for index in range(line_count):
             timestamp = datetime.now(timezone.utc).isoformat()
             connection.sendall(f"<12>1 {timestamp} host {service} - - - line {index}\n".encode())
-            time.sleep(0.002)
+            time.sleep(interval_seconds)
 
 
-def wait_until_all_stored(cluster, service):
-    wait_until(lambda: len(count_stored_lines(cluster, service)) == LINE_COUNT, "every line is stored")
+def wait_until_all_stored(cluster, service, line_count=LINE_COUNT):
+    wait_until(lambda: len(count_stored_lines(cluster, service)) == line_count, "every line is stored")
 
 
 def ship_lines(cluster, client, port, service, work_directory):
@@ -138,16 +143,72 @@ def test_no_line_is_lost_when_the_gateway_dies(cluster, client, tmp_path):
     assert max(counts.values()) <= 2
 
 
-def test_rsyslog_loses_nothing_while_inserts_are_refused(cluster, tmp_path):
-    url = cluster.list_processes("node")[0]["url"]
+@contextmanager
+def refuse_inserts(cluster):
     coordinators = cluster.list_processes("coordinator")[:2]
-    with run_rsyslog(url.rpartition(":")[2], tmp_path):
-        for coordinator in coordinators:
-            cluster.kill_processes(coordinator["name"])
-        try:
-            wait_until(lambda: cluster.send_request("POST", "/api/v1/insert").status == 503, "inserts are refused")
-            send_syslog_lines("refused")
-        finally:
-            restart_processes(cluster, coordinators)
-        wait_until_all_stored(cluster, "refused")
-    assert count_stored_lines(cluster, "refused") == Counter(range(LINE_COUNT))
+    for coordinator in coordinators:
+        cluster.kill_processes(coordinator["name"])
+    try:
+        wait_until(lambda: cluster.send_request("POST", "/api/v1/insert").status == 503, "inserts are refused")
+        yield
+    finally:
+        restart_processes(cluster, coordinators)
+
+
+def get_node_port(cluster):
+    return cluster.get_process("node-0")["url"].rpartition(":")[2]
+
+
+def test_rsyslog_loses_nothing_while_inserts_are_refused(cluster, tmp_path):
+    # rsyslog's default action queue holds 1,000 lines, and discards a line after it has been full for 2 s.
+    line_count = 5000
+    with run_rsyslog(get_node_port(cluster), tmp_path):
+        with refuse_inserts(cluster):
+            send_syslog_lines("refused", line_count, interval_seconds=0.0001)
+            time.sleep(2.5)
+        wait_until_all_stored(cluster, "refused", line_count)
+    assert count_stored_lines(cluster, "refused") == Counter(range(line_count))
+
+
+def test_rsyslog_without_bulk_mode(cluster, tmp_path):
+    with run_rsyslog(get_node_port(cluster), tmp_path, bulk_mode="off"):
+        send_syslog_lines("single", 5)
+        wait_until_all_stored(cluster, "single", 5)
+    assert count_stored_lines(cluster, "single") == Counter(range(5))
+
+
+@pytest.mark.parametrize("bulk_mode", ["on", "off"])
+def test_rsyslog_retries_until_its_token_is_loaded(tmp_path, bulk_mode):
+    config_directory = tmp_path / "cluster/config"
+
+    def has_refused_request():
+        metrics = cluster.send_request("GET", "/metrics", headers={"Authorization": f"Bearer {tokens['query']}"})
+        return any('status="401"' in line and re.search("_bulk|_doc|events", line)
+                   for line in metrics.body.decode().splitlines())
+
+    def list_messages():
+        return sorted(cluster.run_command("query", "-o", "raw").stdout.decode().splitlines())
+
+    with (LocalCluster(tmp_path / "cluster", TOKEN_CLUSTER_BASE_PORT, ["--secure", "--shards", "1"]) as cluster,
+          run_rsyslog(get_node_port(cluster), tmp_path, bulk_mode, config_directory / "ca.pem")):
+        tokens = {right: (config_directory / f"{right}.token").read_text().strip() for right in ("insert", "query")}
+        cluster.environment |= {"WINTRAIL_TOKEN": tokens["query"], "WINTRAIL_CA_FILE": str(config_directory / "ca.pem")}
+        send_syslog_lines("token", 5)
+        wait_until(has_refused_request, "rsyslog's token is refused")
+        token_file = config_directory / "node-0/tokens.toml"
+        token_file.write_text(token_file.read_text().replace(tokens["insert"], RSYSLOG_TOKEN))
+        cluster.send_signal("node-0", signal.SIGHUP)
+        wait_until(lambda: "line 4" in list_messages(), "the last line is stored")
+        assert list_messages() == [f"line {index}" for index in range(5)]
+
+
+def test_opentelemetry_exporter_retries_for_its_whole_timeout(cluster):
+    if not has_javascript_runtime():
+        pytest.skip("Node.js 20 or later and npm are not installed")
+    attempt_times = []
+    url = cluster.get_process("node-0")["url"]
+    with refuse_inserts(cluster), run_proxy(url, lambda status: attempt_times.append(time.monotonic())) as proxy:
+        subprocess.run(["node", CLIENTS_DIRECTORY / "ship.js", "otlp_json", f"http://127.0.0.1:{proxy.server_port}",
+                        "outage", "1"], timeout=60)
+    # The exporter's timeout is 10 s, and its own backoff would put the last attempt at about 8 s.
+    assert attempt_times[-1] - attempt_times[0] > 7

@@ -164,11 +164,11 @@ def test_distinct_batch_that_is_taken_for_a_retry_violates_p6(history, key):
     assert "P6" in history.get_violated_promises()
 
 
-def test_unkeyed_retry_counts_once_only_with_precise_timestamps(history):
+def test_unkeyed_retry_counts_once_only_if_its_body_identifies_it(history):
     history.first.key = None
     history.others.append(replace(history.first, start_time=12, end_time=13, deduplicated_count=1))
     assert "P6" in history.get_violated_promises()
-    history.bodies[0].has_precise_timestamps = True
+    history.bodies[0].identifies_retry = True
     assert not history.get_violated_promises()
 
 

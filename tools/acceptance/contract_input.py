@@ -115,7 +115,7 @@ def _check_file_forms(cluster: LocalCluster) -> None:
 
 
 def _check_malformed_lines(cluster: LocalCluster) -> None:
-    texts = ["plain", '{"cut": "off', "{", '{"a": 1} tail', "[1, 2]", "42", '{"a": NaN}', "}", '{"a":' * 101 + "1"
+    texts = ["plain", '{"cut": "off', "{", '{"a": 1} tail', "[1, 2]", "42", '{"a": Nil}', "}", '{"a":' * 101 + "1"
              + "}" * 101, '{"a": [', '{"a": 01}', "[INFO] started"]
     for index, text in enumerate(texts):
         answer = cluster.insert(f'{{"message":"before"}}\n\n{text}\n{{"message":"after"}}\n'.encode(),
@@ -192,15 +192,17 @@ def _check_retries(cluster: LocalCluster) -> None:
         return encode_lines([{"timestamp": f"2026-03-04T05:06:07{fraction}Z"} for fraction in fractions])
 
     line, precise = b'{"message":"m"}\n', create_body(".123456")
+    nine_times, ten_times = (create_body(*(f".12{digit}" for digit in range(count))) for count in (9, 10))
     cases = {"same key": (line, "k", line, "k", 1), "two keys": (line, "k1", line, "k2", 2),
              "key case": (line, "k", line, "K", 2), "same key, other body": (line, "k", line + line, "k", 3),
              "long keys": (line, "k" * 2000 + "1", line, "k" * 2000 + "2", 2), "no key": (line, None, line, None, 2),
-             "empty key": (line, "", line, "", 2), "microseconds": (precise, None, precise, None, 1),
+             "empty key": (line, "", line, "", 2), "microseconds": (precise, None, precise, None, 2),
              "two keys, microseconds": (precise, "k1", precise, "k2", 2),
              "key shifted into the body": (b"bc\n", "a", b"c\n", "ab", 2),
              "seconds": (create_body(""), None, create_body(""), None, 2),
              "one millisecond": (create_body(".123", ".123"), None, create_body(".123", ".123"), None, 4),
-             "two milliseconds": (create_body(".123", ".124"), None, create_body(".123", ".124"), None, 2),
+             "nine milliseconds": (nine_times, None, nine_times, None, 18),
+             "ten milliseconds": (ten_times, None, ten_times, None, 10),
              "few timestamps": (precise + line * 3, None, precise + line * 3, None, 8)}
     for name, (first, first_key, second, second_key, expected) in cases.items():
         for node, (body, key) in enumerate([(first, first_key), (second, second_key)]):

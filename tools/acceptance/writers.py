@@ -61,9 +61,9 @@ class Writers:
         self._retry_slots.release()
 
     def send_attempt(self, batch: Batch, url: str) -> bool:
-        """One batch in five has no key and relies on its timestamps. Compression differs between attempts."""
+        """One batch in five has no key if it has ten trace ids. Compression differs between attempts."""
         body, headers = batch.create_body(), {}
-        if batch.is_bulk or batch.number % 5:
+        if batch.is_bulk or batch.number % 5 or batch.line_count < 10:
             headers["Idempotency-Key"] = f"batch-{batch.number}"
         if not batch.is_bulk and time.monotonic_ns() // 1000 % 3 == 0:
             body, headers["Content-Encoding"] = gzip.compress(body, 1), "gzip"

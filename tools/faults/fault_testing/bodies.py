@@ -10,6 +10,8 @@ from .history import NANOSECONDS_PER_SECOND, Body, ReturnedLine, SentLine, get_t
 
 MAX_LATENESS_SECONDS = 120
 MAX_LINE_COUNT = 12
+# This many distinct trace ids identify a retry that has no key.
+MIN_TRACE_ID_COUNT = 10
 
 
 def format_timestamp(timestamp: int) -> str:
@@ -28,7 +30,7 @@ def summarize_line(line: dict[str, Any]) -> ReturnedLine:
     return ReturnedLine(fields.get("body_id", ""), fields.get("index", -1), str(shard), block, compute_digest(fields))
 
 
-def generate_body(body_id: str, services: list[str], has_precise_timestamps: bool,
+def generate_body(body_id: str, services: list[str], has_precise_timestamps: bool, identifies_retry: bool,
                   generator: random.Random) -> tuple[Body, bytes]:
     """All lines share one timestamp, which exercises paging. It has nanoseconds, or whole seconds."""
     lateness = generator.uniform(0, MAX_LATENESS_SECONDS) if generator.random() < 0.05 else 0
@@ -42,7 +44,9 @@ def generate_body(body_id: str, services: list[str], has_precise_timestamps: boo
         "body_id": body_id,
         "index": index,
         "detail": {"id": generator.getrandbits(63), "is_retry": generator.random() < 0.5, "tags": ["a", index, None]},
-    } for index in range(generator.randint(1, MAX_LINE_COUNT))]
+    } for index in range(generator.randint(MIN_TRACE_ID_COUNT if identifies_retry else 1, MAX_LINE_COUNT))]
+    if identifies_retry:
+        lines = [{**line, "trace_id": f"{generator.getrandbits(128):032x}"} for line in lines]
     sent_lines = [SentLine(line["service"], timestamp, compute_digest(line)) for line in lines]
     content = "".join(json.dumps(line, ensure_ascii=False) + "\n" for line in lines).encode()
-    return Body(body_id, has_precise_timestamps, sent_lines), content
+    return Body(body_id, identifies_retry, sent_lines), content

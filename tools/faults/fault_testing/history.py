@@ -54,7 +54,7 @@ class Header:
 class Body:
     """A request body. It is recorded before its first insert is sent."""
     body_id: str
-    has_precise_timestamps: bool
+    identifies_retry: bool
     lines: list[SentLine]
 
     def __post_init__(self) -> None:

@@ -85,7 +85,7 @@ class Model:
         self._acknowledged_positions = self._index_acknowledgements()
 
     def get_submission(self, insert: Insert) -> Submission:
-        is_recognizable = insert.key is not None or self.bodies[insert.body_id].has_precise_timestamps
+        is_recognizable = insert.key is not None or self.bodies[insert.body_id].identifies_retry
         return self._submissions[insert.body_id][insert.key if is_recognizable else id(insert)]
 
     def get_submissions(self, body_id: str) -> list[Submission]:

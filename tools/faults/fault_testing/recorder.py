@@ -139,7 +139,7 @@ class Recorder:
         body_id = f"{self._run_id}-{next(self._body_numbers)}"
         has_precise_timestamps = mode == "unkeyed" or (mode != "imprecise" and generator.random() < 0.7)
         body, content = generate_body(body_id, generator.sample(self._services, generator.randint(1, 3)),
-                                      has_precise_timestamps, generator)
+                                      has_precise_timestamps, mode == "unkeyed", generator)
         self.writer.write_record(body)
         key = None if mode in ("unkeyed", "imprecise") else body_id
         batch = _Batch(body_id, content, old_batch.key if mode == "reused_key" and old_batch else key, get_time())
