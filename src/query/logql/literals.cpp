@@ -52,6 +52,15 @@ std::string describe_invalid_duration(std::string_view value) {
 
 }  // namespace
 
+std::string remove_digit_separators(std::string_view text) {
+  std::string digits;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const bool is_separator = text[index] == '_' && index > 0 && index + 1 < text.size() && absl::ascii_isdigit(text[index - 1]) && absl::ascii_isdigit(text[index + 1]);
+    if (!is_separator) digits.push_back(text[index]);
+  }
+  return digits;
+}
+
 std::optional<double> parse_number(std::string_view text) {
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
   double value = 0;
@@ -61,6 +70,10 @@ std::optional<double> parse_number(std::string_view text) {
   const auto [end, error] = is_hexadecimal
                                 ? std::from_chars(text.begin() + 2, text.end(), value, std::chars_format::hex)
                                 : std::from_chars(text.begin(), text.end(), value);
+  if (end != text.end() && *end == '_') {
+    const std::string digits = remove_digit_separators(text);
+    return digits.find('_') == std::string::npos ? parse_number(digits) : std::nullopt;
+  }
   if (error != std::errc() || end != text.end() || text.ends_with(')')) return std::nullopt;
   return value;
 }

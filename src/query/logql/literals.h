@@ -9,6 +9,9 @@
 
 namespace wintrail::logql {
 
+// Removes each underscore between two digits, which Go allows.
+std::string remove_digit_separators(std::string_view text);
+
 std::optional<double> parse_number(std::string_view text);
 
 // Parses "250ms", "-1.5s" or "1d12h" into nanoseconds.

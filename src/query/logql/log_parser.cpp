@@ -284,6 +284,7 @@ LabelFormatStage LogParser::parse_label_format_stage() {
         std::ranges::count(stage.assignments, name, &LabelFormatStage::Assignment::name) > 0) {
       lexer_.throw_syntax_error(offset, fmt::format("label_format sets the label '{}' twice", name));
     }
+    if (name == "__error__") lexer_.throw_syntax_error(offset, "label_format cannot set __error__");
     lexer_.expect_token("=");
     const bool is_template = lexer_.peek_token().kind == Token::Kind::kString;
     stage.assignments.push_back({std::move(name), is_template ? parse_string() : parse_label_name(), is_template});

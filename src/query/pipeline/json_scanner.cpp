@@ -17,6 +17,7 @@ constexpr std::string_view kMalformedJson = "Malformed JSON error";
 constexpr std::string_view kMalformedString = "Value is string, but can't find closing '\"' symbol";
 constexpr std::string_view kMalformedArray = "Value is array, but can't find closing ']' symbol";
 constexpr std::string_view kMalformedObject = "Value looks like object, but can't find closing '}' symbol";
+constexpr std::string_view kInvalidEscape = "Encountered an invalid escape sequence in a string";
 constexpr std::string_view kUnknownType = "Unknown value type";
 
 bool is_space(char character) {
@@ -56,7 +57,8 @@ bool unescape_code_point(std::string_view& text, std::string& output) {
     text = remainder;
   }
   append_code_point(output, *code_point);
-  return true;
+  const bool is_lone_surrogate = *code_point >= 0xd800 && *code_point < 0xe000;
+  return !is_lone_surrogate;
 }
 
 }  // namespace
@@ -158,6 +160,7 @@ bool JsonScanner::scan_member() {
   if (!is_array) {
     if (first != '"') return set_error(kMalformedObject);
     if (!scan_string(key_) || skip_spaces() != ':') return set_error(kMalformedJson);
+    if (std::string key; key_.has_escape && !unescape_json_string(key_.text, key)) return set_error(kInvalidEscape);
     ++position_;
   }
   is_value_invalid_ = !scan_value();

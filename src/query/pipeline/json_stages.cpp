@@ -104,10 +104,10 @@ class JsonPathFinder {
   void add_labels() {
     const std::string_view text = line_.get_message();
     if (text.empty()) return;
-    if (text[0] != '{' && text[0] != '[' && text[0] != '"') return line_.set_error(kJsonError, "");
+    if (text[0] != '{' && text[0] != '[') return line_.set_error(kJsonError, "");
     Indexes candidates;
     for (size_t index = 0; index < expressions_.size(); ++index) candidates.push_back(index);
-    if (text[0] != '"') find_values(text, candidates, 0);
+    find_values(text, candidates, 0);
     for (size_t index = 0; index < expressions_.size(); ++index) {
       const std::optional<std::string_view>& value = values_[index];
       if (value) {
@@ -167,7 +167,7 @@ void unpack_line(LogLine& line, const ParserHints& hints) {
     if (scanner.get_value().type != Type::kString) continue;
     const std::string_view key = read_trimmed_key(scanner, line);
     const std::string_view value = read_text(scanner.get_value(), line);
-    if (key == kPackedLineKey) {
+    if (scanner.get_key().text == kPackedLineKey) {
       packed_line = value;
     } else {
       members.emplace_back(key, value);

@@ -111,7 +111,11 @@ class TemplateInterpreter {
         value = variables_[expression.variable];
         break;
       case Expression::Kind::kMember:
-        value = get_element(evaluate_expression(expression.operands[0]), expression.value);
+        value = evaluate_expression(expression.operands[0]);
+        // Go takes a member of nil for nil, unless that nil is itself a missing member.
+        if (!std::holds_alternative<std::monostate>(value) || expression.operands[0].kind == Expression::Kind::kMember) {
+          value = get_element(value, expression.value);
+        }
         break;
       case Expression::Kind::kCall:
         value = call_function(*expression.function, expression.operands);

@@ -67,6 +67,7 @@ std::optional<std::string> format_integer(const Directive& directive, int64_t va
   if (directive.verb == 'c') {
     return pad_text(directive, encode_code_points(std::u32string(1, std::min<uint64_t>(value, UINT32_MAX))));
   }
+  if (directive.verb == 'U') return pad_text(directive, fmt::format("U+{:04X}", value));
   if (!directive.has_verb("dvxXob")) return std::nullopt;
   const uint64_t magnitude = value < 0 ? 0 - static_cast<uint64_t>(value) : value;
   const std::string format =
@@ -77,12 +78,12 @@ std::optional<std::string> format_integer(const Directive& directive, int64_t va
 
 std::optional<std::string> format_float(const Directive& directive, double value) {
   if (!directive.has_verb("fFeEgGv")) return std::nullopt;
-  if (!std::isfinite(value)) return pad_text(directive, format_shortest_float(value, 0), "", /*allows_zeros=*/false);
+  if (!std::isfinite(value)) return pad_text(directive, format_shortest_float(value), "", /*allows_zeros=*/false);
   const std::string format = fmt::format("{{:.{{}}{}}}", directive.verb == 'v' ? 'g' : directive.verb);
   const std::string digits = directive.has_verb("gGv") && !directive.precision
-                                 ? format_shortest_float(std::abs(value), 21)
+                                 ? format_shortest_float(std::abs(value))
                                  : fmt::format(fmt::runtime(format), std::abs(value), directive.precision.value_or(6));
-  return pad_text(directive, digits, get_sign(directive, std::signbit(value)));
+  return pad_text(directive, directive.verb == 'G' ? absl::AsciiStrToUpper(digits) : digits, get_sign(directive, std::signbit(value)));
 }
 
 std::string describe_operand(const TemplateValue& value) {
@@ -91,6 +92,7 @@ std::string describe_operand(const TemplateValue& value) {
 }
 
 std::string format_operand(Directive directive, const TemplateValue& value) {
+  if (directive.verb == 'T') return pad_text(directive, std::string(get_type_name(value)));
   std::optional<std::string> text;
   if (const auto* integer = std::get_if<int64_t>(&value)) {
     text = format_integer(directive, *integer);

@@ -141,10 +141,9 @@ constexpr TemplateFunction kFunctions[] = {
 
 std::string& TemplateCall::get_text(size_t index) const {
   Value& value = arguments[index];
-  if (std::holds_alternative<std::monostate>(value))
-    throw_failure(ErrorCode::kBadRequest, "expected a string, found nil");
-  if (!std::holds_alternative<std::string>(value)) value = convert_to_text(value);
-  return std::get<std::string>(value);
+  if (auto* text = std::get_if<std::string>(&value)) return *text;
+  if (line.get_dialect() == logql::Dialect::kNative) return value.emplace<std::string>(convert_to_text(value));
+  throw_failure(ErrorCode::kBadRequest, "expected a string, found {}", get_type_name(value));
 }
 
 int64_t TemplateCall::get_integer(size_t index) const {

@@ -14,9 +14,8 @@ struct TemplateCall {
   std::span<TemplateValue> arguments;  // The value of a pipe is the last.
   const LogLine& line;
 
-  // Converts the argument in place, if it is not a string.
+  // These throw for an argument of another type, except that the native dialect converts between text and numbers.
   std::string& get_text(size_t index) const;
-  // Throws unless the argument is an integer, or in the native dialect the text of one.
   int64_t get_integer(size_t index) const;
 };
 

@@ -142,11 +142,22 @@ class TemplateParser {
     return statement;
   }
 
+  bool is_argument_next() const {
+    const bool is_attached_member = is_next(TokenKind::kMember) && !tokens_[index_].follows_space;
+    return !is_attached_member && !is_next(TokenKind::kActionEnd) && !is_next("|") && !is_next(")");
+  }
+
   Expression parse_pipeline() {
     const auto saved_depth = save_depth();
     increase_depth();
     const bool is_call = is_next(TokenKind::kIdentifier) && !is_next("true") && !is_next("false") && !is_next("nil");
     Expression value = is_call ? parse_call(/*takes_arguments=*/true, std::nullopt) : parse_operand();
+    if (value.kind == Expression::Kind::kMember && is_argument_next()) {
+      // A method with an argument is a function whose name starts with a dot.
+      value.kind = Expression::Kind::kCall;
+      value.function = &get_template_function("." + convert_to_text(value.value));
+      value.operands.push_back(parse_operand());
+    }
     while (accept_token("|")) {
       increase_depth();
       value = parse_call(/*takes_arguments=*/true, std::move(value));
@@ -158,20 +169,15 @@ class TemplateParser {
     if (!is_next(TokenKind::kIdentifier)) throw_unexpected("a function");
     const TemplateFunction& function = get_template_function(tokens_[index_++].text);
     syntax_.reads_clock |= function.name == "now";
-    if (is_next(TokenKind::kMember) && !tokens_[index_].follows_space) {
-      throw_failure(ErrorCode::kUnsupported, "the method '{}' is not supported", tokens_[index_].text);
-    }
     Expression call{.kind = Expression::Kind::kCall, .function = &function};
-    while (takes_arguments && !is_next(TokenKind::kActionEnd) && !is_next("|") && !is_next(")")) {
-      call.operands.push_back(parse_operand());
-    }
+    while (takes_arguments && is_argument_next()) call.operands.push_back(parse_operand());
     if (piped_value) call.operands.push_back(*std::move(piped_value));
     const size_t count = call.operands.size();
     if (count < function.min_argument_count || count > function.max_argument_count) {
       throw_failure(ErrorCode::kBadRequest, "the template function '{}' takes {} arguments, not {}", function.name,
                     std::clamp(count, function.min_argument_count, function.max_argument_count), count);
     }
-    return call;
+    return select_members(std::move(call), parse_member_names());
   }
 
   Expression parse_operand() {

@@ -18,7 +18,7 @@ struct ValuePrinter {
   void operator()(std::monostate) const { output.append("<nil>"); }
   void operator()(bool value) const { output.append(value ? "true" : "false"); }
   void operator()(int64_t value) const { output.append(fmt::format_int(value).c_str()); }
-  void operator()(double value) const { output.append(format_shortest_float(value, 21)); }
+  void operator()(double value) const { output.append(format_shortest_float(value)); }
   void operator()(const std::string& value) const { output.append(value); }
   void operator()(const TemplateTime& value) const {
     if (value.prints_rfc3339) return append_rfc3339(output, absl::ToUnixNanos(value.time));
@@ -53,6 +53,20 @@ struct TruthTester {
   bool operator()(double value) const { return value != 0; }
 };
 
+TemplateValue call_time_method(const TemplateTime& time, const std::string& name) {
+  if (name == "UTC" || name == "Local") return TemplateTime{time.time};
+  if (name == "Month" || name == "Weekday") return format_time_layout(name == "Month" ? "January" : "Monday", time);
+  const absl::CivilSecond civil = time.zone.At(time.time).cs;
+  const std::pair<std::string_view, int64_t> results[] = {
+      {"Unix", absl::ToUnixSeconds(time.time)}, {"UnixMilli", absl::ToUnixMillis(time.time)}, {"UnixMicro", absl::ToUnixMicros(time.time)},
+      {"UnixNano", absl::ToUnixNanos(time.time)}, {"Year", civil.year()}, {"Day", civil.day()}, {"Hour", civil.hour()},
+      {"Minute", civil.minute()}, {"Second", civil.second()}};
+  for (const auto& [method, result] : results) {
+    if (method == name) return result;
+  }
+  throw_failure(ErrorCode::kUnsupported, "the method '{}' of a time is not supported", name);
+}
+
 }  // namespace
 
 bool is_true_value(const TemplateValue& value) { return std::visit(TruthTester{}, value); }
@@ -66,10 +80,10 @@ std::string convert_to_text(TemplateValue value) {
   return text;
 }
 
-std::string format_shortest_float(double value, int min_exponent) {
+std::string format_shortest_float(double value) {
   if (!std::isfinite(value)) return std::isnan(value) ? "NaN" : value > 0 ? "+Inf" : "-Inf";
   const double magnitude = std::abs(value);
-  const bool has_exponent = value != 0 && (magnitude < 1e-4 || magnitude >= std::pow(10, min_exponent));
+  const bool has_exponent = value != 0 && (magnitude < 1e-4 || magnitude >= 1e6);
   std::array<char, 64> text{};
   const auto format = has_exponent ? std::chars_format::scientific : std::chars_format::fixed;
   return {text.data(), std::to_chars(text.begin(), text.end(), value, format).ptr};
@@ -78,9 +92,10 @@ std::string format_shortest_float(double value, int min_exponent) {
 int64_t convert_to_integer(const TemplateValue& value) {
   if (const auto* integer = std::get_if<int64_t>(&value)) return *integer;
   if (const auto* text = std::get_if<std::string>(&value)) {
+    const std::string digits = logql::remove_digit_separators(*text);
     char* end = nullptr;
     errno = 0;
-    const int64_t integer = std::strtoll(text->c_str(), &end, 0);
+    const int64_t integer = std::strtoll(digits.c_str(), &end, 0);
     const std::string_view suffix = end;
     const bool has_zero_fraction =
         suffix.starts_with(".0") && suffix.find_first_not_of('0', 1) == std::string_view::npos;
@@ -104,6 +119,7 @@ std::string_view get_type_name(const TemplateValue& value) {
 }
 
 TemplateValue get_element(const TemplateValue& container, const TemplateValue& key) {
+  if (const auto* time = std::get_if<TemplateTime>(&container)) return call_time_method(*time, convert_to_text(key));
   const auto* map = std::get_if<TemplateMapPointer>(&container);
   if (const auto* name = std::get_if<std::string>(&key); map != nullptr && name != nullptr) {
     const auto member = (*map)->members.find(*name);

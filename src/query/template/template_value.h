@@ -39,14 +39,14 @@ bool is_true_value(const TemplateValue& value);
 // Go's %v.
 void append_template_value(std::string& output, const TemplateValue& value);
 std::string convert_to_text(TemplateValue value);
-// Go's %g with the fewest digits, which has an exponent from `min_exponent` on.
-std::string format_shortest_float(double value, int min_exponent);
+// Go's %g with the fewest digits.
+std::string format_shortest_float(double value);
 // These give 0 for what is not a number.
 int64_t convert_to_integer(const TemplateValue& value);
 double convert_to_float(const TemplateValue& value);
 // Returns the Go type, for messages.
 std::string_view get_type_name(const TemplateValue& value);
-// Returns container[key]. Throws Failure(kBadRequest).
+// Returns container[key], or what a time's method of that name returns. Throws Failure(kBadRequest).
 TemplateValue get_element(const TemplateValue& container, const TemplateValue& key);
 
 }  // namespace wintrail

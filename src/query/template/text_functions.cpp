@@ -127,10 +127,16 @@ Value indent_text(const Call& call) {
          convert_to_text(replace_text(call, call.get_text(1), "\n", line_start, -1));
 }
 
+// As in Loki, invalid input gives a message instead of an error.
 Value decode_base64(const Call& call) {
+  std::string& encoded = call.get_text(0);
+  std::erase_if(encoded, [](char character) { return character == '\n' || character == '\r'; });
+  const auto is_digit = [](char character) { return absl::ascii_isalnum(character) || character == '+' || character == '/' || character == '='; };
+  size_t valid_length = std::ranges::find_if_not(encoded, is_digit) - encoded.begin();
+  if (valid_length == encoded.size()) valid_length -= valid_length % 4;
   std::string text;
-  const bool is_valid = call.get_text(0).size() % 4 == 0 && absl::Base64Unescape(call.get_text(0), &text);
-  return is_valid ? text : "illegal base64 data";
+  const bool is_valid = valid_length == encoded.size() && absl::Base64Unescape(encoded, &text);
+  return is_valid ? text : fmt::format("illegal base64 data at input byte {}", valid_length);
 }
 
 Value encode_url_component(const Call& call) {

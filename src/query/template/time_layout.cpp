@@ -71,7 +71,8 @@ std::string format_time_layout(std::string_view layout, const TemplateTime& time
 }
 
 std::optional<TemplateTime> parse_time_layout(std::string_view layout, const std::string& text, absl::TimeZone zone) {
-  std::string format;
+  // The year is 0 unless the layout has one.
+  std::string format = "%Y ";
   while (!layout.empty()) {
     const LayoutElement element = consume_element(layout);
     // Seconds may have a fraction whether or not the layout shows one.
@@ -80,10 +81,10 @@ std::optional<TemplateTime> parse_time_layout(std::string_view layout, const std
   }
   static const re2::LazyRE2 kDecimalComma = {R"((:\d\d),(\d))"};
   static const re2::LazyRE2 kOffsetFormat = {R"(%(E\*?)?z)"};
-  std::string normalized_text = text;
+  std::string normalized_text = "0 " + text;
   RE2::Replace(&normalized_text, *kDecimalComma, R"(\1.\2)");
   TemplateTime result{.zone = zone};
-  if (text.starts_with("infinite") || !absl::ParseTime(format, normalized_text, zone, &result.time, nullptr))
+  if (!absl::ParseTime(format, normalized_text, zone, &result.time, nullptr))
     return std::nullopt;
   // A time keeps the offset that it was written with, which is the difference from a parse that ignores the offset.
   if (absl::Time local_time;
