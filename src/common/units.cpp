@@ -41,12 +41,12 @@ constexpr auto kByteUnits = std::to_array<Unit>({{"", 1},
                                                  {"t", 1'000'000'000'000},
                                                  {"p", 1'000'000'000'000'000},
                                                  {"e", 1'000'000'000'000'000'000},
-{"ki", 1 << 10},
+                                                 {"ki", 1 << 10},
                                                  {"mi", 1 << 20},
                                                  {"gi", 1 << 30},
                                                  {"ti", int64_t{1} << 40},
                                                  {"pi", int64_t{1} << 50},
-{"ei", int64_t{1} << 60}});
+                                                 {"ei", int64_t{1} << 60}});
 
 // Removes a number and its unit from the front of `text`. Returns std::nullopt if it is malformed or overflows.
 std::optional<int64_t> consume_quantity(std::string_view& text, std::span<const Unit> units) {

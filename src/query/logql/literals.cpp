@@ -55,7 +55,8 @@ std::string describe_invalid_duration(std::string_view value) {
 std::string remove_digit_separators(std::string_view text) {
   std::string digits;
   for (size_t index = 0; index < text.size(); ++index) {
-    const bool is_separator = text[index] == '_' && index > 0 && index + 1 < text.size() && absl::ascii_isdigit(text[index - 1]) && absl::ascii_isdigit(text[index + 1]);
+    const bool is_separator = text[index] == '_' && index > 0 && index + 1 < text.size() &&
+                              absl::ascii_isdigit(text[index - 1]) && absl::ascii_isdigit(text[index + 1]);
     if (!is_separator) digits.push_back(text[index]);
   }
   return digits;

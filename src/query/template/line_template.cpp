@@ -113,7 +113,8 @@ class TemplateInterpreter {
       case Expression::Kind::kMember:
         value = evaluate_expression(expression.operands[0]);
         // Go takes a member of nil for nil, unless that nil is itself a missing member.
-        if (!std::holds_alternative<std::monostate>(value) || expression.operands[0].kind == Expression::Kind::kMember) {
+        if (!std::holds_alternative<std::monostate>(value) ||
+            expression.operands[0].kind == Expression::Kind::kMember) {
           value = get_element(value, expression.value);
         }
         break;

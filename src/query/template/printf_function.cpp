@@ -83,7 +83,8 @@ std::optional<std::string> format_float(const Directive& directive, double value
   const std::string digits = directive.has_verb("gGv") && !directive.precision
                                  ? format_shortest_float(std::abs(value))
                                  : fmt::format(fmt::runtime(format), std::abs(value), directive.precision.value_or(6));
-  return pad_text(directive, directive.verb == 'G' ? absl::AsciiStrToUpper(digits) : digits, get_sign(directive, std::signbit(value)));
+  return pad_text(directive, directive.verb == 'G' ? absl::AsciiStrToUpper(digits) : digits,
+                  get_sign(directive, std::signbit(value)));
 }
 
 std::string describe_operand(const TemplateValue& value) {

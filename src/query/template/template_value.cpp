@@ -57,10 +57,15 @@ TemplateValue call_time_method(const TemplateTime& time, const std::string& name
   if (name == "UTC" || name == "Local") return TemplateTime{time.time};
   if (name == "Month" || name == "Weekday") return format_time_layout(name == "Month" ? "January" : "Monday", time);
   const absl::CivilSecond civil = time.zone.At(time.time).cs;
-  const std::pair<std::string_view, int64_t> results[] = {
-      {"Unix", absl::ToUnixSeconds(time.time)}, {"UnixMilli", absl::ToUnixMillis(time.time)}, {"UnixMicro", absl::ToUnixMicros(time.time)},
-      {"UnixNano", absl::ToUnixNanos(time.time)}, {"Year", civil.year()}, {"Day", civil.day()}, {"Hour", civil.hour()},
-      {"Minute", civil.minute()}, {"Second", civil.second()}};
+  const std::pair<std::string_view, int64_t> results[] = {{"Unix", absl::ToUnixSeconds(time.time)},
+                                                          {"UnixMilli", absl::ToUnixMillis(time.time)},
+                                                          {"UnixMicro", absl::ToUnixMicros(time.time)},
+                                                          {"UnixNano", absl::ToUnixNanos(time.time)},
+                                                          {"Year", civil.year()},
+                                                          {"Day", civil.day()},
+                                                          {"Hour", civil.hour()},
+                                                          {"Minute", civil.minute()},
+                                                          {"Second", civil.second()}};
   for (const auto& [method, result] : results) {
     if (method == name) return result;
   }

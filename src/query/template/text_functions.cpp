@@ -131,7 +131,9 @@ Value indent_text(const Call& call) {
 Value decode_base64(const Call& call) {
   std::string& encoded = call.get_text(0);
   std::erase_if(encoded, [](char character) { return character == '\n' || character == '\r'; });
-  const auto is_digit = [](char character) { return absl::ascii_isalnum(character) || character == '+' || character == '/' || character == '='; };
+  const auto is_digit = [](char character) {
+    return absl::ascii_isalnum(character) || character == '+' || character == '/' || character == '=';
+  };
   size_t valid_length = std::ranges::find_if_not(encoded, is_digit) - encoded.begin();
   if (valid_length == encoded.size()) valid_length -= valid_length % 4;
   std::string text;

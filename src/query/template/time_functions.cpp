@@ -48,7 +48,9 @@ const TemplateTime& get_first_time(const Call& call) {
 }
 
 template <int64_t (*kConvert)(absl::Time)>
-Value format_epoch_time(const Call& call) { return std::to_string(kConvert(get_first_time(call).time)); }
+Value format_epoch_time(const Call& call) {
+  return std::to_string(kConvert(get_first_time(call).time));
+}
 
 // The number of digits selects the unit.
 Value parse_epoch_text(const Call& call) {
@@ -73,7 +75,8 @@ Value get_line_time(const Call& call) {
 constexpr TemplateFunction kFunctions[] = {
     {"__timestamp__", 0, 0, get_line_time},
     {"now", 0, 0, [](const Call&) -> Value { return TemplateTime{absl::Now()}; }},
-    {".Format", 2, 2, [](const Call& call) -> Value { return format_time_layout(call.get_text(1), get_first_time(call)); }},
+    {".Format", 2, 2,
+     [](const Call& call) -> Value { return format_time_layout(call.get_text(1), get_first_time(call)); }},
     {"date", 2, 2, format_date},
     {"toDate", 2, 2,
      [](const Call& call) { return parse_date(call.get_text(0), call.get_text(1), absl::UTCTimeZone()); }},

@@ -84,8 +84,7 @@ std::optional<TemplateTime> parse_time_layout(std::string_view layout, const std
   std::string normalized_text = "0 " + text;
   RE2::Replace(&normalized_text, *kDecimalComma, R"(\1.\2)");
   TemplateTime result{.zone = zone};
-  if (!absl::ParseTime(format, normalized_text, zone, &result.time, nullptr))
-    return std::nullopt;
+  if (!absl::ParseTime(format, normalized_text, zone, &result.time, nullptr)) return std::nullopt;
   // A time keeps the offset that it was written with, which is the difference from a parse that ignores the offset.
   if (absl::Time local_time;
       RE2::Replace(&format, *kOffsetFormat, "%Z") && absl::ParseTime(format, normalized_text, &local_time, nullptr)) {

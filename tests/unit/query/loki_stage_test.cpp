@@ -14,7 +14,9 @@ using logql::Dialect;
 // 2023-11-14T22:13:20.5Z.
 constexpr int64_t kTimestampNs = 1'700'000'000'500'000'000;
 
-TestField make_stream_label(const std::string& name, std::string value) { return {std::string(kStreamLabelPrefix) + name, std::move(value)}; }
+TestField make_stream_label(const std::string& name, std::string value) {
+  return {std::string(kStreamLabelPrefix) + name, std::move(value)};
+}
 
 TestRow make_pushed_row(std::string message) {
   return {kTimestampNs, "shop", "warn", std::move(message), {make_stream_label("app", "shop"), {"trace", "t1"}}};
@@ -26,7 +28,8 @@ std::string run_stages(const std::string& stages, const TestRow& row, Dialect di
   RegexCompiler compiler;
   std::vector<LineStage> compiled_stages;
   compiled_stages.reserve(query.stages.size());
-  for (const logql::Stage& stage : query.stages) compiled_stages.push_back(compile_stage(stage, compiler, make_parser_hints(query)));
+  for (const logql::Stage& stage : query.stages)
+    compiled_stages.push_back(compile_stage(stage, compiler, make_parser_hints(query)));
   std::vector<std::string> parts = {"discarded"};
   visit_as_row(row, [&](const Row& view) {
     LogLine line;
@@ -56,8 +59,10 @@ TEST(LokiStageTest, JsonKeepsWhatPrecedesAnError) {
   check_stages({
       {"| json", R"({"a":1.50,"b":{" c ":true,"":"x"},"d":[1],"e":null,"a":2,} tail)", "a=1.50; b_c=true; b=x"},
       {"| json", R"({"9":"\u00e9\ud83d\ude00\/","s":"\ud83d"})", "_9=é😀/; s="},
-      {"| json", R"({"a":503,"b":"cut)", R"(a=503; __error__=JSONParserErr; __error_details__=Value is string, but can't find closing '"' symbol)"},
-      {R"(| json x=`["a/b"]`, y="c[1].d", z="c", none)", R"({"a\/b":1,"c":[0,{"d":2}]})", R"(x=1; y=2; z=[0,{"d":2}]; none=)"},
+      {"| json", R"({"a":503,"b":"cut)",
+       R"(a=503; __error__=JSONParserErr; __error_details__=Value is string, but can't find closing '"' symbol)"},
+      {R"(| json x=`["a/b"]`, y="c[1].d", z="c", none)", R"({"a\/b":1,"c":[0,{"d":2}]})",
+       R"(x=1; y=2; z=[0,{"d":2}]; none=)"},
       {"| json x=`a.b`", R"({"a":{"b":1,"c":"cut)", "x=1"},
       {"| json a", "text", "__error__=JSONParserErr"},
       {"| unpack | logfmt", R"({"pod":"p","n":1,"app":"x","_entry":"a=1"})", "a=1; pod=p; app_extracted=x; a=1"},
@@ -69,7 +74,8 @@ TEST(LokiStageTest, LogfmtSkipsMalformedPairs) {
   check_stages({
       {"| logfmt", R"(a=1 url=/p?q=1 "k"=2 b="x\ty" c= a=2 d="cut)", "a=1; b=x\ty"},
       {"| logfmt --keep-empty", "a= b", "a=; b="},
-      {"| logfmt --strict", "a=1 =2 b=3", "a=1; __error__=LogfmtParserErr; __error_details__=logfmt syntax error at pos 5 : unexpected '='"},
+      {"| logfmt --strict", "a=1 =2 b=3",
+       "a=1; __error__=LogfmtParserErr; __error_details__=logfmt syntax error at pos 5 : unexpected '='"},
       {"| logfmt x=`a_b`, none", "a.b=1", "x=1; none="},
   });
   EXPECT_EQ(run_stages("| logfmt", make_pushed_row("url=/p?q=1"), Dialect::kNative), "url=/p?q=1");
@@ -77,14 +83,20 @@ TEST(LokiStageTest, LogfmtSkipsMalformedPairs) {
 
 TEST(LokiStageTest, BuiltInNamesHideNoPushedOrParsedName) {
   check_stages({
-      {"| logfmt", "app=1 trace=2 service=3 level=4 service_name=5", "app_extracted=1; trace_extracted=2; service=3; level=4; service_name=5"},
-      {"| line_format `{{.service}}|{{.level}}|{{.message}}|{{.service_name}}|{{.detected_level}}`", "m", "|||shop|warn"},
+      {"| logfmt", "app=1 trace=2 service=3 level=4 service_name=5",
+       "app_extracted=1; trace_extracted=2; service=3; level=4; service_name=5"},
+      {"| line_format `{{.service}}|{{.level}}|{{.message}}|{{.service_name}}|{{.detected_level}}`", "m",
+       "|||shop|warn"},
       {"{service=`shop`} | service=``", "m", ""},
       {"| logfmt | line_format `a=2 b=3` | logfmt", "a=1", "a=2 b=3; a=1; b=3"},
       {"| logfmt | line_format `a=2` | logfmt a", "a=1", "a=2; a=2"},
       {"| drop app | logfmt", "app=1", "app=1"},
   });
-  const TestRow row{0, "worker", "error", "m", {make_stream_label("level", "ERROR"), make_stream_label("service", "billing"), {"service", "x"}}};
+  const TestRow row{0,
+                    "worker",
+                    "error",
+                    "m",
+                    {make_stream_label("level", "ERROR"), make_stream_label("service", "billing"), {"service", "x"}}};
   const std::string stages = "| line_format `{{.level}} {{.service}} {{.service_extracted}} {{.message}}`";
   EXPECT_EQ(run_stages(stages, row), "ERROR billing x ");
   EXPECT_EQ(run_stages(stages, row, Dialect::kNative), "error billing x m");
@@ -92,7 +104,8 @@ TEST(LokiStageTest, BuiltInNamesHideNoPushedOrParsedName) {
 
 TEST(LokiStageTest, RowWithoutStreamLabelsHasItsServiceAndLevelInstead) {
   for (const Dialect dialect : {Dialect::kNative, Dialect::kLoki}) {
-    EXPECT_EQ(run_stages("| logfmt", {0, "api", "info", "service=a level=b"}, dialect), "service_extracted=a; level_extracted=b");
+    EXPECT_EQ(run_stages("| logfmt", {0, "api", "info", "service=a level=b"}, dialect),
+              "service_extracted=a; level_extracted=b");
     EXPECT_EQ(run_stages("| logfmt", {0, "unknown_service", "", "service=a level=b"}, dialect), "service=a; level=b");
   }
 }
@@ -149,29 +162,39 @@ TEST(TemplateTest, ExpandsAsGoDoes) {
       {R"({{printf "%-4s|%3s|%q|%.2s|%d" .n .n .s .s .n}})", R"(12  | 12|"héllo world"|hé|%!d(string=12))"},
       {R"({{printf "%05d %x %.1f %v %%%t %s" -4 255 2.25 1e6 true}})", "-0004 ff 2.2 1e+06 %true %!s(MISSING)"},
       {R"({{print .n 1 2}} {{add .n 1 2}} {{div .n 5}} {{mod .n 5}} {{max 1 .n}} {{int .f}})", "121 2 15 2 2 12 0"},
-      {R"({{addf 0.1 0.2}} {{divf .n 7}} {{round .f 1}} {{ceil .f}} {{bytes "2KiB"}} {{duration "1m3s"}})", "0.3 1.7142857142857142 1.8 2 2048 63"},
-      {R"({{upper .s}}, {{title .s}}, {{substr 7 -1 .s}}, {{trimAll "hd" .s}}, {{repeat 2 .n}})", "HÉLLO WORLD, Héllo World, world, éllo worl, 1212"},
-      {R"x({{regexReplaceAll "(l+)(?P<v>o)" .s "${1}-$v"}} {{count "l" .s}} {{Replace "aaa" "a" "b" 2}})x", "héll-o world 3 bba"},
+      {R"({{addf 0.1 0.2}} {{divf .n 7}} {{round .f 1}} {{ceil .f}} {{bytes "2KiB"}} {{duration "1m3s"}})",
+       "0.3 1.7142857142857142 1.8 2 2048 63"},
+      {R"({{upper .s}}, {{title .s}}, {{substr 7 -1 .s}}, {{trimAll "hd" .s}}, {{repeat 2 .n}})",
+       "HÉLLO WORLD, Héllo World, world, éllo worl, 1212"},
+      {R"x({{regexReplaceAll "(l+)(?P<v>o)" .s "${1}-$v"}} {{count "l" .s}} {{Replace "aaa" "a" "b" 2}})x",
+       "héll-o world 3 bba"},
       {R"({{b64enc .n}} {{b64dec "aGk="}} {{urlencode .s}} {{urldecode "a+%2F"}})", "MTI= hi h%C3%A9llo+world a /"},
       {R"({{if gt (int .n) 20}}a{{else if eq .n "1" "12" -}} b {{- else}}c{{end}}{{/* c */}}{{"}}"}})", "b}}"},
       {R"({{with .none}}a{{else with $x := .n}}{{.}}{{$x}}{{$.f}}{{end}} {{or .n (div 1 0)}})", "12121.75 12"},
-      {R"({{range $k, $v := .}}{{if eq $k "f"}}{{continue}}{{else if eq $k "j"}}{{break}}{{end}}{{$k}}={{$v}}{{end}})", "app=shop"},
-      {R"({{$j := fromJson .j}}{{$j}} {{$j.x}} {{$j.none}} {{range $j.l}}<{{.}}>{{end}} {{index $j.l 0}} {{len $j}})", "map[l:[a 2e+06] x:1] 1 <no value> <a><2e+06> a 2"},
-      {R"({{__timestamp__}}, {{__timestamp__ | date "Mon Jan _2 3:04:05.000pm Z07:00"}}, {{__timestamp__.UnixMilli}})", "2023-11-14 22:13:20.5 +0000 UTC, Tue Nov 14 10:13:20.500pm Z, 1700000000500"},
-      {R"({{(toDate "02/Jan/2006:15:04:05 -0700" "10/Oct/2000:13:55:36 -0700").Format "15h -07:00"}} {{unixToTime "1700000000" | unixEpochMillis}})", "13h -07:00 1700000000000"},
-      {R"({{toDateInZone "2006-01-02" "No/Where" "1970-01-02" | unixEpoch}} {{toDate "2006" "x"}})", "86400 0001-01-01 00:00:00 +0000 UTC"},
+      {R"({{range $k, $v := .}}{{if eq $k "f"}}{{continue}}{{else if eq $k "j"}}{{break}}{{end}}{{$k}}={{$v}}{{end}})",
+       "app=shop"},
+      {R"({{$j := fromJson .j}}{{$j}} {{$j.x}} {{$j.none}} {{range $j.l}}<{{.}}>{{end}} {{index $j.l 0}} {{len $j}})",
+       "map[l:[a 2e+06] x:1] 1 <no value> <a><2e+06> a 2"},
+      {R"({{__timestamp__}}, {{__timestamp__ | date "Mon Jan _2 3:04:05.000pm Z07:00"}}, {{__timestamp__.UnixMilli}})",
+       "2023-11-14 22:13:20.5 +0000 UTC, Tue Nov 14 10:13:20.500pm Z, 1700000000500"},
+      {R"({{(toDate "02/Jan/2006:15:04:05 -0700" "10/Oct/2000:13:55:36 -0700").Format "15h -07:00"}} {{unixToTime "1700000000" | unixEpochMillis}})",
+       "13h -07:00 1700000000000"},
+      {R"({{toDateInZone "2006-01-02" "No/Where" "1970-01-02" | unixEpoch}} {{toDate "2006" "x"}})",
+       "86400 0001-01-01 00:00:00 +0000 UTC"},
   };
   for (const auto& [text, expected] : cases) EXPECT_EQ(expand_template(text), expected) << text;
 }
 
 TEST(TemplateTest, FailureKeepsTheLineAndSetsAnError) {
-  for (const char* text : {"{{div 1 0}}", "{{eq .n 12}}", "{{substr 20 30 .s}}", "{{bytes .s}}", "{{count \"(\" .s}}", "{{range .s}}{{end}}"}) {
+  for (const char* text : {"{{div 1 0}}", "{{eq .n 12}}", "{{substr 20 30 .s}}", "{{bytes .s}}", "{{count \"(\" .s}}",
+                           "{{range .s}}{{end}}"}) {
     EXPECT_EQ(expand_template(text), "__error__=TemplateFormatErr") << text;
   }
 }
 
 TEST(TemplateTest, UnboundedWorkIsRefused) {
-  for (const char* text : {"{{range 1000000}}{{range 1000000}}{{end}}{{end}}", "{{repeat 9000000000 .s}}", "{{$x := .s}}{{range 99}}{{$x = print $x $x}}{{end}}"}) {
+  for (const char* text : {"{{range 1000000}}{{range 1000000}}{{end}}{{end}}", "{{repeat 9000000000 .s}}",
+                           "{{$x := .s}}{{range 99}}{{$x = print $x $x}}{{end}}"}) {
     EXPECT_EQ(capture_failure([&] { expand_template(text); }).get_error().code, ErrorCode::kLimitExceeded) << text;
   }
 }
