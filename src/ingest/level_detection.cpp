@@ -109,13 +109,20 @@ std::string_view find_logfmt_level(std::string_view line) {
   return level;
 }
 
+constexpr std::array<bool, 256> make_byte_set(std::string_view bytes) {
+  std::array<bool, 256> set{};
+  for (const char byte : bytes) set[static_cast<uint8_t>(byte)] = true;
+  return set;
+}
+
 // Returns the level that the word at `offset` names. After a colon, it is part of a compound such as "cache:error".
 [[gnu::noinline]] std::string_view match_level_word(std::string_view line, size_t offset) {
-  const auto is_one_of = [](char character, std::string_view set) { return std::ranges::count(set, character) > 0; };
-  if (offset > 0 && !is_one_of(line[offset - 1], " \t\n[({\"=")) return {};
+  static constexpr auto kLeftBoundaries = make_byte_set(" \t\n[({\"=");
+  static constexpr auto kRightBoundaries = make_byte_set(" \t\n[](){}:,!\"=");
+  if (offset > 0 && !kLeftBoundaries[static_cast<uint8_t>(line[offset - 1])]) return {};
   const std::string_view text = line.substr(offset, kMaxWordLength + 1);
   const size_t length = std::ranges::find_if_not(text, absl::ascii_isalpha) - text.begin();
-  if (length < text.size() && !is_one_of(text[length], " \t\n[](){}:,!\"=")) return {};
+  if (length < text.size() && !kRightBoundaries[static_cast<uint8_t>(text[length])]) return {};
   const Spelling* spelling = kSpellingTable.find_entry(text.substr(0, length));
   return spelling != nullptr && spelling->is_word ? spelling->level : std::string_view();
 }

@@ -94,7 +94,7 @@ TEST(LineDecoder, MarksAnEmptyMessage) {
 }
 
 TEST(LineDecoder, DetectsTheLevelOfText) {
-  expect_rows({{"[CRITICAL] a", "arrival|unknown_service|fatal|[CRITICAL] a|#service='unknown_service'"}});
+  expect_rows({{"[CRITICAL] a", "arrival|unknown_service|fatal|[CRITICAL] a|#service_name='unknown_service'"}});
 }
 
 TEST(LineDecoder, KeepsSecondAliasesAndUnexpectedTypesAsFields) {
@@ -146,7 +146,7 @@ TEST(LineDecoder, StoresInvalidLinesAsMessages) {
                                  R"({"a" 1})", R"({a:1})", "{\"a\":\"\t\"}", too_deep.c_str()}) {
     const DecodedBatch batch = decode_request({.body = "{\"msg\":\"a\"}\n\n" + line + "\n{\"msg\":\"b\"}"});
     EXPECT_THAT(format_rows(batch), ElementsAre("arrival|unknown_service||a",
-                                                "arrival|unknown_service||" + line + "|#service='unknown_service'",
+                                                "arrival|unknown_service||" + line + "|#service_name='unknown_service'",
                                                 "arrival|unknown_service||b"));
     EXPECT_THAT(batch.report.warnings, ElementsAre(FieldsAre(3, HasSubstr("stored as a message")))) << line;
   }
@@ -168,7 +168,7 @@ TEST(LineDecoder, BoundsWarningsAndOmitsThemForText) {
   EXPECT_EQ(report.warnings.size(), DecodeReport::kMaxWarningCount);
   const DecodedBatch text = decode_request({.format = BodyFormat::kText, .body = body});
   EXPECT_EQ(text.report.warning_count, 0U);
-  EXPECT_EQ(format_rows(text).back(), "arrival|unknown_service||  indented|#service='unknown_service'");
+  EXPECT_EQ(format_rows(text).back(), "arrival|unknown_service||  indented|#service_name='unknown_service'");
 }
 
 TEST(LineDecoder, LongParentPathIsNotRepeatedForEachLeaf) {
@@ -262,7 +262,7 @@ TEST(LineDecoder, ScannerAgreesWithCursor) {
     const DecodedBatch indexed = decode_request({.body = fmt::format("{{\t{0}\n{{\t{0}", rest)});
     std::vector<std::string> expected = format_rows(indexed);
     for (std::string& row : expected) {
-      if (row.ends_with("|#service='unknown_service'")) row.erase(row.find('\t'), 1);
+      if (row.ends_with("|#service_name='unknown_service'")) row.erase(row.find('\t'), 1);
     }
     ASSERT_EQ(format_rows(scanned), expected) << line;
     ASSERT_EQ(scanned.report.warning_count, indexed.report.warning_count) << line;
