@@ -132,7 +132,11 @@ void add_elasticsearch_routes(Routes& routes, IngestGateway& gateway) {
     routes.push_back({{"POST", "PUT"}, path, Right::kInsert, std::bind_front(serve_document, std::ref(gateway))});
   }
   for (const char* path : {"/*", "/*/*"}) {
-    routes.push_back({{"HEAD", "PUT"}, path, Right::kInsert, serve_index, /*is_catch_all=*/true});
+    routes.push_back({.methods = {"HEAD", "PUT"},
+                      .path_pattern = path,
+                      .right = Right::kInsert,
+                      .handler = serve_index,
+                      .is_catch_all = true});
   }
 }
 

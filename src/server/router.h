@@ -20,10 +20,10 @@ struct Route {
   std::string path_pattern;
   Right right = Right::kAdmin;
   HttpHandler handler;
-  // The pattern also matches paths that are no endpoint, so another method gets 404, not 405.
-  bool is_catch_all = false;
   // The handler reveals and changes only what belongs to HttpRequest::tenant. Inserts always do.
   bool is_tenant_scoped = false;
+  // The pattern also matches paths that are no endpoint, so another method gets 404, not 405.
+  bool is_catch_all = false;
 };
 
 using Routes = std::vector<Route>;
