@@ -97,3 +97,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged parts or disk errors"
+      - alert: WintrailCertificateExpiring
+        expr: min by (certificate) (wintrail_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate expires in {{ $value | humanizeDuration }}"

@@ -52,3 +52,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "More than 1% of inserts fail"}
+  - name: one node's expiring certificate alerts until it is renewed
+    interval: 1m
+    input_series:
+      - {series: 'wintrail_certificate_expiry_timestamp_seconds{instance="a", certificate="peer"}', values: 864060x4 70000000x5}
+      - {series: 'wintrail_certificate_expiry_timestamp_seconds{instance="b", certificate="peer"}', values: 70000000x10}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: WintrailCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, certificate: peer}
+            exp_annotations: {summary: "The peer certificate expires in 10d 0h 0m 0s"}
+      - {eval_time: 8m, alertname: WintrailCertificateExpiring, exp_alerts: []}

@@ -67,6 +67,16 @@ bool contains_name(const std::vector<std::string>& names, const std::string& nam
   return std::ranges::count(names, name) > 0;
 }
 
+// Returns an empty string if `flags` does not have it.
+std::string find_flag_value(const std::vector<std::string>& flags, const std::string& name) {
+  std::string value;
+  for (size_t index = 0; index < flags.size(); ++index) {
+    if (flags[index] == name && index + 1 < flags.size()) value = flags[index + 1];
+    if (flags[index].starts_with(name + "=")) value = flags[index].substr(name.size() + 1);
+  }
+  return value;
+}
+
 }  // namespace
 
 uint32_t select_shards_per_group(uint32_t shard_count) {
@@ -288,6 +298,12 @@ ProcessConfiguration ClusterConfiguration::read_process(const std::string& name)
     const std::string path = get_text(has_store_tls ? "store_" + key : key);
     return path.empty() ? path : (directory / path).string();
   };
+  std::string client_certificate_file =
+      is_coordinator ? "" : find_flag_value(settings_.node_flags, "--client-tls-cert-file");
+  if (client_certificate_file.empty() && table.contains("client_tls_cert_file")) {
+    client_certificate_file = directory / get_text("client_tls_cert_file");
+  }
+  const bool uses_https = settings_.is_secured || !client_certificate_file.empty();
   const std::string listen_address = get_text("listen");
   return {
       .record = {name, get_text("machine"), get_text("site"), get_text("peer_advertise"), get_text("advertise_url")},
@@ -296,11 +312,12 @@ ProcessConfiguration ClusterConfiguration::read_process(const std::string& name)
       .listen_address = listen_address,
       .peer_listen_address = get_text("peer_listen"),
       .direct_url = is_loopback_host(extract_host(listen_address))
-                        ? (settings_.is_secured ? "https://" : "http://") + listen_address
+                        ? (uses_https ? "https://" : "http://") + listen_address
                         : get_text("advertise_url"),
       .store_endpoints = get_strings(table, "store_endpoints"),
       .store_prefix = table["store_prefix"].value_or(std::string(kDefaultKeyPrefix)),
-      .store_tls = {get_tls_file("tls_cert_file"), get_tls_file("tls_key_file"), get_tls_file("tls_ca_file")}};
+      .store_tls = {get_tls_file("tls_cert_file"), get_tls_file("tls_key_file"), get_tls_file("tls_ca_file")},
+      .client_certificate_file = std::move(client_certificate_file)};
 }
 
 std::vector<std::string> ClusterConfiguration::list_store_endpoints() const {

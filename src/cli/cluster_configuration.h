@@ -60,6 +60,8 @@ struct ProcessConfiguration {
   std::vector<std::string> store_endpoints;
   std::string store_prefix;
   TlsOptions store_tls;
+  // Empty unless the client port has a certificate of its own.
+  std::string client_certificate_file;
 };
 
 class ClusterConfiguration {

@@ -15,7 +15,8 @@ namespace {
 
 constexpr long kSecondsPerDay = 86'400;
 constexpr long kAuthorityDays = 20 * 365;
-constexpr long kCertificateDays = 10 * 365;
+// Apple's clients reject a server certificate that is valid for more than 825 days.
+constexpr long kCertificateDays = 820;
 constexpr int kSerialNumberBits = 127;
 
 template <class T>

@@ -172,13 +172,27 @@ Readiness read_readiness(const boost::json::object& status, size_t node_count) {
   return readiness;
 }
 
+Task<Result<HttpResponse>> send_node_request(EventLoop& loop, const ClusterConfiguration& configuration,
+                                             std::string name, HttpRequest request) {
+  const ProcessConfiguration process = configuration.read_process(name);
+  HttpClientOptions options;
+  if (!process.client_certificate_file.empty()) {
+    // Its authority is unknown and its names are the public ones, so the certificate itself is the trust anchor.
+    options.tls = make_client_tls_context({.ca_file = process.client_certificate_file,
+                                           .verifies_host_name = false,
+                                           .trusts_first_certificate_only = true});
+  } else if (configuration.get_settings().is_secured) {
+    options.tls = make_client_tls_context({.ca_file = configuration.get_directory() + "/ca.pem"});
+  }
+  const std::unique_ptr<HttpClient> client = make_http_client(loop, std::move(options));
+  co_return co_await client->send_request(process.direct_url, std::move(request), kStatusTimeout);
+}
+
 // A script may probe /ready as soon as the command returns.
-Task<> wait_for_ready_endpoints(EventLoop& loop, HttpClient& client, const ClusterConfiguration& configuration,
-                                TimePoint deadline) {
+Task<> wait_for_ready_endpoints(EventLoop& loop, const ClusterConfiguration& configuration, TimePoint deadline) {
   for (const std::string& name : configuration.get_settings().node_names) {
-    const std::string url = configuration.read_process(name).direct_url;
     while (loop.get_time() < deadline) {
-      const auto response = co_await client.send_request(url, {.method = "GET", .path = "/ready"}, kStatusTimeout);
+      const auto response = co_await send_node_request(loop, configuration, name, {.method = "GET", .path = "/ready"});
       if (!response || response->status == 200) break;
       co_await sleep_for(loop, kPollInterval);
     }
@@ -191,10 +205,6 @@ Task<bool> wait_until_ready(EventLoop& loop, const ClusterConfiguration& configu
   const TimePoint deadline = loop.get_time() + timeout;
   const std::vector<std::string>& node_names = configuration.get_settings().node_names;
   const std::unique_ptr<HttpClient> store_client = make_store_client(loop, configuration);
-  const std::unique_ptr<HttpClient> client = make_http_client(
-      loop, {.tls = configuration.get_settings().is_secured
-                        ? make_client_tls_context({.ca_file = configuration.get_directory() + "/ca.pem"})
-                        : nullptr});
   HttpRequest request{.method = "GET", .path = "/api/v1/status"};
   if (const std::string secret = configuration.read_admin_secret(); !secret.empty()) {
     request.headers.emplace_back("authorization", "Bearer " + secret);
@@ -203,14 +213,14 @@ Task<bool> wait_until_ready(EventLoop& loop, const ClusterConfiguration& configu
   for (size_t attempt = 0;; ++attempt) {
     processes.check_running(started_names);
     const TimePoint start_time = loop.get_time();
-    const std::string url = configuration.read_process(node_names[attempt % node_names.size()]).direct_url;
-    const Result<HttpResponse> response = co_await client->send_request(url, request, kStatusTimeout);
+    const Result<HttpResponse> response =
+        co_await send_node_request(loop, configuration, node_names[attempt % node_names.size()], request);
     const auto readiness = capture_failure(
         [&] { return read_readiness(etcd::parse_response(*response), processes.count_running(node_names)); });
     if (readiness && (readiness->refusing_shard_count == 0 || readiness->needs_restore)) {
       settle_deadline = std::min(settle_deadline, loop.get_time() + kSettleTimeout);
       if (readiness->is_settled || loop.get_time() >= settle_deadline) {
-        co_await wait_for_ready_endpoints(loop, *client, configuration, settle_deadline);
+        co_await wait_for_ready_endpoints(loop, configuration, settle_deadline);
         co_return !readiness->needs_restore;
       }
     } else if (attempt % 20 == 19 &&

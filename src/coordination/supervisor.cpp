@@ -36,7 +36,7 @@ constexpr Duration kUnstartedMemberTimeout = 1min;
 // Lets a leader hand over its leadership.
 constexpr Duration kStopTimeout = 2s;
 
-std::shared_ptr<const TlsContext> make_member_tls_context(const SupervisorOptions& options) {
+std::shared_ptr<TlsContext> make_member_tls_context(const SupervisorOptions& options) {
   TlsOptions tls = options.tls;
   // The local member is dialled by its listen address, which its certificate need not name.
   tls.verifies_host_name = false;
@@ -51,7 +51,8 @@ class Supervisor {
         options_(std::move(options)),
         local_endpoint_(absl::StrReplaceAll(options_.make_url(options_.listen_address),
                                             {{"//0.0.0.0:", "//127.0.0.1:"}, {"//[::]:", "//[::1]:"}})),
-        http_client_(make_http_client(loop, {.tls = make_member_tls_context(options_)})),
+        tls_(make_member_tls_context(options_)),
+        http_client_(make_http_client(loop, {.tls = tls_})),
         markers_(loop, *http_client_, {options_.endpoints, std::string(kMarkerKeyPrefix)}),
         marker_{.cluster_id = options_.cluster_id, .name = options_.name} {
     file_system_->create_directories(options_.data_directory);
@@ -81,6 +82,14 @@ class Supervisor {
       }
       co_await sleep_for(loop_, std::min(kRetryInterval * (1 + (exit_count_ * exit_count_)), kMaxRestartDelay));
     }
+  }
+
+  // etcd reads its certificate and key in each handshake, and needs no signal.
+  void reload_tls_files() {
+    if (!tls_) return;
+    const Status status = capture_failure([this] { tls_->reload_files(); });
+    if (status) return spdlog::info("reloaded the TLS files");
+    spdlog::error("keeping the previous TLS files: {}", status.get_error().message);
   }
 
   Task<> stop_member() {
@@ -327,6 +336,7 @@ class Supervisor {
   std::string local_endpoint_;
   std::unique_ptr<FileSystem> file_system_ = make_posix_file_system();
   FileDescriptor directory_lock_;
+  std::shared_ptr<TlsContext> tls_;
   std::unique_ptr<HttpClient> http_client_;
   EtcdStore markers_;
   MemberMarker marker_;
@@ -342,6 +352,7 @@ class Supervisor {
 
 void run_supervisor(EventLoop& loop, SupervisorOptions options) {
   Supervisor supervisor(loop, std::move(options));
+  loop.set_signal_handler(SIGHUP, [&supervisor] { supervisor.reload_tls_files(); });
   for (const int signal_number : {SIGTERM, SIGINT})
     loop.set_signal_handler(signal_number, [&loop] { loop.stop_loop(); });
   const Status status = capture_failure([&] { loop.run_task(supervisor.supervise_member()); });

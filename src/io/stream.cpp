@@ -59,7 +59,7 @@ void TransferDeadline::record_progress(const Runtime& runtime, size_t byte_count
 void Stream::TlsDeleter::operator()(ssl_st* session) const { SSL_free(session); }
 
 void Stream::create_tls_session(const TlsContext& context) {
-  tls_.reset(SSL_new(context.handle.get()));
+  tls_.reset(SSL_new(context.get_handle()));
   if (!tls_ || SSL_set_fd(tls_.get(), socket_.get_descriptor()) != 1) {
     throw_failure(ErrorCode::kUnreachable, "cannot create a TLS session: {}", take_tls_error());
   }
@@ -77,7 +77,7 @@ Task<> Stream::accept_tls(const TlsContext& context, TimePoint deadline, WorkCla
 Task<> Stream::connect_tls(const TlsContext& context, std::string host, TimePoint deadline) {
   create_tls_session(context);
   SSL_set_connect_state(tls_.get());
-  if (context.options.verifies_host_name) {
+  if (context.get_options().verifies_host_name) {
     // An empty name would disable the check.
     const bool is_ip_address = X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls_.get()), host.c_str()) == 1;
     if (host.empty() || (!is_ip_address && (SSL_set1_host(tls_.get(), host.c_str()) != 1 ||
@@ -247,6 +247,12 @@ Task<bool> Stream::write_all(std::span<std::string_view> ranges, TransferDeadlin
 }
 
 bool Stream::is_reset() const { return has_poll_event(socket_.get_descriptor(), 0); }
+
+std::optional<int64_t> Stream::get_peer_expiry_seconds() const {
+  const X509* certificate = tls_ ? SSL_get0_peer_certificate(tls_.get()) : nullptr;
+  if (certificate == nullptr) return std::nullopt;
+  return get_certificate_expiry_seconds(*certificate);
+}
 
 void Stream::reset_on_close() const {
   const linger option{.l_onoff = 1, .l_linger = 0};

@@ -59,6 +59,8 @@ class Stream {
   // Unlike the end of input, true only if the other side cannot receive either. That takes a write to find out.
   bool is_reset() const;
 
+  // The Unix time at which the other side's certificate expires, if it has sent one.
+  std::optional<int64_t> get_peer_expiry_seconds() const;
   EventLoop& get_loop() const { return socket_.get_loop(); }
   // Why the last operation failed.
   const std::string& get_close_reason() const { return close_reason_; }

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kReconnectionInterval = 10s;
 
-std::shared_ptr<const TlsContext> make_mutual_tls_context(std::optional<TlsOptions> options, bool is_server) {
+std::shared_ptr<TlsContext> make_mutual_tls_context(std::optional<TlsOptions> options, bool is_server) {
   if (!options) return nullptr;
   options->requires_client_certificate = true;
   return is_server ? make_server_tls_context(*options) : make_client_tls_context(*options);
@@ -21,11 +21,11 @@ class PeerNetwork final : public TcpNetwork {
   PeerNetwork(EventLoop& loop, TcpNetworkOptions options)
       : context_{loop, std::move(options)},
         client_tls_(make_mutual_tls_context(context_.options.tls, /*is_server=*/false)),
-        server_(context_, make_mutual_tls_context(context_.options.tls, /*is_server=*/true),
-                [this](NodeId sender, FrameKind kind) {
-                  const auto client = clients_.find(sender);
-                  if (client != clients_.end()) client->second.note_incoming_frame(kind);
-                }) {
+        server_tls_(make_mutual_tls_context(context_.options.tls, /*is_server=*/true)),
+        server_(context_, server_tls_, [this](NodeId sender, FrameKind kind) {
+          const auto client = clients_.find(sender);
+          if (client != clients_.end()) client->second.note_incoming_frame(kind);
+        }) {
     if (context_.options.get_node_count) scope_.spawn_task(keep_connections());
   }
 
@@ -52,6 +52,10 @@ class PeerNetwork final : public TcpNetwork {
 
   void set_handler(MessageType type, Handler handler) override { server_.set_handler(type, std::move(handler)); }
   uint16_t get_port() const override { return server_.get_port(); }
+  std::vector<std::shared_ptr<TlsContext>> list_tls_contexts() const override {
+    if (!client_tls_) return {};
+    return {client_tls_, server_tls_};
+  }
   NetworkStatistics get_statistics() const override { return context_.statistics; }
   bool has_prepared_connections() const override {
     return !context_.options.get_node_count || context_.loop.get_time() >= prepared_time_;
@@ -80,7 +84,8 @@ class PeerNetwork final : public TcpNetwork {
 
   PeerContext context_;
   TimePoint prepared_time_ = context_.loop.get_time() + kMaxConnectingTime;
-  std::shared_ptr<const TlsContext> client_tls_;
+  std::shared_ptr<TlsContext> client_tls_;
+  std::shared_ptr<TlsContext> server_tls_;
   absl::node_hash_map<NodeId, PeerClient> clients_;
   PeerServer server_;  // After clients_, because its handlers make calls.
   TaskScope scope_;

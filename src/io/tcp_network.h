@@ -47,6 +47,8 @@ struct NetworkStatistics {
 class TcpNetwork : public Network {
  public:
   virtual uint16_t get_port() const = 0;
+  // Empty without TLS.
+  virtual std::vector<std::shared_ptr<TlsContext>> list_tls_contexts() const = 0;
   virtual NetworkStatistics get_statistics() const = 0;
   // False after a start, until a connection to every node has been attempted or kMaxConnectingTime has passed. Always
   // true without TcpNetworkOptions::get_node_count.

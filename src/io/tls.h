@@ -1,10 +1,13 @@
 // TLS configuration, on OpenSSL. Wherever a TlsContext pointer is taken, null means plain TCP.
 #pragma once
 
+#include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 struct ssl_ctx_st;
+struct x509_st;
 
 namespace wintrail {
 
@@ -15,17 +18,40 @@ struct TlsOptions {
   std::string ca_file;                       // On a client, empty selects the system's trust store.
   bool requires_client_certificate = false;  // Server only; needs ca_file.
   bool verifies_host_name = true;            // Client only. The certificate chain is verified regardless.
+  // Pins the leaf of a chain in ca_file. Its intermediates would vouch for everything else that they have signed.
+  bool trusts_first_certificate_only = false;
 };
 
-// Immutable and thread-safe. Loading one takes milliseconds, so share it.
-struct TlsContext {
-  std::shared_ptr<ssl_ctx_st> handle;
-  TlsOptions options;
+enum class TlsRole : uint8_t { kClient, kServer };
+
+// Loading one takes milliseconds, so share it. The const methods are thread-safe, except during reload_files.
+class TlsContext {
+ public:
+  // Both throw Failure(kBadRequest), naming the file that cannot be used.
+  TlsContext(TlsRole role, TlsOptions options);
+  // Affects later handshakes only. After a failure the previous credentials stay in use.
+  void reload_files();
+
+  const TlsOptions& get_options() const { return options_; }
+  ssl_ctx_st* get_handle() const { return handle_.get(); }
+  // The Unix time at which the own certificate's chain stops being valid, or std::nullopt without a certificate.
+  std::optional<int64_t> get_expiry_seconds() const { return expiry_seconds_; }
+
+ private:
+  TlsRole role_;
+  TlsOptions options_;
+  std::shared_ptr<ssl_ctx_st> handle_;
+  std::optional<int64_t> expiry_seconds_;
 };
 
-// Both throw Failure(kBadRequest), naming the file that cannot be used.
-std::shared_ptr<const TlsContext> make_server_tls_context(const TlsOptions& options);
-std::shared_ptr<const TlsContext> make_client_tls_context(const TlsOptions& options);
+inline std::shared_ptr<TlsContext> make_server_tls_context(const TlsOptions& options) {
+  return std::make_shared<TlsContext>(TlsRole::kServer, options);
+}
+inline std::shared_ptr<TlsContext> make_client_tls_context(const TlsOptions& options) {
+  return std::make_shared<TlsContext>(TlsRole::kClient, options);
+}
+
+int64_t get_certificate_expiry_seconds(const x509_st& certificate);
 
 // Describes the first error in the OpenSSL error queue of this thread, and clears the queue.
 std::string take_tls_error();

@@ -20,13 +20,6 @@ FileDescriptor create_and_lock_directory(FileSystem& file_system, const std::str
   return lock_directory(path);
 }
 
-std::unique_ptr<HttpClient> make_store_client(EventLoop& loop, const TlsOptions& tls,
-                                              std::function<size_t()> get_node_count) {
-  const bool has_credentials = !tls.ca_file.empty() || !tls.certificate_file.empty();
-  return make_persistent_http_client(loop, has_credentials ? make_client_tls_context(tls) : nullptr,
-                                     std::move(get_node_count));
-}
-
 }  // namespace
 
 Node::Node(NodeOptions options)
@@ -36,8 +29,10 @@ Node::Node(NodeOptions options)
       directory_lock_(create_and_lock_directory(*file_system_, options_.data_directory)),
       has_new_data_directory_(
           claim_data_directory(*file_system_, options_.data_directory, options_.cluster_id, options_.record.name)),
-      store_client_(make_store_client(
-          loop_, options_.store_tls, [this] { return directory_.get_map() ? directory_.get_map()->nodes.size() : 1; })),
+      certificates_(loop_, options_.client_tls, options_.store_tls, options_.store.endpoints),
+      store_client_(make_persistent_http_client(
+          loop_, certificates_.get_store_context(),
+          [this] { return directory_.get_map() ? directory_.get_map()->nodes.size() : 1; })),
       store_(loop_, *store_client_, options_.store),
       directory_(loop_, *file_system_, store_, options_.cluster_id, options_.data_directory),
       dispatcher_(loop_, load_access_control(), make_startup_routes()),
@@ -71,9 +66,8 @@ Routes Node::make_startup_routes() {
 }
 
 HttpServerOptions Node::make_server_options() {
-  const TlsOptions& tls = options_.client_tls;
   return {.listen_address = options_.listen_address,
-          .tls = tls.certificate_file.empty() ? nullptr : make_server_tls_context(tls),
+          .tls = certificates_.get_client_context(),
           .limits = options_.http,
           .handle_request = std::bind_front(&RequestDispatcher::handle_request, &dispatcher_),
           .inspect_headers = std::bind_front(&RequestDispatcher::inspect_headers, &dispatcher_),
@@ -95,6 +89,7 @@ Task<HttpResponse> Node::get_metrics() {
   add_metrics(metrics, loop_);
   add_metrics(metrics, server_->get_statistics());
   add_metrics(metrics, store_.get_statistics());
+  certificates_.collect_metrics(metrics);
   dispatcher_.collect_metrics(metrics);
   if (services_) services_->collect_metrics(metrics);
   co_return make_response(metrics.format_text(), "text/plain; version=0.0.4; charset=utf-8");
@@ -104,7 +99,10 @@ void Node::run_until_shutdown() {
   for (const int signal_number : {SIGTERM, SIGINT}) {
     loop_.set_signal_handler(signal_number, [this] { exit_status_.set_value(Ok{}); });
   }
-  loop_.set_signal_handler(SIGHUP, [this] { reload_token_file(); });
+  loop_.set_signal_handler(SIGHUP, [this] {
+    reload_token_file();
+    certificates_.reload_files();
+  });
   spdlog::info("wintrail {} starting as {} in {}, listening on {}", WINTRAIL_VERSION, options_.record.name,
                options_.data_directory, options_.listen_address);
   loop_.run_task(manage_lifecycle()).throw_if_error();
@@ -115,6 +113,7 @@ Task<Status> Node::serve_cluster() {
   const Result<NodeId> node = co_await join_cluster(loop_, directory_, options_.record, has_new_data_directory_);
   Status status = capture_failure([&] {
     services_.emplace(options_, *node, loop_, *file_system_, store_, directory_);
+    certificates_.add_peer_contexts(services_->list_tls_contexts());
     dispatcher_.add_service_routes(services_->make_routes(*store_client_),
                                    [this] { return directory_.confirm_format_version(); });
   });

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "io/file_descriptor.h"
+#include "server/node_certificates.h"
 #include "server/node_services.h"
 #include "server/request_dispatcher.h"
 
@@ -16,7 +17,7 @@ class Node {
   explicit Node(NodeOptions options);
   ~Node();
 
-  // Serves until SIGTERM, SIGINT or the node's removal, then shuts down gracefully. SIGHUP reloads the token file.
+  // Serves until SIGTERM, SIGINT or the node's removal, then shuts down gracefully. SIGHUP reloads the credentials.
   // Throws Failure if the node cannot be, or stay, a member of the cluster.
   void run_until_shutdown();
 
@@ -38,6 +39,7 @@ class Node {
   std::unique_ptr<FileSystem> file_system_;
   FileDescriptor directory_lock_;
   bool has_new_data_directory_;
+  NodeCertificates certificates_;
   std::unique_ptr<HttpClient> store_client_;
   EtcdStore store_;
   ClusterDirectory directory_;

@@ -1,0 +1,169 @@
+"""Renewal, expiry metrics and other authorities, as docs/operations.md describes them."""
+
+import http.client
+import os
+import re
+import signal
+import socket
+import ssl
+import subprocess
+import time
+import tomllib
+
+import pytest
+
+from local_cluster import LocalCluster, make_lines, wait_until
+
+NODES = ["node-0", "node-1", "node-2"]
+COORDINATORS = ["coordinator-0", "coordinator-1", "coordinator-2"]
+LEAF_EXTENSIONS = ["basicConstraints=CA:FALSE", "extendedKeyUsage=serverAuth,clientAuth"]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("secured"), 8560, ["--secure", "--shards", "2"]) as cluster:
+        yield cluster
+
+
+def send_admin_request(cluster, method, path, body=None, name="node-0"):
+    secret = (cluster.directory / "config/admin.token").read_text().strip()
+    return cluster.send_request(method, path, body, {"Authorization": f"Bearer {secret}"}, name)
+
+
+def reload_process(cluster, name):
+    os.kill(cluster.get_process(name)["pid"], signal.SIGHUP)
+
+
+def read_expiry_metrics(cluster):
+    text = send_admin_request(cluster, "GET", "/metrics").body.decode()
+    pairs = re.findall(r'^wintrail_certificate_expiry_timestamp_seconds{certificate="(.*)"} (.*)$', text, re.MULTILINE)
+    return {name: float(value) for name, value in pairs}
+
+
+def make_context(cluster):
+    directory = cluster.directory / "config/node-1"
+    context = ssl.create_default_context(cafile=directory / "ca.pem")
+    context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
+    return context
+
+
+def connect_tls(cluster, name, address_key, context=None, session=None):
+    settings = tomllib.loads((cluster.directory / "config" / name / "config.toml").read_text())
+    host, port = settings[address_key].split(":")
+    plain_socket = socket.create_connection((host, int(port)), timeout=30)
+    return (context or make_context(cluster)).wrap_socket(plain_socket, server_hostname=host, session=session)
+
+
+def list_served_certificates(cluster, names=("node-0", "coordinator-0")):
+    certificates = []
+    for name in names:
+        for address_key in ["listen", "peer_listen"]:
+            with connect_tls(cluster, name, address_key) as tls_socket:
+                certificates.append(tls_socket.getpeercert())
+    return certificates
+
+
+def get_expiry_seconds(certificate):
+    return ssl.cert_time_to_seconds(certificate["notAfter"])
+
+
+def count_days_until(unix_time):
+    return round((unix_time - time.time()) / 86400)
+
+
+def issue_certificate(certificate, key, issuer=None, extensions=(), day_count=30):
+    """`issuer` is the pair of its certificate and key. Without `extensions`, the result is an authority."""
+    command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+               "-subj", f"/CN={certificate.stem}", "-days", str(day_count), "-out", certificate, "-keyout", key]
+    if issuer:
+        command += ["-CA", issuer[0], "-CAkey", issuer[1]]
+    for extension in extensions:
+        command += ["-addext", extension]
+    subprocess.run(command, check=True, capture_output=True)
+    return certificate, key
+
+
+def test_server_certificates_are_within_apples_limit(cluster):
+    for certificate in list_served_certificates(cluster):
+        assert get_expiry_seconds(certificate) - ssl.cert_time_to_seconds(certificate["notBefore"]) < 825 * 86400
+        assert ("DNS", "localhost") in certificate["subjectAltName"]
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_a_client_can_resume_its_session(cluster, version):
+    context = make_context(cluster)
+    context.maximum_version = version
+    session = None
+    for is_resumed in [False, True, True]:
+        with connect_tls(cluster, "node-0", "listen", context, session) as tls_socket:
+            tls_socket.sendall(b"GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            assert tls_socket.recv(4096).startswith(b"HTTP/1.1 ")
+            assert tls_socket.session_reused == is_resumed
+            session = tls_socket.session
+
+
+@pytest.mark.parametrize("offered_groups, expected_key", [("P-384:X25519", "X25519"), ("P-384", "secp384r1")])
+def test_an_expensive_key_exchange_is_the_last_choice(cluster, offered_groups, expected_key):
+    address = cluster.list_urls()[0].removeprefix("https://")
+    output = subprocess.run(["openssl", "s_client", "-connect", address, "-groups", offered_groups],
+                            input="", capture_output=True, text=True).stdout
+    assert re.search(f"Temp Key: .*{expected_key}", output), output
+
+
+def test_sighup_loads_renewed_certificates_on_every_link(cluster):
+    config = cluster.directory / "config"
+    for name in ["node-0", "coordinator-0"]:
+        issue_certificate(config / name / "certificate.pem", config / name / "key.pem",
+                          (config / "ca.pem", config / "ca-key.pem"),
+                          [*LEAF_EXTENSIONS, "subjectAltName=IP:127.0.0.1"], day_count=3)
+        reload_process(cluster, name)
+    labels = ["client", "peer", "store", cluster.get_process("coordinator-0")["url"]]
+
+    def are_all_valid_for(day_count):
+        certificates = list_served_certificates(cluster)
+        metrics = read_expiry_metrics(cluster)
+        expiries = [*map(get_expiry_seconds, certificates), *(metrics.get(label, 0) for label in labels)]
+        return set(map(count_days_until, expiries)) == {day_count}
+
+    wait_until(lambda: are_all_valid_for(3), "the short-lived certificates are served and reported")
+    cluster.run_text_command("cluster", "refresh-credentials", "--config-dir", config)
+    for name in COORDINATORS + NODES:
+        reload_process(cluster, name)
+    wait_until(lambda: are_all_valid_for(820), "the renewed certificates are served and reported")
+    assert send_admin_request(cluster, "POST", "/api/v1/insert", make_lines("renewed", 3)).status == 200
+
+
+def test_unusable_files_leave_the_previous_certificate_in_use(cluster):
+    expected = list_served_certificates(cluster, ["node-2"])
+    key_file = cluster.directory / "config/node-2/key.pem"
+    key = key_file.read_bytes()
+    key_file.write_bytes((cluster.directory / "config/node-1/key.pem").read_bytes())
+    reload_process(cluster, "node-2")
+    wait_until(lambda: cluster.read_log("node-2").count("keeping the previous TLS files") == 3, "it is logged")
+    key_file.write_bytes(key)
+    assert list_served_certificates(cluster, ["node-2"]) == expected
+
+
+def test_cluster_up_with_an_intermediate_authority_and_a_foreign_client_certificate(tmp_path):
+    def issue(name, issuer=None, extensions=(), day_count=30):
+        return issue_certificate(tmp_path / f"{name}.pem", tmp_path / f"{name}.key", issuer, extensions, day_count)
+
+    intermediate = issue("intermediate", issue("root"), day_count=10)
+    peer = issue("peer", intermediate, [*LEAF_EXTENSIONS, "subjectAltName=IP:127.0.0.1"])
+    public_root = issue("public-root")
+    public_intermediate = issue("public-intermediate", public_root)
+    public = issue("public", public_intermediate, [*LEAF_EXTENSIONS, "subjectAltName=DNS:logs.example.com"])
+    public[0].write_text(public[0].read_text() + public_intermediate[0].read_text())
+    options = ["--secure", "--shards", "2"]
+    for role in ["node", "coordinator"]:
+        for key, path in [("ca", intermediate[0]), ("cert", peer[0]), ("key", peer[1])]:
+            options += ["--set", f"{role}.tls_{key}_file={path}"]
+    node_flags = ["--client-tls-cert-file", public[0], f"--client-tls-key-file={public[1]}"]
+    with LocalCluster(tmp_path / "cluster", 8580, options, node_flags) as cluster:
+        context = ssl.create_default_context(cafile=public_root[0])
+        context.check_hostname = False
+        address = cluster.list_urls()[0].removeprefix("https://")
+        cluster.open_connection = lambda name: http.client.HTTPSConnection(address, timeout=30, context=context)
+        assert send_admin_request(cluster, "POST", "/api/v1/insert", make_lines("foreign", 3)).status == 200
+        day_counts = {name: count_days_until(expiry) for name, expiry in read_expiry_metrics(cluster).items()}
+        assert day_counts == {"client": 30, "peer": 10, "store": 10}
