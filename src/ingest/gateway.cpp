@@ -3,52 +3,41 @@
 #include <bit>
 
 #include "common/fair_budget.h"
-#include "ingest/admission_window.h"
-#include "ingest/batch_decoder.h"
 #include "ingest/batch_key_pool.h"
+#include "ingest/client_credits.h"
 #include "ingest/decompressor.h"
+#include "ingest/piece_sender.h"
 
 namespace wintrail {
 namespace {
 
-// Up to this size, decoding holds the event loop for about 0.2 ms, and finds the body still in this core's cache. A
-// worker would add two wake-ups and the cache misses. See journal/ingest-roofline.md.
-constexpr uint64_t kMaxInlineBytes = 256 << 10;
-// Inline decoding gets a quarter of the event loop's time, in bursts of up to kMaxInlineDebt / 4, so that a backlog of
-// requests cannot delay heartbeats. Beyond that, only requests that cost less than a hand-over stay inline.
-constexpr int kInlineTimeDivisor = 4;
-constexpr Duration kMaxInlineDebt = 40ms;
-constexpr uint64_t kAlwaysInlineBytes = 16 << 10;
-// Bounds the memory of bodies that are larger than they declare. Four threads decode more than one event loop can read.
-// Small and large bodies each have this many permits, so that the small do not queue behind the large.
-constexpr size_t kMaxWorkerDecodeCount = 4;
-constexpr uint64_t kMaxSmallBodyBytes = 1 << 20;
-// The coroutine frames, timers and connection of a request, which outweigh the rows of a small one.
-constexpr uint64_t kPieceOverheadBytes = 1024;
-// The body size whose CPU time equals that of an empty request.
-constexpr uint64_t kRequestOverheadCost = 8 << 10;
-// Even a refused request costs about 100 us, and many clients retry at once. Spacing the refusals bounds the event
-// loop's share of that work, however many clients there are. See journal/overload.md.
-constexpr Duration kRefusalSpacing = 2ms;
-// A client uploads a refused body again, so refusals of large bodies are spaced by size too. That bounds the link's
-// share of the retries. See journal/transfer-grants.md.
-constexpr Duration kRefusalSpacingPerByte = 250ns;
-constexpr Duration kMaxRefusalDelay = 8s;
-// What one piece, or all unanswered pieces of one service, may put on writers' links without a grant.
-constexpr uint64_t kMaxUngrantedBytes = 256 << 10;
-// A smaller piece costs less than asking for a grant.
-constexpr uint64_t kMinGrantedPieceBytes = 2 << 10;
+// The body size whose CPU time and memory equal those of an empty request.
+constexpr uint64_t kRequestOverheadBytes = 4 << 10;
+// A service with more unanswered rows than this is busy.
+constexpr uint64_t kBusyServiceBytes = 256 << 10;
+
+// How long a request waits for credit before it is refused. A refused body is uploaded again, often at once, so the
+// wait also bounds what one connection's retries cost.
+Duration get_max_credit_wait(uint64_t upload_bytes) {
+  return std::min<Duration>(2s + (1us * static_cast<int64_t>(upload_bytes)), 20s);
+}
 
 uint64_t estimate_body_bytes(const InsertRequest& request) {
   const bool is_snappy = request.compression == Compression::kNone && request.format == BodyFormat::kLokiProtobuf;
   return estimate_decompressed_size(request.body, is_snappy ? Compression::kSnappy : request.compression);
 }
 
-// Services are unknown before decoding. A connection mostly repeats its services; on a new one, a storm's requests are
-// still alike in size, so each power of two gets a share.
-uint64_t select_share(const InsertRequest& request, uint64_t byte_count) {
-  if (request.sender_service_hash && *request.sender_service_hash != 0) return *request.sender_service_hash;
-  return compute_checksum(request.parameters.default_service) + std::bit_width(byte_count);
+uint64_t get_sender_service_hash(const InsertRequest& request) {
+  return request.sender_service_hash ? *request.sender_service_hash : 0;
+}
+
+// Services are unknown before decoding. A connection mostly repeats its services. A new one, or one that a proxy shares
+// between services, tells less, but a storm's requests are still alike in size, so each power of two is a flow.
+Flow select_flow(const InsertRequest& request, uint64_t byte_count) {
+  const std::string& named_service = request.parameters.default_service;
+  const uint64_t service_hash =
+      named_service.empty() ? get_sender_service_hash(request) : compute_checksum(named_service);
+  return {request.tenant.empty() ? 0 : compute_checksum(request.tenant), service_hash + std::bit_width(byte_count)};
 }
 
 // Samples the leading service of a piece by size, so that over many mixed batches each is charged for its own bytes.
@@ -70,59 +59,72 @@ Error make_overload_error(std::string_view buffer_name) {
 
 class IngestGateway::Pipeline {
  public:
-  Pipeline(NodeEnvironment environment, PieceSender::LocalWriter local_writer, const IngestOptions& options)
+  Pipeline(NodeEnvironment environment, const IngestOptions& options)
       : runtime_(environment.runtime),
         directory_(environment.directory),
+        link_(environment.flow_control.link),
         key_pool_(runtime_),
         max_request_bytes_(options.max_request_bytes),
-        decode_(options.decode),
         router_(*environment.directory.get_map()),
-        piece_budget_(options.buffer_bytes / 2),
-        sender_(environment, std::move(local_writer), options.part_interval, options.request_timeout),
-        window_(runtime_, options.part_interval, [this] { return sender_.is_congested(); }),
         body_budget_(options.buffer_bytes / 2),
-        decode_permits_(runtime_, kMaxWorkerDecodeCount),
-        small_decode_permits_(runtime_, kMaxWorkerDecodeCount) {}
+        piece_budget_(options.buffer_bytes / 2),
+        credits_(runtime_),
+        decoder_(runtime_, options.decode, options.max_request_bytes),
+        sender_(environment, options.part_interval, options.request_timeout) {}
+
+  // A paused upload holds no credit, because its client may be slow. So it polls instead of queueing.
+  Task<> wait_for_upload_credit(InsertRequest& request, BodyProgress progress) {
+    const uint64_t upload_bytes = progress.declared_bytes.value_or(progress.received_bytes);
+    const uint64_t byte_count = upload_bytes + kRequestOverheadBytes;
+    const Flow flow = select_flow(request, byte_count);
+    const TimePoint start_time = runtime_.get_time();
+    const TimePoint deadline = start_time + get_max_credit_wait(upload_bytes) - request.credit_wait_time;
+    for (Duration max_delay = 10ms; runtime_.get_time() < deadline;
+         max_delay = std::min<Duration>(2 * max_delay, 500ms)) {
+      if (credits_.has_credit(flow, byte_count) && has_piece_buffer(request, byte_count)) break;
+      const Duration delay(runtime_.draw_random() % max_delay.count());
+      co_await sleep_until(runtime_, std::min(deadline, runtime_.get_time() + delay));
+    }
+    request.credit_wait_time += runtime_.get_time() - start_time;
+    if (progress.received_bytes < kBodyStepBytes) co_return;
+    co_await link_.wait_for_upload_credit(flow, progress.next_bytes, runtime_.get_time() + 1s);
+  }
 
   Task<Result<InsertResult>> insert_batch(InsertRequest request) {
     ++statistics_.active_request_count;
-    const absl::Cleanup end_request = [this] { --statistics_.active_request_count; };
-    const uint64_t upload_bytes = request.body.size();
+    const absl::Cleanup end_request = [this] {
+      --statistics_.active_request_count;
+      credits_.serve_waiters();
+    };
     Result<InsertResult> result = co_await store_batch(std::move(request));
-    if (result) co_return result;
-    ++statistics_.failed_request_counts[result.get_error().code];
-    if (result.get_error().code == ErrorCode::kOverloaded)
-      co_await sleep_until(runtime_, reserve_refusal_time(upload_bytes));
+    if (!result) ++statistics_.failed_request_counts[result.get_error().code];
     co_return result;
   }
 
   IngestStatistics get_statistics() const {
     IngestStatistics statistics = statistics_;
     statistics.resent_piece_count = sender_.get_resent_piece_count();
-    statistics.admission_limit_bytes = window_.get_limit().value_or(0);
+    statistics.message_count = sender_.get_client().get_message_count();
+    statistics.offer_count = sender_.get_client().get_offer_count();
     statistics.buffered_bytes = body_budget_.get_used_bytes() + piece_budget_.get_used_bytes();
+    statistics.backlog_bytes = credits_.get_held_bytes();
     return statistics;
   }
 
-  std::optional<uint64_t> get_upload_limit() {
-    // A busy event loop alone is no reason to spare the link.
-    if (!sender_.are_most_pieces_late()) return std::nullopt;
-    window_.update_limit();
-    return window_.get_limit();
-  }
-
  private:
-  using DecodeFuture = Future<Result<DecodedBatch>>;
-
   Task<Result<InsertResult>> store_batch(InsertRequest request) {
     if (const Status quorum = sender_.check_quorum(); !quorum) co_return quorum.get_error();
 
-    const uint64_t byte_count = std::min(estimate_body_bytes(request), max_request_bytes_);
-    const uint64_t share = select_share(request, byte_count);
-    const uint64_t cost = byte_count + kRequestOverheadCost;
-    AdmissionWindow::Permit permit = window_.try_admit(share, cost);
-    if (!permit) permit = co_await wait_for_admission(share, cost);
-    if (!permit) {
+    const uint64_t body_bytes = std::min(estimate_body_bytes(request), max_request_bytes_);
+    const uint64_t byte_count = body_bytes + kRequestOverheadBytes;
+    const Flow flow = select_flow(request, byte_count);
+    FairBudget::Reservation body_reservation =
+        body_budget_.reserve_bytes(flow.get_hash(), request.body.size() + kRequestOverheadBytes);
+    if (!body_reservation) co_return make_overload_error("request bodies");
+    ClientCredits::Credit credit;
+    if (has_piece_buffer(request, byte_count)) credit = credits_.try_acquire_credit(flow, byte_count);
+    if (!credit) credit = co_await wait_for_credit(request, flow, byte_count);
+    if (!credit) {
       co_return Error{ErrorCode::kOverloaded, "the cluster is overloaded, and this sender has used its share"};
     }
 
@@ -130,78 +132,32 @@ class IngestGateway::Pipeline {
     const BodyFormat format = request.format;
     const bool is_sender_waiting = request.is_sender_waiting;
     const std::shared_ptr<uint64_t> sender_service_hash = request.sender_service_hash;
-    std::optional<Result<DecodedBatch>> batch = decode_inline(request, byte_count);
-    if (batch) {
-      std::string().swap(request.body);
-    } else {
-      batch = co_await start_worker_decode(std::move(request), share, byte_count).wait_until(kNoDeadline);
-    }
-    if (!*batch) co_return batch->get_error();
+    Result<DecodedBatch> batch = co_await decoder_.decode_request(std::move(request), router_, flow.get_hash(),
+                                                                  body_bytes, std::move(body_reservation));
+    if (!batch) co_return batch.get_error();
 
-    BatchKeyLease key_lease(key_pool_, (*batch)->content_hash, (*batch)->identifies_retry);
+    BatchKeyLease key_lease(key_pool_, batch->content_hash, batch->identifies_retry);
     const BatchKey key = key_lease.get_key();
-    FairBudget::Reservation reservation = reserve_pieces(**batch, key, sender_service_hash.get());
+    FairBudget::Reservation reservation = reserve_pieces(*batch, key, sender_service_hash.get());
     if (!reservation) co_return make_overload_error("decoded lines");
-    const auto replies =
-        co_await sender_.send_pieces(make_piece_requests(**batch, key, is_sender_waiting), std::move(reservation));
+    const auto replies = co_await sender_.send_pieces(
+        make_piece_requests(*batch, key, is_sender_waiting),
+        {flow.tenant_hash, std::move(reservation), [&] { credits_.redeem_credit(std::move(credit)); }});
     if (!replies) co_return replies.get_error();
     key_lease.mark_acknowledged();
-    window_.record_acknowledgement(cost);
-    co_return record_success(format, std::move(**batch), key, *replies);
+    co_return record_success(format, std::move(*batch), key, *replies);
   }
 
-  // The first refusal is immediate. Small bodies do not wait behind large ones.
-  TimePoint reserve_refusal_time(uint64_t upload_bytes) {
-    const TimePoint now = runtime_.get_time();
-    const Duration upload_spacing = kRefusalSpacingPerByte * static_cast<int64_t>(upload_bytes);
-    TimePoint& next_time = upload_spacing > kRefusalSpacing ? next_large_refusal_time_ : next_small_refusal_time_;
-    const TimePoint time = std::clamp(next_time, now, now + kMaxRefusalDelay);
-    next_time = time + std::max(upload_spacing, kRefusalSpacing);
-    return time;
+  bool has_piece_buffer(const InsertRequest& request, uint64_t byte_count) const {
+    return piece_budget_.has_room(get_sender_service_hash(request), byte_count);
   }
 
-  Task<AdmissionWindow::Permit> wait_for_admission(uint64_t share, uint64_t cost) {
-    const FairBudget::Reservation reservation = body_budget_.reserve_bytes(share, cost);
-    if (!reservation) co_return AdmissionWindow::Permit();
-    co_return co_await window_.wait_for_admission(share, cost);
-  }
-
-  // Returns std::nullopt if the request is too large for the event loop thread.
-  std::optional<Result<DecodedBatch>> decode_inline(InsertRequest& request, uint64_t byte_count) {
-    const TimePoint start = runtime_.get_time();
-    const bool has_inline_time = inline_debt_end_ <= start + kMaxInlineDebt;
-    if (byte_count > (has_inline_time ? kMaxInlineBytes : kAlwaysInlineBytes)) return std::nullopt;
-    const uint64_t max_bytes = std::min(max_request_bytes_, 4 * kMaxInlineBytes);
-    Result<DecodedBatch> batch =
-        capture_failure([&] { return decode_(request, router_, runtime_.get_unix_time_ns(), max_bytes); });
-    if (has_inline_time) {
-      inline_debt_end_ = std::max(inline_debt_end_, start) + (kInlineTimeDivisor * (runtime_.get_time() - start));
-    }
-    if (!batch && batch.get_error().code == ErrorCode::kTooLarge) return std::nullopt;
-    return batch;
-  }
-
-  DecodeFuture start_worker_decode(InsertRequest request, uint64_t share, uint64_t byte_count) {
-    const DecodeFuture batch(runtime_);
-    if (FairBudget::Reservation reservation = body_budget_.reserve_bytes(share, byte_count)) {
-      Semaphore& permits = byte_count <= kMaxSmallBodyBytes ? small_decode_permits_ : decode_permits_;
-      tasks_.spawn_task(decode_on_worker(std::move(request), std::move(reservation), permits, batch));
-    } else {
-      batch.set_value(make_overload_error("request bodies"));
-    }
-    return batch;
-  }
-
-  // Outlives a cancelled request, so that its body stays charged for as long as the work queue holds it.
-  Task<> decode_on_worker(InsertRequest request, FairBudget::Reservation /*reservation*/, Semaphore& permits,
-                          DecodeFuture batch) {
-    auto decode = [request = std::move(request), router = router_, arrival_time_ns = runtime_.get_unix_time_ns(),
-                   max_bytes = max_request_bytes_, decode_request = decode_]() mutable {
-      InsertRequest owned_request = std::move(request);
-      return decode_request(owned_request, router, arrival_time_ns, max_bytes);
-    };
-    const Semaphore::Permit permit = co_await permits.acquire_permit();
-    batch.set_value(co_await run_work(runtime_, WorkClass::kDecode, std::move(decode)));
+  Task<ClientCredits::Credit> wait_for_credit(const InsertRequest& request, Flow flow, uint64_t byte_count) {
+    ++statistics_.delayed_request_count;
+    const TimePoint deadline =
+        runtime_.get_time() + get_max_credit_wait(request.body.size()) - request.credit_wait_time;
+    return credits_.wait_for_credit(flow, byte_count, deadline,
+                                    [this, &request, byte_count] { return has_piece_buffer(request, byte_count); });
   }
 
   // Also sets `sender_service_hash`, unless it is null, to the service that is charged.
@@ -210,13 +166,14 @@ class IngestGateway::Pipeline {
     for (const DecodedPiece& piece : batch.pieces) row_bytes += piece.rows.size();
     const uint64_t service_hash = sample_service_hash(batch, row_bytes, key);
     if (sender_service_hash != nullptr) *sender_service_hash = service_hash;
-    return piece_budget_.reserve_bytes(service_hash, row_bytes + (kPieceOverheadBytes * (batch.pieces.size() + 1)));
+    return piece_budget_.reserve_bytes(service_hash, row_bytes + (get_charged_bytes(0) * (batch.pieces.size() + 1)));
   }
 
-  bool is_grant_needed(const DecodedPiece& piece) const {
-    return piece.rows.size() > kMaxUngrantedBytes ||
-           (piece.is_single_service && piece.rows.size() >= kMinGrantedPieceBytes &&
-            piece_budget_.get_service_bytes(piece.service_hash) > kMaxUngrantedBytes);
+  PieceClass classify_piece(const DecodedPiece& piece) const {
+    if (piece.rows.size() > WriterClient::kMaxPushedMessageBytes) return PieceClass::kLarge;
+    const bool is_busy =
+        piece.is_single_service && piece_budget_.get_service_bytes(piece.service_hash) > kBusyServiceBytes;
+    return is_busy ? PieceClass::kBusyService : PieceClass::kOrdinary;
   }
 
   // Moves the rows out of `batch`.
@@ -224,12 +181,12 @@ class IngestGateway::Pipeline {
     std::vector<InsertPieceRequest> requests;
     requests.reserve(batch.pieces.size());
     for (DecodedPiece& piece : batch.pieces) {
-      const bool needs_grant = is_grant_needed(piece);
+      const PieceClass piece_class = classify_piece(piece);
       requests.push_back({.shard = router_.select_shard(piece.group, key),
                           .batch = {key, std::move(piece.rows)},
                           .service_hash = piece.service_hash,
                           .is_sender_waiting = is_sender_waiting,
-                          .needs_grant = needs_grant});
+                          .piece_class = piece_class});
     }
     statistics_.piece_count += requests.size();
     return requests;
@@ -253,27 +210,21 @@ class IngestGateway::Pipeline {
 
   Runtime& runtime_;
   ClusterDirectory& directory_;
+  LinkWindow& link_;
   BatchKeyPool key_pool_;
   uint64_t max_request_bytes_;
-  decltype(IngestOptions::decode) decode_;
   ShardRouter router_;
-  FairBudget piece_budget_;  // Outlives sender_, which holds reservations.
-  PieceSender sender_;
-  AdmissionWindow window_;
+  // These outlive decoder_ and sender_, which hold reservations.
   FairBudget body_budget_;
-  Semaphore decode_permits_;
-  Semaphore small_decode_permits_;
-  // When the time spent on inline decoding so far falls back to its share.
-  TimePoint inline_debt_end_;
-  TimePoint next_small_refusal_time_;
-  TimePoint next_large_refusal_time_;
+  FairBudget piece_budget_;
+  ClientCredits credits_;
+  DecodeQueue decoder_;
+  PieceSender sender_;
   IngestStatistics statistics_;
-  TaskScope tasks_;
 };
 
-IngestGateway::IngestGateway(NodeEnvironment environment, PieceSender::LocalWriter local_writer, IngestOptions options)
-    : options_(std::move(options)),
-      pipeline_(std::make_unique<Pipeline>(environment, std::move(local_writer), options_)) {}
+IngestGateway::IngestGateway(NodeEnvironment environment, IngestOptions options)
+    : options_(std::move(options)), pipeline_(std::make_unique<Pipeline>(environment, options_)) {}
 
 IngestGateway::~IngestGateway() = default;
 
@@ -281,7 +232,9 @@ Task<Result<InsertResult>> IngestGateway::insert_batch(InsertRequest request) {
   return pipeline_->insert_batch(std::move(request));
 }
 
-std::optional<uint64_t> IngestGateway::get_upload_limit() { return pipeline_->get_upload_limit(); }
+Task<> IngestGateway::wait_for_upload_credit(InsertRequest& request, BodyProgress progress) {
+  return pipeline_->wait_for_upload_credit(request, progress);
+}
 
 IngestStatistics IngestGateway::get_statistics() const { return pipeline_->get_statistics(); }
 

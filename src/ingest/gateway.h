@@ -8,8 +8,10 @@
 #include <memory>
 #include <string>
 
-#include "ingest/batch_decoder.h"
-#include "ingest/piece_sender.h"
+#include "flow_control/node_environment.h"
+#include "ingest/decode_queue.h"
+#include "io/http.h"
+#include "replication/seal_policy.h"
 
 namespace wintrail {
 
@@ -21,11 +23,11 @@ struct IngestOptions {
   uint64_t buffer_bytes = uint64_t{1} << 30;
   Duration request_timeout = 5s;
   // Must equal ReplicaOptions::part_interval: it tells how long a healthy writer may take.
-  Duration part_interval = 1s;
+  Duration part_interval = kDefaultPartInterval;
   // Reported to Elasticsearch clients. Filebeat refuses a server that is older than itself.
   std::string elasticsearch_version = "8.19.0";
   // The load simulation wraps this, to charge its CPU time.
-  std::function<decltype(decode_batch)> decode = decode_batch;
+  BatchDecoder decode = decode_batch;
 };
 
 // Counters since the start, except where noted.
@@ -42,27 +44,29 @@ struct IngestStatistics {
   uint64_t warning_count = 0;
   uint64_t piece_count = 0;
   uint64_t resent_piece_count = 0;     // Attempts after a piece's first.
+  uint64_t message_count = 0;          // To writers.
+  uint64_t offer_count = 0;            // Those of the messages that had no credit for their rows.
+  uint64_t delayed_request_count = 0;  // Requests that waited for credit.
   uint64_t active_request_count = 0;   // A gauge.
   uint64_t buffered_bytes = 0;         // A gauge.
-  uint64_t admission_limit_bytes = 0;  // A gauge; 0 while there is no limit.
+  uint64_t backlog_bytes = 0;          // A gauge: admitted bodies whose rows the writers have not taken yet.
 };
 
 class IngestGateway {
  public:
   // environment.directory must have a map.
-  IngestGateway(NodeEnvironment environment, PieceSender::LocalWriter local_writer, IngestOptions options = {});
-  IngestGateway(NodeEnvironment environment, ReplicaHost& replicas, IngestOptions options = {})
-      : IngestGateway(environment, std::bind_front(&ReplicaHost::insert_pieces, &replicas), std::move(options)) {}
+  explicit IngestGateway(NodeEnvironment environment, IngestOptions options = {});
   ~IngestGateway();
 
+  // Returns when the next step of an upload may be read. `request` needs neither its body nor its compression yet, and
+  // its credit_wait_time grows by the wait.
+  Task<> wait_for_upload_credit(InsertRequest& request, BodyProgress progress);
   // Yields once every line is durable. On an error, Error::is_outcome_unknown is false only if no line of this request
   // was or ever will be stored.
   Task<Result<InsertResult>> insert_batch(InsertRequest request);
 
   const IngestOptions& get_options() const { return options_; }
   IngestStatistics get_statistics() const;
-  // The bytes that may be admitted at once, while most pieces are answered late.
-  std::optional<uint64_t> get_upload_limit();
 
  private:
   class Pipeline;

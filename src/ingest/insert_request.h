@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/time.h"
 
 namespace wintrail {
 
@@ -56,9 +57,11 @@ struct InsertRequest {
   std::optional<std::string> document_id;
   // The client appears to send its next request only after this one is answered.
   bool is_sender_waiting = false;
-  // The hash of a service in this sender's previous batch, or 0. It selects the share of a request that is not decoded
+  // The hash of a service in this sender's previous batch, or 0. It selects the flow of a request that is not decoded
   // yet, and the gateway updates it. May be null.
   std::shared_ptr<uint64_t> sender_service_hash;
+  // How long the upload has waited for credit.
+  Duration credit_wait_time{};
 };
 
 struct LineWarning {

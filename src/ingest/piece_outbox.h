@@ -1,78 +1,52 @@
-// Sends pieces to writers and reports each outcome. For the event loop thread.
+// Collects the pieces for each node into few messages. For the event loop thread.
 //
-// A call costs about 20 us, mostly in cache misses when its reply comes a second later. So a busy gateway collects each
-// shard's pieces, and sends them in one call at a flush time of the SealSchedule. See journal/transport.md.
+// A piece would wait for its writer's seal anyway, so it waits here for a flush time of the SealSchedule. Messages
+// therefore grow with bytes and nodes, not with batches or shards. See journal/node-messages.md.
 #pragma once
 
-#include <functional>
-#include <memory>
-#include <vector>
+#include <absl/container/flat_hash_map.h>
 
-#include "replica/replica_host.h"
+#include "ingest/writer_client.h"
 #include "replication/seal_policy.h"
 
 namespace wintrail {
 
-// Receives exactly one outcome for each attempt, unless the outbox is destroyed first.
-class AttemptObserver {
- public:
-  virtual ~AttemptObserver() = default;
-  virtual void record_outcome(size_t piece_index, NodeId node, const PieceOutcome& outcome, TimePoint now) = 0;
-};
-
-struct PieceAttempt {
-  std::shared_ptr<AttemptObserver> observer;
-  size_t piece_index = 0;
-};
-
 class PieceOutbox {
  public:
-  using Call = Task<Result<std::vector<PieceOutcome>>>;
-  // Calls ReplicaHost::insert_pieces of this node.
-  using LocalWriter = std::function<Call(InsertPiecesRequest)>;
-
   struct Destination {
-    NodeId node;
+    NodeId writer;
     TimePoint deadline;
     bool is_resent = false;
+    uint64_t tenant_hash = 0;
   };
 
-  PieceOutbox(NodeEnvironment environment, LocalWriter local_writer, Duration part_interval);
+  PieceOutbox(NodeEnvironment environment, Duration part_interval);
   PieceOutbox(const PieceOutbox&) = delete;
   PieceOutbox& operator=(const PieceOutbox&) = delete;
   ~PieceOutbox();
 
-  // The outcome may be reported before this returns.
+  // Outcomes, also of other pieces, may be reported before this returns.
   void send_piece(const InsertPieceRequest& piece, Destination destination, PieceAttempt attempt);
+  const WriterClient& get_client() const { return client_; }
 
  private:
-  struct Message {
-    Destination destination;
-    std::vector<InsertPieceRequest> pieces;
-    std::vector<PieceAttempt> attempts;
-    size_t byte_count = 0;
+  // The pieces with equal keys share a message: the writer, whether they are offered, and their tenant and service.
+  using MessageKey = std::tuple<NodeId, bool, uint64_t, uint64_t>;
+  struct HeldMessage {
+    PieceMessage message;
     TimePoint flush_time = kNoDeadline;
+    std::optional<TimerId> flush_timer;
   };
 
-  Duration select_flush_delay(const InsertPieceRequest& piece, const Destination& destination) const;
-  void schedule_flush(TimePoint time);
-  void flush_messages();
-  void send_message(Message message, Duration max_delay = 0s);
-  Call call_writer(const Destination& destination, std::vector<InsertPieceRequest> pieces, Duration max_delay,
-                   GrantId grant = {});
-  // For one piece.
-  Call call_writer_when_granted(Destination destination, std::vector<InsertPieceRequest> pieces);
-  Task<> report_outcomes(Call call, NodeId node, std::vector<PieceAttempt> attempts);
+  Duration select_flush_delay(const PieceMessage& message, bool is_sender_waiting);
+  void flush_message(MessageKey key);
 
   NodeEnvironment environment_;
-  LocalWriter local_writer_;
+  Duration part_interval_;
   SealSchedule schedule_;
-  // Indexed by shard.
-  std::vector<Message> held_messages_;
-  std::optional<TimerId> flush_timer_;
-  TimePoint flush_time_ = kNoDeadline;
-  uint64_t active_attempt_count_ = 0;
-  TaskScope calls_;
+  absl::flat_hash_map<MessageKey, HeldMessage> held_messages_;
+  absl::flat_hash_map<NodeId, TimePoint> last_flush_times_;
+  WriterClient client_;
 };
 
 }  // namespace wintrail

@@ -25,9 +25,12 @@ enum class MessageType : uint8_t {
   kReadCheckpoint = 6,
   kReplicaStatus = 7,
   kFenceLog = 8,
-  kInsertPiece = 9,
+  kInsertShard = 9,
   kClusterMap = 10,
   kTransferGrant = 11,
+  kInsertPieces = 12,
+  kAwaitOutcomes = 13,
+  kReadRows = 14,
   // query/
   kShardQuery = 32,
   kShardTail = 33,
@@ -35,6 +38,8 @@ enum class MessageType : uint8_t {
   // coordination/
   kProbeNodes = 48,
   kNodeSettings = 49,
+  // flow_control/
+  kPing = 56,
   // server/
   kNodeStatus = 64,
 };

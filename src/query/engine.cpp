@@ -32,7 +32,8 @@ QueryOptions scale_caches(QueryOptions options, const NodeEnvironment& environme
 
 struct QueryEngine::State {
   State(NodeEnvironment environment, ReplicaHost& replicas, QueryOptions options)
-      : context{environment.node, environment.runtime, environment.file_system, environment.network, options},
+      : context{environment.node,    environment.runtime,      environment.file_system,
+                environment.network, environment.flow_control, options},
         server(context, {std::bind_front(&ReplicaHost::acquire_snapshot, &replicas),
                          std::bind_front(&ReplicaHost::report_suspect_part, &replicas)}),
         gateway(context, [&directory = environment.directory] { return directory.get_map(); }) {}

@@ -54,6 +54,7 @@ Task<Status> Deduplicator::complete_index() {
         index->keys.add_keys(BlockNumber(block.block_index), block.keys);
         index->insert_times.emplace_back(block.block_index, block.insert_time_ns);
       }
+      index->keys.compact_tables();
     });
     index->last_block = range.last;
     if (index == index_) expire_keys();
@@ -70,6 +71,7 @@ std::optional<BlockNumber> Deduplicator::find_block(const BatchKey& key) const {
 void Deduplicator::add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys) {
   if (!index_ || index_->generation != core_.log.get_generation() || index_->last_block + 1 != block) return;
   index_->keys.add_keys(block, keys);
+  index_->keys.compact_tables();
   index_->insert_times.emplace_back(block, insert_time_ns);
   index_->last_block = block;
   expire_keys();
@@ -181,7 +183,8 @@ void Deduplicator::expire_keys() {
          times.front().second < window.min_insert_time_ns) {
     times.pop_front();
   }
-  if (!times.empty()) index_->keys.expire_some_keys(times.front().first);
+  if (!times.empty()) index_->keys.expire_keys(times.front().first);
+  index_->byte_count = index_->keys.count_bytes();
 }
 
 }  // namespace wintrail

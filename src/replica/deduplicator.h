@@ -1,5 +1,5 @@
-// Knows the batch keys of a shard's deduplication window. Only a replica that is writing builds the index, from the
-// keys inside the parts; it asks its peers for the keys of parts that it lacks.
+// Knows the batch keys of a shard's deduplication window. The writer and its standby build the index, from the
+// keys inside the parts; they ask their peers for the keys of parts that they lack.
 #pragma once
 
 #include <deque>
@@ -26,6 +26,7 @@ class Deduplicator {
   void add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys);
   // Frees the index; the next complete_index builds it again.
   void reset_index() { index_.reset(); }
+  uint64_t get_index_bytes() const { return index_ ? index_->byte_count : 0; }
 
   Task<Result<HeldKeys>> serve_keys(NodeId sender, ReadKeysRequest request);
 
@@ -34,6 +35,8 @@ class Deduplicator {
     uint64_t generation = 0;
     BlockNumber last_block;
     KeyIndex keys;
+    // Of `keys`, which a worker may be changing.
+    uint64_t byte_count = 0;
     // The insert time of each indexed block, in block order.
     std::deque<std::pair<BlockNumber, int64_t>> insert_times;
   };

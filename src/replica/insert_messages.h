@@ -1,16 +1,24 @@
-// What a gateway sends to a shard's writer.
+// What gateways and writers send each other. See "Inserts" in docs/wire-format.md.
 #pragma once
 
+#include "flow_control/fair_queue.h"
 #include "io/network.h"
 #include "part/part.h"
 
 namespace wintrail {
 
-// 0 stands for no grant.
-using GrantId = StrongInteger<struct GrantIdTag, uint64_t>;
+// A gateway counts them from a random start, so they differ between gateways and between starts.
+using InsertCallId = StrongInteger<struct InsertCallIdTag, uint64_t>;
 
 // Added to deadlines, so that a large piece is not given up while it is still being transferred and encoded.
-inline Duration get_transfer_allowance(uint64_t byte_count) { return 40ns * static_cast<int64_t>(byte_count); }
+inline Duration get_transfer_allowance(uint64_t byte_count) { return 250ns * static_cast<int64_t>(byte_count); }
+
+// Decides whether a gateway may push a piece, or must let the writer read it.
+enum class PieceClass : uint8_t {
+  kOrdinary,     // Pushed while the gateway has credit.
+  kBusyService,  // Nearly all of one service that has many unanswered rows. Pushed unless the writer is congested, too.
+  kLarge,        // Never pushed.
+};
 
 // The rows of one batch that belong to one shard.
 struct InsertPieceRequest {
@@ -20,9 +28,11 @@ struct InsertPieceRequest {
   uint64_t service_hash = 0;
   // The client appears to send its next batch only after this one is answered, so an early seal speeds it up.
   bool is_sender_waiting = false;
-  // The piece is large, or its service sends much, so a TransferGrantRequest precedes it.
-  bool needs_grant = false;
+  PieceClass piece_class = PieceClass::kOrdinary;
 };
+
+// What a piece of `row_bytes` counts for in credits and budgets. The rest is its bookkeeping.
+inline uint64_t get_charged_bytes(uint64_t row_bytes) { return row_bytes + 1024; }
 
 struct InsertPieceReply {
   // A position at which the piece is visible.
@@ -38,29 +48,72 @@ struct PieceOutcome {
   std::optional<Error> error;
 };
 
-// Pieces of one shard, which share the cost of a call. The reply has an outcome for each, in order. An error of the
-// whole call applies to all of them.
-struct InsertPiecesRequest {
-  static constexpr MessageType kType = MessageType::kInsertPiece;
-  using Reply = std::vector<PieceOutcome>;
+// Replaces the rows of a request for which the gateway has no credit. The writer reads them when it has room.
+struct RowOffer {
+  Flow flow;
+  std::vector<uint32_t> row_bytes;  // For each piece.
+  Duration min_round_trip{};        // Between the two nodes, which only the gateway measures.
+};
 
-  ShardId shard;
+struct InsertPiecesReply {
+  // For each piece. One shard must not delay the others, so a slow shard's are absent: see AwaitOutcomesRequest.
+  std::vector<std::optional<PieceOutcome>> outcomes;
+  // From the request's arrival to the reply.
+  Duration service_time{};
+  // What the node took to build and stage its latest part.
+  Duration commit_time{};
+};
+
+// Pieces for any of the receiver's shards. An error of the whole call applies to all of them.
+struct InsertPiecesRequest {
+  static constexpr MessageType kType = MessageType::kInsertPieces;
+  using Reply = InsertPiecesReply;
+
+  InsertCallId id;
   std::vector<InsertPieceRequest> pieces;
   // The writer answers within about this long.
   Duration timeout = 5s;
   // Another replica was tried first and may have used up the part interval, so seal without waiting.
   bool is_resent = false;
-  GrantId grant;
+  std::optional<RowOffer> offer;
 };
 
-// Asks for permission to send a piece. The writer answers when its link has room, or refuses as it would the piece.
-struct TransferGrantRequest {
-  static constexpr MessageType kType = MessageType::kTransferGrant;
-  using Reply = GrantId;
+// Continues a call whose reply lacked some outcomes.
+struct AwaitOutcomesRequest {
+  static constexpr MessageType kType = MessageType::kAwaitOutcomes;
+  using Reply = InsertPiecesReply;
+
+  InsertCallId id;
+};
+
+// From a writer to a gateway. The reply has consecutive rows of an offer, with one element for each piece.
+struct ReadRowsRequest {
+  static constexpr MessageType kType = MessageType::kReadRows;
+  using Reply = std::vector<SharedBytes>;
+
+  InsertCallId id;
+  uint64_t first_piece_index = 0;
+  uint64_t offset = 0;  // In that piece.
+  uint64_t max_bytes = 0;
+};
+
+// The pieces of one shard. Gateways send it as a message only at format version 1.
+struct InsertShardRequest {
+  static constexpr MessageType kType = MessageType::kInsertShard;
+  using Reply = std::vector<PieceOutcome>;
 
   ShardId shard;
-  uint64_t service_hash = 0;
-  uint32_t byte_count = 0;
+  std::vector<InsertPieceRequest> pieces;
+  Duration timeout = 5s;
+  bool is_resent = false;
+};
+
+// Gateways of release 0.1.0 send this before a large piece. Any reply lets them continue.
+struct TransferGrantRequest {
+  static constexpr MessageType kType = MessageType::kTransferGrant;
+  using Reply = uint64_t;
+
+  ShardId shard;
 };
 
 }  // namespace wintrail

@@ -12,19 +12,14 @@ namespace {
 
 // Rows that one shard may hold between arrival and acknowledgement. One service gets a third: two full seals.
 constexpr uint64_t kShardBudgetBytes = 6 * kFullBufferBytes;
-// What a piece costs in memory beyond its rows.
-constexpr uint64_t kPieceOverheadBytes = 1024;
 constexpr Duration kMaxPieceTimeout = 30s;
-// After this long without a piece, the key index is freed.
+// After this long as neither writer nor standby, the key index is freed.
 constexpr Duration kIndexIdleTime = 5min;
 // A node's regular seals start together and end within about this long. See journal/etcd-cpu.md.
 constexpr Duration kRegularAppendDelay = 15ms;
-// A late writer's pieces are hedged one after another, and each hedge that commits invalidates its part. It then
-// refuses the rest, because its next buffer would otherwise be late too, without end. See journal/large-clusters.md.
-constexpr size_t kMaxDiscardedProposals = 2;
+// A standby that has been loading keys for this long, as after a start, leaves new pieces to the current writer.
+constexpr Duration kMaxKeyLoadingDelay = 200ms;
 constexpr Duration kSlowCommitTime = 500ms;
-
-uint64_t get_charged_bytes(const InsertPieceRequest& piece) { return piece.batch.rows.size() + kPieceOverheadBytes; }
 
 }  // namespace
 
@@ -43,10 +38,15 @@ void Inserter::Piece::set_outcome(PieceOutcome outcome) const {
   if (--submission->unanswered_count == 0) submission->answered.set_value({});
 }
 
-Task<Result<std::vector<PieceOutcome>>> Inserter::insert_pieces(InsertPiecesRequest request) {
+Task<Result<std::vector<PieceOutcome>>> Inserter::insert_pieces(InsertShardRequest request, Reservations reservations) {
   NodeContext& context = core_.context;
-  context.transfers.record_arrival(request.grant);
-  if (const Status status = check_acceptance(); !status) {
+  const absl::Cleanup wake_offers = [&context] { context.insert_buffer_freed.notify_all(); };
+  Status status = check_acceptance();
+  if (!request.is_resent && follow_start_time_ && context.get_time() > *follow_start_time_ + kMaxKeyLoadingDelay) {
+    status =
+        make_error(ErrorCode::kReplicaStarting, "node {} is loading the keys of shard {}", context.node, core_.shard);
+  }
+  if (!status) {
     context.statistics.refused_piece_count += request.pieces.size();
     co_return status.get_error();
   }
@@ -54,6 +54,7 @@ Task<Result<std::vector<PieceOutcome>>> Inserter::insert_pieces(InsertPiecesRequ
   const TimePoint deadline =
       context.get_time() + std::min(request.timeout, kMaxPieceTimeout + context.options.part_interval);
   const auto submission = std::make_shared<Submission>(deadline, Future<Ok>(context.runtime));
+  submission->reservations = std::move(reservations);
   buffer_pieces(std::move(request), submission);
   if (submission->unanswered_count == 0 || co_await submission->answered.wait_until(deadline)) {
     co_return std::move(submission->outcomes);
@@ -61,50 +62,46 @@ Task<Result<std::vector<PieceOutcome>>> Inserter::insert_pieces(InsertPiecesRequ
   co_return Error{ErrorCode::kTimeout, fmt::format("shard {} did not commit the rows in time", core_.shard), true};
 }
 
-// The budgets are only consulted, because the transfers in progress are small beside them.
-Task<Result<GrantId>> Inserter::grant_transfer(TransferGrantRequest request) {
-  NodeContext& context = core_.context;
-  if (const Status status = check_acceptance(); !status) {
-    ++context.statistics.refused_piece_count;
-    co_return status.get_error();
+Task<Result<Inserter::Reservations>> Inserter::wait_for_buffer(uint64_t service_hash, uint64_t byte_count,
+                                                               TimePoint deadline) {
+  Reservations reservations;
+  if (co_await core_.context.insert_buffer_freed.wait_until(
+          deadline, [&] { return reserve_bytes(reservations, service_hash, byte_count); })) {
+    co_return reservations;
   }
-  const auto grant = co_await context.transfers.wait_for_grant(request.service_hash, request.byte_count);
-  if (!grant) {
-    ++context.statistics.refused_piece_count;
-    co_return make_error(ErrorCode::kOverloaded, "the link of node {} has no room for {} more bytes of this service",
-                         context.node, request.byte_count);
-  }
-  if (context.insert_budget.has_room(request.service_hash, request.byte_count) &&
-      shard_budget_.has_room(request.service_hash, request.byte_count)) {
-    co_return *grant;
-  }
-  context.transfers.cancel_grant(*grant);
-  co_return refuse_bytes(request.byte_count);
+  co_return make_buffer_error(byte_count);
 }
 
-Error Inserter::refuse_bytes(uint64_t byte_count) {
-  ++core_.context.statistics.refused_piece_count;
+// The second replica is the first one's standby. After a failover both others are, because either may be next.
+void Inserter::follow_writer(NodeId writer) {
+  if (core_.get_rank() > 1 && writer == core_.context.get_placement(core_.shard).replicas.front()) return;
+  has_keys_to_follow_ = true;
+  if (buffer_.empty()) seal_needed_.notify_all();
+}
+
+Error Inserter::make_buffer_error(uint64_t byte_count) const {
   return make_error(ErrorCode::kOverloaded,
                     "the insert buffer of shard {} has no room for {} more bytes of this service", core_.shard,
                     byte_count);
 }
 
-bool Inserter::reserve_bytes(Submission& submission, uint64_t service_hash, uint64_t byte_count) {
+bool Inserter::reserve_bytes(Reservations& reservations, uint64_t service_hash, uint64_t byte_count) {
   auto node_reservation = core_.context.insert_budget.reserve_bytes(service_hash, byte_count);
   auto shard_reservation = shard_budget_.reserve_bytes(service_hash, byte_count);
   if (!node_reservation || !shard_reservation) return false;
-  submission.reservations.push_back(std::move(node_reservation));
-  submission.reservations.push_back(std::move(shard_reservation));
+  reservations.push_back(std::move(node_reservation));
+  reservations.push_back(std::move(shard_reservation));
   return true;
 }
 
-void Inserter::buffer_pieces(InsertPiecesRequest request, const std::shared_ptr<Submission>& submission) {
+void Inserter::buffer_pieces(InsertShardRequest request, const std::shared_ptr<Submission>& submission) {
   NodeContext& context = core_.context;
   if (request.pieces.empty()) return;
   uint64_t total_bytes = 0;
-  for (const InsertPieceRequest& piece : request.pieces) total_bytes += get_charged_bytes(piece);
+  for (const InsertPieceRequest& piece : request.pieces) total_bytes += get_charged_bytes(piece.batch.rows.size());
   // The first piece is a fair sample of the services. Each piece is charged by itself only if that one is refused.
-  const bool is_reserved = reserve_bytes(*submission, request.pieces.front().service_hash, total_bytes);
+  const bool is_reserved = !submission->reservations.empty() ||
+                           reserve_bytes(submission->reservations, request.pieces.front().service_hash, total_bytes);
   const TimePoint now = context.get_time();
   const TimePoint regular_seal_time =
       now +
@@ -112,16 +109,18 @@ void Inserter::buffer_pieces(InsertPiecesRequest request, const std::shared_ptr<
   submission->outcomes.resize(request.pieces.size());
   for (size_t index = 0; index < request.pieces.size(); ++index) {
     InsertPieceRequest& piece = request.pieces[index];
-    const uint64_t byte_count = get_charged_bytes(piece);
-    if (is_reserved || reserve_bytes(*submission, piece.service_hash, byte_count)) {
+    const uint64_t byte_count = get_charged_bytes(piece.batch.rows.size());
+    if (is_reserved || reserve_bytes(submission->reservations, piece.service_hash, byte_count)) {
       ++submission->unanswered_count;
       buffer_.push_back({std::move(piece.batch), submission, index});
       seal_policy_.record_piece({now, regular_seal_time, byte_count, request.is_resent, piece.is_sender_waiting});
       continue;
     }
-    submission->outcomes[index].error = refuse_bytes(byte_count);
+    ++context.statistics.refused_piece_count;
+    submission->outcomes[index].error = make_buffer_error(byte_count);
   }
-  if (seal_policy_.get_seal_time(unmerged_part_count_) < wake_time_) seal_needed_.notify_all();
+  if (seal_policy_.get_seal_time(unmerged_part_count_, context.early_seals.has_token(now)) < wake_time_)
+    seal_needed_.notify_all();
 }
 
 Status Inserter::check_acceptance() const {
@@ -144,24 +143,36 @@ Task<> Inserter::wait_until_drained() {
 Task<> Inserter::seal_buffers() {
   NodeContext& context = core_.context;
   while (true) {
-    if (buffer_.empty()) {
-      wake_time_ = kNoDeadline;
-      if (!co_await seal_needed_.wait_until(context.get_time() + kIndexIdleTime, [this] { return !buffer_.empty(); })) {
-        deduplicator_.reset_index();
-        continue;
-      }
-      // A replica that takes over as the writer loads the keys while the buffer fills.
-      if (!deduplicator_.is_complete()) (void)co_await deduplicator_.complete_index();
-    }
-    wake_time_ = seal_policy_.get_seal_time(unmerged_part_count_);
-    if (wake_time_ > context.get_time() && !is_draining_) {
+    if (buffer_.empty()) co_await wait_for_first_piece();
+    const TimePoint now = context.get_time();
+    wake_time_ = seal_policy_.get_seal_time(unmerged_part_count_, context.early_seals.has_token(now));
+    if (wake_time_ > now && !is_draining_) {
       co_await seal_needed_.wait_for_notification(wake_time_);
       continue;
     }
-    append_delay_ = seal_policy_.is_regular_seal_due(context.get_time()) ? kRegularAppendDelay : 0s;
-    seal_policy_.record_seal(context.get_time());
+    if (seal_policy_.get_seal_time(unmerged_part_count_, /*has_early_seal_token=*/false) > now) {
+      const ClusterMap& map = *context.directory.get_map();
+      context.early_seals.take_token(now, std::min(map.nodes.size(), map.shards.size()));
+    }
+    append_delay_ = seal_policy_.is_regular_seal_due(now) ? kRegularAppendDelay : 0s;
+    seal_policy_.record_seal(now);
     co_await commit_pieces(std::exchange(buffer_, {}));
     unmerged_part_count_ = count_unmerged_parts();
+  }
+}
+
+Task<> Inserter::wait_for_first_piece() {
+  wake_time_ = kNoDeadline;
+  while (buffer_.empty()) {
+    if (!co_await seal_needed_.wait_until(core_.context.get_time() + kIndexIdleTime,
+                                          [this] { return !buffer_.empty() || has_keys_to_follow_; })) {
+      deduplicator_.reset_index();
+      continue;
+    }
+    if (std::exchange(has_keys_to_follow_, false) && buffer_.empty()) follow_start_time_ = core_.context.get_time();
+    // A new writer loads the keys while its buffer fills. The commit reports a failure.
+    if (!deduplicator_.is_complete()) (void)co_await deduplicator_.complete_index();
+    follow_start_time_.reset();
   }
 }
 
@@ -179,7 +190,7 @@ Task<> Inserter::commit_pieces(Pieces pieces) {
   std::optional<Proposal> proposal;
   // The pieces are known not to repeat any block up to this one, in this generation of the log.
   std::optional<std::pair<uint64_t, BlockNumber>> checked;
-  size_t discarded_count = 0;
+  TimePoint build_start_time;
   has_lost_conflict_ = false;
   StepTimes times(context.get_time());
   const absl::Cleanup report_slow_commit = [&times, shard = core_.shard] {
@@ -201,10 +212,8 @@ Task<> Inserter::commit_pieces(Pieces pieces) {
       checked = head;
       if (!remove_duplicates(pieces) || !proposal) continue;
       core_.parts.discard_unlogged_part(std::exchange(proposal, {})->part.id);
-      if (++discarded_count == kMaxDiscardedProposals && !pieces.empty()) {
-        status = make_error(ErrorCode::kConflict, "another replica of shard {} is storing the same rows", core_.shard);
-      }
     } else if (!proposal) {
+      build_start_time = context.get_time();
       auto built = co_await build_proposal(pieces);
       times.record_step("building", context.get_time());
       if (built) proposal = std::move(*built);
@@ -212,6 +221,7 @@ Task<> Inserter::commit_pieces(Pieces pieces) {
     } else if (!quorum_.is_staged(*proposal)) {
       status = co_await quorum_.stage_part(*proposal, deadline);
       times.record_step("staging", context.get_time());
+      context.last_commit_time = context.get_time() - build_start_time;
     } else {
       const auto is_appended = co_await append_proposal(*proposal, pieces, checked->second);
       times.record_step("appending", context.get_time());
@@ -272,10 +282,8 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
   part.blocks = {checked_block + 1, checked_block + 1};
   // The later of two clocks, so that one slow clock cannot make new rows expire.
   part.min_insert_time_ns = part.max_insert_time_ns = proposal.unix_time_ns;
-  const TimePoint start_time = context.get_time();
   const auto is_appended =
       co_await core_.follower.append_entry({.type = EntryType::kCreatePart, .part = part}, append_delay_);
-  seal_policy_.record_append_time(context.get_time() - start_time);
   has_lost_conflict_ |= is_appended && !*is_appended;
   if (is_appended && *is_appended) {
     std::vector<BatchKey> keys(pieces.size());

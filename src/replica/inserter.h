@@ -1,5 +1,6 @@
 // The write path of a replica: buffer, seal, stage on two machines, append, confirm on two replicas, answer.
-// Any replica may do this at any time; two at once cost a conflict, never a wrong result.
+// Any replica may do this at any time; two at once cost a conflict, never a wrong result. While another replica writes,
+// the standby keeps its key index current, so that it can take over at once.
 #pragma once
 
 #include <memory>
@@ -14,10 +15,16 @@ namespace wintrail {
 
 class Inserter {
  public:
+  using Reservations = std::vector<FairBudget::Reservation>;
+
   Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator);
 
-  Task<Result<std::vector<PieceOutcome>>> insert_pieces(InsertPiecesRequest request);
-  Task<Result<GrantId>> grant_transfer(TransferGrantRequest request);
+  // Reserves memory for rows that have yet to be read. Yields kOverloaded at `deadline`.
+  Task<Result<Reservations>> wait_for_buffer(uint64_t service_hash, uint64_t byte_count, TimePoint deadline);
+  // Without `reservations`, a piece for which the buffer has no room is refused.
+  Task<Result<std::vector<PieceOutcome>>> insert_pieces(InsertShardRequest request, Reservations reservations = {});
+  // Call this after confirming a block that `writer` has appended.
+  void follow_writer(NodeId writer);
   // Fails with the reason for which a piece would be refused now.
   Status check_acceptance() const;
   // Refuses new pieces, and seals the buffered ones at once.
@@ -31,7 +38,7 @@ class Inserter {
     Future<Ok> answered;
     size_t unanswered_count = 0;
     std::vector<PieceOutcome> outcomes;
-    std::vector<FairBudget::Reservation> reservations;
+    Reservations reservations;
   };
   struct Piece {
     TimePoint get_deadline() const { return submission->deadline; }
@@ -45,10 +52,11 @@ class Inserter {
   };
   using Pieces = std::vector<Piece>;
 
-  bool reserve_bytes(Submission& submission, uint64_t service_hash, uint64_t byte_count);
-  Error refuse_bytes(uint64_t byte_count);
-  void buffer_pieces(InsertPiecesRequest request, const std::shared_ptr<Submission>& submission);
+  bool reserve_bytes(Reservations& reservations, uint64_t service_hash, uint64_t byte_count);
+  Error make_buffer_error(uint64_t byte_count) const;
+  void buffer_pieces(InsertShardRequest request, const std::shared_ptr<Submission>& submission);
   Task<> seal_buffers();
+  Task<> wait_for_first_piece();
   Task<> commit_pieces(Pieces pieces);
   // Answers the pieces that are stored already, and keeps the rest. Returns true if it removed any.
   bool remove_duplicates(Pieces& pieces);
@@ -70,6 +78,9 @@ class Inserter {
   TimePoint wake_time_ = kNoDeadline;
   Signal seal_needed_;
   bool is_draining_ = false;
+  bool has_keys_to_follow_ = false;
+  // Set while the standby loads keys.
+  std::optional<TimePoint> follow_start_time_;
   // How long the current seal's entry may wait to share a request to the store.
   Duration append_delay_{};
   // An entry for the pieces that are being committed was sent, and another took its position.

@@ -7,7 +7,6 @@
 #include "replica/part_file.h"
 #include "replica/replica_host.h"
 #include "replica/send_budget.h"
-#include "replica/transfer_scheduler.h"
 
 namespace wintrail {
 
@@ -22,7 +21,7 @@ struct NodeContext : NodeEnvironment {
         shards_directory(std::move(directory_path)),
         send_budget(runtime, options.send_bytes_per_second),
         insert_budget(options.insert_buffer_bytes),
-        transfers(runtime),
+        insert_buffer_freed(runtime),
         chunk_permits(runtime, kMaxChunksInFlight),
         tick(runtime) {}
 
@@ -36,7 +35,10 @@ struct NodeContext : NodeEnvironment {
   ReplicaStatistics statistics;
   SendBudget send_budget;
   FairBudget insert_budget;
-  TransferScheduler transfers;
+  Signal insert_buffer_freed;
+  EarlySealBudget early_seals;
+  // What the latest inserted part took to build and stage.
+  Duration last_commit_time{};
   Semaphore chunk_permits;
   // Notified once a second. One timer for all periodic work keeps an idle node asleep, and lets polls share a request.
   Signal tick;

@@ -4,11 +4,12 @@
 
 #include "common/time.h"
 #include "replication/merge_policy.h"
+#include "replication/seal_policy.h"
 
 namespace wintrail {
 
 struct ReplicaOptions {
-  Duration part_interval = 1s;
+  Duration part_interval = kDefaultPartInterval;
   uint64_t log_retention_entries = 1000;
   // What this node proposes for a cluster that has no ClusterMap::retention yet.
   Duration retention = std::chrono::days(30);

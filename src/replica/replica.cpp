@@ -33,7 +33,9 @@ Task<Result<LogExchange>> Replica::serve_request(NodeId sender, SyncLogRequest r
 }
 
 Task<Result<LogExchange>> Replica::serve_request(NodeId sender, ConfirmRequest request) {
-  return quorum_.serve_confirm(sender, std::move(request));
+  auto reply = co_await quorum_.serve_confirm(sender, std::move(request));
+  if (reply) inserter_.follow_writer(sender);
+  co_return reply;
 }
 
 Task<Result<StagePartReply>> Replica::serve_request(NodeId sender, StagePartRequest request) {
@@ -64,12 +66,8 @@ Task<Result<ReplicaStatus>> Replica::serve_request(NodeId /*sender*/, ReplicaSta
   co_return get_status(request.detail);
 }
 
-Task<Result<std::vector<PieceOutcome>>> Replica::serve_request(NodeId /*sender*/, InsertPiecesRequest request) {
+Task<Result<std::vector<PieceOutcome>>> Replica::serve_request(NodeId /*sender*/, InsertShardRequest request) {
   return inserter_.insert_pieces(std::move(request));
-}
-
-Task<Result<GrantId>> Replica::serve_request(NodeId /*sender*/, TransferGrantRequest request) {
-  return inserter_.grant_transfer(request);
 }
 
 ReplicaStatus Replica::get_status(StatusDetail detail) {

@@ -25,8 +25,7 @@ class Replica {
   Task<Result<Checkpoint>> serve_request(NodeId sender, ReadCheckpointRequest request);
   Task<Result<FenceLogReply>> serve_request(NodeId sender, FenceLogRequest request);
   Task<Result<ReplicaStatus>> serve_request(NodeId sender, ReplicaStatusRequest request);
-  Task<Result<std::vector<PieceOutcome>>> serve_request(NodeId sender, InsertPiecesRequest request);
-  Task<Result<GrantId>> serve_request(NodeId sender, TransferGrantRequest request);
+  Task<Result<std::vector<PieceOutcome>>> serve_request(NodeId sender, InsertShardRequest request);
 
   ReplicaStatus get_status(StatusDetail detail);
   ShardCore& get_core() { return core_; }

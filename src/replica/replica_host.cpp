@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include "replica/insert_server.h"
 #include "replica/replica.h"
 
 namespace wintrail {
@@ -44,8 +45,14 @@ Task<> remove_directory(NodeContext& context, std::string path, std::vector<std:
 ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, std::string data_directory)
     : context_(std::make_shared<NodeContext>(environment, options, std::move(data_directory) + "/shards")) {
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
-                       ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest,
-                       TransferGrantRequest>();
+                       ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertShardRequest>();
+  insert_server_ =
+      std::make_unique<InsertServer>(*context_, [this](ShardId shard) -> Result<std::shared_ptr<Inserter>> {
+        const auto replica = find_replica(shard);
+        if (const Status status = replica ? (*replica)->check_open() : replica.get_error(); !status)
+          return status.get_error();
+        return std::shared_ptr<Inserter>(*replica, &(*replica)->get_inserter());
+      });
   serve_requests<ClusterMapRequest>(context_->network, [this](NodeId /*sender*/, ClusterMapRequest request) {
     return serve_cluster_map(std::move(request));
   });
@@ -58,7 +65,7 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, st
 
 ReplicaHost::~ReplicaHost() = default;
 
-Task<Result<std::vector<PieceOutcome>>> ReplicaHost::insert_pieces(InsertPiecesRequest request) {
+Task<Result<std::vector<PieceOutcome>>> ReplicaHost::insert_pieces(InsertShardRequest request) {
   return serve_shard_request(context_->node, std::move(request));
 }
 

@@ -1,4 +1,4 @@
-// All of one node's replicas, behind the only interface that gateways and endpoints use. It opens and removes replicas
+// All of one node's replicas, behind the only interface that queries and endpoints use. It opens and removes replicas
 // as the cluster map changes, and serves the peer messages of this directory, InsertPiecesRequest included.
 // For the event loop thread. A method that names a shard fails with kNotReplica if the node does not hold it.
 #pragma once
@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "coordination/cluster_directory.h"
+#include "flow_control/node_environment.h"
 #include "replica/insert_messages.h"
 #include "replica/options.h"
 #include "replica/replica_status.h"
@@ -18,19 +18,10 @@
 
 namespace wintrail {
 
+class InsertServer;
 class Replica;
 struct ClusterMapRequest;
 struct NodeContext;
-
-// Everything that a node's components share. The referenced objects outlive the components.
-struct NodeEnvironment {
-  NodeId node;
-  Runtime& runtime;
-  FileSystem& file_system;
-  Network& network;
-  KeyValueStore& store;
-  ClusterDirectory& directory;
-};
 
 class ReplicaHost {
  public:
@@ -39,7 +30,7 @@ class ReplicaHost {
   ~ReplicaHost();
 
   // The same as sending `request` to this node, without encoding it.
-  Task<Result<std::vector<PieceOutcome>>> insert_pieces(InsertPiecesRequest request);
+  Task<Result<std::vector<PieceOutcome>>> insert_pieces(InsertShardRequest request);
 
   // Yields kReplicaBehind, kReplicaStarting, kReplicaLost, kLogDiverged or kDataUnavailable rather than a snapshot
   // that does not meet `requirement`. To follow a shard, ask for the position after the last one, with a long timeout.
@@ -79,6 +70,7 @@ class ReplicaHost {
   std::map<ShardId, std::shared_ptr<Replica>> replicas_;
   // The shard whose directory is being deleted. It is not opened again until that has ended.
   std::optional<ShardId> removed_shard_;
+  std::unique_ptr<InsertServer> insert_server_;
   TaskScope tasks_;
 };
 

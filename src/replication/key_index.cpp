@@ -1,31 +1,69 @@
 #include "replication/key_index.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace wintrail {
 
+// Balances the scan of a lookup against the copy of a compaction.
+size_t KeyIndex::get_max_unsorted_count(size_t sorted_count) { return 8 + (sorted_count / 64); }
+
 void KeyIndex::add_keys(BlockNumber block, std::span<const BatchKey> keys) {
+  static_assert(sizeof(Entry) == 14, "docs/limits.md states the memory of a key");
   highest_block_ = std::max(highest_block_, block);
   for (const BatchKey& key : keys) {
-    const auto [slot, is_new] = tables_[key.low % kTableCount].try_emplace(key, static_cast<uint32_t>(block.value));
-    // A key is stored again after its first block expired; the later block is the one that counts.
-    if (!is_new && expand_block(slot->second) < block) slot->second = static_cast<uint32_t>(block.value);
+    auto& [entries, sorted_count] = tables_[key.low % kTableCount];
+    if (entries.size() == entries.capacity()) entries.reserve(entries.size() + (entries.size() / 4) + 2);
+    entries.push_back({key.high, key.middle, key.low / kTableCount, block.value % (1U << kBlockBits)});
+    if (entries.size() - sorted_count == get_max_unsorted_count(sorted_count)) {
+      full_table_indexes_.push_back(key.low % kTableCount);
+    }
   }
 }
 
+void KeyIndex::compact_tables() {
+  // The sweep frees expired keys even if few new ones arrive.
+  full_table_indexes_.push_back(next_swept_table_index_++ % kTableCount);
+  for (const size_t index : std::exchange(full_table_indexes_, {})) compact_table(tables_[index]);
+}
+
+void KeyIndex::compact_table(Table& table) const {
+  std::vector<Entry>& entries = table.entries;
+  const auto is_less = [](const Entry& left, const Entry& right) { return left.high < right.high; };
+  const auto first_unsorted = entries.begin() + static_cast<ptrdiff_t>(table.sorted_count);
+  std::sort(first_unsorted, entries.end(), is_less);
+  std::vector<Entry> merged_entries;
+  merged_entries.reserve(entries.size() + get_max_unsorted_count(entries.size()));
+  merged_entries.resize(entries.size());
+  std::merge(entries.begin(), first_unsorted, first_unsorted, entries.end(), merged_entries.begin(), is_less);
+  std::erase_if(merged_entries, [this](const Entry& entry) { return get_block(entry) < first_kept_block_; });
+  table.sorted_count = merged_entries.size();
+  entries = std::move(merged_entries);
+}
+
 std::optional<BlockNumber> KeyIndex::find_block(const BatchKey& key) const {
-  const Table& table = tables_[key.low % kTableCount];
-  const auto slot = table.find(key);
-  return slot == table.end() ? std::nullopt : std::optional(expand_block(slot->second));
+  const auto& [entries, sorted_count] = tables_[key.low % kTableCount];
+  BlockNumber block;
+  const auto compare_entry = [&](const Entry& entry) {
+    if (entry.high == key.high && entry.middle == key.middle && entry.low_quotient == key.low / kTableCount) {
+      block = std::max(block, get_block(entry));
+    }
+  };
+  size_t index = (uint64_t{key.high} * sorted_count) >> 32;
+  while (index > 0 && entries[index - 1].high >= key.high) --index;
+  for (; index < sorted_count && entries[index].high <= key.high; ++index) compare_entry(entries[index]);
+  for (index = sorted_count; index < entries.size(); ++index) compare_entry(entries[index]);
+  return block >= std::max(first_kept_block_, BlockNumber(1)) ? std::optional(block) : std::nullopt;
 }
 
-void KeyIndex::expire_some_keys(BlockNumber first_kept_block) {
-  absl::erase_if(tables_[next_expired_table_++ % kTableCount],
-                 [&](const auto& slot) { return expand_block(slot.second) < first_kept_block; });
+uint64_t KeyIndex::count_bytes() const {
+  uint64_t byte_count = sizeof *this;
+  for (const Table& table : tables_) byte_count += table.entries.capacity() * sizeof(Entry);
+  return byte_count;
 }
 
-BlockNumber KeyIndex::expand_block(uint32_t low_bits) const {
-  return highest_block_ - (static_cast<uint32_t>(highest_block_.value) - low_bits);
+BlockNumber KeyIndex::get_block(const Entry& entry) const {
+  return highest_block_ - ((highest_block_.value - entry.block_bits) % (1U << kBlockBits));
 }
 
 }  // namespace wintrail

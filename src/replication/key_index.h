@@ -1,11 +1,13 @@
 // The batch keys of a shard's deduplication window, and the block that holds each. For one thread at a time.
+//
+// Keys are uniform hashes, so a sorted array finds one in a few cache lines, and needs half the memory of a hash table.
+// See journal/standby-writer.md.
 #pragma once
-
-#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "common/ids.h"
 
@@ -13,22 +15,43 @@ namespace wintrail {
 
 class KeyIndex {
  public:
+  // Call compact_tables afterwards, or after a series of these.
   void add_keys(BlockNumber block, std::span<const BatchKey> keys);
+  // Keeps lookups fast and the memory small. Its time is proportional to the keys added since the last call.
+  void compact_tables();
+  // Forgets the keys of earlier blocks. compact_tables frees their memory gradually.
+  void expire_keys(BlockNumber first_kept_block) { first_kept_block_ = first_kept_block; }
+  // Returns the latest block with this key: a key is stored again after its first block has been dropped.
   std::optional<BlockNumber> find_block(const BatchKey& key) const;
-  // Removes the keys of blocks before `first_kept_block` from the next table in turn.
-  void expire_some_keys(BlockNumber first_kept_block);
+  uint64_t count_bytes() const;
 
  private:
-  // Millions of keys are split over many tables, so that no rehash or sweep stalls the event loop.
-  static constexpr size_t kTableCount = 256;
-  // Holds the low 32 bits of the block number, which makes a slot 16 bytes. A window is far shorter than 2^32 blocks.
-  using Table = absl::flat_hash_map<BatchKey, uint32_t>;
+  // Millions of keys are split over many tables, so that no compaction stalls the event loop.
+  static constexpr size_t kTableCount = 1024;
+  // A window is far shorter than 2^26 blocks.
+  static constexpr int kBlockBits = 26;
 
-  BlockNumber expand_block(uint32_t low_bits) const;
+  struct [[gnu::packed]] Entry {
+    uint32_t high;
+    uint32_t middle;
+    uint64_t low_quotient : 22;  // The remainder selects the table.
+    uint64_t block_bits : kBlockBits;
+  };
+  struct Table {
+    // The first sorted_count are sorted by `high`.
+    std::vector<Entry> entries;
+    size_t sorted_count = 0;
+  };
+
+  static size_t get_max_unsorted_count(size_t sorted_count);
+  BlockNumber get_block(const Entry& entry) const;
+  void compact_table(Table& table) const;
 
   std::array<Table, kTableCount> tables_;
+  std::vector<size_t> full_table_indexes_;
+  size_t next_swept_table_index_ = 0;
+  BlockNumber first_kept_block_;
   BlockNumber highest_block_;
-  size_t next_expired_table_ = 0;
 };
 
 }  // namespace wintrail

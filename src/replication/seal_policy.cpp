@@ -11,8 +11,9 @@ constexpr Duration kMinSealSpacing = 100ms;
 constexpr Duration kQuietTime = 4ms;
 // With more senders than this, a full interval already gives high throughput.
 constexpr uint64_t kMaxEarlyPieceCount = 32;
-// Early seals are optional load, which a slow store is spared.
-constexpr Duration kSlowAppendTime = 150ms;
+// The cluster's budget is 15 early seals a second, a quarter of the regular ones at 60 shards, and a burst of 600.
+constexpr Duration kEarlySealPeriod = 66ms;
+constexpr Duration kMaxEarlySealDebt = 40s;
 
 // More periods make more calls; fewer add latency when clocks disagree or a flush is late.
 constexpr int kFlushesPerInterval = 20;
@@ -47,6 +48,12 @@ Duration SealSchedule::get_seal_delay(int64_t unix_time_ns, NodeId writer) const
   return get_time_to_next_multiple(Duration(unix_time_ns) - phase, period * kFlushesPerInterval);
 }
 
+bool EarlySealBudget::has_token(TimePoint now) const { return refill_time_ < now + kMaxEarlySealDebt; }
+
+void EarlySealBudget::take_token(TimePoint now, size_t writer_count) {
+  refill_time_ = std::max(refill_time_, now) + (kEarlySealPeriod * static_cast<int64_t>(writer_count));
+}
+
 void SealPolicy::record_piece(const Arrival& arrival) {
   if (piece_count_++ == 0) regular_seal_time_ = arrival.regular_seal_time;
   // The first piece after a long silence has nobody to wait for.
@@ -65,7 +72,7 @@ void SealPolicy::record_seal(TimePoint now) {
   are_all_senders_waiting_ = true;
 }
 
-TimePoint SealPolicy::get_seal_time(size_t unmerged_part_count) const {
+TimePoint SealPolicy::get_seal_time(size_t unmerged_part_count, bool has_early_seal_token) const {
   if (piece_count_ == 0) return kNoDeadline;
   if (byte_count_ >= kFullBufferBytes) return last_piece_time_;
   if (unmerged_part_count >= kSlowSealPartCount) return regular_seal_time_ + 2 * part_interval_;
@@ -73,7 +80,7 @@ TimePoint SealPolicy::get_seal_time(size_t unmerged_part_count) const {
   const TimePoint regular_time = std::max(regular_seal_time_, earliest_time);
   if (has_resent_piece_) return earliest_time;
   if (are_all_senders_waiting_ && piece_count_ <= kMaxEarlyPieceCount && unmerged_part_count < kNoEarlySealPartCount &&
-      last_append_time_ < kSlowAppendTime) {
+      has_early_seal_token) {
     return std::min(regular_time, std::max(earliest_time, last_piece_time_ + kQuietTime));
   }
   return regular_time;

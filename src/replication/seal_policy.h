@@ -8,6 +8,8 @@
 
 namespace wintrail {
 
+// It leaves 300 ms of the 1.2 s that an acknowledgement may take. See journal/early-seals.md.
+inline constexpr Duration kDefaultPartInterval = 900ms;
 // Unmerged parts from which a shard stops sealing early, seals less often, and refuses inserts.
 inline constexpr size_t kNoEarlySealPartCount = 1'000;
 inline constexpr size_t kSlowSealPartCount = 10'000;
@@ -35,6 +37,17 @@ class SealSchedule {
   Duration part_interval_;
 };
 
+// A node's share of the early seals that the whole cluster may make for waiting senders. It is a token bucket.
+class EarlySealBudget {
+ public:
+  bool has_token(TimePoint now) const;
+  // `writer_count` is the number of nodes that share the cluster's budget.
+  void take_token(TimePoint now, size_t writer_count);
+
+ private:
+  TimePoint refill_time_;
+};
+
 class SealPolicy {
  public:
   explicit SealPolicy(Duration part_interval) : part_interval_(part_interval) {}
@@ -51,16 +64,14 @@ class SealPolicy {
   void record_piece(const Arrival& arrival);
   // Starts a new, empty buffer.
   void record_seal(TimePoint now);
-  void record_append_time(Duration append_time) { last_append_time_ = append_time; }
 
   // False for an early seal.
   bool is_regular_seal_due(TimePoint now) const { return now >= regular_seal_time_; }
   // Returns kNoDeadline while the buffer is empty.
-  TimePoint get_seal_time(size_t unmerged_part_count) const;
+  TimePoint get_seal_time(size_t unmerged_part_count, bool has_early_seal_token) const;
 
  private:
   Duration part_interval_;
-  Duration last_append_time_{};
   TimePoint last_seal_time_;
   TimePoint regular_seal_time_;
   TimePoint last_piece_time_;

@@ -90,6 +90,13 @@ void add_metrics(MetricSet& metrics, const ReplicaStatistics& statistics) {
   metrics.add_counter("wintrail_expired_bytes_total", "Size of expired parts", statistics.expired.byte_count);
 }
 
+void add_metrics(MetricSet& metrics, const FlowControl& flow_control) {
+  metrics.add_gauge("wintrail_demoted_machines", "Machines that this node avoids as slow",
+                    flow_control.health.count_demoted_machines());
+  metrics.add_gauge("wintrail_link_window_bytes", "Large transfers to this node may have this much in transit",
+                    flow_control.link.get_window_bytes());
+}
+
 void add_metrics(MetricSet& metrics, const IngestStatistics& statistics) {
   for (size_t index = 0; index < kBodyFormatNames.size(); ++index) {
     const MetricSet::Labels labels = {{"format", std::string(kBodyFormatNames[index])}};
@@ -108,8 +115,13 @@ void add_metrics(MetricSet& metrics, const IngestStatistics& statistics) {
   metrics.add_counter("wintrail_pieces_total", "Pieces sent to writers", statistics.piece_count);
   metrics.add_counter("wintrail_resent_pieces_total", "Attempts after a piece's first", statistics.resent_piece_count);
   metrics.add_gauge("wintrail_active_inserts", "Inserts in progress", statistics.active_request_count);
-  metrics.add_gauge("wintrail_insert_admission_limit_bytes", "Limit on inserts in progress under overload, or 0",
-                    statistics.admission_limit_bytes);
+  metrics.add_counter("wintrail_insert_messages_total", "Messages with pieces, to writers", statistics.message_count);
+  metrics.add_counter("wintrail_insert_offers_total", "Messages whose rows the writer had to read",
+                      statistics.offer_count);
+  metrics.add_counter("wintrail_delayed_inserts_total", "Inserts that waited for credit",
+                      statistics.delayed_request_count);
+  metrics.add_gauge("wintrail_insert_backlog_bytes", "Admitted bodies whose rows no writer has taken yet",
+                    statistics.backlog_bytes);
   metrics.add_gauge("wintrail_gateway_buffered_bytes", "Memory of inserts in progress", statistics.buffered_bytes);
 }
 

@@ -19,6 +19,7 @@ void add_metrics(MetricSet& metrics, const NetworkStatistics& statistics);
 void add_metrics(MetricSet& metrics, const EtcdStatistics& statistics);
 void add_metrics(MetricSet& metrics, const ReplicaStatistics& statistics);
 void add_metrics(MetricSet& metrics, const IngestStatistics& statistics);
+void add_metrics(MetricSet& metrics, const FlowControl& flow_control);
 void add_metrics(MetricSet& metrics, const QueryStatistics& statistics);
 void add_metrics(MetricSet& metrics, const EventLoop& loop);
 void add_metrics(MetricSet& metrics, const ClusterMap& map);

@@ -11,6 +11,8 @@ namespace {
 
 // A client that sends again this soon after a response was waiting for it.
 constexpr Duration kMaxWaitingSenderIdleTime = 50ms;
+// A smaller body is in the socket's buffer by the time its headers are read, so pausing it would hold nothing back.
+constexpr uint64_t kMaxUnpausedBodyBytes = 64 << 10;
 
 std::string get_lower_case_header(const HttpRequest& request, std::string_view name) {
   const std::string_view value = request.find_header(name).value_or("");
@@ -68,6 +70,9 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
                        .sender_service_hash = request.connection_tag};
   if (const auto key = request.find_header("idempotency-key"); key && !key->empty()) insert.idempotency_key = *key;
   if (document_id) insert.document_id = check_name("the document id", *document_id);
+  if (request.body_credit) {
+    insert.credit_wait_time = std::static_pointer_cast<InsertRequest>(request.body_credit)->credit_wait_time;
+  }
   insert.body = std::move(request.body);
   return insert;
 }
@@ -82,6 +87,20 @@ bool is_sender_waiting(const HttpRequest& request) {
 
 bool has_content_type(const HttpRequest& request, std::string_view lower_case_text) {
   return get_lower_case_header(request, "content-type").find(lower_case_text) != std::string::npos;
+}
+
+Task<Status> acquire_upload_credit(IngestGateway* gateway, HttpRequest& request, BodyProgress progress) {
+  if (gateway == nullptr || progress.declared_bytes.value_or(progress.received_bytes) <= kMaxUnpausedBodyBytes) {
+    co_return Ok{};
+  }
+  if (!request.body_credit) {
+    auto parameters = capture_failure([&] { return parse_decode_parameters(request, ""); });
+    if (!parameters) co_return parameters.get_error();
+    request.body_credit = std::make_shared<InsertRequest>(InsertRequest{
+        .parameters = std::move(*parameters), .tenant = request.tenant, .sender_service_hash = request.connection_tag});
+  }
+  co_await gateway->wait_for_upload_credit(*std::static_pointer_cast<InsertRequest>(request.body_credit), progress);
+  co_return Ok{};
 }
 
 Task<Result<InsertResult>> insert_http_body(IngestGateway& gateway, HttpRequest& request, BodyFormat format,

@@ -18,4 +18,7 @@ Task<Result<InsertResult>> insert_http_body(IngestGateway& gateway, HttpRequest&
                                             std::string_view default_index = {},
                                             std::optional<std::string_view> document_id = {});
 
+// For HttpServerOptions::acquire_body_credit. `gateway` is null until the node has a cluster map.
+Task<Status> acquire_upload_credit(IngestGateway* gateway, HttpRequest& request, BodyProgress progress);
+
 }  // namespace wintrail

@@ -9,6 +9,7 @@
 #include "server/allocator.h"
 #include "server/component_metrics.h"
 #include "server/identity_file.h"
+#include "server/ingest_requests.h"
 #include "server/membership.h"
 #include "server/responses.h"
 
@@ -71,7 +72,10 @@ HttpServerOptions Node::make_server_options() {
           .limits = options_.http,
           .handle_request = std::bind_front(&RequestDispatcher::handle_request, &dispatcher_),
           .inspect_headers = std::bind_front(&RequestDispatcher::inspect_headers, &dispatcher_),
-          .make_error_response = std::bind_front(&RequestDispatcher::refuse_request, &dispatcher_)};
+          .make_error_response = std::bind_front(&RequestDispatcher::refuse_request, &dispatcher_),
+          .acquire_body_credit = [this](HttpRequest& request, BodyProgress progress) {
+            return acquire_upload_credit(services_ ? &services_->get_gateway() : nullptr, request, progress);
+          }};
 }
 
 Task<HttpResponse> Node::get_readiness() const {

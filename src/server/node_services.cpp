@@ -48,9 +48,10 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
                            KeyValueStore& store, ClusterDirectory& directory)
     : options_(options),
       network_(make_network(options, node, loop, directory)),
-      environment_{node, loop, file_system, *network_, store, directory},
+      flow_control_(node, loop, *network_, [&directory] { return directory.get_map(); }),
+      environment_{node, loop, file_system, *network_, store, directory, flow_control_},
       replicas_(environment_, options.replica, options.data_directory),
-      gateway_(environment_, replicas_, options.ingest),
+      gateway_(environment_, options.ingest),
       query_engine_(environment_, replicas_, options.query),
       self_repair_(node, loop, *network_, directory, options.repair),
       settings_negotiator_(
@@ -96,6 +97,7 @@ void NodeServices::collect_metrics(MetricSet& metrics) const {
   add_metrics(metrics, *environment_.directory.get_map());
   add_metrics(metrics, replicas_.get_statistics());
   add_metrics(metrics, gateway_.get_statistics());
+  add_metrics(metrics, flow_control_);
   add_metrics(metrics, query_engine_.get_statistics());
   add_metrics(metrics, get_node_status());
 }

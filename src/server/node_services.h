@@ -26,6 +26,7 @@ class NodeServices {
   // Fails while a restart of another node could make one of this node's shards unavailable, or during a shutdown.
   Status check_readiness() const;
   std::vector<std::shared_ptr<TlsContext>> list_tls_contexts() const { return network_->list_tls_contexts(); }
+  IngestGateway& get_gateway() { return gateway_; }
   void collect_metrics(MetricSet& metrics) const;
   // Makes gateways choose other writers, and returns when every piece that this node has accepted is answered.
   Task<> drain_inserts();
@@ -36,6 +37,7 @@ class NodeServices {
 
   const NodeOptions& options_;
   std::unique_ptr<TcpNetwork> network_;
+  FlowControl flow_control_;
   NodeEnvironment environment_;
   ReplicaHost replicas_;
   IngestGateway gateway_;

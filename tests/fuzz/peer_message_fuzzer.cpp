@@ -27,7 +27,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace wintrail;
   check_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
                  ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest,
-                 TransferGrantRequest, ClusterMapRequest, ShardQueryRequest, ShardProgressRequest, ShardTailRequest,
-                 NodeStatusRequest>(SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
+                 AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest, TransferGrantRequest, ClusterMapRequest,
+                 ShardQueryRequest, ShardProgressRequest, ShardTailRequest, NodeStatusRequest>(
+      SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }

@@ -24,9 +24,18 @@ Task<Status> query_newest_lines(ModeledNode& node, std::string service) {
 
 Task<Status> upload_batch(ModeledNode& node, const CostModel& costs, ModeledConnection& connection,
                           InsertRequest request, const std::string& body) {
-  co_await connection.transmit_bytes(body.size());
+  // The socket's buffer receives the first step whether or not the gateway reads it.
+  co_await connection.transmit_bytes(std::min(body.size(), kBodyStepBytes));
   co_await sleep_for(node.runtime, 0s);
-  node.runtime.charge_cpu_time(CostModel::get_byte_cost(costs.socket_ns_per_byte, body.size()));
+  for (size_t offset = 0; offset < body.size(); offset += kBodyStepBytes) {
+    const size_t step_bytes = std::min(body.size() - offset, kBodyStepBytes);
+    co_await node.gateway->wait_for_upload_credit(request, {body.size(), offset, step_bytes});
+    if (offset > 0) {
+      co_await connection.transmit_bytes(step_bytes);
+      co_await sleep_for(node.runtime, 0s);
+    }
+    node.runtime.charge_cpu_time(CostModel::get_byte_cost(costs.socket_ns_per_byte, step_bytes));
+  }
   request.body = body;
   const Result<InsertResult> result = co_await node.gateway->insert_batch(std::move(request));
   co_return result ? Status(Ok{}) : result.get_error();

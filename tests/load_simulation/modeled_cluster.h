@@ -26,6 +26,7 @@ struct ModeledNode {
   std::optional<ModeledNetwork> network;
   std::unique_ptr<KeyValueStore> store;
   std::optional<ClusterDirectory> directory;
+  std::optional<FlowControl> flow_control;
   std::optional<ReplicaHost> replicas;
   std::optional<IngestGateway> gateway;
   std::optional<QueryEngine> queries;

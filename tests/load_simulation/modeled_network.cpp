@@ -88,7 +88,7 @@ Task<> ModeledNetwork::run_call(ModeledNetwork& callee, MessageType type, Shared
   const uint64_t part_bytes =
       type == MessageType::kStagePart ? runtime_.get_last_seal_bytes() / costs_.compression_ratio : 0;
   co_await deliver_message(callee, std::max(request.size(), part_bytes), /*is_reply=*/false, is_bulk);
-  if (type == MessageType::kInsertPiece) callee.runtime_.record_received_rows(request.size());
+  if (type == MessageType::kInsertPieces) callee.runtime_.record_received_rows(request.size());
   Result<SharedBytes> result = Error{ErrorCode::kUnsupported, "no handler for the message type"};
   try {
     const auto handler = callee.handlers_.find(type);
@@ -98,6 +98,7 @@ Task<> ModeledNetwork::run_call(ModeledNetwork& callee, MessageType type, Shared
   }
   const uint64_t reply_bytes = result ? result->size() : 0;
   co_await callee.deliver_message(*this, reply_bytes, /*is_reply=*/true, is_bulk);
+  if (type == MessageType::kReadRows) runtime_.record_received_rows(reply_bytes);
   reply.set_value(std::move(result));
 }
 

@@ -43,8 +43,7 @@ TimerId ModeledRuntime::schedule_timer(TimePoint deadline, Callback callback) {
   timers_.emplace(++last_timer_, std::move(callback));
   clock_.schedule_timer(deadline, [this, timer = last_timer_] {
     if (!timers_.contains(timer)) return;
-    post_callback([this, timer, due_time = clock_.get_time()] {
-      lag_.record_lag(get_time(), get_time() - due_time);
+    post_callback([this, timer] {
       if (auto entry = timers_.extract(timer)) entry.mapped()();
     });
   });

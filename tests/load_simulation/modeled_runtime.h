@@ -6,7 +6,6 @@
 
 #include <deque>
 
-#include "io/lag_monitor.h"
 #include "io/work_scheduler.h"
 #include "load_simulation/cost_model.h"
 #include "support/seeded_random.h"
@@ -46,8 +45,6 @@ class ModeledRuntime : public Runtime {
   WorkId submit_work(WorkTag tag, Callback work, Callback on_done) override;
   bool cancel_work(WorkId work) override { return scheduler_.remove_item(work).has_value(); }
   bool has_spare_time() override;
-  bool is_saturated() const override { return lag_.is_saturated(get_time()); }
-  Duration get_lag() const override { return lag_.get_lag(get_time()); }
 
   // Adds to the cost of the callback or work item that is running.
   void charge_cpu_time(Duration cost) { charged_time_ += cost; }
@@ -70,7 +67,6 @@ class ModeledRuntime : public Runtime {
   const CostModel& costs_;
   SeededRandom random_;
   WorkScheduler scheduler_{ModeledMachine::kCoreCount};
-  LagMonitor lag_;
   std::deque<std::pair<TimePoint, Callback>> ready_;
   absl::flat_hash_map<TimerId, Callback> timers_;
   TimerId last_timer_ = 0;

@@ -12,9 +12,9 @@ namespace {
 constexpr uint64_t kMaxSimultaneousEvents = 200'000;
 
 std::string describe_message(const NetworkMessage& message) {
-  constexpr std::array kNames = {"",          "SyncLog",     "Confirm",        "StagePart",
-                                 "FetchPart", "ReadKeys",    "ReadCheckpoint", "ReplicaStatus",
-                                 "FenceLog",  "InsertPiece", "ClusterMap",     "TransferGrant"};
+  constexpr std::array kNames = {"",           "SyncLog",        "Confirm",       "StagePart",     "FetchPart",
+                                 "ReadKeys",   "ReadCheckpoint", "ReplicaStatus", "FenceLog",      "InsertShard",
+                                 "ClusterMap", "TransferGrant",  "InsertPieces",  "AwaitOutcomes", "ReadRows"};
   std::string text = fmt::format("{} -> {} {}{}", message.sender, message.receiver,
                                  kNames.at(static_cast<size_t>(message.type)), message.is_reply ? " reply" : "");
   if (message.error) return text + ": " + message.error->message;
@@ -98,7 +98,9 @@ Task<InsertReplies> CheckedCluster::insert_batch(NodeId gateway, std::vector<Tes
   std::vector<InsertPieceRequest> requests(pieces.size());
   std::ranges::transform(pieces, requests.begin(), make_insert_request);
   // The key selects half of the pieces, which leaves the seed's other draws as they are.
-  for (InsertPieceRequest& request : requests) request.needs_grant = request.batch.key.low % 2 == 0;
+  for (InsertPieceRequest& request : requests) {
+    if (request.batch.key.low % 2 == 0) request.piece_class = PieceClass::kLarge;
+  }
   return check_insert(gateway, std::move(pieces),
                       [requests](NodeProcess& process) { return process.sender->send_pieces(requests); });
 }

@@ -62,9 +62,11 @@ Task<> SimulatedCluster::open_replicas(NodeProcess& process) {
   ClusterDirectory& directory = *process.directory;
   co_await directory.get_change_signal().wait_until(kNoDeadline, [&] { return directory.get_map() != nullptr; });
   process.network = network_.attach_node(process.node, process.runtime);
+  process.flow_control = std::make_unique<FlowControl>(process.node, process.runtime, *process.network,
+                                                       [&directory] { return directory.get_map(); });
   process.host = std::make_unique<ReplicaHost>(process.get_environment(), options_.replica, kDataDirectory);
   process.sender = std::make_unique<PieceSender>(process.get_environment(),
-                                                 std::bind_front(&ReplicaHost::insert_pieces, process.host.get()),
+
                                                  options_.replica.part_interval);
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "ingest/piece_sender.h"
+#include "replica/replica_host.h"
 #include "support/memory_file_system.h"
 #include "support/node_runtime.h"
 #include "support/simulated_network.h"
@@ -29,7 +30,9 @@ struct ClusterOptions {
 struct NodeProcess {
   NodeProcess(SimulatedRuntime& clock, uint64_t seed) : runtime(clock, seed) {}
 
-  NodeEnvironment get_environment() { return {node, runtime, *file_system, *network, *store, *directory}; }
+  NodeEnvironment get_environment() {
+    return {node, runtime, *file_system, *network, *store, *directory, *flow_control};
+  }
 
   NodeRuntime runtime;
   NodeId node;
@@ -38,6 +41,7 @@ struct NodeProcess {
   std::unique_ptr<KeyValueStore> store;
   std::unique_ptr<ClusterDirectory> directory;
   // Null until the directory has a map.
+  std::unique_ptr<FlowControl> flow_control;
   std::unique_ptr<ReplicaHost> host;
   std::unique_ptr<PieceSender> sender;
   TaskScope tasks;

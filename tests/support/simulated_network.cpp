@@ -167,7 +167,8 @@ void SimulatedNetwork::transmit_message(const NetworkMessage& message, const std
   if (random_.draw_bool(conditions_.loss_probability)) return;
   const Duration transfer_time = Duration(1s) * message.bytes.size() / conditions_.bytes_per_second;
   // The transport never resends. A repeated piece would make a refusal of its other copy untrue.
-  const bool may_repeat = message.is_reply || message.type != MessageType::kInsertPiece;
+  const bool may_repeat =
+      message.is_reply || (message.type != MessageType::kInsertPieces && message.type != MessageType::kInsertShard);
   for (int copy_count = may_repeat && random_.draw_bool(conditions_.duplication_probability) ? 2 : 1; copy_count > 0;
        --copy_count) {
     Duration delay = *extra_delay + transfer_time + random_.draw_duration(conditions_.min_delay, conditions_.max_delay);

@@ -30,7 +30,7 @@ class BenchmarkNode {
  public:
   BenchmarkNode(const BenchmarkOptions& options, const TcpNetworkOptions& network_options)
       : options_(options), network_(make_tcp_network(loop_, network_options)) {
-    network_->set_handler(MessageType::kInsertPiece,
+    network_->set_handler(MessageType::kInsertPieces,
                           [this](NodeId, SharedBytes request) { return hold_request(request); });
   }
   ~BenchmarkNode() {
@@ -80,7 +80,7 @@ class BenchmarkNode {
 
   Task<> send_call() {
     const NodeId writer(loop_.draw_random() % std::min(options_.writer_count, options_.node_count));
-    const auto reply = co_await network_->send_request(writer, MessageType::kInsertPiece, request_,
+    const auto reply = co_await network_->send_request(writer, MessageType::kInsertPieces, request_,
                                                        {.timeout = 5s, .max_delay = options_.max_delay_ms * 1ms});
     ++(reply ? reply_count : error_count);
   }

@@ -12,16 +12,8 @@ namespace {
 constexpr Duration kMinHedgeDelay = 10ms;
 constexpr Duration kMinRelaxedHedgeDelay = 80ms;
 constexpr size_t kMaxUrgentShardCount = 32;
-// From this lag on, the cluster is probably short of CPU, and a second request would make that worse.
-constexpr Duration kMaxHedgingLag = 15ms;
 constexpr Duration kMaxProbeInterval = 200ms;
 constexpr Duration kStallTimeout = 2s;
-constexpr Duration kSuspectPeriod = 300ms;
-// A rebuilding node is busy, so its refusals are slow.
-constexpr Duration kRebuildSuspectPeriod = 3s;
-// Beyond a burst, which covers the requests in flight when a node freezes, this many requests earn one hedge.
-constexpr uint32_t kRequestsPerHedge = 10;
-constexpr uint32_t kMaxHedgeBurst = 200;
 constexpr Duration kSnapshotTimeout = 500ms;
 // Covers a restart's catch-up or a failover, after which every replica has refused for a good reason.
 constexpr Duration kRetryPeriod = 4s;
@@ -55,39 +47,15 @@ struct ShardClient::Attempt {
   TaskScope tasks;
 };
 
-std::vector<NodeId> ShardClient::rank_replicas(ShardId shard) {
-  const std::shared_ptr<const ClusterMap> map = get_map_();
-  const ShardPlacement& placement = map->shards[shard.value];
-  std::vector<std::tuple<bool, bool, bool, size_t, NodeId>> ranks;
-  for (const NodeId node : placement.replicas) {
-    const bool is_rebuilding = !placement.retiring_replicas.empty() && node == placement.incoming_replica;
-    ranks.emplace_back(!context_.network.is_responsive(node), is_rebuilding,
-                       nodes_[node].suspect_until > context_.runtime.get_time() || context_.network.is_recovering(node),
-                       ranks.size(), node);
-  }
-  std::ranges::sort(ranks);
-  std::vector<NodeId> replicas;
-  replicas.reserve(ranks.size());
-  for (const auto& rank : ranks) replicas.push_back(std::get<NodeId>(rank));
-  return replicas;
-}
-
 // A cheap query takes one round trip to the replica, and the replica's freshness check another.
 Duration ShardClient::get_hedge_delay(NodeId node, Duration min_delay) {
-  // A lagging node reads replies late, so silence tells it nothing.
-  if (context_.runtime.get_lag() >= kMaxHedgingLag) return kMaxProbeInterval;
-  return min_delay + std::min(2 * nodes_[node].round_trip, kMaxProbeInterval);
-}
-
-bool ShardClient::take_credit() {
-  if (hedge_debt_ >= kMaxHedgeBurst * kRequestsPerHedge || context_.runtime.get_lag() >= kMaxHedgingLag) return false;
-  hedge_debt_ += kRequestsPerHedge;
-  return true;
+  return min_delay + std::min(2 * context_.flow_control.health.get_expected_round_trip(node), kMaxProbeInterval);
 }
 
 bool ShardClient::take_hedge_credit(TimePoint request_time) {
   // The transport reports a frozen node by itself, but not a replica that is stuck.
-  if (!take_credit() && context_.runtime.get_time() < request_time + kStallTimeout) return false;
+  if (!context_.flow_control.retries.take_query_retry() && context_.runtime.get_time() < request_time + kStallTimeout)
+    return false;
   ++context_.statistics.hedged_request_count;
   return true;
 }
@@ -101,7 +69,7 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
     co_return co_await call_node(context_.network, context_.node, request,
                                  {.timeout = request.timeout + 1s, .cancels_handler = true});
   }
-  if (hedge_debt_ > 0) --hedge_debt_;
+  context_.flow_control.retries.record_first_attempts(1);
   const bool is_urgent = request.count_scans.empty() && shard_count <= kMaxUrgentShardCount;
   const Duration min_hedge_delay = is_urgent ? kMinHedgeDelay : kMinRelaxedHedgeDelay;
   const TimePoint retry_deadline =
@@ -123,7 +91,8 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
 Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQueryRequest& request,
                                                                         Duration min_hedge_delay,
                                                                         std::vector<Error>& errors) {
-  const std::vector<NodeId> replicas = rank_replicas(request.shard);
+  MachineHealth& health = context_.flow_control.health;
+  const RankedReplicas replicas = health.rank_replicas(request.shard, ReplicaUse::kQuery);
   std::deque<NodeId> untried(replicas.begin(), replicas.end());
   Signal changed(context_.runtime);
   std::list<Attempt> attempts;
@@ -138,13 +107,12 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       const Error& error = attempt->result->get_error();
       errors.push_back(make_error(error.code, "{}: {}", get_map_()->nodes[attempt->node.value].name, error.message));
       ++context_.statistics.failover_count;
-      if (error.code == ErrorCode::kReplicaLost) {
-        nodes_[attempt->node].suspect_until = context_.runtime.get_time() + kRebuildSuspectPeriod;
+      if (error.code == ErrorCode::kReplicaLost || error.code == ErrorCode::kOverloaded) {
+        health.record_refusal(request.shard, attempt->node, ReplicaUse::kQuery);
       }
       if (error.code == ErrorCode::kOverloaded) {
-        nodes_[attempt->node].suspect_until = context_.runtime.get_time() + kSuspectPeriod;
         const bool is_late = context_.runtime.get_time() > start_time + (context_.options.timeout / 2);
-        if (!untried.empty() && (is_late || !take_credit())) untried.clear();
+        if (!untried.empty() && (is_late || !context_.flow_control.retries.take_query_retry())) untried.clear();
       }
       attempt = attempts.erase(attempt);
     }
@@ -179,11 +147,8 @@ Task<> ShardClient::call_replica(Attempt& attempt, const ShardQueryRequest& requ
       co_await call_node(context_.network, attempt.node, request,
                          {.timeout = context_.options.timeout + 1s, .is_bulk = is_bulk, .cancels_handler = true});
   if (*attempt.result) {
-    const Duration sample =
-        std::max<Duration>(context_.runtime.get_time() - start - (*attempt.result)->service_time, 0s);
-    // The estimate falls at once and rises slowly, so that a pause or a large reply does not delay later hedges.
-    Duration& round_trip = nodes_[attempt.node].round_trip;
-    round_trip = std::min(sample, round_trip + (sample - round_trip) / 8);
+    const Duration duration = context_.runtime.get_time() - start;
+    context_.flow_control.health.record_round_trip(attempt.node, duration - (*attempt.result)->service_time);
   }
   changed.notify_all();
 }
@@ -198,7 +163,7 @@ Task<> ShardClient::monitor_attempt(Attempt& attempt, uint64_t request_id, Durat
     probe.spawn_task(call_node(context_.network, attempt.node, ShardProgressRequest{request_id}));
     auto progress = co_await probe.wait_for_result(runtime.get_time() + std::max(hedge_delay, interval / 2));
     if (!progress) {
-      nodes_[attempt.node].suspect_until = runtime.get_time() + kSuspectPeriod;
+      context_.flow_control.health.record_missed_reply(attempt.node);
       attempt.state = Attempt::State::kSlow;
       changed.notify_all();
       progress = co_await probe.wait_for_result();
@@ -214,8 +179,9 @@ Task<> ShardClient::monitor_attempt(Attempt& attempt, uint64_t request_id, Durat
 }
 
 Task<> ShardClient::wait_for_shard(ShardId shard, Position position, Duration timeout) {
+  const NodeId node = context_.flow_control.health.rank_replicas(shard, ReplicaUse::kQuery).front();
   // An error only ends the wait early; the scan that follows does the failover.
-  (void)co_await call_node(context_.network, rank_replicas(shard).front(), ShardTailRequest{shard, position, timeout},
+  (void)co_await call_node(context_.network, node, ShardTailRequest{shard, position, timeout},
                            {.timeout = timeout + 1s, .cancels_handler = true});
 }
 

@@ -1,12 +1,10 @@
 // Gets one answer for a shard from whichever of its replicas can give it. For the event loop thread.
 //
-// A request goes to the first responsive replica. When it takes longer than a cheap query should, the client asks that
-// replica for its progress. If the replica does not say, has no snapshot yet, or has stalled, the request also goes to
-// the next one. If it is scanning, the query is merely expensive, and is left alone. Hedges have a budget, which
-// also pays for asking another replica after a refusal for overload, so that overload cannot multiply itself.
+// A request goes to the best replica of MachineHealth. When it takes longer than a cheap query should, the client asks
+// that replica for its progress. If the replica does not say, has no snapshot yet, or has stalled, the request also
+// goes to the next one. If it is scanning, the query is merely expensive, and is left alone. The RetryBudget pays for
+// hedges, and for asking another replica after a refusal for overload, so that overload cannot multiply itself.
 #pragma once
-
-#include <absl/container/flat_hash_map.h>
 
 #include <functional>
 #include <memory>
@@ -16,8 +14,6 @@
 #include "query/shard/shard_server.h"
 
 namespace wintrail {
-
-using ClusterMapSource = std::function<std::shared_ptr<const ClusterMap>()>;
 
 // True if the query itself is at fault, so that another replica would say the same.
 bool is_final_error(const Error& error);
@@ -34,18 +30,10 @@ class ShardClient {
 
  private:
   struct Attempt;
-  struct NodeHistory {
-    Duration round_trip{};
-    // Until then the node is tried last, because it left a progress request unanswered or refused a request.
-    TimePoint suspect_until;
-  };
 
-  std::vector<NodeId> rank_replicas(ShardId shard);
   Duration get_hedge_delay(NodeId node, Duration min_delay);
   // Returns false if the request must wait for its earlier attempts.
   bool take_hedge_credit(TimePoint request_time);
-  // The same without the exception for a stall, and without counting a hedge.
-  bool take_credit();
   // Tries each replica once. Yields the first answer, or nothing after adding each replica's error to `errors`.
   Task<std::optional<Result<ShardQueryReply>>> race_replicas(ShardQueryRequest& request, Duration min_hedge_delay,
                                                              std::vector<Error>& errors);
@@ -54,9 +42,6 @@ class ShardClient {
 
   QueryContext& context_;
   ClusterMapSource get_map_;
-  absl::flat_hash_map<NodeId, NodeHistory> nodes_;
-  // A hedge adds kRequestsPerHedge, and each request takes one away.
-  uint32_t hedge_debt_ = 0;
 };
 
 }  // namespace wintrail

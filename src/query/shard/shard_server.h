@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 
+#include "flow_control/flow_control.h"
 #include "io/async.h"
 #include "query/shard/query_queue.h"
 #include "query/shard/scan_job.h"
@@ -24,6 +25,7 @@ struct QueryContext {
   Runtime& runtime;
   FileSystem& file_system;
   Network& network;
+  FlowControl& flow_control;
   QueryOptions options;
   QueryStatistics statistics;
   QueryMemory::NodeTotal memory_total = std::make_shared<std::atomic<uint64_t>>(0);

@@ -2,6 +2,7 @@
 #include "ingest/gateway.h"
 
 #include "decoding.h"
+#include "replica/insert_messages.h"
 #include "support/memory_file_system.h"
 #include "support/simulated_network.h"
 #include "support/simulated_store.h"
@@ -17,7 +18,8 @@ constexpr NodeId kGatewayNode{3};
 struct WriterScript {
   Duration delay = 10ms;
   std::optional<Error> error;
-  std::optional<Error> grant_error;
+  Duration offer_delay = 0s;
+  std::optional<Error> offer_error;
 };
 
 struct Attempt {
@@ -28,12 +30,13 @@ struct Attempt {
 // Two groups of one shard, each on nodes 0, 1 and 2.
 class Gateway : public testing::Test {
  protected:
-  Gateway() {
+  explicit Gateway(uint32_t format_version = kClusterFormatVersion) {
     const ShardPlacement placement{.replicas = {NodeId(0), NodeId(1), NodeId(2)}};
     const ClusterMap map{.cluster_id = ClusterId(1),
                          .shards_per_group = 1,
-                         .nodes = std::vector<NodeRecord>(4),
-                         .shards = {placement, placement}};
+                         .nodes = {{"a", "a"}, {"b", "b"}, {"c", "c"}, {"d", "d"}},
+                         .shards = {placement, placement},
+                         .format_version = format_version};
     runtime.run_task(initialize_cluster(store, map)).throw_if_error();
     disk.create_directories("/data");
     directory.start_polling();
@@ -43,32 +46,39 @@ class Gateway : public testing::Test {
       serve_requests<InsertPiecesRequest>(*writers.back(), [this, node](NodeId, InsertPiecesRequest request) {
         return write_pieces(node, std::move(request));
       });
-      serve_requests<TransferGrantRequest>(*writers.back(),
-                                           [this, node](NodeId, TransferGrantRequest) { return grant_transfer(node); });
     }
-    gateway.emplace(NodeEnvironment{kGatewayNode, runtime, disk, *gateway_network, store, directory},
-                    PieceSender::LocalWriter(), IngestOptions{.buffer_bytes = 4 << 20});
+    gateway.emplace(NodeEnvironment{kGatewayNode, runtime, disk, *gateway_network, store, directory, flow_control},
+                    IngestOptions{.buffer_bytes = 4 << 20});
   }
 
-  Task<Result<std::vector<PieceOutcome>>> write_pieces(uint32_t node, InsertPiecesRequest request) {
+  void change_map(const std::function<void(ClusterMap&)>& change) {
+    runtime.run_task(directory.update_map(change)).throw_if_error();
+  }
+
+  Task<Result<InsertPiecesReply>> write_pieces(uint32_t node, InsertPiecesRequest request) {
+    const TimePoint start_time = runtime.get_time();
+    if (request.offer) {
+      co_await sleep_for(runtime, scripts[node].offer_delay);
+      if (scripts[node].offer_error) co_return *scripts[node].offer_error;
+      const auto rows = co_await call_node(*writers[node], kGatewayNode, ReadRowsRequest{request.id, 0, 0, UINT64_MAX});
+      if (!rows) co_return rows.get_error();
+      EXPECT_EQ(rows->back().size(), request.offer->row_bytes.back());
+    }
     attempts.push_back({node, request});
     co_await sleep_for(runtime, scripts[node].delay);
     if (scripts[node].error) co_return *scripts[node].error;
-    if (request.shard == failing_shard) co_return Error{ErrorCode::kDiskFull};
-    std::vector<PieceOutcome> outcomes;
+    InsertPiecesReply reply{.service_time = runtime.get_time() - start_time};
     for (const InsertPieceRequest& piece : request.pieces) {
-      if (piece.service_hash == compute_checksum("refused")) {
-        outcomes.push_back({.error = Error{ErrorCode::kOverloaded}});
+      PieceOutcome& outcome = reply.outcomes.emplace_back().emplace();
+      if (piece.shard == failing_shard) {
+        outcome.error = Error{ErrorCode::kDiskFull};
+      } else if (piece.service_hash == compute_checksum("refused")) {
+        outcome.error = Error{ErrorCode::kOverloaded};
       } else {
-        outcomes.push_back({{Position(node + 1), !stored_keys.emplace(request.shard, piece.batch.key).second}});
+        outcome.reply = {Position(node + 1), !stored_keys.emplace(piece.shard, piece.batch.key).second};
       }
     }
-    co_return outcomes;
-  }
-
-  Task<Result<GrantId>> grant_transfer(uint32_t node) {
-    if (scripts[node].grant_error) co_return *scripts[node].grant_error;
-    co_return GrantId(++grant_count);
+    co_return reply;
   }
 
   static std::string make_line(std::string_view service, size_t message_size) {
@@ -77,7 +87,8 @@ class Gateway : public testing::Test {
 
   Result<InsertResult> insert_body(std::string body, std::optional<std::string> key = {}) {
     const TimePoint start = runtime.get_time();
-    auto result = runtime.run_task(gateway->insert_batch({.body = std::move(body), .idempotency_key = std::move(key)}));
+    auto result = runtime.run_task(
+        gateway->insert_batch({.body = std::move(body), .idempotency_key = std::move(key), .is_sender_waiting = true}));
     latency = runtime.get_time() - start;
     return result;
   }
@@ -119,10 +130,10 @@ class Gateway : public testing::Test {
   std::array<WriterScript, 3> scripts;
   std::optional<ShardId> failing_shard;
   std::vector<Attempt> attempts;
-  uint64_t grant_count = 0;
   std::set<std::pair<ShardId, BatchKey>> stored_keys;
   std::vector<std::unique_ptr<Network>> writers;
   std::unique_ptr<Network> gateway_network = network.attach_node(kGatewayNode, runtime);
+  FlowControl flow_control{kGatewayNode, runtime, *gateway_network, [this] { return directory.get_map(); }};
   std::optional<IngestGateway> gateway;
   Duration latency{};
 };
@@ -138,12 +149,12 @@ TEST_F(Gateway, ReportsPositionsAndDuplicates) {
   EXPECT_EQ(gateway->get_statistics().buffered_bytes, 0U);
 }
 
-TEST_F(Gateway, AvoidsAStartingReplicaForASecond) {
+TEST_F(Gateway, AvoidsAStartingReplicaForTwoSeconds) {
   scripts[0].error = Error{ErrorCode::kReplicaStarting};
   ASSERT_TRUE(insert_body("a"));
   ASSERT_TRUE(insert_body("a"));
   scripts[0].error.reset();
-  runtime.run_for(1s);
+  runtime.run_for(2s);
   ASSERT_TRUE(insert_body("a"));
   EXPECT_THAT(list_nodes_and_resends(), ElementsAre(Pair(0, false), Pair(1, false), Pair(1, false), Pair(0, false)));
 }
@@ -157,7 +168,7 @@ TEST_F(Gateway, StoresKeylessRetriesOnceWhileOneShardRefuses) {
   EXPECT_EQ(insert_body(make_mixed_body())->deduplicated_line_count, 0U);
 }
 
-TEST_F(Gateway, HedgesASlowWriterWithTheSameKey) {
+TEST_F(Gateway, HandsAnOverdueWritersPieceOverWithTheSameKey) {
   scripts[0].delay = 1min;
   ASSERT_TRUE(insert_body("a"));
   EXPECT_THAT(list_nodes_and_resends(), ElementsAre(Pair(0, false), Pair(1, true)));
@@ -165,7 +176,7 @@ TEST_F(Gateway, HedgesASlowWriterWithTheSameKey) {
   EXPECT_LT(latency, 1700ms);
 }
 
-TEST_F(Gateway, FailsOverFromAFrozenWriterWithoutWaitingForTheHedge) {
+TEST_F(Gateway, FailsOverFromAFrozenWriterBeforeItIsOverdue) {
   scripts[0].delay = 1min;
   network.set_silent(NodeId(0), true);
   ASSERT_TRUE(insert_body("a"));
@@ -217,9 +228,10 @@ TEST_F(Gateway, ReturnsOverloadToTheClient) {
   EXPECT_EQ(attempts.size(), 1U);
 }
 
-TEST_F(Gateway, OverloadedHedgeDoesNotFailTheFirstAttempt) {
+TEST_F(Gateway, ReturnsToAnOverdueWriterIfTheOthersFail) {
   scripts[0].delay = 2s;
   scripts[1].error = Error{ErrorCode::kOverloaded};
+  scripts[2].error = Error{ErrorCode::kReplicaStarting};
   EXPECT_TRUE(insert_body("a"));
 }
 
@@ -235,14 +247,14 @@ TEST_F(Gateway, GivesUpAndThenRefusesAtOnceWithoutQuorum) {
   EXPECT_TRUE(attempts.empty());
 }
 
-TEST_F(Gateway, PiecesOfABusyGatewayShareCallsAndKeepTheirOwnOutcomes) {
+TEST_F(Gateway, PiecesOfAllShardsOfANodeShareACallAndKeepTheirOwnOutcomes) {
   TaskGroup<Result<InsertResult>> inserts(runtime);
   start_inserts(inserts, 128);
   for (int index = 0; index < 100; ++index)
     start_inserts(inserts, 1, index % 2 == 0 ? "refused" : fmt::to_string(index));
   EXPECT_EQ(finish_inserts(inserts), 178);
   EXPECT_EQ(stored_keys.size(), 178U);
-  EXPECT_EQ(attempts.size(), 128U + 2);
+  EXPECT_EQ(attempts.size(), 1U);
 }
 
 TEST_F(Gateway, ResendsEveryPieceOfASharedCallToAFailedWriter) {
@@ -255,33 +267,43 @@ TEST_F(Gateway, ResendsEveryPieceOfASharedCallToAFailedWriter) {
   EXPECT_LT(runtime.get_time() - start, 600ms);
 }
 
-TEST_F(Gateway, HedgesFewPiecesWhileAllWritersAreSlow) {
+TEST_F(Gateway, ResendsFewPiecesAndRefusesNoneWhileAllWritersAreSlow) {
+  change_map([](ClusterMap& map) { map.shards[1].replicas = {NodeId(1), NodeId(2), NodeId(0)}; });
   scripts.fill({.delay = 2s});
   TaskGroup<Result<InsertResult>> inserts(runtime);
-  const auto run_load = [&] {
-    for (int round = 0; round < 50; ++round) {
-      start_inserts(inserts, 10);
-      runtime.run_for(100ms);
-    }
-    return gateway->get_statistics().resent_piece_count;
-  };
-  const uint64_t initial_count = run_load();
-  EXPECT_LE(run_load() - initial_count, 55U);
-  EXPECT_GT(gateway->get_statistics().admission_limit_bytes, 0U);
-  EXPECT_EQ(finish_inserts(inserts), 1000);
+  for (int index = 0; index < 500; ++index) {
+    inserts.spawn_task(gateway->insert_batch({.body = make_mixed_body()}));
+    runtime.run_for(20ms);
+  }
+  EXPECT_EQ(finish_inserts(inserts), 500);
+  EXPECT_LE(gateway->get_statistics().resent_piece_count, 55U);
 }
 
-TEST_F(Gateway, SpacesRefusalsOnlyWhenThereAreMany) {
+TEST_F(Gateway, RetriesHaveABudget) {
+  scripts.fill({.delay = 200ms, .error = Error{ErrorCode::kNotEnoughReplicas}});
   TaskGroup<Result<InsertResult>> inserts(runtime);
-  const TimePoint start = runtime.get_time();
-  start_inserts(inserts, 500, "refused");
-  EXPECT_EQ(finish_inserts(inserts), 0);
-  EXPECT_GT(runtime.get_time() - start, 900ms);
-  EXPECT_FALSE(insert_body(R"({"service":"refused"})"));
-  EXPECT_LT(latency, 20ms);
+  start_inserts(inserts, 250);
+  while (const auto result = runtime.run_task(inserts.wait_for_result())) EXPECT_FALSE(*result);
+  EXPECT_LT(gateway->get_statistics().resent_piece_count, 350U);
 }
 
-TEST_F(Gateway, AvoidsAWriterThatAHedgeOvertook) {
+class Version1Gateway : public Gateway {
+ protected:
+  Version1Gateway() : Gateway(1) {}
+};
+
+TEST_F(Version1Gateway, SendsOneShardPerMessageAndNoOffer) {
+  serve_requests<InsertShardRequest>(
+      *writers[0], [](NodeId, InsertShardRequest request) -> Task<Result<std::vector<PieceOutcome>>> {
+        EXPECT_THAT(request.pieces, testing::Each(testing::Field(&InsertPieceRequest::shard, request.shard)));
+        co_return std::vector<PieceOutcome>(request.pieces.size());
+      });
+  EXPECT_EQ(insert_body(make_mixed_body())->positions.size(), 2U);
+  EXPECT_TRUE(insert_body(make_line("s", 300'000)));
+  EXPECT_TRUE(attempts.empty());
+}
+
+TEST_F(Gateway, AvoidsAWriterThatWasOverdue) {
   scripts[0].delay = 1min;
   ASSERT_TRUE(insert_body("a"));
   ASSERT_TRUE(insert_body("a"));
@@ -301,14 +323,14 @@ TEST_F(Gateway, StormOfOneServiceIsBoundedAndSparesTheOthers) {
   EXPECT_TRUE(insert_body(make_line("quiet", 100'000)));
 }
 
-TEST_F(Gateway, SendsALargePieceOnlyWithAGrant) {
+TEST_F(Gateway, OffersALargePieceInsteadOfPushingIt) {
   ASSERT_TRUE(insert_body(make_line("s", 100'000)));
-  EXPECT_EQ(grant_count, 0U);
+  EXPECT_FALSE(attempts.back().request.offer);
   ASSERT_TRUE(insert_body(make_line("s", 300'000)));
-  EXPECT_EQ(attempts.back().request.grant, GrantId(1));
+  EXPECT_TRUE(attempts.back().request.pieces.front().batch.rows.empty());
 
   attempts.clear();
-  scripts[0].grant_error = Error{ErrorCode::kOverloaded};
+  scripts[0].offer_error = Error{ErrorCode::kOverloaded};
   const auto result = insert_body(make_line("s", 300'000));
   ASSERT_FALSE(result);
   EXPECT_EQ(result.get_error().code, ErrorCode::kOverloaded);
@@ -316,37 +338,64 @@ TEST_F(Gateway, SendsALargePieceOnlyWithAGrant) {
   EXPECT_TRUE(attempts.empty());
 }
 
-TEST_F(Gateway, FailsOverWhenAGrantTimesOutAndKeepsTheOutcomeCertain) {
-  scripts[0].grant_error = Error{ErrorCode::kTimeout, "", /*is_outcome_unknown=*/true};
+TEST_F(Gateway, FailsOverWhenAnUnreadOfferTimesOutAndKeepsTheOutcomeCertain) {
+  scripts[0].offer_error = Error{ErrorCode::kTimeout, "", /*is_outcome_unknown=*/true};
   ASSERT_TRUE(insert_body(make_line("s", 300'000)));
   EXPECT_THAT(list_nodes_and_resends(), ElementsAre(Pair(1, false)));
-  scripts[1].grant_error = scripts[2].grant_error = scripts[0].grant_error;
+  scripts[1].offer_error = scripts[2].offer_error = scripts[0].offer_error;
   EXPECT_FALSE(insert_body(make_line("s", 300'000)).get_error().is_outcome_unknown);
 }
 
-TEST_F(Gateway, AsksForGrantsOnceAServiceHasManySmallPiecesUnanswered) {
+TEST_F(Gateway, PushesAsMuchAsTheWriterHasReadWithoutDelay) {
+  scripts[0].delay = 500ms;
+  const auto count_offers_of_burst = [&] {
+    const uint64_t initial_count = gateway->get_statistics().offer_count;
+    TaskGroup<Result<InsertResult>> inserts(runtime);
+    for (int index = 0; index < 50; ++index) {
+      inserts.spawn_task(gateway->insert_batch({.body = make_line(fmt::to_string(index), 10'000)}));
+    }
+    EXPECT_EQ(finish_inserts(inserts), 50);
+    return gateway->get_statistics().offer_count - initial_count;
+  };
+  scripts[0].offer_delay = 200ms;
+  EXPECT_GT(count_offers_of_burst(), 0U);
+  scripts[0].offer_delay = 0s;
+  EXPECT_GT(count_offers_of_burst(), 0U);
+  EXPECT_EQ(count_offers_of_burst(), 0U);
+}
+
+TEST_F(Gateway, CongestedWriterTakesTheCreditOfABusyServiceOnly) {
+  scripts[0].offer_delay = 200ms;
+  ASSERT_TRUE(insert_body(make_line("s", 300'000)));
   TaskGroup<Result<InsertResult>> inserts(runtime);
-  for (int index = 0; index < 50; ++index) inserts.spawn_task(gateway->insert_batch({.body = make_line("s", 10'000)}));
-  inserts.spawn_task(gateway->insert_batch({.body = make_line("quiet", 10'000)}));
-  EXPECT_EQ(finish_inserts(inserts), 51);
-  EXPECT_THAT(grant_count, testing::AllOf(testing::Gt(20U), testing::Lt(30U)));
+  inserts.spawn_task(gateway->insert_batch({.body = make_line("s", 300'000)}));
+  runtime.run_for(10ms);
+  for (const char* service : {"s", "quiet"})
+    inserts.spawn_task(gateway->insert_batch({.body = make_line(service, 10'000)}));
+  EXPECT_EQ(finish_inserts(inserts), 3);
   for (const Attempt& attempt : attempts) {
-    const bool is_quiet = attempt.request.pieces.front().service_hash == compute_checksum("quiet");
-    EXPECT_FALSE(is_quiet && attempt.request.grant != GrantId());
+    EXPECT_EQ(attempt.request.offer.has_value(), attempt.request.pieces.front().service_hash == compute_checksum("s"));
   }
 }
 
-TEST_F(Gateway, SpacesRefusalsOfLargeBodiesBySizeAndNotThoseOfSmallOnes) {
+TEST_F(Gateway, PausesAndRefusesOnlyTheUploadsOfAServiceWhoseRowsWait) {
+  scripts[0].offer_delay = 4s;
+  const auto make_request = [](const char* service) {
+    return InsertRequest{.body = make_line(service, 600'000), .parameters = {.default_service = service}};
+  };
   TaskGroup<Result<InsertResult>> inserts(runtime);
-  const TimePoint start = runtime.get_time();
-  for (int index = 0; index < 50; ++index) {
-    inserts.spawn_task(gateway->insert_batch({.body = make_line("refused", 100'000)}));
+  inserts.spawn_task(gateway->insert_batch(make_request("storm")));
+  InsertRequest quiet_request = make_request("quiet");
+  InsertRequest storm_request = make_request("storm");
+  for (InsertRequest* request : {&quiet_request, &storm_request}) {
+    runtime.run_task(yield_ok(gateway->wait_for_upload_credit(*request, {request->body.size(), 0, kBodyStepBytes})));
   }
-  runtime.run_for(100ms);
-  EXPECT_FALSE(insert_body(make_line("refused", 10)));
-  EXPECT_LT(latency, 20ms);
-  EXPECT_EQ(finish_inserts(inserts), 0);
-  EXPECT_GT(runtime.get_time() - start, 1200ms);
+  EXPECT_EQ(quiet_request.credit_wait_time, 0s);
+  EXPECT_THAT(storm_request.credit_wait_time, testing::AllOf(testing::Gt(2s), testing::Lt(3s)));
+  const Error error = runtime.run_task(gateway->insert_batch(storm_request)).get_error();
+  EXPECT_EQ(error.code, ErrorCode::kOverloaded);
+  EXPECT_FALSE(error.is_outcome_unknown);
+  EXPECT_EQ(finish_inserts(inserts), 1);
 }
 
 }  // namespace

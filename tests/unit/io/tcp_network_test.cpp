@@ -12,7 +12,7 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr MessageType kEcho = MessageType::kInsertPiece;
+constexpr MessageType kEcho = MessageType::kInsertPieces;
 constexpr MessageType kWait = MessageType::kSyncLog;
 constexpr NodeId kClient(0);
 constexpr NodeId kServer(1);

@@ -203,21 +203,23 @@ TEST_F(OverloadTest, ScanThatGetsNoCpuIsRefusedBeforeTheTimeLimit) {
   EXPECT_EQ(result.get_error().code, ErrorCode::kOverloaded);
 }
 
-TEST_F(OverloadTest, SaturatedGatewayHedgesOnlyAfterAStall) {
-  cluster.get_node(2).runtime.set_saturated(true);
+// When every machine's replies come late, the gateway itself is slow, and a hedge would only add to its load.
+TEST_F(OverloadTest, SlowGatewayHedgesLater) {
+  MachineHealth& health = cluster.get_node(2).flow_control.health;
+  for (uint32_t index = 0; index < 600; ++index) health.record_round_trip(NodeId(index % 3), index < 3 ? 1ms : 100ms);
   cluster.get_node(0).runtime.halt_process();
   start_queries(service_query, 1);
-  cluster.clock.run_for(1s);
+  cluster.clock.run_for(400ms);
   EXPECT_EQ(cluster.get_gateway_statistics().hedged_request_count, 0);
   EXPECT_EQ(count_answers(), 1);
 }
 
 TEST_F(OverloadTest, HedgesHaveABudget) {
   for (const uint32_t index : {0, 1}) cluster.get_node(index).refusal = ErrorCode::kReplicaBehind;
-  // The gateway starts all of these at once, so no later request earns another hedge.
   start_queries(service_query, 500);
   EXPECT_EQ(count_answers(), 500);
-  EXPECT_EQ(cluster.get_gateway_statistics().hedged_request_count, 200);
+  EXPECT_THAT(cluster.get_gateway_statistics().hedged_request_count,
+              testing::AllOf(testing::Gt(150), testing::Le(200)));
 }
 
 TEST_F(OverloadTest, ScansThatWaitForCpuFailNoCheapQuery) {

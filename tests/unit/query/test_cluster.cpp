@@ -13,7 +13,7 @@ std::shared_ptr<const PartFile> make_part_file(PartId id) {
 std::shared_ptr<const ClusterMap> make_map() {
   ClusterMap map{.shards_per_group = 2};
   for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
-    map.nodes.push_back({fmt::format("node-{}", index)});
+    map.nodes.push_back({fmt::format("node-{}", index), fmt::format("machine-{}", index)});
   map.shards.assign(TestCluster::kShardCount, {.replicas = {NodeId(0), NodeId(1), NodeId(2)}});
   return std::make_shared<const ClusterMap>(std::move(map));
 }
@@ -31,7 +31,8 @@ TestNode::TestNode(NodeId id, SimulatedRuntime& clock, SimulatedNetwork& simulat
                    const std::shared_ptr<const ClusterMap>& map)
     : runtime(clock, id.value + 1),
       network(simulated_network.attach_node(id, runtime)),
-      context{id, runtime, file_system, *network, options},
+      flow_control(id, runtime, *network, [map] { return map; }),
+      context{id, runtime, file_system, *network, flow_control, options},
       server(context, {std::bind_front(&TestNode::acquire_snapshot, this),
                        [this](ShardId, PartId part) { suspect_parts.push_back(part); }}),
       gateway(context, [map] { return map; }) {

@@ -49,6 +49,7 @@ struct TestNode {
   std::optional<ErrorCode> refusal;
   std::vector<PartId> suspect_parts;
   std::unique_ptr<Network> network;
+  FlowControl flow_control;
   QueryContext context;
   ShardServer server;
   QueryGateway gateway;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "common/checksum.h"
 #include "replication/key_index.h"
 #include "replication/merge_policy.h"
 #include "replication/seal_policy.h"
@@ -114,9 +115,9 @@ TEST(SealPolicy, SealsEarlyOnlyForWaitingSendersAndFewParts) {
     SealPolicy policy(1s);
     policy.record_piece({start_time, start_time, 1});
     policy.record_seal(start_time);
-    EXPECT_EQ(policy.get_seal_time(part_count), kNoDeadline);
+    EXPECT_EQ(policy.get_seal_time(part_count, true), kNoDeadline);
     policy.record_piece({start_time + 10ms, start_time + 1s, byte_count, is_resent, is_sender_waiting});
-    return policy.get_seal_time(part_count) - start_time;
+    return policy.get_seal_time(part_count, true) - start_time;
   };
   EXPECT_EQ(get_seal_delay(1, false, false, 0), 1s);
   EXPECT_EQ(get_seal_delay(1, false, true, 0), 100ms);
@@ -124,6 +125,19 @@ TEST(SealPolicy, SealsEarlyOnlyForWaitingSendersAndFewParts) {
   EXPECT_EQ(get_seal_delay(kFullBufferBytes, false, false, 0), 10ms);
   EXPECT_EQ(get_seal_delay(1, false, true, kNoEarlySealPartCount), 1s);
   EXPECT_GT(get_seal_delay(1, false, false, kSlowSealPartCount), 1s);
+}
+
+TEST(EarlySealBudget, GivesAllNodesTogetherFifteenSealsASecond) {
+  for (const size_t node_count : {1, 3, 60}) {
+    EarlySealBudget budget;
+    size_t seal_count = 0;
+    for (TimePoint now(1h); now < TimePoint(1h + 110s); now += 1ms) {
+      if (!budget.has_token(now)) continue;
+      budget.take_token(now, node_count);
+      seal_count += now >= TimePoint(1h + 10s) ? node_count : 0;
+    }
+    EXPECT_NEAR(seal_count, 1500, 60) << node_count << " nodes";
+  }
 }
 
 TEST(SealSchedule, NodesSealInTurnShortlyAfterAFlush) {
@@ -160,9 +174,34 @@ TEST(KeyIndex, KeepsTheLatestBlockOfAKeyAcrossThe32BitBoundary) {
   index.add_keys(early_block + 5, std::span(keys).first(1));
   EXPECT_EQ(index.find_block(keys[0]), early_block + 5);
   EXPECT_EQ(index.find_block(keys[1]), early_block);
-  for (int table = 0; table < 256; ++table) index.expire_some_keys(early_block + 1);
+  index.expire_keys(early_block + 1);
   EXPECT_EQ(index.find_block(keys[0]), early_block + 5);
   EXPECT_EQ(index.find_block(keys[1]), std::nullopt);
+}
+
+TEST(KeyIndex, FindsExactlyTheKeysOfAMovingWindowInFifteenBytesEach) {
+  constexpr uint64_t kWindowBlockCount = 1000;
+  constexpr uint64_t kKeysPerBlock = 1000;
+  const auto make_key = [](uint64_t block, uint64_t index) {
+    return compute_batch_key("", fmt::to_string((block * kKeysPerBlock) + index));
+  };
+  const auto index = std::make_unique<KeyIndex>();
+  for (BlockNumber block(1); block.value <= 2 * kWindowBlockCount; block = block + 1) {
+    std::vector<BatchKey> keys(kKeysPerBlock);
+    for (uint64_t key_index = 0; key_index < keys.size(); ++key_index)
+      keys[key_index] = make_key(block.value, key_index);
+    index->add_keys(block, keys);
+    index->expire_keys(block + 1 - kWindowBlockCount);
+    index->compact_tables();
+  }
+  EXPECT_LE(index->count_bytes(), 15 * kWindowBlockCount * kKeysPerBlock);
+  for (uint64_t block = 1; block <= (2 * kWindowBlockCount) + 10; ++block) {
+    const bool is_kept = block > kWindowBlockCount && block <= 2 * kWindowBlockCount;
+    for (uint64_t key_index = block % 10; key_index < kKeysPerBlock; key_index += 10) {
+      ASSERT_EQ(index->find_block(make_key(block, key_index)),
+                is_kept ? std::optional(BlockNumber(block)) : std::nullopt);
+    }
+  }
 }
 
 }  // namespace

@@ -1,0 +1,71 @@
+// Waiters for one resource. Tenants take turns, and so do the services of a tenant. For the event loop thread.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <list>
+
+#include "io/async.h"
+
+namespace wintrail {
+
+// The traffic that gets one fair share.
+struct Flow {
+  uint64_t tenant_hash = 0;
+  uint64_t service_hash = 0;
+
+  auto operator<=>(const Flow&) const = default;
+  uint64_t get_hash() const { return tenant_hash ^ service_hash; }
+};
+
+// Where a waiter joins the other waiters of its flow.
+enum class QueuePosition : uint8_t { kFront, kBack };
+
+class FairQueue {
+ public:
+  // `has_capacity` returns false while no waiter could be served.
+  FairQueue(Runtime& runtime, std::function<bool()> has_capacity)
+      : runtime_(runtime), has_capacity_(std::move(has_capacity)) {}
+
+  // Returns once `try_acquire` has returned true, or at `deadline`. It is called at the flow's turns while there is
+  // capacity; if it returns false, the next flow is served.
+  Task<> wait_for_turn(Flow flow, QueuePosition position, TimePoint deadline, std::function<bool()> try_acquire);
+  // Call this whenever the capacity has grown.
+  void serve_waiters();
+  bool empty() const { return tenants_.entries.empty(); }
+
+ private:
+  struct Waiter {
+    std::function<bool()> try_acquire;
+    Future<Ok> served;
+    bool is_queued = true;
+  };
+
+  // Entries in the order of their turns.
+  template <class Value>
+  struct RoundRobin {
+    using Entries = std::list<std::pair<uint64_t, Value>>;
+
+    Value& find_or_append(uint64_t key) {
+      const auto [index_entry, is_new] = index.try_emplace(key);
+      if (is_new) index_entry->second = entries.emplace(entries.end(), key, Value());
+      return index_entry->second->second;
+    }
+    void move_to_back(uint64_t key) { entries.splice(entries.end(), entries, index.at(key)); }
+    void erase_entry(uint64_t key) { entries.erase(index.extract(key).mapped()); }
+
+    Entries entries;
+    absl::flat_hash_map<uint64_t, typename Entries::iterator> index;
+  };
+  using Waiters = std::list<Waiter*>;
+
+  bool serve_next_waiter();
+  void remove_waiter(Flow flow, Waiters::iterator waiter);
+
+  Runtime& runtime_;
+  std::function<bool()> has_capacity_;
+  RoundRobin<RoundRobin<Waiters>> tenants_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,88 @@
+#include "flow_control/link_window.h"
+
+namespace wintrail {
+namespace {
+
+constexpr uint64_t kMinWindowBytes = 128 << 10;
+constexpr uint64_t kMaxWindowBytes = 16 << 20;
+// A larger reply would hold up the other messages of its connection. It is also the initial window.
+constexpr uint64_t kMaxChunkBytes = 1 << 20;
+// A pause of either process makes round trips late too, but only a queue keeps all of them late for this long.
+constexpr Duration kShrinkInterval = 100ms;
+constexpr Duration kExternalDelayInterval = 1s;
+// Bounds the CPU time of pings on a fast link.
+constexpr Duration kMinPingInterval = 4ms;
+
+}  // namespace
+
+LinkWindow::LinkWindow(Runtime& runtime, Network& network, MachineHealth& health)
+    : runtime_(runtime), network_(network), health_(health), window_bytes_(kMaxChunkBytes), queue_(runtime, [this] {
+        return used_bytes_ < window_bytes_;
+      }) {
+  network.set_handler(MessageType::kPing, [](NodeId /*sender*/, SharedBytes /*request*/) -> Task<Result<SharedBytes>> {
+    co_return SharedBytes();
+  });
+}
+
+void LinkWindow::Releaser::operator()(LinkWindow* window) const {
+  window->used_bytes_ -= byte_count;
+  window->queue_.serve_waiters();
+}
+
+uint64_t LinkWindow::get_chunk_bytes() const { return std::min(window_bytes_ / 2, kMaxChunkBytes); }
+
+Task<LinkWindow::Credit> LinkWindow::acquire_credit(Flow flow, uint64_t byte_count, QueuePosition position,
+                                                    TimePoint deadline) {
+  Credit credit;
+  co_await queue_.wait_for_turn(flow, position, deadline, [&] {
+    used_bytes_ += byte_count;
+    credit = {this, Releaser{byte_count}};
+    return true;
+  });
+  co_return credit;
+}
+
+void LinkWindow::record_round_trip(uint64_t byte_count, Duration round_trip, Duration min_round_trip) {
+  const TimePoint now = runtime_.get_time();
+  // TCP needs more than one round trip for a chunk until its own window has grown.
+  const Duration delay = std::max<Duration>(round_trip - (2 * min_round_trip), 0s);
+  external_delay_ = std::min(external_delay_, delay);
+  if (delay <= kTargetDelay + (2 * external_delay_)) {
+    late_start_time_.reset();
+    if (2 * used_bytes_ + 1 >= window_bytes_) {
+      window_bytes_ = std::min(window_bytes_ + (std::min(byte_count, window_bytes_) / 4), kMaxWindowBytes);
+    }
+  } else if (!late_start_time_) {
+    late_start_time_ = now;
+  } else if (window_bytes_ > kMinWindowBytes && now >= *late_start_time_ + kShrinkInterval) {
+    window_bytes_ = std::max(window_bytes_ / 2, kMinWindowBytes);
+    late_start_time_ = now;
+  } else if (now >= *late_start_time_ + kExternalDelayInterval) {
+    external_delay_ = delay;
+  }
+}
+
+Task<> LinkWindow::wait_for_upload_credit(Flow flow, uint64_t byte_count, TimePoint deadline) {
+  Credit credit = co_await acquire_credit(flow, byte_count, QueuePosition::kBack, deadline);
+  if (!credit) co_return;
+  upload_credits_.push_back(std::move(credit));
+  if (pinger_.get_task_count() == 0) pinger_.spawn_task(release_upload_credits());
+}
+
+Task<> LinkWindow::release_upload_credits() {
+  while (!upload_credits_.empty()) {
+    const TimePoint start_time = runtime_.get_time();
+    std::vector<Credit> credits = std::exchange(upload_credits_, {});
+    if (const std::optional<NodeId> peer = health_.select_remote_node()) {
+      // The error of a node without a handler is as good a reply, and a timeout is a late one.
+      (void)co_await network_.send_request(*peer, MessageType::kPing, {}, {.timeout = kShrinkInterval});
+      uint64_t byte_count = 0;
+      for (const Credit& credit : credits) byte_count += credit.get_deleter().byte_count;
+      record_round_trip(byte_count, runtime_.get_time() - start_time, health_.get_min_round_trip(*peer));
+    }
+    credits.clear();
+    co_await sleep_until(runtime_, start_time + kMinPingInterval);
+  }
+}
+
+}  // namespace wintrail

@@ -1,0 +1,56 @@
+// The byte credits of this node's incoming link, for the transfers whose pace it can set: rows that it reads from
+// gateways, and large uploads. For the event loop thread.
+//
+// Credit is held for one round trip, and the window shrinks while every round trip is late. That keeps the link's
+// queue, which all other messages share, near kTargetDelay. See journal/byte-credits.md.
+#pragma once
+
+#include "flow_control/fair_queue.h"
+#include "flow_control/machine_health.h"
+
+namespace wintrail {
+
+class LinkWindow {
+  struct Releaser {
+    uint64_t byte_count;
+    void operator()(LinkWindow* window) const;
+  };
+
+ public:
+  // Must not outlive the window.
+  using Credit = std::unique_ptr<LinkWindow, Releaser>;
+
+  static constexpr Duration kTargetDelay = 20ms;
+
+  LinkWindow(Runtime& runtime, Network& network, MachineHealth& health);
+
+  // The most that one call should read, so that several transfers fit in the window.
+  uint64_t get_chunk_bytes() const;
+  // Yields null at `deadline`.
+  Task<Credit> acquire_credit(Flow flow, uint64_t byte_count, QueuePosition position, TimePoint deadline);
+  // Reports the call that `byte_count` bytes of credit were held for. `min_round_trip` is that of an idle link.
+  void record_round_trip(uint64_t byte_count, Duration round_trip, Duration min_round_trip);
+  // Returns when `byte_count` more bytes may be read from a client, at `deadline` at the latest. Such a read has no
+  // round trip, so its credit is held for that of a ping, whose reply crosses the same queue.
+  Task<> wait_for_upload_credit(Flow flow, uint64_t byte_count, TimePoint deadline);
+
+  uint64_t get_window_bytes() const { return window_bytes_; }
+
+ private:
+  Task<> release_upload_credits();
+
+  Runtime& runtime_;
+  Network& network_;
+  MachineHealth& health_;
+  uint64_t window_bytes_;
+  uint64_t used_bytes_ = 0;
+  // Every round trip since then has been late, and the window has not shrunk.
+  std::optional<TimePoint> late_start_time_;
+  // Delay that the smallest window did not remove, so these transfers are not its cause.
+  Duration external_delay_{};
+  FairQueue queue_;
+  std::vector<Credit> upload_credits_;
+  TaskScope pinger_;
+};
+
+}  // namespace wintrail

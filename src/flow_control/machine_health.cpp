@@ -1,0 +1,179 @@
+#include "flow_control/machine_health.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace wintrail {
+namespace {
+
+// A latency is slow above this multiple of the median, plus the margin of its kind.
+constexpr int kSlowFactor = 3;
+constexpr Duration kRoundTripMargin = 25ms;
+constexpr Duration kCommitMargin = 200ms;
+// Three slow periods in a row reach the threshold, so one pause does not.
+constexpr Duration kPeriod = 250ms;
+constexpr double kScoreGain = 0.25;
+constexpr double kDemotionScore = 0.5;
+// A demoted machine gets no traffic by which to judge it, so it is tried again after a time that doubles.
+constexpr Duration kMinDemotionTime = 10s;
+constexpr Duration kMaxDemotionTime = 160s;
+constexpr Duration kRefusalTime = 2s;
+constexpr size_t kRemoteNodeCount = 3;
+
+// Also moves `median` a small step towards `latency`, which makes it converge to the median.
+bool is_outlier(Duration latency, Duration& median, Duration margin) {
+  const Duration step = (median / 64) + 1us;
+  median += std::clamp(latency - median, -step, step);
+  return latency > (kSlowFactor * median) + margin;
+}
+
+}  // namespace
+
+void MachineHealth::record_round_trip(NodeId node, Duration round_trip) {
+  Machine& machine = get_machine(node);
+  round_trip = std::max<Duration>(round_trip, 0s);
+  machine.min_round_trip = std::min(round_trip, machine.min_round_trip.value_or(round_trip));
+  // A distant machine is not a slow one.
+  record_sample(machine, is_outlier(round_trip - *machine.min_round_trip, median_queueing_delay_, kRoundTripMargin));
+}
+
+void MachineHealth::record_commit_time(NodeId node, Duration commit_time) {
+  if (!is_outlier(commit_time, median_commit_time_, kCommitMargin)) return;
+  // Twice, to outweigh the round trip of the same reply.
+  record_sample(get_machine(node), /*is_slow=*/true);
+  record_sample(get_machine(node), /*is_slow=*/true);
+}
+
+void MachineHealth::record_missed_reply(NodeId node) {
+  Machine& machine = get_machine(node);
+  record_sample(machine, /*is_slow=*/true);
+  machine.has_missed_last_reply = true;
+}
+
+void MachineHealth::record_refusal(ShardId shard, NodeId node, ReplicaUse use) {
+  const TimePoint now = runtime_.get_time();
+  std::erase_if(refusal_end_times_, [now](const auto& entry) { return entry.second <= now; });
+  refusal_end_times_[{shard, node, use}] = now + kRefusalTime;
+}
+
+void MachineHealth::record_sample(Machine& machine, bool is_slow) {
+  const TimePoint now = runtime_.get_time();
+  if (now >= machine.period_end_time) {
+    machine.score += kScoreGain * ((std::exchange(machine.slow_majority, 0) > 0 ? 1 : 0) - machine.score);
+    machine.period_end_time = now + kPeriod;
+    // If this node is the slow one, all scores are high.
+    if (machine.score >= kDemotionScore && machine.score >= kDemotionScore + get_mean_other_score(machine, now) &&
+        count_demoted_machines() < get_max_demoted_count()) {
+      start_demotion(machine, "it answers much more slowly than the others");
+    }
+  }
+  machine.slow_majority += is_slow ? 1 : -1;
+  machine.has_missed_last_reply &= is_slow;
+}
+
+double MachineHealth::get_mean_other_score(const Machine& machine, TimePoint now) const {
+  double score_sum = 0;
+  int machine_count = 0;
+  for (const Machine& other : machines_) {
+    if (&other == &machine || other.period_end_time + kMinDemotionTime < now) continue;
+    score_sum += other.score;
+    ++machine_count;
+  }
+  return score_sum / std::max(machine_count, 1);
+}
+
+void MachineHealth::demote_machine(NodeId node) {
+  if (is_demoted(node)) return;
+  const TimePoint now = runtime_.get_time();
+  if (count_demoted_machines() >= get_max_demoted_count()) {
+    std::ranges::min_element(machines_, {}, [now](const Machine& machine) {
+      return machine.demotion_end_time > now ? machine.demotion_end_time : kNoDeadline;
+    })->demotion_end_time = now;
+  }
+  start_demotion(get_machine(node), "its inserts are overdue");
+}
+
+void MachineHealth::start_demotion(Machine& machine, std::string_view reason) {
+  const TimePoint now = runtime_.get_time();
+  machine.score = 0;
+  if (machine.demotion_end_time > now) return;
+  const bool is_repeated = now < machine.demotion_end_time + machine.demotion_time;
+  machine.demotion_time = is_repeated ? std::min(2 * machine.demotion_time, kMaxDemotionTime) : kMinDemotionTime;
+  machine.demotion_end_time = now + machine.demotion_time;
+  spdlog::warn("avoiding machine {} for {} s: {}", machine.name, convert_to_seconds(machine.demotion_time), reason);
+}
+
+size_t MachineHealth::count_demoted_machines() const {
+  return std::ranges::count_if(
+      machines_, [now = runtime_.get_time()](const Machine& machine) { return machine.demotion_end_time > now; });
+}
+
+RankedReplicas MachineHealth::rank_replicas(ShardId shard, ReplicaUse use) {
+  const std::shared_ptr<const ClusterMap> map = get_map_();
+  const ShardPlacement& placement = map->shards[shard.value];
+  RankedReplicas replicas(placement.replicas.begin(), placement.replicas.end());
+  const bool is_query = use == ReplicaUse::kQuery;
+  if (!is_query)
+    replicas.insert(replicas.end(), placement.retiring_replicas.begin(), placement.retiring_replicas.end());
+  const TimePoint now = runtime_.get_time();
+  absl::InlinedVector<std::tuple<std::array<bool, 4>, size_t, NodeId>, 4> ranks;
+  for (const NodeId node : replicas) {
+    const bool is_silent = !check_responsiveness(node, now);
+    const auto refusal = refusal_end_times_.find({shard, node, use});
+    const bool refuses = (refusal != refusal_end_times_.end() && refusal->second > now) ||
+                         (is_query && !placement.retiring_replicas.empty() && node == placement.incoming_replica);
+    const Machine& machine = get_machine(node);
+    const bool is_slow = std::max(machine.demotion_end_time, machine.recovery_end_time) > now;
+    // A query has no time to wait for the score, and is cheap to move.
+    const bool may_be_frozen = is_query && machine.has_missed_last_reply && machine.period_end_time + kPeriod > now;
+    ranks.emplace_back(std::array{is_silent, refuses, may_be_frozen, is_slow}, ranks.size(), node);
+  }
+  std::ranges::sort(ranks);
+  std::ranges::transform(ranks, replicas.begin(), [](const auto& rank) { return std::get<NodeId>(rank); });
+  return replicas;
+}
+
+std::optional<NodeId> MachineHealth::select_remote_node() {
+  const std::shared_ptr<const ClusterMap> map = get_map_();
+  absl::InlinedVector<NodeId, kRemoteNodeCount> nodes;
+  for (size_t offset = 1; offset < map->nodes.size() && nodes.size() < kRemoteNodeCount; ++offset) {
+    const NodeId node((node_.value + offset) % map->nodes.size());
+    const auto shares_machine = [&](NodeId other) { return get_machine_index(other) == get_machine_index(node); };
+    if (map->nodes[node.value].state != NodeState::kRemoved && !shares_machine(node_) &&
+        std::ranges::none_of(nodes, shares_machine) && network_.is_responsive(node)) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes.empty() ? std::nullopt : std::optional(nodes[remote_selection_count_++ % nodes.size()]);
+}
+
+bool MachineHealth::check_responsiveness(NodeId node, TimePoint now) {
+  Machine& machine = get_machine(node);
+  std::optional<TimePoint>& silence_start_time = nodes_[node.value].silence_start_time;
+  if (node != node_ && !network_.is_responsive(node)) {
+    silence_start_time = silence_start_time.value_or(now);
+    return false;
+  }
+  if (const auto start_time = std::exchange(silence_start_time, std::nullopt)) {
+    const Duration recovery_time = std::min(2 * (now - *start_time), kMinDemotionTime);
+    machine.recovery_end_time = std::max(machine.recovery_end_time, now + recovery_time);
+  }
+  return true;
+}
+
+size_t MachineHealth::get_machine_index(NodeId node) {
+  if (node.value >= nodes_.size()) {
+    const std::shared_ptr<const ClusterMap> map = get_map_();
+    while (nodes_.size() < map->nodes.size()) {
+      const std::string& name = map->nodes[nodes_.size()].machine;
+      const size_t index = std::ranges::find(machines_, name, &Machine::name) - machines_.begin();
+      if (index == machines_.size()) machines_.push_back({name});
+      nodes_.push_back({index});
+    }
+  }
+  // A gateway may have joined after this node's map was read. Until the next one, it counts as local.
+  return nodes_.at(node.value < nodes_.size() ? node.value : node_.value).machine_index;
+}
+
+}  // namespace wintrail

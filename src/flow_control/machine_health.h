@@ -1,0 +1,96 @@
+// Which machines this node considers slow, and hence which replica of a shard it uses. For the event loop thread.
+//
+// A machine's score is the fraction of recent periods in which most of its latencies were far above the median of all
+// machines. A high score demotes it: its replicas come last, for inserts and queries alike. Every node judges for
+// itself, and a disagreement costs only extra parts, because the log's conditional append arbitrates between writers.
+// See journal/machine-health.md.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "coordination/cluster_map.h"
+#include "io/network.h"
+#include "io/runtime.h"
+
+namespace wintrail {
+
+using ClusterMapSource = std::function<std::shared_ptr<const ClusterMap>()>;
+using RankedReplicas = absl::InlinedVector<NodeId, 4>;
+
+enum class ReplicaUse : uint8_t { kInsert, kQuery };
+
+class MachineHealth {
+ public:
+  MachineHealth(NodeId node, Runtime& runtime, Network& network, ClusterMapSource get_map)
+      : node_(node), runtime_(runtime), network_(network), get_map_(std::move(get_map)) {}
+
+  // A call's duration minus the time in its handler.
+  void record_round_trip(NodeId node, Duration round_trip);
+  // What a writer took to build and stage a part. The store's time is left out, because all machines share it.
+  void record_commit_time(NodeId node, Duration commit_time);
+  // The node has not answered in time a request that needs no work.
+  void record_missed_reply(NodeId node);
+  // The replica is unable to serve this use, whatever the state of its machine.
+  void record_refusal(ShardId shard, NodeId node, ReplicaUse use);
+  // For a machine whose inserts are overdue. At the limit on demotions, the one that would end first ends now.
+  void demote_machine(NodeId node);
+
+  // The shard's replicas, best first. For inserts that is the writer, then the standby, and retiring replicas follow.
+  RankedReplicas rank_replicas(ShardId shard, ReplicaUse use);
+  // Returns responsive nodes of a few other machines in turn.
+  std::optional<NodeId> select_remote_node();
+  bool is_demoted(NodeId node) { return get_machine(node).demotion_end_time > runtime_.get_time(); }
+  // Equal for the nodes of one machine.
+  size_t get_machine_index(NodeId node);
+  Duration get_min_round_trip(NodeId node) { return get_machine(node).min_round_trip.value_or(0s); }
+  // With the median delay of all machines, which includes that of this node's own event loop and link.
+  Duration get_expected_round_trip(NodeId node) { return get_min_round_trip(node) + median_queueing_delay_; }
+  // More slow machines than this have a common cause, which no demotion would remove.
+  size_t get_max_demoted_count() const { return std::max<size_t>(1, machines_.size() / 5); }
+  size_t count_demoted_machines() const;
+
+ private:
+  struct Machine {
+    std::string name;
+    double score = 0;
+    TimePoint period_end_time;
+    // Slow samples minus the others, in the current period.
+    int slow_majority = 0;
+    bool has_missed_last_reply = false;
+    std::optional<Duration> min_round_trip;
+    TimePoint demotion_end_time;
+    Duration demotion_time{};
+    // A machine that was silent is busy with handshakes and catch-up until then.
+    TimePoint recovery_end_time;
+  };
+  struct NodeEntry {
+    size_t machine_index = 0;
+    std::optional<TimePoint> silence_start_time;
+  };
+
+  Machine& get_machine(NodeId node) { return machines_[get_machine_index(node)]; }
+  void record_sample(Machine& machine, bool is_slow);
+  // Over the other machines that have recent samples.
+  double get_mean_other_score(const Machine& machine, TimePoint now) const;
+  void start_demotion(Machine& machine, std::string_view reason);
+  // Also notices the end of a silence.
+  bool check_responsiveness(NodeId node, TimePoint now);
+
+  NodeId node_;
+  Runtime& runtime_;
+  Network& network_;
+  ClusterMapSource get_map_;
+  std::vector<Machine> machines_;
+  std::vector<NodeEntry> nodes_;
+  uint64_t remote_selection_count_ = 0;
+  Duration median_queueing_delay_ = 1ms;
+  Duration median_commit_time_ = 50ms;
+  std::map<std::tuple<ShardId, NodeId, ReplicaUse>, TimePoint> refusal_end_times_;
+};
+
+}  // namespace wintrail

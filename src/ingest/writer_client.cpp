@@ -1,0 +1,225 @@
+#include "ingest/writer_client.h"
+
+#include <algorithm>
+#include <set>
+
+#include "replication/seal_policy.h"
+
+namespace wintrail {
+namespace {
+
+constexpr uint64_t kMinCreditBytes = 64 << 10;
+constexpr uint64_t kMaxCreditBytes = 64 << 20;
+// A writer that reads an offer later than this is congested.
+constexpr Duration kMaxOfferDelay = 100ms;
+constexpr Duration kCongestionTime = 2s;
+
+// How long after the part interval a call is late, and how long until it is overdue.
+constexpr Duration kLateDelay = 250ms;
+constexpr Duration kOverdueDelay = 550ms;
+constexpr Duration kMonitorPeriod = 100ms;
+
+bool is_busy_offer(const PieceMessage& message) { return message.offer_flow && message.offer_flow->service_hash != 0; }
+
+Task<Result<InsertPiecesReply>> convert_shard_reply(Task<Result<std::vector<PieceOutcome>>> call, Runtime& runtime) {
+  const TimePoint start_time = runtime.get_time();
+  const auto outcomes = co_await call;
+  if (!outcomes) co_return outcomes.get_error();
+  co_return InsertPiecesReply{{outcomes->begin(), outcomes->end()}, runtime.get_time() - start_time};
+}
+
+}  // namespace
+
+WriterClient::WriterClient(NodeEnvironment environment, Duration part_interval)
+    : environment_(environment), part_interval_(part_interval), last_call_id_(environment.runtime.draw_random() / 2) {
+  serve_requests<ReadRowsRequest>(environment.network,
+                                  [this](NodeId /*writer*/, ReadRowsRequest request) { return serve_rows(request); });
+}
+
+WriterClient::Writer& WriterClient::get_writer(NodeId node) {
+  if (node.value >= writers_.size()) writers_.resize(node.value + 1);
+  return writers_[node.value];
+}
+
+bool WriterClient::take_push_credit(NodeId writer, const InsertPieceRequest& piece, TimePoint now) {
+  Writer& state = get_writer(writer);
+  const uint64_t byte_count = get_charged_bytes(piece.batch.rows.size());
+  const bool has_credit =
+      state.may_use_credit(piece.piece_class, now) && state.pushed_bytes + byte_count <= state.credit_bytes;
+  // Format version 1 has no offers.
+  if (!has_credit && environment_.directory.get_map()->format_version > 1) return false;
+  state.pushed_bytes += byte_count;
+  return true;
+}
+
+void WriterClient::send_message(PieceMessage message) {
+  ++message_count_;
+  offer_count_ += message.offer_flow ? 1 : 0;
+  const TimePoint service_start_time = is_busy_offer(message) ? kNoDeadline : message.start_time;
+  const bool is_pushed = !message.offer_flow;
+  last_call_id_ = last_call_id_ + 1;
+  calls_.emplace_hint(calls_.end(), last_call_id_,
+                      Call{std::move(message), environment_.runtime.get_time(), service_start_time, is_pushed});
+  tasks_.spawn_task(run_call(last_call_id_));
+  if (monitor_.get_task_count() == 0) monitor_.spawn_task(monitor_calls());
+}
+
+Task<> WriterClient::run_call(InsertCallId id) {
+  const Runtime& runtime = environment_.runtime;
+  MachineHealth& health = environment_.flow_control.health;
+  Call& call = calls_.at(id);
+  const NodeId writer = call.message.writer;
+  ++get_writer(writer).open_call_count;
+  TimePoint request_time = call.send_time;
+  Result<InsertPiecesReply> reply = co_await start_call(id, call.message);
+  while (reply) {
+    if (reply->outcomes.size() != call.message.attempts.size()) {
+      reply = Error{ErrorCode::kCorrupt,
+                    fmt::format("node {} sent {} outcomes for {} pieces", writer, reply->outcomes.size(),
+                                call.message.attempts.size()),
+                    /*is_outcome_unknown=*/true};
+      break;
+    }
+    health.record_round_trip(writer, runtime.get_time() - request_time - reply->service_time);
+    health.record_commit_time(writer, reply->commit_time);
+    if (report_outcomes(call, *reply)) break;
+    request_time = runtime.get_time();
+    reply = co_await call_node(environment_.network, writer, AwaitOutcomesRequest{id},
+                               {.timeout = call.message.deadline - request_time});
+    if (!reply) reply = Error{reply.get_error().code, reply.get_error().message, /*is_outcome_unknown=*/true};
+  }
+  if (!reply) {
+    if (reply.get_error().code == ErrorCode::kOverloaded) reduce_credit(call);
+    fail_call(call, reply.get_error());
+  }
+  --get_writer(writer).open_call_count;
+  if (!call.message.offer_flow) get_writer(writer).pushed_bytes -= call.message.charged_bytes;
+  calls_.erase(id);
+}
+
+Task<Result<InsertPiecesReply>> WriterClient::start_call(InsertCallId id, PieceMessage& message) {
+  Runtime& runtime = environment_.runtime;
+  InsertPiecesRequest request{id, {}, message.deadline - runtime.get_time(), message.is_resent};
+  CallOptions options{.timeout = request.timeout};
+  if (message.offer_flow) {
+    request.pieces = message.pieces;
+    request.offer = {*message.offer_flow, {}, environment_.flow_control.health.get_min_round_trip(message.writer)};
+    for (InsertPieceRequest& piece : request.pieces) {
+      request.offer->row_bytes.push_back(std::exchange(piece.batch.rows, {}).size());
+    }
+    return call_node(environment_.network, message.writer, request, options);
+  }
+  request.pieces = std::move(message.pieces);
+  // Heartbeats until the seal would be a third of a large cluster's packets. See journal/large-clusters.md.
+  if (!message.is_resent) {
+    options.reply_delay = SealSchedule(part_interval_).get_seal_delay(runtime.get_unix_time_ns(), message.writer);
+  }
+  if (environment_.directory.get_map()->format_version > 1) {
+    return call_node(environment_.network, message.writer, request, options);
+  }
+  const InsertShardRequest shard_request{request.pieces.front().shard, std::move(request.pieces), request.timeout,
+                                         request.is_resent};
+  return convert_shard_reply(call_node(environment_.network, message.writer, shard_request, options), runtime);
+}
+
+bool WriterClient::report_outcomes(Call& call, const InsertPiecesReply& reply) {
+  bool is_complete = true;
+  for (size_t index = 0; index < reply.outcomes.size(); ++index) {
+    auto& [observer, piece_index] = call.message.attempts[index];
+    if (observer && reply.outcomes[index])
+      std::exchange(observer, {})->record_outcome(piece_index, *reply.outcomes[index]);
+    is_complete &= !observer;
+  }
+  return is_complete;
+}
+
+void WriterClient::fail_call(Call& call, Error error) {
+  // Withdraws an offer.
+  call.message.pieces.clear();
+  call.service_start_time = kNoDeadline;
+  error.is_outcome_unknown &= call.is_transferred;
+  const PieceOutcome outcome{.error = std::move(error)};
+  for (auto& [observer, piece_index] : call.message.attempts) {
+    if (observer) std::exchange(observer, {})->record_outcome(piece_index, outcome);
+  }
+}
+
+Task<Result<std::vector<SharedBytes>>> WriterClient::serve_rows(ReadRowsRequest request) {
+  const auto call = calls_.find(request.id);
+  if (call == calls_.end() || request.first_piece_index >= call->second.message.pieces.size() ||
+      request.offset > call->second.message.pieces[request.first_piece_index].batch.rows.size()) {
+    co_return make_error(ErrorCode::kNotFound, "node {} no longer offers these rows", environment_.node);
+  }
+  std::vector<SharedBytes> fragments;
+  for (const InsertPieceRequest& piece : std::span(call->second.message.pieces).subspan(request.first_piece_index)) {
+    const std::string_view rows = piece.batch.rows.get_view().substr(std::exchange(request.offset, 0));
+    fragments.push_back(piece.batch.rows.make_slice(rows.substr(0, request.max_bytes)));
+    if (rows.size() > request.max_bytes) co_return fragments;
+    request.max_bytes -= rows.size();
+  }
+  if (!call->second.is_transferred) finish_transfer(call->second);
+  co_return fragments;
+}
+
+void WriterClient::finish_transfer(Call& call) {
+  const TimePoint now = environment_.runtime.get_time();
+  const PieceMessage& message = call.message;
+  call.is_transferred = true;
+  if (is_busy_offer(message)) call.service_start_time = now + get_transfer_allowance(message.charged_bytes);
+  const Duration round_trip = environment_.flow_control.health.get_min_round_trip(message.writer);
+  if (now - call.send_time > kMaxOfferDelay + (2 * round_trip)) {
+    reduce_credit(call);
+  } else {
+    Writer& writer = get_writer(message.writer);
+    for (const InsertPieceRequest& piece : message.pieces) {
+      if (!writer.may_use_credit(piece.piece_class, now)) continue;
+      writer.credit_bytes = std::min(writer.credit_bytes + get_charged_bytes(piece.batch.rows.size()), kMaxCreditBytes);
+    }
+  }
+  for (const auto& [observer, piece_index] : message.attempts) {
+    if (observer) observer->record_transfer(piece_index);
+  }
+}
+
+// Busy services lose their credit first. The others keep theirs for as long as their own offers do not wait.
+void WriterClient::reduce_credit(const Call& call) {
+  const TimePoint now = environment_.runtime.get_time();
+  Writer& writer = get_writer(call.message.writer);
+  if (!is_busy_offer(call.message) || now >= writer.congestion_end_time) {
+    writer.credit_bytes = std::max(writer.credit_bytes / 2, kMinCreditBytes);
+  }
+  writer.congestion_end_time = now + kCongestionTime;
+}
+
+Task<> WriterClient::monitor_calls() {
+  while (!calls_.empty()) {
+    co_await sleep_for(environment_.runtime, kMonitorPeriod);
+    hand_over_overdue_writers();
+  }
+}
+
+// All of a machine's pieces move at once. Moved one by one, each would make the old writer build its part again.
+void WriterClient::hand_over_overdue_writers() {
+  MachineHealth& health = environment_.flow_control.health;
+  const TimePoint due_start_time = environment_.runtime.get_time() - part_interval_;
+  std::set<size_t> late_machines;
+  std::optional<NodeId> overdue_writer;
+  for (const auto& [id, call] : calls_) {
+    if (call.service_start_time > due_start_time - kLateDelay) continue;
+    late_machines.insert(health.get_machine_index(call.message.writer));
+    // If the standby is slow too, a third attempt would only add to the load.
+    if (call.service_start_time <= due_start_time - kOverdueDelay && !call.message.is_resent) {
+      overdue_writer = call.message.writer;
+    }
+  }
+  if (!overdue_writer || late_machines.size() > health.get_max_demoted_count()) return;
+  health.demote_machine(*overdue_writer);
+  for (auto& [id, call] : calls_) {
+    const NodeId writer = call.message.writer;
+    if (call.message.is_resent || health.get_machine_index(writer) != health.get_machine_index(*overdue_writer))
+      continue;
+    fail_call(call, {ErrorCode::kTimeout, fmt::format("node {} is overdue", writer), /*is_outcome_unknown=*/true});
+  }
+}
+
+}  // namespace wintrail

@@ -1,0 +1,102 @@
+// A gateway's calls to writers: sends messages, serves the rows of offers, keeps each writer's credit, and hands an
+// overdue machine's shards over. For the event loop thread. See journal/byte-credits.md.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "flow_control/node_environment.h"
+#include "replica/insert_messages.h"
+
+namespace wintrail {
+
+// Receives exactly one outcome for each attempt, unless the client is destroyed first.
+class AttemptObserver {
+ public:
+  virtual ~AttemptObserver() = default;
+  // The piece waits for credit no longer: it will be pushed, or its writer has read it.
+  virtual void record_transfer(size_t piece_index) = 0;
+  virtual void record_outcome(size_t piece_index, const PieceOutcome& outcome) = 0;
+};
+
+struct PieceAttempt {
+  std::shared_ptr<AttemptObserver> observer;
+  size_t piece_index = 0;
+};
+
+struct PieceMessage {
+  NodeId writer;
+  // When its first piece arrived.
+  TimePoint start_time;
+  TimePoint deadline;
+  // Set if the rows are offered instead of pushed. The service hash is 0 for a mix of services that are not busy.
+  std::optional<Flow> offer_flow;
+  bool is_resent = false;
+  std::vector<InsertPieceRequest> pieces;
+  std::vector<PieceAttempt> attempts;
+  uint64_t charged_bytes = 0;
+};
+
+class WriterClient {
+ public:
+  // More would hold up the other messages of the connection.
+  static constexpr uint64_t kMaxPushedMessageBytes = 256 << 10;
+
+  WriterClient(NodeEnvironment environment, Duration part_interval);
+
+  // Returns false if the piece must be offered. The credit returns when its message is answered.
+  bool take_push_credit(NodeId writer, const InsertPieceRequest& piece, TimePoint now);
+  size_t count_open_calls(NodeId writer) { return get_writer(writer).open_call_count; }
+  void send_message(PieceMessage message);
+
+  uint64_t get_message_count() const { return message_count_; }
+  uint64_t get_offer_count() const { return offer_count_; }
+
+ private:
+  struct Writer {
+    bool may_use_credit(PieceClass piece_class, TimePoint now) const {
+      return piece_class == PieceClass::kOrdinary ||
+             (piece_class == PieceClass::kBusyService && now >= congestion_end_time);
+    }
+
+    // The bytes that may be pushed and unanswered. It grows by what the writer reads without delay.
+    uint64_t credit_bytes = kMaxPushedMessageBytes;
+    uint64_t pushed_bytes = 0;
+    TimePoint congestion_end_time;
+    size_t open_call_count = 0;
+  };
+  struct Call {
+    PieceMessage message;
+    TimePoint send_time;
+    // From when the writer has a part interval to answer. kNoDeadline while a busy service's offer waits its turn.
+    TimePoint service_start_time;
+    // False while the writer lacks some rows, and so can have stored none.
+    bool is_transferred = false;
+  };
+
+  Writer& get_writer(NodeId node);
+  Task<> run_call(InsertCallId id);
+  Task<Result<InsertPiecesReply>> start_call(InsertCallId id, PieceMessage& message);
+  // Returns false if some outcomes are still absent.
+  static bool report_outcomes(Call& call, const InsertPiecesReply& reply);
+  static void fail_call(Call& call, Error error);
+  Task<Result<std::vector<SharedBytes>>> serve_rows(ReadRowsRequest request);
+  void finish_transfer(Call& call);
+  void reduce_credit(const Call& call);
+  Task<> monitor_calls();
+  void hand_over_overdue_writers();
+
+  NodeEnvironment environment_;
+  Duration part_interval_;
+  std::vector<Writer> writers_;  // Indexed by node.
+  // Ids are consecutive, so these are in the order of their start.
+  std::map<InsertCallId, Call> calls_;
+  InsertCallId last_call_id_;
+  uint64_t message_count_ = 0;
+  uint64_t offer_count_ = 0;
+  TaskScope monitor_;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

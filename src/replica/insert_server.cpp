@@ -1,0 +1,168 @@
+#include "replica/insert_server.h"
+
+#include <numeric>
+
+namespace wintrail {
+namespace {
+
+// A node's shards seal together, so they normally finish within this long of each other.
+constexpr Duration kMaxOutcomeDelay = 150ms;
+// Longer than a shard works on a piece.
+constexpr Duration kOpenCallLifetime = 40s;
+// After a longer wait for a chunk, the gateway offers the rows again.
+constexpr Duration kReadTimeout = 2s;
+
+}  // namespace
+
+InsertServer::InsertServer(NodeContext& context, InserterSource find_inserter)
+    : context_(context), find_inserter_(std::move(find_inserter)) {
+  serve_requests<InsertPiecesRequest>(context.network, std::bind_front(&InsertServer::serve_insert, this));
+  serve_requests<AwaitOutcomesRequest>(
+      context.network, [this](NodeId /*gateway*/, AwaitOutcomesRequest request) { return continue_call(request.id); });
+  serve_requests<TransferGrantRequest>(
+      context.network,
+      [](NodeId /*gateway*/, TransferGrantRequest /*request*/) -> Task<Result<uint64_t>> { co_return uint64_t{0}; });
+}
+
+Task<Result<InsertPiecesReply>> InsertServer::serve_insert(NodeId gateway, InsertPiecesRequest request) {
+  const TimePoint start_time = context_.get_time();
+  const TimePoint deadline = start_time + request.timeout;
+  PiecesByShard shards;
+  for (size_t index = 0; index < request.pieces.size(); ++index) {
+    shards[request.pieces[index].shard].piece_indexes.push_back(index);
+  }
+  if (shards.empty() || (request.offer && request.offer->row_bytes.size() != request.pieces.size())) {
+    co_return make_error(ErrorCode::kCorrupt, "an insert has no piece, or its offer does not match its pieces");
+  }
+  if (request.offer) {
+    // The rest of the time is for the transfer and the commit.
+    const TimePoint start_deadline = start_time + (request.timeout / 3);
+    Status status = co_await reserve_buffers(request, shards, start_deadline);
+    if (status) status = co_await read_rows(gateway, request, start_deadline, deadline - (request.timeout / 5));
+    if (!status) {
+      context_.statistics.refused_piece_count += request.pieces.size();
+      // No shard has seen a row, so even a timeout is a refusal.
+      co_return Error{status.get_error().code, status.get_error().message};
+    }
+  }
+  const auto call = std::make_shared<Call>(std::vector<std::optional<PieceOutcome>>(request.pieces.size()),
+                                           Signal(context_.runtime), shards.size());
+  for (auto& [shard, pieces] : shards) {
+    InsertShardRequest shard_request{shard, {}, deadline - context_.get_time(), request.is_resent};
+    shard_request.pieces.reserve(pieces.piece_indexes.size());
+    for (const size_t index : pieces.piece_indexes) shard_request.pieces.push_back(std::move(request.pieces[index]));
+    tasks_.spawn_task(insert_into_shard(call, std::move(shard_request), std::move(pieces)));
+  }
+  co_return co_await wait_for_reply(request.id, call, start_time);
+}
+
+Task<Status> InsertServer::reserve_buffers(const InsertPiecesRequest& request, PiecesByShard& shards,
+                                           TimePoint deadline) {
+  // The rows are read unless every shard refuses them.
+  Status acceptance = Error{};
+  for (auto& [shard, pieces] : shards) {
+    const auto inserter = find_inserter_(shard);
+    if (const Status status = inserter ? (*inserter)->check_acceptance() : inserter.get_error(); !status) {
+      if (!acceptance) acceptance = status;
+      continue;
+    }
+    acceptance = Ok{};
+    uint64_t byte_count = 0;
+    for (const size_t index : pieces.piece_indexes) byte_count += get_charged_bytes(request.offer->row_bytes[index]);
+    auto reservations = co_await (*inserter)->wait_for_buffer(request.offer->flow.get_hash(), byte_count, deadline);
+    if (!reservations) co_return reservations.get_error();
+    pieces.reservations = std::move(*reservations);
+  }
+  co_return acceptance;
+}
+
+Task<Status> InsertServer::read_rows(NodeId gateway, InsertPiecesRequest& request, TimePoint start_deadline,
+                                     TimePoint deadline) {
+  LinkWindow& link = context_.flow_control.link;
+  MachineHealth& health = context_.flow_control.health;
+  const bool crosses_link = health.get_machine_index(gateway) != health.get_machine_index(context_.node);
+  const auto& [flow, row_bytes, min_round_trip] = *request.offer;
+  const uint64_t total_bytes = std::accumulate(row_bytes.begin(), row_bytes.end(), uint64_t{0});
+  uint64_t remaining_bytes = total_bytes;
+  std::string partial_rows;
+  for (size_t piece_index = 0; piece_index < row_bytes.size();) {
+    const uint64_t chunk_bytes = crosses_link ? std::min(remaining_bytes, link.get_chunk_bytes()) : remaining_bytes;
+    LinkWindow::Credit credit;
+    if (crosses_link) {
+      // A transfer that has started goes before its flow's others, so that they do not all time out together.
+      credit = co_await (remaining_bytes == total_bytes
+                             ? link.acquire_credit(flow, chunk_bytes, QueuePosition::kBack, start_deadline)
+                             : link.acquire_credit(flow, chunk_bytes, QueuePosition::kFront, deadline));
+    }
+    const TimePoint start_time = context_.get_time();
+    if (crosses_link && (!credit || start_time >= deadline)) {
+      co_return make_error(ErrorCode::kOverloaded, "the link of node {} has no room for {} more bytes of this service",
+                           context_.node, remaining_bytes);
+    }
+    const auto fragments =
+        co_await call_node(context_.network, gateway,
+                           ReadRowsRequest{request.id, piece_index, partial_rows.size(), chunk_bytes}, {kReadTimeout});
+    if (!fragments) co_return fragments.get_error();
+    if (crosses_link) link.record_round_trip(chunk_bytes, context_.get_time() - start_time, min_round_trip);
+    if (fragments->empty()) co_return make_error(ErrorCode::kCorrupt, "node {} sent fewer rows than offered", gateway);
+    for (const SharedBytes& fragment : *fragments) {
+      if (piece_index == row_bytes.size() || partial_rows.size() + fragment.size() > row_bytes[piece_index]) {
+        co_return make_error(ErrorCode::kCorrupt, "node {} sent more rows than offered", gateway);
+      }
+      remaining_bytes -= fragment.size();
+      if (fragment.size() == row_bytes[piece_index]) {
+        request.pieces[piece_index++].batch.rows = fragment;
+        continue;
+      }
+      partial_rows.reserve(row_bytes[piece_index]);
+      if (partial_rows.append(fragment.get_view()).size() == row_bytes[piece_index]) {
+        request.pieces[piece_index++].batch.rows = SharedBytes(std::exchange(partial_rows, {}));
+      }
+    }
+  }
+  co_return Ok{};
+}
+
+Task<> InsertServer::insert_into_shard(std::shared_ptr<Call> call, InsertShardRequest request, ShardPieces pieces) {
+  const auto inserter = find_inserter_(request.shard);
+  Result<std::vector<PieceOutcome>> outcomes = inserter ? Error{} : inserter.get_error();
+  if (inserter) outcomes = co_await (*inserter)->insert_pieces(std::move(request), std::move(pieces.reservations));
+  // A failed piece needs its remaining time for another replica.
+  bool is_urgent = --call->pending_shard_count == 0;
+  for (size_t index = 0; index < pieces.piece_indexes.size(); ++index) {
+    PieceOutcome outcome = outcomes ? std::move((*outcomes)[index]) : PieceOutcome{.error = outcomes.get_error()};
+    is_urgent |= outcome.error.has_value();
+    call->outcomes[pieces.piece_indexes[index]] = std::move(outcome);
+  }
+  const TimePoint reply_time = context_.get_time() + (is_urgent ? 0s : kMaxOutcomeDelay);
+  if (reply_time >= call->reply_time) co_return;
+  call->reply_time = reply_time;
+  call->reply_time_changed.notify_all();
+}
+
+Task<Result<InsertPiecesReply>> InsertServer::wait_for_reply(InsertCallId id, std::shared_ptr<Call> call,
+                                                             TimePoint start_time) {
+  while (context_.get_time() < call->reply_time) {
+    co_await call->reply_time_changed.wait_for_notification(call->reply_time);
+  }
+  if (call->pending_shard_count == 0) {
+    open_calls_.erase(id);
+  } else {
+    call->reply_time = kNoDeadline;
+    if (open_calls_.emplace(id, call).second) tasks_.spawn_task(expire_call(id));
+  }
+  co_return InsertPiecesReply{call->outcomes, context_.get_time() - start_time, context_.last_commit_time};
+}
+
+Task<Result<InsertPiecesReply>> InsertServer::continue_call(InsertCallId id) {
+  const auto call = open_calls_.find(id);
+  if (call != open_calls_.end()) co_return co_await wait_for_reply(id, call->second, context_.get_time());
+  co_return make_error(ErrorCode::kNotFound, "node {} has no insert call {}", context_.node, id);
+}
+
+Task<> InsertServer::expire_call(InsertCallId id) {
+  co_await sleep_for(context_.runtime, kOpenCallLifetime + context_.options.part_interval);
+  open_calls_.erase(id);
+}
+
+}  // namespace wintrail
