@@ -72,7 +72,9 @@ class StreamWriter {
   // name.
   void convert_to_stream_labels() {
     std::vector<Field>& labels = labels_.fields;
-    std::erase_if(labels, [](const Field& label) { return label.value.empty(); });
+    std::erase_if(labels, [](const Field& label) {
+      return label.value.empty() || (label.type == FieldType::kJson && label.value == "null");
+    });
     if (labels.empty()) labels_.add_field("service_name", service_);
     size_t path_bytes = 0;
     for (const Field& label : labels) path_bytes += kStreamLabelPrefix.size() + label.path.size();

@@ -36,7 +36,7 @@ void RowSink::start_batch(const ShardRouter& router, const InsertRequest& reques
 
 void RowSink::add_row(Row& row, std::optional<int64_t> own_timestamp_ns) {
   row.timestamp_ns = own_timestamp_ns ? *own_timestamp_ns : next_assigned_time_ns_++;
-  if (own_timestamp_ns) evidence_.add_timestamp(*own_timestamp_ns);
+  own_timestamp_ns ? evidence_.add_timestamp(*own_timestamp_ns) : evidence_.add_row_text(row);
   for (const Field& field : row.fields) {
     path_bytes_ += field.path.size();
     std::string_view name = field.path;
@@ -107,7 +107,8 @@ template <class AnyRow>
 bool RowSink::has_retry_evidence(const std::vector<DecodedPiece>& pieces) {
   if (identified_row_count_ == report_.line_count) return true;
   if (report_.line_count < RetryEvidence::kMinDistinctCount) return false;
-  // Timestamps settle most batches, so the decoders do not search the rows' text.
+  if (std::cmp_equal(next_assigned_time_ns_ - arrival_time_ns_, report_.line_count)) return evidence_.is_sufficient();
+  // Timestamps settle most batches, so add_row has searched the text only of the rows that have none.
   for (const DecodedPiece& piece : pieces) {
     if (evidence_.is_sufficient()) break;
     visit_batch_rows(piece.rows, [this](const Row& row) { evidence_.add_row_text(row); });

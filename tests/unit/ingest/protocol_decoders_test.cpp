@@ -179,7 +179,7 @@ std::string decode_loki_entry(std::string_view labels, std::string_view line, st
 }
 
 TEST(LokiDecoder, GivesEqualLabelSetsEqualFields) {
-  EXPECT_EQ(decode_loki_entry(R"({"z":"old","e":"","a":{"b":1},"z":"new"})", "x", R"({"z":NaN})"),
+  EXPECT_EQ(decode_loki_entry(R"({"z":"old","e":"","n":null,"a":{"b":1},"z":"new"})", "x", R"({"z":NaN})"),
             "0|unknown_service||x|#a_b='1'|#z='new'|z='NaN'");
   EXPECT_EQ(decode_loki_entry("{}", ""), "0|unknown_service|||#service_name='unknown_service'");
 }
