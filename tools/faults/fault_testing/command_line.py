@@ -21,11 +21,12 @@ from .recorder import Recorder, RecorderOptions
 from .recovery_scenarios import OPERATIONS, RESTORE
 from .scale_scenarios import LONG_ABSENCE, MERGE_BACKLOG, MERGE_DURING_FETCH
 from .system import ScenarioError
+from .upgrade_scenario import UPGRADE
 
 SCENARIOS = {"random": RANDOM_FAULTS, "merge-backlog": MERGE_BACKLOG, "long-absence": LONG_ABSENCE,
              "merge-during-fetch": MERGE_DURING_FETCH, "failover": FAILOVER, "restore": RESTORE,
              "operations": OPERATIONS, "overload": OVERLOAD, "saturated-links": SATURATED_LINKS,
-             "limits": LIMITS, "floor": FLOOR, "many-nodes": MANY_NODES}
+             "limits": LIMITS, "floor": FLOOR, "many-nodes": MANY_NODES, "upgrade": UPGRADE}
 
 
 def run_record(arguments: argparse.Namespace) -> int:
@@ -61,7 +62,7 @@ def run_check(arguments: argparse.Namespace) -> int:
 def run_named_scenario(arguments: argparse.Namespace) -> int:
     scenario = SCENARIOS[arguments.scenario]
     settings = Settings(arguments.bin_dir.resolve(), arguments.output_dir.resolve(), arguments.base_port,
-                        arguments.seed, arguments.duration, arguments.short)
+                        arguments.seed, arguments.duration, arguments.short, arguments.old_bin_dir)
     layout = scenario.get_layout(settings)
     if layout.has_machines or layout.packed_machine_count:
         enter_private_namespaces()
@@ -107,6 +108,7 @@ def main() -> int:
     run.add_argument("scenario", choices=SCENARIOS,
                      help="; ".join(f"{name}: {scenario.description}" for name, scenario in SCENARIOS.items()))
     run.add_argument("--bin-dir", type=Path, required=True, help="the directory of wintrail and wintrail-bench")
+    run.add_argument("--old-bin-dir", type=Path, help="the directory of an earlier release's wintrail, for upgrade")
     run.add_argument("--output-dir", type=Path, required=True, help="a new directory for the cluster and the results")
     run.add_argument("--base-port", type=int, default=25000, help="the first of up to 20 loopback ports")
     run.add_argument("--seed", type=int, default=1, help="selects the faults; their timing is not reproducible")

@@ -28,6 +28,7 @@ class Settings:
     seed: int
     duration: float
     is_short: bool  # Smaller counts, and no limit on speed.
+    old_binary_directory: Path | None = None
 
 
 @dataclass
@@ -40,6 +41,7 @@ class Layout:
     packed_machine_count: int = 0  # If set, the nodes share this many machines on a private loopback network.
     link_megabits: int = 0  # See Machine.
     shards_per_group: int = 0  # For simulated machines. 0 selects the default.
+    starts_with_old_release: bool = False
 
 
 class Experiment:
@@ -67,10 +69,11 @@ class Experiment:
         return convergence.end_time - convergence.start_time
 
     @contextmanager
-    def run_benchmark(self, name: str, flags: str, urls: list[str] | None = None) -> Iterator[dict[str, Any]]:
+    def run_benchmark(self, name: str, flags: str, urls: list[str] | None = None,
+                      shape: str = "standard") -> Iterator[dict[str, Any]]:
         """Runs wintrail-bench, which audits its own lines, during the block. Then fills the dict with its report."""
         report_path = self.settings.output_directory / f"{name}.json"
-        command = [str(self.settings.binary_directory / "wintrail-bench"), "run", "--shape", "standard",
+        command = [str(self.settings.binary_directory / "wintrail-bench"), "run", "--shape", shape,
                    "--duration", "24h", "--json", str(report_path), "--url", ",".join(urls or self.cluster.urls),
                    *self.cluster.credential_flags]
         report: dict[str, Any] = {}
@@ -95,10 +98,13 @@ class Scenario:
 
 def _start_cluster(settings: Settings, layout: Layout) -> Cluster:
     directory, flags = settings.output_directory / "cluster", layout.node_flags.split()
+    binary_directory = settings.old_binary_directory if layout.starts_with_old_release else settings.binary_directory
+    if binary_directory is None:
+        raise ScenarioError("this scenario needs --old-bin-dir")
     if layout.has_machines:
-        return NamespaceCluster(settings.binary_directory, directory, layout.node_count, layout.shard_count, flags,
+        return NamespaceCluster(binary_directory, directory, layout.node_count, layout.shard_count, flags,
                                 layout.link_megabits, layout.shards_per_group)
-    return LoopbackCluster(settings.binary_directory, directory, settings.base_port, layout.node_count,
+    return LoopbackCluster(binary_directory, directory, settings.base_port, layout.node_count,
                            layout.shard_count, flags, layout.packed_machine_count or layout.node_count)
 
 
