@@ -199,6 +199,10 @@ std::span<const uint32_t> GranuleReader::find_message_rows(std::string_view subs
   return state_->search.find_message_rows(state_->decoder, substring, first_row, end_row, ignores_ascii_case);
 }
 
+std::span<const uint32_t> GranuleReader::find_empty_message_rows() {
+  return state_->search.find_empty_message_rows(state_->decoder);
+}
+
 std::span<const uint32_t> GranuleReader::find_field_rows(std::string_view substring, bool ignores_ascii_case) {
   state_->decoder.read_all_fields().find_rows(substring, ignores_ascii_case, state_->rows);
   return state_->rows;

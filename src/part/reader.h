@@ -181,6 +181,8 @@ class GranuleReader {
   // With `ignores_ascii_case`, `substring` must have no upper-case ASCII letter.
   std::span<const uint32_t> find_message_rows(std::string_view substring, uint32_t first_row, uint32_t end_row,
                                               bool ignores_ascii_case = false);
+  // Returns, in ascending order, at least the rows whose message is empty. Valid until the next search.
+  std::span<const uint32_t> find_empty_message_rows();
   // Rows may be read in any order. Valid until the next read_message, read_row or find_message_rows.
   std::string_view read_message(uint32_t row);
 

@@ -99,4 +99,8 @@ std::vector<TemplateMatch> TemplateDictionary::match_substring(std::string_view 
   return matches;
 }
 
+std::vector<uint32_t> TemplateDictionary::find_empty_entries() const {
+  return find_empty_templates(state_->entries.get_strings());
+}
+
 }  // namespace wintrail

@@ -34,6 +34,7 @@ class TemplateDictionary {
 
   // Returns, for each entry, whether its messages contain `substring`; see GranuleReader::find_message_rows.
   std::vector<TemplateMatch> match_substring(std::string_view substring, bool ignores_ascii_case) const;
+  std::vector<uint32_t> find_empty_entries() const;
 
  private:
   struct State;

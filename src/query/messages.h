@@ -35,6 +35,8 @@ struct LineKey {
   std::string service;
   // Counts from 1, in the direction of the scan, the matching lines that are equal in the four fields above.
   uint64_t ordinal = 0;
+  // Likewise, but counts all rows, so that a scan can start after the line without finding those before it. May be 0.
+  uint64_t row_number = 0;
 };
 
 enum class LineFormat : uint8_t {

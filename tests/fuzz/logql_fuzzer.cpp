@@ -16,10 +16,10 @@ void run_log_query(std::string_view query, std::string_view message, logql::Dial
   const Field field{"host", "h1"};
   line.load_row({1, "api", "info", "", {&field, 1}}, dialect);
   line.set_message(message);
-  if (!plan.run_stages(line, plan.line_stages.size())) return;
+  if (!plan.run_all_stages(line)) return;
   for (const LineFormat format : {LineFormat::kNative, LineFormat::kLokiCategorized}) {
     std::string text;
-    append_line_text(text, line, {}, format);
+    LineRenderer(format, false).append_text(text, line, {});
     boost::json::error_code error;
     boost::json::parse(text, error);
     WINTRAIL_CHECK(!error, "rendered invalid JSON: {}", text);

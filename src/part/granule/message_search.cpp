@@ -147,4 +147,17 @@ Buffer<TemplateMatch> match_lines(const StringList& lines, std::string_view subs
   return matches;
 }
 
+std::vector<uint32_t> find_empty_templates(const StringList& templates) {
+  const auto is_empty = [offsets = templates.offsets.data()](size_t index) {
+    return offsets[index + 1] - offsets[index] == MessageTemplate::kTrailerBytes;
+  };
+  // Counting is vectorised, and there is rarely any.
+  const size_t count = std::ranges::count_if(std::views::iota(size_t{0}, templates.size()), is_empty);
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; indexes.size() < count; ++index) {
+    if (is_empty(index)) indexes.push_back(index);
+  }
+  return indexes;
+}
+
 }  // namespace wintrail::columnar

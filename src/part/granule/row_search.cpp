@@ -55,4 +55,16 @@ std::span<const uint32_t> RowSearch::find_message_rows(GranuleDecoder& decoder, 
   return rows;
 }
 
+std::span<const uint32_t> RowSearch::find_empty_message_rows(GranuleDecoder& decoder) {
+  rows_.clear();
+  for (const uint32_t empty_index : find_empty_templates(decoder.read_templates().templates)) {
+    for (uint32_t row = 0; const uint32_t index : decoder.read_template_indexes().template_indexes) {
+      if (index == empty_index) rows_.push_back(row);
+      ++row;
+    }
+  }
+  std::ranges::sort(rows_);
+  return rows_;
+}
+
 }  // namespace wintrail::columnar

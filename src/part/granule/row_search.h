@@ -14,6 +14,7 @@ class RowSearch {
  public:
   std::span<const uint32_t> find_message_rows(GranuleDecoder& decoder, std::string_view substring, uint32_t first_row,
                                               uint32_t end_row, bool ignores_ascii_case);
+  std::span<const uint32_t> find_empty_message_rows(GranuleDecoder& decoder);
 
  private:
   ByteBuffer message_;

@@ -3,63 +3,148 @@
 namespace wintrail {
 namespace {
 
+using FilterKind = logql::LabelFilter::Kind;
+using Role = PlannedStage::Role;
+
 // Each set costs one index lookup in each part.
 constexpr size_t kMaxIdTokenSetCount = 100;
+
+// Two spellings of a label, such as a folded name or an alias, always get the same code.
+NameCode compute_label_code(std::string_view name) { return compute_name_code(resolve_label_alias(name)); }
 
 class PlanBuilder {
  public:
   ScanPlan build_plan(const logql::LogQuery& query) {
     plan_.dialect = query.dialect;
-    hints_ = make_parser_hints(query);
-    for (const logql::Stage& stage : query.stages) {
-      const auto* label_filter = std::get_if<logql::LabelFilter>(&stage);
-      const auto* line_filter = std::get_if<logql::LineFilter>(&stage);
-      if (label_filter != nullptr && !are_labels_changed_) {
-        add_label_filter(LabelPredicate(*label_filter, compiler_), stage);
-      } else if (line_filter != nullptr && !is_message_changed_ && !line_filter->searches_fields) {
-        add_message_filter(MessagePredicate(*line_filter, compiler_));
-      } else {
-        add_line_stage(stage);
-      }
+    const ParserHints hints = make_parser_hints(query);
+    for (const logql::Stage& source : query.stages) {
+      PlannedStage stage =
+          std::visit([this](const auto& alternative) { return this->plan_stage(alternative); }, source);
+      if (!stage.run) stage.run = compile_stage(source, compiler_, hints);
+      is_message_changed_ |= stage.may_change_message;
+      if (stage.may_discard && stage.role == Role::kLinesOnly) plan_.filtering_stage_count = plan_.stages.size() + 1;
+      plan_.stages.push_back(std::move(stage));
     }
     return std::move(plan_);
   }
 
  private:
-  void add_label_filter(const LabelPredicate& predicate, const logql::Stage& stage) {
-    // `message` is a label too, so line_format changes what such a filter sees.
-    if (!is_message_changed_) narrow_id_tokens(predicate.find_id_token_sets());
-    const bool reads_columns = predicate.reads_only(LabelSource::kService, LabelSource::kField);
-    if (reads_columns) add_column_filter(predicate);
-    if (!reads_columns || predicate.may_set_error()) add_line_stage(stage);
-    are_labels_changed_ = predicate.may_set_error();
+  PlannedStage plan_stage(const logql::LabelFilter& filter) {
+    const LabelPredicate predicate(filter, compiler_);
+    PlannedStage stage{.run = [predicate](LogLine& line) { return predicate.matches_line(line); },
+                       .may_discard = true,
+                       .may_set_error = predicate.may_set_error()};
+    if (!predicate.reads_error() && std::ranges::all_of(plan_.stages, &PlannedStage::may_discard)) {
+      narrow_id_tokens(predicate.find_id_token_sets());
+    }
+    if (std::optional<ColumnFilter> column_filter = make_column_filter(filter, predicate)) {
+      add_column_filter(*std::move(column_filter));
+      stage.role = stage.may_set_error ? Role::kReplacedWithEffect : Role::kReplaced;
+    }
+    return stage;
   }
 
-  void add_column_filter(const LabelPredicate& predicate) {
-    if (predicate.is_conjunction()) {
-      for (const LabelPredicate& operand : predicate.get_operands()) add_column_filter(operand);
-    } else if (predicate.reads_only(LabelSource::kService, LabelSource::kService)) {
+  PlannedStage plan_stage(const logql::LineFilter& filter) {
+    const MessagePredicate predicate(filter, compiler_);
+    if (!is_message_changed_) add_message_filter(predicate);
+    return {.run = [predicate](LogLine& line) { return predicate.matches_line(line); },
+            .role = is_message_changed_ ? Role::kLinesOnly : Role::kReplaced,
+            .may_discard = true};
+  }
+
+  PlannedStage plan_stage(const logql::UnwrapStage& unwrap) {
+    PlannedStage stage{.may_discard = true, .may_set_error = true};
+    if (std::optional<LabelReference> label = plan_.find_label_reference(unwrap.name, plan_.dialect)) {
+      plan_.sample = plan_.column_filters.emplace_back(ColumnFilter{unwrap.conversion, *std::move(label)});
+      stage.role = Role::kReplacedWithEffect;
+    }
+    return stage;
+  }
+
+  static PlannedStage plan_stage(const logql::ProjectionStage& projection) {
+    PlannedStage stage{.changes_listed_labels = !projection.is_keep};
+    for (const logql::LabelFilter& matcher : projection.matchers) {
+      const bool is_bare_name = matcher.comparison == logql::Comparison::kRegex && matcher.text == ".*";
+      if (!projection.is_keep || is_bare_name) stage.listed_labels.push_back(matcher.name);
+    }
+    return stage;
+  }
+
+  static PlannedStage plan_stage(const logql::LabelFormatStage& format) {
+    PlannedStage stage{.may_set_error = true};
+    for (const auto& assignment : format.assignments) {
+      stage.listed_labels.push_back(assignment.name);
+      if (!assignment.is_template) stage.listed_labels.push_back(assignment.source);
+    }
+    return stage;
+  }
+
+  static PlannedStage plan_stage(const logql::LineFormatStage&) {
+    return {.may_change_message = true, .may_set_error = true};
+  }
+  static PlannedStage plan_stage(const logql::DecolorizeStage&) { return {.may_change_message = true}; }
+
+  template <class Parser>
+  static PlannedStage plan_stage(const Parser&) {
+    return {.may_change_message = std::is_same_v<Parser, logql::UnpackStage>,
+            .may_set_error = true,
+            .changes_listed_labels = false};
+  }
+
+  std::optional<ColumnFilter> make_column_filter(const logql::LabelFilter& filter, const LabelPredicate& predicate) {
+    ColumnFilter result{.kind = filter.kind, .predicate = predicate, .reads_error = predicate.reads_error()};
+    for (size_t index = 0; index < filter.operands.size(); ++index) {
+      std::optional<ColumnFilter> operand = make_column_filter(filter.operands[index], predicate.get_operands()[index]);
+      if (!operand) return std::nullopt;
+      result.operands.push_back(*std::move(operand));
+    }
+    // One operand may set the error that another reads, even in a conjunction that fails.
+    if (!predicate.is_leaf())
+      return result.reads_error && predicate.may_set_error() ? std::nullopt : std::optional(result);
+    std::optional<LabelReference> label = plan_.find_label_reference(filter.name, predicate.get_dialect());
+    if (!label || (result.reads_error && !plan_.find_label_reference(std::string(kErrorLabel), plan_.dialect))) {
+      return std::nullopt;
+    }
+    result.label = *std::move(label);
+    if (filter.kind != FilterKind::kText) return result;
+    if (filter.comparison == logql::Comparison::kEqual || filter.comparison == logql::Comparison::kNotEqual) {
+      result.compared_value = filter.text;
+    } else if (filter.text == ".+" || filter.text == ".*") {
+      result.compared_value = "";
+    }
+    return result;
+  }
+
+  void add_column_filter(ColumnFilter filter) {
+    const LabelPredicate& predicate = *filter.predicate;
+    const bool involves_error = filter.reads_error || predicate.may_set_error();
+    if (filter.kind == FilterKind::kAnd) {
+      for (ColumnFilter& operand : filter.operands) add_column_filter(std::move(operand));
+    } else if (!involves_error && predicate.reads_only(LabelSource::kService, LabelSource::kService)) {
       // Grafana selects everything this way, and ingest gives every line a service.
-      if (predicate.accepts_every_nonempty_value()) return;
+      if (predicate.accepts_every_nonempty_value() &&
+          is_built_in_visible(filter.label.name, true, filter.label.dialect))
+        return;
       const std::vector<std::string>* services = predicate.find_accepted_values();
-      if (services != nullptr && (!plan_.services || services->size() < plan_.services->size())) {
+      if (services != nullptr && !predicate.matches_value("") &&
+          (!plan_.services || services->size() < plan_.services->size())) {
         plan_.services = *services;
       }
-      plan_.service_filters.push_back(predicate);
-    } else if (predicate.reads_only(LabelSource::kLevel, LabelSource::kLevel)) {
-      plan_.level_filters.push_back(predicate);
+      plan_.service_filters.push_back(std::move(filter));
+    } else if (!involves_error && predicate.reads_only(LabelSource::kLevel, LabelSource::kLevel)) {
+      plan_.level_filters.push_back(std::move(filter));
     } else {
-      plan_.column_filters.push_back(predicate);
+      plan_.column_filters.push_back(std::move(filter));
     }
   }
 
-  void add_message_filter(MessagePredicate predicate) {
+  void add_message_filter(const MessagePredicate& predicate) {
     if (!predicate.is_negated()) {
       // Grafana starts each query with |= ``.
       if (predicate.is_substring_search() && predicate.get_substrings().empty()) return;
       narrow_id_tokens(predicate.get_id_token_sets());
     }
-    plan_.message_filters.push_back(std::move(predicate));
+    plan_.message_filters.push_back(predicate);
   }
 
   void narrow_id_tokens(IdTokenSets sets) {
@@ -74,41 +159,40 @@ class PlanBuilder {
     }
   }
 
-  void add_line_stage(const logql::Stage& stage) {
-    plan_.line_stages.push_back(compile_stage(stage, compiler_, hints_));
-    auto& changed_labels = plan_.changed_labels.emplace_back();
-    if (std::holds_alternative<logql::LabelFilter>(stage) || std::holds_alternative<logql::LineFilter>(stage) ||
-        std::holds_alternative<logql::UnwrapStage>(stage)) {
-      plan_.filtering_stage_count = plan_.line_stages.size();
-    } else if (std::holds_alternative<logql::LineFormatStage>(stage) ||
-               std::holds_alternative<logql::DecolorizeStage>(stage)) {
-      is_message_changed_ = true;
-    } else {
-      are_labels_changed_ = true;
-    }
-    is_message_changed_ |= std::holds_alternative<logql::UnpackStage>(stage);
-    are_labels_changed_ |=
-        std::holds_alternative<logql::UnwrapStage>(stage) || std::holds_alternative<logql::LineFormatStage>(stage);
-    if (const auto* projection = std::get_if<logql::ProjectionStage>(&stage); projection && !projection->is_keep) {
-      changed_labels.emplace();
-      for (const logql::LabelFilter& matcher : projection->matchers) {
-        changed_labels->emplace_back(resolve_label_alias(matcher.name));
-      }
-    }
-  }
-
   RegexCompiler compiler_;
   ParserHints hints_;
   ScanPlan plan_;
-  bool are_labels_changed_ = false;
   bool is_message_changed_ = false;
 };
 
 }  // namespace
 
+bool PlannedStage::may_change_label(std::string_view name) const {
+  if (may_set_error && (name == kErrorLabel || name == kErrorDetailsLabel)) return true;
+  if (!changes_listed_labels) return std::ranges::find(listed_labels, name) == listed_labels.end();
+  return std::ranges::find(listed_labels, compute_label_code(name), compute_label_code) != listed_labels.end();
+}
+
+std::optional<LabelReference> ScanPlan::find_label_reference(const std::string& name,
+                                                             logql::Dialect name_dialect) const {
+  const auto changes_label = [&](const PlannedStage& stage) {
+    return stage.role == Role::kLinesOnly && stage.may_change_label(name);
+  };
+  if (get_label_source(name) > LabelSource::kField || name.ends_with(kConflictSuffix) ||
+      std::ranges::any_of(stages, changes_label)) {
+    return std::nullopt;
+  }
+  return LabelReference{name, name_dialect};
+}
+
 bool ScanPlan::run_stages(LogLine& line, size_t stage_count) const {
-  return std::all_of(line_stages.begin(), line_stages.begin() + static_cast<ptrdiff_t>(stage_count),
-                     [&](const LineStage& stage) { return stage(line); });
+  return std::ranges::all_of(std::span(stages).first(stage_count), [&](const PlannedStage& stage) {
+    return stage.role == Role::kReplaced || stage.run(line);
+  });
+}
+
+bool ScanPlan::run_all_stages(LogLine& line) const {
+  return std::ranges::all_of(stages, [&](const PlannedStage& stage) { return stage.run(line); });
 }
 
 ScanPlan make_scan_plan(const logql::LogQuery& query) { return PlanBuilder().build_plan(query); }

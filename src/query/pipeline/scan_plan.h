@@ -1,34 +1,79 @@
-// A log query, split by how much of a row each filter needs. A filter moves ahead of the line stages if none of them
-// before it can change its input. Immutable, so threads may share one.
+// A log query, split by how much of a row each filter needs. The stages define the result, a line at a time. A filter
+// also gets a form that works on indexes or columns if no stage before it can change its input. That form decides
+// ordinary rows, and leaves the others, such as a row on which it would set an error, to the stages.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "part/column.h"
 #include "query/pipeline/stages.h"
 
 namespace wintrail {
 
+// A label as one point of the pipeline sees it.
+struct LabelReference {
+  std::string name;
+  logql::Dialect dialect = logql::Dialect::kNative;
+  LabelSource source = get_label_source(name);
+  NameCode name_code = compute_name_code(name);
+};
+
+// A label filter, or an unwrap stage, which discards the rows without its label.
+struct ColumnFilter {
+  logql::LabelFilter::Kind kind = logql::LabelFilter::Kind::kText;
+  LabelReference label;
+  std::optional<LabelPredicate> predicate;  // Absent for unwrap.
+  // Set if the predicate only tells this value from all others.
+  std::optional<std::string> compared_value;
+  // Its result depends on errors, so it cannot decide a row that an earlier filter has left undecided.
+  bool reads_error = false;
+  std::vector<ColumnFilter> operands;  // For kAnd and kOr.
+};
+
+struct PlannedStage {
+  enum class Role : uint8_t {
+    kLinesOnly,
+    kReplaced,            // Its column form does all that it does.
+    kReplacedWithEffect,  // Likewise, but it changes the lines that are rendered.
+  };
+
+  bool may_change_label(std::string_view name) const;
+
+  LineStage run;
+  Role role = Role::kLinesOnly;
+  bool may_discard = false;
+  bool may_change_message = false;
+  bool may_set_error = false;
+  // It may change the listed labels, or else all the others.
+  bool changes_listed_labels = true;
+  std::vector<std::string> listed_labels;
+};
+
 struct ScanPlan {
   logql::Dialect dialect = logql::Dialect::kNative;
-  // If set, only these services can match. Sorted.
+  // If set, only rows with these services, or with these aliases, can match. Sorted.
   std::optional<std::vector<std::string>> services;
   IdTokenSets id_token_sets;
 
-  // In order of cost. The first two are decided by the index of a part.
-  std::vector<LabelPredicate> service_filters;
-  std::vector<LabelPredicate> level_filters;
-  std::vector<LabelPredicate> column_filters;
+  // In order of cost. The index of a part usually decides the first two.
+  std::vector<ColumnFilter> service_filters;
+  std::vector<ColumnFilter> level_filters;
+  std::vector<ColumnFilter> column_filters;  // In the order of the query.
   std::vector<MessagePredicate> message_filters;
-  std::vector<LineStage> line_stages;
-  // The line stages after these cannot discard a line.
+  std::vector<PlannedStage> stages;
+  // The stages after these discard no row that the filters above have accepted.
   size_t filtering_stage_count = 0;
-  // For each line stage, the labels that it may change, if it changes no others and never the message.
-  std::vector<std::optional<std::vector<std::string>>> changed_labels;
+  // Set if the unwrap stage is among the column filters.
+  std::optional<ColumnFilter> sample;
 
-  // Runs the first `stage_count` line stages, and returns false if one discards the line.
+  // Returns std::nullopt if only running the stages gives the value that the label has after them.
+  std::optional<LabelReference> find_label_reference(const std::string& name, logql::Dialect name_dialect) const;
+  // Runs the first `stage_count` stages on a row that the filters have accepted. Returns false if one discards it.
   bool run_stages(LogLine& line, size_t stage_count) const;
+  // For a row that the filters have left undecided.
+  bool run_all_stages(LogLine& line) const;
 };
 
 // Throws Failure with kBadRequest, kUnsupported or kLimitExceeded.

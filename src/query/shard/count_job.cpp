@@ -21,11 +21,11 @@ constexpr uint64_t kCachedByteCostNs = 2;
 
 class CountJob : public ScanJob {
  public:
-  CountJob(ScanContext& context, CountScan scan)
+  CountJob(Slice& slice, ScanContext& context, CountScan scan)
       : context_(context),
         scan_(std::move(scan)),
-        plans_(parse_scan_query(scan_)),
-        table_(context.memory, context.max_series_count) {
+        plans_(slice, parse_scan_query(scan_)),
+        table_(context.memory, context.max_series_count, scan_.accumulation) {
     int64_t length_ns = 0;
     if (scan_.step <= 0s || scan_.range <= 0s ||
         __builtin_sub_overflow(scan_.time_range.max_ns, scan_.time_range.min_ns, &length_ns)) {
@@ -36,10 +36,11 @@ class CountJob : public ScanJob {
       if (scan_.time_range.overlaps(summary.min_timestamp_ns, summary.max_timestamp_ns)) parts_.push_back(&visible);
     }
     if (context.caches->counts.is_enabled() && scan_.labels.mode != LabelSelection::Mode::kLabelNames) {
-      query_hash_ = compute_batch_key(encode_value(std::pair(std::pair(scan_.labels, scan_.counts_bytes),
-                                                             std::pair(scan_.dialect, scan_.fails_on_error))) +
-                                          context.tenant,
-                                      scan_.query);
+      query_hash_ =
+          compute_batch_key(encode_value(std::pair(std::pair(scan_.labels, scan_.counts_bytes),
+                                                   std::pair(scan_.dialect, scan_.fails_on_error))) +
+                                encode_value(std::pair(scan_.accumulation, plans_.get_services())) + context.tenant,
+                            scan_.query);
     }
     // A scan that may stop early needs its series in one table.
     caches_parts_ = query_hash_ && scan_.sufficient_series_count == 0;
@@ -58,12 +59,14 @@ class CountJob : public ScanJob {
     return has_more;
   }
 
-  std::optional<SharedBytes> finish_phase() override {
+  std::optional<SharedBytes> finish_phase(Slice&) override {
     if (const std::optional<CountCache::Key> key = std::exchange(merged_key_, std::nullopt)) {
       cache_counts(*key, table_.encode_counts());
       parts_ = std::move(inserted_parts_);
       return std::nullopt;
     }
+    is_truncated_ |=
+        scan_.labels.mode == LabelSelection::Mode::kLabelNames && series_count_ >= get_max_label_name_count(context_);
     return SharedBytes(encode_value(CountScanResult{table_.encode_counts(), is_truncated_}));
   }
 
@@ -75,8 +78,8 @@ class CountJob : public ScanJob {
   };
 
   struct OpenPart {
-    OpenPart(ScanContext& context, const VisiblePart& visible)
-        : part(context, visible), table(context.memory, context.max_series_count) {}
+    OpenPart(ScanContext& context, const VisiblePart& visible, Accumulation accumulation)
+        : part(context, visible), table(context.memory, context.max_series_count, accumulation) {}
 
     ScannedPart part;
     CacheSlot slot;
@@ -94,13 +97,14 @@ class CountJob : public ScanJob {
     std::shared_ptr<OpenPart> part;
     std::span<const GranuleMatch> matches;
     bool tries_groups = false;
+    uint32_t first_row = 0;
   };
 
   struct SliceState {
     SliceState(const CountJob& job, const ScanPlan& plan, Slice& running_slice)
         : slice(running_slice),
-          table(job.context_.memory, job.context_.max_series_count),
-          part_table(job.context_.memory, job.context_.max_series_count),
+          table(job.context_.memory, job.context_.max_series_count, job.scan_.accumulation),
+          part_table(job.context_.memory, job.context_.max_series_count, job.scan_.accumulation),
           counter(job.scan_, plan, slice, job.caches_parts_ ? part_table : table, job.query_hash_) {}
 
     Slice& slice;
@@ -140,9 +144,10 @@ class CountJob : public ScanJob {
   }
 
   bool has_enough(const SeriesTable& slice_table) const {
-    if (scan_.labels.mode == LabelSelection::Mode::kLabelNames) return granule_count_ >= kMaxLabelNameGranuleCount;
-    return scan_.sufficient_series_count > 0 &&
-           std::max<uint64_t>(series_count_, slice_table.get_series_count()) >= scan_.sufficient_series_count;
+    const uint64_t series_count = std::max<uint64_t>(series_count_, slice_table.get_series_count());
+    if (scan_.labels.mode == LabelSelection::Mode::kLabelNames)
+      return granule_count_ >= kMaxLabelNameGranuleCount || series_count >= get_max_label_name_count(context_);
+    return scan_.sufficient_series_count > 0 && series_count >= scan_.sufficient_series_count;
   }
 
   bool run_step(SliceState& state) {
@@ -158,9 +163,11 @@ class CountJob : public ScanJob {
       return true;
     }
     PendingGranules& pending = pending_.back();
-    const GranuleGroup group =
-        pending.tries_groups ? state.counter.find_first_group(pending.matches) : pending.matches.first(1);
+    const GranuleGroup group = pending.tries_groups
+                                   ? state.counter.get_index_counter().find_first_group(pending.matches)
+                                   : pending.matches.first(1);
     std::shared_ptr<OpenPart> other_part = pending.part != state.part ? pending.part : nullptr;
+    const uint32_t first_row = pending.first_row;
     pending.matches = pending.matches.subspan(group.size());
     if (pending.matches.empty()) pending_.pop_back();
     ++granule_count_;
@@ -168,8 +175,15 @@ class CountJob : public ScanJob {
     if (other_part) enter_part(std::move(other_part), state);
     if (group.size() == 1) {
       // The entry of a part with one granule makes that of the granule redundant.
-      state.counter.count_granule(state.part->part, group.front(), !caches_parts_ || state.part->matches.size() > 1);
-    } else if (!state.counter.count_from_templates(state.part->part, group)) {
+      const bool uses_cache = !caches_parts_ || state.part->matches.size() > 1;
+      if (const auto next_row = state.counter.count_granule(state.part->part, group.front(), first_row, uses_cache)) {
+        const PendingGranules remainder{state.part, group, /*tries_groups=*/false, *next_row};
+        leave_part(state);
+        lock.lock();
+        pending_.push_back(remainder);
+        return true;
+      }
+    } else if (!state.counter.get_index_counter().count_from_templates(state.part->part, group)) {
       lock.lock();
       pending_.push_back({state.part, group, /*tries_groups=*/false});
       return true;
@@ -200,11 +214,11 @@ class CountJob : public ScanJob {
       state.table.add_encoded_counts(*cached, slot.first_bucket);
       return state.slice.add_cost(kCachedPartCostNs + (kCachedByteCostNs * cached->size()));
     }
-    const auto opened = std::make_shared<OpenPart>(context_, visible);
+    const auto opened = std::make_shared<OpenPart>(context_, visible, scan_.accumulation);
     opened->slot = slot;
     enter_part(opened, state);
-    if (state.counter.count_from_histogram(opened->part)) return;
-    opened->matches = state.counter.find_candidate_granules(opened->part);
+    if (state.counter.get_index_counter().count_from_histogram(opened->part)) return;
+    opened->matches = state.counter.get_scanner().find_candidate_granules(opened->part, scan_.time_range);
     const std::scoped_lock lock(queue_mutex_);
     if (!opened->matches.empty()) pending_.push_back({opened, opened->matches, /*tries_groups=*/true});
   }
@@ -219,12 +233,12 @@ class CountJob : public ScanJob {
   void leave_part(SliceState& state) {
     const std::shared_ptr<OpenPart> open = std::exchange(state.part, nullptr);
     const size_t granule_count = std::exchange(state.granule_count, 0);
-    if (!open || !caches_parts_ || (granule_count == 0 && !open->matches.empty())) return;
+    if (!open || !caches_parts_) return;
     const std::scoped_lock lock(open->mutex);
     open->table.add_table(state.part_table);
     open->cost_ns += state.remaining_ns_at_entry - state.slice.remaining_ns;
     open->finished_count += granule_count;
-    if (open->finished_count < open->matches.size()) return;
+    if (open->finished_count < open->matches.size() || (granule_count == 0 && !open->matches.empty())) return;
     if (open->cost_ns >= kMinCachedPartCostNs) {
       cache_counts(open->slot.key, open->table.encode_counts(open->slot.first_bucket));
     }
@@ -253,8 +267,8 @@ class CountJob : public ScanJob {
 
 }  // namespace
 
-std::unique_ptr<ScanJob> make_count_job(ScanContext& context, CountScan scan) {
-  return std::make_unique<CountJob>(context, std::move(scan));
+std::unique_ptr<ScanJob> make_count_job(Slice& slice, CountScan scan) {
+  return std::make_unique<CountJob>(slice, slice.context, std::move(scan));
 }
 
 }  // namespace wintrail

@@ -1,101 +1,78 @@
-// Applies the filters of a ScanPlan that work on indexes and columns: everything but its line stages.
+// Selects the rows that a ScanPlan accepts: by the index, then by columns, and last by reading single rows.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
-#include <memory>
-#include <span>
-#include <vector>
-
-#include "query/pipeline/scan_plan.h"
-#include "query/shard/scan_job.h"
+#include "query/shard/column_filter.h"
 
 namespace wintrail {
 
-struct ScannedPart {
-  ScannedPart(ScanContext& context, const VisiblePart& visible)
-      : logged(visible.part), reader(context.caches->open_parts.open_part(visible)) {}
-
-  const LoggedPart& logged;
-  std::shared_ptr<const PartReader> reader;
-  bool uses_granule_cache = false;
-};
-
-struct RowRange {
-  uint32_t first = 0;
-  uint32_t end = 0;
-};
-
-// One label on every row of a granule: row r has values[codes[r]].
-struct LabelColumn {
-  std::string name;
-  std::vector<std::string_view> values;
-  std::vector<uint32_t> codes;
-};
-
-using RowList = std::vector<uint32_t>;
+// What remains to be done to tell whether a selected row matches.
+enum class RowCheck : uint8_t { kNone, kMessage, kAllStages };
 
 // Lives for one slice, on one thread, which has one at a time. Results are valid until the next open_granule.
 class GranuleScanner {
  public:
   GranuleScanner(const ScanPlan& plan, Slice& slice);
 
-  // Keeps the open granule in the cache, if it came from there. Not to be called after a failure.
-  void close_granule();
-  // Closes the granule, and keeps its decoded columns until the slice ends or keeps another.
-  void keep_granule();
-
   const ScanPlan& get_plan() const { return plan_; }
+  OpenGranule& get_granule() { return granule_; }
   // Returns the granules of `part` that may hold a match, with only the runs of the tenant. No run is returned twice.
-  std::vector<GranuleMatch> find_candidate_granules(const ScannedPart& part, TimeRange time_range);
+  std::vector<GranuleMatch> find_candidate_granules(const ScannedPart& part, TimeRange time_range,
+                                                    std::optional<uint32_t> segment_index = std::nullopt);
 
   // Uses only the index. Returns false if no run can match. The arguments must outlive the calls that follow.
   bool open_granule(const ScannedPart& part, const GranuleMatch& match, TimeRange time_range);
+  // Adds the runs of the open granule to the request's statistics.
+  void record_statistics();
 
-  const Granule& get_granule() const { return *match_->granule; }
   // The runs that pass the service filters, overlap the time range and have an accepted level.
   std::span<const ServiceRun* const> get_runs() const { return runs_; }
+  // True if these two decide the service and level filters on the rows of `part` that have `traits`.
+  bool are_filters_in_index(const ScannedPart& part, const RowTraits& traits) const;
   bool accepts_service(std::string_view service_key);
   bool accepts_level_name(std::string_view level) const;
   bool accepts_level(uint32_t level_index) const { return accepted_levels_[level_index] != 0; }
+  bool accepts_all_levels() const { return std::ranges::find(accepted_levels_, 0) == accepted_levels_.end(); }
 
+  // Returns the result of the label filters that the index does not decide.
+  Verdicts evaluate_label_filters();
   // Returns the rows of `run` that are in the time range.
   RowRange find_rows_in_time_range(const ServiceRun& run);
-  // Returns the rows that pass every filter, in ascending order.
-  RowList& select_rows();
-  const LabelColumn& read_label_column(const std::string& name);
+  // Returns the rows of `range` and `blocks` that no filter rejects by the index or by columns.
+  RowList& select_rows(RowRange range, BlockRange blocks);
 
-  std::span<const int64_t> read_timestamps();
-  std::string_view read_message(uint32_t row);
-  // Runs the first `stage_count` line stages on `row`. Returns null if they discard it.
-  LogLine* read_line(uint32_t row, size_t stage_count);
-  GranuleReader& get_reader();
+  void require_check(std::span<const uint32_t> rows, RowCheck check);
+  bool has_row_checks() const { return !row_checks_.empty(); }
+  RowCheck get_row_check(uint32_t row) const { return has_row_checks() ? row_checks_[row] : RowCheck::kNone; }
+  // For a selected row: true if the query accepts it.
+  bool verify_row(uint32_t row);
+  // For a selected row: returns its line after all stages, or null if the query does not accept it.
+  LogLine* read_matching_line(uint32_t row);
+  // For a row that verify_row has accepted, in this step or an earlier one.
+  LogLine& read_accepted_line(uint32_t row);
 
  private:
-  void begin_row_read();
-  void load_field_column(LabelColumn& column);
-  void select_by_time_and_level();
-  void apply_label_filter(const LabelPredicate& predicate, RowList& rows);
-  void apply_message_filter(const MessagePredicate& predicate, RowList& rows);
-  RowList find_substring_rows(const MessagePredicate& predicate, const RowList& rows);
+  LogLine& load_line(uint32_t row);
+  bool verify_message(uint32_t row);
+  void select_by_labels_and_time(RowRange range);
+  void apply_message_filter(const MessagePredicate& predicate);
+  RowList find_substring_rows(const MessagePredicate& predicate);
 
   const ScanPlan& plan_;
   Slice& slice_;
+  OpenGranule granule_{slice_};
+  std::vector<RequiredField> required_fields_;
   absl::flat_hash_map<std::string, bool> service_decisions_;
 
-  const ScannedPart* part_ = nullptr;
-  const GranuleMatch* match_ = nullptr;
   TimeRange time_range_;
-  GranuleReader* reader_ = nullptr;  // Null until the granule is first read.
-  std::unique_ptr<GranuleCache::Entry> cache_entry_;
-  bool are_rows_loaded_ = false;
-  std::span<const int64_t> timestamps_;
   std::vector<const ServiceRun*> runs_;
   std::vector<uint8_t> accepted_levels_;
+  bool are_services_in_index_ = true;
+  bool are_levels_in_index_ = true;
+  std::optional<Verdicts> verdicts_;
   RowList rows_;
-  std::deque<LabelColumn> columns_;  // The first column_count_ are of this granule; the others keep their buffers.
-  size_t column_count_ = 0;
+  std::vector<RowCheck> row_checks_;  // By row, or empty if no row needs one.
   LogLine line_;
 };
 

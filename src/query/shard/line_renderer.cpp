@@ -14,27 +14,49 @@ namespace {
 
 using Origin = Label::Origin;
 
-void append_key(std::string& output, std::string_view key) {
+constexpr size_t kEscapeChunkBytes = 4096;
+
+bool is_control_character(uint8_t byte) { return byte < ' '; }
+
+}  // namespace
+
+void LineRenderer::append_string(std::string& output, std::string_view text) const {
+  if (!defers_escapes_ || text.size() < kEscapeChunkBytes) return append_json_string(output, text);
+  output.push_back('"');
+  for (size_t offset = 0; offset < text.size(); offset += kEscapeChunkBytes) {
+    const std::string_view chunk = text.substr(offset, kEscapeChunkBytes);
+    const size_t control_count = std::ranges::count_if(chunk, is_control_character);
+    if (control_count * 8 < chunk.size()) {
+      append_json_escaped(output, chunk);
+    } else if (control_count == chunk.size()) {
+      output.append(chunk);
+    } else {
+      for (const char character : chunk) {
+        if (character == '"' || character == '\\') output.push_back('\\');
+        output.push_back(character);
+      }
+    }
+  }
+  output.push_back('"');
+}
+
+void LineRenderer::append_member(std::string& output, std::string_view key, std::string_view value) const {
   if (output.back() != '{') output.push_back(',');
   append_json_string(output, key);
   output.push_back(':');
+  append_string(output, value);
 }
 
-void append_member(std::string& output, std::string_view key, std::string_view value) {
-  append_key(output, key);
-  append_json_string(output, value);
-}
-
-void append_native_line(std::string& output, const LogLine& line, const LineKey& key, LineFormat format) {
+void LineRenderer::append_native_line(std::string& output, const LogLine& line, const LineKey& key) const {
   std::array<std::pair<std::string_view, std::string_view>, 3> built_ins = {
       {{kServiceLabel, line.get_service()},
        {kLevelLabel, line.get_level()},
        {kMessageLabel, line.is_message_derived() ? "" : line.get_message()}}};
   const auto is_provenance_key = [&](std::string_view name) {
-    return format == LineFormat::kNativeWithProvenance && (name == "_shard" || name == "_block");
+    return format_ == LineFormat::kNativeWithProvenance && (name == "_shard" || name == "_block");
   };
   absl::InlinedVector<Field, 32> fields;
-  std::forward_list<std::string> renamed_paths;
+  std::forward_list<std::string> texts;
   for (const Label& label : line.get_labels()) {
     const bool is_stored = label.origin != Origin::kStage;
     Field field = is_stored ? *label.field : Field{label.name, label.value};
@@ -50,8 +72,16 @@ void append_native_line(std::string& output, const LogLine& line, const LineKey&
     const std::string_view name = field.path.substr(0, field.path.find(kPathSeparator));
     const bool is_built_in = get_label_source(name) != LabelSource::kField && resolve_label_alias(name) == name;
     if (is_built_in || is_provenance_key(name)) {
-      field.path = renamed_paths.emplace_front(
+      field.path = texts.emplace_front(
           std::string(field.path).insert(name.size(), is_built_in && is_stored ? "_raw" : kConflictSuffix));
+    }
+    if (field.type == FieldType::kString && field.value.size() >= kEscapeChunkBytes) {
+      append_string(texts.emplace_front(), field.value);
+      field = {field.path, texts.front(), FieldType::kJson};
+    } else if (field.type == FieldType::kJson && std::ranges::any_of(field.value, is_control_character)) {
+      // This is white space, which the gateway would take for a deferred escape.
+      std::ranges::replace_if(texts.emplace_front(field.value), is_control_character, ' ');
+      field.value = texts.front();
     }
     fields.push_back(field);
   }
@@ -62,14 +92,14 @@ void append_native_line(std::string& output, const LogLine& line, const LineKey&
     if (!value.empty() || name == kMessageLabel) append_member(output, name, value);
   }
   append_field_members(output, fields);
-  if (format == LineFormat::kNativeWithProvenance) {
+  if (format_ == LineFormat::kNativeWithProvenance) {
     fmt::format_to(std::back_inserter(output), R"(,"_shard":{},"_block":{})", key.shard, key.block);
   }
   output.push_back('}');
 }
 
 // Appends an object of the labels with the given origin, or of all labels, sorted by name.
-void append_loki_labels(std::string& output, const LogLine& line, std::optional<Origin> origin) {
+void LineRenderer::append_loki_labels(std::string& output, const LogLine& line, std::optional<Origin> origin) const {
   absl::InlinedVector<Label, 16> labels;
   if (!line.get_service().empty()) labels.push_back({kServiceAliasLabel, line.get_service(), Origin::kStream});
   if (!line.get_level().empty()) {
@@ -89,10 +119,10 @@ void append_loki_labels(std::string& output, const LogLine& line, std::optional<
   output.push_back('}');
 }
 
-void append_loki_entry(std::string& output, const LogLine& line, LineFormat format) {
+void LineRenderer::append_loki_entry(std::string& output, const LogLine& line) const {
   fmt::format_to(std::back_inserter(output), R"(["{}",)", line.get_timestamp_ns());
-  append_json_string(output, line.get_message());
-  if (format == LineFormat::kLokiCategorized) {
+  append_string(output, line.get_message());
+  if (format_ == LineFormat::kLokiCategorized) {
     output.append(R"(,{"structuredMetadata":)");
     append_loki_labels(output, line, Origin::kField);
     if (std::ranges::count(line.get_labels(), Origin::kStage, &Label::origin) > 0) {
@@ -104,19 +134,17 @@ void append_loki_entry(std::string& output, const LogLine& line, LineFormat form
   output.push_back(']');
 }
 
-}  // namespace
-
-void append_line_text(std::string& output, const LogLine& line, const LineKey& key, LineFormat format) {
-  if (format == LineFormat::kLoki || format == LineFormat::kLokiCategorized) {
-    append_loki_entry(output, line, format);
+void LineRenderer::append_text(std::string& output, const LogLine& line, const LineKey& key) const {
+  if (format_ == LineFormat::kLoki || format_ == LineFormat::kLokiCategorized) {
+    append_loki_entry(output, line);
   } else {
-    append_native_line(output, line, key, format);
+    append_native_line(output, line, key);
   }
 }
 
-void append_line_stream(std::string& output, const LogLine& line, LineFormat format) {
-  if (format == LineFormat::kLoki) append_loki_labels(output, line, std::nullopt);
-  if (format == LineFormat::kLokiCategorized) append_loki_labels(output, line, Origin::kStream);
+void LineRenderer::append_stream(std::string& output, const LogLine& line) const {
+  if (format_ == LineFormat::kLoki) append_loki_labels(output, line, std::nullopt);
+  if (format_ == LineFormat::kLokiCategorized) append_loki_labels(output, line, Origin::kStream);
 }
 
 }  // namespace wintrail

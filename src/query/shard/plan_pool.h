@@ -9,6 +9,7 @@
 
 #include "query/pipeline/scan_plan.h"
 #include "query/pipeline/scan_query.h"
+#include "query/shard/scan_job.h"
 
 namespace wintrail {
 
@@ -17,27 +18,17 @@ class PlanPool {
   // Returns its plan to the pool when destroyed.
   using Lease = std::unique_ptr<const ScanPlan, std::function<void(const ScanPlan*)>>;
 
-  explicit PlanPool(logql::LogQuery query) : query_(std::move(query)) {}
-  // Throws what make_scan_plan throws.
-  Lease lease_plan() {
-    std::unique_ptr<const ScanPlan> plan = take_idle_plan();
-    if (!plan) plan = std::make_unique<const ScanPlan>(make_scan_plan(query_));
-    return {plan.release(), [this](const ScanPlan* returned) {
-              const std::scoped_lock lock(mutex_);
-              idle_plans_.emplace_back(returned);
-            }};
-  }
+  // Throws what make_scan_plan throws. The plans' services include those that hold rows of their aliases.
+  PlanPool(Slice& slice, logql::LogQuery query);
+
+  Lease lease_plan();
+  const std::optional<std::vector<std::string>>& get_services() const { return services_; }
 
  private:
-  std::unique_ptr<const ScanPlan> take_idle_plan() {
-    const std::scoped_lock lock(mutex_);
-    if (idle_plans_.empty()) return nullptr;
-    std::unique_ptr<const ScanPlan> plan = std::move(idle_plans_.back());
-    idle_plans_.pop_back();
-    return plan;
-  }
+  std::unique_ptr<const ScanPlan> take_idle_plan();
 
   logql::LogQuery query_;
+  std::optional<std::vector<std::string>> services_;
   std::mutex mutex_;
   std::vector<std::unique_ptr<const ScanPlan>> idle_plans_;
 };

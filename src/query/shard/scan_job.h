@@ -3,7 +3,9 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <optional>
+#include <set>
 
 #include "io/runtime.h"
 #include "part/reader.h"
@@ -40,6 +42,15 @@ struct ScanContext {
   QueryMemory memory;
   std::string tenant;
   std::atomic<bool> is_cancelled = false;
+  // For the reply. Only a slice that runs alone changes it.
+  std::set<std::string> aliased_services;
+  std::mutex statistics_mutex;
+  ScanStatistics statistics;
+
+  // For work within a step that a query or a row can make long.
+  void check_cancellation() const {
+    if (is_cancelled.load(std::memory_order_relaxed)) throw_failure(ErrorCode::kCancelled, "the query was cancelled");
+  }
 };
 
 // One turn on a worker thread. It ends when its estimated cost or its thread's CPU time reaches `length`. A simulation
@@ -51,10 +62,11 @@ struct Slice {
   const TimePoint start_time = runtime.get_time();
   const Duration start_cpu_time = runtime.get_thread_cpu_time();
   int64_t remaining_ns = length.count();
-  uint64_t scanned_row_count = 0;
+  uint64_t scanned_row_count = 0;  // Of decoded granules, whatever their tenants.
+  ScanStatistics statistics;
   // The part to blame if a read fails.
   std::optional<PartId> current_part;
-  // What GranuleScanner::keep_granule has kept decoded on this thread.
+  // What OpenGranule::keep_decoded_columns has kept decoded on this thread.
   std::shared_ptr<const PartReader> kept_part;
   const Granule* kept_granule = nullptr;
 
@@ -76,11 +88,11 @@ class ScanJob {
   // Several threads may call this at a time.
   virtual bool run_steps(Slice& slice) = 0;
   // Called alone, once every step of the phase has finished. Returns the encoded result, or starts another phase.
-  virtual std::optional<SharedBytes> finish_phase() = 0;
+  virtual std::optional<SharedBytes> finish_phase(Slice& slice) = 0;
 };
 
-// `context` must outlive the job.
-std::unique_ptr<ScanJob> make_log_job(ScanContext& context, LogScan scan);
-std::unique_ptr<ScanJob> make_count_job(ScanContext& context, CountScan scan);
+// The context of `slice` must outlive the job.
+std::unique_ptr<ScanJob> make_log_job(Slice& slice, LogScan scan);
+std::unique_ptr<ScanJob> make_count_job(Slice& slice, CountScan scan);
 
 }  // namespace wintrail

@@ -44,6 +44,8 @@ class ShardServer::Execution {
   SliceOutcome run_slice(Duration length, bool is_alone) {
     Slice slice{context, runtime_, length};
     const Result<bool> has_more = capture_failure([&] { return is_alone ? run_jobs(slice) : job_->run_steps(slice); });
+    const std::scoped_lock lock(context.statistics_mutex);
+    context.statistics += slice.statistics;
     if (!has_more)
       return {false, slice.scanned_row_count, has_more.get_error(), slice.current_part, slice.get_cpu_time()};
     return {*has_more, slice.scanned_row_count, {}, {}, slice.get_cpu_time()};
@@ -61,11 +63,11 @@ class ShardServer::Execution {
     while (!is_finished()) {
       if (!job_) {
         job_ = results.size() < request_.count_scans.size()
-                   ? make_count_job(context, request_.count_scans[results.size()])
-                   : make_log_job(context, *request_.log_scan);
+                   ? make_count_job(slice, request_.count_scans[results.size()])
+                   : make_log_job(slice, *request_.log_scan);
       }
       if (job_->run_steps(slice)) return true;
-      if (std::optional<SharedBytes> result = job_->finish_phase()) {
+      if (std::optional<SharedBytes> result = job_->finish_phase(slice)) {
         results.push_back(std::move(*result));
         job_.reset();
       }
@@ -110,8 +112,12 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
   const auto execution = std::make_shared<Execution>(context_, caches_, *snapshot, std::move(request));
   const absl::Cleanup stop_workers = [&execution] { execution->context.is_cancelled = true; };
   if (const Status status = co_await run_slices(execution, progress, deadline); !status) co_return status.get_error();
-  co_return ShardQueryReply{(*snapshot)->position, (*snapshot)->blocks.last, context_.runtime.get_time() - start,
-                            std::move(execution->results)};
+  co_return ShardQueryReply{(*snapshot)->position,
+                            (*snapshot)->blocks.last,
+                            context_.runtime.get_time() - start,
+                            std::move(execution->results),
+                            execution->context.statistics,
+                            {execution->context.aliased_services.begin(), execution->context.aliased_services.end()}};
 }
 
 Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, ShardProgressReply& progress,

@@ -20,6 +20,7 @@ constexpr uint64_t kMatchEntryCostNs = 15;
 constexpr uint64_t kSumEntryCostNs = 1;
 
 std::vector<TemplateMatch> match_filter(const MessagePredicate& filter, const TemplateDictionary& dictionary) {
+  if (filter.searches_fields()) return {dictionary.get_entry_count(), TemplateMatch::kDependsOnVariables};
   const bool has_substrings = !filter.get_substrings().empty();
   std::vector<TemplateMatch> matches(dictionary.get_entry_count(),
                                      has_substrings ? TemplateMatch::kNever : TemplateMatch::kDependsOnVariables);
@@ -40,8 +41,9 @@ std::vector<TemplateMatch> match_filter(const MessagePredicate& filter, const Te
 
 bool TemplateScanner::is_useful() const {
   return slice_.context.caches->templates.is_enabled() &&
-         std::ranges::any_of(scanner_.get_plan().message_filters,
-                             [](const MessagePredicate& filter) { return !filter.get_substrings().empty(); });
+         std::ranges::any_of(scanner_.get_plan().message_filters, [](const MessagePredicate& filter) {
+           return !filter.get_substrings().empty() && !filter.searches_fields();
+         });
 }
 
 GranuleGroup TemplateScanner::find_first_group(std::span<const GranuleMatch> matches) const {
@@ -52,7 +54,8 @@ GranuleGroup TemplateScanner::find_first_group(std::span<const GranuleMatch> mat
   size_t count = 1;
   for (; count < max_count; ++count) {
     const Granule& next = *matches[count].granule;
-    if (next.index != first.index + count || next.runs.size() > 1 || next.runs[0].service != first.runs[0].service)
+    if (next.index != first.index + count || next.segment_index != first.segment_index || next.runs.size() > 1 ||
+        next.runs[0].service != first.runs[0].service)
       break;
   }
   return matches.first(count);
@@ -67,11 +70,15 @@ std::optional<std::vector<LevelRowCount>> TemplateScanner::count_group_rows(cons
                                                                             GranuleGroup group) {
   const Granule& first = *group.front().granule;
   std::vector<LevelRowCount> level_counts;
+  const auto is_in_index = [&](const GranuleMatch& match) {
+    return scanner_.are_filters_in_index(part, match.granule->traits);
+  };
+  if (!std::ranges::all_of(group, is_in_index)) return std::nullopt;
   if (!scanner_.accepts_service(first.runs[0].service)) return level_counts;
   const auto open_granule = [&](uint32_t index) -> GranuleReader& {
     scanner_.open_granule(part, group[index], {});
     slice_.add_cost(kBuildRowCostNs * group[index].granule->row_count);
-    return scanner_.get_reader();
+    return scanner_.get_granule().get_reader();
   };
   const auto summary = slice_.context.caches->templates.load_summary({part.logged.id, first.index, group.size()},
                                                                      first.runs[0].service, open_granule);
@@ -104,8 +111,11 @@ void TemplateScanner::match_entries(const std::shared_ptr<TemplateCache::SharedD
   }
   entry_classes_.clear();
   for (const uint32_t level : entries.get_entry_levels()) entry_classes_.push_back(level_classes[level]);
+  const std::vector<uint32_t> empty_entries = entries.find_empty_entries();
   for (const MessagePredicate& filter : scanner_.get_plan().message_filters) {
-    const std::vector<TemplateMatch> matches = match_filter(filter, entries);
+    std::vector<TemplateMatch> matches = match_filter(filter, entries);
+    // The text of a row without a message may be derived from its fields.
+    for (const uint32_t entry : empty_entries) matches[entry] = TemplateMatch::kDependsOnVariables;
     for (size_t entry = 0; entry < matches.size(); ++entry) {
       if (matches[entry] == TemplateMatch::kAlways) continue;
       entry_classes_[entry] =

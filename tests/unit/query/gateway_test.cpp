@@ -258,7 +258,8 @@ TEST(LimitTest, LargePageTakesSeveralReplies) {
     ASSERT_EQ(page.lines[index].key.timestamp_ns, kRowCount - 1 - index);
     ASSERT_GT(page.lines[index].text.size(), 30'000);
   }
-  EXPECT_EQ(cluster.get_node(0).context.statistics.shard_query_count, TestCluster::kShardCount + 2);
+  // After the first round, the remaining 42 MB take one reply for each QueryOptions::page_bytes.
+  EXPECT_EQ(cluster.get_node(0).context.statistics.shard_query_count, TestCluster::kShardCount + 11);
 }
 
 TEST(LimitTest, EachLimitIsNamed) {

@@ -33,9 +33,9 @@ std::string render_line(std::string_view stages, const TestRow& row, LineFormat 
   visit_as_row(row, [&](const Row& view) {
     LogLine line;
     line.load_row(view);
-    if (!plan.run_stages(line, plan.line_stages.size())) return;
-    append_line_stream(text, line, format);
-    append_line_text(text, line, {}, format);
+    if (!plan.run_all_stages(line)) return;
+    LineRenderer(format, false).append_stream(text, line);
+    LineRenderer(format, false).append_text(text, line, {});
   });
   RE2::Replace(&text, R"(^\{"timestamp":"[^"]*",(.*)\}$)", R"(\1)");
   return text.empty() ? "discarded" : text;

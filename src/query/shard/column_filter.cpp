@@ -1,0 +1,150 @@
+#include "query/shard/column_filter.h"
+
+#include <array>
+#include <cmath>
+#include <cstring>
+
+#include "query/logql/literals.h"
+#include "query/shard/label_reader.h"
+
+namespace wintrail {
+namespace {
+
+using FilterKind = logql::LabelFilter::Kind;
+
+constexpr uint64_t kValueCostNs = 30;
+// A dictionary of this size is evaluated only for the values of rows that are still candidates.
+constexpr size_t kMinLazyValueCount = 128;
+
+Verdict make_verdict(bool is_accepted) { return is_accepted ? Verdict::kAccepted : Verdict::kRejected; }
+
+Verdicts simplify_verdicts(const OpenGranule& granule, Verdicts verdicts) {
+  const RowRange entries = granule.get_defined_entries(verdicts);
+  const Verdict* first = &verdicts.values[entries.first];
+  return std::memcmp(first, first + 1, entries.size() - 1) == 0 ? make_uniform_verdicts(*first) : verdicts;
+}
+
+Verdict evaluate_value(const ColumnFilter& filter, std::string_view value) {
+  if (value == kUndecidedValue) return Verdict::kUndecided;
+  if (!filter.predicate) {
+    if (value.empty()) return Verdict::kRejected;
+    return logql::parse_label_value(filter.kind, value) ? Verdict::kAccepted : Verdict::kUndecided;
+  }
+  if (!filter.predicate->matches_value(value)) return Verdict::kRejected;
+  return filter.predicate->is_invalid_value(value) ? Verdict::kUndecided : Verdict::kAccepted;
+}
+
+std::optional<Verdicts> evaluate_stored_numbers(OpenGranule& granule, const ColumnFilter& filter,
+                                                const ColumnKey& key) {
+  const std::optional<NumberColumn> column = granule.get_reader().read_number_column(key);
+  if (!column) return std::nullopt;
+  const EntryValues<double> numbers{column->entry_kind, column->numbers};
+  if (!filter.predicate)
+    return granule.map_entries(numbers, [](double number) { return make_verdict(!std::isnan(number)); });
+  return granule.map_entries(numbers, [&](double number) {
+    return make_verdict(!std::isnan(number) && filter.predicate->matches_number(number));
+  });
+}
+
+std::optional<Verdicts> evaluate_stored_matches(OpenGranule& granule, const ColumnFilter& filter,
+                                                const ColumnKey& key) {
+  const std::string& value = *filter.compared_value;
+  const std::optional<MatchColumn> column = granule.get_reader().match_column(key, value);
+  if (!column) return std::nullopt;
+  const Verdict absent = evaluate_value(filter, "");
+  const Verdict equal = evaluate_value(filter, value);
+  const Verdict different = value.empty() ? evaluate_value(filter, "different") : absent;
+  return granule.map_entries(EntryValues<ValueMatch>{column->entry_kind, column->matches}, [=](ValueMatch match) {
+    return match == ValueMatch::kEqual ? equal : match == ValueMatch::kAbsent ? absent : different;
+  });
+}
+
+// The result is arbitrary for the rows that `previous` rejects.
+Verdicts evaluate_dictionary(OpenGranule& granule, const ColumnFilter& filter, const LabelColumn& column,
+                             Verdicts previous) {
+  const std::span verdicts = granule.allocate_array<Verdict>(column.values.size());
+  const RowRange rows = granule.get_rows();
+  const bool is_lazy =
+      verdicts.size() >= kMinLazyValueCount &&
+      (rows.size() < granule.get_index().row_count / 2 || (previous.scope && verdicts.size() * 8 >= rows.size()));
+  std::ranges::fill(verdicts, is_lazy ? Verdict::kRejected : Verdict::kUndecided);
+  if (is_lazy) {
+    const std::span codes = granule.expand_entries(column.codes, EntryKind::kRow);
+    const std::span candidates = granule.expand_entries(previous, EntryKind::kRow);
+    for (uint32_t row = rows.first; row < rows.end; ++row) {
+      if (candidates[row] != Verdict::kRejected) verdicts[codes[row]] = Verdict::kUndecided;
+    }
+  }
+  Slice& slice = granule.get_slice();
+  for (size_t code = 0; code < verdicts.size(); ++code) {
+    if (verdicts[code] == Verdict::kRejected) continue;
+    slice.context.check_cancellation();
+    slice.add_cost(kValueCostNs);
+    verdicts[code] = evaluate_value(filter, column.values[code]);
+  }
+  if (std::ranges::count(verdicts, verdicts[0]) == std::ssize(verdicts)) return make_uniform_verdicts(verdicts[0]);
+  return granule.map_entries(column.codes, [values = verdicts.data()](uint32_t code) { return values[code]; });
+}
+
+Verdicts evaluate_leaf(OpenGranule& granule, const ColumnFilter& filter, Verdicts previous) {
+  LabelReader label(granule, filter.label);
+  std::optional<Verdicts> verdicts;
+  if (const ColumnKey* key = label.find_only_key()) {
+    if (filter.kind == FilterKind::kNumber) verdicts = evaluate_stored_numbers(granule, filter, *key);
+    if (filter.compared_value) verdicts = evaluate_stored_matches(granule, filter, *key);
+  }
+  return verdicts ? *verdicts : evaluate_dictionary(granule, filter, label.read_column(), previous);
+}
+
+// An undecided operand may set an error, whatever the other operands give.
+Verdict conjoin_operands(Verdict left, Verdict right) {
+  return left == Verdict::kUndecided || right == Verdict::kUndecided ? Verdict::kUndecided : std::min(left, right);
+}
+
+Verdicts evaluate_filter(OpenGranule& granule, const ColumnFilter& filter, Verdicts previous) {
+  if (filter.operands.empty()) return simplify_verdicts(granule, evaluate_leaf(granule, filter, previous));
+  const bool is_conjunction = filter.kind == FilterKind::kAnd;
+  Verdicts verdicts = make_uniform_verdicts(make_verdict(is_conjunction));
+  for (const ColumnFilter& operand : filter.operands) {
+    verdicts = granule.combine_entries(verdicts, evaluate_filter(granule, operand, previous),
+                                       [is_conjunction](Verdict left, Verdict right) {
+                                         if (is_conjunction) return conjoin_operands(left, right);
+                                         return left == Verdict::kRejected ? right : left;
+                                       });
+  }
+  return simplify_verdicts(granule, verdicts);
+}
+
+}  // namespace
+
+Verdicts make_uniform_verdicts(Verdict verdict) {
+  static constexpr std::array kVerdicts = {Verdict::kRejected, Verdict::kUndecided, Verdict::kAccepted};
+  return {{}, {&kVerdicts[static_cast<size_t>(verdict)], 1}};
+}
+
+Verdicts apply_column_filter(OpenGranule& granule, const ColumnFilter& filter, Verdicts previous) {
+  if (is_uniformly(previous, Verdict::kRejected)) return previous;
+  granule.get_slice().context.check_cancellation();
+  const Verdicts verdicts = evaluate_filter(granule, filter, previous);
+  if (is_uniformly(previous, Verdict::kAccepted)) return verdicts;
+  const auto conjoin = [reads_error = filter.reads_error](Verdict before, Verdict verdict) {
+    return reads_error && before == Verdict::kUndecided ? before : std::min(before, verdict);
+  };
+  return simplify_verdicts(granule, granule.combine_entries(previous, verdicts, conjoin));
+}
+
+EntryValues<double> read_samples(OpenGranule& granule, const ColumnFilter& unwrap) {
+  LabelReader label(granule, unwrap.label);
+  if (const ColumnKey* key = label.find_only_key(); key != nullptr && unwrap.kind == FilterKind::kNumber) {
+    if (const auto column = granule.get_reader().read_number_column(*key)) return {column->entry_kind, column->numbers};
+  }
+  const LabelColumn column = label.read_column();
+  const std::span samples = granule.allocate_array<double>(column.values.size());
+  const logql::UnwrapStage stage{.conversion = unwrap.kind};
+  std::ranges::transform(column.values, samples.begin(),
+                         [&](std::string_view value) { return logql::convert_sample(stage, value).value_or(0); });
+  granule.get_slice().add_cost(kValueCostNs * samples.size());
+  return granule.map_entries(column.codes, [&](uint32_t code) { return samples[code]; });
+}
+
+}  // namespace wintrail

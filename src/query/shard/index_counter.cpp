@@ -1,0 +1,223 @@
+#include "query/shard/index_counter.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "part/service_key.h"
+
+namespace wintrail {
+namespace {
+
+constexpr uint64_t kCacheHitCostNs = 300;
+constexpr uint64_t kHistogramEntryCostNs = 20;
+// About a tenth of a full granule.
+constexpr uint32_t kMaxCachedTimestampCount = 1024;
+
+// Sums of at most 255 fit a byte, which lets the compiler count a whole vector of bytes in two instructions.
+uint32_t count_equal_bytes(std::span<const uint8_t> bytes, uint8_t value) {
+  constexpr size_t kChunkSize = 224;
+  uint32_t count = 0;
+  for (size_t offset = 0; offset < bytes.size(); offset += kChunkSize) {
+    uint8_t chunk_count = 0;
+    for (const uint8_t byte : bytes.subspan(offset, std::min(kChunkSize, bytes.size() - offset)))
+      chunk_count += byte == value ? 1 : 0;
+    count += chunk_count;
+  }
+  return count;
+}
+
+// Returns the timestamps in a slot of TimeHistogram that a row of the part can have.
+TimeRange get_slot_range(int64_t time_slot, const PartSummary& part) {
+  constexpr __int128 kSecondNs = 1'000'000'000;
+  const auto clamp_time = [&](__int128 time_ns) {
+    return static_cast<int64_t>(std::clamp<__int128>(time_ns, part.min_timestamp_ns, part.max_timestamp_ns));
+  };
+  const __int128 second_ns = (time_slot >> 1) * kSecondNs;
+  if (time_slot % 2 == 0) return {clamp_time(second_ns), clamp_time(second_ns)};
+  return {clamp_time(second_ns + 1), clamp_time(second_ns + kSecondNs - 1)};
+}
+
+}  // namespace
+
+IndexCounter::IndexCounter(const CountScan& scan, GranuleScanner& scanner, SeriesGrouper& grouper, SeriesWriter& writer,
+                           std::optional<BatchKey> query_hash)
+    : scan_(scan),
+      plan_(scanner.get_plan()),
+      scanner_(scanner),
+      granule_(scanner.get_granule()),
+      slice_(granule_.get_slice()),
+      grouper_(grouper),
+      writer_(writer) {
+  // The start of a window cuts a run of nearly every service, and cuts the same runs again as the window slides.
+  if (!groups_by_level_ && !plan_.level_filters.empty() && !plan_.services &&
+      writer.enter_only_bucket(scan.time_range.min_ns, scan.time_range.max_ns)) {
+    timestamp_cache_hash_ = query_hash;
+  }
+}
+
+bool IndexCounter::is_count_in_index(const ScannedPart& part, const RowTraits& traits) const {
+  return !scan_.counts_bytes && scan_.accumulation == Accumulation::kCount && grouper_.is_in_index(part, traits);
+}
+
+bool IndexCounter::count_from_histogram(const ScannedPart& part) {
+  if (groups_by_service_ || !plan_.service_filters.empty() || !plan_.column_filters.empty() ||
+      !plan_.message_filters.empty()) {
+    return false;
+  }
+  slice_.current_part = part.logged.id;
+  const RowTraits traits = part.reader->load_traits();
+  if (!is_count_in_index(part, traits) || !scanner_.are_filters_in_index(part, traits)) return false;
+  const std::shared_ptr<const TimeHistogram> histogram = part.reader->load_time_histogram(slice_.context.tenant);
+  if (!histogram) return false;
+
+  struct LevelBucket {
+    const std::string* level_key;
+    int64_t timestamp_ns;
+    uint64_t row_count;
+  };
+  std::vector<LevelBucket> cells;
+  for (const auto& [key, counts] : *histogram) {
+    if (get_key_tenant(key) != slice_.context.tenant || !scanner_.accepts_level_name(get_key_service(key))) continue;
+    slice_.add_cost(kHistogramEntryCostNs * counts.size());
+    for (const auto& [time_slot, row_count] : counts) {
+      const TimeRange times = get_slot_range(time_slot, part.logged.summary);
+      if (!scan_.time_range.overlaps(times.min_ns, times.max_ns)) continue;
+      if (!writer_.enter_only_bucket(times.min_ns, times.max_ns)) return false;
+      const int64_t bucket_start_ns = writer_.get_bucket().min_ns;
+      if (cells.empty() || cells.back().level_key != &key || cells.back().timestamp_ns != bucket_start_ns) {
+        cells.push_back({&key, bucket_start_ns, 0});
+      }
+      cells.back().row_count += row_count;
+    }
+  }
+  for (const std::string* level_key = nullptr; const LevelBucket& cell : cells) {
+    if (std::exchange(level_key, cell.level_key) != cell.level_key) writer_.reset_groups(1);
+    writer_.enter_bucket(cell.timestamp_ns);
+    writer_.add_count(
+        0, [&]() -> auto& { return grouper_.make_index_key({}, get_key_service(*level_key)); }, cell.row_count);
+    slice_.statistics += {.scanned_line_count = cell.row_count, .matched_line_count = cell.row_count};
+  }
+  return true;
+}
+
+bool IndexCounter::count_from_templates(const ScannedPart& part, GranuleGroup group) {
+  if (!templates_.accepts_group(group, scan_.time_range)) return false;
+  const Granule& first = *group.front().granule;
+  const auto level_counts = templates_.count_group_rows(part, group);
+  if (!level_counts) return false;
+  const auto is_in_index = [&](const GranuleMatch& match) { return is_count_in_index(part, match.granule->traits); };
+  if (!level_counts->empty() &&
+      (!plan_.column_filters.empty() || !std::ranges::all_of(group, is_in_index) ||
+       !writer_.enter_only_bucket(first.min_timestamp_ns, group.back().granule->max_timestamp_ns))) {
+    return false;
+  }
+  for (const LevelRowCount& count : *level_counts) {
+    writer_.reset_groups(1);
+    writer_.add_count(
+        0, [&]() -> auto& { return grouper_.make_index_key(first.runs[0].service, count.level); }, count.row_count);
+    slice_.statistics.matched_line_count += count.row_count;
+  }
+  for (const GranuleMatch& match : group) slice_.statistics.scanned_line_count += match.granule->row_count;
+  return true;
+}
+
+void IndexCounter::count_open_granule() {
+  writer_.reset_groups(granule_.get_index().levels.size());
+  if (timestamp_cache_hash_ && count_from_accepted_timestamps()) return;
+  for (const ServiceRun* run : scanner_.get_runs()) count_run(*run);
+}
+
+void IndexCounter::enter_run() {
+  if (groups_by_service_) writer_.reset_groups(granule_.get_index().levels.size());
+}
+
+void IndexCounter::add_level_count(const ServiceRun& run, uint32_t level_index, uint64_t row_count) {
+  if (row_count == 0) return;
+  const auto make_key = [&]() -> auto& {
+    return grouper_.make_index_key(run.service, granule_.get_index().levels[level_index]);
+  };
+  writer_.add_count(groups_by_level_ ? level_index : 0, make_key, row_count);
+  slice_.statistics.matched_line_count += row_count;
+}
+
+uint32_t IndexCounter::count_accepted_rows(const ServiceRun& run) const {
+  uint32_t count = 0;
+  for (const auto [level, row_count] : run.level_counts) count += scanner_.accepts_level(level) ? row_count : 0;
+  return count;
+}
+
+std::string IndexCounter::read_accepted_timestamps() {
+  const std::span<const int64_t> timestamps = granule_.read_timestamps();
+  const std::span<const uint8_t> levels = granule_.get_reader().read_level_indexes();
+  std::string accepted;
+  for (size_t row = 0; row < levels.size(); ++row) {
+    if (scanner_.accepts_level(levels[row]))
+      accepted.append(reinterpret_cast<const char*>(&timestamps[row]), sizeof(int64_t));
+  }
+  return accepted;
+}
+
+bool IndexCounter::count_from_accepted_timestamps() {
+  const TimeRange& range = scan_.time_range;
+  const auto is_cut = [&](const ServiceRun* run) {
+    return !range.contains(run->min_timestamp_ns, run->max_timestamp_ns);
+  };
+  if (std::ranges::none_of(scanner_.get_runs(), is_cut)) return false;
+  const Granule& granule = granule_.get_index();
+  uint32_t accepted_count = 0;
+  for (const ServiceRun& run : granule.runs) accepted_count += count_accepted_rows(run);
+  if (accepted_count > kMaxCachedTimestampCount) return false;
+  CountCache& cache = slice_.context.caches->counts;
+  const CountCache::Key key{*timestamp_cache_hash_, granule_.get_part().logged.id, granule.index,
+                            CountCache::kAcceptedTimestamps};
+  std::optional<std::string> cached = cache.find_value(key);
+  if (!cached) cache.insert_value(key, cached.emplace(read_accepted_timestamps()));
+  if (cached->size() != accepted_count * sizeof(int64_t)) {
+    throw_failure(ErrorCode::kCorrupt, "the levels of granule {} disagree with the index", granule.index);
+  }
+  std::array<int64_t, kMaxCachedTimestampCount> timestamps;
+  std::memcpy(timestamps.data(), cached->data(), cached->size());
+  slice_.add_cost(kCacheHitCostNs + accepted_count);
+
+  writer_.enter_bucket(range.min_ns);
+  std::span<const int64_t> remaining(timestamps);
+  const ServiceRun* next_run = granule.runs.data();
+  for (const ServiceRun* run : scanner_.get_runs()) {
+    for (; next_run != run; ++next_run) remaining = remaining.subspan(count_accepted_rows(*next_run));
+    const std::span times = remaining.first(count_accepted_rows(*run));
+    enter_run();
+    add_level_count(*run, 0,
+                    std::ranges::upper_bound(times, range.max_ns) - std::ranges::lower_bound(times, range.min_ns));
+  }
+  return true;
+}
+
+void IndexCounter::count_run(const ServiceRun& run) {
+  enter_run();
+  if (writer_.enter_only_bucket(run.min_timestamp_ns, run.max_timestamp_ns)) {
+    if (!groups_by_level_) return add_level_count(run, 0, count_accepted_rows(run));
+    for (const auto [level, row_count] : run.level_counts) {
+      if (scanner_.accepts_level(level)) add_level_count(run, level, row_count);
+    }
+    return;
+  }
+  const int64_t* timestamps = granule_.read_timestamps().data();
+  for (RowRange rows = scanner_.find_rows_in_time_range(run); rows.first < rows.end;) {
+    writer_.enter_bucket(timestamps[rows.first]);
+    const uint32_t end =
+        std::upper_bound(timestamps + rows.first, timestamps + rows.end, writer_.get_bucket().max_ns) - timestamps;
+    count_levels(run, {std::exchange(rows.first, end), end});
+  }
+}
+
+void IndexCounter::count_levels(const ServiceRun& run, RowRange rows) {
+  if (!groups_by_level_ && plan_.level_filters.empty()) return add_level_count(run, 0, rows.size());
+  const auto levels = granule_.get_reader().read_level_indexes().subspan(rows.first, rows.size());
+  for (const auto [level, row_count] : run.level_counts) {
+    // A granule has few levels, and one vectorised pass for each beats a histogram's dependent increments.
+    if (scanner_.accepts_level(level)) add_level_count(run, level, count_equal_bytes(levels, level));
+  }
+}
+
+}  // namespace wintrail

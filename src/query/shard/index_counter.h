@@ -1,0 +1,53 @@
+// Counts rows by service and level from a part's time histogram, from template summaries, or from the index, which
+// needs a granule's timestamps only where a bucket boundary cuts a run.
+#pragma once
+
+#include "query/shard/series_grouper.h"
+#include "query/shard/series_writer.h"
+#include "query/shard/template_scanner.h"
+
+namespace wintrail {
+
+class IndexCounter {
+ public:
+  // The arguments must outlive the counter. `query_hash` is set if the count cache applies.
+  IndexCounter(const CountScan& scan, GranuleScanner& scanner, SeriesGrouper& grouper, SeriesWriter& writer,
+               std::optional<BatchKey> query_hash);
+
+  // Each of these two counts all of its rows and returns true, or counts nothing if it cannot decide the result.
+  bool count_from_histogram(const ScannedPart& part);
+  bool count_from_templates(const ScannedPart& part, GranuleGroup group);
+  GranuleGroup find_first_group(std::span<const GranuleMatch> matches) const {
+    return templates_.find_first_group(matches);
+  }
+
+  // True if a row of `part` that has `traits` and passes the filters counts as 1 in the series of its service and
+  // level.
+  bool is_count_in_index(const ScannedPart& part, const RowTraits& traits) const;
+  // For an open granule of which that holds, and of which only the index rejects rows.
+  void count_open_granule();
+
+ private:
+  // Counts the open granule from its cached CountCache::kAcceptedTimestamps and returns true, if that is worthwhile.
+  bool count_from_accepted_timestamps();
+  uint32_t count_accepted_rows(const ServiceRun& run) const;
+  std::string read_accepted_timestamps();
+  void count_run(const ServiceRun& run);
+  void count_levels(const ServiceRun& run, RowRange rows);
+  void enter_run();
+  void add_level_count(const ServiceRun& run, uint32_t level_index, uint64_t row_count);
+
+  const CountScan& scan_;
+  const ScanPlan& plan_;
+  GranuleScanner& scanner_;
+  OpenGranule& granule_;
+  Slice& slice_;
+  SeriesGrouper& grouper_;
+  SeriesWriter& writer_;
+  TemplateScanner templates_{scanner_, slice_};
+  const bool groups_by_service_ = grouper_.reads_source(LabelSource::kService);
+  const bool groups_by_level_ = grouper_.reads_source(LabelSource::kLevel);
+  std::optional<BatchKey> timestamp_cache_hash_;  // Set if accepted timestamps are cached.
+};
+
+}  // namespace wintrail

@@ -1,0 +1,304 @@
+#include "query/shard/line_search.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "part/service_key.h"
+#include "query/shard/tied_rows.h"
+
+namespace wintrail {
+namespace {
+
+// The granules of this many of the newest blocks are cached. They fill the default capacity at the floor load.
+constexpr uint64_t kCachedBlockCount = 4;
+
+// A search that has read this many granules without a match consults template summaries. Building one costs
+// more than most searches do.
+constexpr uint64_t kMinFailedGranuleCount = 32;
+
+// Returns how many of `matches`, from the first, have one run with the same service and the same single timestamp.
+size_t count_tied_granules(std::span<const GranuleMatch> matches) {
+  const ServiceRun& first = matches[0].runs[0];
+  const auto is_tied = [&](const GranuleMatch& match) {
+    return match.runs.size() == 1 && match.runs[0].max_timestamp_ns == first.min_timestamp_ns &&
+           match.runs[0].min_timestamp_ns == first.min_timestamp_ns && match.runs[0].service == first.service;
+  };
+  return std::ranges::find_if_not(matches, is_tied) - matches.begin();
+}
+
+}  // namespace
+
+template <class Bounded>
+LineSearch::Rank LineSearch::get_best_rank(const Bounded& rows, const LoggedPart& part) const {
+  return scan_.is_forward ? make_rank(rows.min_timestamp_ns, part.blocks.first, 0)
+                          : make_rank(rows.max_timestamp_ns, part.blocks.last, UINT64_MAX);
+}
+
+// In the direction of the scan.
+uint32_t LineSearch::get_first_row(std::span<const ServiceRun> runs) const {
+  return scan_.is_forward ? runs.front().first_row : runs.back().first_row + runs.back().row_count - 1;
+}
+
+uint32_t LineSearch::get_last_row(std::span<const ServiceRun> runs) const {
+  return scan_.is_forward ? runs.back().first_row + runs.back().row_count - 1 : runs.front().first_row;
+}
+
+LineSearch::LineSearch(ScanContext& context, LogScan scan) : context_(context), scan_(std::move(scan)) {
+  if (scan_.limit == 0 || (scan_.after && !start_after_cursor())) return;
+  for (const VisiblePart& visible : context.snapshot->parts) {
+    const LoggedPart& part = visible.part;
+    if (part.blocks.last < scan_.blocks.first || part.blocks.first > scan_.blocks.last ||
+        !scan_.time_range.overlaps(part.summary.min_timestamp_ns, part.summary.max_timestamp_ns)) {
+      continue;
+    }
+    const auto segments = list_time_segments(part.summary);
+    for (uint32_t index = 0; index < segments.size(); ++index) {
+      if (!scan_.time_range.overlaps(segments[index].min_timestamp_ns, segments[index].max_timestamp_ns)) continue;
+      push_candidate(
+          {.best_rank = get_best_rank(segments[index], part), .visible_part = &visible, .segment_index = index});
+    }
+  }
+}
+
+// Returns false if no timestamp can follow the cursor.
+bool LineSearch::start_after_cursor() {
+  const LineKey& cursor = *scan_.after;
+  const ShardId shard = context_.snapshot->shard;
+  int64_t first_time_rank = orient_value(cursor.timestamp_ns);
+  if (orient_value(shard.value) < orient_value(cursor.shard.value) &&
+      __builtin_add_overflow(first_time_rank, 1, &first_time_rank)) {
+    return false;
+  }
+  int64_t& first_ns = scan_.is_forward ? scan_.time_range.min_ns : scan_.time_range.max_ns;
+  first_ns = orient_value(std::max(orient_value(first_ns), first_time_rank));
+  if (shard != cursor.shard) {
+    scan_.after.reset();
+  } else if (cursor.row_number == 0) {
+    capacity_ += std::min<uint64_t>(cursor.ordinal, UINT32_MAX);
+  }
+  return true;
+}
+
+// Without a row number, rows that equal the cursor stay, because their ordinals are known only once all of them are.
+bool LineSearch::precedes_cursor(const Rank& rank, std::string_view service_key) const {
+  const std::optional<LineKey>& cursor = scan_.after;
+  if (!cursor || orient_value(rank.time) != cursor->timestamp_ns) return false;
+  const auto order = std::pair(orient_value(rank.block), get_key_service(service_key)) <=>
+                     std::pair(cursor->block.value, std::string_view(cursor->service));
+  if (order == 0) return cursor->row_number > 0 && rank.location <= cursor_location_;
+  return scan_.is_forward == (order < 0);
+}
+
+// True if no remaining candidate can hold a row that precedes `hit`.
+bool LineSearch::is_settled(const Hit& hit) const {
+  return candidates_.empty() || hit.rank < candidates_.front().best_rank;
+}
+
+bool LineSearch::has_sufficient_hits() const {
+  const size_t sufficient_count = capacity_ - scan_.limit + scan_.sufficient_line_count;
+  return sufficient_count < capacity_ && hits_.size() >= sufficient_count &&
+         std::cmp_greater_equal(
+             std::ranges::count_if(hits_, [this](const Hit& hit) { return is_settled(hit); }), sufficient_count);
+}
+
+void LineSearch::push_candidate(Candidate candidate) {
+  candidates_.push_back(std::move(candidate));
+  std::ranges::push_heap(candidates_, std::greater(), &Candidate::best_rank);
+}
+
+void LineSearch::push_granules(const std::shared_ptr<const ScannedPart>& part, std::span<GranuleMatch> matches) {
+  const BlockRange blocks = part->logged.blocks;
+  for (GranuleMatch& match : matches) {
+    const Granule& granule = *match.granule;
+    const uint64_t last_location = make_row_location(granule.index, get_last_row(match.runs));
+    const Rank worst_rank = scan_.is_forward ? make_rank(granule.max_timestamp_ns, blocks.last, last_location)
+                                             : make_rank(granule.min_timestamp_ns, blocks.first, last_location);
+    if (precedes_cursor(worst_rank, (scan_.is_forward ? match.runs.back() : match.runs.front()).service)) continue;
+    Rank rank =
+        match.runs.size() == 1 ? get_best_rank(match.runs[0], part->logged) : get_best_rank(granule, part->logged);
+    rank.location = orient_value(make_row_location(granule.index, get_first_row(match.runs)));
+    push_candidate({Candidate::Kind::kGranule, rank, nullptr, {part, std::move(match)}});
+  }
+}
+
+bool LineSearch::run_step(GranuleScanner& scanner, TemplateScanner& templates) {
+  std::unique_lock lock(mutex_);
+  const bool is_full = !hits_.empty() && hits_.size() == capacity_;
+  const Rank worst = is_full ? hits_.front().rank : Rank{INT64_MAX, UINT64_MAX, UINT64_MAX};
+  if (candidates_.empty() || candidates_.front().best_rank > worst || has_sufficient_hits()) return false;
+  std::ranges::pop_heap(candidates_, std::greater(), &Candidate::best_rank);
+  Candidate candidate = std::move(candidates_.back());
+  candidates_.pop_back();
+  lock.unlock();
+
+  TimeRange time_range = scan_.time_range;
+  int64_t& last_ns = scan_.is_forward ? time_range.max_ns : time_range.min_ns;
+  last_ns = orient_value(std::min(orient_value(last_ns), worst.time));
+  switch (candidate.kind) {
+    case Candidate::Kind::kSegment:
+      expand_segment(*candidate.visible_part, candidate.segment_index, time_range, scanner, templates);
+      break;
+    case Candidate::Kind::kTemplateGroup:
+      expand_template_group(std::move(candidate), templates);
+      break;
+    case Candidate::Kind::kTiedGroup:
+      expand_tied_group(std::move(candidate), scanner);
+      break;
+    case Candidate::Kind::kGranule:
+      search_granule(std::move(candidate), time_range, worst, scanner);
+  }
+  return true;
+}
+
+void LineSearch::expand_segment(const VisiblePart& visible, uint32_t segment_index, TimeRange time_range,
+                                GranuleScanner& scanner, const TemplateScanner& templates) {
+  const auto part = std::make_shared<ScannedPart>(context_, visible);
+  part->uses_granule_cache = context_.caches->granules.is_enabled() &&
+                             context_.snapshot->blocks.last.value - visible.part.blocks.first.value < kCachedBlockCount;
+  std::vector<GranuleMatch> matches = scanner.find_candidate_granules(*part, time_range, segment_index);
+  if (const std::optional<LineKey>& cursor = scan_.after;
+      cursor && cursor->row_number > 0 && visible.part.blocks.contains({cursor->block, cursor->block})) {
+    const TiedRows rows(scanner.get_granule(), *part, segment_index, *cursor, scan_.is_forward);
+    const std::optional<uint64_t> location = rows.find_location(cursor->row_number);
+    if (!rows.empty()) cursor_location_ = location ? orient_value(*location) : UINT64_MAX;
+  }
+  const std::scoped_lock lock(mutex_);
+  for (std::span remaining(matches); !remaining.empty();) {
+    const size_t tied_count = count_tied_granules(remaining);
+    const bool is_tied = tied_count > 1;
+    const std::span group = remaining.first(is_tied ? tied_count : templates.find_first_group(remaining).size());
+    remaining = remaining.subspan(group.size());
+    if (!is_tied && !templates.accepts_group(group, time_range)) {
+      push_granules(part, group);
+      continue;
+    }
+    const Rank rank = get_best_rank((scan_.is_forward ? group.front() : group.back()).runs[0], visible.part);
+    if (is_tied && scan_.is_forward) std::ranges::reverse(group);
+    push_candidate({is_tied ? Candidate::Kind::kTiedGroup : Candidate::Kind::kTemplateGroup,
+                    rank,
+                    nullptr,
+                    {part},
+                    {std::move_iterator(group.begin()), std::move_iterator(group.end())}});
+  }
+}
+
+void LineSearch::expand_template_group(Candidate candidate, TemplateScanner& templates) {
+  if (failed_granule_count_ >= kMinFailedGranuleCount) {
+    const auto level_counts = templates.count_group_rows(*candidate.granule.part, candidate.group);
+    if (level_counts && level_counts->empty()) return;
+  }
+  const std::scoped_lock lock(mutex_);
+  push_granules(candidate.granule.part, candidate.group);
+}
+
+// The index does not order these granules against other rows of their timestamp, but their rows are in rank order. So
+// those before the cursor are skipped by bisection, and the first row of each bounds all that follow.
+void LineSearch::expand_tied_group(Candidate candidate, GranuleScanner& scanner) {
+  const std::shared_ptr<const ScannedPart> part = candidate.granule.part;
+  const auto read_rank = [&](const GranuleMatch& match, uint32_t row) {
+    scanner.open_granule(*part, match, {});
+    const BlockNumber block = scanner.get_granule().read_block(row);
+    scanner.get_granule().close();
+    return make_rank(match.runs[0].min_timestamp_ns, block, make_row_location(match.granule->index, row));
+  };
+  const auto has_remaining_rows = [&](const GranuleMatch& match) {
+    return !scan_.after || !precedes_cursor(read_rank(match, get_last_row(match.runs)), match.runs[0].service);
+  };
+  std::vector<GranuleMatch>& group = candidate.group;
+  if (!has_remaining_rows(group.back()))
+    group.erase(std::ranges::partition_point(group, has_remaining_rows), group.end());
+  if (group.empty()) return;
+  GranuleMatch first = std::move(group.back());
+  group.pop_back();
+  const Rank first_rank = read_rank(first, get_first_row(first.runs));
+  if (!group.empty()) candidate.best_rank = read_rank(group.back(), get_first_row(group.back().runs));
+  const std::scoped_lock lock(mutex_);
+  push_candidate({Candidate::Kind::kGranule, first_rank, nullptr, {part, std::move(first)}});
+  if (!group.empty()) push_candidate(std::move(candidate));
+}
+
+void LineSearch::search_granule(Candidate candidate, TimeRange time_range, const Rank& worst, GranuleScanner& scanner) {
+  const auto granule = std::make_shared<const ScannedGranule>(candidate.granule);
+  if (!scanner.open_granule(*granule->part, granule->match, time_range)) return;
+  const RowList& rows = scanner.select_rows(candidate.remaining_rows, scan_.blocks);
+  if (candidate.remaining_rows.size() == kAllRows.size()) scanner.record_statistics();
+  failed_granule_count_ += rows.empty() ? 1 : 0;
+  if (rows.empty()) return;
+  const std::span<const int64_t> timestamps = scanner.get_granule().read_timestamps();
+  const std::span<const ServiceRun* const> runs = scanner.get_runs();
+
+  std::vector<Hit> hits;
+  std::optional<uint32_t> next_row;  // Set if the step ends before the granule does.
+  for (size_t run_index = 0; run_index < runs.size() && !next_row; ++run_index) {
+    const ServiceRun* run = runs[scan_.is_forward ? run_index : runs.size() - 1 - run_index];
+    const auto run_begin = std::ranges::lower_bound(rows, run->first_row);
+    const auto run_end = std::lower_bound(run_begin, rows.end(), run->first_row + run->row_count);
+    // A run is in rank order, so only its first capacity_ matches can count.
+    const size_t max_hit_count = hits.size() + capacity_;
+    for (ptrdiff_t index = 0; index < run_end - run_begin && hits.size() < max_hit_count && !next_row; ++index) {
+      const uint32_t row = scan_.is_forward ? run_begin[index] : run_end[-1 - index];
+      const Rank rank = make_rank(timestamps[row], scanner.get_granule().read_block(row),
+                                  make_row_location(granule->match.granule->index, row));
+      if (rank > worst) break;
+      if (precedes_cursor(rank, run->service)) continue;
+      if (scanner.get_granule().is_step_over()) {
+        next_row = row;
+      } else if (scanner.verify_row(row)) {
+        hits.push_back({rank, nullptr, run, row});
+      }
+    }
+  }
+  // Rendering often reads only this granule.
+  if (!hits.empty()) scanner.get_granule().keep_decoded_columns();
+  const std::scoped_lock lock(mutex_);
+  keep_best_hits(hits, granule);
+  if (!next_row) return;
+  RowRange& remaining = candidate.remaining_rows;
+  remaining = scan_.is_forward ? RowRange{*next_row, remaining.end} : RowRange{remaining.first, *next_row + 1};
+  push_candidate(std::move(candidate));
+}
+
+void LineSearch::keep_best_hits(std::vector<Hit>& hits, const std::shared_ptr<const ScannedGranule>& granule) {
+  const size_t old_count = hits_.size();
+  for (Hit& hit : hits) {
+    if (hits_.size() == capacity_) {
+      if (hit.rank > hits_.front().rank) continue;
+      std::ranges::pop_heap(hits_, {}, &Hit::rank);
+      hits_.pop_back();
+    }
+    hit.granule = granule;
+    hits_.push_back(std::move(hit));
+    std::ranges::push_heap(hits_, {}, &Hit::rank);
+  }
+  context_.memory.add_bytes((hits_.size() - old_count) * sizeof(Hit));
+}
+
+FoundLines LineSearch::take_lines() {
+  FoundLines found{.may_have_more = !candidates_.empty() || (capacity_ > 0 && hits_.size() == capacity_)};
+  std::erase_if(hits_, [this](const Hit& hit) { return !is_settled(hit); });
+  candidates_.clear();
+  std::ranges::sort(hits_, {}, &Hit::rank);
+  const std::optional<LineKey>& cursor = scan_.after;
+  // After a cursor with a row number, the ordinals continue from its own.
+  LineKey key = cursor && cursor->row_number > 0 ? *cursor : LineKey{.shard = context_.snapshot->shard};
+  key.row_number = 0;
+  for (Hit& hit : hits_) {
+    const auto identity = std::tuple(orient_value(hit.rank.time), BlockNumber(orient_value(hit.rank.block)),
+                                     get_key_service(hit.run->service));
+    key.ordinal = identity == std::tie(key.timestamp_ns, key.block, key.service) ? key.ordinal + 1 : 1;
+    std::tie(key.timestamp_ns, key.block, key.service) = identity;
+    if (cursor && identity == std::tie(cursor->timestamp_ns, cursor->block, cursor->service) &&
+        key.ordinal <= cursor->ordinal) {
+      continue;
+    }
+    if (found.lines.size() == scan_.limit) {
+      found.may_have_more = true;
+      break;
+    }
+    found.lines.push_back({key, std::move(hit.granule), hit.row});
+  }
+  hits_ = {};
+  return found;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,114 @@
+// Finds a shard's first `limit` lines. It visits parts and granules in the order of the best rank that their rows can
+// have, keeps only the locations of the best rows, and ends when nothing left can beat them.
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "query/shard/template_scanner.h"
+
+namespace wintrail {
+
+struct ScannedGranule {
+  std::shared_ptr<const ScannedPart> part;
+  GranuleMatch match;
+};
+
+struct FoundLine {
+  LineKey key;  // Without a row_number.
+  std::shared_ptr<const ScannedGranule> granule;
+  uint32_t row = 0;
+};
+
+struct FoundLines {
+  std::vector<FoundLine> lines;  // In the direction of the scan.
+  bool may_have_more = false;
+};
+
+class LineSearch {
+ public:
+  // `context` must outlive the search.
+  LineSearch(ScanContext& context, LogScan scan);
+
+  // Returns false if no step is left to start. Several threads may call this at a time.
+  bool run_step(GranuleScanner& scanner, TemplateScanner& templates);
+  // Once every step has finished.
+  FoundLines take_lines();
+
+ private:
+  // Ascends in the direction of the scan: a backward scan complements each field. A part's rows are sorted by service,
+  // so `location` orders equal timestamps of one block as LineKey does.
+  struct Rank {
+    int64_t time = 0;
+    uint64_t block = 0;
+    uint64_t location = 0;
+
+    auto operator<=>(const Rank&) const = default;
+  };
+
+  struct Candidate {
+    enum class Kind : uint8_t {
+      kSegment,
+      kTemplateGroup,
+      kTiedGroup,  // Runs that all have one service and one timestamp. The first in the scan's direction is last.
+      kGranule,
+    };
+
+    Kind kind = Kind::kSegment;
+    Rank best_rank;  // No row of the candidate precedes it.
+    const VisiblePart* visible_part = nullptr;
+    ScannedGranule granule;  // A group has only the part.
+    std::vector<GranuleMatch> group;
+    RowRange remaining_rows = kAllRows;
+    uint32_t segment_index = 0;
+  };
+
+  struct Hit {
+    Rank rank;
+    std::shared_ptr<const ScannedGranule> granule;
+    const ServiceRun* run = nullptr;
+    uint32_t row = 0;
+  };
+
+  template <class Integer>
+  Integer orient_value(Integer value) const {
+    return scan_.is_forward ? value : ~value;
+  }
+  Rank make_rank(int64_t timestamp_ns, BlockNumber block, uint64_t location) const {
+    return {orient_value(timestamp_ns), orient_value(block.value), orient_value(location)};
+  }
+  template <class Bounded>
+  Rank get_best_rank(const Bounded& rows, const LoggedPart& part) const;
+  uint32_t get_first_row(std::span<const ServiceRun> runs) const;
+  uint32_t get_last_row(std::span<const ServiceRun> runs) const;
+
+  bool start_after_cursor();
+  bool precedes_cursor(const Rank& rank, std::string_view service_key) const;
+  bool is_settled(const Hit& hit) const;
+  bool has_sufficient_hits() const;
+
+  // These need mutex_.
+  void push_candidate(Candidate candidate);
+  void push_granules(const std::shared_ptr<const ScannedPart>& part, std::span<GranuleMatch> matches);
+
+  void expand_segment(const VisiblePart& visible, uint32_t segment_index, TimeRange time_range, GranuleScanner& scanner,
+                      const TemplateScanner& templates);
+  void expand_template_group(Candidate candidate, TemplateScanner& templates);
+  void expand_tied_group(Candidate candidate, GranuleScanner& scanner);
+  void search_granule(Candidate candidate, TimeRange time_range, const Rank& worst, GranuleScanner& scanner);
+  void keep_best_hits(std::vector<Hit>& hits, const std::shared_ptr<const ScannedGranule>& granule);
+
+  ScanContext& context_;
+  LogScan scan_;  // `after` is set only if it is a line of this shard.
+  // The limit, plus the returned lines that equal a cursor without a row number.
+  size_t capacity_ = scan_.limit;
+  // The oriented location of the cursor's row, once its part is open, if the cursor has a row number.
+  std::atomic<uint64_t> cursor_location_ = 0;
+  std::atomic<uint64_t> failed_granule_count_ = 0;
+
+  std::mutex mutex_;
+  std::vector<Candidate> candidates_;  // A heap with the most promising one first.
+  std::vector<Hit> hits_;              // A heap with the worst one first.
+};
+
+}  // namespace wintrail

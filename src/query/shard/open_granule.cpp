@@ -1,0 +1,138 @@
+#include "query/shard/open_granule.h"
+
+#include "part/service_alias.h"
+
+namespace wintrail {
+namespace {
+
+// Rough costs, which only decide where slices end.
+constexpr uint64_t kGranuleReadCostNs = 5000;
+constexpr uint64_t kColumnRowCostNs = 4;
+constexpr uint64_t kDecodeRowCostNs = 30;
+constexpr uint64_t kLineCostNs = 150;
+
+// The next step decodes the granule again, which takes about a tenth of this.
+constexpr Duration kMaxRowReadTime = 4ms;
+constexpr int64_t kClockReadPeriodNs = 8000;
+
+// Their buffers are worth keeping from one slice to the next.
+struct ThreadReaders {
+  std::unique_ptr<GranuleReader> current = std::make_unique<GranuleReader>();
+  std::unique_ptr<GranuleReader> kept = std::make_unique<GranuleReader>();
+};
+
+ThreadReaders& get_thread_readers() {
+  thread_local ThreadReaders readers;
+  return readers;
+}
+
+}  // namespace
+
+bool ScannedPart::is_label_in_index(const LabelReference& label, const RowTraits& traits) const {
+  if (label.source == LabelSource::kField || !is_built_in_visible(label.name, traits.has_stream_label, label.dialect)) {
+    return false;
+  }
+  if (label.source == LabelSource::kService) {
+    // A stored label that differs from its row's service comes with an alias row.
+    return logged.summary.min_timestamp_ns != kAliasTimestampNs ||
+           !(label.name == kServiceLabel ? traits.has_service_key : traits.has_service_name_key);
+  }
+  if (label.name == kDetectedLevelLabel) return !traits.has_detected_level_key;
+  return label.dialect == logql::Dialect::kNative || !traits.has_level_key;
+}
+
+bool ScannedPart::is_filter_in_index(const ColumnFilter& filter, const RowTraits& traits) const {
+  if (filter.operands.empty()) return is_label_in_index(filter.label, traits);
+  return std::ranges::all_of(filter.operands,
+                             [&](const ColumnFilter& operand) { return is_filter_in_index(operand, traits); });
+}
+
+void OpenGranule::open(const ScannedPart& part, const GranuleMatch& match, RowRange rows) {
+  close();
+  part_ = &part;
+  match_ = &match;
+  rows_ = rows;
+  timestamps_ = {};
+  block_indexes_ = {};
+  first_row_time_.reset();
+  arena_.release();
+  slice_.current_part = part.logged.id;
+}
+
+void OpenGranule::close() {
+  reader_ = nullptr;
+  if (cache_entry_) slice_.context.caches->granules.return_entry(std::move(cache_entry_));
+}
+
+void OpenGranule::keep_decoded_columns() {
+  if (ThreadReaders& readers = get_thread_readers(); reader_ == readers.current.get()) {
+    std::swap(readers.current, readers.kept);
+    slice_.kept_part = part_->reader;
+    slice_.kept_granule = match_->granule.get();
+  }
+  close();
+}
+
+GranuleReader& OpenGranule::get_reader() {
+  if (reader_ != nullptr) return *reader_;
+  slice_.add_cost(kGranuleReadCostNs);
+  slice_.scanned_row_count += get_index().row_count;
+  if (part_->uses_granule_cache) {
+    cache_entry_ = slice_.context.caches->granules.take_entry(part_->logged.id, part_->reader, match_->granule);
+    return *(reader_ = &cache_entry_->reader);
+  }
+  const ThreadReaders& readers = get_thread_readers();
+  if (slice_.kept_part == part_->reader && slice_.kept_granule == match_->granule.get())
+    return *(reader_ = readers.kept.get());
+  readers.current->open_granule(*part_->reader, match_->granule);
+  return *(reader_ = readers.current.get());
+}
+
+std::span<const int64_t> OpenGranule::read_timestamps() {
+  if (timestamps_.empty()) {
+    timestamps_ = get_reader().read_timestamps();
+    slice_.add_cost(kColumnRowCostNs * timestamps_.size());
+  }
+  return timestamps_;
+}
+
+BlockNumber OpenGranule::read_block(uint32_t row) {
+  const BlockRange blocks = part_->logged.blocks;
+  if (blocks.first == blocks.last) return blocks.first;
+  if (block_indexes_.empty()) {
+    block_indexes_ = get_reader().read_block_indexes();
+    slice_.add_cost(kColumnRowCostNs * block_indexes_.size());
+  }
+  return blocks.first + block_indexes_[row];
+}
+
+void OpenGranule::begin_row_read() {
+  slice_.context.check_cancellation();
+  if (first_row_time_) return;
+  slice_.add_cost(kDecodeRowCostNs * get_index().row_count);
+  first_row_time_ = slice_.runtime.get_time();
+  remaining_ns_at_first_row_ = remaining_ns_at_clock_read_ = slice_.remaining_ns;
+}
+
+bool OpenGranule::is_step_over() {
+  if (!first_row_time_ || remaining_ns_at_clock_read_ - slice_.remaining_ns < kClockReadPeriodNs) return false;
+  remaining_ns_at_clock_read_ = slice_.remaining_ns;
+  return Duration(remaining_ns_at_first_row_ - slice_.remaining_ns) >= kMaxRowReadTime ||
+         slice_.runtime.get_time() - *first_row_time_ >= kMaxRowReadTime;
+}
+
+std::string_view OpenGranule::read_message(uint32_t row) {
+  begin_row_read();
+  const std::string_view message = get_reader().read_message(row);
+  slice_.add_cost(kLineCostNs + message.size());
+  return message;
+}
+
+Row OpenGranule::read_row(uint32_t row) {
+  begin_row_read();
+  const Row result = get_reader().read_row(row);
+  slice_.add_cost(kLineCostNs + result.message.size() + (kDecodeRowCostNs * result.fields.size()));
+  return result;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,170 @@
+// The granule that a scan is at: its reader, the memory for what is computed from its columns, and the cost so far.
+#pragma once
+
+#include <memory>
+#include <memory_resource>
+#include <span>
+#include <vector>
+
+#include "query/pipeline/scan_plan.h"
+#include "query/shard/scan_job.h"
+
+namespace wintrail {
+
+struct ScannedPart {
+  ScannedPart(ScanContext& context, const VisiblePart& visible)
+      : logged(visible.part), reader(context.caches->open_parts.open_part(visible)) {}
+
+  // True if `label` is the built-in service or level on all of the part's rows that have `traits`.
+  bool is_label_in_index(const LabelReference& label, const RowTraits& traits) const;
+  bool is_filter_in_index(const ColumnFilter& filter, const RowTraits& traits) const;
+
+  const LoggedPart& logged;
+  std::shared_ptr<const PartReader> reader;
+  bool uses_granule_cache = false;
+};
+
+struct RowRange {
+  uint32_t first = 0;
+  uint32_t end = 0;
+
+  uint32_t size() const { return end - first; }
+};
+
+inline constexpr RowRange kAllRows{0, UINT32_MAX};
+inline constexpr BlockRange kAllBlocks{BlockNumber(0), BlockNumber(UINT64_MAX)};
+
+// In ascending order.
+using RowList = std::vector<uint32_t>;
+
+// Keeps the rows for which `is_kept` holds, without a branch that depends on the data.
+template <class Predicate>
+void keep_rows(RowList& rows, Predicate is_kept) {
+  uint32_t* next = rows.data();
+  for (const uint32_t row : rows) {
+    *next = row;
+    next += is_kept(row) ? 1 : 0;
+  }
+  rows.resize(next - rows.data());
+}
+
+// An EntryKind, or none if the whole granule is one entry.
+using EntryScope = std::optional<EntryKind>;
+
+// Returns the widest scope whose entries lie within those of both.
+inline EntryScope intersect_scopes(EntryScope left, EntryScope right) {
+  return !left ? right : !right || left == right ? left : EntryKind::kRow;
+}
+
+// A value for each row, stored once for each entry. With kRow, only those of OpenGranule::get_rows() are defined.
+template <class Value>
+struct EntryValues {
+  EntryScope scope;
+  std::span<const Value> values;
+};
+
+// For one thread. All results are valid until the next granule is opened.
+class OpenGranule {
+ public:
+  explicit OpenGranule(Slice& slice) : slice_(slice) {}
+
+  // Reads nothing. The arguments must outlive the calls that follow. The scan needs no row outside `rows`.
+  void open(const ScannedPart& part, const GranuleMatch& match, RowRange rows);
+  // Returns the granule to the cache, if it came from there. Not to be called after a failure.
+  void close();
+  // Closes the granule, and keeps its decoded columns until the slice ends or keeps another.
+  void keep_decoded_columns();
+
+  Slice& get_slice() const { return slice_; }
+  const ScannedPart& get_part() const { return *part_; }
+  const Granule& get_index() const { return *match_->granule; }
+  std::span<const ServiceRun> get_runs() const { return match_->runs; }
+  RowRange get_rows() const { return rows_; }
+  bool has_reader() const { return reader_ != nullptr; }
+  GranuleReader& get_reader();
+
+  std::span<const int64_t> read_timestamps();
+  BlockNumber read_block(uint32_t row);
+  // These two are valid until the next call of either.
+  std::string_view read_message(uint32_t row);
+  Row read_row(uint32_t row);
+  // True once reading rows has taken so long that the rest of the granule belongs in another step.
+  bool is_step_over();
+
+  template <class Value>
+  std::span<Value> allocate_array(size_t size) {
+    return {static_cast<Value*>(arena_.allocate((size + 1) * sizeof(Value), alignof(Value))), size};
+  }
+
+  // Returns the entries of `entries` that are defined.
+  template <class Value>
+  RowRange get_defined_entries(EntryValues<Value> entries) const {
+    return entries.scope == EntryKind::kRow ? rows_ : RowRange{0, static_cast<uint32_t>(entries.values.size())};
+  }
+
+  // Returns function(value) for each entry.
+  template <class Value, class Function, class Mapped = std::invoke_result_t<Function, Value>>
+  EntryValues<Mapped> map_entries(EntryValues<Value> entries, Function function) {
+    Mapped* __restrict const mapped = allocate_array<Mapped>(entries.values.size()).data();
+    const RowRange range = get_defined_entries(entries);
+    for (size_t entry = range.first; entry < range.end; ++entry) mapped[entry] = function(entries.values[entry]);
+    slice_.add_cost(range.size());
+    return {entries.scope, {mapped, entries.values.size()}};
+  }
+
+  // Returns the value of each entry of `scope`, which must be a result of intersect_scopes with that of `entries`.
+  template <class Value>
+  std::span<const Value> expand_entries(EntryValues<Value> entries, EntryScope scope) {
+    if (entries.scope == scope) return entries.values;
+    if (entries.scope) {
+      return map_entries(EntryValues<uint32_t>{scope, get_reader().read_row_entries(*entries.scope)},
+                         [values = entries.values.data()](uint32_t entry) { return values[entry]; })
+          .values;
+    }
+    const std::span expanded = allocate_array<Value>(
+        scope == EntryKind::kRow ? get_index().row_count : get_reader().read_entry_row_counts(*scope).size());
+    std::ranges::fill(expanded, entries.values[0]);
+    return expanded;
+  }
+
+  // Returns function(left value, right value) for each entry of the intersection of the scopes.
+  template <class Left, class Right, class Function, class Combined = std::invoke_result_t<Function, Left, Right>>
+  EntryValues<Combined> combine_entries(EntryValues<Left> left, EntryValues<Right> right, Function function) {
+    if (!left.scope)
+      return map_entries(right, [&, value = left.values[0]](Right other) { return function(value, other); });
+    if (!right.scope)
+      return map_entries(left, [&, value = right.values[0]](Left other) { return function(other, value); });
+    const EntryScope scope = intersect_scopes(left.scope, right.scope);
+    left = {scope, expand_entries(left, scope)};
+    right = {scope, expand_entries(right, scope)};
+    Combined* __restrict const combined = allocate_array<Combined>(left.values.size()).data();
+    const RowRange range = get_defined_entries(left);
+    for (size_t entry = range.first; entry < range.end; ++entry) {
+      combined[entry] = function(left.values[entry], right.values[entry]);
+    }
+    slice_.add_cost(range.size());
+    return {scope, {combined, left.values.size()}};
+  }
+
+ private:
+  static constexpr size_t kFirstArenaBytes = size_t{64} << 10;
+
+  void begin_row_read();
+
+  Slice& slice_;
+  const ScannedPart* part_ = nullptr;
+  const GranuleMatch* match_ = nullptr;
+  RowRange rows_;
+  GranuleReader* reader_ = nullptr;  // Null until the granule is first read.
+  std::unique_ptr<GranuleCache::Entry> cache_entry_;
+  std::span<const int64_t> timestamps_;
+  std::span<const uint32_t> block_indexes_;
+  std::pmr::monotonic_buffer_resource arena_{kFirstArenaBytes};
+
+  // Since the first row was read. The costs are values of Slice::remaining_ns.
+  std::optional<TimePoint> first_row_time_;
+  int64_t remaining_ns_at_first_row_ = 0;
+  int64_t remaining_ns_at_clock_read_ = 0;
+};
+
+}  // namespace wintrail

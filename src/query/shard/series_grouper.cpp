@@ -1,0 +1,207 @@
+#include "query/shard/series_grouper.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <numeric>
+
+#include "part/service_key.h"
+#include "query/series_key.h"
+
+namespace wintrail {
+namespace {
+
+using Mode = LabelSelection::Mode;
+
+// Up to this many combinations of values are numbered by multiplication, and more through a hash table.
+constexpr uint64_t kMaxDirectGroupCount = 1 << 15;
+// Each key costs a pass over the granule, so with more than this it is cheaper to read rows.
+constexpr size_t kMaxKeyColumnCount = 128;
+
+bool has_undecided_value(const LabelColumn& column) {
+  return std::ranges::find(column.values, kUndecidedValue) != column.values.end();
+}
+
+}  // namespace
+
+SeriesGrouper::SeriesGrouper(const CountScan& scan, GranuleScanner& scanner)
+    : scan_(scan), scanner_(scanner), granule_(scanner.get_granule()) {
+  const ScanPlan& plan = scanner.get_plan();
+  needs_lines_ = std::ranges::any_of(plan.stages, [this](const PlannedStage& stage) { return is_stage_needed(stage); });
+  if (scan.labels.mode != Mode::kNamed && scan.labels.mode != Mode::kStream) return;
+  std::vector<std::string> names = scan.labels.names;
+  if (scan.labels.mode == Mode::kStream) {
+    names.emplace_back(scan.labels.uses_service_alias ? kServiceAliasLabel : kServiceLabel);
+    names.emplace_back(kLevelLabel);
+    std::ranges::sort(names);
+    names.erase(std::ranges::unique(names).begin(), names.end());
+    std::erase_if(
+        names, [&](const std::string& name) { return plan.sample && is_label_named(name, plan.sample->label.name); });
+  }
+  labels_.emplace();
+  for (const std::string& name : names) {
+    std::optional<LabelReference> label = plan.find_label_reference(name, plan.dialect);
+    if (!label) {
+      labels_.reset();
+      needs_lines_ |= scan.labels.mode == Mode::kNamed || get_label_source(name) > LabelSource::kField;
+    } else if (labels_) {
+      labels_->push_back(*std::move(label));
+    }
+  }
+}
+
+bool SeriesGrouper::is_stage_needed(const PlannedStage& stage) const {
+  if (stage.role != PlannedStage::Role::kLinesOnly) return false;
+  if (stage.may_discard || (stage.may_change_message && scan_.counts_bytes)) return true;
+  // Every stage that adds a label may also set an error. One that only removes labels treats a whole group alike.
+  return scan_.labels.mode == Mode::kLabelNames ||
+         (stage.may_set_error && (scan_.fails_on_error || scan_.labels.mode != Mode::kNamed));
+}
+
+bool SeriesGrouper::uses_labels(const RowTraits& traits) const {
+  return labels_ && (scan_.labels.mode == Mode::kNamed || !traits.has_stream_label);
+}
+
+bool SeriesGrouper::is_in_index(const ScannedPart& part, const RowTraits& traits) const {
+  return !needs_lines_ && uses_labels(traits) && std::ranges::all_of(*labels_, [&](const LabelReference& label) {
+    return part.is_label_in_index(label, traits);
+  });
+}
+
+bool SeriesGrouper::reads_source(LabelSource source) const {
+  return !labels_ || std::ranges::count(*labels_, source, &LabelReference::source) > 0;
+}
+
+const std::string& SeriesGrouper::make_index_key(std::string_view service_key, std::string_view level) {
+  key_.clear();
+  for (const LabelReference& label : *labels_) {
+    append_key_label(key_, label.name,
+                     label.source == LabelSource::kService ? get_key_service(service_key)
+                                                           : get_level_label_value(label.name, level));
+  }
+  return key_;
+}
+
+EntryScope SeriesGrouper::read_columns() {
+  const RowTraits& traits = granule_.get_index().traits;
+  uses_labels_ = uses_labels(traits);
+  depends_on_run_ = !uses_labels_;
+  columns_.clear();
+  if (uses_labels_) {
+    for (const LabelReference& label : *labels_) {
+      const bool is_run_service =
+          label.source == LabelSource::kService && granule_.get_part().is_label_in_index(label, traits);
+      depends_on_run_ |= is_run_service;
+      columns_.push_back(is_run_service ? LabelColumn{} : LabelReader(granule_, label).read_column());
+    }
+  } else {
+    read_key_columns();
+  }
+  EntryScope scope;
+  for (const LabelColumn& column : columns_) scope = intersect_scopes(scope, column.codes.scope);
+  return scope;
+}
+
+void SeriesGrouper::read_key_columns() {
+  const LabelSelection& selection = scan_.labels;
+  const bool includes_fields = selection.mode == Mode::kAllExcept || selection.includes_metadata;
+  GranuleReader& reader = granule_.get_reader();
+  absl::flat_hash_set<NameCode> names;
+  for (const std::string& name : selection.names) {
+    std::string_view stored_name = name;
+    names.insert(compute_name_code(stored_name));
+    while (stored_name.ends_with(kConflictSuffix)) {
+      stored_name.remove_suffix(kConflictSuffix.size());
+      names.insert(compute_name_code(stored_name));
+    }
+  }
+  for (const FieldKey& key : reader.read_field_keys()) {
+    if (includes_fields || is_stream_label(key.path)) names.insert(compute_name_code(key.path));
+    if (names.size() > kMaxKeyColumnCount) return columns_.push_back(get_undecided_column());
+  }
+  for (const std::string_view name : {kServiceLabel, kServiceAliasLabel, kLevelLabel})
+    names.insert(compute_name_code(name));
+
+  bool depends_on_order = false;
+  for (const NameCode name : names) {
+    const std::span<const ColumnKey> keys = reader.find_columns(ColumnSource::kFields, name);
+    depends_on_order |= keys.size() > 1;
+    for (const ColumnKey& key : keys) {
+      if (columns_.size() == kMaxKeyColumnCount) return columns_.assign(1, get_undecided_column());
+      // It may have the name that a conflict gives to another key.
+      depends_on_order |= key.path.ends_with(kConflictSuffix.substr(1));
+      columns_.push_back(read_stored_column(granule_, key));
+    }
+  }
+  columns_.push_back(LabelReader(granule_, {std::string(kLevelLabel)}).read_column());
+  if (!depends_on_order) return;
+  const size_t record_count = reader.read_entry_row_counts(EntryKind::kRecord).size();
+  const std::span records = granule_.allocate_array<uint32_t>(record_count);
+  std::iota(records.begin(), records.end(), 0);
+  const std::span values = granule_.allocate_array<std::string_view>(record_count);
+  std::ranges::fill(values, std::string_view());
+  columns_.push_back({{EntryKind::kRecord, records}, values});
+}
+
+bool SeriesGrouper::has_undecided_rows() const { return std::ranges::any_of(columns_, has_undecided_value); }
+
+void SeriesGrouper::mark_undecided_rows(const RowList& rows) {
+  for (const LabelColumn& column : columns_) {
+    if (!has_undecided_value(column)) continue;
+    const std::span codes = granule_.expand_entries(column.codes, EntryKind::kRow);
+    for (const uint32_t row : rows) {
+      if (column.values[codes[row]] == kUndecidedValue) scanner_.require_check({&row, 1}, RowCheck::kAllStages);
+    }
+  }
+}
+
+EntryValues<uint32_t> SeriesGrouper::assign_groups(const RowList& rows) {
+  static constexpr uint32_t kFirstGroup = 0;
+  EntryValues<uint32_t> groups{{}, {&kFirstGroup, 1}};
+  uint64_t group_count = 1;
+  // Columns of records are combined while that takes no pass over the rows.
+  for (const EntryKind kind : {EntryKind::kRecord, EntryKind::kTemplate, EntryKind::kRow}) {
+    for (const LabelColumn& column : columns_) {
+      if (column.codes.scope != kind) continue;
+      const auto value_count = static_cast<uint32_t>(column.values.size());
+      group_count *= value_count;
+      if (!groups.scope) {
+        groups = column.codes;
+      } else if (group_count <= kMaxDirectGroupCount) {
+        groups = granule_.combine_entries(groups, column.codes,
+                                          [=](uint32_t group, uint32_t code) { return (group * value_count) + code; });
+      } else {
+        const EntryScope scope = intersect_scopes(groups.scope, kind);
+        const std::span previous = granule_.expand_entries(groups, scope);
+        const std::span codes = granule_.expand_entries(column.codes, scope);
+        const std::span numbered = granule_.allocate_array<uint32_t>(codes.size());
+        const size_t entry_count = scope == EntryKind::kRow ? rows.size() : codes.size();
+        absl::flat_hash_map<uint64_t, uint32_t> numbers;
+        for (size_t index = 0; index < entry_count; ++index) {
+          const size_t entry = scope == EntryKind::kRow ? rows[index] : index;
+          numbered[entry] =
+              numbers.try_emplace((uint64_t{previous[entry]} << 32) | codes[entry], numbers.size()).first->second;
+        }
+        groups = {scope, numbered};
+        group_count = numbers.size();
+      }
+    }
+  }
+  group_count_ = group_count;
+  return groups;
+}
+
+const std::string& SeriesGrouper::make_group_key(const ServiceRun& run, EntryScope scope, uint32_t entry) {
+  if (!uses_labels_) return key_builder_.make_key(scanner_.read_accepted_line(entry));
+  key_.clear();
+  for (size_t index = 0; index < columns_.size(); ++index) {
+    const auto& [codes, values] = columns_[index];
+    const uint32_t own_entry = !codes.scope           ? 0
+                               : codes.scope == scope ? entry
+                                                      : granule_.get_reader().read_row_entries(*codes.scope)[entry];
+    append_key_label(key_, (*labels_)[index].name,
+                     values.empty() ? get_key_service(run.service) : values[codes.values[own_entry]]);
+  }
+  return key_;
+}
+
+}  // namespace wintrail

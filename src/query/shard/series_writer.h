@@ -1,0 +1,91 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "query/series_table.h"
+#include "query/shard/scan_job.h"
+#include "query/window_buckets.h"
+
+namespace wintrail {
+
+// Adds the rows of one bucket at a time to a table, and remembers the series of each group of rows.
+class SeriesWriter {
+ public:
+  // The arguments must outlive the writer.
+  SeriesWriter(const CountScan& scan, Slice& slice, SeriesTable& table)
+      : scan_(scan), buckets_(scan), slice_(slice), table_(table) {}
+
+  const WindowBuckets::Bucket& get_bucket() const { return bucket_; }
+  void enter_bucket(int64_t timestamp_ns) {
+    if (timestamp_ns < bucket_.min_ns || timestamp_ns > bucket_.max_ns) bucket_ = buckets_.find_bucket(timestamp_ns);
+  }
+  // Returns true if all timestamps between the two are in the time range and in one bucket, which it enters.
+  bool enter_only_bucket(int64_t min_timestamp_ns, int64_t max_timestamp_ns) {
+    if (!scan_.time_range.contains(min_timestamp_ns, max_timestamp_ns)) return false;
+    enter_bucket(min_timestamp_ns);
+    return max_timestamp_ns <= bucket_.max_ns;
+  }
+
+  // Forgets the series of all groups.
+  void reset_groups(size_t group_count) {
+    ++generation_;
+    if (groups_.size() < group_count) groups_.resize(group_count);
+  }
+
+  // make_key() returns the key of the group's series.
+  template <class MakeKey>
+  SeriesTable::SeriesId find_series(uint32_t group, MakeKey make_key) {
+    KnownSeries& known = groups_[group];
+    if (known.generation != generation_) {
+      known = {generation_, table_.find_series(make_key())};
+      slice_.add_cost(kSeriesCostNs);
+    }
+    slice_.add_cost(kCellCostNs);
+    return known.series;
+  }
+
+  template <class MakeKey>
+  void add_count(uint32_t group, MakeKey make_key, uint64_t count) {
+    table_.add_count(find_series(group, make_key), {bucket_.index, count});
+    if (!recording_) return;
+    recording_->add_count(make_key(), {0, count});
+    if (recording_->get_series_count() > kMaxRecordedSeriesCount) recording_.reset();
+  }
+
+  template <class MakeKey>
+  void add_values(uint32_t group, MakeKey make_key, std::span<const double> values,
+                  std::span<const int64_t> timestamps) {
+    table_.add_values(find_series(group, make_key), bucket_.index, values, timestamps);
+  }
+
+  void start_recording() { recording_.emplace(slice_.context.memory, slice_.context.max_series_count); }
+  // Returns the encoded counts since start_recording, as of bucket 0, unless they have too many series.
+  std::optional<std::string> finish_recording() {
+    std::optional<std::string> counts = recording_ ? std::optional(recording_->encode_counts()) : std::nullopt;
+    recording_.reset();
+    return counts;
+  }
+  void add_recorded_counts(std::string_view counts) { table_.add_encoded_counts(counts, bucket_.index); }
+
+ private:
+  static constexpr uint64_t kSeriesCostNs = 50;
+  static constexpr uint64_t kCellCostNs = 10;
+  static constexpr size_t kMaxRecordedSeriesCount = 32;
+
+  struct KnownSeries {
+    uint32_t generation = 0;
+    SeriesTable::SeriesId series = 0;
+  };
+
+  const CountScan& scan_;
+  WindowBuckets buckets_;
+  Slice& slice_;
+  SeriesTable& table_;
+  WindowBuckets::Bucket bucket_;
+  uint32_t generation_ = 0;
+  std::vector<KnownSeries> groups_;
+  std::optional<SeriesTable> recording_;
+};
+
+}  // namespace wintrail
