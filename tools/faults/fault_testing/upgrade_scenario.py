@@ -4,6 +4,7 @@ import signal
 import time
 
 from .experiment import Experiment, Layout, Scenario
+from .recorder import RecorderOptions
 from .system import wait_until
 
 # The weights leave out percentiles, which release 0.1 cannot compute.
@@ -33,4 +34,5 @@ def run_upgrade(experiment: Experiment) -> None:
 
 UPGRADE = Scenario("a rolling upgrade from the release in --old-bin-dir",
                    lambda _: Layout(4, 6, "--part-interval 250ms", has_machines=True, shards_per_group=2,
+                                    recorder_options=RecorderOptions(has_old_gateways=True),
                                     starts_with_old_release=True), run_upgrade)
