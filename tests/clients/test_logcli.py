@@ -88,7 +88,7 @@ def test_metadata(run_logcli):
 
 
 def test_unsupported_stage_is_refused(run_logcli):
-    assert "failed" in run_logcli("query", '{service_name="db"} | unpack', expected_exit_code=1).lower()
+    assert "failed" in run_logcli("query", '{service_name="db"} | unknown', expected_exit_code=1).lower()
 
 
 def test_paged_query_returns_a_whole_plain_text_batch(cluster, run_logcli):
