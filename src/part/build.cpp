@@ -3,6 +3,7 @@
 #include "part/part.h"
 #include "part/part_writer.h"
 #include "part/row_batch_format.h"
+#include "part/time_segments.h"
 
 namespace wintrail {
 namespace columnar {
@@ -80,6 +81,9 @@ class BlockShapes {
 // The rows of a block's batches, in sort order.
 class SortedRows {
  public:
+  // The ordinary rows, the earlier ones and the later ones.
+  static constexpr size_t kSegmentCount = 3;
+
   struct Entry {
     int64_t timestamp_ns;
     const char* data;
@@ -87,7 +91,7 @@ class SortedRows {
     uint32_t shape_id;
   };
 
-  SortedRows(std::span<const KeyedRows> batches, BlockShapes& shapes) {
+  SortedRows(std::span<const KeyedRows> batches, BlockShapes& shapes, bool separates_outliers) {
     const size_t byte_count = count_bytes(batches);
     entries_.reserve_tail(byte_count / 128);
     origins_.reserve_tail(byte_count / 128);
@@ -98,24 +102,34 @@ class SortedRows {
       run_kernel<&SortedRows::add_batch>(this, index, shapes);
     }
     if (entries_.size() >= UINT32_MAX) throw_failure(ErrorCode::kTooLarge, "a block has {} rows", entries_.size());
-    group_by_service(sort_by_time());
+    const Buffer<SortKey> keys = sort_by_time();
+    const std::span<const SortKey> ordinary = separates_outliers ? find_ordinary_rows(keys) : keys;
+    order_.reserve_tail(keys.size());
+    group_by_service(ordinary, segment_groups_[0]);
+    group_by_service({keys.begin(), ordinary.data()}, segment_groups_[1]);
+    group_by_service({ordinary.data() + ordinary.size(), keys.end()}, segment_groups_[2]);
+    Buffer<Entry> sorted(keys.size());
+    std::ranges::transform(order_, sorted.begin(), [&](uint32_t row) { return entries_[row]; });
+    entries_.swap(sorted);
   }
 
   std::span<const Entry> get_entries() const { return entries_; }
 
-  // Calls visit(service, entries, whether they are interleaved) for each service, in order.
+  // Calls visit(service, entries, whether they are interleaved) for each service of a time segment, in order.
   template <class Visit>
-  void visit_services(Visit visit) const {
-    size_t first_row = 0;
-    for (const uint32_t service : service_order_) {
-      const size_t row_count = service_ends_[service] - first_row;
+  void visit_services(size_t segment_index, Visit visit) const {
+    for (const auto& [service, first_row, row_count] : segment_groups_[segment_index]) {
       visit(services_.get_strings()[service], entries_.get_span(first_row, row_count),
             has_interleaved_batches(order_.get_span(first_row, row_count)));
-      first_row += row_count;
     }
   }
 
  private:
+  struct ServiceGroup {
+    uint32_t service;
+    uint32_t first_row;
+    uint32_t row_count;
+  };
   struct Origin {
     uint32_t service;
     uint32_t batch_index;
@@ -161,22 +175,35 @@ class SortedRows {
     return keys;
   }
 
-  void group_by_service(std::span<const SortKey> keys) {
-    service_ends_.assign(services_.size(), 0);
-    for (const Origin& origin : origins_) ++service_ends_[origin.service];
+  // `keys` are in time order.
+  std::span<const SortKey> find_ordinary_rows(std::span<const SortKey> keys) const {
+    constexpr size_t kMaxSampleSize = 128;
+    if (keys.empty()) return keys;
+    const auto get_timestamp = [&](const SortKey& key) { return entries_[key.row].timestamp_ns; };
+    const Buffer<int64_t> sample(std::min(keys.size(), kMaxSampleSize));
+    for (size_t index = 0; index < sample.size(); ++index)
+      sample[index] = get_timestamp(keys[index * keys.size() / sample.size()]);
+    const TimeWindow window = find_ordinary_window(sample, (sample.size() + 1) / 2);
+    return {std::ranges::lower_bound(keys, window.min_ns, {}, get_timestamp),
+            std::ranges::upper_bound(keys, window.max_ns, {}, get_timestamp)};
+  }
+
+  // Appends the rows of `keys` to order_.
+  void group_by_service(std::span<const SortKey> keys, Buffer<ServiceGroup>& groups) {
+    if (keys.empty()) return;
+    const Buffer<uint32_t> cursors(services_.size(), 0);
+    const Buffer<uint32_t> row_services(keys.size());
+    for (size_t index = 0; index < keys.size(); ++index)
+      ++cursors[row_services[index] = origins_[keys[index].row].service];
     for (uint32_t service = 0; service < services_.size(); ++service) {
-      if (service_ends_[service] > 0) service_order_.push_back(service);
+      if (cursors[service] > 0) groups.push_back({service, 0, cursors[service]});
     }
-    std::ranges::sort(service_order_, [&](uint32_t left, uint32_t right) {
-      return is_padded_text_less(services_.get_strings()[left], services_.get_strings()[right]);
-    });
-    uint32_t offset = 0;
-    for (const uint32_t service : service_order_) offset += std::exchange(service_ends_[service], offset);
-    order_.resize(keys.size());
-    for (const SortKey& key : keys) order_[service_ends_[origins_[key.row].service]++] = key.row;
-    Buffer<Entry> sorted(keys.size());
-    std::ranges::transform(order_, sorted.begin(), [&](uint32_t row) { return entries_[row]; });
-    entries_.swap(sorted);
+    std::ranges::sort(groups, is_padded_text_less,
+                      [&](const ServiceGroup& group) { return services_.get_strings()[group.service]; });
+    for (uint32_t row = order_.size(); ServiceGroup & group : groups)
+      cursors[group.service] = group.first_row = std::exchange(row, row + group.row_count);
+    order_.extend(keys.size());
+    for (size_t index = 0; index < keys.size(); ++index) order_[cursors[row_services[index]]++] = keys[index].row;
   }
 
   // Whether the middle rows of a service alternate between batches. It then has several senders, whose batches in
@@ -200,8 +227,7 @@ class SortedRows {
   // The input position of each sorted row.
   Buffer<uint32_t> order_;
   StringDictionary services_;
-  Buffer<uint32_t> service_order_;
-  Buffer<uint32_t> service_ends_;
+  std::array<Buffer<ServiceGroup>, kSegmentCount> segment_groups_;
 
   // The current batch, and the ids of the texts in its lists.
   BatchReader reader_;
@@ -285,17 +311,21 @@ uint64_t derive_salt(std::span<const KeyedRows> batches, int64_t insert_time_ns)
 }  // namespace columnar
 
 BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns, std::optional<int64_t> window_end_ns,
-                     uint32_t /*format_version*/) {
+                     uint32_t format_version) {
   using namespace columnar;
-  PartWriter writer(nullptr, derive_salt(batches, insert_time_ns), kBuildOptions);
+  PartWriter writer(nullptr, derive_salt(batches, insert_time_ns), kBuildOptions, format_version);
   writer.reserve_bytes(count_bytes(batches) / 4);
   BlockShapes shapes(writer.get_encoder().get_fields());
-  const SortedRows rows(batches, shapes);
+  const SortedRows rows(batches, shapes, format_version > 1);
   RowPrefetcher prefetcher(rows.get_entries(), shapes);
-  rows.visit_services([&](std::string_view service, std::span<const SortedRows::Entry> entries, bool is_interleaved) {
-    writer.begin_service(service, is_interleaved);
-    run_kernel<write_rows>(entries, prefetcher, shapes, writer);
-  });
+  for (size_t segment = 0; segment < SortedRows::kSegmentCount; ++segment) {
+    rows.visit_services(segment,
+                        [&](std::string_view service, std::span<const SortedRows::Entry> entries, bool is_interleaved) {
+                          writer.begin_service(service, is_interleaved);
+                          run_kernel<write_rows>(entries, prefetcher, shapes, writer);
+                        });
+    writer.end_segment(segment > 0);
+  }
   BlockKeys block{0, insert_time_ns, {}};
   block.keys.reserve(batches.size());
   for (const KeyedRows& batch : batches) block.keys.push_back(batch.key);

@@ -21,6 +21,7 @@ enum class MessageFormat : uint8_t {
   // Its first byte other than white space is not '{', and it is not kLogfmt. A lenient parser may find pairs in it.
   kText,
   // One JSON object, which is valid except that a number may have leading zeros and a \u escape too few digits.
+  // It starts with the brace, has under 1,000 values and 70 levels, and no key has an escape.
   kJson,
   // Only pairs, with spaces between them. A key is [A-Za-z_@][A-Za-z0-9_@./-]*. A value is a JSON string, or any number
   // of bytes above the space other than '"' and '='.
@@ -36,6 +37,7 @@ struct ColumnKey {
   FieldType type = FieldType::kString;
   ColumnSource source = ColumnSource::kFields;
   uint32_t index = 0;
+  bool may_have_escapes = false;  // If not, no value of a message's kString key has a backslash.
 };
 
 // What a column has an element for. Rows with equal fields, trace ids aside, share a record, and rows whose messages

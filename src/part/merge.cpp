@@ -7,6 +7,7 @@
 #include "part/key_window.h"
 #include "part/merge_source.h"
 #include "part/part.h"
+#include "part/time_segments.h"
 
 namespace wintrail {
 namespace columnar {
@@ -54,7 +55,7 @@ class DueRows {
     for (size_t index = 0; index < count; ++index) old[index] = make_entry(index);
   }
 
-  std::span<const Entry> sort_entries() {
+  std::span<Entry> sort_entries() {
     if (move_budget_ >= 0) return entries_;
     const auto [first, last] = std::ranges::minmax(entries_, {}, &Entry::timestamp_ns);
     const auto get_offset = [&](const Entry& entry) {
@@ -71,36 +72,61 @@ class DueRows {
   ptrdiff_t move_budget_ = 0;
 };
 
-// A sum depends on the blocks alone, however earlier merges grouped them.
-uint64_t derive_salt(std::span<const std::unique_ptr<PartInput>> files) {
+std::vector<SourcePart> open_sources(std::span<const std::unique_ptr<PartInput>> files, const MergeOptions& options) {
+  std::vector<SourcePart> parts;
+  uint32_t block_count = 0;
+  for (size_t index = 0; index < files.size(); ++index) {
+    SourcePart& part = parts.emplace_back(*files[index], read_footer(*files[index]), block_count);
+    check_format(part.footer.block_count <= UINT32_MAX - block_count, "the sources have too many blocks");
+    block_count += part.footer.block_count;
+    if (!options.omitted_rows.empty()) part.omitted_rows = options.omitted_rows[index];
+    part.granule_map.assign(part.footer.granule_count, kDroppedGranule);
+  }
+  return parts;
+}
+
+// A sum depends on the blocks alone, however earlier merges grouped them. Omitted rows make it another part's.
+uint64_t derive_salt(std::span<const SourcePart> parts) {
   uint64_t salt = 0;
-  for (const auto& file : files) salt += file->get_salt();
+  for (const SourcePart& part : parts) {
+    salt += part.file.get_salt();
+    if (!part.omitted_rows.empty())
+      salt +=
+          compute_checksum({reinterpret_cast<const char*>(part.omitted_rows.data()), part.omitted_rows.size_bytes()});
+  }
   return salt;
+}
+
+uint32_t select_format_version(std::span<const SourcePart> parts, uint32_t min_version) {
+  for (const SourcePart& part : parts) min_version = std::max(min_version, part.footer.format_version);
+  return min_version;
 }
 
 class Merger {
  public:
-  Merger(std::span<const std::unique_ptr<PartInput>> files, WritableFile& output, const std::atomic<bool>& is_cancelled)
-      : files_(files), writer_(&output, derive_salt(files), kMergeOptions), is_cancelled_(is_cancelled) {
-    for (const auto& file : files) {
-      const uint32_t source_block_count = sources_.emplace_back(*file, block_count_).get_footer().block_count;
-      check_format(source_block_count <= UINT32_MAX - block_count_, "the sources have too many blocks");
-      block_count_ += source_block_count;
-      writer_.add_source_histogram(*file, sources_.back().get_footer());
-    }
-  }
+  Merger(std::span<const std::unique_ptr<PartInput>> files, WritableFile& output, const std::atomic<bool>& is_cancelled,
+         const MergeOptions& options)
+      : parts_(open_sources(files, options)),
+        block_count_(parts_.back().block_index_offset + parts_.back().footer.block_count),
+        format_version_(select_format_version(parts_, options.format_version)),
+        writer_(&output, derive_salt(parts_), kMergeOptions, format_version_),
+        is_cancelled_(is_cancelled) {}
 
   PartSummary merge() {
-    for (MergeSource& source : sources_) {
-      if (!source.is_exhausted()) waiting_sources_.push(&source);
+    std::vector<SourceSegment> segments;
+    for (uint32_t source = 0; source < parts_.size(); ++source) {
+      writer_.add_source_histogram(parts_[source].file, parts_[source].footer);
+      for (uint32_t index = 0; const SegmentEntry& entry : parts_[source].footer.segments)
+        segments.push_back({source, index++, entry});
     }
-    while (!waiting_sources_.empty()) merge_next_service();
-    writer_.end_granule();
-    for (const MergeSource& source : sources_) {
+    for (const MergedSegment& segment : plan_merged_segments(segments, format_version_ > 1 ? kMaxSegmentCount : 1))
+      merge_segment(segment);
+    for (const SourcePart& part : parts_) {
       check_cancellation();
-      source.copy_ids(writer_.get_id_index());
+      for (const IdSegment& segment : part.footer.id_segments)
+        writer_.get_id_index().copy_segment(part.file, segment, part.granule_map);
     }
-    const int64_t key_window_end_ns = sources_.back().get_footer().key_window_end_ns;
+    const int64_t key_window_end_ns = parts_.back().footer.key_window_end_ns;
     copy_batch_keys(key_window_end_ns);
     return writer_.finish(block_count_, key_window_end_ns);
   }
@@ -114,6 +140,15 @@ class Merger {
 
   void check_cancellation() const {
     if (is_cancelled_.load(std::memory_order_relaxed)) throw_failure(ErrorCode::kCancelled, "the merge was cancelled");
+  }
+
+  void merge_segment(const MergedSegment& segment) {
+    std::deque<MergeSource> sources;
+    for (const SourceSegment& source : segment.sources) {
+      waiting_sources_.push(&sources.emplace_back(parts_[source.source_index], source.segment_index, format_version_));
+    }
+    while (!waiting_sources_.empty()) merge_next_service();
+    writer_.end_segment(segment.is_outlying);
   }
 
   void merge_next_service() {
@@ -170,7 +205,14 @@ class Merger {
       const uint32_t first_row = source.get_row();
       due_rows_.add_rows(index, first_row, source.take_rows(end_key));
     }
-    run_kernel<&Merger::copy_rows>(this, due_rows_.sort_entries());
+    std::span<DueRows::Entry> entries = due_rows_.sort_entries();
+    if (std::ranges::any_of(active_sources_, &MergeSource::has_omitted_rows)) {
+      entries = {entries.begin(), std::ranges::remove_if(entries, [&](const DueRows::Entry& entry) {
+                                    return active_sources_[entry.source_index]->omit_row(entry.row,
+                                                                                         writer_.get_histogram());
+                                  }).begin()};
+    }
+    run_kernel<&Merger::copy_rows>(this, entries);
   }
 
   WINTRAIL_KERNEL void copy_rows(std::span<const DueRows::Entry> entries) {
@@ -189,10 +231,10 @@ class Merger {
     BatchKeyWriter& keys = writer_.begin_batch_keys();
     const uint64_t min_block_index = block_count_ - std::min<uint64_t>(block_count_, kKeyWindowBlocks + 1);
     const int64_t min_insert_time_ns = std::max(key_window_end_ns, INT64_MIN + kKeyWindowNs) - kKeyWindowNs;
-    for (size_t index = 0; index < sources_.size(); ++index) {
-      const uint64_t offset = sources_[index].get_block_index_offset();
-      visit_batch_keys(*files_[index], sources_[index].get_footer(), std::max(min_block_index, offset) - offset,
-                       min_insert_time_ns, [&](BlockKeys block) {
+    for (const SourcePart& part : parts_) {
+      const uint64_t offset = part.block_index_offset;
+      visit_batch_keys(part.file, part.footer, std::max(min_block_index, offset) - offset, min_insert_time_ns,
+                       [&](BlockKeys block) {
                          check_cancellation();
                          block.block_index += offset;
                          keys.add_block(block);
@@ -200,11 +242,11 @@ class Merger {
     }
   }
 
-  std::span<const std::unique_ptr<PartInput>> files_;
+  std::vector<SourcePart> parts_;
+  uint32_t block_count_;
+  uint32_t format_version_;
   PartWriter writer_;
   const std::atomic<bool>& is_cancelled_;
-  std::deque<MergeSource> sources_;
-  uint32_t block_count_ = 0;
   // Sources whose next row has a later service than service_.
   std::priority_queue<MergeSource*, std::vector<MergeSource*>, HasLaterService> waiting_sources_;
   // Sources whose next row has service_, in block order.
@@ -217,9 +259,11 @@ class Merger {
 }  // namespace columnar
 
 PartSummary merge_parts(std::span<const std::unique_ptr<PartInput>> sources, WritableFile& output,
-                        const std::atomic<bool>& is_cancelled, const MergeOptions& /*options*/) {
+                        const std::atomic<bool>& is_cancelled, const MergeOptions& options) {
   WINTRAIL_CHECK(!sources.empty(), "a merge needs at least one source");
-  return columnar::Merger(sources, output, is_cancelled).merge();
+  WINTRAIL_CHECK(options.omitted_rows.empty() || options.omitted_rows.size() == sources.size(),
+                 "omitted_rows has {} lists for {} sources", options.omitted_rows.size(), sources.size());
+  return columnar::Merger(sources, output, is_cancelled, options).merge();
 }
 
 }  // namespace wintrail

@@ -2,11 +2,12 @@
 
 namespace wintrail::columnar {
 
-MergeSource::MergeSource(const PartInput& file, uint32_t block_index_offset)
-    : file_(file),
-      footer_(read_footer(file)),
-      block_index_offset_(block_index_offset),
-      granule_map_(footer_.granule_count, kDroppedGranule) {
+MergeSource::MergeSource(SourcePart& part, size_t segment_index, uint32_t result_format_version)
+    : part_(part),
+      block_index_offset_(part.block_index_offset),
+      has_result_format_(part.footer.format_version == result_format_version),
+      next_page_index_(segment_index == 0 ? 0 : part.footer.segments[segment_index - 1].end_page),
+      end_page_index_(part.footer.segments[segment_index].end_page) {
   advance_granule();
 }
 
@@ -14,14 +15,16 @@ void MergeSource::advance_granule() {
   row_ = 0;
   if (granule_ != nullptr && granule_ != &page_->get_granules().back()) {
     ++granule_;
-  } else if (next_page_index_ < footer_.index_pages.size()) {
-    page_ = std::make_unique<IndexPage>(file_, footer_.index_pages[next_page_index_++]);
+  } else if (next_page_index_ < end_page_index_) {
+    page_ = std::make_unique<IndexPage>(part_.file, part_.footer, next_page_index_++);
     granule_ = page_->get_granules().data();
   } else {
     granule_ = nullptr;
     decoded_ = {};
     return;
   }
+  omitted_rows_ = std::ranges::equal_range(part_.omitted_rows, granule_->index, {}, &RowLocation::granule_index);
+  is_copyable_ = granule_->location->is_copyable && has_result_format_ && omitted_rows_.empty();
   run_ = granule_->runs.data();
   timestamp_ns_ = run_->min_timestamp_ns;
 }
@@ -42,13 +45,13 @@ bool MergeSource::advance_run() {
 }
 
 void MergeSource::decode_granule() {
-  decoded_.decoder.open_granule(file_, *granule_);
+  decoded_.decoder.open_granule(part_.file, *granule_);
   decoded_.decoder.read_all_sections();
   decoded_.timestamps = decoded_.decoder.read_timestamps();
   decoded_.level_indexes = decoded_.decoder.read_level_indexes();
   decoded_.block_indexes = decoded_.decoder.read_block_indexes();
   decoded_.messages = &decoded_.decoder.read_messages();
-  decoded_.fields = &decoded_.decoder.read_all_fields();
+  decoded_.fields = &decoded_.decoder.get_fields();
   decoded_.decoder.keep_only_rows();
   decoded_.mapped_granule = kUnmappedIndex;
   decoded_.mapped_epoch = 0;
@@ -73,9 +76,9 @@ void MergeSource::reset_maps(uint32_t output_granule, uint64_t epoch) {
 }
 
 void MergeSource::copy_granule(PartWriter& writer) {
-  decoded_.decoder.open_granule(file_, *granule_);
+  decoded_.decoder.open_granule(part_.file, *granule_);
   const std::string_view bytes = decoded_.decoder.read_all_sections();
-  granule_map_[granule_->index] = writer.copy_granule(file_, *granule_, bytes, block_index_offset_);
+  part_.granule_map[granule_->index] = writer.copy_granule(part_.file, *granule_, bytes, block_index_offset_);
   // Every source would otherwise keep a buffer as large as its largest row.
   if (bytes.size() > kFullGranuleWeight) decoded_ = {};
   row_ = granule_->row_count;
@@ -99,8 +102,10 @@ bool MergeSource::advance_cursor(PartWriter& writer) {
   return row_ < run_->first_row + run_->row_count || advance_run();
 }
 
-void MergeSource::copy_ids(IdIndexWriter& id_index) const {
-  for (const IdSegment& segment : footer_.id_segments) id_index.copy_segment(file_, segment, granule_map_);
+bool MergeSource::omit_row(uint32_t row, TimeHistogramWriter& histogram) const {
+  if (!std::ranges::binary_search(omitted_rows_, row, {}, &RowLocation::row)) return false;
+  histogram.remove_row(run_->service, granule_->levels[decoded_.level_indexes[row]], decoded_.timestamps[row]);
+  return true;
 }
 
 }  // namespace wintrail::columnar

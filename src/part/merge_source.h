@@ -19,14 +19,23 @@ struct RowKey {
   auto operator<=>(const RowKey&) const = default;
 };
 
-// A cursor over the rows of one source of a merge. It holds one index page, and decodes a granule only when a row of it
-// is due.
+// One source of a merge.
+struct SourcePart {
+  const PartInput& file;
+  Footer footer;
+  // Its blocks start here in the result, which also orders it among the sources.
+  uint32_t block_index_offset = 0;
+  std::span<const RowLocation> omitted_rows;
+  // For each granule, its index in the result, or kDroppedGranule unless it was copied.
+  std::vector<uint32_t> granule_map;
+};
+
+// A cursor over one time segment of a source. It holds one index page, and decodes a granule only when a row of it is
+// due.
 class MergeSource {
  public:
-  // The source's blocks start at `block_index_offset` in the result, which also orders it among the sources.
-  MergeSource(const PartInput& file, uint32_t block_index_offset);
+  MergeSource(SourcePart& part, size_t segment_index, uint32_t result_format_version);
 
-  const Footer& get_footer() const { return footer_; }
   uint32_t get_block_index_offset() const { return block_index_offset_; }
 
   bool is_exhausted() const { return granule_ == nullptr; }
@@ -38,7 +47,7 @@ class MergeSource {
   RowKey get_last_key() const { return {run_->max_timestamp_ns, block_index_offset_}; }
   // If so, the service may continue in the next granule.
   bool is_in_last_run() const { return run_ == &granule_->runs.back(); }
-  bool is_at_copyable_granule() const { return row_ == 0 && granule_->location->is_copyable; }
+  bool is_at_copyable_granule() const { return row_ == 0 && is_copyable_; }
 
   // Each consumes rows of the current run, and advance_cursor must follow.
   void copy_granule(PartWriter& writer);
@@ -65,8 +74,9 @@ class MergeSource {
     encoder.get_fields().copy_row(*decoded_.fields, row, decoded_.field_map);
   }
 
-  // Adds the id index entries of the granules that were copied.
-  void copy_ids(IdIndexWriter& id_index) const;
+  bool has_omitted_rows() const { return !omitted_rows_.empty(); }
+  // For a row that was taken. If it is to be omitted, removes it from `histogram` and returns true.
+  bool omit_row(uint32_t row, TimeHistogramWriter& histogram) const;
 
  private:
   static constexpr uint32_t kPrefetchInterval = 8;
@@ -93,15 +103,17 @@ class MergeSource {
   bool advance_run();
   void advance_granule();
 
-  const PartInput& file_;
-  Footer footer_;
+  SourcePart& part_;
   uint32_t block_index_offset_;
-  // For each granule, its index in the result, or kDroppedGranule if it was repacked.
-  std::vector<uint32_t> granule_map_;
+  bool has_result_format_;
 
-  size_t next_page_index_ = 0;
+  size_t next_page_index_;
+  size_t end_page_index_;
   std::unique_ptr<IndexPage> page_;
   const Granule* granule_ = nullptr;
+  // Of granule_.
+  std::span<const RowLocation> omitted_rows_;
+  bool is_copyable_ = false;
   const ServiceRun* run_ = nullptr;
   uint32_t row_ = 0;
   int64_t timestamp_ns_ = 0;

@@ -64,9 +64,19 @@ struct BuiltPart {
 BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
                      std::optional<int64_t> window_end_ns = std::nullopt, uint32_t format_version = kPartFormatVersion);
 
+struct RowLocation {
+  uint32_t granule_index = 0;
+  uint32_t row = 0;
+
+  auto operator<=>(const RowLocation&) const = default;
+};
+
 struct MergeOptions {
   // The result has the greatest of this and the sources' versions.
   uint32_t format_version = kPartFormatVersion;
+  // Empty, or for each source the rows to leave out, in ascending order. Nothing of them reaches the result, but their
+  // batch keys stay.
+  std::vector<std::vector<RowLocation>> omitted_rows;
 };
 
 // Streams the merge of `sources`, which are adjacent and in block order, to `output` in bounded memory, without

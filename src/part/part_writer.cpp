@@ -2,12 +2,15 @@
 
 namespace wintrail::columnar {
 
-PartWriter::PartWriter(WritableFile* output, uint64_t salt, const Options& options)
+PartWriter::PartWriter(WritableFile* output, uint64_t salt, const Options& options, uint32_t format_version)
     : options_(options),
       output_(output, salt),
-      index_(output_, options.effort),
+      index_(output_, options.effort, format_version),
       id_index_(output_, options.effort),
-      batch_keys_(output_) {}
+      batch_keys_(output_),
+      encoder_(format_version) {
+  summary_.format_version = footer_.format_version = format_version;
+}
 
 void PartWriter::begin_service(std::string_view service, bool is_overlapped) {
   if (encoder_.get_row_count() >= options_.min_granule_rows ||
@@ -56,15 +59,26 @@ uint32_t PartWriter::copy_granule(const PartInput& source, const Granule& granul
 }
 
 uint32_t PartWriter::record_granule(const Granule& granule, const GranuleLocation& location) {
-  if (summary_.row_count == 0) summary_.min_timestamp_ns = summary_.max_timestamp_ns = granule.min_timestamp_ns;
-  summary_.min_timestamp_ns = std::min(summary_.min_timestamp_ns, granule.min_timestamp_ns);
-  summary_.max_timestamp_ns = std::max(summary_.max_timestamp_ns, granule.max_timestamp_ns);
-  summary_.row_count += granule.row_count;
+  if (segment_.row_count == 0) segment_ = {granule.min_timestamp_ns, granule.max_timestamp_ns};
+  segment_ = {std::min(segment_.min_timestamp_ns, granule.min_timestamp_ns),
+              std::max(segment_.max_timestamp_ns, granule.max_timestamp_ns), segment_.row_count + granule.row_count};
+  footer_.trait_bits |= encode_traits(granule.traits);
+  if (!location.has_field_table) footer_.unindexed_granules.push_back(get_granule_count());
   return index_.add_granule(granule, location);
 }
 
-BatchKeyWriter& PartWriter::begin_batch_keys() {
+void PartWriter::end_segment(bool is_outlying) {
   end_granule();
+  if (segment_.row_count == 0) return;
+  const bool is_first = summary_.row_count == 0;
+  summary_.min_timestamp_ns = std::min(is_first ? INT64_MAX : summary_.min_timestamp_ns, segment_.min_timestamp_ns);
+  summary_.max_timestamp_ns = std::max(is_first ? INT64_MIN : summary_.max_timestamp_ns, segment_.max_timestamp_ns);
+  summary_.row_count += segment_.row_count;
+  summary_.segments.push_back(segment_);
+  footer_.segments.push_back({std::exchange(segment_, {}), index_.write_page(), is_outlying});
+}
+
+BatchKeyWriter& PartWriter::begin_batch_keys() {
   footer_.index_pages = index_.finish();
   footer_.id_segments = id_index_.finish();
   return batch_keys_;
@@ -78,6 +92,7 @@ PartSummary PartWriter::finish(uint32_t block_count, int64_t key_window_end_ns) 
   footer_.time_histogram = histogram_.finish(output_);
   footer_.time_histogram_version = kTimeHistogramVersion;
   write_footer(output_, footer_);
+  if (summary_.segments.size() == 1) summary_.segments.clear();
   summary_.byte_count = output_.get_offset();
   summary_.salt = output_.get_salt();
   summary_.checksum = output_.finish();

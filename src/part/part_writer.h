@@ -24,7 +24,7 @@ class PartWriter {
   };
 
   // Without `output`, take_bytes returns the file after finish.
-  PartWriter(WritableFile* output, uint64_t salt, const Options& options);
+  PartWriter(WritableFile* output, uint64_t salt, const Options& options, uint32_t format_version);
 
   // The following rows belong to `service`, which must be padded and stay valid. `is_overlapped` predicts that
   // rows of neighbouring parts sort among them, so that no merge could copy their granules.
@@ -43,6 +43,8 @@ class PartWriter {
   // Indexes that the encoder returned are valid for as long as this is unchanged.
   uint32_t get_granule_count() const { return index_.get_granule_count(); }
   void end_granule();
+  // The rows since the previous call, if any, form a time segment. It must follow the last row.
+  void end_segment(bool is_outlying);
   // Must be called before the memory of an added row is released.
   void resolve_queues() { encoder_.resolve_queues(); }
 
@@ -56,6 +58,7 @@ class PartWriter {
     histogram_.add_part(file, footer.time_histogram);
     counts_rows_ = false;
   }
+  TimeHistogramWriter& get_histogram() { return histogram_; }
   // Ends the rows and the id index.
   BatchKeyWriter& begin_batch_keys();
 
@@ -76,6 +79,7 @@ class PartWriter {
   bool counts_rows_ = true;
   Footer footer_;
   PartSummary summary_;
+  TimeSegment segment_;
   GranuleEncoder encoder_;
   Buffer<uint32_t> id_hashes_;
   std::string_view service_;

@@ -7,6 +7,7 @@
 #include "part/file/id_index.h"
 #include "part/file/time_histogram.h"
 #include "part/granule/column_reader.h"
+#include "part/granule/field_search.h"
 #include "part/granule/granule_decoder.h"
 #include "part/granule/limits.h"
 #include "part/granule/row_search.h"
@@ -103,9 +104,31 @@ struct PartReader::State {
   std::shared_ptr<const IndexPage> load_index_page(const IndexPageEntry& entry) const {
     const PartCache::State::Key key{id, &entry - footer->index_pages.data()};
     if (auto cached = cache.find_value(key)) return std::static_pointer_cast<const IndexPage>(std::move(cached));
-    auto page = std::make_shared<const IndexPage>(file, entry);
+    auto page = std::make_shared<const IndexPage>(file, *footer, key.second);
     cache.insert_value(key, page, page->estimate_memory_bytes());
     return page;
+  }
+
+  // Appends the matches in consecutive index pages.
+  void find_granules(std::span<const IndexPageEntry> entries, const GranuleFilter& filter, const ServiceRange& services,
+                     std::vector<GranuleMatch>& matches) const {
+    if (entries.empty()) return;
+    const auto indexed = find_indexed_granules(
+        file, *footer, filter, {entries[0].first_granule, entries.back().first_granule + entries.back().granule_count});
+    const auto passes_index = [&](uint32_t first_granule, uint32_t granule_count) {
+      if (!indexed) return true;
+      const auto next = std::ranges::lower_bound(*indexed, first_granule);
+      return next != indexed->end() && *next - first_granule < granule_count;
+    };
+    for (const IndexPageEntry& entry : entries) {
+      if (!overlaps_time_range(entry, filter) || !passes_index(entry.first_granule, entry.granule_count)) continue;
+      const std::shared_ptr<const IndexPage> page = load_index_page(entry);
+      for (const Granule& granule : services.select_items(page->get_granules(), get_granule_bounds)) {
+        if (!passes_index(granule.index, 1)) continue;
+        if (const auto runs = select_runs(granule, filter, services); !runs.empty())
+          matches.push_back({{page, &granule}, runs});
+      }
+    }
   }
 
   PartCache::State& cache;
@@ -124,39 +147,28 @@ PartReader::~PartReader() = default;
 std::vector<GranuleMatch> PartReader::find_granules(const GranuleFilter& filter) const {
   const Footer& footer = state_->load_footer();
   const ServiceRange services(filter);
-  const auto entries =
-      services.select_items(std::span(footer.index_pages), get_page_bounds, IndexPageEntry::kServicePrefixBytes);
-  std::vector<uint32_t> token_granules;
-  if (!filter.id_tokens.empty() && !entries.empty()) {
-    token_granules = find_token_granules(state_->file, footer.id_segments, filter.id_tokens);
-  }
-  const auto may_have_tokens = [&](uint32_t first_granule, uint32_t granule_count) {
-    const auto next = std::ranges::lower_bound(token_granules, first_granule);
-    return filter.id_tokens.empty() || (next != token_granules.end() && *next - first_granule < granule_count);
-  };
   std::vector<GranuleMatch> matches;
-  for (const IndexPageEntry& entry : entries) {
-    if (!overlaps_time_range(entry, filter) || !may_have_tokens(entry.first_granule, entry.granule_count)) continue;
-    const std::shared_ptr<const IndexPage> page = state_->load_index_page(entry);
-    for (const Granule& granule : services.select_items(page->get_granules(), get_granule_bounds)) {
-      if (!may_have_tokens(granule.index, 1)) continue;
-      if (const auto runs = select_runs(granule, filter, services); !runs.empty())
-        matches.push_back({{page, &granule}, runs});
-    }
+  uint32_t first_page = 0;
+  for (uint32_t index = 0; index < footer.segments.size(); first_page = footer.segments[index++].end_page) {
+    const SegmentEntry& segment = footer.segments[index];
+    if (filter.segment_index.value_or(index) != index || !overlaps_time_range(segment.rows, filter)) continue;
+    const auto pages = std::span(footer.index_pages).subspan(first_page, segment.end_page - first_page);
+    state_->find_granules(services.select_items(pages, get_page_bounds, IndexPageEntry::kServicePrefixBytes), filter,
+                          services, matches);
   }
   return matches;
 }
 
-RowTraits PartReader::load_traits() const { return {}; }
+RowTraits PartReader::load_traits() const { return decode_traits(state_->load_footer().trait_bits); }
 
 std::shared_ptr<const TimeHistogram> PartReader::load_time_histogram(std::string_view tenant) const {
-  const Footer& footer = state_->load_footer();
-  const FileRange range = footer.time_histogram;
-  if (range.byte_count == 0 || !tenant.empty()) return nullptr;
-  if (!footer.index_pages.empty() && footer.index_pages.back().last_service_prefix.starts_with(kTenantSeparator))
-    return nullptr;
-  return state_->load_value(PartCache::State::kTimeHistogramSlot,
-                            [&] { return read_time_histogram(state_->file, range); });
+  const FileRange range = state_->load_footer().time_histogram;
+  if (range.byte_count == 0) return nullptr;
+  const auto histograms = state_->load_value(PartCache::State::kTimeHistogramSlot,
+                                             [&] { return read_tenant_histograms(state_->file, range); });
+  const auto found = histograms->find(tenant);
+  if (found == histograms->end()) return std::make_shared<const TimeHistogram>();
+  return {histograms, &found->second};
 }
 
 struct GranuleReader::State {
@@ -167,9 +179,6 @@ struct GranuleReader::State {
   ColumnReader column_reader;
   Buffer<Field> fields;
   Buffer<uint32_t> rows;
-  // One for each call of read_field_column on this granule.
-  std::vector<FieldDecoder::ColumnStorage> column_storage;
-  absl::flat_hash_map<uint32_t, FieldColumn> columns;
 };
 
 GranuleReader::GranuleReader() : state_(std::make_unique<State>()) {}
@@ -181,8 +190,6 @@ void GranuleReader::open_granule(const PartReader& part, std::shared_ptr<const G
   state_->granule = std::move(granule);
   state_->decoder.open_granule(part.state_->file, *state_->granule);
   state_->column_reader.open_granule(state_->decoder);
-  state_->column_storage.clear();
-  state_->columns.clear();
 }
 
 const Granule& GranuleReader::get_granule() const { return *state_->granule; }
@@ -204,7 +211,7 @@ std::span<const uint32_t> GranuleReader::find_empty_message_rows() {
 }
 
 std::span<const uint32_t> GranuleReader::find_field_rows(std::string_view substring, bool ignores_ascii_case) {
-  state_->decoder.read_all_fields().find_rows(substring, ignores_ascii_case, state_->rows);
+  columnar::find_field_rows(state_->decoder.get_fields(), substring, ignores_ascii_case, state_->rows);
   return state_->rows;
 }
 
@@ -214,17 +221,10 @@ std::string_view GranuleReader::read_message(uint32_t row) {
   return state_->message.get_view();
 }
 
-std::span<const FieldKey> GranuleReader::read_field_keys() { return state_->decoder.read_field_keys().list_keys(); }
-
-FieldColumn GranuleReader::read_field_column(uint32_t key_index) {
-  WINTRAIL_CHECK(key_index < read_field_keys().size(), "key {} is out of range", key_index);
-  if (const auto found = state_->columns.find(key_index); found != state_->columns.end()) return found->second;
-  const FieldDecoder& fields = state_->decoder.read_field_values(key_index);
-  return state_->columns[key_index] = fields.get_column(key_index, state_->column_storage.emplace_back());
-}
+std::span<const FieldKey> GranuleReader::read_field_keys() { return state_->decoder.get_fields().read_keys(); }
 
 std::span<const uint32_t> GranuleReader::read_record_keys(uint32_t record) {
-  return state_->decoder.read_field_keys().get_record_keys(record);
+  return state_->decoder.get_fields().read_record_keys(record);
 }
 
 std::span<const ColumnKey> GranuleReader::find_columns(ColumnSource source, NameCode name) {
@@ -239,8 +239,13 @@ std::optional<MatchColumn> GranuleReader::match_column(const ColumnKey& key, std
   return state_->column_reader.match_column(key, value);
 }
 
-std::optional<NumberColumn> GranuleReader::read_number_column(const ColumnKey&) { return std::nullopt; }
-std::optional<NumberRange> GranuleReader::read_number_range(const ColumnKey&) { return std::nullopt; }
+std::optional<NumberColumn> GranuleReader::read_number_column(const ColumnKey& key) {
+  return state_->column_reader.read_number_column(key);
+}
+
+std::optional<NumberRange> GranuleReader::read_number_range(const ColumnKey& key) {
+  return state_->column_reader.read_number_range(key);
+}
 
 std::span<const uint32_t> GranuleReader::read_row_entries(EntryKind kind) {
   WINTRAIL_CHECK(kind != EntryKind::kRow, "kind must be kRecord or kTemplate");
@@ -256,12 +261,12 @@ std::span<const MessageFormat> GranuleReader::read_message_formats() {
   return state_->column_reader.read_message_formats();
 }
 
-bool GranuleReader::has_message_object(std::string_view) { return false; }
+bool GranuleReader::has_message_object(std::string_view path) { return state_->column_reader.has_message_object(path); }
 
 Row GranuleReader::read_row(uint32_t row) {
   const Granule& granule = *state_->granule;
   const std::string_view message = read_message(row);
-  state_->decoder.read_all_fields().list_row_fields(row, state_->fields);
+  state_->decoder.get_fields().read_row_fields(row, state_->fields);
   const ServiceRun& run = std::ranges::upper_bound(granule.runs, row, {}, &ServiceRun::first_row)[-1];
   return {read_timestamps()[row], run.service, granule.levels[read_level_indexes()[row]], message, state_->fields};
 }

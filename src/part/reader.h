@@ -39,6 +39,8 @@ struct ServiceRun {
   int64_t min_timestamp_ns = 0;  // Of the first row.
   int64_t max_timestamp_ns = 0;  // Of the last row.
   std::span<const LevelCount> level_counts;
+  // The total size of the messages. Absent in format version 1, and from 4 GiB on.
+  std::optional<uint32_t> message_byte_count;
 };
 
 // What some row of a granule or part may have. The defaults are those of format version 1, whose fields never
@@ -133,7 +135,7 @@ class PartReader {
   // cover the service, the time range and the granules with the tokens.
   std::vector<GranuleMatch> find_granules(const GranuleFilter& filter) const;
   RowTraits load_traits() const;
-  // Returns null if the part has none for exactly the rows of `tenant`.
+  // Returns the entries of `tenant`, or null if the part has no histogram because it would be too large.
   std::shared_ptr<const TimeHistogram> load_time_histogram(std::string_view tenant = {}) const;
 
  private:
@@ -146,19 +148,6 @@ class PartReader {
 struct FieldKey {
   std::string_view path;
   FieldType type = FieldType::kString;
-};
-
-struct FieldOccurrence {
-  uint32_t row = 0;
-  uint32_t field_index = 0;  // Into Row::fields. Orders the occurrences of a row, across columns too.
-  uint32_t value_index = 0;  // Into FieldColumn::values.
-};
-
-struct FieldColumn {
-  // Each occurs at least once, and only trace and span ids are listed repeatedly.
-  std::span<const std::string_view> values;
-  // Sorted by (row, field_index). A row may have none or several.
-  std::span<const FieldOccurrence> occurrences;
 };
 
 // Decodes the columns of one granule, each on first use. For one thread at a time. Reuse it across granules and
@@ -190,15 +179,13 @@ class GranuleReader {
   std::span<const FieldKey> read_field_keys();
   // The keys of a record's fields, in order, as indexes into read_field_keys().
   std::span<const uint32_t> read_record_keys(uint32_t record);
-  // `key_index` is an index into read_field_keys().
-  FieldColumn read_field_column(uint32_t key_index);
 
   // Returns, in ascending order, the rows with a field value that contains `substring`; see find_message_rows.
   std::span<const uint32_t> find_field_rows(std::string_view substring, bool ignores_ascii_case = false);
 
   // Returns every key whose path has the code `name`. Several may have one path. Valid until the next call.
   std::span<const ColumnKey> find_columns(ColumnSource source, NameCode name);
-  // These three return nothing if a row has the key twice, so that only whole rows give the order of its values.
+  // These three return nothing if a row has the key twice, or if its values take many megabytes. Read rows instead.
   std::optional<Column> read_column(const ColumnKey& key);
   // Cheaper than read_column, since it compares in the stored form. Valid until the next call.
   std::optional<MatchColumn> match_column(const ColumnKey& key, std::string_view value);
@@ -213,7 +200,7 @@ class GranuleReader {
 
   // For each template. A message has the columns of kJsonMessage or kLogfmtMessage only if it has that format.
   std::span<const MessageFormat> read_message_formats();
-  // Whether a kJson message has a non-empty object at `path`. Only its members are columns.
+  // Whether a kJson message may have a non-empty object at `path`. Only its members are columns.
   bool has_message_object(std::string_view path);
 
   // Valid until the next read_message, read_row or find_message_rows.

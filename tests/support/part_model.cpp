@@ -34,20 +34,20 @@ SharedBytes encode_batch(std::span<const OwnedRow> rows) {
   return builder.finish();
 }
 
-BuiltPart build_block(const Rows& rows, size_t batch_row_count, int64_t insert_time_ns) {
+BuiltPart build_block(const Rows& rows, size_t batch_row_count, int64_t insert_time_ns, uint32_t format_version) {
   std::vector<KeyedRows> batches;
   for (size_t first = 0; first < rows.size(); first += batch_row_count) {
     batches.push_back({{static_cast<uint32_t>(insert_time_ns), 0, static_cast<uint32_t>(batches.size())},
                        encode_batch(std::span(rows).subspan(first, std::min(batch_row_count, rows.size() - first)))});
   }
-  return build_part(batches, insert_time_ns);
+  return build_part(batches, insert_time_ns, std::nullopt, format_version);
 }
 
-BuiltPart merge_in_memory(std::span<const BuiltPart> sources) {
+BuiltPart merge_in_memory(std::span<const BuiltPart> sources, const MergeOptions& options) {
   std::vector<std::unique_ptr<PartInput>> files;
   for (const BuiltPart& source : sources) files.push_back(make_part_input(source.bytes));
   StringWritableFile output;
-  const PartSummary summary = merge_parts(files, output, std::atomic<bool>(false));
+  const PartSummary summary = merge_parts(files, output, std::atomic<bool>(false), options);
   return {summary, output.take_bytes()};
 }
 
@@ -84,10 +84,15 @@ Rows OpenPart::read_granule_rows(const Granule& granule) {
 }
 
 Rows OpenPart::read_all_rows() {
-  Rows rows;
+  std::vector<Rows> segments;
   visit_granules({.tenant = std::nullopt}, [&](const GranuleMatch& match) {
-    std::ranges::move(read_granule_rows(*match.granule), std::back_inserter(rows));
+    segments.resize(match.granule->segment_index + 1);
+    std::ranges::move(read_granule_rows(*match.granule), std::back_inserter(segments.back()));
   });
+  const auto get_key = [](const OwnedRow& row) { return std::tie(row.service, row.timestamp_ns, row.block_index); };
+  Rows rows;
+  for (const Rows& segment : segments)
+    std::ranges::merge(std::exchange(rows, {}), segment, std::back_inserter(rows), {}, get_key, get_key);
   return rows;
 }
 

@@ -39,10 +39,11 @@ OwnedRow copy_row(const Row& row, uint32_t block_index);
 SharedBytes encode_batch(std::span<const OwnedRow> rows);
 
 // Builds one block from batches of up to `batch_row_count` rows.
-BuiltPart build_block(const Rows& rows, size_t batch_row_count = 50, int64_t insert_time_ns = 0);
-BuiltPart merge_in_memory(std::span<const BuiltPart> sources);
+BuiltPart build_block(const Rows& rows, size_t batch_row_count = 50, int64_t insert_time_ns = 0,
+                      uint32_t format_version = kPartFormatVersion);
+BuiltPart merge_in_memory(std::span<const BuiltPart> sources, const MergeOptions& options = {});
 
-// Returns the rows that a part of `blocks` must hold, in order.
+// Returns the rows that a part of `blocks` must hold, in the order that each of its time segments has.
 Rows compute_expected_rows(std::span<const Rows> blocks);
 
 // A part in memory, with a cache of its own.
@@ -52,6 +53,7 @@ struct OpenPart {
   // Calls `visit` with `granule_reader` opened on each match.
   void visit_granules(const GranuleFilter& filter, const std::function<void(const GranuleMatch&)>& visit);
   Rows read_granule_rows(const Granule& granule);
+  // In the order of compute_expected_rows.
   Rows read_all_rows();
 
   PartCache cache{1 << 20};

@@ -1,5 +1,7 @@
 // Feeds one shard's lines through the decoder, build_part and every merge level, then reads the result.
 // Prints CPU time and bytes per line for each stage.
+#include <absl/strings/numbers.h>
+
 #include <CLI/CLI.hpp>
 #include <iostream>
 
@@ -19,6 +21,9 @@ struct Options {
   std::vector<size_t> fan_ins = {24, 24};
   uint64_t group_count = 1;
   std::string substring = "timeout";
+  std::vector<std::string> columns;
+  uint32_t format_version = kPartFormatVersion;
+  int scan_count = 1;
   bool skips_reads = false;
 };
 
@@ -91,7 +96,7 @@ class ShardBenchmark {
   void seal_block() {
     next_sender_ = 0;
     BuiltPart part;
-    stages_[0].cpu_ns += measure_cpu_ns([&] { part = build_part(pieces_, 0); });
+    stages_[0].cpu_ns += measure_cpu_ns([&] { part = build_part(pieces_, 0, std::nullopt, options_.format_version); });
     pieces_.clear();
     add_part(0, std::move(part));
   }
@@ -113,8 +118,8 @@ class ShardBenchmark {
     StringWritableFile output;
     output.reserve_bytes(byte_count);
     PartSummary summary;
-    stages_[level + 1].cpu_ns +=
-        measure_cpu_ns([&] { summary = merge_parts(files, output, std::atomic<bool>(false)); });
+    stages_[level + 1].cpu_ns += measure_cpu_ns(
+        [&] { summary = merge_parts(files, output, std::atomic<bool>(false), {options_.format_version}); });
     add_part(level + 1, {summary, output.take_bytes()});
   }
 
@@ -131,37 +136,88 @@ class ShardBenchmark {
   double input_byte_count_ = 0;
 };
 
+struct ColumnQuery {
+  // `text` is [json:|logfmt:]NAME=VALUE.
+  explicit ColumnQuery(std::string_view text) {
+    if (text.starts_with("json:")) source = ColumnSource::kJsonMessage;
+    if (text.starts_with("logfmt:")) source = ColumnSource::kLogfmtMessage;
+    if (source != ColumnSource::kFields) text.remove_prefix(text.find(':') + 1);
+    name = compute_name_code(text.substr(0, text.find('=')));
+    value = text.substr(text.find('=') + 1);
+  }
+
+  ColumnSource source = ColumnSource::kFields;
+  NameCode name{};
+  std::string value;
+};
+
+template <class T, class Predicate>
+size_t count_rows_if(GranuleReader& reader, EntryKind kind, std::span<const T> entries, Predicate is_counted) {
+  if (kind == EntryKind::kRow) return std::ranges::count_if(entries, is_counted);
+  const std::span<const uint32_t> row_counts = reader.read_entry_row_counts(kind);
+  size_t count = 0;
+  for (size_t entry = 0; entry < entries.size(); ++entry) count += is_counted(entries[entry]) ? row_counts[entry] : 0;
+  return count;
+}
+
+size_t count_equal_rows(GranuleReader& reader, const ColumnKey& key, const std::string& value) {
+  const std::optional<MatchColumn> column = reader.match_column(key, value);
+  if (!column) return 0;
+  return count_rows_if(reader, column->entry_kind, column->matches,
+                       [](ValueMatch match) { return match == ValueMatch::kEqual; });
+}
+
+size_t count_distinct_values(GranuleReader& reader, const ColumnKey& key, const std::string& /*value*/) {
+  const std::optional<Column> column = reader.read_column(key);
+  return column ? column->values.size() - 1 : 0;
+}
+
+size_t count_greater_rows(GranuleReader& reader, const ColumnKey& key, const std::string& value) {
+  const std::optional<NumberColumn> column = reader.read_number_column(key);
+  if (!column) return 0;
+  return count_rows_if(reader, column->entry_kind, column->numbers,
+                       [limit = std::stod(value)](double number) { return number > limit; });
+}
+
 void print_read_report(const BuiltPart& part, const Options& options) {
   PartCache cache(64 << 20);
   const PartReader reader(cache, PartId(1), make_part_input(part.bytes));
   const auto row_count = static_cast<double>(part.summary.row_count);
   std::vector<GranuleMatch> matches;
   const double index_ns = measure_cpu_ns([&] { matches = reader.find_granules({}); });
-  std::array<double, columnar::kFirstFieldPageSection + 1> section_bytes{};
+  // The last two are the field table and the message table.
+  std::array<double, columnar::kFieldKeySection + 2> section_bytes{};
   auto other_bytes = static_cast<double>(part.bytes.size());
   for (const GranuleMatch& match : matches) {
     for (size_t section = 0; const uint32_t size : match.granule->location->section_sizes) {
-      section_bytes[std::min(section++, section_bytes.size() - 1)] += size / row_count;
+      const bool is_message_table = section >= match.granule->location->message_table_section;
+      section_bytes[std::min<size_t>(section++, columnar::kFieldKeySection) + (is_message_table ? 1 : 0)] +=
+          size / row_count;
       other_bytes -= size;
     }
   }
-  fmt::print("first final part: {} rows, {} granules, index decoded in {:.0f} us\n", row_count, matches.size(),
-             index_ns / 1e3);
+  fmt::print("first final part: {} rows, {} granules in {} time segments, index decoded in {:.0f} us\n", row_count,
+             matches.size(), list_time_segments(part.summary).size(), index_ns / 1e3);
   fmt::print(
-      "B/line of timestamps, levels, blocks, templates, variables, shapes, hex fields, records: {:.2f}; "
+      "B/line of timestamps, levels, blocks, templates, variables, shapes, hex fields, records, field table, message "
+      "table: {:.2f}; "
       "indexes and keys: {:.2f}\n",
       fmt::join(section_bytes, " "), other_bytes / row_count);
 
   GranuleReader granule_reader;
   const auto print_scan = [&](std::string_view name, auto count_rows) {
     size_t count = 0;
-    const double cpu_ns = measure_cpu_ns([&] {
-      for (const GranuleMatch& match : matches) {
-        granule_reader.open_granule(reader, match.granule);
-        count += count_rows(match.granule->row_count);
-      }
-    });
-    fmt::print("{:<22} {:6.1f} ns/line (result {})\n", name, cpu_ns / row_count, count);
+    double cpu_ns = std::numeric_limits<double>::infinity();
+    for (int scan = 0; scan < options.scan_count; ++scan) {
+      count = 0;
+      cpu_ns = std::min(cpu_ns, measure_cpu_ns([&] {
+                          for (const GranuleMatch& match : matches) {
+                            granule_reader.open_granule(reader, match.granule);
+                            count += count_rows(match.granule->row_count);
+                          }
+                        }));
+    }
+    fmt::print("{:<40} {:7.2f} ns/line (result {})\n", name, cpu_ns / row_count, count);
   };
   print_scan("find " + options.substring,
              [&](uint32_t end) { return granule_reader.find_message_rows(options.substring, 0, end).size(); });
@@ -169,9 +225,26 @@ void print_read_report(const BuiltPart& part, const Options& options) {
              [&](uint32_t end) { return granule_reader.find_message_rows("00605130d69dfe64", 0, end).size(); });
   print_scan("read timestamps", [&](uint32_t) { return granule_reader.read_timestamps().size(); });
   print_scan("read a row per granule", [&](uint32_t) { return granule_reader.read_row(0).message.size(); });
-  print_scan("read the first field", [&](uint32_t) {
-    return granule_reader.read_field_keys().empty() ? 0 : granule_reader.read_field_column(0).occurrences.size();
-  });
+  for (const std::string& text : options.columns) {
+    const ColumnQuery query(text);
+    const auto print_column_scan = [&](std::string_view verb, auto count_rows) {
+      print_scan(fmt::format("{} {}", verb, text), [&](uint32_t) {
+        size_t count = 0;
+        for (const ColumnKey& key : granule_reader.find_columns(query.source, query.name))
+          count += count_rows(granule_reader, key, query.value);
+        return count;
+      });
+    };
+    print_column_scan("match", count_equal_rows);
+    print_column_scan("group", count_distinct_values);
+    if (double number = 0; absl::SimpleAtod(query.value, &number)) print_column_scan("exceed", count_greater_rows);
+    if (query.source != ColumnSource::kFields) continue;
+    const RequiredField field{query.name, query.value};
+    size_t count = 0;
+    const double cpu_ns =
+        measure_cpu_ns([&] { count = reader.find_granules({.required_fields = {&field, 1}}).size(); });
+    fmt::print("index lookup of {}: {:.1f} us, {} granules\n", text, cpu_ns / 1e3, count);
+  }
   print_scan("read all messages", [&](uint32_t end) {
     size_t byte_count = 0;
     for (uint32_t row = 0; row < end; ++row) byte_count += granule_reader.read_message(row).size();
@@ -211,6 +284,11 @@ int main(int argument_count, char** arguments) {
   app.add_option("--groups", options.group_count, "Keep the services of one of this many groups")
       ->check(CLI::PositiveNumber);
   app.add_option("--substring", options.substring, "Text to search for");
+  app.add_option("--column", options.columns, "Keys to scan, each as [json:|logfmt:]NAME=VALUE");
+  app.add_option("--format-version", options.format_version, "The format to write")
+      ->check(CLI::Range(1U, wintrail::kPartFormatVersion));
+  app.add_option("--scans", options.scan_count, "Repeat each scan, and print its least time")
+      ->check(CLI::PositiveNumber);
   app.add_flag("--skip-reads", options.skips_reads, "Measure only the write path, as for a profile");
   CLI11_PARSE(app, argument_count, arguments);
 

@@ -236,6 +236,19 @@ uint32_t convert_ranks_to_indexes(std::span<uint32_t> values) {
   return convert_dictionary_indexes<decode_dictionary_index>(values.subspan(1), {}, values.data() + 1);
 }
 
+Buffer<uint32_t> count_index_uses(std::span<const uint32_t> indexes, size_t entry_count) {
+  Buffer<uint32_t> counts(entry_count, 0);
+#pragma unroll 4
+  for (const uint32_t index : indexes) ++counts[index];
+  return counts;
+}
+
+Buffer<uint32_t> invert_permutation(std::span<const uint32_t> permutation) {
+  Buffer<uint32_t> inverse(permutation.size());
+  for (size_t index = 0; index < permutation.size(); ++index) inverse[permutation[index]] = index;
+  return inverse;
+}
+
 uint32_t find_max_value(std::span<const uint32_t> values) { return run_kernel<measure_range>(values).max_value; }
 
 }  // namespace wintrail::columnar

@@ -30,6 +30,10 @@ void convert_indexes_to_ranks(std::span<uint32_t> values);
 // Returns the size of the dictionary.
 uint32_t convert_ranks_to_indexes(std::span<uint32_t> values);
 
+// Returns how often each of `entry_count` entries occurs in `indexes`.
+Buffer<uint32_t> count_index_uses(std::span<const uint32_t> indexes, size_t entry_count);
+Buffer<uint32_t> invert_permutation(std::span<const uint32_t> permutation);
+
 // Returns 0 if `values` is empty.
 uint32_t find_max_value(std::span<const uint32_t> values);
 

@@ -124,6 +124,15 @@ inline void prefetch_bytes(const void* address, size_t byte_count) {
   return destination + text.size();
 }
 
+// The same, but faster for up to 32 bytes, because fewer of its stores cross a cache line.
+[[gnu::always_inline]] inline char* append_short_text(char* destination, std::string_view text) {
+  constexpr size_t kShortSize = 32;
+  std::memcpy(destination, text.data(), kShortSize);
+  if (text.size() > kShortSize)
+    copy_padded(destination + kShortSize, text.data() + kShortSize, text.size() - kShortSize);
+  return destination + text.size();
+}
+
 // Whether `size` bytes at the start of unpadded `text` can be loaded without a fault, because they lie in a page that
 // holds a byte of it or the byte before it. Sanitizers would report such a load.
 [[gnu::always_inline]] inline bool can_load_past_end([[maybe_unused]] std::string_view text,

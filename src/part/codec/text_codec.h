@@ -31,12 +31,12 @@ inline constexpr uint8_t kFirstNumericByte = '+';
 enum class Alphabet : uint8_t { kAny, kHex, kNumeric };
 inline constexpr size_t kAlphabetCount = 3;
 
-[[gnu::always_inline]] inline Alphabet select_alphabet(const StringList& strings) {
+// Padded `text` is the concatenation of `string_count` strings.
+WINTRAIL_KERNEL Alphabet select_alphabet(std::string_view text, size_t string_count) {
   // Numeric strings are only packed. Longer ones, such as addresses and times, share prefixes that zstd should find.
   constexpr size_t kMaxMeanNumericSize = 7;
-  const std::string_view text = strings.bytes.get_view();
   if (is_hex_text(text)) return Alphabet::kHex;
-  if (text.size() > kMaxMeanNumericSize * strings.size()) return Alphabet::kAny;
+  if (text.size() > kMaxMeanNumericSize * string_count) return Alphabet::kAny;
   for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
     const uint64_t matches = TextWindow(&text[offset]).match_range(kFirstNumericByte, kFirstNumericByte + 15);
     if ((~matches & make_low_mask(text.size() - offset)) != 0) return Alphabet::kAny;

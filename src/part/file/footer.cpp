@@ -4,7 +4,7 @@
 
 #include "common/encoding.h"
 #include "part/file/id_index.h"
-#include "part/part.h"
+#include "part/file/index_page.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -26,6 +26,15 @@ Trailer read_trailer(const ReadableFile& file) {
   return trailer;
 }
 
+void describe_version_one_part(Footer& footer) {
+  footer.trait_bits = encode_traits({});
+  const std::vector<IndexPageEntry>& pages = footer.index_pages;
+  if (pages.empty()) return;
+  footer.segments.push_back({{std::ranges::min_element(pages, {}, &IndexPageEntry::min_timestamp_ns)->min_timestamp_ns,
+                              std::ranges::max_element(pages, {}, &IndexPageEntry::max_timestamp_ns)->max_timestamp_ns},
+                             static_cast<uint32_t>(pages.size())});
+}
+
 void check_footer(const Footer& footer, uint64_t file_size) {
   check_format(footer.block_count > 0 && footer.granule_count <= file_size, "the footer's counts are impossible");
   uint64_t granule_count = 0;
@@ -34,6 +43,12 @@ void check_footer(const Footer& footer, uint64_t file_size) {
     granule_count += page.granule_count;
   }
   check_format(granule_count == footer.granule_count, "index pages disagree with the granule count");
+  uint32_t page_count = 0;
+  for (const SegmentEntry& segment : footer.segments) {
+    check_format(std::exchange(page_count, segment.end_page) < segment.end_page, "a time segment has no index page");
+  }
+  check_format(page_count == footer.index_pages.size() && footer.segments.size() <= kMaxSegmentCount,
+               "time segments disagree with the index pages");
   for (const IdSegment& segment : footer.id_segments) {
     check_format(!segment.granules.empty() && segment.granules.size() <= kMaxSegmentGranules &&
                      std::ranges::max(segment.granules) < granule_count && !segment.page_bounds.empty(),
@@ -44,8 +59,9 @@ void check_footer(const Footer& footer, uint64_t file_size) {
 }  // namespace
 
 void write_footer(SectionWriter& output, const Footer& footer) {
-  write_varint(output.get_buffer(), kFormatVersion);
-  output.get_buffer().append(encode_value(footer));
+  write_varint(output.get_buffer(), footer.format_version);
+  if (footer.format_version > 1) write_text(output.get_buffer(), encode_value<VersionTwoFooter>(footer));
+  output.get_buffer().append(encode_value<VersionOneFooter>(footer));
   const Trailer trailer{output.get_salt(), static_cast<uint32_t>(output.end_section().byte_count), kMagic};
   output.append_verbatim({reinterpret_cast<const char*>(&trailer), sizeof trailer});
 }
@@ -57,11 +73,16 @@ Footer read_footer(const PartInput& file) {
   ByteBuffer buffer;
   ByteReader input =
       read_section(file, {size - sizeof trailer - trailer.footer_byte_count, trailer.footer_byte_count}, buffer);
-  if (const uint64_t version = input.read_varint(); version != kFormatVersion) {
-    throw_failure(ErrorCode::kUnsupported, "the part has format version {}, but this program reads version {}", version,
-                  kFormatVersion);
+  const uint64_t version = input.read_varint();
+  if (version == 0 || version > kPartFormatVersion) {
+    throw_failure(ErrorCode::kUnsupported, "the part has format version {}, but this program reads versions 1 to {}",
+                  version, kPartFormatVersion);
   }
-  auto footer = decode_value<Footer>(SharedBytes(nullptr, input.get_remaining_bytes()));
+  VersionTwoFooter extension;
+  if (version > 1) extension = decode_value<VersionTwoFooter>(SharedBytes(nullptr, input.read_text()));
+  Footer footer{decode_value<VersionOneFooter>(SharedBytes(nullptr, input.get_remaining_bytes())), std::move(extension),
+                static_cast<uint32_t>(version)};
+  if (version == 1) describe_version_one_part(footer);
   check_footer(footer, size);
   if (footer.time_histogram_version != kTimeHistogramVersion) footer.time_histogram = {};
   for (IdSegment& segment : footer.id_segments) {
@@ -71,7 +92,9 @@ Footer read_footer(const PartInput& file) {
 }
 
 size_t estimate_memory_bytes(const Footer& footer) {
-  size_t byte_count = sizeof footer + (footer.key_pages.capacity() * sizeof(KeyPageEntry)) +
+  size_t byte_count = sizeof footer + (footer.segments.capacity() * sizeof(SegmentEntry)) +
+                      (footer.unindexed_granules.capacity() * sizeof(uint32_t)) +
+                      (footer.key_pages.capacity() * sizeof(KeyPageEntry)) +
                       (footer.index_pages.capacity() * sizeof(IndexPageEntry));
   for (const IndexPageEntry& page : footer.index_pages) {
     byte_count += page.first_service_prefix.capacity() + page.last_service_prefix.capacity();

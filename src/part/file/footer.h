@@ -7,10 +7,11 @@
 #include <vector>
 
 #include "part/file/section.h"
+#include "part/part.h"
 
 namespace wintrail::columnar {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr size_t kMaxSegmentCount = 8;
 inline constexpr uint32_t kTimeHistogramVersion = 1;
 
 struct IndexPageEntry {
@@ -39,7 +40,8 @@ struct KeyPageEntry {
   int64_t max_insert_time_ns = 0;
 };
 
-struct Footer {
+// It and the structs above are frozen, because nodes of two releases must reproduce each other's version 1 merges.
+struct VersionOneFooter {
   uint32_t block_count = 0;
   int64_t key_window_end_ns = 0;
   uint32_t granule_count = 0;
@@ -49,6 +51,27 @@ struct Footer {
   FileRange time_histogram;  // Empty if the part has none.
   // Queries work without the histogram, so read_footer ignores one of another version.
   uint32_t time_histogram_version = 0;
+};
+
+struct SegmentEntry {
+  TimeSegment rows;
+  // Its index pages start at the end of the previous segment's.
+  uint32_t end_page = 0;
+  bool is_outlying = false;
+};
+
+struct VersionTwoFooter {
+  // For a version 1 part, read_footer makes one without a row count. A part without rows has none.
+  std::vector<SegmentEntry> segments;
+  // The union of the granules' traits, from encode_traits.
+  uint32_t trait_bits = 0;
+  // The granules without a field table, whose fields are not in the id index. Ascending.
+  std::vector<uint32_t> unindexed_granules;
+};
+
+// The version comes first. From version 2 on, a VersionTwoFooter follows it, after its size.
+struct Footer : VersionOneFooter, VersionTwoFooter {
+  uint32_t format_version = kPartFormatVersion;
 };
 
 void write_footer(SectionWriter& output, const Footer& footer);

@@ -5,6 +5,7 @@
 
 #include "part/codec/integer_codec.h"
 #include "part/codec/radix_sort.h"
+#include "part/file/field_index.h"
 #include "part/granule/id_hash.h"
 
 namespace wintrail::columnar {
@@ -32,17 +33,38 @@ void read_page(const PartInput& file, const IdSegment& segment, size_t page, Byt
   for (uint32_t& element : keys) element = key += element;
 }
 
-std::bitset<kMaxSegmentGranules> find_hash(const PartInput& file, const IdSegment& segment, uint32_t hash,
-                                           ByteBuffer& buffer, Buffer<uint32_t>& keys) {
-  read_page(file, segment, select_page(hash, segment.page_bounds.size()), buffer, keys);
-  const uint32_t first_key = hash * segment.granules.size();
-  std::bitset<kMaxSegmentGranules> granules;
-  for (const uint32_t* key = std::lower_bound(keys.begin(), keys.end(), first_key);
-       key != keys.end() && *key - first_key < segment.granules.size(); ++key) {
-    granules.set(*key - first_key);
+class SegmentSearch {
+ public:
+  using GranuleSet = std::bitset<kMaxSegmentGranules>;
+
+  explicit SegmentSearch(const PartInput& file) : file_(file) {}
+
+  GranuleSet find_hash(const IdSegment& segment, uint32_t hash) {
+    const std::pair page(&segment, select_page(hash, segment.page_bounds.size()));
+    if (std::exchange(loaded_page_, page) != page) read_page(file_, segment, page.second, buffer_, keys_);
+    const uint32_t first_key = hash * segment.granules.size();
+    GranuleSet granules;
+    for (const uint32_t* key = std::ranges::lower_bound(keys_, first_key);
+         key != keys_.end() && *key - first_key < segment.granules.size(); ++key) {
+      granules.set(*key - first_key);
+    }
+    return granules;
   }
-  return granules;
-}
+
+  GranuleSet find_field(const IdSegment& segment, const RequiredField& field) {
+    const GranuleSet with_any_value = find_hash(segment, hash_field_key(field.name, false));
+    GranuleSet with_indexed_value = find_hash(segment, hash_field_key(field.name, true));
+    if (field.value && with_indexed_value.any())
+      with_indexed_value &= find_hash(segment, hash_field_value(field.name, *field.value));
+    return with_any_value | with_indexed_value;
+  }
+
+ private:
+  const PartInput& file_;
+  std::pair<const IdSegment*, size_t> loaded_page_;
+  ByteBuffer buffer_;
+  Buffer<uint32_t> keys_;
+};
 
 }  // namespace
 
@@ -119,18 +141,32 @@ std::vector<IdSegment> IdIndexWriter::finish() {
   return std::move(segments_);
 }
 
-std::vector<uint32_t> find_token_granules(const PartInput& file, std::span<const IdSegment> segments,
-                                          std::span<const std::string_view> tokens) {
+std::optional<std::vector<uint32_t>> find_indexed_granules(const PartInput& file, const Footer& footer,
+                                                           const GranuleFilter& filter, GranuleRange range) {
+  const bool has_field_index = footer.format_version > 1 && footer.unindexed_granules.size() < footer.granule_count;
+  const auto fields = has_field_index ? filter.required_fields : std::span<const RequiredField>();
+  if (filter.id_tokens.empty() && fields.empty()) return std::nullopt;
   std::vector<uint32_t> granules;
-  ByteBuffer buffer;
-  Buffer<uint32_t> keys;
-  for (const IdSegment& segment : segments) {
-    auto matches = find_hash(file, segment, hash_id_token(tokens.front()), buffer, keys);
-    for (size_t index = 1; index < tokens.size() && matches.any(); ++index) {
-      matches &= find_hash(file, segment, hash_id_token(tokens[index]), buffer, keys);
+  if (filter.id_tokens.empty()) granules = footer.unindexed_granules;
+  SegmentSearch search(file);
+  for (const IdSegment& segment : footer.id_segments) {
+    if (std::ranges::none_of(segment.granules,
+                             [&](uint32_t granule) { return granule - range.first < range.end - range.first; }))
+      continue;
+    SegmentSearch::GranuleSet with_tokens = ~SegmentSearch::GranuleSet();
+    for (const std::string_view token : filter.id_tokens) {
+      if (with_tokens.any()) with_tokens &= search.find_hash(segment, hash_id_token(token));
     }
-    for (size_t index = 0; index < segment.granules.size() && matches.any(); ++index) {
-      if (matches[index]) granules.push_back(segment.granules[index]);
+    if (with_tokens.none()) continue;
+    SegmentSearch::GranuleSet with_fields = with_tokens;
+    for (const RequiredField& field : fields) {
+      if (with_fields.any()) with_fields &= search.find_field(segment, field);
+    }
+    for (size_t index = 0; index < segment.granules.size(); ++index) {
+      if (with_fields[index] || (!filter.id_tokens.empty() && with_tokens[index] &&
+                                 std::ranges::binary_search(footer.unindexed_granules, segment.granules[index]))) {
+        granules.push_back(segment.granules[index]);
+      }
     }
   }
   std::ranges::sort(granules);

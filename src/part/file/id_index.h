@@ -1,4 +1,4 @@
-// Maps the hashes of id tokens to granules.
+// Maps the hashes of id tokens, and those of field_index.h, to granules.
 //
 // A segment covers up to 256 granules. It is the sorted set of (hash * granule count + granule), cut by hash range into
 // pages of a few hundred entries, so a lookup reads one small page for each segment. Segments bound a writer's memory,
@@ -12,6 +12,7 @@
 
 #include "part/codec/effort.h"
 #include "part/file/footer.h"
+#include "part/reader.h"
 
 namespace wintrail::columnar {
 
@@ -39,8 +40,14 @@ class IdIndexWriter {
   Buffer<uint32_t> entries_;
 };
 
-// Returns, in ascending order, the granules that may contain all of `tokens`, which is not empty.
-std::vector<uint32_t> find_token_granules(const PartInput& file, std::span<const IdSegment> segments,
-                                          std::span<const std::string_view> tokens);
+struct GranuleRange {
+  uint32_t first = 0;
+  uint32_t end = 0;
+};
+
+// Returns, in ascending order, the granules that may have all id tokens and required fields of `filter`. Returns
+// nothing if the index rules out none. The result is exact only within `range`.
+std::optional<std::vector<uint32_t>> find_indexed_granules(const PartInput& file, const Footer& footer,
+                                                           const GranuleFilter& filter, GranuleRange range);
 
 }  // namespace wintrail::columnar

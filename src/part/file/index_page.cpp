@@ -1,6 +1,9 @@
 #include "part/file/index_page.h"
 
+#include <boost/pfr/core.hpp>
+
 #include "part/granule/limits.h"
+#include "part/structure/message_table.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -15,7 +18,28 @@ int64_t read_later_timestamp(ByteReader& input, int64_t earlier_ns, uint64_t uni
 
 }  // namespace
 
-IndexPage::IndexPage(const PartInput& file, const IndexPageEntry& entry) {
+uint32_t encode_traits(RowTraits traits) {
+  uint32_t bits = 0;
+  boost::pfr::for_each_field(traits, [&](bool trait, size_t index) { bits |= static_cast<uint32_t>(trait) << index; });
+  return bits;
+}
+
+RowTraits decode_traits(uint32_t bits) {
+  RowTraits traits;
+  boost::pfr::for_each_field(traits, [&](bool& trait, size_t index) { trait = ((bits >> index) & 1) != 0; });
+  return traits;
+}
+
+Buffer<uint32_t> list_run_sizes(const Granule& granule) {
+  Buffer<uint32_t> run_sizes(granule.runs.size());
+  std::ranges::transform(granule.runs, run_sizes.begin(), &ServiceRun::row_count);
+  return run_sizes;
+}
+
+IndexPage::IndexPage(const PartInput& file, const Footer& footer, size_t page_index)
+    : format_version_(footer.format_version) {
+  const IndexPageEntry& entry = footer.index_pages[page_index];
+  const auto segment = std::ranges::upper_bound(footer.segments, page_index, {}, &SegmentEntry::end_page);
   ByteBuffer section;
   ByteReader compressed = read_section(file, entry.range, section);
   read_compressed(compressed, bytes_);
@@ -29,6 +53,7 @@ IndexPage::IndexPage(const PartInput& file, const IndexPageEntry& entry) {
   locations_.resize(entry.granule_count);
   for (size_t index = 0; index < granules_.size(); ++index) {
     granules_[index].index = entry.first_granule + index;
+    granules_[index].segment_index = segment - footer.segments.begin();
     read_granule(input, granules_[index], locations_[index]);
   }
 }
@@ -42,6 +67,17 @@ void IndexPage::read_granule(ByteReader& input, Granule& granule, GranuleLocatio
   location.weight = input.read_bounded_varint(UINT32_MAX);
   location.time_unit_ns = input.read_bounded_varint(UINT32_MAX);
   location.is_copyable = input.read_bounded_varint(1) != 0;
+  location.message_table_section = section_sizes.size();
+  if (format_version_ > 1) {
+    granule.traits = decode_traits(input.read_bounded_varint(UINT32_MAX));
+    location.has_field_table = input.read_bounded_varint(1) != 0;
+    const uint32_t message_section_count =
+        input.read_bounded_varint(location.has_field_table ? section_sizes.size() : 0);
+    location.message_table_section -= message_section_count;
+    check_format((!location.has_field_table || location.message_table_section > kFieldKeySection) &&
+                     (message_section_count == 0 || message_section_count > kMessageKeySection),
+                 "a column table lacks sections");
+  }
   granule.location = &location;
   granule.min_timestamp_ns = granule.max_timestamp_ns = input.read_fixed<int64_t>();
   const std::span<std::string_view> levels = levels_.read_range(input);
@@ -50,7 +86,7 @@ void IndexPage::read_granule(ByteReader& input, Granule& granule, GranuleLocatio
   const std::span<ServiceRun> runs = runs_.read_range(input);
   for (ServiceRun& run : runs) read_run(input, granule, run);
   granule.runs = runs;
-  check_format(section_sizes.size() >= kFirstFieldPageSection && location.time_unit_ns > 0 &&
+  check_format(section_sizes.size() >= kRecordSection && location.time_unit_ns > 0 &&
                    levels.size() <= kMaxGranuleLevels && !runs.empty() && (runs.size() == 1 || !location.is_copyable),
                "a granule's description is malformed");
 }
@@ -60,6 +96,8 @@ void IndexPage::read_run(ByteReader& input, Granule& granule, ServiceRun& run) {
   run.min_timestamp_ns = read_later_timestamp(input, granule.min_timestamp_ns, granule.location->time_unit_ns);
   run.max_timestamp_ns = read_later_timestamp(input, run.min_timestamp_ns, granule.location->time_unit_ns);
   granule.max_timestamp_ns = std::max(granule.max_timestamp_ns, run.max_timestamp_ns);
+  if (const uint32_t stored = format_version_ > 1 ? input.read_bounded_varint(UINT32_MAX) : 0; stored > 0)
+    run.message_byte_count = stored - 1;
   run.first_row = granule.row_count;
   const std::span<LevelCount> level_counts = level_counts_.read_range(input);
   for (LevelCount& count : level_counts) {
@@ -91,6 +129,11 @@ uint32_t IndexWriter::add_granule(const Granule& granule, const GranuleLocation&
   write_varint(records_, location.weight);
   write_varint(records_, location.time_unit_ns);
   write_varint(records_, static_cast<uint64_t>(location.is_copyable));
+  if (format_version_ > 1) {
+    write_varint(records_, encode_traits(granule.traits));
+    write_varint(records_, static_cast<uint64_t>(location.has_field_table));
+    write_varint(records_, location.section_sizes.size() - location.message_table_section);
+  }
   write_fixed(records_, granule.min_timestamp_ns);
   write_element_count(1, granule.levels.size());
   for (const std::string_view level : granule.levels) write_text(records_, level);
@@ -99,6 +142,7 @@ uint32_t IndexWriter::add_granule(const Granule& granule, const GranuleLocation&
     write_text(records_, run.service);
     write_varint(records_, subtract_timestamps(run.min_timestamp_ns, granule.min_timestamp_ns) / location.time_unit_ns);
     write_varint(records_, subtract_timestamps(run.max_timestamp_ns, run.min_timestamp_ns) / location.time_unit_ns);
+    if (format_version_ > 1) write_varint(records_, run.message_byte_count ? *run.message_byte_count + 1 : 0);
     write_element_count(3, run.level_counts.size());
     for (const LevelCount& count : run.level_counts) {
       write_varint(records_, count.level_index);
@@ -117,8 +161,8 @@ uint32_t IndexWriter::add_granule(const Granule& granule, const GranuleLocation&
   return get_granule_count() - 1;
 }
 
-void IndexWriter::write_page() {
-  if (page_.granule_count == 0) return;
+uint32_t IndexWriter::write_page() {
+  if (page_.granule_count == 0) return pages_.size();
   ByteBuffer bytes;
   for (const size_t count : std::exchange(element_counts_, {})) write_varint(bytes, count);
   bytes.append(records_);
@@ -126,6 +170,7 @@ void IndexWriter::write_page() {
   write_compressed(output_.get_buffer(), bytes.get_view(), effort_);
   page_.range = output_.end_section();
   pages_.push_back(std::exchange(page_, {.first_granule = get_granule_count()}));
+  return pages_.size();
 }
 
 std::vector<IndexPageEntry> IndexWriter::finish() {

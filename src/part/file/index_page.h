@@ -21,11 +21,16 @@ struct GranuleLocation {
   uint32_t time_unit_ns = 1;
   // Whether the granule is full, has one service and is encoded with high effort, so that a merge may copy it.
   bool is_copyable = false;
+  bool has_field_table = false;
+  // The end of the field sections, after which a message table may follow.
+  uint32_t message_table_section = 0;
+
+  bool has_message_table() const { return message_table_section < section_sizes.size(); }
 };
 
 namespace columnar {
 
-// The sections of a granule, in file order. The remaining ones are field pages.
+// The sections of a granule, in file order. granule/field_decoder.h describes those from kShapeSection on.
 enum GranuleSection : uint8_t {
   kTimestampSection,
   kLevelSection,
@@ -34,13 +39,20 @@ enum GranuleSection : uint8_t {
   kVariableSection,
   kShapeSection,
   kHexFieldSection,
-  kFirstFieldPageSection,
+  kRecordSection,
+  kFieldKeySection,
 };
+
+// One bit for each member, in order.
+uint32_t encode_traits(RowTraits traits);
+RowTraits decode_traits(uint32_t bits);
+
+Buffer<uint32_t> list_run_sizes(const Granule& granule);
 
 // Immutable. Granules refer to the page's memory, and their texts are padded.
 class IndexPage {
  public:
-  IndexPage(const PartInput& file, const IndexPageEntry& entry);
+  IndexPage(const PartInput& file, const Footer& footer, size_t page_index);
 
   std::span<const Granule> get_granules() const { return granules_; }
   size_t estimate_memory_bytes() const;
@@ -65,6 +77,7 @@ class IndexPage {
     size_t used_count = 0;
   };
 
+  uint32_t format_version_;
   ByteBuffer bytes_;
   std::vector<Granule> granules_;
   std::vector<GranuleLocation> locations_;
@@ -76,18 +89,20 @@ class IndexPage {
 
 class IndexWriter {
  public:
-  IndexWriter(SectionWriter& output, Effort effort) : output_(output), effort_(effort) {}
+  IndexWriter(SectionWriter& output, Effort effort, uint32_t format_version)
+      : output_(output), effort_(effort), format_version_(format_version) {}
 
   // Ignores granule.index and granule.location. Returns the granule's index.
   uint32_t add_granule(const Granule& granule, const GranuleLocation& location);
   uint32_t get_granule_count() const { return page_.first_granule + page_.granule_count; }
+  // Ends the current page, if it has a granule, and returns the number of pages.
+  uint32_t write_page();
   std::vector<IndexPageEntry> finish();
 
  private:
-  void write_page();
-
   SectionWriter& output_;
   Effort effort_;
+  uint32_t format_version_;
   std::vector<IndexPageEntry> pages_;
   IndexPageEntry page_;
   ByteBuffer records_;

@@ -22,8 +22,6 @@ int64_t compute_slot(int64_t timestamp_ns) {
   return (2 * (timestamp_ns / kSecondNs)) + (fraction_ns > 0 ? 1 : 0) - (fraction_ns < 0 ? 1 : 0);
 }
 
-}  // namespace
-
 TimeHistogram read_time_histogram(const PartInput& file, FileRange range) {
   ByteBuffer buffer;
   const std::string_view bytes = read_section(file, range, buffer).get_remaining_bytes();
@@ -40,10 +38,21 @@ TimeHistogram read_time_histogram(const PartInput& file, FileRange range) {
   return histogram;
 }
 
-size_t estimate_memory_bytes(const TimeHistogram& histogram) {
-  size_t byte_count = sizeof(TimeHistogram);
-  for (const auto& entry : histogram) {
-    byte_count += sizeof entry + entry.first.capacity() + (entry.second.capacity() * sizeof entry.second[0]);
+}  // namespace
+
+TenantHistograms read_tenant_histograms(const PartInput& file, FileRange range) {
+  TenantHistograms histograms;
+  for (auto& [key, counts] : read_time_histogram(file, range))
+    histograms[std::string(get_key_tenant(key))][key] = std::move(counts);
+  return histograms;
+}
+
+size_t estimate_memory_bytes(const TenantHistograms& histograms) {
+  size_t byte_count = sizeof histograms;
+  for (const auto& [tenant, histogram] : histograms) {
+    byte_count += sizeof(TenantHistograms::value_type) + tenant.capacity();
+    for (const auto& entry : histogram)
+      byte_count += sizeof entry + entry.first.capacity() + (entry.second.capacity() * sizeof entry.second[0]);
   }
   return byte_count;
 }
@@ -107,6 +116,15 @@ void TimeHistogramWriter::add_part(const PartInput& file, FileRange range) {
   for (const auto& [level, counts] : read_time_histogram(file, range)) {
     for (const auto& [time_slot, row_count] : counts) add_count(level, time_slot, row_count);
   }
+}
+
+void TimeHistogramWriter::remove_row(std::string_view service_key, std::string_view level, int64_t timestamp_ns) {
+  if (is_omitted_) return;
+  const auto counts = counts_.find(make_service_key(get_key_tenant(service_key), level));
+  check_format(counts != counts_.end() && counts->second.contains(compute_slot(timestamp_ns)),
+               "the time histogram lacks a row");
+  if (--counts->second[compute_slot(timestamp_ns)] == 0) counts->second.erase(compute_slot(timestamp_ns));
+  if (counts->second.empty()) counts_.erase(counts);
 }
 
 FileRange TimeHistogramWriter::finish(SectionWriter& output) {

@@ -15,9 +15,11 @@
 
 namespace wintrail::columnar {
 
+using TenantHistograms = std::map<std::string, TimeHistogram, std::less<>>;
+
 // `range` must not be empty.
-TimeHistogram read_time_histogram(const PartInput& file, FileRange range);
-size_t estimate_memory_bytes(const TimeHistogram& histogram);
+TenantHistograms read_tenant_histograms(const PartInput& file, FileRange range);
+size_t estimate_memory_bytes(const TenantHistograms& histograms);
 
 class TimeHistogramWriter {
  public:
@@ -25,6 +27,8 @@ class TimeHistogramWriter {
                    std::span<const uint32_t> level_indexes);
   // Adds the histogram of a merge source. If `range` is empty, the source has none, and neither has the result.
   void add_part(const PartInput& file, FileRange range);
+  // The row must have been added.
+  void remove_row(std::string_view service_key, std::string_view level, int64_t timestamp_ns);
   // Returns an empty range if the part gets no histogram.
   FileRange finish(SectionWriter& output);
 

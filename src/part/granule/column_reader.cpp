@@ -1,83 +1,268 @@
 #include "part/granule/column_reader.h"
 
-#include "part/granule/name_code.h"
+#include <limits>
 
-wintrail::NameCode wintrail::compute_name_code(std::string_view name) {
-  return columnar::NameCoder().append(name).get_code();
-}
+#include "part/table/name_code.h"
 
 namespace wintrail::columnar {
+namespace {
+
+// Thousands of rows can share a long pattern. Beyond this size they are cheaper to read one at a time.
+constexpr size_t kMaxRenderedBytes = 16 << 20;
+
+WINTRAIL_KERNEL bool has_repeated_entry(std::span<const uint32_t> entries) {
+  uint32_t repeat_count = 0;
+  for (size_t index = 1; index < entries.size(); ++index)
+    repeat_count += static_cast<uint32_t>(entries[index] == entries[index - 1]);
+  return repeat_count > 0;
+}
+
+// Sets `results` to get_result(cell) for the entry of each cell, and to `absent` for other entries.
+template <class T, class GetResult>
+void spread_to_entries(std::span<const uint32_t> entries, size_t entry_count, T absent, Buffer<T>& results,
+                       GetResult get_result) {
+  results.resize(entry_count);
+  T* const outputs = results.data();
+  if (entries.size() == entry_count) {
+    for (size_t cell = 0; cell < entry_count; ++cell) outputs[cell] = get_result(cell);
+    return;
+  }
+  std::fill_n(outputs, entry_count, absent);
+  for (size_t cell = 0; cell < entries.size(); ++cell) outputs[entries[cell]] = get_result(cell);
+}
+
+bool has_variables(const PatternColumn* patterns) {
+  return patterns != nullptr && patterns->get_layout().get_number_count() + patterns->get_layout().get_hex_count() > 0;
+}
+
+}  // namespace
 
 void ColumnReader::open_granule(GranuleDecoder& decoder) {
   decoder_ = &decoder;
-  storage_count_ = 0;
+  state_count_ = 0;
   record_row_counts_.clear();
   template_row_counts_.clear();
+  formats_.clear();
+  has_parsed_templates_ = false;
+}
+
+ColumnReader::KeyState& ColumnReader::find_state(const ColumnKey& key) {
+  const bool is_field = key.source == ColumnSource::kFields;
+  for (size_t index = 0; index < state_count_; ++index) {
+    if (states_[index].is_field == is_field && states_[index].key_index == key.index) return states_[index];
+  }
+  if (state_count_ == states_.size()) states_.emplace_back();
+  KeyState& state = states_[state_count_++];
+  state.is_field = is_field;
+  state.key_index = key.index;
+  state.column.reset();
+  state.has_patterns = state.has_variables = false;
+  return state;
+}
+
+ParsedTemplates& ColumnReader::parse_templates() {
+  if (!has_parsed_templates_) parsed_templates_.parse_granule(decoder_->read_template_indexes());
+  has_parsed_templates_ = true;
+  return parsed_templates_;
+}
+
+ColumnTable* ColumnReader::open_table(EntryKind kind) {
+  return kind == EntryKind::kRecord ? decoder_->get_fields().open_table() : decoder_->open_message_table();
+}
+
+bool ColumnReader::is_hex_field(const ColumnKey& key) {
+  return key.source == ColumnSource::kFields && decoder_->get_fields().is_hex_key(key.index);
+}
+
+void ColumnReader::add_key(ColumnSource source, uint32_t index, std::string_view parent, std::string_view leaf,
+                           uint32_t kind) {
+  if (((kind & kLogfmtKindFlag) != 0) != (source == ColumnSource::kLogfmtMessage)) return;
+  paths_.bytes.append(parent);
+  paths_.bytes.append(leaf);
+  paths_.offsets.push_back(paths_.bytes.size());
+  keys_.push_back({{}, get_field_type(kind & kMaxKeyKind), source, index, (kind & kEscapeKindFlag) != 0});
 }
 
 std::span<const ColumnKey> ColumnReader::find_columns(ColumnSource source, NameCode name) {
   keys_.clear();
-  if (source != ColumnSource::kFields) return keys_;
-  const std::span<const FieldKey> keys = decoder_->read_field_keys().list_keys();
-  for (uint32_t index = 0; index < keys.size(); ++index) {
-    if (NameCoder::can_end_with(name, keys[index].path) && compute_name_code(keys[index].path) == name) {
-      keys_.push_back({keys[index].path, keys[index].type, source, index});
+  paths_.clear();
+  const auto add_key_if_named = [&](uint32_t index, std::string_view parent, std::string_view leaf, uint32_t kind) {
+    if (NameCoder::can_end_with(name, leaf) && NameCoder().append(parent).append(leaf).get_code() == name)
+      add_key(source, index, parent, leaf, kind);
+  };
+  if (const ColumnTable* table =
+          open_table(source == ColumnSource::kFields ? EntryKind::kRecord : EntryKind::kTemplate)) {
+    const KeyDirectory& keys = table->get_keys();
+    for (const uint32_t key : keys.find_keys(name))
+      add_key(source, key, keys.get_parent(key), keys.get_leaf(key), keys.get_kind(key));
+  } else if (source == ColumnSource::kFields) {
+    const KeyList& keys = decoder_->get_fields().read_key_list();
+    for (uint32_t key = 0; key < keys.size(); ++key) {
+      add_key_if_named(key, keys.parents[keys.parent_indexes[key]], keys.leaves[keys.leaf_indexes[key]],
+                       keys.kinds[key]);
     }
+  } else {
+    StructureParser& parser = parse_templates().get_parser();
+    const KeyTable& keys = parser.get_key_table();
+    for (uint32_t key = 0; key < keys.size(); ++key)
+      add_key_if_named(key, keys.get_parent(key), keys.get_leaf(key), parser.get_key_kinds()[key]);
   }
+  for (size_t index = 0; index < keys_.size(); ++index) keys_[index].path = paths_[index];
   return keys_;
 }
 
-std::optional<Column> ColumnReader::read_column(const ColumnKey& key) {
-  if (storage_count_ == storage_.size()) storage_.emplace_back();
-  auto& [occurrences, codes] = storage_[storage_count_++];
-  const FieldDecoder& fields = decoder_->read_field_values(key.index);
-  fields.list_occurrences(key.index, occurrences);
-  if (std::ranges::adjacent_find(occurrences.entries) != occurrences.entries.end()) return std::nullopt;
-  codes.assign(fields.get_record_count(), kAbsentCode);
-  if (!fields.is_hex_key(key.index)) {
-    for (size_t index = 0; index < occurrences.entries.size(); ++index) {
-      codes[occurrences.entries[index]] = occurrences.codes[index];
+std::optional<Column> ColumnReader::read_field_column(const ColumnKey& key, KeyState& state) {
+  FieldDecoder& fields = decoder_->get_fields();
+  const ColumnValues column = fields.read_column(key.index);
+  if (run_kernel<has_repeated_entry>(column.entries)) return std::nullopt;
+  spread_to_entries(column.entries, fields.read_record_count(), kAbsentCode, state.codes,
+                    [&](size_t cell) { return column.value_indexes[cell] + 1; });
+  state.values.assign(1, {});
+  if (!is_hex_field(key)) {
+    state.values.append(column.values);
+    return Column{EntryKind::kRecord, state.codes, state.values};
+  }
+  const std::span<const uint32_t> row_records = fields.read_row_records();
+  const std::span<const uint32_t> hex_offsets = fields.read_hex_offsets();
+  const StringList& hex_values = fields.read_hex_values();
+  const Buffer<uint32_t> record_ranks = std::exchange(state.codes, Buffer<uint32_t>(row_records.size()));
+  const Buffer<uint32_t> hex_indexes(row_records.size());
+  uint32_t value_count = 0;
+  for (size_t row = 0; row < row_records.size(); ++row) {
+    const uint32_t rank = record_ranks[row_records[row]];
+    const auto has_key = static_cast<uint32_t>(rank != kAbsentCode);
+    hex_indexes[value_count] = hex_offsets[row] + rank - 1;
+    value_count += has_key;
+    state.codes[row] = value_count * has_key;
+  }
+  for (const uint32_t index : hex_indexes.get_span(0, value_count)) {
+    check_format(index < hex_values.size(), "a column refers to no hex value");
+    state.values.push_back(hex_values[index]);
+  }
+  return Column{EntryKind::kRow, state.codes, state.values};
+}
+
+PatternColumn* ColumnReader::read_patterns(const ColumnKey& key, KeyState& state) {
+  if (state.is_field) return nullptr;
+  if (state.has_patterns) return &state.patterns;
+  ColumnTable* const table = decoder_->open_message_table();
+  const ColumnValues column =
+      table != nullptr ? table->read_column(key.index) : parse_templates().read_column(key.index);
+  if (run_kernel<has_repeated_entry>(column.entries)) return nullptr;
+  state.patterns.open_column(column, read_entry_row_counts(EntryKind::kTemplate));
+  size_t rendered_byte_count = 0;
+  for (const VariableLayout::Pattern& pattern : state.patterns.get_layout().get_patterns()) {
+    rendered_byte_count += pattern.has_variables() ? pattern.text.size() * pattern.use_count : 0;
+  }
+  state.has_patterns = rendered_byte_count <= kMaxRenderedBytes;
+  return state.has_patterns ? &state.patterns : nullptr;
+}
+
+std::span<const uint32_t> ColumnReader::read_variables(KeyState& state) {
+  if (!state.has_variables) {
+    const VariableLayout& layout = state.patterns.get_layout();
+    if (ColumnTable* table = decoder_->open_message_table()) {
+      layout.read_key_variables(ByteReader(table->read_payload(state.key_index)), 0, state.patterns.get_variables());
+    } else {
+      parsed_templates_.gather_variables(state.key_index, decoder_->read_messages(), state.patterns);
     }
-    return Column{EntryKind::kRecord, codes, occurrences.values};
+    state.has_variables = true;
   }
-  for (const uint32_t record : occurrences.entries) codes[record] = 1;
-  const Buffer<uint32_t> has_key = std::exchange(codes, {});
-  for (uint32_t code = 0; const uint32_t record : fields.get_row_records()) {
-    codes.push_back((code += has_key[record]) * has_key[record]);
-  }
-  return Column{EntryKind::kRow, codes, occurrences.values};
+  return state.patterns.is_uniform() ? std::span<const uint32_t>() : decoder_->read_row_templates();
+}
+
+std::optional<Column> ColumnReader::read_column(const ColumnKey& key) {
+  KeyState& state = find_state(key);
+  if (state.column) return state.column;
+  if (state.is_field) return state.column = read_field_column(key, state);
+  PatternColumn* const patterns = read_patterns(key, state);
+  if (patterns == nullptr) return std::nullopt;
+  if (has_variables(patterns)) return state.column = patterns->render_values(read_variables(state));
+  state.values.assign(1, {});
+  for (const VariableLayout::Pattern& pattern : patterns->get_layout().get_patterns())
+    state.values.push_back(pattern.text);
+  return state.column = Column{EntryKind::kTemplate, patterns->get_template_patterns(), state.values};
 }
 
 std::optional<MatchColumn> ColumnReader::match_column(const ColumnKey& key, std::string_view value) {
+  KeyState& state = find_state(key);
+  if (has_variables(read_patterns(key, state))) return state.patterns.match_value(value, read_variables(state));
+  if (value.size() < kMinHexFieldLength && is_hex_field(key)) {
+    FieldDecoder& fields = decoder_->get_fields();
+    const std::span<const uint32_t> records = fields.read_column(key.index).entries;
+    if (run_kernel<has_repeated_entry>(records)) return std::nullopt;
+    spread_to_entries(records, fields.read_record_count(), ValueMatch::kAbsent, matches_,
+                      [](size_t) { return ValueMatch::kDifferent; });
+    return MatchColumn{EntryKind::kRecord, matches_};
+  }
   const std::optional<Column> column = read_column(key);
   if (!column) return std::nullopt;
-  Buffer<ValueMatch> value_matches;
-  for (const std::string_view text : column->values) {
-    value_matches.push_back(text == value ? ValueMatch::kEqual : ValueMatch::kDifferent);
-  }
-  value_matches[kAbsentCode] = ValueMatch::kAbsent;
+  value_matches_.resize(column->values.size());
+  std::ranges::transform(column->values, value_matches_.begin(), [&](std::string_view text) {
+    return text == value ? ValueMatch::kEqual : ValueMatch::kDifferent;
+  });
+  value_matches_[kAbsentCode] = ValueMatch::kAbsent;
   matches_.resize(column->codes.size());
-  std::ranges::transform(column->codes, matches_.begin(), [&](uint32_t code) { return value_matches[code]; });
+  std::ranges::transform(column->codes, matches_.begin(),
+                         [matches = value_matches_.data()](uint32_t code) { return matches[code]; });
   return MatchColumn{column->entry_kind, matches_};
 }
 
+std::optional<NumberColumn> ColumnReader::read_number_column(const ColumnKey& key) {
+  KeyState& state = find_state(key);
+  const EntryKind kind = state.is_field ? EntryKind::kRecord : EntryKind::kTemplate;
+  ColumnTable* const table = open_table(kind);
+  if (table == nullptr || !table->read_numbers(key.index, value_numbers_)) {
+    if (!has_variables(read_patterns(key, state))) return std::nullopt;
+    return state.patterns.convert_numbers(read_variables(state));
+  }
+  const std::span<const uint32_t> entries = table->read_entries(key.index);
+  if (run_kernel<has_repeated_entry>(entries)) return std::nullopt;
+  spread_to_entries(entries, table->get_entry_count(), std::numeric_limits<double>::quiet_NaN(), state.numbers,
+                    [numbers = value_numbers_.data(), indexes = table->read_value_indexes(key.index)](size_t cell) {
+                      return numbers[indexes[cell]];
+                    });
+  return NumberColumn{kind, state.numbers};
+}
+
+std::optional<NumberRange> ColumnReader::read_number_range(const ColumnKey& key) {
+  ColumnTable* const table =
+      open_table(key.source == ColumnSource::kFields ? EntryKind::kRecord : EntryKind::kTemplate);
+  return table == nullptr ? std::nullopt : table->read_number_range(key.index);
+}
+
 std::span<const uint32_t> ColumnReader::read_row_entries(EntryKind kind) {
-  if (kind == EntryKind::kRecord) return decoder_->read_field_keys().get_row_records();
-  return decoder_->read_template_indexes().template_indexes;
+  return kind == EntryKind::kRecord ? decoder_->get_fields().read_row_records() : decoder_->read_row_templates();
 }
 
 std::span<const uint32_t> ColumnReader::read_entry_row_counts(EntryKind kind) {
-  Buffer<uint32_t>& counts = kind == EntryKind::kRecord ? record_row_counts_ : template_row_counts_;
-  if (!counts.empty()) return counts;
-  const std::span<const uint32_t> entries = read_row_entries(kind);
-  counts.assign(find_max_value(entries) + 1, 0);
-  for (const uint32_t entry : entries) ++counts[entry];
+  if (ColumnTable* table = open_table(kind)) return table->read_entry_row_counts();
+  const bool is_record = kind == EntryKind::kRecord;
+  Buffer<uint32_t>& counts = is_record ? record_row_counts_ : template_row_counts_;
+  if (counts.empty()) {
+    counts = count_index_uses(read_row_entries(kind), is_record ? decoder_->get_fields().read_record_count()
+                                                                : decoder_->read_templates().templates.size());
+  }
   return counts;
 }
 
 std::span<const MessageFormat> ColumnReader::read_message_formats() {
-  formats_.assign(decoder_->read_templates().templates.size(), MessageFormat::kUnknown);
+  ColumnTable* const table = decoder_->open_message_table();
+  if (table == nullptr) return parse_templates().get_parser().get_formats();
+  if (!formats_.empty()) return formats_;
+  const std::span<const uint32_t> tags = table->read_entry_tags();
+  check_format(find_max_value(tags) <= static_cast<uint32_t>(MessageFormat::kUnknown), "a message format is unknown");
+  formats_.resize(tags.size());
+  std::ranges::transform(tags, formats_.begin(), [](uint32_t tag) { return static_cast<MessageFormat>(tag); });
   return formats_;
+}
+
+bool ColumnReader::has_message_object(std::string_view path) {
+  const std::string prefix = std::string(path) + kPathSeparator;
+  if (const ColumnTable* table = decoder_->open_message_table()) return table->get_keys().has_name_prefix(prefix);
+  const KeyTable& keys = parse_templates().get_parser().get_key_table();
+  return std::ranges::any_of(std::views::iota(size_t{0}, keys.size()),
+                             [&](size_t key) { return keys.get_parent(key).starts_with(prefix); });
 }
 
 }  // namespace wintrail::columnar

@@ -6,6 +6,8 @@
 
 #include "part/column.h"
 #include "part/granule/granule_decoder.h"
+#include "part/structure/parsed_templates.h"
+#include "part/structure/pattern_column.h"
 
 namespace wintrail::columnar {
 
@@ -17,25 +19,53 @@ class ColumnReader {
   std::span<const ColumnKey> find_columns(ColumnSource source, NameCode name);
   std::optional<Column> read_column(const ColumnKey& key);
   std::optional<MatchColumn> match_column(const ColumnKey& key, std::string_view value);
+  std::optional<NumberColumn> read_number_column(const ColumnKey& key);
+  std::optional<NumberRange> read_number_range(const ColumnKey& key);
   std::span<const uint32_t> read_row_entries(EntryKind kind);
   std::span<const uint32_t> read_entry_row_counts(EntryKind kind);
   std::span<const MessageFormat> read_message_formats();
+  bool has_message_object(std::string_view path);
 
  private:
-  struct Storage {
-    Occurrences occurrences;
+  // What has been decoded of one key.
+  struct KeyState {
+    bool is_field = false;
+    uint32_t key_index = 0;
+    std::optional<Column> column;
     Buffer<uint32_t> codes;
+    Buffer<std::string_view> values;
+    Buffer<double> numbers;
+
+    PatternColumn patterns;
+    bool has_patterns = false;
+    bool has_variables = false;
   };
+
+  KeyState& find_state(const ColumnKey& key);
+  ParsedTemplates& parse_templates();
+  ColumnTable* open_table(EntryKind kind);
+  bool is_hex_field(const ColumnKey& key);
+  void add_key(ColumnSource source, uint32_t index, std::string_view parent, std::string_view leaf, uint32_t kind);
+  std::optional<Column> read_field_column(const ColumnKey& key, KeyState& state);
+  // Returns null unless `key` is a message's, and its column can be read.
+  PatternColumn* read_patterns(const ColumnKey& key, KeyState& state);
+  // Returns what the methods of `state.patterns` need as row_templates.
+  std::span<const uint32_t> read_variables(KeyState& state);
 
   GranuleDecoder* decoder_ = nullptr;
   Buffer<ColumnKey> keys_;
-  // The first storage_count_ hold results for this granule; the others keep their buffers.
-  std::deque<Storage> storage_;
-  size_t storage_count_ = 0;
+  StringList paths_;
+  // The first state_count_ are of this granule; the others keep their buffers.
+  std::deque<KeyState> states_;
+  size_t state_count_ = 0;
   Buffer<ValueMatch> matches_;
+  Buffer<ValueMatch> value_matches_;
+  Buffer<double> value_numbers_;
   Buffer<uint32_t> record_row_counts_;
   Buffer<uint32_t> template_row_counts_;
   Buffer<MessageFormat> formats_;
+  ParsedTemplates parsed_templates_;
+  bool has_parsed_templates_ = false;
 };
 
 }  // namespace wintrail::columnar

@@ -3,65 +3,24 @@
 #include "part/codec/integer_codec.h"
 
 namespace wintrail::columnar {
-namespace {
-
-// Reading all of a granule this small costs less than a second system call.
-constexpr size_t kMaxSingleReadBytes = 8 << 10;
-
-}  // namespace
 
 void GranuleDecoder::open_granule(const PartInput& file, const Granule& granule) {
-  file_ = &file;
   granule_ = &granule;
-  has_template_indexes_ = false;
-  has_field_rows_ = false;
-  sections_.assign(1, {});
-  for (const uint32_t size : granule.location->section_sizes) sections_.push_back({sections_.back().offset + size});
-  bytes_.clear();
-}
-
-void GranuleDecoder::load_sections(size_t first_index, size_t end_index) {
-  if (bytes_.empty()) {
-    check_range(*file_, {granule_->location->offset, sections_.back().offset});
-    bytes_.resize(sections_.back().offset);
-    if (bytes_.size() <= kMaxSingleReadBytes) std::tie(first_index, end_index) = std::pair(0, sections_.size() - 1);
-  }
-  while (first_index < end_index && sections_[first_index].is_loaded) ++first_index;
-  if (first_index == end_index) return;
-  const uint64_t start = sections_[first_index].offset;
-  file_->read_bytes(granule_->location->offset + start, bytes_.get_span(start, sections_[end_index].offset - start));
-  for (size_t index = first_index; index < end_index; ++index) {
-    verify_section(*file_, granule_->location->offset + sections_[index].offset,
-                   bytes_.get_view().substr(sections_[index].offset, granule_->location->section_sizes[index]));
-    sections_[index].is_loaded = true;
-  }
-}
-
-ByteReader GranuleDecoder::load_section(size_t index) {
-  load_sections(index, index + 1);
-  return ByteReader({&bytes_[sections_[index].offset], granule_->location->section_sizes[index] - sizeof(uint64_t)});
+  finished_steps_ = 0;
+  sections_.open_granule(file, *granule.location);
+  fields_.open_granule(sections_, granule);
 }
 
 template <class Decode>
-void GranuleDecoder::decode_section(size_t index, Decode decode) {
-  if (sections_[index].is_decoded) return;
-  decode(load_section(index));
-  sections_[index].is_decoded = true;
-}
-
-Buffer<uint32_t> GranuleDecoder::list_run_sizes() const {
-  Buffer<uint32_t> run_sizes;
-  for (const ServiceRun& run : granule_->runs) run_sizes.push_back(run.row_count);
-  return run_sizes;
-}
-
-std::string_view GranuleDecoder::read_all_sections() {
-  load_sections(0, sections_.size() - 1);
-  return bytes_.get_view();
+void GranuleDecoder::run_step(Step step, Decode decode) {
+  if (((finished_steps_ >> step) & 1) != 0) return;
+  decode();
+  finished_steps_ |= 1U << step;
 }
 
 std::span<const int64_t> GranuleDecoder::read_timestamps() {
-  decode_section(kTimestampSection, [&](ByteReader input) {
+  run_step(kTimestamps, [&] {
+    ByteReader input = sections_.load_section(kTimestampSection);
     const Buffer<uint32_t> low_halves(granule_->row_count - granule_->runs.size());
     const Buffer<uint32_t> high_halves(low_halves.size());
     read_integers(input, low_halves);
@@ -86,7 +45,8 @@ std::span<const int64_t> GranuleDecoder::read_timestamps() {
 }
 
 std::span<const uint8_t> GranuleDecoder::read_level_indexes() {
-  decode_section(kLevelSection, [&](ByteReader input) {
+  run_step(kLevels, [&] {
+    ByteReader input = sections_.load_section(kLevelSection);
     const Buffer<uint32_t> indexes(granule_->row_count);
     read_integers(input, indexes);
     check_format(find_max_value(indexes) < granule_->levels.size(), "a row refers to no level");
@@ -97,7 +57,8 @@ std::span<const uint8_t> GranuleDecoder::read_level_indexes() {
 }
 
 std::span<const uint32_t> GranuleDecoder::read_block_indexes() {
-  decode_section(kBlockSection, [&](ByteReader input) {
+  run_step(kBlocks, [&] {
+    ByteReader input = sections_.load_section(kBlockSection);
     block_indexes_.resize(granule_->row_count);
     read_integers(input, block_indexes_);
     for (const ServiceRun& run : granule_->runs) {
@@ -110,69 +71,99 @@ std::span<const uint32_t> GranuleDecoder::read_block_indexes() {
   return block_indexes_;
 }
 
+ColumnTable* GranuleDecoder::open_message_table() {
+  if (!granule_->location->has_message_table()) return nullptr;
+  run_step(kMessageTable, [&] {
+    message_table_.open_table(sections_, granule_->location->message_table_section + kMessageKeySection,
+                              sections_.size(), granule_->row_count);
+  });
+  return &message_table_;
+}
+
+MessageTableReader& GranuleDecoder::read_members() {
+  run_step(kMembers, [&] {
+    const size_t first_section = granule_->location->message_table_section;
+    sections_.read_sections(first_section, sections_.size());
+    members_.read_members(sections_.load_section(first_section + kMemberSection), *open_message_table());
+  });
+  return members_;
+}
+
 const MessageDecoder& GranuleDecoder::read_templates() {
-  decode_section(kTemplateSection, [&](ByteReader input) {
+  run_step(kTemplates, [&] {
+    ByteReader input = sections_.load_section(kTemplateSection);
+    const bool has_only_tails = granule_->location->has_message_table() && input.read_bounded_varint(1) != 0;
     messages_.read_templates(input, granule_->row_count);
+    if (has_only_tails) read_members().restore_templates(messages_.templates);
     template_index_input_ = input;
   });
   return messages_;
 }
 
+std::span<const uint32_t> GranuleDecoder::read_row_templates() {
+  run_step(kRowTemplates, [&] {
+    const ColumnTable* const table = open_message_table();
+    const size_t template_count = table != nullptr ? table->get_entry_count() : read_templates().templates.size();
+    ByteReader input = table != nullptr
+                           ? sections_.load_section(granule_->location->message_table_section + kRowTemplateSection)
+                           : template_index_input_;
+    messages_.template_indexes.resize(granule_->row_count);
+    check_format(
+        read_dictionary_indexes(input, messages_.template_indexes, list_run_sizes(*granule_)) == template_count,
+        "template indexes disagree with their dictionary");
+    if (table == nullptr) template_index_input_ = input;
+  });
+  return messages_.template_indexes;
+}
+
 const MessageDecoder& GranuleDecoder::read_template_indexes() {
-  if (has_template_indexes_) return messages_;
-  read_templates();
-  ByteReader input = template_index_input_;
-  messages_.read_template_indexes(input, granule_->row_count, list_run_sizes());
-  has_template_indexes_ = true;
+  run_step(kTemplateIndexes, [&] {
+    read_templates();
+    read_row_templates();
+    check_format(
+        !granule_->location->has_message_table() || message_table_.get_entry_count() == messages_.templates.size(),
+        "templates disagree with their table");
+    ByteReader input = template_index_input_;
+    messages_.lines.read_indexes(input, granule_->row_count);
+  });
   return messages_;
 }
 
 const MessageDecoder& GranuleDecoder::read_messages() {
-  read_template_indexes();
-  decode_section(kVariableSection, [&](ByteReader input) { messages_.read_variables(input); });
+  run_step(kVariables, [&] {
+    MessageTableReader* const members = granule_->location->has_message_table() ? &read_members() : nullptr;
+    read_template_indexes();
+    messages_.locate_variables();
+    const ByteReader input = sections_.load_section(kVariableSection);
+    if (members == nullptr) return messages_.read_variables(input);
+    members->restore_variables(input, messages_.templates, messages_.template_indexes, messages_.numbers,
+                               messages_.hex_values);
+  });
   return messages_;
 }
 
 ByteBuffer GranuleDecoder::read_hex_text() {
-  ByteReader input = load_section(kVariableSection);
-  StringList hex_values;
-  read_strings(input, size_t{granule_->row_count} * MessageTemplate::kMaxHexCount, hex_values, Alphabet::kHex);
-  return std::move(hex_values.bytes);
-}
-
-FieldDecoder& GranuleDecoder::read_field_keys() {
-  decode_section(kShapeSection, [&](ByteReader input) {
-    fields_.read_shapes(input, list_run_sizes(), granule_->row_count, sections_.size() - 1 - kFirstFieldPageSection);
-  });
-  return fields_;
-}
-
-void GranuleDecoder::read_field_page(size_t page_index) {
-  decode_section(kFirstFieldPageSection + page_index, [&](ByteReader input) { fields_.read_page(input, page_index); });
-}
-
-void GranuleDecoder::read_hex_fields() {
-  decode_section(kHexFieldSection, [&](ByteReader input) { fields_.read_hex_values(input); });
-}
-
-const FieldDecoder& GranuleDecoder::read_field_values(uint32_t key_index) {
-  if (read_field_keys().is_hex_key(key_index)) {
-    read_hex_fields();
-  } else {
-    read_field_page(fields_.get_page_index(key_index));
+  const auto read_values = [&](ByteReader input) {
+    StringList hex_values;
+    if (!input.empty())
+      read_strings(input, size_t{granule_->row_count} * MessageTemplate::kMaxHexCount, hex_values, Alphabet::kHex);
+    return std::move(hex_values.bytes);
+  };
+  ByteBuffer text = read_values(sections_.load_section(kVariableSection));
+  if (ColumnTable* table = open_message_table()) {
+    table->read_all_pages();
+    for (uint32_t key = 0; key < table->get_keys().size(); ++key)
+      text.append(read_values(ByteReader(table->read_payload(key))));
   }
-  return fields_;
+  return text;
 }
 
-FieldDecoder& GranuleDecoder::read_all_fields() {
-  if (has_field_rows_) return fields_;
-  load_sections(kShapeSection, sections_.size() - 1);
-  read_field_keys();
-  read_hex_fields();
-  for (size_t page = 0; kFirstFieldPageSection + page + 1 < sections_.size(); ++page) read_field_page(page);
-  fields_.assemble_records();
-  has_field_rows_ = true;
-  return fields_;
+void GranuleDecoder::keep_only_rows() {
+  fields_.keep_only_records();
+  sections_.release_bytes();
+  if (!granule_->location->has_message_table()) return;
+  message_table_.release_pages();
+  members_ = {};
 }
 
 }  // namespace wintrail::columnar

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "part/file/index_page.h"
-#include "part/granule/field_columns.h"
+#include "part/granule/field_decoder.h"
 #include "part/granule/message_column.h"
 
 namespace wintrail::columnar {
@@ -16,7 +16,7 @@ class GranuleDecoder {
   void open_granule(const PartInput& file, const Granule& granule);
 
   // Reads and verifies every section at once, and returns the granule's bytes.
-  std::string_view read_all_sections();
+  std::string_view read_all_sections() { return sections_.load_all_sections(); }
 
   std::span<const int64_t> read_timestamps();
   std::span<const uint8_t> read_level_indexes();
@@ -30,46 +30,46 @@ class GranuleDecoder {
   // The concatenation of the messages' hex values. Far cheaper than read_messages.
   ByteBuffer read_hex_text();
 
-  FieldDecoder& read_field_keys();
-  // Reads what FieldDecoder::get_column needs.
-  const FieldDecoder& read_field_values(uint32_t key_index);
-  FieldDecoder& read_all_fields();
+  // Each row's template. With a message table it reads no template.
+  std::span<const uint32_t> read_row_templates();
+  // Returns null if the granule has none.
+  ColumnTable* open_message_table();
 
-  // Frees everything but the decoded rows. The next call must be open_granule.
-  void keep_only_rows() {
-    bytes_ = {};
-    fields_.release_columns();
-  }
+  FieldDecoder& get_fields() { return fields_; }
+
+  // Decodes the fields, and frees everything but the decoded rows. The next call must be open_granule.
+  void keep_only_rows();
 
  private:
-  struct Section {
-    uint64_t offset;  // In the granule.
-    bool is_loaded;
-    bool is_decoded;
+  enum Step : uint8_t {
+    kTimestamps,
+    kLevels,
+    kBlocks,
+    kTemplates,
+    kRowTemplates,
+    kTemplateIndexes,
+    kVariables,
+    kMessageTable,
+    kMembers
   };
 
-  void load_sections(size_t first_index, size_t end_index);
-  ByteReader load_section(size_t index);
-  Buffer<uint32_t> list_run_sizes() const;
-  void read_field_page(size_t page_index);
-  void read_hex_fields();
   template <class Decode>
-  void decode_section(size_t index, Decode decode);
+  void run_step(Step step, Decode decode);
+  MessageTableReader& read_members();
 
-  const PartInput* file_ = nullptr;
   const Granule* granule_ = nullptr;
-  // The last element only marks the end.
-  Buffer<Section> sections_;
-  ByteBuffer bytes_;
+  GranuleSections sections_;
+  // A bit for each Step.
+  uint32_t finished_steps_ = 0;
 
   Buffer<int64_t> timestamps_;
   Buffer<uint8_t> level_indexes_;
   Buffer<uint32_t> block_indexes_;
   MessageDecoder messages_;
   ByteReader template_index_input_;
-  bool has_template_indexes_ = false;
+  ColumnTable message_table_;
+  MessageTableReader members_;
   FieldDecoder fields_;
-  bool has_field_rows_ = false;
 };
 
 }  // namespace wintrail::columnar

@@ -80,6 +80,12 @@ void GranuleEncoder::write_block_indexes(ByteBuffer& output, Effort effort) {
 
 const Granule& GranuleEncoder::write_granule(SectionWriter& output, Effort effort) {
   describe_runs();
+  if (format_version_ > 1) {
+    granule_.traits.has_empty_message = messages_.measure_messages(runs_);
+    fields_.describe_keys(granule_.traits);
+  }
+  location_.has_field_table = format_version_ > 1 && effort == Effort::kHigh;
+  const bool has_message_table = location_.has_field_table && messages_.prepare_table();
   location_.offset = output.get_offset();
   location_.weight = std::min<size_t>(get_weight(), UINT32_MAX);
   section_sizes_.clear();
@@ -95,14 +101,21 @@ const Granule& GranuleEncoder::write_granule(SectionWriter& output, Effort effor
   end_section();
   messages_.write_variables(buffer, effort);
   end_section();
-  fields_.write_sections(buffer, run_sizes_, effort, end_section);
+  if (location_.has_field_table) {
+    fields_.write_table_sections(buffer, run_sizes_, end_section);
+  } else {
+    fields_.write_sections(buffer, run_sizes_, effort, end_section);
+  }
+  location_.message_table_section = section_sizes_.size();
+  if (has_message_table) messages_.write_table_sections(buffer, run_sizes_, end_section);
   location_.section_sizes = section_sizes_;
   return granule_;
 }
 
 void GranuleEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
   messages_.collect_ids(hashes);
-  fields_.collect_ids(hashes);
+  // The text of a row without a message is its fields, with their names.
+  fields_.collect_ids(hashes, format_version_ > 1 && granule_.traits.has_empty_message);
 }
 
 void GranuleEncoder::clear() {

@@ -1,6 +1,7 @@
 #include "part/granule/key_table.h"
 
 #include "part/codec/integer_codec.h"
+#include "part/table/name_code.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -75,7 +76,14 @@ void KeyTable::write_keys(ByteBuffer& output, std::span<const uint32_t> ids, Eff
   write_integers(output, kinds, effort);
 }
 
+std::span<const NameCode> KeyTable::list_name_codes() {
+  for (size_t id = name_codes_.size(); id < size(); ++id)
+    name_codes_.push_back(NameCoder().append(get_parent(id)).append(get_leaf(id)).get_code());
+  return name_codes_;
+}
+
 void KeyTable::clear() {
+  name_codes_.clear();
   parents_.clear(0);
   keys_.clear(0);
   long_names_.clear(0);

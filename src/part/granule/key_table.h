@@ -8,6 +8,7 @@
 
 #include "part/codec/effort.h"
 #include "part/codec/short_text_dictionary.h"
+#include "part/column.h"
 #include "part/granule/field_record.h"
 
 namespace wintrail::columnar {
@@ -31,6 +32,12 @@ class KeyTable {
   }
 
   uint32_t get_kind(uint32_t id) const { return get_key(id).tag & kMaxKeyKind; }
+  std::string_view get_parent(uint32_t id) const {
+    return resolve_name(parents_.get_entries()[get_key(id).tag >> kKeyKindBits]).text;
+  }
+  std::string_view get_leaf(uint32_t id) const { return get_key(id).text; }
+  // One for each id. Each is computed once.
+  std::span<const NameCode> list_name_codes();
   // Estimates the memory of a decoded key.
   size_t get_key_weight(uint32_t id) const { return kKeyWeight + get_parent(id).size() + get_key(id).text.size(); }
   size_t get_weight() const {
@@ -62,13 +69,11 @@ class KeyTable {
     return {long_names_.get_strings()[index], long_names_.get_tags()[index]};
   }
   TaggedText get_key(uint32_t id) const { return resolve_name(keys_.get_entries()[id]); }
-  std::string_view get_parent(uint32_t id) const {
-    return resolve_name(parents_.get_entries()[get_key(id).tag >> kKeyKindBits]).text;
-  }
 
   ShortTextDictionary parents_;
   ShortTextDictionary keys_;
   StringDictionary long_names_;
+  Buffer<NameCode> name_codes_;
 };
 
 // The keys of one granule.

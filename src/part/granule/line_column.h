@@ -51,6 +51,18 @@ class LineEncoder {
   bool are_handles_exhausted() const { return first_handle_ > INT32_MAX; }
   void restart_handles() { first_handle_ = 0; }
 
+  // Calls visit(row, total size of its lines) for each row that has lines.
+  template <class Visit>
+  void visit_rows(Visit visit) const {
+    const uint32_t* index = indexes_.data();
+    for (size_t row = 0; row < line_counts_.size(); ++row) {
+      size_t byte_count = 0;
+      for (const uint32_t* end = index + line_counts_[row]; index != end; ++index)
+        byte_count += dictionary_.get_strings()[*index].size();
+      if (byte_count > 0) visit(row, byte_count);
+    }
+  }
+
   void write_dictionary(ByteBuffer& output, Effort effort) const;
   void write_indexes(ByteBuffer& output, size_t row_count) const;
   void collect_ids(Buffer<uint32_t>& hashes) const;

@@ -14,14 +14,7 @@ void MessageDecoder::read_templates(ByteReader& input, size_t row_count) {
   lines.read_dictionary(input);
 }
 
-void MessageDecoder::read_template_indexes(ByteReader& input, size_t row_count, std::span<const uint32_t> run_sizes) {
-  template_indexes.resize(row_count);
-  check_format(read_dictionary_indexes(input, template_indexes, run_sizes) == templates.size(),
-               "template indexes disagree with their dictionary");
-  lines.read_indexes(input, row_count);
-}
-
-void MessageDecoder::read_variables(ByteReader input) {
+void MessageDecoder::locate_variables() {
   const size_t row_count = template_indexes.size();
   number_offsets.resize(row_count + 1);
   hex_offsets.resize(row_count + 1);
@@ -34,9 +27,12 @@ void MessageDecoder::read_variables(ByteReader input) {
   }
   number_offsets.back() = number_count;
   hex_offsets.back() = hex_count;
-  read_strings(input, hex_count, hex_values, Alphabet::kHex);
-  check_format(hex_values.size() == hex_count, "hex values disagree with their templates");
-  numbers.resize(number_count);
+}
+
+void MessageDecoder::read_variables(ByteReader input) {
+  read_strings(input, hex_offsets.back(), hex_values, Alphabet::kHex);
+  check_format(hex_values.size() == hex_offsets.back(), "hex values disagree with their templates");
+  numbers.resize(number_offsets.back());
   read_numbers(input, templates, template_indexes, numbers);
 }
 
@@ -65,20 +61,68 @@ void MessageEncoder::split_queue() {
   queued_weight_ = 0;
 }
 
+bool MessageEncoder::prepare_table() {
+  const StringList& templates = templates_.get_dictionary().get_strings();
+  const Buffer<bool> has_lines(templates.size(), false);
+  lines_.visit_rows([&](size_t row, size_t) { has_lines[templates_.get_indexes()[row]] = true; });
+  return has_table_ = table_.prepare_table(templates, templates_.get_indexes(), has_lines);
+}
+
 void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const {
   // Every search decompresses the templates. While they are few, zstd would save less than a byte for each row.
   constexpr size_t kMinZstdBytesPerRow = 32;
   const StringList& templates = templates_.get_dictionary().get_strings();
-  write_strings(output, templates,
-                templates.bytes.size() < kMinZstdBytesPerRow * templates_.size() ? Effort::kLow : effort);
+  const bool are_many = templates.bytes.size() >= kMinZstdBytesPerRow * templates_.size();
+  if (has_table_) write_varint(output, static_cast<uint64_t>(are_many));
+  if (has_table_ && are_many) {
+    write_strings(output, table_.list_tails(), effort);
+  } else {
+    write_strings(output, templates, are_many ? effort : Effort::kLow);
+  }
   lines_.write_dictionary(output, effort);
-  write_dictionary_indexes(output, templates_.get_indexes(), run_sizes, effort);
+  if (!has_table_) write_dictionary_indexes(output, templates_.get_indexes(), run_sizes, effort);
   lines_.write_indexes(output, templates_.size());
 }
 
-void MessageEncoder::write_variables(ByteBuffer& output, Effort effort) const {
+void MessageEncoder::write_variables(ByteBuffer& output, Effort effort) {
+  if (has_table_) return table_.write_variables(output, numbers_, hex_values_);
   write_strings(output, hex_values_, effort, Alphabet::kHex);
   write_numbers(output, templates_.get_dictionary().get_strings(), templates_.get_indexes(), numbers_, effort);
+}
+
+bool MessageEncoder::measure_messages(std::span<ServiceRun> runs) const {
+  // The size of a template's text, and its numbers of numbers and hex values.
+  using Counts = uint64_t __attribute__((ext_vector_type(2)));
+  const StringList& templates = templates_.get_dictionary().get_strings();
+  const Buffer<Counts> template_counts(templates.size());
+  bool has_empty_template = false;
+  for (size_t index = 0; index < templates.size(); ++index) {
+    const MessageTemplate entry(templates[index]);
+    template_counts[index] =
+        Counts{entry.get_text().size(), (uint64_t{entry.get_hex_count()} << 32) | entry.get_number_count()};
+    has_empty_template |= entry.get_text().empty();
+  }
+  const Buffer<uint64_t> line_byte_counts(runs.size(), 0);
+  lines_.visit_rows([&, run = size_t{0}](size_t row, size_t byte_count) mutable {
+    while (row >= runs[run].first_row + runs[run].row_count) ++run;
+    line_byte_counts[run] += byte_count;
+  });
+  const uint32_t* numbers = numbers_.data();
+  const uint32_t* hex_offset = hex_values_.offsets.data();
+  for (const uint64_t* line_byte_count = line_byte_counts.data(); ServiceRun & run : runs) {
+    Counts totals = 0;
+    for (const uint32_t index : templates_.get_indexes().subspan(run.first_row, run.row_count))
+      totals += template_counts[index];
+    const size_t number_count = totals[1] & UINT32_MAX;
+    const size_t hex_count = totals[1] >> 32;
+    const uint64_t byte_count = totals[0] - number_count - hex_count + *line_byte_count++ +
+                                (hex_offset[hex_count] - *hex_offset) +
+                                run_kernel<count_digits>(std::span(numbers, number_count));
+    if (byte_count < UINT32_MAX) run.message_byte_count = byte_count;
+    numbers += number_count;
+    hex_offset += hex_count;
+  }
+  return has_empty_template;
 }
 
 void MessageEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
@@ -113,6 +157,7 @@ void MessageEncoder::clear() {
   numbers_.clear();
   hex_values_.clear();
   lines_.clear();
+  has_table_ = false;
   scanned_id_hashes_.clear();
   scanned_row_count_ = 0;
 }

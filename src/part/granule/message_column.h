@@ -1,5 +1,6 @@
 // The messages of a granule. They take two sections: the dictionaries of templates and lines with each row's indexes
-// into them, which decide most substring searches alone, and the variables.
+// into them, which decide most substring searches alone, and the variables. structure/message_table.h says
+// how a message table changes them.
 #pragma once
 
 #include <array>
@@ -13,13 +14,15 @@
 #include "part/granule/line_column.h"
 #include "part/granule/message_splitter.h"
 #include "part/granule/message_template.h"
+#include "part/structure/message_table.h"
 
 namespace wintrail::columnar {
 
 struct MessageDecoder {
-  // The three steps of decoding, in order. The first two read the template section.
+  // The steps of decoding, which GranuleDecoder calls.
   void read_templates(ByteReader& input, size_t row_count);
-  void read_template_indexes(ByteReader& input, size_t row_count, std::span<const uint32_t> run_sizes);
+  // Sets number_offsets and hex_offsets.
+  void locate_variables();
   void read_variables(ByteReader input);
 
   void render_row(uint32_t row, ByteBuffer& message) const {
@@ -40,6 +43,8 @@ struct MessageDecoder {
 
 class MessageEncoder {
  public:
+  explicit MessageEncoder(uint32_t format_version) : splitter_(format_version) {}
+
   // The handles of the dictionary entries of one source granule; see DictionaryColumn.
   struct SourceMap {
     void reset(const MessageDecoder& source) {
@@ -91,8 +96,16 @@ class MessageEncoder {
            (sizeof(uint32_t) * (numbers_.size() + hex_values_.size()));
   }
 
+  // Returns whether the granule gets a message table, which write_table_sections must then write last.
+  bool prepare_table();
   void write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const;
-  void write_variables(ByteBuffer& output, Effort effort) const;
+  void write_variables(ByteBuffer& output, Effort effort);
+  void write_table_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes,
+                            const std::function<void()>& end_section) {
+    table_.write_sections(output, run_sizes, end_section);
+  }
+  // Sets the message_byte_count of each run. Returns false if no message is empty.
+  bool measure_messages(std::span<ServiceRun> runs) const;
   void collect_ids(Buffer<uint32_t>& hashes) const;
   void clear();
 
@@ -118,6 +131,8 @@ class MessageEncoder {
   Buffer<uint32_t> numbers_;
   StringList hex_values_;
   LineEncoder lines_;
+  MessageTableWriter table_;
+  bool has_table_ = false;
   MessageSplitter splitter_;
   std::array<std::string_view, 64> queue_;
   size_t queue_size_ = 0;

@@ -15,6 +15,9 @@ constexpr size_t kMaxSplitBytes = 320;
 static_assert((kMaxSplitBytes + kBlockSize) / 2 + 4 <= MessageTemplate::kMaxNumberCount &&
               (kMaxSplitBytes + kBlockSize) / (kMinUuidGroupLength + 1) < MessageTemplate::kMaxHexCount);
 
+// Up to this size a structured message is split whole, so that its last members do not make its template unique.
+constexpr size_t kMaxWholeStructureBytes = 1024;
+
 constexpr size_t kUuidLength = 36;
 constexpr uint64_t kUuidHyphens = (1 << 8) | (1 << 13) | (1 << 18) | (1 << 23);
 
@@ -25,8 +28,6 @@ constexpr uint64_t kUuidHyphens = (1 << 8) | (1 << 13) | (1 << 18) | (1 << 23);
   return kMaxSplitBytes +
          (word_length < kBlockSize ? word_length : count_leading_matches<&TextWindow::match_hex_digits>(rest));
 }
-
-bool is_placeholder(uint8_t byte) { return byte == kHexPlaceholder || byte == kNumberPlaceholder; }
 
 // False for valid UTF-8.
 [[gnu::always_inline]] inline bool may_have_placeholder(std::string_view text) {
@@ -167,14 +168,16 @@ WINTRAIL_AVX2 char* shuffle_kept_bytes(const char* block, const uint64_t& droppe
 
 }  // namespace
 
-WINTRAIL_KERNEL void MessageSplitter::join_heads(std::span<const std::string_view> messages, bool ends_at_placeholder) {
+WINTRAIL_KERNEL void MessageSplitter::join_heads(std::span<const std::string_view> messages, HeadRule rule) {
+  const bool ends_at_placeholder = rule == HeadRule::kBeforePlaceholder;
   head_offsets_.resize(messages.size() + 1);
   uint32_t* const offsets = head_offsets_.data();
   has_tails_ = ends_at_placeholder;
   size_t end = offsets[0] = kBlockSize;
   for (size_t index = 0; index < messages.size(); ++index) {
     std::string_view head = messages[index];
-    if (head.size() > kMaxSplitBytes) [[unlikely]] {
+    if (head.size() > kMaxSplitBytes && (rule != HeadRule::kWholeStructures || head.size() > kMaxWholeStructureBytes ||
+                                         !may_be_structured(head))) [[unlikely]] {
       head = head.substr(0, measure_long_head(head));
       has_tails_ = true;
     }
@@ -285,7 +288,7 @@ WINTRAIL_KERNEL void MessageSplitter::extract_hex_values(StringList& hex_values)
 WINTRAIL_KERNEL void MessageSplitter::remove_variables() {
   const size_t block_count = text_.size() / kBlockSize;
   block_counts_.resize(block_count);
-  number_texts_.resize(std::min(text_.size() / 2, MessageTemplate::kMaxNumberCount * head_offsets_.size()));
+  number_texts_.resize(std::min(text_.size() / 2, kMaxWholeStructureBytes / 2 * head_offsets_.size()));
   head_templates_.bytes.resize(text_.size());
   BitCounts* const block_counts = block_counts_.data();
   const uint64_t* const dropped_bytes = dropped_bytes_.data();
@@ -309,8 +312,8 @@ WINTRAIL_KERNEL void MessageSplitter::remove_variables() {
   number_texts_.set_end(number_texts + counts.number_ends);
 }
 
-// Also sets the offsets of head_templates_.
-WINTRAIL_KERNEL void MessageSplitter::write_trailers() {
+// Also sets the offsets of head_templates_. Returns false if a head has too many variables.
+WINTRAIL_KERNEL bool MessageSplitter::write_trailers() {
   head_templates_.offsets.resize(head_offsets_.size());
   uint32_t* offset = head_templates_.offsets.data();
   char* const output = head_templates_.bytes.data();
@@ -326,6 +329,10 @@ WINTRAIL_KERNEL void MessageSplitter::write_trailers() {
     const BitCounts counts{base.kept_bytes + (end % uint32_t{kBlockSize}) - count_bits(0),
                            base.number_ends + count_bits(1), base.hex_starts + count_bits(2),
                            base.id_ranges + count_bits(3)};
+    if (counts.number_ends - previous.number_ends > MessageTemplate::kMaxNumberCount ||
+        counts.hex_starts - previous.hex_starts > MessageTemplate::kMaxHexCount) [[unlikely]] {
+      return false;
+    }
     char* const trailer = output + (*++offset = counts.kept_bytes) - MessageTemplate::kTrailerBytes;
     trailer[0] = static_cast<char>(counts.number_ends - previous.number_ends);
     trailer[1] = static_cast<char>((counts.hex_starts - previous.hex_starts) |
@@ -333,6 +340,7 @@ WINTRAIL_KERNEL void MessageSplitter::write_trailers() {
     previous = counts;
   }
   head_templates_.bytes.set_end(output + *offset);
+  return true;
 }
 
 WINTRAIL_KERNEL void MessageSplitter::append_tails(std::span<const std::string_view> messages) {
@@ -352,22 +360,29 @@ WINTRAIL_KERNEL void MessageSplitter::append_tails(std::span<const std::string_v
   }
 }
 
-WINTRAIL_KERNEL void MessageSplitter::split_heads(std::span<const std::string_view> messages, Buffer<uint32_t>& numbers,
-                                                  StringList& hex_values) {
-  join_heads(messages, false);
+WINTRAIL_KERNEL bool MessageSplitter::split_heads(std::span<const std::string_view> messages, HeadRule rule,
+                                                  Buffer<uint32_t>& numbers, StringList& hex_values) {
+  join_heads(messages, rule);
   if (may_have_placeholder(text_.get_view())) [[unlikely]] {
-    join_heads(messages, true);
+    join_heads(messages, HeadRule::kBeforePlaceholder);
   }
   classify_bytes();
   extract_hex_values(hex_values);
   remove_variables();
+  if (!write_trailers()) return false;
   parse_numbers(number_texts_, numbers.extend(number_texts_.size()));
-  write_trailers();
+  return true;
 }
 
 const StringList& MessageSplitter::split_messages(std::span<const std::string_view> messages, Buffer<uint32_t>& numbers,
                                                   StringList& hex_values) {
-  run_kernel<&MessageSplitter::split_heads>(this, messages, numbers, hex_values);
+  const size_t hex_count = hex_values.size();
+  for (HeadRule rule = first_rule_;
+       !run_kernel<&MessageSplitter::split_heads>(this, messages, rule, numbers, hex_values);
+       rule = HeadRule::kLimited) {
+    hex_values.offsets.resize(hex_count + 1);
+    hex_values.bytes.resize(hex_values.offsets.back());
+  }
   if (!has_tails_) return head_templates_;
   run_kernel<&MessageSplitter::append_tails>(this, messages);
   return whole_templates_;

@@ -9,16 +9,23 @@
 #include <string_view>
 
 #include "part/codec/string_list.h"
+#include "part/part.h"
 
 namespace wintrail::columnar {
 
 class MessageSplitter {
  public:
+  explicit MessageSplitter(uint32_t format_version = kPartFormatVersion)
+      : first_rule_(format_version > 1 ? HeadRule::kWholeStructures : HeadRule::kLimited) {}
+
   // Appends the variables of the padded `messages`. Returns their templates, which are valid until the next call.
   const StringList& split_messages(std::span<const std::string_view> messages, Buffer<uint32_t>& numbers,
                                    StringList& hex_values);
 
  private:
+  // Where heads end.
+  enum class HeadRule : uint8_t { kWholeStructures, kLimited, kBeforePlaceholder };
+
   // Bit i describes byte i of text_. A block of zeros precedes the messages, and one follows them.
   using Bits = Buffer<uint64_t>;
 
@@ -30,17 +37,18 @@ class MessageSplitter {
     uint32_t id_ranges;
   };
 
-  WINTRAIL_KERNEL void split_heads(std::span<const std::string_view> messages, Buffer<uint32_t>& numbers,
+  WINTRAIL_KERNEL bool split_heads(std::span<const std::string_view> messages, HeadRule rule, Buffer<uint32_t>& numbers,
                                    StringList& hex_values);
-  WINTRAIL_KERNEL void join_heads(std::span<const std::string_view> messages, bool ends_at_placeholder);
+  WINTRAIL_KERNEL void join_heads(std::span<const std::string_view> messages, HeadRule rule);
   WINTRAIL_KERNEL void classify_bytes();
   WINTRAIL_KERNEL void extract_hex_values(StringList& hex_values);
   WINTRAIL_KERNEL size_t extract_hex_run(size_t start, StringList& hex_values);
   WINTRAIL_KERNEL void mark_hex_values(size_t start, size_t end, uint64_t value_starts, uint64_t separators);
   WINTRAIL_KERNEL void remove_variables();
-  WINTRAIL_KERNEL void write_trailers();
+  WINTRAIL_KERNEL bool write_trailers();
   WINTRAIL_KERNEL void append_tails(std::span<const std::string_view> messages);
 
+  HeadRule first_rule_;
   // The head of a message is the part that can have variables. Each is followed by zeros in place of its trailer.
   ByteBuffer text_;
   // The start of each head in text_, and then the end.

@@ -7,45 +7,29 @@
 namespace wintrail::columnar {
 namespace {
 
-constexpr uint64_t kEachByte = 0x0101010101010101;
-
-// Writes 8 bytes, and returns the end of the digits.
-char* format_number(uint32_t number, char* destination) {
-  static constexpr std::array<uint32_t, kMaxNumberDigits> kMinNumbers = {1,     11,     111,     1111,
-                                                                         11111, 111111, 1111111, 11111111};
-  size_t last_digit = 0;
-  for (size_t index = 1; index < kMaxNumberDigits; ++index)
-    last_digit += static_cast<size_t>(number >= kMinNumbers[index]);
-  const uint64_t value = number - kMinNumbers[last_digit];
-  const uint64_t quads = (value / 10000) | ((value % 10000) << 32);
-  const uint64_t high_pairs = ((quads * 10486) >> 20) & 0x0000007f0000007f;
-  const uint64_t pairs = high_pairs | ((quads - (100 * high_pairs)) << 16);
-  const uint64_t tens = ((pairs * 103) >> 10) & 0x000f000f000f000f;
-  const uint64_t digits = tens | ((pairs - (10 * tens)) << 8);
-  store_unaligned(destination, (digits + ('0' * kEachByte)) >> (56 - (8 * last_digit)));
-  return destination + last_digit + 1;
-}
-
-uint64_t match_placeholders(const TextWindow& window) {
+[[gnu::always_inline]] inline uint64_t match_placeholders(const TextWindow& window) {
   return window.match_range(kHexPlaceholder, kNumberPlaceholder);
 }
 
 WINTRAIL_KERNEL char* substitute_variables(std::string_view text, std::span<const uint32_t> numbers,
                                            const StringList& hex_values, size_t hex_index, size_t hex_end,
                                            char* output) {
+  std::array<uint64_t, MessageTemplate::kMaxNumberCount + (kPaddingBytes / sizeof(uint64_t))> storage;
+  format_numbers(numbers, storage.data());
+  std::span<const uint64_t> number_texts(storage.data(), numbers.size());
   size_t literal_start = 0;
   for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
     uint64_t placeholders = match_placeholders(TextWindow(&text[offset])) & make_low_mask(text.size() - offset);
     for (; placeholders != 0; placeholders &= placeholders - 1) {
       const size_t position = offset + std::countr_zero(placeholders);
       const bool is_number = static_cast<uint8_t>(text[position]) == kNumberPlaceholder;
-      if (is_number ? numbers.empty() : hex_index == hex_end) continue;
+      if (is_number ? number_texts.empty() : hex_index == hex_end) continue;
       copy_padded(output, &text[literal_start], position - literal_start);
       output += position - literal_start;
       literal_start = position + 1;
       if (is_number) {
-        output = format_number(numbers.front(), output);
-        numbers = numbers.subspan(1);
+        output = append_number_text(output, number_texts.front());
+        number_texts = number_texts.subspan(1);
       } else {
         const std::string_view value = hex_values[hex_index++];
         copy_padded(output, value.data(), value.size());

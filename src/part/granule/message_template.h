@@ -11,15 +11,49 @@
 #include <string_view>
 
 #include "part/codec/string_list.h"
+#include "part/granule/number_text.h"
 
 namespace wintrail::columnar {
 
 inline constexpr uint8_t kNumberPlaceholder = 0xfe;
 inline constexpr uint8_t kHexPlaceholder = 0xfd;
 
-inline constexpr size_t kMaxNumberDigits = 8;
 inline constexpr size_t kMinHexValueLength = 8;
 inline constexpr size_t kMinUuidGroupLength = 4;
+
+inline bool is_placeholder(uint8_t byte) { return byte == kHexPlaceholder || byte == kNumberPlaceholder; }
+
+struct PlaceholderCounts {
+  uint32_t number_count = 0;
+  uint32_t hex_count = 0;
+};
+
+// `text` must be padded.
+WINTRAIL_KERNEL PlaceholderCounts count_placeholders(std::string_view text) {
+  PlaceholderCounts counts;
+  for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
+    const TextWindow window(&text[offset]);
+    counts.number_count += std::popcount(window.match_byte(kNumberPlaceholder) & make_low_mask(text.size() - offset));
+    counts.hex_count += std::popcount(window.match_byte(kHexPlaceholder) & make_low_mask(text.size() - offset));
+  }
+  return counts;
+}
+
+// Hashes the context of the placeholder at `position` of padded `text`, which is the 8 bytes before it, to `bit_count`
+// bits.
+inline uint32_t hash_number_context(std::string_view text, size_t position, unsigned bit_count) {
+  const uint64_t context = position >= 8   ? load_unaligned<uint64_t>(&text[position - 8])
+                           : position == 0 ? 0
+                                           : load_unaligned<uint64_t>(text.data()) << (64 - (8 * position));
+  return (context * 0x9e3779b97f4a7c15) >> (64 - bit_count);
+}
+
+// Whether a padded message or template starts like a JSON object or a logfmt pair.
+[[gnu::always_inline]] inline bool may_be_structured(std::string_view text) {
+  const TextWindow window(text.begin());
+  return (window.match_byte('{') & 1) != 0 ||
+         std::countr_zero(window.match_byte('=')) <= std::countr_zero(window.match_byte(' '));
+}
 
 // A view of an entry in a granule's template dictionary.
 class MessageTemplate {
@@ -45,7 +79,7 @@ class MessageTemplate {
   std::string_view text_;
 };
 
-// Inverts MessageSplitter. The variables start at `numbers` and at hex_values[first_hex_index]. Sets `message`.
+// Inverts MessageSplitter. The variables start at padded `numbers` and at hex_values[first_hex_index]. Sets `message`.
 void render_message(MessageTemplate message_template, const uint32_t* numbers, const StringList& hex_values,
                     size_t first_hex_index, ByteBuffer& message);
 

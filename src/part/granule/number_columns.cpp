@@ -10,13 +10,6 @@ namespace {
 constexpr unsigned kContextBits = 13;
 constexpr uint32_t kMinColumnSize = 48;
 
-uint16_t hash_context(std::string_view text, size_t position) {
-  const uint64_t context = position >= 8   ? load_unaligned<uint64_t>(&text[position - 8])
-                           : position == 0 ? 0
-                                           : load_unaligned<uint64_t>(text.data()) << (64 - (8 * position));
-  return (context * 0x9e3779b97f4a7c15) >> (64 - kContextBits);
-}
-
 struct NumberLayout {
   // For each number in row order.
   Buffer<uint16_t> columns;
@@ -42,7 +35,7 @@ WINTRAIL_KERNEL void assign_columns(const StringList& templates, std::span<const
       uint64_t placeholders =
           TextWindow(&text[offset]).match_byte(kNumberPlaceholder) & make_low_mask(text.size() - offset);
       for (; placeholders != 0 && slot != slots.end(); placeholders &= placeholders - 1, ++slot) {
-        *slot = hash_context(text, offset + std::countr_zero(placeholders));
+        *slot = hash_number_context(text, offset + std::countr_zero(placeholders), kContextBits);
         context_sizes[*slot] += use_counts[index];
       }
     }

@@ -8,13 +8,16 @@
 
 #include "common/checksum.h"
 #include "part/codec/simd.h"
+#include "part/file/index_page.h"
+#include "part/service_key.h"
 #include "support/string_file.h"
+#include "unit/part/column_checks.h"
 #include "unit/part/random_rows.h"
 
 namespace wintrail::part_model {
 namespace {
 
-void check_runs(const Granule& granule, const Rows& rows) {
+void check_runs(const Granule& granule, const Rows& rows, uint32_t format_version) {
   uint32_t next_row = 0;
   for (const ServiceRun& run : granule.runs) {
     ASSERT_EQ(run.first_row, next_row);
@@ -22,7 +25,13 @@ void check_runs(const Granule& granule, const Rows& rows) {
     EXPECT_EQ(run.min_timestamp_ns, rows[run.first_row].timestamp_ns);
     EXPECT_EQ(run.max_timestamp_ns, rows[next_row - 1].timestamp_ns);
     std::map<std::string_view, uint32_t> expected_counts;
-    for (uint32_t row = run.first_row; row < next_row; ++row) ++expected_counts[rows[row].level];
+    uint32_t byte_count = 0;
+    for (uint32_t row = run.first_row; row < next_row; ++row) {
+      ++expected_counts[rows[row].level];
+      byte_count += rows[row].message.size();
+      EXPECT_TRUE(granule.traits.has_empty_message || !rows[row].message.empty());
+    }
+    EXPECT_EQ(run.message_byte_count, format_version > 1 ? std::optional(byte_count) : std::nullopt);
     std::map<std::string_view, uint32_t> counts;
     for (const LevelCount& count : run.level_counts) counts[granule.levels[count.level_index]] = count.row_count;
     EXPECT_EQ(counts, expected_counts);
@@ -30,25 +39,6 @@ void check_runs(const Granule& granule, const Rows& rows) {
   EXPECT_EQ(next_row, granule.row_count);
   EXPECT_EQ(granule.min_timestamp_ns, std::ranges::min(rows, {}, &OwnedRow::timestamp_ns).timestamp_ns);
   EXPECT_EQ(granule.max_timestamp_ns, std::ranges::max(rows, {}, &OwnedRow::timestamp_ns).timestamp_ns);
-}
-
-void check_field_columns(GranuleReader& reader, const Rows& rows) {
-  std::vector<std::vector<OwnedField>> fields(rows.size());
-  for (size_t row = 0; row < rows.size(); ++row) fields[row].resize(rows[row].fields.size(), {"missing"});
-  const std::span<const FieldKey> keys = reader.read_field_keys();
-  for (uint32_t key = 0; key < keys.size(); ++key) {
-    const FieldColumn column = reader.read_field_column(key);
-    std::set<std::string_view> distinct_values;
-    for (const std::string_view value : column.values) {
-      const bool is_id = value.size() >= 16 && value.find_first_not_of("0123456789abcdef") == std::string_view::npos;
-      EXPECT_TRUE(distinct_values.insert(value).second || is_id) << value;
-    }
-    for (const FieldOccurrence& occurrence : column.occurrences) {
-      fields.at(occurrence.row).at(occurrence.field_index) = {
-          std::string(keys[key].path), std::string(column.values[occurrence.value_index]), keys[key].type};
-    }
-  }
-  for (size_t row = 0; row < rows.size(); ++row) ASSERT_TRUE(fields[row] == rows[row].fields) << rows[row];
 }
 
 void check_substring_search(GranuleReader& reader, const Rows& rows, SeededRandom& random) {
@@ -76,9 +66,15 @@ void check_filters(const PartReader& reader, const Granule& granule, const Rows&
   for (int iteration = 0; iteration < 20; ++iteration) {
     const OwnedRow& row = random.draw_element(rows);
     std::vector<std::string_view> tokens = find_id_tokens(row.message);
-    for (const OwnedField& field : row.fields)
+    std::vector<RequiredField> fields;
+    for (const OwnedField& field : row.fields) {
       std::ranges::copy(find_id_tokens(field.value), std::back_inserter(tokens));
-    ASSERT_TRUE(has_granule(reader.find_granules({.id_tokens = tokens, .tenant = std::nullopt}), granule.index)) << row;
+      if (random.draw_bool(0.3)) fields.push_back({compute_name_code(field.path), field.value});
+    }
+    if (iteration % 4 == 0) tokens.clear();
+    ASSERT_TRUE(has_granule(
+        reader.find_granules({.id_tokens = tokens, .tenant = std::nullopt, .required_fields = fields}), granule.index))
+        << row;
     const auto matches = reader.find_granules({row.service, row.timestamp_ns, row.timestamp_ns});
     ASSERT_TRUE(has_granule(matches, granule.index)) << row;
     for (const GranuleMatch& match : matches) {
@@ -90,49 +86,114 @@ void check_filters(const PartReader& reader, const Granule& granule, const Rows&
   }
 }
 
-void check_part(const BuiltPart& part, const Rows& expected, SeededRandom& random) {
+void check_time_histogram(const PartReader& reader, const Rows& rows) {
+  if (reader.load_time_histogram() == nullptr) return;
+  std::map<std::string_view, std::map<std::string_view, uint64_t>> expected;
+  for (const OwnedRow& row : rows) ++expected[get_key_tenant(row.service)][row.level];
+  for (const auto& [tenant, expected_totals] : expected) {
+    const std::shared_ptr<const TimeHistogram> histogram = reader.load_time_histogram(tenant);
+    std::map<std::string_view, uint64_t> totals;
+    for (const auto& [key, counts] : *histogram) {
+      for (const auto& [time_slot, row_count] : counts) totals[get_key_service(key)] += row_count;
+    }
+    EXPECT_EQ(totals, expected_totals);
+  }
+}
+
+void check_part(const BuiltPart& part, const Rows& expected, uint32_t format_version, SeededRandom& random) {
+  OpenPart open_part(part.bytes);
+  const Rows actual = open_part.read_all_rows();
+  ASSERT_EQ(actual.size(), expected.size());
+  for (size_t row = 0; row < actual.size(); ++row) ASSERT_EQ(actual[row], expected[row]);
+  check_time_histogram(open_part.reader, expected);
+
   PartSummary summary{compute_checksum(part.bytes.get_view()), part.bytes.size(), expected.size()};
   if (!expected.empty()) {
     summary.min_timestamp_ns = std::ranges::min_element(expected, {}, &OwnedRow::timestamp_ns)->timestamp_ns;
     summary.max_timestamp_ns = std::ranges::max_element(expected, {}, &OwnedRow::timestamp_ns)->timestamp_ns;
   }
   summary.salt = make_part_input(part.bytes)->get_salt();
-  EXPECT_EQ(part.summary, summary);
-  OpenPart open_part(part.bytes);
-  size_t row_count = 0;
+  summary.format_version = format_version;
+  std::tuple<uint32_t, std::string, int64_t, uint32_t> previous_key{0, "", INT64_MIN, 0};
+  std::map<std::pair<int64_t, uint32_t>, uint32_t> segments_by_time_and_block;
   open_part.visit_granules({.tenant = std::nullopt}, [&](const GranuleMatch& match) {
-    ASSERT_LE(row_count + match.granule->row_count, expected.size());
-    const Rows rows(&expected[row_count], &expected[row_count] + match.granule->row_count);
-    row_count += rows.size();
-    // Lazy reads come first, while little is decoded.
-    check_substring_search(open_part.granule_reader, rows, random);
-    check_field_columns(open_part.granule_reader, rows);
-    const Rows actual = open_part.read_granule_rows(*match.granule);
-    for (size_t row = 0; row < rows.size(); ++row) ASSERT_EQ(actual[row], rows[row]);
-    check_runs(*match.granule, rows);
-    check_filters(open_part.reader, *match.granule, rows, random);
+    const Granule& granule = *match.granule;
+    const Rows rows = open_part.read_granule_rows(granule);
+    if (granule.segment_index == summary.segments.size()) summary.segments.push_back({INT64_MAX, INT64_MIN});
+    TimeSegment& segment = summary.segments.at(granule.segment_index);
+    for (const OwnedRow& row : rows) {
+      segment = {std::min(segment.min_timestamp_ns, row.timestamp_ns),
+                 std::max(segment.max_timestamp_ns, row.timestamp_ns), segment.row_count + 1};
+      const std::tuple key(granule.segment_index, row.service, row.timestamp_ns, row.block_index);
+      ASSERT_LE(std::exchange(previous_key, key), key);
+      ASSERT_EQ(segments_by_time_and_block.try_emplace({row.timestamp_ns, row.block_index}, granule.segment_index)
+                    .first->second,
+                granule.segment_index);
+    }
+    // Lazy reads start with nothing decoded.
+    const auto reopen_granule = [&]() -> GranuleReader& {
+      open_part.granule_reader.open_granule(open_part.reader, match.granule);
+      return open_part.granule_reader;
+    };
+    check_substring_search(reopen_granule(), rows, random);
+    check_field_columns(reopen_granule(), rows, random);
+    check_field_search(reopen_granule(), rows, random);
+    check_message_columns(reopen_granule(), rows, random);
+    check_runs(granule, rows, format_version);
+    check_filters(open_part.reader, granule, rows, random);
   });
-  EXPECT_EQ(row_count, expected.size());
+  if (summary.segments.size() == 1) summary.segments.clear();
+  EXPECT_EQ(part.summary, summary);
+}
+
+// Rewrites `part` without some of its rows.
+void check_omission(const BuiltPart& part, SeededRandom& random) {
+  OpenPart open_part(part.bytes);
+  std::vector<RowLocation> omitted;
+  std::vector<Rows> kept_blocks;
+  open_part.visit_granules({.tenant = std::nullopt}, [&](const GranuleMatch& match) {
+    const double probability = random.draw_element({0.0, 0.01, 0.5, 1.0});
+    for (uint32_t index = 0; OwnedRow & row : open_part.read_granule_rows(*match.granule)) {
+      kept_blocks.resize(std::max<size_t>(kept_blocks.size(), row.block_index + 1));
+      if (random.draw_bool(probability)) {
+        omitted.push_back({match.granule->index, index});
+      } else {
+        kept_blocks[row.block_index].push_back(std::move(row));
+      }
+      ++index;
+    }
+  });
+  const BuiltPart result = merge_in_memory({&part, 1}, {.omitted_rows = {omitted}});
+  EXPECT_EQ(result.summary.salt == part.summary.salt, omitted.empty());
+  check_part(result, compute_expected_rows(kept_blocks), kPartFormatVersion, random);
 }
 
 void check_merge_tree(uint64_t seed, size_t max_block_count, size_t max_row_count) {
   SCOPED_TRACE(fmt::format("seed {}", seed));
   SeededRandom random(seed);
   RowGenerator generator(random);
+  const double version_one_probability = std::array{0.0, 0.5, 1.0, 0.0}[seed % 4];
+  const auto draw_version = [&] { return random.draw_bool(version_one_probability) ? 1 : kPartFormatVersion; };
   std::vector<Rows> blocks(random.draw_integer(1, max_block_count));
   std::vector<BuiltPart> parts;
+  uint32_t max_version = 1;
   for (Rows& block : blocks) {
     block = generator.draw_block(random.draw_integer(0, max_row_count));
-    parts.push_back(build_block(block, random.draw_element<size_t>({1, 50, 100'000})));
+    const uint32_t version = draw_version();
+    max_version = std::max(max_version, version);
+    parts.push_back(build_block(block, random.draw_element<size_t>({1, 50, 100'000}), 0, version));
+    if (parts.size() == 1) check_part(parts[0], compute_expected_rows(std::span(blocks).first(1)), version, random);
   }
-  check_part(parts.front(), compute_expected_rows(std::span(blocks).first(1)), random);
   while (parts.size() > 1) {
     const size_t count = random.draw_integer(2, parts.size());
     const auto first = parts.begin() + random.draw_integer(0, parts.size() - count);
-    *first = merge_in_memory({first, count});
+    const uint32_t version = draw_version();
+    max_version = std::max(max_version, version);
+    *first = merge_in_memory({first, count}, {version});
     parts.erase(first + 1, first + count);
   }
-  check_part(parts.front(), compute_expected_rows(blocks), random);
+  check_part(parts.front(), compute_expected_rows(blocks), max_version, random);
+  if (seed % 3 == 0) check_omission(parts.front(), random);
 }
 
 TEST(PartProperties, HoldForTinyParts) {

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "support/structured_messages.h"
+
 namespace wintrail::part_model {
 namespace {
 
@@ -82,13 +84,19 @@ RowGenerator::RowGenerator(SeededRandom& random)
       has_short_values_(random.draw_bool(0.4)),
       time_unit_ns_(random.draw_element<int64_t>({1, 1000, 1'000'000, 1'000'000'000})),
       jitter_(random.draw_element<uint64_t>({1, 1, 50, 20'000})),
-      skew_probability_(random.draw_element({0.0, 0.0, 0.001})) {
+      skew_probability_(random.draw_element({0.0, 0.0, 0.001, 0.3})),
+      structure_probability_(random.draw_element({0.0, 0.0, 0.1, 0.95})),
+      first_layout_(random.draw_bits()) {
   if (random.draw_bool(0.2)) {
     for (std::string& service : services_) service.insert(0, 200, 's');
   }
 }
 
 std::string RowGenerator::draw_message() {
+  if (random_.draw_bool(structure_probability_)) {
+    const uint64_t layout = first_layout_ + random_.draw_index(3);
+    return layout % 3 == 0 ? draw_logfmt_message(layout, random_) : draw_json_message(layout, random_);
+  }
   if (random_.draw_bool(0.01)) {
     std::string trace = draw_text(random_, 4);
     for (size_t count = random_.draw_index(random_.draw_bool(0.005) ? 12'000 : 80); count > 0; --count) {
@@ -103,6 +111,7 @@ std::string RowGenerator::draw_message() {
 
 int64_t RowGenerator::draw_timestamp() {
   if (random_.draw_bool(skew_probability_)) {
+    if (random_.draw_bool(0.8)) return static_cast<int64_t>(random_.draw_index(40)) * 5'000'000'000;
     return random_.draw_element<int64_t>({INT64_MIN, INT64_MAX, -1, static_cast<int64_t>(random_.draw_bits())});
   }
   clock_ += static_cast<int64_t>(random_.draw_index(3));

@@ -33,6 +33,8 @@ class RowGenerator {
   int64_t time_unit_ns_;
   uint64_t jitter_;
   double skew_probability_;
+  double structure_probability_;
+  uint64_t first_layout_;
   int64_t clock_ = 1'000'000;
 };
 

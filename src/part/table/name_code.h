@@ -12,7 +12,7 @@ namespace wintrail::columnar {
 // hash. So keys in code order are grouped by suffix, which usually says what their values look like.
 class NameCoder {
  public:
-  NameCoder& append(std::string_view text) {
+  constexpr NameCoder& append(std::string_view text) {
     for (const uint8_t byte : text) {
       const uint64_t symbol = kSymbols[byte];
       if (symbol == 0) continue;
@@ -21,7 +21,9 @@ class NameCoder {
     }
     return *this;
   }
-  NameCode get_code() const { return NameCode{(suffix_ >> kHashBits << kHashBits) | (hash_ >> (64 - kHashBits))}; }
+  constexpr NameCode get_code() const {
+    return NameCode{(suffix_ >> kHashBits << kHashBits) | (hash_ >> (64 - kHashBits))};
+  }
 
   // Returns false only if no name that ends with `text` has `code`.
   static bool can_end_with(NameCode code, std::string_view text) {

@@ -1,0 +1,121 @@
+// The methods of FieldEncoder that write sections.
+#include "part/codec/integer_codec.h"
+#include "part/file/field_index.h"
+#include "part/granule/field_encoder.h"
+#include "part/granule/record_codec.h"
+
+namespace wintrail::columnar {
+
+// Also checks the records, because a malformed row batch must not give a part that no merge can read.
+RecordLayout FieldEncoder::write_whole_records(ByteBuffer& output) const {
+  const StringList& records = records_.get_dictionary().get_strings();
+  const Buffer<uint32_t> value_counts(records.size());
+  std::ranges::transform(records_.get_dictionary().get_tags(), value_counts.begin(),
+                         [&](uint32_t shape) { return indexed_shapes_[shape].size() - shape_hex_counts_[shape]; });
+  if (try_write_referenced_records(output, records, value_counts)) return RecordLayout::kReferenced;
+  for (size_t index = 0; index < records.size(); ++index) {
+    ByteReader record(records[index]);
+    for (size_t count = value_counts[index]; count > 0; --count) read_record_value(record);
+    check_format(record.empty(), "a record has more values than its shape");
+  }
+  write_strings(output, records, Effort::kLow);
+  return RecordLayout::kCompressed;
+}
+
+void FieldEncoder::write_hex_values(ByteBuffer& output, Effort effort) const {
+  check_format(run_kernel<is_hex_text>(hex_values_.bytes.get_view()), "a hex value has another character");
+  write_strings(output, hex_values_, effort, Alphabet::kHex);
+}
+
+// Sets columns_.
+void FieldEncoder::transpose_records() {
+  const StringDictionary& records = records_.get_dictionary();
+  const Buffer<uint32_t> positions =
+      columns_.allocate_cells(indexed_shapes_.count_occurrences(records.get_tags(), kinds_.size()));
+  // The mask is 0 for a hex key, which takes no value from the record. That avoids an unpredictable branch.
+  struct Cursor {
+    uint32_t position;
+    uint32_t mask;
+  };
+  const Buffer<Cursor> storage(kinds_.size());
+  Cursor* const cursors = storage.data();
+  for (size_t key = 0; key < kinds_.size(); ++key)
+    cursors[key] = {positions[key], is_hex_kind(kinds_[key]) ? 0 : UINT32_MAX};
+  Cell* const cells = columns_.cells.data();
+  const char* const bytes = records.get_strings().bytes.data();
+  for (uint32_t record = 0; record < records.size(); ++record) {
+    uint32_t offset = records.get_strings().offsets[record];
+    const uint32_t end = records.get_strings().offsets[record + 1];
+    uint32_t hex_rank = 0;
+    for (const uint32_t key : indexed_shapes_[records.get_tags()[record]]) {
+      const Cursor cursor = cursors[key];
+      uint32_t size = (static_cast<uint8_t>(bytes[offset]) ^ kLengthByteFlag) & cursor.mask;
+      uint32_t start = offset - cursor.mask;
+      if (size >= kLengthContinuesFlag) [[unlikely]] {
+        ByteReader rest({bytes + offset, bytes + end});
+        const std::string_view text = read_record_value(rest);
+        start = text.data() - bytes;
+        size = text.size();
+      }
+      offset = start + size;
+      check_format(offset <= end, "a record has fewer values than its shape");
+      cells[cursor.position] = {record, (start & cursor.mask) | (hex_rank & ~cursor.mask), size};
+      hex_rank += cursor.mask + 1;
+      cursors[key].position = cursor.position + 1;
+    }
+    check_format(offset == end, "a record has more values than its shape");
+  }
+  columns_.intern_values(bytes, kinds_, false);
+}
+
+void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort,
+                                  const std::function<void()>& end_section) {
+  key_table_.write_keys(output, key_ids_, effort);
+  indexed_shapes_.write_shapes(output, effort);
+  write_dictionary_indexes(output, records_.get_indexes(), run_sizes, effort);
+  write_dictionary_indexes(output, records_.get_dictionary().get_tags(), {}, effort);
+  ByteBuffer whole_records;
+  Buffer<uint32_t> page_key_counts;
+  if (effort == Effort::kLow) {
+    write_fixed(output, write_whole_records(whole_records));
+  } else {
+    write_fixed(output, RecordLayout::kVersionOnePages);
+    transpose_records();
+    page_key_counts = divide_into_version_one_pages(columns_, kinds_);
+    write_integers(output, page_key_counts, effort);
+  }
+  end_section();
+  write_hex_values(output, effort);
+  end_section();
+  if (effort == Effort::kLow) {
+    output.append(whole_records);
+    end_section();
+  }
+  for (size_t first_key = 0; const uint32_t key_count : page_key_counts) {
+    write_version_one_page(output, columns_, kinds_, std::exchange(first_key, first_key + key_count), key_count);
+    end_section();
+  }
+}
+
+void FieldEncoder::write_table_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes,
+                                        const std::function<void()>& end_section) {
+  const std::span<const uint32_t> record_shapes = records_.get_dictionary().get_tags();
+  const TableKeys keys{key_table_, key_ids_, kinds_};
+  const Buffer<uint32_t> key_order = sort_table_keys(keys);
+  write_integers(output, invert_permutation(key_order), Effort::kLow);
+  indexed_shapes_.write_shapes(output, Effort::kHigh);
+  write_dictionary_indexes(output, record_shapes, {}, Effort::kHigh);
+  end_section();
+  write_hex_values(output, Effort::kHigh);
+  end_section();
+  write_dictionary_indexes(output, records_.get_indexes(), run_sizes, Effort::kHigh);
+  end_section();
+  transpose_records();
+  const Buffer<uint32_t> row_counts = count_index_uses(records_.get_indexes(), record_shapes.size());
+  const Buffer<uint32_t> hex_counts(record_shapes.size());
+  std::ranges::transform(record_shapes, hex_counts.begin(), [&](uint32_t shape) { return shape_hex_counts_[shape]; });
+  write_column_table(output, {keys, key_order, columns_, {}, row_counts, hex_counts}, end_section);
+  collect_field_hashes(keys, columns_, records_.size(), field_hashes_);
+}
+
+}  // namespace wintrail::columnar

@@ -1,0 +1,57 @@
+// Evaluates one key of a granule's structured messages from its patterns and variables, without rendering a message.
+#pragma once
+
+#include <optional>
+
+#include "part/column.h"
+#include "part/structure/variable_layout.h"
+#include "part/table/table_columns.h"
+
+namespace wintrail::columnar {
+
+// Results are valid until the next open_column.
+class PatternColumn {
+ public:
+  // No template may be listed twice in `column`. Its values must outlive the calls that follow.
+  void open_column(const ColumnValues& column, std::span<const uint32_t> template_row_counts);
+
+  const VariableLayout& get_layout() const { return layout_; }
+  // For each template, its pattern plus 1, or 0.
+  std::span<const uint32_t> get_template_patterns() const { return template_patterns_; }
+  // The caller sets these in the order of the layout, before the last three methods.
+  Variables& get_variables() { return variables_; }
+  // If so, every row has the same pattern, and `row_templates` below may be empty.
+  bool is_uniform() const { return is_uniform_; }
+
+  Column render_values(std::span<const uint32_t> row_templates);
+  // Valid until the next call.
+  MatchColumn match_value(std::string_view value, std::span<const uint32_t> row_templates);
+  std::optional<NumberColumn> convert_numbers(std::span<const uint32_t> row_templates);
+
+ private:
+  using Pattern = VariableLayout::Pattern;
+
+  std::span<const uint32_t> get_slot_numbers(const Pattern& pattern, size_t slot) const {
+    return variables_.numbers.get_span(layout_.get_slot_offset(pattern.first_slot + slot), pattern.use_count);
+  }
+  template <class T, class Evaluate>
+  bool evaluate_rows(std::span<const uint32_t> row_templates, T absent, Buffer<T>& results, Evaluate evaluate) const;
+  WINTRAIL_KERNEL bool group_equal_uses(const Pattern& pattern, uint32_t* codes, Buffer<uint32_t>& first_uses) const;
+  WINTRAIL_KERNEL void render_uses(const Pattern& pattern, std::span<const uint32_t> uses, StringList& texts) const;
+  StringList render_all_uses(const Pattern& pattern) const;
+  WINTRAIL_KERNEL bool match_numbers(const Pattern& pattern, std::string_view value, ValueMatch* matches) const;
+  WINTRAIL_KERNEL bool convert_uses(const Pattern& pattern, double* numbers) const;
+
+  VariableLayout layout_;
+  Buffer<uint32_t> template_patterns_;
+  bool is_uniform_ = false;
+  Variables variables_;
+
+  Buffer<uint32_t> codes_;
+  StringList texts_;
+  Buffer<std::string_view> values_;
+  Buffer<ValueMatch> matches_;
+  Buffer<double> numbers_;
+};
+
+}  // namespace wintrail::columnar

@@ -1,0 +1,217 @@
+#include "part/structure/structure_parser.h"
+
+#include <absl/strings/ascii.h>
+
+#include "part/structure/value_scanner.h"
+#include "part/table/key_directory.h"
+
+namespace wintrail::columnar {
+namespace {
+
+// Other results of parse_prefix than an index.
+constexpr uint32_t kNoPrefix = UINT32_MAX;
+constexpr uint32_t kTailReached = UINT32_MAX - 1;
+
+constexpr size_t kMaxMemberCount = 999;
+constexpr size_t kMaxAlignmentDistance = 4;
+constexpr size_t kMaxPathBytes = 512;
+// Of objects, and again of the arrays and objects in one value.
+constexpr size_t kMaxDepth = 32;
+
+bool consume_logfmt_key(std::string_view& text, std::string_view& key) {
+  const auto can_start_key = [](char byte) { return absl::ascii_isalpha(byte) || byte == '_' || byte == '@'; };
+  key = {text.begin(), std::ranges::find_if_not(
+                           text, [&](char byte) { return can_start_key(byte) || (byte >= '-' && byte <= '9'); })};
+  text.remove_prefix(key.size());
+  return consume_byte(text, '=') && !key.empty() && can_start_key(key[0]);
+}
+
+bool is_blank(std::string_view text) { return std::ranges::all_of(text, is_json_space); }
+
+// Text that is not UTF-8 can have bytes that only look like placeholders.
+[[gnu::always_inline]] inline bool has_exact_placeholders(MessageTemplate message_template) {
+  const PlaceholderCounts counts = count_placeholders(message_template.get_text());
+  return counts.number_count == message_template.get_number_count() &&
+         counts.hex_count == message_template.get_hex_count();
+}
+
+}  // namespace
+
+// Removes keys and the openings of their objects, up to a value that is not an object with members.
+bool StructureParser::consume_json_key(std::string_view& text, uint32_t& scope, std::string_view& leaf) {
+  while (consume_json_token(text, '"')) {
+    leaf = {text.begin(), std::ranges::find_if(text, [](uint8_t byte) {
+              return byte == '"' || byte == '\\' || byte < ' ' || byte >= kHexPlaceholder;
+            })};
+    text.remove_prefix(leaf.size());
+    const std::string_view parent = scope_paths_.get_strings()[scope];
+    if (!consume_byte(text, '"') || !consume_json_token(text, ':') || parent.size() + leaf.size() > kMaxPathBytes)
+      break;
+    skip_json_space(text);
+    if (std::string_view rest = text; !consume_byte(rest, '{') || consume_json_token(rest, '}')) return true;
+    if (std::cmp_equal(std::ranges::count(parent, kPathSeparator), kMaxDepth)) break;
+    text.remove_prefix(1);
+    ByteBuffer path;
+    path.append(parent);
+    path.append(leaf);
+    path.push_back(kPathSeparator);
+    const uint32_t outer_scope = std::exchange(scope, scope_paths_.intern(path.get_view()));
+    if (scope == outer_scopes_.size()) outer_scopes_.push_back(outer_scope);
+  }
+  return false;
+}
+
+uint32_t StructureParser::parse_prefix(std::string_view& text, const Prefix& previous) {
+  const char* const start = text.begin();
+  uint32_t scope = previous.scope;
+  const uint32_t tag = (2 * scope) + (previous.is_quoted ? 1 : 0);
+  text.remove_prefix(previous.is_quoted ? 1 : 0);
+  if (scope == kMessageStart) {
+    scope = consume_byte(text, '{') ? kRootObject : kLogfmtPairs;
+  } else if (scope == kLogfmtPairs) {
+    if (is_blank(text)) return kTailReached;
+    if (!text.starts_with(' ')) return kNoPrefix;
+    text.remove_prefix(text.find_first_not_of(' '));
+  } else {
+    for (; consume_json_token(text, '}'); scope = outer_scopes_[scope]) {
+      if (scope == kRootObject) return is_blank(text) ? kTailReached : kNoPrefix;
+    }
+    if (!consume_byte(text, ',')) return kNoPrefix;
+  }
+  std::string_view leaf;
+  if (!(scope == kLogfmtPairs ? consume_logfmt_key(text, leaf) : consume_json_key(text, scope, leaf))) return kNoPrefix;
+  const bool is_quoted = consume_byte(text, '"');
+  const uint32_t prefix =
+      run_kernel<&StringDictionary::intern>(&prefix_texts_, std::string_view(start, text.begin()), tag);
+  if (prefix < prefixes_.size()) return prefix;
+
+  // In the key table alone, the hex flag tells a logfmt key from an equal JSON key.
+  const auto type = static_cast<uint32_t>(is_quoted ? FieldType::kString : FieldType::kJson);
+  const ShortText name = keys_.make_key(keys_.intern_parent(scope_paths_.get_strings()[scope]), leaf,
+                                        scope == kLogfmtPairs ? type | kHexKindFlag : type);
+  uint32_t key = 0;
+  keys_.intern_keys(1, [&](size_t) { return name; }, &key);
+  if (key == kinds_.size()) kinds_.push_back(scope == kLogfmtPairs ? type | kLogfmtKindFlag : type);
+  prefixes_.push_back({key, scope, is_quoted, kNoPrefix});
+  return prefix;
+}
+
+// Adds the members of the model from `member` on, which starts at `model_offset`, for as long as they and the byte
+// after them equal the start of `text`. Returns their number.
+WINTRAIL_KERNEL size_t StructureParser::copy_equal_members(std::string_view& text, const char* base,
+                                                           uint32_t model_offset, size_t member) {
+  // The model precedes `text` in memory, so it can be read as far.
+  size_t equal_size = 0;
+  for (size_t size = TextWindow::kSize; size == TextWindow::kSize && equal_size < text.size(); equal_size += size) {
+    size = std::countr_one(TextWindow(&text[equal_size]).match_window(TextWindow(base + model_offset + equal_size)));
+  }
+  const size_t end_offset = model_offset + std::min(equal_size, text.size());
+  const uint32_t shift = text.begin() - base - model_offset;
+  uint32_t* const prefixes = members_.keys.reserve_tail(end_model_member_ - member);
+  ValueRange* const values = values_.reserve_tail(end_model_member_ - member);
+  size_t count = 0;
+  for (const uint32_t* model_prefixes = &members_.keys[member];
+       const ValueRange value : values_.get_span(member, end_model_member_ - member)) {
+    if (value.offset + value.size >= end_offset) break;
+    prefixes[count] = model_prefixes[count];
+    values[count++] = {value.offset + shift, value.size, value.shared_offset};
+    text = {base + value.offset + shift + value.size, text.end()};
+  }
+  members_.keys.set_end(prefixes + count);
+  values_.set_end(values + count);
+  return count;
+}
+
+WINTRAIL_KERNEL bool StructureParser::parse_members(std::string_view text, const char* base) {
+  // Whether parse_prefix would return `prefix`, given that it has followed the same prefix before.
+  const auto consume_predicted_prefix = [&](uint32_t prefix) __attribute__((always_inline)) {
+    const std::string_view expected = prefix_texts_.get_strings()[prefix];
+    if (expected.size() >= text.size() || !are_padded_texts_equal(expected, text.substr(0, expected.size())))
+      return false;
+    const uint8_t next = text[expected.size()];
+    if (!prefixes_[prefix].is_quoted && (next <= '"' || next == '{')) return false;
+    text.remove_prefix(expected.size());
+    return true;
+  };
+  const size_t max_size = values_.size() + kMaxMemberCount;
+  Prefix current{0, kMessageStart, false, first_prefix_};
+  // If it is aligned, this member of the model follows the same prefix as `text` does.
+  size_t model_member = first_model_member_;
+  bool is_aligned = true;
+  for (uint32_t previous = kNoPrefix; true;) {
+    if (is_aligned && model_member < end_model_member_) {
+      const uint32_t offset =
+          previous == kNoPrefix ? model_offset_ : values_[model_member - 1].offset + values_[model_member - 1].size;
+      const size_t count = copy_equal_members(text, base, offset, model_member);
+      model_member += count;
+      if (count > 0) current = prefixes_[previous = members_.keys[model_member - 1]];
+    }
+    if (values_.size() > max_size) return false;
+    uint32_t prefix = current.successor;
+    if (prefix == kNoPrefix || !consume_predicted_prefix(prefix)) {
+      prefix = parse_prefix(text, current);
+      if (prefix >= kTailReached) return prefix == kTailReached;
+      (previous == kNoPrefix ? first_prefix_ : prefixes_[previous].successor) = prefix;
+    }
+    current = prefixes_[previous = prefix];
+    const char* const value = text.begin();
+    if (current.is_quoted) {
+      bool has_escape = false;
+      if (!consume_string_content(text, has_escape)) return false;
+      if (has_escape) kinds_[current.key] |= kEscapeKindFlag;
+    } else if (current.scope == kLogfmtPairs) {
+      consume_unquoted_logfmt_value(text);
+    } else if (!consume_json_value(text, kMaxDepth)) {
+      return false;
+    }
+    members_.keys.push_back(prefix);
+    const auto offset = static_cast<uint32_t>(value - base);
+    values_.push_back({offset, static_cast<uint32_t>(text.begin() - value), offset});
+    is_aligned = false;
+    for (size_t member = model_member;
+         !is_aligned && member < std::min(model_member + kMaxAlignmentDistance, end_model_member_); ++member) {
+      is_aligned = members_.keys[member] == prefix;
+      if (is_aligned) model_member = member + 1;
+    }
+  }
+}
+
+WINTRAIL_KERNEL void StructureParser::parse_all(const StringList& templates, std::span<const bool> has_lines) {
+  for (size_t index = 0; index < templates.size(); ++index) {
+    const MessageTemplate message_template(templates[index]);
+    std::string_view text = message_template.get_text();
+    const bool is_whole = has_lines.empty() || !has_lines[index];
+    if (is_whole && may_be_structured(text) && parse_members(text, templates.bytes.data()) &&
+        has_exact_placeholders(message_template)) {
+      formats_[index] = text[0] == '{' ? MessageFormat::kJson : MessageFormat::kLogfmt;
+      model_offset_ = templates.offsets[index];
+      first_model_member_ = std::exchange(end_model_member_, values_.size());
+    } else {
+      members_.keys.resize(members_.offsets.back());
+      values_.resize(members_.offsets.back());
+      skip_json_space(text);
+      formats_[index] =
+          text.starts_with('{') || (text.empty() && !is_whole) ? MessageFormat::kUnknown : MessageFormat::kText;
+    }
+    members_.offsets.push_back(values_.size());
+  }
+}
+
+void StructureParser::parse_templates(const StringList& templates, std::span<const bool> has_lines) {
+  formats_.resize(templates.size());
+  members_.clear();
+  values_.clear();
+  prefix_texts_.clear();
+  prefixes_.clear();
+  first_prefix_ = kNoPrefix;
+  first_model_member_ = end_model_member_ = 0;
+  scope_paths_.clear();
+  const std::array<char, kPaddingBytes> padding{};
+  for (uint32_t scope = 0; scope <= kRootObject; ++scope) scope_paths_.intern({padding.data(), 0}, scope);
+  outer_scopes_.assign(scope_paths_.size(), kMessageStart);
+  keys_.clear();
+  kinds_.clear();
+  run_kernel<&StructureParser::parse_all>(this, templates, has_lines);
+}
+
+}  // namespace wintrail::columnar

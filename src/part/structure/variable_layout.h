@@ -1,0 +1,89 @@
+// Where the variables of structured messages are, when they are grouped by key.
+//
+// A use is one occurrence of a pattern in a row. Each number placeholder of a pattern is a slot, which has a run of
+// numbers, one for each use in row order. The runs of a key whose placeholders follow the same text share an integer
+// column, as do its rare ones. Hex values are in order of pattern, use and placeholder.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "part/codec/string_list.h"
+#include "part/granule/shape_list.h"
+
+namespace wintrail::columnar {
+
+// Variables in the order of a layout, or in row order.
+struct Variables {
+  Buffer<uint32_t> numbers;
+  StringList hex_values;
+};
+
+class VariableLayout {
+ public:
+  struct Pattern {
+    std::string_view text;
+    uint32_t use_count;
+    uint32_t first_slot;
+    uint32_t number_count;
+    uint32_t first_hex_value;
+    uint32_t hex_count;
+
+    bool has_variables() const { return number_count + hex_count > 0; }
+  };
+
+  // For each variable of a granule in row order, its position. Those of unstructured messages follow all others.
+  struct Positions {
+    Buffer<uint32_t> numbers;
+    Buffer<uint32_t> hex_values;
+    // The templates of the rows with unstructured messages.
+    Buffer<uint32_t> unstructured_rows;
+  };
+
+  void clear();
+  // The patterns of all keys are numbered consecutively. Their padded texts must outlive the layout.
+  void add_pattern(std::string_view text, uint32_t use_count) { patterns_.push_back({text, use_count}); }
+  // Lays out the patterns that were added since the previous key.
+  void end_key();
+
+  std::span<const Pattern> get_patterns() const { return patterns_; }
+  // The position of the first number of a slot.
+  uint32_t get_slot_offset(size_t slot) const { return slot_offsets_[slot]; }
+  size_t get_number_count() const { return column_offsets_.back(); }
+  size_t get_hex_count() const { return key_starts_.back().hex_value; }
+
+  // Writes nothing if the key has no variables, and otherwise its hex values and then its numbers, which it overwrites.
+  void write_key_variables(ByteBuffer& output, size_t key, Variables& variables) const;
+  // Appends to `variables`, which has those of the earlier keys.
+  void read_key_variables(ByteReader input, size_t key, Variables& variables) const;
+
+  // `members` has the patterns of each template, whose uses must be those of the rows' `template_indexes`.
+  Positions locate_variables(const StringList& templates, const ShapeList& members,
+                             std::span<const uint32_t> template_indexes) const;
+
+ private:
+  struct KeyStart {
+    uint32_t pattern;
+    uint32_t column;
+    uint32_t hex_value;
+  };
+  struct Slot {
+    uint32_t context;  // And then the column.
+    uint32_t use_count;
+  };
+
+  WINTRAIL_KERNEL uint32_t find_slots(std::span<Pattern> patterns);
+  void assign_columns();
+  WINTRAIL_KERNEL Positions compute_positions(const StringList& templates, const ShapeList& members,
+                                              std::span<const uint32_t> template_indexes) const;
+
+  Buffer<Pattern> patterns_;
+  Buffer<uint32_t> slot_offsets_;
+  // Each ends with the totals.
+  Buffer<uint32_t> column_offsets_{1, 0};
+  Buffer<KeyStart> key_starts_{1, {}};
+  // Of the key that is being added.
+  Buffer<Slot> slots_;
+};
+
+}  // namespace wintrail::columnar
