@@ -1,0 +1,177 @@
+#include "unit/query/test_shard.h"
+
+#include <bit>
+
+#include "part/row_batch.h"
+#include "part/service_alias.h"
+#include "query/pipeline/scan_plan.h"
+#include "query/pipeline/scan_query.h"
+#include "query/pipeline/series_key_builder.h"
+#include "query/shard/line_renderer.h"
+#include "query/window_buckets.h"
+
+namespace wintrail {
+namespace {
+
+std::set<std::string> list_alias_keys(const std::vector<TestRow>& rows) {
+  std::set<std::string> keys;
+  for (const TestRow& row : rows) {
+    for (const TestField& field : row.fields) {
+      std::string buffer;
+      if (get_label_source(get_field_label_name(field.path, buffer)) == LabelSource::kService && !field.value.empty() &&
+          field.value != get_key_service(row.service)) {
+        keys.insert(make_alias_key(get_key_tenant(row.service), field.value, get_key_service(row.service)));
+      }
+    }
+  }
+  return keys;
+}
+
+// For kCount and kDistribution.
+TestShard::Cells decode_cells(std::string_view encoded, Accumulation accumulation) {
+  TestShard::Cells cells;
+  const SharedBytes no_buffer;
+  for (encoding::Decoder input(no_buffer, encoded, 0); !input.empty();) {
+    const std::string key(input.read_view());
+    for (auto bucket_count = input.read<uint64_t>(); bucket_count > 0; --bucket_count) {
+      std::vector<double>& values = cells[{key, input.read<uint64_t>()}];
+      auto count = input.read<uint64_t>();
+      if (accumulation == Accumulation::kCount) values.push_back(static_cast<double>(std::exchange(count, 0)));
+      for (; count > 0; --count) {
+        const auto value = std::bit_cast<double>(__builtin_bswap64(input.read<uint64_t>()));
+        values.insert(values.end(), input.read<uint64_t>(), value);
+      }
+      std::ranges::sort(values);
+    }
+  }
+  return cells;
+}
+
+template <class Scan>
+void visit_matching_lines(const std::vector<TestRow>& rows, const Scan& scan, std::string_view tenant,
+                          const std::function<void(const TestRow&, LogLine&)>& visit) {
+  const ScanPlan plan = make_scan_plan(parse_scan_query(scan));
+  LogLine line;
+  for (const TestRow& row : rows) {
+    if (get_key_tenant(row.service) != tenant || !scan.time_range.contains(row.timestamp_ns, row.timestamp_ns)) continue;
+    visit_as_row(row, [&](const Row& view) {
+      line.load_row(view, scan.dialect);
+      if (plan.run_all_stages(line)) visit(row, line);
+    });
+  }
+}
+
+}  // namespace
+
+TestShard::TestShard(const QueryOptions& options) : options_(options) { file_system_.create_directories("parts"); }
+
+void TestShard::insert_rows(std::vector<TestRow> rows, uint32_t format_version) {
+  const BlockNumber block = snapshot_.blocks.last = snapshot_.blocks.last + 1;
+  RowBatchBuilder builder;
+  for (const std::string& key : list_alias_keys(rows)) builder.add_row({kAliasTimestampNs, key});
+  for (TestRow& row : rows) {
+    visit_as_row(row, [&](const Row& view) { builder.add_row(view); });
+    std::tie(row.block, row.input_index) = std::tuple(block, rows_.empty() ? 0 : rows_.back().input_index + 1);
+    rows_.push_back(std::move(row));
+  }
+  const KeyedRows batch{{}, builder.finish()};
+  const BuiltPart part = build_part({&batch, 1}, 0, std::nullopt, format_version);
+  const PartId id(++last_part_id_);
+  const auto file = std::make_shared<const PartFile>(fmt::format("parts/{}", id));
+  const auto output = file_system_.create_file(file->path, WriteMode::kBulk);
+  output->append_bytes(part.bytes.get_view());
+  output->sync_data();
+  snapshot_.parts.push_back({{id, part.summary, {block, block}}, file});
+  snapshot_.position = snapshot_.position + 1;
+}
+
+void TestShard::merge_parts(size_t first_index, size_t end_index) {
+  const auto first = snapshot_.parts.begin() + static_cast<ptrdiff_t>(first_index);
+  const auto end = snapshot_.parts.begin() + static_cast<ptrdiff_t>(end_index);
+  std::vector<std::unique_ptr<PartInput>> sources;
+  for (const VisiblePart& source : std::span(first, end)) sources.push_back(source.make_input(file_system_));
+  const PartId id(++last_part_id_);
+  const auto file = std::make_shared<const PartFile>(fmt::format("parts/{}", id));
+  const auto output = file_system_.create_file(file->path, WriteMode::kBulk);
+  const LoggedPart merged{id, wintrail::merge_parts(sources, *output, std::atomic<bool>(false)),
+                          {first->part.blocks.first, end[-1].part.blocks.last}};
+  output->sync_data();
+  snapshot_.parts.insert(snapshot_.parts.erase(first, end), {merged, file});
+  snapshot_.position = snapshot_.position + 1;
+}
+
+void TestShard::drop_first_part() {
+  snapshot_.blocks.first = snapshot_.parts.front().part.blocks.last + 1;
+  snapshot_.parts.erase(snapshot_.parts.begin());
+  snapshot_.position = snapshot_.position + 1;
+  std::erase_if(rows_, [&](const TestRow& row) { return row.block < snapshot_.blocks.first; });
+}
+
+SharedBytes TestShard::run_job(const std::function<std::unique_ptr<ScanJob>(Slice&)>& make_job, const std::string& tenant) {
+  ScanContext context{std::make_shared<const Snapshot>(snapshot_), caches_, options_.max_series_count,
+                      QueryMemory(options_, std::make_shared<std::atomic<uint64_t>>(0)), tenant};
+  statistics = {};
+  max_slice_cost = {};
+  std::unique_ptr<ScanJob> job;
+  std::optional<SharedBytes> result;
+  while (!result) {
+    Slice slice{context, runtime_, 2ms};
+    const int64_t budget_ns = slice.remaining_ns;
+    if (!job) job = make_job(slice);
+    if (!job->run_steps(slice)) result = job->finish_phase(slice);
+    statistics += slice.statistics;
+    decoded_row_count += slice.scanned_row_count;
+    max_slice_cost = std::max(max_slice_cost, Duration(budget_ns - slice.remaining_ns));
+  }
+  aliased_services = context.aliased_services;
+  return *result;
+}
+
+LogScanResult TestShard::run_scan(const LogScan& scan, const std::string& tenant) {
+  return decode_value<LogScanResult>(run_job([&](Slice& slice) { return make_log_job(slice, scan); }, tenant));
+}
+
+TestShard::Cells TestShard::run_scan(const CountScan& scan, const std::string& tenant) {
+  const SharedBytes result = run_job([&](Slice& slice) { return make_count_job(slice, scan); }, tenant);
+  return decode_cells(decode_value<CountScanResult>(result).counts, scan.accumulation);
+}
+
+std::vector<std::string> TestShard::read_all_pages(LogScan scan, const std::string& tenant) {
+  std::vector<std::string> texts;
+  while (true) {
+    const LogScanResult page = run_scan(scan, tenant);
+    for (const ResultLine& line : page.lines) texts.emplace_back(line.text.get_view()).append(line.stream.get_view());
+    if (!page.may_have_more || page.lines.empty()) return texts;
+    scan.after = page.lines.back().key;
+  }
+}
+
+std::vector<std::string> TestShard::compute_expected(const LogScan& scan, const std::string& tenant) const {
+  const LineRenderer renderer(scan.format, /*defers_escapes=*/false);
+  std::map<std::tuple<int64_t, BlockNumber, std::string_view, size_t>, std::string> lines;
+  visit_matching_lines(rows_, scan, tenant, [&](const TestRow& row, LogLine& line) {
+    std::string& text = lines[{row.timestamp_ns, row.block, row.service, row.input_index}];
+    renderer.append_text(text, line, {.block = row.block});
+    renderer.append_stream(text, line);
+  });
+  std::vector<std::string> texts;
+  texts.reserve(lines.size());
+  for (auto& [order, text] : lines) texts.push_back(std::move(text));
+  if (!scan.is_forward) std::ranges::reverse(texts);
+  return texts;
+}
+
+TestShard::Cells TestShard::compute_expected(const CountScan& scan, const std::string& tenant) const {
+  SeriesKeyBuilder key_builder(scan);
+  Cells cells;
+  visit_matching_lines(rows_, scan, tenant, [&](const TestRow& row, LogLine& line) {
+    std::vector<double>& values = cells[{key_builder.make_key(line), WindowBuckets(scan).find_bucket(row.timestamp_ns).index}];
+    if (scan.accumulation != Accumulation::kCount) return values.push_back(line.get_sample());
+    values.resize(1);
+    values[0] += scan.counts_bytes ? static_cast<double>(line.get_message().size()) : 1;
+  });
+  for (auto& [key, values] : cells) std::ranges::sort(values);
+  return cells;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,52 @@
+// One replica's parts, on which scan jobs run directly, with the answer that the stages give on the inserted rows.
+#pragma once
+
+#include <map>
+
+#include "query/shard/scan_job.h"
+#include "unit/query/test_cluster.h"
+
+namespace wintrail {
+
+class TestShard {
+ public:
+  // The count, or the sorted samples, of each series key and bucket.
+  using Cells = std::map<std::pair<std::string, uint64_t>, std::vector<double>>;
+
+  explicit TestShard(const QueryOptions& options = {});
+
+  // Adds one block, with the alias rows that ingest would add.
+  void insert_rows(std::vector<TestRow> rows, uint32_t format_version = kPartFormatVersion);
+  void merge_parts(size_t first_index, size_t end_index);
+  void merge_all_parts() { merge_parts(0, get_part_count()); }
+  void drop_first_part();
+  size_t get_part_count() const { return snapshot_.parts.size(); }
+
+  LogScanResult run_scan(const LogScan& scan, const std::string& tenant = {});
+  Cells run_scan(const CountScan& scan, const std::string& tenant = {});
+  // Follows the cursors to the end, and returns the text of each line.
+  std::vector<std::string> read_all_pages(LogScan scan, const std::string& tenant = {});
+
+  std::vector<std::string> compute_expected(const LogScan& scan, const std::string& tenant = {}) const;
+  Cells compute_expected(const CountScan& scan, const std::string& tenant = {}) const;
+
+  // Of the last scan.
+  ScanStatistics statistics;
+  std::set<std::string> aliased_services;
+  Duration max_slice_cost{};
+  // Of all scans.
+  uint64_t decoded_row_count = 0;
+
+ private:
+  SharedBytes run_job(const std::function<std::unique_ptr<ScanJob>(Slice&)>& make_job, const std::string& tenant);
+
+  QueryOptions options_;
+  SimulatedRuntime runtime_{1};
+  MemoryFileSystem file_system_;
+  std::shared_ptr<ScanCaches> caches_ = std::make_shared<ScanCaches>(options_, file_system_);
+  Snapshot snapshot_{.blocks = {BlockNumber(1), BlockNumber(0)}};
+  std::vector<TestRow> rows_;
+  uint64_t last_part_id_ = 0;
+};
+
+}  // namespace wintrail
