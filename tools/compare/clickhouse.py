@@ -19,6 +19,16 @@ LOW_CARDINALITY_COLUMNS = ("service", "level", "host")
 STRING_COLUMNS = ("trace_id", "message")
 # Threads and parallel parsing shorten an insert but cost more CPU.
 INSERT_SETTINGS = "max_threads = 1, max_insert_threads = 1, input_format_parallel_parsing = 0"
+# One thread takes the least CPU time.
+QUERY_SETTINGS = "max_threads = 1, use_query_cache = 0, use_query_condition_cache = 0"
+
+
+def make_input_structure(extra_columns: Sequence[str]) -> str:
+    """Parsing into String and converting whole blocks costs half as much as parsing into LowCardinality."""
+    strings = [f"{name} String" for name in LOW_CARDINALITY_COLUMNS + STRING_COLUMNS]
+    extra = [column.replace("LowCardinality(String)", "String") if "JSON" not in column else column
+             for column in extra_columns]
+    return ", ".join(["timestamp DateTime64(9, \\'UTC\\')", *strings, *extra])
 
 
 def describe_load(execute_statement: Callable[[str], str], cpu_seconds: float, line_count: int,
@@ -37,7 +47,7 @@ class ClickHouse:
     def __init__(self, process: subprocess.Popen[str], directory: Path) -> None:
         self.process = process
         self.directory = directory
-        self.input_structure = ""
+        self.input_structure = make_input_structure([])
 
     def execute_statements(self, *statements: str) -> str:
         """Return the result of the last statement as TSV."""
@@ -51,18 +61,22 @@ class ClickHouse:
     def get_cpu_seconds(self) -> float:
         return get_cpu_seconds(self.process.pid)
 
-    def create_table(self, extra_columns: Sequence[str] = (), indexes: Sequence[str] = ()) -> None:
+    def select_rows(self, query: str) -> list[Json]:
+        return [json.loads(line) for line in self.execute_statements(f"{query} FORMAT JSONEachRow").split("\n") if line]
+
+    def create_table(self, extra_columns: Sequence[str] = (), indexes: Sequence[str] = (),
+                     typed_columns: Sequence[str] = (), computed_columns: Sequence[str] = (),
+                     settings: str = "") -> None:
         """Create logs.lines. A nested object in an extra column is stored as its text, which is cheapest."""
-        extra = [f"{name} String" for name in extra_columns]
+        extra = [*(f"{name} String" for name in extra_columns), *typed_columns]
         columns = [f"{name} LowCardinality(String)" for name in LOW_CARDINALITY_COLUMNS]
-        columns += [f"{name} String" for name in STRING_COLUMNS] + extra
+        columns += [*(f"{name} String" for name in STRING_COLUMNS), *extra, *computed_columns]
         definitions = ["timestamp DateTime64(9, 'UTC') CODEC(Delta(8), ZSTD(1))"]
         definitions += [f"{column} CODEC(ZSTD(1))" for column in columns] + list(indexes)
         self.execute_statements("CREATE DATABASE logs", f"CREATE TABLE logs.lines ({', '.join(definitions)}) "
-                                "ENGINE = MergeTree ORDER BY (service, timestamp)")
-        # Parsing into String and converting whole blocks costs half as much as parsing into LowCardinality.
-        strings = [f"{name} String" for name in LOW_CARDINALITY_COLUMNS + STRING_COLUMNS]
-        self.input_structure = ", ".join(["timestamp DateTime64(9, \\'UTC\\')", *strings, *extra])
+                                "ENGINE = MergeTree ORDER BY (service, timestamp)"
+                                + (settings and f" SETTINGS {settings}"))
+        self.input_structure = make_input_structure(extra)
 
     def insert_batch(self, ndjson: bytes) -> None:
         path = self.directory / "batch.ndjson"
@@ -97,7 +111,7 @@ def start_clickhouse(directory: Path, package_directory: Path = DEFAULT_PACKAGE_
     """Install chdb into `package_directory` if it is missing, and run it on `directory`."""
     if not (package_directory / "node_modules/chdb").exists():
         subprocess.run(["npm", "install", "--silent", "--prefix", package_directory, CHDB_PACKAGE], check=True)
-    directory.mkdir(parents=True)
+    directory.mkdir(parents=True, exist_ok=True)
     (directory / "config.xml").write_text(CONFIG)
     command = ["node", str(Path(__file__).with_name("chdb_server.js")), f"{directory}/data", f"{directory}/config.xml"]
     environment = {**os.environ, "NODE_PATH": str(package_directory / "node_modules")}

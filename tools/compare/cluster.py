@@ -6,7 +6,8 @@ import os
 import shutil
 import subprocess
 import tempfile
-from collections.abc import Iterator, Sequence
+import time
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -38,6 +39,19 @@ def get_cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def get_precise_cpu_seconds(pids: list[int]) -> float:
+    """/proc counts in 10 ms ticks, so this reads the clock that clock_getcpuclockid(3) names."""
+    return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
+
+
+def evict_files(paths: Iterable[Path]) -> None:
+    """Remove the files among `paths` from the page cache."""
+    for path in filter(Path.is_file, paths):
+        with suppress(FileNotFoundError), path.open("rb") as file:
+            os.fsync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def get_resident_bytes(pid: int) -> int:
     return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
 
@@ -54,6 +68,9 @@ class Cluster:
     def get_processes(self, **fields: str) -> list[Json]:
         processes: list[Json] = json.loads((self.directory / "cluster.json").read_text())["processes"]
         return [process for process in processes if all(process[name] == value for name, value in fields.items())]
+
+    def get_node_pids(self) -> list[int]:
+        return [node["pid"] for node in self.get_processes(role="node")]
 
     def get_all_pids(self) -> list[int]:
         """Return the processes' ids and those of their children, which are the etcd members."""
@@ -83,9 +100,7 @@ class Cluster:
         """Restart the cluster, which empties the index caches, and evict its own files from the page cache."""
         self.run_command("down")
         self.run_command("up", "--detach")
-        for path in filter(Path.is_file, self.directory.glob("**/shards/**/*")):
-            with suppress(FileNotFoundError), path.open("rb") as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        evict_files(self.directory.glob("**/shards/**/*"))
 
 
 @contextmanager

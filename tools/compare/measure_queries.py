@@ -24,8 +24,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
-from clickhouse import ClickHouse, start_clickhouse
-from cluster import DEFAULT_BIN_DIRECTORY, Cluster, Json, add_cluster_arguments, make_scratch_directory, start_cluster
+from clickhouse import QUERY_SETTINGS, ClickHouse, start_clickhouse
+from cluster import (DEFAULT_BIN_DIRECTORY, Cluster, Json, add_cluster_arguments, get_precise_cpu_seconds,
+                     make_scratch_directory, start_cluster)
 
 T = TypeVar("T")
 
@@ -49,8 +50,6 @@ EXTRACTS = {
 CLICKHOUSE_INDEXES = ["INDEX traces trace_id TYPE bloom_filter(0.001) GRANULARITY 1",
                       "INDEX words message TYPE text(tokenizer = 'splitByNonAlpha')"]
 CLICKHOUSE_BATCH_LINE_COUNT = 1_000_000
-# One thread takes the least CPU time.
-CLICKHOUSE_SETTINGS = "max_threads = 1, use_query_cache = 0, use_query_condition_cache = 0"
 
 
 @dataclass
@@ -185,18 +184,13 @@ def open_connection(cluster: Cluster) -> http.client.HTTPConnection:
     return http.client.HTTPConnection(urllib.parse.urlsplit(cluster.get_processes(role="node")[0]["url"]).netloc)
 
 
-def get_precise_cpu_seconds(pids: list[int]) -> float:
-    """/proc counts in 10 ms ticks, so this reads the clock that clock_getcpuclockid(3) names."""
-    return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
-
-
-def wait_until_idle(cluster: Cluster) -> None:
-    """Return once no merge has run for longer than the merge policy's idle time."""
-    pids = [node["pid"] for node in cluster.get_processes(role="node")]
+def wait_until_idle(cluster: Cluster, period_seconds: float = 12) -> None:
+    """Return after a period without a merge. The default period exceeds the merge policy's idle time."""
+    pids = cluster.get_node_pids()
     while True:
         cpu_seconds = get_precise_cpu_seconds(pids)
-        time.sleep(12)
-        if get_precise_cpu_seconds(pids) - cpu_seconds < 0.5:
+        time.sleep(period_seconds)
+        if get_precise_cpu_seconds(pids) - cpu_seconds < 0.04 * period_seconds:
             return
 
 
@@ -220,7 +214,7 @@ def check_summary(name: str, actual: object, expected: object) -> None:
 
 def measure_query(cluster: Cluster, query: Query, min_seconds: float) -> tuple[float, float]:
     connection = open_connection(cluster)
-    return measure_calls([node["pid"] for node in cluster.get_processes(role="node")],
+    return measure_calls(cluster.get_node_pids(),
                          lambda: get_json(connection, "/api/v1/query", query.parameters),
                          lambda answer: check_summary(query.name, query.summarize_answer(answer), query.expected),
                          min_seconds)
@@ -231,7 +225,7 @@ def measure_sql(clickhouse: ClickHouse, query: Query, min_seconds: float) -> tup
         rows = [json.loads(line) for line in output.splitlines()]
         check_summary(f"{query.name} on ClickHouse", query.summarize_sql_rows(rows), query.expected_from_sql)
 
-    statement = f"{query.sql} SETTINGS {CLICKHOUSE_SETTINGS} FORMAT JSONEachRow"
+    statement = f"{query.sql} SETTINGS {QUERY_SETTINGS} FORMAT JSONEachRow"
     return measure_calls([clickhouse.process.pid], lambda: clickhouse.execute_statements(statement), check_output,
                          min_seconds)
 
