@@ -9,8 +9,19 @@ page may come from another replica. And `limit` times the shard count must not b
 
 (timestamp, shard, block, service, ordinal among equal rows). A row's offset in its part would be simpler, but merges
 change it. Rows that are equal in the first four fields belong to one block, so they are all present or all gone, and
-the part format keeps their input order. The cursor therefore only needs to count them. The cost is that a page inside a
-run of n equal rows locates the earlier ones again, without rendering them.
+the part format keeps their input order. The cursor therefore only needs to count them.
+
+At first it counted only the matching ones, so each page found all earlier ones again, and visited every granule of the
+timestamp. Exporting 5.5M lines of one timestamp took 187 CPU-seconds and then failed. Two changes made it linear:
+
+- From the 256th equal line on, a key also holds its number among *all* equal rows, which no merge changes either. A
+  binary search over the granules turns it into a location. The ordinal stays, because nodes of 0.1 and their cursors use it.
+- Candidates are ordered by their best (timestamp, block, location), not by timestamp alone. The index has no blocks,
+  but the granules of one service and one timestamp are in block order, so those before the cursor are skipped by
+  bisection. Block bounds in the index would have needed a format change, and would not have helped version 1 parts.
+
+A merged part in which thousands of small services all share one timestamp still has every granule's timestamps and
+blocks decoded for each page.
 
 Tail uses the same scan, restricted to a range of blocks. Following timestamps would lose late lines, and a position
 alone cannot resume inside a block that is larger than a page.
