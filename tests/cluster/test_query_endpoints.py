@@ -100,12 +100,12 @@ def test_largest_timestamp_can_be_queried(cluster):
 
 
 def test_loki_tail_pings_when_idle_and_names_the_cause_of_a_failure(cluster):
-    query = '{service="tailed"} | line_format `{{ trunc .length "abc" }}`'
+    query = '{service="tailed"} | line_format `{{ repeat (int .length) "abc" }}`'
     with WebSocketClient(BASE_PORT, "/loki/api/v1/tail", query=query) as tail:
         assert tail.read_message() == (PING_OPCODE, b"")
-        cluster.send_request("POST", "/api/v1/insert", '{"service": "tailed", "length": "long"}')
+        cluster.send_request("POST", "/api/v1/insert", '{"service": "tailed", "length": 100000000}')
         opcode, reason = tail.read_non_ping_message()
-        assert opcode == CLOSE_OPCODE and int.from_bytes(reason[:2], "big") == 1011 and b"integer length" in reason
+        assert opcode == CLOSE_OPCODE and int.from_bytes(reason[:2], "big") == 1011 and b"adds more than" in reason
 
 
 def test_grafana_health_check(cluster):

@@ -47,7 +47,8 @@ TEST_P(TiedLinesTest, APageDecodesFewGranulesWhereverItStarts) {
     shard.insert_rows(std::move(rows));
   }
   if (is_merged) shard.merge_all_parts();
-  LogScan scan{.query = R"({} != "7")", .is_forward = is_forward, .limit = 30'000, .format = LineFormat::kLokiCategorized};
+  LogScan scan{
+      .query = R"({} != "7")", .is_forward = is_forward, .limit = 30'000, .format = LineFormat::kLokiCategorized};
   EXPECT_TRUE(shard.read_all_pages(scan) == shard.compute_expected(scan));
 
   for (int page = 0; page < 3; ++page) scan.after = shard.run_scan(scan).lines.back().key;
@@ -60,14 +61,16 @@ TEST_P(TiedLinesTest, APageDecodesFewGranulesWhereverItStarts) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Layouts, TiedLinesTest,
-                         testing::Values(std::tuple(true, 1, false), std::tuple(false, 1, false), std::tuple(true, 12, false),
-                                         std::tuple(true, 6, true), std::tuple(false, 6, true)));
+                         testing::Values(std::tuple(true, 1, false), std::tuple(false, 1, false),
+                                         std::tuple(true, 12, false), std::tuple(true, 6, true),
+                                         std::tuple(false, 6, true)));
 
 TEST(ScanLimitsTest, LinesOfControlCharactersAreReadOneByOneWithinTheMemoryLimit) {
   constexpr size_t kLineBytes = 3'000'000;
   TestShard shard({.max_query_memory_bytes = 2'000'000});
   const std::string text(kLineBytes, '\0');
-  shard.insert_rows({{1, "a", "", "small"}, {2, "a", "", text}, {3, "a", "", "field", {{"dump", text}}}, {4, "a", "", text + "\""}});
+  shard.insert_rows(
+      {{1, "a", "", "small"}, {2, "a", "", text}, {3, "a", "", "field", {{"dump", text}}}, {4, "a", "", text + "\""}});
   for (const LineFormat format : {LineFormat::kNative, LineFormat::kLoki, LineFormat::kLokiCategorized}) {
     LogScan scan{.query = "{}", .is_forward = true, .limit = 100, .format = format, .max_bytes = 1'000'000};
     const LogScanResult first_page = shard.run_scan(scan);
@@ -76,7 +79,8 @@ TEST(ScanLimitsTest, LinesOfControlCharactersAreReadOneByOneWithinTheMemoryLimit
     scan.needs_first_line = true;
     const auto is_unescaped = testing::SizeIs(testing::AllOf(testing::Gt(kLineBytes), testing::Lt(kLineBytes + 200)));
     const std::vector<std::string> lines = shard.read_all_pages(scan);
-    EXPECT_TRUE(testing::Value(lines, testing::ElementsAre(testing::HasSubstr("small"), is_unescaped, is_unescaped, is_unescaped)));
+    EXPECT_TRUE(testing::Value(
+        lines, testing::ElementsAre(testing::HasSubstr("small"), is_unescaped, is_unescaped, is_unescaped)));
   }
 }
 
@@ -100,13 +104,15 @@ TEST(ScanLimitsTest, ALongPipelineYieldsInsideAGranule) {
 TEST(ScanTenantTest, StatisticsAndForgedKeysRevealNothingOfAnotherTenant) {
   const auto scan_beside = [](size_t other_row_count) {
     TestShard shard;
-    std::vector<TestRow> rows(other_row_count, {1, make_service_key("other", "a"), "", std::string(other_row_count, 'x')});
+    std::vector<TestRow> rows(other_row_count,
+                              {1, make_service_key("other", "a"), "", std::string(other_row_count, 'x')});
     rows.push_back({1, "a", "", "x"});
     shard.insert_rows(std::move(rows));
     const LineKey forged{1, ShardId(), BlockNumber(1), make_service_key("other", "a"), 1, 1};
     EXPECT_EQ(shard.run_scan(LogScan{.query = "{}", .limit = 10, .after = forged}).lines.size(), 1);
     shard.run_scan(make_instant_scan(R"({} |= "x")"));
-    return std::tuple(shard.statistics.scanned_line_count, shard.statistics.scanned_byte_count, shard.statistics.matched_line_count);
+    return std::tuple(shard.statistics.scanned_line_count, shard.statistics.scanned_byte_count,
+                      shard.statistics.matched_line_count);
   };
   EXPECT_EQ(scan_beside(5), scan_beside(300));
   EXPECT_THAT(scan_beside(5), testing::FieldsAre(1, testing::Gt(0), 1));
@@ -117,7 +123,8 @@ TEST(ScanTenantTest, AliasesAreResolvedWithinTheTenant) {
   const std::string label = std::string(kStreamLabelPrefix) + "service";
   shard.insert_rows({{1, "worker", "", "own", {{label, "billing"}}},
                      {1, make_service_key("other", "secret"), "", "foreign", {{label, "billing"}}}});
-  EXPECT_THAT(shard.read_all_pages({.query = R"({service="billing"})", .limit = 10}), testing::ElementsAre(testing::HasSubstr("own")));
+  EXPECT_THAT(shard.read_all_pages({.query = R"({service="billing"})", .limit = 10}),
+              testing::ElementsAre(testing::HasSubstr("own")));
   EXPECT_THAT(shard.aliased_services, testing::ElementsAre("worker"));
 }
 

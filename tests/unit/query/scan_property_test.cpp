@@ -28,8 +28,10 @@ class ScanGenerator {
     irregular_rate_ = draw_rate() * irregular_scale_;
     std::vector<TestRow> rows(random.draw_element<size_t>({5, 150, 150, 1500, max_block_size_}));
     for (TestRow& row : rows) {
-      row.timestamp_ns = start_ns + draw_time(kBlockNs) + (random.draw_bool(skew_rate) ? draw_time(2000 * kSecondNs) - 1000 * kSecondNs : 0);
-      row.service = make_service_key(random.draw_bool(tenant_rate) ? "other" : "", draw_text({"api", "api", "api", "db", "web", "unknown_service"}));
+      row.timestamp_ns = start_ns + draw_time(kBlockNs) +
+                         (random.draw_bool(skew_rate) ? draw_time(2000 * kSecondNs) - 1000 * kSecondNs : 0);
+      row.service = make_service_key(random.draw_bool(tenant_rate) ? "other" : "",
+                                     draw_text({"api", "api", "api", "db", "web", "unknown_service"}));
       row.level = draw_text({"info", "info", "error", ""});
       row.message = draw_message();
       if (random.draw_bool(stream_rate)) add_stream_labels(row);
@@ -51,14 +53,16 @@ class ScanGenerator {
   CountScan draw_count_scan() {
     CountScan scan{.query = draw_log_query(), .dialect = draw_dialect()};
     scan.fails_on_error = scan.dialect == logql::Dialect::kLoki && random.draw_bool(0.7);
-    scan.labels = {.mode = random.draw_element({Mode::kNamed, Mode::kNamed, Mode::kNamed, Mode::kStream, Mode::kAllExcept}),
-                   .uses_service_alias = random.draw_bool(0.5),
-                   .includes_metadata = random.draw_bool(0.3)};
+    scan.labels = {
+        .mode = random.draw_element({Mode::kNamed, Mode::kNamed, Mode::kNamed, Mode::kStream, Mode::kAllExcept}),
+        .uses_service_alias = random.draw_bool(0.5),
+        .includes_metadata = random.draw_bool(0.3)};
     std::set<std::string> names;
     for (size_t count = random.draw_index(4); count > 0; --count) names.insert(draw_name());
     scan.labels.names.assign(names.begin(), names.end());
     if (random.draw_bool(0.25)) {
-      scan.query += " | unwrap " + draw_text({"status", "took", "duration(took)", "bytes(status)", "http_code"}) + draw_text({"", R"( | __error__="")"});
+      scan.query += " | unwrap " + draw_text({"status", "took", "duration(took)", "bytes(status)", "http_code"}) +
+                    draw_text({"", R"( | __error__="")"});
       scan.accumulation = Accumulation::kDistribution;
     } else {
       scan.counts_bytes = random.draw_bool(0.15);
@@ -66,7 +70,8 @@ class ScanGenerator {
     scan.step = Duration(random.draw_element<int64_t>({1, 7, 15, 60}) * kSecondNs);
     scan.range = Duration(random.draw_element<int64_t>({5, 15, 60, 100, 3000}) * kSecondNs);
     const int64_t end_ns = kStartNs + draw_time(200 * kSecondNs) + (random.draw_bool(0.3) ? scan.range.count() / 2 : 0);
-    scan.time_range = {end_ns - (random.draw_element<int64_t>({0, 0, 3, 20}) * scan.step.count()) - scan.range.count() + 1, end_ns};
+    scan.time_range = {
+        end_ns - (random.draw_element<int64_t>({0, 0, 3, 20}) * scan.step.count()) - scan.range.count() + 1, end_ns};
     return scan;
   }
 
@@ -83,46 +88,63 @@ class ScanGenerator {
   std::string draw_text(Texts texts) { return std::string(random.draw_element(texts)); }
   bool draw_irregular() { return random.draw_bool(irregular_rate_); }
   std::string draw_id() { return fmt::format("{:016x}", 0xfedcba9876543210 * (1 + random.draw_index(300))); }
-  std::string draw_status() { return draw_irregular() ? draw_text({"", "0500", "5e2", "-1", "abc", "1KB"}) : draw_text({"200", "200", "404", "500"}); }
+  std::string draw_status() {
+    return draw_irregular() ? draw_text({"", "0500", "5e2", "-1", "abc", "1KB"})
+                            : draw_text({"200", "200", "404", "500"});
+  }
   std::string draw_duration() {
-    return draw_irregular() ? draw_text({"15ms", "1.5s", "123456789.5"}) : fmt::format("{}.{:02}", random.draw_index(9), random.draw_index(100));
+    return draw_irregular() ? draw_text({"15ms", "1.5s", "123456789.5"})
+                            : fmt::format("{}.{:02}", random.draw_index(9), random.draw_index(100));
   }
 
   std::string draw_json() {
     const std::string status = draw_status();
-    std::string text = fmt::format(R"({{"status":{},"took":"{}","http":{{"code":{}}},"user":"u{}")", status.empty() ? "null" : status,
-                                   draw_duration(), random.draw_index(3), random.draw_index(400));
-    if (random.draw_bool(0.2)) text += fmt::format(R"(,"route":"/a/{}","trace_id":"{}")", random.draw_index(3), draw_id());
+    std::string text =
+        fmt::format(R"({{"status":{},"took":"{}","http":{{"code":{}}},"user":"u{}")", status.empty() ? "null" : status,
+                    draw_duration(), random.draw_index(3), random.draw_index(400));
+    if (random.draw_bool(0.2))
+      text += fmt::format(R"(,"route":"/a/{}","trace_id":"{}")", random.draw_index(3), draw_id());
     if (draw_irregular()) {
-      text += draw_text({R"(,"status":"404")", R"(,"route":"\/a\/1")", R"(,"route":"")", R"(,"host":"b")", R"(,"level":"ERROR")", R"(,"service":"db")",
-                         R"(,"http.code":7)", R"(,"route":[1])", R"(,"route":{"a":1})", R"(,"route":{})", R"(," route ":"x")", R"(,"__error__":"own")",
-                         R"(,"rout\u0065":"/a/1")", R"(,"":{"route":"/a/2"})", R"(,"route":"\u12")", R"(,"状態":"a")", R"(,"service_name":"web")", R"(,"route":"\ud800")"});
+      text += draw_text({R"(,"status":"404")", R"(,"route":"\/a\/1")", R"(,"route":"")", R"(,"host":"b")",
+                         R"(,"level":"ERROR")", R"(,"service":"db")", R"(,"http.code":7)", R"(,"route":[1])",
+                         R"(,"route":{"a":1})", R"(,"route":{})", R"(," route ":"x")", R"(,"__error__":"own")",
+                         R"(,"rout\u0065":"/a/1")", R"(,"":{"route":"/a/2"})", R"(,"route":"\u12")", R"(,"状態":"a")",
+                         R"(,"service_name":"web")", R"(,"route":"\ud800")"});
     }
     return draw_irregular() ? draw_text({"", " "}) + text + draw_text({"", "} x", "}"}) : text + "}";
   }
 
   std::string draw_logfmt() {
-    std::string text = fmt::format(R"(status={} took={} msg="a timeout" user=u{})", draw_status(), draw_duration(), random.draw_index(400));
+    std::string text = fmt::format(R"(status={} took={} msg="a timeout" user=u{})", draw_status(), draw_duration(),
+                                   random.draw_index(400));
     if (random.draw_bool(0.2)) text += fmt::format(" route=/a/{} http.code=1", random.draw_index(3));
-    if (draw_irregular()) text += draw_text({" status=404", R"( route="/a\/1")", " route=", " level=warn", " host=a=b", R"( route="x)", " route=null", " route"});
+    if (draw_irregular())
+      text += draw_text({" status=404", R"( route="/a\/1")", " route=", " level=warn", " host=a=b", R"( route="x)",
+                         " route=null", " route"});
     return text;
   }
 
   std::string draw_message() {
-    if (draw_irregular()) return draw_text({"", "", "[1]", "{}", R"("text")", "INFO done status=500 took=1.5", R"({"msg":"x status=404 y"})"});
+    if (draw_irregular())
+      return draw_text(
+          {"", "", "[1]", "{}", R"("text")", "INFO done status=500 took=1.5", R"({"msg":"x status=404 y"})"});
     const uint64_t shape = random.draw_bool(0.5) ? main_shape_ : random.draw_index(shape_count_) + main_shape_;
     if (shape % 3 == 0) return draw_json();
     if (shape % 3 == 1) return draw_logfmt();
-    return fmt::format("{} after {} ms{}", draw_text({"timeout", "Timeout", "done"}), random.draw_index(3000), random.draw_bool(0.1) ? " id " + draw_id() : "");
+    return fmt::format("{} after {} ms{}", draw_text({"timeout", "Timeout", "done"}), random.draw_index(3000),
+                       random.draw_bool(0.1) ? " id " + draw_id() : "");
   }
 
   void add_stream_labels(TestRow& row) {
-    const auto add_label = [&](std::string_view name, std::string value) { row.fields.push_back({fmt::format("{}{}", kStreamLabelPrefix, name), std::move(value)}); };
+    const auto add_label = [&](std::string_view name, std::string value) {
+      row.fields.push_back({fmt::format("{}{}", kStreamLabelPrefix, name), std::move(value)});
+    };
     if (random.draw_bool(0.5)) add_label("host", draw_text({"a", "b", "c"}));
     if (random.draw_bool(0.3)) add_label("level", draw_text({"ERROR", "info"}));
     add_label("pod", draw_irregular() ? draw_id() : draw_text({"p1", "p2"}));
     if (random.draw_bool(0.3)) {
-      add_label(draw_text({"service", "service_name"}), draw_irregular() ? draw_text({"db", "billing"}) : std::string(get_key_service(row.service)));
+      add_label(draw_text({"service", "service_name"}),
+                draw_irregular() ? draw_text({"db", "billing"}) : std::string(get_key_service(row.service)));
     }
   }
 
@@ -133,47 +155,62 @@ class ScanGenerator {
     if (random.draw_bool(field_rate_)) row.fields.push_back({"user", fmt::format("u{}", random.draw_index(400))});
     if (random.draw_bool(0.2)) row.fields.push_back({"trace_id", draw_id()});
     if (!draw_irregular()) return;
-    row.fields.push_back({draw_text({"host", "status", "http.code", "http\xff" "code", "状態", "地域", "pod", "host_extracted", "__error__"}), draw_status()});
+    row.fields.push_back({draw_text({"host", "status", "http.code",
+                                     "http\xff"
+                                     "code",
+                                     "状態", "地域", "pod", "host_extracted", "__error__"}),
+                          draw_status()});
     if (!is_version_1 && random.draw_bool(0.3)) {
-      row.fields.push_back({draw_text({"level", "detected_level", "service", "service.name", "message"}), draw_text({"", "error", "db"})});
+      row.fields.push_back({draw_text({"level", "detected_level", "service", "service.name", "message"}),
+                            draw_text({"", "error", "db"})});
     }
   }
 
   std::string draw_name() {
-    if (random.draw_bool(0.1)) return draw_text({"__error__", "host_extracted", "__", "absent", "trace_id", "detected_level", "message"});
-    return draw_text({"host", "status", "status", "user", "route", "pod", "http_code", "took", "level", "service", "service_name"});
+    if (random.draw_bool(0.1))
+      return draw_text({"__error__", "host_extracted", "__", "absent", "trace_id", "detected_level", "message"});
+    return draw_text(
+        {"host", "status", "status", "user", "route", "pod", "http_code", "took", "level", "service", "service_name"});
   }
 
   std::string draw_matcher() {
-    if (random.draw_bool(0.3)) return draw_name() + draw_text({R"(="")", R"(!="")", R"(=~".+")", R"(=~".*[1a]")", R"(!~"a|500|")"});
-    return draw_text({R"(service="api")", R"(service="db")", R"(service_name=~"db|billing")", R"(service=~"w.*")", R"(service!="api")", R"(level="error")",
-                      R"(level="ERROR")", R"(detected_level!="unknown")", R"(host="a")", R"(host!="b")", R"(status="500")", R"(status="500")", R"(status=~"4..|5..")",
-                      R"(user="u7")", R"(route="/a/1")", R"(route="null")", R"(pod="p1")", R"(http_code="1")", R"(trace_id="fedcba9876543210")"});
+    if (random.draw_bool(0.3))
+      return draw_name() + draw_text({R"(="")", R"(!="")", R"(=~".+")", R"(=~".*[1a]")", R"(!~"a|500|")"});
+    return draw_text({R"(service="api")", R"(service="db")", R"(service_name=~"db|billing")", R"(service=~"w.*")",
+                      R"(service!="api")", R"(level="error")", R"(level="ERROR")", R"(detected_level!="unknown")",
+                      R"(host="a")", R"(host!="b")", R"(status="500")", R"(status="500")", R"(status=~"4..|5..")",
+                      R"(user="u7")", R"(route="/a/1")", R"(route="null")", R"(pod="p1")", R"(http_code="1")",
+                      R"(trace_id="fedcba9876543210")"});
   }
 
   std::string draw_label_filter() {
     if (random.draw_bool(0.5)) return draw_matcher();
-    return draw_text({"status >= 404", "status != 200", "took > 4.5", "took < 1s", "status > 300B", "http_code == 1", "route > 1", "took > 1000",
-                      R"(__error__="")", R"(__error__!="")", R"(host=ip("10.0.0.0/8"))"});
+    return draw_text({"status >= 404", "status != 200", "took > 4.5", "took < 1s", "status > 300B", "http_code == 1",
+                      "route > 1", "took > 1000", R"(__error__="")", R"(__error__!="")", R"(host=ip("10.0.0.0/8"))"});
   }
 
   std::string draw_stage() {
     switch (random.draw_index(8)) {
       case 0:
-        return draw_text({R"(|= "timeout")", R"(!= "timeout")", R"(|~ "(?i)timeout")", R"(!~ "after 1\\d ms")", R"(|= "12")", R"(|= "host")", R"(|~ "^.{20}$")", R"(|= "r 123")",
-                          R"(|= "7654")", R"(|= ".5")", R"(|~ "\\bfedcba9876543210\\b")", R"(|= any_field("u1"))", R"(|= "" != any_field("500"))", R"(|~ any_field("\\bfedcba9876543210\\b"))"});
+        return draw_text({R"(|= "timeout")", R"(!= "timeout")", R"(|~ "(?i)timeout")", R"(!~ "after 1\\d ms")",
+                          R"(|= "12")", R"(|= "host")", R"(|~ "^.{20}$")", R"(|= "r 123")", R"(|= "7654")",
+                          R"(|= ".5")", R"(|~ "\\bfedcba9876543210\\b")", R"(|= any_field("u1"))",
+                          R"(|= "" != any_field("500"))", R"(|~ any_field("\\bfedcba9876543210\\b"))"});
       case 1:
       case 2:
       case 3:
-        return draw_text({"| json", "| json", "| logfmt", "| logfmt", "| json | logfmt | drop __error__, __error_details__", R"(| json status, route, http_code="http.code")",
-                          R"(| json user="http", level)", R"(| logfmt status, route="user")", "| logfmt --strict", "| logfmt --keep-empty"});
+        return draw_text({"| json", "| json", "| logfmt", "| logfmt",
+                          "| json | logfmt | drop __error__, __error_details__",
+                          R"(| json status, route, http_code="http.code")", R"(| json user="http", level)",
+                          R"(| logfmt status, route="user")", "| logfmt --strict", "| logfmt --keep-empty"});
       case 4:
       case 5:
         return "| " + draw_label_filter();
       case 6:
         return fmt::format("| {} {} {}", draw_label_filter(), draw_text({"and", "or"}), draw_label_filter());
       default:
-        return draw_text({"| drop __error__", "| drop host, level", R"(| drop status="500")", "| keep host, status, level", "| line_format `{{.host}} {{div 1 .http_code}}`",
+        return draw_text({"| drop __error__", "| drop host, level", R"(| drop status="500")",
+                          "| keep host, status, level", "| line_format `{{.host}} {{div 1 .http_code}}`",
                           "| label_format route=host", "| pattern `<route> after <status> ms`", "| decolorize"});
     }
   }
@@ -199,8 +236,9 @@ std::string describe_difference(const Container& actual, const Container& expect
 void check_count_scan(TestShard& shard, const CountScan& scan, const std::string& tenant) {
   const TestShard::Cells actual = shard.run_scan(scan, tenant);
   const TestShard::Cells expected = shard.compute_expected(scan, tenant);
-  EXPECT_TRUE(actual == expected) << fmt::format("{} in dialect {}, mode {} of ({}): {}", scan.query, fmt::underlying(scan.dialect),
-                                                 fmt::underlying(scan.labels.mode), fmt::join(scan.labels.names, ","), describe_difference(actual, expected));
+  EXPECT_TRUE(actual == expected) << fmt::format(
+      "{} in dialect {}, mode {} of ({}): {}", scan.query, fmt::underlying(scan.dialect),
+      fmt::underlying(scan.labels.mode), fmt::join(scan.labels.names, ","), describe_difference(actual, expected));
 }
 
 void check_random_log_scan(TestShard& shard, ScanGenerator& generator, const std::string& tenant) {
@@ -215,7 +253,8 @@ void check_random_log_scan(TestShard& shard, ScanGenerator& generator, const std
                      .dialect = generator.draw_dialect()};
   const std::vector<std::string> actual = shard.read_all_pages(scan, tenant);
   const std::vector<std::string> expected = shard.compute_expected(scan, tenant);
-  EXPECT_TRUE(actual == expected) << fmt::format("{} in dialect {}: {}", scan.query, fmt::underlying(scan.dialect), describe_difference(actual, expected));
+  EXPECT_TRUE(actual == expected) << fmt::format("{} in dialect {}: {}", scan.query, fmt::underlying(scan.dialect),
+                                                 describe_difference(actual, expected));
 }
 
 // Some scans repeat over sliding windows, as those of a dashboard do, while blocks arrive, merge and expire.
@@ -223,7 +262,8 @@ void check_seed(uint64_t seed) {
   SCOPED_TRACE(fmt::format("seed {}", seed));
   ScanGenerator generator(seed);
   SeededRandom& random = generator.random;
-  TestShard shard(random.draw_bool(0.2) ? QueryOptions{.count_cache_bytes = 0, .template_cache_bytes = 0} : QueryOptions{});
+  TestShard shard(random.draw_bool(0.2) ? QueryOptions{.count_cache_bytes = 0, .template_cache_bytes = 0}
+                                        : QueryOptions{});
   const auto draw_tenant = [&] { return random.draw_bool(0.15) ? "other" : ""; };
   std::vector<CountScan> repeated_scans(3);
   std::ranges::generate(repeated_scans, [&] { return generator.draw_count_scan(); });
@@ -231,14 +271,16 @@ void check_seed(uint64_t seed) {
   const int64_t shift_ns = random.draw_element<int64_t>({1, 15, 60}) * kSecondNs;
   for (int64_t block = 0; block < 8 && !testing::Test::HasFailure(); ++block) {
     const bool is_version_1 = block < version_1_count;
-    shard.insert_rows(generator.draw_block(kStartNs + (block * kBlockNs), is_version_1), is_version_1 ? 1 : kPartFormatVersion);
+    shard.insert_rows(generator.draw_block(kStartNs + (block * kBlockNs), is_version_1),
+                      is_version_1 ? 1 : kPartFormatVersion);
     if (const size_t count = shard.get_part_count(); count >= 2 && random.draw_bool(0.5)) {
       const size_t first = random.draw_index(count - 1);
       shard.merge_parts(first, random.draw_integer(first + 2, count));
     }
     if (shard.get_part_count() > 1 && random.draw_bool(0.1)) shard.drop_first_part();
     for (CountScan& scan : repeated_scans) {
-      const int64_t offset_ns = random.draw_element<int64_t>({0, shift_ns, shift_ns, shift_ns, scan.step.count(), generator.draw_time(shift_ns) - kSecondNs});
+      const int64_t offset_ns = random.draw_element<int64_t>(
+          {0, shift_ns, shift_ns, shift_ns, scan.step.count(), generator.draw_time(shift_ns) - kSecondNs});
       scan.time_range = {scan.time_range.min_ns + offset_ns, scan.time_range.max_ns + offset_ns};
       check_count_scan(shard, scan, draw_tenant());
     }

@@ -53,7 +53,8 @@ void visit_matching_lines(const std::vector<TestRow>& rows, const Scan& scan, st
   const ScanPlan plan = make_scan_plan(parse_scan_query(scan));
   LogLine line;
   for (const TestRow& row : rows) {
-    if (get_key_tenant(row.service) != tenant || !scan.time_range.contains(row.timestamp_ns, row.timestamp_ns)) continue;
+    if (get_key_tenant(row.service) != tenant || !scan.time_range.contains(row.timestamp_ns, row.timestamp_ns))
+      continue;
     visit_as_row(row, [&](const Row& view) {
       line.load_row(view, scan.dialect);
       if (plan.run_all_stages(line)) visit(row, line);
@@ -93,7 +94,8 @@ void TestShard::merge_parts(size_t first_index, size_t end_index) {
   const PartId id(++last_part_id_);
   const auto file = std::make_shared<const PartFile>(fmt::format("parts/{}", id));
   const auto output = file_system_.create_file(file->path, WriteMode::kBulk);
-  const LoggedPart merged{id, wintrail::merge_parts(sources, *output, std::atomic<bool>(false)),
+  const LoggedPart merged{id,
+                          wintrail::merge_parts(sources, *output, std::atomic<bool>(false)),
                           {first->part.blocks.first, end[-1].part.blocks.last}};
   output->sync_data();
   snapshot_.parts.insert(snapshot_.parts.erase(first, end), {merged, file});
@@ -107,7 +109,8 @@ void TestShard::drop_first_part() {
   std::erase_if(rows_, [&](const TestRow& row) { return row.block < snapshot_.blocks.first; });
 }
 
-SharedBytes TestShard::run_job(const std::function<std::unique_ptr<ScanJob>(Slice&)>& make_job, const std::string& tenant) {
+SharedBytes TestShard::run_job(const std::function<std::unique_ptr<ScanJob>(Slice&)>& make_job,
+                               const std::string& tenant) {
   ScanContext context{std::make_shared<const Snapshot>(snapshot_), caches_, options_.max_series_count,
                       QueryMemory(options_, std::make_shared<std::atomic<uint64_t>>(0)), tenant};
   statistics = {};
@@ -165,7 +168,8 @@ TestShard::Cells TestShard::compute_expected(const CountScan& scan, const std::s
   SeriesKeyBuilder key_builder(scan);
   Cells cells;
   visit_matching_lines(rows_, scan, tenant, [&](const TestRow& row, LogLine& line) {
-    std::vector<double>& values = cells[{key_builder.make_key(line), WindowBuckets(scan).find_bucket(row.timestamp_ns).index}];
+    std::vector<double>& values =
+        cells[{key_builder.make_key(line), WindowBuckets(scan).find_bucket(row.timestamp_ns).index}];
     if (scan.accumulation != Accumulation::kCount) return values.push_back(line.get_sample());
     values.resize(1);
     values[0] += scan.counts_bytes ? static_cast<double>(line.get_message().size()) : 1;
