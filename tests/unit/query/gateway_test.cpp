@@ -284,57 +284,5 @@ TEST(LimitTest, EachLimitIsNamed) {
   EXPECT_THAT(run_with({}, query, 1us), HasSubstr("limit_exceeded: the time range has 1000000 steps"));
 }
 
-// Returns "name=value,:sample sample; ..." at the times 10 s and 20 s.
-std::string evaluate_query(TestCluster& cluster, const std::string& query, int64_t start_ns = 10'000'000'000) {
-  const MetricResult result =
-      *cluster.run_query(cluster.get_gateway().query_metric({query, start_ns, 20'000'000'000, 10s}, {}));
-  std::vector<std::string> texts;
-  for (const Series& series : result.series) {
-    std::string& text = texts.emplace_back();
-    visit_key_labels(series.key, [&](auto name, auto value) { text += fmt::format("{}={} ", name, value); });
-    for (const Sample& sample : series.samples) text += fmt::format("[{}]{}", sample.point_index, sample.value);
-  }
-  return fmt::to_string(fmt::join(texts, "; "));
-}
-
-TEST(MetricTest, OperatorsFollowLoki) {
-  constexpr int64_t kSecond = 1'000'000'000;
-  TestCluster cluster;
-  cluster.insert_rows({{0, "a", "info", "outside every window"},
-                       {1 * kSecond, "a", "info", "n=1", {{"host", "x"}}},
-                       {10 * kSecond, "a", "error", "n=2", {{"host", "y"}}},
-                       {10 * kSecond, "b", "info", "n=2"},
-                       {11 * kSecond, "b", "info", "n=1"},
-                       {12 * kSecond, "b", "info", "n=1"}});
-  const std::string all = "count_over_time({}[10s])";
-  const std::string by_service = "sum by (service) (" + all + ")";
-  const std::string errors = R"(sum by (service) (count_over_time({level="error"}[10s])))";
-  const std::pair<std::string, std::string> cases[] = {
-      {all, "level=error service=a [0]1; level=info service=a [0]1; level=info service=b [0]1[1]2"},
-      {"sum(rate({}[10s]))", "[0]0.3[1]0.2"},
-      {"sum(" + all + ") by (service_name)", "service_name=a [0]2; service_name=b [0]1[1]2"},
-      {"sum without (level, service_name) (" + all + ")", "[0]1[1]2; host=x [0]1; host=y [0]1"},
-      {"max by (host) (" + all + ")", "[0]1[1]2; host=x [0]1; host=y [0]1"},
-      {"sum by (n) (count_over_time({}[10s] | logfmt))", "n=1 [0]1[1]2; n=2 [0]2"},
-      {"sum by (level) (count_over_time({} | drop level [10s]))", "[0]3[1]2"},
-      {"count_over_time({service=`a`} | keep host [10s])", "host=x [0]1; host=y [0]1"},
-      {"topk(1, " + by_service + ")", "service=a [0]2; service=b [1]2"},
-      {"bottomk(1, " + by_service + ")", "service=b [0]1[1]2"},
-      {"avg(" + by_service + ")", "[0]1.5[1]2"},
-      {"min(" + by_service + ")", "[0]1[1]2"},
-      {"count(" + by_service + ")", "[0]2[1]1"},
-      {"100 * " + errors + " / " + by_service, "service=a [0]50"},
-      {by_service + " > 1", "service=a [0]2; service=b [1]2"},
-      {"1 < bool " + by_service, "service=a [0]1; service=b [0]0[1]1"},
-      {by_service + " unless " + errors, "service=b [0]1[1]2"},
-      {all + " and on (service) " + errors, "level=error service=a [0]1; level=info service=a [0]1"},
-      {"sum(" + errors + ") or vector(0)", "[0]1[1]0"},
-      {"vector(1)+vector(1)", "[0]2[1]2"},
-      {"1 + 2 * 2 ^ 3 ^ 0 - -1", "[0]6[1]6"}};
-  for (const auto& [query, expected] : cases) EXPECT_EQ(evaluate_query(cluster, query), expected) << query;
-  EXPECT_EQ(evaluate_query(cluster, "topk(2, sum by (level) (count_over_time({}[1m])))", 20 * kSecond),
-            "level=info [0]5; level=error [0]1");
-}
-
 }  // namespace
 }  // namespace wintrail

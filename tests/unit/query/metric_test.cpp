@@ -1,0 +1,124 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "query/series_key.h"
+#include "unit/query/test_cluster.h"
+
+namespace wintrail {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int64_t kSecond = 1'000'000'000;
+
+// Returns "name=value,:sample sample; ..." at the times 10 s and 20 s.
+std::string evaluate_query(TestCluster& cluster, const std::string& query, int64_t start_ns = 10'000'000'000) {
+  const Result<MetricResult> result =
+      cluster.run_query(cluster.get_gateway().query_metric({query, start_ns, 20'000'000'000, 10s}, {}));
+  if (!result) return result.get_error().message;
+  std::vector<std::string> texts;
+  for (const Series& series : result->series) {
+    std::string& text = texts.emplace_back();
+    visit_key_labels(series.key, [&](auto name, auto value) { text += fmt::format("{}={} ", name, value); });
+    for (const Sample& sample : series.samples) text += fmt::format("[{}]{}", sample.point_index, sample.value);
+  }
+  return fmt::to_string(fmt::join(texts, "; "));
+}
+
+TEST(MetricTest, OperatorsFollowLoki) {
+  TestCluster cluster;
+  cluster.insert_rows({{0, "a", "info", "outside every window"},
+                       {1 * kSecond, "a", "info", "n=1", {{"host", "x"}}},
+                       {10 * kSecond, "a", "error", "n=2", {{"host", "y"}}},
+                       {10 * kSecond, "b", "info", "n=2"},
+                       {11 * kSecond, "b", "info", "n=1"},
+                       {12 * kSecond, "b", "info", "n=1"}});
+  const std::string all = "count_over_time({}[10s])";
+  const std::string by_service = "sum by (service) (" + all + ")";
+  const std::string errors = R"(sum by (service) (count_over_time({level="error"}[10s])))";
+  const std::pair<std::string, std::string> cases[] = {
+      {all, "level=error service=a [0]1; level=info service=a [0]1; level=info service=b [0]1[1]2"},
+      {"sum(rate({}[10s]))", "[0]0.3[1]0.2"},
+      {"sum(" + all + ") by (service_name)", "service_name=a [0]2; service_name=b [0]1[1]2"},
+      {"sum without (level, service_name) (" + all + ")", "[0]1[1]2; host=x [0]1; host=y [0]1"},
+      {"max by (host) (" + all + ")", "[0]1[1]2; host=x [0]1; host=y [0]1"},
+      {"sum by (n) (count_over_time({}[10s] | logfmt))", "n=1 [0]1[1]2; n=2 [0]2"},
+      {"sum by (level) (count_over_time({} | drop level [10s]))", "[0]3[1]2"},
+      {"count_over_time({service=`a`} | keep host [10s])", "host=x [0]1; host=y [0]1"},
+      {"topk(1, " + by_service + ")", "service=a [0]2; service=b [1]2"},
+      {"bottomk(1, " + by_service + ")", "service=b [0]1[1]2"},
+      {"avg(" + by_service + ")", "[0]1.5[1]2"},
+      {"min(" + by_service + ")", "[0]1[1]2"},
+      {"count(" + by_service + ")", "[0]2[1]1"},
+      {"100 * " + errors + " / " + by_service, "service=a [0]50"},
+      {by_service + " > 1", "service=a [0]2; service=b [1]2"},
+      {"1 < bool " + by_service, "service=a [0]1; service=b [0]0[1]1"},
+      {by_service + " unless " + errors, "service=b [0]1[1]2"},
+      {all + " and on (service) " + errors, "level=error service=a [0]1; level=info service=a [0]1"},
+      {"sum(" + errors + ") or vector(0)", "[0]1[1]0"},
+      {"vector(1)+vector(1)", "[0]2[1]2"},
+      {"1 + 2 * 2 ^ 3 ^ 0 - -1", "[0]6[1]6"}};
+  for (const auto& [query, expected] : cases) EXPECT_EQ(evaluate_query(cluster, query), expected) << query;
+  EXPECT_EQ(evaluate_query(cluster, "topk(2, sum by (level) (count_over_time({}[1m])))", 20 * kSecond),
+            "level=info [0]5; level=error [0]1");
+}
+
+TEST(MetricTest, VectorsMatchPointByPoint) {
+  TestCluster cluster;
+  cluster.insert_rows({{1 * kSecond, "a", "", "m", {{"host", "x"}, {"zone", "east"}}},
+                       {2 * kSecond, "a", "", "m", {{"host", "x"}, {"zone", "east"}}},
+                       {3 * kSecond, "a", "", "m", {{"host", "x"}, {"zone", "east"}}},
+                       {4 * kSecond, "a", "", "m", {{"host", "y"}, {"zone", "east"}}},
+                       {11 * kSecond, "a", "", "m", {{"host", "y"}, {"zone", "west"}}}});
+  const std::string hosts = "sum by (host) (count_over_time({}[10s]))";
+  const std::string zones = "sum by (zone) (count_over_time({}[10s]))";
+  const std::pair<std::string, std::string> cases[] = {
+      {hosts + " / on () group_left " + zones, "host=x [0]0.75; host=y [0]0.25[1]1"},
+      {zones + " - ignoring (host, zone) group_right (zone) " + hosts, "host=x zone=east [0]1; host=y zone=east [0]3; host=y zone=west [1]0"},
+      {zones + " > on () group_right " + hosts, "host=x [0]4; host=y [0]4"},
+      {zones + " + on () vector(1)", "[0]5[1]2"},
+      {"label_replace(" + zones + ", `area`, `${1}ern`, `zone`, `(e.*)`)", "area=eastern zone=east [0]4; zone=west [1]1"},
+      {"label_replace(" + zones + ", `zone`, ``, `none`, ``)", "[0]4[1]1"},
+      {"sum by (h) (label_replace(count_over_time({}[10s]), `h`, `$1`, `host`, `(.*)`))", "h=x [0]3; h=y [0]1[1]1"},
+      {"stdvar(" + hosts + " * 2)", "[0]4[1]0"},
+      {"stddev(" + hosts + " * 2)", "[0]2[1]0"},
+      {"approx_count_distinct(host, {}[10s]) by (service)", "service=a [0]2[1]1"},
+      {"absent_over_time({host=`x`, zone=~`.+`, service=`a`, service!=`b`} | n=`` [10s])", "host=x [1]1"},
+      {"absent_over_time({host=`y`}[10s])", ""}};
+  for (const auto& [query, expected] : cases) EXPECT_EQ(evaluate_query(cluster, query), expected) << query;
+  EXPECT_THAT(evaluate_query(cluster, hosts + " / on () " + zones), HasSubstr("needs group_left"));
+  EXPECT_THAT(evaluate_query(cluster, zones + " / on () group_left " + hosts), HasSubstr("duplicate series for {} on the right"));
+  EXPECT_THAT(evaluate_query(cluster, hosts + " / on () group_left (host) " + zones), HasSubstr("keep the series distinct"));
+  EXPECT_EQ(evaluate_query(cluster, "sort(sum by (host) (count_over_time({}[1m]))) * -1", 20 * kSecond), "host=y [0]-2; host=x [0]-3");
+}
+
+TEST(MetricTest, UnwrappedSamplesFollowLoki) {
+  TestCluster cluster;
+  cluster.insert_rows({{2 * kSecond, "a", "", "v=10 d=1m"}, {6 * kSecond, "a", "", "v=30 n=NaN"}, {15 * kSecond, "a", "", "v=7 d=soon"}});
+  cluster.insert_rows({{4 * kSecond, "a", "", "v=20 n=2"}, {8 * kSecond, "a", "", "v=4 n=1e300"}, {9 * kSecond, "a", "", "none"}, {12 * kSecond, "a", "", "n=1"}});
+  const auto make_query = [](std::string_view prefix, std::string_view name, std::string_view range = "10s") {
+    return fmt::format("{}{{}} | logfmt | keep {} | unwrap {} [{}])", prefix, name, name, range);
+  };
+  const std::pair<std::string, std::string> cases[] = {
+      {make_query("rate(", "v"), "[0]6.4[1]0.7"},
+      {make_query("avg_over_time(", "v"), "[0]16[1]7"},
+      {make_query("first_over_time(", "v", "15s"), "[0]10[1]30"},
+      {make_query("last_over_time(", "v"), "[0]4[1]7"},
+      {make_query("quantile_over_time(0.5, ", "v", "15s"), "[0]15[1]7"},
+      {make_query("quantile_over_time(2, ", "v"), "[0]inf[1]inf"},
+      // An increase of 24 in 6 s, with one reset, extends by 2 s at each end.
+      {make_query("rate_counter(", "v"), "[0]4[1]0"},
+      {make_query("min_over_time(", "n"), "[0]2[1]1"},
+      {make_query("sum_over_time(", "n"), "[0]nan[1]1"}};
+  for (const auto& [query, expected] : cases) EXPECT_EQ(evaluate_query(cluster, query), expected) << query;
+
+  const std::string durations = "sum(sum_over_time({} | logfmt | unwrap duration(d)";
+  EXPECT_THAT(evaluate_query(cluster, durations + " [10s]))"), HasSubstr("pipeline error: 'SampleExtractionErr'"));
+  EXPECT_EQ(evaluate_query(cluster, durations + " | __error__=`` [10s]))"), "[0]60");
+  // The line with the error lies between the two windows.
+  EXPECT_EQ(evaluate_query(cluster, durations + " [2s]))"), "");
+  EXPECT_THAT(evaluate_query(cluster, "rate({} | label_format t=`{{now}}` [1s])"), HasSubstr("'now' is not supported"));
+}
+
+}  // namespace
+}  // namespace wintrail
