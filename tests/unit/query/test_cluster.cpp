@@ -74,7 +74,8 @@ void TestCluster::insert_rows(std::vector<TestRow> rows) {
   const BatchKey key{.middle = static_cast<uint32_t>(random.draw_bits())};
   std::map<ShardId, std::vector<TestRow>> pieces;
   for (TestRow& row : rows)
-    pieces[router.select_shard(router.select_group(row.service), key)].push_back(std::move(row));
+    pieces[router.select_shard(router.select_group(row.routing_key.empty() ? row.service : row.routing_key), key)]
+        .push_back(std::move(row));
   for (auto& [shard, piece] : pieces) add_block(shard, std::move(piece));
 }
 
@@ -87,7 +88,7 @@ void TestCluster::add_block(ShardId shard, std::vector<TestRow> rows) {
     rows_.push_back(std::move(row));
   }
   const KeyedRows batch{{}, builder.finish()};
-  const BuiltPart part = build_part({&batch, 1}, 0);
+  const BuiltPart part = build_part({&batch, 1}, 0, std::nullopt, part_format_version);
   const PartId id(++last_part_id_);
   const VisiblePart visible{{id, part.summary, {block, block}}, make_part_file(id)};
   for (const auto& node : nodes_) {
@@ -119,7 +120,8 @@ void TestCluster::merge_on_node(TestNode& node, Snapshot& snapshot) {
   const PartId id(++last_part_id_);
   VisiblePart merged{{id, {}, {first->part.blocks.first, end[-1].part.blocks.last}}, make_part_file(id)};
   const auto output = node.file_system.create_file(merged.file->path, WriteMode::kBulk);
-  merged.part.summary = merge_parts(sources, *output, std::atomic<bool>(false));
+  merged.part.summary =
+      merge_parts(sources, *output, std::atomic<bool>(false), {.format_version = part_format_version});
   output->sync_data();
   parts.insert(parts.erase(first, end), merged);
 }

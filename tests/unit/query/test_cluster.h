@@ -26,6 +26,7 @@ struct TestRow {
   std::string level;
   std::string message;
   std::vector<TestField> fields;
+  std::string routing_key;  // If not empty, selects the shard group instead of `service`.
   // Set by TestCluster::insert_rows.
   ShardId shard;
   BlockNumber block;
@@ -82,6 +83,8 @@ class TestCluster {
 
   SimulatedRuntime clock;
   SeededRandom random;
+  // Of the parts that are inserted and merged from now on.
+  uint32_t part_format_version = kPartFormatVersion;
 
  private:
   void add_block(ShardId shard, std::vector<TestRow> rows);
