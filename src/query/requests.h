@@ -83,6 +83,7 @@ struct LabelCountRequest {
   LabelSelection labels;
   // If not 0, a shard stops reading once it has found this many label sets.
   uint64_t sufficient_series_count = 0;
+  logql::Dialect dialect = logql::Dialect::kNative;
 };
 
 struct LabelCountResult {
@@ -111,6 +112,7 @@ struct TailCursor {
 struct TailRequest {
   std::string query;
   LineFormat format = LineFormat::kNative;
+  logql::Dialect dialect = logql::Dialect::kNative;
   // Without a cursor, the answer is the newest `history_limit` lines since `history_start_ns`, at once.
   std::optional<TailCursor> cursor;
   uint32_t history_limit = 0;

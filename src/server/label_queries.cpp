@@ -18,7 +18,8 @@ Task<Result<LabelCountResult>> count_label_values(QueryGateway& gateway, const Q
   Result<LabelCountResult> counted = co_await gateway.count_labels({.query = parameters.get_optional_query(),
                                                                     .time_range = parameters.get_time_range(),
                                                                     .labels = {.names = {std::move(name)}},
-                                                                    .sufficient_series_count = kSufficientValueCount},
+                                                                    .sufficient_series_count = kSufficientValueCount,
+                                                                    .dialect = parameters.get_dialect()},
                                                                    parameters.get_read_options());
   if (!counted) co_return counted;
   const size_t work_bytes = 100 * counted->counts.size();
@@ -40,7 +41,8 @@ Task<Result<LabelCountResult>> count_label_values(QueryGateway& gateway, const Q
 Task<Result<LabelCountResult>> list_label_names(QueryGateway& gateway, const QueryParameters& parameters) {
   return gateway.count_labels({.query = parameters.get_optional_query(),
                                .time_range = parameters.get_time_range(),
-                               .labels = {.mode = LabelSelection::Mode::kLabelNames}},
+                               .labels = {.mode = LabelSelection::Mode::kLabelNames},
+                               .dialect = parameters.get_dialect()},
                               parameters.get_read_options());
 }
 

@@ -55,7 +55,8 @@ Task<Result<LabelCountResult>> count_streams(QueryGateway& gateway, const QueryP
                                              std::string query) {
   return gateway.count_labels({.query = std::move(query),
                                .time_range = parameters.get_time_range(),
-                               .labels = {.mode = LabelSelection::Mode::kStream, .uses_service_alias = true}},
+                               .labels = {.mode = LabelSelection::Mode::kStream, .uses_service_alias = true},
+                               .dialect = parameters.get_dialect()},
                               parameters.get_read_options());
 }
 
@@ -112,7 +113,8 @@ MetricRequest make_bytes_request(const QueryParameters& parameters, bool is_inst
       .start_ns = is_instant ? end_ns : parameters.get_start_ns(),
       .end_ns = end_ns,
       .step = step,
-      .uses_service_alias = true};
+      .uses_service_alias = true,
+      .dialect = parameters.get_dialect()};
 }
 
 Task<HttpResponse> serve_index_stats(QueryGateway& gateway, HttpRequest request) {
@@ -217,7 +219,7 @@ std::map<std::string, DetectedField> collect_fields(const std::vector<ResultLine
     const bool is_json = entry.at(1).as_string().starts_with('{');
     for (const auto& [category, labels] : entry.at(2).as_object()) {
       for (const auto& [name, value] : labels.as_object()) {
-        if (name == kErrorLabel) continue;
+        if (name == kErrorLabel || name == kErrorDetailsLabel) continue;
         DetectedField& field = fields[std::string(name)];
         field.values.emplace(value.as_string());
         if (category == "parsed") field.parsers.insert(is_json ? "json" : "logfmt");
@@ -233,7 +235,8 @@ Task<Result<DetectedFields>> detect_fields(QueryGateway& gateway, const QueryPar
       co_await gateway.query_logs({.query = parameters.get_optional_query() + "\n| json | logfmt",
                                    .time_range = parameters.get_time_range(),
                                    .limit = parameters.get_limit("line_limit", kFieldSampleSize),
-                                   .format = LineFormat::kLokiCategorized},
+                                   .format = LineFormat::kLokiCategorized,
+                                   .dialect = parameters.get_dialect()},
                                   parameters.get_read_options());
   if (!sample) co_return sample.get_error();
   size_t work_bytes = 0;

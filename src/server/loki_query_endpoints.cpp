@@ -93,7 +93,8 @@ Task<HttpResponse> serve_log_query(QueryGateway& gateway, const QueryParameters&
                .time_range = parameters.get_time_range(),
                .is_forward = parameters.find_is_forward().value_or(false),
                .limit = parameters.get_limit("limit", kDefaultLineLimit),
-               .format = format};
+               .format = format,
+               .dialect = parameters.get_dialect()};
   JsonLines body{.query = gateway.start_log_query(std::move(scan), parameters.get_read_options(),
                                                   parameters.find_duration("interval").value_or(0s)),
                  .add_page = add_grouped_streams};
@@ -110,6 +111,7 @@ Task<HttpResponse> serve_log_query(QueryGateway& gateway, const QueryParameters&
 Task<HttpResponse> serve_metric_query(QueryGateway& gateway, MetricRequest request, ReadOptions options,
                                       bool is_instant) {
   request.uses_service_alias = true;
+  request.dialect = gateway.get_loki_dialect();
   MetricResult result = *co_await gateway.query_metric(request, std::move(options));
   co_return co_await make_loki_metric_response(std::move(result), request, is_instant);
 }
@@ -176,6 +178,7 @@ Task<HttpResponse> serve_tail(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
   TailRequest tail{.query = parameters.get_query(),
                    .format = get_line_format(request),
+                   .dialect = parameters.get_dialect(),
                    .history_limit = parameters.get_limit("limit", kDefaultLineLimit),
                    .history_start_ns = parameters.get_start_ns(),
                    .tenant = request.tenant};

@@ -20,7 +20,9 @@ class QueryParameters {
  public:
   // `request` must outlive this.
   QueryParameters(const HttpRequest& request, QueryGateway& gateway)
-      : request_(request), now_ns_(gateway.get_runtime().get_unix_time_ns()) {}
+      : request_(request),
+        now_ns_(gateway.get_runtime().get_unix_time_ns()),
+        dialect_(request.path.starts_with("/loki/") ? gateway.get_loki_dialect() : logql::Dialect::kNative) {}
 
   std::optional<std::string_view> find_text(std::string_view name) const;
   std::optional<int64_t> find_time_ns(std::string_view name) const;
@@ -40,10 +42,12 @@ class QueryParameters {
   TimeRange get_time_range() const;
   std::optional<bool> find_is_forward() const;
   ReadOptions get_read_options() const;
+  logql::Dialect get_dialect() const { return dialect_; }
 
  private:
   const HttpRequest& request_;
   int64_t now_ns_;
+  logql::Dialect dialect_;
 };
 
 }  // namespace wintrail

@@ -101,7 +101,8 @@ Task<Result<LabelCountResult>> QueryGateway::run_label_count(LabelCountRequest r
                  .step = Duration::max(),
                  .range = Duration::max(),
                  .labels = std::move(request.labels),
-                 .sufficient_series_count = request.sufficient_series_count};
+                 .sufficient_series_count = request.sufficient_series_count,
+                 .dialect = request.dialect};
   ScatterGather shards(context_, client_, get_map_, std::move(options));
   Result<ShardReplies> replies = co_await shards.scatter_request({.count_scans = {std::move(scan)}});
   if (!replies) co_return replies.get_error();

@@ -39,7 +39,8 @@ Task<Result<TailResult>> TailReader::read_history(TailRequest request) {
   const LogScan scan{.query = std::move(request.query),
                      .time_range = {.min_ns = request.history_start_ns},
                      .limit = request.history_limit,
-                     .format = request.format};
+                     .format = request.format,
+                     .dialect = request.dialect};
   ScatterGather shards(context_, client_, get_map_, {.tenant = request.tenant});
   if (const Status status = co_await shards.route_request({.log_scan = scan}); !status) co_return status.get_error();
   LogReader reader(std::move(shards), scan, context_.options.max_query_memory_bytes / 4);
@@ -59,7 +60,8 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
                      .is_forward = true,
                      .limit = request.limit,
                      .after = cursor.after,
-                     .format = request.format};
+                     .format = request.format,
+                     .dialect = request.dialect};
   ScatterGather shards(context_, client_, get_map_, {.tenant = request.tenant});
   Status status = co_await shards.route_request({.log_scan = scan});
   for (const TailCursor::Shard& shard : cursor.shards) {

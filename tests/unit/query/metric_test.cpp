@@ -74,10 +74,12 @@ TEST(MetricTest, VectorsMatchPointByPoint) {
   const std::string zones = "sum by (zone) (count_over_time({}[10s]))";
   const std::pair<std::string, std::string> cases[] = {
       {hosts + " / on () group_left " + zones, "host=x [0]0.75; host=y [0]0.25[1]1"},
-      {zones + " - ignoring (host, zone) group_right (zone) " + hosts, "host=x zone=east [0]1; host=y zone=east [0]3; host=y zone=west [1]0"},
+      {zones + " - ignoring (host, zone) group_right (zone) " + hosts,
+       "host=x zone=east [0]1; host=y zone=east [0]3; host=y zone=west [1]0"},
       {zones + " > on () group_right " + hosts, "host=x [0]4; host=y [0]4"},
       {zones + " + on () vector(1)", "[0]5[1]2"},
-      {"label_replace(" + zones + ", `area`, `${1}ern`, `zone`, `(e.*)`)", "area=eastern zone=east [0]4; zone=west [1]1"},
+      {"label_replace(" + zones + ", `area`, `${1}ern`, `zone`, `(e.*)`)",
+       "area=eastern zone=east [0]4; zone=west [1]1"},
       {"label_replace(" + zones + ", `zone`, ``, `none`, ``)", "[0]4[1]1"},
       {"sum by (h) (label_replace(count_over_time({}[10s]), `h`, `$1`, `host`, `(.*)`))", "h=x [0]3; h=y [0]1[1]1"},
       {"stdvar(" + hosts + " * 2)", "[0]4[1]0"},
@@ -87,15 +89,23 @@ TEST(MetricTest, VectorsMatchPointByPoint) {
       {"absent_over_time({host=`y`}[10s])", ""}};
   for (const auto& [query, expected] : cases) EXPECT_EQ(evaluate_query(cluster, query), expected) << query;
   EXPECT_THAT(evaluate_query(cluster, hosts + " / on () " + zones), HasSubstr("needs group_left"));
-  EXPECT_THAT(evaluate_query(cluster, zones + " / on () group_left " + hosts), HasSubstr("duplicate series for {} on the right"));
-  EXPECT_THAT(evaluate_query(cluster, hosts + " / on () group_left (host) " + zones), HasSubstr("keep the series distinct"));
-  EXPECT_EQ(evaluate_query(cluster, "sort(sum by (host) (count_over_time({}[1m]))) * -1", 20 * kSecond), "host=y [0]-2; host=x [0]-3");
+  EXPECT_THAT(evaluate_query(cluster, zones + " / on () group_left " + hosts),
+              HasSubstr("duplicate series for {} on the right"));
+  EXPECT_THAT(evaluate_query(cluster, hosts + " / on () group_left (host) " + zones),
+              HasSubstr("keep the series distinct"));
+  EXPECT_EQ(evaluate_query(cluster, "sort(sum by (host) (count_over_time({}[1m]))) * -1", 20 * kSecond),
+            "host=y [0]-2; host=x [0]-3");
 }
 
 TEST(MetricTest, UnwrappedSamplesFollowLoki) {
   TestCluster cluster;
-  cluster.insert_rows({{2 * kSecond, "a", "", "v=10 d=1m"}, {6 * kSecond, "a", "", "v=30 n=NaN"}, {15 * kSecond, "a", "", "v=7 d=soon"}});
-  cluster.insert_rows({{4 * kSecond, "a", "", "v=20 n=2"}, {8 * kSecond, "a", "", "v=4 n=1e300"}, {9 * kSecond, "a", "", "none"}, {12 * kSecond, "a", "", "n=1"}});
+  cluster.insert_rows({{2 * kSecond, "a", "", "v=10 d=1m"},
+                       {6 * kSecond, "a", "", "v=30 n=NaN"},
+                       {15 * kSecond, "a", "", "v=7 d=soon"}});
+  cluster.insert_rows({{4 * kSecond, "a", "", "v=20 n=2"},
+                       {8 * kSecond, "a", "", "v=4 n=1e300"},
+                       {9 * kSecond, "a", "", "none"},
+                       {12 * kSecond, "a", "", "n=1"}});
   const auto make_query = [](std::string_view prefix, std::string_view name, std::string_view range = "10s") {
     return fmt::format("{}{{}} | logfmt | keep {} | unwrap {} [{}])", prefix, name, name, range);
   };
