@@ -109,10 +109,7 @@ Label* LogLine::find_label(std::string_view name) {
 }
 
 std::optional<std::string_view> LogLine::find_label_value(std::string_view name) {
-  if (const Label* label = find_label(name)) {
-    // Columns do not tell an empty field from an absent one.
-    return label->value.empty() && label->origin != Origin::kStage ? std::nullopt : std::optional(label->value);
-  }
+  if (const Label* label = find_label(name)) return label->find_value();
   const LabelSource source = get_label_source(name);
   if (source == LabelSource::kField || !is_built_in_visible(name, has_stream_labels_, dialect_)) return std::nullopt;
   std::string_view value;

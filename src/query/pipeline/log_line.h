@@ -24,6 +24,11 @@ struct Label {
   std::string_view value;
   Origin origin = Origin::kStage;
   const Field* field = nullptr;  // For kStream and kField.
+
+  // Columns do not tell an empty field from an absent one.
+  std::optional<std::string_view> find_value() const {
+    return value.empty() && origin != Origin::kStage ? std::nullopt : std::optional(value);
+  }
 };
 
 class LogLine {

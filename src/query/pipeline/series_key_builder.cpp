@@ -14,26 +14,34 @@ constexpr size_t kMaxErrorDetailsBytes = 200;
 
 }  // namespace
 
-void SeriesKeyBuilder::collect_names(const LogLine& line) {
+bool SeriesKeyBuilder::is_excluded(std::string_view name, const LogLine& line) const {
+  if (is_label_named(name, line.get_sample_label())) return true;
+  if (scan_.labels.mode != Mode::kAllExcept) return false;
+  const bool has_aliases = is_built_in_visible(kServiceLabel, line.has_stream_labels(), line.get_dialect());
+  return std::ranges::any_of(scan_.labels.names, [&](std::string_view excluded) {
+    return is_label_named(name, excluded) ||
+           (has_aliases && resolve_label_alias(name) == resolve_label_alias(excluded));
+  });
+}
+
+// A line can have 100,000 labels, so only those that the scan names are looked up.
+void SeriesKeyBuilder::collect_labels(LogLine& line) {
   const LabelSelection& selection = scan_.labels;
-  names_ = {selection.uses_service_alias ? kServiceAliasLabel : kServiceLabel, kLevelLabel};
   const bool includes_fields =
       selection.mode == Mode::kAllExcept || (selection.includes_metadata && line.has_stream_labels());
+  labels_.clear();
   for (const Label& label : line.get_labels()) {
-    if (includes_fields || label.origin != Label::Origin::kField) names_.push_back(label.name);
+    if (!includes_fields && label.origin == Label::Origin::kField) continue;
+    labels_.push_back({label.name, labels_.size(), label.find_value()});
   }
-  if (selection.mode == Mode::kStream) names_.insert(names_.end(), selection.names.begin(), selection.names.end());
-  const bool has_aliases = is_built_in_visible(kServiceLabel, line.has_stream_labels(), line.get_dialect());
-  std::erase_if(names_, [&](std::string_view name) {
-    const auto is_excluded_by = [&](std::string_view excluded) {
-      return is_label_named(name, excluded) ||
-             (has_aliases && resolve_label_alias(name) == resolve_label_alias(excluded));
-    };
-    return is_label_named(name, line.get_sample_label()) ||
-           (selection.mode == Mode::kAllExcept && std::ranges::any_of(selection.names, is_excluded_by));
-  });
-  std::ranges::sort(names_);
-  names_.erase(std::ranges::unique(names_).begin(), names_.end());
+  const auto add_named_label = [&](std::string_view name) {
+    labels_.push_back({name, labels_.size(), line.find_label_value(name)});
+  };
+  add_named_label(selection.uses_service_alias ? kServiceAliasLabel : kServiceLabel);
+  add_named_label(kLevelLabel);
+  if (selection.mode == Mode::kStream) std::ranges::for_each(selection.names, add_named_label);
+  std::ranges::sort(labels_, {}, [](const KeyLabel& label) { return std::pair(label.name, ~label.index); });
+  labels_.erase(std::ranges::unique(labels_, {}, &KeyLabel::name).begin(), labels_.end());
 }
 
 const std::string& SeriesKeyBuilder::make_key(LogLine& line) {
@@ -47,10 +55,9 @@ const std::string& SeriesKeyBuilder::make_key(LogLine& line) {
     for (const std::string& name : scan_.labels.names) append_key_label(key_, name, line.get_label_value(name));
     return key_;
   }
-  collect_names(line);
-  for (const std::string_view name : names_) {
-    const std::optional<std::string_view> value = line.find_label_value(name);
-    if (value && (!value->empty() || scan_.dialect == logql::Dialect::kLoki)) {
+  collect_labels(line);
+  for (const auto& [name, index, value] : labels_) {
+    if (value && (!value->empty() || scan_.dialect == logql::Dialect::kLoki) && !is_excluded(name, line)) {
       append_possibly_empty_label(key_, name, *value);
     }
   }

@@ -19,10 +19,17 @@ class SeriesKeyBuilder {
   const std::string& make_key(LogLine& line);
 
  private:
-  void collect_names(const LogLine& line);
+  struct KeyLabel {
+    std::string_view name;
+    size_t index = 0;  // Of labels with one name, the last counts.
+    std::optional<std::string_view> value;
+  };
+
+  void collect_labels(LogLine& line);
+  bool is_excluded(std::string_view name, const LogLine& line) const;
 
   const CountScan& scan_;
-  std::vector<std::string_view> names_;
+  std::vector<KeyLabel> labels_;
   std::string key_;
 };
 

@@ -48,7 +48,7 @@ class TemplateInterpreter {
   void print_expression(const Expression& expression) {
     const auto* text = std::get_if<std::string>(&expression.value);
     if (expression.kind == Expression::Kind::kLabel) {
-      output_.append(line_.get_label_value(*text));
+      output_.append(get_label_value(*text));
     } else if (expression.kind == Expression::Kind::kConstant && text != nullptr) {
       output_.append(*text);
     } else if (const TemplateValue value = evaluate_expression(expression);
@@ -86,6 +86,11 @@ class TemplateInterpreter {
     return has_run;
   }
 
+  std::string_view get_label_value(std::string_view name) {
+    cost_ += line_.get_labels().size();
+    return line_.get_label_value(name);
+  }
+
   void add_cost(const TemplateValue& value) {
     const auto* text = std::get_if<std::string>(&value);
     cost_ += kStepCost + (text != nullptr ? text->size() : 0);
@@ -102,7 +107,7 @@ class TemplateInterpreter {
         value = expression.value;
         break;
       case Expression::Kind::kLabel:
-        value = std::string(line_.get_label_value(std::get<std::string>(expression.value)));
+        value = std::string(get_label_value(std::get<std::string>(expression.value)));
         break;
       case Expression::Kind::kAllLabels:
         value = get_label_map();

@@ -97,6 +97,14 @@ TEST(MetricTest, VectorsMatchPointByPoint) {
             "host=y [0]-2; host=x [0]-3");
 }
 
+TEST(MetricTest, SeriesOfAVeryWideLineHasAllItsLabels) {
+  TestCluster cluster;
+  TestRow row{15 * kSecond, "a", "", "m"};
+  for (int index = 0; index < 200'000; ++index) row.fields.push_back({fmt::format("key{}", index), "1"});
+  cluster.insert_rows({row});
+  EXPECT_EQ(std::ranges::count(evaluate_query(cluster, "sum without (key0) (count_over_time({}[10s]))"), '='), 200'000);
+}
+
 TEST(MetricTest, UnwrappedSamplesFollowLoki) {
   TestCluster cluster;
   cluster.insert_rows({{2 * kSecond, "a", "", "v=10 d=1m"},
