@@ -94,7 +94,11 @@ Task<GatewayPool::Outcome> GatewayPool::fetch_with_failover(std::string path, Na
   for (size_t attempt_count = 1;; ++attempt_count) {
     Attempt attempt = co_await send_request(*shared_client_, select_gateway(preferred_gateway), request, timeouts);
     // A connection that outlived its machine's reboot is reset at its next use, although the gateway answers probes.
-    attempt.has_gateway_failed |= !attempt.response && attempt.response.get_error().message.ends_with("reset by peer");
+    // Likewise, a gateway that refused a connection may have restarted before the probe.
+    if (!attempt.response) {
+      const std::string& message = attempt.response.get_error().message;
+      attempt.has_gateway_failed |= message.ends_with("reset by peer") || message.ends_with("Connection refused");
+    }
     if (attempt.has_gateway_failed && attempt_count < gateways_.size()) continue;
     co_return Outcome{std::move(attempt), attempt_count > 1};
   }
