@@ -77,6 +77,7 @@ ClusterDirectory::ClusterDirectory(Runtime& runtime, FileSystem& file_system, Ke
       cluster_id_(cluster_id),
       data_directory_(std::move(data_directory)),
       tick_phase_(runtime.draw_random() % kTickInterval.count()),
+      lease_(runtime, store),
       changed_(runtime) {}
 
 void ClusterDirectory::start_polling() {
@@ -151,16 +152,12 @@ Task<> ClusterDirectory::poll_store() {
   }
 }
 
-Task<Result<TransactionResult>> ClusterDirectory::poll_map_version(Duration max_delay) {
-  const uint64_t revision_at_start = continuity_.get_highest_revision();
-  auto polled = co_await store_.execute_transaction({.reads = {{kVersionKey}}, .max_delay = max_delay}, kQuorumTimeout);
-  if (polled) continuity_.record_poll(runtime_.get_time(), revision_at_start, *polled);
-  co_return polled;
-}
-
 Task<Status> ClusterDirectory::refresh_map() {
-  const auto polled = co_await poll_map_version(kPollDelay);
+  const TimePoint send_time = runtime_.get_time();
+  const auto polled = co_await store_.execute_transaction(
+      {.reads = {{kVersionKey}, {kHeartbeatKey}}, .max_delay = kPollDelay}, kQuorumTimeout);
   if (!polled) co_return polled.get_error();
+  lease_.record_read(send_time, polled->reads.at(1));
   if (const auto& values = polled->reads.at(0); !values.empty() && values[0].value == version_value_) {
     is_store_behind_ = false;
     has_read_store_ = true;

@@ -8,7 +8,7 @@
 
 #include "coordination/cluster_map.h"
 #include "coordination/key_value_store.h"
-#include "coordination/store_continuity.h"
+#include "coordination/store_lease.h"
 #include "io/async.h"
 #include "io/file_system.h"
 
@@ -44,10 +44,8 @@ class ClusterDirectory {
   Task<Result<uint32_t>> confirm_format_version();
   void expect_format_raise() { is_format_raise_expected_ = true; }
 
-  // Changes whenever the store may have been rolled back; see StoreContinuity. As of the last poll.
-  uint64_t get_store_generation() const { return continuity_.get_generation(); }
-  // Polls now, so that the generation covers every store read that finished before the call.
-  Task<Result<TransactionResult>> poll_map_version(Duration max_delay = 0s);
+  // The polls keep it up to date.
+  StoreLease& get_store_lease() { return lease_; }
 
   // Returns once a second, at the time of the poll. Reads issued then, with kPollDelay, share the poll's request.
   Task<> wait_for_tick();
@@ -82,7 +80,7 @@ class ClusterDirectory {
   std::string version_value_;
   // Random, so that the nodes' polls do not reach the store together.
   Duration tick_phase_;
-  StoreContinuity continuity_;
+  StoreLease lease_;
   bool has_quorum_ = true;
   bool is_store_behind_ = false;
   bool has_read_store_ = false;

@@ -269,8 +269,6 @@ std::vector<TransactionResult> TransactionBatch::decode_response(const boost::js
       continue;
     }
     TransactionResult& result = results.emplace_back();
-    result.term = get_integer(get_object(response, "header"), "raft_term");
-    result.revision = get_integer(get_object(response, "header"), "revision");
     while (result.reads.size() < transaction->reads.size()) result.reads.push_back(decode_range(*operation++));
   }
   return results;

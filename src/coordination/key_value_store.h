@@ -46,9 +46,6 @@ struct TransactionResult {
   bool is_applied = false;
   // If the reads ran: one element for each, in key order.
   std::vector<std::vector<KeyValue>> reads;
-  // Only for a transaction without writes: the store's raft term, and its count of writes so far.
-  uint64_t term = 0;
-  uint64_t revision = 0;
 };
 
 // For the event loop thread.

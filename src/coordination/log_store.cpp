@@ -39,6 +39,11 @@ LogSlice parse_slice(const TransactionResult& result) {
   return slice;
 }
 
+StoreEvidence parse_evidence(const TransactionResult& result) {
+  const auto& values = result.reads.at(0);
+  return values.empty() ? StoreEvidence{} : decode_value<StoreEvidence>(values[0].value);
+}
+
 // Runs `transaction` and converts its result with `parse`, which may throw Failure.
 template <class Parse>
 auto execute_and_parse(KeyValueStore& store, Transaction transaction, Parse parse)
@@ -53,7 +58,7 @@ auto execute_and_parse(KeyValueStore& store, Transaction transaction, Parse pars
 ChainRelation LogSlice::relate_point(ChainPoint point) const {
   if (point.position > head->point.position) return ChainRelation::kAhead;
   const ChainPoint oldest_point = entries.empty() ? head->point : entries.front().entry.previous;
-  if (point.position != oldest_point.position) return ChainRelation::kTooOld;
+  if (point.position < oldest_point.position) return ChainRelation::kTooOld;
   return point == oldest_point ? ChainRelation::kContained : ChainRelation::kForked;
 }
 
@@ -79,6 +84,27 @@ Task<Result<std::optional<ReplicaSet>>> LogStore::read_genesis_replicas() const 
   });
 }
 
+Task<Result<StoreEvidence>> LogStore::read_evidence() const {
+  return execute_and_parse(store_, {.reads = {{make_key("evidence")}}}, parse_evidence);
+}
+
+Task<Status> LogStore::record_evidence(StoreIncarnation incarnation) const {
+  const std::string key = make_key("evidence");
+  Transaction transaction{.reads = {{key}}};
+  while (true) {
+    const auto result = co_await store_.execute_transaction(transaction, kStoreTimeout);
+    if (result && result->is_applied) co_return Ok{};
+    auto evidence = capture_failure([&] { return parse_evidence(*result); });
+    if (!evidence) co_return evidence.get_error();
+    if (evidence->incarnation == incarnation) co_return Ok{};
+    if (!transaction.puts.empty()) co_return make_error(ErrorCode::kConflict, "store key {} changed", key);
+    evidence->incarnation = incarnation;
+    const auto& values = result->reads.at(0);
+    transaction.comparisons = {{key, values.empty() ? std::nullopt : std::optional(values[0].value)}};
+    transaction.puts = {{key, encode_value(*evidence)}};
+  }
+}
+
 Task<Result<std::optional<LogSlice>>> LogStore::append_entry(Epoch epoch, EncodedEntry entry, Position trim_position,
                                                              Duration max_delay) const {
   Transaction transaction{.comparisons = {{make_key("head"), format_head({epoch, entry.entry.previous})}},
@@ -94,19 +120,33 @@ Task<Result<std::optional<LogSlice>>> LogStore::append_entry(Epoch epoch, Encode
   });
 }
 
-Task<Status> LogStore::replace_log(std::optional<StoreHead> expected_head, Checkpoint checkpoint) const {
+Task<Status> LogStore::replace_log(std::optional<StoreHead> expected_head, Checkpoint checkpoint, const StoreEvidence& evidence) const {
   const Position head_position = checkpoint.state.head.position;
   const size_t entry_count = std::min(checkpoint.recent_entries.size(), kRestoredEntryCount);
-  const Position first_position = head_position + 1 - entry_count;
+  std::vector<EncodedEntry> entries;
+  entries.reserve(entry_count);
+  for (std::string& bytes : std::span(checkpoint.recent_entries).last(entry_count)) {
+    entries.push_back(decode_entry(std::move(bytes)));
+  }
+  // Each StartEpoch costs a deletion as well.
+  const auto start_count = std::ranges::count_if(entries, [](const auto& encoded) { return encoded.entry.epoch_start.has_value(); });
+  if (entries.size() + start_count > kRestoredEntryCount) {
+    entries.erase(entries.begin(), entries.end() - std::max<ptrdiff_t>(kRestoredEntryCount - start_count, kRestoredEntryCount / 2));
+  }
+  const Position first_position = entries.empty() ? head_position + 1 : entries.front().point.position;
   Transaction transaction{
       .comparisons = {{make_key("head"), expected_head ? std::optional(format_head(*expected_head)) : std::nullopt}},
-      .puts = {{make_key("head"), format_head({checkpoint.epoch, checkpoint.state.head})}},
+      .puts = {{make_key("head"), format_head({checkpoint.epoch, checkpoint.state.head})}, {make_key("evidence"), encode_value(evidence)}},
       .deletions = {{make_entry_key(Position(0)), make_entry_key(first_position)},
                     {make_entry_key(head_position + 1), make_entry_key(kEndPosition)}},
       .reads = {{make_key("head")}}};
-  Position position = first_position;
-  for (const std::string& bytes : std::span(checkpoint.recent_entries).last(entry_count)) {
-    transaction.puts.push_back({make_entry_key(std::exchange(position, position + 1)), bytes});
+  for (EncodedEntry& entry : entries) {
+    const Position position = entry.point.position;
+    const Position first_skipped_position = entry.entry.previous.position + 1;
+    if (position != first_position && position != first_skipped_position) {
+      transaction.deletions.push_back({make_entry_key(first_skipped_position), make_entry_key(position)});
+    }
+    transaction.puts.push_back({make_entry_key(position), std::move(entry.bytes)});
   }
   return execute_and_parse(store_, std::move(transaction), [epoch = checkpoint.epoch](const TransactionResult& result) {
     if (result.is_applied) return Ok{};

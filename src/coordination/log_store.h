@@ -3,13 +3,14 @@
 //   head/<shard>             "1 <epoch> <position> <chain hash>"; the leading 1 is the format version
 //   log/<shard>/<position>   an entry; old ones are trimmed
 //   genesis/<shard>          the replica set at position 0
+//   evidence/<shard>         a StoreEvidence
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "coordination/key_value_store.h"
+#include "coordination/store_lease.h"
 #include "replication/log_chain.h"
 
 namespace wintrail {
@@ -32,6 +33,15 @@ struct LogSlice {
   ChainRelation relate_point(ChainPoint point) const;
 };
 
+// What lets a starting replica trust the store without an answer from every peer.
+struct StoreEvidence {
+  uint32_t format_version = 1;
+  // For as long as this incarnation continues, the store holds every entry that has been or will be acknowledged.
+  StoreIncarnation incarnation;
+  // The runs of the replicas that the last restore-log fenced.
+  std::vector<uint64_t> restored_run_ids;
+};
+
 class LogStore {
  public:
   LogStore(KeyValueStore& store, ShardId shard) : store_(store), shard_(shard) {}
@@ -42,6 +52,9 @@ class LogStore {
   Task<Result<std::optional<StoreHead>>> read_head(Duration max_delay) const;
   Task<Result<LogSlice>> read_entries_after(Position position) const;
   Task<Result<std::optional<ReplicaSet>>> read_genesis_replicas() const;
+  // Yields the default value if there is none.
+  Task<Result<StoreEvidence>> read_evidence() const;
+  Task<Status> record_evidence(StoreIncarnation incarnation) const;
 
   // Appends `entry` if the head is still its predecessor in `epoch`, and trims the entries up to `trim_position`.
   // Yields std::nullopt if it did, or else what follows the predecessor, which may be `entry` itself. After an error
@@ -50,7 +63,7 @@ class LogStore {
                                                      Duration max_delay) const;
 
   // Replaces the log with the end of `checkpoint`, unless the head differs from `expected_head`.
-  Task<Status> replace_log(std::optional<StoreHead> expected_head, Checkpoint checkpoint) const;
+  Task<Status> replace_log(std::optional<StoreHead> expected_head, Checkpoint checkpoint, const StoreEvidence& evidence) const;
 
  private:
   std::string make_key(std::string_view kind) const;

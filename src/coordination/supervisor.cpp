@@ -12,6 +12,7 @@
 #include "coordination/etcd_membership.h"
 #include "coordination/etcd_store.h"
 #include "coordination/member_marker.h"
+#include "coordination/store_lease.h"
 #include "coordination/store_recovery.h"
 #include "io/http_client.h"
 #include "io/posix_file_system.h"
@@ -191,6 +192,8 @@ class Supervisor {
 
   Task<InitialCluster> prepare_start() {
     check_addresses();
+    const TimePoint start_time = loop_.get_time();
+    is_start_unchecked_ = false;
     if (!has_write_ahead_log()) co_return co_await wait_with_empty_disk();
     if (const auto endpoint = co_await find_quorum_member(loop_, *http_client_, options_.endpoints, kElectionTime)) {
       if (suspicion_.empty()) co_await verify_disk(*endpoint);
@@ -198,9 +201,14 @@ class Supervisor {
         report_state(fmt::format("discarding the disk, because {}", suspicion_));
         co_return co_await rejoin_as_learner(*endpoint);
       }
+      // The disk may be a few seconds old. After this write, both other members hold all that it acknowledged.
+      co_await advance_marker();
       report_state("starting: the disk is current");
     } else {
       report_state("starting unchecked: the other members have no quorum");
+      // An old disk can roll the store back, which no holder of a StoreLease may see.
+      co_await sleep_until(loop_, start_time + kStoreLeaseTime);
+      is_start_unchecked_ = true;
     }
     co_return InitialCluster{{fmt::format("{}={}", options_.name, options_.get_peer_url())}};
   }
@@ -315,7 +323,10 @@ class Supervisor {
   // Returns once etcd has ended.
   Task<> monitor_member(bool is_forming) {
     const TimePoint start_time = loop_.get_time();
+    EtcdStore store(loop_, *http_client_, {options_.endpoints});
+    StoreLease lease(loop_, store);
     TaskGroup<Ok> watcher(loop_);
+    watcher.spawn_task(yield_ok(lease.maintain_heartbeat(HeartbeatWriter::kCoordinator, is_start_unchecked_)));
     watcher.spawn_task(yield_ok(watch_member(is_forming)));
     while (!co_await watcher.wait_for_result(loop_.get_time() + kRetryInterval) && etcd_) {
       const std::optional<int> status = etcd_->poll_exit_status();
@@ -343,6 +354,7 @@ class Supervisor {
   // Why the disk is suspect; empty if it is not.
   std::string suspicion_;
   int64_t exit_count_ = 0;
+  bool is_start_unchecked_ = false;
   std::optional<TimePoint> first_rejoin_time_;
   std::string last_state_;
   std::optional<ChildProcess> etcd_;

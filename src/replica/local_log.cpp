@@ -12,6 +12,16 @@ namespace {
 constexpr char kLogFileFormatVersion = 1;
 constexpr const char* kLogFileName = "log";
 constexpr const char* kForeignLogFileName = "log.foreign";
+// Far above the size of an entry's record. It bounds the bytes that are hashed at each offset.
+constexpr size_t kMaxEntryRecordBytes = 1024;
+
+bool contains_record(std::string_view bytes) {
+  for (; !bytes.empty(); bytes.remove_prefix(1)) {
+    std::string_view candidate = bytes.substr(0, kMaxEntryRecordBytes);
+    if (consume_record(candidate)) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -24,6 +34,7 @@ LogFileContents parse_log_file(std::string_view bytes) {
   }
   contents.header = decode_value<LogFileHeader>(header->substr(1));
   while (const auto entry = consume_record(bytes)) contents.entries.emplace_back(*entry);
+  contents.is_damaged = contains_record(bytes);
   return contents;
 }
 
@@ -31,6 +42,10 @@ LogFileContents LocalLog::read_file() const {
   const auto bytes = capture_failure([&] { return read_whole_file(file_system_, directory_ + "/" + kLogFileName); });
   if (!bytes && bytes.get_error().code == ErrorCode::kNotFound) return {};
   LogFileContents contents = parse_log_file(*bytes);
+  if (contents.is_damaged) {
+    spdlog::error("{}/{} is damaged after {} entries; the later ones must come from the other replicas or the store",
+                  directory_, kLogFileName, contents.entries.size());
+  }
   if (contents.header.checkpoint.epoch == Epoch(0) || contents.header.genesis == genesis_) return contents;
   spdlog::error("{}/{} belongs to another shard or cluster; keeping it as {}", directory_, kLogFileName,
                 kForeignLogFileName);

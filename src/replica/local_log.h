@@ -21,14 +21,17 @@ struct LogFileHeader {
   std::vector<LoggedPart> superseded_parts;
   // Identifies the cluster and the shard.
   ChainPoint genesis;
+  LogProvenance provenance;
 };
 
 struct LogFileContents {
   LogFileHeader header;
   std::vector<std::string> entries;
+  // An intact record follows a damaged one, so this is not merely the torn end of an append that was never confirmed.
+  bool is_damaged = false;
 };
 
-// Stops at the first damaged record: what is lost with it is recovered like any old disk, by catching up. Throws
+// Stops at the first damaged record, because later entries cannot be applied without it. Throws
 // Failure(kUnsupported) for a newer format version, so that the file is never overwritten.
 LogFileContents parse_log_file(std::string_view bytes);
 

@@ -1,4 +1,4 @@
-// Keeps a ShardLog up to date from the peers and the store, rebuilds it when it is lost, and appends to the store.
+// Keeps a ShardLog up to date from the peers and the store, and appends to the store.
 #pragma once
 
 #include <optional>
@@ -8,29 +8,39 @@
 
 namespace wintrail {
 
+// What the last read of the store's log showed.
+enum class StoreRelation : uint8_t {
+  kUnchecked,  // There was none since the local log was opened or replaced.
+  kMatching,
+  kDiverged,  // The store's log is missing, behind this one, or forked from it. A later read may match again.
+};
+
 class LogFollower {
  public:
   LogFollower(NodeContext& context, ShardLog& log);
 
-  // Catches up, marks the log current, and then polls. The log must be open.
+  // Polls while the log is current. The log must be open.
   void start_following();
 
   // Succeeds once this log contains the peer's head, and yields what the peer said. Fails with kLogDiverged on a fork,
-  // and with kReplicaBehind if the peer is too far ahead to follow.
+  // with kReplicaBehind if the peer is too far ahead to follow, and with kReplicaLost if it is too far behind.
   Task<Result<LogExchange>> sync_with_peer(NodeId peer);
   // The same for a head that `peer` has just announced in `exchange`.
   Task<Status> catch_up_with(NodeId peer, LogExchange exchange);
   // Succeeds once this log contains a head that was read from the store after the call.
   Task<Status> sync_with_store();
+  // Reads the store until ShardLog::is_stored(position) holds.
+  Task<Status> confirm_stored(Position position);
 
   // Like sync_with_store, and on success the log contains every entry that was acknowledged before the call. That holds
-  // only if the store cannot have been rolled back since it was compared with both peers' logs.
+  // only if the store cannot have been rolled back since two current replicas compared their logs with it.
   Task<Status> sync_with_verified_store();
 
   // Fails if an append is bound to fail: no quorum, or a store that disagrees with this log.
   Status check_store() const;
-  // True once the store has been seen to agree with this log since it was opened or replaced.
-  bool has_matched_store() const { return matched_generation_ == log_.get_generation(); }
+  StoreRelation get_store_relation() const;
+  // Enters StoreRelation::kDiverged, and returns the error that check_store will give.
+  Error record_store_mismatch(std::string_view problem);
 
   // Hold this from choosing an entry until append_entry ends, so that the replica does not conflict with itself.
   Task<Semaphore::Permit> lock_appends() { return append_lock_.acquire_permit(); }
@@ -43,31 +53,21 @@ class LogFollower {
   struct Baseline {
     StoreHead head;
     uint64_t generation;
+    std::optional<StoreIncarnation> incarnation;
   };
 
   Task<> follow_log();
-  Task<> catch_up_after_start();
   Task<> poll_for_entries();
-  Task<> verify_store();
-  Task<size_t> sync_with_peers(ReplicaSet peers);
-  Task<Status> rebuild_log();
-  Task<Status> install_checkpoint(Checkpoint checkpoint);
-  Baseline get_baseline() const { return {{log_.get_epoch(), log_.get_state().head}, log_.get_generation()}; }
-  Status absorb_slice(const Baseline& baseline, LogSlice slice);
-  Error record_store_problem(std::string_view problem);
+  Baseline get_baseline() const;
+  Status apply_store_slice(const Baseline& baseline, LogSlice slice);
   Position select_trim_position();
 
   NodeContext& context_;
   ShardLog& log_;
   LogStore store_;
   Semaphore append_lock_;
-  // Set while the store's log is missing, behind this one, or forked from it. A later read may clear it.
-  std::optional<Error> store_problem_;
-  std::optional<uint64_t> matched_generation_;
-  // The last store generation that was seen to hold every entry of all three replicas; 0 if there was none.
-  uint64_t verified_store_generation_ = 0;
-  // The store's chain cannot be reached from this log.
-  bool needs_checkpoint_ = false;
+  // The last mismatch, or else the generation of the log that last matched the store.
+  Result<std::optional<uint64_t>> store_comparison_{std::nullopt};
   TaskScope tasks_;
 };
 

@@ -6,8 +6,9 @@
 #include <vector>
 
 #include "coordination/cluster_map.h"
+#include "coordination/store_lease.h"
 #include "io/network.h"
-#include "replication/log_chain.h"
+#include "replication/restore_plan.h"
 
 namespace wintrail {
 
@@ -17,16 +18,24 @@ struct LogExchange {
   Epoch epoch;
   // The highest committed entry that it knows, fsynced or not.
   ChainPoint head;
+  // 0 unless it is current.
   Position durable_position;
   // The highest position that it knows to be in two replicas' local logs.
-  Position agreed_position;
+  Position quorum_durable_position;
   // It has caught up since it started, so `head` covers every entry that it ever confirmed.
   bool is_current = false;
   // Consecutive entries that the receiver is thought to lack.
   std::vector<std::string> entries;
-  // It awaits a reply from the store, which may bring entries past `head`.
-  bool is_awaiting_store = false;
+  // Only a node of format version 1 reads this, and then does not take the store for verified.
+  bool is_awaiting_store = true;
   int64_t unix_time_ns = 0;
+  // See FenceLogRequest.
+  Epoch fenced_epoch;
+  // See LogProvenance.
+  bool is_incomplete = false;
+  // The incarnation that its node last saw, and the highest position that the store has shown since that began.
+  std::optional<StoreIncarnation> store_incarnation;
+  Position stored_position;
 };
 
 // Also serves as the freshness probe.
@@ -55,19 +64,16 @@ struct ReadCheckpointRequest {
   ShardId shard;
 };
 
-struct FenceLogReply {
-  Checkpoint checkpoint;
-  Epoch fenced_epoch;
-};
-
 // Makes the receiver promise, durably, to apply and confirm nothing more in any epoch before `epoch`. So the reply
 // holds everything that it will ever have confirmed in those. Epoch 0 only reads.
 struct FenceLogRequest {
   static constexpr MessageType kType = MessageType::kFenceLog;
-  using Reply = FenceLogReply;
+  using Reply = LogReport;
 
   ShardId shard;
   Epoch epoch;
+  // The inserted parts whose batch keys the reply should hold, if the receiver has their files.
+  std::vector<LoggedPart> key_parts;
 };
 
 struct ClusterMapRequest {

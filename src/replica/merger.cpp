@@ -33,7 +33,7 @@ Task<> Merger::run_lane(Lane lane) {
     co_await context.tick.wait_for_notification(kNoDeadline);
     if (select_sources(lane).empty()) continue;
     if (core_.get_rank() > 0) co_await sleep_for(context.runtime, kTakeoverDelay);
-    while (!select_sources(lane).empty() && co_await is_elected()) {
+    while (!select_sources(lane).empty() && co_await check_merge_ownership()) {
       auto sources = select_sources(lane);
       if (sources.empty()) break;
       busy_ranges_[lane] = {sources.front().part.blocks.first, sources.back().part.blocks.last};
@@ -88,7 +88,7 @@ std::vector<VisiblePart> Merger::select_sources(Lane lane) const {
 }
 
 // Two replicas that merge at once waste work, and nothing else: only one result is valid in the log.
-Task<bool> Merger::is_elected() {
+Task<bool> Merger::check_merge_ownership() {
   const ReplicaSet replicas = core_.context.get_placement(core_.shard).replicas;
   for (const NodeId node : replicas) {
     if (node == core_.context.node) co_return true;

@@ -22,7 +22,7 @@ class Merger {
   Task<> run_lane(Lane lane);
   std::vector<std::span<const LoggedPart>> list_runs() const;
   std::vector<VisiblePart> select_sources(Lane lane) const;
-  Task<bool> is_elected();
+  Task<bool> check_merge_ownership();
   Task<Status> merge_sources(std::vector<VisiblePart> sources);
   Task<Status> commit_merge(Proposal proposal);
 

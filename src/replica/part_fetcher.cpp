@@ -208,7 +208,7 @@ Task<Status> PartFetcher::download_part(LoggedPart part, TransferPurpose purpose
         if (reply.get_error().code == ErrorCode::kOverloaded) error = reply.get_error();
         break;
       }
-      const auto relation = core_.log.absorb_exchange(source, reply->log);
+      const auto relation = core_.log.apply_peer_log_state(source, reply->log);
       if (reply->bytes.empty()) {
         // A peer's word on which blocks a part holds is good only if its log is a prefix of this one.
         if (relation == ChainRelation::kContained) {

@@ -13,7 +13,7 @@ constexpr uint64_t kMinChunksPerSecond = 32;
 
 Task<Result<FetchPartReply>> PartSender::serve_fetch(NodeId sender, FetchPartRequest request) {
   NodeContext& context = core_.context;
-  core_.log.absorb_exchange(sender, request.log);
+  core_.log.apply_peer_log_state(sender, request.log);
   const LoggedPart& part = request.part;
   if (request.is_suspect) {
     pins_.erase(part.id);

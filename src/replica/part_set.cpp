@@ -137,7 +137,7 @@ bool PartSet::may_recover_blocks(BlockRange range) const {
 }
 
 void PartSet::remove_obsolete_files(bool has_matched_store) {
-  for (; !cleanups_.empty() && cleanups_.front().position <= log_.get_settled_position(); cleanups_.pop_front()) {
+  for (; !cleanups_.empty() && cleanups_.front().position <= log_.get_gc_position(); cleanups_.pop_front()) {
     remove_covered_parts(cleanups_.front());
   }
   if (!missing_.empty() || !log_.is_current()) return;
@@ -266,9 +266,9 @@ void PartSet::remove_unlogged_parts(bool has_matched_store) {
     auto& [id, unlogged] = *entry++;
     // An idle shard would never reach the last position, and would keep the expired rows.
     const bool has_expired = unlogged.blocks && unlogged.blocks->first < log_.get_state().blocks.first &&
-                             log_.get_settled_position() == log_.get_position();
+                             log_.get_gc_position() == log_.get_position();
     const bool is_past_last_position = unlogged.last_position &&
-                                       log_.get_settled_position() >= *unlogged.last_position &&
+                                       log_.get_gc_position() >= *unlogged.last_position &&
                                        context_.get_time() >= unlogged.stage_time + kMinStageTime;
     if (has_expired || is_past_last_position) {
       discard_unlogged_part(id);

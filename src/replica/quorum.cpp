@@ -140,7 +140,7 @@ Task<Status> Quorum::stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Pr
     const Duration timeout = push_count > 0 ? std::max(kCallTimeout, deadline - context.get_time()) : kCallTimeout;
     const auto reply = co_await call_node(context.network, peer, request, {.timeout = timeout});
     if (!reply) co_return reply.get_error();
-    if (core_.log.absorb_exchange(peer, reply->log).value_or(ChainRelation::kForked) == ChainRelation::kForked) {
+    if (core_.log.apply_peer_log_state(peer, reply->log).value_or(ChainRelation::kForked) == ChainRelation::kForked) {
       co_return make_error(ErrorCode::kLogDiverged, "its log disagrees");
     }
     if (reply->is_staged) {
@@ -166,7 +166,7 @@ Task<Status> Quorum::confirm_on_peer(std::shared_ptr<Round> round, NodeId peer, 
     const ConfirmRequest request{core_.shard, core_.log.make_request_exchange(peer), blocks};
     const auto reply = co_await call_node(context.network, peer, request, {.timeout = kCallTimeout});
     if (reply) {
-      core_.log.absorb_exchange(peer, *reply);
+      core_.log.apply_peer_log_state(peer, *reply);
       co_return Ok{};
     }
     co_await sleep_for(context.runtime, kRetryDelay);
@@ -179,6 +179,9 @@ Task<Status> Quorum::confirm_locally(ChainPoint point, BlockRange blocks, TimePo
   const auto history = std::pair(log.get_epoch(), log.get_generation());
   const bool is_durable = co_await core_.changed.wait_until(
       deadline, [&] { return log.get_durable_position() >= point.position && core_.parts.holds_blocks(blocks); });
+  if (is_durable && !log.is_stored(point.position)) {
+    if (const Status status = co_await core_.follower.confirm_stored(point.position); !status) co_return status;
+  }
   if (const Status status = log.check_participation(); !status) co_return status;
   if (is_durable && history == std::pair(log.get_epoch(), log.get_generation())) co_return Ok{};
   co_return make_error(ErrorCode::kReplicaBehind, "position {} or blocks {} to {} are not on its disk", point.position,

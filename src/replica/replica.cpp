@@ -28,7 +28,7 @@ Replica::Replica(std::shared_ptr<NodeContext> context, ShardId shard)
 Status Replica::check_open() const { return open_status_; }
 
 Task<Result<LogExchange>> Replica::serve_request(NodeId sender, SyncLogRequest request) {
-  core_.log.absorb_exchange(sender, request.log);
+  core_.log.apply_peer_log_state(sender, request.log);
   co_return core_.log.make_reply_exchange(request.log);
 }
 
@@ -54,12 +54,24 @@ Task<Result<Checkpoint>> Replica::serve_request(NodeId /*sender*/, ReadCheckpoin
   co_return core_.log.get_chain().make_checkpoint();
 }
 
-Task<Result<FenceLogReply>> Replica::serve_request(NodeId /*sender*/, FenceLogRequest request) {
+Task<Result<LogReport>> Replica::serve_request(NodeId /*sender*/, FenceLogRequest request) {
   core_.log.fence_epoch(request.epoch);
   if (request.epoch != Epoch(0) && !co_await core_.log.wait_for_save(context_->get_time() + kFenceSaveTimeout)) {
     co_return make_error(ErrorCode::kDiskFailure, "cannot write the local log: {}", core_.log.get_disk_problem());
   }
-  co_return FenceLogReply{core_.log.get_chain().make_checkpoint(), core_.log.get_fenced_epoch()};
+  LogReport report{core_.log.get_chain().make_checkpoint(), core_.log.get_fenced_epoch(), core_.log.get_provenance(),
+                   core_.log.get_quorum_durable_position(), core_.start_verifier.get_run_id()};
+  for (const PartFileStatus& file : core_.parts.list_files()) report.held_parts.insert(file.id);
+  for (const LoggedPart& part : request.key_parts) {
+    const VisiblePart held{part, core_.parts.find_file(part.id)};
+    if (!held.file) continue;
+    auto blocks = co_await run_work(context_->runtime, WorkClass::kDisk, [held, &file_system = context_->file_system] {
+      return read_batch_keys(*held.make_input(file_system), 0, 0);
+    });
+    if (blocks && blocks->size() == 1) report.batch_keys[part.id] = std::move(blocks->front().keys);
+    if (!blocks && blocks.get_error().code == ErrorCode::kDiskFailure) co_return blocks.get_error();
+  }
+  co_return report;
 }
 
 Task<Result<ReplicaStatus>> Replica::serve_request(NodeId /*sender*/, ReplicaStatusRequest request) {
@@ -86,6 +98,7 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
       .needs_restore = log.is_fenced() || (!store && store.get_error().code == ErrorCode::kLogDiverged),
       .problem = describe_problem(),
       .unix_time_ns = context_->runtime.get_unix_time_ns()};
+  status.awaited_nodes = core_.start_verifier.get_awaited_nodes();
   for (const LoggedPart& part : state.parts) {
     status.target_byte_count += part.summary.byte_count;
     status.target_row_count += part.summary.row_count;
@@ -94,7 +107,7 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
     status.pending_byte_count += missing.part.summary.byte_count;
   }
   if (detail == StatusDetail::kFiles) status.files = core_.parts.list_files();
-  if (const auto snapshot = log.is_current() && !log.is_lost() ? snapshots_.get_snapshot() : Error{}) {
+  if (const auto snapshot = log.get_phase() == ReplicaPhase::kActive ? snapshots_.get_snapshot() : Error{}) {
     status.state = ReplicaState::kActive;
     status.position = (*snapshot)->position;
     status.blocks = (*snapshot)->blocks;
@@ -119,10 +132,11 @@ Task<> Replica::run_replica() {
   }
   open_status_ = Ok{};
   core_.follower.start_following();
-  tasks_.spawn_task(clear_lost_when_complete());
+  core_.start_verifier.start_verifying();
+  tasks_.spawn_task(finish_rebuilds());
   while (true) {
     co_await context_->tick.wait_for_notification(kNoDeadline);
-    core_.parts.remove_obsolete_files(core_.follower.has_matched_store());
+    core_.parts.remove_obsolete_files(core_.follower.get_store_relation() == StoreRelation::kMatching);
     fetcher_.remove_abandoned_transfers();
     sender_.release_idle_pins();
     snapshots_.release_stale_snapshot();
@@ -138,19 +152,20 @@ Task<Status> Replica::open_files() {
   co_return status;
 }
 
-Task<> Replica::clear_lost_when_complete() {
+Task<> Replica::finish_rebuilds() {
   while (true) {
     co_await core_.changed.wait_until(kNoDeadline, [this] {
-      return core_.log.is_lost() && core_.log.is_current() && core_.parts.holds_blocks(core_.log.get_state().blocks);
+      return core_.log.get_phase() == ReplicaPhase::kRebuilding && core_.parts.holds_blocks(core_.log.get_state().blocks);
     });
     if (core_.log.get_position() > Position(0)) spdlog::info("shard {}: rebuild complete", core_.shard);
-    core_.log.clear_lost();
+    core_.log.finish_rebuild();
   }
 }
 
 std::string Replica::describe_problem() const {
   if (!open_status_) return open_status_.get_error().message;
   if (const Status store = core_.follower.check_store(); !store) return store.get_error().message;
+  if (!core_.start_verifier.get_problem().empty()) return core_.start_verifier.get_problem();
   if (core_.log.is_fenced()) return core_.log.check_participation().get_error().message;
   return core_.log.get_disk_problem().empty() ? fetcher_.get_problem() : core_.log.get_disk_problem();
 }

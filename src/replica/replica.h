@@ -23,7 +23,7 @@ class Replica {
   Task<Result<FetchPartReply>> serve_request(NodeId sender, FetchPartRequest request);
   Task<Result<HeldKeys>> serve_request(NodeId sender, ReadKeysRequest request);
   Task<Result<Checkpoint>> serve_request(NodeId sender, ReadCheckpointRequest request);
-  Task<Result<FenceLogReply>> serve_request(NodeId sender, FenceLogRequest request);
+  Task<Result<LogReport>> serve_request(NodeId sender, FenceLogRequest request);
   Task<Result<ReplicaStatus>> serve_request(NodeId sender, ReplicaStatusRequest request);
   Task<Result<std::vector<PieceOutcome>>> serve_request(NodeId sender, InsertShardRequest request);
 
@@ -35,7 +35,7 @@ class Replica {
  private:
   Task<> run_replica();
   Task<Status> open_files();
-  Task<> clear_lost_when_complete();
+  Task<> finish_rebuilds();
   std::string describe_problem() const;
 
   std::shared_ptr<NodeContext> context_;

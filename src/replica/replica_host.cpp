@@ -40,6 +40,17 @@ Task<> remove_directory(NodeContext& context, std::string path, std::vector<std:
   }
 }
 
+// Where no coordinator writes the store's heartbeat, the nodes of shard 0 do, which are on three machines.
+Task<> maintain_heartbeat(NodeContext& context) {
+  StoreLease& lease = context.directory.get_store_lease();
+  while (true) {
+    if (!lease.is_written_by_coordinator() && contains_node(context.get_placement(ShardId(0)).replicas, context.node)) {
+      co_await lease.maintain_heartbeat(HeartbeatWriter::kNode, /*starts_incarnation=*/false);
+    }
+    co_await context.tick.wait_for_notification(kNoDeadline);
+  }
+}
+
 }  // namespace
 
 ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, std::string data_directory)
@@ -59,6 +70,7 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, st
   tasks_.spawn_task(follow_cluster_map());
   tasks_.spawn_task(remove_retired_replicas());
   tasks_.spawn_task(send_ticks());
+  tasks_.spawn_task(maintain_heartbeat(*context_));
   tasks_.spawn_task(delete_files());
   if (options.scrub_bytes_per_second > 0) tasks_.spawn_task(scrub_parts());
 }
@@ -112,6 +124,10 @@ template <class Request>
 Task<Result<typename Request::Reply>> ReplicaHost::serve_shard_request(NodeId sender, Request request) {
   // The reference keeps the replica alive if it is removed meanwhile.
   const auto replica = find_replica(request.shard);
+  // Peers and restore-log take kNotReplica as proof that this disk holds no entry.
+  if (!replica && !has_listed_directories_) {
+    co_return make_error(ErrorCode::kReplicaStarting, "node {} has not listed its shards yet", context_->node);
+  }
   if (!replica) co_return replica.get_error();
   if (const Status status = (*replica)->check_open(); !status) co_return status.get_error();
   co_return co_await (*replica)->serve_request(sender, std::move(request));
@@ -193,6 +209,7 @@ Task<bool> ReplicaHost::is_replaced(ShardId shard) {
 
 Task<> ReplicaHost::remove_retired_replicas() {
   co_await open_leftover_replicas();
+  has_listed_directories_ = true;
   while (true) {
     co_await context_->tick.wait_for_notification(kNoDeadline);
     for (const ShardId shard : list_shards()) {

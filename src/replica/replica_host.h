@@ -71,6 +71,7 @@ class ReplicaHost {
   // The shard whose directory is being deleted. It is not opened again until that has ended.
   std::optional<ShardId> removed_shard_;
   std::unique_ptr<InsertServer> insert_server_;
+  bool has_listed_directories_ = false;
   TaskScope tasks_;
 };
 

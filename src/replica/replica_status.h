@@ -43,6 +43,8 @@ struct ReplicaStatus {
   int64_t unix_time_ns = 0;
   std::vector<LoggedPart> parts;      // Visible, in block order. Only with StatusDetail::kParts or more.
   std::vector<PartFileStatus> files;  // Only with StatusDetail::kFiles.
+  // The nodes that must answer, or be given up, before this starting replica can trust its disk and the store.
+  ReplicaSet awaited_nodes;
 };
 
 enum class StatusDetail : uint8_t { kSummary, kParts, kFiles };

@@ -6,7 +6,6 @@
 
 #include "coordination/log_store.h"
 #include "replica/log_messages.h"
-#include "replication/restore_plan.h"
 
 namespace wintrail {
 namespace {
@@ -17,117 +16,167 @@ constexpr Duration kAbsenceTime = 2s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kMaxConcurrentShards = 16;
 
-struct CollectedLogs {
-  std::map<NodeId, LogChain> chains;
-  Epoch max_fenced_epoch;
-  // From a node that is running and has the replica, but cannot read or write its log now.
-  std::optional<Error> error;
+// Restores one shard. Its coroutines throw Failure.
+class ShardRestore {
+ public:
+  ShardRestore(NodeEnvironment environment, ShardId shard, RestoreConsent consent)
+      : environment_(environment), shard_(shard), consent_(std::move(consent)), store_(environment.store, shard) {}
+
+  Task<ShardRestoreReport> run_restore() {
+    // A fence stops the shard until the restore succeeds, so it is set only if the restore is needed and possible.
+    co_await collect_reports({shard_});
+    const RestorePlan preview(reports_);
+    const bool is_matching = co_await does_store_match();
+    auto head = *co_await store_.read_head(0s);
+    if (is_matching && head && !is_waiting_for_missing_node(preview)) {
+      co_return ShardRestoreReport{shard_, false, head->epoch, head->point.position};
+    }
+    check_consent(preview);
+
+    const Epoch epoch = std::max(get_highest_epoch(), head ? head->epoch : Epoch(0)) + 1;
+    co_await collect_reports({shard_, epoch});
+    if (auto parts = RestorePlan(reports_).list_key_parts(); !parts.empty()) {
+      co_await collect_reports({shard_, epoch, std::move(parts)});
+    }
+    const RestorePlan plan(reports_);
+    check_consent(plan);
+    head = *co_await store_.read_head(0s);
+    if (reports_.at(plan.get_source()).checkpoint.epoch >= epoch || get_highest_epoch() > epoch ||
+        (head && head->epoch >= epoch)) {
+      throw_failure(ErrorCode::kConflict, "another restore-log is running");
+    }
+    Checkpoint checkpoint = plan.make_checkpoint(epoch, environment_.directory.get_map()->format_version >= 2);
+    const Position position = checkpoint.state.head.position;
+    (co_await store_.replace_log(head, std::move(checkpoint), make_evidence())).throw_if_error();
+    spdlog::warn("shard {}: restored the log of node {} as epoch {}, at position {}", shard_, plan.get_source(), epoch,
+                 position);
+    co_return ShardRestoreReport{shard_, true, epoch, position};
+  }
+
+ private:
+  Task<Ok> collect_report(NodeId node, FenceLogRequest request) {
+    Runtime& runtime = environment_.runtime;
+    const TimePoint deadline = runtime.get_time() + (consent_.given_up_nodes.contains(node) ? 0s : kAbsenceTime);
+    while (true) {
+      auto reply = co_await call_node(environment_.network, node, request, {.timeout = kFenceTimeout});
+      const ErrorCode code = reply ? ErrorCode::kInternal : reply.get_error().code;
+      if (reply || code == ErrorCode::kNotReplica) {
+        reports_[node] = reply ? std::move(*reply) : LogReport{};
+      } else if (runtime.get_time() < deadline) {
+        co_await sleep_for(runtime, kRetryDelay);
+        continue;
+      } else if (code == ErrorCode::kReplicaStarting || code == ErrorCode::kDiskFailure) {
+        node_errors_ += fmt::format("node {}: {}; ", node, reply.get_error().message);
+      }
+      co_return Ok{};
+    }
+  }
+
+  Task<> collect_reports(FenceLogRequest request) {
+    const ShardPlacement placement = environment_.directory.get_map()->shards.at(shard_.value);
+    reports_.clear();
+    node_errors_.clear();
+    std::set<NodeId> asked_nodes;
+    TaskGroup<Ok> calls(environment_.runtime);
+    ReplicaSet nodes = placement.replicas;
+    std::ranges::copy(placement.retiring_replicas, std::back_inserter(nodes));
+    do {
+      // A log may name replicas that the map has forgotten.
+      for (const auto& [node, report] : reports_) {
+        std::ranges::copy(list_logged_nodes(report.checkpoint.state), std::back_inserter(nodes));
+      }
+      for (const NodeId node : std::exchange(nodes, {})) {
+        if (asked_nodes.insert(node).second) calls.spawn_task(collect_report(node, request));
+      }
+    } while (co_await calls.wait_for_result());
+  }
+
+  Epoch get_highest_epoch() const {
+    Epoch epoch;
+    for (const auto& [node, report] : reports_) epoch = std::max({epoch, report.checkpoint.epoch, report.fenced_epoch});
+    return epoch;
+  }
+
+  // The store is read after the replicas, so a healthy one is never behind them.
+  Task<bool> does_store_match() const {
+    for (const auto& [node, report] : reports_) {
+      const ChainPoint point = report.checkpoint.state.head;
+      const LogSlice slice = *co_await store_.read_entries_after(point.position);
+      if (!slice.head || slice.head->epoch < get_highest_epoch()) co_return false;
+      const ChainRelation relation = slice.relate_point(point);
+      if (report.checkpoint.epoch == slice.head->epoch &&
+          (relation == ChainRelation::kAhead || relation == ChainRelation::kForked)) {
+        co_return false;
+      }
+    }
+    co_return true;
+  }
+
+  bool is_waiting_for_missing_node(const RestorePlan& plan) const {
+    const auto current_count = std::ranges::count_if(
+        get_voters(reports_.at(plan.get_source()).checkpoint.state), [this](NodeId node) {
+          const auto report = reports_.find(node);
+          return report != reports_.end() && report->second.checkpoint.epoch != Epoch(0) &&
+                 !report->second.provenance.last_current_position;
+        });
+    return current_count < 2 && !plan.list_missing_nodes().empty();
+  }
+
+  void check_consent(const RestorePlan& plan) const {
+    if (consent_.allows_data_loss) return;
+    const ReplicaSet nodes = plan.list_missing_nodes();
+    if (!std::ranges::all_of(nodes, [this](NodeId node) { return consent_.given_up_nodes.contains(node); })) {
+      throw_failure(ErrorCode::kNotEnoughReplicas, "{}{}", node_errors_,
+                    describe_missing_nodes(*environment_.directory.get_map(), nodes));
+    }
+    plan.check_log_count().throw_if_error();
+  }
+
+  StoreEvidence make_evidence() const {
+    StoreEvidence evidence{.incarnation =
+                               environment_.directory.get_store_lease().get_incarnation().value_or(StoreIncarnation())};
+    for (const auto& [node, report] : reports_) evidence.restored_run_ids.push_back(report.run_id);
+    return evidence;
+  }
+
+  NodeEnvironment environment_;
+  ShardId shard_;
+  RestoreConsent consent_;
+  LogStore store_;
+  std::map<NodeId, LogReport> reports_;
+  // From the nodes that are running, but cannot read or write their log.
+  std::string node_errors_;
 };
 
-Task<Ok> collect_log(NodeEnvironment environment, NodeId node, FenceLogRequest request, CollectedLogs& logs) {
-  const TimePoint deadline = environment.runtime.get_time() + kAbsenceTime;
-  auto reply = co_await call_node(environment.network, node, request, {.timeout = kFenceTimeout});
-  while (!reply && environment.runtime.get_time() < deadline) {
-    co_await sleep_for(environment.runtime, kRetryDelay);
-    reply = co_await call_node(environment.network, node, request, {.timeout = kFenceTimeout});
-  }
-  if (!reply &&
-      (reply.get_error().code == ErrorCode::kReplicaStarting || reply.get_error().code == ErrorCode::kDiskFailure)) {
-    logs.error =
-        make_error(ErrorCode::kNotEnoughReplicas, "node {} may hold acknowledged entries; repair or stop it: {}", node,
-                   reply.get_error().message);
-  }
-  (void)capture_failure([&] {
-    logs.chains.emplace(node, LogChain(reply->checkpoint));
-    logs.max_fenced_epoch = std::max(logs.max_fenced_epoch, reply->fenced_epoch);
-  });
-  co_return Ok{};
-}
-
-Task<CollectedLogs> collect_logs(NodeEnvironment environment, ShardId shard, Epoch fence_epoch) {
-  const ShardPlacement placement = environment.directory.get_map()->shards.at(shard.value);
-  CollectedLogs logs;
-  std::set<NodeId> asked_nodes;
-  TaskGroup<Ok> calls(environment.runtime);
-  ReplicaSet nodes = placement.replicas;
-  std::ranges::copy(placement.retiring_replicas, std::back_inserter(nodes));
-  do {
-    // A log may name replicas that the map has forgotten.
-    for (const auto& [node, chain] : logs.chains)
-      std::ranges::copy(chain.get_state().replicas, std::back_inserter(nodes));
-    for (const NodeId node : std::exchange(nodes, {})) {
-      if (asked_nodes.insert(node).second) calls.spawn_task(collect_log(environment, node, {shard, fence_epoch}, logs));
-    }
-  } while (co_await calls.wait_for_result());
-  co_return logs;
-}
-
-Result<NodeId> select_chain(const CollectedLogs& logs, bool allows_data_loss) {
-  if (logs.error && !allows_data_loss) return *logs.error;
-  return select_restored_chain(logs.chains, allows_data_loss);
-}
-
-// The store is read after the replicas, so a healthy one is never behind them.
-Task<Result<bool>> does_store_match(const LogStore& store, const CollectedLogs& logs) {
-  bool is_matching = true;
-  for (const auto& [node, chain] : logs.chains) {
-    const auto slice = co_await store.read_entries_after(chain.get_state().head.position);
-    if (!slice) co_return slice.get_error();
-    if (!slice->head || slice->head->epoch < std::max(chain.get_epoch(), logs.max_fenced_epoch)) co_return false;
-    const ChainRelation relation = slice->relate_point(chain.get_state().head);
-    is_matching &= chain.get_epoch() < slice->head->epoch ||
-                   (relation != ChainRelation::kAhead && relation != ChainRelation::kForked);
-  }
-  co_return is_matching;
-}
-
-Task<Status> restore_shard(NodeEnvironment environment, bool allows_data_loss, ShardRestoreReport& report) {
-  const LogStore store(environment.store, report.shard);
-  CollectedLogs logs = co_await collect_logs(environment, report.shard, Epoch(0));
-  // A fence stops the shard until the restore succeeds, so it is set only if the restore is needed and possible.
-  if (const auto node = select_chain(logs, allows_data_loss); !node) co_return node.get_error();
-  const auto is_matching = co_await does_store_match(store, logs);
-  if (!is_matching) co_return is_matching.get_error();
-  auto head = co_await store.read_head(0s);
-  if (!head) co_return head.get_error();
-  if (*is_matching && *head) {
-    report.epoch = (*head)->epoch;
-    report.position = (*head)->point.position;
-    co_return Ok{};
-  }
-
-  Epoch epoch = std::max(logs.max_fenced_epoch, *head ? (*head)->epoch : Epoch(0));
-  for (const auto& [node, chain] : logs.chains) epoch = std::max(epoch, chain.get_epoch());
-  epoch = epoch + 1;
-  logs = co_await collect_logs(environment, report.shard, epoch);
-  const auto node = select_chain(logs, allows_data_loss);
-  if (!node) co_return node.get_error();
-  Checkpoint checkpoint = logs.chains.at(*node).make_checkpoint();
-  head = co_await store.read_head(0s);
-  if (!head) co_return head.get_error();
-  if (checkpoint.epoch >= epoch || logs.max_fenced_epoch > epoch || (*head && (*head)->epoch >= epoch)) {
-    co_return make_error(ErrorCode::kConflict, "another restore-log is running");
-  }
-  checkpoint.epoch = report.epoch = epoch;
-  report.position = checkpoint.state.head.position;
-  if (const Status status = co_await store.replace_log(*head, std::move(checkpoint)); !status) co_return status;
-  spdlog::warn("shard {}: restored position {} from node {} as epoch {}", report.shard, report.position, *node, epoch);
-  report.is_restored = true;
-  co_return Ok{};
-}
-
-Task<ShardRestoreReport> report_restore(NodeEnvironment environment, ShardId shard, bool allows_data_loss,
-                                        Semaphore& permits) {
+Task<ShardRestoreReport> restore_shard(NodeEnvironment environment, ShardId shard, RestoreConsent consent,
+                                       Semaphore& permits) {
   const auto permit = co_await permits.acquire_permit();
-  ShardRestoreReport report{shard};
-  const Status status = co_await restore_shard(environment, allows_data_loss, report);
-  if (!status) report.error = status.get_error().message;
-  co_return report;
+  ShardRestore restore(environment, shard, std::move(consent));
+  try {
+    co_return co_await restore.run_restore();
+  } catch (const Failure& failure) {
+    co_return ShardRestoreReport{.shard = shard, .error = failure.what()};
+  }
 }
 
 }  // namespace
 
-Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment environment, bool allows_data_loss) {
+std::string describe_missing_nodes(const ClusterMap& map, const ReplicaSet& nodes) {
+  std::vector<std::string> names;
+  std::set<std::string> options;
+  for (const NodeId node : nodes) {
+    // A rolled-back map may not know the node.
+    const NodeRecord* const record = node.value < map.nodes.size() ? &map.nodes[node.value] : nullptr;
+    names.push_back(record != nullptr ? fmt::format("{} on machine {}", record->name, record->machine)
+                                      : fmt::format("node {}", node));
+    options.insert(record != nullptr ? "--give-up " + record->machine : "--allow-data-loss");
+  }
+  return fmt::format("no answer from {}, which may hold the only copy of acknowledged lines; start it, or if it is "
+                     "permanently lost, run: wintrail admin restore-log {}",
+                     fmt::join(names, " and "), fmt::join(options, " "));
+}
+
+Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment environment, RestoreConsent consent) {
   co_await collect_cluster_maps(environment);
   const auto known_map = environment.directory.get_map();
   if (const Status status = co_await environment.directory.restore_map(); !status) co_return status.get_error();
@@ -136,7 +185,7 @@ Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment enviro
   Semaphore permits(environment.runtime, kMaxConcurrentShards);
   TaskGroup<ShardRestoreReport> shards(environment.runtime);
   for (uint32_t index = 0; index < reports.size(); ++index) {
-    shards.spawn_task(report_restore(environment, ShardId(index), allows_data_loss, permits));
+    shards.spawn_task(restore_shard(environment, ShardId(index), consent, permits));
   }
   while (auto report = co_await shards.wait_for_result()) reports[report->shard.value] = *report;
   if (known_map && std::ranges::any_of(reports, &ShardRestoreReport::is_restored)) {

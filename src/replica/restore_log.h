@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "replica/replica_host.h"
+#include "replication/restore_plan.h"
 
 namespace wintrail {
 
@@ -17,9 +18,12 @@ struct ShardRestoreReport {
   std::string error;  // Empty on success.
 };
 
-// Safe to repeat, and to run on a healthy cluster. A shard needs answers from all three of its replicas, or from two
-// that have a local log. With `allows_data_loss`, any one local log will do.
-Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment environment, bool allows_data_loss);
+// Safe to repeat, and to run on a healthy cluster. A shard needs answers from all three of its replicas, at most one of
+// them empty or damaged, or else `consent`. With consent it also starts the replicas that wait for a given-up node.
+Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment environment, RestoreConsent consent);
+
+// Names the machines of `nodes`, and the command that gives them up.
+std::string describe_missing_nodes(const ClusterMap& map, const ReplicaSet& nodes);
 
 // Offers this node's cluster map to every reachable node, and adopts the newest one that any of them holds.
 Task<> collect_cluster_maps(NodeEnvironment environment);

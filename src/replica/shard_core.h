@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "replica/log_follower.h"
 #include "replica/part_verifier.h"
+#include "replica/start_verifier.h"
 
 namespace wintrail {
 
@@ -18,7 +18,8 @@ struct ShardCore {
         directory(context, path),
         parts(context, log, changed),
         verifier(context, parts),
-        follower(context, log) {}
+        follower(context, log),
+        start_verifier(context, log, follower) {}
 
   // The position of this node in the order of preference; the replica count if the map does not list it.
   size_t get_rank() const {
@@ -55,6 +56,7 @@ struct ShardCore {
   PartSet parts;
   PartVerifier verifier;
   LogFollower follower;
+  StartVerifier start_verifier;
 };
 
 }  // namespace wintrail

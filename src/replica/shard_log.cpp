@@ -33,7 +33,12 @@ Task<Status> ShardLog::open_log(LogObserver& observer) {
   });
   if (!replayed) co_return replayed;
   fenced_epoch_ = contents->header.fenced_epoch;
-  is_lost_ = contents->header.is_lost;
+  if (get_epoch() != Epoch(0)) {
+    phase_ = contents->header.is_lost ? ReplicaPhase::kVerifyingCheckpoint : ReplicaPhase::kVerifyingLog;
+  }
+  provenance_ = contents->header.provenance;
+  provenance_.is_incomplete |= contents->is_damaged || get_epoch() == Epoch(0);
+  if (!provenance_.last_current_position) provenance_.last_current_position = get_position();
   // The file may end in a torn record, or hold bytes that were never synced, so nothing is durable until a rewrite.
   request_rewrite();
   tasks_.spawn_task(save_changes());
@@ -42,14 +47,14 @@ Task<Status> ShardLog::open_log(LogObserver& observer) {
 
 size_t ShardLog::count_durable_copies(const ReplicaSet& nodes, Position position) const {
   return std::ranges::count_if(nodes, [&](NodeId node) {
-    if (node == context_.node) return durable_position_ >= position;
+    if (node == context_.node) return is_current() && durable_position_ >= position;
     const auto peer = peers_.find(node);
     return peer != peers_.end() && peer->second.durable_position >= position;
   });
 }
 
 Status ShardLog::check_participation() const {
-  if (!is_current_) {
+  if (!is_current()) {
     return make_error(ErrorCode::kReplicaStarting, "node {} has not caught up with the log of shard {}", context_.node,
                       shard_);
   }
@@ -67,26 +72,36 @@ ReplicaSet ShardLog::list_peers() const {
   return peers;
 }
 
-void ShardLog::mark_current() {
-  is_current_ = true;
-  changed_.notify_all();
-}
-
 void ShardLog::mark_lost() {
-  is_current_ = false;
-  if (!std::exchange(is_lost_, true)) request_rewrite();
-  changed_.notify_all();
+  if (is_current()) provenance_.last_current_position = get_position();
+  if (std::exchange(phase_, ReplicaPhase::kAwaitingCheckpoint) != ReplicaPhase::kAwaitingCheckpoint) request_rewrite();
 }
 
-void ShardLog::clear_lost() {
-  is_lost_ = false;
+void ShardLog::mark_current() {
+  phase_ = is_lost() ? ReplicaPhase::kRebuilding : ReplicaPhase::kActive;
+  provenance_ = {};
   request_rewrite();
+}
+
+void ShardLog::finish_rebuild() {
+  phase_ = ReplicaPhase::kActive;
+  request_rewrite();
+}
+
+void ShardLog::record_stored_position(std::optional<StoreIncarnation> incarnation, Position position) {
+  if (!incarnation || incarnation != context_.directory.get_store_lease().get_incarnation()) return;
+  stored_position_ = std::max(get_stored_position(), position);
+  stored_incarnation_ = *incarnation;
+}
+
+Position ShardLog::get_stored_position() const {
+  return stored_incarnation_ == context_.directory.get_store_lease().get_incarnation() ? stored_position_ : Position(0);
 }
 
 void ShardLog::enter_epoch(Epoch epoch) {
   chain_.set_epoch(epoch);
   // A copy counts in the new epoch only once the file names that epoch.
-  durable_position_ = Position(0);
+  durable_position_ = stored_position_ = Position(0);
   peers_.clear();
   request_rewrite();
 }
@@ -94,7 +109,8 @@ void ShardLog::enter_epoch(Epoch epoch) {
 void ShardLog::replace_chain(LogChain chain) {
   chain_ = std::move(chain);
   ++generation_;
-  agreed_position_ = Position(0);
+  provenance_.last_current_position = Position(0);
+  quorum_durable_position_ = Position(0);
   enter_epoch(chain_.get_epoch());
   observer_->on_state_replaced({});
 }
@@ -130,17 +146,20 @@ LogExchange ShardLog::make_reply_exchange(const LogExchange& request) const {
 }
 
 LogExchange ShardLog::make_exchange(Position peer_position, size_t max_entry_count) const {
-  return {get_epoch(),
-          get_state().head,
-          durable_position_,
-          agreed_position_,
-          is_current_,
-          chain_.copy_entries_after(peer_position, max_entry_count),
-          store_request_count_ > 0,
-          context_.runtime.get_unix_time_ns()};
+  return {.epoch = get_epoch(),
+          .head = get_state().head,
+          .durable_position = is_current() ? durable_position_ : Position(0),
+          .quorum_durable_position = quorum_durable_position_,
+          .is_current = is_current(),
+          .entries = chain_.copy_entries_after(peer_position, max_entry_count),
+          .unix_time_ns = context_.runtime.get_unix_time_ns(),
+          .fenced_epoch = fenced_epoch_,
+          .is_incomplete = provenance_.is_incomplete,
+          .store_incarnation = context_.directory.get_store_lease().get_incarnation(),
+          .stored_position = get_stored_position()};
 }
 
-std::optional<ChainRelation> ShardLog::absorb_exchange(NodeId peer, const LogExchange& exchange) {
+std::optional<ChainRelation> ShardLog::apply_peer_log_state(NodeId peer, const LogExchange& exchange) {
   peer_clocks_.record_time(peer, exchange.unix_time_ns, context_.get_time());
   if (exchange.epoch != get_epoch() || get_epoch() == Epoch(0)) return std::nullopt;
   for (const std::string& bytes : exchange.entries) {
@@ -155,8 +174,9 @@ std::optional<ChainRelation> ShardLog::absorb_exchange(NodeId peer, const LogExc
   const ChainRelation relation = chain_.relate_point(exchange.head);
   if (relation == ChainRelation::kContained) {
     peers_[peer] = {exchange.head.position, exchange.durable_position};
-    agreed_position_ = std::max(agreed_position_, exchange.agreed_position);
-    update_agreed_position();
+    quorum_durable_position_ = std::max(quorum_durable_position_, exchange.quorum_durable_position);
+    record_stored_position(exchange.store_incarnation, exchange.stored_position);
+    update_quorum_durable_position();
   }
   return relation;
 }
@@ -175,10 +195,10 @@ void ShardLog::request_rewrite() {
   changed_.notify_all();
 }
 
-void ShardLog::update_agreed_position() {
+void ShardLog::update_quorum_durable_position() {
   const auto consider = [this](Position position) {
-    if (position > agreed_position_ && count_durable_copies(get_voters(get_state()), position) >= 2) {
-      agreed_position_ = position;
+    if (position > quorum_durable_position_ && count_durable_copies(get_voters(get_state()), position) >= 2) {
+      quorum_durable_position_ = position;
     }
   };
   consider(durable_position_);
@@ -204,7 +224,7 @@ Task<> ShardLog::save_changes() {
     saved_revision_ = revision;
     // A rewrite that was requested meanwhile may be for another chain.
     if (!needs_rewrite_) durable_position_ = position;
-    update_agreed_position();
+    update_quorum_durable_position();
     changed_.notify_all();
   }
 }
@@ -220,7 +240,8 @@ Task<Status> ShardLog::write_changes() {
   }
   needs_rewrite_ = false;
   header_position_ = get_position();
-  LogFileHeader header{chain_.make_checkpoint(), fenced_epoch_, is_lost_, observer_->list_superseded_parts()};
+  LogFileHeader header{chain_.make_checkpoint(), fenced_epoch_, is_lost(), observer_->list_superseded_parts()};
+  header.provenance = provenance_;
   return run_work(context_.runtime, WorkClass::kDisk,
                   [file = file_, header = std::move(header)]() mutable { file->rewrite_file(std::move(header)); });
 }

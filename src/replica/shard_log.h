@@ -9,6 +9,7 @@
 #include "replica/log_messages.h"
 #include "replica/node_context.h"
 #include "replication/peer_clocks.h"
+#include "replication/replica_phase.h"
 
 namespace wintrail {
 
@@ -40,11 +41,11 @@ class ShardLog {
   // Changes whenever the chain is replaced rather than extended.
   uint64_t get_generation() const { return generation_; }
   Position get_durable_position() const { return durable_position_; }
-  // The highest position known to be in two replicas' local logs. No restore-log can undo it.
-  Position get_agreed_position() const { return agreed_position_; }
+  // The highest position known to be in two current replicas' local logs. No restore-log can undo it.
+  Position get_quorum_durable_position() const { return quorum_durable_position_; }
   // Files may be deleted on the strength of entries up to here.
-  Position get_settled_position() const { return std::min(agreed_position_, durable_position_); }
-  // The number of `nodes` that are known to have fsynced the log up to `position`.
+  Position get_gc_position() const { return std::min(quorum_durable_position_, durable_position_); }
+  // The number of `nodes` that are known to be current and to have fsynced the log up to `position`.
   size_t count_durable_copies(const ReplicaSet& nodes, Position position) const;
   TimePoint get_last_entry_time() const { return last_entry_time_; }
   // The wall-clock time, by this machine's clock and those in the peers' exchanges.
@@ -55,24 +56,27 @@ class ShardLog {
 
   bool is_fenced() const { return fenced_epoch_ > get_epoch(); }
   bool is_member() const { return contains_node(get_state().replicas, context_.node); }
-  // True once the replica has caught up since it started or was lost.
-  bool is_current() const { return is_current_; }
-  // True from the loss of its place in the log until it holds every target part again.
-  bool is_lost() const { return is_lost_; }
+  ReplicaPhase get_phase() const { return phase_; }
+  bool is_current() const { return wintrail::is_current(phase_); }
+  bool is_lost() const { return wintrail::is_lost(phase_); }
+  const LogProvenance& get_provenance() const { return provenance_; }
+  bool is_incomplete() const { return provenance_.is_incomplete; }
+  // True if the store has shown the log up to `position` since the start of the incarnation that this node last saw.
+  // Nothing else may be confirmed: a rollback may have taken it from a store that other replicas have since verified.
+  bool is_stored(Position position) const { return position <= get_stored_position(); }
   // Fails unless the replica may take part in staging, appending and confirming.
   Status check_participation() const;
   // The other nodes of the logged replica set.
   ReplicaSet list_peers() const;
 
-  // Hold the result for as long as a request to the store may still bring entries.
-  [[nodiscard]] auto track_store_request() {
-    ++store_request_count_;
-    return absl::Cleanup([this] { --store_request_count_; });
-  }
-
-  void mark_current();
+  // The transitions of ReplicaPhase.
   void mark_lost();
-  void clear_lost();
+  void finish_checkpoint() { phase_ = ReplicaPhase::kVerifyingCheckpoint; }
+  void mark_current();
+  void finish_rebuild();
+
+  // A request that was sent after this node or a peer saw `incarnation` found the log up to `position` in the store.
+  void record_stored_position(std::optional<StoreIncarnation> incarnation, Position position);
   // Makes `epoch` the epoch of the chain as it stands.
   void enter_epoch(Epoch epoch);
   void replace_chain(LogChain chain);
@@ -83,7 +87,7 @@ class ShardLog {
   LogExchange make_request_exchange(NodeId peer) const;
   LogExchange make_reply_exchange(const LogExchange& request) const;
   // Applies the peer's entries, and returns where its head lies afterwards; std::nullopt if it is in another epoch.
-  std::optional<ChainRelation> absorb_exchange(NodeId peer, const LogExchange& exchange);
+  std::optional<ChainRelation> apply_peer_log_state(NodeId peer, const LogExchange& exchange);
 
   // Waits until every change made so far is fsynced.
   Task<bool> wait_for_save(TimePoint deadline);
@@ -95,8 +99,9 @@ class ShardLog {
   };
 
   LogExchange make_exchange(Position peer_position, size_t max_entry_count) const;
+  Position get_stored_position() const;
   void request_rewrite();
-  void update_agreed_position();
+  void update_quorum_durable_position();
   Task<> save_changes();
   Task<Status> write_changes();
 
@@ -109,13 +114,14 @@ class ShardLog {
   LogChain chain_;
   Epoch fenced_epoch_;
   uint64_t generation_ = 0;
-  bool is_current_ = false;
-  bool is_lost_ = true;
+  ReplicaPhase phase_ = ReplicaPhase::kAwaitingCheckpoint;
+  LogProvenance provenance_;
   TimePoint last_entry_time_;
-  size_t store_request_count_ = 0;
+  StoreIncarnation stored_incarnation_;
+  Position stored_position_;
   // Only positions that were verified to lie on this chain.
   std::map<NodeId, PeerProgress> peers_;
-  Position agreed_position_;
+  Position quorum_durable_position_;
   PeerClocks peer_clocks_;
 
   Position durable_position_;

@@ -1,5 +1,7 @@
 #include "replication/log_chain.h"
 
+#include <algorithm>
+
 namespace wintrail {
 
 LogChain::LogChain(const Checkpoint& checkpoint) : epoch_(checkpoint.epoch), state_(checkpoint.state) {
@@ -19,20 +21,40 @@ Checkpoint LogChain::make_checkpoint() const {
 
 ChainRelation LogChain::relate_point(ChainPoint point) const {
   if (point.position > state_.head.position) return ChainRelation::kAhead;
-  if (point.position < get_oldest_position()) return ChainRelation::kTooOld;
-  const size_t next_index = point.position.value - get_oldest_position().value;
-  const ChainPoint own_point = next_index == entries_.size() ? state_.head : entries_[next_index].entry.previous;
+  const auto own_point = find_point(point.position);
+  if (!own_point) return ChainRelation::kTooOld;
   return own_point == point ? ChainRelation::kContained : ChainRelation::kForked;
+}
+
+std::optional<ChainPoint> LogChain::find_point(Position position) const {
+  if (position < get_oldest_position()) return std::nullopt;
+  const auto next = find_entry_after(position);
+  return next == entries_.end() ? state_.head : next->entry.previous;
 }
 
 std::vector<std::string> LogChain::copy_entries_after(Position position, size_t limit) const {
   std::vector<std::string> entries;
   if (position < get_oldest_position()) return entries;
-  for (size_t index = position.value - get_oldest_position().value; index < entries_.size() && entries.size() < limit;
-       ++index) {
-    entries.push_back(entries_[index].bytes);
+  for (auto entry = find_entry_after(position); entry != entries_.end() && entries.size() < limit; ++entry) {
+    entries.push_back(entry->bytes);
   }
   return entries;
+}
+
+std::optional<ChainPoint> LogChain::find_shared_point(const LogChain& other) const {
+  const auto is_shared = [&](ChainPoint point) { return other.relate_point(point) == ChainRelation::kContained; };
+  if (is_shared(state_.head)) return state_.head;
+  for (auto encoded = entries_.rbegin(); encoded != entries_.rend(); ++encoded) {
+    if (is_shared(encoded->entry.previous)) return encoded->entry.previous;
+  }
+  return std::nullopt;
+}
+
+BlockNumber LogChain::find_last_block(Position position) const {
+  const auto creation = std::find_if(find_entry_after(position), entries_.end(), [](const EncodedEntry& encoded) {
+    return encoded.entry.type == EntryType::kCreatePart;
+  });
+  return creation == entries_.end() ? state_.blocks.last : creation->entry.part.blocks.first - 1;
 }
 
 std::optional<Position> LogChain::find_position_of_blocks(BlockNumber last_block) const {
@@ -51,6 +73,14 @@ void LogChain::append_entry(EncodedEntry entry, size_t kept_entry_count) {
   apply_entry(state_, entry);
   entries_.push_back(std::move(entry));
   while (entries_.size() > kept_entry_count) entries_.pop_front();
+}
+
+Position LogChain::get_oldest_position() const {
+  return entries_.empty() ? state_.head.position : entries_.front().entry.previous.position;
+}
+
+std::deque<EncodedEntry>::const_iterator LogChain::find_entry_after(Position position) const {
+  return std::ranges::upper_bound(entries_, position, {}, [](const EncodedEntry& entry) { return entry.point.position; });
 }
 
 }  // namespace wintrail

@@ -19,12 +19,20 @@ struct Checkpoint {
   std::vector<std::string> recent_entries;
 };
 
+// How far a local log can be trusted. A current replica has the default value.
+struct LogProvenance {
+  // The disk was found empty or damaged, so it is known to have lost entries.
+  bool is_incomplete = false;
+  // The end of the log when the replica was last current. It confirmed none of the later entries.
+  std::optional<Position> last_current_position;
+};
+
 // Where a ChainPoint lies relative to a chain.
 enum class ChainRelation : uint8_t {
   kContained,  // The chain passes through it.
   kAhead,      // Past the chain's head.
   kTooOld,     // Before the oldest entry that the chain remembers.
-  kForked,     // The chain has another hash at that position.
+  kForked,     // The chain has another hash at that position, or skips the position.
 };
 
 class LogChain {
@@ -40,8 +48,14 @@ class LogChain {
   Checkpoint make_checkpoint() const;
 
   ChainRelation relate_point(ChainPoint point) const;
-  // Returns up to `limit` entries from `position` + 1 on; none if that entry is no longer remembered.
+  // Returns the last point at or before `position`, unless it is no longer remembered.
+  std::optional<ChainPoint> find_point(Position position) const;
+  // Returns up to `limit` entries after `position`; none if the first of them is no longer remembered.
   std::vector<std::string> copy_entries_after(Position position, size_t limit) const;
+  // Returns the highest point that this chain and `other` are both known to pass through.
+  std::optional<ChainPoint> find_shared_point(const LogChain& other) const;
+  // Returns the last block at `position`, or at the oldest remembered position if that is later.
+  BlockNumber find_last_block(Position position) const;
   // Returns the highest position at which the blocks were exactly those from state.blocks.first to `last_block`.
   std::optional<Position> find_position_of_blocks(BlockNumber last_block) const;
 
@@ -49,7 +63,8 @@ class LogChain {
   void append_entry(EncodedEntry entry, size_t kept_entry_count);
 
  private:
-  Position get_oldest_position() const { return state_.head.position - entries_.size(); }
+  Position get_oldest_position() const;
+  std::deque<EncodedEntry>::const_iterator find_entry_after(Position position) const;
 
   Epoch epoch_;
   ShardState state_;

@@ -10,7 +10,8 @@ namespace {
 constexpr char kEntryFormatVersion = 1;
 
 EncodedEntry attach_chain_point(LogEntry entry, std::string bytes) {
-  const ChainPoint point{entry.previous.position + 1, ChainHash(compute_checksum(bytes))};
+  const Position position = entry.epoch_start ? entry.epoch_start->position : entry.previous.position + 1;
+  const ChainPoint point{position, ChainHash(compute_checksum(bytes))};
   return {std::move(entry), point, std::move(bytes)};
 }
 
@@ -26,6 +27,8 @@ std::string_view get_entry_type_name(EntryType type) {
       return "DropRange";
     case EntryType::kChangeReplicas:
       return "ChangeReplicas";
+    case EntryType::kStartEpoch:
+      return "StartEpoch";
   }
   return "Unknown";
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -19,13 +20,24 @@ struct ChainPoint {
 };
 
 // The values are part of the stored format.
-enum class EntryType : uint8_t { kCreatePart = 1, kMergeParts = 2, kDropRange = 3, kChangeReplicas = 4 };
+enum class EntryType : uint8_t { kCreatePart = 1, kMergeParts = 2, kDropRange = 3, kChangeReplicas = 4, kStartEpoch = 5 };
 
-// Returns "CreatePart", "MergeParts", "DropRange" or "ChangeReplicas".
+// Returns a name such as "CreatePart".
 std::string_view get_entry_type_name(EntryType type);
 
+// restore-log cannot know which positions clients saw beyond the history that it keeps, so the log never uses them
+// again: it continues at `position`, and those after `last_valid_position` and before `position` are refused.
+struct EpochStart {
+  Position position;
+  Position last_valid_position;
+  // The last block at `last_valid_position`.
+  BlockNumber last_valid_block;
+
+  bool operator==(const EpochStart&) const = default;
+};
+
 struct LogEntry {
-  // The entry's position is previous.position + 1.
+  // The entry's position is previous.position + 1, except for kStartEpoch.
   ChainPoint previous;
   // Random, so that two proposals never have the same hash.
   uint64_t id = 0;
@@ -37,6 +49,8 @@ struct LogEntry {
   ReplicaSet replicas;
   // kChangeReplicas: the version of the cluster map that asked for it, so that an older map cannot undo it.
   uint64_t map_version = 0;
+  // Only kStartEpoch has one.
+  std::optional<EpochStart> epoch_start;
 };
 
 // An entry with its stored form. The hash covers those bytes, so they are passed on unchanged, never encoded again.

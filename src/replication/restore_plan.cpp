@@ -6,77 +6,183 @@
 namespace wintrail {
 namespace {
 
-// Returns the highest point that both chains are known to pass through.
-std::optional<ChainPoint> find_shared_point(const LogChain& left, const LogChain& right) {
-  const auto is_shared = [&](ChainPoint point) { return right.relate_point(point) == ChainRelation::kContained; };
-  if (is_shared(left.get_state().head)) return left.get_state().head;
-  const auto& entries = left.get_recent_entries();
-  for (auto encoded = entries.rbegin(); encoded != entries.rend(); ++encoded) {
-    if (is_shared(encoded->entry.previous)) return encoded->entry.previous;
+// The appended entries must fit the transaction that replaces the store's log.
+constexpr size_t kMaxAppendedPartCount = 16;
+
+// Returns the target parts after `fork_point`, unless one of them was merged or dropped, or there are too many.
+std::optional<std::vector<LoggedPart>> list_inserted_parts(const LogChain& chain, ChainPoint fork_point) {
+  const ShardState& state = chain.get_state();
+  const BlockNumber fork_block = chain.find_last_block(fork_point.position);
+  const auto parts = find_target_parts(state, {fork_block + 1, state.blocks.last});
+  if (fork_block + parts.size() != state.blocks.last || parts.size() > kMaxAppendedPartCount ||
+      std::ranges::any_of(parts, [](const LoggedPart& part) { return part.level > 0; })) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  return std::vector(parts.begin(), parts.end());
 }
 
-// Returns the highest point that two voters share in `epoch`. Other nodes follow whatever the store holds, so their
-// agreement with a fork means nothing.
-std::optional<ChainPoint> find_agreed_point(const std::map<NodeId, LogChain>& chains, Epoch epoch) {
-  std::vector<const LogChain*> voters;
-  std::optional<ChainPoint> agreed;
-  for (const auto& [node, chain] : chains) {
-    if (chain.get_epoch() != epoch || !contains_node(get_voters(chain.get_state()), node)) continue;
-    for (const LogChain* const other : voters) {
-      const auto shared = find_shared_point(chain, *other);
-      if (shared && (!agreed || shared->position > agreed->position)) agreed = shared;
-    }
-    voters.push_back(&chain);
-  }
-  return agreed;
-}
-
-// Acknowledged entries are in two voters' logs, so the best log is the longest that does not contradict what two share.
-// Entries of an older epoch were settled by the restore that ended it.
-auto rank_chain(const LogChain& chain, const std::map<NodeId, LogChain>& chains) {
-  const auto agreed = find_agreed_point(chains, chain.get_epoch());
-  const bool is_forked = agreed && chain.relate_point(*agreed) == ChainRelation::kForked;
-  return std::tuple(chain.get_epoch(), !is_forked, chain.get_state().head.position);
+bool append_if_valid(LogChain& chain, LogEntry entry) {
+  entry.previous = chain.get_state().head;
+  entry.id = chain.get_epoch().value;
+  if (!validate_entry(chain.get_state(), entry)) return false;
+  chain.append_entry(encode_entry(entry), SIZE_MAX);
+  return true;
 }
 
 }  // namespace
 
-Result<NodeId> select_restored_chain(const std::map<NodeId, LogChain>& chains, bool allows_data_loss) {
-  const auto best =
-      std::ranges::max_element(chains, {}, [&](const auto& pair) { return rank_chain(pair.second, chains); });
-  if (best == chains.end() || best->second.get_epoch() == Epoch(0)) {
-    return make_error(ErrorCode::kNotEnoughReplicas, "no replica that answered has a local log");
+RestorePlan::RestorePlan(std::map<NodeId, LogReport> reports) : reports_(std::move(reports)) {
+  for (const auto& [node, report] : reports_) chains_.emplace(node, LogChain(report.checkpoint));
+  // Entries of an older epoch were settled by the restore that ended it. Within the fault model only one branch was
+  // acknowledged. Only that one can have deleted files, or have staged a second block or a merge of its first.
+  const auto rank_chain = [this](const auto& pair) {
+    const LogChain& chain = pair.second;
+    const ShardState& state = chain.get_state();
+    const auto agreed = find_agreed_point(chain.get_epoch());
+    const bool is_contradicted = agreed && chain.relate_point(*agreed) == ChainRelation::kForked;
+    return std::tuple(chain.get_epoch(), !is_extended(chain), !is_contradicted, are_parts_held(chain), state.blocks.last,
+                      state.parts.empty() || state.parts.back().level > 0, state.previous_replicas.empty(),
+                      state.head.position);
+  };
+  const auto best = std::ranges::max_element(chains_, {}, rank_chain);
+  if (best == chains_.end() || best->second.get_epoch() == Epoch(0)) {
+    throw_failure(ErrorCode::kNotEnoughReplicas, "no replica that answered has a local log");
   }
-  if (allows_data_loss) return best->first;
+  source_ = best->first;
+}
 
-  const ReplicaSet& replicas = get_voters(best->second.get_state());
-  size_t answer_count = 0;
-  size_t log_count = 0;
-  bool has_fork = false;
-  for (const auto& [node, chain] : chains) {
-    if (!contains_node(replicas, node)) continue;
-    ++answer_count;
-    log_count += chain.get_epoch() == Epoch(0) ? 0 : 1;
-    has_fork |= chain.get_epoch() == best->second.get_epoch() &&
-                best->second.relate_point(chain.get_state().head) == ChainRelation::kForked;
+ReplicaSet RestorePlan::list_missing_nodes() const {
+  ReplicaSet nodes = list_logged_nodes(get_kept_chain().get_state());
+  std::erase_if(nodes, [this](NodeId node) { return reports_.contains(node); });
+  return nodes;
+}
+
+Status RestorePlan::check_log_count() const {
+  const ReplicaSet& voters = get_voters(get_kept_chain().get_state());
+  size_t incomplete_voter_count = 0;
+  size_t complete_count = 0;
+  for (const auto& [node, report] : reports_) {
+    const bool is_complete = report.checkpoint.epoch != Epoch(0) && !report.provenance.is_incomplete;
+    complete_count += is_complete ? 1 : 0;
+    incomplete_voter_count += !is_complete && contains_node(voters, node) ? 1 : 0;
   }
   // An empty replica proves nothing: its disk may have held the last entries, or may only be unmounted. During a move
-  // the incoming one is expected to be empty, and the log of the retiring one stands in for it.
-  const auto total_log_count =
-      std::ranges::count_if(chains, [](const auto& pair) { return pair.second.get_epoch() != Epoch(0); });
-  if (log_count < 2 && (answer_count < replicas.size() || total_log_count < 2)) {
-    return make_error(ErrorCode::kNotEnoughReplicas,
-                      "{} of {} replicas answered, {} with a local log; the others may have held acknowledged entries, "
-                      "which --allow-data-loss gives up",
-                      answer_count, replicas.size(), log_count);
+  // the incoming one is expected to be empty, and the log of the retiring one counts instead.
+  if (incomplete_voter_count < 2 || complete_count >= 2) return Ok{};
+  return make_error(ErrorCode::kNotEnoughReplicas,
+                    "{} of {} replicas have an empty or damaged local log, which may have held acknowledged entries; "
+                    "--allow-data-loss gives those up",
+                    incomplete_voter_count, voters.size());
+}
+
+std::vector<LoggedPart> RestorePlan::list_key_parts() const {
+  std::vector<LoggedPart> parts;
+  for (const Branch& branch : list_branches()) {
+    std::ranges::copy(branch.kept_parts, std::back_inserter(parts));
+    std::ranges::copy(branch.parts, std::back_inserter(parts));
   }
-  if (has_fork && log_count < replicas.size()) {
-    return make_error(ErrorCode::kLogDiverged,
-                      "two replicas' logs disagree, and only the third replica's log can tell which was acknowledged");
+  return parts;
+}
+
+Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions) const {
+  const LogChain& kept = get_kept_chain();
+  Position last_valid_position = kept.get_state().head.position;
+  if (!list_missing_nodes().empty() || !check_log_count()) {
+    // An unseen log may hold another, acknowledged entry at any position that no two replicas are known to share.
+    const auto agreed = find_agreed_point(kept.get_epoch());
+    last_valid_position = agreed ? std::min(last_valid_position, agreed->position) : Position(0);
   }
-  return best->first;
+  LogChain chain = kept;
+  chain.set_epoch(epoch);
+  std::set<BatchKey> appended_keys;
+  for (const Branch& branch : list_branches()) {
+    last_valid_position = std::min(last_valid_position, branch.fork_point.position);
+    std::set<BatchKey> keys = appended_keys;
+    if (!std::ranges::all_of(branch.kept_parts, [&](const auto& part) { return add_distinct_keys(part, keys); })) {
+      continue;
+    }
+    for (LoggedPart part : branch.parts) {
+      part.blocks.first = part.blocks.last = chain.get_state().blocks.last + 1;
+      if (add_distinct_keys(part, keys) && append_if_valid(chain, {.type = EntryType::kCreatePart, .part = part})) {
+        add_distinct_keys(part, appended_keys);
+      }
+    }
+  }
+  if (skips_positions) {
+    const Position position =
+        std::max(Position((epoch.value - 1) * kPositionsPerEpoch), chain.get_state().head.position + 1);
+    append_if_valid(chain, {.type = EntryType::kStartEpoch,
+                            .epoch_start = {{position, last_valid_position, kept.find_last_block(last_valid_position)}}});
+  }
+  return chain.make_checkpoint();
+}
+
+// Returns the highest point that two voters held while they were current, so that no other entry was acknowledged at its
+// position. Other nodes follow whatever the store holds, so their agreement with a fork means nothing.
+std::optional<ChainPoint> RestorePlan::find_agreed_point(Epoch epoch) const {
+  std::optional<ChainPoint> agreed;
+  const auto consider = [&](const LogChain& chain, Position position) {
+    const auto point = chain.find_point(position);
+    if (point && (!agreed || point->position > agreed->position)) agreed = point;
+  };
+  std::vector<std::pair<const LogChain*, Position>> voters;
+  for (const auto& [node, chain] : chains_) {
+    if (chain.get_epoch() != epoch || !contains_node(get_voters(chain.get_state()), node)) continue;
+    const LogReport& report = reports_.at(node);
+    const Position current_position = report.provenance.last_current_position.value_or(chain.get_state().head.position);
+    consider(chain, report.quorum_durable_position);
+    for (const auto& [other, other_position] : voters) {
+      if (const auto shared = chain.find_shared_point(*other)) {
+        consider(chain, std::min({shared->position, current_position, other_position}));
+      }
+    }
+    voters.emplace_back(&chain, current_position);
+  }
+  return agreed;
+}
+
+// A log that ends before all that another remembers is taken for its prefix: a branch that was never acknowledged is short.
+bool RestorePlan::is_extended(const LogChain& chain) const {
+  const ChainPoint head = chain.get_state().head;
+  return std::ranges::any_of(chains_, [&](const auto& pair) {
+    const LogChain& other = pair.second;
+    return other.get_epoch() == chain.get_epoch() && other.get_state().head.position > head.position &&
+           other.relate_point(head) != ChainRelation::kForked;
+  });
+}
+
+bool RestorePlan::are_parts_held(const LogChain& chain) const {
+  return std::ranges::all_of(chain.get_state().parts, [this](const LoggedPart& part) {
+    return std::ranges::any_of(reports_, [&](const auto& pair) { return pair.second.held_parts.contains(part.id); });
+  });
+}
+
+std::vector<RestorePlan::Branch> RestorePlan::list_branches() const {
+  const LogChain& kept = get_kept_chain();
+  std::vector<Branch> branches;
+  for (const auto& [node, chain] : chains_) {
+    if (chain.get_epoch() != kept.get_epoch() || chain.get_state().head == kept.get_state().head || is_extended(chain)) {
+      continue;
+    }
+    const auto fork_point = chain.find_shared_point(kept);
+    Branch& branch = branches.emplace_back(fork_point.value_or(ChainPoint{}));
+    if (!fork_point) continue;
+    auto kept_parts = list_inserted_parts(kept, *fork_point);
+    auto parts = list_inserted_parts(chain, *fork_point);
+    if (kept_parts && parts) std::tie(branch.kept_parts, branch.parts) = std::pair(*kept_parts, *parts);
+  }
+  return branches;
+}
+
+bool RestorePlan::add_distinct_keys(const LoggedPart& part, std::set<BatchKey>& keys) const {
+  for (const auto& [node, report] : reports_) {
+    const auto found = report.batch_keys.find(part.id);
+    if (found == report.batch_keys.end()) continue;
+    if (std::ranges::any_of(found->second, [&](const BatchKey& key) { return keys.contains(key); })) return false;
+    keys.insert(found->second.begin(), found->second.end());
+    return true;
+  }
+  return false;
 }
 
 }  // namespace wintrail

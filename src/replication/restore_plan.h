@@ -1,14 +1,73 @@
-// Chooses the history that restore-log writes into the store.
+// Chooses the history that restore-log writes into the store. See docs/replication.md.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "replication/log_chain.h"
 
 namespace wintrail {
 
-// `chains` holds the log of each node that answered and was fenced; a node without a log has epoch 0. Returns the node
-// whose log contains every entry that can have been acknowledged, or an error if that cannot be known.
-Result<NodeId> select_restored_chain(const std::map<NodeId, LogChain>& chains, bool allows_data_loss);
+// What a replica tells restore-log. A node of format version 1 sends only the first two fields.
+struct LogReport {
+  Checkpoint checkpoint;
+  Epoch fenced_epoch;
+  LogProvenance provenance;
+  Position quorum_durable_position;
+  uint64_t run_id = 0;
+  // Logged or not.
+  std::set<PartId> held_parts;
+  std::map<PartId, std::vector<BatchKey>> batch_keys;
+};
+
+// The acknowledged lines that the operator accepts to do without.
+struct RestoreConsent {
+  // Those that only these nodes hold.
+  std::set<NodeId> given_up_nodes;
+  // All that the answering replicas lack.
+  bool allows_data_loss = false;
+};
+
+// The first position of epoch E is (E - 1) times this. 9,000 epochs fit the integers that JSON clients read exactly.
+inline constexpr uint64_t kPositionsPerEpoch = 1'000'000'000'000;
+
+class RestorePlan {
+ public:
+  // `reports` is from each node that answered; one without a log has epoch 0. Throws Failure if none has a log.
+  explicit RestorePlan(std::map<NodeId, LogReport> reports);
+
+  // The node whose log is kept.
+  NodeId get_source() const { return source_; }
+  // The replicas that have not answered, and so may hold acknowledged entries that no report has.
+  ReplicaSet list_missing_nodes() const;
+  // Fails if so many disks were found empty or damaged that an acknowledged entry may be in no log.
+  Status check_log_count() const;
+  // The parts whose batch keys the reports must hold for make_checkpoint to join two branches.
+  std::vector<LoggedPart> list_key_parts() const;
+  // The kept log, then the blocks of other branches that can be appended as they are, then a StartEpoch entry if
+  // `skips_positions`. The replicas that hold other branches recover their remaining blocks; see BranchRecovery.
+  Checkpoint make_checkpoint(Epoch epoch, bool skips_positions) const;
+
+ private:
+  // A log of the kept epoch that contradicts the kept log.
+  struct Branch {
+    ChainPoint fork_point;
+    // The parts after the fork, of the kept log and of the branch. Both are empty unless all are inserted parts.
+    std::vector<LoggedPart> kept_parts;
+    std::vector<LoggedPart> parts;
+  };
+
+  const LogChain& get_kept_chain() const { return chains_.at(source_); }
+  std::optional<ChainPoint> find_agreed_point(Epoch epoch) const;
+  bool is_extended(const LogChain& chain) const;
+  bool are_parts_held(const LogChain& chain) const;
+  std::vector<Branch> list_branches() const;
+  // Returns false, and adds none, if the keys of `part` are unknown or one of them is in `keys`.
+  bool add_distinct_keys(const LoggedPart& part, std::set<BatchKey>& keys) const;
+
+  std::map<NodeId, LogReport> reports_;
+  std::map<NodeId, LogChain> chains_;
+  NodeId source_;
+};
 
 }  // namespace wintrail

@@ -27,7 +27,10 @@ bool is_valid_merge(const ShardState& state, const LoggedPart& merged) {
 }
 
 bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
-  if (entry.previous != state.head) return false;
+  if (entry.previous != state.head || entry.epoch_start.has_value() != (entry.type == EntryType::kStartEpoch)) {
+    return false;
+  }
+  if (entry.epoch_start) return entry.epoch_start->position > state.head.position;
   if (entry.type == EntryType::kChangeReplicas) return is_valid_change(state, entry);
   if (!state.previous_replicas.empty()) return false;
   const BlockRange blocks = entry.part.blocks;
@@ -51,6 +54,21 @@ auto erase_target_parts(ShardState& state, BlockRange range) {
 }
 
 }  // namespace
+
+ReplicaSet list_logged_nodes(const ShardState& state) {
+  ReplicaSet nodes = state.replicas;
+  for (const NodeId node : state.previous_replicas) {
+    if (!contains_node(nodes, node)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+const EpochStart* find_invalidating_restore(const ShardState& state, Position position) {
+  const auto start = std::ranges::find_if(state.epoch_starts, [position](const EpochStart& candidate) {
+    return candidate.last_valid_position < position && position < candidate.position;
+  });
+  return start == state.epoch_starts.end() ? nullptr : &*start;
+}
 
 ChainPoint make_genesis_point(ClusterId cluster, ShardId shard) {
   return {Position(0), ChainHash(compute_checksum(fmt::format("{}/{}", cluster, shard)))};
@@ -103,6 +121,9 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       state.previous_replicas = state.previous_replicas.empty() ? state.replicas : ReplicaSet{};
       state.replicas = entry.replicas;
       state.map_version = std::max(state.map_version, entry.map_version);
+      break;
+    case EntryType::kStartEpoch:
+      state.epoch_starts.push_back(*entry.epoch_start);
       break;
   }
   state.head = encoded.point;

@@ -19,15 +19,22 @@ struct ShardState {
   uint64_t map_version = 0;
   // The target part set, in block order. It covers `blocks` exactly.
   std::vector<LoggedPart> parts;
+  std::vector<EpochStart> epoch_starts;
 
   bool operator==(const ShardState&) const = default;
 };
 
-// The replicas whose word counts. An incoming one is excluded until the change is complete: one lagging replica can log
-// a change on a rolled-back store, and must not find a second opinion in the node that it brought in.
+// The replicas that count towards a quorum. An incoming one is excluded until the change is complete: one lagging
+// replica can log a change on a rolled-back store, and must not form a quorum with the node that it added.
 inline const ReplicaSet& get_voters(const ShardState& state) {
   return state.previous_replicas.empty() ? state.replicas : state.previous_replicas;
 }
+
+// The voters and the incoming replica.
+ReplicaSet list_logged_nodes(const ShardState& state);
+
+// Returns the first restore that made `position` invalid, or null.
+const EpochStart* find_invalidating_restore(const ShardState& state, Position position);
 
 ChainPoint make_genesis_point(ClusterId cluster, ShardId shard);
 

@@ -38,19 +38,38 @@ Task<HttpResponse> edit_map(NodeEnvironment environment, MapEdit edit, HttpReque
       {{"map_version", map.version}, {"merges_paused", map.are_merges_paused}, {"rebalancing", map.is_rebalancing}});
 }
 
+RestoreConsent parse_consent(const ClusterMap& map, const HttpRequest& request) {
+  RestoreConsent consent{.allows_data_loss = get_boolean_parameter(request, "allow_data_loss")};
+  for (const auto& [parameter, name] : request.parameters) {
+    if (parameter != "give_up") continue;
+    const auto has_name = [&](const NodeRecord& record) { return record.machine == name || record.name == name; };
+    if (std::ranges::none_of(map.nodes, has_name)) {
+      throw_failure(ErrorCode::kNotFound, "give_up: the cluster has no machine or node named '{}'", name);
+    }
+    for (NodeId node; node.value < map.nodes.size(); node = node + 1) {
+      if (has_name(map.nodes[node.value])) consent.given_up_nodes.insert(node);
+    }
+  }
+  return consent;
+}
+
 Task<HttpResponse> restore_store(NodeEnvironment environment, HttpClient& store_client,
                                  std::vector<std::string> store_endpoints, HttpRequest request) {
-  const bool allows_data_loss = get_boolean_parameter(request, "allow_data_loss");
+  const RestoreConsent consent = parse_consent(*environment.directory.get_map(), request);
   (co_await ensure_store_exists(environment.runtime, store_client, store_endpoints)).throw_if_error();
-  const std::vector<ShardRestoreReport> reports = *co_await restore_log(environment, allows_data_loss);
+  const std::vector<ShardRestoreReport> reports = *co_await restore_log(environment, consent);
   json::array shards;
-  std::string failures;
+  std::map<std::string, std::vector<ShardId>> shards_by_error;
   for (const ShardRestoreReport& report : reports) {
-    if (!report.error.empty()) failures += fmt::format("; shard {}: {}", report.shard, report.error);
+    if (!report.error.empty()) shards_by_error[report.error].push_back(report.shard);
     shards.push_back(json::object{{"shard", report.shard.value},
                                   {"restored", report.is_restored},
                                   {"epoch", report.epoch.value},
                                   {"position", report.position.value}});
+  }
+  std::string failures;
+  for (const auto& [error, failed_shards] : shards_by_error) {
+    failures += fmt::format("; shard {}: {}", fmt::join(failed_shards, ", "), error);
   }
   if (!failures.empty()) throw_failure(ErrorCode::kNotEnoughReplicas, "restore-log is incomplete{}", failures);
   co_return make_json_response(

@@ -31,8 +31,8 @@ Task<InsertReplies> insert_locally(ReplicaHost& host, InsertPieceRequest request
   co_return std::vector{*reply};
 }
 
-Task<Status> restore_every_shard(NodeProcess& process) {
-  const auto reports = co_await restore_log(process.get_environment(), /*allows_data_loss=*/false);
+Task<Status> restore_every_shard(RestoreConsent consent, NodeProcess& process) {
+  const auto reports = co_await restore_log(process.get_environment(), std::move(consent));
   if (!reports) co_return reports.get_error();
   for (const ShardRestoreReport& report : *reports) {
     if (!report.error.empty()) co_return make_error(ErrorCode::kInternal, "shard {}: {}", report.shard, report.error);
@@ -191,9 +191,9 @@ Task<Status> CheckedCluster::update_map(NodeId node, std::function<void(ClusterM
   return run_on_node<Ok>(node, [change](NodeProcess& process) { return process.directory->update_map(change); });
 }
 
-Task<Status> CheckedCluster::restore_logs(NodeId node) {
+Task<Status> CheckedCluster::restore_logs(NodeId node, RestoreConsent consent) {
   print_trace("operator: runs restore-log on node {}", node);
-  const Status status = co_await run_on_node<Ok>(node, restore_every_shard);
+  const Status status = co_await run_on_node<Ok>(node, std::bind_front(restore_every_shard, consent));
   print_trace("operator: restore-log on node {}: {}", node, status ? "done" : status.get_error().message);
   co_return status;
 }
@@ -204,7 +204,7 @@ void CheckedCluster::replace_disk(NodeId node, const DiskImage& image) {
   get_disk(node).restore_image(image);
 }
 
-void CheckedCluster::roll_back_store(const StoreImage& image) { get_store().restore_image(image); }
+void CheckedCluster::roll_back_store(const StoreImage& image) { get_store().restore_image(image, kStoreLeaseTime); }
 
 void CheckedCluster::record_repair() { checker_.record_repair(); }
 

@@ -51,7 +51,7 @@ class CheckedCluster : public SimulatedCluster {
   void check_visible_parts();
   Task<Status> update_map(NodeId node, std::function<void(ClusterMap&)> change);
   // Fails if any shard does.
-  Task<Status> restore_logs(NodeId node);
+  Task<Status> restore_logs(NodeId node, RestoreConsent consent = {});
 
   // Cuts the node's power and replaces its disk. An empty image wipes it.
   void replace_disk(NodeId node, const DiskImage& image = {});

@@ -84,7 +84,7 @@ void SimulatedStore::send_copy(const std::shared_ptr<Request>& request) {
   if (!delays.request || cut_off_nodes_.contains(request->node)) return;
   if (random_.draw_bool(conditions_.request_loss_probability)) return;
   clock_.schedule_timer(clock_.get_time() + *delays.request + draw_delay(), [this, request, delays] {
-    if (!has_quorum_) return;
+    if (!has_quorum_ || clock_.get_time() < start_time_) return;
     TransactionResult result = apply_transaction(request->node, request->transaction);
     if (!delays.reply || cut_off_nodes_.contains(request->node)) return;
     if (random_.draw_bool(conditions_.reply_loss_probability)) return;
@@ -98,7 +98,7 @@ TransactionResult SimulatedStore::apply_transaction(NodeId node, const Transacti
   const bool has_writes = !transaction.puts.empty() || !transaction.deletions.empty();
   const std::optional<StoreImage>& stale_image = stale_images_[node];
   const StoreImage& values = stale_image && !has_writes ? *stale_image : values_;
-  TransactionResult result{.term = term_};
+  TransactionResult result;
   result.is_applied =
       has_writes && std::ranges::all_of(transaction.comparisons, [&](const Comparison& comparison) {
         const auto found = values.find(comparison.key);

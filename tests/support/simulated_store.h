@@ -58,10 +58,11 @@ class SimulatedStore : public KeyValueStore {
   void set_stale_reads(NodeId node, std::optional<StoreImage> image) { stale_images_[node] = std::move(image); }
 
   const StoreImage& get_image() const { return values_; }
-  // An earlier image rolls the store back, and an empty one wipes it. Either restarts the members, in a new term.
-  void restore_image(StoreImage image) {
+  // An earlier image rolls the store back, and an empty one wipes it. The store answers again after `downtime`, which
+  // the coordinators make at least kStoreLeaseTime.
+  void restore_image(StoreImage image, Duration downtime = 0s) {
     values_ = std::move(image);
-    ++term_;
+    start_time_ = clock_.get_time() + downtime;
   }
 
  private:
@@ -83,7 +84,7 @@ class SimulatedStore : public KeyValueStore {
   std::set<NodeId> cut_off_nodes_;
   std::map<NodeId, std::optional<StoreImage>> stale_images_;
   StoreImage values_;
-  uint64_t term_ = 1;
+  TimePoint start_time_;
 };
 
 }  // namespace wintrail

@@ -1,0 +1,135 @@
+#include "coordination/store_lease.h"
+
+#include <algorithm>
+
+#include "common/encoding.h"
+
+namespace wintrail {
+namespace {
+
+// Leaves 2.4 s of kStoreLeaseTime for an election, even to a holder that has to take over the writing.
+constexpr Duration kHeartbeatInterval = 300ms;
+constexpr Duration kStoreTimeout = 1s;
+constexpr Duration kAcquisitionTimeout = 4 * kHeartbeatInterval;
+constexpr Duration kAcquisitionPollInterval = 50ms;
+
+}  // namespace
+
+StoreLease::StoreLease(Runtime& runtime, KeyValueStore& store)
+    : runtime_(runtime), store_(store), acquisition_lock_(runtime, 1), changed_(runtime) {}
+
+std::optional<StoreIncarnation> StoreLease::get_incarnation() const {
+  return heartbeat_ ? std::optional(heartbeat_->incarnation) : std::nullopt;
+}
+
+bool StoreLease::is_written_by_coordinator() const {
+  return heartbeat_ && heartbeat_->writer == HeartbeatWriter::kCoordinator;
+}
+
+void StoreLease::record_read(TimePoint send_time, const std::vector<KeyValue>& values) {
+  // An unreadable value counts as no heartbeat, and is replaced like one.
+  const auto decoded =
+      capture_failure([&] { return values.empty() ? Heartbeat{} : decode_value<Heartbeat>(values[0].value); });
+  const Heartbeat heartbeat = decoded ? *decoded : Heartbeat{};
+  const TimePoint now = runtime_.get_time();
+  if (heartbeat.incarnation != get_incarnation()) {
+    // Reads overlap, and the incarnation must never move back.
+    if (send_time < incarnation_time_) return;
+    incarnation_time_ = sequence_time_ = now;
+    expiry_time_ = {};
+    changed_.notify_all();
+  } else if (heartbeat.sequence > heartbeat_->sequence) {
+    if (is_held()) expiry_time_ = std::max(expiry_time_, read_time_ + kStoreLeaseTime);
+    sequence_time_ = now;
+  } else if (heartbeat.sequence < heartbeat_->sequence) {
+    if (send_time < sequence_time_) return;
+    expiry_time_ = {};
+    sequence_time_ = now;
+  }
+  heartbeat_ = heartbeat;
+  stored_value_ = values.empty() ? std::nullopt : std::optional(values[0].value);
+  read_time_ = send_time;
+}
+
+Task<bool> StoreLease::prove_incarnation(StoreIncarnation incarnation) {
+  const TimePoint call_time = runtime_.get_time();
+  const auto is_proven = [&] { return get_incarnation() == incarnation && call_time < expiry_time_; };
+  if (is_proven()) co_return true;
+  const auto lock = co_await acquisition_lock_.acquire_permit();
+  // The callers that waited behind a failed attempt do not each repeat it.
+  if (!is_proven() && runtime_.get_time() - call_time < kAcquisitionPollInterval && co_await read_heartbeat() &&
+      get_incarnation() == incarnation) {
+    co_await acquire_lease();
+  }
+  co_return is_proven();
+}
+
+Task<> StoreLease::maintain_heartbeat(HeartbeatWriter writer, bool starts_incarnation) {
+  for (;; co_await sleep_for(runtime_, kHeartbeatInterval)) {
+    if (!co_await read_heartbeat()) continue;
+    if (writer == HeartbeatWriter::kNode && is_written_by_coordinator()) co_return;
+    if (is_held()) {
+      // The holders that see another one writing only read. A challenge makes the swap fail, so it is repeated.
+      while (is_held() && runtime_.get_time() - sequence_time_ >= kHeartbeatInterval) {
+        Heartbeat next = *heartbeat_;
+        ++next.sequence;
+        if (!co_await swap_heartbeat(next)) co_await sleep_for(runtime_, 10ms);
+      }
+    } else if (starts_incarnation || heartbeat_->incarnation == StoreIncarnation(0) || heartbeat_->writer != writer ||
+               read_time_ - sequence_time_ >= kStoreLeaseTime) {
+      starts_incarnation = false;
+      co_await start_incarnation(writer);
+    } else {
+      co_await prove_incarnation(heartbeat_->incarnation);
+    }
+  }
+}
+
+Task<bool> StoreLease::read_heartbeat() {
+  const TimePoint send_time = runtime_.get_time();
+  const auto result = co_await store_.execute_transaction({.reads = {{kHeartbeatKey}}}, kStoreTimeout);
+  if (result) record_read(send_time, result->reads.at(0));
+  co_return static_cast<bool>(result);
+}
+
+Task<bool> StoreLease::swap_heartbeat(Heartbeat heartbeat) {
+  const TimePoint send_time = runtime_.get_time();
+  const std::vector<KeyValue> puts = {{kHeartbeatKey, encode_value(heartbeat)}};
+  const auto result = co_await store_.execute_transaction(
+      {.comparisons = {{kHeartbeatKey, stored_value_}}, .puts = puts, .reads = {{kHeartbeatKey}}}, kStoreTimeout);
+  if (!result) co_return false;
+  record_read(send_time, result->is_applied ? puts : result->reads.at(0));
+  co_return stored_value_ == puts[0].value;
+}
+
+// A holder that advances the heartbeat past the challenge held the lease after the challenge was sent.
+Task<> StoreLease::acquire_lease() {
+  const TimePoint start_time = runtime_.get_time();
+  const StoreIncarnation incarnation = heartbeat_->incarnation;
+  const auto may_continue = [&] {
+    return get_incarnation() == incarnation && runtime_.get_time() < start_time + kAcquisitionTimeout;
+  };
+  Heartbeat challenged;
+  do {
+    if (incarnation == StoreIncarnation(0) || !may_continue()) co_return;
+    if (challenged.challenge != 0) co_await sleep_for(runtime_, 10ms);
+    challenged = *heartbeat_;
+    challenged.challenge = runtime_.draw_random();
+  } while (!co_await swap_heartbeat(challenged));
+  while (may_continue() && heartbeat_->sequence <= challenged.sequence) {
+    co_await sleep_for(runtime_, kAcquisitionPollInterval);
+    co_await read_heartbeat();
+  }
+  if (get_incarnation() == challenged.incarnation && heartbeat_->sequence > challenged.sequence) {
+    expiry_time_ = std::max(expiry_time_, start_time + kStoreLeaseTime);
+  }
+}
+
+Task<> StoreLease::start_incarnation(HeartbeatWriter writer) {
+  const TimePoint send_time = runtime_.get_time();
+  if (co_await swap_heartbeat({.incarnation = StoreIncarnation(runtime_.draw_random() | 1), .writer = writer})) {
+    expiry_time_ = send_time + kStoreLeaseTime;
+  }
+}
+
+}  // namespace wintrail

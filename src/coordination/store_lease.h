@@ -1,0 +1,81 @@
+// Proves that the store has not been rolled back. See docs/replication.md.
+//
+// The store holds a heartbeat: a random incarnation id, and a sequence number that only a holder of the lease advances.
+// The store can lose a committed write only through a member that starts without a quorum to check its disk, and such a
+// member first waits for kStoreLeaseTime. So every lease expires before a rollback becomes visible, and because leases
+// exist only in memory, that incarnation can never be held again.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "coordination/key_value_store.h"
+#include "io/async.h"
+
+namespace wintrail {
+
+// Identifies a period in which the store lost no committed write. 0 stands for a store without a heartbeat.
+using StoreIncarnation = StrongInteger<struct StoreIncarnationTag, uint64_t>;
+
+// Longer than an election, so that the loss of one member keeps the incarnation. It delays every cold start.
+inline constexpr Duration kStoreLeaseTime = 3s;
+inline constexpr const char* kHeartbeatKey = "heartbeat";
+
+enum class HeartbeatWriter : uint8_t {
+  kCoordinator,
+  // Writes only where no coordinator does, such as in an etcd that the user runs.
+  kNode,
+};
+
+class StoreLease {
+ public:
+  StoreLease(Runtime& runtime, KeyValueStore& store);
+
+  // The incarnation that the store last showed, which is no proof that it continues. Empty before the first read.
+  std::optional<StoreIncarnation> get_incarnation() const;
+  // Notified when get_incarnation changes.
+  Signal& get_change_signal() { return changed_; }
+  bool is_written_by_coordinator() const;
+
+  // Takes the result of a read of kHeartbeatKey that was sent at `send_time`. Regular reads renew a held lease.
+  void record_read(TimePoint send_time, const std::vector<KeyValue>& values);
+  // Yields true if the store has lost no write between the start of `incarnation` and the call.
+  Task<bool> prove_incarnation(StoreIncarnation incarnation);
+  // Advances the heartbeat, and starts an incarnation when nobody holds the lease. With `starts_incarnation`, it does
+  // not first wait for another holder. Returns only for kNode, once a coordinator writes the heartbeat.
+  Task<> maintain_heartbeat(HeartbeatWriter writer, bool starts_incarnation);
+
+ private:
+  struct Heartbeat {
+    uint32_t format_version = 1;
+    StoreIncarnation incarnation;
+    uint64_t sequence = 0;
+    // Random. A write that compares it was sent after it was drawn, and so is not a delayed copy of an old write.
+    uint64_t challenge = 0;
+    HeartbeatWriter writer = HeartbeatWriter::kNode;
+  };
+
+  bool is_held() const { return runtime_.get_time() < expiry_time_; }
+  Task<bool> read_heartbeat();
+  // Replaces the value that was last read. Yields false if it has changed, or on an error.
+  Task<bool> swap_heartbeat(Heartbeat heartbeat);
+  Task<> acquire_lease();
+  Task<> start_incarnation(HeartbeatWriter writer);
+
+  Runtime& runtime_;
+  KeyValueStore& store_;
+  std::optional<Heartbeat> heartbeat_;
+  std::optional<std::string> stored_value_;
+  // When the latest read that showed the sequence number was sent. The next number was committed after this time.
+  TimePoint read_time_;
+  // When the incarnation, and the sequence number, were first seen.
+  TimePoint incarnation_time_;
+  TimePoint sequence_time_;
+  TimePoint expiry_time_;
+  Semaphore acquisition_lock_;
+  Signal changed_;
+};
+
+}  // namespace wintrail

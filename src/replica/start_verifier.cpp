@@ -1,0 +1,207 @@
+#include "replica/start_verifier.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "replica/restore_log.h"
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kPeerTimeout = 1s;
+constexpr Duration kCheckpointTimeout = 5s;
+
+Task<std::pair<NodeId, Result<ReplicaStatus>>> read_peer_status(Network& network, NodeId peer, ShardId shard) {
+  co_return std::pair(peer, co_await call_node(network, peer, ReplicaStatusRequest{shard}, {.timeout = kPeerTimeout}));
+}
+
+}  // namespace
+
+StartVerifier::StartVerifier(NodeContext& context, ShardLog& log, LogFollower& follower)
+    : context_(context),
+      log_(log),
+      follower_(follower),
+      store_(context.store, log.get_shard()),
+      run_id_(context.runtime.draw_random() | 1) {}
+
+void StartVerifier::start_verifying() {
+  tasks_.spawn_task(run_verification());
+  tasks_.spawn_task(maintain_store_evidence());
+}
+
+Task<> StartVerifier::run_verification() {
+  while (true) {
+    if (!log_.is_current()) co_await verify_log();
+    if (log_.is_current()) {
+      co_await context_.tick.wait_for_notification(kNoDeadline);
+    } else {
+      co_await sleep_for(context_.runtime, kRetryDelay);
+    }
+  }
+}
+
+// The replica may have forgotten entries that it confirmed. Each of those is known to another replica, but which one is
+// unknown, so all must answer. The store has them too, but only if it has not been rolled back.
+Task<> StartVerifier::verify_log() {
+  if (log_.get_phase() == ReplicaPhase::kAwaitingCheckpoint) {
+    if (!context_.directory.has_quorum() || !co_await rebuild_log()) co_return;
+  }
+  // Peers come first: if the store was rolled back, theirs is the acknowledged history.
+  const ReplicaSet peers = list_possible_confirmers();
+  PeerSurvey survey = co_await survey_peers(peers);
+  const bool has_store_matched = context_.directory.has_quorum() && co_await follower_.sync_with_store();
+  // The store can close a distance that the peer's recent entries do not span.
+  if (survey.conflict && has_store_matched) survey = co_await survey_peers(peers);
+
+  const bool is_peer_ahead = survey.conflict && survey.conflict->code == ErrorCode::kReplicaBehind;
+  // With two disks known to have lost entries, only the store can still have them.
+  const bool needs_store = survey.incomplete_count + (log_.is_incomplete() ? 1 : 0) > 1;
+  const bool has_peer_evidence = survey.silent_nodes.empty() && !survey.conflict && survey.log_count > 0 &&
+                                 (has_store_matched || !needs_store) && peers == list_possible_confirmers();
+  const bool has_evidence = has_peer_evidence || (has_store_matched && !is_peer_ahead && co_await find_store_evidence());
+
+  awaited_nodes_.clear();
+  problem_.clear();
+  if (log_.get_phase() == ReplicaPhase::kAwaitingCheckpoint) co_return;
+  if (has_evidence) {
+    log_.mark_current();
+  } else if (!survey.silent_nodes.empty()) {
+    awaited_nodes_ = std::move(survey.silent_nodes);
+    problem_ = fmt::format("shard {} cannot rule out that this disk and the store were rolled back: {}", log_.get_shard(),
+                           describe_missing_nodes(*context_.directory.get_map(), awaited_nodes_));
+  } else if (survey.conflict) {
+    problem_ = survey.conflict->message;
+  }
+}
+
+ReplicaSet StartVerifier::list_possible_confirmers() const {
+  ReplicaSet nodes = list_logged_nodes(log_.get_state());
+  std::erase(nodes, context_.node);
+  return nodes;
+}
+
+Task<StartVerifier::PeerSurvey> StartVerifier::survey_peers(ReplicaSet peers) {
+  PeerSurvey survey;
+  TaskGroup<Ok> calls(context_.runtime);
+  for (const NodeId peer : peers) calls.spawn_task(survey_peer(peer, survey));
+  while (co_await calls.wait_for_result()) {
+  }
+  std::ranges::sort(survey.silent_nodes);
+  co_return survey;
+}
+
+Task<Ok> StartVerifier::survey_peer(NodeId peer, PeerSurvey& survey) {
+  const auto reply = co_await follower_.sync_with_peer(peer);
+  const ErrorCode code = reply ? ErrorCode::kInternal : reply.get_error().code;
+  bool is_incomplete = false;
+  if (reply) {
+    // An old disk has also forgotten its promise to restore-log.
+    log_.fence_epoch(reply->fenced_epoch);
+    survey.log_count += reply->epoch == Epoch(0) ? 0 : 1;
+    is_incomplete = reply->epoch == Epoch(0) || reply->is_incomplete;
+  } else if (code == ErrorCode::kNotReplica) {
+    is_incomplete = true;
+  } else if (code == ErrorCode::kReplicaLost) {
+    ++survey.log_count;
+  } else if (code == ErrorCode::kReplicaBehind || code == ErrorCode::kLogDiverged) {
+    if (!survey.conflict || code == ErrorCode::kReplicaBehind) survey.conflict = reply.get_error();
+  } else {
+    survey.silent_nodes.push_back(peer);
+  }
+  survey.incomplete_count += is_incomplete && contains_node(get_voters(log_.get_state()), peer) ? 1 : 0;
+  co_return Ok{};
+}
+
+Task<bool> StartVerifier::find_store_evidence() {
+  const auto evidence = co_await store_.read_evidence();
+  if (!evidence || !co_await follower_.sync_with_store()) co_return false;
+  // An epoch that began during this run holds nothing that an earlier run confirmed in it.
+  co_return std::ranges::count(evidence->restored_run_ids, run_id_) > 0 ||
+      co_await context_.directory.get_store_lease().prove_incarnation(evidence->incarnation);
+}
+
+Task<> StartVerifier::maintain_store_evidence() {
+  StoreLease& lease = context_.directory.get_store_lease();
+  StoreIncarnation recorded_incarnation;
+  while (true) {
+    co_await lease.get_change_signal().wait_until(
+        kNoDeadline, [&] { return lease.get_incarnation().value_or(recorded_incarnation) != recorded_incarnation; });
+    const StoreIncarnation incarnation = *lease.get_incarnation();
+    if (incarnation == StoreIncarnation(0) || co_await record_store_evidence(incarnation)) {
+      recorded_incarnation = incarnation;
+    } else {
+      co_await sleep_for(context_.runtime, kRetryDelay);
+    }
+  }
+}
+
+// Every acknowledgement needs one of any two current replicas. What they confirmed before they saw `incarnation` is in
+// their logs, and since then they confirm only entries that the store has shown in it; see ShardLog::is_stored.
+Task<bool> StartVerifier::record_store_evidence(StoreIncarnation incarnation) {
+  const ReplicaSet peers = log_.list_peers();
+  for (const NodeId peer : peers) {
+    if (!log_.check_participation() || !follower_.check_store() || !context_.network.is_responsive(peer)) continue;
+    const auto reply = co_await follower_.sync_with_peer(peer);
+    if (!reply || !reply->is_current || reply->store_incarnation != incarnation) continue;
+    co_return co_await follower_.sync_with_store() && log_.is_current() && peers == list_possible_confirmers() &&
+        co_await store_.record_evidence(incarnation);
+  }
+  co_return false;
+}
+
+Task<Status> StartVerifier::rebuild_log() {
+  const ShardId shard = log_.get_shard();
+  const ShardPlacement placement = context_.get_placement(shard);
+  TaskGroup<std::pair<NodeId, Result<ReplicaStatus>>> calls(context_.runtime);
+  for (const ReplicaSet& nodes : {placement.replicas, placement.retiring_replicas}) {
+    for (const NodeId node : nodes) {
+      if (node != context_.node) calls.spawn_task(read_peer_status(context_.network, node, shard));
+    }
+  }
+  std::vector<std::pair<NodeId, ReplicaStatus>> peers;
+  while (auto reply = co_await calls.wait_for_result()) {
+    if (reply->second && reply->second->epoch != Epoch(0)) peers.emplace_back(reply->first, std::move(*reply->second));
+  }
+  std::ranges::sort(peers, std::greater(), [](const auto& peer) {
+    return std::tuple(peer.second.epoch, peer.second.log_position, ~peer.second.pending_byte_count, peer.first);
+  });
+  for (const auto& [node, status] : peers) {
+    auto checkpoint =
+        co_await call_node(context_.network, node, ReadCheckpointRequest{shard}, {.timeout = kCheckpointTimeout});
+    if (checkpoint && co_await install_checkpoint(std::move(*checkpoint))) co_return Ok{};
+  }
+  // Until it is first trimmed, the store alone holds the whole log.
+  const auto replicas = co_await store_.read_genesis_replicas();
+  if (!replicas) co_return replicas.get_error();
+  if (!*replicas) co_return follower_.record_store_mismatch("it is missing");
+  const ChainPoint genesis = make_genesis_point(context_.directory.get_map()->cluster_id, shard);
+  co_return co_await install_checkpoint({Epoch(1), {.head = genesis, .replicas = **replicas}});
+}
+
+Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {
+  auto chain = capture_failure([&] { return LogChain(checkpoint); });
+  if (!chain) co_return chain.get_error();
+  const ChainPoint head = checkpoint.state.head;
+  const auto slice = co_await store_.read_entries_after(head.position);
+  if (!slice) co_return slice.get_error();
+  if (!slice->head || slice->head->epoch != checkpoint.epoch ||
+      checkpoint.epoch < std::max(log_.get_epoch(), log_.get_fenced_epoch()) ||
+      slice->relate_point(head) != ChainRelation::kContained) {
+    co_return make_error(ErrorCode::kConflict, "the store does not vouch for position {} of epoch {} of shard {}",
+                         head.position, checkpoint.epoch, log_.get_shard());
+  }
+  if (slice->head->point.position > Position(0)) {
+    ++context_.statistics.rebuild_count;
+    spdlog::warn("shard {}: rebuilding from position {}, with {} parts", log_.get_shard(), head.position,
+                 checkpoint.state.parts.size());
+  }
+  // Entries may have arrived from peers meanwhile. They may have been confirmed, so the log must never move back.
+  const bool is_known = log_.get_epoch() == checkpoint.epoch && log_.get_position() >= head.position;
+  if (!is_known) log_.replace_chain(std::move(*chain));
+  log_.finish_checkpoint();
+  co_return Ok{};
+}
+
+}  // namespace wintrail

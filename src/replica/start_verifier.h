@@ -1,0 +1,57 @@
+// Decides when a replica that has started, or has lost its log, is current, and keeps the store's evidence for the next
+// start. Any one disk may be old, and the store may have been rolled back with it. See docs/replication.md.
+#pragma once
+
+#include <string>
+
+#include "replica/log_follower.h"
+
+namespace wintrail {
+
+class StartVerifier {
+ public:
+  StartVerifier(NodeContext& context, ShardLog& log, LogFollower& follower);
+
+  // The log must be open.
+  void start_verifying();
+
+  // Random for each start. restore-log records it in the store, as evidence for this run of the replica alone.
+  uint64_t get_run_id() const { return run_id_; }
+  // The nodes without whose answer the replica cannot become current. Empty if it is current.
+  const ReplicaSet& get_awaited_nodes() const { return awaited_nodes_; }
+  // Why the last attempt to become current failed, if that needs attention.
+  const std::string& get_problem() const { return problem_; }
+
+ private:
+  // What the other replicas' logs hold.
+  struct PeerSurvey {
+    ReplicaSet silent_nodes;
+    // A peer has entries that this log cannot follow: kReplicaBehind or kLogDiverged.
+    std::optional<Error> conflict;
+    size_t log_count = 0;
+    // Voters whose disk was found empty or damaged.
+    size_t incomplete_count = 0;
+  };
+
+  Task<> run_verification();
+  Task<> verify_log();
+  ReplicaSet list_possible_confirmers() const;
+  Task<PeerSurvey> survey_peers(ReplicaSet peers);
+  Task<Ok> survey_peer(NodeId peer, PeerSurvey& survey);
+  Task<bool> find_store_evidence();
+  Task<> maintain_store_evidence();
+  Task<bool> record_store_evidence(StoreIncarnation incarnation);
+  Task<Status> rebuild_log();
+  Task<Status> install_checkpoint(Checkpoint checkpoint);
+
+  NodeContext& context_;
+  ShardLog& log_;
+  LogFollower& follower_;
+  LogStore store_;
+  uint64_t run_id_;
+  ReplicaSet awaited_nodes_;
+  std::string problem_;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail
