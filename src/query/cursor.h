@@ -13,6 +13,8 @@ struct PageCursor {
   LineKey after;
   TimeRange time_range;
   bool is_forward = false;
+  // Of after.shard when the page was read, so that the cursor is refused if restore-log has renumbered after.block.
+  Position position;
 };
 
 std::string encode_cursor(const PageCursor& cursor);

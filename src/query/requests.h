@@ -102,6 +102,7 @@ struct TailCursor {
     BlockNumber first_block;
     // The last block at `position`.
     BlockNumber last_block;
+    std::optional<ChainHash> unconfirmed_hash;  // See Snapshot.
   };
 
   std::vector<Shard> shards;

@@ -17,10 +17,11 @@ constexpr BlockNumber kMaxBlock{std::numeric_limits<uint64_t>::max()};
 }  // namespace
 
 void PartSet::on_entry_applied(const LogEntry& entry) {
-  if (entry.type != EntryType::kChangeReplicas) erase_missing_parts(entry.part.blocks);
+  const bool has_part = entry.type == EntryType::kCreatePart || entry.type == EntryType::kMergeParts;
+  if (has_part || entry.type == EntryType::kDropRange) erase_missing_parts(entry.part.blocks);
   if (entry.type == EntryType::kDropRange) {
     cleanups_.push_back({log_.get_position(), {BlockNumber(0), entry.part.blocks.last}});
-  } else if (entry.type != EntryType::kChangeReplicas && !promote_unlogged_part(entry.part)) {
+  } else if (has_part && !promote_unlogged_part(entry.part)) {
     missing_.emplace(entry.part.blocks.first, MissingPart{entry.part, context_.get_time() + kPushGraceTime});
   }
   record_change();

@@ -3,7 +3,7 @@
 // A held part is either logged (the log names it, now or before a merge covered it) or unlogged (staged, or of unknown
 // origin). Logged parts never overlap partially: they are disjoint or nested.
 //
-// A file is deleted only for one of these reasons, and only on the strength of settled entries:
+// A file is deleted only for one of these reasons, and only for entries up to ShardLog::get_gc_position:
 // - a held logged part covers it, or the log dropped its blocks;
 // - it is unlogged and can no longer be committed, and no target part is missing. The log has then passed its last
 //   position, or dropped some of its blocks.

@@ -109,7 +109,9 @@ Result<std::vector<EncodedEntry>> ReplicaHost::list_log_entries(ShardId shard) c
   const auto replica = find_replica(shard);
   if (!replica) return replica.get_error();
   const auto& entries = (*replica)->get_core().log.get_chain().get_recent_entries();
-  return std::vector<EncodedEntry>(entries.begin(), entries.end());
+  const auto start = std::find_if(entries.rbegin(), entries.rend(),
+                                  [](const EncodedEntry& encoded) { return encoded.entry.epoch_start.has_value(); });
+  return std::vector<EncodedEntry>(start == entries.rend() ? entries.begin() : start.base() - 1, entries.end());
 }
 
 const ReplicaStatistics& ReplicaHost::get_statistics() const { return context_->statistics; }

@@ -42,7 +42,7 @@ class ReplicaHost {
 
   std::vector<ShardId> list_shards() const;
   Result<ReplicaStatus> get_replica_status(ShardId shard, StatusDetail detail) const;
-  // The entries that the local log still holds, in order.
+  // The entries of the current epoch that the local log still holds. Their positions are consecutive.
   Result<std::vector<EncodedEntry>> list_log_entries(ShardId shard) const;
   const ReplicaStatistics& get_statistics() const;
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/time.h"
-#include "replication/logged_part.h"
+#include "replication/log_entry.h"
 
 namespace wintrail {
 
@@ -30,6 +30,18 @@ struct Snapshot {
   BlockRange blocks;
   // In block order. They cover `blocks` exactly.
   std::vector<VisiblePart> parts;
+  // The chain hash at `position`, unless two current replicas are known to have fsynced that entry. Until then a
+  // rollback of the store can give the position to another entry.
+  std::optional<ChainHash> unconfirmed_hash;
+};
+
+// The values are part of the wire format.
+enum class ReadPurpose : uint8_t {
+  kQuery,
+  // Waits briefly for the position to be confirmed, so that the cursor outlives the replica's recent entries.
+  kTail,
+  // Only the position is used, as a hint.
+  kNotification,
 };
 
 struct ReadRequirement {
@@ -38,6 +50,9 @@ struct ReadRequirement {
   bool allows_stale = false;
   // How long to wait for the replica to catch up before refusing.
   Duration timeout = 1s;
+  // Snapshot::unconfirmed_hash of the snapshot that min_position is from.
+  std::optional<ChainHash> min_position_hash;
+  ReadPurpose purpose = ReadPurpose::kQuery;
 };
 
 }  // namespace wintrail

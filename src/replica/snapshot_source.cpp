@@ -7,6 +7,7 @@ namespace {
 constexpr Duration kProbeHedgeDelay = 10ms;
 // A probe gets this long even if the read would not wait for missing parts at all.
 constexpr Duration kMinProbeTimeout = 1500ms;
+constexpr Duration kTailConfirmationTimeout = 200ms;
 
 // Of two failed probes, the one that tells more about this replica's log counts.
 int get_severity(const Error& error) {
@@ -35,7 +36,16 @@ Task<Result<std::shared_ptr<const Snapshot>>> SnapshotSource::acquire_snapshot(R
     const auto point = find_visible_point();
     return !check_readability() || (point && point->position >= required_position);
   });
-  if (const Status status = check_readability(); !status) co_return status.get_error();
+  // This replica's entry at the requested position may be on a fork, where the client's is the acknowledged one.
+  if (requirement.allows_stale && requirement.purpose != ReadPurpose::kNotification && !requirement.min_position_hash &&
+      required_position > core_.log.get_quorum_durable_position() && required_position <= core_.log.get_position()) {
+    const Status status = co_await wait_for_probe(core_.context.get_time() + kMinProbeTimeout);
+    if (!status) co_return status.get_error();
+  }
+  if (requirement.purpose == ReadPurpose::kTail) co_await confirm_head();
+  for (const Status& status : {check_readability(), check_min_position(requirement)}) {
+    if (!status) co_return status.get_error();
+  }
   auto snapshot = get_snapshot();
   if (!snapshot || ((*snapshot)->position >= required_position && generation == core_.log.get_generation())) {
     co_return snapshot;
@@ -70,6 +80,9 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
     auto snapshot = find_visible_point();
     if (!snapshot) return snapshot.get_error();
     snapshot->parts = core_.parts.find_cover(snapshot->blocks);
+    if (snapshot->position > core_.log.get_quorum_durable_position()) {
+      snapshot->unconfirmed_hash = core_.log.get_chain().find_point(snapshot->position)->hash;
+    }
     snapshot_ = std::make_shared<const Snapshot>(std::move(*snapshot));
     snapshot_revision_ = core_.parts.get_revision();
   }
@@ -77,7 +90,9 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
 }
 
 void SnapshotSource::release_stale_snapshot() {
-  if (snapshot_revision_ != core_.parts.get_revision()) snapshot_.reset();
+  const bool is_confirmed =
+      snapshot_ && snapshot_->unconfirmed_hash && snapshot_->position <= core_.log.get_quorum_durable_position();
+  if (is_confirmed || snapshot_revision_ != core_.parts.get_revision()) snapshot_.reset();
 }
 
 Status SnapshotSource::check_readability() const {
@@ -94,6 +109,39 @@ Status SnapshotSource::check_readability() const {
   // A fence stops the log, but what the log holds stays readable.
   const Status status = log.check_participation();
   return status || status.get_error().code == ErrorCode::kLogDiverged ? Status(Ok{}) : status;
+}
+
+Status SnapshotSource::check_min_position(const ReadRequirement& requirement) const {
+  if (requirement.purpose == ReadPurpose::kNotification) return Ok{};
+  const Position position = requirement.min_position;
+  if (const EpochStart* const restore = find_invalidating_restore(core_.log.get_state(), position)) {
+    return make_error(ErrorCode::kBadRequest,
+                      "position {} of shard {} is invalid since restore-log, which kept those up to {}; repeat the "
+                      "request without its cursor or min_positions",
+                      position, core_.shard, restore->last_valid_position);
+  }
+  if (!requirement.min_position_hash || position > core_.log.get_position() ||
+      core_.log.get_chain().relate_point({position, *requirement.min_position_hash}) == ChainRelation::kContained) {
+    return Ok{};
+  }
+  // Without a probe, this replica may be the one on the fork.
+  return make_error(requirement.allows_stale ? ErrorCode::kLogDiverged : ErrorCode::kBadRequest,
+                    "the cursor names an unconfirmed entry at position {} of shard {}, which the log does not hold; "
+                    "repeat the request without the cursor",
+                    position, core_.shard);
+}
+
+Task<> SnapshotSource::confirm_head() {
+  ShardLog& log = core_.log;
+  const Position position = log.get_position();
+  const TimePoint deadline = core_.context.get_time() + kTailConfirmationTimeout;
+  const NodeId peer = preferred_peer_;
+  co_await core_.changed.wait_until(deadline, [&] { return log.get_durable_position() >= position; });
+  if (log.get_quorum_durable_position() >= position || !contains_node(log.list_peers(), peer)) co_return;
+  const auto reply =
+      co_await call_node(core_.context.network, peer, ConfirmRequest{core_.shard, log.make_request_exchange(peer)},
+                         {.timeout = kTailConfirmationTimeout});
+  if (reply) log.apply_peer_log_state(peer, *reply);
 }
 
 Task<Status> SnapshotSource::wait_for_probe(TimePoint deadline) {
@@ -129,7 +177,7 @@ Task<Status> SnapshotSource::probe_log() {
       if (status.get_error().code != ErrorCode::kReplicaBehind) {
         co_return co_await core_.follower.sync_with_verified_store();
       }
-      // A peer is too far ahead to follow. The store can close the distance, but the peer has the last word.
+      // A peer is too far ahead to follow. The store can close the distance, but only the peer proves freshness.
       status = co_await core_.follower.sync_with_store();
       if (status) status = co_await probe_peers();
     }

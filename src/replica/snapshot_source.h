@@ -21,6 +21,8 @@ class SnapshotSource {
 
  private:
   Status check_readability() const;
+  Status check_min_position(const ReadRequirement& requirement) const;
+  Task<> confirm_head();
   Task<Status> wait_for_probe(TimePoint deadline);
   Task<> run_probes();
   Task<Status> probe_log();

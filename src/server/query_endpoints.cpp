@@ -63,7 +63,7 @@ LineFormat get_line_format(const HttpRequest& request) {
   return get_boolean_parameter(request, "provenance") ? LineFormat::kNativeWithProvenance : LineFormat::kNative;
 }
 
-LogScan make_log_scan(const QueryParameters& parameters, LineFormat format) {
+LogScan make_log_scan(const QueryParameters& parameters, LineFormat format, ReadOptions& options) {
   const std::optional<bool> is_forward = parameters.find_is_forward();
   LogScan scan{.query = parameters.get_query(),
                .is_forward = is_forward.value_or(false),
@@ -77,6 +77,10 @@ LogScan make_log_scan(const QueryParameters& parameters, LineFormat format) {
   PageCursor cursor = decode_page_cursor(*cursor_text);
   if (is_forward && *is_forward != cursor.is_forward) {
     throw_failure(ErrorCode::kBadRequest, "the cursor belongs to a query in the other direction");
+  }
+  if (!options.allows_partial) {
+    Position& min_position = options.min_positions[cursor.after.shard];
+    min_position = std::max(min_position, cursor.position);
   }
   scan.is_forward = cursor.is_forward;
   scan.after = std::move(cursor.after);
@@ -99,7 +103,12 @@ Task<HttpResponse> serve_log_query(QueryGateway& gateway, LogScan scan, ReadOpti
   const Positions positions = body.query->get_coverage().positions;
   body.make_suffix = [&query = *body.query, scan, allows_partial = options.allows_partial](const LineKey& last_key) {
     std::optional<std::string> cursor;
-    if (query.has_more()) cursor = encode_cursor(PageCursor{last_key, scan.time_range, scan.is_forward});
+    if (query.has_more()) {
+      const Positions& read_positions = query.get_coverage().positions;
+      const auto position = read_positions.find(last_key.shard);
+      cursor = encode_cursor(PageCursor{last_key, scan.time_range, scan.is_forward,
+                                        position == read_positions.end() ? Position(0) : position->second});
+    }
     return format_cursor(cursor) + format_statistics(query.get_coverage()) +
            format_coverage(query.get_coverage(), allows_partial);
   };
@@ -120,10 +129,12 @@ Task<HttpResponse> serve_metric_query(QueryGateway& gateway, MetricRequest reque
 
 Task<HttpResponse> serve_query(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
-  const ReadOptions options = parameters.get_read_options();
-  return logql::is_log_query(parameters.get_query())
-             ? serve_log_query(gateway, make_log_scan(parameters, get_line_format(request)), options)
-             : serve_metric_query(gateway, make_metric_request(parameters), options);
+  ReadOptions options = parameters.get_read_options();
+  if (!logql::is_log_query(parameters.get_query())) {
+    return serve_metric_query(gateway, make_metric_request(parameters), std::move(options));
+  }
+  LogScan scan = make_log_scan(parameters, get_line_format(request), options);
+  return serve_log_query(gateway, std::move(scan), std::move(options));
 }
 
 Task<HttpResponse> serve_tail(QueryGateway& gateway, HttpRequest request) {

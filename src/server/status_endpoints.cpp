@@ -44,6 +44,8 @@ json::object describe_entry(const EncodedEntry& encoded) {
     for (const NodeId node : entry.replicas) node_ids.emplace_back(node.value);
   } else if (entry.type == EntryType::kDropRange) {
     description.insert({{"first_block", entry.part.blocks.first.value}, {"last_block", entry.part.blocks.last.value}});
+  } else if (entry.epoch_start) {
+    description["last_valid_position"] = entry.epoch_start->last_valid_position.value;
   } else {
     const json::object part = describe_part(entry.part);
     description.insert(part.begin(), part.end());

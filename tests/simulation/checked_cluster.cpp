@@ -58,7 +58,7 @@ void CheckedCluster::observe_writes(NodeId node, const Transaction& transaction)
   for (const KeyValue& put : transaction.puts) {
     add_to_digest(compute_checksum(put.value));
     if (!put.key.starts_with("log/")) {
-      if (put.key != "map") print_trace("store: node {} sets {} to {}", node, put.key, put.value);
+      if (put.key.starts_with("head/") || put.key == "map_version") print_trace("store: node {} sets {} to {}", node, put.key, put.value);
       continue;
     }
     const ShardId shard(std::stoul(put.key.substr(4)));
@@ -69,6 +69,12 @@ void CheckedCluster::observe_writes(NodeId node, const Transaction& transaction)
                 get_entry_type_name(entry.type), format_part_name(entry.part), fmt::join(entry.replicas, " "));
     count_event(fmt::format("entry {}", get_entry_type_name(entry.type)));
     if (entry_observer_) entry_observer_(node, shard, entry);
+  }
+  // Only restore-log writes both the head and the evidence.
+  if (is_checking_ && transaction.puts.size() > 1 && transaction.puts[1].key.starts_with("evidence/")) {
+    const ShardId shard(std::stoul(transaction.puts[1].key.substr(9)));
+    count_event("restore");
+    for (const std::string& event : checker_.check_restore(shard, get_store_head(shard)->point)) count_event(event);
   }
 }
 
@@ -192,7 +198,8 @@ Task<Status> CheckedCluster::update_map(NodeId node, std::function<void(ClusterM
 }
 
 Task<Status> CheckedCluster::restore_logs(NodeId node, RestoreConsent consent) {
-  print_trace("operator: runs restore-log on node {}", node);
+  print_trace("operator: runs restore-log on node {}, giving up [{}]", node, fmt::join(consent.given_up_nodes, " "));
+  for (const NodeId given_up : consent.given_up_nodes) checker_.record_consent(given_up);
   const Status status = co_await run_on_node<Ok>(node, std::bind_front(restore_every_shard, consent));
   print_trace("operator: restore-log on node {}: {}", node, status ? "done" : status.get_error().message);
   co_return status;
@@ -204,8 +211,6 @@ void CheckedCluster::replace_disk(NodeId node, const DiskImage& image) {
   get_disk(node).restore_image(image);
 }
 
-void CheckedCluster::roll_back_store(const StoreImage& image) { get_store().restore_image(image, kStoreLeaseTime); }
-
 void CheckedCluster::record_repair() { checker_.record_repair(); }
 
 ClusterMap CheckedCluster::get_newest_map() const {
@@ -216,6 +221,13 @@ ClusterMap CheckedCluster::get_newest_map() const {
     if (std::pair(map->epoch, map->version) > std::pair(newest->epoch, newest->version)) newest = map;
   }
   return *newest;
+}
+
+bool CheckedCluster::has_store_evidence(NodeId node, ShardId shard) {
+  const StoreImage& image = get_store().get_image();
+  const auto value = image.find(fmt::format("evidence/{:06}", shard));
+  return value != image.end() && decode_value<StoreEvidence>(value->second).incarnation ==
+                                     find_process(node)->directory->get_store_lease().get_incarnation();
 }
 
 std::optional<StoreHead> CheckedCluster::get_store_head(ShardId shard) {

@@ -55,11 +55,12 @@ class CheckedCluster : public SimulatedCluster {
 
   // Cuts the node's power and replaces its disk. An empty image wipes it.
   void replace_disk(NodeId node, const DiskImage& image = {});
-  void roll_back_store(const StoreImage& image);
   void record_repair();
 
   // The newest map that a running node holds.
   ClusterMap get_newest_map() const;
+  // True if the store holds evidence for the incarnation that `node` last saw.
+  bool has_store_evidence(NodeId node, ShardId shard);
   std::optional<StoreHead> get_store_head(ShardId shard);
   Result<ReplicaStatus> get_replica_status(NodeId node, ShardId shard = {},
                                            StatusDetail detail = StatusDetail::kSummary) const;

@@ -18,6 +18,7 @@ std::optional<std::string> find_replica_divergence(CheckedCluster& cluster, Node
   if (status->state != ReplicaState::kActive || !status->accepts_inserts) return "is not active";
   if (!status->problem.empty()) return status->problem;
   if (status->epoch != head->epoch || status->position != head->point.position) return "is not at the store's head";
+  if (!cluster.has_store_evidence(node, shard)) return "has no evidence in the store";
   if (status->pending_part_count > 0) return "has pending parts";
   if (!have_same_nodes(status->replicas, replicas)) return "has another replica set than the map";
   const auto first_status = cluster.get_replica_status(replicas.front(), shard, StatusDetail::kParts);
@@ -51,7 +52,7 @@ std::optional<std::string> find_garbage(CheckedCluster& cluster,
     }
   }
   const uint64_t retention = cluster.get_options().replica.log_retention_entries;
-  const size_t max_key_count = 2 + map.shards.size() * (2 + retention + retention / 16 + 8);
+  const size_t max_key_count = 3 + map.shards.size() * (3 + retention + retention / 16 + 8);
   const size_t key_count = cluster.get_store().get_image().size();
   if (key_count > max_key_count)
     return fmt::format("the store has {} keys; at most {} expected", key_count, max_key_count);

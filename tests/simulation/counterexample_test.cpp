@@ -19,7 +19,8 @@ TEST_F(Counterexample, ReplicaOnAForkDoesNotMistakeAnEqualPositionForFreshness) 
     has_sent_append |= is_held;
     return TransactionDelays{.request = is_held ? 500ms : 0ms};
   });
-  const auto insert_y = start_insert(cluster->insert_at_writer(kNodeC, cluster->make_piece()));
+  const TestPiece piece_y = cluster->make_piece();
+  const auto insert_y = start_insert(cluster->insert_at_writer(kNodeC, piece_y));
   wait_until([&] { return has_sent_append; });
   isolate_node(kNodeC);
   const TestPiece piece_x = cluster->make_piece();
@@ -29,7 +30,9 @@ TEST_F(Counterexample, ReplicaOnAForkDoesNotMistakeAnEqualPositionForFreshness) 
   heal_faults();
 
   EXPECT_EQ(read_pieces(kNodeC).get_error().code, ErrorCode::kLogDiverged);
-  EXPECT_FALSE(wait_for_insert(insert_y));
+  EXPECT_TRUE(wait_for_insert(insert_y).get_error().is_outcome_unknown);
+  // restore-log deletes no branch, so Y is stored too, exactly once.
+  acknowledged_pieces[{}].insert(piece_y.id);
   EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC)));
   expect_convergence();
 }

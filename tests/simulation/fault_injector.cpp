@@ -57,27 +57,34 @@ FaultInjector::FaultInjector(CheckedCluster& cluster, uint64_t seed)
 
 void FaultInjector::start_round() {
   operator_tasks_.cancel_tasks();
+  verified_incarnation_ = has_formed_ ? find_incarnation() : std::nullopt;
   if (absent_node_) cluster_.start_node(*std::exchange(absent_node_, {}));
   is_round_running_ = true;
-  is_store_lost_ = false;
+  is_store_lost_ = has_given_up_ = false;
   lost_node_ = draw_node();
   loss_ = random_.draw_element({RoundLoss::kNone, RoundLoss::kMachine, RoundLoss::kMachine, RoundLoss::kStoreAndMachine,
-                                RoundLoss::kStoreRollback});
+                                RoundLoss::kStoreRollback, RoundLoss::kRollbackAndMachine, RoundLoss::kRollbackAndMachine});
+  given_up_node_ = may_lose_store() && random_.draw_bool(0.3) ? std::optional(draw_node()) : std::nullopt;
   round_tasks_.spawn_task(save_images());
   round_tasks_.spawn_task(inject_faults(kinds_, random_.draw_element<Duration>({300ms, 1s, 3s})));
-  if (loss_ == RoundLoss::kMachine || loss_ == RoundLoss::kStoreAndMachine) {
-    std::vector<FaultKind> kinds = {{"wipe disk", &FaultInjector::wipe_disk},
-                                    {"restore old disk", &FaultInjector::restore_old_disk},
-                                    {"damage files", &FaultInjector::damage_files},
-                                    {"lose machine", &FaultInjector::lose_machine}};
-    if (random_.draw_bool(0.7)) kinds = {random_.draw_element(kinds)};
-    may_shorten_log_ = std::ranges::any_of(kinds, [](const FaultKind& kind) {
-      return kind.inject == &FaultInjector::restore_old_disk || kind.inject == &FaultInjector::damage_files;
-    });
-    round_tasks_.spawn_task(inject_faults(kinds, 5s));
+  if (may_lose_machine()) {
+    disk_losses_ = {{"wipe disk", &FaultInjector::wipe_disk},
+                    {"restore old disk", &FaultInjector::restore_old_disk},
+                    {"damage files", &FaultInjector::damage_files},
+                    {"damage log", &FaultInjector::damage_log}};
+    // A given-up machine and another that never returns would be two losses.
+    if (given_up_node_.value_or(lost_node_) == lost_node_) {
+      disk_losses_.push_back({"lose machine", &FaultInjector::lose_machine});
+    }
+    if (random_.draw_bool(0.7)) disk_losses_ = {random_.draw_element(disk_losses_)};
   }
-  if (loss_ == RoundLoss::kStoreAndMachine || loss_ == RoundLoss::kStoreRollback) {
-    const char* const name = loss_ == RoundLoss::kStoreRollback ? "roll back store" : "wipe store";
+  if (may_lose_machine() && may_lose_store() && random_.draw_bool(0.5)) {
+    round_tasks_.spawn_task(hide_acknowledged_entries());
+    return;
+  }
+  if (may_lose_machine()) round_tasks_.spawn_task(inject_faults(disk_losses_, 5s));
+  if (may_lose_store()) {
+    const char* const name = loss_ == RoundLoss::kStoreAndMachine ? "wipe store" : "roll back store";
     round_tasks_.spawn_task(inject_faults({{name, &FaultInjector::lose_store}}, 5s));
   }
 }
@@ -184,8 +191,8 @@ void FaultInjector::swap_lagging_node() {
     if (lagging_node != absent_node_) cluster_.start_node(lagging_node);
     if (loss_ == RoundLoss::kNone || random_.draw_bool(0.5)) return;
     cluster_.print_trace("fault: the round's loss follows");
-    if (loss_ != RoundLoss::kStoreRollback) may_shorten_log_ ? restore_old_disk() : wipe_disk();
-    if (loss_ != RoundLoss::kMachine) lose_store();
+    if (may_lose_machine()) (this->*random_.draw_element(disk_losses_).inject)();
+    if (may_lose_store()) lose_store();
   });
 }
 
@@ -200,8 +207,7 @@ void FaultInjector::strike_after_next_append() {
   cluster_.set_entry_observer([this, is_armed = true](NodeId node, ShardId, const LogEntry&) mutable {
     if (!std::exchange(is_armed, false)) return;
     round_tasks_.spawn_task(run_later(random_.draw_skewed_duration(5ms), [this, node] {
-      const bool may_lose_disk = loss_ == RoundLoss::kMachine || loss_ == RoundLoss::kStoreAndMachine;
-      if (may_lose_disk && node == lost_node_ && random_.draw_bool(0.5)) return wipe_disk();
+      if (may_lose_machine() && node == lost_node_ && random_.draw_bool(0.5)) return wipe_disk();
       if (random_.draw_bool(0.5)) return crash_node(node);
       cluster_.pause_node(node);
       undo_later([this, node] { cluster_.resume_node(node); });
@@ -287,74 +293,19 @@ void FaultInjector::move_replica() {
 }
 
 void FaultInjector::run_restore_log() {
-  // Two logs out of three suffice for restore-log. It cannot tell that one of them has silently lost its end.
-  if (loss_ != RoundLoss::kStoreAndMachine || !may_shorten_log_) round_tasks_.spawn_task(attempt_restore());
-}
-
-void FaultInjector::wipe_disk() {
-  cluster_.print_trace("fault: wipes node {}", lost_node_);
-  cluster_.replace_disk(lost_node_);
-  start_node_later(lost_node_);
-}
-
-void FaultInjector::restore_old_disk() {
-  cluster_.print_trace("fault: gives node {} an old disk", lost_node_);
-  const std::vector<DiskImage>& images = disk_images_[lost_node_.value];
-  cluster_.replace_disk(lost_node_, random_.draw_bool(0.5) ? images.back() : random_.draw_element(images));
-  start_node_later(lost_node_);
-}
-
-void FaultInjector::damage_files() {
-  // Nothing would repair this disk before the next round, which has a loss of its own.
-  if (lost_node_ == absent_node_) return;
-  MemoryFileSystem& disk = cluster_.get_disk(lost_node_);
-  cluster_.get_checker().record_disk_damage(lost_node_);
-  const double probability = random_.draw_element({0.1, 0.5});
-  bool is_log_damaged = false;
-  for (const std::string& path : disk.list_file_paths()) {
-    if (!random_.draw_bool(probability)) continue;
-    cluster_.print_trace("fault: damages {} on node {}", path, lost_node_);
-    is_log_damaged |= path.ends_with("/log");
-    if (random_.draw_bool(0.6)) {
-      disk.flip_bit(path, random_.draw_bits());
-    } else {
-      disk.truncate_file(path, random_.draw_integer(0, disk.find_contents(path)->size()));
-    }
-  }
-  // A replica reads its log only when it starts.
-  if (is_log_damaged || random_.draw_bool(0.3)) crash_node(lost_node_);
-}
-
-void FaultInjector::lose_machine() {
-  if (cluster_.get_nodes().size() > 3) absent_node_ = lost_node_;
-  wipe_disk();
-}
-
-void FaultInjector::lose_store() {
-  // A cluster that never finished forming holds no data, and is bootstrapped again.
-  if (!has_formed_ && loss_ == RoundLoss::kStoreAndMachine) return;
-  if (std::exchange(is_store_lost_, true)) return;
-  const StoreImage& image = random_.draw_bool(0.6) ? store_images_.back() : random_.draw_element(store_images_);
-  cluster_.roll_back_store(loss_ == RoundLoss::kStoreRollback ? image : StoreImage{});
-  for (uint64_t count = random_.draw_index(4); count > 0; --count) undo_later([this] { run_restore_log(); });
-}
-
-Task<> FaultInjector::save_images() {
-  while (true) {
-    has_formed_ = has_formed_ || !find_divergence(cluster_);
-    store_images_.push_back(cluster_.get_store().get_image());
-    // An image of a damaged disk would carry the damage into a round in which nothing excuses it.
-    std::vector<DiskImage>& images = disk_images_[lost_node_.value];
-    if (!cluster_.get_checker().is_damaged(lost_node_)) images.push_back(cluster_.get_disk(lost_node_).take_image());
-    co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 3s));
-  }
+  round_tasks_.spawn_task(attempt_restore());
 }
 
 Task<> FaultInjector::update_map(std::function<void(ClusterMap&)> change) {
   (void)co_await cluster_.update_map(draw_node(), std::move(change));
 }
 
-Task<> FaultInjector::attempt_restore() { (void)co_await cluster_.restore_logs(draw_node()); }
+Task<> FaultInjector::attempt_restore() {
+  RestoreConsent consent;
+  if (given_up_node_) consent.given_up_nodes = {*given_up_node_};
+  has_given_up_ = given_up_node_.has_value();
+  (void)co_await cluster_.restore_logs(draw_node(), consent);
+}
 
 // Does what the manual tells an operator to do, and nothing else.
 Task<> FaultInjector::repair_as_operator() {
@@ -368,8 +319,12 @@ Task<> FaultInjector::repair_as_operator() {
         needs_restore |= status && status->problem.find("restore-log") != std::string::npos;
       }
     }
-    if (needs_restore && is_store_lost_) failure_count += co_await cluster_.restore_logs(draw_node()) ? 0 : 1;
-    // An empty machine in its place tells restore-log that the absent one is gone for good.
+    // While the store has kept its data and its quorum, the loss of a machine must need no command but the move.
+    if (needs_restore && (is_store_lost_ || has_given_up_ || find_incarnation() != verified_incarnation_)) {
+      RestoreConsent consent;
+      if (absent_node_) consent.given_up_nodes = {*absent_node_};
+      failure_count += co_await cluster_.restore_logs(draw_node(), consent) ? 0 : 1;
+    }
     if (absent_node_ && (failure_count > 3 || lacks_target(cluster_.get_newest_map(), *absent_node_))) {
       cluster_.print_trace("operator: starts a new machine as node {}", *absent_node_);
       cluster_.start_node(*std::exchange(absent_node_, {}));

@@ -6,7 +6,7 @@
 
 namespace wintrail {
 
-enum class RoundLoss : uint8_t { kNone, kMachine, kStoreAndMachine, kStoreRollback };
+enum class RoundLoss : uint8_t { kNone, kMachine, kStoreAndMachine, kStoreRollback, kRollbackAndMachine };
 
 class FaultInjector {
  public:
@@ -55,10 +55,18 @@ class FaultInjector {
   void wipe_disk();
   void restore_old_disk();
   void damage_files();
+  void damage_log();
   void lose_machine();
   void lose_store();
+  void replace_store(const StoreImage& image);
+  Task<> hide_acknowledged_entries();
+  bool may_lose_machine() const { return loss_ != RoundLoss::kNone && loss_ != RoundLoss::kStoreRollback; }
+  bool may_lose_store() const { return loss_ != RoundLoss::kNone && loss_ != RoundLoss::kMachine; }
+  std::optional<StoreIncarnation> find_incarnation();
 
   Task<> save_images();
+  // Returns the number of images of the lost node.
+  size_t save_disk_image();
   Task<> update_map(std::function<void(ClusterMap&)> change);
   Task<> attempt_restore();
   Task<> repair_as_operator();
@@ -71,7 +79,13 @@ class FaultInjector {
   RoundLoss loss_ = RoundLoss::kNone;
   NodeId lost_node_;
   std::optional<NodeId> absent_node_;
-  bool may_shorten_log_ = false;
+  // How the lost node loses data in this round.
+  std::vector<FaultKind> disk_losses_;
+  // Chosen in some rounds, whether or not it is lost.
+  std::optional<NodeId> given_up_node_;
+  // Empty unless the round began with evidence for it in the store.
+  std::optional<StoreIncarnation> verified_incarnation_;
+  bool has_given_up_ = false;
   bool has_formed_ = false;
   bool is_store_lost_ = false;
   bool is_round_running_ = false;

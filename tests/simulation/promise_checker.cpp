@@ -16,6 +16,14 @@ uint64_t get_node_bit(NodeId node) { return uint64_t{1} << node.value; }
 
 bool holds_part(const ModelBlock& block, NodeId node) { return (block.part_holders & get_node_bit(node)) != 0; }
 
+// Returns the last block that must still be visible because `block` was acknowledged.
+ModelBlock* find_surviving_block(ModelBlock* block) {
+  while (block != nullptr && (block->successor != nullptr || block->is_given_up)) {
+    block = block->successor != nullptr ? block->successor : block->previous;
+  }
+  return block;
+}
+
 }  // namespace
 
 PromiseChecker::PromiseChecker(SimulatedCluster& cluster)
@@ -160,6 +168,43 @@ void PromiseChecker::check_dropped_blocks(const ModelEntry& added) {
   }
 }
 
+std::vector<std::string> PromiseChecker::check_restore(ShardId shard, ChainPoint head) {
+  check_disks();
+  ShardRecord& record = shards_[shard.value];
+  const ModelEntry* const head_entry = record.model.find_entry(head);
+  ModelBlock* const tip = head_entry != nullptr ? head_entry->last_block : nullptr;
+  std::vector<std::string> events;
+  for (ModelBlock& block : record.model.get_blocks()) {
+    if (is_predecessor(&block, tip)) {
+      block.successor = nullptr;
+      block.is_given_up = false;
+      continue;
+    }
+    for (ModelBlock* kept = tip; kept != nullptr; kept = kept->previous) {
+      if (kept->entry->entry.part.id == block.entry->entry.part.id) block.successor = kept;
+    }
+    block.is_given_up |= !given_up_nodes_.empty() && std::ranges::none_of(cluster_.get_nodes(), [&](NodeId node) {
+      return !given_up_nodes_.contains(node) && holds_part(block, node) &&
+             is_predecessor(&block, find_last_durable_block(node, shard));
+    });
+    if (!block.protected_since) continue;
+    if (block.successor != nullptr) {
+      events.emplace_back("restore appended an acknowledged block");
+      block.successor->protected_since = block.protected_since;
+      // No local log holds the new entry yet. record_repair ends this excuse.
+      for (const NodeId node : cluster_.get_nodes()) block.successor->entry_loss_times[node] = cluster_.get_time();
+      block.successor->part_loss_times = block.part_loss_times;
+    } else if (block.is_given_up) {
+      events.emplace_back("restore gave up an acknowledged block");
+    } else {
+      report_violation("P8: restore-log left out acknowledged block {} of shard {}", block.number, shard);
+    }
+    block.protected_since.reset();
+  }
+  record.last_acknowledged_block = find_surviving_block(record.last_acknowledged_block);
+  return events;
+}
+
 void PromiseChecker::check_refusal(const TestPiece& piece) {
   PieceRecord& record = pieces_[piece.id];
   if (--record.unrefused_attempt_count == 0 && !record.blocks.empty()) {
@@ -173,14 +218,18 @@ void PromiseChecker::check_acknowledgement(const TestPiece& piece, Position posi
   const std::vector<ModelBlock*>& blocks = pieces_[piece.id].blocks;
   for (const ModelEntry* const entry : record.model.list_entries_at(position)) {
     for (auto candidate = blocks.rbegin(); candidate != blocks.rend(); ++candidate) {
-      ModelBlock& block = **candidate;
-      if (!is_predecessor(&block, entry->last_block)) continue;
-      if (const auto missing = find_missing_copies(piece.shard, block, start_time)) {
+      if (!is_predecessor(*candidate, entry->last_block)) continue;
+      // An acknowledgement may reach its client after a restore.
+      if ((*candidate)->is_given_up && (*candidate)->successor == nullptr) return;
+      ModelBlock& block = *find_surviving_block(*candidate);
+      const auto missing = find_missing_copies(piece.shard, block, start_time);
+      if (missing && find_missing_copies(piece.shard, **candidate, start_time)) {
         problem = *missing;
       } else if (is_predecessor(record.last_acknowledged_block, &block) ||
                  is_predecessor(&block, record.last_acknowledged_block)) {
         block.protected_since = std::max(block.protected_since.value_or(start_time), start_time);
         if (is_predecessor(record.last_acknowledged_block, &block)) record.last_acknowledged_block = &block;
+        record.reported_positions.try_emplace({position, std::nullopt}, *candidate);
         return;
       } else {
         problem = fmt::format("block {} is on another fork than the last acknowledged block", block.number);
@@ -191,7 +240,10 @@ void PromiseChecker::check_acknowledgement(const TestPiece& piece, Position posi
 }
 
 ReadExpectation PromiseChecker::make_expectation(ShardId shard, const ReadRequirement& requirement) const {
-  return {requirement, requirement.allows_stale ? nullptr : shards_[shard.value].last_acknowledged_block};
+  const ShardRecord& record = shards_[shard.value];
+  const auto reported = record.reported_positions.find({requirement.min_position, requirement.min_position_hash});
+  return {requirement, requirement.allows_stale ? nullptr : record.last_acknowledged_block,
+          reported == record.reported_positions.end() ? nullptr : reported->second};
 }
 
 bool PromiseChecker::matches_entry(const Snapshot& snapshot, const ModelEntry& entry) const {
@@ -226,11 +278,21 @@ void PromiseChecker::check_snapshot(NodeId node, const Snapshot& snapshot, const
   if (entries.empty()) {
     report_violation("P2/P4: {}, which is not an exact cover of the log there", describe_snapshot());
   } else if (std::ranges::none_of(entries, [&](const ModelEntry* entry) {
-               return is_predecessor(expectation.last_acknowledged_block, entry->last_block);
+               return is_predecessor(expectation.last_acknowledged_block, entry->last_block) ||
+                      is_predecessor(find_surviving_block(expectation.last_acknowledged_block), entry->last_block);
              })) {
     report_violation("P7: block {} was acknowledged before the read, but {}",
                      expectation.last_acknowledged_block->number, describe_snapshot());
+  } else if (std::ranges::none_of(entries, [&](const ModelEntry* entry) {
+               return is_predecessor(expectation.required_block, entry->last_block);
+             })) {
+    report_violation("P4: position {} was reported for another history than the one in which {}",
+                     expectation.requirement.min_position, describe_snapshot());
   } else if (entries.size() == 1 && !is_damaged(node)) {
+    if (expectation.requirement.purpose == ReadPurpose::kTail) {
+      shards_[snapshot.shard.value].reported_positions.try_emplace({snapshot.position, snapshot.unconfirmed_hash},
+                                                                   entries.front()->last_block);
+    }
     for (ModelBlock* block = entries.front()->last_block; block != nullptr; block = block->previous)
       block->showing_nodes |= get_node_bit(node);
   }
@@ -250,6 +312,7 @@ void PromiseChecker::record_disk_loss(NodeId node) {
 
 void PromiseChecker::record_repair() {
   damaged_nodes_.clear();
+  given_up_nodes_.clear();
   for (ShardId shard; shard.value < shards_.size(); shard = shard + 1) {
     for (ModelBlock& block : shards_[shard.value].model.get_blocks()) {
       block.part_loss_times.clear();

@@ -13,7 +13,9 @@ namespace wintrail {
 // What a read must reflect, fixed when it starts.
 struct ReadExpectation {
   ReadRequirement requirement;
-  const ModelBlock* last_acknowledged_block = nullptr;
+  ModelBlock* last_acknowledged_block = nullptr;
+  // The last block that requirement.min_position stood for, when an acknowledgement or a snapshot named it.
+  const ModelBlock* required_block = nullptr;
 };
 
 class PromiseChecker {
@@ -31,6 +33,9 @@ class PromiseChecker {
   void check_disks();
   // P2, P5, P6, P9 and retention, for an entry that the store has just taken. Returns false if it is not new.
   bool check_entry(ShardId shard, const EncodedEntry& entry);
+  // P8, for the log that restore-log has just written. Returns the names of the rare cases that occurred.
+  std::vector<std::string> check_restore(ShardId shard, ChainPoint head);
+  void record_consent(NodeId given_up_node) { given_up_nodes_.insert(given_up_node); }
 
   void record_attempt(const TestPiece& piece) { ++pieces_[piece.id].unrefused_attempt_count; }
   // P5.
@@ -60,7 +65,8 @@ class PromiseChecker {
   };
   struct ShardRecord {
     LogModel model;
-    const ModelBlock* last_acknowledged_block = nullptr;
+    ModelBlock* last_acknowledged_block = nullptr;
+    std::map<std::pair<Position, std::optional<ChainHash>>, const ModelBlock*> reported_positions;
   };
 
   std::vector<PieceId> read_logged_pieces(const LoggedPart& part) const;
@@ -78,6 +84,7 @@ class PromiseChecker {
   std::vector<ShardRecord> shards_;
   std::map<PieceId, PieceRecord> pieces_;
   std::set<NodeId> damaged_nodes_;
+  std::set<NodeId> given_up_nodes_;
   std::optional<std::string> violation_;
 };
 

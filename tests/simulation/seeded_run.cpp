@@ -44,6 +44,7 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
                           .idle_time = random.draw_element<Duration>({1s, 10s}),
                           .max_part_bytes = random.draw_element<uint64_t>({6'000, 1 << 30})};
   replica.reproduces_merges = random.draw_bool(0.3);
+  options.has_coordinators = random.draw_bool(0.8);
   return options;
 }
 
@@ -88,6 +89,7 @@ class SeededRun {
     injector_.start_round();
     generators_.spawn_task(generate_inserts(random_.draw_element<Duration>({100ms, 300ms, 1s})));
     generators_.spawn_task(generate_reads(random_.draw_element<Duration>({50ms, 300ms})));
+    generators_.spawn_task(follow_tail(draw_shard()));
     cluster_.run_for(random_.draw_duration(3s, 20s));
     injector_.stop_round();
     generators_.cancel_tasks();
@@ -172,11 +174,27 @@ class SeededRun {
     (void)co_await cluster_.read_shard(node, shard, requirement, random_.draw_skewed_duration(8s));
   }
 
+  // The cursor lasts across rounds, and is dropped only when it is refused as invalid.
+  Task<> follow_tail(ShardId shard) {
+    ReadRequirement& cursor = tail_cursors_[shard];
+    while (true) {
+      cursor.purpose = ReadPurpose::kTail;
+      const SnapshotResult snapshot = co_await cluster_.read_shard(draw_node(), shard, cursor);
+      if (snapshot) {
+        cursor = {.min_position = (*snapshot)->position, .min_position_hash = (*snapshot)->unconfirmed_hash};
+      } else if (snapshot.get_error().code == ErrorCode::kBadRequest) {
+        cursor = {};
+      }
+      co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 600ms));
+    }
+  }
+
   SeededRandom random_;
   CheckedCluster cluster_;
   FaultInjector injector_;
   std::vector<std::vector<TestPiece>> sent_batches_;
   Positions acknowledged_positions_;
+  std::map<ShardId, ReadRequirement> tail_cursors_;
   TaskScope calls_;
   TaskScope generators_;
 };

@@ -21,7 +21,22 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
     for (uint32_t rank = 0; rank < 3; ++rank) replicas.emplace_back((shard + rank) % options.node_count);
   }
   clock_.run_task(initialize_cluster(store_, initial_map_)).throw_if_error();
+  if (options.has_coordinators) surviving_coordinator_.spawn_task(run_coordinator(0s, /*starts_incarnation=*/false));
   for (const NodeId node : nodes_) start_node(node);
+}
+
+Task<> SimulatedCluster::run_coordinator(Duration start_delay, bool starts_incarnation) {
+  co_await sleep_for(clock_, start_delay);
+  StoreLease lease(clock_, store_);
+  co_await lease.maintain_heartbeat(HeartbeatWriter::kCoordinator, starts_incarnation);
+}
+
+void SimulatedCluster::roll_back_store(const StoreImage& image) {
+  store_.restore_image(image, kStoreLeaseTime);
+  restarting_coordinator_.cancel_tasks();
+  // The nodes may reach the store long before the supervisor does.
+  const Duration delay = kStoreLeaseTime + random_.draw_skewed_duration(5s);
+  if (options_.has_coordinators) restarting_coordinator_.spawn_task(run_coordinator(delay, /*starts_incarnation=*/true));
 }
 
 SimulatedCluster::~SimulatedCluster() {

@@ -24,6 +24,8 @@ struct ClusterOptions {
   // Shard s starts on nodes s, s + 1 and s + 2, modulo node_count.
   uint32_t shard_count = 1;
   ReplicaOptions replica;
+  // Without coordinators, the nodes write the store's heartbeat.
+  bool has_coordinators = true;
 };
 
 // What one run of a node holds in memory.
@@ -75,6 +77,8 @@ class SimulatedCluster {
   // These may be called from anywhere: the node runs nothing more, and `crash` follows as the next event.
   void pause_node(NodeId node);
   void halt_and_crash(NodeId node, std::function<void()> crash);
+  // The store loses every write after `image`, because a coordinator starts on an old disk while another keeps running.
+  void roll_back_store(const StoreImage& image);
   // Both last across restarts.
   void set_work_delays(NodeId node, const WorkDelays& delays);
   void set_wall_clock_offset(NodeId node, Duration offset);
@@ -110,6 +114,7 @@ class SimulatedCluster {
   }
 
   Task<> open_replicas(NodeProcess& process);
+  Task<> run_coordinator(Duration start_delay, bool starts_incarnation);
 
   ClusterOptions options_;
   SeededRandom random_;
@@ -120,6 +125,8 @@ class SimulatedCluster {
   std::vector<NodeId> nodes_;
   std::vector<ReplicaStatistics> ended_statistics_;
   std::vector<std::unique_ptr<Machine>> machines_;
+  TaskScope surviving_coordinator_;
+  TaskScope restarting_coordinator_;
 };
 
 }  // namespace wintrail

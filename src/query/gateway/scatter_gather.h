@@ -37,7 +37,8 @@ class ScatterGather {
   const std::shared_ptr<QueryMemory>& get_memory() const { return memory_; }
   // Of each shard's first reply, except for the statistics.
   const Coverage& get_coverage() const { return coverage_; }
-  const std::map<ShardId, BlockNumber>& get_last_blocks() const { return last_blocks_; }
+  // Where a tail continues after the snapshot of each first reply.
+  const std::map<ShardId, TailCursor::Shard>& get_snapshot_ends() const { return snapshot_ends_; }
 
  private:
   void select_shard(ShardId shard);
@@ -56,7 +57,7 @@ class ScatterGather {
   std::set<ShardId> selected_shards_;
   std::vector<ShardId> new_shards_;
   Coverage coverage_;
-  std::map<ShardId, BlockNumber> last_blocks_;
+  std::map<ShardId, TailCursor::Shard> snapshot_ends_;
 };
 
 }  // namespace wintrail

@@ -43,15 +43,12 @@ Task<Result<TailResult>> TailReader::read_history(TailRequest request) {
                      .dialect = request.dialect};
   ScatterGather shards(context_, client_, get_map_, {.tenant = request.tenant});
   if (const Status status = co_await shards.route_request({.log_scan = scan}); !status) co_return status.get_error();
-  LogReader reader(std::move(shards), scan, context_.options.max_query_memory_bytes / 4);
+  LogReader reader(std::move(shards), scan, context_.options.max_query_memory_bytes / 4, [](ShardQueryRequest& shard_request) { shard_request.requirement.purpose = ReadPurpose::kTail; });
   Result<std::vector<ResultLine>> lines = co_await reader.read_page();
   if (!lines) co_return lines.get_error();
   std::ranges::reverse(*lines);
   TailResult result{.lines = std::move(*lines), .memory = reader.get_shards().get_memory()};
-  for (const auto& [shard, last_block] : reader.get_shards().get_last_blocks()) {
-    const Position position = reader.get_shards().get_coverage().positions.at(shard);
-    result.cursor.shards.push_back({shard, position, last_block + 1, last_block});
-  }
+  for (const auto& [shard, end] : reader.get_shards().get_snapshot_ends()) result.cursor.shards.push_back(end);
   co_return result;
 }
 
@@ -71,6 +68,8 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
   LogReader reader(std::move(shards), scan, context_.options.page_bytes, [&](ShardQueryRequest& shard_request) {
     const TailCursor::Shard shard = find_shard_cursor(cursor, shard_request.shard);
     shard_request.requirement.min_position = shard.position;
+    shard_request.requirement.min_position_hash = shard.unconfirmed_hash;
+    shard_request.requirement.purpose = ReadPurpose::kTail;
     shard_request.log_scan->blocks.first = shard.first_block;
     if (cursor.after) shard_request.log_scan->blocks.last = shard.last_block;
   });
@@ -78,12 +77,9 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
   if (!lines) co_return lines.get_error();
 
   TailResult result{.lines = std::move(*lines), .memory = reader.get_shards().get_memory()};
-  for (const auto& [shard_id, last_block] : reader.get_shards().get_last_blocks()) {
+  for (const auto& [shard_id, end] : reader.get_shards().get_snapshot_ends()) {
     TailCursor::Shard& shard = result.cursor.shards.emplace_back(find_shard_cursor(cursor, shard_id));
-    if (!cursor.after) {
-      shard.position = reader.get_shards().get_coverage().positions.at(shard_id);
-      shard.last_block = last_block;
-    }
+    if (!cursor.after) shard = {shard_id, end.position, shard.first_block, end.last_block, end.unconfirmed_hash};
     if (!reader.has_more()) shard.first_block = shard.last_block + 1;
   }
   if (reader.has_more()) result.cursor.after = result.lines.back().key;

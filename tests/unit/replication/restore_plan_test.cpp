@@ -7,46 +7,106 @@
 namespace wintrail {
 namespace {
 
-// A node without a chain did not answer.
-Result<NodeId> select_chain(const std::vector<LogChain>& logs, bool allows_data_loss = false) {
-  std::map<NodeId, LogChain> chains;
-  for (const LogChain& chain : logs) chains.emplace(NodeId(chains.size()), chain);
-  return select_restored_chain(chains, allows_data_loss);
+using Reports = std::map<NodeId, LogReport>;
+
+// A node without a chain did not answer. Each part has its id as its only batch key.
+Reports make_reports(const std::vector<LogChain>& chains) {
+  Reports reports;
+  for (const LogChain& chain : chains) {
+    LogReport& report = reports[NodeId(reports.size())] = {chain.make_checkpoint()};
+    for (const LoggedPart& part : chain.get_state().parts) {
+      report.held_parts.insert(part.id);
+      report.batch_keys[part.id] = {{.low = static_cast<uint32_t>(part.id.value)}};
+    }
+  }
+  return reports;
 }
+
+RestorePlan make_plan(const std::vector<LogChain>& chains) { return RestorePlan(make_reports(chains)); }
 
 LogChain make_base() { return extend_chain(make_empty_chain(), 5); }
 
+ShardState restore_state(const Reports& reports) {
+  return RestorePlan(reports).make_checkpoint(Epoch(2), /*skips_positions=*/true).state;
+}
+
 TEST(RestorePlan, TakesAnUncontestedExtension) {
-  EXPECT_EQ(*select_chain({make_base(), extend_chain(make_base(), 2), make_base()}), NodeId(1));
-  EXPECT_EQ(*select_chain({make_base(), extend_chain(make_base(), 50, 0, /*kept_entry_count=*/8)}), NodeId(1));
+  EXPECT_EQ(make_plan({make_base(), extend_chain(make_base(), 2), make_base()}).get_source(), NodeId(1));
+  EXPECT_EQ(make_plan({make_base(), extend_chain(make_base(), 50, 0, /*kept_entry_count=*/8)}).get_source(), NodeId(1));
 }
 
 TEST(RestorePlan, PrefersTheForkThatTwoShareToALongerOne) {
   const LogChain shared = extend_chain(make_base(), 1, 1);
-  EXPECT_EQ(*select_chain({extend_chain(make_base(), 9, 2), shared, extend_chain(shared, 1)}), NodeId(2));
+  EXPECT_EQ(make_plan({extend_chain(make_base(), 9, 2), shared, extend_chain(shared, 1)}).get_source(), NodeId(2));
 }
 
 TEST(RestorePlan, IgnoresTheAgreementOfANodeThatIsNoVoter) {
   const LogChain acknowledged = extend_chain(make_base(), 1, 1);
   LogChain fork = extend_chain(make_base(), 1, 2);
-  EXPECT_LT(*select_chain({acknowledged, acknowledged, extend_chain(fork, 1), extend_chain(fork, 1)}), NodeId(2));
+  EXPECT_LT(make_plan({acknowledged, acknowledged, extend_chain(fork, 1), extend_chain(fork, 1)}).get_source(),
+            NodeId(2));
   fork.append_entry(
       encode_entry({fork.get_state().head, 0, EntryType::kChangeReplicas, {}, make_replicas({0, 3, 2}), 2}), 100);
-  EXPECT_LT(*select_chain({acknowledged, acknowledged, fork, fork}), NodeId(2));
+  EXPECT_LT(make_plan({acknowledged, acknowledged, fork, fork}).get_source(), NodeId(2));
+}
+
+TEST(RestorePlan, IgnoresEntriesThatAReplicaTookWhileItWasNotCurrent) {
+  const LogChain fork = extend_chain(make_base(), 1, 2);
+  Reports reports = make_reports({extend_chain(make_base(), 2, 1), fork, fork});
+  reports[NodeId(1)].provenance.last_current_position = Position(5);
+  EXPECT_EQ(RestorePlan(reports).get_source(), NodeId(0));
+}
+
+TEST(RestorePlan, PrefersTheForkWhosePartsStillExist) {
+  LogChain merged = make_base();
+  merged.append_entry(encode_entry(make_entry(merged, EntryType::kMergeParts, make_range(1, 5), 1)), 100);
+  Reports reports = make_reports({merged, LogChain(), extend_chain(make_base(), 1, 2)});
+  reports[NodeId(2)].held_parts.erase(make_base().get_state().parts.back().id);
+  EXPECT_EQ(RestorePlan(reports).get_source(), NodeId(0));
+  EXPECT_EQ(restore_state(reports).blocks, make_range(1, 6));
 }
 
 TEST(RestorePlan, PrefersTheNewestEpoch) {
-  EXPECT_EQ(*select_chain({extend_chain(make_base(), 9), extend_chain(make_empty_chain(2), 5)}), NodeId(1));
+  EXPECT_EQ(make_plan({extend_chain(make_base(), 9), extend_chain(make_empty_chain(2), 5)}).get_source(), NodeId(1));
 }
 
-TEST(RestorePlan, RefusesWhenAnAbsentReplicaMayHoldAcknowledgedEntries) {
-  EXPECT_EQ(select_chain({make_base(), LogChain()}).get_error().code, ErrorCode::kNotEnoughReplicas);
-  EXPECT_EQ(select_chain({extend_chain(make_base(), 1, 1), extend_chain(make_base(), 1, 2)}).get_error().code,
-            ErrorCode::kLogDiverged);
-  EXPECT_EQ(select_chain({make_base(), LogChain(), LogChain()}).get_error().code, ErrorCode::kNotEnoughReplicas);
-  EXPECT_EQ(*select_chain({make_base(), LogChain(), LogChain(), make_base()}), NodeId(0));
-  EXPECT_EQ(*select_chain({make_base()}, /*allows_data_loss=*/true), NodeId(0));
-  EXPECT_FALSE(select_chain({LogChain(), LogChain(), LogChain()}, /*allows_data_loss=*/true));
+TEST(RestorePlan, NeedsEveryReplicaAndAtMostOneIncompleteLog) {
+  EXPECT_EQ(make_plan({make_base(), make_base()}).list_missing_nodes(), make_replicas({2}));
+  EXPECT_EQ(make_plan({make_base(), LogChain()}).list_missing_nodes(), make_replicas({2}));
+  EXPECT_TRUE(make_plan({make_base(), make_base(), LogChain()}).check_log_count());
+  EXPECT_FALSE(make_plan({make_base(), LogChain(), LogChain()}).check_log_count());
+  EXPECT_TRUE(make_plan({make_base(), LogChain(), LogChain(), make_base()}).check_log_count());
+  Reports reports = make_reports({make_base(), make_base(), LogChain()});
+  reports[NodeId(1)].provenance.is_incomplete = true;
+  EXPECT_FALSE(RestorePlan(reports).check_log_count());
+  EXPECT_EQ(make_plan({make_base()}).get_source(), NodeId(0));
+  EXPECT_THROW(make_plan({LogChain(), LogChain(), LogChain()}), Failure);
+}
+
+TEST(RestorePlan, AppendsTheOtherOfTwoForksAndInvalidatesThePositionsOfBoth) {
+  const ShardState state =
+      restore_state(make_reports({extend_chain(make_base(), 1, 1), LogChain(), extend_chain(make_base(), 1, 2)}));
+  EXPECT_EQ(state.blocks, make_range(1, 7));
+  EXPECT_EQ(state.head.position, Position(kPositionsPerEpoch));
+  EXPECT_EQ(find_invalidating_restore(state, Position(5)), nullptr);
+  EXPECT_NE(find_invalidating_restore(state, Position(6)), nullptr);
+  EXPECT_EQ(find_invalidating_restore(state, state.head.position), nullptr);
+}
+
+TEST(RestorePlan, DoesNotAppendABlockThatSharesABatchKey) {
+  const LogChain fork = extend_chain(make_base(), 1, 2);
+  const LogChain kept = extend_chain(make_base(), 2, 1);
+  Reports reports = make_reports({kept, LogChain(), fork});
+  reports[NodeId(2)].batch_keys[fork.get_state().parts.back().id] =
+      reports[NodeId(0)].batch_keys[kept.get_state().parts.back().id];
+  EXPECT_EQ(restore_state(reports).blocks, make_range(1, 7));
+}
+
+TEST(RestorePlan, KeepsOnlySharedPositionsValidWithoutTheThirdReplica) {
+  const LogChain longer = extend_chain(make_base(), 2);
+  EXPECT_EQ(restore_state(make_reports({longer, make_base()})).epoch_starts.at(0).last_valid_position, Position(5));
+  EXPECT_EQ(restore_state(make_reports({longer, make_base(), LogChain()})).epoch_starts.at(0).last_valid_position,
+            Position(7));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <boost/json/parse.hpp>
+#include "common/checksum.h"
 #include "server/positions.h"
 
 namespace wintrail {
@@ -13,6 +14,32 @@ TEST(ResponsesTest, PositionsRoundTripInBothForms) {
   EXPECT_EQ(format_positions(positions), "7:1042,9:18446744073709551615");
   EXPECT_EQ(parse_positions(format_positions(positions)), positions);
   EXPECT_EQ(parse_positions(format_positions_json(positions)), positions);
+}
+
+Positions make_positions(uint32_t shard_count, uint64_t max_position) {
+  Positions positions;
+  for (uint32_t shard = 0; shard < shard_count; ++shard) {
+    const uint64_t hash = compute_checksum(std::to_string(shard));
+    positions[ShardId(shard)] = Position((hash % max_position) + (hash >> 63) * 1'000'000'000'000);
+  }
+  return positions;
+}
+
+TEST(ResponsesTest, PositionsHeaderOf600ShardsFitsAProxyBufferAfterTenYears) {
+  const Positions positions = make_positions(600, 400'000'000);
+  HttpResponse response;
+  add_positions_header(response, positions);
+  const std::string header(response.find_header("Wintrail-Positions").value_or(""));
+  EXPECT_LE(header.size(), kMaxPositionsHeaderBytes);
+  EXPECT_EQ(parse_positions(header), positions);
+  EXPECT_EQ(parse_positions("700:1," + header).size(), 601);
+  EXPECT_THROW(parse_positions(header.substr(0, 100)), Failure);
+}
+
+TEST(ResponsesTest, PositionsThatFitNoHeaderAreCountedInstead) {
+  HttpResponse response;
+  add_positions_header(response, make_positions(5000, 400'000'000));
+  EXPECT_EQ(response.headers, (NameValuePairs{{"Wintrail-Positions-Omitted", "5000"}}));
 }
 
 TEST(ResponsesTest, RepeatedShardKeepsHighestPosition) {

@@ -1,0 +1,119 @@
+// The faults of FaultInjector that destroy data.
+#include "simulation/convergence.h"
+#include "simulation/fault_injector.h"
+
+namespace wintrail {
+
+void FaultInjector::wipe_disk() {
+  cluster_.print_trace("fault: wipes node {}", lost_node_);
+  cluster_.replace_disk(lost_node_);
+  start_node_later(lost_node_);
+}
+
+void FaultInjector::restore_old_disk() {
+  cluster_.print_trace("fault: gives node {} an old disk", lost_node_);
+  const std::vector<DiskImage>& images = disk_images_[lost_node_.value];
+  cluster_.replace_disk(lost_node_, random_.draw_bool(0.5) ? images.back() : random_.draw_element(images));
+  start_node_later(lost_node_);
+}
+
+void FaultInjector::damage_files() {
+  // Nothing would repair this disk before the next round, which has a loss of its own.
+  if (lost_node_ == absent_node_) return;
+  MemoryFileSystem& disk = cluster_.get_disk(lost_node_);
+  cluster_.get_checker().record_disk_damage(lost_node_);
+  const double probability = random_.draw_element({0.1, 0.5});
+  bool is_log_damaged = false;
+  for (const std::string& path : disk.list_file_paths()) {
+    if (!random_.draw_bool(probability)) continue;
+    cluster_.print_trace("fault: damages {} on node {}", path, lost_node_);
+    is_log_damaged |= path.ends_with("/log");
+    if (random_.draw_bool(0.6)) {
+      disk.flip_bit(path, random_.draw_bits());
+    } else {
+      disk.truncate_file(path, random_.draw_integer(0, disk.find_contents(path)->size()));
+    }
+  }
+  // A replica reads its log only when it starts.
+  if (is_log_damaged || random_.draw_bool(0.3)) crash_node(lost_node_);
+}
+
+void FaultInjector::damage_log() {
+  if (lost_node_ == absent_node_) return;
+  cluster_.get_checker().record_disk_damage(lost_node_);
+  MemoryFileSystem& disk = cluster_.get_disk(lost_node_);
+  for (const std::string& path : disk.list_file_paths()) {
+    if (path.ends_with("/log")) disk.flip_bit(path, random_.draw_bits());
+  }
+  crash_node(lost_node_);
+}
+
+void FaultInjector::lose_machine() {
+  if (cluster_.get_nodes().size() > 3) absent_node_ = lost_node_;
+  wipe_disk();
+}
+
+void FaultInjector::lose_store() {
+  replace_store(random_.draw_bool(0.6) ? store_images_.back() : random_.draw_element(store_images_));
+}
+
+void FaultInjector::replace_store(const StoreImage& image) {
+  // A cluster that never finished forming holds no data, and is bootstrapped again.
+  if (!has_formed_ && loss_ == RoundLoss::kStoreAndMachine) return;
+  if (std::exchange(is_store_lost_, true)) return;
+  cluster_.print_trace("fault: the store is lost");
+  cluster_.roll_back_store(loss_ == RoundLoss::kStoreAndMachine ? StoreImage{} : image);
+  for (uint64_t count = random_.draw_index(4); count > 0; --count) undo_later([this] { run_restore_log(); });
+}
+
+// One node lags while two acknowledge. Then one of those and the store lose the same entries, while the other is down.
+Task<> FaultInjector::hide_acknowledged_entries() {
+  co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 2s));
+  ReplicaSet nodes = cluster_.get_newest_map().shards[0].replicas;
+  std::erase(nodes, lost_node_);
+  if (random_.draw_bool(0.5)) std::ranges::reverse(nodes);
+  const NodeId lagging_node = nodes[0];
+  const NodeId hidden_node = nodes[1];
+  if (given_up_node_ && given_up_node_ != lost_node_ && !has_given_up_) given_up_node_ = hidden_node;
+  random_.draw_bool(0.5) ? cluster_.kill_node(lagging_node) : cluster_.pause_node(lagging_node);
+  const StoreImage image = cluster_.get_store().get_image();
+  const size_t image_count = save_disk_image();
+  co_await sleep_for(cluster_.get_clock(), random_.draw_skewed_duration(4s));
+
+  cluster_.print_trace("fault: node {} and the store go back, while node {} is down", lost_node_, hidden_node);
+  cluster_.count_event("fault hide acknowledged entries");
+  disk_images_[lost_node_.value].resize(image_count);
+  random_.draw_bool(0.7) ? cluster_.cut_power(hidden_node) : cluster_.pause_node(hidden_node);
+  (this->*random_.draw_element(disk_losses_).inject)();
+  replace_store(image);
+  for (const NodeId node : {lagging_node, hidden_node}) {
+    if (node != absent_node_) cluster_.start_node(node);
+    cluster_.resume_node(node);
+    co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 15s));
+  }
+}
+
+size_t FaultInjector::save_disk_image() {
+  // An image of a damaged disk would carry the damage into a round in which nothing excuses it.
+  std::vector<DiskImage>& images = disk_images_[lost_node_.value];
+  if (!cluster_.get_checker().is_damaged(lost_node_)) images.push_back(cluster_.get_disk(lost_node_).take_image());
+  return images.size();
+}
+
+std::optional<StoreIncarnation> FaultInjector::find_incarnation() {
+  StoreLease lease(cluster_.get_clock(), cluster_.get_store());
+  const StoreImage& image = cluster_.get_store().get_image();
+  if (image.contains(kHeartbeatKey)) lease.record_read(cluster_.get_time(), {{kHeartbeatKey, image.at(kHeartbeatKey)}});
+  return lease.get_incarnation();
+}
+
+Task<> FaultInjector::save_images() {
+  while (true) {
+    has_formed_ = has_formed_ || !find_divergence(cluster_);
+    store_images_.push_back(cluster_.get_store().get_image());
+    save_disk_image();
+    co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 3s));
+  }
+}
+
+}  // namespace wintrail
