@@ -165,18 +165,20 @@ void register_admin_commands(CLI::App& parent, const SharedConnection& connectio
   add_operation(admin, {"remove-node", {"node"}, "Remove a drained node from the cluster", "The node is removed."});
   add_operation(admin, {"rebalance", {}, "Spread replicas evenly over the nodes", moving});
   CLI::App& restore = add_operation(admin, {"restore-log",
-                        {},
-                        "Rewrite a wiped or rolled-back store from the replicas",
-                        "The store agrees with the replicas."});
-  restore.add_option_function<std::vector<std::string>>(
-      "--give-up",
-      [=](const std::vector<std::string>& names) {
-        for (const std::string& name : names) parameters->emplace_back("give_up", name);
-      },
-      "Continue without this machine or node, and without the lines that only it holds")->type_name("MACHINE");
+                                            {},
+                                            "Rewrite a wiped or rolled-back store from the replicas",
+                                            "The store agrees with the replicas."});
+  restore
+      .add_option_function<std::vector<std::string>>(
+          "--give-up",
+          [=](const std::vector<std::string>& names) {
+            for (const std::string& name : names) parameters->emplace_back("give_up", name);
+          },
+          "Continue without this machine or node, and without the lines that only it holds")
+      ->type_name("MACHINE");
   restore.add_flag_callback(
-          "--allow-data-loss", [=] { parameters->emplace_back("allow_data_loss", "true"); },
-          "Restore a shard from a single replica, which may lack acknowledged lines");
+      "--allow-data-loss", [=] { parameters->emplace_back("allow_data_loss", "true"); },
+      "Restore a shard from a single replica, which may lack acknowledged lines");
   CLI::App& merges = *admin.add_subcommand("merges", "Pause or resume merges")->require_subcommand(1);
   add_operation(merges, {"merges/pause", {}, "Start no more merges", "Merges are paused."});
   add_operation(merges, {"merges/resume", {}, "Start merges again", "Merges are running."});

@@ -120,7 +120,8 @@ Task<Result<std::optional<LogSlice>>> LogStore::append_entry(Epoch epoch, Encode
   });
 }
 
-Task<Status> LogStore::replace_log(std::optional<StoreHead> expected_head, Checkpoint checkpoint, const StoreEvidence& evidence) const {
+Task<Status> LogStore::replace_log(std::optional<StoreHead> expected_head, Checkpoint checkpoint,
+                                   const StoreEvidence& evidence) const {
   const Position head_position = checkpoint.state.head.position;
   const size_t entry_count = std::min(checkpoint.recent_entries.size(), kRestoredEntryCount);
   std::vector<EncodedEntry> entries;
@@ -129,14 +130,17 @@ Task<Status> LogStore::replace_log(std::optional<StoreHead> expected_head, Check
     entries.push_back(decode_entry(std::move(bytes)));
   }
   // Each StartEpoch costs a deletion as well.
-  const auto start_count = std::ranges::count_if(entries, [](const auto& encoded) { return encoded.entry.epoch_start.has_value(); });
+  const auto start_count =
+      std::ranges::count_if(entries, [](const auto& encoded) { return encoded.entry.epoch_start.has_value(); });
   if (entries.size() + start_count > kRestoredEntryCount) {
-    entries.erase(entries.begin(), entries.end() - std::max<ptrdiff_t>(kRestoredEntryCount - start_count, kRestoredEntryCount / 2));
+    entries.erase(entries.begin(),
+                  entries.end() - std::max<ptrdiff_t>(kRestoredEntryCount - start_count, kRestoredEntryCount / 2));
   }
   const Position first_position = entries.empty() ? head_position + 1 : entries.front().point.position;
   Transaction transaction{
       .comparisons = {{make_key("head"), expected_head ? std::optional(format_head(*expected_head)) : std::nullopt}},
-      .puts = {{make_key("head"), format_head({checkpoint.epoch, checkpoint.state.head})}, {make_key("evidence"), encode_value(evidence)}},
+      .puts = {{make_key("head"), format_head({checkpoint.epoch, checkpoint.state.head})},
+               {make_key("evidence"), encode_value(evidence)}},
       .deletions = {{make_entry_key(Position(0)), make_entry_key(first_position)},
                     {make_entry_key(head_position + 1), make_entry_key(kEndPosition)}},
       .reads = {{make_key("head")}}};

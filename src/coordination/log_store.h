@@ -63,7 +63,8 @@ class LogStore {
                                                      Duration max_delay) const;
 
   // Replaces the log with the end of `checkpoint`, unless the head differs from `expected_head`.
-  Task<Status> replace_log(std::optional<StoreHead> expected_head, Checkpoint checkpoint, const StoreEvidence& evidence) const;
+  Task<Status> replace_log(std::optional<StoreHead> expected_head, Checkpoint checkpoint,
+                           const StoreEvidence& evidence) const;
 
  private:
   std::string make_key(std::string_view kind) const;

@@ -113,8 +113,8 @@ Task<Result<bool>> LogFollower::append_entry(LogEntry entry, Duration max_delay)
     status = conflict.get_error();
   } else {
     // A success tells what a read would have.
-    status =
-        apply_store_slice(baseline, conflict->value_or(LogSlice{StoreHead{baseline.head.epoch, encoded.point}, {encoded}}));
+    status = apply_store_slice(baseline,
+                               conflict->value_or(LogSlice{StoreHead{baseline.head.epoch, encoded.point}, {encoded}}));
   }
   const ChainRelation relation = log_.get_chain().relate_point(encoded.point);
   if (relation == ChainRelation::kContained) co_return true;

@@ -268,8 +268,7 @@ void PartSet::remove_unlogged_parts(bool has_matched_store) {
     // An idle shard would never reach the last position, and would keep the expired rows.
     const bool has_expired = unlogged.blocks && unlogged.blocks->first < log_.get_state().blocks.first &&
                              log_.get_gc_position() == log_.get_position();
-    const bool is_past_last_position = unlogged.last_position &&
-                                       log_.get_gc_position() >= *unlogged.last_position &&
+    const bool is_past_last_position = unlogged.last_position && log_.get_gc_position() >= *unlogged.last_position &&
                                        context_.get_time() >= unlogged.stage_time + kMinStageTime;
     if (has_expired || is_past_last_position) {
       discard_unlogged_part(id);

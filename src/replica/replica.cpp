@@ -155,7 +155,8 @@ Task<Status> Replica::open_files() {
 Task<> Replica::finish_rebuilds() {
   while (true) {
     co_await core_.changed.wait_until(kNoDeadline, [this] {
-      return core_.log.get_phase() == ReplicaPhase::kRebuilding && core_.parts.holds_blocks(core_.log.get_state().blocks);
+      return core_.log.get_phase() == ReplicaPhase::kRebuilding &&
+             core_.parts.holds_blocks(core_.log.get_state().blocks);
     });
     if (core_.log.get_position() > Position(0)) spdlog::info("shard {}: rebuild complete", core_.shard);
     core_.log.finish_rebuild();

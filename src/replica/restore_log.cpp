@@ -113,8 +113,8 @@ class ShardRestore {
   }
 
   bool is_waiting_for_missing_node(const RestorePlan& plan) const {
-    const auto current_count = std::ranges::count_if(
-        get_voters(reports_.at(plan.get_source()).checkpoint.state), [this](NodeId node) {
+    const auto current_count =
+        std::ranges::count_if(get_voters(reports_.at(plan.get_source()).checkpoint.state), [this](NodeId node) {
           const auto report = reports_.find(node);
           return report != reports_.end() && report->second.checkpoint.epoch != Epoch(0) &&
                  !report->second.provenance.last_current_position;
@@ -171,9 +171,10 @@ std::string describe_missing_nodes(const ClusterMap& map, const ReplicaSet& node
                                       : fmt::format("node {}", node));
     options.insert(record != nullptr ? "--give-up " + record->machine : "--allow-data-loss");
   }
-  return fmt::format("no answer from {}, which may hold the only copy of acknowledged lines; start it, or if it is "
-                     "permanently lost, run: wintrail admin restore-log {}",
-                     fmt::join(names, " and "), fmt::join(options, " "));
+  return fmt::format(
+      "no answer from {}, which may hold the only copy of acknowledged lines; start it, or if it is "
+      "permanently lost, run: wintrail admin restore-log {}",
+      fmt::join(names, " and "), fmt::join(options, " "));
 }
 
 Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment environment, RestoreConsent consent) {

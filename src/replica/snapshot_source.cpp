@@ -115,7 +115,8 @@ Status SnapshotSource::check_min_position(const ReadRequirement& requirement) co
   if (requirement.purpose == ReadPurpose::kNotification) return Ok{};
   const Position position = requirement.min_position;
   if (const EpochStart* const restore = find_invalidating_restore(core_.log.get_state(), position)) {
-    return make_error(ErrorCode::kBadRequest,
+    // A tail repeats its cursor after any transient error, so its error is final.
+    return make_error(requirement.purpose == ReadPurpose::kTail ? ErrorCode::kBadRequest : ErrorCode::kLogDiverged,
                       "position {} of shard {} is invalid since restore-log, which kept those up to {}; repeat the "
                       "request without its cursor or min_positions",
                       position, core_.shard, restore->last_valid_position);

@@ -60,7 +60,8 @@ Task<> StartVerifier::verify_log() {
   const bool needs_store = survey.incomplete_count + (log_.is_incomplete() ? 1 : 0) > 1;
   const bool has_peer_evidence = survey.silent_nodes.empty() && !survey.conflict && survey.log_count > 0 &&
                                  (has_store_matched || !needs_store) && peers == list_possible_confirmers();
-  const bool has_evidence = has_peer_evidence || (has_store_matched && !is_peer_ahead && co_await find_store_evidence());
+  const bool has_evidence =
+      has_peer_evidence || (has_store_matched && !is_peer_ahead && co_await find_store_evidence());
 
   awaited_nodes_.clear();
   problem_.clear();
@@ -69,8 +70,8 @@ Task<> StartVerifier::verify_log() {
     log_.mark_current();
   } else if (!survey.silent_nodes.empty()) {
     awaited_nodes_ = std::move(survey.silent_nodes);
-    problem_ = fmt::format("shard {} cannot rule out that this disk and the store were rolled back: {}", log_.get_shard(),
-                           describe_missing_nodes(*context_.directory.get_map(), awaited_nodes_));
+    problem_ = fmt::format("shard {} cannot rule out that this disk and the store were rolled back: {}",
+                           log_.get_shard(), describe_missing_nodes(*context_.directory.get_map(), awaited_nodes_));
   } else if (survey.conflict) {
     problem_ = survey.conflict->message;
   }

@@ -80,7 +80,8 @@ Position LogChain::get_oldest_position() const {
 }
 
 std::deque<EncodedEntry>::const_iterator LogChain::find_entry_after(Position position) const {
-  return std::ranges::upper_bound(entries_, position, {}, [](const EncodedEntry& entry) { return entry.point.position; });
+  return std::ranges::upper_bound(entries_, position, {},
+                                  [](const EncodedEntry& entry) { return entry.point.position; });
 }
 
 }  // namespace wintrail

@@ -20,7 +20,13 @@ struct ChainPoint {
 };
 
 // The values are part of the stored format.
-enum class EntryType : uint8_t { kCreatePart = 1, kMergeParts = 2, kDropRange = 3, kChangeReplicas = 4, kStartEpoch = 5 };
+enum class EntryType : uint8_t {
+  kCreatePart = 1,
+  kMergeParts = 2,
+  kDropRange = 3,
+  kChangeReplicas = 4,
+  kStartEpoch = 5
+};
 
 // Returns a name such as "CreatePart".
 std::string_view get_entry_type_name(EntryType type);

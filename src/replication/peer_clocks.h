@@ -19,7 +19,16 @@ struct TimeBounds {
 
 class PeerClocks {
  public:
-  void record_time(NodeId peer, int64_t unix_time_ns, TimePoint now) { readings_[peer] = {unix_time_ns, now}; }
+  // A message that was delayed, as all are by a pause of this process, shows an earlier time. So a peer's clock counts
+  // as set back only once its readings have stayed earlier for kSetBackTime.
+  void record_time(NodeId peer, int64_t unix_time_ns, TimePoint now) {
+    Reading& reading = readings_.try_emplace(peer, Reading{unix_time_ns, now}).first->second;
+    if (unix_time_ns < reading.unix_time_ns + (now - reading.time - kUsualDelay).count()) {
+      reading.first_earlier_time = std::min(reading.first_earlier_time, now);
+      if (now - reading.first_earlier_time < kSetBackTime) return;
+    }
+    reading = {unix_time_ns, now};
+  }
   bool has_reading() const { return !readings_.empty(); }
 
   // With three clocks, both bounds are the median. Without a peer's, both are `own_time_ns`.
@@ -33,9 +42,13 @@ class PeerClocks {
   }
 
  private:
+  static constexpr Duration kUsualDelay = 500ms;
+  static constexpr Duration kSetBackTime = 5s;
+
   struct Reading {
     int64_t unix_time_ns = 0;
     TimePoint time;
+    TimePoint first_earlier_time = TimePoint::max();
   };
 
   std::map<NodeId, Reading> readings_;

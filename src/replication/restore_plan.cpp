@@ -40,9 +40,9 @@ RestorePlan::RestorePlan(std::map<NodeId, LogReport> reports) : reports_(std::mo
     const ShardState& state = chain.get_state();
     const auto agreed = find_agreed_point(chain.get_epoch());
     const bool is_contradicted = agreed && chain.relate_point(*agreed) == ChainRelation::kForked;
-    return std::tuple(chain.get_epoch(), !is_extended(chain), !is_contradicted, are_parts_held(chain), state.blocks.last,
-                      state.parts.empty() || state.parts.back().level > 0, state.previous_replicas.empty(),
-                      state.head.position);
+    return std::tuple(chain.get_epoch(), !is_extended(chain), !is_contradicted, are_parts_held(chain),
+                      state.blocks.last, state.parts.empty() || state.parts.back().level > 0,
+                      state.previous_replicas.empty(), state.head.position);
   };
   const auto best = std::ranges::max_element(chains_, {}, rank_chain);
   if (best == chains_.end() || best->second.get_epoch() == Epoch(0)) {
@@ -94,9 +94,17 @@ Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions) const
   }
   LogChain chain = kept;
   chain.set_epoch(epoch);
+  const std::vector<Branch> branches = list_branches();
+  for (const Branch& branch : branches) last_valid_position = std::min(last_valid_position, branch.fork_point.position);
+  if (skips_positions) {
+    const Position position =
+        std::max(Position((epoch.value - 1) * kPositionsPerEpoch), chain.get_state().head.position + 1);
+    append_if_valid(chain,
+                    {.type = EntryType::kStartEpoch,
+                     .epoch_start = {{position, last_valid_position, kept.find_last_block(last_valid_position)}}});
+  }
   std::set<BatchKey> appended_keys;
-  for (const Branch& branch : list_branches()) {
-    last_valid_position = std::min(last_valid_position, branch.fork_point.position);
+  for (const Branch& branch : branches) {
     std::set<BatchKey> keys = appended_keys;
     if (!std::ranges::all_of(branch.kept_parts, [&](const auto& part) { return add_distinct_keys(part, keys); })) {
       continue;
@@ -108,17 +116,11 @@ Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions) const
       }
     }
   }
-  if (skips_positions) {
-    const Position position =
-        std::max(Position((epoch.value - 1) * kPositionsPerEpoch), chain.get_state().head.position + 1);
-    append_if_valid(chain, {.type = EntryType::kStartEpoch,
-                            .epoch_start = {{position, last_valid_position, kept.find_last_block(last_valid_position)}}});
-  }
   return chain.make_checkpoint();
 }
 
-// Returns the highest point that two voters held while they were current, so that no other entry was acknowledged at its
-// position. Other nodes follow whatever the store holds, so their agreement with a fork means nothing.
+// Returns the highest point that two voters held while they were current, so that no other entry was acknowledged at
+// its position. Other nodes follow whatever the store holds, so their agreement with a fork means nothing.
 std::optional<ChainPoint> RestorePlan::find_agreed_point(Epoch epoch) const {
   std::optional<ChainPoint> agreed;
   const auto consider = [&](const LogChain& chain, Position position) {
@@ -141,7 +143,8 @@ std::optional<ChainPoint> RestorePlan::find_agreed_point(Epoch epoch) const {
   return agreed;
 }
 
-// A log that ends before all that another remembers is taken for its prefix: a branch that was never acknowledged is short.
+// A log that ends before all that another remembers is taken for its prefix: a branch that was never acknowledged is
+// short.
 bool RestorePlan::is_extended(const LogChain& chain) const {
   const ChainPoint head = chain.get_state().head;
   return std::ranges::any_of(chains_, [&](const auto& pair) {
@@ -161,7 +164,8 @@ std::vector<RestorePlan::Branch> RestorePlan::list_branches() const {
   const LogChain& kept = get_kept_chain();
   std::vector<Branch> branches;
   for (const auto& [node, chain] : chains_) {
-    if (chain.get_epoch() != kept.get_epoch() || chain.get_state().head == kept.get_state().head || is_extended(chain)) {
+    if (chain.get_epoch() != kept.get_epoch() || chain.get_state().head == kept.get_state().head ||
+        is_extended(chain)) {
       continue;
     }
     const auto fork_point = chain.find_shared_point(kept);

@@ -44,8 +44,8 @@ class RestorePlan {
   Status check_log_count() const;
   // The parts whose batch keys the reports must hold for make_checkpoint to join two branches.
   std::vector<LoggedPart> list_key_parts() const;
-  // The kept log, then the blocks of other branches that can be appended as they are, then a StartEpoch entry if
-  // `skips_positions`. The replicas that hold other branches recover their remaining blocks; see BranchRecovery.
+  // The kept log, then a StartEpoch entry if `skips_positions`, then the blocks of other branches that can be appended
+  // as they are. The replicas that hold other branches recover their remaining blocks; see BranchRecovery.
   Checkpoint make_checkpoint(Epoch epoch, bool skips_positions) const;
 
  private:

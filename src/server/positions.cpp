@@ -57,7 +57,8 @@ std::string pack_positions(const Positions& positions) {
   // A block for each byte gives it an entropy table of its own.
   for (size_t offset = 0; offset < bytes.size(); offset += positions.size()) {
     ZSTD_inBuffer input{&bytes[offset], positions.size(), 0};
-    ZSTD_compressStream2(context.get(), &output, &input, offset + input.size < bytes.size() ? ZSTD_e_flush : ZSTD_e_end);
+    ZSTD_compressStream2(context.get(), &output, &input,
+                         offset + input.size < bytes.size() ? ZSTD_e_flush : ZSTD_e_end);
   }
   frame.resize(output.pos);
   return kPackedPrefix + absl::WebSafeBase64Escape(frame);

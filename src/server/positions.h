@@ -14,8 +14,9 @@ std::string format_positions(const Positions& positions);
 // {"7": 1042, "9": 77}
 boost::json::value convert_positions_to_json(const Positions& positions);
 std::string format_positions_json(const Positions& positions);
-// Proxies allow 4 KiB for all headers by default. Positions that exceed kMaxPositionsHeaderBytes as text are packed into
-// an opaque form that starts with '~'. If that exceeds it too, Wintrail-Positions-Omitted gives their count instead.
+// Proxies allow 4 KiB for all headers by default. Positions that exceed kMaxPositionsHeaderBytes as text are packed
+// into an opaque form that starts with '~'. If that exceeds it too, Wintrail-Positions-Omitted gives their count
+// instead.
 inline constexpr size_t kMaxPositionsHeaderBytes = 3300;
 void add_positions_header(HttpResponse& response, const Positions& positions);
 // Accepts all three forms, and keeps the highest position of a repeated shard. Throws Failure(kBadRequest).

@@ -58,7 +58,8 @@ void CheckedCluster::observe_writes(NodeId node, const Transaction& transaction)
   for (const KeyValue& put : transaction.puts) {
     add_to_digest(compute_checksum(put.value));
     if (!put.key.starts_with("log/")) {
-      if (put.key.starts_with("head/") || put.key == "map_version") print_trace("store: node {} sets {} to {}", node, put.key, put.value);
+      if (put.key.starts_with("head/") || put.key == "map_version")
+        print_trace("store: node {} sets {} to {}", node, put.key, put.value);
       continue;
     }
     const ShardId shard(std::stoul(put.key.substr(4)));

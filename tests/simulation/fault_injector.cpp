@@ -62,8 +62,9 @@ void FaultInjector::start_round() {
   is_round_running_ = true;
   is_store_lost_ = has_given_up_ = false;
   lost_node_ = draw_node();
-  loss_ = random_.draw_element({RoundLoss::kNone, RoundLoss::kMachine, RoundLoss::kMachine, RoundLoss::kStoreAndMachine,
-                                RoundLoss::kStoreRollback, RoundLoss::kRollbackAndMachine, RoundLoss::kRollbackAndMachine});
+  loss_ =
+      random_.draw_element({RoundLoss::kNone, RoundLoss::kMachine, RoundLoss::kMachine, RoundLoss::kStoreAndMachine,
+                            RoundLoss::kStoreRollback, RoundLoss::kRollbackAndMachine, RoundLoss::kRollbackAndMachine});
   given_up_node_ = may_lose_store() && random_.draw_bool(0.3) ? std::optional(draw_node()) : std::nullopt;
   round_tasks_.spawn_task(save_images());
   round_tasks_.spawn_task(inject_faults(kinds_, random_.draw_element<Duration>({300ms, 1s, 3s})));
@@ -292,9 +293,7 @@ void FaultInjector::move_replica() {
     round_tasks_.spawn_task(update_map([move](ClusterMap& map) { move_if_allowed(map, move); }));
 }
 
-void FaultInjector::run_restore_log() {
-  round_tasks_.spawn_task(attempt_restore());
-}
+void FaultInjector::run_restore_log() { round_tasks_.spawn_task(attempt_restore()); }
 
 Task<> FaultInjector::update_map(std::function<void(ClusterMap&)> change) {
   (void)co_await cluster_.update_map(draw_node(), std::move(change));

@@ -36,7 +36,8 @@ void SimulatedCluster::roll_back_store(const StoreImage& image) {
   restarting_coordinator_.cancel_tasks();
   // The nodes may reach the store long before the supervisor does.
   const Duration delay = kStoreLeaseTime + random_.draw_skewed_duration(5s);
-  if (options_.has_coordinators) restarting_coordinator_.spawn_task(run_coordinator(delay, /*starts_incarnation=*/true));
+  if (options_.has_coordinators)
+    restarting_coordinator_.spawn_task(run_coordinator(delay, /*starts_incarnation=*/true));
 }
 
 SimulatedCluster::~SimulatedCluster() {

@@ -121,7 +121,8 @@ void LineMerger::add_replies(const std::vector<std::pair<ShardId, ShardQueryRepl
     Source& source = sources_.at(shard);
     // Later rounds read the blocks of the first, whose position the answer reports, even from another replica.
     LogScan& scan = *source.request.log_scan;
-    source.request.requirement = {.min_position = reply.position, .allows_stale = true, .min_position_hash = reply.unconfirmed_hash};
+    source.request.requirement = {
+        .min_position = reply.position, .allows_stale = true, .min_position_hash = reply.unconfirmed_hash};
     scan.blocks.last = std::min(scan.blocks.last, reply.last_block);
     if (!result.lines.empty()) scan.after = result.lines.back().key;
     source.is_frontier_pending = result.next_key.has_value();

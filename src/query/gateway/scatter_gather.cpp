@@ -144,7 +144,8 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     if (!charge) co_return charge.get_error();
     coverage_.positions.emplace(shard, reply->position);
     coverage_.statistics += reply->statistics;
-    snapshot_ends_.try_emplace(shard, shard, reply->position, reply->last_block + 1, reply->last_block, reply->unconfirmed_hash);
+    snapshot_ends_.try_emplace(shard, shard, reply->position, reply->last_block + 1, reply->last_block,
+                               reply->unconfirmed_hash);
     if (!reply->aliased_services.empty()) select_shards(std::exchange(reply->aliased_services, {}));
     replies.emplace_back(shard, std::move(*reply));
   }

@@ -43,7 +43,8 @@ Task<Result<TailResult>> TailReader::read_history(TailRequest request) {
                      .dialect = request.dialect};
   ScatterGather shards(context_, client_, get_map_, {.tenant = request.tenant});
   if (const Status status = co_await shards.route_request({.log_scan = scan}); !status) co_return status.get_error();
-  LogReader reader(std::move(shards), scan, context_.options.max_query_memory_bytes / 4, [](ShardQueryRequest& shard_request) { shard_request.requirement.purpose = ReadPurpose::kTail; });
+  LogReader reader(std::move(shards), scan, context_.options.max_query_memory_bytes / 4,
+                   [](ShardQueryRequest& shard_request) { shard_request.requirement.purpose = ReadPurpose::kTail; });
   Result<std::vector<ResultLine>> lines = co_await reader.read_page();
   if (!lines) co_return lines.get_error();
   std::ranges::reverse(*lines);

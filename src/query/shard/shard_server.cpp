@@ -117,7 +117,8 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
                             context_.runtime.get_time() - start,
                             std::move(execution->results),
                             execution->context.statistics,
-                            {execution->context.aliased_services.begin(), execution->context.aliased_services.end()}, (*snapshot)->unconfirmed_hash};
+                            {execution->context.aliased_services.begin(), execution->context.aliased_services.end()},
+                            (*snapshot)->unconfirmed_hash};
 }
 
 Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, ShardProgressReply& progress,
@@ -183,8 +184,10 @@ Task<Result<ShardProgressReply>> ShardServer::serve_progress(ShardProgressReques
 }
 
 Task<Result<Position>> ShardServer::serve_tail(ShardTailRequest request) {
-  const auto snapshot = co_await source_.acquire_snapshot(
-      request.shard, {.min_position = request.position + 1, .allows_stale = true, .timeout = request.timeout, .purpose = ReadPurpose::kNotification});
+  const auto snapshot = co_await source_.acquire_snapshot(request.shard, {.min_position = request.position + 1,
+                                                                          .allows_stale = true,
+                                                                          .timeout = request.timeout,
+                                                                          .purpose = ReadPurpose::kNotification});
   if (!snapshot) co_return snapshot.get_error();
   co_return (*snapshot)->position;
 }

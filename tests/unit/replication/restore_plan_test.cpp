@@ -87,7 +87,7 @@ TEST(RestorePlan, AppendsTheOtherOfTwoForksAndInvalidatesThePositionsOfBoth) {
   const ShardState state =
       restore_state(make_reports({extend_chain(make_base(), 1, 1), LogChain(), extend_chain(make_base(), 1, 2)}));
   EXPECT_EQ(state.blocks, make_range(1, 7));
-  EXPECT_EQ(state.head.position, Position(kPositionsPerEpoch));
+  EXPECT_EQ(state.head.position, Position(kPositionsPerEpoch + 1));
   EXPECT_EQ(find_invalidating_restore(state, Position(5)), nullptr);
   EXPECT_NE(find_invalidating_restore(state, Position(6)), nullptr);
   EXPECT_EQ(find_invalidating_restore(state, state.head.position), nullptr);

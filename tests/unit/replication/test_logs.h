@@ -16,7 +16,8 @@ inline LogChain make_empty_chain(uint64_t epoch = 1) {
 // Each block holds one row.
 inline LogEntry make_entry(const LogChain& chain, EntryType type, BlockRange blocks, uint64_t id = 0) {
   const PartSummary summary{.row_count = blocks.last.value + 1 - blocks.first.value};
-  return {chain.get_state().head, id, type, {PartId(chain.get_state().head.position.value + (1000 * id)), summary, blocks}};
+  return {
+      chain.get_state().head, id, type, {PartId(chain.get_state().head.position.value + (1000 * id)), summary, blocks}};
 }
 
 // Chains that take different `id`s fork.

@@ -41,15 +41,18 @@ class ShardLog:
     row_counts: dict[int, int] = field(default_factory=lambda: {0: 0})
 
     def build_indexes(self) -> None:
+        positions_by_hash = {entry["hash"]: position for position, entry in self.entries.items()}
         for position, entry in sorted(self.entries.items()):
+            is_epoch_start = entry["type"] == "StartEpoch"
+            previous = positions_by_hash.get(entry["previous_hash"], -1) if is_epoch_start else position - 1
             is_insert = entry["type"] == "CreatePart"
             if is_insert:
                 self.block_positions |= dict.fromkeys(range(entry["first_block"], entry["last_block"] + 1), position)
                 self.last_blocks[position] = entry["last_block"]
-            elif position - 1 in self.last_blocks:
-                self.last_blocks[position] = self.last_blocks[position - 1]
-            if position - 1 in self.row_counts and entry["type"] != "DropRange":
-                self.row_counts[position] = self.row_counts[position - 1] + (entry["rows"] if is_insert else 0)
+            elif previous in self.last_blocks:
+                self.last_blocks[position] = self.last_blocks[previous]
+            if previous in self.row_counts and entry["type"] != "DropRange":
+                self.row_counts[position] = self.row_counts[previous] + (entry["rows"] if is_insert else 0)
 
 
 class Fork(NamedTuple):
