@@ -122,7 +122,7 @@ TEST_F(RealEtcd, SharesRequestsWithinTheOperationAndSizeLimits) {
   }
   const uint64_t raft_index = get_raft_index();
   for (const TransactionResult& result : execute_concurrently(transactions)) EXPECT_TRUE(result.is_applied);
-  EXPECT_LE(get_raft_index() - raft_index - store->get_statistics().resend_count, 12U);
+  EXPECT_LE(get_raft_index() - raft_index, 12U + store->get_statistics().resend_count);
   EXPECT_EQ(execute_concurrently({{.reads = {{"0", "9"}}}})[0].reads[0].size(), 297U + 360U);
 }
 
