@@ -106,6 +106,7 @@ void register_deployment_commands(CLI::App& cluster) {
   CLI::App& init = add_command("init", "Create credentials and one configuration directory for each process");
   add_node_location_options(init, *options);
   add_shard_options(init, options->shard_count, options->shards_per_group, options->shard_count);
+  add_list_option(init, "--gateway-hosts", options->gateway_hosts, "Hosts that each run a gateway-only node, for clients to connect to");
   CLI::Option* coordinator_hosts = add_list_option(init, "--coordinator-hosts", options->coordinator_hosts,
                                                    "Three hosts (default: the first of each site)");
   add_store_port_options(init, *options);
@@ -126,6 +127,7 @@ void register_deployment_commands(CLI::App& cluster) {
 
   CLI::App& add_node = add_command("add-node", "Create configuration directories for more nodes");
   add_node_location_options(add_node, *options);
+  add_node.add_flag("--gateway-only", options->are_nodes_gateway_only, "The nodes serve clients and take no replica");
   set_simple_action(add_node, [options] { add_deployment_nodes(*options); });
 
   const auto coordinator_name = std::make_shared<std::string>();

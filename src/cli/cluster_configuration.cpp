@@ -182,6 +182,7 @@ void ClusterConfiguration::write_process(const std::string& name, const ProcessL
   } else {
     table.insert("machine", location.machine);
     if (!location.site.empty()) table.insert("site", location.site);
+    if (location.is_gateway_only) table.insert("gateway_only", true);
     if (settings_.is_secured) table.insert("token_file", "tokens.toml");
     for (const auto& [key, value] : settings_.node_defaults) table.insert_or_assign(key, value);
   }
@@ -306,7 +307,9 @@ ProcessConfiguration ClusterConfiguration::read_process(const std::string& name)
   const bool uses_https = settings_.is_secured || !client_certificate_file.empty();
   const std::string listen_address = get_text("listen");
   return {
-      .record = {name, get_text("machine"), get_text("site"), get_text("peer_advertise"), get_text("advertise_url")},
+      .record = {.name = name, .machine = get_text("machine"), .site = get_text("site"), .peer_address = get_text("peer_advertise"), .url = get_text("advertise_url"),
+ // --set writes strings.
+ .is_gateway_only = table["gateway_only"].value_or(get_text("gateway_only") == "true")},
       .is_coordinator = is_coordinator,
       .config_file = directory / "config.toml",
       .listen_address = listen_address,

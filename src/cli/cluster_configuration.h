@@ -46,6 +46,7 @@ struct ProcessLocation {
   std::string site;
   uint16_t port = 0;
   uint16_t peer_port = 0;
+  bool is_gateway_only = false;
 };
 
 // What a process's config.toml says now. The operator may have edited it.

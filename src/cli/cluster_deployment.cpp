@@ -92,10 +92,33 @@ std::vector<std::string> add_nodes(ClusterConfiguration& configuration, const De
     for (uint32_t count = 0; count < options.nodes_per_host; ++count) {
       location.port = allocate_port(location.host, options.port);
       location.peer_port = allocate_port(location.host, options.peer_port);
+      location.is_gateway_only = options.are_nodes_gateway_only;
       names.push_back(configuration.add_node(location));
     }
   }
   return names;
+}
+
+// Each gateway sends its own messages to every writer, so a few busy gateways cost less than many idle ones.
+std::vector<std::string> select_client_urls(const ClusterConfiguration& configuration) {
+  constexpr size_t kMinGatewayCount = 3;
+  constexpr size_t kShardsPerGateway = 4;
+  std::vector<std::string> urls;
+  std::set<std::string> machines;
+  std::map<std::string, size_t> machine_counts_by_site;
+  // One node of each machine, with the sites in turn.
+  std::multimap<size_t, std::string> candidate_urls;
+  for (const std::string& name : configuration.get_settings().node_names) {
+    const NodeRecord record = configuration.read_process(name).record;
+    if (record.is_gateway_only) urls.push_back(record.url);
+    if (machines.insert(record.machine).second) candidate_urls.emplace(machine_counts_by_site[record.site]++, record.url);
+  }
+  if (!urls.empty()) return urls;
+  const size_t gateway_count = std::max(kMinGatewayCount, configuration.get_settings().shard_count / kShardsPerGateway);
+  for (const auto& [round, url] : candidate_urls) {
+    if (urls.size() < gateway_count) urls.push_back(url);
+  }
+  return urls;
 }
 
 ClusterMap make_initial_map(const ClusterConfiguration& configuration) {
@@ -140,6 +163,14 @@ void initialize_deployment(const DeploymentOptions& options) {
     configuration.add_coordinator({.host = host, .port = options.store_port, .peer_port = options.store_peer_port});
   }
   add_nodes(configuration, options, machines);
+  DeploymentOptions gateway_options = options;
+  gateway_options.nodes_per_host = 1;
+  gateway_options.are_nodes_gateway_only = true;
+  for (const std::string& host : options.gateway_hosts) {
+    const std::string name = normalize_host(host);
+    const auto machine = std::ranges::find(machines, name, &ProcessLocation::host);
+    add_nodes(configuration, gateway_options, {machine == machines.end() ? ProcessLocation{name, name} : *machine});
+  }
   configuration.size_coordinators();
   configuration.apply_assignments(options.assignments);
   configuration.save_settings();
@@ -148,6 +179,7 @@ void initialize_deployment(const DeploymentOptions& options) {
   fmt::print("Created cluster {}. Copy each directory to its host:\n", configuration.get_settings().cluster_id);
   for (const std::string& name : configuration.list_process_names()) print_process(configuration, name);
   fmt::print("Start the processes, then run once: wintrail cluster bootstrap --config-dir {}\n", options.directory);
+  fmt::print("Spread the clients over: {}\n", fmt::join(select_client_urls(configuration), ","));
 }
 
 void add_deployment_nodes(const DeploymentOptions& options) {
@@ -159,7 +191,7 @@ void add_deployment_nodes(const DeploymentOptions& options) {
   const std::vector<std::string> names = add_nodes(configuration, options, machines);
   configuration.save_settings();
   for (const std::string& name : names) print_process(configuration, name);
-  fmt::print("Copy each directory to its host and start the node, then run: wintrail admin rebalance\n");
+  fmt::print("Copy each directory to its host and start the node{}\n", options.are_nodes_gateway_only ? "." : ", then run: wintrail admin rebalance");
 }
 
 void replace_deployment_coordinator(const DeploymentOptions& options, const std::string& name) {

@@ -17,6 +17,8 @@ struct DeploymentOptions {
   std::string directory;
   std::vector<std::string> hosts;
   std::vector<std::string> sites;  // Empty, or one for each host.
+  std::vector<std::string> gateway_hosts;
+  bool are_nodes_gateway_only = false;
   std::vector<std::string> coordinator_hosts;
   uint32_t nodes_per_host = 1;
   uint32_t shard_count = 12;

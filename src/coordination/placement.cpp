@@ -52,6 +52,9 @@ bool is_node_removed(const ClusterMap& map, std::string_view name) {
 NodeId add_node(ClusterMap& map, const NodeRecord& record) {
   const std::optional<NodeId> node = search_node(map, record.name);
   if (!node) {
+    if (record.is_gateway_only && map.format_version == 1) {
+      throw_failure(ErrorCode::kConflict, "a gateway-only node can join only after every node has been upgraded");
+    }
     map.nodes.push_back(record);
     return NodeId(map.nodes.size() - 1);
   }
@@ -87,6 +90,9 @@ void replace_node(ClusterMap& map, NodeId old_node, NodeId new_node) {
   if (old_node == new_node) throw_failure(ErrorCode::kBadRequest, "node {} cannot replace itself", new_record.name);
   if (new_record.state != NodeState::kActive) {
     throw_failure(ErrorCode::kBadRequest, "node {} is draining, so it cannot take replicas", new_record.name);
+  }
+  if (new_record.is_gateway_only) {
+    throw_failure(ErrorCode::kBadRequest, "node {} is gateway-only, so it cannot take replicas", new_record.name);
   }
   drain_node(map, old_node);
   map.nodes[old_node.value].successor = new_node;

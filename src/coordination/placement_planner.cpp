@@ -35,7 +35,7 @@ PlacementPlanner::PlacementPlanner(ClusterMap map, MovePolicy policy)
     const NodeLoad& node = nodes_.emplace_back(
         NodeLoad{.machine = machine_indexes.try_emplace(record.machine, machine_indexes.size()).first->second,
                  .site = site_indexes.try_emplace(record.site, site_indexes.size()).first->second,
-                 .is_usable = record.state == NodeState::kActive && !has_failed,
+                 .is_usable = record.state == NodeState::kActive && !record.is_gateway_only && !has_failed,
                  .is_reachable = !has_failed && !policy_.unreachable_nodes.contains(id)});
     machines_.resize(machine_indexes.size());
     if (!node.is_usable) continue;

@@ -37,9 +37,11 @@ class Deployment(OperatedCluster):
     def initialize(self, *flags):
         description = self.directory / "description.toml"
         description.write_text(f"hosts = {json.dumps(HOSTS)}\nshards = 4\ndata_root = '{self.directory}/data'\n")
-        self.run_cluster_command("init", "--config", description, *self.node_port_flags, *self.store_port_flags, *flags)
+        result = self.run_cluster_command("init", "--config", description, *self.node_port_flags,
+                                          *self.store_port_flags, *flags)
         self.environment |= {"WINTRAIL_CA_FILE": str(self.config_directory / "ca.pem"),
                              "WINTRAIL_TOKEN": self.read_secret("admin")}
+        return result.stdout
 
     def read_secret(self, name):
         return (self.config_directory / f"{name}.token").read_text().strip()
@@ -229,3 +231,22 @@ def test_nodes_use_an_etcd_that_the_operator_runs(tmp_path):
         deployment.check_lines()
         all_keys = call_etcd(store_url, "/v3/kv/range", {"key": "AA==", "range_end": "AA=="})["kvs"]
         assert {pair["key"][:8] for pair in all_keys} == {"L2xvZ3Mv"}, "every key must start with /logs/ (in base64)"
+
+
+def test_gateway_only_nodes_serve_clients_and_take_no_replica(tmp_path):
+    with make_deployment(tmp_path, 8390) as deployment:
+        urls = ["https://127.0.0.4:8390", "https://127.0.0.5:8390"]
+        assert deployment.initialize("--gateway-hosts", "127.0.0.4").endswith(f"clients over: {urls[0]}\n")
+        deployment.start_processes(*COORDINATORS, *NODES, "node-3")
+        deployment.run_cluster_command("bootstrap")
+        deployment.run_cluster_command("add-node", "--hosts", "127.0.0.5", "--gateway-only",
+                                       *deployment.node_port_flags)
+        deployment.start_processes("node-4")
+        deployment.wait_until_settled(lambda status: len(status["nodes"]) == 5)
+        deployment.run_text_command("admin", "rebalance")
+        for url in urls:
+            deployment.environment["WINTRAIL_URL"] = url
+            deployment.wait_until_settled()
+            deployment.insert_lines(2)
+            deployment.check_lines()
+        assert {name for shard in deployment.get_status()["shards"] for name in shard["placement"]} == set(NODES)
