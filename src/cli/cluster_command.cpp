@@ -106,7 +106,8 @@ void register_deployment_commands(CLI::App& cluster) {
   CLI::App& init = add_command("init", "Create credentials and one configuration directory for each process");
   add_node_location_options(init, *options);
   add_shard_options(init, options->shard_count, options->shards_per_group, options->shard_count);
-  add_list_option(init, "--gateway-hosts", options->gateway_hosts, "Hosts that each run a gateway-only node, for clients to connect to");
+  add_list_option(init, "--gateway-hosts", options->gateway_hosts,
+                  "Hosts that each run a gateway-only node, for clients to connect to");
   CLI::Option* coordinator_hosts = add_list_option(init, "--coordinator-hosts", options->coordinator_hosts,
                                                    "Three hosts (default: the first of each site)");
   add_store_port_options(init, *options);

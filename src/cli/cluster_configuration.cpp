@@ -306,21 +306,24 @@ ProcessConfiguration ClusterConfiguration::read_process(const std::string& name)
   }
   const bool uses_https = settings_.is_secured || !client_certificate_file.empty();
   const std::string listen_address = get_text("listen");
-  return {
-      .record = {.name = name, .machine = get_text("machine"), .site = get_text("site"), .peer_address = get_text("peer_advertise"), .url = get_text("advertise_url"),
- // --set writes strings.
- .is_gateway_only = table["gateway_only"].value_or(get_text("gateway_only") == "true")},
-      .is_coordinator = is_coordinator,
-      .config_file = directory / "config.toml",
-      .listen_address = listen_address,
-      .peer_listen_address = get_text("peer_listen"),
-      .direct_url = is_loopback_host(extract_host(listen_address))
-                        ? (uses_https ? "https://" : "http://") + listen_address
-                        : get_text("advertise_url"),
-      .store_endpoints = get_strings(table, "store_endpoints"),
-      .store_prefix = table["store_prefix"].value_or(std::string(kDefaultKeyPrefix)),
-      .store_tls = {get_tls_file("tls_cert_file"), get_tls_file("tls_key_file"), get_tls_file("tls_ca_file")},
-      .client_certificate_file = std::move(client_certificate_file)};
+  return {.record = {.name = name,
+                     .machine = get_text("machine"),
+                     .site = get_text("site"),
+                     .peer_address = get_text("peer_advertise"),
+                     .url = get_text("advertise_url"),
+                     // --set writes strings.
+                     .is_gateway_only = table["gateway_only"].value_or(get_text("gateway_only") == "true")},
+          .is_coordinator = is_coordinator,
+          .config_file = directory / "config.toml",
+          .listen_address = listen_address,
+          .peer_listen_address = get_text("peer_listen"),
+          .direct_url = is_loopback_host(extract_host(listen_address))
+                            ? (uses_https ? "https://" : "http://") + listen_address
+                            : get_text("advertise_url"),
+          .store_endpoints = get_strings(table, "store_endpoints"),
+          .store_prefix = table["store_prefix"].value_or(std::string(kDefaultKeyPrefix)),
+          .store_tls = {get_tls_file("tls_cert_file"), get_tls_file("tls_key_file"), get_tls_file("tls_ca_file")},
+          .client_certificate_file = std::move(client_certificate_file)};
 }
 
 std::vector<std::string> ClusterConfiguration::list_store_endpoints() const {

@@ -111,7 +111,8 @@ std::vector<std::string> select_client_urls(const ClusterConfiguration& configur
   for (const std::string& name : configuration.get_settings().node_names) {
     const NodeRecord record = configuration.read_process(name).record;
     if (record.is_gateway_only) urls.push_back(record.url);
-    if (machines.insert(record.machine).second) candidate_urls.emplace(machine_counts_by_site[record.site]++, record.url);
+    if (machines.insert(record.machine).second)
+      candidate_urls.emplace(machine_counts_by_site[record.site]++, record.url);
   }
   if (!urls.empty()) return urls;
   const size_t gateway_count = std::max(kMinGatewayCount, configuration.get_settings().shard_count / kShardsPerGateway);
@@ -191,7 +192,8 @@ void add_deployment_nodes(const DeploymentOptions& options) {
   const std::vector<std::string> names = add_nodes(configuration, options, machines);
   configuration.save_settings();
   for (const std::string& name : names) print_process(configuration, name);
-  fmt::print("Copy each directory to its host and start the node{}\n", options.are_nodes_gateway_only ? "." : ", then run: wintrail admin rebalance");
+  fmt::print("Copy each directory to its host and start the node{}\n",
+             options.are_nodes_gateway_only ? "." : ", then run: wintrail admin rebalance");
 }
 
 void replace_deployment_coordinator(const DeploymentOptions& options, const std::string& name) {

@@ -19,7 +19,8 @@ void add_identity_options(CLI::App& command, NodeOptions& options) {
   command.add_option("--data-dir", options.data_directory, "Directory of this node's replicas")->required();
   command.add_option("--machine", options.record.machine, "Failure domain of a joining node (default: host name)");
   command.add_option("--site", options.record.site, "Failure domain above the machine");
-  command.add_flag("--gateway-only", options.record.is_gateway_only, "A joining node serves clients and takes no replica");
+  command.add_flag("--gateway-only", options.record.is_gateway_only,
+                   "A joining node serves clients and takes no replica");
 }
 
 void add_address_options(CLI::App& command, NodeOptions& options) {

@@ -28,7 +28,7 @@ struct NodeRecord {
   std::string url;           // The client endpoint, as advertised.
   NodeState state = NodeState::kActive;
   std::optional<NodeId> successor;  // While draining: the node that takes its replicas wherever it can.
-  bool is_gateway_only = false;  // It serves clients, and never holds a replica.
+  bool is_gateway_only = false;     // It serves clients, and never holds a replica.
 
   bool operator==(const NodeRecord&) const = default;
 };

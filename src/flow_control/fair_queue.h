@@ -6,6 +6,7 @@
 #include <functional>
 #include <list>
 
+#include "common/checksum.h"
 #include "io/async.h"
 
 namespace wintrail {
@@ -18,6 +19,11 @@ struct Flow {
   auto operator<=>(const Flow&) const = default;
   uint64_t get_hash() const { return tenant_hash ^ service_hash; }
 };
+
+inline uint64_t hash_tenant(std::string_view tenant) { return tenant.empty() ? 0 : compute_checksum(tenant); }
+
+// All of a tenant's query results together get the share of one service.
+inline Flow make_query_flow(std::string_view tenant) { return {hash_tenant(tenant), UINT64_MAX}; }
 
 // Where a waiter joins the other waiters of its flow.
 enum class QueuePosition : uint8_t { kFront, kBack };

@@ -12,6 +12,8 @@ constexpr Duration kShrinkInterval = 100ms;
 constexpr Duration kExternalDelayInterval = 1s;
 // Bounds the CPU time of pings on a fast link.
 constexpr Duration kMinPingInterval = 4ms;
+// A client that sees no progress for much longer times out.
+constexpr Duration kMaxClientWait = 10s;
 
 }  // namespace
 
@@ -29,7 +31,7 @@ void LinkWindow::Releaser::operator()(LinkWindow* window) const {
   window->queue_.serve_waiters();
 }
 
-uint64_t LinkWindow::get_chunk_bytes() const { return std::min(window_bytes_ / 2, kMaxChunkBytes); }
+uint64_t LinkWindow::get_chunk_bytes() const { return std::clamp(window_bytes_ / 2, kMinWindowBytes, kMaxChunkBytes); }
 
 Task<LinkWindow::Credit> LinkWindow::acquire_credit(Flow flow, uint64_t byte_count, QueuePosition position,
                                                     TimePoint deadline) {
@@ -55,24 +57,29 @@ void LinkWindow::record_round_trip(uint64_t byte_count, Duration round_trip, Dur
   } else if (!late_start_time_) {
     late_start_time_ = now;
   } else if (window_bytes_ > kMinWindowBytes && now >= *late_start_time_ + kShrinkInterval) {
-    window_bytes_ = std::max(window_bytes_ / 2, kMinWindowBytes);
+    window_bytes_ = std::max(std::min(window_bytes_, used_bytes_) / 2, kMinWindowBytes);
     late_start_time_ = now;
   } else if (now >= *late_start_time_ + kExternalDelayInterval) {
     external_delay_ = delay;
   }
 }
 
-Task<> LinkWindow::wait_for_upload_credit(Flow flow, uint64_t byte_count, TimePoint deadline) {
-  Credit credit = co_await acquire_credit(flow, byte_count, QueuePosition::kBack, deadline);
-  if (!credit) co_return;
-  upload_credits_.push_back(std::move(credit));
-  if (pinger_.get_task_count() == 0) pinger_.spawn_task(release_upload_credits());
+Task<bool> LinkWindow::wait_for_untimed_credit(Flow flow, uint64_t byte_count) {
+  for (const TimePoint deadline = runtime_.get_time() + kMaxClientWait; byte_count > 0;) {
+    const uint64_t step_bytes = std::min(byte_count, get_chunk_bytes());
+    Credit credit = co_await acquire_credit(flow, step_bytes, QueuePosition::kBack, deadline);
+    if (!credit) co_return false;
+    untimed_credits_.push_back(std::move(credit));
+    if (pinger_.get_task_count() == 0) pinger_.spawn_task(release_untimed_credits());
+    byte_count -= step_bytes;
+  }
+  co_return true;
 }
 
-Task<> LinkWindow::release_upload_credits() {
-  while (!upload_credits_.empty()) {
+Task<> LinkWindow::release_untimed_credits() {
+  while (!untimed_credits_.empty()) {
     const TimePoint start_time = runtime_.get_time();
-    std::vector<Credit> credits = std::exchange(upload_credits_, {});
+    std::vector<Credit> credits = std::exchange(untimed_credits_, {});
     if (const std::optional<NodeId> peer = health_.select_remote_node()) {
       // The error of a node without a handler is as good a reply, and a timeout is a late one.
       (void)co_await network_.send_request(*peer, MessageType::kPing, {}, {.timeout = kShrinkInterval});

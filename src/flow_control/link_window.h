@@ -1,5 +1,5 @@
-// The byte credits of this node's incoming link, for the transfers whose pace it can set: rows that it reads from
-// gateways, and large uploads. For the event loop thread.
+// The byte credits of this node's link, for the transfers whose pace it can set: rows that it reads from
+// gateways, large uploads and large query results. For the event loop thread.
 //
 // Credit is held for one round trip, and the window shrinks while every round trip is late. That keeps the link's
 // queue, which all other messages share, near kTargetDelay. See journal/byte-credits.md.
@@ -30,14 +30,14 @@ class LinkWindow {
   Task<Credit> acquire_credit(Flow flow, uint64_t byte_count, QueuePosition position, TimePoint deadline);
   // Reports the call that `byte_count` bytes of credit were held for. `min_round_trip` is that of an idle link.
   void record_round_trip(uint64_t byte_count, Duration round_trip, Duration min_round_trip);
-  // Returns when `byte_count` more bytes may be read from a client, at `deadline` at the latest. Such a read has no
-  // round trip, so its credit is held for that of a ping, whose reply crosses the same queue.
-  Task<> wait_for_upload_credit(Flow flow, uint64_t byte_count, TimePoint deadline);
+  // For bytes whose transfer cannot be timed: those of a client, or of a reply that follows a scan. Their credit is
+  // held for the round trip of a ping, which crosses the link's queues in both directions. Yields false after 10 s.
+  Task<bool> wait_for_untimed_credit(Flow flow, uint64_t byte_count);
 
   uint64_t get_window_bytes() const { return window_bytes_; }
 
  private:
-  Task<> release_upload_credits();
+  Task<> release_untimed_credits();
 
   Runtime& runtime_;
   Network& network_;
@@ -49,7 +49,7 @@ class LinkWindow {
   // Delay that the smallest window did not remove, so these transfers are not its cause.
   Duration external_delay_{};
   FairQueue queue_;
-  std::vector<Credit> upload_credits_;
+  std::vector<Credit> untimed_credits_;
   TaskScope pinger_;
 };
 

@@ -62,9 +62,7 @@ void MachineHealth::record_sample(Machine& machine, bool is_slow) {
   if (now >= machine.period_end_time) {
     machine.score += kScoreGain * ((std::exchange(machine.slow_majority, 0) > 0 ? 1 : 0) - machine.score);
     machine.period_end_time = now + kPeriod;
-    // If this node is the slow one, all scores are high.
-    if (machine.score >= kDemotionScore && machine.score >= kDemotionScore + get_mean_other_score(machine, now) &&
-        count_demoted_machines() < get_max_demoted_count()) {
+    if (machine.score >= kDemotionScore && !is_slowness_widespread(now)) {
       start_demotion(machine, "it answers much more slowly than the others");
     }
   }
@@ -72,26 +70,27 @@ void MachineHealth::record_sample(Machine& machine, bool is_slow) {
   machine.has_missed_last_reply &= is_slow;
 }
 
-double MachineHealth::get_mean_other_score(const Machine& machine, TimePoint now) const {
-  double score_sum = 0;
-  int machine_count = 0;
-  for (const Machine& other : machines_) {
-    if (&other == &machine || other.period_end_time + kMinDemotionTime < now) continue;
-    score_sum += other.score;
-    ++machine_count;
-  }
-  return score_sum / std::max(machine_count, 1);
+// Also true if this node is the slow one.
+bool MachineHealth::is_slowness_widespread(TimePoint now) const {
+  const auto is_slow = [now](const Machine& machine) {
+    return machine.demotion_end_time > now ||
+           (machine.score > kScoreGain && machine.period_end_time + kMinDemotionTime > now);
+  };
+  return std::cmp_greater(std::ranges::count_if(machines_, is_slow), get_max_demoted_count());
 }
 
-void MachineHealth::demote_machine(NodeId node) {
-  if (is_demoted(node)) return;
+bool MachineHealth::demote_machine(NodeId node) {
   const TimePoint now = runtime_.get_time();
-  if (count_demoted_machines() >= get_max_demoted_count()) {
-    std::ranges::min_element(machines_, {}, [now](const Machine& machine) {
-      return machine.demotion_end_time > now ? machine.demotion_end_time : kNoDeadline;
-    })->demotion_end_time = now;
+  if (!is_demoted(node) && count_demoted_machines() >= get_max_demoted_count()) {
+    const auto replaced = std::ranges::find_if(machines_, [now](const Machine& machine) {
+      return machine.demotion_end_time > now && machine.overdue_time < now - kMinDemotionTime;
+    });
+    if (replaced == machines_.end()) return false;
+    replaced->demotion_end_time = now;
   }
+  get_machine(node).overdue_time = now;
   start_demotion(get_machine(node), "its inserts are overdue");
+  return true;
 }
 
 void MachineHealth::start_demotion(Machine& machine, std::string_view reason) {

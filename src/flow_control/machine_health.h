@@ -37,8 +37,9 @@ class MachineHealth {
   void record_missed_reply(NodeId node);
   // The replica is unable to serve this use, whatever the state of its machine.
   void record_refusal(ShardId shard, NodeId node, ReplicaUse use);
-  // For a machine whose inserts are overdue. At the limit on demotions, the one that would end first ends now.
-  void demote_machine(NodeId node);
+  // For a machine whose inserts are overdue. At the limit on demotions it replaces another one, or returns false if
+  // all of those were overdue recently too.
+  bool demote_machine(NodeId node);
 
   // The shard's replicas, best first. For inserts that is the writer, then the standby, and retiring replicas follow.
   RankedReplicas rank_replicas(ShardId shard, ReplicaUse use);
@@ -65,6 +66,7 @@ class MachineHealth {
     std::optional<Duration> min_round_trip;
     TimePoint demotion_end_time;
     Duration demotion_time{};
+    TimePoint overdue_time = TimePoint::min();
     // A machine that was silent is busy with handshakes and catch-up until then.
     TimePoint recovery_end_time;
   };
@@ -75,8 +77,7 @@ class MachineHealth {
 
   Machine& get_machine(NodeId node) { return machines_[get_machine_index(node)]; }
   void record_sample(Machine& machine, bool is_slow);
-  // Over the other machines that have recent samples.
-  double get_mean_other_score(const Machine& machine, TimePoint now) const;
+  bool is_slowness_widespread(TimePoint now) const;
   void start_demotion(Machine& machine, std::string_view reason);
   // Also notices the end of a silence.
   bool check_responsiveness(NodeId node, TimePoint now);

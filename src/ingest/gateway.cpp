@@ -37,7 +37,7 @@ Flow select_flow(const InsertRequest& request, uint64_t byte_count) {
   const std::string& named_service = request.parameters.default_service;
   const uint64_t service_hash =
       named_service.empty() ? get_sender_service_hash(request) : compute_checksum(named_service);
-  return {request.tenant.empty() ? 0 : compute_checksum(request.tenant), service_hash + std::bit_width(byte_count)};
+  return {hash_tenant(request.tenant), service_hash + std::bit_width(byte_count)};
 }
 
 // Samples the leading service of a piece by size, so that over many mixed batches each is charged for its own bytes.
@@ -87,7 +87,7 @@ class IngestGateway::Pipeline {
     }
     request.credit_wait_time += runtime_.get_time() - start_time;
     if (progress.received_bytes < kBodyStepBytes) co_return;
-    co_await link_.wait_for_upload_credit(flow, progress.next_bytes, runtime_.get_time() + 1s);
+    co_await link_.wait_for_untimed_credit(flow, progress.next_bytes);
   }
 
   Task<Result<InsertResult>> insert_batch(InsertRequest request) {

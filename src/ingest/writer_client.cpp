@@ -1,7 +1,6 @@
 #include "ingest/writer_client.h"
 
 #include <algorithm>
-#include <set>
 
 #include "replication/seal_policy.h"
 
@@ -201,19 +200,23 @@ Task<> WriterClient::monitor_calls() {
 // All of a machine's pieces move at once. Moved one by one, each would make the old writer build its part again.
 void WriterClient::hand_over_overdue_writers() {
   MachineHealth& health = environment_.flow_control.health;
-  const TimePoint due_start_time = environment_.runtime.get_time() - part_interval_;
-  std::set<size_t> late_machines;
+  const TimePoint now = environment_.runtime.get_time();
+  const TimePoint due_start_time = now - part_interval_;
+  // Machines seal in turn, so a common cause makes them late in turn too.
+  std::erase_if(late_times_, [&](const auto& entry) { return entry.second < due_start_time - kOverdueDelay; });
   std::optional<NodeId> overdue_writer;
   for (const auto& [id, call] : calls_) {
     if (call.service_start_time > due_start_time - kLateDelay) continue;
-    late_machines.insert(health.get_machine_index(call.message.writer));
+    late_times_[health.get_machine_index(call.message.writer)] = now;
     // If the standby is slow too, a third attempt would only add to the load.
     if (call.service_start_time <= due_start_time - kOverdueDelay && !call.message.is_resent) {
       overdue_writer = call.message.writer;
     }
   }
-  if (!overdue_writer || late_machines.size() > health.get_max_demoted_count()) return;
-  health.demote_machine(*overdue_writer);
+  if (!overdue_writer || late_times_.size() > health.get_max_demoted_count() ||
+      !health.demote_machine(*overdue_writer)) {
+    return;
+  }
   for (auto& [id, call] : calls_) {
     const NodeId writer = call.message.writer;
     if (call.message.is_resent || health.get_machine_index(writer) != health.get_machine_index(*overdue_writer))

@@ -93,6 +93,8 @@ class WriterClient {
   // Ids are consecutive, so these are in the order of their start.
   std::map<InsertCallId, Call> calls_;
   InsertCallId last_call_id_;
+  // By machine index: when it last had a late call.
+  std::map<size_t, TimePoint> late_times_;
   uint64_t message_count_ = 0;
   uint64_t offer_count_ = 0;
   TaskScope monitor_;

@@ -184,7 +184,16 @@ void Deduplicator::expire_keys() {
     times.pop_front();
   }
   if (!times.empty()) index_->keys.expire_keys(times.front().first);
-  index_->byte_count = index_->keys.count_bytes();
+  report_index_bytes(index_->keys.count_bytes());
+}
+
+void Deduplicator::reset_index() {
+  index_.reset();
+  report_index_bytes(0);
+}
+
+void Deduplicator::report_index_bytes(uint64_t byte_count) {
+  core_.context.statistics.key_index_bytes += byte_count - std::exchange(reported_bytes_, byte_count);
 }
 
 }  // namespace wintrail

@@ -16,6 +16,9 @@ namespace wintrail {
 class Deduplicator {
  public:
   explicit Deduplicator(ShardCore& core) : core_(core) {}
+  Deduplicator(const Deduplicator&) = delete;
+  Deduplicator& operator=(const Deduplicator&) = delete;
+  ~Deduplicator() { reset_index(); }
 
   // True if the index covers the window up to the log's head.
   bool is_complete() const;
@@ -25,8 +28,7 @@ class Deduplicator {
   // Spares reading back the keys of a block that this replica has just appended.
   void add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys);
   // Frees the index; the next complete_index builds it again.
-  void reset_index() { index_.reset(); }
-  uint64_t get_index_bytes() const { return index_ ? index_->byte_count : 0; }
+  void reset_index();
 
   Task<Result<HeldKeys>> serve_keys(NodeId sender, ReadKeysRequest request);
 
@@ -35,8 +37,6 @@ class Deduplicator {
     uint64_t generation = 0;
     BlockNumber last_block;
     KeyIndex keys;
-    // Of `keys`, which a worker may be changing.
-    uint64_t byte_count = 0;
     // The insert time of each indexed block, in block order.
     std::deque<std::pair<BlockNumber, int64_t>> insert_times;
   };
@@ -47,9 +47,11 @@ class Deduplicator {
   Task<Result<HeldKeys>> read_held_keys(std::vector<BlockRange> ranges, KeyWindow window);
   Task<Result<std::vector<BlockKeys>>> collect_keys(std::vector<BlockRange> ranges, KeyWindow window);
   void expire_keys();
+  void report_index_bytes(uint64_t byte_count);
 
   ShardCore& core_;
   std::shared_ptr<Index> index_;
+  uint64_t reported_bytes_ = 0;
 };
 
 }  // namespace wintrail

@@ -38,7 +38,7 @@ Task<Result<InsertPiecesReply>> InsertServer::serve_insert(NodeId gateway, Inser
     // The rest of the time is for the transfer and the commit.
     const TimePoint start_deadline = start_time + (request.timeout / 3);
     Status status = co_await reserve_buffers(request, shards, start_deadline);
-    if (status) status = co_await read_rows(gateway, request, start_deadline, deadline - (request.timeout / 5));
+    if (status) status = co_await read_rows(gateway, request, start_deadline, deadline);
     if (!status) {
       context_.statistics.refused_piece_count += request.pieces.size();
       // No shard has seen a row, so even a timeout is a refusal.

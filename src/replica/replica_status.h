@@ -68,6 +68,7 @@ struct ReplicaStatistics {
   uint64_t inserted_row_count = 0;
   uint64_t duplicate_piece_count = 0;
   uint64_t refused_piece_count = 0;
+  uint64_t key_index_bytes = 0;  // A gauge.
   uint64_t append_conflict_count = 0;
   uint64_t merge_count = 0;
   uint64_t merged_byte_count = 0;

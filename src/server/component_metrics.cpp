@@ -63,6 +63,8 @@ void add_metrics(MetricSet& metrics, const EtcdStatistics& statistics) {
 }
 
 void add_metrics(MetricSet& metrics, const ReplicaStatistics& statistics) {
+  metrics.add_gauge("wintrail_key_index_bytes", "Memory of the batch keys of writers and standbys",
+                    statistics.key_index_bytes);
   for (size_t index = 0; index < kTransferPurposeCount; ++index) {
     const MetricSet::Labels labels = {{"purpose", kPurposeNames[index]}};
     metrics.add_counter("wintrail_part_bytes_sent_total", "Part bytes sent", statistics.sent_bytes[index], labels);

@@ -7,6 +7,7 @@
 #include "server/identity_file.h"
 #include "server/ingest_endpoints.h"
 #include "server/query_endpoints.h"
+#include "server/response_pacing.h"
 #include "server/responses.h"
 #include "server/status_endpoints.h"
 #include "server/ui_endpoints.h"
@@ -70,6 +71,7 @@ Routes NodeServices::make_routes(HttpClient& store_client) {
   Routes routes = {{{"GET"}, "/", Right::kNone, std::bind_front(get_root, std::cref(options_.ingest))}};
   add_ui_routes(routes);
   add_query_routes(routes, query_engine_);
+  for (Route& route : routes) route.handler = pace_responses(flow_control_.link, std::move(route.handler));
   add_status_routes(routes, replicas_, status_collector_);
   add_admin_routes(routes, environment_, store_client, options_.store.endpoints);
   // Last, because the Elasticsearch routes begin with a wildcard.

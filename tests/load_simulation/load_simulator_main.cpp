@@ -26,11 +26,18 @@ void run_overload(LoadScenario& scenario, ClientGroupOptions clients, PhaseLimit
 
 void run_steady_load(LoadScenario& scenario) { scenario.run_phase("steady", 10s, kNormalLimits); }
 
-// Six times the load, of the same services. The cluster can carry about half of it.
+// Six times the load, of the same services, in larger batches. The links carry about half of it.
 void run_burst(LoadScenario& scenario) {
   run_overload(scenario,
+               {.client_count = scenario.get_options().agent_count, .batch_bytes = 5 * LoadScenario::kAgentBatchBytes},
+               {.min_goodput = 1.5});
+}
+
+// The same from new agents, whose bodies are too small for a gateway to hold back.
+void run_new_agents(LoadScenario& scenario) {
+  run_overload(scenario,
                {.client_count = 5 * scenario.get_options().agent_count, .batch_bytes = LoadScenario::kAgentBatchBytes},
-               {.min_goodput = 1});
+               {});
 }
 
 // One service sends 3M lines a second, which is more than its writers' links carry.
@@ -73,8 +80,10 @@ void run_bad_machines(LoadScenario& scenario) {
 
 int run_load_simulator(int argument_count, char** arguments) {
   const std::map<std::string, void (*)(LoadScenario&)> scenarios = {
-      {"steady", run_steady_load},      {"burst", run_burst},           {"storm", run_storm},
-      {"query-flood", run_query_flood}, {"slow-store", run_slow_store}, {"bad-machines", run_bad_machines}};
+      {"steady", run_steady_load},       {"burst", run_burst},
+      {"new-agents", run_new_agents},    {"storm", run_storm},
+      {"query-flood", run_query_flood},  {"slow-store", run_slow_store},
+      {"bad-machines", run_bad_machines}};
   std::string name;
   LoadOptions options;
   bool reconnects = false;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kClientTimeout = 5s;
 constexpr Duration kRetryDelay = 1s;
+constexpr size_t kMaxConcurrentRequestCount = 3;
 constexpr size_t kDistinctBodyCount = 64;
 constexpr double kServiceCount = 30'000;
 // Costs follow bytes, and long lines are quicker to simulate.
@@ -44,15 +45,11 @@ Task<Status> upload_batch(ModeledNode& node, const CostModel& costs, ModeledConn
 }  // namespace
 
 ClientGroup::ClientGroup(ModeledCluster& cluster, ClientGroupOptions options)
-    : cluster_(cluster),
-      clock_(cluster.get_clock()),
-      options_(std::move(options)),
-      random_(clock_.draw_random()),
-      clients_(options_.client_count) {
+    : cluster_(cluster), clock_(cluster.get_clock()), options_(std::move(options)), random_(clock_.draw_random()) {
   while (bodies_.size() < (options_.service.empty() ? kDistinctBodyCount : 1)) bodies_.push_back(make_body());
-  for (size_t index = 0; index < clients_.size(); ++index) {
-    clients_[index].gateway_index = index % options_.gateway_count;
-    tasks_.spawn_task(run_client(clients_[index]));
+  for (size_t index = 0; index < options_.client_count; ++index) {
+    tasks_.spawn_task(run_client(
+        clients_.emplace_back(Semaphore(clock_, kMaxConcurrentRequestCount), index % options_.gateway_count)));
   }
 }
 
@@ -81,12 +78,14 @@ Task<> ClientGroup::run_client(Client& client) {
 
 Task<> ClientGroup::retry_request(Client& client) {
   RequestRecord& record = records_.emplace_back(clock_.get_time());
+  const Semaphore::Permit permit = co_await client.request_permits.acquire_permit();
   for (const uint64_t request_id = random_.draw_bits();; ++record.failed_attempt_count) {
     TaskGroup<Status> attempt(clock_);
     attempt.spawn_task(send_request(client, request_id));
     const std::optional<Status> status = co_await attempt.wait_for_result(clock_.get_time() + kClientTimeout);
     if (!status) {
-      client = {.gateway_index = random_.draw_bits() % options_.gateway_count};
+      client.gateway_index = random_.draw_bits() % options_.gateway_count;
+      client.idle_connections.clear();
     } else if (!*status) {
       co_await sleep_for(clock_, kRetryDelay);
     } else {

@@ -1,5 +1,6 @@
 // Open-loop HTTP clients of a ModeledCluster. A client that gets no answer in time closes its connection, and pays for
-// a new one at another gateway. After a refusal it waits a second. Latency counts from the time a request was due.
+// a new one at another gateway. After a refusal it waits a second. It works on three requests at a time, and latency
+// counts from the time a request was due.
 #pragma once
 
 #include "load_simulation/modeled_cluster.h"
@@ -34,6 +35,7 @@ class ClientGroup {
 
  private:
   struct Client {
+    Semaphore request_permits;
     size_t gateway_index = 0;
     // Each is represented by its HttpRequest::connection_tag.
     std::vector<std::shared_ptr<uint64_t>> idle_connections;
@@ -51,7 +53,7 @@ class ClientGroup {
   SeededRandom random_;
   ModeledMachine machine_;  // Its link has no limit.
   std::vector<std::string> bodies_;
-  std::vector<Client> clients_;
+  std::deque<Client> clients_;
   std::deque<RequestRecord> records_;
   TaskScope tasks_;
 };

@@ -5,6 +5,10 @@ namespace {
 
 constexpr uint64_t kSegmentBytes = 64 << 10;
 constexpr uint64_t kHeaderBytes = 100;
+// A longer queue drops large segments, and TCP sends them again after its timeout.
+constexpr Duration kMaxQueueDelay = 100ms;
+constexpr uint64_t kMaxUndroppedBytes = 1500;
+constexpr Duration kRetransmissionTimeout = 200ms;
 // As in TcpNetwork.
 constexpr Duration kSilenceTimeout = 500ms;
 constexpr Duration kTickPeriod = 125ms;
@@ -17,6 +21,10 @@ Task<> ModeledConnection::transmit_bytes(uint64_t byte_count) {
   TimePoint end_time;
   for (byte_count += kHeaderBytes; byte_count > 0;) {
     const uint64_t segment_bytes = std::min(byte_count, kSegmentBytes);
+    if (segment_bytes > kMaxUndroppedBytes && destination_.ingress_end_time > clock_.get_time() + kMaxQueueDelay) {
+      co_await sleep_for(clock_, kRetransmissionTimeout);
+      continue;
+    }
     const auto enqueue_segment = [&](TimePoint& queue_end_time, double ns_per_byte) {
       queue_end_time =
           std::max(queue_end_time, clock_.get_time()) + CostModel::get_byte_cost(ns_per_byte, segment_bytes);
@@ -50,7 +58,7 @@ Task<Result<SharedBytes>> ModeledNetwork::send_request(NodeId node, MessageType 
   TimePoint tick_time = runtime_.get_time() + std::min(options.reply_delay, kMaxReplyDelay) + kSilenceTimeout;
   for (; runtime_.get_time() < deadline; tick_time = runtime_.get_time() + kTickPeriod) {
     if (auto result = co_await reply.wait_until(std::min(deadline, tick_time))) co_return std::move(*result);
-    if (is_silent(callee)) {
+    if (callee.is_silent()) {
       unresponsive_nodes_.emplace(node, clock_.get_time());
       break;
     }
@@ -60,17 +68,13 @@ Task<Result<SharedBytes>> ModeledNetwork::send_request(NodeId node, MessageType 
 
 bool ModeledNetwork::is_responsive(NodeId node) {
   if (!unresponsive_nodes_.contains(node)) return true;
-  if (is_silent(*endpoints_[node.value])) return false;
+  if (endpoints_[node.value]->is_silent()) return false;
   const TimePoint now = clock_.get_time();
   recovery_end_times_[node] = now + get_recovery_time(now - unresponsive_nodes_.extract(node).mapped());
   return true;
 }
 
-bool ModeledNetwork::is_silent(const ModeledNetwork& callee) const {
-  const TimePoint queue_end_time =
-      std::max(callee.runtime_.get_machine().egress_end_time, runtime_.get_machine().ingress_end_time);
-  return std::max(callee.runtime_.get_queue_delay(), queue_end_time - clock_.get_time()) >= kSilenceTimeout;
-}
+bool ModeledNetwork::is_silent() const { return runtime_.get_queue_delay() >= kSilenceTimeout; }
 
 Task<> ModeledNetwork::deliver_message(ModeledNetwork& receiver, uint64_t byte_count, bool is_reply, bool is_bulk) {
   const Duration cost =

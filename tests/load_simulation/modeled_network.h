@@ -45,8 +45,8 @@ class ModeledNetwork : public Network {
  private:
   using Reply = Future<Result<SharedBytes>>;
 
-  // True if a heartbeat of `callee` would be late, because of its event loop or of the links.
-  bool is_silent(const ModeledNetwork& callee) const;
+  // True if this node's heartbeats are late.
+  bool is_silent() const;
   // Continues on the event loop of `receiver`.
   Task<> deliver_message(ModeledNetwork& receiver, uint64_t byte_count, bool is_reply, bool is_bulk);
   Task<> run_call(ModeledNetwork& callee, MessageType type, SharedBytes request, bool is_bulk, Reply reply);

@@ -29,7 +29,7 @@ class InsertTransfer : public Scenario {
 TEST_F(InsertTransfer, SmallPieceDoesNotWaitForAHugeOneOnASlowLink) {
   start_cluster();
   cluster->intercept_messages([](const NetworkMessage& message) {
-    return message.type == MessageType::kReadRows ? 200ns * message.bytes.size() : 0ns;
+    return message.type == MessageType::kReadRows ? Duration(200 * message.bytes.size()) : 0ns;
   });
   const PendingInsert huge_insert = start_piece(kNodeD, 6'000'000, 1);
   acknowledged_pieces[{}].insert(last_piece.id);
@@ -63,12 +63,15 @@ TEST_F(InsertTransfer, StuckShardDoesNotDelayAnotherOfTheSameMessage) {
     return 0s;
   });
   cluster->intercept_transactions([](NodeId, const Transaction& transaction) {
-    const auto is_first_shard = [](const KeyValue& put) { return put.key.starts_with("head/") && put.key.back() == '0'; };
+    const auto is_first_shard = [](const KeyValue& put) {
+      return put.key.starts_with("head/") && put.key.back() == '0';
+    };
     return TransactionDelays{.request = std::ranges::any_of(transaction.puts, is_first_shard) ? 450ms : 0ms};
   });
   const PendingInsert slow_insert = start_piece(kNodeD, 8, 0);
   std::vector<PendingInsert> inserts(20);
-  for (size_t index = 0; index < inserts.size(); ++index) inserts[index] = start_piece(kNodeD, 8, 0, ShardId(index % 2 * 5));
+  for (size_t index = 0; index < inserts.size(); ++index)
+    inserts[index] = start_piece(kNodeD, 8, 0, ShardId(index % 2 * 5));
   EXPECT_LT(time_insert(inserts.back()), 300ms);
   EXPECT_FALSE(slow_insert->has_value());
   for (const PendingInsert& insert : inserts) EXPECT_TRUE(wait_for_insert(insert));
@@ -97,14 +100,14 @@ TEST_F(InsertTransfer, OnlyTheWriterAndTheStandbyHoldAKeyIndex) {
   start_cluster();
   start_load(kNodeD, {}, 1s);
   cluster->run_for(3s);
-  EXPECT_GT(get_status(kNodeB).key_index_bytes, 0);
-  EXPECT_EQ(get_status(kNodeC).key_index_bytes, 0);
+  EXPECT_GT(get_statistics(kNodeB).key_index_bytes, 0);
+  EXPECT_EQ(get_statistics(kNodeC).key_index_bytes, 0);
   cluster->pause_node(kNodeA);
   cluster->run_for(3s);
-  EXPECT_GT(get_status(kNodeC).key_index_bytes, 0);
+  EXPECT_GT(get_statistics(kNodeC).key_index_bytes, 0);
   heal_faults();
   cluster->run_for(6min);
-  EXPECT_EQ(get_status(kNodeC).key_index_bytes, 0);
+  EXPECT_EQ(get_statistics(kNodeC).key_index_bytes, 0);
   stop_load();
 }
 

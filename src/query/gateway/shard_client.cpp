@@ -21,6 +21,13 @@ constexpr Duration kPartialRetryPeriod = 200ms;
 constexpr Duration kRetryDelay = 50ms;
 // A longer reply would hold up inserts and cheap queries on the connection that they share.
 constexpr uint32_t kMaxInteractiveLineCount = 2048;
+// A longer reply needs link credit, for this many bytes a line.
+constexpr uint32_t kMaxUnpacedLineCount = 512;
+constexpr uint64_t kExpectedLineBytes = 300;
+
+bool is_bulk_request(const ShardQueryRequest& request) {
+  return request.log_scan && request.log_scan->limit > kMaxInteractiveLineCount;
+}
 
 Error combine_errors(ShardId shard, const std::vector<Error>& errors) {
   Error combined = make_error(ErrorCode::kDataUnavailable, "no replica of shard {} can answer", shard);
@@ -69,8 +76,18 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
     co_return co_await call_node(context_.network, context_.node, request,
                                  {.timeout = request.timeout + 1s, .cancels_handler = true});
   }
+  if (const std::optional<LogScan>& scan = request.log_scan; scan && scan->limit > kMaxUnpacedLineCount) {
+    const uint64_t byte_count =
+        std::min(scan->limit * kExpectedLineBytes, scan->max_bytes == 0 ? UINT64_MAX : scan->max_bytes);
+    if (!co_await context_.flow_control.link.wait_for_untimed_credit(make_query_flow(request.tenant), byte_count) &&
+        !scan->after) {
+      co_return make_error(ErrorCode::kOverloaded, "this node's link has no room for {} more bytes of results",
+                           byte_count);
+    }
+  }
   context_.flow_control.retries.record_first_attempts(1);
-  const bool is_urgent = request.count_scans.empty() && shard_count <= kMaxUrgentShardCount;
+  const bool is_urgent =
+      request.count_scans.empty() && !is_bulk_request(request) && shard_count <= kMaxUrgentShardCount;
   const Duration min_hedge_delay = is_urgent ? kMinHedgeDelay : kMinRelaxedHedgeDelay;
   const TimePoint retry_deadline =
       context_.runtime.get_time() + (options.allows_partial ? kPartialRetryPeriod : kRetryPeriod);
@@ -142,7 +159,7 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
 
 Task<> ShardClient::call_replica(Attempt& attempt, const ShardQueryRequest& request, Signal& changed) {
   const TimePoint start = context_.runtime.get_time();
-  const bool is_bulk = request.log_scan && request.log_scan->limit > kMaxInteractiveLineCount;
+  const bool is_bulk = is_bulk_request(request);
   attempt.result =
       co_await call_node(context_.network, attempt.node, request,
                          {.timeout = context_.options.timeout + 1s, .is_bulk = is_bulk, .cancels_handler = true});

@@ -49,7 +49,7 @@ class LinkCredits : public FlowControlFixture {
   uint64_t run_upload(Duration duration) {
     uint64_t byte_count = 0;
     for (const TimePoint end_time = runtime.get_time() + duration; runtime.get_time() < end_time;) {
-      runtime.run_task(yield_ok(link.wait_for_upload_credit({}, kChunkBytes, kNoDeadline)));
+      runtime.run_task(link.wait_for_untimed_credit({}, kChunkBytes));
       byte_count += kChunkBytes;
     }
     return byte_count;

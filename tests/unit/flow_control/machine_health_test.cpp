@@ -70,12 +70,14 @@ TEST_F(Health, MachineThatStaysSlowIsTriedLessAndLessOften) {
 }
 
 TEST_F(Health, AtMostAFifthOfTheMachinesAreDemoted) {
-  for (const uint32_t node : {3, 4, 0}) {
-    health.demote_machine(NodeId(node));
-    runtime.run_for(1s);
-  }
-  EXPECT_EQ(health.count_demoted_machines(), 2);
+  round_trips[3] = 80ms;
+  run_calls(2s);
+  ASSERT_TRUE(health.is_demoted(NodeId(3)));
+  EXPECT_TRUE(health.demote_machine(NodeId(4)));
+  EXPECT_TRUE(health.demote_machine(NodeId(5)));
   EXPECT_FALSE(health.is_demoted(NodeId(3)));
+  EXPECT_FALSE(health.demote_machine(NodeId(6)));
+  EXPECT_EQ(health.count_demoted_machines(), 2);
 }
 
 TEST_F(Health, MissedReplyMovesOnlyQueriesAndOnlyBriefly) {
