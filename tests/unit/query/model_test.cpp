@@ -22,7 +22,7 @@ struct Grouping {
 
   std::string get_text() const { return fmt::format("{} ({})", is_without ? "without" : "by", fmt::join(names, ",")); }
   Labels project_labels(Labels labels, bool is_loki) const {
-    if (!is_loki) {
+    if (!is_loki && !is_without) {
       labels.emplace("service", labels["service_name"]);
       if (labels["service_name"].empty()) labels["service_name"] = labels["service"];
     }
