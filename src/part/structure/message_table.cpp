@@ -14,13 +14,29 @@ constexpr size_t kMaxRowsPerStructuredRow = 16;
 constexpr size_t kMinMembersPerKey = 4;
 constexpr size_t kMaxUncheckedKeyCount = 256;
 
-Buffer<uint32_t> count_pattern_uses(const ShapeList& member_patterns, std::span<const uint32_t> template_row_counts,
-                                    size_t pattern_count) {
-  Buffer<uint32_t> use_counts(pattern_count, 0);
-  for (size_t index = 0; index < member_patterns.size(); ++index) {
-    for (const uint32_t pattern : member_patterns[index]) use_counts[pattern] += template_row_counts[index];
+// Follows one key's column through the templates.
+struct PatternCursor {
+  const uint32_t* value_index;
+  uint32_t first_pattern;
+  bool has_variables;
+};
+
+// Appends the patterns of the next template, whose members have `keys`.
+void add_template_patterns(const auto& keys, std::span<PatternCursor> cursors, ShapeList& members) {
+  uint32_t* pattern = members.keys.reserve_tail(keys.size());
+  for (const uint32_t key : keys) {
+    PatternCursor& cursor = cursors[key];
+    if (cursor.has_variables) *pattern++ = cursor.first_pattern + *cursor.value_index++;
   }
-  return use_counts;
+  members.keys.set_end(pattern);
+  members.offsets.push_back(members.keys.size());
+}
+
+WINTRAIL_KERNEL bool has_placeholder(std::string_view text) {
+  for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
+    if ((TextWindow(&text[offset]).match_range(kHexPlaceholder, kNumberPlaceholder) & make_low_mask(text.size() - offset)) != 0) return true;
+  }
+  return false;
 }
 
 WINTRAIL_KERNEL void gather_strings(const StringList& source, std::span<const uint32_t> indexes, StringList& strings) {
@@ -57,15 +73,6 @@ bool MessageTableWriter::prepare_table(const StringList& templates, std::span<co
     return false;
   }
   transpose_members();
-  const Buffer<uint32_t> use_counts =
-      count_pattern_uses(member_patterns_, template_row_counts_, columns_.values.size());
-  layout_.clear();
-  for (size_t key = 0; key < columns_.size(); ++key) {
-    for (size_t pattern = columns_.value_offsets[key]; pattern < columns_.value_offsets[key + 1]; ++pattern) {
-      layout_.add_pattern(columns_.values[pattern], use_counts[pattern]);
-    }
-    layout_.end_key();
-  }
   return true;
 }
 
@@ -74,20 +81,27 @@ void MessageTableWriter::transpose_members() {
   const Buffer<uint32_t> keys(members.keys.size());
   std::ranges::transform(members.keys, keys.begin(), [&](uint32_t prefix) { return parser_.get_prefix_key(prefix); });
   const Buffer<uint32_t> cursors = columns_.allocate_cells(count_index_uses(keys, parser_.get_key_kinds().size()));
-  member_patterns_.offsets.clear();
-  member_patterns_.offsets.append(members.offsets);
-  member_patterns_.keys.resize(keys.size());
-  // It holds each member's cell until the values are interned.
-  uint32_t* const patterns = member_patterns_.keys.data();
+  Cell* const cells = columns_.cells.data();
+  const StructureParser::ValueRange* const values = parser_.get_values().data();
   for (uint32_t index = 0, member = 0; index < members.size(); ++index) {
     for (const uint32_t end = members.offsets[index + 1]; member < end; ++member) {
-      const StructureParser::ValueRange value = parser_.get_values()[member];
-      columns_.cells[patterns[member] = cursors[keys[member]]++] = {index, value.shared_offset, value.size};
+      cells[cursors[keys[member]]++] = {index, values[member].offset, values[member].size};
     }
   }
   columns_.intern_values(templates_->bytes.data(), parser_.get_key_kinds(), true);
-  for (size_t member = 0; member < keys.size(); ++member) {
-    patterns[member] = columns_.value_offsets[keys[member]] + columns_.value_indexes[patterns[member]];
+
+  patterns_.clear();
+  Buffer<PatternCursor> pattern_cursors;
+  for (size_t key = 0; key < columns_.size(); ++key) {
+    const bool has_variables = run_kernel<has_placeholder>(columns_.get_value_bytes(key));
+    pattern_cursors.push_back({columns_.get_value_indexes(key).data(), static_cast<uint32_t>(patterns_.texts.size()), has_variables});
+    for (size_t index = columns_.value_offsets[key]; has_variables && index < columns_.value_offsets[key + 1]; ++index) {
+      patterns_.texts.push_back(columns_.values[index]);
+    }
+    patterns_.key_ends.push_back(patterns_.texts.size());
+  }
+  for (size_t index = 0; index < members.size(); ++index) {
+    add_template_patterns(keys.get_span(members.offsets[index], members[index].size()), pattern_cursors, patterns_.members);
   }
 }
 
@@ -97,7 +111,7 @@ StringList MessageTableWriter::list_tails() const {
   for (size_t index = 0; index < templates_->size(); ++index) {
     std::string_view tail = (*templates_)[index];
     if (!members[index].empty()) {
-      const auto [offset, size, shared_offset] = parser_.get_values()[members.offsets[index + 1] - 1];
+      const auto [offset, size] = parser_.get_values()[members.offsets[index + 1] - 1];
       tail.remove_prefix(offset + size - templates_->offsets[index]);
     }
     tails.push_back(tail);
@@ -108,7 +122,7 @@ StringList MessageTableWriter::list_tails() const {
 void MessageTableWriter::write_variables(ByteBuffer& output, std::span<const uint32_t> numbers,
                                          const StringList& hex_values) {
   const VariableLayout::Positions positions =
-      layout_.locate_variables(*templates_, member_patterns_, template_indexes_);
+      layout_.arrange_table(patterns_, *templates_, template_indexes_);
   Variables variables{Buffer<uint32_t>(numbers.size())};
   uint32_t* const grouped_numbers = variables.numbers.data();
 #pragma unroll 4
@@ -170,65 +184,61 @@ void MessageTableWriter::write_sections(ByteBuffer& output, std::span<const uint
 
 void MessageTableReader::read_members(ByteReader input, ColumnTable& table) {
   table_ = &table;
-  const Buffer<uint32_t> prefix_keys(input.read_count());
-  read_strings(input, prefix_keys.size(), prefixes_);
-  read_integers(input, prefix_keys);
-  check_format(prefixes_.size() == prefix_keys.size() && find_max_value(prefix_keys) < table.get_keys().size(),
+  prefix_keys_.resize(input.read_count());
+  read_strings(input, prefix_keys_.size(), prefixes_);
+  read_integers(input, prefix_keys_);
+  check_format(prefixes_.size() == prefix_keys_.size() && find_max_value(prefix_keys_) < table.get_keys().size(),
                "a prefix refers to no key");
   shapes_.read_shapes(input, table.get_entry_count(), prefixes_.size());
+  for (size_t shape = 0; shape < shapes_.size(); ++shape) check_format(shapes_[shape].size() <= kMaxMemberCount, "a template has too many members");
   template_shapes_.resize(table.get_entry_count());
   check_format(read_dictionary_indexes(input, template_shapes_, {}) == shapes_.size(),
                "shape indexes disagree with their dictionary");
 
-  struct Cursor {
-    const uint32_t* value_index;
-    const uint32_t* end;
-    size_t first_pattern;
-  };
-  const Buffer<Cursor> cursors(table.get_keys().size());
-  table.read_all_pages();
-  patterns_.clear();
-  pattern_ends_.clear();
-  for (uint32_t key = 0; key < cursors.size(); ++key) {
-    const ColumnValues column = table.read_indexed_values(key);
-    cursors[key] = {column.value_indexes.data(), column.value_indexes.data() + column.value_indexes.size(),
-                    patterns_.size()};
-    patterns_.append(column.values);
-    pattern_ends_.push_back(patterns_.size());
+  const Buffer<uint32_t> prefix_counts = shapes_.count_occurrences(template_shapes_, prefixes_.size());
+  const Buffer<uint64_t> member_counts(table.get_keys().size(), 0);
+  prefix_byte_count_ = 0;
+  for (size_t prefix = 0; prefix < prefixes_.size(); ++prefix) {
+    member_counts[prefix_keys_[prefix]] += prefix_counts[prefix];
+    prefix_byte_count_ += prefix_counts[prefix] * prefixes_[prefix].size();
   }
-  member_patterns_.clear();
-  for (const uint32_t shape : template_shapes_) {
-    uint32_t* pattern = member_patterns_.keys.extend(shapes_[shape].size());
-    for (const uint32_t prefix : shapes_[shape]) {
-      Cursor& cursor = cursors[prefix_keys[prefix]];
-      check_format(cursor.value_index != cursor.end, "a column lacks a member's value");
-      *pattern++ = cursor.first_pattern + *cursor.value_index++;
-    }
-    member_patterns_.offsets.push_back(member_patterns_.keys.size());
+  table.read_all_pages();
+  columns_.resize(member_counts.size());
+  for (uint32_t key = 0; key < columns_.size(); ++key) {
+    columns_[key] = table.read_indexed_values(key);
+    check_format(columns_[key].value_indexes.size() == member_counts[key], "a column disagrees with its members");
   }
 }
 
 WINTRAIL_KERNEL void MessageTableReader::join_members(const StringList& tails, StringList& templates) const {
-  size_t byte_count = tails.bytes.size();
-  for (const uint32_t pattern : member_patterns_.keys) byte_count += patterns_[pattern].size();
-  const Buffer<uint32_t> prefix_counts = shapes_.count_occurrences(template_shapes_, prefixes_.size());
-  const Buffer<std::string_view> prefix_views(prefixes_.size());
-  for (size_t prefix = 0; prefix < prefixes_.size(); ++prefix) {
-    prefix_views[prefix] = prefixes_[prefix];
-    byte_count += prefix_counts[prefix] * prefixes_[prefix].size();
+  struct Cursor {
+    const uint32_t* value_index;
+    const std::string_view* values;
+  };
+  struct Prefix {
+    std::string_view text;
+    Cursor* cursor;
+  };
+  size_t byte_count = tails.bytes.size() + prefix_byte_count_;
+  Buffer<Cursor> cursors;
+  for (const ColumnValues& column : columns_) {
+    cursors.push_back({column.value_indexes.data(), column.values.data()});
+    for (const uint32_t index : column.value_indexes) byte_count += column.values[index].size();
   }
   check_format(byte_count <= kMaxTextBytes, "a granule's templates are too large");
+  const Buffer<Prefix> storage(prefixes_.size());
+  Prefix* const prefixes = storage.data();
+  for (size_t prefix = 0; prefix < prefixes_.size(); ++prefix) prefixes[prefix] = {prefixes_[prefix], &cursors[prefix_keys_[prefix]]};
   templates.clear();
   char* const start = templates.bytes.extend(byte_count);
   char* output = start;
-  const uint32_t* pattern = member_patterns_.keys.data();
-  const std::string_view* const patterns = patterns_.data();
-  const std::string_view* const prefixes = prefix_views.data();
   for (size_t index = 0; index < tails.size(); ++index) {
     for (const uint32_t prefix : shapes_[template_shapes_[index]]) {
-      output = append_padded(append_padded(output, prefixes[prefix]), patterns[*pattern++]);
+      const auto [text, cursor] = prefixes[prefix];
+      const std::string_view value = cursor->values[*cursor->value_index++];
+      output = append_short_text(append_short_text(output, text), value);
     }
-    output = append_padded(output, tails[index]);
+    output = append_short_text(output, tails[index]);
     templates.offsets.push_back(output - start);
   }
 }
@@ -243,16 +253,21 @@ void MessageTableReader::restore_variables(ByteReader input, const StringList& t
                                            std::span<const uint32_t> template_indexes, Buffer<uint32_t>& numbers,
                                            StringList& hex_values) {
   check_format(templates.size() == template_shapes_.size(), "templates disagree with their table");
-  const Buffer<uint32_t> use_counts =
-      count_pattern_uses(member_patterns_, count_index_uses(template_indexes, templates.size()), patterns_.size());
-  layout_.clear();
-  for (uint32_t pattern = 0; const uint32_t end : pattern_ends_) {
-    for (; pattern < end; ++pattern) layout_.add_pattern(patterns_[pattern], use_counts[pattern]);
-    layout_.end_key();
+  patterns_.clear();
+  Buffer<PatternCursor> cursors;
+  for (const auto& [entries, value_indexes, values] : columns_) {
+    // The values of a column are adjacent.
+    const bool has_variables = !values.empty() && run_kernel<has_placeholder>(std::string_view(values.front().begin(), values.back().end()));
+    cursors.push_back({value_indexes.data(), static_cast<uint32_t>(patterns_.texts.size()), has_variables});
+    if (has_variables) patterns_.texts.append(values);
+    patterns_.key_ends.push_back(patterns_.texts.size());
   }
-  const VariableLayout::Positions positions = layout_.locate_variables(templates, member_patterns_, template_indexes);
+  for (const uint32_t shape : template_shapes_) {
+    add_template_patterns(std::views::transform(shapes_[shape], [&](uint32_t prefix) { return prefix_keys_[prefix]; }), cursors, patterns_.members);
+  }
+  const VariableLayout::Positions positions = layout_.arrange_table(patterns_, templates, template_indexes);
   variables_.hex_values.clear();
-  for (uint32_t key = 0; key < pattern_ends_.size(); ++key) {
+  for (uint32_t key = 0; key < columns_.size(); ++key) {
     layout_.read_key_variables(ByteReader(table_->read_payload(key)), key, variables_);
   }
   read_strings(input, positions.hex_values.size(), hex_values, Alphabet::kHex);

@@ -41,8 +41,7 @@ class MessageTableWriter {
   Buffer<uint32_t> template_row_counts_;
   StructureParser parser_;
   TableColumns columns_;
-  // The pattern of each member of each template, as an index into columns_.values.
-  ShapeList member_patterns_;
+  TablePatterns patterns_;
   VariableLayout layout_;
   StringList payloads_;
 };
@@ -65,10 +64,11 @@ class MessageTableReader {
   StringList prefixes_;
   ShapeList shapes_;
   Buffer<uint32_t> template_shapes_;
-  // Those of all keys, and where each key's end.
-  Buffer<std::string_view> patterns_;
-  Buffer<uint32_t> pattern_ends_;
-  ShapeList member_patterns_;
+  Buffer<uint32_t> prefix_keys_;
+  uint64_t prefix_byte_count_ = 0;  // In all templates.
+  // Of each key, without the entries.
+  Buffer<ColumnValues> columns_;
+  TablePatterns patterns_;
   StringList tails_;
   VariableLayout layout_;
   Variables variables_;

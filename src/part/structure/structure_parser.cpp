@@ -12,8 +12,6 @@ namespace {
 constexpr uint32_t kNoPrefix = UINT32_MAX;
 constexpr uint32_t kTailReached = UINT32_MAX - 1;
 
-constexpr size_t kMaxMemberCount = 999;
-constexpr size_t kMaxAlignmentDistance = 4;
 constexpr size_t kMaxPathBytes = 512;
 // Of objects, and again of the arrays and objects in one value.
 constexpr size_t kMaxDepth = 32;
@@ -24,6 +22,15 @@ bool consume_logfmt_key(std::string_view& text, std::string_view& key) {
                            text, [&](char byte) { return can_start_key(byte) || (byte >= '-' && byte <= '9'); })};
   text.remove_prefix(key.size());
   return consume_byte(text, '=') && !key.empty() && can_start_key(key[0]);
+}
+
+[[gnu::always_inline]] inline size_t measure_json_key(std::string_view text) {
+  for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
+    const TextWindow window(&text[offset]);
+    const uint64_t stops = window.match_byte('"') | window.match_byte('\\') | ~window.match_range(' ', kHexPlaceholder - 1);
+    if (stops != 0) return offset + std::countr_zero(stops);
+  }
+  return text.size();
 }
 
 bool is_blank(std::string_view text) { return std::ranges::all_of(text, is_json_space); }
@@ -38,11 +45,9 @@ bool is_blank(std::string_view text) { return std::ranges::all_of(text, is_json_
 }  // namespace
 
 // Removes keys and the openings of their objects, up to a value that is not an object with members.
-bool StructureParser::consume_json_key(std::string_view& text, uint32_t& scope, std::string_view& leaf) {
+WINTRAIL_KERNEL bool StructureParser::consume_json_key(std::string_view& text, uint32_t& scope, std::string_view& leaf) {
   while (consume_json_token(text, '"')) {
-    leaf = {text.begin(), std::ranges::find_if(text, [](uint8_t byte) {
-              return byte == '"' || byte == '\\' || byte < ' ' || byte >= kHexPlaceholder;
-            })};
+    leaf = text.substr(0, measure_json_key(text));
     text.remove_prefix(leaf.size());
     const std::string_view parent = scope_paths_.get_strings()[scope];
     if (!consume_byte(text, '"') || !consume_json_token(text, ':') || parent.size() + leaf.size() > kMaxPathBytes)
@@ -61,7 +66,7 @@ bool StructureParser::consume_json_key(std::string_view& text, uint32_t& scope, 
   return false;
 }
 
-uint32_t StructureParser::parse_prefix(std::string_view& text, const Prefix& previous) {
+WINTRAIL_KERNEL uint32_t StructureParser::parse_prefix(std::string_view& text, const Prefix& previous) {
   const char* const start = text.begin();
   uint32_t scope = previous.scope;
   const uint32_t tag = (2 * scope) + (previous.is_quoted ? 1 : 0);
@@ -82,7 +87,7 @@ uint32_t StructureParser::parse_prefix(std::string_view& text, const Prefix& pre
   if (!(scope == kLogfmtPairs ? consume_logfmt_key(text, leaf) : consume_json_key(text, scope, leaf))) return kNoPrefix;
   const bool is_quoted = consume_byte(text, '"');
   const uint32_t prefix =
-      run_kernel<&StringDictionary::intern>(&prefix_texts_, std::string_view(start, text.begin()), tag);
+      prefix_texts_.intern({start, text.begin()}, tag);
   if (prefix < prefixes_.size()) return prefix;
 
   // In the key table alone, the hex flag tells a logfmt key from an equal JSON key.
@@ -94,32 +99,6 @@ uint32_t StructureParser::parse_prefix(std::string_view& text, const Prefix& pre
   if (key == kinds_.size()) kinds_.push_back(scope == kLogfmtPairs ? type | kLogfmtKindFlag : type);
   prefixes_.push_back({key, scope, is_quoted, kNoPrefix});
   return prefix;
-}
-
-// Adds the members of the model from `member` on, which starts at `model_offset`, for as long as they and the byte
-// after them equal the start of `text`. Returns their number.
-WINTRAIL_KERNEL size_t StructureParser::copy_equal_members(std::string_view& text, const char* base,
-                                                           uint32_t model_offset, size_t member) {
-  // The model precedes `text` in memory, so it can be read as far.
-  size_t equal_size = 0;
-  for (size_t size = TextWindow::kSize; size == TextWindow::kSize && equal_size < text.size(); equal_size += size) {
-    size = std::countr_one(TextWindow(&text[equal_size]).match_window(TextWindow(base + model_offset + equal_size)));
-  }
-  const size_t end_offset = model_offset + std::min(equal_size, text.size());
-  const uint32_t shift = text.begin() - base - model_offset;
-  uint32_t* const prefixes = members_.keys.reserve_tail(end_model_member_ - member);
-  ValueRange* const values = values_.reserve_tail(end_model_member_ - member);
-  size_t count = 0;
-  for (const uint32_t* model_prefixes = &members_.keys[member];
-       const ValueRange value : values_.get_span(member, end_model_member_ - member)) {
-    if (value.offset + value.size >= end_offset) break;
-    prefixes[count] = model_prefixes[count];
-    values[count++] = {value.offset + shift, value.size, value.shared_offset};
-    text = {base + value.offset + shift + value.size, text.end()};
-  }
-  members_.keys.set_end(prefixes + count);
-  values_.set_end(values + count);
-  return count;
 }
 
 WINTRAIL_KERNEL bool StructureParser::parse_members(std::string_view text, const char* base) {
@@ -135,18 +114,7 @@ WINTRAIL_KERNEL bool StructureParser::parse_members(std::string_view text, const
   };
   const size_t max_size = values_.size() + kMaxMemberCount;
   Prefix current{0, kMessageStart, false, first_prefix_};
-  // If it is aligned, this member of the model follows the same prefix as `text` does.
-  size_t model_member = first_model_member_;
-  bool is_aligned = true;
-  for (uint32_t previous = kNoPrefix; true;) {
-    if (is_aligned && model_member < end_model_member_) {
-      const uint32_t offset =
-          previous == kNoPrefix ? model_offset_ : values_[model_member - 1].offset + values_[model_member - 1].size;
-      const size_t count = copy_equal_members(text, base, offset, model_member);
-      model_member += count;
-      if (count > 0) current = prefixes_[previous = members_.keys[model_member - 1]];
-    }
-    if (values_.size() > max_size) return false;
+  for (uint32_t previous = kNoPrefix; values_.size() <= max_size;) {
     uint32_t prefix = current.successor;
     if (prefix == kNoPrefix || !consume_predicted_prefix(prefix)) {
       prefix = parse_prefix(text, current);
@@ -161,19 +129,13 @@ WINTRAIL_KERNEL bool StructureParser::parse_members(std::string_view text, const
       if (has_escape) kinds_[current.key] |= kEscapeKindFlag;
     } else if (current.scope == kLogfmtPairs) {
       consume_unquoted_logfmt_value(text);
-    } else if (!consume_json_value(text, kMaxDepth)) {
+    } else if (!consume_simple_number(text) && !consume_json_value(text, kMaxDepth)) {
       return false;
     }
     members_.keys.push_back(prefix);
-    const auto offset = static_cast<uint32_t>(value - base);
-    values_.push_back({offset, static_cast<uint32_t>(text.begin() - value), offset});
-    is_aligned = false;
-    for (size_t member = model_member;
-         !is_aligned && member < std::min(model_member + kMaxAlignmentDistance, end_model_member_); ++member) {
-      is_aligned = members_.keys[member] == prefix;
-      if (is_aligned) model_member = member + 1;
-    }
+    values_.push_back({static_cast<uint32_t>(value - base), static_cast<uint32_t>(text.begin() - value)});
   }
+  return false;
 }
 
 WINTRAIL_KERNEL void StructureParser::parse_all(const StringList& templates, std::span<const bool> has_lines) {
@@ -184,8 +146,6 @@ WINTRAIL_KERNEL void StructureParser::parse_all(const StringList& templates, std
     if (is_whole && may_be_structured(text) && parse_members(text, templates.bytes.data()) &&
         has_exact_placeholders(message_template)) {
       formats_[index] = text[0] == '{' ? MessageFormat::kJson : MessageFormat::kLogfmt;
-      model_offset_ = templates.offsets[index];
-      first_model_member_ = std::exchange(end_model_member_, values_.size());
     } else {
       members_.keys.resize(members_.offsets.back());
       values_.resize(members_.offsets.back());
@@ -204,7 +164,6 @@ void StructureParser::parse_templates(const StringList& templates, std::span<con
   prefix_texts_.clear();
   prefixes_.clear();
   first_prefix_ = kNoPrefix;
-  first_model_member_ = end_model_member_ = 0;
   scope_paths_.clear();
   const std::array<char, kPaddingBytes> padding{};
   for (uint32_t scope = 0; scope <= kRootObject; ++scope) scope_paths_.intern({padding.data(), 0}, scope);

@@ -17,14 +17,14 @@
 
 namespace wintrail::columnar {
 
+inline constexpr size_t kMaxMemberCount = 999;
+
 class StructureParser {
  public:
   // In the bytes of the templates.
   struct ValueRange {
     uint32_t offset;
     uint32_t size;
-    // Of an equal value. It often equals that of the key's previous value, which then need not be compared.
-    uint32_t shared_offset;
   };
 
   // `has_lines` is empty, or says for each template whether one of its rows has further lines.
@@ -55,10 +55,8 @@ class StructureParser {
 
   WINTRAIL_KERNEL void parse_all(const StringList& templates, std::span<const bool> has_lines);
   WINTRAIL_KERNEL bool parse_members(std::string_view text, const char* base);
-  WINTRAIL_KERNEL size_t copy_equal_members(std::string_view& text, const char* base, uint32_t model_offset,
-                                            size_t member);
-  uint32_t parse_prefix(std::string_view& text, const Prefix& previous);
-  bool consume_json_key(std::string_view& text, uint32_t& scope, std::string_view& leaf);
+  WINTRAIL_KERNEL uint32_t parse_prefix(std::string_view& text, const Prefix& previous);
+  WINTRAIL_KERNEL bool consume_json_key(std::string_view& text, uint32_t& scope, std::string_view& leaf);
 
   Buffer<MessageFormat> formats_;
   ShapeList members_;
@@ -67,10 +65,6 @@ class StructureParser {
   StringDictionary prefix_texts_;
   Buffer<Prefix> prefixes_;
   uint32_t first_prefix_ = 0;
-  // The model is the last structured template. The next one usually differs from it in few members.
-  uint32_t model_offset_ = 0;
-  size_t first_model_member_ = 0;
-  size_t end_model_member_ = 0;
   // For each scope, the parent of its keys' paths, and the enclosing scope.
   StringDictionary scope_paths_;
   Buffer<uint32_t> outer_scopes_;

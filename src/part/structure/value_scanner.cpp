@@ -2,8 +2,6 @@
 
 #include <absl/strings/ascii.h>
 
-#include "part/granule/message_template.h"
-
 namespace wintrail::columnar {
 namespace {
 

@@ -4,7 +4,7 @@
 
 #include <string_view>
 
-#include "part/codec/simd.h"
+#include "part/granule/message_template.h"
 
 namespace wintrail::columnar {
 
@@ -35,7 +35,12 @@ bool consume_json_value(std::string_view& text, size_t max_depth);
 [[gnu::always_inline]] inline bool consume_string_content(std::string_view& text, bool& has_escape) {
   while (true) {
     const TextWindow window(text.begin());
-    const uint64_t stops = window.match_byte('"') | window.match_byte('\\') | window.match_range(0, ' ' - 1);
+    const uint64_t quotes = window.match_byte('"');
+    const uint64_t backslashes = window.match_byte('\\');
+    // Any other escape stops the scan, so none of these backslashes is itself escaped.
+    const uint64_t common_escapes = backslashes & ((quotes | window.match_byte('n') | window.match_byte('t')) >> 1);
+    const uint64_t stops = (quotes & ~(common_escapes << 1)) | (backslashes & ~common_escapes) | window.match_range(0, ' ' - 1);
+    has_escape |= (backslashes & (stops ^ (stops - 1))) != 0;
     const size_t length = std::countr_zero(stops);
     if (length >= text.size()) return false;
     text.remove_prefix(length);
@@ -43,9 +48,19 @@ bool consume_json_value(std::string_view& text, size_t max_depth);
     if (text[0] == '"') [[likely]] {
       return true;
     }
-    has_escape = true;
     if (!consume_byte(text, '\\') || !consume_json_escape(text)) return false;
   }
+}
+
+// Accepts only numbers of up to 30 bytes without a sign or an exponent, and otherwise leaves `text` as it is.
+[[gnu::always_inline]] inline bool consume_simple_number(std::string_view& text) {
+  const ShortTextWindow window(text.begin());
+  const uint64_t digits = window.match_digits() | window.match_byte(kNumberPlaceholder);
+  const uint64_t point = window.match_byte('.') & (digits + 1) & ~digits & (digits >> 1);
+  const size_t length = std::countr_one(digits | point);
+  if ((digits & 1) == 0 || length >= std::min(text.size(), ShortTextWindow::kSize - 1) || (text[length] | 0x20) == 'e') return false;
+  text.remove_prefix(length);
+  return true;
 }
 
 [[gnu::always_inline]] inline void consume_unquoted_logfmt_value(std::string_view& text) {

@@ -182,9 +182,18 @@ WINTRAIL_KERNEL VariableLayout::Positions VariableLayout::compute_positions(
   return positions;
 }
 
-VariableLayout::Positions VariableLayout::locate_variables(const StringList& templates, const ShapeList& members,
-                                                           std::span<const uint32_t> template_indexes) const {
-  return run_kernel<&VariableLayout::compute_positions>(this, templates, members, template_indexes);
+VariableLayout::Positions VariableLayout::arrange_table(const TablePatterns& table, const StringList& templates, std::span<const uint32_t> template_indexes) {
+  const Buffer<uint32_t> row_counts = count_index_uses(template_indexes, templates.size());
+  const Buffer<uint32_t> use_counts(table.texts.size(), 0);
+  for (size_t index = 0; index < templates.size(); ++index) {
+    for (const uint32_t row_count = row_counts[index]; const uint32_t pattern : table.members[index]) use_counts[pattern] += row_count;
+  }
+  clear();
+  for (uint32_t pattern = 0; const uint32_t end : table.key_ends) {
+    for (; pattern < end; ++pattern) add_pattern(table.texts[pattern], use_counts[pattern]);
+    end_key();
+  }
+  return run_kernel<&VariableLayout::compute_positions>(this, templates, table.members, template_indexes);
 }
 
 }  // namespace wintrail::columnar

@@ -19,6 +19,20 @@ struct Variables {
   StringList hex_values;
 };
 
+// The patterns of a message table's keys. A key without variables need not list any.
+struct TablePatterns {
+  void clear() {
+    texts.clear();
+    key_ends.clear();
+    members.clear();
+  }
+
+  Buffer<std::string_view> texts;
+  Buffer<uint32_t> key_ends;
+  // For each template, the listed patterns of its members, in order.
+  ShapeList members;
+};
+
 class VariableLayout {
  public:
   struct Pattern {
@@ -36,7 +50,7 @@ class VariableLayout {
   struct Positions {
     Buffer<uint32_t> numbers;
     Buffer<uint32_t> hex_values;
-    // The templates of the rows with unstructured messages.
+    // The templates of the rows that have no listed pattern.
     Buffer<uint32_t> unstructured_rows;
   };
 
@@ -57,9 +71,8 @@ class VariableLayout {
   // Appends to `variables`, which has those of the earlier keys.
   void read_key_variables(ByteReader input, size_t key, Variables& variables) const;
 
-  // `members` has the patterns of each template, whose uses must be those of the rows' `template_indexes`.
-  Positions locate_variables(const StringList& templates, const ShapeList& members,
-                             std::span<const uint32_t> template_indexes) const;
+  // Lays out all keys of a table, from each key's patterns and each template's members.
+  Positions arrange_table(const TablePatterns& table, const StringList& templates, std::span<const uint32_t> template_indexes);
 
  private:
   struct KeyStart {

@@ -48,7 +48,10 @@ ValueEncoding ColumnPageWriter::add_values(uint32_t key) {
   }
   const bool are_decimals = run_kernel<&ColumnPageWriter::parse_decimals>(this, key);
   const bool has_indexes = !are_decimals || 4 * value_count <= 3 * indexes.size();
-  if (has_indexes) {
+  if (value_count == 1 && has_indexes) {
+    // A reader ignores the first rank, so these take no space.
+    std::fill_n(ranks_.extend(indexes.size()), indexes.size(), 1);
+  } else if (has_indexes) {
     ranks_.append(indexes);
     convert_indexes_to_ranks(ranks_.get_span(ranks_.size() - indexes.size(), indexes.size()));
   }

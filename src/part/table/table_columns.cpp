@@ -1,8 +1,20 @@
 #include "part/table/table_columns.h"
 
+#include <numeric>
+
 #include "part/granule/field_record.h"
 
 namespace wintrail::columnar {
+namespace {
+
+// Such values are mostly what makes their entries distinct, so they rarely repeat, and zstd finds those that do.
+bool has_long_values(std::span<const Cell> cells) {
+  constexpr size_t kSampleSize = 8;
+  constexpr size_t kMinLongValueBytes = 512;
+  return cells.size() >= kSampleSize && std::ranges::all_of(cells.first(kSampleSize), [](const Cell& cell) { return cell.size >= kMinLongValueBytes; });
+}
+
+}  // namespace
 
 WINTRAIL_KERNEL const StringList* ValueInterner::intern_values(const char* bytes, std::span<const Cell> cells,
                                                                uint32_t* indexes) {
@@ -16,33 +28,20 @@ WINTRAIL_KERNEL const StringList* ValueInterner::intern_values(const char* bytes
     dictionary_.intern_all(cells.size(), [=](size_t index) { return TaggedText{get_text(index)}; }, indexes);
     return &dictionary_.get_strings();
   }
-  short_dictionary_.clear(cells.size());
+  // Constant columns are common, and need no hash table.
+  size_t equal_count = 0;
+  while (equal_count < cells.size() && ShortText(get_text(equal_count)) == ShortText(get_text(0))) ++equal_count;
+  const size_t skipped_count = std::max<size_t>(equal_count, 1) - 1;
+  std::fill_n(indexes, skipped_count, 0);
+  short_dictionary_.clear(cells.size() - skipped_count);
   short_dictionary_.intern_all(
-      cells.size(), [=](size_t index) __attribute__((always_inline)) { return ShortText(get_text(index)); }, indexes);
+      cells.size() - skipped_count, [=](size_t index) __attribute__((always_inline)) { return ShortText(get_text(skipped_count + index)); }, indexes + skipped_count);
   short_dictionary_.copy_texts(short_values_);
   return &short_values_;
 }
 
 const StringList& ValueInterner::intern_cells(const char* bytes, std::span<const Cell> cells, uint32_t* indexes) {
   return *run_kernel<&ValueInterner::intern_values>(this, bytes, cells, indexes);
-}
-
-const StringList& ValueInterner::intern_runs(const char* bytes, std::span<const Cell> cells, uint32_t* indexes) {
-  run_cells_.resize(cells.size());
-  Cell* const run_cells = run_cells_.data();
-  uint32_t run = UINT32_MAX;
-  uint64_t previous_range = UINT64_MAX;
-  for (size_t index = 0; index < cells.size(); ++index) {
-    const Cell cell = cells[index];
-    const uint64_t range = (uint64_t{cell.size} << 32) | cell.offset;
-    run += static_cast<uint32_t>(std::exchange(previous_range, range) != range);
-    run_cells[indexes[index] = run] = cell;
-  }
-  run_indexes_.resize(run + 1);
-  const StringList& values = intern_cells(bytes, {run_cells, run_indexes_.size()}, run_indexes_.data());
-  for (const uint32_t* run_indexes = run_indexes_.data(); uint32_t& index : std::span(indexes, cells.size()))
-    index = run_indexes[index];
-  return values;
 }
 
 Buffer<uint32_t> TableColumns::allocate_cells(Buffer<uint32_t> cell_counts) {
@@ -53,7 +52,7 @@ Buffer<uint32_t> TableColumns::allocate_cells(Buffer<uint32_t> cell_counts) {
   return cell_counts;
 }
 
-void TableColumns::intern_values(const char* bytes, std::span<const uint32_t> kinds, bool has_shared_offsets) {
+void TableColumns::intern_values(const char* bytes, std::span<const uint32_t> kinds, bool may_repeat_long_values) {
   ValueInterner interner;
   value_indexes.resize(cells.size());
   value_offsets.assign(1, 0);
@@ -62,9 +61,14 @@ void TableColumns::intern_values(const char* bytes, std::span<const uint32_t> ki
     uint32_t* const indexes = &value_indexes[cell_offsets[key]];
     if (is_hex_kind(kinds[key])) {
       std::ranges::transform(get_cells(key), indexes, &Cell::offset);
+    } else if (may_repeat_long_values && has_long_values(get_cells(key))) {
+      std::iota(indexes, indexes + get_cells(key).size(), 0);
+      for (const Cell& cell : get_cells(key)) {
+        values.bytes.append({bytes + cell.offset, cell.size});
+        values.offsets.push_back(values.bytes.size());
+      }
     } else if (!get_cells(key).empty()) {
-      const StringList& distinct = has_shared_offsets ? interner.intern_runs(bytes, get_cells(key), indexes)
-                                                      : interner.intern_cells(bytes, get_cells(key), indexes);
+      const StringList& distinct = interner.intern_cells(bytes, get_cells(key), indexes);
       values.append(distinct, 0, distinct.size());
     }
     value_offsets.push_back(values.size());

@@ -24,8 +24,6 @@ class ValueInterner {
  public:
   // Sets an index for each cell of padded `bytes`. The result is valid until the next call.
   const StringList& intern_cells(const char* bytes, std::span<const Cell> cells, uint32_t* indexes);
-  // The same, but faster if consecutive cells often have the same offset and size.
-  const StringList& intern_runs(const char* bytes, std::span<const Cell> cells, uint32_t* indexes);
 
  private:
   WINTRAIL_KERNEL const StringList* intern_values(const char* bytes, std::span<const Cell> cells, uint32_t* indexes);
@@ -33,8 +31,6 @@ class ValueInterner {
   StringDictionary dictionary_;
   ShortTextDictionary short_dictionary_;
   StringList short_values_;
-  Buffer<Cell> run_cells_;
-  Buffer<uint32_t> run_indexes_;
 };
 
 // The columns of a table that is being written, in the writer's order of keys.
@@ -55,7 +51,7 @@ struct TableColumns {
   // Makes room for `cell_counts` cells of each key, and returns where each key's first one belongs.
   Buffer<uint32_t> allocate_cells(Buffer<uint32_t> cell_counts);
   // Sets the last three members from the cells. `kinds` are those of field_record.h.
-  void intern_values(const char* bytes, std::span<const uint32_t> kinds, bool has_shared_offsets);
+  void intern_values(const char* bytes, std::span<const uint32_t> kinds, bool may_repeat_long_values);
 
   Buffer<uint32_t> cell_offsets;
   Buffer<Cell> cells;
