@@ -91,7 +91,7 @@ class FieldEncoder {
   WINTRAIL_KERNEL void intern_source_keys(const KeyList& source, std::span<const uint32_t> keys, SourceMap& map);
   RecordLayout write_whole_records(ByteBuffer& output) const;
   void write_hex_values(ByteBuffer& output, Effort effort) const;
-  void transpose_records(std::span<const uint32_t> entry_records);
+  void transpose_records();
 
   KeyTable key_table_;
   // For each key id, its index in this granule or kUnmappedIndex; and the inverse.

@@ -1,6 +1,4 @@
 // The methods of FieldEncoder that write sections.
-#include <numeric>
-
 #include "part/codec/integer_codec.h"
 #include "part/file/field_index.h"
 #include "part/granule/field_encoder.h"
@@ -30,12 +28,10 @@ void FieldEncoder::write_hex_values(ByteBuffer& output, Effort effort) const {
 }
 
 // Sets columns_.
-void FieldEncoder::transpose_records(std::span<const uint32_t> entry_records) {
+void FieldEncoder::transpose_records() {
   const StringDictionary& records = records_.get_dictionary();
-  const Buffer<uint32_t> shapes(entry_records.size());
-  std::ranges::transform(entry_records, shapes.begin(), [&](uint32_t record) { return records.get_tags()[record]; });
   const Buffer<uint32_t> positions =
-      columns_.allocate_cells(indexed_shapes_.count_occurrences(shapes, kinds_.size()));
+      columns_.allocate_cells(indexed_shapes_.count_occurrences(records.get_tags(), kinds_.size()));
   // The mask is 0 for a hex key, which takes no value from the record. That avoids an unpredictable branch.
   struct Cursor {
     uint32_t position;
@@ -47,8 +43,7 @@ void FieldEncoder::transpose_records(std::span<const uint32_t> entry_records) {
     cursors[key] = {positions[key], is_hex_kind(kinds_[key]) ? 0 : UINT32_MAX};
   Cell* const cells = columns_.cells.data();
   const char* const bytes = records.get_strings().bytes.data();
-  for (uint32_t entry = 0; entry < entry_records.size(); ++entry) {
-    const uint32_t record = entry_records[entry];
+  for (uint32_t record = 0; record < records.size(); ++record) {
     uint32_t offset = records.get_strings().offsets[record];
     const uint32_t end = records.get_strings().offsets[record + 1];
     uint32_t hex_rank = 0;
@@ -64,7 +59,7 @@ void FieldEncoder::transpose_records(std::span<const uint32_t> entry_records) {
       }
       offset = start + size;
       check_format(offset <= end, "a record has fewer values than its shape");
-      cells[cursor.position] = {entry, (start & cursor.mask) | (hex_rank & ~cursor.mask), size};
+      cells[cursor.position] = {record, (start & cursor.mask) | (hex_rank & ~cursor.mask), size};
       hex_rank += cursor.mask + 1;
       cursors[key].position = cursor.position + 1;
     }
@@ -85,9 +80,7 @@ void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> 
     write_fixed(output, write_whole_records(whole_records));
   } else {
     write_fixed(output, RecordLayout::kVersionOnePages);
-    const Buffer<uint32_t> records(records_.get_dictionary().size());
-    std::iota(records.begin(), records.end(), 0);
-    transpose_records(records);
+    transpose_records();
     page_key_counts = divide_into_version_one_pages(columns_, kinds_);
     write_integers(output, page_key_counts, effort);
   }
@@ -106,11 +99,7 @@ void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> 
 
 void FieldEncoder::write_table_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes,
                                         const std::function<void()>& end_section) {
-  const Buffer<uint32_t> record_shapes(records_.size());
-  std::ranges::transform(records_.get_indexes(), record_shapes.begin(),
-                         [&](uint32_t record) { return records_.get_dictionary().get_tags()[record]; });
-  const Buffer<uint32_t> rows(records_.size());
-  std::iota(rows.begin(), rows.end(), 0);
+  const std::span<const uint32_t> record_shapes = records_.get_dictionary().get_tags();
   const TableKeys keys{key_table_, key_ids_, kinds_};
   const Buffer<uint32_t> key_order = sort_table_keys(keys);
   write_integers(output, invert_permutation(key_order), Effort::kLow);
@@ -119,10 +108,10 @@ void FieldEncoder::write_table_sections(ByteBuffer& output, std::span<const uint
   end_section();
   write_hex_values(output, Effort::kHigh);
   end_section();
-  write_dictionary_indexes(output, rows, run_sizes, Effort::kHigh);
+  write_dictionary_indexes(output, records_.get_indexes(), run_sizes, Effort::kHigh);
   end_section();
-  transpose_records(records_.get_indexes());
-  const Buffer<uint32_t> row_counts = count_index_uses(rows, record_shapes.size());
+  transpose_records();
+  const Buffer<uint32_t> row_counts = count_index_uses(records_.get_indexes(), record_shapes.size());
   const Buffer<uint32_t> hex_counts(record_shapes.size());
   std::ranges::transform(record_shapes, hex_counts.begin(), [&](uint32_t shape) { return shape_hex_counts_[shape]; });
   write_column_table(output, {keys, key_order, columns_, {}, row_counts, hex_counts}, end_section);
