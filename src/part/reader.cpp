@@ -217,7 +217,7 @@ std::span<const uint32_t> GranuleReader::find_field_rows(std::string_view substr
 
 std::string_view GranuleReader::read_message(uint32_t row) {
   WINTRAIL_CHECK(row < state_->granule->row_count, "row {} is out of range", row);
-  state_->decoder.read_messages().render_row(row, state_->message);
+  state_->decoder.render_message(row, state_->message);
   return state_->message.get_view();
 }
 

@@ -81,6 +81,8 @@ void read_part(const SharedBytes& bytes) {
   part.visit_granules({}, [&](const GranuleMatch& match) {
     GranuleReader& reader = part.granule_reader;
     // Each column fails separately, so that one error does not hide the decoders after it.
+    static_cast<void>(capture_failure([&] { reader.find_message_rows("ww-1", 0, match.granule->row_count); }));
+    static_cast<void>(capture_failure([&] { reader.read_row(match.granule->row_count / 2); }));
     static_cast<void>(capture_failure([&] { reader.find_message_rows("t 1", 0, match.granule->row_count); }));
     static_cast<void>(capture_failure([&] { reader.find_message_rows("9e3779b97f", 0, match.granule->row_count); }));
     static_cast<void>(capture_failure([&] { reader.find_field_rows("1"); }));

@@ -52,6 +52,14 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     OpenPart part(built.bytes);
     size_t first_row = 0;
     part.visit_granules({}, [&](const GranuleMatch& match) {
+      const std::string& substring = messages.back();
+      std::vector<uint32_t> expected;
+      for (uint32_t row = 0; row < match.granule->row_count; ++row) {
+        if (rows[first_row + row].message.find(substring) != std::string::npos) expected.push_back(row);
+      }
+      WINTRAIL_CHECK(
+          std::ranges::equal(part.granule_reader.find_message_rows(substring, 0, match.granule->row_count), expected),
+          "a search for the last message found other rows");
       // The step is coprime with every number of messages.
       for (uint32_t row = 0; row < match.granule->row_count; row += 11)
         check_row(part.granule_reader, row, rows[first_row + row].message);

@@ -51,6 +51,13 @@ struct StringList {
   Buffer<uint32_t> offsets{1, 0};
 };
 
+// Sets `strings` to those of `source` at `indexes`.
+WINTRAIL_KERNEL void gather_strings(const StringList& source, std::span<const uint32_t> indexes, StringList& strings) {
+  strings.clear();
+  strings.bytes.reserve_tail(source.bytes.size());
+  for (const uint32_t index : indexes) strings.push_back(source[index]);
+}
+
 struct TaggedText {
   std::string_view text;
   uint32_t tag = 0;

@@ -7,16 +7,6 @@
 namespace wintrail::columnar {
 namespace {
 
-// Thousands of rows can share a long pattern. Beyond this size they are cheaper to read one at a time.
-constexpr size_t kMaxRenderedBytes = 16 << 20;
-
-WINTRAIL_KERNEL bool has_repeated_entry(std::span<const uint32_t> entries) {
-  uint32_t repeat_count = 0;
-  for (size_t index = 1; index < entries.size(); ++index)
-    repeat_count += static_cast<uint32_t>(entries[index] == entries[index - 1]);
-  return repeat_count > 0;
-}
-
 // Sets `results` to get_result(cell) for the entry of each cell, and to `absent` for other entries.
 template <class T, class GetResult>
 void spread_to_entries(std::span<const uint32_t> entries, size_t entry_count, T absent, Buffer<T>& results,
@@ -148,13 +138,7 @@ PatternColumn* ColumnReader::read_patterns(const ColumnKey& key, KeyState& state
   ColumnTable* const table = decoder_->open_message_table();
   const ColumnValues column =
       table != nullptr ? table->read_column(key.index) : parse_templates().read_column(key.index);
-  if (run_kernel<has_repeated_entry>(column.entries)) return nullptr;
-  state.patterns.open_column(column, read_entry_row_counts(EntryKind::kTemplate));
-  size_t rendered_byte_count = 0;
-  for (const VariableLayout::Pattern& pattern : state.patterns.get_layout().get_patterns()) {
-    rendered_byte_count += pattern.has_variables() ? pattern.text.size() * pattern.use_count : 0;
-  }
-  state.has_patterns = rendered_byte_count <= kMaxRenderedBytes;
+  state.has_patterns = state.patterns.open_column(column, read_entry_row_counts(EntryKind::kTemplate));
   return state.has_patterns ? &state.patterns : nullptr;
 }
 

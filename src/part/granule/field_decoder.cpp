@@ -213,17 +213,31 @@ void FieldDecoder::keep_only_records() {
 }
 
 void FieldDecoder::read_row_fields(uint32_t row, Buffer<Field>& fields) {
-  const StringList& records = read_records();
-  const StringList& hex_values = read_hex_values();
+  // Looking a row up in the table costs as much as assembling this many records.
+  constexpr size_t kLookupCost = 4;
+  if (!progress_.has_shapes) sections_->read_sections(kShapeSection, granule_->location->message_table_section);
   const std::span<const FieldKey> keys = read_keys();
-  ByteReader record(records[row_records_[row]]);
-  size_t hex_index = hex_offsets_[row];
-  fields.clear();
-  for (const uint32_t key : shapes_[record_shapes_[row_records_[row]]]) {
-    fields.push_back({keys[key].path,
-                      is_hex_kind(keys_.kinds[key]) ? hex_values[hex_index++] : read_record_value(record),
-                      keys[key].type});
+  const StringList& hex_values = read_hex_values();
+  const uint32_t record_index = row_records_[row];
+  const std::span<const uint32_t> shape = shapes_[record_shapes_[record_index]];
+  const auto list_fields = [&](auto read_value) {
+    size_t hex_index = hex_offsets_[row];
+    fields.clear();
+    for (const uint32_t key : shape) {
+      const bool is_hex = is_hex_kind(keys_.kinds[key]);
+      check_format(!is_hex || hex_index < hex_values.size(), "hex counts disagree with their shapes");
+      fields.push_back({keys[key].path, is_hex ? hex_values[hex_index++] : read_value(key), keys[key].type});
+    }
+  };
+  if (has_table() && !progress_.has_records && kLookupCost * ++progress_.read_row_count <= record_shapes_.size()) {
+    key_ranks_.resize(keys.size());
+    for (const uint32_t key : shape) key_ranks_[key] = 0;
+    char* text = row_decimals_.reserve_tail(kMaxDecimalTextBytes * shape.size());
+    return list_fields(
+        [&](uint32_t key) { return table_.read_value(table_keys_[key], record_index, key_ranks_[key]++, text); });
   }
+  ByteReader record(read_records()[record_index]);
+  list_fields([&](uint32_t) { return read_record_value(record); });
 }
 
 bool FieldDecoder::is_hex_key(uint32_t key) {

@@ -59,6 +59,7 @@ class FieldDecoder {
     bool has_hex_offsets = false;
     bool has_hex_values = false;
     bool has_records = false;
+    size_t read_row_count = 0;
   };
 
   bool has_table() const { return granule_->location->has_field_table; }
@@ -88,6 +89,9 @@ class FieldDecoder {
   RecordLayout layout_ = RecordLayout::kCompressed;
   VersionOnePages version_one_pages_;
   ColumnBuilder column_builder_;
+  // For a row that is read from the table: its decimals, and how often it has had each key so far.
+  ByteBuffer row_decimals_;
+  Buffer<uint32_t> key_ranks_;
 };
 
 }  // namespace wintrail::columnar

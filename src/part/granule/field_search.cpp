@@ -27,9 +27,7 @@ void match_columns(ColumnTable& table, SubstringMatcher& matcher, std::span<bool
   for (uint32_t key = 0; key < table.get_keys().size(); ++key) {
     if (is_hex_kind(table.get_keys().get_kind(key))) continue;
     const ColumnValues column = table.read_indexed_values(key);
-    // The values of a column are adjacent.
-    if (column.values.empty() || !matcher.matches_text({column.values.front().begin(), column.values.back().end()}))
-      continue;
+    if (!matcher.matches_text(join_adjacent_values(column.values))) continue;
     value_matches.clear();
     for (const std::string_view value : column.values) value_matches.push_back(matcher.matches_text(value));
     for (size_t cell = 0; const uint32_t record : table.read_entries(key))

@@ -84,19 +84,34 @@ MessageTableReader& GranuleDecoder::read_members() {
   run_step(kMembers, [&] {
     const size_t first_section = granule_->location->message_table_section;
     sections_.read_sections(first_section, sections_.size());
+    check_format(open_message_table()->get_entry_count() == read_stored_templates().templates.size(),
+                 "templates disagree with their table");
     members_.read_members(sections_.load_section(first_section + kMemberSection), *open_message_table());
   });
   return members_;
 }
 
-const MessageDecoder& GranuleDecoder::read_templates() {
-  run_step(kTemplates, [&] {
+MessageTableReader& GranuleDecoder::read_table_variables() {
+  run_step(kTableVariables, [&] {
+    read_members().read_variables(sections_.load_section(kVariableSection), messages_.templates, read_row_templates());
+  });
+  return members_;
+}
+
+const MessageDecoder& GranuleDecoder::read_stored_templates() {
+  run_step(kStoredTemplates, [&] {
     ByteReader input = sections_.load_section(kTemplateSection);
-    const bool has_only_tails = granule_->location->has_message_table() && input.read_bounded_varint(1) != 0;
+    has_only_tails_ = granule_->location->has_message_table() && input.read_bounded_varint(1) != 0;
     messages_.read_templates(input, granule_->row_count);
-    if (has_only_tails) read_members().restore_templates(messages_.templates);
     template_index_input_ = input;
   });
+  return messages_;
+}
+
+const MessageDecoder& GranuleDecoder::read_templates() {
+  read_stored_templates();
+  if (has_only_tails_) read_members().restore_templates(messages_.templates);
+  has_only_tails_ = false;
   return messages_;
 }
 
@@ -131,29 +146,29 @@ const MessageDecoder& GranuleDecoder::read_template_indexes() {
 
 const MessageDecoder& GranuleDecoder::read_messages() {
   run_step(kVariables, [&] {
-    MessageTableReader* const members = granule_->location->has_message_table() ? &read_members() : nullptr;
     read_template_indexes();
     messages_.locate_variables();
-    const ByteReader input = sections_.load_section(kVariableSection);
-    if (members == nullptr) return messages_.read_variables(input);
-    members->restore_variables(input, messages_.templates, messages_.template_indexes, messages_.numbers,
-                               messages_.hex_values);
+    if (!granule_->location->has_message_table())
+      return messages_.read_variables(sections_.load_section(kVariableSection));
+    read_table_variables().restore_variables(messages_.templates, messages_.numbers, messages_.hex_values);
   });
   return messages_;
 }
 
+void GranuleDecoder::render_message(uint32_t row, ByteBuffer& message) {
+  if (((finished_steps_ >> kVariables) & 1) != 0 || !granule_->location->has_message_table() ||
+      !read_stored_templates().lines.empty() ||
+      !read_table_variables().render_row(messages_.templates, has_only_tails_, row, message)) {
+    read_messages().render_row(row, message);
+  }
+}
+
 ByteBuffer GranuleDecoder::read_hex_text() {
-  const auto read_values = [&](ByteReader input) {
-    StringList hex_values;
-    if (!input.empty())
-      read_strings(input, size_t{granule_->row_count} * MessageTemplate::kMaxHexCount, hex_values, Alphabet::kHex);
-    return std::move(hex_values.bytes);
-  };
-  ByteBuffer text = read_values(sections_.load_section(kVariableSection));
+  ByteBuffer text = read_hex_bytes(sections_.load_section(kVariableSection));
   if (ColumnTable* table = open_message_table()) {
     table->read_all_pages();
     for (uint32_t key = 0; key < table->get_keys().size(); ++key)
-      text.append(read_values(ByteReader(table->read_payload(key))));
+      text.append(read_hex_bytes(ByteReader(table->read_payload(key))));
   }
   return text;
 }

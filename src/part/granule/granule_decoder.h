@@ -6,6 +6,7 @@
 #include "part/file/index_page.h"
 #include "part/granule/field_decoder.h"
 #include "part/granule/message_column.h"
+#include "part/structure/message_table_reader.h"
 
 namespace wintrail::columnar {
 
@@ -15,6 +16,7 @@ class GranuleDecoder {
   // Both arguments must outlive the calls that follow.
   void open_granule(const PartInput& file, const Granule& granule);
 
+  const Granule& get_granule() const { return *granule_; }
   // Reads and verifies every section at once, and returns the granule's bytes.
   std::string_view read_all_sections() { return sections_.load_all_sections(); }
 
@@ -34,6 +36,13 @@ class GranuleDecoder {
   std::span<const uint32_t> read_row_templates();
   // Returns null if the granule has none.
   ColumnTable* open_message_table();
+  // The granule must have a message table.
+  MessageTableReader& read_members();
+  // Like read_templates, but does not restore templates of which only the tails are stored.
+  const MessageDecoder& read_stored_templates();
+  bool has_only_tails() const { return has_only_tails_; }
+  // Decodes less than read_messages if few rows are read.
+  void render_message(uint32_t row, ByteBuffer& message);
 
   FieldDecoder& get_fields() { return fields_; }
 
@@ -50,12 +59,14 @@ class GranuleDecoder {
     kTemplateIndexes,
     kVariables,
     kMessageTable,
-    kMembers
+    kMembers,
+    kStoredTemplates,
+    kTableVariables
   };
 
   template <class Decode>
   void run_step(Step step, Decode decode);
-  MessageTableReader& read_members();
+  MessageTableReader& read_table_variables();
 
   const Granule* granule_ = nullptr;
   GranuleSections sections_;
@@ -66,6 +77,7 @@ class GranuleDecoder {
   Buffer<uint8_t> level_indexes_;
   Buffer<uint32_t> block_indexes_;
   MessageDecoder messages_;
+  bool has_only_tails_ = false;
   ByteReader template_index_input_;
   ColumnTable message_table_;
   MessageTableReader members_;

@@ -39,6 +39,16 @@ WINTRAIL_KERNEL PlaceholderCounts count_placeholders(std::string_view text) {
   return counts;
 }
 
+// `text` must be padded.
+WINTRAIL_KERNEL bool has_placeholder(std::string_view text) {
+  for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
+    if ((TextWindow(&text[offset]).match_range(kHexPlaceholder, kNumberPlaceholder) &
+         make_low_mask(text.size() - offset)) != 0)
+      return true;
+  }
+  return false;
+}
+
 // Hashes the context of the placeholder at `position` of padded `text`, which is the 8 bytes before it, to `bit_count`
 // bits.
 inline uint32_t hash_number_context(std::string_view text, size_t position, unsigned bit_count) {

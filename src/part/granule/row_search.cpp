@@ -16,6 +16,7 @@ std::span<const uint32_t> RowSearch::find_message_rows(GranuleDecoder& decoder, 
     std::iota(rows.begin(), rows.end(), first_row);
     return rows;
   }
+  if (table_search_.find_rows(decoder, substring, ignores_ascii_case, first_row, end_row, rows)) return rows;
   const Buffer<TemplateMatch> matches =
       match_templates(decoder.read_templates().templates, substring, ignores_ascii_case, [&](std::string_view text) {
         return find_substring(decoder.read_hex_text().get_view(), text, 0) != std::string_view::npos;

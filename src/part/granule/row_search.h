@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "part/granule/granule_decoder.h"
+#include "part/structure/table_search.h"
 
 namespace wintrail::columnar {
 
@@ -20,6 +21,7 @@ class RowSearch {
   ByteBuffer message_;
   ByteBuffer folded_message_;
   Buffer<uint32_t> rows_;
+  TableSearch table_search_;
 };
 
 }  // namespace wintrail::columnar

@@ -14,37 +14,6 @@ constexpr size_t kMaxRowsPerStructuredRow = 16;
 constexpr size_t kMinMembersPerKey = 4;
 constexpr size_t kMaxUncheckedKeyCount = 256;
 
-// Follows one key's column through the templates.
-struct PatternCursor {
-  const uint32_t* value_index;
-  uint32_t first_pattern;
-  bool has_variables;
-};
-
-// Appends the patterns of the next template, whose members have `keys`.
-void add_template_patterns(const auto& keys, std::span<PatternCursor> cursors, ShapeList& members) {
-  uint32_t* pattern = members.keys.reserve_tail(keys.size());
-  for (const uint32_t key : keys) {
-    PatternCursor& cursor = cursors[key];
-    if (cursor.has_variables) *pattern++ = cursor.first_pattern + *cursor.value_index++;
-  }
-  members.keys.set_end(pattern);
-  members.offsets.push_back(members.keys.size());
-}
-
-WINTRAIL_KERNEL bool has_placeholder(std::string_view text) {
-  for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
-    if ((TextWindow(&text[offset]).match_range(kHexPlaceholder, kNumberPlaceholder) & make_low_mask(text.size() - offset)) != 0) return true;
-  }
-  return false;
-}
-
-WINTRAIL_KERNEL void gather_strings(const StringList& source, std::span<const uint32_t> indexes, StringList& strings) {
-  strings.clear();
-  strings.bytes.reserve_tail(source.bytes.size());
-  for (const uint32_t index : indexes) strings.push_back(source[index]);
-}
-
 WINTRAIL_KERNEL void intern_shapes(const ShapeList& members, StringDictionary& shapes, uint32_t* indexes) {
   const auto get_bytes = [&](size_t index) {
     return TaggedText{{reinterpret_cast<const char*>(members[index].data()), members[index].size_bytes()}};
@@ -90,18 +59,31 @@ void MessageTableWriter::transpose_members() {
   }
   columns_.intern_values(templates_->bytes.data(), parser_.get_key_kinds(), true);
 
+  struct PatternCursor {
+    const uint32_t* value_index;
+    uint32_t first_pattern;
+    bool has_variables;
+  };
   patterns_.clear();
   Buffer<PatternCursor> pattern_cursors;
   for (size_t key = 0; key < columns_.size(); ++key) {
     const bool has_variables = run_kernel<has_placeholder>(columns_.get_value_bytes(key));
-    pattern_cursors.push_back({columns_.get_value_indexes(key).data(), static_cast<uint32_t>(patterns_.texts.size()), has_variables});
-    for (size_t index = columns_.value_offsets[key]; has_variables && index < columns_.value_offsets[key + 1]; ++index) {
+    pattern_cursors.push_back(
+        {columns_.get_value_indexes(key).data(), static_cast<uint32_t>(patterns_.texts.size()), has_variables});
+    for (size_t index = columns_.value_offsets[key]; has_variables && index < columns_.value_offsets[key + 1];
+         ++index) {
       patterns_.texts.push_back(columns_.values[index]);
     }
     patterns_.key_ends.push_back(patterns_.texts.size());
   }
   for (size_t index = 0; index < members.size(); ++index) {
-    add_template_patterns(keys.get_span(members.offsets[index], members[index].size()), pattern_cursors, patterns_.members);
+    uint32_t* pattern = patterns_.members.keys.reserve_tail(members[index].size());
+    for (const uint32_t key : keys.get_span(members.offsets[index], members[index].size())) {
+      PatternCursor& cursor = pattern_cursors[key];
+      if (cursor.has_variables) *pattern++ = cursor.first_pattern + *cursor.value_index++;
+    }
+    patterns_.members.keys.set_end(pattern);
+    patterns_.members.offsets.push_back(patterns_.members.keys.size());
   }
 }
 
@@ -121,8 +103,10 @@ StringList MessageTableWriter::list_tails() const {
 
 void MessageTableWriter::write_variables(ByteBuffer& output, std::span<const uint32_t> numbers,
                                          const StringList& hex_values) {
+  layout_.arrange_table(patterns_, template_row_counts_);
   const VariableLayout::Positions positions =
-      layout_.arrange_table(patterns_, *templates_, template_indexes_);
+      layout_.locate_variables(*templates_, patterns_.members, template_indexes_);
+  const UnstructuredMessages unstructured(*templates_, patterns_.members, template_indexes_);
   Variables variables{Buffer<uint32_t>(numbers.size())};
   uint32_t* const grouped_numbers = variables.numbers.data();
 #pragma unroll 4
@@ -132,7 +116,7 @@ void MessageTableWriter::write_variables(ByteBuffer& output, std::span<const uin
 
   run_kernel<gather_strings>(hex_values, std::span(hex_indexes).subspan(layout_.get_hex_count()), variables.hex_values);
   write_strings(output, variables.hex_values, Effort::kHigh, Alphabet::kHex);
-  write_numbers(output, *templates_, positions.unstructured_rows,
+  write_numbers(output, unstructured.templates, unstructured.template_indexes,
                 std::span(variables.numbers).subspan(layout_.get_number_count()), Effort::kHigh);
 
   run_kernel<gather_strings>(hex_values, std::span(hex_indexes).first(layout_.get_hex_count()), variables.hex_values);
@@ -180,107 +164,6 @@ void MessageTableWriter::write_sections(ByteBuffer& output, std::span<const uint
   std::ranges::transform(parser_.get_formats(), formats.begin(),
                          [](MessageFormat format) { return static_cast<uint32_t>(format); });
   write_column_table(output, {keys, key_order, columns_, payloads_, template_row_counts_, formats}, end_section);
-}
-
-void MessageTableReader::read_members(ByteReader input, ColumnTable& table) {
-  table_ = &table;
-  prefix_keys_.resize(input.read_count());
-  read_strings(input, prefix_keys_.size(), prefixes_);
-  read_integers(input, prefix_keys_);
-  check_format(prefixes_.size() == prefix_keys_.size() && find_max_value(prefix_keys_) < table.get_keys().size(),
-               "a prefix refers to no key");
-  shapes_.read_shapes(input, table.get_entry_count(), prefixes_.size());
-  for (size_t shape = 0; shape < shapes_.size(); ++shape) check_format(shapes_[shape].size() <= kMaxMemberCount, "a template has too many members");
-  template_shapes_.resize(table.get_entry_count());
-  check_format(read_dictionary_indexes(input, template_shapes_, {}) == shapes_.size(),
-               "shape indexes disagree with their dictionary");
-
-  const Buffer<uint32_t> prefix_counts = shapes_.count_occurrences(template_shapes_, prefixes_.size());
-  const Buffer<uint64_t> member_counts(table.get_keys().size(), 0);
-  prefix_byte_count_ = 0;
-  for (size_t prefix = 0; prefix < prefixes_.size(); ++prefix) {
-    member_counts[prefix_keys_[prefix]] += prefix_counts[prefix];
-    prefix_byte_count_ += prefix_counts[prefix] * prefixes_[prefix].size();
-  }
-  table.read_all_pages();
-  columns_.resize(member_counts.size());
-  for (uint32_t key = 0; key < columns_.size(); ++key) {
-    columns_[key] = table.read_indexed_values(key);
-    check_format(columns_[key].value_indexes.size() == member_counts[key], "a column disagrees with its members");
-  }
-}
-
-WINTRAIL_KERNEL void MessageTableReader::join_members(const StringList& tails, StringList& templates) const {
-  struct Cursor {
-    const uint32_t* value_index;
-    const std::string_view* values;
-  };
-  struct Prefix {
-    std::string_view text;
-    Cursor* cursor;
-  };
-  size_t byte_count = tails.bytes.size() + prefix_byte_count_;
-  Buffer<Cursor> cursors;
-  for (const ColumnValues& column : columns_) {
-    cursors.push_back({column.value_indexes.data(), column.values.data()});
-    for (const uint32_t index : column.value_indexes) byte_count += column.values[index].size();
-  }
-  check_format(byte_count <= kMaxTextBytes, "a granule's templates are too large");
-  const Buffer<Prefix> storage(prefixes_.size());
-  Prefix* const prefixes = storage.data();
-  for (size_t prefix = 0; prefix < prefixes_.size(); ++prefix) prefixes[prefix] = {prefixes_[prefix], &cursors[prefix_keys_[prefix]]};
-  templates.clear();
-  char* const start = templates.bytes.extend(byte_count);
-  char* output = start;
-  for (size_t index = 0; index < tails.size(); ++index) {
-    for (const uint32_t prefix : shapes_[template_shapes_[index]]) {
-      const auto [text, cursor] = prefixes[prefix];
-      const std::string_view value = cursor->values[*cursor->value_index++];
-      output = append_short_text(append_short_text(output, text), value);
-    }
-    output = append_short_text(output, tails[index]);
-    templates.offsets.push_back(output - start);
-  }
-}
-
-void MessageTableReader::restore_templates(StringList& templates) {
-  check_format(templates.size() == template_shapes_.size(), "templates disagree with their table");
-  std::swap(tails_, templates);
-  run_kernel<&MessageTableReader::join_members>(this, tails_, templates);
-}
-
-void MessageTableReader::restore_variables(ByteReader input, const StringList& templates,
-                                           std::span<const uint32_t> template_indexes, Buffer<uint32_t>& numbers,
-                                           StringList& hex_values) {
-  check_format(templates.size() == template_shapes_.size(), "templates disagree with their table");
-  patterns_.clear();
-  Buffer<PatternCursor> cursors;
-  for (const auto& [entries, value_indexes, values] : columns_) {
-    // The values of a column are adjacent.
-    const bool has_variables = !values.empty() && run_kernel<has_placeholder>(std::string_view(values.front().begin(), values.back().end()));
-    cursors.push_back({value_indexes.data(), static_cast<uint32_t>(patterns_.texts.size()), has_variables});
-    if (has_variables) patterns_.texts.append(values);
-    patterns_.key_ends.push_back(patterns_.texts.size());
-  }
-  for (const uint32_t shape : template_shapes_) {
-    add_template_patterns(std::views::transform(shapes_[shape], [&](uint32_t prefix) { return prefix_keys_[prefix]; }), cursors, patterns_.members);
-  }
-  const VariableLayout::Positions positions = layout_.arrange_table(patterns_, templates, template_indexes);
-  variables_.hex_values.clear();
-  for (uint32_t key = 0; key < columns_.size(); ++key) {
-    layout_.read_key_variables(ByteReader(table_->read_payload(key)), key, variables_);
-  }
-  read_strings(input, positions.hex_values.size(), hex_values, Alphabet::kHex);
-  variables_.hex_values.append(hex_values, 0, hex_values.size());
-  check_format(variables_.hex_values.size() == positions.hex_values.size(), "hex values disagree with their templates");
-  variables_.numbers.resize(positions.numbers.size());
-  read_numbers(input, templates, positions.unstructured_rows,
-               std::span(variables_.numbers).subspan(layout_.get_number_count()));
-
-  run_kernel<gather_strings>(variables_.hex_values, positions.hex_values, hex_values);
-  numbers.resize(positions.numbers.size());
-  std::ranges::transform(positions.numbers, numbers.begin(),
-                         [grouped = variables_.numbers.data()](uint32_t position) { return grouped[position]; });
 }
 
 }  // namespace wintrail::columnar

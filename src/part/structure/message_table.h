@@ -46,32 +46,4 @@ class MessageTableWriter {
   StringList payloads_;
 };
 
-// Restores whole messages from a table.
-class MessageTableReader {
- public:
-  // Reads every column of `table`, which must outlive the calls that follow. `input` is the member section.
-  void read_members(ByteReader input, ColumnTable& table);
-  // Replaces tails by whole templates.
-  void restore_templates(StringList& templates);
-  // Sets the variables in row order. `input` is the variable section.
-  void restore_variables(ByteReader input, const StringList& templates, std::span<const uint32_t> template_indexes,
-                         Buffer<uint32_t>& numbers, StringList& hex_values);
-
- private:
-  WINTRAIL_KERNEL void join_members(const StringList& tails, StringList& templates) const;
-
-  ColumnTable* table_ = nullptr;
-  StringList prefixes_;
-  ShapeList shapes_;
-  Buffer<uint32_t> template_shapes_;
-  Buffer<uint32_t> prefix_keys_;
-  uint64_t prefix_byte_count_ = 0;  // In all templates.
-  // Of each key, without the entries.
-  Buffer<ColumnValues> columns_;
-  TablePatterns patterns_;
-  StringList tails_;
-  VariableLayout layout_;
-  Variables variables_;
-};
-
 }  // namespace wintrail::columnar

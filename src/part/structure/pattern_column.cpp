@@ -6,10 +6,14 @@
 #include <numeric>
 
 #include "part/codec/decimal.h"
+#include "part/codec/text_codec.h"
 #include "part/granule/message_template.h"
 
 namespace wintrail::columnar {
 namespace {
+
+// Thousands of rows can share a long pattern. Beyond this size they are cheaper to read one at a time.
+constexpr size_t kMaxRenderedBytes = 16 << 20;
 
 constexpr auto kNumberByte = static_cast<char>(kNumberPlaceholder);
 
@@ -32,9 +36,19 @@ bool has_only_separate_numbers(std::string_view pattern) {
          }) == pattern.end();
 }
 
+std::string_view find_longest_digit_run(std::string_view text) {
+  std::string_view longest;
+  for (size_t start = 0, end = 0; end < text.size(); ++end) {
+    if (!absl::ascii_isdigit(text[end])) start = end + 1;
+    if (end + 1 - start > longest.size()) longest = text.substr(start, end + 1 - start);
+  }
+  return longest;
+}
+
 }  // namespace
 
-void PatternColumn::open_column(const ColumnValues& column, std::span<const uint32_t> template_row_counts) {
+bool PatternColumn::open_column(const ColumnValues& column, std::span<const uint32_t> template_row_counts) {
+  if (run_kernel<has_repeated_entry>(column.entries)) return false;
   const Buffer<uint32_t> use_counts(column.values.size(), 0);
   template_patterns_.assign(template_row_counts.size(), 0);
   for (size_t cell = 0; cell < column.entries.size(); ++cell) {
@@ -48,6 +62,10 @@ void PatternColumn::open_column(const ColumnValues& column, std::span<const uint
   is_uniform_ = column.values.size() == 1 && column.entries.size() == template_row_counts.size();
   variables_.hex_values.clear();
   values_.clear();
+  size_t rendered_byte_count = 0;
+  for (const Pattern& pattern : layout_.get_patterns())
+    rendered_byte_count += pattern.has_variables() ? pattern.text.size() * pattern.use_count : 0;
+  return rendered_byte_count <= kMaxRenderedBytes;
 }
 
 // Calls evaluate(pattern, outputs), which sets one output for each use, or only one if the pattern has no variables,
@@ -262,6 +280,57 @@ MatchColumn PatternColumn::match_value(std::string_view value, std::span<const u
     return true;
   });
   return {EntryKind::kRow, matches_};
+}
+
+// Sets `uses` to those whose value may contain `digits`, in any order.
+WINTRAIL_KERNEL void PatternColumn::select_uses(const Pattern& pattern, std::string_view digits,
+                                                Buffer<uint32_t>& uses) const {
+  if (digits.empty() || !has_only_separate_numbers(pattern.text) ||
+      pattern.text.find(digits) != std::string_view::npos) {
+    uses.resize(pattern.use_count);
+    return std::iota(uses.begin(), uses.end(), 0);
+  }
+  uses.clear();
+  for (size_t slot = 0; slot < pattern.number_count && digits.size() <= kMaxNumberDigits; ++slot) {
+    const std::span<const uint32_t> numbers = get_slot_numbers(pattern, slot);
+    if (find_bounds(numbers).second < kMinNumbers[digits.size() - 1]) continue;
+    const Buffer<uint64_t> texts(numbers.size());
+    format_numbers(numbers, texts.data());
+    const std::string_view bytes(reinterpret_cast<const char*>(texts.data()), sizeof(uint64_t) * texts.size());
+    for (size_t offset = 0; (offset = find_substring(bytes, digits, offset)) != std::string_view::npos;
+         offset = sizeof(uint64_t) * (uses.back() + 1)) {
+      uses.push_back(offset / sizeof(uint64_t));
+    }
+    if (uses.size() < pattern.use_count) continue;
+    uses.resize(pattern.use_count);
+    return std::iota(uses.begin(), uses.end(), 0);
+  }
+}
+
+void PatternColumn::mark_substring_rows(const PatternSearch& search, std::span<const uint32_t> row_templates,
+                                        std::span<uint8_t> row_matches) const {
+  Buffer<uint32_t> uses;
+  StringList texts;
+  ByteBuffer folded;
+  Buffer<uint8_t> key_matches;
+  evaluate_rows(row_templates, uint8_t{0}, key_matches, [&](const Pattern& pattern, uint8_t* matches) {
+    std::fill_n(matches, pattern.has_variables() ? pattern.use_count : 1, 0);
+    if (search.pattern_matches[&pattern - layout_.get_patterns().data()] != TemplateMatch::kDependsOnVariables)
+      return true;
+    run_kernel<&PatternColumn::select_uses>(this, pattern, find_longest_digit_run(search.substring), uses);
+    texts.clear();
+    run_kernel<&PatternColumn::render_uses>(this, pattern, uses, texts);
+    if (search.ignores_ascii_case) fold_ascii_case(texts.bytes.get_view(), folded);
+    const std::string_view bytes = (search.ignores_ascii_case ? folded : texts.bytes).get_view();
+    for (size_t index = 0, offset = 0;
+         (offset = find_substring(bytes, search.substring, offset)) != std::string_view::npos;
+         offset = texts.offsets[index + 1]) {
+      while (texts.offsets[index + 1] <= offset) ++index;
+      matches[uses[index]] |= static_cast<uint8_t>(offset + search.substring.size() <= texts.offsets[index + 1]);
+    }
+    return true;
+  });
+  std::ranges::transform(key_matches, row_matches, row_matches.begin(), std::bit_or());
 }
 
 // Returns false unless the pattern is a decimal of placeholders, and its digits and divisors are exact as doubles.

@@ -6,19 +6,27 @@
 #include "part/column.h"
 #include "part/structure/variable_layout.h"
 #include "part/table/table_columns.h"
+#include "part/template_match.h"
 
 namespace wintrail::columnar {
+
+struct PatternSearch {
+  std::string_view substring;
+  bool ignores_ascii_case = false;
+  std::span<const TemplateMatch> pattern_matches;
+};
 
 // Results are valid until the next open_column.
 class PatternColumn {
  public:
-  // No template may be listed twice in `column`. Its values must outlive the calls that follow.
-  void open_column(const ColumnValues& column, std::span<const uint32_t> template_row_counts);
+  // Returns false if a template has the key twice, or if the values are too large. They must outlive the calls that
+  // follow.
+  bool open_column(const ColumnValues& column, std::span<const uint32_t> template_row_counts);
 
   const VariableLayout& get_layout() const { return layout_; }
   // For each template, its pattern plus 1, or 0.
   std::span<const uint32_t> get_template_patterns() const { return template_patterns_; }
-  // The caller sets these in the order of the layout, before the last three methods.
+  // The caller sets these in the order of the layout, before the last four methods.
   Variables& get_variables() { return variables_; }
   // If so, every row has the same pattern, and `row_templates` below may be empty.
   bool is_uniform() const { return is_uniform_; }
@@ -27,6 +35,9 @@ class PatternColumn {
   // Valid until the next call.
   MatchColumn match_value(std::string_view value, std::span<const uint32_t> row_templates);
   std::optional<NumberColumn> convert_numbers(std::span<const uint32_t> row_templates);
+  // Sets `row_matches` to 1 for the rows whose pattern is kDependsOnVariables, and whose value has the substring.
+  void mark_substring_rows(const PatternSearch& search, std::span<const uint32_t> row_templates,
+                           std::span<uint8_t> row_matches) const;
 
  private:
   using Pattern = VariableLayout::Pattern;
@@ -40,6 +51,7 @@ class PatternColumn {
   WINTRAIL_KERNEL void render_uses(const Pattern& pattern, std::span<const uint32_t> uses, StringList& texts) const;
   StringList render_all_uses(const Pattern& pattern) const;
   WINTRAIL_KERNEL bool match_numbers(const Pattern& pattern, std::string_view value, ValueMatch* matches) const;
+  WINTRAIL_KERNEL void select_uses(const Pattern& pattern, std::string_view digits, Buffer<uint32_t>& uses) const;
   WINTRAIL_KERNEL bool convert_uses(const Pattern& pattern, double* numbers) const;
 
   VariableLayout layout_;

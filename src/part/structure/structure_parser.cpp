@@ -27,7 +27,8 @@ bool consume_logfmt_key(std::string_view& text, std::string_view& key) {
 [[gnu::always_inline]] inline size_t measure_json_key(std::string_view text) {
   for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
     const TextWindow window(&text[offset]);
-    const uint64_t stops = window.match_byte('"') | window.match_byte('\\') | ~window.match_range(' ', kHexPlaceholder - 1);
+    const uint64_t stops =
+        window.match_byte('"') | window.match_byte('\\') | ~window.match_range(' ', kHexPlaceholder - 1);
     if (stops != 0) return offset + std::countr_zero(stops);
   }
   return text.size();
@@ -45,7 +46,8 @@ bool is_blank(std::string_view text) { return std::ranges::all_of(text, is_json_
 }  // namespace
 
 // Removes keys and the openings of their objects, up to a value that is not an object with members.
-WINTRAIL_KERNEL bool StructureParser::consume_json_key(std::string_view& text, uint32_t& scope, std::string_view& leaf) {
+WINTRAIL_KERNEL bool StructureParser::consume_json_key(std::string_view& text, uint32_t& scope,
+                                                       std::string_view& leaf) {
   while (consume_json_token(text, '"')) {
     leaf = text.substr(0, measure_json_key(text));
     text.remove_prefix(leaf.size());
@@ -86,8 +88,7 @@ WINTRAIL_KERNEL uint32_t StructureParser::parse_prefix(std::string_view& text, c
   std::string_view leaf;
   if (!(scope == kLogfmtPairs ? consume_logfmt_key(text, leaf) : consume_json_key(text, scope, leaf))) return kNoPrefix;
   const bool is_quoted = consume_byte(text, '"');
-  const uint32_t prefix =
-      prefix_texts_.intern({start, text.begin()}, tag);
+  const uint32_t prefix = prefix_texts_.intern({start, text.begin()}, tag);
   if (prefix < prefixes_.size()) return prefix;
 
   // In the key table alone, the hex flag tells a logfmt key from an equal JSON key.

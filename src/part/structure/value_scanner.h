@@ -39,7 +39,8 @@ bool consume_json_value(std::string_view& text, size_t max_depth);
     const uint64_t backslashes = window.match_byte('\\');
     // Any other escape stops the scan, so none of these backslashes is itself escaped.
     const uint64_t common_escapes = backslashes & ((quotes | window.match_byte('n') | window.match_byte('t')) >> 1);
-    const uint64_t stops = (quotes & ~(common_escapes << 1)) | (backslashes & ~common_escapes) | window.match_range(0, ' ' - 1);
+    const uint64_t stops =
+        (quotes & ~(common_escapes << 1)) | (backslashes & ~common_escapes) | window.match_range(0, ' ' - 1);
     has_escape |= (backslashes & (stops ^ (stops - 1))) != 0;
     const size_t length = std::countr_zero(stops);
     if (length >= text.size()) return false;
@@ -58,7 +59,8 @@ bool consume_json_value(std::string_view& text, size_t max_depth);
   const uint64_t digits = window.match_digits() | window.match_byte(kNumberPlaceholder);
   const uint64_t point = window.match_byte('.') & (digits + 1) & ~digits & (digits >> 1);
   const size_t length = std::countr_one(digits | point);
-  if ((digits & 1) == 0 || length >= std::min(text.size(), ShortTextWindow::kSize - 1) || (text[length] | 0x20) == 'e') return false;
+  if ((digits & 1) == 0 || length >= std::min(text.size(), ShortTextWindow::kSize - 1) || (text[length] | 0x20) == 'e')
+    return false;
   text.remove_prefix(length);
   return true;
 }

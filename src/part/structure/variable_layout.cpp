@@ -44,6 +44,29 @@ constexpr unsigned kMaxContextBits = 13;
 
 }  // namespace
 
+UnstructuredMessages::UnstructuredMessages(const StringList& all_templates, const ShapeList& members,
+                                           std::span<const uint32_t> all_indexes) {
+  const Buffer<uint32_t> new_indexes(all_templates.size(), UINT32_MAX);
+  for (size_t index = 0; index < all_templates.size(); ++index) {
+    if (!members[index].empty() || !MessageTemplate(all_templates[index]).has_variables()) continue;
+    new_indexes[index] = templates.size();
+    templates.push_back(all_templates[index]);
+  }
+  if (templates.size() == 0) return;
+  for (const uint32_t index : all_indexes) {
+    if (new_indexes[index] == UINT32_MAX) continue;
+    template_indexes.push_back(new_indexes[index]);
+    totals.number_count += MessageTemplate(all_templates[index]).get_number_count();
+    totals.hex_count += MessageTemplate(all_templates[index]).get_hex_count();
+  }
+}
+
+ByteBuffer read_hex_bytes(ByteReader input) {
+  StringList hex_values;
+  if (!input.empty()) read_strings(input, kMaxGranuleRows * MessageTemplate::kMaxHexCount, hex_values, Alphabet::kHex);
+  return std::move(hex_values.bytes);
+}
+
 void VariableLayout::clear() {
   patterns_.clear();
   slot_offsets_.clear();
@@ -176,24 +199,25 @@ WINTRAIL_KERNEL VariableLayout::Positions VariableLayout::compute_positions(
   for (const Pattern& pattern : patterns_) cursors.push_back(pattern.first_hex_value);
   cursors.push_back(get_hex_count());
   advance_cursors(hex_runs, template_indexes, cursors.data(), positions.hex_values);
-  for (const uint32_t index : template_indexes) {
-    if (members[index].empty()) positions.unstructured_rows.push_back(index);
-  }
   return positions;
 }
 
-VariableLayout::Positions VariableLayout::arrange_table(const TablePatterns& table, const StringList& templates, std::span<const uint32_t> template_indexes) {
-  const Buffer<uint32_t> row_counts = count_index_uses(template_indexes, templates.size());
+void VariableLayout::arrange_table(const TablePatterns& table, std::span<const uint32_t> template_row_counts) {
   const Buffer<uint32_t> use_counts(table.texts.size(), 0);
-  for (size_t index = 0; index < templates.size(); ++index) {
-    for (const uint32_t row_count = row_counts[index]; const uint32_t pattern : table.members[index]) use_counts[pattern] += row_count;
+  for (size_t index = 0; index < template_row_counts.size(); ++index) {
+    for (const uint32_t row_count = template_row_counts[index]; const uint32_t pattern : table.members[index])
+      use_counts[pattern] += row_count;
   }
   clear();
   for (uint32_t pattern = 0; const uint32_t end : table.key_ends) {
     for (; pattern < end; ++pattern) add_pattern(table.texts[pattern], use_counts[pattern]);
     end_key();
   }
-  return run_kernel<&VariableLayout::compute_positions>(this, templates, table.members, template_indexes);
+}
+
+VariableLayout::Positions VariableLayout::locate_variables(const StringList& templates, const ShapeList& members,
+                                                           std::span<const uint32_t> template_indexes) const {
+  return run_kernel<&VariableLayout::compute_positions>(this, templates, members, template_indexes);
 }
 
 }  // namespace wintrail::columnar

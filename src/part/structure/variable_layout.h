@@ -9,6 +9,7 @@
 #include <span>
 
 #include "part/codec/string_list.h"
+#include "part/granule/message_template.h"
 #include "part/granule/shape_list.h"
 
 namespace wintrail::columnar {
@@ -33,6 +34,19 @@ struct TablePatterns {
   ShapeList members;
 };
 
+// The messages whose variables are in the variable section: those with variables but no listed pattern.
+struct UnstructuredMessages {
+  UnstructuredMessages(const StringList& all_templates, const ShapeList& members,
+                       std::span<const uint32_t> all_indexes);
+
+  StringList templates;
+  Buffer<uint32_t> template_indexes;
+  PlaceholderCounts totals;
+};
+
+// Returns the concatenated hex values at the start of a variable section or of a key's payload.
+ByteBuffer read_hex_bytes(ByteReader input);
+
 class VariableLayout {
  public:
   struct Pattern {
@@ -50,8 +64,6 @@ class VariableLayout {
   struct Positions {
     Buffer<uint32_t> numbers;
     Buffer<uint32_t> hex_values;
-    // The templates of the rows that have no listed pattern.
-    Buffer<uint32_t> unstructured_rows;
   };
 
   void clear();
@@ -71,8 +83,11 @@ class VariableLayout {
   // Appends to `variables`, which has those of the earlier keys.
   void read_key_variables(ByteReader input, size_t key, Variables& variables) const;
 
-  // Lays out all keys of a table, from each key's patterns and each template's members.
-  Positions arrange_table(const TablePatterns& table, const StringList& templates, std::span<const uint32_t> template_indexes);
+  // Replaces the layout by that of all keys of a table.
+  void arrange_table(const TablePatterns& table, std::span<const uint32_t> template_row_counts);
+  // The row counts of the arranged table must be those of `template_indexes`.
+  Positions locate_variables(const StringList& templates, const ShapeList& members,
+                             std::span<const uint32_t> template_indexes) const;
 
  private:
   struct KeyStart {

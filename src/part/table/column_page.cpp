@@ -101,10 +101,10 @@ void ColumnPage::read_values(ByteReader& input) {
 }
 
 std::span<const uint32_t> ColumnPage::list_entries(size_t column, size_t entry_count) {
-  const Layout& layout = columns_[column];
+  Layout& layout = columns_[column];
   uint32_t* output = &entries_[layout.first_cell];
   uint64_t entry = 0;
-  for (size_t run = layout.first_run; run < layout.first_run + layout.run_count; ++run) {
+  for (size_t run = layout.first_run; run < layout.first_run + layout.run_count && !layout.has_entries; ++run) {
     const uint32_t length = run_lengths_[run];
     entry += run_gaps_[run];
     check_format(length > 0 && entry + length <= entry_count, "a column refers to no entry");
@@ -112,6 +112,7 @@ std::span<const uint32_t> ColumnPage::list_entries(size_t column, size_t entry_c
     output += length;
     entry += length - 1;
   }
+  layout.has_entries = true;
   return entries_.get_span(layout.first_cell, layout.cell_count);
 }
 
@@ -134,6 +135,18 @@ std::span<const std::string_view> ColumnPage::list_values(size_t column) {
   }
   decimal_text_.set_end(end);
   return values;
+}
+
+std::string_view ColumnPage::find_value(size_t column, uint32_t entry, uint32_t rank, char*& text) const {
+  const Layout& layout = columns_[column];
+  const auto entries = entries_.get_span(layout.first_cell, layout.cell_count);
+  const size_t cell = std::ranges::lower_bound(entries, entry) - entries.begin() + rank;
+  check_format(cell < entries.size() && layout.value_count > 0, "a column lacks a record's value");
+  const size_t index = layout.first_stored_value + value_indexes_[layout.first_cell + cell];
+  if (!has_decimals(layout.encoding)) return texts_[static_cast<size_t>(layout.encoding)][index];
+  const char* const start = text;
+  text = format_decimal(decimals_[index], text);
+  return {start, text};
 }
 
 bool ColumnPage::list_numbers(size_t column, Buffer<double>& numbers) const {

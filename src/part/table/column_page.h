@@ -90,6 +90,9 @@ class ColumnPage {
     return value_indexes_.get_span(columns_[column].first_cell, columns_[column].cell_count);
   }
   std::span<const std::string_view> list_values(size_t column);
+  // Follows list_entries. Returns the value of the occurrence `rank` of the key in `entry`. A decimal is written to
+  // padded `text`, which then advances.
+  std::string_view find_value(size_t column, uint32_t entry, uint32_t rank, char*& text) const;
   // Sets `numbers` to the values. Returns false unless all are decimals that convert_to_double accepts.
   bool list_numbers(size_t column, Buffer<double>& numbers) const;
   std::string_view get_payload(size_t column) const { return columns_[column].payload; }
@@ -97,7 +100,8 @@ class ColumnPage {
  private:
   struct Layout {
     ValueEncoding encoding;
-    bool has_values;  // In values_.
+    bool has_entries;  // In entries_.
+    bool has_values;   // In values_.
     uint32_t first_run;
     uint32_t run_count;
     uint32_t first_cell;

@@ -11,7 +11,9 @@ namespace {
 bool has_long_values(std::span<const Cell> cells) {
   constexpr size_t kSampleSize = 8;
   constexpr size_t kMinLongValueBytes = 512;
-  return cells.size() >= kSampleSize && std::ranges::all_of(cells.first(kSampleSize), [](const Cell& cell) { return cell.size >= kMinLongValueBytes; });
+  return cells.size() >= kSampleSize && std::ranges::all_of(cells.first(kSampleSize), [](const Cell& cell) {
+           return cell.size >= kMinLongValueBytes;
+         });
 }
 
 }  // namespace
@@ -35,7 +37,9 @@ WINTRAIL_KERNEL const StringList* ValueInterner::intern_values(const char* bytes
   std::fill_n(indexes, skipped_count, 0);
   short_dictionary_.clear(cells.size() - skipped_count);
   short_dictionary_.intern_all(
-      cells.size() - skipped_count, [=](size_t index) __attribute__((always_inline)) { return ShortText(get_text(skipped_count + index)); }, indexes + skipped_count);
+      cells.size() - skipped_count,
+      [=](size_t index) __attribute__((always_inline)) { return ShortText(get_text(skipped_count + index)); },
+      indexes + skipped_count);
   short_dictionary_.copy_texts(short_values_);
   return &short_values_;
 }

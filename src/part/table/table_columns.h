@@ -70,6 +70,18 @@ struct ColumnValues {
   std::span<const std::string_view> values;
 };
 
+// Returns the concatenation of a table column's `values`, which are adjacent.
+inline std::string_view join_adjacent_values(std::span<const std::string_view> values) {
+  return values.empty() ? std::string_view() : std::string_view(values.front().begin(), values.back().end());
+}
+
+WINTRAIL_KERNEL bool has_repeated_entry(std::span<const uint32_t> entries) {
+  uint32_t repeat_count = 0;
+  for (size_t index = 1; index < entries.size(); ++index)
+    repeat_count += static_cast<uint32_t>(entries[index] == entries[index - 1]);
+  return repeat_count > 0;
+}
+
 // Makes a column of cells that were found outside a table.
 class ColumnBuilder {
  public:

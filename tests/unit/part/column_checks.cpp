@@ -8,6 +8,7 @@
 #include <set>
 
 #include "support/structured_messages.h"
+#include "unit/part/random_rows.h"
 
 namespace wintrail::part_model {
 namespace {
@@ -127,6 +128,30 @@ void check_field_columns(GranuleReader& reader, const Rows& rows, SeededRandom& 
   const auto keys = reader.read_record_keys(reader.read_row_entries(EntryKind::kRecord)[row]);
   EXPECT_TRUE(std::ranges::equal(
       keys, rows[row].fields, {}, [&](uint32_t key) { return reader.read_field_keys()[key].path; }, &OwnedField::path));
+}
+
+void check_substring_search(GranuleReader& reader, const Rows& rows, SeededRandom& random) {
+  for (int iteration = 0; iteration < 12; ++iteration) {
+    const std::string source = iteration == 0 ? draw_text(random, 2) : random.draw_element(rows).message;
+    const bool ignores_case = iteration % 4 == 3;
+    const auto fold = [&](const std::string& text) { return ignores_case ? absl::AsciiStrToLower(text) : text; };
+    const std::string substring = fold(source.substr(random.draw_integer(0, source.size()), random.draw_index(24)));
+    const uint32_t first_row = random.draw_bool(0.8) ? 0 : random.draw_index(rows.size());
+    const uint32_t end_row = random.draw_bool(0.8) ? rows.size() : random.draw_integer(first_row, rows.size());
+    std::vector<uint32_t> expected;
+    for (uint32_t row = first_row; row < end_row; ++row) {
+      if (fold(rows[row].message).find(substring) != std::string::npos) expected.push_back(row);
+    }
+    ASSERT_TRUE(std::ranges::equal(reader.find_message_rows(substring, first_row, end_row, ignores_case), expected))
+        << substring;
+  }
+}
+
+void check_random_rows(GranuleReader& reader, const Rows& rows, SeededRandom& random) {
+  for (int iteration = 0; iteration < 10; ++iteration) {
+    const size_t row = random.draw_index(rows.size());
+    ASSERT_EQ(copy_row(reader.read_row(row), rows[row].block_index), rows[row]);
+  }
 }
 
 void check_field_search(GranuleReader& reader, const Rows& rows, SeededRandom& random) {

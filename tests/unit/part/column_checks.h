@@ -7,6 +7,8 @@
 namespace wintrail::part_model {
 
 void check_field_columns(GranuleReader& reader, const Rows& rows, SeededRandom& random);
+void check_random_rows(GranuleReader& reader, const Rows& rows, SeededRandom& random);
+void check_substring_search(GranuleReader& reader, const Rows& rows, SeededRandom& random);
 void check_field_search(GranuleReader& reader, const Rows& rows, SeededRandom& random);
 // Returns the format of each row.
 std::vector<MessageFormat> check_message_columns(GranuleReader& reader, const Rows& rows, SeededRandom& random);

@@ -29,6 +29,11 @@ std::vector<MessageFormat> check_messages(const Rows& rows, SeededRandom& random
       std::ranges::copy(check_message_columns(part.granule_reader, granule_rows, random),
                         std::back_inserter(part_formats));
       EXPECT_TRUE(part.read_granule_rows(*match.granule) == granule_rows);
+      for (int round = 0; round < 4 && is_merged; ++round) {
+        part.granule_reader.open_granule(part.reader, match.granule);
+        check_random_rows(part.granule_reader, granule_rows, random);
+        check_substring_search(part.granule_reader, granule_rows, random);
+      }
     });
   }
   EXPECT_TRUE(formats[0] == formats[1]);

@@ -1,5 +1,4 @@
 // Builds and merges random blocks, and compares every way of reading the result with a model.
-#include <absl/strings/ascii.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -39,23 +38,6 @@ void check_runs(const Granule& granule, const Rows& rows, uint32_t format_versio
   EXPECT_EQ(next_row, granule.row_count);
   EXPECT_EQ(granule.min_timestamp_ns, std::ranges::min(rows, {}, &OwnedRow::timestamp_ns).timestamp_ns);
   EXPECT_EQ(granule.max_timestamp_ns, std::ranges::max(rows, {}, &OwnedRow::timestamp_ns).timestamp_ns);
-}
-
-void check_substring_search(GranuleReader& reader, const Rows& rows, SeededRandom& random) {
-  for (int iteration = 0; iteration < 12; ++iteration) {
-    const std::string source = iteration == 0 ? draw_text(random, 2) : random.draw_element(rows).message;
-    const bool ignores_case = iteration % 4 == 3;
-    const auto fold = [&](const std::string& text) { return ignores_case ? absl::AsciiStrToLower(text) : text; };
-    const std::string substring = fold(source.substr(random.draw_integer(0, source.size()), random.draw_index(24)));
-    const uint32_t first_row = random.draw_bool(0.8) ? 0 : random.draw_index(rows.size());
-    const uint32_t end_row = random.draw_bool(0.8) ? rows.size() : random.draw_integer(first_row, rows.size());
-    std::vector<uint32_t> expected;
-    for (uint32_t row = first_row; row < end_row; ++row) {
-      if (fold(rows[row].message).find(substring) != std::string::npos) expected.push_back(row);
-    }
-    ASSERT_TRUE(std::ranges::equal(reader.find_message_rows(substring, first_row, end_row, ignores_case), expected))
-        << substring;
-  }
 }
 
 bool has_granule(const std::vector<GranuleMatch>& matches, uint32_t index) {
@@ -136,6 +118,7 @@ void check_part(const BuiltPart& part, const Rows& expected, uint32_t format_ver
       return open_part.granule_reader;
     };
     check_substring_search(reopen_granule(), rows, random);
+    check_random_rows(reopen_granule(), rows, random);
     check_field_columns(reopen_granule(), rows, random);
     check_field_search(reopen_granule(), rows, random);
     check_message_columns(reopen_granule(), rows, random);

@@ -1,0 +1,202 @@
+#include "part/structure/message_table_reader.h"
+
+#include "part/granule/number_columns.h"
+
+namespace wintrail::columnar {
+
+void MessageTableReader::read_members(ByteReader input, ColumnTable& table) {
+  table_ = &table;
+  member_values_.clear();
+  prefix_keys_.resize(input.read_count());
+  read_strings(input, prefix_keys_.size(), prefixes_);
+  read_integers(input, prefix_keys_);
+  check_format(prefixes_.size() == prefix_keys_.size() && find_max_value(prefix_keys_) < table.get_keys().size(),
+               "a prefix refers to no key");
+  shapes_.read_shapes(input, table.get_entry_count(), prefixes_.size());
+  for (size_t shape = 0; shape < shapes_.size(); ++shape)
+    check_format(shapes_[shape].size() <= kMaxMemberCount, "a template has too many members");
+  template_shapes_.resize(table.get_entry_count());
+  check_format(read_dictionary_indexes(input, template_shapes_, {}) == shapes_.size(),
+               "shape indexes disagree with their dictionary");
+
+  const Buffer<uint32_t> prefix_counts = shapes_.count_occurrences(template_shapes_, prefixes_.size());
+  const Buffer<uint64_t> member_counts(table.get_keys().size(), 0);
+  prefix_byte_count_ = 0;
+  for (size_t prefix = 0; prefix < prefixes_.size(); ++prefix) {
+    member_counts[prefix_keys_[prefix]] += prefix_counts[prefix];
+    prefix_byte_count_ += prefix_counts[prefix] * prefixes_[prefix].size();
+  }
+  table.read_all_pages();
+  columns_.resize(member_counts.size());
+  for (uint32_t key = 0; key < columns_.size(); ++key) {
+    columns_[key] = table.read_indexed_values(key);
+    check_format(columns_[key].value_indexes.size() == member_counts[key], "a column disagrees with its members");
+  }
+}
+
+void MessageTableReader::list_member_values() {
+  if (member_values_.size() > 0) return;
+  const Buffer<const uint32_t*> cursors(columns_.size());
+  for (size_t key = 0; key < columns_.size(); ++key) cursors[key] = columns_[key].value_indexes.data();
+  for (const uint32_t* const keys = prefix_keys_.data(); const uint32_t shape : template_shapes_) {
+    uint32_t* value_index = member_values_.keys.extend(shapes_[shape].size());
+    for (const uint32_t prefix : shapes_[shape]) *value_index++ = *cursors[keys[prefix]]++;
+    member_values_.offsets.push_back(member_values_.keys.size());
+  }
+}
+
+// Writes a template up to its tail, and returns the end.
+WINTRAIL_KERNEL char* MessageTableReader::join_members(size_t template_index, char* output) const {
+  const uint32_t* value_index = member_values_[template_index].data();
+  for (const uint32_t prefix : shapes_[template_shapes_[template_index]]) {
+    const std::string_view value = columns_[prefix_keys_[prefix]].values[*value_index++];
+    output = append_short_text(append_short_text(output, prefixes_[prefix]), value);
+  }
+  return output;
+}
+
+WINTRAIL_KERNEL void MessageTableReader::join_templates(const StringList& tails, StringList& templates) const {
+  size_t byte_count = tails.bytes.size() + prefix_byte_count_;
+  for (const ColumnValues& column : columns_) {
+    for (const uint32_t index : column.value_indexes) byte_count += column.values[index].size();
+  }
+  check_format(byte_count <= kMaxTextBytes, "a granule's templates are too large");
+  templates.clear();
+  char* const start = templates.bytes.extend(byte_count);
+  char* output = start;
+  for (size_t index = 0; index < tails.size(); ++index) {
+    output = append_short_text(join_members(index, output), tails[index]);
+    templates.offsets.push_back(output - start);
+  }
+}
+
+void MessageTableReader::restore_templates(StringList& templates) {
+  list_member_values();
+  run_kernel<&MessageTableReader::join_templates>(this, templates, tails_);
+  std::swap(tails_, templates);
+}
+
+void MessageTableReader::read_variables(ByteReader input, const StringList& templates,
+                                        std::span<const uint32_t> template_indexes) {
+  template_indexes_ = template_indexes;
+  list_member_values();
+  patterns_.clear();
+  for (const ColumnValues& column : columns_) {
+    if (run_kernel<has_placeholder>(join_adjacent_values(column.values))) patterns_.texts.append(column.values);
+    patterns_.key_ends.push_back(patterns_.texts.size());
+  }
+  // Those of a prefix's key. The step is 0 if it lists none.
+  struct PrefixPatterns {
+    uint32_t first;
+    uint32_t step;
+  };
+  Buffer<PrefixPatterns> prefix_patterns;
+  for (const uint32_t key : prefix_keys_) {
+    const uint32_t first = key == 0 ? 0 : patterns_.key_ends[key - 1];
+    prefix_patterns.push_back({first, static_cast<uint32_t>(first < patterns_.key_ends[key])});
+  }
+  uint32_t* pattern = patterns_.members.keys.reserve_tail(member_values_.keys.size());
+  for (const uint32_t* value_index = member_values_.keys.data(); const uint32_t shape : template_shapes_) {
+    for (const uint32_t prefix : shapes_[shape]) {
+      const auto [first, step] = prefix_patterns[prefix];
+      *pattern = first + *value_index++;
+      pattern += step;
+    }
+    patterns_.members.offsets.push_back(pattern - patterns_.members.keys.data());
+  }
+  patterns_.members.keys.set_end(pattern);
+  layout_.arrange_table(patterns_, count_index_uses(template_indexes, templates.size()));
+
+  variables_.hex_values.clear();
+  for (uint32_t key = 0; key < columns_.size(); ++key)
+    layout_.read_key_variables(ByteReader(table_->read_payload(key)), key, variables_);
+  const UnstructuredMessages unstructured(templates, patterns_.members, template_indexes);
+  StringList hex_values;
+  read_strings(input, unstructured.totals.hex_count, hex_values, Alphabet::kHex);
+  check_format(hex_values.size() == unstructured.totals.hex_count, "hex values disagree with their templates");
+  variables_.hex_values.append(hex_values, 0, hex_values.size());
+  variables_.numbers.resize(layout_.get_number_count() + unstructured.totals.number_count);
+  read_numbers(input, unstructured.templates, unstructured.template_indexes,
+               std::span(variables_.numbers).subspan(layout_.get_number_count()));
+
+  row_ = 0;
+  use_counts_.assign(patterns_.texts.size(), 0);
+  unstructured_counts_ = {};
+  render_cost_ = 0;
+}
+
+void MessageTableReader::restore_variables(const StringList& templates, Buffer<uint32_t>& numbers,
+                                           StringList& hex_values) const {
+  const VariableLayout::Positions positions = layout_.locate_variables(templates, patterns_.members, template_indexes_);
+  run_kernel<gather_strings>(variables_.hex_values, positions.hex_values, hex_values);
+  numbers.resize(positions.numbers.size());
+  std::ranges::transform(positions.numbers, numbers.begin(),
+                         [grouped = variables_.numbers.data()](uint32_t position) { return grouped[position]; });
+}
+
+void MessageTableReader::seek_row(const StringList& templates, uint32_t row) {
+  const auto count_rows = [&](size_t index, uint32_t count) {
+    for (const uint32_t pattern : patterns_.members[index]) use_counts_[pattern] += count;
+    if (!patterns_.members[index].empty()) return;
+    unstructured_counts_.number_count += count * MessageTemplate(templates[index]).get_number_count();
+    unstructured_counts_.hex_count += count * MessageTemplate(templates[index]).get_hex_count();
+  };
+  // Counts wrap around when the rows are subtracted.
+  const uint32_t sign = row < row_ ? UINT32_MAX : 1;
+  const auto indexes = template_indexes_.first(std::max(row, row_)).subspan(std::min(row, row_));
+  if (indexes.size() <= templates.size()) {
+    for (const uint32_t index : indexes) count_rows(index, sign);
+  } else {
+    for (size_t index = 0; const uint32_t count : count_index_uses(indexes, templates.size()))
+      count_rows(index++, sign * count);
+  }
+  row_ = row;
+}
+
+bool MessageTableReader::render_row(const StringList& templates, bool are_tails, uint32_t row, ByteBuffer& message) {
+  // In units of the time to skip a row.
+  constexpr size_t kRenderCost = 32;
+  constexpr size_t kRestoreCost = 8;
+  render_cost_ += kRenderCost + std::max(row, row_) - std::min(row, row_);
+  if (render_cost_ > kRestoreCost * template_indexes_.size()) return false;
+  seek_row(templates, row);
+  const uint32_t index = template_indexes_[row];
+  auto& [numbers, hex_values] = row_variables_;
+  numbers.resize(0);
+  hex_values.clear();
+  for (const uint32_t member : patterns_.members[index]) {
+    const VariableLayout::Pattern& pattern = layout_.get_patterns()[member];
+    // A row can use a pattern twice.
+    const uint32_t use = use_counts_[member]++;
+    for (uint32_t slot = 0; slot < pattern.number_count; ++slot)
+      numbers.push_back(variables_.numbers[layout_.get_slot_offset(pattern.first_slot + slot) + use]);
+    if (pattern.hex_count > 0)
+      hex_values.append(variables_.hex_values, pattern.first_hex_value + (use * pattern.hex_count), pattern.hex_count);
+  }
+  for (const uint32_t member : patterns_.members[index]) --use_counts_[member];
+  std::string_view entry = templates[index];
+  const MessageTemplate tail(entry);
+  if (patterns_.members[index].empty()) {
+    numbers.append(variables_.numbers.get_span(layout_.get_number_count() + unstructured_counts_.number_count,
+                                               tail.get_number_count()));
+    hex_values.append(variables_.hex_values, layout_.get_hex_count() + unstructured_counts_.hex_count,
+                      tail.get_hex_count());
+  }
+  check_format(numbers.size() == tail.get_number_count() && hex_values.size() == tail.get_hex_count(),
+               "patterns disagree with their template");
+  if (are_tails) {
+    size_t byte_count = entry.size();
+    for (const uint32_t* value_index = member_values_[index].data();
+         const uint32_t prefix : shapes_[template_shapes_[index]]) {
+      byte_count += prefixes_[prefix].size() + columns_[prefix_keys_[prefix]].values[*value_index++].size();
+    }
+    check_format(byte_count <= kMaxTextBytes, "a template is too large");
+    row_template_.resize(byte_count);
+    append_padded(join_members(index, row_template_.data()), entry);
+    entry = row_template_.get_view();
+  }
+  render_message(MessageTemplate(entry), numbers.data(), hex_values, 0, message);
+  return true;
+}
+
+}  // namespace wintrail::columnar
