@@ -158,12 +158,17 @@ struct Readiness {
 Readiness read_readiness(const boost::json::object& status, size_t node_count) {
   Readiness readiness{.is_settled = etcd::get_array(status, "nodes").size() >= node_count,
                       .needs_restore = etcd::get_flag(status, "store_needs_restore")};
+  readiness.is_settled &= !status.contains("retention_seconds") || !status.at("retention_seconds").is_null();
+  for (const boost::json::value& coordinator : etcd::get_array(status, "coordinators")) {
+    readiness.is_settled &= etcd::get_text(etcd::require_object(coordinator), "state") == "voting";
+  }
   for (const boost::json::value& node : etcd::get_array(status, "nodes")) {
     readiness.is_settled &= etcd::get_flag(etcd::require_object(node), "reachable");
   }
   for (const boost::json::value& value : etcd::get_array(status, "shards")) {
     const boost::json::object& shard = etcd::require_object(value);
-    readiness.refusing_shard_count += !etcd::get_flag(shard, "accepts_inserts");
+    // Waiting frees no disk, and the cluster must run for an operator to shorten its retention.
+    readiness.refusing_shard_count += !etcd::get_flag(shard, "accepts_inserts") && etcd::get_text(shard, "insert_error") != "disk_full";
     for (const boost::json::value& replica : etcd::get_array(shard, "replicas")) {
       readiness.is_settled &= etcd::get_text(etcd::require_object(replica), "state") == "active";
       readiness.needs_restore |= etcd::get_flag(replica.get_object(), "needs_restore");

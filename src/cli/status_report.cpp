@@ -1,13 +1,12 @@
 #include "cli/status_report.h"
 
 #include <absl/strings/ascii.h>
-#include <fmt/ranges.h>
+#include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
-#include <span>
 
 #include "common/units.h"
+#include "server/status_problems.h"
 
 namespace wintrail {
 namespace {
@@ -15,7 +14,6 @@ namespace {
 namespace json = boost::json;
 
 constexpr size_t kMaxTableRows = 16;
-constexpr size_t kMaxListedNames = 8;
 
 std::string get_text(const json::value& object, std::string_view key) {
   const json::value* value = object.as_object().if_contains(key);
@@ -31,50 +29,6 @@ Style get_health_style(std::string_view health) {
   return health == "degraded" ? Style::kYellow : Style::kRed;
 }
 
-std::string abbreviate_names(const std::vector<std::string>& names) {
-  const size_t listed_count = std::min(names.size(), kMaxListedNames);
-  return fmt::format("{}{}", fmt::join(std::span(names).first(listed_count), ", "),
-                     listed_count < names.size() ? fmt::format(" and {} more", names.size() - listed_count) : "");
-}
-
-// Maps each finding to the shards or nodes that it concerns, so that one cause takes one line.
-using Findings = std::map<std::string, std::vector<std::string>>;
-
-void find_shard_problems(const json::value& shard, Findings& findings) {
-  const std::string name = fmt::to_string(get_count(shard, "shard"));
-  if (!get_flag(shard, "accepts_inserts")) findings["Inserts are refused for shards"].push_back(name);
-  if (!get_flag(shard, "serves_queries")) findings["Queries fail for shards"].push_back(name);
-  if (!shard.at("retiring").as_array().empty()) findings["A replica is moving for shards"].push_back(name);
-  for (const json::value& replica : shard.at("replicas").as_array()) {
-    const std::string node = get_text(replica, "node");
-    const std::string problem = get_text(replica, "problem");
-    if (get_text(replica, "state") == "lost") findings[node + " is rebuilding shards"].push_back(name);
-    if (!problem.empty()) findings[fmt::format("{} reports \"{}\" for shards", node, problem)].push_back(name);
-  }
-}
-
-std::vector<std::string> list_problems(const json::value& status) {
-  std::vector<std::string> problems;
-  const bool has_quorum = get_flag(status, "store_quorum");
-  if (!has_quorum) problems.emplace_back("The coordination store has no quorum; start the stopped coordinators");
-  if (get_flag(status, "store_needs_restore")) {
-    problems.emplace_back("The coordination store lost data; run `wintrail admin restore-log`");
-  }
-  if (get_flag(status, "merges_paused")) problems.emplace_back("Merges are paused; run `wintrail admin merges resume`");
-  Findings findings;
-  for (const json::value& node : status.at("nodes").as_array()) {
-    if (!get_flag(node, "reachable")) {
-      findings["Unreachable nodes"].push_back(get_text(node, "name"));
-    } else if (has_quorum && !get_flag(node, "store_quorum")) {
-      findings["Nodes that cannot reach the store"].push_back(get_text(node, "name"));
-    }
-  }
-  for (const json::value& shard : status.at("shards").as_array()) find_shard_problems(shard, findings);
-  for (const auto& [finding, names] : findings)
-    problems.push_back(fmt::format("{}: {}", finding, abbreviate_names(names)));
-  return problems;
-}
-
 std::string format_retention(const json::value& status) {
   const json::value* seconds = status.as_object().if_contains("retention_seconds");
   if (seconds == nullptr || seconds->is_null()) return "";
@@ -87,23 +41,31 @@ std::string format_summary(const json::value& status, const TextStyler& styler) 
   uint64_t row_count = 0;
   uint64_t byte_count = 0;
   size_t healthy_count = 0;
+  size_t unknown_count = 0;
   for (const json::value& shard : shards) {
+    healthy_count += get_text(shard, "health") == "healthy";
+    if (shard.at("rows").is_null()) {
+      ++unknown_count;
+      continue;
+    }
     row_count += get_count(shard, "rows");
     byte_count += get_count(shard, "bytes");
-    healthy_count += get_text(shard, "health") == "healthy";
   }
+  std::string totals = fmt::format("{} lines in {} per copy", format_count(row_count), format_byte_count(byte_count));
+  if (unknown_count > 0) totals = fmt::format("At least {} (incomplete: {} shards are unknown)", totals, unknown_count);
   const auto up_count =
       std::ranges::count_if(nodes, [](const json::value& node) { return get_flag(node, "reachable"); });
   const std::string health = get_text(status, "health");
   return fmt::format(
-      "{}  {}/{} nodes up, {}/{} shards healthy, store {}\n{} lines in {} per copy{}; cluster {}, epoch {}\n",
+      "{}  {}/{} nodes up, {}/{} shards healthy, store {}\n{}{}; cluster {}, epoch {}, format version {}\n",
       styler.format_text(absl::AsciiStrToUpper(health), get_health_style(health)), up_count, nodes.size(),
       healthy_count, shards.size(), get_flag(status, "store_quorum") ? "has a quorum" : "has no quorum",
-      format_count(row_count), format_byte_count(byte_count), format_retention(status),
-      styler.format_text(get_text(status, "cluster_id")), get_count(status, "epoch"));
+      totals, format_retention(status),
+      styler.format_text(get_text(status, "cluster_id")), get_count(status, "epoch"),
+ status.as_object().contains("format_version") ? get_count(status, "format_version") : 1);
 }
 
-// In both kinds of row, the second cell is green if nothing is wrong.
+// In every kind of row, the second cell is green if nothing is wrong.
 TableRow make_node_row(const json::value& node) {
   TableRow row = {
       {get_text(node, "name")}, {"down", Style::kRed}, {get_text(node, "machine")}, {get_text(node, "url")}};
@@ -111,12 +73,22 @@ TableRow make_node_row(const json::value& node) {
   row[1] = {"up", Style::kGreen};
   if (get_text(node, "state") == "draining") row[1] = {"draining", Style::kYellow};
   if (get_flag(node, "shutting_down")) row[1] = {"stopping", Style::kYellow};
+  if (!get_text(node, "disk_problem").empty()) row[1] = {get_text(node, "disk"), Style::kRed};
   const Duration uptime = std::chrono::seconds(get_count(node, "uptime_seconds"));
   row.insert(row.end(), {{format_count(get_count(node, "replica_count"))},
                          {format_byte_count(get_count(node, "stored_bytes"))},
                          {format_byte_count(get_count(node, "free_disk_bytes"))},
                          {format_duration(uptime < 1h ? uptime : std::chrono::floor<std::chrono::minutes>(uptime))},
                          {get_text(node, "version")}});
+  return row;
+}
+
+TableRow make_coordinator_row(const json::value& coordinator) {
+  const std::string state = get_text(coordinator, "state");
+  TableRow row = {{get_text(coordinator, "name")}, {"down", Style::kRed}, {get_text(coordinator, "url")}};
+  if (state == "unreachable") return row;
+  row[1] = {get_flag(coordinator, "leader") ? "leader" : state, state == "voting" ? Style::kGreen : Style::kYellow};
+  row.push_back({format_byte_count(get_count(coordinator, "database_bytes"))});
   return row;
 }
 
@@ -136,9 +108,13 @@ TableCell make_replica_cell(const json::value& replica) {
 
 TableRow make_shard_row(const json::value& shard) {
   const std::string health = get_text(shard, "health");
-  TableRow row = {{fmt::to_string(get_count(shard, "shard"))},        {health, get_health_style(health)},
-                  {fmt::to_string(get_count(shard, "log_position"))}, {format_count(get_count(shard, "part_count"))},
-                  {format_count(get_count(shard, "rows"))},           {format_byte_count(get_count(shard, "bytes"))}};
+  TableRow row = {{fmt::to_string(get_count(shard, "shard"))}, {health, get_health_style(health)}};
+  if (shard.at("rows").is_null()) {
+    row.insert(row.end(), 4, {"unknown"});
+  } else {
+    row.insert(row.end(), {{fmt::to_string(get_count(shard, "log_position"))}, {format_count(get_count(shard, "part_count"))},
+                  {format_count(get_count(shard, "rows"))}, {format_byte_count(get_count(shard, "bytes"))}});
+  }
   for (const json::value& replica : shard.at("replicas").as_array()) row.push_back(make_replica_cell(replica));
   return row;
 }
@@ -161,12 +137,16 @@ std::string format_section(const TextStyler& styler, TableRow header, const json
 
 std::string format_status_report(const json::value& status, const TextStyler& styler, bool lists_everything) {
   std::string text = format_summary(status, styler);
-  const std::vector<std::string> problems = list_problems(status);
+  const std::vector<std::string> problems = list_problems(status.as_object());
   if (!problems.empty()) text += '\n';
   for (const std::string& problem : problems) text += styler.format_text("! " + problem, Style::kYellow) + '\n';
   text += format_section(
       styler, {{"NODE"}, {"STATE"}, {"MACHINE"}, {"URL"}, {"REPLICAS"}, {"STORED"}, {"FREE"}, {"UPTIME"}, {"VERSION"}},
       status.at("nodes").as_array(), make_node_row, lists_everything);
+  if (const json::value* coordinators = status.as_object().if_contains("coordinators")) {
+    text += format_section(styler, {{"COORDINATOR"}, {"STATE"}, {"URL"}, {"DATABASE"}}, coordinators->as_array(),
+                           make_coordinator_row, lists_everything);
+  }
   text += format_section(styler, {{"SHARD"}, {"HEALTH"}, {"POSITION"}, {"PARTS"}, {"LINES"}, {"SIZE"}, {"REPLICAS"}},
                          status.at("shards").as_array(), make_shard_row, lists_everything);
   return text;

@@ -111,6 +111,10 @@ class EtcdStore::Implementation {
     auto result = co_await pending->result.wait_until(start_time + timeout);
     if (result && *result) co_return std::move(*result);
     ++failed_transaction_count_;
+    if (result && result->get_error().code == ErrorCode::kDiskFull) {
+      co_return Error{ErrorCode::kDiskFull, "the coordination store is full (etcd alarm NOSPACE): " + result->get_error().message,
+                      /*is_outcome_unknown=*/is_write};
+    }
     // Whatever the cause, the caller's request is valid and may succeed later.
     co_return Error{ErrorCode::kNoQuorum,
                     result ? "the coordination store failed: " + result->get_error().message

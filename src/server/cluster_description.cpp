@@ -2,29 +2,52 @@
 #include <algorithm>
 #include <array>
 
-#include "server/node_status.h"
+#include "common/utf8.h"
+#include "coordination/placement.h"
+#include "server/shard_health.h"
+#include "server/status_problems.h"
 
 namespace wintrail {
 namespace {
 
 namespace json = boost::json;
 
-using NodeStatuses = std::vector<std::optional<NodeStatus>>;
-
-enum class Health : uint8_t { kHealthy, kDegraded, kUnavailable };
-
 std::string_view get_health_name(Health health) {
   constexpr std::array<std::string_view, 3> kNames = {"healthy", "degraded", "unavailable"};
   return kNames[static_cast<size_t>(health)];
 }
 
-const ReplicaStatus* find_replica(const std::optional<NodeStatus>& node, ShardId shard) {
-  if (!node) return nullptr;
-  const auto replica = std::ranges::find(node->replicas, shard, &ReplicaStatus::shard);
-  return replica == node->replicas.end() ? nullptr : &*replica;
+json::array list_node_names(const ClusterMap& map, const std::vector<NodeId>& nodes) {
+  json::array names;
+  for (const NodeId node : nodes) names.emplace_back(map.nodes.at(node.value).name);
+  return names;
 }
 
-json::object describe_node(const NodeRecord& record, const std::optional<NodeStatus>& status) {
+json::object describe_coordinator(const MemberHealth& member) {
+  constexpr std::array<std::string_view, 4> kStateNames = {"unreachable", "leaderless", "learner", "voting"};
+  json::object coordinator = {{"name", member.name.empty() ? member.endpoint : member.name},
+                              {"url", member.endpoint},
+                              {"state", kStateNames[static_cast<size_t>(member.state)]}};
+  if (member.state == MemberState::kUnreachable) {
+    coordinator["error"] = repair_utf8(member.error);
+  } else {
+    coordinator.insert({{"leader", member.is_leader}, {"database_bytes", member.database_bytes}});
+  }
+  return coordinator;
+}
+
+// A peer that this node does not reach either is reported as down, which says more.
+std::vector<NodeId> list_broken_links(const ClusterReport& report, const NodeStatus& status) {
+  std::vector<NodeId> peers;
+  if (!status.probe) return peers;
+  std::ranges::copy_if(status.probe->unreachable_peers, std::back_inserter(peers),
+                       [&](NodeId peer) { return peer.value < report.nodes.size() && report.nodes[peer.value]; });
+  return peers;
+}
+
+json::object describe_node(const ClusterMap& map, const ClusterReport& report, NodeId id) {
+  const NodeRecord& record = map.nodes[id.value];
+  const std::optional<NodeStatus>& status = report.nodes.at(id.value);
   json::object node = {{"name", record.name},
                        {"machine", record.machine},
                        {"site", record.site},
@@ -43,7 +66,11 @@ json::object describe_node(const NodeRecord& record, const std::optional<NodeSta
                {"store_quorum", status->has_store_quorum},
                {"replica_count", status->replicas.size()},
                {"stored_bytes", stored_bytes},
-               {"free_disk_bytes", status->free_disk_bytes}});
+               {"free_disk_bytes", status->free_disk_bytes},
+               {"disk", status->disk_problem ? get_error_name(status->disk_problem->code) : "ok"},
+               {"disk_problem", status->disk_problem ? repair_utf8(status->disk_problem->message) : ""},
+               {"max_format_version", status->max_format_version}});
+  node["unreachable_peers"] = list_node_names(map, list_broken_links(report, *status));
   return node;
 }
 
@@ -65,96 +92,108 @@ json::object describe_replica(const std::string& node_name, const ReplicaStatus&
           {"problem", replica.problem}};
 }
 
-json::array list_node_names(const ClusterMap& map, const std::vector<NodeId>& nodes) {
-  json::array names;
-  for (const NodeId node : nodes) names.emplace_back(map.nodes.at(node.value).name);
-  return names;
-}
-
-// The replica that is furthest in the log, or an empty status.
-ReplicaStatus find_leading_replica(const ClusterMap& map, const NodeStatuses& statuses, ShardId shard) {
-  ReplicaStatus leading;
-  for (const NodeId node : map.shards[shard.value].replicas) {
-    const ReplicaStatus* replica = find_replica(statuses.at(node.value), shard);
-    if (replica != nullptr && replica->log_position >= leading.log_position) leading = *replica;
-  }
-  return leading;
-}
-
-// Also raises `cluster_health` to the shard's.
-json::object describe_shard(const ClusterMap& map, const NodeStatuses& statuses, ShardId shard, bool has_store_quorum,
-                            Health& cluster_health) {
+json::object describe_shard(const ClusterMap& map, const ClusterReport& report, ShardId shard, const ShardHealth& health) {
   const ShardPlacement& placement = map.shards[shard.value];
-  const ReplicaStatus leading = find_leading_replica(map, statuses, shard);
+  const ReplicaStatus* leading = health.leading_replica;
   json::array replicas;
-  size_t answer_count = 0;
-  size_t healthy_count = 0;
-  bool serves_queries = false;
-  bool has_writer = false;
   for (const NodeId node : placement.replicas) {
     const std::string& name = map.nodes.at(node.value).name;
-    const ReplicaStatus* replica = find_replica(statuses.at(node.value), shard);
-    if (replica == nullptr) {
-      replicas.push_back(json::object{{"node", name}, {"state", statuses[node.value] ? "starting" : "unreachable"}});
+    const std::optional<NodeStatus>& status = report.nodes.at(node.value);
+    const ReplicaStatus* replica = find_replica(report, node, shard);
+    if (!status || replica == nullptr) {
+      replicas.push_back(json::object{{"node", name}, {"state", status ? "starting" : "unreachable"}});
       continue;
     }
-    replicas.push_back(describe_replica(name, *replica, leading.log_position));
-    const bool is_active = replica->state == ReplicaState::kActive;
-    answer_count += replica->state != ReplicaState::kStarting;
-    healthy_count += is_active && replica->problem.empty();
-    serves_queries |= is_active;
-    has_writer |= replica->accepts_inserts;
+    const Position head = std::max(replica->log_position, leading != nullptr ? leading->log_position : Position());
+    json::object description = describe_replica(name, *replica, head);
+    if (status->probe && status->probe->read_errors.contains(shard)) {
+      description["query_error"] = status->probe->read_errors.at(shard).message;
+    }
+    replicas.push_back(std::move(description));
   }
-  const bool accepts_inserts = has_store_quorum && has_writer && answer_count >= 2;
-  Health health = healthy_count == placement.replicas.size() ? Health::kHealthy : Health::kDegraded;
-  if (!accepts_inserts || !serves_queries) health = Health::kUnavailable;
-  cluster_health = std::max(cluster_health, health);
   return {{"shard", shard.value},
-          {"health", get_health_name(health)},
-          {"accepts_inserts", accepts_inserts},
-          {"serves_queries", serves_queries},
-          {"log_position", leading.log_position.value},
-          {"part_count", leading.target_part_count},
-          {"rows", leading.target_row_count},
-          {"bytes", leading.target_byte_count},
+          {"health", get_health_name(health.health)},
+          {"accepts_inserts", !health.insert_error},
+          {"insert_error", health.insert_error ? get_error_name(*health.insert_error) : ""},
+          {"serves_queries", health.serves_queries},
+          {"log_position", leading != nullptr ? json::value(leading->log_position.value) : json::value()},
+          {"part_count", leading != nullptr ? json::value(leading->target_part_count) : json::value()},
+          {"rows", leading != nullptr ? json::value(leading->target_row_count) : json::value()},
+          {"bytes", leading != nullptr ? json::value(leading->target_byte_count) : json::value()},
           {"placement", list_node_names(map, placement.replicas)},
           {"retiring", list_node_names(map, placement.retiring_replicas)},
           {"replicas", std::move(replicas)}};
 }
 
-}  // namespace
+// Each of the next three adds its fields to `body`, and returns the health of its part of the cluster.
 
-json::object describe_cluster(const ClusterMap& map, const NodeStatuses& statuses) {
-  Health health = Health::kHealthy;
-  bool has_store_quorum = false;
-  bool is_store_behind = false;
-  json::array nodes;
-  for (size_t index = 0; index < map.nodes.size(); ++index) {
-    if (map.nodes[index].state == NodeState::kRemoved) continue;
-    const std::optional<NodeStatus>& status = statuses.at(index);
-    nodes.push_back(describe_node(map.nodes[index], status));
-    const bool reaches_store = status && status->has_store_quorum;
-    has_store_quorum |= reaches_store;
-    is_store_behind |= status && status->is_store_behind;
-    if (!reaches_store || is_store_behind) health = Health::kDegraded;
+Health add_store(const ClusterReport& report, json::object& body) {
+  const bool needs_restore =
+      std::ranges::any_of(report.nodes, [](const auto& status) { return status && status->is_store_behind; });
+  const StoreHealth& store = report.store;
+  body["store_quorum"] = has_store_quorum(report);
+  body["store_needs_restore"] = needs_restore;
+  body["store_alarms"] = json::array(store.alarms.begin(), store.alarms.end());
+  body["store_write_error"] = repair_utf8(store.write_refusal);
+  bool is_degraded = needs_restore;
+  json::array& coordinators = body["coordinators"].emplace_array();
+  for (const MemberHealth& member : store.members) {
+    coordinators.push_back(describe_coordinator(member));
+    is_degraded |= member.state != MemberState::kVoting;
   }
+  return is_degraded ? Health::kDegraded : Health::kHealthy;
+}
+
+Health add_nodes(const ClusterMap& map, const ClusterReport& report, json::object& body) {
+  Health health = Health::kHealthy;
+  json::array nodes;
+  std::vector<NodeId> outdated_nodes;
+  for (const NodeId node : list_present_nodes(map)) {
+    nodes.push_back(describe_node(map, report, node));
+    const std::optional<NodeStatus>& status = report.nodes.at(node.value);
+    if (!status || !status->has_store_quorum || status->disk_problem) health = Health::kDegraded;
+    if (map.format_version < kClusterFormatVersion && (!status || status->max_format_version < kClusterFormatVersion)) {
+      outdated_nodes.push_back(node);
+    }
+  }
+  body["format_version_held_by"] = list_node_names(map, outdated_nodes);
+  body["nodes"] = std::move(nodes);
+  return health;
+}
+
+Health add_shards(const ClusterMap& map, const ClusterReport& report, json::object& body) {
+  Health health = Health::kHealthy;
+  bool are_totals_complete = true;
   json::array shards;
   for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
-    shards.push_back(describe_shard(map, statuses, shard, has_store_quorum, health));
+    const ShardHealth shard_health = judge_shard(map, report, shard);
+    health = std::max(health, shard_health.health);
+    are_totals_complete &= shard_health.leading_replica != nullptr;
+    shards.push_back(describe_shard(map, report, shard, shard_health));
   }
-  return {{"cluster_id", fmt::format("{:016x}", map.cluster_id)},
-          {"health", get_health_name(health)},
-          {"epoch", map.epoch.value},
-          {"map_version", map.version},
-          {"format_version", map.format_version},
-          {"retention_seconds", map.retention ? json::value(*map.retention / 1s) : json::value()},
-          {"store_quorum", has_store_quorum},
-          {"store_needs_restore", is_store_behind},
-          {"merges_paused", map.are_merges_paused},
-          {"rebalancing", map.is_rebalancing},
-          {"shards_per_group", map.shards_per_group},
-          {"nodes", std::move(nodes)},
-          {"shards", std::move(shards)}};
+  body["totals_complete"] = are_totals_complete;
+  body["shards"] = std::move(shards);
+  return health;
+}
+
+}  // namespace
+
+json::object describe_cluster(const ClusterMap& map, const ClusterReport& report) {
+  json::object body = {{"cluster_id", fmt::format("{:016x}", map.cluster_id)},
+                       {"health", nullptr},
+                       {"problems", nullptr},
+                       {"epoch", map.epoch.value},
+                       {"map_version", map.version},
+                       {"format_version", map.format_version},
+                       {"retention_seconds", map.retention ? json::value(*map.retention / 1s) : json::value()},
+                       {"merges_paused", map.are_merges_paused},
+                       {"rebalancing", map.is_rebalancing},
+                       {"shards_per_group", map.shards_per_group}};
+  const Health health = std::max({add_store(report, body), add_nodes(map, report, body), add_shards(map, report, body)});
+  body["health"] = get_health_name(health);
+  const std::vector<std::string> problems = list_problems(body);
+  body["problems"] = json::array(problems.begin(), problems.end());
+  return body;
 }
 
 }  // namespace wintrail

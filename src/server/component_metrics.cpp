@@ -172,7 +172,24 @@ void add_metrics(MetricSet& metrics, const NodeStatus& status) {
   metrics.add_gauge("wintrail_store_has_quorum", "1 if the store answers this node", status.has_store_quorum);
   metrics.add_gauge("wintrail_store_behind", "1 if the store needs restore-log", status.is_store_behind);
   metrics.add_gauge("wintrail_disk_free_bytes", "Free space under the data directory", status.free_disk_bytes);
+  for (const ErrorCode code : {ErrorCode::kDiskFull, ErrorCode::kDiskFailure}) {
+    metrics.add_gauge("wintrail_disk_problem", "1 while the data directory cannot take parts for this cause",
+                      status.disk_problem && status.disk_problem->code == code, {{"code", std::string(get_error_name(code))}});
+  }
+  metrics.add_gauge("wintrail_max_format_version", "The newest format version that this node reads", status.max_format_version);
   for (const ReplicaStatus& replica : status.replicas) add_replica_metrics(metrics, replica);
+}
+
+void add_metrics(MetricSet& metrics, const StoreHealth& health) {
+  metrics.add_gauge("wintrail_store_refuses_writes", "1 during an etcd alarm, or if the store refused a test write",
+                    health.refuses_writes());
+  for (const MemberHealth& member : health.members) {
+    const MetricSet::Labels labels = {{"coordinator", member.endpoint}};
+    metrics.add_gauge("wintrail_coordinator_voting", "1 if the member answers this node, has a leader and votes",
+                      member.state == MemberState::kVoting, labels);
+    if (member.state == MemberState::kUnreachable) continue;
+    metrics.add_gauge("wintrail_coordinator_database_bytes", "Size of the member's database file", member.database_bytes, labels);
+  }
 }
 
 }  // namespace wintrail

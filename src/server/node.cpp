@@ -116,7 +116,7 @@ Task<Status> Node::serve_cluster() {
   directory_.start_polling();
   const Result<NodeId> node = co_await join_cluster(loop_, directory_, options_.record, has_new_data_directory_);
   Status status = capture_failure([&] {
-    services_.emplace(options_, *node, loop_, *file_system_, store_, directory_);
+    services_.emplace(options_, *node, loop_, *file_system_, store_, *store_client_, directory_);
     certificates_.add_peer_contexts(services_->list_tls_contexts());
     dispatcher_.add_service_routes(services_->make_routes(*store_client_),
                                    [this] { return directory_.confirm_format_version(); });

@@ -46,7 +46,7 @@ Task<HttpResponse> get_root(const IngestOptions& options, HttpRequest request) {
 }  // namespace
 
 NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& loop, FileSystem& file_system,
-                           KeyValueStore& store, ClusterDirectory& directory)
+                           KeyValueStore& store, HttpClient& store_client, ClusterDirectory& directory)
     : options_(options),
       network_(make_network(options, node, loop, directory)),
       flow_control_(node, loop, *network_, [&directory] { return directory.get_map(); }),
@@ -58,12 +58,11 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       settings_negotiator_(
           node, loop, *network_, directory, options.replica.retention,
           [&file_system, path = options.data_directory] { raise_directory_format(file_system, path); }),
-      status_collector_(environment_, [this] { return get_node_status(); }),
+      disk_monitor_(loop, file_system, options.data_directory, options.replica.reserved_disk_bytes),
+      store_inspector_(loop, store_client, options.store),
+      status_collector_(environment_, replicas_, store_inspector_, [this] { return get_node_status(); }),
       outage_monitor_(node, loop, *network_, directory),
-      start_time_(loop.get_time()),
-      free_disk_bytes_(file_system.get_free_bytes(options.data_directory)) {
-  tasks_.spawn_task(poll_free_disk_bytes());
-}
+      start_time_(loop.get_time()) {}
 
 NodeServices::~NodeServices() { network_->stop_serving(); }
 
@@ -102,6 +101,7 @@ void NodeServices::collect_metrics(MetricSet& metrics) const {
   add_metrics(metrics, flow_control_);
   add_metrics(metrics, query_engine_.get_statistics());
   add_metrics(metrics, get_node_status());
+  add_metrics(metrics, store_inspector_.get_last_health());
 }
 
 Task<> NodeServices::drain_inserts() {
@@ -112,10 +112,12 @@ Task<> NodeServices::drain_inserts() {
 NodeStatus NodeServices::get_node_status() const {
   NodeStatus status{.version = WINTRAIL_VERSION,
                     .uptime = environment_.runtime.get_time() - start_time_,
-                    .free_disk_bytes = free_disk_bytes_,
+                    .free_disk_bytes = disk_monitor_.get_free_bytes(),
                     .has_store_quorum = environment_.directory.has_quorum(),
                     .is_store_behind = environment_.directory.is_store_behind(),
-                    .is_shutting_down = is_shutting_down_};
+                    .is_shutting_down = is_shutting_down_,
+ .max_format_version = kClusterFormatVersion,
+ .disk_problem = disk_monitor_.find_problem()};
   for (const ShardId shard : replicas_.list_shards()) {
     Result<ReplicaStatus> replica = replicas_.get_replica_status(shard, StatusDetail::kSummary);
     if (!replica) continue;
@@ -124,18 +126,6 @@ NodeStatus NodeServices::get_node_status() const {
     status.replicas.push_back(std::move(*replica));
   }
   return status;
-}
-
-// In the background, so that a stalled disk does not stall status requests.
-Task<> NodeServices::poll_free_disk_bytes() {
-  const auto read_free_bytes = [&file_system = environment_.file_system, path = options_.data_directory] {
-    return file_system.get_free_bytes(path);
-  };
-  for (;;) {
-    co_await sleep_for(environment_.runtime, 10s);
-    const Result<uint64_t> free_bytes = co_await run_work(environment_.runtime, WorkClass::kTransfer, read_free_bytes);
-    free_disk_bytes_ = free_bytes ? *free_bytes : 0;
-  }
 }
 
 }  // namespace wintrail

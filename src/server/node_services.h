@@ -6,6 +6,7 @@
 #include "coordination/settings_negotiator.h"
 #include "io/tcp_network.h"
 #include "query/engine.h"
+#include "server/disk_monitor.h"
 #include "server/metric_set.h"
 #include "server/node_options.h"
 #include "server/node_status.h"
@@ -18,7 +19,7 @@ class NodeServices {
  public:
   // The referenced objects outlive this one. Throws Failure if the peer address cannot be used.
   NodeServices(const NodeOptions& options, NodeId node, EventLoop& loop, FileSystem& file_system, KeyValueStore& store,
-               ClusterDirectory& directory);
+               HttpClient& store_client, ClusterDirectory& directory);
   ~NodeServices();
 
   // `store_client` must outlive the routes.
@@ -33,7 +34,6 @@ class NodeServices {
 
  private:
   NodeStatus get_node_status() const;
-  Task<> poll_free_disk_bytes();
 
   const NodeOptions& options_;
   std::unique_ptr<TcpNetwork> network_;
@@ -44,12 +44,12 @@ class NodeServices {
   QueryEngine query_engine_;
   SelfRepair self_repair_;
   SettingsNegotiator settings_negotiator_;
+  DiskMonitor disk_monitor_;
+  StoreInspector store_inspector_;
   StatusCollector status_collector_;
   OutageMonitor outage_monitor_;
   TimePoint start_time_;
-  uint64_t free_disk_bytes_;
   bool is_shutting_down_ = false;
-  TaskScope tasks_;
 };
 
 }  // namespace wintrail

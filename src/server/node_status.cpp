@@ -5,7 +5,7 @@
 namespace wintrail {
 namespace {
 
-constexpr Duration kStatusTimeout = 1s;
+constexpr Duration kStatusTimeout = kNodeProbeTimeout + 1s;
 
 }  // namespace
 
@@ -14,13 +14,17 @@ std::string_view get_replica_state_name(ReplicaState state) {
   return state == ReplicaState::kLost ? "lost" : "starting";
 }
 
-StatusCollector::StatusCollector(NodeEnvironment environment, std::function<NodeStatus()> get_local_status)
-    : environment_(environment), get_local_status_(std::move(get_local_status)), round_finished_(environment.runtime) {
+StatusCollector::StatusCollector(NodeEnvironment environment, ReplicaHost& replicas, StoreInspector& store_inspector, std::function<NodeStatus()> get_local_status)
+    : environment_(environment), replicas_(replicas), store_inspector_(store_inspector), get_local_status_(std::move(get_local_status)), round_finished_(environment.runtime) {
   serve_requests<NodeStatusRequest>(environment_.network,
                                     [this](NodeId, NodeStatusRequest) { return answer_request(); });
 }
 
-Task<Result<NodeStatus>> StatusCollector::answer_request() const { co_return get_local_status_(); }
+Task<Result<NodeStatus>> StatusCollector::answer_request() const {
+  NodeStatus status = get_local_status_();
+  status.probe = co_await probe_node(environment_, replicas_, status.replicas);
+  co_return status;
+}
 
 Task<std::string> StatusCollector::collect_cluster_status() {
   std::shared_ptr<Round> round = current_round_;
@@ -35,19 +39,20 @@ Task<std::string> StatusCollector::collect_cluster_status() {
 Task<Ok> StatusCollector::request_node_status(NodeId node, std::shared_ptr<Round> round) {
   Result<NodeStatus> reply =
       co_await call_node(environment_.network, node, NodeStatusRequest{}, {.timeout = kStatusTimeout});
-  if (reply) round->statuses[node.value] = std::move(*reply);
+  if (reply) round->report.nodes[node.value] = std::move(*reply);
   co_return Ok{};
 }
 
 Task<> StatusCollector::run_round(std::shared_ptr<Round> round) {
   const std::shared_ptr<const ClusterMap> map = environment_.directory.get_map();
-  round->statuses.resize(map->nodes.size());
+  round->report.nodes.resize(map->nodes.size());
   TaskGroup<Ok> calls(environment_.runtime);
   for (NodeId node; node.value < map->nodes.size(); node = node + 1) {
     if (map->nodes[node.value].state != NodeState::kRemoved) calls.spawn_task(request_node_status(node, round));
   }
+  round->report.store = co_await store_inspector_.inspect_store();
   while (!calls.empty()) co_await calls.wait_for_result();
-  round->json_text = boost::json::serialize(describe_cluster(*map, round->statuses)) + '\n';
+  round->json_text = boost::json::serialize(describe_cluster(*map, round->report)) + '\n';
   current_round_.reset();
   round_finished_.notify_all();
 }

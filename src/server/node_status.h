@@ -8,7 +8,9 @@
 #include <string>
 #include <vector>
 
+#include "coordination/store_inspector.h"
 #include "replica/replica_host.h"
+#include "server/node_probe.h"
 
 namespace wintrail {
 
@@ -20,6 +22,9 @@ struct NodeStatus {
   bool is_store_behind = false;
   bool is_shutting_down = false;
   std::vector<ReplicaStatus> replicas;
+  uint32_t max_format_version = 1;
+  std::optional<Error> disk_problem;
+  std::optional<NodeProbe> probe;  // Only in a reply, and not in that of a node that reads only format version 1.
 };
 
 struct NodeStatusRequest {
@@ -29,20 +34,26 @@ struct NodeStatusRequest {
 
 std::string_view get_replica_state_name(ReplicaState state);
 
-// The body of /api/v1/status. `statuses` is indexed by NodeId, and has no value for a node that did not answer.
-boost::json::object describe_cluster(const ClusterMap& map, const std::vector<std::optional<NodeStatus>>& statuses);
+struct ClusterReport {
+  // Indexed by NodeId. It has no value for a node that did not answer.
+  std::vector<std::optional<NodeStatus>> nodes;
+  StoreHealth store;
+};
+
+// The body of /api/v1/status.
+boost::json::object describe_cluster(const ClusterMap& map, const ClusterReport& report);
 
 // Answers NodeStatusRequest, and sends it to every node on demand. For the event loop thread.
 class StatusCollector {
  public:
-  StatusCollector(NodeEnvironment environment, std::function<NodeStatus()> get_local_status);
+  StatusCollector(NodeEnvironment environment, ReplicaHost& replicas, StoreInspector& store_inspector, std::function<NodeStatus()> get_local_status);
 
   // Yields describe_cluster as JSON text. Concurrent callers share one round of requests.
   Task<std::string> collect_cluster_status();
 
  private:
   struct Round {
-    std::vector<std::optional<NodeStatus>> statuses;
+    ClusterReport report;
     std::optional<std::string> json_text;
   };
 
@@ -51,6 +62,8 @@ class StatusCollector {
   Task<> run_round(std::shared_ptr<Round> round);
 
   NodeEnvironment environment_;
+  ReplicaHost& replicas_;
+  StoreInspector& store_inspector_;
   std::function<NodeStatus()> get_local_status_;
   std::shared_ptr<Round> current_round_;
   Signal round_finished_;

@@ -80,8 +80,13 @@ export function showShardTable(container, shards, view) {
         { id: `shard-${shard.shard}`, class: "link" }),
       makeElement("span", { class: "badge", "data-health": shard.health }, shard.health),
       makeElement("div", { class: "replicas" }, ...shard.replicas.map((replica) => makeReplicaCell(replica, shard))),
-      formatCount(shard.log_position), formatBlockRange(shard), formatCount(shard.part_count), formatCount(shard.rows),
-      formatBytes(shard.bytes),
+      formatIfKnown(shard.log_position), formatBlockRange(shard), formatIfKnown(shard.part_count),
+      formatIfKnown(shard.rows), formatIfKnown(shard.bytes, formatBytes),
     ],
   });
+}
+
+/** @param {number | null} value */
+function formatIfKnown(value, formatValue = formatCount) {
+  return value === null ? "unknown" : formatValue(value);
 }

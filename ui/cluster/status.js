@@ -17,15 +17,15 @@ import { formatBytes, formatCount } from "../common/format.js";
  * @property {string} [problem]
  */
 /**
- * @typedef {object} Shard
+ * @typedef {object} Shard Its position and sizes are null if no replica knows them.
  * @property {number} shard
  * @property {Health} health
  * @property {boolean} accepts_inserts
  * @property {boolean} serves_queries
- * @property {number} log_position
- * @property {number} part_count
- * @property {number} rows
- * @property {number} bytes
+ * @property {number | null} log_position
+ * @property {number | null} part_count
+ * @property {number | null} rows
+ * @property {number | null} bytes
  * @property {string[]} placement
  * @property {string[]} retiring
  * @property {Replica[]} replicas
@@ -42,6 +42,7 @@ import { formatBytes, formatCount } from "../common/format.js";
  * @property {number} [uptime_seconds]
  * @property {boolean} [shutting_down]
  * @property {boolean} [store_quorum]
+ * @property {"ok" | "disk_full" | "disk_failure"} [disk]
  * @property {number} [stored_bytes]
  * @property {number} [free_disk_bytes]
  */
@@ -51,8 +52,9 @@ import { formatBytes, formatCount } from "../common/format.js";
  * @property {string} cluster_id
  * @property {number} epoch
  * @property {boolean} store_quorum
- * @property {boolean} store_needs_restore
- * @property {boolean} merges_paused
+ * @property {boolean} totals_complete
+ * @property {string[]} problems
+ * @property {{name: string, state: string}[]} coordinators
  * @property {boolean} rebalancing
  * @property {ClusterNode[]} nodes
  * @property {Shard[]} shards
@@ -116,6 +118,7 @@ export function getShardSeverity(shard) {
  */
 export function describeNode(node) {
   if (!node.reachable) return { health: "unavailable", text: "down" };
+  if (node.disk && node.disk !== "ok") return { health: "unavailable", text: node.disk.replace("_", " ") };
   if (node.shutting_down) return { health: "degraded", text: "stopping" };
   if (!node.store_quorum) return { health: "degraded", text: "no store" };
   return node.state === "draining" ? { health: "degraded", text: "draining" } : { health: "healthy", text: "up" };

@@ -1,0 +1,62 @@
+#include "server/disk_monitor.h"
+
+#include "common/units.h"
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+// Only a write reveals a read-only or failing disk, or an exhausted quota or inode table.
+constexpr uint64_t kPollsPerWrite = 5;
+// An insert fails after this long.
+constexpr Duration kStallTimeout = 5s;
+// A disk stops filling when the next part no longer fits above the reserve.
+constexpr uint64_t kMinUsableBytes = uint64_t{1} << 20;
+
+}  // namespace
+
+DiskMonitor::DiskMonitor(Runtime& runtime, FileSystem& file_system, std::string data_directory, uint64_t reserved_bytes)
+    : runtime_(runtime),
+      file_system_(file_system),
+      data_directory_(std::move(data_directory)),
+      reserved_bytes_(reserved_bytes),
+      free_bytes_(file_system.get_free_bytes(data_directory_)) {
+  tasks_.spawn_task(poll_disk());
+}
+
+std::optional<Error> DiskMonitor::find_problem() const {
+  if (free_bytes_ < reserved_bytes_ + kMinUsableBytes) {
+    return make_error(ErrorCode::kDiskFull, "{} has {} free, and --reserved-disk is {}", data_directory_,
+                      format_byte_count(free_bytes_), format_byte_count(reserved_bytes_));
+  }
+  if (runtime_.get_time() >= stall_time_) {
+    return make_error(ErrorCode::kDiskFailure, "a write to {} has taken over {}", data_directory_,
+                      format_duration(kStallTimeout));
+  }
+  return last_error_;
+}
+
+Task<> DiskMonitor::poll_disk() {
+  for (uint64_t poll_count = 0;; ++poll_count) {
+    const bool tests_write = last_error_ || poll_count % kPollsPerWrite == 0;
+    const auto check_disk = [&file_system = file_system_, path = data_directory_, tests_write] {
+      const uint64_t free_bytes = file_system.get_free_bytes(path);
+      return std::pair(free_bytes, capture_failure([&] {
+        if (!tests_write) return;
+        const auto file = file_system.create_file(path + "/disk_probe", WriteMode::kCached);
+        file->append_bytes("\n");
+        file->sync_data();
+      }));
+    };
+    stall_time_ = runtime_.get_time() + kStallTimeout;
+    const auto result = co_await run_work(runtime_, WorkClass::kDisk, check_disk);
+    stall_time_ = kNoDeadline;
+    if (result) free_bytes_ = result->first;
+    const Status status = result ? result->second : result.get_error();
+    last_error_ = status ? std::nullopt : std::optional(status.get_error());
+    if (last_error_ && last_error_->code != ErrorCode::kDiskFull) last_error_->code = ErrorCode::kDiskFailure;
+    co_await sleep_for(runtime_, kPollInterval);
+  }
+}
+
+}  // namespace wintrail

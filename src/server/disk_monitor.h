@@ -1,0 +1,35 @@
+// Tells whether the data directory can take parts, also while no insert tries it. The checks run in the background, so
+// that a stalled disk does not stall status requests. For the event loop thread.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "io/async.h"
+#include "io/file_system.h"
+
+namespace wintrail {
+
+class DiskMonitor {
+ public:
+  DiskMonitor(Runtime& runtime, FileSystem& file_system, std::string data_directory, uint64_t reserved_bytes);
+
+  uint64_t get_free_bytes() const { return free_bytes_; }
+  // kDiskFull or kDiskFailure.
+  std::optional<Error> find_problem() const;
+
+ private:
+  Task<> poll_disk();
+
+  Runtime& runtime_;
+  FileSystem& file_system_;
+  std::string data_directory_;
+  uint64_t reserved_bytes_;
+  uint64_t free_bytes_;
+  std::optional<Error> last_error_;
+  // kNoDeadline unless a check is in progress.
+  TimePoint stall_time_ = kNoDeadline;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,48 @@
+#include "server/node_probe.h"
+
+#include "coordination/settings_negotiator.h"
+
+namespace wintrail {
+namespace {
+
+Task<Ok> probe_read(ReplicaHost& replicas, ShardId shard, NodeProbe& probe) {
+  const auto snapshot = co_await replicas.acquire_snapshot(shard, {.timeout = kNodeProbeTimeout / 2, .is_probe = true});
+  if (snapshot) {
+    probe.read_errors.erase(shard);
+  } else {
+    probe.read_errors[shard] = snapshot.get_error();
+  }
+  co_return Ok{};
+}
+
+// Any answer will do, also a refusal.
+Task<Ok> probe_peer(Network& network, NodeId peer, NodeProbe& probe) {
+  const auto reply = co_await call_node(network, peer, NodeSettingsRequest{});
+  if (reply || (reply.get_error().code != ErrorCode::kUnreachable && reply.get_error().code != ErrorCode::kTimeout)) {
+    probe.unreachable_peers.erase(peer);
+  }
+  co_return Ok{};
+}
+
+}  // namespace
+
+// Each attempt counts as failed until it has succeeded.
+Task<NodeProbe> probe_node(NodeEnvironment environment, ReplicaHost& replicas, const std::vector<ReplicaStatus>& statuses) {
+  const TimePoint deadline = environment.runtime.get_time() + kNodeProbeTimeout;
+  NodeProbe probe;
+  std::set<NodeId> peers;
+  TaskGroup<Ok> attempts(environment.runtime);
+  for (const ReplicaStatus& status : statuses) {
+    peers.insert(status.replicas.begin(), status.replicas.end());
+    probe.read_errors[status.shard] = {ErrorCode::kTimeout, "neither a peer nor the store answered in time"};
+    attempts.spawn_task(probe_read(replicas, status.shard, probe));
+  }
+  peers.erase(environment.node);
+  probe.unreachable_peers = peers;
+  for (const NodeId peer : peers) attempts.spawn_task(probe_peer(environment.network, peer, probe));
+  while (co_await attempts.wait_for_result(deadline)) {
+  }
+  co_return probe;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,139 @@
+#include "server/status_problems.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <boost/json/value.hpp>
+#include <map>
+#include <span>
+
+#include "coordination/etcd_protocol.h"
+
+namespace wintrail {
+namespace {
+
+namespace json = boost::json;
+
+// These treat an absent field as empty.
+using etcd::get_array;
+using etcd::get_flag;
+using etcd::get_text;
+
+constexpr size_t kMaxListedNames = 8;
+
+// Groups shards or nodes by their finding, so that one cause takes one line. Findings keep the order of their addition.
+class Findings {
+ public:
+  void add_finding(const std::string& finding, std::string subject = {}) {
+    const auto [entry, is_new] = indexes_.emplace(finding, groups_.size());
+    if (is_new) groups_.push_back({finding});
+    if (!subject.empty()) groups_[entry->second].subjects.push_back(std::move(subject));
+  }
+
+  std::vector<std::string> format_lines() const {
+    std::vector<std::string> lines;
+    for (const auto& [finding, subjects] : groups_) {
+      std::string& line = lines.emplace_back(finding);
+      const size_t listed_count = std::min(subjects.size(), kMaxListedNames);
+      if (listed_count > 0) line += fmt::format(": {}", fmt::join(std::span(subjects).first(listed_count), ", "));
+      if (listed_count < subjects.size()) line += fmt::format(" and {} more", subjects.size() - listed_count);
+    }
+    return lines;
+  }
+
+ private:
+  struct Group {
+    std::string finding;
+    std::vector<std::string> subjects;
+  };
+
+  std::vector<Group> groups_;
+  std::map<std::string, size_t> indexes_;
+};
+
+std::string get_shard_name(const json::object& shard) { return fmt::to_string(shard.at("shard").to_number<uint64_t>()); }
+
+void find_store_problems(const json::object& status, Findings& findings) {
+  if (!get_flag(status, "store_quorum")) {
+    findings.add_finding("The coordination store has no quorum; start the stopped coordinators");
+  }
+  if (get_flag(status, "store_needs_restore")) {
+    findings.add_finding("The coordination store lost data; run `wintrail admin restore-log`");
+  }
+  for (const json::value& alarm : get_array(status, "store_alarms")) {
+    findings.add_finding("The coordination store refuses writes because of an etcd alarm", alarm.as_string().c_str());
+  }
+  if (const std::string refusal = get_text(status, "store_write_error"); !refusal.empty()) {
+    findings.add_finding("The coordination store refused a write", refusal);
+  }
+  for (const json::value& value : get_array(status, "coordinators")) {
+    const std::string state = get_text(value.as_object(), "state");
+    const std::string name = get_text(value.as_object(), "name");
+    if (state == "unreachable") findings.add_finding("Unreachable coordinators", name);
+    if (state == "leaderless") findings.add_finding("Coordinators that are not part of a quorum", name);
+    if (state == "learner") findings.add_finding("Coordinators that are catching up", name);
+  }
+}
+
+void find_node_problems(const json::object& status, const json::object& node, Findings& findings) {
+  const std::string name = get_text(node, "name");
+  if (!get_flag(node, "reachable")) return findings.add_finding("Unreachable nodes", name);
+  if (get_flag(status, "store_quorum") && !get_flag(node, "store_quorum")) {
+    findings.add_finding("Nodes that cannot reach the store", name);
+  }
+  if (const std::string disk = get_text(node, "disk"); disk == "disk_full") {
+    findings.add_finding("Nodes whose disk is full", name);
+  } else if (disk == "disk_failure") {
+    findings.add_finding(fmt::format("The disk of {} fails", name), get_text(node, "disk_problem"));
+  }
+  for (const json::value& peer : get_array(node, "unreachable_peers")) {
+    findings.add_finding(fmt::format("Nodes that cannot reach {}", peer.as_string().c_str()), name);
+  }
+}
+
+void find_shard_outages(const json::object& shard, Findings& findings) {
+  if (!get_flag(shard, "accepts_inserts")) {
+    const std::string code = get_text(shard, "insert_error");
+    findings.add_finding(fmt::format("Inserts are refused for shards{}", code.empty() ? "" : " (" + code + ")"),
+                         get_shard_name(shard));
+  }
+  if (!get_flag(shard, "serves_queries")) findings.add_finding("Queries fail for shards", get_shard_name(shard));
+}
+
+void find_replica_problems(const json::object& shard, Findings& findings) {
+  const std::string name = get_shard_name(shard);
+  if (!get_array(shard, "retiring").empty()) findings.add_finding("A replica is moving for shards", name);
+  for (const json::value& value : get_array(shard, "replicas")) {
+    const json::object& replica = value.as_object();
+    const std::string node = get_text(replica, "node");
+    const std::string problem = get_text(replica, "problem");
+    if (get_text(replica, "state") == "lost") findings.add_finding(node + " is rebuilding shards", name);
+    if (!problem.empty()) findings.add_finding(fmt::format("{} reports \"{}\" for shards", node, problem), name);
+  }
+}
+
+void find_setting_problems(const json::object& status, Findings& findings) {
+  if (get_flag(status, "merges_paused")) findings.add_finding("Merges are paused; run `wintrail admin merges resume`");
+  for (const json::value& node : get_array(status, "format_version_held_by")) {
+    findings.add_finding(fmt::format("The format version stays at {} until these nodes run this release or are removed",
+                                     status.at("format_version").to_number<uint64_t>()),
+                         node.as_string().c_str());
+  }
+  if (status.contains("retention_seconds") && status.at("retention_seconds").is_null()) {
+    findings.add_finding("The cluster has no retention until all nodes are up and run this release");
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> list_problems(const json::object& status) {
+  Findings findings;
+  find_store_problems(status, findings);
+  for (const json::value& node : get_array(status, "nodes")) find_node_problems(status, node.as_object(), findings);
+  for (const json::value& shard : get_array(status, "shards")) find_shard_outages(shard.as_object(), findings);
+  find_setting_problems(status, findings);
+  for (const json::value& shard : get_array(status, "shards")) find_replica_problems(shard.as_object(), findings);
+  return findings.format_lines();
+}
+
+}  // namespace wintrail

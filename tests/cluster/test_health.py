@@ -1,0 +1,101 @@
+"""The reported health agrees with what inserts and queries get, and names the cause."""
+
+import base64
+import os
+import signal
+import urllib.error
+
+import pytest
+
+from local_cluster import wait_until
+from operated_cluster import COORDINATORS, OperatedCluster, call_etcd
+
+BASE_PORT = 8740
+
+
+def make_cluster(tmp_path, *options):
+    return OperatedCluster(tmp_path / "cluster", BASE_PORT, ["--shards", 2, *options], ["--part-interval", "100ms"])
+
+
+def wait_for_status(cluster, is_expected):
+    statuses = []
+    wait_until(lambda: statuses.append(cluster.get_status()) or is_expected(statuses[-1]), "the status has changed")
+    return statuses[-1]
+
+
+def send_insert(cluster):
+    return cluster.send_request("POST", "/api/v1/insert", b"line\n")
+
+
+def test_full_disks_are_reported_before_any_insert_and_named_in_its_error(tmp_path):
+    with make_cluster(tmp_path, "--set", "node-1.reserved_disk=900TB") as cluster:
+        assert cluster.get_status()["health"] == "degraded"
+        assert cluster.read_metric("wintrail_disk_problem", "node-1") == 1
+        cluster.insert_lines(2)
+
+        # The machine that is down must not hide the full one.
+        cluster.kill_processes("node-2")
+        assert send_insert(cluster).get_error_code() == "disk_full"
+        with (cluster.directory / "config/node-2/config.toml").open("a") as configuration:
+            configuration.write('\nreserved_disk = "900TB"\n')
+        cluster.run_cluster_command("up", "--detach")
+        status = cluster.get_status()
+        assert status["health"] == "unavailable" and "Nodes whose disk is full: node-1, node-2" in status["problems"]
+        assert {(shard["accepts_inserts"], shard["insert_error"], shard["serves_queries"])
+                for shard in status["shards"]} == {(False, "disk_full", True)}
+        assert send_insert(cluster).get_error_code() == "disk_full"
+        cluster.check_lines()
+
+
+def test_space_alarm_is_named_and_cleared(tmp_path):
+    with make_cluster(tmp_path, "--set", "coordinator.etcd_flag=--quota-backend-bytes=8000000") as cluster:
+        url = cluster.get_process("coordinator-0")["url"]
+        for name in COORDINATORS:  # Only the supervisors, so that the alarm stays.
+            os.kill(cluster.get_process(name)["pid"], signal.SIGSTOP)
+        try:
+            value = base64.b64encode(bytes(500_000)).decode()
+            with pytest.raises(urllib.error.HTTPError):
+                wait_until(lambda: not call_etcd(url, "/v3/kv/put", {"key": "eA==", "value": value}), "etcd is full")
+            response = send_insert(cluster)
+            assert response.get_error_code() == "disk_full" and b"NOSPACE" in response.body
+            status = cluster.get_status()
+            assert (status["health"], status["store_alarms"]) == ("unavailable", ["NOSPACE"])
+            assert cluster.read_metric("wintrail_store_refuses_writes") == 1
+        finally:
+            for name in COORDINATORS:
+                cluster.send_signal(name, signal.SIGCONT)
+        wait_for_status(cluster, lambda status: status["health"] == "healthy" and all(
+            coordinator["database_bytes"] < 4_000_000 for coordinator in status["coordinators"]))
+        cluster.insert_lines(2)
+
+        # No supervisor owns the alarm of a member that has been removed.
+        call_etcd(url, "/v3/maintenance/alarm", {"action": "ACTIVATE", "memberID": "1", "alarm": "NOSPACE"})
+        cluster.wait_until_healthy()
+        cluster.insert_lines(2)
+        cluster.check_lines()
+
+
+def test_lost_coordinators_and_machines(tmp_path):
+    with make_cluster(tmp_path) as cluster:
+        cluster.insert_lines(2)
+        cluster.kill_processes("coordinator-1")
+        status = wait_for_status(cluster, lambda status: status["problems"] == [
+            "Unreachable coordinators: coordinator-1"])
+        assert status["health"] == "degraded"
+        assert cluster.read_metric("wintrail_coordinator_voting") == 2
+
+        cluster.kill_processes("node-1", "node-2", "coordinator-2")
+        assert cluster.send_request("GET", "/api/v1/query", query="{}").status == 503
+        assert not any(shard["serves_queries"] or shard["accepts_inserts"] for shard in cluster.get_status()["shards"])
+
+
+def test_size_of_a_shard_without_replicas_is_unknown(tmp_path):
+    with make_cluster(tmp_path, "--nodes", 4) as cluster:
+        cluster.insert_lines(2)
+        status = cluster.get_status()
+        assert status["totals_complete"]
+        cluster.kill_processes(*status["shards"][0]["placement"])
+        status = cluster.get_status()
+        assert not status["totals_complete"] and status["shards"][1]["rows"] is not None
+        assert [status["shards"][0][field] for field in ["rows", "bytes", "part_count", "log_position"]] == [None] * 4
+        assert "incomplete" in cluster.run_text_command("status", check=False).stdout
