@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "coordination/empty_member.h"
+#include "coordination/etcd_alarms.h"
 #include "coordination/etcd_membership.h"
 #include "coordination/etcd_store.h"
 #include "coordination/member_marker.h"
@@ -328,6 +329,7 @@ class Supervisor {
     TaskGroup<Ok> watcher(loop_);
     watcher.spawn_task(yield_ok(lease.maintain_heartbeat(HeartbeatWriter::kCoordinator, is_start_unchecked_)));
     watcher.spawn_task(yield_ok(watch_member(is_forming)));
+    watcher.spawn_task(yield_ok(etcd::clear_space_alarms(loop_, *http_client_, local_endpoint_)));
     while (!co_await watcher.wait_for_result(loop_.get_time() + kRetryInterval) && etcd_) {
       const std::optional<int> status = etcd_->poll_exit_status();
       if (!status) continue;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "replica/replica_status.h"
+
 namespace wintrail {
 namespace {
 
@@ -25,7 +27,7 @@ constexpr std::array kUnavailableReplicaCodes = {ErrorCode::kReplicaStarting, Er
 Error make_shard_error(ShardId shard, const std::optional<Error>& last_error) {
   if (!last_error) return make_error(ErrorCode::kTimeout, "no replica of shard {} answered in time", shard);
   constexpr std::array kClientCodes = {ErrorCode::kNoQuorum, ErrorCode::kOverloaded, ErrorCode::kLogDiverged,
-                                       ErrorCode::kDiskFull};
+                                       ErrorCode::kDiskFull, ErrorCode::kDiskFailure};
   const bool keeps_code = std::ranges::count(kClientCodes, last_error->code) > 0;
   return make_error(keeps_code ? last_error->code : ErrorCode::kNotEnoughReplicas,
                     "shard {} did not take the insert: {}", shard, last_error->message);
@@ -151,7 +153,8 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
   }
 
   void record_error(Piece& piece, const Error& error) {
-    piece.last_error = error;
+    // A replica that is down must not hide the disk that keeps the other two from committing.
+    if (!piece.last_error || !is_disk_error(*piece.last_error)) piece.last_error = error;
     if (std::ranges::count(kUnavailableReplicaCodes, error.code) > 0) {
       flow_control_.health.record_refusal(piece.request.shard, piece.tried_nodes.back(), ReplicaUse::kInsert);
     }

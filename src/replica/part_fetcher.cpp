@@ -19,10 +19,7 @@ constexpr Duration kChunkTimeout = 4s;
 constexpr Duration kStageRequestTimeout = 5s;
 // After this long without a log entry, the shard has no inserts for a transfer to yield to.
 constexpr Duration kInsertSilence = 2s;
-
-bool is_disk_error(const Error& error) {
-  return error.code == ErrorCode::kDiskFull || error.code == ErrorCode::kDiskFailure;
-}
+constexpr Duration kPushErrorLifetime = 5s;
 
 }  // namespace
 
@@ -48,7 +45,13 @@ Task<Status> PartFetcher::store_pushed_part(LoggedPart part, SharedBytes bytes, 
   } else {
     ++core_.context.statistics.disk_error_count;
   }
+  push_error_ = !status && is_disk_error(status.get_error()) ? std::optional(status.get_error().code) : std::nullopt;
+  push_time_ = core_.context.get_time();
   co_return status;
+}
+
+std::optional<ErrorCode> PartFetcher::get_recent_push_error() const {
+  return core_.context.get_time() < push_time_ + kPushErrorLifetime ? push_error_ : std::nullopt;
 }
 
 void PartFetcher::pull_merged_part(const LoggedPart& part, NodeId source, Position last_position) {

@@ -102,6 +102,7 @@ Task<> Quorum::record_answer(std::shared_ptr<Round> round, NodeId node, Task<Sta
     round->successful_nodes.push_back(node);
   } else {
     round->errors += fmt::format("; node {}: {}", node, status.get_error().message);
+    if (is_disk_error(status.get_error())) round->error_code = status.get_error().code;
   }
   --round->pending_count;
   round->answered.notify_all();
@@ -114,7 +115,7 @@ Task<Status> Quorum::wait_for_two_answers(std::shared_ptr<Round> round, TimePoin
     return success_count >= kQuorumSize || success_count + round->pending_count < kQuorumSize;
   });
   if (round->successful_nodes.size() >= kQuorumSize) co_return Ok{};
-  co_return make_error(ErrorCode::kNotEnoughReplicas, "shard {} needs {} replicas to {}, and {} did{}", core_.shard,
+  co_return make_error(round->error_code, "shard {} needs {} replicas to {}, and {} did{}", core_.shard,
                        kQuorumSize, action, round->successful_nodes.size(), round->errors);
 }
 

@@ -45,6 +45,7 @@ class Quorum {
     size_t pending_count = 0;
     ReplicaSet successful_nodes;
     std::string errors;
+    ErrorCode error_code = ErrorCode::kNotEnoughReplicas;
     int64_t unix_time_ns = 0;
     bool is_finished = false;
   };

@@ -103,6 +103,8 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
     status.target_byte_count += part.summary.byte_count;
     status.target_row_count += part.summary.row_count;
   }
+  status.is_voting = log.check_participation() && contains_node(get_voters(state), context_->node);
+  status.disk_error = log.get_disk_problem().empty() ? fetcher_.get_recent_push_error() : ErrorCode::kDiskFailure;
   for (const auto& [block, missing] : core_.parts.get_missing_parts()) {
     status.pending_byte_count += missing.part.summary.byte_count;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -45,7 +46,15 @@ struct ReplicaStatus {
   std::vector<PartFileStatus> files;  // Only with StatusDetail::kFiles.
   // The nodes that must answer, or be given up, before this starting replica can trust its disk and the store.
   ReplicaSet awaited_nodes;
+  // Its copy of a new part would count. The default is for nodes that do not send the field.
+  bool is_voting = true;
+  // Set while writes of its local log or of inserted parts fail.
+  std::optional<ErrorCode> disk_error;
 };
+
+inline bool is_disk_error(const Error& error) {
+  return error.code == ErrorCode::kDiskFull || error.code == ErrorCode::kDiskFailure;
+}
 
 enum class StatusDetail : uint8_t { kSummary, kParts, kFiles };
 

@@ -53,6 +53,8 @@ struct ReadRequirement {
   // Snapshot::unconfirmed_hash of the snapshot that min_position is from.
   std::optional<ChainHash> min_position_hash;
   ReadPurpose purpose = ReadPurpose::kQuery;
+  // A health check, which must not make the replica cache new parts for queries.
+  bool is_probe = false;
 };
 
 }  // namespace wintrail

@@ -24,7 +24,7 @@ SnapshotSource::SnapshotSource(ShardCore& core) : core_(core), probes_changed_(c
 Task<Result<std::shared_ptr<const Snapshot>>> SnapshotSource::acquire_snapshot(ReadRequirement requirement) {
   const TimePoint start_time = core_.context.get_time();
   if (const Status status = check_readability(); !status) co_return status.get_error();
-  core_.directory.record_query();
+  if (!requirement.is_probe) core_.directory.record_query();
   const uint64_t generation = core_.log.get_generation();
   Position required_position = requirement.min_position;
   if (!requirement.allows_stale) {
