@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from typing import Callable, Iterable
 
+from .health_checks import HealthCheck
 from .history import Convergence, CopyProbe, Insert, Read, Record, Replica, Storm
 from .model import LineId, Model
 from .observer import are_converged
@@ -23,7 +24,9 @@ def check_history(get_records: Callable[[], Iterable[Record]]) -> Verdict:
     for insert in model.inserts:
         _check_insert(insert, model, verdict)
     has_audit = has_convergence = False
+    health_check = HealthCheck()
     for record in get_records():
+        health_check.add_record(record)
         if isinstance(record, Read):
             has_audit |= record.is_audit
             ReadCheck(record, model, verdict).run_checks()
@@ -36,6 +39,7 @@ def check_history(get_records: Callable[[], Iterable[Record]]) -> Verdict:
             _check_convergence(record, model, verdict)
         elif isinstance(record, Storm):
             _check_storm(record, model, verdict)
+    health_check.run_checks(verdict)
     verdict.expect("P1", has_audit, "the history has no audit")
     verdict.expect("P1", any(insert.status == 200 for insert in model.inserts), "no insert was acknowledged")
     verdict.expect("P3", has_convergence, "the history has no convergence record")

@@ -151,6 +151,17 @@ class Convergence:
 
 
 @dataclass
+class HealthSample:
+    """A response of /api/v1/status."""
+    url: str
+    time: float
+    health: str
+    reaches_store: bool  # Of the node at `url`, which refuses inserts otherwise.
+    refusing_shards: list[str]
+    unreadable_shards: list[str]
+
+
+@dataclass
 class Fault:
     """A fault that was in effect for the whole interval. `effects` is a subset of FAULT_EFFECTS."""
     name: str
@@ -182,9 +193,9 @@ class Storm:
     memory_limit_bytes: int
 
 
-Record = Header | Body | Insert | Read | Replica | LogEntries | CopyProbe | Convergence | Fault | Storm
+Record = Header | Body | Insert | Read | Replica | LogEntries | CopyProbe | Convergence | HealthSample | Fault | Storm
 _RECORD_TYPES = {record_type.__name__: record_type for record_type in (
-    Header, Body, Insert, Read, Replica, LogEntries, CopyProbe, Convergence, Fault, Storm)}
+    Header, Body, Insert, Read, Replica, LogEntries, CopyProbe, Convergence, HealthSample, Fault, Storm)}
 
 
 class HistoryWriter:

@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from .history import Convergence, HistoryWriter, LogEntries, Part, Replica, get_time
+from .history import Convergence, HealthSample, HistoryWriter, LogEntries, Part, Replica, get_time
 from .http_client import HttpClient
 
 REPLICA_COUNT = 3
@@ -74,6 +74,18 @@ class Observer:
             self._recorded_entries.update({(shard, entry["position"]): entry for entry in entries})
             if entries:
                 self._writer.write_record(LogEntries(url, response.request.end_time, shard, entries))
+
+    def record_health(self, url: str) -> None:
+        response = self._client.get(url, "/api/v1/status", timeout=OBSERVATION_TIMEOUT_SECONDS)
+        if not response.is_ok:
+            return
+        nodes, shards = response.body["nodes"], response.body["shards"]
+        # Any node may be behind a proxy.
+        gateways = [node for node in nodes if node["url"] == url] or nodes
+        self._writer.write_record(HealthSample(
+            url, response.request.end_time, response.body["health"], all(node.get("store_quorum") for node in gateways),
+            [str(shard["shard"]) for shard in shards if not shard["accepts_inserts"]],
+            [str(shard["shard"]) for shard in shards if not shard["serves_queries"]]))
 
     def record_convergence(self, timeout: float) -> Convergence:
         """Call it when the faults stop. Inserts may continue, because each shard is compared on its own."""

@@ -26,6 +26,10 @@ AUDIT_WINDOW_SECONDS = 120
 AUDIT_RETRY_SECONDS = 90
 AUDIT_THREAD_COUNT = 8
 MAX_GATEWAY_ATTEMPTS = 3
+HEALTH_SAMPLER_COUNT = 4
+MIN_HEALTH_INTERVAL_SECONDS = 0.5
+# Each sample asks every node, so a large cluster is sampled less often.
+HEALTH_INTERVAL_SECONDS_PER_NODE = 0.1
 
 
 @dataclass
@@ -64,7 +68,7 @@ class Recorder:
         self._acknowledged_positions: Positions = {}
         self._start_time = get_time()
         self._stop_event = threading.Event()
-        self._executor = ThreadPoolExecutor(options.writer_count + options.reader_count + 3)
+        self._executor = ThreadPoolExecutor(options.writer_count + options.reader_count + 3 + HEALTH_SAMPLER_COUNT)
         self._futures: list[Future[None]] = []
         self.writer.write_record(Header(FORMAT_VERSION, self._run_id, urls))
 
@@ -77,6 +81,7 @@ class Recorder:
         self._futures = [
             self._executor.submit(self._repeat_operation, operation, interval, random.Random(f"{options.seed}/{index}"))
             for index, (operation, interval) in enumerate(operations)]
+        self._futures += [self._executor.submit(self._sample_health, url) for url in self._urls[:HEALTH_SAMPLER_COUNT]]
 
     def stop_clients(self) -> None:
         """Raises the exception of a client that failed."""
@@ -127,6 +132,11 @@ class Recorder:
                           generator: random.Random) -> None:
         while not self._stop_event.wait(generator.expovariate(1 / mean_interval)):
             operation(generator)
+
+    def _sample_health(self, url: str) -> None:
+        interval = max(MIN_HEALTH_INTERVAL_SECONDS, HEALTH_INTERVAL_SECONDS_PER_NODE * len(self._urls))
+        while not self._stop_event.wait(interval):
+            self.observer.record_health(url)
 
     def _write_batch(self, generator: random.Random) -> None:
         mode = generator.choices(["keyed", "unkeyed", "imprecise", "two_keys", "reused_key", "resend", "concurrent"],

@@ -14,6 +14,7 @@ PROMISES = {
     "P8": "acknowledged lines survive a power cut and a lost or rolled-back store",
     "P9": "overload is refused explicitly, in bounded memory, and fairly",
     "API": "exact values, order, paging, tail, and the format of errors",
+    "HEALTH": "the reported health agrees with what inserts and queries get",
 }
 EXAMPLE_COUNT = 5
 
@@ -34,7 +35,7 @@ class Verdict:
         for promise, description in PROMISES.items():
             violations = self.violations.get(promise, [])
             result = "FAILED" if violations else "passed" if self.check_counts[promise] else "not exercised"
-            lines.append(f"{promise:3} {result:13} {self.check_counts[promise]:9} checks {len(violations):6} violations"
+            lines.append(f"{promise:6} {result:13} {self.check_counts[promise]:9} checks {len(violations):6} violations"
                          f"  {description}")
             lines += [f"      {violation[:600]}" for violation in violations[:EXAMPLE_COUNT]]
         return "\n".join(lines)
