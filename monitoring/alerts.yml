@@ -15,6 +15,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The coordination store has no quorum, so inserts are refused"
+      - alert: WintrailCoordinatorDown
+        expr: max by (coordinator) (wintrail_coordinator_voting) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The coordinator at {{ $labels.coordinator }} is down or does not vote"
+      - alert: WintrailStoreRefusesWrites
+        expr: max(wintrail_store_refuses_writes) == 1
+        for: 90s
+        labels: {severity: critical}
+        annotations:
+          summary: "The coordination store refuses writes, so inserts fail"
       - alert: WintrailStoreNeedsRestore
         expr: max(wintrail_store_behind) == 1
         for: 30s
@@ -102,3 +114,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.certificate }} certificate expires in {{ $value | humanizeDuration }}"
+      - alert: WintrailDiskUnwritable
+        expr: wintrail_disk_problem == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot store parts: {{ $labels.code }}"
+      - alert: WintrailNoRetention
+        expr: max(wintrail_retention_seconds) == 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "An upgrade or a first start is unfinished, so the cluster has no retention"

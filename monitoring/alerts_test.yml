@@ -64,3 +64,38 @@ tests:
           - exp_labels: {severity: warning, certificate: peer}
             exp_annotations: {summary: "The peer certificate expires in 10d 0h 0m 0s"}
       - {eval_time: 8m, alertname: WintrailCertificateExpiring, exp_alerts: []}
+  - name: a coordinator is down only if no node sees it vote
+    interval: 1m
+    input_series:
+      - {series: 'wintrail_coordinator_voting{instance="a", coordinator="x"}', values: 0x10}
+      - {series: 'wintrail_coordinator_voting{instance="b", coordinator="x"}', values: 0x10}
+      - {series: 'wintrail_coordinator_voting{instance="a", coordinator="y"}', values: 0x10}
+      - {series: 'wintrail_coordinator_voting{instance="b", coordinator="y"}', values: 1x10}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: WintrailCoordinatorDown
+        exp_alerts:
+          - exp_labels: {severity: warning, coordinator: x}
+            exp_annotations: {summary: "The coordinator at x is down or does not vote"}
+  - name: an alarm that the coordinators clear does not alert, and a lasting one does
+    interval: 1m
+    input_series:
+      - {series: 'wintrail_store_refuses_writes{instance="a"}', values: 0 1 0 0 1x6}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: WintrailStoreRefusesWrites, exp_alerts: []}
+      - eval_time: 7m
+        alertname: WintrailStoreRefusesWrites
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The coordination store refuses writes, so inserts fail"}
+  - name: a disk that cannot take parts is named with its cause
+    interval: 1m
+    input_series:
+      - {series: 'wintrail_disk_problem{instance="a", code="disk_full"}', values: 1x5}
+      - {series: 'wintrail_disk_problem{instance="a", code="disk_failure"}', values: 0x5}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: WintrailDiskUnwritable
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, code: disk_full}
+            exp_annotations: {summary: "a cannot store parts: disk_full"}

@@ -54,7 +54,8 @@ class OperatedCluster(LocalCluster):
         with subprocess.Popen(command, env=self.environment, stdout=subprocess.PIPE,
                               stderr=subprocess.STDOUT, text=True) as load:
             try:
-                wait_until(lambda: sum(shard["rows"] for shard in self.get_status()["shards"]) > 5000, "lines arrive")
+                wait_until(lambda: sum(shard["rows"] or 0 for shard in self.get_status()["shards"]) > 5000,
+                           "lines arrive")
                 yield
                 load.send_signal(signal.SIGINT)
                 output = load.communicate(timeout=TIMEOUT_SECONDS)[0]

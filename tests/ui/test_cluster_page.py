@@ -55,6 +55,7 @@ def test_shows_a_lost_quorum_and_marks_a_status_that_is_out_of_date(cluster, bro
     browser.open_page(origin, PAGE_PATH)
     browser.wait_for_substring("#findings", "The coordination store has no quorum")
     assert browser.get_texts("#verdict") == ["unavailable"]
+    assert "Unreachable coordinators" in browser.get_texts("#findings")[0]
 
     cluster.kill_processes("node-0")
     browser.wait_for_substring("#notice", "This status is out of date")

@@ -54,10 +54,10 @@ def summarize_status(status: Json) -> Json:
             "moves": sum(len(shard["retiring"]) for shard in shards),
             "max_lag": max(replica.get("lag", 0) for replica in replicas),
             "pending_bytes": sum(replica.get("pending_bytes", 0) for replica in replicas),
-            "parts": sum(shard["part_count"] for shard in shards),
-            "rows": sum(shard["rows"] for shard in shards),
-            "bytes": sum(shard["bytes"] for shard in shards),
-            "max_shard_bytes": max(shard["bytes"] for shard in shards),
+            "parts": sum(shard["part_count"] or 0 for shard in shards),
+            "rows": sum(shard["rows"] or 0 for shard in shards),
+            "bytes": sum(shard["bytes"] or 0 for shard in shards),
+            "max_shard_bytes": max(shard["bytes"] or 0 for shard in shards),
             "problems": sorted({replica["problem"] for replica in replicas if replica.get("problem")})[:3]}
 
 

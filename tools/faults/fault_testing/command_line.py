@@ -10,6 +10,7 @@ from pathlib import Path
 from .checker import CONVERGENCE_LIMIT_SECONDS, check_history
 from .experiment import Settings, run_scenario
 from .failover_scenario import FAILOVER
+from .health_scenario import OUTAGES
 from .history import FAULT_EFFECTS, Fault, HistoryWriter, read_records
 from .http_client import HttpClient
 from .large_cluster_scenarios import FLOOR, MANY_NODES
@@ -26,7 +27,7 @@ from .upgrade_scenario import UPGRADE
 SCENARIOS = {"random": RANDOM_FAULTS, "merge-backlog": MERGE_BACKLOG, "long-absence": LONG_ABSENCE,
              "merge-during-fetch": MERGE_DURING_FETCH, "failover": FAILOVER, "restore": RESTORE,
              "operations": OPERATIONS, "overload": OVERLOAD, "saturated-links": SATURATED_LINKS,
-             "limits": LIMITS, "floor": FLOOR, "many-nodes": MANY_NODES, "upgrade": UPGRADE}
+             "limits": LIMITS, "outages": OUTAGES, "floor": FLOOR, "many-nodes": MANY_NODES, "upgrade": UPGRADE}
 
 
 def run_record(arguments: argparse.Namespace) -> int:
