@@ -40,7 +40,7 @@ Task<StoreHealth> StoreInspector::inspect_store() {
   auto voter = std::ranges::find_if(health.members, &MemberHealth::is_leader);
   if (voter == health.members.end()) voter = std::ranges::find(health.members, MemberState::kVoting, &MemberHealth::state);
   if (voter != health.members.end()) {
-    calls.spawn_task(yield_ok(read_member_names(voter->endpoint, health)));
+    calls.spawn_task(yield_ok(identify_members(voter->endpoint, health)));
     const TimePoint deadline = runtime_.get_time() + kCallTimeout;
     health.write_refusal = co_await probe_write(voter->endpoint);
     co_await calls.wait_for_result(deadline);
@@ -70,19 +70,33 @@ Task<Ok> StoreInspector::inspect_member(MemberHealth& member, std::set<std::stri
   co_return Ok{};
 }
 
-Task<> StoreInspector::read_member_names(std::string endpoint, StoreHealth& health) {
-  if (std::ranges::none_of(health.members, &std::string::empty, &MemberHealth::name)) co_return;
+Task<> StoreInspector::identify_members(std::string endpoint, StoreHealth& health) {
+  const auto is_identified = [](const MemberHealth& member) { return member.id != 0 && !member.name.empty(); };
+  if (std::ranges::all_of(health.members, is_identified)) co_return;
   std::vector<etcd::MemberRecord> records;
   try {
     records = co_await etcd::list_members(http_client_, endpoint);
   } catch (const Failure&) {
     co_return;
   }
+  std::vector<MemberHealth*> unlisted_members;
   for (MemberHealth& member : health.members) {
-    for (const etcd::MemberRecord& record : records) {
-      if (record.id == member.id || record.client_url == member.endpoint) member.name = record.name;
+    const auto record = std::ranges::find_if(records, [&](const etcd::MemberRecord& candidate) {
+      return candidate.id == member.id || candidate.client_url == member.endpoint;
+    });
+    if (record != records.end()) {
+      member.name = record->name;
+      records.erase(record);
+    } else if (member.state == MemberState::kUnreachable) {
+      unlisted_members.push_back(&member);
     }
   }
+  if (unlisted_members.size() != 1 || records.size() != 1 || records[0].client_url.empty()) co_return;
+  // The member may have been replaced at another address, which nodes learn only in a rolling restart.
+  unlisted_members[0]->name = records[0].name;
+  MemberHealth replacement{records[0].client_url, records[0].name};
+  co_await inspect_member(replacement, health.alarms);
+  if (replacement.id == records[0].id) *unlisted_members[0] = std::move(replacement);
 }
 
 // The comparison fails, so nothing is written. etcd checks its quota and the client's rights before it compares.

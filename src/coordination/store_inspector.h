@@ -33,7 +33,7 @@ struct StoreHealth {
 
 class StoreInspector {
  public:
-  // Only options.endpoints are called: the URLs that members advertise need not be reachable from a node.
+  // It reports on options.endpoints, because the URLs that members advertise need not be reachable from a node.
   StoreInspector(Runtime& runtime, HttpClient& http_client, EtcdStoreOptions options);
 
   Task<StoreHealth> inspect_store();
@@ -43,7 +43,7 @@ class StoreInspector {
  private:
   Task<> inspect_periodically();
   Task<Ok> inspect_member(MemberHealth& member, std::set<std::string>& alarms);
-  Task<> read_member_names(std::string endpoint, StoreHealth& health);
+  Task<> identify_members(std::string endpoint, StoreHealth& health);
   Task<std::string> probe_write(std::string endpoint);
 
   Runtime& runtime_;

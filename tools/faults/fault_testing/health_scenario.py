@@ -13,8 +13,8 @@ def run_outages(experiment: Experiment) -> None:
     machines = list(cluster.machines)
     first, second, third = machines
     outages: list[list[ContextManager[None]]] = [
-        [injector.fill_disk(second), injector.fill_disk(third)],
         [injector.stop_processes(cluster.get_processes(second) + cluster.get_processes(third))],
+        [injector.fill_disk(second), injector.fill_disk(third)],
         [injector.partition_network(machines, machines, True, "peer")],
         [injector.fill_disk(first), injector.partition_network([second], [third], False, "peer")],
         [injector.fill_disk(first), injector.partition_network([third], [first, second], False, "peer")],
