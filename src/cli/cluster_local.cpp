@@ -168,7 +168,8 @@ Readiness read_readiness(const boost::json::object& status, size_t node_count) {
   for (const boost::json::value& value : etcd::get_array(status, "shards")) {
     const boost::json::object& shard = etcd::require_object(value);
     // Waiting frees no disk, and the cluster must run for an operator to shorten its retention.
-    readiness.refusing_shard_count += !etcd::get_flag(shard, "accepts_inserts") && etcd::get_text(shard, "insert_error") != "disk_full";
+    readiness.refusing_shard_count +=
+        !etcd::get_flag(shard, "accepts_inserts") && etcd::get_text(shard, "insert_error") != "disk_full";
     for (const boost::json::value& replica : etcd::get_array(shard, "replicas")) {
       readiness.is_settled &= etcd::get_text(etcd::require_object(replica), "state") == "active";
       readiness.needs_restore |= etcd::get_flag(replica.get_object(), "needs_restore");

@@ -59,10 +59,9 @@ std::string format_summary(const json::value& status, const TextStyler& styler) 
   return fmt::format(
       "{}  {}/{} nodes up, {}/{} shards healthy, store {}\n{}{}; cluster {}, epoch {}, format version {}\n",
       styler.format_text(absl::AsciiStrToUpper(health), get_health_style(health)), up_count, nodes.size(),
-      healthy_count, shards.size(), get_flag(status, "store_quorum") ? "has a quorum" : "has no quorum",
-      totals, format_retention(status),
-      styler.format_text(get_text(status, "cluster_id")), get_count(status, "epoch"),
- status.as_object().contains("format_version") ? get_count(status, "format_version") : 1);
+      healthy_count, shards.size(), get_flag(status, "store_quorum") ? "has a quorum" : "has no quorum", totals,
+      format_retention(status), styler.format_text(get_text(status, "cluster_id")), get_count(status, "epoch"),
+      status.as_object().contains("format_version") ? get_count(status, "format_version") : 1);
 }
 
 // In every kind of row, the second cell is green if nothing is wrong.
@@ -112,8 +111,10 @@ TableRow make_shard_row(const json::value& shard) {
   if (shard.at("rows").is_null()) {
     row.insert(row.end(), 4, {"unknown"});
   } else {
-    row.insert(row.end(), {{fmt::to_string(get_count(shard, "log_position"))}, {format_count(get_count(shard, "part_count"))},
-                  {format_count(get_count(shard, "rows"))}, {format_byte_count(get_count(shard, "bytes"))}});
+    row.insert(row.end(), {{fmt::to_string(get_count(shard, "log_position"))},
+                           {format_count(get_count(shard, "part_count"))},
+                           {format_count(get_count(shard, "rows"))},
+                           {format_byte_count(get_count(shard, "bytes"))}});
   }
   for (const json::value& replica : shard.at("replicas").as_array()) row.push_back(make_replica_cell(replica));
   return row;

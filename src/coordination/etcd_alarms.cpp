@@ -32,7 +32,8 @@ Task<> deactivate_alarms(HttpClient& http_client, std::string endpoint, std::opt
     const boost::json::object& alarm = require_object(value);
     const uint64_t member_id = get_integer(alarm, "memberID");
     if (get_text(alarm, "alarm") != kSpaceAlarm || only_member_id.value_or(member_id) != member_id) continue;
-    const Call call{kAlarmPath, fmt::format(R"({{"action":"DEACTIVATE","memberID":"{}","alarm":"{}"}})", member_id, kSpaceAlarm)};
+    const Call call{kAlarmPath,
+                    fmt::format(R"({{"action":"DEACTIVATE","memberID":"{}","alarm":"{}"}})", member_id, kSpaceAlarm)};
     (co_await call_member(http_client, endpoint, call, kCallTimeout)).throw_if_error();
     spdlog::warn("compacted the store, and cleared the {} alarm of member {:x}", kSpaceAlarm, member_id);
   }

@@ -112,7 +112,8 @@ class EtcdStore::Implementation {
     if (result && *result) co_return std::move(*result);
     ++failed_transaction_count_;
     if (result && result->get_error().code == ErrorCode::kDiskFull) {
-      co_return Error{ErrorCode::kDiskFull, "the coordination store is full (etcd alarm NOSPACE): " + result->get_error().message,
+      co_return Error{ErrorCode::kDiskFull,
+                      "the coordination store is full (etcd alarm NOSPACE): " + result->get_error().message,
                       /*is_outcome_unknown=*/is_write};
     }
     // Whatever the cause, the caller's request is valid and may succeed later.

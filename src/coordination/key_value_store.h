@@ -53,8 +53,8 @@ class KeyValueStore {
  public:
   virtual ~KeyValueStore() = default;
 
-  // Rides out elections and dead members until `timeout`, then yields kNoQuorum. A full store yields kDiskFull. After any error, or cancellation,
-  // the transaction may still apply at any later time.
+  // Rides out elections and dead members until `timeout`, then yields kNoQuorum. A full store yields kDiskFull. After
+  // any error, or cancellation, the transaction may still apply at any later time.
   virtual Task<Result<TransactionResult>> execute_transaction(Transaction transaction, Duration timeout) = 0;
 };
 

@@ -31,14 +31,16 @@ Task<> StoreInspector::inspect_periodically() {
 Task<StoreHealth> StoreInspector::inspect_store() {
   StoreHealth health;
   for (size_t index = 0; index < options_.endpoints.size(); ++index) {
-    health.members.push_back({options_.endpoints[index], last_health_.members.empty() ? "" : last_health_.members[index].name});
+    health.members.push_back(
+        {options_.endpoints[index], last_health_.members.empty() ? "" : last_health_.members[index].name});
   }
   TaskGroup<Ok> calls(runtime_);
   for (MemberHealth& member : health.members) calls.spawn_task(inspect_member(member, health.alarms));
   while (!calls.empty()) co_await calls.wait_for_result();
   // A follower would hold the write until the election of a dead leader's successor.
   auto voter = std::ranges::find_if(health.members, &MemberHealth::is_leader);
-  if (voter == health.members.end()) voter = std::ranges::find(health.members, MemberState::kVoting, &MemberHealth::state);
+  if (voter == health.members.end())
+    voter = std::ranges::find(health.members, MemberState::kVoting, &MemberHealth::state);
   if (voter != health.members.end()) {
     calls.spawn_task(yield_ok(identify_members(voter->endpoint, health)));
     const TimePoint deadline = runtime_.get_time() + kCallTimeout;

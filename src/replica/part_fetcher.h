@@ -27,7 +27,8 @@ class PartFetcher {
   void remove_abandoned_transfers();
   // Why a part cannot be obtained; empty if there is no such part.
   const std::string& get_problem() const { return problem_; }
-  // Set if the last pushed part could not be written, for a few seconds: an idle shard gets no push that would clear it.
+  // Set if the last pushed part could not be written, for a few seconds: an idle shard gets no push that would clear
+  // it.
   std::optional<ErrorCode> get_recent_push_error() const;
 
  private:

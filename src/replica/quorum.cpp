@@ -115,8 +115,8 @@ Task<Status> Quorum::wait_for_two_answers(std::shared_ptr<Round> round, TimePoin
     return success_count >= kQuorumSize || success_count + round->pending_count < kQuorumSize;
   });
   if (round->successful_nodes.size() >= kQuorumSize) co_return Ok{};
-  co_return make_error(round->error_code, "shard {} needs {} replicas to {}, and {} did{}", core_.shard,
-                       kQuorumSize, action, round->successful_nodes.size(), round->errors);
+  co_return make_error(round->error_code, "shard {} needs {} replicas to {}, and {} did{}", core_.shard, kQuorumSize,
+                       action, round->successful_nodes.size(), round->errors);
 }
 
 Task<Status> Quorum::stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Proposal proposal, TimePoint deadline) {

@@ -92,7 +92,8 @@ json::object describe_replica(const std::string& node_name, const ReplicaStatus&
           {"problem", replica.problem}};
 }
 
-json::object describe_shard(const ClusterMap& map, const ClusterReport& report, ShardId shard, const ShardHealth& health) {
+json::object describe_shard(const ClusterMap& map, const ClusterReport& report, ShardId shard,
+                            const ShardHealth& health) {
   const ShardPlacement& placement = map.shards[shard.value];
   const ReplicaStatus* leading = health.leading_replica;
   json::array replicas;
@@ -189,7 +190,8 @@ json::object describe_cluster(const ClusterMap& map, const ClusterReport& report
                        {"merges_paused", map.are_merges_paused},
                        {"rebalancing", map.is_rebalancing},
                        {"shards_per_group", map.shards_per_group}};
-  const Health health = std::max({add_store(report, body), add_nodes(map, report, body), add_shards(map, report, body)});
+  const Health health =
+      std::max({add_store(report, body), add_nodes(map, report, body), add_shards(map, report, body)});
   body["health"] = get_health_name(health);
   const std::vector<std::string> problems = list_problems(body);
   body["problems"] = json::array(problems.begin(), problems.end());

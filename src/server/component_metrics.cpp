@@ -174,9 +174,11 @@ void add_metrics(MetricSet& metrics, const NodeStatus& status) {
   metrics.add_gauge("wintrail_disk_free_bytes", "Free space under the data directory", status.free_disk_bytes);
   for (const ErrorCode code : {ErrorCode::kDiskFull, ErrorCode::kDiskFailure}) {
     metrics.add_gauge("wintrail_disk_problem", "1 while the data directory cannot take parts for this cause",
-                      status.disk_problem && status.disk_problem->code == code, {{"code", std::string(get_error_name(code))}});
+                      status.disk_problem && status.disk_problem->code == code,
+                      {{"code", std::string(get_error_name(code))}});
   }
-  metrics.add_gauge("wintrail_max_format_version", "The newest format version that this node reads", status.max_format_version);
+  metrics.add_gauge("wintrail_max_format_version", "The newest format version that this node reads",
+                    status.max_format_version);
   for (const ReplicaStatus& replica : status.replicas) add_replica_metrics(metrics, replica);
 }
 
@@ -188,7 +190,8 @@ void add_metrics(MetricSet& metrics, const StoreHealth& health) {
     metrics.add_gauge("wintrail_coordinator_voting", "1 if the member answers this node, has a leader and votes",
                       member.state == MemberState::kVoting, labels);
     if (member.state == MemberState::kUnreachable) continue;
-    metrics.add_gauge("wintrail_coordinator_database_bytes", "Size of the member's database file", member.database_bytes, labels);
+    metrics.add_gauge("wintrail_coordinator_database_bytes", "Size of the member's database file",
+                      member.database_bytes, labels);
   }
 }
 

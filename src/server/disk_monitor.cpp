@@ -42,11 +42,11 @@ Task<> DiskMonitor::poll_disk() {
     const auto check_disk = [&file_system = file_system_, path = data_directory_, tests_write] {
       const uint64_t free_bytes = file_system.get_free_bytes(path);
       return std::pair(free_bytes, capture_failure([&] {
-        if (!tests_write) return;
-        const auto file = file_system.create_file(path + "/disk_probe", WriteMode::kCached);
-        file->append_bytes("\n");
-        file->sync_data();
-      }));
+                         if (!tests_write) return;
+                         const auto file = file_system.create_file(path + "/disk_probe", WriteMode::kCached);
+                         file->append_bytes("\n");
+                         file->sync_data();
+                       }));
     };
     stall_time_ = runtime_.get_time() + kStallTimeout;
     const auto result = co_await run_work(runtime_, WorkClass::kDisk, check_disk);

@@ -27,7 +27,8 @@ Task<Ok> probe_peer(Network& network, NodeId peer, NodeProbe& probe) {
 }  // namespace
 
 // Each attempt counts as failed until it has succeeded.
-Task<NodeProbe> probe_node(NodeEnvironment environment, ReplicaHost& replicas, const std::vector<ReplicaStatus>& statuses) {
+Task<NodeProbe> probe_node(NodeEnvironment environment, ReplicaHost& replicas,
+                           const std::vector<ReplicaStatus>& statuses) {
   const TimePoint deadline = environment.runtime.get_time() + kNodeProbeTimeout;
   NodeProbe probe;
   std::set<NodeId> peers;

@@ -18,6 +18,7 @@ struct NodeProbe {
 };
 
 // `statuses` describes the replicas of `replicas`.
-Task<NodeProbe> probe_node(NodeEnvironment environment, ReplicaHost& replicas, const std::vector<ReplicaStatus>& statuses);
+Task<NodeProbe> probe_node(NodeEnvironment environment, ReplicaHost& replicas,
+                           const std::vector<ReplicaStatus>& statuses);
 
 }  // namespace wintrail

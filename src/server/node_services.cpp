@@ -116,8 +116,8 @@ NodeStatus NodeServices::get_node_status() const {
                     .has_store_quorum = environment_.directory.has_quorum(),
                     .is_store_behind = environment_.directory.is_store_behind(),
                     .is_shutting_down = is_shutting_down_,
- .max_format_version = kClusterFormatVersion,
- .disk_problem = disk_monitor_.find_problem()};
+                    .max_format_version = kClusterFormatVersion,
+                    .disk_problem = disk_monitor_.find_problem()};
   for (const ShardId shard : replicas_.list_shards()) {
     Result<ReplicaStatus> replica = replicas_.get_replica_status(shard, StatusDetail::kSummary);
     if (!replica) continue;

@@ -14,8 +14,13 @@ std::string_view get_replica_state_name(ReplicaState state) {
   return state == ReplicaState::kLost ? "lost" : "starting";
 }
 
-StatusCollector::StatusCollector(NodeEnvironment environment, ReplicaHost& replicas, StoreInspector& store_inspector, std::function<NodeStatus()> get_local_status)
-    : environment_(environment), replicas_(replicas), store_inspector_(store_inspector), get_local_status_(std::move(get_local_status)), round_finished_(environment.runtime) {
+StatusCollector::StatusCollector(NodeEnvironment environment, ReplicaHost& replicas, StoreInspector& store_inspector,
+                                 std::function<NodeStatus()> get_local_status)
+    : environment_(environment),
+      replicas_(replicas),
+      store_inspector_(store_inspector),
+      get_local_status_(std::move(get_local_status)),
+      round_finished_(environment.runtime) {
   serve_requests<NodeStatusRequest>(environment_.network,
                                     [this](NodeId, NodeStatusRequest) { return answer_request(); });
 }

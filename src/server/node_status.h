@@ -46,7 +46,8 @@ boost::json::object describe_cluster(const ClusterMap& map, const ClusterReport&
 // Answers NodeStatusRequest, and sends it to every node on demand. For the event loop thread.
 class StatusCollector {
  public:
-  StatusCollector(NodeEnvironment environment, ReplicaHost& replicas, StoreInspector& store_inspector, std::function<NodeStatus()> get_local_status);
+  StatusCollector(NodeEnvironment environment, ReplicaHost& replicas, StoreInspector& store_inspector,
+                  std::function<NodeStatus()> get_local_status);
 
   // Yields describe_cluster as JSON text. Concurrent callers share one round of requests.
   Task<std::string> collect_cluster_status();

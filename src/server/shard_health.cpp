@@ -67,7 +67,8 @@ ShardHealth judge_shard(const ClusterMap& map, const ClusterReport& report, Shar
   for (const NodeId node : nodes) {
     const ReplicaStatus* replica = find_replica(report, node, shard);
     const bool is_active = replica != nullptr && replica->state == ReplicaState::kActive;
-    if (!is_active || !replica->problem.empty() || find_disk_error(report, node, shard)) result.health = Health::kDegraded;
+    if (!is_active || !replica->problem.empty() || find_disk_error(report, node, shard))
+      result.health = Health::kDegraded;
     if (replica == nullptr) continue;
     const std::optional<NodeProbe>& probe = find_node_status(report, node)->probe;
     if (probe && std::ranges::any_of(nodes, [&](NodeId peer) { return probe->unreachable_peers.contains(peer); })) {
@@ -76,7 +77,8 @@ ShardHealth judge_shard(const ClusterMap& map, const ClusterReport& report, Shar
     result.serves_queries |= probe ? !probe->read_errors.contains(shard) : is_active;
     // A starting replica's disk may be old, and an empty one is in no epoch.
     const bool knows_log = is_active || (replica->state == ReplicaState::kLost && replica->epoch != Epoch(0));
-    if (knows_log && (result.leading_replica == nullptr || replica->log_position > result.leading_replica->log_position)) {
+    if (knows_log &&
+        (result.leading_replica == nullptr || replica->log_position > result.leading_replica->log_position)) {
       result.leading_replica = replica;
     }
   }

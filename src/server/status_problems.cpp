@@ -51,7 +51,9 @@ class Findings {
   std::map<std::string, size_t> indexes_;
 };
 
-std::string get_shard_name(const json::object& shard) { return fmt::to_string(shard.at("shard").to_number<uint64_t>()); }
+std::string get_shard_name(const json::object& shard) {
+  return fmt::to_string(shard.at("shard").to_number<uint64_t>());
+}
 
 void find_store_problems(const json::object& status, Findings& findings) {
   if (!get_flag(status, "store_quorum")) {

@@ -205,6 +205,8 @@ def test_dead_machine_is_replaced_by_one_at_a_new_address(tmp_path):
         deployment.run_text_command("admin", "replace-node", "node-2", "node-3")
         deployment.wait_until_settled()
         wait_until(lambda: ": voting" in read_log("coordinator-2"), "the new coordinator votes")
+        wait_until(lambda: {coordinator["state"] for coordinator in deployment.get_status()["coordinators"]}
+                   == {"voting"}, "the status finds it, although nodes still have the old address")
 
         deployment.spawn_process("old", [WINTRAIL, "coordinator", "--config",
                                          old_config / "config.toml", "--data-dir", old_data])

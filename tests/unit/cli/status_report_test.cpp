@@ -22,8 +22,11 @@ class StatusReportTest : public testing::Test {
     for (ShardId shard; shard.value < 60; shard = shard + 1) {
       map.shards.push_back({.replicas = {NodeId(0), NodeId(1), NodeId(2)}});
       for (std::optional<NodeStatus>& status : statuses) {
-        status->replicas.push_back(
-            {.shard = shard, .state = ReplicaState::kActive, .replicas = map.shards.back().replicas, .target_row_count = 1000, .accepts_inserts = true});
+        status->replicas.push_back({.shard = shard,
+                                    .state = ReplicaState::kActive,
+                                    .replicas = map.shards.back().replicas,
+                                    .target_row_count = 1000,
+                                    .accepts_inserts = true});
       }
     }
   }
@@ -53,7 +56,8 @@ TEST_F(StatusReportTest, TwoUnreachableNodesRefuseInserts) {
   statuses[1].reset();
   statuses[2].reset();
   EXPECT_THAT(format_report(), StartsWith("UNAVAILABLE"));
-  EXPECT_THAT(format_report(), HasSubstr("Inserts are refused for shards (not_enough_replicas): 0, 1, 2, 3, 4, 5, 6, 7 and 52 more"));
+  EXPECT_THAT(format_report(),
+              HasSubstr("Inserts are refused for shards (not_enough_replicas): 0, 1, 2, 3, 4, 5, 6, 7 and 52 more"));
 }
 
 TEST_F(StatusReportTest, LostQuorumIsUnavailable) {
