@@ -29,9 +29,12 @@ def test_shard_endpoints_describe_the_same_part(cluster):
     assert cluster.send_request("GET", "/api/v1/shards/2").status == 404
 
 
-def test_metrics_pass_promtool_and_cover_the_alert_rules(cluster):
-    cluster.send_request("POST", "/api/v1/insert", b"not gzip", {"Content-Encoding": "gzip"})
-    metrics = cluster.send_request("GET", "/metrics").body
+def test_metrics_pass_promtool_and_cover_the_alert_rules(tmp_path):
+    # Only a secured cluster has certificates to report.
+    with LocalCluster(tmp_path, 10220, ["--shards", "2", "--secure"]) as cluster:
+        headers = {"Authorization": "Bearer " + (tmp_path / "config/admin.token").read_text().strip()}
+        cluster.send_request("POST", "/api/v1/insert", b"not gzip", headers | {"Content-Encoding": "gzip"})
+        metrics = cluster.send_request("GET", "/metrics", None, headers).body
     subprocess.run(["promtool", "check", "metrics"], input=metrics, check=True)
     rules = (ROOT / "monitoring/alerts.yml").read_text()
     assert set(re.findall(r"wintrail_\w+", rules)) <= set(re.findall(r"^\w+", metrics.decode(), re.MULTILINE))
