@@ -11,6 +11,8 @@
 
 namespace wintrail {
 
+inline constexpr std::string_view kJsonError = "JSONParserErr";
+
 // Changes a line, and returns false to discard it. Threads may share one.
 using LineStage = std::function<bool(LogLine&)>;
 

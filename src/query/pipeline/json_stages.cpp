@@ -17,7 +17,6 @@ namespace {
 using Type = JsonValue::Type;
 
 constexpr size_t kMaxJsonDepth = 100;
-constexpr std::string_view kJsonError = "JSONParserErr";
 constexpr std::string_view kPackedLineKey = "_entry";
 
 // The result lives as long as the line. As in Loki, a string with an invalid escape is empty.

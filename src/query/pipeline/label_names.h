@@ -24,6 +24,8 @@ inline constexpr std::string_view kMessageLabel = "message";
 inline constexpr std::string_view kTimestampLabel = "timestamp";
 inline constexpr std::string_view kErrorLabel = "__error__";
 inline constexpr std::string_view kErrorDetailsLabel = "__error_details__";
+// What ingest stores for a line without a service. No client has pushed it, so it hides no parsed label.
+inline constexpr std::string_view kPlaceholderService = "unknown_service";
 // Appended to a name that is already taken.
 inline constexpr std::string_view kConflictSuffix = "_extracted";
 

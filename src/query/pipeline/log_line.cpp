@@ -22,8 +22,6 @@ constexpr size_t kBaseGrowthBytes = size_t{4} << 20;
 constexpr size_t kGrowthFactor = 4;
 // Each new label is compared with the existing ones, so the count bounds the time that a line takes.
 constexpr size_t kMaxParsedLabelCount = 10'000;
-// What ingest stores for a line without a service. No client has pushed it, so it hides no parsed label.
-constexpr std::string_view kPlaceholderService = "unknown_service";
 
 bool is_ascii(std::string_view text) {
   uint8_t bits = 0;

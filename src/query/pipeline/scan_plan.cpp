@@ -1,5 +1,7 @@
 #include "query/pipeline/scan_plan.h"
 
+#include <re2/re2.h>
+
 namespace wintrail {
 namespace {
 
@@ -16,11 +18,11 @@ class PlanBuilder {
  public:
   ScanPlan build_plan(const logql::LogQuery& query) {
     plan_.dialect = query.dialect;
-    const ParserHints hints = make_parser_hints(query);
+    hints_ = make_parser_hints(query);
     for (const logql::Stage& source : query.stages) {
       PlannedStage stage =
           std::visit([this](const auto& alternative) { return this->plan_stage(alternative); }, source);
-      if (!stage.run) stage.run = compile_stage(source, compiler_, hints);
+      if (!stage.run) stage.run = compile_stage(source, compiler_, hints_);
       is_message_changed_ |= stage.may_change_message;
       if (stage.may_discard && stage.role == Role::kLinesOnly) plan_.filtering_stage_count = plan_.stages.size() + 1;
       plan_.stages.push_back(std::move(stage));
@@ -61,11 +63,12 @@ class PlanBuilder {
     return stage;
   }
 
-  static PlannedStage plan_stage(const logql::ProjectionStage& projection) {
+  PlannedStage plan_stage(const logql::ProjectionStage& projection) {
     PlannedStage stage{.changes_listed_labels = !projection.is_keep};
     for (const logql::LabelFilter& matcher : projection.matchers) {
       const bool is_bare_name = matcher.comparison == logql::Comparison::kRegex && matcher.text == ".*";
       if (!projection.is_keep || is_bare_name) stage.listed_labels.push_back(matcher.name);
+      if (!projection.is_keep && is_bare_name && matcher.name == kErrorLabel) plan_.failing_parsers.clear();
     }
     return stage;
   }
@@ -84,6 +87,33 @@ class PlanBuilder {
   }
   static PlannedStage plan_stage(const logql::DecolorizeStage&) { return {.may_change_message = true}; }
 
+  PlannedStage plan_stage(const logql::JsonStage& json) {
+    return plan_parser(ColumnSource::kJsonMessage, json.extractions, /*has_options=*/false);
+  }
+
+  PlannedStage plan_stage(const logql::LogfmtStage& logfmt) {
+    return plan_parser(ColumnSource::kLogfmtMessage, logfmt.extractions, logfmt.is_strict || logfmt.keeps_empty_values);
+  }
+
+  PlannedStage plan_parser(ColumnSource source, const std::vector<logql::Extraction>& extractions, bool has_options) {
+    static const re2::LazyRE2 kPlainPath = {R"([\w@/-]+(\.[\w@/-]+)*)"};
+    if (hints_.needs_no_label()) return {.role = Role::kReplaced};
+    // An extraction replaces the labels of other parsers, and hides them if it finds nothing.
+    bool has_columns = !has_options && !is_message_changed_ &&
+                       (plan_.parsers.empty() || (extractions.empty() && plan_.parsers[0]->paths.empty()));
+    ColumnParser parser{source};
+    for (auto [name, path] : extractions) {
+      has_columns &= RE2::FullMatch(path, *kPlainPath) && RE2::FullMatch(name, *kPlainPath) && name != kErrorLabel;
+      if (source == ColumnSource::kJsonMessage) std::ranges::replace(path, '.', kPathSeparator);
+      has_columns &= parser.paths.emplace(name, path).second;
+    }
+    if (has_columns) {
+      plan_.parsers.push_back(std::make_shared<const ColumnParser>(std::move(parser)));
+      if (source == ColumnSource::kJsonMessage) plan_.failing_parsers.push_back(plan_.parsers.back());
+    }
+    return {.role = has_columns ? Role::kColumnParser : Role::kLinesOnly, .may_set_error = true, .changes_listed_labels = false};
+  }
+
   template <class Parser>
   static PlannedStage plan_stage(const Parser&) {
     return {.may_change_message = std::is_same_v<Parser, logql::UnpackStage>,
@@ -92,7 +122,7 @@ class PlanBuilder {
   }
 
   std::optional<ColumnFilter> make_column_filter(const logql::LabelFilter& filter, const LabelPredicate& predicate) {
-    ColumnFilter result{.kind = filter.kind, .predicate = predicate, .reads_error = predicate.reads_error()};
+    ColumnFilter result{.kind = filter.kind, .predicate = predicate, .number = filter.number, .reads_error = predicate.reads_error()};
     for (size_t index = 0; index < filter.operands.size(); ++index) {
       std::optional<ColumnFilter> operand = make_column_filter(filter.operands[index], predicate.get_operands()[index]);
       if (!operand) return std::nullopt;
@@ -117,10 +147,10 @@ class PlanBuilder {
 
   void add_column_filter(ColumnFilter filter) {
     const LabelPredicate& predicate = *filter.predicate;
-    const bool involves_error = filter.reads_error || predicate.may_set_error();
+    const bool needs_columns = filter.reads_error || predicate.may_set_error() || !plan_.parsers.empty();
     if (filter.kind == FilterKind::kAnd) {
       for (ColumnFilter& operand : filter.operands) add_column_filter(std::move(operand));
-    } else if (!involves_error && predicate.reads_only(LabelSource::kService, LabelSource::kService)) {
+    } else if (!needs_columns && predicate.reads_only(LabelSource::kService, LabelSource::kService)) {
       // Grafana selects everything this way, and ingest gives every line a service.
       if (predicate.accepts_every_nonempty_value() &&
           is_built_in_visible(filter.label.name, true, filter.label.dialect))
@@ -131,7 +161,7 @@ class PlanBuilder {
         plan_.services = *services;
       }
       plan_.service_filters.push_back(std::move(filter));
-    } else if (!involves_error && predicate.reads_only(LabelSource::kLevel, LabelSource::kLevel)) {
+    } else if (!needs_columns && predicate.reads_only(LabelSource::kLevel, LabelSource::kLevel)) {
       plan_.level_filters.push_back(std::move(filter));
     } else {
       plan_.column_filters.push_back(std::move(filter));
@@ -178,11 +208,15 @@ std::optional<LabelReference> ScanPlan::find_label_reference(const std::string& 
   const auto changes_label = [&](const PlannedStage& stage) {
     return stage.role == Role::kLinesOnly && stage.may_change_label(name);
   };
-  if (get_label_source(name) > LabelSource::kField || name.ends_with(kConflictSuffix) ||
+  if (get_label_source(name) > LabelSource::kField || name.ends_with(kConflictSuffix) || (name == kErrorDetailsLabel && !parsers.empty()) ||
       std::ranges::any_of(stages, changes_label)) {
     return std::nullopt;
   }
-  return LabelReference{name, name_dialect};
+  LabelReference label{name, name_dialect};
+  std::ranges::copy_if(parsers, std::back_inserter(label.parsers), [&](const auto& parser) {
+    return parser->paths.empty() || parser->paths.contains(name) || name == kErrorLabel;
+  });
+  return label;
 }
 
 bool ScanPlan::run_stages(LogLine& line, size_t stage_count) const {

@@ -3,6 +3,8 @@
 // ordinary rows, and leaves the others, such as a row on which it would set an error, to the stages.
 #pragma once
 
+#include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,10 +14,20 @@
 
 namespace wintrail {
 
+// A json or logfmt stage that parses the stored message.
+struct ColumnParser {
+  ColumnSource source = ColumnSource::kJsonMessage;
+  // The path or key of each label that it extracts. Empty if it extracts all.
+  std::map<std::string, std::string> paths;
+};
+
+using ColumnParsers = std::vector<std::shared_ptr<const ColumnParser>>;
+
 // A label as one point of the pipeline sees it.
 struct LabelReference {
   std::string name;
   logql::Dialect dialect = logql::Dialect::kNative;
+  ColumnParsers parsers;  // Those before that point that may set the label, in order.
   LabelSource source = get_label_source(name);
   NameCode name_code = compute_name_code(name);
 };
@@ -27,6 +39,7 @@ struct ColumnFilter {
   std::optional<LabelPredicate> predicate;  // Absent for unwrap.
   // Set if the predicate only tells this value from all others.
   std::optional<std::string> compared_value;
+  double number = 0;  // What a kNumber predicate compares with.
   // Its result depends on errors, so it cannot decide a row that an earlier filter has left undecided.
   bool reads_error = false;
   std::vector<ColumnFilter> operands;  // For kAnd and kOr.
@@ -37,6 +50,7 @@ struct PlannedStage {
     kLinesOnly,
     kReplaced,            // Its column form does all that it does.
     kReplacedWithEffect,  // Likewise, but it changes the lines that are rendered.
+    kColumnParser,        // Columns give each label that is asked for by name.
   };
 
   bool may_change_label(std::string_view name) const;
@@ -67,6 +81,9 @@ struct ScanPlan {
   size_t filtering_stage_count = 0;
   // Set if the unwrap stage is among the column filters.
   std::optional<ColumnFilter> sample;
+  ColumnParsers parsers;
+  // Those whose errors no later stage is sure to drop.
+  ColumnParsers failing_parsers;
 
   // Returns std::nullopt if only running the stages gives the value that the label has after them.
   std::optional<LabelReference> find_label_reference(const std::string& name, logql::Dialect name_dialect) const;

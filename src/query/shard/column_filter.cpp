@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "query/logql/literals.h"
-#include "query/shard/label_reader.h"
+#include "query/shard/message_columns.h"
 
 namespace wintrail {
 namespace {
@@ -34,21 +34,37 @@ Verdict evaluate_value(const ColumnFilter& filter, std::string_view value) {
   return filter.predicate->is_invalid_value(value) ? Verdict::kUndecided : Verdict::kAccepted;
 }
 
-std::optional<Verdicts> evaluate_stored_numbers(OpenGranule& granule, const ColumnFilter& filter,
-                                                const ColumnKey& key) {
+// To a filter on a quantity or an address, a label that a parser has left empty is not absent.
+bool is_empty_value_undecided(const ColumnFilter& filter, bool is_absent) {
+  const ColumnParsers& parsers = filter.label.parsers;
+  return !parsers.empty() && filter.predicate && (filter.predicate->may_set_error() || filter.kind == FilterKind::kAddress) &&
+         (!is_absent || !parsers[0]->paths.empty());
+}
+
+std::optional<Verdicts> evaluate_stored_numbers(OpenGranule& granule, const ColumnFilter& filter, const ColumnKey& key) {
+  const double bound = filter.number;
+  const auto evaluate_number = [&](double number) { return make_verdict(!filter.predicate || filter.predicate->matches_number(number)); };
+  const Verdict less = evaluate_number(-HUGE_VAL);
+  const Verdict equal = evaluate_number(bound);
+  const Verdict greater = evaluate_number(HUGE_VAL);
+  if (is_empty_value_undecided(filter, /*is_absent=*/true) || !std::isfinite(bound)) return std::nullopt;
+  if (const std::optional<NumberRange> range = granule.get_reader().read_number_range(key);
+      range && std::max({evaluate_number(range->min_value), evaluate_number(range->max_value),
+                         evaluate_number(std::clamp(bound, range->min_value, range->max_value))}) == Verdict::kRejected) {
+    return make_uniform_verdicts(Verdict::kRejected);
+  }
   const std::optional<NumberColumn> column = granule.get_reader().read_number_column(key);
   if (!column) return std::nullopt;
-  const EntryValues<double> numbers{column->entry_kind, column->numbers};
-  if (!filter.predicate)
-    return granule.map_entries(numbers, [](double number) { return make_verdict(!std::isnan(number)); });
-  return granule.map_entries(numbers, [&](double number) {
-    return make_verdict(!std::isnan(number) && filter.predicate->matches_number(number));
+  return granule.map_entries(EntryValues<double>{column->entry_kind, column->numbers}, [=](double number) {
+    return std::max({number < bound ? less : Verdict::kRejected, number == bound ? equal : Verdict::kRejected,
+                     number > bound ? greater : Verdict::kRejected});
   });
 }
 
 std::optional<Verdicts> evaluate_stored_matches(OpenGranule& granule, const ColumnFilter& filter,
                                                 const ColumnKey& key) {
   const std::string& value = *filter.compared_value;
+  if (key.source != ColumnSource::kFields && !is_parsed_text_comparable(key, value)) return std::nullopt;
   const std::optional<MatchColumn> column = granule.get_reader().match_column(key, value);
   if (!column) return std::nullopt;
   const Verdict absent = evaluate_value(filter, "");
@@ -80,7 +96,8 @@ Verdicts evaluate_dictionary(OpenGranule& granule, const ColumnFilter& filter, c
     if (verdicts[code] == Verdict::kRejected) continue;
     slice.context.check_cancellation();
     slice.add_cost(kValueCostNs);
-    verdicts[code] = evaluate_value(filter, column.values[code]);
+    const bool is_undecided = column.values[code].empty() && is_empty_value_undecided(filter, code == kAbsentCode);
+    verdicts[code] = is_undecided ? Verdict::kUndecided : evaluate_value(filter, column.values[code]);
   }
   if (std::ranges::count(verdicts, verdicts[0]) == std::ssize(verdicts)) return make_uniform_verdicts(verdicts[0]);
   return granule.map_entries(column.codes, [values = verdicts.data()](uint32_t code) { return values[code]; });
@@ -93,7 +110,12 @@ Verdicts evaluate_leaf(OpenGranule& granule, const ColumnFilter& filter, Verdict
     if (filter.kind == FilterKind::kNumber) verdicts = evaluate_stored_numbers(granule, filter, *key);
     if (filter.compared_value) verdicts = evaluate_stored_matches(granule, filter, *key);
   }
-  return verdicts ? *verdicts : evaluate_dictionary(granule, filter, label.read_column(), previous);
+  if (!verdicts) return evaluate_dictionary(granule, filter, label.read_column(), previous);
+  const LabelColumn& unparsed_rows = label.get_unparsed_rows();
+  if (unparsed_rows.values.size() == 1) return *verdicts;
+  return granule.combine_entries(*verdicts, unparsed_rows.codes, [](Verdict verdict, uint32_t code) {
+    return code == kAbsentCode ? verdict : Verdict::kUndecided;
+  });
 }
 
 // An undecided operand may set an error, whatever the other operands give.

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "part/service_key.h"
+#include "query/shard/message_columns.h"
 
 namespace wintrail {
 namespace {
@@ -19,6 +20,7 @@ constexpr uint64_t kValueCostNs = 20;
 
 }  // namespace
 
+LabelColumn get_absent_column() { return kAbsentColumn; }
 LabelColumn get_undecided_column() { return kUndecidedColumn; }
 
 LabelColumn read_stored_column(OpenGranule& granule, const ColumnKey& key) {
@@ -47,50 +49,81 @@ LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : gr
   granule.get_slice().add_cost(kColumnCostNs);
   std::string buffer;
   bool has_folded_name = false;
+  Rank stream_labels;
+  Rank fields;
   for (const ColumnKey& key : granule.get_reader().find_columns(ColumnSource::kFields, label.name_code)) {
     const std::string_view name = get_field_label_name(key.path, buffer);
     if (!is_label_named(name, label.name)) continue;
     has_folded_name |= name != label.name;
-    keys_.push_back({key, is_stream_label(key.path) ? 0U : 1U});
+    (is_stream_label(key.path) ? stream_labels : fields).keys.push_back(key);
   }
   // A stream label hides only the fields with exactly its name.
-  for (RankedKey& key : keys_) key.rank = has_folded_name ? 0 : key.rank;
-  std::ranges::sort(keys_, {}, &RankedKey::rank);
+  if (has_folded_name) std::ranges::move(std::exchange(fields.keys, {}), std::back_inserter(stream_labels.keys));
+  add_rank(std::move(stream_labels));
+  add_rank(std::move(fields));
+  for (const auto& parser : label.parsers) {
+    if (!parser->paths.empty() && !parser->paths.contains(label.name)) continue;
+    add_rank({find_parsed_keys(granule, *parser, label.name), parser.get(), find_unparsed_rows(granule, *parser, label.name)});
+  }
+}
+
+void LabelReader::add_rank(Rank rank) {
+  if (!rank.keys.empty() || rank.unparsed_rows.values.size() > 1) ranks_.push_back(std::move(rank));
 }
 
 const ColumnKey* LabelReader::find_only_key() const {
-  return keys_.size() == 1 && label_.source == LabelSource::kField ? &keys_[0].key : nullptr;
+  if (ranks_.size() != 1 || ranks_[0].keys.size() != 1 || label_.source != LabelSource::kField || label_.name == kErrorLabel) {
+    return nullptr;
+  }
+  return ranks_[0].parser == nullptr || has_plain_path(ranks_[0].keys[0]) ? ranks_[0].keys.data() : nullptr;
+}
+
+bool LabelReader::has_absent_rows(const LabelColumn& column) const {
+  const RowRange entries = granule_.get_defined_entries(column.codes);
+  return std::ranges::count(column.codes.values.subspan(entries.first, entries.size()), kAbsentCode) > 0;
 }
 
 LabelColumn LabelReader::read_column() {
-  if (keys_.size() > kMaxKeyCount) return kUndecidedColumn;
-  LabelColumn column = kAbsentColumn;
-  for (const auto* key = keys_.begin(); key != keys_.end();) {
-    LabelColumn rank_column = kAbsentColumn;
-    for (const uint32_t rank = key->rank; key != keys_.end() && key->rank == rank; ++key) {
-      rank_column = overlay_column(rank_column, read_key_column(key->key), /*is_conflict_undecided=*/true);
+  LabelColumn column = get_absent_column();
+  const auto add_layer = [&](auto read_layer) {
+    if (has_absent_rows(column)) column = overlay_column(column, read_layer());
+  };
+  for (const auto& parser : label_.parsers) {
+    if (label_.name == kErrorLabel) add_layer([&] { return read_parser_errors(granule_, *parser); });
+  }
+  bool needs_stream_role = label_.name == kServiceLabel || label_.name == kLevelLabel;
+  for (const Rank& rank : ranks_) {
+    if (rank.parser != nullptr && std::exchange(needs_stream_role, false)) {
+      add_layer([&] { return read_built_in_column(/*is_stream_role=*/true); });
     }
-    column = overlay_column(column, rank_column, /*is_conflict_undecided=*/false);
+    add_layer([&] { return read_rank_column(rank); });
   }
-  if (label_.source == LabelSource::kField) return column;
-  const RowRange entries = granule_.get_defined_entries(column.codes);
-  if (std::ranges::count(column.codes.values.subspan(entries.first, entries.size()), kAbsentCode) == 0) return column;
-  return overlay_column(column, read_built_in_column(), /*is_conflict_undecided=*/false);
-}
-
-LabelColumn LabelReader::read_key_column(const ColumnKey& key) {
-  LabelColumn column = read_stored_column(granule_, key);
-  if (label_.source != LabelSource::kField) {
-    column.codes = granule_.map_entries(
-        column.codes, [&](uint32_t code) { return column.values[code].empty() ? kAbsentCode : code; });
-  }
+  if (label_.source != LabelSource::kField) add_layer([&] { return read_built_in_column(/*is_stream_role=*/false); });
   return column;
 }
 
-LabelColumn LabelReader::read_built_in_column() {
+LabelColumn LabelReader::read_rank_column(const Rank& rank) {
+  if (rank.keys.size() > kMaxKeyCount) return kUndecidedColumn;
+  LabelColumn result = rank.unparsed_rows;
+  for (const ColumnKey& key : rank.keys) {
+    LabelColumn column = rank.parser == nullptr ? read_stored_column(granule_, key) : read_parsed_column(granule_, *rank.parser, key);
+    if (rank.parser == nullptr && label_.source != LabelSource::kField) {
+      column.codes = granule_.map_entries(column.codes, [&](uint32_t code) { return column.values[code].empty() ? kAbsentCode : code; });
+    }
+    result = overlay_column(result, column, /*is_conflict_undecided=*/true);
+  }
+  if (rank.parser != nullptr || label_.name != kLevelLabel || label_.dialect != logql::Dialect::kNative) return result;
+  if (std::ranges::count(result.values, kUndecidedValue) > 0) return kUndecidedColumn;
+  // The stored label only hides a parsed one. Its value is the normalised level.
+  const LabelColumn levels = read_built_in_column(/*is_stream_role=*/false);
+  const auto select_level = [](uint32_t code, uint32_t level) { return code == kAbsentCode ? kAbsentCode : level; };
+  return {granule_.combine_entries(result.codes, levels.codes, select_level), levels.values};
+}
+
+LabelColumn LabelReader::read_built_in_column(bool is_stream_role) {
   const Granule& index = granule_.get_index();
   std::optional<EntryValues<bool>> is_hidden;
-  if (!is_built_in_visible(label_.name, index.traits.has_stream_label, label_.dialect)) {
+  if (index.traits.has_stream_label && (is_stream_role || !is_built_in_visible(label_.name, true, label_.dialect))) {
     is_hidden = read_stream_presence(granule_);
     if (!is_hidden->scope) return kAbsentColumn;
   }
@@ -112,6 +145,11 @@ LabelColumn LabelReader::read_built_in_column() {
     column.codes =
         granule_.map_entries(EntryValues<uint8_t>{EntryKind::kRow, granule_.get_reader().read_level_indexes()},
                              [](uint8_t level) { return level + 1U; });
+  }
+  if (is_stream_role) {
+    const std::string_view missing = is_service ? kPlaceholderService : "";
+    const uint32_t missing_code = std::ranges::find(values.subspan(1), missing) - values.begin();
+    column.codes = granule_.map_entries(column.codes, [=](uint32_t code) { return code == missing_code ? kAbsentCode : code; });
   }
   if (is_hidden) {
     column.codes = granule_.combine_entries(column.codes, *is_hidden,

@@ -16,6 +16,7 @@ struct LabelColumn {
   std::span<const std::string_view> values;
 };
 
+LabelColumn get_absent_column();
 LabelColumn get_undecided_column();
 LabelColumn read_stored_column(OpenGranule& granule, const ColumnKey& key);
 
@@ -25,24 +26,30 @@ class LabelReader {
   // `label` must outlive the reader, which is valid until the next granule is opened.
   LabelReader(OpenGranule& granule, const LabelReference& label);
 
-  // Returns the key whose column is exactly the label, or null.
+  // Returns the key that the label comes from, on all rows but those of get_unparsed_rows, or null.
   const ColumnKey* find_only_key() const;
+  // For the only key.
+  const LabelColumn& get_unparsed_rows() const { return ranks_[0].unparsed_rows; }
   LabelColumn read_column();
 
  private:
-  // If a row has two keys of the best rank among its keys, its value depends on their order.
-  struct RankedKey {
-    ColumnKey key;
-    uint32_t rank = 0;
+  // Keys of equal precedence. If a row has two of them, its value depends on their order.
+  struct Rank {
+    absl::InlinedVector<ColumnKey, 2> keys;
+    const ColumnParser* parser = nullptr;
+    LabelColumn unparsed_rows = get_absent_column();
   };
 
-  LabelColumn read_key_column(const ColumnKey& key);
-  LabelColumn read_built_in_column();
-  LabelColumn overlay_column(const LabelColumn& upper, const LabelColumn& lower, bool is_conflict_undecided);
+  void add_rank(Rank rank);
+  bool has_absent_rows(const LabelColumn& column) const;
+  LabelColumn read_rank_column(const Rank& rank);
+  // With `is_stream_role`, only where it takes the place of a stream label, and so hides a parsed one.
+  LabelColumn read_built_in_column(bool is_stream_role);
+  LabelColumn overlay_column(const LabelColumn& upper, const LabelColumn& lower, bool is_conflict_undecided = false);
 
   OpenGranule& granule_;
   const LabelReference& label_;
-  absl::InlinedVector<RankedKey, 2> keys_;  // In ascending rank.
+  absl::InlinedVector<Rank, 2> ranks_;  // From the highest precedence down.
 };
 
 // Returns whether each row has a stream label.

@@ -6,6 +6,7 @@
 
 #include "part/service_key.h"
 #include "query/series_key.h"
+#include "query/shard/message_columns.h"
 
 namespace wintrail {
 namespace {
@@ -50,6 +51,7 @@ SeriesGrouper::SeriesGrouper(const CountScan& scan, GranuleScanner& scanner)
 }
 
 bool SeriesGrouper::is_stage_needed(const PlannedStage& stage) const {
+  if (stage.role == PlannedStage::Role::kColumnParser) return scan_.labels.mode != Mode::kNamed;
   if (stage.role != PlannedStage::Role::kLinesOnly) return false;
   if (stage.may_discard || (stage.may_change_message && scan_.counts_bytes)) return true;
   // Every stage that adds a label may also set an error. One that only removes labels treats a whole group alike.
@@ -95,6 +97,11 @@ EntryScope SeriesGrouper::read_columns() {
     }
   } else {
     read_key_columns();
+  }
+  error_columns_.clear();
+  for (const auto& parser : scanner_.get_plan().failing_parsers) {
+    if (!scan_.fails_on_error) break;
+    if (const LabelColumn errors = read_parser_errors(granule_, *parser); errors.values.size() > 1) error_columns_.push_back(errors);
   }
   EntryScope scope;
   for (const LabelColumn& column : columns_) scope = intersect_scopes(scope, column.codes.scope);
@@ -142,9 +149,15 @@ void SeriesGrouper::read_key_columns() {
   columns_.push_back({{EntryKind::kRecord, records}, values});
 }
 
-bool SeriesGrouper::has_undecided_rows() const { return std::ranges::any_of(columns_, has_undecided_value); }
+bool SeriesGrouper::has_undecided_rows() const { return !error_columns_.empty() || std::ranges::any_of(columns_, has_undecided_value); }
 
 void SeriesGrouper::mark_undecided_rows(const RowList& rows) {
+  for (const LabelColumn& column : error_columns_) {
+    const std::span codes = granule_.expand_entries(column.codes, EntryKind::kRow);
+    for (const uint32_t row : rows) {
+      if (codes[row] != kAbsentCode) scanner_.require_check({&row, 1}, RowCheck::kAllStages);
+    }
+  }
   for (const LabelColumn& column : columns_) {
     if (!has_undecided_value(column)) continue;
     const std::span codes = granule_.expand_entries(column.codes, EntryKind::kRow);

@@ -55,6 +55,7 @@ class SeriesGrouper {
   bool uses_labels_ = false;
   bool depends_on_run_ = false;
   std::vector<LabelColumn> columns_;
+  std::vector<LabelColumn> error_columns_;  // The errors that fail the query.
   uint32_t group_count_ = 0;
 };
 

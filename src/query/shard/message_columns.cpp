@@ -1,0 +1,150 @@
+#include "query/shard/message_columns.h"
+
+#include <absl/strings/ascii.h>
+
+#include <array>
+
+#include "common/utf8.h"
+#include "query/pipeline/json_scanner.h"
+
+namespace wintrail {
+namespace {
+
+constexpr uint32_t kUndecidedCode = 1;
+constexpr uint32_t kErrorCode = 2;
+constexpr std::array<std::string_view, 3> kErrorValues = {"", kUndecidedValue, kJsonError};
+constexpr uint64_t kSearchRowCostNs = 10;
+
+bool is_json(const ColumnParser& parser) { return parser.source == ColumnSource::kJsonMessage; }
+
+LabelColumn make_code_column(OpenGranule& granule, EntryValues<uint32_t> codes) {
+  const RowRange entries = granule.get_defined_entries(codes);
+  const uint32_t max_code = std::ranges::max(codes.values.subspan(entries.first, entries.size()));
+  return max_code == kAbsentCode ? get_absent_column() : LabelColumn{codes, std::span(kErrorValues).first(max_code + 1)};
+}
+
+// Returns get_code(format) for each message.
+template <class GetCode>
+LabelColumn map_formats(OpenGranule& granule, GetCode get_code) {
+  const EntryValues<MessageFormat> formats{EntryKind::kTemplate, granule.get_reader().read_message_formats()};
+  const LabelColumn column = make_code_column(granule, granule.map_entries(formats, get_code));
+  if (!column.codes.scope || granule.get_rows().size() == granule.get_index().row_count) return column;
+  // The other formats may all belong to other services.
+  return make_code_column(granule, {EntryKind::kRow, granule.expand_entries(column.codes, EntryKind::kRow)});
+}
+
+LabelColumn mark_undecided_rows(OpenGranule& granule, const LabelColumn& column, std::span<const uint32_t> rows) {
+  if (rows.empty()) return column;
+  const std::span codes = granule.allocate_array<uint32_t>(granule.get_index().row_count);
+  const RowRange range = granule.get_rows();
+  std::copy_n(&granule.expand_entries(column.codes, EntryKind::kRow)[range.first], range.size(), &codes[range.first]);
+  for (const uint32_t row : rows) codes[row] = kUndecidedCode;
+  return make_code_column(granule, {EntryKind::kRow, codes});
+}
+
+// The text of a row without a message may be derived from its fields.
+LabelColumn mark_empty_messages(OpenGranule& granule, const LabelColumn& column) {
+  if (!granule.get_index().traits.has_empty_message) return column;
+  return mark_undecided_rows(granule, column, granule.get_reader().find_empty_message_rows());
+}
+
+// Returns a text that a logfmt pair contains if its key has the label name `name` and it has a value.
+std::string get_required_pair_text(std::string_view name) {
+  const auto end = std::ranges::find_if(name.rbegin(), name.rend(), absl::ascii_isalnum);
+  return std::string(std::find_if_not(end, name.rend(), absl::ascii_isalnum).base(), end.base())
+      .append(end == name.rbegin() ? "=" : "");
+}
+
+}  // namespace
+
+bool has_plain_path(const ColumnKey& key) {
+  const auto is_plain = [](char byte) { return byte == kPathSeparator || absl::ascii_isgraph(byte); };
+  const std::string_view path = key.path;
+  return !path.empty() && std::ranges::all_of(path, is_plain) && path.front() != kPathSeparator &&
+         path.back() != kPathSeparator && path.find(std::string(2, kPathSeparator)) == std::string_view::npos;
+}
+
+absl::InlinedVector<ColumnKey, 2> find_parsed_keys(OpenGranule& granule, const ColumnParser& parser,
+                                                   const std::string& name) {
+  absl::InlinedVector<ColumnKey, 2> keys;
+  const std::string& source = parser.paths.empty() ? name : parser.paths.at(name);
+  const bool needs_exact_path = is_json(parser) && !parser.paths.empty();
+  std::string buffer;
+  for (ColumnKey key : granule.get_reader().find_columns(parser.source, compute_name_code(source))) {
+    if (key.path != source &&
+        (needs_exact_path || (has_plain_path(key) && get_field_label_name(key.path, buffer) != source))) {
+      continue;
+    }
+    const std::span path = granule.allocate_array<char>(key.path.size());
+    key.path = {path.data(), key.path.copy(path.data(), path.size())};
+    keys.push_back(key);
+  }
+  return keys;
+}
+
+bool is_parsed_text_comparable(const ColumnKey& key, std::string_view value) {
+  if (key.type == FieldType::kString) return !key.may_have_escapes;
+  return key.source == ColumnSource::kLogfmtMessage || !(value.empty() || value == "null" || value[0] == '[' || value[0] == '{');
+}
+
+LabelColumn read_parsed_column(OpenGranule& granule, const ColumnParser& parser, const ColumnKey& key) {
+  LabelColumn column = read_stored_column(granule, key);
+  const bool is_json_literal = is_json(parser) && key.type == FieldType::kJson;
+  const auto is_skipped = [&](std::string_view text) {
+    return is_json_literal ? text == "null" || text.starts_with('[') || text.starts_with('{') : !is_json(parser) && text.empty();
+  };
+  const bool is_plain = has_plain_path(key);
+  const bool has_skipped_value = std::ranges::any_of(column.values.subspan(1), is_skipped);
+  if (is_plain && !key.may_have_escapes && !has_skipped_value) return column;
+
+  if (has_skipped_value && parser.paths.empty()) {
+    column.codes = granule.map_entries(column.codes, [&](uint32_t code) { return is_skipped(column.values[code]) ? kAbsentCode : code; });
+  }
+  const std::span values = granule.allocate_array<std::string_view>(column.values.size());
+  values[kAbsentCode] = {};
+  std::string buffer;
+  std::ranges::transform(column.values.subspan(1), values.begin() + 1, [&](std::string_view text) -> std::string_view {
+    if (!is_plain) return kUndecidedValue;
+    if (is_json_literal && text == "null") return {};
+    if (key.type != FieldType::kString || text.find('\\') == std::string_view::npos) return text;
+    if (!unescape_json_string(text, buffer) || !is_valid_utf8(buffer)) return kUndecidedValue;
+    const std::span copy = granule.allocate_array<char>(buffer.size());
+    return {copy.data(), buffer.copy(copy.data(), copy.size())};
+  });
+  return {column.codes, values};
+}
+
+LabelColumn find_unparsed_rows(OpenGranule& granule, const ColumnParser& parser, const std::string& name) {
+  GranuleReader& reader = granule.get_reader();
+  if (is_json(parser)) {
+    const LabelColumn column = map_formats(
+        granule, [](MessageFormat format) { return format == MessageFormat::kUnknown ? kUndecidedCode : kAbsentCode; });
+    if (parser.paths.empty()) return column;
+    return reader.has_message_object(parser.paths.at(name)) ? get_undecided_column() : mark_empty_messages(granule, column);
+  }
+  const LabelColumn others = map_formats(
+      granule, [](MessageFormat format) { return format == MessageFormat::kLogfmt ? kAbsentCode : kUndecidedCode; });
+  if (!others.codes.scope) return others;
+  std::string text = get_required_pair_text(parser.paths.empty() ? name : parser.paths.at(name));
+  // A named key counts even without a value.
+  if (!parser.paths.empty() && text.ends_with('=')) text.pop_back();
+  const std::span found = reader.find_message_rows(text, granule.get_rows().first, granule.get_rows().end);
+  granule.get_slice().add_cost(kSearchRowCostNs * granule.get_index().row_count);
+  RowList rows(found.begin(), found.end());
+  if (!rows.empty()) {
+    keep_rows(rows, [codes = granule.expand_entries(others.codes, EntryKind::kRow)](uint32_t row) { return codes[row] != kAbsentCode; });
+  }
+  return mark_empty_messages(granule, mark_undecided_rows(granule, get_absent_column(), rows));
+}
+
+LabelColumn read_parser_errors(OpenGranule& granule, const ColumnParser& parser) {
+  if (!is_json(parser)) return get_absent_column();
+  return mark_empty_messages(granule, map_formats(granule, [&](MessageFormat format) {
+    if (format == MessageFormat::kJson) return kAbsentCode;
+    // With expressions, an array or a string is no error.
+    const bool is_error = format == MessageFormat::kLogfmt || (format == MessageFormat::kText && parser.paths.empty());
+    return is_error ? kErrorCode : kUndecidedCode;
+  }));
+}
+
+}  // namespace wintrail
