@@ -30,6 +30,7 @@ class MemoryCharge {
   }
   // The query stays charged for them, but later additions use them first.
   void remove_bytes(uint64_t byte_count) { used_bytes_ -= byte_count; }
+  uint64_t get_byte_count() const { return used_bytes_; }
 
  private:
   // The shared counters are atomic, so they are updated in steps.

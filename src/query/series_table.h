@@ -46,6 +46,7 @@ class SeriesTable {
   std::string encode_counts(uint64_t first_bucket = 0) const;
 
   size_t get_series_count() const { return contents_.cells.size(); }
+  uint64_t get_byte_count() const { return contents_.charge.get_byte_count(); }
   bool contains_series(std::string_view key) const { return contents_.keys.contains_key(key); }
   std::string_view get_key(SeriesId series) const { return contents_.keys.get_key(series); }
   // Replaces `cells` with those of `series`, sorted by bucket.

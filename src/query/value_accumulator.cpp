@@ -117,6 +117,11 @@ void ValueAccumulator::merge_encoding(Accumulation accumulation, encoding::Decod
   }
 }
 
+uint64_t ValueAccumulator::count_further_varints(Accumulation accumulation, uint64_t first_varint) {
+  if (accumulation == Accumulation::kDistribution || accumulation == Accumulation::kSequence) return 2 * first_varint;
+  return accumulation == Accumulation::kVariance || needs_timestamps(accumulation) ? 2 : 1;
+}
+
 uint64_t ValueAccumulator::get_allocated_bytes() const {
   if (!samples_) return 0;
   return sizeof(Samples) + (samples_->counts.capacity() * (sizeof(ValueCounts::value_type) + 1)) +

@@ -41,6 +41,8 @@ class ValueAccumulator {
   void append_encoding(Accumulation accumulation, std::string& output) const;
   // Merges the result of append_encoding. Throws Failure(kCorrupt).
   void merge_encoding(Accumulation accumulation, encoding::Decoder& input);
+  // An encoding is a sequence of varints. Returns how many follow the first.
+  static uint64_t count_further_varints(Accumulation accumulation, uint64_t first_varint);
 
   const Summary& get_summary() const { return summary_; }
   const ValueCounts& get_value_counts() const { return samples_->counts; }

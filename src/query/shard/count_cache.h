@@ -1,6 +1,5 @@
-// Remembers what a count query found in each part, and in each granule that it had to decode. Parts never change, so an
-// entry is never stale. A dashboard that repeats a query over a sliding window reads only new parts, and in the part at
-// the window's start only the granules at the edge. Values come from SeriesTable::encode_counts. Thread-safe.
+// Remembers what a count query found in each granule that it had to decode. Parts never change, so an entry is never
+// stale. It serves the repetitions of a query whose buckets differ from those in the WindowCache. Thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -19,17 +18,11 @@ class CountCache {
  public:
   // A hash of the query and its labels, the part, the granule, and the first row of the runs that were read.
   using Key = std::tuple<BatchKey, PartId, uint32_t, uint32_t>;
-  // In place of the granule. The hash then also covers the bucket boundaries inside the part.
-  static constexpr uint32_t kWholePart = UINT32_MAX;
-  // Likewise for the sum of all merged parts in the time range. The hash then covers the key of each.
-  static constexpr uint32_t kMergedParts = UINT32_MAX - 1;
-
   // In place of the first row. The value is then an array of the timestamps of the granule's rows of accepted levels.
   static constexpr uint32_t kAcceptedTimestamps = UINT32_MAX;
 
   // Larger values are from queries with many series, which would evict many others.
   static constexpr size_t kMaxGranuleValueBytes = 512;
-  static constexpr size_t kMaxPartValueBytes = size_t{256} << 10;
 
   explicit CountCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 

@@ -1,11 +1,11 @@
-// Counts a shard's matching lines by series and bucket. Each slice fills a table of its own, and adds it to the job's.
-// With the count cache, each part's counts are also kept apart until the part is complete, and are then cached.
-// The merged parts, which change seldom, are counted in a phase of their own, and their sum is cached too.
+// Counts a shard's matching lines by series and bucket. With the window cache, it starts from the cached counts, scans
+// only what they lack, and caches the sum.
 
-#include <array>
+#include <bit>
 #include <mutex>
 
 #include "common/checksum.h"
+#include "query/encoded_counts.h"
 #include "query/shard/granule_counter.h"
 #include "query/shard/plan_pool.h"
 
@@ -14,261 +14,229 @@ namespace {
 
 // Label names repeat, so listing them stops after this many granules, from the newest parts.
 constexpr uint64_t kMaxLabelNameGranuleCount = 2000;
-// A part that is cheaper to count than this would only evict others from the cache.
-constexpr int64_t kMinCachedPartCostNs = 8000;
-constexpr uint64_t kCachedPartCostNs = 500;
-constexpr uint64_t kCachedByteCostNs = 2;
+// Slices that run at one time have a table each. One of this size is added to the job's, which bounds the memory that
+// repeats between them.
+constexpr uint64_t kMaxSliceTableBytes = uint64_t{6} << 20;
+constexpr uint64_t kEncodedCountBytes = 3;
 
 class CountJob : public ScanJob {
  public:
-  CountJob(Slice& slice, ScanContext& context, CountScan scan)
-      : context_(context),
-        scan_(std::move(scan)),
-        plans_(slice, parse_scan_query(scan_)),
-        table_(context.memory, context.max_series_count, scan_.accumulation) {
+  CountJob(Slice& slice, CountScan scan)
+      : context_(slice.context), scan_(std::move(scan)), plans_(slice, parse_scan_query(scan_)) {
     int64_t length_ns = 0;
     if (scan_.step <= 0s || scan_.range <= 0s ||
         __builtin_sub_overflow(scan_.time_range.max_ns, scan_.time_range.min_ns, &length_ns)) {
       throw_failure(ErrorCode::kBadRequest, "the step and range must be positive, and the time range below 292 years");
     }
-    for (const VisiblePart& visible : context.snapshot->parts) {
-      const PartSummary& summary = visible.part.summary;
-      if (scan_.time_range.overlaps(summary.min_timestamp_ns, summary.max_timestamp_ns)) parts_.push_back(&visible);
-    }
-    if (context.caches->counts.is_enabled() && scan_.labels.mode != LabelSelection::Mode::kLabelNames) {
-      query_hash_ =
-          compute_batch_key(encode_value(std::pair(std::pair(scan_.labels, scan_.counts_bytes),
-                                                   std::pair(scan_.dialect, scan_.fails_on_error))) +
-                                encode_value(std::pair(scan_.accumulation, plans_.get_services())) + context.tenant,
-                            scan_.query);
-    }
-    // A scan that may stop early needs its series in one table.
-    caches_parts_ = query_hash_ && scan_.sufficient_series_count == 0;
-    if (caches_parts_) start_merged_phase();
+    if (context_.caches->counts.is_enabled() && !lists_label_names()) query_hash_ = hash_query();
+    if (query_hash_ && !may_stop_early()) start_from_cache(length_ns);
+    list_scopes();
   }
 
   bool run_steps(Slice& slice) override {
-    const PlanPool::Lease plan = plans_.lease_plan();
-    SliceState state(*this, *plan, slice);
-    bool has_more = true;
-    while (has_more && !slice.is_over()) has_more = run_step(state);
-    leave_part(state);
-    const std::scoped_lock lock(table_mutex_);
-    table_.add_table(state.table);
-    series_count_ = table_.get_series_count();
-    return has_more;
+    try {
+      return count_scopes(slice);
+    } catch (const Failure& failure) {
+      // Buckets that only prepare for later windows must not fail this one.
+      const ErrorCode code = failure.get_error().code;
+      if (!window_ || are_result_buckets_planned() || (code != ErrorCode::kLimitExceeded && code != ErrorCode::kOverloaded)) throw;
+      needs_restart_ = true;
+      return false;
+    }
   }
 
   std::optional<SharedBytes> finish_phase(Slice&) override {
-    if (const std::optional<CountCache::Key> key = std::exchange(merged_key_, std::nullopt)) {
-      cache_counts(*key, table_.encode_counts());
-      parts_ = std::move(inserted_parts_);
+    if (needs_restart_.exchange(false)) {
+      table_->clear();
+      idle_tables_.clear();
+      pending_.clear();
+      window_.reset();
+      list_scopes();
       return std::nullopt;
     }
-    is_truncated_ |=
-        scan_.labels.mode == LabelSelection::Mode::kLabelNames && series_count_ >= get_max_label_name_count(context_);
-    return SharedBytes(encode_value(CountScanResult{table_.encode_counts(), is_truncated_}));
+    is_truncated_ |= lists_label_names() && table_->get_series_count() >= get_max_label_name_count(context_);
+    CountScanResult result{table_->encode_counts(), is_truncated_};
+    if (window_) result.counts = cache_window(std::move(result.counts));
+    return SharedBytes(encode_value(result));
   }
 
  private:
-  // Where the cache keeps a part's counts, whose buckets are numbered from `first_bucket`.
-  struct CacheSlot {
-    CountCache::Key key;
-    uint64_t first_bucket = 0;
-  };
-
-  struct OpenPart {
-    OpenPart(ScanContext& context, const VisiblePart& visible, Accumulation accumulation)
-        : part(context, visible), table(context.memory, context.max_series_count, accumulation) {}
-
+  struct OpenScope {
+    PartScope scope;
     ScannedPart part;
-    CacheSlot slot;
     std::vector<GranuleMatch> matches;
-
-    // Of the granules that slices have finished and left.
-    std::mutex mutex;
-    SeriesTable table;
-    size_t finished_count = 0;
-    int64_t cost_ns = 0;
   };
 
   // Granules that no slice has started.
   struct PendingGranules {
-    std::shared_ptr<OpenPart> part;
+    std::shared_ptr<const OpenScope> open;
     std::span<const GranuleMatch> matches;
     bool tries_groups = false;
     uint32_t first_row = 0;
   };
 
-  struct SliceState {
-    SliceState(const CountJob& job, const ScanPlan& plan, Slice& running_slice)
-        : slice(running_slice),
-          table(job.context_.memory, job.context_.max_series_count, job.scan_.accumulation),
-          part_table(job.context_.memory, job.context_.max_series_count, job.scan_.accumulation),
-          counter(job.scan_, plan, slice, job.caches_parts_ ? part_table : table, job.query_hash_) {}
+  bool lists_label_names() const { return scan_.labels.mode == LabelSelection::Mode::kLabelNames; }
+  bool may_stop_early() const { return lists_label_names() || scan_.sufficient_series_count > 0; }
+  bool are_result_buckets_planned() const { return window_->result_bucket_map.back() + 1 == window_->result_bucket_map.size(); }
+  std::unique_ptr<SeriesTable> make_table() const {
+    return std::make_unique<SeriesTable>(context_.memory, context_.max_series_count, scan_.accumulation);
+  }
 
-    Slice& slice;
-    SeriesTable table;
-    // What the slice has counted in `part` since it entered it.
-    SeriesTable part_table;
-    GranuleCounter counter;
-    std::shared_ptr<OpenPart> part;
-    size_t granule_count = 0;
-    int64_t remaining_ns_at_entry = 0;
-  };
+  // Covers all that decides the counts of given rows.
+  BatchKey hash_query() const {
+    CountScan timeless = scan_;
+    timeless.time_range = {};
+    timeless.step = timeless.range = {};
+    return compute_batch_key(encode_value(std::pair(context_.tenant, plans_.get_services())), encode_value(timeless));
+  }
 
-  void start_merged_phase() {
-    const auto inserted = std::ranges::partition(
-        parts_, [](const VisiblePart* visible) { return visible->part.blocks.first != visible->part.blocks.last; });
-    if (inserted.begin() - parts_.begin() < 2) return;
-    inserted_parts_.assign(inserted.begin(), inserted.end());
-    parts_.erase(inserted.begin(), inserted.end());
-    std::string slots;
-    for (const VisiblePart* visible : parts_) {
-      const CacheSlot slot = find_cache_slot(visible->part);
-      encoding::append_value(slots, std::pair(std::get<BatchKey>(slot.key), visible->part.id));
-      encoding::append_value(slots, slot.first_bucket);
+  void start_from_cache(int64_t length_ns) {
+    // Two panels of one query would otherwise replace each other's buckets.
+    const std::vector<int64_t> shape = {context_.snapshot->shard.value, scan_.step.count(), scan_.range.count(),
+                                        static_cast<int64_t>(std::bit_width(static_cast<uint64_t>(length_ns)))};
+    window_key_ = compute_batch_key(encode_value(*query_hash_), encode_value(shape));
+    cached_ = context_.caches->windows.find_window(window_key_);
+    window_ = plan_window(scan_, *context_.snapshot, cached_.get());
+  }
+
+  void list_scopes() {
+    scopes_ = window_ ? std::move(window_->scopes) : std::vector<PartScope>();
+    if (!window_) {
+      for (const VisiblePart& visible : context_.snapshot->parts) add_part_scope(scopes_, {&visible, scan_.time_range});
     }
-    const CountCache::Key key{compute_batch_key(encode_value(*query_hash_), slots), PartId(), CountCache::kMergedParts,
-                              0};
-    if (const std::optional<std::string> cached = context_.caches->counts.find_value(key)) {
-      table_.add_encoded_counts(*cached);
-      parts_ = std::move(inserted_parts_);
+    // A table appends the buckets of older parts first most cheaply.
+    if (!may_stop_early()) std::ranges::reverse(scopes_);
+  }
+
+  // Takes the scanned counts, and returns all counts in the query's buckets.
+  std::string cache_window(std::string counts) {
+    const bool reuses_counts = !window_->cached_bucket_map.empty();
+    if (reuses_counts) counts = renumber_buckets(cached_->counts, scan_.accumulation, window_->cached_bucket_map, counts);
+    std::string result = are_result_buckets_planned() ? counts : renumber_buckets(counts, scan_.accumulation, window_->result_bucket_map);
+    WindowCache& cache = context_.caches->windows;
+    CachedWindow window{window_->history, context_.snapshot->history_id, context_.snapshot->blocks};
+    window.history.max_cost_ns = std::max<int64_t>(window.history.max_cost_ns, cost_ns_);
+    const uint64_t result_bucket_count = WindowBuckets(scan_).find_bucket(scan_.time_range.max_ns).index + 1;
+    if (scan_.accumulation != Accumulation::kCount) {
+      window.history.bytes_per_bucket = result.size() / result_bucket_count;
+    } else if (const uint64_t byte_count = kEncodedCountBytes * table_->get_series_count();
+               !reuses_counts || byte_count > window.history.bytes_per_bucket) {
+      window.history.bytes_per_bucket = byte_count;
+    }
+    if (counts.size() <= cache.get_max_value_bytes()) {
+      window.bounds = std::move(window_->bounds);
+      window.counts = std::move(counts);
+    }
+    cache.insert_window(window_key_, std::move(window));
+    return result;
+  }
+
+  bool count_scopes(Slice& slice) {
+    const int64_t initial_remaining_ns = slice.remaining_ns;
+    std::unique_ptr<SeriesTable> table = take_table();
+    const PlanPool::Lease plan = plans_.lease_plan();
+    SeriesWriter writer(scan_, window_ ? std::span(window_->bounds) : std::span<int64_t>(), slice, *table);
+    GranuleCounter counter(scan_, *plan, slice, writer, query_hash_);
+    std::shared_ptr<const OpenScope> open;  // The counter refers to it between steps.
+    bool has_more = true;
+    while (has_more && !slice.is_over()) has_more = run_step(counter, table->get_series_count(), open);
+    cost_ns_ += initial_remaining_ns - slice.remaining_ns;
+
+    const std::scoped_lock lock(table_mutex_);
+    if (may_stop_early() || !has_more || table->get_byte_count() > kMaxSliceTableBytes) {
+      table_->add_table(*table);
+      for (; !has_more && !idle_tables_.empty(); idle_tables_.pop_back()) table_->add_table(*idle_tables_.back());
+      series_count_ = table_->get_series_count();
     } else {
-      merged_key_ = key;
+      idle_tables_.push_back(std::move(table));
     }
+    return has_more;
   }
 
-  void cache_counts(const CountCache::Key& key, std::string counts) {
-    if (counts.size() <= CountCache::kMaxPartValueBytes) context_.caches->counts.insert_value(key, std::move(counts));
+  std::unique_ptr<SeriesTable> take_table() {
+    const std::scoped_lock lock(table_mutex_);
+    if (idle_tables_.empty()) idle_tables_.push_back(make_table());
+    std::unique_ptr<SeriesTable> table = std::move(idle_tables_.back());
+    idle_tables_.pop_back();
+    return table;
   }
 
-  bool has_enough(const SeriesTable& slice_table) const {
-    const uint64_t series_count = std::max<uint64_t>(series_count_, slice_table.get_series_count());
-    if (scan_.labels.mode == LabelSelection::Mode::kLabelNames)
-      return granule_count_ >= kMaxLabelNameGranuleCount || series_count >= get_max_label_name_count(context_);
+  bool has_enough(uint64_t slice_series_count) const {
+    const uint64_t series_count = std::max<uint64_t>(series_count_, slice_series_count);
+    if (lists_label_names()) return granule_count_ >= kMaxLabelNameGranuleCount || series_count >= get_max_label_name_count(context_);
     return scan_.sufficient_series_count > 0 && series_count >= scan_.sufficient_series_count;
   }
 
-  bool run_step(SliceState& state) {
+  bool run_step(GranuleCounter& counter, uint64_t slice_series_count, std::shared_ptr<const OpenScope>& open) {
     std::unique_lock lock(queue_mutex_);
-    if (pending_.empty() && parts_.empty()) return false;
-    is_truncated_ = is_truncated_ || has_enough(state.table);
+    if (needs_restart_ || (pending_.empty() && scopes_.empty())) return false;
+    is_truncated_ = is_truncated_ || has_enough(slice_series_count);
     if (is_truncated_) return false;
     if (pending_.empty()) {
-      const VisiblePart& visible = *parts_.back();
-      parts_.pop_back();
+      const PartScope scope = scopes_.back();
+      scopes_.pop_back();
       lock.unlock();
-      open_part(visible, state);
+      open_scope(scope, counter);
       return true;
     }
     PendingGranules& pending = pending_.back();
-    const GranuleGroup group = pending.tries_groups
-                                   ? state.counter.get_index_counter().find_first_group(pending.matches)
-                                   : pending.matches.first(1);
-    std::shared_ptr<OpenPart> other_part = pending.part != state.part ? pending.part : nullptr;
+    const GranuleGroup group = pending.tries_groups ? counter.get_index_counter().find_first_group(pending.matches)
+                                                    : pending.matches.first(1);
+    if (open != pending.open) open = pending.open;
     const uint32_t first_row = pending.first_row;
     pending.matches = pending.matches.subspan(group.size());
     if (pending.matches.empty()) pending_.pop_back();
     ++granule_count_;
     lock.unlock();
-    if (other_part) enter_part(std::move(other_part), state);
-    if (group.size() == 1) {
-      // The entry of a part with one granule makes that of the granule redundant.
-      const bool uses_cache = !caches_parts_ || state.part->matches.size() > 1;
-      if (const auto next_row = state.counter.count_granule(state.part->part, group.front(), first_row, uses_cache)) {
-        const PendingGranules remainder{state.part, group, /*tries_groups=*/false, *next_row};
-        leave_part(state);
-        lock.lock();
-        pending_.push_back(remainder);
-        return true;
-      }
-    } else if (!state.counter.get_index_counter().count_from_templates(state.part->part, group)) {
-      lock.lock();
-      pending_.push_back({state.part, group, /*tries_groups=*/false});
-      return true;
+
+    counter.set_scope(open->scope);
+    if (group.size() > 1) {
+      if (!counter.get_index_counter().count_from_templates(open->part, group)) push_pending({open, group});
+    } else if (const std::optional<uint32_t> next_row = counter.count_granule(open->part, group.front(), first_row)) {
+      push_pending({open, group, /*tries_groups=*/false, *next_row});
     }
-    state.granule_count += group.size();
     return true;
   }
 
-  // The key holds only the bucket boundaries that cut the part, so it stays the same while a window slides over it.
-  CacheSlot find_cache_slot(const LoggedPart& part) const {
-    const int64_t min_ns = std::max(scan_.time_range.min_ns, part.summary.min_timestamp_ns);
-    const int64_t max_ns = std::min(scan_.time_range.max_ns, part.summary.max_timestamp_ns);
-    const WindowBuckets buckets(scan_);
-    const WindowBuckets::Bucket first = buckets.find_bucket(min_ns);
-    std::array<int64_t, 5> cuts = {min_ns, max_ns};
-    if (first.max_ns < max_ns) {
-      // Boundaries repeat with the step, and a step has at most two.
-      cuts = {min_ns, max_ns, first.max_ns, std::min(buckets.find_bucket(first.max_ns + 1).max_ns, max_ns),
-              scan_.step.count()};
-    }
-    const BatchKey hash = compute_batch_key(encode_value(*query_hash_), encode_value(cuts));
-    return {{hash, part.id, CountCache::kWholePart, 0}, first.index};
+  void open_scope(const PartScope& scope, GranuleCounter& counter) {
+    const auto open = std::make_shared<OpenScope>(scope, ScannedPart(context_, *scope.part));
+    counter.set_scope(scope);
+    if (counter.get_index_counter().count_from_histogram(open->part)) return;
+    open->matches = counter.get_scanner().find_candidate_granules(open->part, scope.time_range);
+    if (!open->matches.empty()) push_pending({open, open->matches, /*tries_groups=*/true});
   }
 
-  void open_part(const VisiblePart& visible, SliceState& state) {
-    const CacheSlot slot = caches_parts_ ? find_cache_slot(visible.part) : CacheSlot{};
-    if (const auto cached = caches_parts_ ? context_.caches->counts.find_value(slot.key) : std::nullopt) {
-      state.table.add_encoded_counts(*cached, slot.first_bucket);
-      return state.slice.add_cost(kCachedPartCostNs + (kCachedByteCostNs * cached->size()));
-    }
-    const auto opened = std::make_shared<OpenPart>(context_, visible, scan_.accumulation);
-    opened->slot = slot;
-    enter_part(opened, state);
-    if (state.counter.get_index_counter().count_from_histogram(opened->part)) return;
-    opened->matches = state.counter.get_scanner().find_candidate_granules(opened->part, scan_.time_range);
+  void push_pending(PendingGranules pending) {
     const std::scoped_lock lock(queue_mutex_);
-    if (!opened->matches.empty()) pending_.push_back({opened, opened->matches, /*tries_groups=*/true});
-  }
-
-  void enter_part(std::shared_ptr<OpenPart> open, SliceState& state) {
-    leave_part(state);
-    state.part = std::move(open);
-    state.remaining_ns_at_entry = state.slice.remaining_ns;
-  }
-
-  // The slice that leaves a part last caches its counts.
-  void leave_part(SliceState& state) {
-    const std::shared_ptr<OpenPart> open = std::exchange(state.part, nullptr);
-    const size_t granule_count = std::exchange(state.granule_count, 0);
-    if (!open || !caches_parts_) return;
-    const std::scoped_lock lock(open->mutex);
-    open->table.add_table(state.part_table);
-    open->cost_ns += state.remaining_ns_at_entry - state.slice.remaining_ns;
-    open->finished_count += granule_count;
-    if (open->finished_count < open->matches.size() || (granule_count == 0 && !open->matches.empty())) return;
-    if (open->cost_ns >= kMinCachedPartCostNs) {
-      cache_counts(open->slot.key, open->table.encode_counts(open->slot.first_bucket));
-    }
-    state.table.add_table(open->table);
+    pending_.push_back(std::move(pending));
   }
 
   ScanContext& context_;
   CountScan scan_;
   PlanPool plans_;
-  std::optional<BatchKey> query_hash_;  // Set if the cache applies.
-  bool caches_parts_ = false;
-  // Set during the phase of the merged parts.
-  std::optional<CountCache::Key> merged_key_;
-  std::vector<const VisiblePart*> inserted_parts_;
+  std::optional<BatchKey> query_hash_;  // Set if the caches apply.
+  BatchKey window_key_;
+  std::shared_ptr<const CachedWindow> cached_;
+  std::optional<WindowPlan> window_;
+  std::atomic<bool> needs_restart_ = false;
+  std::atomic<int64_t> cost_ns_ = 0;
 
   std::mutex queue_mutex_;
-  std::vector<const VisiblePart*> parts_;  // Not opened yet.
+  std::vector<PartScope> scopes_;  // Not opened yet. The next is last.
   std::vector<PendingGranules> pending_;
   uint64_t granule_count_ = 0;
   bool is_truncated_ = false;
 
   std::mutex table_mutex_;
-  SeriesTable table_;
+  std::unique_ptr<SeriesTable> table_ = make_table();
+  std::vector<std::unique_ptr<SeriesTable>> idle_tables_;
   std::atomic<uint64_t> series_count_ = 0;
 };
 
 }  // namespace
 
 std::unique_ptr<ScanJob> make_count_job(Slice& slice, CountScan scan) {
-  return std::make_unique<CountJob>(slice, slice.context, std::move(scan));
+  return std::make_unique<CountJob>(slice, std::move(scan));
 }
 
 }  // namespace wintrail

@@ -15,24 +15,29 @@ constexpr uint64_t kSampleCostNs = 10;
 
 }  // namespace
 
-GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesTable& table,
+GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesWriter& writer,
                                std::optional<BatchKey> query_hash)
     : scan_(scan),
       plan_(plan),
       slice_(slice),
       query_hash_(query_hash),
-      writer_(scan, slice, table),
-      label_lister_(scanner_, table, get_max_label_name_count(slice.context)) {}
+      writer_(writer),
+      label_lister_(scanner_, writer.get_table(), get_max_label_name_count(slice.context)) {}
 
-std::optional<uint32_t> GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& match,
-                                                      uint32_t first_row, bool uses_cache) {
-  if (!scanner_.open_granule(part, match, scan_.time_range)) return std::nullopt;
+void GranuleCounter::set_scope(const PartScope& scope) {
+  blocks_ = scope.blocks.contains(scope.part->part.blocks) ? std::nullopt : std::optional(scope.blocks);
+  writer_.set_time_range(scope.time_range);
+  index_counter_.set_block_selection(blocks_.has_value());
+}
+
+std::optional<uint32_t> GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& match, uint32_t first_row) {
+  if (!scanner_.open_granule(part, match, writer_.get_time_range())) return std::nullopt;
   const Granule& index = *match.granule;
   const bool needs_only_index = plan_.column_filters.empty() && plan_.message_filters.empty() &&
                                 index_counter_.is_count_in_index(part, index.traits) &&
                                 scanner_.are_filters_in_index(part, index.traits);
   const bool is_one_run = match.runs.size() == 1;
-  uses_cache = uses_cache && query_hash_ && !needs_only_index && scan_.accumulation == Accumulation::kCount &&
+  const bool uses_cache = !blocks_ && query_hash_ && !needs_only_index && scan_.accumulation == Accumulation::kCount &&
                writer_.enter_only_bucket(is_one_run ? match.runs[0].min_timestamp_ns : index.min_timestamp_ns,
                                          is_one_run ? match.runs[0].max_timestamp_ns : index.max_timestamp_ns);
   const std::optional<uint32_t> next_row = uses_cache ? count_through_cache(first_row) : count_decoded_rows(first_row);
@@ -68,7 +73,10 @@ std::optional<uint32_t> GranuleCounter::count_decoded_rows(uint32_t first_row) {
   const Granule& index = granule_.get_index();
   const bool uses_groups = !grouper_.needs_lines() && scan_.labels.mode != Mode::kLabelNames;
   bool are_columns_read = false;
-  if (uses_groups && first_row == 0 && plan_.message_filters.empty() && !scan_.counts_bytes && !plan_.sample) {
+  const bool may_skip_rows = uses_groups && first_row == 0 && !blocks_ && plan_.message_filters.empty() && !plan_.sample;
+  if (may_skip_rows && scan_.counts_bytes) {
+    if (is_uniformly(verdicts, Verdict::kAccepted) && index_counter_.count_open_granule_bytes()) return std::nullopt;
+  } else if (may_skip_rows) {
     if (is_uniformly(verdicts, Verdict::kAccepted) &&
         index_counter_.is_count_in_index(granule_.get_part(), index.traits)) {
       index_counter_.count_open_granule();
@@ -80,7 +88,7 @@ std::optional<uint32_t> GranuleCounter::count_decoded_rows(uint32_t first_row) {
     if (are_columns_read && count_entries(verdicts, grouper_.read_columns())) return std::nullopt;
   }
 
-  RowList& rows = scanner_.select_rows({first_row, UINT32_MAX}, kAllBlocks);
+  RowList& rows = scanner_.select_rows({first_row, UINT32_MAX}, blocks_.value_or(kAllBlocks));
   if (rows.empty()) return std::nullopt;
   if (uses_groups) {
     if (!are_columns_read) grouper_.read_columns();

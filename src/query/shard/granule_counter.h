@@ -7,20 +7,22 @@
 
 #include "query/shard/index_counter.h"
 #include "query/shard/label_lister.h"
+#include "query/shard/window_plan.h"
 
 namespace wintrail {
 
 class GranuleCounter {
  public:
   // With `query_hash`, which identifies the query and its labels, decoded granules go through the count cache.
-  GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesTable& table,
+  GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesWriter& writer,
                  std::optional<BatchKey> query_hash);
 
   GranuleScanner& get_scanner() { return scanner_; }
   IndexCounter& get_index_counter() { return index_counter_; }
+  // Applies to the calls that follow, also those of the index counter.
+  void set_scope(const PartScope& scope);
   // Counts from `first_row` on. If that takes too long for one step, returns the row to continue at.
-  std::optional<uint32_t> count_granule(const ScannedPart& part, const GranuleMatch& match, uint32_t first_row,
-                                        bool uses_cache);
+  std::optional<uint32_t> count_granule(const ScannedPart& part, const GranuleMatch& match, uint32_t first_row);
 
  private:
   struct PendingGroup {
@@ -49,9 +51,10 @@ class GranuleCounter {
   OpenGranule& granule_ = scanner_.get_granule();
   SeriesGrouper grouper_{scan_, scanner_};
   SeriesKeyBuilder key_builder_{scan_};
-  SeriesWriter writer_;
+  SeriesWriter& writer_;
   IndexCounter index_counter_{scan_, scanner_, grouper_, writer_, query_hash_};
   LabelLister label_lister_;
+  std::optional<BlockRange> blocks_;  // Set if the scope has only some blocks of the part.
 
   // By row: the result of unwrap, or the size of the line. Empty if rows are only counted.
   std::span<const double> samples_;

@@ -51,13 +51,13 @@ IndexCounter::IndexCounter(const CountScan& scan, GranuleScanner& scanner, Serie
       writer_(writer) {
   // The start of a window cuts a run of nearly every service, and cuts the same runs again as the window slides.
   if (!groups_by_level_ && !plan_.level_filters.empty() && !plan_.services &&
-      writer.enter_only_bucket(scan.time_range.min_ns, scan.time_range.max_ns)) {
+      WindowBuckets(scan).find_bucket(scan.time_range.min_ns).max_ns == scan.time_range.max_ns) {
     timestamp_cache_hash_ = query_hash;
   }
 }
 
 bool IndexCounter::is_count_in_index(const ScannedPart& part, const RowTraits& traits) const {
-  return !scan_.counts_bytes && scan_.accumulation == Accumulation::kCount && grouper_.is_in_index(part, traits);
+  return !selects_blocks_ && !scan_.counts_bytes && scan_.accumulation == Accumulation::kCount && grouper_.is_in_index(part, traits);
 }
 
 bool IndexCounter::count_from_histogram(const ScannedPart& part) {
@@ -79,10 +79,11 @@ bool IndexCounter::count_from_histogram(const ScannedPart& part) {
   std::vector<LevelBucket> cells;
   for (const auto& [key, counts] : *histogram) {
     if (get_key_tenant(key) != slice_.context.tenant || !scanner_.accepts_level_name(get_key_service(key))) continue;
-    slice_.add_cost(kHistogramEntryCostNs * counts.size());
-    for (const auto& [time_slot, row_count] : counts) {
+    const auto is_early = [&](const auto& count) { return get_slot_range(count.first, part.logged.summary).max_ns < writer_.get_time_range().min_ns; };
+    for (const auto& [time_slot, row_count] : std::span(std::ranges::partition_point(counts, is_early), counts.end())) {
       const TimeRange times = get_slot_range(time_slot, part.logged.summary);
-      if (!scan_.time_range.overlaps(times.min_ns, times.max_ns)) continue;
+      if (times.min_ns > writer_.get_time_range().max_ns) break;
+      slice_.add_cost(kHistogramEntryCostNs);
       if (!writer_.enter_only_bucket(times.min_ns, times.max_ns)) return false;
       const int64_t bucket_start_ns = writer_.get_bucket().min_ns;
       if (cells.empty() || cells.back().level_key != &key || cells.back().timestamp_ns != bucket_start_ns) {
@@ -102,7 +103,7 @@ bool IndexCounter::count_from_histogram(const ScannedPart& part) {
 }
 
 bool IndexCounter::count_from_templates(const ScannedPart& part, GranuleGroup group) {
-  if (!templates_.accepts_group(group, scan_.time_range)) return false;
+  if (selects_blocks_ || !templates_.accepts_group(group, writer_.get_time_range())) return false;
   const Granule& first = *group.front().granule;
   const auto level_counts = templates_.count_group_rows(part, group);
   if (!level_counts) return false;
@@ -126,6 +127,27 @@ void IndexCounter::count_open_granule() {
   writer_.reset_groups(granule_.get_index().levels.size());
   if (timestamp_cache_hash_ && count_from_accepted_timestamps()) return;
   for (const ServiceRun* run : scanner_.get_runs()) count_run(*run);
+}
+
+bool IndexCounter::count_open_granule_bytes() {
+  const Granule& index = granule_.get_index();
+  const bool needs_levels = groups_by_level_ || !scanner_.accepts_all_levels();
+  const auto is_size_known = [&](const ServiceRun* run) {
+    return run->message_byte_count && (!needs_levels || run->level_counts.size() == 1) &&
+           writer_.enter_only_bucket(run->min_timestamp_ns, run->max_timestamp_ns);
+  };
+  // The text of a row without a message may be derived from its fields.
+  if (selects_blocks_ || index.traits.has_empty_message || !grouper_.is_in_index(granule_.get_part(), index.traits) ||
+      !std::ranges::all_of(scanner_.get_runs(), is_size_known)) {
+    return false;
+  }
+  for (const ServiceRun* run : scanner_.get_runs()) {
+    const std::string_view level = index.levels[run->level_counts[0].level_index];
+    writer_.reset_groups(1);
+    writer_.add_count(0, [&]() -> auto& { return grouper_.make_index_key(run->service, level); }, *run->message_byte_count);
+    slice_.statistics.matched_line_count += run->row_count;
+  }
+  return true;
 }
 
 void IndexCounter::enter_run() {
@@ -159,7 +181,7 @@ std::string IndexCounter::read_accepted_timestamps() {
 }
 
 bool IndexCounter::count_from_accepted_timestamps() {
-  const TimeRange& range = scan_.time_range;
+  const TimeRange& range = writer_.get_time_range();
   const auto is_cut = [&](const ServiceRun* run) {
     return !range.contains(run->min_timestamp_ns, run->max_timestamp_ns);
   };
@@ -180,15 +202,18 @@ bool IndexCounter::count_from_accepted_timestamps() {
   std::memcpy(timestamps.data(), cached->data(), cached->size());
   slice_.add_cost(kCacheHitCostNs + accepted_count);
 
-  writer_.enter_bucket(range.min_ns);
   std::span<const int64_t> remaining(timestamps);
   const ServiceRun* next_run = granule.runs.data();
   for (const ServiceRun* run : scanner_.get_runs()) {
     for (; next_run != run; ++next_run) remaining = remaining.subspan(count_accepted_rows(*next_run));
     const std::span times = remaining.first(count_accepted_rows(*run));
+    const auto end = std::ranges::upper_bound(times, range.max_ns);
     enter_run();
-    add_level_count(*run, 0,
-                    std::ranges::upper_bound(times, range.max_ns) - std::ranges::lower_bound(times, range.min_ns));
+    for (auto first = std::ranges::lower_bound(times, range.min_ns); first < end;) {
+      writer_.enter_bucket(*first);
+      const auto bucket_end = std::upper_bound(first, end, writer_.get_bucket().max_ns);
+      add_level_count(*run, 0, bucket_end - std::exchange(first, bucket_end));
+    }
   }
   return true;
 }

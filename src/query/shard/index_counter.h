@@ -14,6 +14,9 @@ class IndexCounter {
   IndexCounter(const CountScan& scan, GranuleScanner& scanner, SeriesGrouper& grouper, SeriesWriter& writer,
                std::optional<BatchKey> query_hash);
 
+  // Nothing here tells the blocks of a part apart.
+  void set_block_selection(bool selects_blocks) { selects_blocks_ = selects_blocks; }
+
   // Each of these two counts all of its rows and returns true, or counts nothing if it cannot decide the result.
   bool count_from_histogram(const ScannedPart& part);
   bool count_from_templates(const ScannedPart& part, GranuleGroup group);
@@ -26,6 +29,8 @@ class IndexCounter {
   bool is_count_in_index(const ScannedPart& part, const RowTraits& traits) const;
   // For an open granule of which that holds, and of which only the index rejects rows.
   void count_open_granule();
+  // Likewise for the sizes of lines. Returns false, having counted nothing, if the index lacks one.
+  bool count_open_granule_bytes();
 
  private:
   // Counts the open granule from its cached CountCache::kAcceptedTimestamps and returns true, if that is worthwhile.
@@ -47,6 +52,7 @@ class IndexCounter {
   TemplateScanner templates_{scanner_, slice_};
   const bool groups_by_service_ = grouper_.reads_source(LabelSource::kService);
   const bool groups_by_level_ = grouper_.reads_source(LabelSource::kLevel);
+  bool selects_blocks_ = false;
   std::optional<BatchKey> timestamp_cache_hash_;  // Set if accepted timestamps are cached.
 };
 

@@ -15,6 +15,7 @@
 #include "query/shard/granule_cache.h"
 #include "query/shard/open_parts.h"
 #include "query/shard/template_cache.h"
+#include "query/shard/window_cache.h"
 
 namespace wintrail {
 
@@ -24,13 +25,15 @@ struct ScanCaches {
       : indexes(options.index_cache_bytes),
         open_parts(indexes, file_system, options.max_open_part_count, options.max_open_large_part_count),
         granules(options.granule_cache_bytes),
-        counts(options.count_cache_bytes),
+        counts(options.count_cache_bytes / 4),
+ windows(options.count_cache_bytes / 4 * 3),
         templates(options.template_cache_bytes) {}
 
   PartCache indexes;
   OpenParts open_parts;
   GranuleCache granules;
   CountCache counts;
+  WindowCache windows;
   TemplateCache templates;
 };
 

@@ -12,17 +12,31 @@ namespace wintrail {
 // Adds the rows of one bucket at a time to a table, and remembers the series of each group of rows.
 class SeriesWriter {
  public:
-  // The arguments must outlive the writer.
-  SeriesWriter(const CountScan& scan, Slice& slice, SeriesTable& table)
-      : scan_(scan), buckets_(scan), slice_(slice), table_(table) {}
+  // The arguments must outlive the writer. Bucket i is [bounds[i], bounds[i + 1]), or without bounds that of the scan.
+  SeriesWriter(const CountScan& scan, std::span<const int64_t> bounds, Slice& slice, SeriesTable& table)
+      : buckets_(scan), bounds_(bounds), slice_(slice), table_(table) {}
+
+  SeriesTable& get_table() const { return table_; }
+  // The time range of the rows that are being counted.
+  TimeRange get_time_range() const { return time_range_; }
+  void set_time_range(TimeRange time_range) { time_range_ = time_range; }
 
   const WindowBuckets::Bucket& get_bucket() const { return bucket_; }
   void enter_bucket(int64_t timestamp_ns) {
-    if (timestamp_ns < bucket_.min_ns || timestamp_ns > bucket_.max_ns) bucket_ = buckets_.find_bucket(timestamp_ns);
+    if (timestamp_ns >= bucket_.min_ns && timestamp_ns <= bucket_.max_ns) return;
+    if (bounds_.empty()) {
+      bucket_ = buckets_.find_bucket(timestamp_ns);
+      return;
+    }
+    uint64_t index = bucket_.index + 1;
+    if (timestamp_ns < bounds_[index] || timestamp_ns >= bounds_[index + 1]) {
+      index = std::ranges::upper_bound(bounds_, timestamp_ns) - bounds_.begin() - 1;
+    }
+    bucket_ = {index, bounds_[index], bounds_[index + 1] - 1};
   }
   // Returns true if all timestamps between the two are in the time range and in one bucket, which it enters.
   bool enter_only_bucket(int64_t min_timestamp_ns, int64_t max_timestamp_ns) {
-    if (!scan_.time_range.contains(min_timestamp_ns, max_timestamp_ns)) return false;
+    if (!time_range_.contains(min_timestamp_ns, max_timestamp_ns)) return false;
     enter_bucket(min_timestamp_ns);
     return max_timestamp_ns <= bucket_.max_ns;
   }
@@ -78,8 +92,9 @@ class SeriesWriter {
     SeriesTable::SeriesId series = 0;
   };
 
-  const CountScan& scan_;
   WindowBuckets buckets_;
+  std::span<const int64_t> bounds_;
+  TimeRange time_range_;
   Slice& slice_;
   SeriesTable& table_;
   WindowBuckets::Bucket bucket_;

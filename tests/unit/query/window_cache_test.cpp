@@ -1,0 +1,103 @@
+// A refresh of a sliding window must be exact, and read little more than the new rows.
+
+#include <gtest/gtest.h>
+
+#include "unit/query/test_shard.h"
+
+namespace wintrail {
+namespace {
+
+constexpr int64_t kSecondNs = 1'000'000'000;
+constexpr int64_t kStartNs = 1'800'000'000 * kSecondNs;
+constexpr int64_t kBlockSeconds = 15;
+constexpr int64_t kBlockRowCount = 200;
+constexpr int64_t kWindowBlockCount = 160;
+
+class WindowCacheTest : public testing::Test {
+ protected:
+  WindowCacheTest() {
+    while (block_count < kWindowBlockCount) insert_block();
+  }
+
+  // One row in 20 is up to two hours early or late. Every eight blocks are merged.
+  void insert_block() {
+    std::vector<TestRow> rows;
+    for (int64_t index = 0; index < kBlockRowCount; ++index) {
+      const int64_t skew_seconds = index % 20 == 0 ? static_cast<int64_t>(random.draw_index(14'400)) - 7200 : 0;
+      rows.push_back({get_end_ns() + (index * kBlockSeconds * kSecondNs / kBlockRowCount) + (skew_seconds * kSecondNs),
+                      fmt::format("service-{}", random.draw_index(5)),
+                      "info",
+                      "done",
+                      {{"host", fmt::format("host-{}", random.draw_index(40))}, {"took", std::to_string(index % 7)}}});
+    }
+    shard.insert_rows(std::move(rows));
+    if (++block_count % 8 == 0) shard.merge_parts(shard.get_part_count() - 8, shard.get_part_count());
+  }
+
+  int64_t get_end_ns() const { return kStartNs + (block_count * kBlockSeconds * kSecondNs); }
+
+  // With 40 series, the counts of single granules are not cached. Returns the number of rows that were counted.
+  uint64_t refresh_scan(CountScan scan, int64_t delay_ns = 0) {
+    scan.labels.names = {"host"};
+    const int64_t end_ns = get_end_ns() + delay_ns;
+    scan.time_range = {end_ns - (kWindowBlockCount * kBlockSeconds * kSecondNs) + 1, end_ns};
+    EXPECT_TRUE(shard.run_scan(scan) == shard.compute_expected(scan)) << "after block " << block_count;
+    return shard.statistics.matched_line_count;
+  }
+
+  // Returns the mean number of rows that a refresh counts, as a multiple of the new rows.
+  double measure_refreshes(const CountScan& scan, const std::function<int64_t()>& draw_delay_ns) {
+    constexpr int kWarmupCount = 3;
+    constexpr int kRefreshCount = 24;
+    uint64_t row_count = 0;
+    for (int refresh = -kWarmupCount; refresh < kRefreshCount; ++refresh, insert_block()) {
+      const uint64_t counted_row_count = refresh_scan(scan, draw_delay_ns());
+      row_count += refresh < 0 ? 0 : counted_row_count;
+    }
+    return static_cast<double>(row_count) / (kRefreshCount * kBlockRowCount);
+  }
+
+  const CountScan range_scan{.query = "{}", .step = 15s, .range = 60s};
+  const CountScan instant_scan{.query = "{}", .step = 2400s, .range = 2400s};
+  TestShard shard;
+  SeededRandom random{1};
+  int64_t block_count = 0;
+};
+
+TEST_F(WindowCacheTest, AlignedRangeQueryCountsLittleMoreThanTheNewRows) {
+  EXPECT_LT(measure_refreshes(range_scan, [] { return 0; }), 2.5);
+}
+
+TEST_F(WindowCacheTest, PercentilesAreCachedToo) {
+  const CountScan scan{.query = "{} | unwrap took", .step = 15s, .range = 60s, .accumulation = Accumulation::kDistribution};
+  EXPECT_LT(measure_refreshes(scan, [] { return 0; }), 2.5);
+}
+
+TEST_F(WindowCacheTest, InstantQueryAtRegularTimesCountsLittleMoreThanTheNewRows) {
+  EXPECT_LT(measure_refreshes(instant_scan, [] { return 0; }), 4);
+}
+
+TEST_F(WindowCacheTest, InstantQueryAtArbitraryTimesAlsoCountsItsEdge) {
+  EXPECT_LT(measure_refreshes(instant_scan, [&] { return static_cast<int64_t>(random.draw_index(3 * kSecondNs)); }), 8);
+}
+
+TEST_F(WindowCacheTest, CountsOfAnotherHistoryOrOfDroppedBlocksAreNotReused) {
+  const uint64_t row_count = refresh_scan(range_scan);
+  EXPECT_EQ(refresh_scan(range_scan), 0);
+  shard.change_history();
+  EXPECT_EQ(refresh_scan(range_scan), row_count);
+  shard.drop_first_part();
+  EXPECT_GT(refresh_scan(range_scan), row_count / 2);
+}
+
+TEST(WindowLimitTest, SeriesAfterTheWindowDoNotCountAgainstTheLimit) {
+  TestShard shard({.max_series_count = 10});
+  std::vector<TestRow> rows = {{kStartNs + 1, "inside"}};
+  for (int index = 0; index < 20; ++index) rows.push_back({kStartNs + (1001 * kSecondNs), fmt::format("later-{}", index)});
+  shard.insert_rows(std::move(rows));
+  const CountScan scan{"{}", {kStartNs + 1, kStartNs + (1000 * kSecondNs)}, 1s, 1s, {.names = {"service"}}};
+  EXPECT_EQ(shard.run_scan(scan), shard.compute_expected(scan));
+}
+
+}  // namespace
+}  // namespace wintrail
