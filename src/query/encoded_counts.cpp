@@ -104,11 +104,15 @@ std::string renumber_buckets(std::string_view counts, Accumulation accumulation,
   }
   std::string output;
   output.reserve(counts.size() + added_counts.size());
+  std::vector<Cell> added_cells;
+  std::vector<Cell> merged_cells;
   const auto finish_series = [&](std::string_view key) {
     if (const auto added = added_series.extract(key)) {
-      const auto old_count = std::ssize(cells);
-      SeriesReader(added.mapped(), accumulation).read_cells({}, cells);
-      std::ranges::inplace_merge(cells, cells.begin() + old_count, {}, &Cell::bucket);
+      added_cells.clear();
+      SeriesReader(added.mapped(), accumulation).read_cells({}, added_cells);
+      merged_cells.resize(cells.size() + added_cells.size());
+      std::ranges::merge(cells, added_cells, merged_cells.begin(), {}, &Cell::bucket, &Cell::bucket);
+      cells.swap(merged_cells);
     }
     append_series(output, key, cells, accumulation);
     cells.clear();

@@ -33,6 +33,8 @@ struct Snapshot {
   // The chain hash at `position`, unless two current replicas are known to have fsynced that entry. Until then a
   // rollback of the store can give the position to another entry.
   std::optional<ChainHash> unconfirmed_hash;
+  // Two snapshots of a shard with the same value have the same rows in the blocks that both hold.
+  uint64_t history_id = 0;
 };
 
 // The values are part of the wire format.

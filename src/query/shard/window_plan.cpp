@@ -167,7 +167,7 @@ class WindowPlanner {
     } else if (!is_instant() && !gaps.empty() && gaps.back().max_ns >= end_ns_) {
       std::ranges::for_each(list_bucket_bounds(scan_, covered_end_ns_), add_bound);
     }
-    std::ranges::stable_sort(bounds);
+    std::ranges::sort(bounds);
     bounds.erase(std::ranges::unique(bounds).begin(), bounds.end());
     if (is_instant() && std::ssize(bounds) > get_affordable_bucket_count()) join_inner_buckets();
   }
