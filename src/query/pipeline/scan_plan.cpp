@@ -136,6 +136,7 @@ class PlanBuilder {
       return std::nullopt;
     }
     result.label = *std::move(label);
+    if (filter.kind == FilterKind::kAddress && result.reads_error) result.excusing_parsers = plan_.parsers;
     if (filter.kind != FilterKind::kText) return result;
     if (filter.comparison == logql::Comparison::kEqual || filter.comparison == logql::Comparison::kNotEqual) {
       result.compared_value = filter.text;

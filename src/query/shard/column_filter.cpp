@@ -103,6 +103,14 @@ Verdicts evaluate_dictionary(OpenGranule& granule, const ColumnFilter& filter, c
   return granule.map_entries(column.codes, [values = verdicts.data()](uint32_t code) { return values[code]; });
 }
 
+// Marks the rows that have a value in `marks`.
+Verdicts mark_undecided_rows(OpenGranule& granule, Verdicts verdicts, const LabelColumn& marks) {
+  if (marks.values.size() == 1) return verdicts;
+  return granule.combine_entries(verdicts, marks.codes, [](Verdict verdict, uint32_t code) {
+    return code == kAbsentCode ? verdict : Verdict::kUndecided;
+  });
+}
+
 Verdicts evaluate_leaf(OpenGranule& granule, const ColumnFilter& filter, Verdicts previous) {
   LabelReader label(granule, filter.label);
   std::optional<Verdicts> verdicts;
@@ -111,11 +119,7 @@ Verdicts evaluate_leaf(OpenGranule& granule, const ColumnFilter& filter, Verdict
     if (filter.compared_value) verdicts = evaluate_stored_matches(granule, filter, *key);
   }
   if (!verdicts) return evaluate_dictionary(granule, filter, label.read_column(), previous);
-  const LabelColumn& unparsed_rows = label.get_unparsed_rows();
-  if (unparsed_rows.values.size() == 1) return *verdicts;
-  return granule.combine_entries(*verdicts, unparsed_rows.codes, [](Verdict verdict, uint32_t code) {
-    return code == kAbsentCode ? verdict : Verdict::kUndecided;
-  });
+  return mark_undecided_rows(granule, *verdicts, label.get_unparsed_rows());
 }
 
 // An undecided operand may set an error, whatever the other operands give.
@@ -124,7 +128,13 @@ Verdict conjoin_operands(Verdict left, Verdict right) {
 }
 
 Verdicts evaluate_filter(OpenGranule& granule, const ColumnFilter& filter, Verdicts previous) {
-  if (filter.operands.empty()) return simplify_verdicts(granule, evaluate_leaf(granule, filter, previous));
+  if (filter.operands.empty()) {
+    Verdicts verdicts = evaluate_leaf(granule, filter, previous);
+    for (const auto& parser : filter.excusing_parsers) {
+      verdicts = mark_undecided_rows(granule, verdicts, read_parser_errors(granule, *parser));
+    }
+    return simplify_verdicts(granule, verdicts);
+  }
   const bool is_conjunction = filter.kind == FilterKind::kAnd;
   Verdicts verdicts = make_uniform_verdicts(make_verdict(is_conjunction));
   for (const ColumnFilter& operand : filter.operands) {

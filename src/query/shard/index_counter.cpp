@@ -183,7 +183,7 @@ std::string IndexCounter::read_accepted_timestamps() {
 bool IndexCounter::count_from_accepted_timestamps() {
   const TimeRange& range = writer_.get_time_range();
   const auto is_cut = [&](const ServiceRun* run) {
-    return !range.contains(run->min_timestamp_ns, run->max_timestamp_ns);
+    return !writer_.enter_only_bucket(run->min_timestamp_ns, run->max_timestamp_ns);
   };
   if (std::ranges::none_of(scanner_.get_runs(), is_cut)) return false;
   const Granule& granule = granule_.get_index();
