@@ -33,7 +33,8 @@ class SeriesReader {
       const uint64_t bucket = bucket_map.empty() ? read_varint() : bucket_map[read_varint()];
       const char* const start = input_.begin();
       const uint64_t count = read_varint();
-      if (accumulation_ != Accumulation::kCount) skip_varints(ValueAccumulator::count_further_varints(accumulation_, count));
+      if (accumulation_ != Accumulation::kCount)
+        skip_varints(ValueAccumulator::count_further_varints(accumulation_, count));
       if (bucket != kDroppedBucket) cells.push_back({bucket, count, {start, input_.begin()}});
     }
   }
@@ -79,7 +80,8 @@ void append_sum(std::string& output, std::span<const Cell> cells, Accumulation a
 void append_series(std::string& output, std::string_view key, std::span<const Cell> cells, Accumulation accumulation) {
   if (cells.empty()) return;
   size_t bucket_count = 1;
-  for (size_t index = 1; index < cells.size(); ++index) bucket_count += cells[index].bucket != cells[index - 1].bucket ? 1 : 0;
+  for (size_t index = 1; index < cells.size(); ++index)
+    bucket_count += cells[index].bucket != cells[index - 1].bucket ? 1 : 0;
   encoding::append_varint(output, key.size());
   encoding::append_varint(output.append(key), bucket_count);
   for (size_t first = 0, end = 0; first < cells.size(); first = end) {

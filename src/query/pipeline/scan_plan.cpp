@@ -111,7 +111,9 @@ class PlanBuilder {
       plan_.parsers.push_back(std::make_shared<const ColumnParser>(std::move(parser)));
       if (source == ColumnSource::kJsonMessage) plan_.failing_parsers.push_back(plan_.parsers.back());
     }
-    return {.role = has_columns ? Role::kColumnParser : Role::kLinesOnly, .may_set_error = true, .changes_listed_labels = false};
+    return {.role = has_columns ? Role::kColumnParser : Role::kLinesOnly,
+            .may_set_error = true,
+            .changes_listed_labels = false};
   }
 
   template <class Parser>
@@ -122,7 +124,8 @@ class PlanBuilder {
   }
 
   std::optional<ColumnFilter> make_column_filter(const logql::LabelFilter& filter, const LabelPredicate& predicate) {
-    ColumnFilter result{.kind = filter.kind, .predicate = predicate, .number = filter.number, .reads_error = predicate.reads_error()};
+    ColumnFilter result{
+        .kind = filter.kind, .predicate = predicate, .number = filter.number, .reads_error = predicate.reads_error()};
     for (size_t index = 0; index < filter.operands.size(); ++index) {
       std::optional<ColumnFilter> operand = make_column_filter(filter.operands[index], predicate.get_operands()[index]);
       if (!operand) return std::nullopt;
@@ -209,8 +212,8 @@ std::optional<LabelReference> ScanPlan::find_label_reference(const std::string& 
   const auto changes_label = [&](const PlannedStage& stage) {
     return stage.role == Role::kLinesOnly && stage.may_change_label(name);
   };
-  if (get_label_source(name) > LabelSource::kField || name.ends_with(kConflictSuffix) || (name == kErrorDetailsLabel && !parsers.empty()) ||
-      std::ranges::any_of(stages, changes_label)) {
+  if (get_label_source(name) > LabelSource::kField || name.ends_with(kConflictSuffix) ||
+      (name == kErrorDetailsLabel && !parsers.empty()) || std::ranges::any_of(stages, changes_label)) {
     return std::nullopt;
   }
   LabelReference label{name, name_dialect};

@@ -42,7 +42,7 @@ struct ColumnFilter {
   double number = 0;  // What a kNumber predicate compares with.
   // Its result depends on errors, so it cannot decide a row that an earlier filter has left undecided.
   bool reads_error = false;
-  ColumnParsers excusing_parsers;  // Loki's ip() passes every line on which one of these has set an error.
+  ColumnParsers excusing_parsers;      // Loki's ip() passes every line on which one of these has set an error.
   std::vector<ColumnFilter> operands;  // For kAnd and kOr.
 };
 

@@ -37,20 +37,25 @@ Verdict evaluate_value(const ColumnFilter& filter, std::string_view value) {
 // To a filter on a quantity or an address, a label that a parser has left empty is not absent.
 bool is_empty_value_undecided(const ColumnFilter& filter, bool is_absent) {
   const ColumnParsers& parsers = filter.label.parsers;
-  return !parsers.empty() && filter.predicate && (filter.predicate->may_set_error() || filter.kind == FilterKind::kAddress) &&
+  return !parsers.empty() && filter.predicate &&
+         (filter.predicate->may_set_error() || filter.kind == FilterKind::kAddress) &&
          (!is_absent || !parsers[0]->paths.empty());
 }
 
-std::optional<Verdicts> evaluate_stored_numbers(OpenGranule& granule, const ColumnFilter& filter, const ColumnKey& key) {
+std::optional<Verdicts> evaluate_stored_numbers(OpenGranule& granule, const ColumnFilter& filter,
+                                                const ColumnKey& key) {
   const double bound = filter.number;
-  const auto evaluate_number = [&](double number) { return make_verdict(!filter.predicate || filter.predicate->matches_number(number)); };
+  const auto evaluate_number = [&](double number) {
+    return make_verdict(!filter.predicate || filter.predicate->matches_number(number));
+  };
   const Verdict less = evaluate_number(-HUGE_VAL);
   const Verdict equal = evaluate_number(bound);
   const Verdict greater = evaluate_number(HUGE_VAL);
   if (is_empty_value_undecided(filter, /*is_absent=*/true) || !std::isfinite(bound)) return std::nullopt;
   if (const std::optional<NumberRange> range = granule.get_reader().read_number_range(key);
-      range && std::max({evaluate_number(range->min_value), evaluate_number(range->max_value),
-                         evaluate_number(std::clamp(bound, range->min_value, range->max_value))}) == Verdict::kRejected) {
+      range &&
+      std::max({evaluate_number(range->min_value), evaluate_number(range->max_value),
+                evaluate_number(std::clamp(bound, range->min_value, range->max_value))}) == Verdict::kRejected) {
     return make_uniform_verdicts(Verdict::kRejected);
   }
   const std::optional<NumberColumn> column = granule.get_reader().read_number_column(key);

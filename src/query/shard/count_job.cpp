@@ -39,7 +39,9 @@ class CountJob : public ScanJob {
     } catch (const Failure& failure) {
       // Buckets that only prepare for later windows must not fail this one.
       const ErrorCode code = failure.get_error().code;
-      if (!window_ || are_result_buckets_planned() || (code != ErrorCode::kLimitExceeded && code != ErrorCode::kOverloaded)) throw;
+      if (!window_ || are_result_buckets_planned() ||
+          (code != ErrorCode::kLimitExceeded && code != ErrorCode::kOverloaded))
+        throw;
       needs_restart_ = true;
       return false;
     }
@@ -77,7 +79,9 @@ class CountJob : public ScanJob {
 
   bool lists_label_names() const { return scan_.labels.mode == LabelSelection::Mode::kLabelNames; }
   bool may_stop_early() const { return lists_label_names() || scan_.sufficient_series_count > 0; }
-  bool are_result_buckets_planned() const { return window_->result_bucket_map.back() + 1 == window_->result_bucket_map.size(); }
+  bool are_result_buckets_planned() const {
+    return window_->result_bucket_map.back() + 1 == window_->result_bucket_map.size();
+  }
   std::unique_ptr<SeriesTable> make_table() const {
     return std::make_unique<SeriesTable>(context_.memory, context_.max_series_count, scan_.accumulation);
   }
@@ -111,8 +115,11 @@ class CountJob : public ScanJob {
   // Takes the scanned counts, and returns all counts in the query's buckets.
   std::string cache_window(std::string counts) {
     const bool reuses_counts = !window_->cached_bucket_map.empty();
-    if (reuses_counts) counts = renumber_buckets(cached_->counts, scan_.accumulation, window_->cached_bucket_map, counts);
-    std::string result = are_result_buckets_planned() ? counts : renumber_buckets(counts, scan_.accumulation, window_->result_bucket_map);
+    if (reuses_counts)
+      counts = renumber_buckets(cached_->counts, scan_.accumulation, window_->cached_bucket_map, counts);
+    std::string result = are_result_buckets_planned()
+                             ? counts
+                             : renumber_buckets(counts, scan_.accumulation, window_->result_bucket_map);
     WindowCache& cache = context_.caches->windows;
     CachedWindow window{window_->history, context_.snapshot->history_id, context_.snapshot->blocks};
     window.history.max_cost_ns = std::max<int64_t>(window.history.max_cost_ns, cost_ns_);
@@ -163,7 +170,8 @@ class CountJob : public ScanJob {
 
   bool has_enough(uint64_t slice_series_count) const {
     const uint64_t series_count = std::max<uint64_t>(series_count_, slice_series_count);
-    if (lists_label_names()) return granule_count_ >= kMaxLabelNameGranuleCount || series_count >= get_max_label_name_count(context_);
+    if (lists_label_names())
+      return granule_count_ >= kMaxLabelNameGranuleCount || series_count >= get_max_label_name_count(context_);
     return scan_.sufficient_series_count > 0 && series_count >= scan_.sufficient_series_count;
   }
 
@@ -180,8 +188,8 @@ class CountJob : public ScanJob {
       return true;
     }
     PendingGranules& pending = pending_.back();
-    const GranuleGroup group = pending.tries_groups ? counter.get_index_counter().find_first_group(pending.matches)
-                                                    : pending.matches.first(1);
+    const GranuleGroup group =
+        pending.tries_groups ? counter.get_index_counter().find_first_group(pending.matches) : pending.matches.first(1);
     if (open != pending.open) open = pending.open;
     const uint32_t first_row = pending.first_row;
     pending.matches = pending.matches.subspan(group.size());

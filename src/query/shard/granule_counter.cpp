@@ -30,16 +30,18 @@ void GranuleCounter::set_scope(const PartScope& scope) {
   index_counter_.set_block_selection(blocks_.has_value());
 }
 
-std::optional<uint32_t> GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& match, uint32_t first_row) {
+std::optional<uint32_t> GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& match,
+                                                      uint32_t first_row) {
   if (!scanner_.open_granule(part, match, writer_.get_time_range())) return std::nullopt;
   const Granule& index = *match.granule;
   const bool needs_only_index = plan_.column_filters.empty() && plan_.message_filters.empty() &&
                                 index_counter_.is_count_in_index(part, index.traits) &&
                                 scanner_.are_filters_in_index(part, index.traits);
   const bool is_one_run = match.runs.size() == 1;
-  const bool uses_cache = !blocks_ && query_hash_ && !needs_only_index && scan_.accumulation == Accumulation::kCount &&
-               writer_.enter_only_bucket(is_one_run ? match.runs[0].min_timestamp_ns : index.min_timestamp_ns,
-                                         is_one_run ? match.runs[0].max_timestamp_ns : index.max_timestamp_ns);
+  const bool uses_cache =
+      !blocks_ && query_hash_ && !needs_only_index && scan_.accumulation == Accumulation::kCount &&
+      writer_.enter_only_bucket(is_one_run ? match.runs[0].min_timestamp_ns : index.min_timestamp_ns,
+                                is_one_run ? match.runs[0].max_timestamp_ns : index.max_timestamp_ns);
   const std::optional<uint32_t> next_row = uses_cache ? count_through_cache(first_row) : count_decoded_rows(first_row);
   if (first_row == 0) scanner_.record_statistics();
   return next_row;
@@ -73,7 +75,8 @@ std::optional<uint32_t> GranuleCounter::count_decoded_rows(uint32_t first_row) {
   const Granule& index = granule_.get_index();
   const bool uses_groups = !grouper_.needs_lines() && scan_.labels.mode != Mode::kLabelNames;
   bool are_columns_read = false;
-  const bool may_skip_rows = uses_groups && first_row == 0 && !blocks_ && plan_.message_filters.empty() && !plan_.sample;
+  const bool may_skip_rows =
+      uses_groups && first_row == 0 && !blocks_ && plan_.message_filters.empty() && !plan_.sample;
   if (may_skip_rows && scan_.counts_bytes) {
     if (is_uniformly(verdicts, Verdict::kAccepted) && index_counter_.count_open_granule_bytes()) return std::nullopt;
   } else if (may_skip_rows) {

@@ -70,8 +70,8 @@ bool are_in_index(const std::vector<ColumnFilter>& filters, const ScannedPart& p
 
 GranuleScanner::GranuleScanner(const ScanPlan& plan, Slice& slice) : plan_(plan), slice_(slice) {
   for (const ColumnFilter& filter : plan.column_filters) {
-    if (!filter.operands.empty() || filter.reads_error || !filter.label.parsers.empty() || filter.label.source != LabelSource::kField ||
-        (filter.predicate && filter.predicate->matches_value(""))) {
+    if (!filter.operands.empty() || filter.reads_error || !filter.label.parsers.empty() ||
+        filter.label.source != LabelSource::kField || (filter.predicate && filter.predicate->matches_value(""))) {
       continue;
     }
     required_fields_.push_back({filter.label.name_code});

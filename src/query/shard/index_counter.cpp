@@ -57,7 +57,8 @@ IndexCounter::IndexCounter(const CountScan& scan, GranuleScanner& scanner, Serie
 }
 
 bool IndexCounter::is_count_in_index(const ScannedPart& part, const RowTraits& traits) const {
-  return !selects_blocks_ && !scan_.counts_bytes && scan_.accumulation == Accumulation::kCount && grouper_.is_in_index(part, traits);
+  return !selects_blocks_ && !scan_.counts_bytes && scan_.accumulation == Accumulation::kCount &&
+         grouper_.is_in_index(part, traits);
 }
 
 bool IndexCounter::count_from_histogram(const ScannedPart& part) {
@@ -79,7 +80,9 @@ bool IndexCounter::count_from_histogram(const ScannedPart& part) {
   std::vector<LevelBucket> cells;
   for (const auto& [key, counts] : *histogram) {
     if (get_key_tenant(key) != slice_.context.tenant || !scanner_.accepts_level_name(get_key_service(key))) continue;
-    const auto is_early = [&](const auto& count) { return get_slot_range(count.first, part.logged.summary).max_ns < writer_.get_time_range().min_ns; };
+    const auto is_early = [&](const auto& count) {
+      return get_slot_range(count.first, part.logged.summary).max_ns < writer_.get_time_range().min_ns;
+    };
     for (const auto& [time_slot, row_count] : std::span(std::ranges::partition_point(counts, is_early), counts.end())) {
       const TimeRange times = get_slot_range(time_slot, part.logged.summary);
       if (times.min_ns > writer_.get_time_range().max_ns) break;
@@ -144,7 +147,8 @@ bool IndexCounter::count_open_granule_bytes() {
   for (const ServiceRun* run : scanner_.get_runs()) {
     const std::string_view level = index.levels[run->level_counts[0].level_index];
     writer_.reset_groups(1);
-    writer_.add_count(0, [&]() -> auto& { return grouper_.make_index_key(run->service, level); }, *run->message_byte_count);
+    writer_.add_count(
+        0, [&]() -> auto& { return grouper_.make_index_key(run->service, level); }, *run->message_byte_count);
     slice_.statistics.matched_line_count += run->row_count;
   }
   return true;

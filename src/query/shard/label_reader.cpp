@@ -63,7 +63,8 @@ LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : gr
   add_rank(std::move(fields));
   for (const auto& parser : label.parsers) {
     if (!parser->paths.empty() && !parser->paths.contains(label.name)) continue;
-    add_rank({find_parsed_keys(granule, *parser, label.name), parser.get(), find_unparsed_rows(granule, *parser, label.name)});
+    add_rank({find_parsed_keys(granule, *parser, label.name), parser.get(),
+              find_unparsed_rows(granule, *parser, label.name)});
   }
 }
 
@@ -72,7 +73,8 @@ void LabelReader::add_rank(Rank rank) {
 }
 
 const ColumnKey* LabelReader::find_only_key() const {
-  if (ranks_.size() != 1 || ranks_[0].keys.size() != 1 || label_.source != LabelSource::kField || label_.name == kErrorLabel) {
+  if (ranks_.size() != 1 || ranks_[0].keys.size() != 1 || label_.source != LabelSource::kField ||
+      label_.name == kErrorLabel) {
     return nullptr;
   }
   return ranks_[0].parser == nullptr || has_plain_path(ranks_[0].keys[0]) ? ranks_[0].keys.data() : nullptr;
@@ -106,9 +108,11 @@ LabelColumn LabelReader::read_rank_column(const Rank& rank) {
   if (rank.keys.size() > kMaxKeyCount) return kUndecidedColumn;
   LabelColumn result = rank.unparsed_rows;
   for (const ColumnKey& key : rank.keys) {
-    LabelColumn column = rank.parser == nullptr ? read_stored_column(granule_, key) : read_parsed_column(granule_, *rank.parser, key);
+    LabelColumn column =
+        rank.parser == nullptr ? read_stored_column(granule_, key) : read_parsed_column(granule_, *rank.parser, key);
     if (rank.parser == nullptr && label_.source != LabelSource::kField) {
-      column.codes = granule_.map_entries(column.codes, [&](uint32_t code) { return column.values[code].empty() ? kAbsentCode : code; });
+      column.codes = granule_.map_entries(
+          column.codes, [&](uint32_t code) { return column.values[code].empty() ? kAbsentCode : code; });
     }
     result = overlay_column(result, column, /*is_conflict_undecided=*/true);
   }
@@ -149,7 +153,8 @@ LabelColumn LabelReader::read_built_in_column(bool is_stream_role) {
   if (is_stream_role) {
     const std::string_view missing = is_service ? kPlaceholderService : "";
     const uint32_t missing_code = std::ranges::find(values.subspan(1), missing) - values.begin();
-    column.codes = granule_.map_entries(column.codes, [=](uint32_t code) { return code == missing_code ? kAbsentCode : code; });
+    column.codes =
+        granule_.map_entries(column.codes, [=](uint32_t code) { return code == missing_code ? kAbsentCode : code; });
   }
   if (is_hidden) {
     column.codes = granule_.combine_entries(column.codes, *is_hidden,

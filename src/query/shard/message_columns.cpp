@@ -20,7 +20,8 @@ bool is_json(const ColumnParser& parser) { return parser.source == ColumnSource:
 LabelColumn make_code_column(OpenGranule& granule, EntryValues<uint32_t> codes) {
   const RowRange entries = granule.get_defined_entries(codes);
   const uint32_t max_code = std::ranges::max(codes.values.subspan(entries.first, entries.size()));
-  return max_code == kAbsentCode ? get_absent_column() : LabelColumn{codes, std::span(kErrorValues).first(max_code + 1)};
+  return max_code == kAbsentCode ? get_absent_column()
+                                 : LabelColumn{codes, std::span(kErrorValues).first(max_code + 1)};
 }
 
 // Returns get_code(format) for each message.
@@ -84,21 +85,24 @@ absl::InlinedVector<ColumnKey, 2> find_parsed_keys(OpenGranule& granule, const C
 
 bool is_parsed_text_comparable(const ColumnKey& key, std::string_view value) {
   if (key.type == FieldType::kString) return !key.may_have_escapes;
-  return key.source == ColumnSource::kLogfmtMessage || !(value.empty() || value == "null" || value[0] == '[' || value[0] == '{');
+  return key.source == ColumnSource::kLogfmtMessage ||
+         !(value.empty() || value == "null" || value[0] == '[' || value[0] == '{');
 }
 
 LabelColumn read_parsed_column(OpenGranule& granule, const ColumnParser& parser, const ColumnKey& key) {
   LabelColumn column = read_stored_column(granule, key);
   const bool is_json_literal = is_json(parser) && key.type == FieldType::kJson;
   const auto is_skipped = [&](std::string_view text) {
-    return is_json_literal ? text == "null" || text.starts_with('[') || text.starts_with('{') : !is_json(parser) && text.empty();
+    return is_json_literal ? text == "null" || text.starts_with('[') || text.starts_with('{')
+                           : !is_json(parser) && text.empty();
   };
   const bool is_plain = has_plain_path(key);
   const bool has_skipped_value = std::ranges::any_of(column.values.subspan(1), is_skipped);
   if (is_plain && !key.may_have_escapes && !has_skipped_value) return column;
 
   if (has_skipped_value && parser.paths.empty()) {
-    column.codes = granule.map_entries(column.codes, [&](uint32_t code) { return is_skipped(column.values[code]) ? kAbsentCode : code; });
+    column.codes = granule.map_entries(
+        column.codes, [&](uint32_t code) { return is_skipped(column.values[code]) ? kAbsentCode : code; });
   }
   const std::span values = granule.allocate_array<std::string_view>(column.values.size());
   values[kAbsentCode] = {};
@@ -120,7 +124,8 @@ LabelColumn find_unparsed_rows(OpenGranule& granule, const ColumnParser& parser,
     const LabelColumn column = map_formats(
         granule, [](MessageFormat format) { return format == MessageFormat::kUnknown ? kUndecidedCode : kAbsentCode; });
     if (parser.paths.empty()) return column;
-    return reader.has_message_object(parser.paths.at(name)) ? get_undecided_column() : mark_empty_messages(granule, column);
+    return reader.has_message_object(parser.paths.at(name)) ? get_undecided_column()
+                                                            : mark_empty_messages(granule, column);
   }
   const LabelColumn others = map_formats(
       granule, [](MessageFormat format) { return format == MessageFormat::kLogfmt ? kAbsentCode : kUndecidedCode; });
@@ -132,7 +137,9 @@ LabelColumn find_unparsed_rows(OpenGranule& granule, const ColumnParser& parser,
   granule.get_slice().add_cost(kSearchRowCostNs * granule.get_index().row_count);
   RowList rows(found.begin(), found.end());
   if (!rows.empty()) {
-    keep_rows(rows, [codes = granule.expand_entries(others.codes, EntryKind::kRow)](uint32_t row) { return codes[row] != kAbsentCode; });
+    keep_rows(rows, [codes = granule.expand_entries(others.codes, EntryKind::kRow)](uint32_t row) {
+      return codes[row] != kAbsentCode;
+    });
   }
   return mark_empty_messages(granule, mark_undecided_rows(granule, get_absent_column(), rows));
 }
@@ -140,11 +147,12 @@ LabelColumn find_unparsed_rows(OpenGranule& granule, const ColumnParser& parser,
 LabelColumn read_parser_errors(OpenGranule& granule, const ColumnParser& parser) {
   if (!is_json(parser)) return get_absent_column();
   return mark_empty_messages(granule, map_formats(granule, [&](MessageFormat format) {
-    if (format == MessageFormat::kJson) return kAbsentCode;
-    // With expressions, an array or a string is no error.
-    const bool is_error = format == MessageFormat::kLogfmt || (format == MessageFormat::kText && parser.paths.empty());
-    return is_error ? kErrorCode : kUndecidedCode;
-  }));
+                               if (format == MessageFormat::kJson) return kAbsentCode;
+                               // With expressions, an array or a string is no error.
+                               const bool is_error = format == MessageFormat::kLogfmt ||
+                                                     (format == MessageFormat::kText && parser.paths.empty());
+                               return is_error ? kErrorCode : kUndecidedCode;
+                             }));
 }
 
 }  // namespace wintrail

@@ -29,7 +29,8 @@ ThreadReaders& get_thread_readers() {
 }  // namespace
 
 bool ScannedPart::is_label_in_index(const LabelReference& label, const RowTraits& traits) const {
-  if (label.source == LabelSource::kField || !label.parsers.empty() || !is_built_in_visible(label.name, traits.has_stream_label, label.dialect)) {
+  if (label.source == LabelSource::kField || !label.parsers.empty() ||
+      !is_built_in_visible(label.name, traits.has_stream_label, label.dialect)) {
     return false;
   }
   if (label.source == LabelSource::kService) {

@@ -26,7 +26,7 @@ struct ScanCaches {
         open_parts(indexes, file_system, options.max_open_part_count, options.max_open_large_part_count),
         granules(options.granule_cache_bytes),
         counts(options.count_cache_bytes / 4),
- windows(options.count_cache_bytes / 4 * 3),
+        windows(options.count_cache_bytes / 4 * 3),
         templates(options.template_cache_bytes) {}
 
   PartCache indexes;

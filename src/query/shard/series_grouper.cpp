@@ -101,7 +101,8 @@ EntryScope SeriesGrouper::read_columns() {
   error_columns_.clear();
   for (const auto& parser : scanner_.get_plan().failing_parsers) {
     if (!scan_.fails_on_error) break;
-    if (const LabelColumn errors = read_parser_errors(granule_, *parser); errors.values.size() > 1) error_columns_.push_back(errors);
+    if (const LabelColumn errors = read_parser_errors(granule_, *parser); errors.values.size() > 1)
+      error_columns_.push_back(errors);
   }
   EntryScope scope;
   for (const LabelColumn& column : columns_) scope = intersect_scopes(scope, column.codes.scope);
@@ -149,7 +150,9 @@ void SeriesGrouper::read_key_columns() {
   columns_.push_back({{EntryKind::kRecord, records}, values});
 }
 
-bool SeriesGrouper::has_undecided_rows() const { return !error_columns_.empty() || std::ranges::any_of(columns_, has_undecided_value); }
+bool SeriesGrouper::has_undecided_rows() const {
+  return !error_columns_.empty() || std::ranges::any_of(columns_, has_undecided_value);
+}
 
 void SeriesGrouper::mark_undecided_rows(const RowList& rows) {
   for (const LabelColumn& column : error_columns_) {

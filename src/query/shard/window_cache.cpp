@@ -25,7 +25,8 @@ void WindowCache::insert_window(const BatchKey& key, CachedWindow window) {
   const std::scoped_lock lock(mutex_);
   if (const auto found = entries_by_key_.find(key); found != entries_by_key_.end()) evict_entry(found->second, evicted);
   used_bytes_ += get_byte_count(window);
-  entries_by_key_[key] = entries_.emplace(entries_.begin(), key, std::make_shared<const CachedWindow>(std::move(window)));
+  entries_by_key_[key] =
+      entries_.emplace(entries_.begin(), key, std::make_shared<const CachedWindow>(std::move(window)));
   while (used_bytes_ > capacity_bytes_) evict_entry(std::prev(entries_.end()), evicted);
 }
 

@@ -29,7 +29,8 @@ std::vector<int64_t> list_bucket_bounds(CountScan scan, int64_t end_ns) {
   scan.time_range.max_ns = end_ns - 1;
   const WindowBuckets buckets(scan);
   std::vector<int64_t> bounds = {scan.time_range.min_ns};
-  while (bounds.back() < end_ns && bounds.size() <= 2 * kMaxBucketCount) bounds.push_back(buckets.find_bucket(bounds.back()).max_ns + 1);
+  while (bounds.back() < end_ns && bounds.size() <= 2 * kMaxBucketCount)
+    bounds.push_back(buckets.find_bucket(bounds.back()).max_ns + 1);
   return bounds;
 }
 
@@ -57,7 +58,8 @@ class WindowPlanner {
   bool is_instant() const { return query_bounds_.size() == 2; }
   int64_t get_length_ns() const { return end_ns_ - start_ns_; }
   int64_t get_affordable_bucket_count() const {
-    return static_cast<int64_t>(std::min(kMaxPredictedBytes / (plan_.history.bytes_per_bucket + sizeof(int64_t)), kMaxBucketCount));
+    return static_cast<int64_t>(
+        std::min(kMaxPredictedBytes / (plan_.history.bytes_per_bucket + sizeof(int64_t)), kMaxBucketCount));
   }
 
   void update_history() {
@@ -77,17 +79,20 @@ class WindowPlanner {
     const bool may_use_seconds = is_whole_seconds(history.shift_ns) && is_whole_seconds(get_length_ns());
     const int64_t affordable_ns = get_affordable_bucket_count() * kSecondNs;
     if (is_instant()) {
-      return may_use_seconds && history.is_shift_irregular && history.shift_ns <= affordable_ns / 8 ? kSecondNs : history.shift_ns;
+      return may_use_seconds && history.is_shift_irregular && history.shift_ns <= affordable_ns / 8 ? kSecondNs
+                                                                                                    : history.shift_ns;
     }
-    const bool uses_grid = may_use_seconds && is_whole_seconds(scan_.step.count()) && get_length_ns() <= affordable_ns &&
-                           history.unaligned_count >= kMinGridUnalignedCount && history.max_cost_ns >= kMinGridCostNs;
+    const bool uses_grid = may_use_seconds && is_whole_seconds(scan_.step.count()) &&
+                           get_length_ns() <= affordable_ns && history.unaligned_count >= kMinGridUnalignedCount &&
+                           history.max_cost_ns >= kMinGridCostNs;
     return uses_grid ? kSecondNs : 0;
   }
 
   // Returns the time, at each end of an instant query, that has a bound at every unit.
   int64_t get_predicted_ns() const {
     const int64_t unit_ns = get_unit_ns();
-    const int64_t span_ns = std::min(plan_.history.shift_ns, get_length_ns() / kPredictedShiftCount) * kPredictedShiftCount;
+    const int64_t span_ns =
+        std::min(plan_.history.shift_ns, get_length_ns() / kPredictedShiftCount) * kPredictedShiftCount;
     return std::max<int64_t>(std::min(span_ns / unit_ns, get_affordable_bucket_count() / 2), 1) * unit_ns;
   }
 
@@ -155,15 +160,18 @@ class WindowPlanner {
       bounds.insert(bounds.end(), std::ranges::upper_bound(cached_->bounds, start_ns_), cached_->bounds.end());
     }
     const auto add_bound = [&](int64_t time_ns) {
-      if (std::ranges::any_of(gaps, [&](TimeRange gap) { return gap.contains(time_ns, time_ns); })) bounds.push_back(time_ns);
+      if (std::ranges::any_of(gaps, [&](TimeRange gap) { return gap.contains(time_ns, time_ns); }))
+        bounds.push_back(time_ns);
     };
     if (const int64_t unit_ns = get_unit_ns(); unit_ns > 0) {
       // Further on, a bucket is as wide as all before it, and is divided when the window's start reaches it.
       const int64_t dense_ns = is_instant() ? get_predicted_ns() : get_length_ns();
-      for (int64_t offset_ns = unit_ns; offset_ns < get_length_ns(); offset_ns += offset_ns < dense_ns ? unit_ns : offset_ns) {
+      for (int64_t offset_ns = unit_ns; offset_ns < get_length_ns();
+           offset_ns += offset_ns < dense_ns ? unit_ns : offset_ns) {
         add_bound(start_ns_ + offset_ns);
       }
-      for (int64_t time_ns = end_ns_; time_ns < std::min(covered_end_ns_, end_ns_ + dense_ns); time_ns += unit_ns) add_bound(time_ns);
+      for (int64_t time_ns = end_ns_; time_ns < std::min(covered_end_ns_, end_ns_ + dense_ns); time_ns += unit_ns)
+        add_bound(time_ns);
     } else if (!is_instant() && !gaps.empty() && gaps.back().max_ns >= end_ns_) {
       std::ranges::for_each(list_bucket_bounds(scan_, covered_end_ns_), add_bound);
     }
@@ -177,7 +185,8 @@ class WindowPlanner {
     const int64_t dense_end_ns = start_ns_ + (get_unit_ns() > 0 ? get_predicted_ns() : 0);
     int64_t previous_ns = start_ns_;
     std::erase_if(plan_.bounds, [&](int64_t time_ns) {
-      if (time_ns > dense_end_ns && time_ns - previous_ns < std::min(time_ns - start_ns_, end_ns_ - time_ns) / 3) return true;
+      if (time_ns > dense_end_ns && time_ns - previous_ns < std::min(time_ns - start_ns_, end_ns_ - time_ns) / 3)
+        return true;
       previous_ns = time_ns;
       return false;
     });
@@ -234,8 +243,11 @@ class WindowPlanner {
 
 void add_part_scope(std::vector<PartScope>& scopes, const PartScope& scope) {
   const PartSummary& summary = scope.part->part.summary;
-  const auto overlaps_scope = [&](const auto& rows) { return scope.time_range.overlaps(rows.min_timestamp_ns, rows.max_timestamp_ns); };
-  if (summary.segments.empty() ? overlaps_scope(summary) : std::ranges::any_of(summary.segments, overlaps_scope)) scopes.push_back(scope);
+  const auto overlaps_scope = [&](const auto& rows) {
+    return scope.time_range.overlaps(rows.min_timestamp_ns, rows.max_timestamp_ns);
+  };
+  if (summary.segments.empty() ? overlaps_scope(summary) : std::ranges::any_of(summary.segments, overlaps_scope))
+    scopes.push_back(scope);
 }
 
 std::optional<WindowPlan> plan_window(const CountScan& scan, const Snapshot& snapshot, const CachedWindow* cached) {

@@ -229,7 +229,7 @@ TEST_F(OverloadTest, ScansThatWaitForCpuFailNoCheapQuery) {
   TestNode& node = cluster.get_node(0);
   node.runtime.set_work_delays({.long_query_delay = 1h});
   for (int index = 0; index < 32; ++index) {
-    const std::string query = fmt::format("{} | logfmt | absent = `{}`", service_query, index);
+    const std::string query = fmt::format("{} | logfmt --strict | absent = `{}`", service_query, index);
     clients.spawn_task(node.gateway.query_logs({.query = query, .limit = 1}, {.is_local = true}));
   }
   cluster.clock.run_for(10s);

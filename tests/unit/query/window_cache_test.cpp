@@ -69,7 +69,8 @@ TEST_F(WindowCacheTest, AlignedRangeQueryCountsLittleMoreThanTheNewRows) {
 }
 
 TEST_F(WindowCacheTest, PercentilesAreCachedToo) {
-  const CountScan scan{.query = "{} | unwrap took", .step = 15s, .range = 60s, .accumulation = Accumulation::kDistribution};
+  const CountScan scan{
+      .query = "{} | unwrap took", .step = 15s, .range = 60s, .accumulation = Accumulation::kDistribution};
   EXPECT_LT(measure_refreshes(scan, [] { return 0; }), 2.5);
 }
 
@@ -93,7 +94,8 @@ TEST_F(WindowCacheTest, CountsOfAnotherHistoryOrOfDroppedBlocksAreNotReused) {
 TEST(WindowLimitTest, SeriesAfterTheWindowDoNotCountAgainstTheLimit) {
   TestShard shard({.max_series_count = 10});
   std::vector<TestRow> rows = {{kStartNs + 1, "inside"}};
-  for (int index = 0; index < 20; ++index) rows.push_back({kStartNs + (1001 * kSecondNs), fmt::format("later-{}", index)});
+  for (int index = 0; index < 20; ++index)
+    rows.push_back({kStartNs + (1001 * kSecondNs), fmt::format("later-{}", index)});
   shard.insert_rows(std::move(rows));
   const CountScan scan{"{}", {kStartNs + 1, kStartNs + (1000 * kSecondNs)}, 1s, 1s, {.names = {"service"}}};
   EXPECT_EQ(shard.run_scan(scan), shard.compute_expected(scan));
