@@ -17,6 +17,14 @@ constexpr int kSliceGrowthFactor = 3;
 constexpr Duration kProgressPeriod = 1s;
 constexpr uint64_t kRanksPerShard = 1 << 20;
 constexpr int kRankBits = 48;
+// A request of an expensive shape gets this much as a short query, since it may concern a quiet service.
+constexpr Duration kTrialCpuTime = 2ms;
+
+uint64_t hash_request_shape(const ShardQueryRequest& request) {
+  uint64_t hash = request.log_scan ? hash_query_shape(request.log_scan->query) : 0;
+  for (const CountScan& scan : request.count_scans) hash += hash_query_shape(scan.query) + 1;
+  return hash;
+}
 
 }  // namespace
 
@@ -24,11 +32,11 @@ uint64_t draw_query_rank(Runtime& runtime, size_t shard_count) {
   return (runtime.draw_random() % kRanksPerShard + 1) * shard_count;
 }
 
-QueryQueue::Entry::Entry(QueryQueue& queue, std::string_view tenant, uint64_t rank, TimePoint deadline,
+QueryQueue::Entry::Entry(QueryQueue& queue, const ShardQueryRequest& request, TimePoint deadline,
                          uint64_t& progress_count)
     : queue_(queue),
-      tenant_hash_(compute_checksum(tenant)),
-      rank_(rank),
+      tenant_hash_(compute_checksum(request.tenant)), shape_(tenant_hash_ + hash_request_shape(request)),
+      rank_(request.rank),
       deadline_(deadline),
       progress_count_(progress_count) {}
 
@@ -37,13 +45,16 @@ QueryQueue::Entry::~Entry() {
 }
 
 WorkTag QueryQueue::Entry::select_tag() const {
-  if (cpu_time_ < kShortQueryCpuTime) {
-    const uint64_t level = std::bit_width(static_cast<uint64_t>(2 * cpu_time_ / kMinSliceLength));
+  const Duration predicted = queue_.history_.predict_cpu_time(shape_, queue_.runtime_.get_time());
+  const Duration cost = std::max(cpu_time_, predicted);
+  if (cost < kShortQueryCpuTime || cpu_time_ < kTrialCpuTime) {
+    const uint64_t level = std::bit_width(static_cast<uint64_t>(2 * cost / kMinSliceLength));
     return {WorkClass::kQuery, tenant_hash_, (level << kRankBits) + rank_};
   }
-  // Each eightfold range of CPU time is a flow, so that neither medium nor huge queries can starve the others.
-  const uint64_t level = (std::bit_width(static_cast<uint64_t>(cpu_time_ / kShortQueryCpuTime)) - 1) / 3;
-  return {WorkClass::kLongQuery, tenant_hash_ + level, rank_};
+  // Each eightfold range of cost is a flow, so that neither medium nor huge queries can starve the others. The rare
+  // long requests of cheap shapes, as after a cache miss, have flows of their own.
+  const uint64_t level = (std::bit_width(static_cast<uint64_t>(cost / kShortQueryCpuTime)) - 1) / 3;
+  return {WorkClass::kLongQuery, tenant_hash_ + (2 * level) + (predicted < kShortQueryCpuTime ? 1 : 0), rank_};
 }
 
 Status QueryQueue::Entry::park_query() {
@@ -79,7 +90,9 @@ Task<Status> QueryQueue::Entry::run_slice(SliceFunction function) {
     if (cpu_time) {
       if (!*cpu_time) co_return cpu_time->get_error();
       // A simulation measures no CPU time.
-      cpu_time_ += **cpu_time > 0s ? **cpu_time : length;
+      const Duration cost = **cpu_time > 0s ? **cpu_time : length;
+      cpu_time_ += cost;
+      queue_.history_.record_cpu_time(shape_, runtime.get_time(), cost);
       ++queue_.finished_slice_counts_[tag.work_class];
       ++progress_count_;
       co_return Ok{};

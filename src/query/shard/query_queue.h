@@ -1,22 +1,24 @@
 // Places the slices of shard queries in the node's WorkScheduler. For the event loop thread.
 //
-// A query's cost is unknown until it has run, so the request that has used the least CPU time goes first, and a cheap
-// query overtakes any number of expensive ones. Requests of similar cost run in the order of their ranks, which is the
-// same on every node, so under overload some queries finish instead of all timing out. See journal/cpu-scheduler.md.
+// A request's cost is estimated as the CPU time that it has used, or that its shape recently needed if that is more. The
+// cheapest goes first, so a cheap query overtakes any number of expensive ones. Requests of similar cost run in the order
+// of their ranks, which is the same on every node, so under overload some queries finish instead of all timing out. See
+// journal/cpu-scheduler.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
-#include <string_view>
 
 #include "io/async.h"
+#include "query/messages.h"
+#include "query/shard/cost_history.h"
 
 namespace wintrail {
 
 class QueryQueue {
  public:
-  // A request runs as WorkClass::kLongQuery once it has used this much CPU time.
+  // A request runs as WorkClass::kLongQuery from this cost on.
   static constexpr Duration kShortQueryCpuTime = 20ms;
   // A query whose slice has not started within this time is parked, or refused if kMaxParkedQueryCount are. That bounds
   // the memory and the gateway slots that a flood can hold.
@@ -30,13 +32,14 @@ class QueryQueue {
   class Entry {
    public:
     // Increments `progress_count` for each finished slice, and each second that it waits while other requests advance.
-    Entry(QueryQueue& queue, std::string_view tenant, uint64_t rank, TimePoint deadline, uint64_t& progress_count);
+    Entry(QueryQueue& queue, const ShardQueryRequest& request, TimePoint deadline, uint64_t& progress_count);
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
     ~Entry();
 
     // Yields kOverloaded if the slice was refused, or was still waiting shortly before the deadline.
     Task<Status> run_slice(SliceFunction function);
+    void record_answer() const { queue_.history_.record_answer(shape_, queue_.runtime_.get_time()); }
     Duration get_cpu_time() const { return cpu_time_; }
 
    private:
@@ -46,6 +49,7 @@ class QueryQueue {
 
     QueryQueue& queue_;
     uint64_t tenant_hash_;
+    uint64_t shape_;
     uint64_t rank_;
     TimePoint deadline_;
     uint64_t& progress_count_;
@@ -59,6 +63,7 @@ class QueryQueue {
 
  private:
   Runtime& runtime_;
+  CostHistory history_;
   // By rank, which identifies a query.
   absl::flat_hash_map<uint64_t, size_t> parked_request_counts_;
   absl::flat_hash_map<WorkClass, uint64_t> finished_slice_counts_;

@@ -123,8 +123,7 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
 
 Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, ShardProgressReply& progress,
                                      TimePoint deadline) {
-  const ShardQueryRequest& request = execution->get_request();
-  QueryQueue::Entry entry(queue_, request.tenant, request.rank, deadline, progress.finished_slice_count);
+  QueryQueue::Entry entry(queue_, execution->get_request(), deadline, progress.finished_slice_count);
   TaskGroup<SliceOutcome> slices(context_.runtime);
   uint64_t running_count = 0;
   const auto start_slice = [&](bool is_alone) {
@@ -151,6 +150,7 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Shard
       start_slice(/*is_alone=*/target_count <= 1);
     } while (running_count < target_count);
   }
+  entry.record_answer();
   co_return Ok{};
 }
 

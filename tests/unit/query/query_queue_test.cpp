@@ -50,33 +50,38 @@ class OneCoreRuntime : public SimulatedRuntime {
 
 class QueryQueueTest : public testing::Test {
  protected:
-  struct Outcomes {
+  struct QueryKind {
+    std::function<std::string()> make_query;
     std::vector<Duration> answer_times;
     std::vector<Duration> refusal_times;
   };
 
-  Task<> run_query(Duration cost, Outcomes& outcomes, std::string tenant) {
+  Task<> run_query(Duration cost, QueryKind& kind, std::string tenant) {
     const TimePoint start = runtime.get_time();
-    QueryQueue::Entry entry(queue, tenant, draw_query_rank(runtime, 1), start + 30s, progress_counts.emplace_back());
+    const ShardQueryRequest request{.log_scan = LogScan{.query = kind.make_query()}, .rank = draw_query_rank(runtime, 1), .tenant = tenant};
+    QueryQueue::Entry entry(queue, request, start + 30s, progress_counts.emplace_back());
     while (entry.get_cpu_time() < cost) {
       const Duration remaining = cost - entry.get_cpu_time();
       const Status status = co_await entry.run_slice(
           [this, remaining](Duration length) { return runtime.spend_cpu_time(std::min(length, remaining)); });
       if (status) continue;
       EXPECT_EQ(status.get_error().code, ErrorCode::kOverloaded);
-      co_return outcomes.refusal_times.push_back(runtime.get_time() - start);
+      co_return kind.refusal_times.push_back(runtime.get_time() - start);
     }
-    outcomes.answer_times.push_back(runtime.get_time() - start);
+    entry.record_answer();
+    kind.answer_times.push_back(runtime.get_time() - start);
   }
-  void start_queries(int query_count, Duration cost, Outcomes& outcomes, const std::string& tenant = "") {
-    for (int index = 0; index < query_count; ++index) scope.spawn_task(run_query(cost, outcomes, tenant));
+  void start_queries(int query_count, Duration cost, QueryKind& kind, const std::string& tenant = "") {
+    for (int index = 0; index < query_count; ++index) scope.spawn_task(run_query(cost, kind, tenant));
   }
 
   OneCoreRuntime runtime;
   QueryQueue queue{runtime};
   std::deque<uint64_t> progress_counts;
-  Outcomes cheap;
-  Outcomes expensive;
+  size_t shape_count = 0;
+  // By default no shape repeats, so that nothing can be predicted.
+  QueryKind cheap{[this] { return std::string(++shape_count, 'a'); }};
+  QueryKind expensive = cheap;
   TaskScope scope;
 };
 
@@ -107,6 +112,20 @@ TEST_F(QueryQueueTest, AFloodAtTenTimesTheCapacityFailsNoCheapQueryAndSomeOfItFi
   EXPECT_LT(std::ranges::max(expensive.refusal_times), 30s);
   scope.cancel_tasks();
   EXPECT_EQ(queue.get_parked_query_count(), 0);
+}
+
+TEST_F(QueryQueueTest, AFloodOfOneShapeDelaysNoQueryOfACheapShapeHoweverLargeItIs) {
+  expensive.make_query = [&] { return fmt::format(R"({{a="\"{0:x}"}} |~ `{0:x}` | b > {0})", runtime.draw_random()); };
+  cheap.make_query = [] { return R"({a="b"})"; };
+  for (int tenth = 0; tenth < 200; ++tenth) {
+    start_queries(20, 500ms, expensive);
+    start_queries(1, tenth % 20 == 10 ? 40ms : 10ms, cheap);
+    runtime.run_for(100ms);
+  }
+  runtime.run_for(1s);
+  EXPECT_EQ(cheap.answer_times.size(), 200);
+  EXPECT_LT(std::ranges::max(cheap.answer_times), 500ms);
+  EXPECT_GT(expensive.answer_times.size(), 10);
 }
 
 TEST_F(QueryQueueTest, OneTenantsCheapQueriesCannotStarveAnotherTenant) {
