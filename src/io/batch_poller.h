@@ -15,8 +15,6 @@ namespace wintrail {
 inline constexpr Duration kBatchPollPeriod = 20ms;
 // The flush period of a busy gateway at the default part interval, for which its pieces wait anyway.
 inline constexpr Duration kBusyPollPeriod = 50ms;
-// A larger transfer returns to the reactor, so that it does not stall on full socket buffers.
-inline constexpr size_t kMaxPolledBytes = size_t{512} << 10;
 
 // Returns the first multiple of `period` after `time`. Timers on such a grid share their wake-ups.
 inline TimePoint get_next_multiple(TimePoint time, Duration period) {

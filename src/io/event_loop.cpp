@@ -12,7 +12,6 @@
 #include <random>
 
 #include "io/cpu.h"
-#include "io/lag_monitor.h"
 #include "io/timer_queue.h"
 #include "io/worker_pool.h"
 
@@ -100,7 +99,6 @@ struct EventLoop::State {
   void arm_kernel_timer() {
     if (timers.get_next_deadline() >= armed_deadline) return;
     armed_deadline = timers.get_next_deadline();
-    expected_wake_time = std::max(armed_deadline, std::chrono::steady_clock::now());
     kernel_timer.expires_at(armed_deadline);
     kernel_timer.async_wait([this](const boost::system::error_code& error) {
       if (!error) run_due_timers();
@@ -110,7 +108,6 @@ struct EventLoop::State {
   void run_due_timers() {
     armed_deadline = TimePoint::min();  // Defers arming until the end.
     const TimePoint now = std::chrono::steady_clock::now();
-    lag_monitor.record_lag(now, now - expected_wake_time);
     // The count bounds the turn even if a callback keeps scheduling a deadline in the past.
     for (size_t count = timers.size(); count > 0 && timers.get_next_deadline() <= now; --count) {
       timers.remove_next_timer()();
@@ -147,9 +144,8 @@ struct EventLoop::State {
   TimerQueue timers;
   asio::steady_timer kernel_timer{context};
   TimePoint armed_deadline = kNoDeadline;
-  TimePoint expected_wake_time;
-  LagMonitor lag_monitor;
 
+  std::optional<TimePoint> busy_start;
   TimePoint cpu_sample_time;
   Duration sampled_cpu_time{};
   Duration cpu_debt{};
@@ -173,7 +169,11 @@ EventLoop::EventLoop(EventLoopOptions options) {
 EventLoop::~EventLoop() { join_workers(); }
 
 void EventLoop::run_loop() {
-  state_->context.run();
+  while (state_->context.run_one() > 0) {
+    state_->busy_start = get_time();
+    state_->context.poll();
+    state_->busy_start.reset();
+  }
   state_->context.restart();
 }
 
@@ -231,9 +231,7 @@ TimerId EventLoop::schedule_timer(TimePoint deadline, Callback callback) {
 
 void EventLoop::cancel_timer(TimerId timer) { state_->timers.remove_timer(timer); }
 
-bool EventLoop::is_saturated() const { return state_->lag_monitor.is_saturated(get_time()); }
-
-Duration EventLoop::get_lag() const { return state_->lag_monitor.get_lag(get_time()); }
+Duration EventLoop::get_busy_time() const { return state_->busy_start ? get_time() - *state_->busy_start : 0s; }
 
 Duration EventLoop::get_thread_cpu_time() const { return read_thread_cpu_time(); }
 

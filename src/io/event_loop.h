@@ -69,8 +69,7 @@ class EventLoop final : public Runtime {
   WorkId submit_work(WorkTag tag, Callback work, Callback on_done) override;
   bool cancel_work(WorkId work) override;
   bool has_spare_time() override;
-  bool is_saturated() const override;
-  Duration get_lag() const override;
+  Duration get_busy_time() const override;
   Duration get_thread_cpu_time() const override;
 
  private:

@@ -8,8 +8,6 @@ constexpr size_t kReadBufferBytes = size_t{128} << 10;
 constexpr size_t kMinDirectReadBytes = size_t{32} << 10;
 // Bounds the time of one read, so that other connections are not delayed.
 constexpr size_t kMaxDirectReadBytes = size_t{2} << 20;
-// Beyond this, waiting for more frames saves nothing.
-constexpr size_t kMaxDelayedBytes = size_t{256} << 10;
 
 // All connections of a thread share it, so an idle connection has no buffer and the buffer stays in the cache.
 std::span<char> get_read_buffer() {
@@ -46,7 +44,6 @@ FrameConnection::~FrameConnection() { --context_.statistics.connection_count; }
 Task<std::string> FrameConnection::run_connection() {
   const absl::Cleanup stop = [this] {
     is_closed_ = true;
-    cancel_flush_timer();
     scope_.cancel_tasks();
     stream_.reset();
   };
@@ -71,7 +68,6 @@ Task<> FrameConnection::close_after(Task<> task) {
 Task<> FrameConnection::read_frames() {
   stream_ = co_await open_stream();
   while (!is_closed_) {
-    select_poller();
     co_await stream_->wait_until_readable(kNoDeadline);
     if (!is_closed_) read_available_frames();
   }
@@ -96,14 +92,6 @@ void FrameConnection::read_available_frames() {
   }
 }
 
-// Polling would limit a large transfer to one socket buffer per period.
-void FrameConnection::select_poller() {
-  if (!is_batched_) return;
-  const bool is_transferring =
-      parser_.get_missing_payload().size() > kMaxPolledBytes || queued_bytes_ > kMaxPolledBytes;
-  if (is_transferring || !is_flush_pending_) stream_->set_poller(is_transferring ? nullptr : &context_.poller);
-}
-
 Task<> FrameConnection::run_ticks() {
   while (!is_closed_) {
     if (!is_busy() && !co_await became_busy_.wait_for_notification(context_.loop.get_time() + idle_timeout_) &&
@@ -115,11 +103,10 @@ Task<> FrameConnection::run_ticks() {
   }
 }
 
-void FrameConnection::complete_handshake(bool is_batched) {
-  is_batched_ = is_batched;
+void FrameConnection::complete_handshake() {
   is_established_ = true;
   parser_.set_max_payload_bytes(std::max(context_.options.max_message_bytes, kMaxControlPayloadBytes));
-  if (!queue_.empty()) schedule_flush(0s);
+  if (!queue_.empty()) schedule_flush();
 }
 
 void FrameConnection::write_handshake_frame(Stream& stream, const Frame& frame) {
@@ -131,11 +118,11 @@ void FrameConnection::write_handshake_frame(Stream& stream, const Frame& frame) 
   }
 }
 
-uint64_t FrameConnection::queue_segments(const Frame& frame, ByteSegments payload, Duration max_delay) {
+uint64_t FrameConnection::queue_segments(const Frame& frame, ByteSegments payload) {
   const size_t byte_count = kFrameHeaderBytes + count_bytes(payload);
   queued_bytes_ += byte_count;
   queue_.push_back({encode_frame_header(frame, payload), std::move(payload), byte_count});
-  schedule_flush(queued_bytes_ < kMaxDelayedBytes ? max_delay : 0s);
+  schedule_flush();
   return written_frame_count_ + queue_.size() - 1;
 }
 
@@ -144,27 +131,12 @@ void FrameConnection::drop_queued_frames() {
   queued_bytes_ = 0;
 }
 
-void FrameConnection::schedule_flush(Duration max_delay) {
+void FrameConnection::schedule_flush() {
   if (is_flush_pending_ || !is_established_ || is_closed_) return;
-  const TimePoint deadline = max_delay > 0s ? get_next_multiple(context_.loop.get_time(), max_delay) : TimePoint::min();
-  if (flush_timer_ && flush_deadline_ <= deadline) return;
-  cancel_flush_timer();
-  if (max_delay > 0s) {
-    flush_deadline_ = deadline;
-    flush_timer_ = context_.loop.schedule_timer(deadline, [this] {
-      flush_timer_.reset();
-      flush_queue();
-    });
-    return;
-  }
   is_flush_pending_ = true;
   context_.loop.post_after_turn([weak_connection = weak_from_this()] {
     if (const auto connection = weak_connection.lock()) connection->flush_queue();
   });
-}
-
-void FrameConnection::cancel_flush_timer() {
-  if (flush_timer_) context_.loop.cancel_timer(*std::exchange(flush_timer_, std::nullopt));
 }
 
 void FrameConnection::flush_queue() {
@@ -177,7 +149,7 @@ void FrameConnection::flush_queue() {
 Task<> FrameConnection::flush_when_writable() {
   co_await stream_->wait_until_writable(kNoDeadline);
   is_flush_pending_ = false;
-  schedule_flush(0s);
+  schedule_flush();
 }
 
 bool FrameConnection::write_queue_prefix() {

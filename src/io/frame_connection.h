@@ -6,7 +6,6 @@
 #include <deque>
 
 #include "io/async.h"
-#include "io/batch_poller.h"
 #include "io/peer_frame.h"
 #include "io/stream.h"
 #include "io/tcp_network.h"
@@ -18,9 +17,6 @@ struct PeerContext {
   EventLoop& loop;
   const TcpNetworkOptions options;
   NetworkStatistics statistics;
-  BatchPoller poller{loop};
-  // Paces the TLS handshakes for which no call waits.
-  Semaphore background_handshake{loop, 1};
 
   Duration get_tick_period() const { return options.unresponsive_timeout / 4; }
   Error make_too_large_error(size_t message_bytes) const;
@@ -41,12 +37,12 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   bool is_established() const { return is_established_; }
   bool is_idle() const { return !is_busy(); }
 
-  // Sends `frame` at the end of this loop turn, or within `max_delay`. Returns its index in the output.
-  uint64_t queue_frame(Frame frame, Duration max_delay = 0s) {
-    return queue_segments(frame, {std::move(frame.payload)}, max_delay);
+  // Sends `frame` at the end of this loop turn. Returns its index in the output.
+  uint64_t queue_frame(Frame frame) {
+    return queue_segments(frame, {std::move(frame.payload)});
   }
   // The same, with `payload` in place of frame.payload.
-  uint64_t queue_segments(const Frame& frame, ByteSegments payload, Duration max_delay);
+  uint64_t queue_segments(const Frame& frame, ByteSegments payload);
   // Frames from this index on have not been handed to the kernel completely.
   uint64_t get_written_frame_count() const { return written_frame_count_; }
   bool is_queue_full() const { return queued_bytes_ >= context_.options.max_queued_bytes; }
@@ -61,13 +57,12 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   virtual bool is_busy() const = 0;
 
   void notify_busy() { became_busy_.notify_all(); }
-  // Enables output, and lifts the payload limit. A batched connection is read through the BatchPoller.
-  void complete_handshake(bool is_batched);
+  // Enables output, and lifts the payload limit.
+  void complete_handshake();
   // Only before the handshake has completed, when nothing has been written.
   void drop_queued_frames();
   bool has_partial_input() const { return parser_.has_partial_frame(); }
   size_t get_queued_frame_count() const { return queue_.size(); }
-  bool is_flush_delayed() const { return flush_timer_.has_value(); }
   PeerContext& get_context() const { return context_; }
 
   // A call is due once its reply delay has passed. Heartbeats are sent and expected only while a call is due.
@@ -94,10 +89,8 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   Task<> close_after(Task<> task);
   Task<> read_frames();
   void read_available_frames();
-  void select_poller();
   Task<> run_ticks();
-  void schedule_flush(Duration max_delay);
-  void cancel_flush_timer();
+  void schedule_flush();
   void flush_queue();
   // Returns false if the socket did not take everything that was offered.
   bool write_queue_prefix();
@@ -108,7 +101,6 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   std::unique_ptr<Stream> stream_;
   FrameParser parser_;
   bool is_established_ = false;
-  bool is_batched_ = false;
   bool is_closed_ = false;
 
   std::deque<QueuedFrame> queue_;
@@ -116,8 +108,6 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   size_t front_offset_ = 0;  // Bytes of the first queued frame that have been written.
   uint64_t written_frame_count_ = 0;
   bool is_flush_pending_ = false;  // At the end of the turn, or when the socket becomes writable.
-  std::optional<TimerId> flush_timer_;
-  TimePoint flush_deadline_;
 
   Signal became_busy_;
   Future<std::string> close_reason_;

@@ -46,14 +46,8 @@ enum class MessageType : uint8_t {
 
 inline constexpr Duration kMaxReplyDelay = 1s;
 
-// How long a node counts as recovering after it was unresponsive for `outage_time`.
-constexpr Duration get_recovery_time(Duration outage_time) { return std::min<Duration>(2 * outage_time, 10s); }
-
 struct CallOptions {
   Duration timeout = 2s;
-  // How long the request may wait to share a socket write with later ones. From 10 ms on, the request and its reply
-  // may also wait up to 20 ms each to be read, which saves most of the CPU time of a small call.
-  Duration max_delay = 0s;
   // Uses a second connection, so that large background transfers do not delay other messages.
   bool is_bulk = false;
   // Cancelling the call also cancels the handler on the other node.
@@ -82,9 +76,6 @@ class Network {
   }
   // False from a failure to reach `node` until it answers again. True for a node that has not been called.
   virtual bool is_responsive(NodeId node) = 0;
-  // True for a while after `node` has answered again. It is then busy with handshakes and catch-up, and its caches are
-  // stale, so another replica answers sooner.
-  virtual bool is_recovering(NodeId node) = 0;
   // A Failure that escapes the handler becomes its result.
   virtual void set_handler(MessageType type, Handler handler) = 0;
 };

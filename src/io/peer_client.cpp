@@ -13,11 +13,6 @@ constexpr int kMaxSilentTicks = 5;
 // A stalled connection is closed after this many, which is 3 s; in a TLS handshake, 5 s.
 constexpr int kMaxStalledTicks = 25;
 constexpr int kMaxHandshakeTicks = 40;
-// A node opens a background connection at most once per period, and waits a limited number of periods for it.
-constexpr Duration kBackgroundConnectionPeriod = 25ms;
-constexpr int kMaxBackgroundConnectionPeriods = 20;
-// A call with at least this max_delay also accepts kBatchPollPeriod in each direction.
-constexpr Duration kMinBatchedDelay = 10ms;
 constexpr Duration kMinProbeInterval = 20ms;
 constexpr Duration kMaxProbeInterval = 500ms;
 // Probing stops this long after the last call or is_responsive.
@@ -29,17 +24,14 @@ class PeerClient::Connection final : public FrameConnection {
  public:
   using Reply = Future<Result<SharedBytes>>;
 
-  Connection(PeerClient& peer, TrafficClass traffic_class)
-      : FrameConnection(peer.context_, peer.context_.options.idle_timeout),
-        peer_(peer),
-        is_batched_(traffic_class == kBatched) {}
+  explicit Connection(PeerClient& peer) : FrameConnection(peer.context_, peer.context_.options.idle_timeout), peer_(peer) {}
 
   uint64_t start_call(MessageType type, ByteSegments request, const CallOptions& options, Reply reply) {
     if (!is_busy()) silent_tick_count_ = 0;
     const FrameKind kind = options.cancels_handler ? FrameKind::kCancellableRequest : FrameKind::kRequest;
     const auto reply_delay = floor<decltype(Frame::reply_delay)>(std::min(options.reply_delay, kMaxReplyDelay));
     const uint64_t frame_index =
-        queue_segments({kind, ++last_call_id_, {}, type, reply_delay}, std::move(request), options.max_delay);
+        queue_segments({kind, ++last_call_id_, {}, type, reply_delay}, std::move(request));
     calls_.emplace(last_call_id_, Call{std::move(reply), frame_index, get_due_time(reply_delay)});
     notify_busy();
     return last_call_id_;
@@ -84,7 +76,7 @@ class PeerClient::Connection final : public FrameConnection {
     if (peer_.tls_) co_await stream->connect_tls(*peer_.tls_, host_and_port.host, kNoDeadline);
     silent_tick_count_ = 0;
     const PeerHello hello{
-        options.get_required_version(), options.cluster, options.node, peer_.node_, is_batched_, kPeerProtocolVersion};
+        options.get_required_version(), options.cluster, options.node, peer_.node_, /*is_batched=*/false, kPeerProtocolVersion};
     write_handshake_frame(*stream, {FrameKind::kHello, 0, SharedBytes(encode_value(hello))});
     co_return stream;
   }
@@ -109,7 +101,7 @@ class PeerClient::Connection final : public FrameConnection {
     if (frame.kind != FrameKind::kWelcome) {
       throw_failure(ErrorCode::kCorrupt, "expected a welcome frame, but received kind {}", int(frame.kind));
     }
-    complete_handshake(is_batched_);
+    complete_handshake();
     peer_.mark_responsive();
   }
 
@@ -119,12 +111,11 @@ class PeerClient::Connection final : public FrameConnection {
   }
 
   void handle_tick() override {
-    const bool is_nothing_sent = is_flush_delayed() && calls_.size() <= get_queued_frame_count();
     if (is_established() && !has_due_call(calls_)) {
       silent_tick_count_ = 0;
       return;
     }
-    if (is_nothing_sent || ++silent_tick_count_ % kMaxSilentTicks != 0) return;
+    if (++silent_tick_count_ % kMaxSilentTicks != 0) return;
     const std::string reason =
         fmt::format("no response within {} s", convert_to_seconds(get_context().options.unresponsive_timeout));
     // A request that is partly sent can be reported as undelivered only if the connection closes.
@@ -148,7 +139,6 @@ class PeerClient::Connection final : public FrameConnection {
   bool is_busy() const override { return !calls_.empty() || !is_established(); }
 
   PeerClient& peer_;
-  const bool is_batched_;
   // A call stays until its reply, even if the caller has left, so that short timeouts still detect a silent node.
   absl::flat_hash_map<uint64_t, Call> calls_;
   uint64_t last_call_id_ = 0;
@@ -162,7 +152,7 @@ Task<Result<SharedBytes>> PeerClient::send_request(MessageType type, ByteSegment
   if (!is_responsive() && fails_fast_)
     co_return make_error(ErrorCode::kUnreachable, "node {}: {}", node_, *failure_reason_);
 
-  std::shared_ptr<Connection> connection = select_connection(options);
+  std::shared_ptr<Connection> connection = get_connection(options.is_bulk ? kBulk : kInteractive);
   if (connection->is_queue_full()) {
     co_return make_error(ErrorCode::kOverloaded, "the send queue to node {} holds max_queued_bytes ({})", node_,
                          context_.options.max_queued_bytes);
@@ -183,7 +173,11 @@ bool PeerClient::is_responsive() {
   return !failure_reason_;
 }
 
-bool PeerClient::is_recovering() const { return recovery_end_time_ && context_.loop.get_time() < *recovery_end_time_; }
+bool PeerClient::prepare_connection() {
+  if (is_probing_ || find_connection(kInteractive)) return false;
+  get_connection(kInteractive);
+  return true;
+}
 
 void PeerClient::note_incoming_frame(FrameKind kind) {
   if (!failure_reason_) return;
@@ -205,7 +199,7 @@ void PeerClient::note_incoming_frame(FrameKind kind) {
 std::shared_ptr<PeerClient::Connection> PeerClient::get_connection(TrafficClass traffic_class) {
   std::shared_ptr<Connection> connection = find_connection(traffic_class);
   if (!connection) {
-    connections_[traffic_class] = connection = std::make_shared<Connection>(*this, traffic_class);
+    connections_[traffic_class] = connection = std::make_shared<Connection>(*this);
     scope_.spawn_task(run_connection(connection));
   }
   return connection;
@@ -216,37 +210,8 @@ std::shared_ptr<PeerClient::Connection> PeerClient::find_connection(TrafficClass
   return connection && !connection->is_closed() ? connection : nullptr;
 }
 
-std::shared_ptr<PeerClient::Connection> PeerClient::select_connection(const CallOptions& options) {
-  if (options.is_bulk) return get_connection(kBulk);
-  if (options.max_delay < kMinBatchedDelay) return get_connection(kInteractive);
-  if (!tls_) return get_connection(kBatched);
-  if (auto connection = find_connection(kBatched); connection && connection->is_established()) return connection;
-  // The batched connection only saves CPU, so no call waits for its handshake.
-  request_background_connection(kBatched);
-  return get_connection(kInteractive);
-}
-
-void PeerClient::request_background_connection(TrafficClass traffic_class) {
-  if (find_connection(traffic_class) || std::exchange(is_connection_requested_[traffic_class], true)) return;
-  scope_.spawn_task(open_background_connection(traffic_class));
-}
-
-Task<> PeerClient::open_background_connection(TrafficClass traffic_class) {
-  const Semaphore::Permit permit = co_await context_.background_handshake.acquire_permit();
-  is_connection_requested_[traffic_class] = false;
-  if (find_connection(traffic_class) || is_probing_) co_return;
-  get_connection(traffic_class);
-  for (int period_count = 0; period_count < kMaxBackgroundConnectionPeriods; ++period_count) {
-    co_await sleep_for(context_.loop, kBackgroundConnectionPeriod);
-    const std::shared_ptr<Connection> connection = find_connection(traffic_class);
-    if (!connection || connection->is_established()) break;
-  }
-  // Batched connections are requested when a load begins, which is the worst time for handshakes.
-  if (traffic_class == kBatched) co_await sleep_for(context_.loop, 4 * kBackgroundConnectionPeriod);
-}
-
 bool PeerClient::has_stalled_connection() const {
-  return std::ranges::any_of(std::array{kInteractive, kBulk, kBatched}, [this](TrafficClass traffic_class) {
+  return std::ranges::any_of(std::array{kInteractive, kBulk}, [this](TrafficClass traffic_class) {
     const std::shared_ptr<Connection> connection = find_connection(traffic_class);
     return connection && connection->is_stalled();
   });
@@ -263,8 +228,6 @@ Task<> PeerClient::run_connection(std::shared_ptr<Connection> connection) {
 void PeerClient::mark_responsive() {
   if (!failure_reason_) return;
   spdlog::info("node {} is responsive again", node_);
-  const TimePoint now = context_.loop.get_time();
-  recovery_end_time_ = std::max(recovery_end_time_.value_or(now), now + get_recovery_time(now - failure_time_));
   failure_reason_.reset();
   fails_fast_ = false;
 }
@@ -273,7 +236,6 @@ void PeerClient::mark_unresponsive(const std::string& reason) {
   const bool is_new_failure = !failure_reason_;
   failure_reason_ = reason;
   if (is_new_failure) {
-    failure_time_ = context_.loop.get_time();
     spdlog::warn("node {} is unresponsive: {}", node_, reason);
     keep_probing();
   }

@@ -1,8 +1,7 @@
 // The calling side of TcpNetwork: connections to one other node, and the detection of its failure and recovery.
 //
-// A TLS handshake costs milliseconds of CPU, and a cluster needs one for each pair of nodes. So that handshakes cannot
-// feed an overload, a silent connection fails its calls quickly but stays open for a few seconds, and connections for
-// which no call has to wait are opened one at a time. See journal/large-clusters.md.
+// So that TLS handshakes cannot feed an overload, a silent connection fails its calls quickly but stays open for a few
+// seconds. See journal/large-clusters.md.
 #pragma once
 
 #include "io/frame_connection.h"
@@ -16,24 +15,20 @@ class PeerClient {
 
   Task<Result<SharedBytes>> send_request(MessageType type, ByteSegments request, CallOptions options);
   bool is_responsive();
-  bool is_recovering() const;
-  // Opens a connection ahead of the first call, unless one is open.
-  void prepare_connection() { request_background_connection(kInteractive); }
+  // Opens a connection ahead of the first call. Returns false if one is open, or a probe will open it.
+  bool prepare_connection();
   // Reports a frame that the node sent on a connection of its own, which suggests that it has recovered.
   void note_incoming_frame(FrameKind kind);
 
  private:
   class Connection;
   // Each class has its own connection.
-  enum TrafficClass : uint8_t { kInteractive, kBulk, kBatched, kTrafficClassCount };
+  enum TrafficClass : uint8_t { kInteractive, kBulk, kTrafficClassCount };
 
   // Opens the connection if necessary.
   std::shared_ptr<Connection> get_connection(TrafficClass traffic_class);
   // Returns null if the connection is closed.
   std::shared_ptr<Connection> find_connection(TrafficClass traffic_class) const;
-  std::shared_ptr<Connection> select_connection(const CallOptions& options);
-  void request_background_connection(TrafficClass traffic_class);
-  Task<> open_background_connection(TrafficClass traffic_class);
   bool has_stalled_connection() const;
   Task<> run_connection(std::shared_ptr<Connection> connection);
   void mark_responsive();
@@ -45,11 +40,8 @@ class PeerClient {
   const NodeId node_;
   const std::shared_ptr<const TlsContext> tls_;
   std::array<std::weak_ptr<Connection>, kTrafficClassCount> connections_;
-  std::array<bool, kTrafficClassCount> is_connection_requested_{};
 
   std::optional<std::string> failure_reason_;  // Set while the node is unresponsive.
-  TimePoint failure_time_;
-  std::optional<TimePoint> recovery_end_time_;
   // The failure is recent, so calls fail without an attempt.
   bool fails_fast_ = false;
   bool is_probing_ = false;

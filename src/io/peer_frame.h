@@ -33,7 +33,7 @@ struct PeerHello {
   ClusterId cluster;
   NodeId sender;
   NodeId target;
-  // Every call on this connection tolerates a delay, so both sides may poll it.
+  // Ignored. Release 0.1.0 sets it for a connection whose calls tolerate a delay.
   bool is_batched = false;
   uint32_t max_version = 1;  // The newest that the caller speaks.
 };

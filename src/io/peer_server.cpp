@@ -91,7 +91,7 @@ class PeerServer::Connection final : public FrameConnection {
       write_handshake_frame(get_stream(), make_error_frame(0, *refusal));
       throw Failure(*refusal);
     }
-    complete_handshake(hello.is_batched);
+    complete_handshake();
     send_frame({FrameKind::kWelcome});
     sender_ = hello.sender;
     server_.on_frame_(hello.sender, FrameKind::kHello);

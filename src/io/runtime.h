@@ -78,11 +78,8 @@ class Runtime {
   // switches and the cache misses; otherwise they belong on workers.
   virtual bool has_spare_time() { return true; }
 
-  // True while the event loop persistently runs late, because it has too much work or too little CPU. Callers refuse
-  // or defer new work then. One stall, however long, does not count.
-  virtual bool is_saturated() const { return false; }
-  // How late the event loop's recent timers have fired, on average.
-  virtual Duration get_lag() const { return {}; }
+  // The time since the event loop last had nothing to do. Always zero in a simulation.
+  virtual Duration get_busy_time() const { return {}; }
   // The CPU time of the calling thread, which may be a worker. Always zero in a simulation.
   virtual Duration get_thread_cpu_time() const { return {}; }
 };

@@ -9,6 +9,7 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kReconnectionInterval = 10s;
+constexpr Duration kConnectionSpacing = 25ms;
 
 std::shared_ptr<TlsContext> make_mutual_tls_context(std::optional<TlsOptions> options, bool is_server) {
   if (!options) return nullptr;
@@ -26,7 +27,7 @@ class PeerNetwork final : public TcpNetwork {
           const auto client = clients_.find(sender);
           if (client != clients_.end()) client->second.note_incoming_frame(kind);
         }) {
-    if (context_.options.get_node_count) scope_.spawn_task(keep_connections());
+    if (context_.options.list_expected_peers) scope_.spawn_task(keep_connections());
   }
 
   Task<Result<SharedBytes>> send_request(NodeId node, MessageType type, SharedBytes request,
@@ -45,11 +46,6 @@ class PeerNetwork final : public TcpNetwork {
     return client == clients_.end() || client->second.is_responsive();
   }
 
-  bool is_recovering(NodeId node) override {
-    const auto client = clients_.find(node);
-    return client != clients_.end() && client->second.is_recovering();
-  }
-
   void set_handler(MessageType type, Handler handler) override { server_.set_handler(type, std::move(handler)); }
   uint16_t get_port() const override { return server_.get_port(); }
   std::vector<std::shared_ptr<TlsContext>> list_tls_contexts() const override {
@@ -57,9 +53,6 @@ class PeerNetwork final : public TcpNetwork {
     return {client_tls_, server_tls_};
   }
   NetworkStatistics get_statistics() const override { return context_.statistics; }
-  bool has_prepared_connections() const override {
-    return !context_.options.get_node_count || context_.loop.get_time() >= prepared_time_;
-  }
   void stop_serving() override { server_.stop_serving(); }
 
  private:
@@ -70,20 +63,17 @@ class PeerNetwork final : public TcpNetwork {
     // The first pass waits for nodes that start together with this one.
     for (Duration delay = 1s;; delay = kReconnectionInterval) {
       co_await sleep_for(context_.loop, delay);
-      const size_t node_count = options.get_node_count();
+      std::vector<NodeId> peers = options.list_expected_peers();
       // Each node starts with its successor, so that no node receives every handshake at once.
-      for (size_t offset = 1; offset < node_count; ++offset) {
-        const NodeId node{static_cast<uint32_t>((options.node.value + offset) % node_count)};
-        if (options.resolve_address(node)) get_client(node).prepare_connection();
+      std::ranges::sort(peers, {}, [&](NodeId peer) { return peer.value - options.node.value; });
+      for (const NodeId peer : peers) {
+        if (peer == options.node || !options.resolve_address(peer) || !get_client(peer).prepare_connection()) continue;
+        co_await sleep_for(context_.loop, kConnectionSpacing);
       }
-      // Permits are granted in order, so this one follows the handshakes above.
-      (void)co_await context_.background_handshake.acquire_permit();
-      prepared_time_ = std::min(prepared_time_, context_.loop.get_time());
     }
   }
 
   PeerContext context_;
-  TimePoint prepared_time_ = context_.loop.get_time() + kMaxConnectingTime;
   std::shared_ptr<TlsContext> client_tls_;
   std::shared_ptr<TlsContext> server_tls_;
   absl::node_hash_map<NodeId, PeerClient> clients_;

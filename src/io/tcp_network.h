@@ -12,8 +12,6 @@
 
 namespace wintrail {
 
-inline constexpr Duration kMaxConnectingTime = 15s;
-
 struct TcpNetworkOptions {
   NodeId node;
   ClusterId cluster;
@@ -22,9 +20,8 @@ struct TcpNetworkOptions {
   std::function<std::optional<std::string>(NodeId)> resolve_address;
   // Enables TLS. Both sides must present a certificate signed by ca_file.
   std::optional<TlsOptions> tls;
-  // If set, the network keeps a connection to every node below the returned count, so that neither a first query nor
-  // a failover waits for a TLS handshake.
-  std::function<size_t()> get_node_count;
+  // If set, the network keeps a connection to each of these nodes, so that a failover waits for no TLS handshake.
+  std::function<std::vector<NodeId>()> list_expected_peers;
   // No connection is established, in either direction, with a node that does not speak this protocol version.
   std::function<uint32_t()> get_required_version = [] { return 1; };
 
@@ -50,9 +47,6 @@ class TcpNetwork : public Network {
   // Empty without TLS.
   virtual std::vector<std::shared_ptr<TlsContext>> list_tls_contexts() const = 0;
   virtual NetworkStatistics get_statistics() const = 0;
-  // False after a start, until a connection to every node has been attempted or kMaxConnectingTime has passed. Always
-  // true without TcpNetworkOptions::get_node_count.
-  virtual bool has_prepared_connections() const = 0;
   // Stops listening, closes incoming connections and cancels the running handlers, so that the objects which the
   // handlers use can be destroyed before the network. Must not be called from a handler.
   virtual void stop_serving() = 0;

@@ -1,6 +1,7 @@
 #include "server/node_services.h"
 
 #include <algorithm>
+#include <set>
 
 #include "server/admin_endpoints.h"
 #include "server/component_metrics.h"
@@ -16,7 +17,7 @@ namespace wintrail {
 namespace {
 
 std::unique_ptr<TcpNetwork> make_network(const NodeOptions& options, NodeId node, EventLoop& loop,
-                                         const ClusterDirectory& directory) {
+                                         const ClusterDirectory& directory, std::function<std::vector<NodeId>()> list_expected_peers) {
   const auto resolve_address = [&directory](NodeId peer) -> std::optional<std::string> {
     const std::vector<NodeRecord>& nodes = directory.get_map()->nodes;
     if (peer.value >= nodes.size() || nodes[peer.value].state == NodeState::kRemoved) return std::nullopt;
@@ -29,8 +30,7 @@ std::unique_ptr<TcpNetwork> make_network(const NodeOptions& options, NodeId node
   network.get_required_version = [&directory] { return directory.get_map()->format_version; };
   if (!options.peer_tls.certificate_file.empty()) {
     network.tls = options.peer_tls;
-    // Handshakes are too expensive to make on demand, or to repeat.
-    network.get_node_count = [&directory] { return directory.get_map()->nodes.size(); };
+    network.list_expected_peers = std::move(list_expected_peers);
     network.idle_timeout = 24h;
   }
   return make_tcp_network(loop, std::move(network));
@@ -48,7 +48,7 @@ Task<HttpResponse> get_root(const IngestOptions& options, HttpRequest request) {
 NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& loop, FileSystem& file_system,
                            KeyValueStore& store, HttpClient& store_client, ClusterDirectory& directory)
     : options_(options),
-      network_(make_network(options, node, loop, directory)),
+      network_(make_network(options, node, loop, directory, [this] { return list_expected_peers(); })),
       flow_control_(node, loop, *network_, [&directory] { return directory.get_map(); }),
       environment_{node, loop, file_system, *network_, store, directory, flow_control_},
       replicas_(environment_, options.replica, options.data_directory),
@@ -80,10 +80,6 @@ Routes NodeServices::make_routes(HttpClient& store_client) {
 
 Status NodeServices::check_readiness() const {
   if (is_shutting_down_) return make_error(ErrorCode::kShuttingDown, "this node is shutting down");
-  // Requests to a gateway would otherwise wait for its handshakes, which take over a second in a large cluster.
-  if (!network_->has_prepared_connections()) {
-    return make_error(ErrorCode::kReplicaStarting, "this node is still connecting to the other nodes");
-  }
   if (const Status connected = outage_monitor_.check_connections(); !connected) return connected;
   const NodeStatus status = get_node_status();
   // A lost replica does not count: it takes part in inserts, and its rebuild can last hours.
@@ -102,6 +98,20 @@ void NodeServices::collect_metrics(MetricSet& metrics) const {
   add_metrics(metrics, query_engine_.get_statistics());
   add_metrics(metrics, get_node_status());
   add_metrics(metrics, store_inspector_.get_last_health());
+}
+
+// A node needs the other replicas of its shards. Only once it has clients does it need every shard's writer and standby.
+std::vector<NodeId> NodeServices::list_expected_peers() const {
+  const bool has_clients = gateway_.get_statistics().piece_count > 0 || query_engine_.get_statistics().query_count > 0;
+  std::set<NodeId> peers;
+  for (const ShardPlacement& shard : environment_.directory.get_map()->shards) {
+    if (std::ranges::count(shard.replicas, environment_.node) > 0) {
+      peers.insert(shard.replicas.begin(), shard.replicas.end());
+    } else if (has_clients) {
+      peers.insert({shard.replicas[0], shard.replicas[1]});
+    }
+  }
+  return {peers.begin(), peers.end()};
 }
 
 Task<> NodeServices::drain_inserts() {

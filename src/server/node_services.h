@@ -33,6 +33,7 @@ class NodeServices {
   Task<> drain_inserts();
 
  private:
+  std::vector<NodeId> list_expected_peers() const;
   NodeStatus get_node_status() const;
 
   const NodeOptions& options_;

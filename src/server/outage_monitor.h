@@ -1,5 +1,4 @@
-// Tells when this node has been paused or cut off from a large cluster. Its peers have then closed their connections,
-// and a request that it accepted would wait for hundreds of TLS handshakes. For the event loop thread.
+// Tells when this node is cut off from a large cluster, so that load balancers leave it. For the event loop thread.
 #pragma once
 
 #include "coordination/cluster_directory.h"
@@ -11,12 +10,12 @@ class OutageMonitor {
  public:
   OutageMonitor(NodeId node, Runtime& runtime, Network& network, const ClusterDirectory& directory);
 
-  // Fails during such an outage, and for as long after it as the handshakes take.
+  // Fails during such an outage.
   Status check_connections() const;
 
  private:
   Task<> watch_for_outages();
-  bool is_interrupted() const;
+  bool is_cut_off() const;
   std::vector<NodeId> select_sample_nodes() const;
   Task<> call_sample_node(NodeId node);
 
@@ -24,8 +23,6 @@ class OutageMonitor {
   Runtime& runtime_;
   Network& network_;
   const ClusterDirectory& directory_;
-  TimePoint last_check_time_;
-  TimePoint reconnected_time_;
   TaskScope tasks_;
 };
 

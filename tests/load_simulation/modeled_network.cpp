@@ -59,7 +59,7 @@ Task<Result<SharedBytes>> ModeledNetwork::send_request(NodeId node, MessageType 
   for (; runtime_.get_time() < deadline; tick_time = runtime_.get_time() + kTickPeriod) {
     if (auto result = co_await reply.wait_until(std::min(deadline, tick_time))) co_return std::move(*result);
     if (callee.is_silent()) {
-      unresponsive_nodes_.emplace(node, clock_.get_time());
+      unresponsive_nodes_.insert(node);
       break;
     }
   }
@@ -69,8 +69,7 @@ Task<Result<SharedBytes>> ModeledNetwork::send_request(NodeId node, MessageType 
 bool ModeledNetwork::is_responsive(NodeId node) {
   if (!unresponsive_nodes_.contains(node)) return true;
   if (endpoints_[node.value]->is_silent()) return false;
-  const TimePoint now = clock_.get_time();
-  recovery_end_times_[node] = now + get_recovery_time(now - unresponsive_nodes_.extract(node).mapped());
+  unresponsive_nodes_.erase(node);
   return true;
 }
 

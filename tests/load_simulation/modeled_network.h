@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <map>
+#include <set>
 
 #include "io/network.h"
 #include "load_simulation/modeled_runtime.h"
@@ -37,7 +38,6 @@ class ModeledNetwork : public Network {
   Task<Result<SharedBytes>> send_request(NodeId node, MessageType type, SharedBytes request,
                                          CallOptions options) override;
   bool is_responsive(NodeId node) override;
-  bool is_recovering(NodeId node) override { return clock_.get_time() < recovery_end_times_[node]; }
   void set_handler(MessageType type, Handler handler) override { handlers_[type] = std::move(handler); }
 
   uint64_t get_call_count() const { return call_count_; }
@@ -58,8 +58,7 @@ class ModeledNetwork : public Network {
   NodeId node_;
   std::map<MessageType, Handler> handlers_;
   absl::node_hash_map<std::tuple<NodeId, bool, bool>, ModeledConnection> connections_;
-  std::map<NodeId, TimePoint> unresponsive_nodes_;
-  std::map<NodeId, TimePoint> recovery_end_times_;
+  std::set<NodeId> unresponsive_nodes_;
   uint64_t call_count_ = 0;
   TaskScope calls_;
 };

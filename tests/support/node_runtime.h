@@ -6,7 +6,6 @@
 
 #include <deque>
 
-#include "io/lag_monitor.h"
 #include "support/seeded_random.h"
 #include "support/simulated_runtime.h"
 
@@ -43,10 +42,6 @@ class NodeRuntime : public Runtime {
   bool is_halted() const { return is_halted_; }
 
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
-  bool is_saturated() const override { return lag_ >= LagMonitor::kSaturatedLag; }
-  void set_saturated(bool is_saturated) { lag_ = is_saturated ? LagMonitor::kSaturatedLag : 0s; }
-  Duration get_lag() const override { return lag_; }
-  void set_lag(Duration lag) { lag_ = lag; }
   void set_work_delays(const WorkDelays& delays) { delays_ = delays; }
 
  private:
@@ -58,7 +53,6 @@ class NodeRuntime : public Runtime {
   WorkDelays delays_;
   Duration wall_clock_offset_{};
   bool is_halted_ = false;
-  Duration lag_{};
   TimerId next_timer_ = 1;
   absl::flat_hash_map<TimerId, Callback> callbacks_;
   std::deque<TimerId> due_timers_;

@@ -26,7 +26,7 @@ class SimulatedNetwork::Endpoint : public Network {
     if (callee == nullptr || (!is_responsive(node) && network_.random_.draw_bool(0.5))) {
       const bool is_refused = network_.has_open_path(node_, node) || unresponsive_nodes_.contains(node);
       co_await sleep_for(runtime_, std::min(options.timeout, is_refused ? 200us : kHeartbeatTimeout));
-      unresponsive_nodes_.emplace(node, runtime_.get_time());
+      unresponsive_nodes_.insert(node);
       co_return make_error(ErrorCode::kUnreachable, "node {} is unreachable", node);
     }
     const auto call = std::make_shared<Call>(NetworkMessage{node_, node, type, false, std::move(request)}, callee->id_,
@@ -43,7 +43,7 @@ class SimulatedNetwork::Endpoint : public Network {
       if (reply) co_return std::move(*reply);
       const bool is_connected = find_callee(network_, *call) != nullptr && network_.has_open_path(node_, node);
       missed_count = is_connected ? 0 : missed_count + 1;
-      if (missed_count == 2) unresponsive_nodes_.emplace(node, runtime_.get_time());
+      if (missed_count == 2) unresponsive_nodes_.insert(node);
     }
     co_return Error{ErrorCode::kTimeout, fmt::format("node {} did not answer", node), /*is_outcome_unknown=*/true};
   }
@@ -51,15 +51,9 @@ class SimulatedNetwork::Endpoint : public Network {
   bool is_responsive(NodeId node) override {
     if (unresponsive_nodes_.contains(node) && network_.find_endpoint(node) != nullptr &&
         network_.has_open_path(node_, node)) {
-      const TimePoint now = runtime_.get_time();
-      recovery_end_times_[node] = now + get_recovery_time(now - unresponsive_nodes_.extract(node).mapped());
+      unresponsive_nodes_.erase(node);
     }
     return !unresponsive_nodes_.contains(node);
-  }
-
-  bool is_recovering(NodeId node) override {
-    const auto end_time = recovery_end_times_.find(node);
-    return end_time != recovery_end_times_.end() && runtime_.get_time() < end_time->second;
   }
 
   void set_handler(MessageType type, Handler handler) override { handlers_[type] = std::move(handler); }
@@ -129,8 +123,7 @@ class SimulatedNetwork::Endpoint : public Network {
   Runtime& runtime_;
   uint64_t id_;
   std::map<MessageType, Handler> handlers_;
-  std::map<NodeId, TimePoint> unresponsive_nodes_;  // With the time of the failure.
-  std::map<NodeId, TimePoint> recovery_end_times_;
+  std::set<NodeId> unresponsive_nodes_;
   std::list<RunningHandler> running_handlers_;
 };
 

@@ -19,7 +19,6 @@ struct BenchmarkOptions {
   size_t calls_per_second = 40'000;
   size_t burst_size = 10;
   size_t request_bytes = 8192;
-  int max_delay_ms = 0;
   int reply_interval_ms = 1000;
   int unresponsive_timeout_ms = 500;
   int duration_s = 4;
@@ -81,7 +80,7 @@ class BenchmarkNode {
   Task<> send_call() {
     const NodeId writer(loop_.draw_random() % std::min(options_.writer_count, options_.node_count));
     const auto reply = co_await network_->send_request(writer, MessageType::kInsertPieces, request_,
-                                                       {.timeout = 5s, .max_delay = options_.max_delay_ms * 1ms});
+                                                       {.timeout = 5s});
     ++(reply ? reply_count : error_count);
   }
 
@@ -134,7 +133,6 @@ int main(int argc, char** argv) {
   app.add_option("--rate", options.calls_per_second, "Calls per second, in total")->check(CLI::PositiveNumber);
   app.add_option("--burst", options.burst_size, "Calls that start together")->check(CLI::PositiveNumber);
   app.add_option("--bytes", options.request_bytes);
-  app.add_option("--max-delay-ms", options.max_delay_ms);
   app.add_option("--reply-interval-ms", options.reply_interval_ms, "0 answers at once");
   app.add_option("--unresponsive-timeout-ms", options.unresponsive_timeout_ms)->check(CLI::PositiveNumber);
   app.add_option("--seconds", options.duration_s)->check(CLI::PositiveNumber);

@@ -124,7 +124,11 @@ bool ScatterGather::may_omit_shard(ShardId shard, const Error& error) const {
 
 Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryRequest> requests) {
   TaskGroup<ShardResult> calls(context_.runtime);
-  if (rank_ == 0) rank_ = draw_query_rank(context_.runtime, requests.size());
+  // Later rounds do not queue, because refusing one would waste the earlier ones.
+  if (rank_ == 0) {
+    rank_ = draw_query_rank(context_.runtime, requests.size());
+    if (const Status turn = co_await context_.turns.wait_for_turn(rank_, requests.size()); !turn) co_return turn.get_error();
+  }
   for (ShardQueryRequest& request : requests) {
     const ShardId shard = request.shard;
     request.rank = rank_;

@@ -10,15 +10,13 @@ namespace wintrail {
 namespace {
 
 // Every query of a flood gets a first slice, so that one is short. Later ones save thread switches.
-constexpr Duration kMinSliceLength = 1ms;
+constexpr Duration kMinSliceLength = 2ms;
 constexpr Duration kMaxSliceLength = 10ms;
 constexpr int kSliceGrowthFactor = 3;
 // Gateways take a request without progress for 2 s to be stuck.
 constexpr Duration kProgressPeriod = 1s;
 constexpr uint64_t kRanksPerShard = 1 << 20;
 constexpr int kRankBits = 48;
-// A request of an expensive shape gets this much as a short query, since it may concern a quiet service.
-constexpr Duration kTrialCpuTime = 2ms;
 
 uint64_t hash_request_shape(const ShardQueryRequest& request) {
   uint64_t hash = request.log_scan ? hash_query_shape(request.log_scan->query) : 0;
@@ -47,7 +45,8 @@ QueryQueue::Entry::~Entry() {
 WorkTag QueryQueue::Entry::select_tag() const {
   const Duration predicted = queue_.history_.predict_cpu_time(shape_, queue_.runtime_.get_time());
   const Duration cost = std::max(cpu_time_, predicted);
-  if (cost < kShortQueryCpuTime || cpu_time_ < kTrialCpuTime) {
+  // The first slice of an expensive shape counts as short too, since it may concern a quiet service.
+  if (cost < kShortQueryCpuTime || cpu_time_ == 0s) {
     const uint64_t level = std::bit_width(static_cast<uint64_t>(2 * cost / kMinSliceLength));
     return {WorkClass::kQuery, tenant_hash_, (level << kRankBits) + rank_};
   }

@@ -10,6 +10,7 @@
 #include "io/async.h"
 #include "query/shard/query_queue.h"
 #include "query/shard/scan_job.h"
+#include "query/turn_queue.h"
 
 namespace wintrail {
 
@@ -29,6 +30,7 @@ struct QueryContext {
   QueryOptions options;
   QueryStatistics statistics;
   QueryMemory::NodeTotal memory_total = std::make_shared<std::atomic<uint64_t>>(0);
+  TurnQueue turns{runtime};
 };
 
 // The error of a query that has run for options.timeout.

@@ -59,9 +59,6 @@ class TcpNetworkTest : public testing::TestWithParam<bool> {
   Result<SharedBytes> call_echo(std::string request = "") {
     return loop.run_task(start_call(kEcho, std::move(request)));
   }
-  Result<SharedBytes> call_echo_batched(std::string request = "") {
-    return loop.run_task(start_call(kEcho, std::move(request), {.timeout = kTestTimeout, .max_delay = 10ms}));
-  }
   void wait_for_waiting_count(int expected) {
     ASSERT_TRUE(run_until(loop, [&] { return waiting_count == expected; }));
   }
@@ -114,13 +111,13 @@ TEST_P(TcpNetworkTest, MultiplexesCallsOfEverySize) {
   std::list<std::pair<std::string, RunningTask<Result<SharedBytes>>>> calls;
   for (size_t index = 0; index < 600; ++index) {
     const std::string request = make_random_bytes(index == 300 ? 40'000'000 : index * index % 70'001, index);
-    const CallOptions call{kTestTimeout, index % 3 * 6ms, /*is_bulk=*/index % 7 == 0};
+    const CallOptions call{kTestTimeout, /*is_bulk=*/index % 7 == 0};
     calls.emplace_back(std::piecewise_construct, std::tuple(request),
                        std::forward_as_tuple(loop, start_call(kEcho, request, call)));
   }
   for (auto& [request, call] : calls) ASSERT_TRUE(call.wait_for_value()->get_view() == request);
   EXPECT_EQ(last_sender, kClient);
-  EXPECT_EQ(client->get_statistics().connection_count, 3);  // One for each traffic class.
+  EXPECT_EQ(client->get_statistics().connection_count, 2);  // One for each traffic class.
   EXPECT_FALSE(first.is_done());
   released.notify_all();
   EXPECT_EQ(first.wait_for_value()->get_view(), "first");
@@ -155,27 +152,6 @@ TEST_P(TcpNetworkTest, CancellationReachesOnlyHandlersThatAskForIt) {
   }
 }
 
-TEST_P(TcpNetworkTest, BatchedConnectionsCarryEverySizeAfterPollingHasStopped) {
-  start_nodes();
-  for (const size_t size : {0, 8000, 30'000'000, 8000, 400'000, 1}) {
-    const std::string request = make_random_bytes(size);
-    EXPECT_TRUE(call_echo_batched(request)->get_view() == request);
-    loop.run_task(sleep_for(loop, 120ms));
-  }
-}
-
-TEST_P(TcpNetworkTest, AShorterDelayFlushesDelayedCalls) {
-  start_nodes();
-  EXPECT_TRUE(call_echo_batched());
-  RunningTask delayed(loop, start_call(kEcho, "delayed", {.timeout = Duration::max(), .max_delay = 1'000'000h}));
-  loop.run_task(sleep_for(loop, 2 * options.unresponsive_timeout));
-  EXPECT_FALSE(delayed.is_done());
-  EXPECT_TRUE(call_echo_batched());
-  // With TLS, the delayed call may have used the interactive connection while the batched one was opening.
-  if (GetParam()) (void)call_echo();
-  EXPECT_TRUE(delayed.wait_for_value());
-}
-
 TEST_P(TcpNetworkTest, SendsHeartbeatsOnlyAfterTheReplyDelay) {
   start_nodes();
   EXPECT_TRUE(call_echo());
@@ -187,16 +163,6 @@ TEST_P(TcpNetworkTest, SendsHeartbeatsOnlyAfterTheReplyDelay) {
   loop.run_task(sleep_for(loop, 2 * options.unresponsive_timeout));
   released.notify_all();
   EXPECT_TRUE(call.wait_for_value());
-}
-
-TEST_P(TcpNetworkTest, ReportsWhenItsConnectionsArePrepared) {
-  server = start_node(kServer, loop);
-  EXPECT_TRUE(server->has_prepared_connections());
-  options.get_node_count = [] { return size_t{2}; };
-  client = start_node(kClient, loop);
-  EXPECT_FALSE(client->has_prepared_connections());
-  ASSERT_TRUE(run_until(loop, [&] { return client->has_prepared_connections(); }));
-  EXPECT_EQ(server->get_statistics().connection_count, 1);
 }
 
 TEST_P(TcpNetworkTest, DetectsAFrozenNodeAfterTheReplyDelay) {
@@ -215,13 +181,13 @@ TEST_P(TcpNetworkTest, DetectsAFrozenNodeAfterTheReplyDelay) {
 TEST_P(TcpNetworkTest, ASlowHandlerOrAStalledCallerIsNotAFailure) {
   start_nodes();
   RunningTask call(loop, start_call(kWait));
-  RunningTask batched_call(loop, start_call(kWait, "", {.timeout = kTestTimeout, .max_delay = 10ms}));
+  RunningTask bulk_call(loop, start_call(kWait, "", {.timeout = kTestTimeout, .is_bulk = true}));
   wait_for_waiting_count(2);
   std::this_thread::sleep_for(2 * options.unresponsive_timeout);
   loop.run_task(sleep_for(loop, 2 * options.unresponsive_timeout));
   released.notify_all();
   EXPECT_TRUE(call.wait_for_value());
-  EXPECT_TRUE(batched_call.wait_for_value());
+  EXPECT_TRUE(bulk_call.wait_for_value());
 }
 
 TEST_P(TcpNetworkTest, DetectsAFrozenNodeAndItsRecovery) {
@@ -267,7 +233,7 @@ TEST_P(TcpNetworkTest, ConnectsAheadOfCallsWithoutBlamingAbsentNodes) {
   server = start_node(kServer, loop);
   addresses[NodeId(2)] = addresses.at(kServer);
   const auto last_node = start_node(NodeId(3), loop);
-  options.get_node_count = [] { return 4; };
+  options.list_expected_peers = [] { return std::vector{kClient, kServer, NodeId(2), NodeId(3)}; };
   client = start_node(kClient, loop);
   EXPECT_TRUE(run_until(loop, [&] { return last_node->get_statistics().connection_count == 1; }));
   EXPECT_TRUE(client->is_responsive(NodeId(2)));

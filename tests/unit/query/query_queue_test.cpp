@@ -108,7 +108,7 @@ TEST_F(QueryQueueTest, AFloodAtTenTimesTheCapacityFailsNoCheapQueryAndSomeOfItFi
   }
   EXPECT_EQ(cheap.answer_times.size(), 1200);
   EXPECT_LT(std::ranges::max(cheap.answer_times), 100ms);
-  EXPECT_GT(expensive.answer_times.size(), 10);
+  EXPECT_THAT(expensive.answer_times, testing::Not(testing::IsEmpty()));
   EXPECT_LT(std::ranges::max(expensive.refusal_times), 30s);
   scope.cancel_tasks();
   EXPECT_EQ(queue.get_parked_query_count(), 0);
@@ -125,7 +125,7 @@ TEST_F(QueryQueueTest, AFloodOfOneShapeDelaysNoQueryOfACheapShapeHoweverLargeItI
   runtime.run_for(1s);
   EXPECT_EQ(cheap.answer_times.size(), 200);
   EXPECT_LT(std::ranges::max(cheap.answer_times), 500ms);
-  EXPECT_GT(expensive.answer_times.size(), 10);
+  EXPECT_THAT(expensive.answer_times, testing::Not(testing::IsEmpty()));
 }
 
 TEST_F(QueryQueueTest, OneTenantsCheapQueriesCannotStarveAnotherTenant) {

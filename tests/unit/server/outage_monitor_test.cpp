@@ -48,8 +48,6 @@ TEST_F(Outage, NeedsTheLossOfBothTheStoreAndAllOtherMachines) {
   EXPECT_FALSE(monitor->check_connections());
   store.set_quorum(true);
   ASSERT_TRUE(runtime.run_task(directory.get_change_signal().wait_for_notification(runtime.get_time() + 5s)));
-  EXPECT_FALSE(monitor->check_connections());
-  runtime.run_for(3s);
   EXPECT_TRUE(monitor->check_connections());
 }
 
