@@ -12,7 +12,8 @@ namespace {
 // After this many periods without input, polling stops until the next input.
 constexpr int kMaxEmptyPeriods = 3;
 // The callbacks of one poll decode requests for several milliseconds, which each hop of a query would wait for.
-constexpr Duration kMaxSliceTime = 200us;
+constexpr Duration kMinSliceTime = 200us;
+constexpr Duration kMaxSliceTime = 20ms;
 // Flushes are at multiples of their period on the wall clock. A poll this much earlier has its requests decoded in
 // time.
 constexpr Duration kBusyPollLead = 12ms;
@@ -67,11 +68,13 @@ Task<bool> BatchPoller::dispatch_events() {
   std::array<epoll_event, 128> events;
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
   bool has_progressed = false;
-  TimePoint slice_end = loop_.get_time() + kMaxSliceTime;
+  TimePoint slice_end = loop_.get_time() + kMinSliceTime;
   for (int index = 0; index < count; ++index) {
     if (loop_.get_time() >= slice_end) {
+      const TimePoint yield_time = loop_.get_time();
       co_await yield_to_sockets(loop_);
-      slice_end = loop_.get_time() + kMaxSliceTime;
+      // These are inserts, so they get most of a saturated loop however long its other work takes.
+      slice_end = loop_.get_time() + std::clamp<Duration>(3 * (loop_.get_time() - yield_time), kMinSliceTime, kMaxSliceTime);
     }
     // A callback may remove any descriptor, including its own. One that was reused meanwhile wakes spuriously.
     const auto entry = callbacks_.find(int{events[index].data.fd});

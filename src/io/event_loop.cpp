@@ -1,9 +1,11 @@
 #include "io/event_loop.h"
 
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -76,7 +78,7 @@ Task<> run_and_stop_loop(EventLoop& loop, Task<> task, std::exception_ptr& outco
 struct EventLoop::State {
   explicit State(const EventLoopOptions& options)
       : workers(options.thread_count > 0 ? options.thread_count : count_usable_cores(), options.worker_idle_timeout,
-                [this](WorkItem item) { deliver_to_loop(std::move(item)); }) {}
+                [this](WorkItem item) { deliver_to_loop(std::move(item)); }) { wait_for_delivery(); }
 
   // One Asio handler runs all the posted callbacks of a turn.
   void schedule_turn() {
@@ -122,7 +124,14 @@ struct EventLoop::State {
     delivered.push_back(std::move(item));
     if (delivered.size() > 1) return;
     lock.unlock();
-    asio::post(context, [this] {
+    // asio::post would wake the loop while it holds a mutex that the loop needs next, which inverts the priorities.
+    eventfd_write(delivery_event.native_handle(), 1);
+  }
+
+  void wait_for_delivery() {
+    delivery_event.async_read_some(asio::buffer(&delivery_count, sizeof delivery_count), [this](const boost::system::error_code& error, size_t /*byte_count*/) {
+      if (error == asio::error::operation_aborted) return;
+      wait_for_delivery();
       for (WorkItem& finished : take_delivered()) {
         finished.work = nullptr;
         if (finished.on_done) std::exchange(finished.on_done, nullptr)();
@@ -157,6 +166,8 @@ struct EventLoop::State {
 
   std::mutex delivered_mutex;
   std::vector<WorkItem> delivered;
+  asio::posix::stream_descriptor delivery_event{context, eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+  eventfd_t delivery_count = 0;
   WorkerPool workers;
 };
 

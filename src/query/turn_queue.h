@@ -2,9 +2,10 @@
 //
 // Routing a query, and serving a shard request, cost the loop messages and thread switches that no thread priority can
 // hold back. So while the loop is busy, only a few requests start in each of its turns. That keeps the turns short, and
-// inserts, which pass through many turns, stay fast. The loop never idles while a query waits.
+// inserts, which pass through many turns, stay fast.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "io/async.h"
@@ -13,13 +14,14 @@ namespace wintrail {
 
 class TurnQueue {
  public:
-  // A client opens another connection for each request that arrives while its others wait, so this must be short.
   static constexpr Duration kMaxWait = 1s;
 
-  explicit TurnQueue(Runtime& runtime) : runtime_(runtime) {}
+  // Nothing starts while `is_blocked` returns true.
+  explicit TurnQueue(Runtime& runtime, std::function<bool()> is_blocked = [] { return false; }) : runtime_(runtime), is_blocked_(std::move(is_blocked)) {}
 
   // Low ranks start first. A start that sends `request_count` requests uses up more turns. Yields kOverloaded after
-  // kMaxWait.
+  // kMaxWait, or at once if it would wait although a lower rank has just timed out: a client opens another connection
+  // for each request that arrives while its others wait.
   Task<Status> wait_for_turn(uint64_t rank, size_t request_count = 1);
 
  private:
@@ -31,6 +33,9 @@ class TurnQueue {
   Task<> start_waiters();
 
   Runtime& runtime_;
+  std::function<bool()> is_blocked_;
+  uint64_t min_refused_rank_ = 0;
+  TimePoint refusal_end_time_;
   // By rank and sequence number.
   std::map<std::pair<uint64_t, uint64_t>, Waiter> waiters_;
   uint64_t next_sequence_number_ = 0;

@@ -19,6 +19,7 @@ class CostHistory {
   // The CPU time per answer. It includes that of unfinished and abandoned requests, so it reveals a flood of expensive
   // queries before any of them has run for long.
   Duration predict_cpu_time(uint64_t shape, TimePoint now);
+  bool has_answers(uint64_t shape, TimePoint now) { return get_record(shape, now).answer_count > 0; }
 
  private:
   struct Record {

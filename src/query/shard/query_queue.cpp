@@ -45,15 +45,21 @@ QueryQueue::Entry::~Entry() {
 WorkTag QueryQueue::Entry::select_tag() const {
   const Duration predicted = queue_.history_.predict_cpu_time(shape_, queue_.runtime_.get_time());
   const Duration cost = std::max(cpu_time_, predicted);
-  // The first slice of an expensive shape counts as short too, since it may concern a quiet service.
-  if (cost < kShortQueryCpuTime || cpu_time_ == 0s) {
+  if (cost < kShortQueryCpuTime) {
     const uint64_t level = std::bit_width(static_cast<uint64_t>(2 * cost / kMinSliceLength));
     return {WorkClass::kQuery, tenant_hash_, (level << kRankBits) + rank_};
   }
+  // A request of an expensive shape may concern a quiet service, so first slices do not queue behind the long ones.
+  if (cpu_time_ == 0s) return {WorkClass::kLongQuery, tenant_hash_ - 1, rank_};
   // Each eightfold range of cost is a flow, so that neither medium nor huge queries can starve the others. The rare
   // long requests of cheap shapes, as after a cache miss, have flows of their own.
   const uint64_t level = (std::bit_width(static_cast<uint64_t>(cost / kShortQueryCpuTime)) - 1) / 3;
   return {WorkClass::kLongQuery, tenant_hash_ + (2 * level) + (predicted < kShortQueryCpuTime ? 1 : 0), rank_};
+}
+
+bool QueryQueue::Entry::is_expected_to_be_cheap() const {
+  const TimePoint now = queue_.runtime_.get_time();
+  return std::max(cpu_time_, queue_.history_.predict_cpu_time(shape_, now)) < kShortQueryCpuTime && (cpu_time_ == 0s || queue_.history_.has_answers(shape_, now));
 }
 
 Status QueryQueue::Entry::park_query() {
@@ -82,6 +88,9 @@ Task<Status> QueryQueue::Entry::run_slice(SliceFunction function) {
   const Duration length = std::clamp(kSliceGrowthFactor * cpu_time_, kMinSliceLength, kMaxSliceLength);
   const WorkTag tag = select_tag();
   if (const Status status = is_parked_ ? check_deadline() : Ok{}; !status) co_return status;
+  const size_t cheap_count = is_expected_to_be_cheap() ? 1 : 0;
+  queue_.cheap_slice_count_ += cheap_count;
+  const absl::Cleanup end_slice = [this, cheap_count] { queue_.cheap_slice_count_ -= cheap_count; };
   for (const TimePoint parking_time = runtime.get_time() + kParkingDelay;;) {
     const uint64_t finished_count = queue_.finished_slice_counts_[tag.work_class];
     const std::optional<Result<Duration>> cpu_time = co_await run_cancellable_work(
@@ -90,8 +99,9 @@ Task<Status> QueryQueue::Entry::run_slice(SliceFunction function) {
       if (!*cpu_time) co_return cpu_time->get_error();
       // A simulation measures no CPU time.
       const Duration cost = **cpu_time > 0s ? **cpu_time : length;
+      // In a flood, the first slices alone would keep a shape expensive for good.
+      if (cpu_time_ > 0s || tag.work_class == WorkClass::kQuery) queue_.history_.record_cpu_time(shape_, runtime.get_time(), cost);
       cpu_time_ += cost;
-      queue_.history_.record_cpu_time(shape_, runtime.get_time(), cost);
       ++queue_.finished_slice_counts_[tag.work_class];
       ++progress_count_;
       co_return Ok{};

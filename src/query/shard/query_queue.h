@@ -13,6 +13,7 @@
 #include "io/async.h"
 #include "query/messages.h"
 #include "query/shard/cost_history.h"
+#include "query/turn_queue.h"
 
 namespace wintrail {
 
@@ -24,6 +25,10 @@ class QueryQueue {
   // the memory and the gateway slots that a flood can hold.
   static constexpr Duration kParkingDelay = 2s;
   static constexpr size_t kMaxParkedQueryCount = 256;
+
+  // New requests wait while this many slices of cheap shapes are unfinished. They would overtake those, and in a flood of
+  // cheap queries none would finish.
+  static constexpr size_t kMaxCheapSliceCount = 32;
 
   // Runs on a worker thread for about `length`, and returns the CPU time that it took.
   using SliceFunction = std::function<Duration(Duration length)>;
@@ -44,6 +49,7 @@ class QueryQueue {
 
    private:
     WorkTag select_tag() const;
+    bool is_expected_to_be_cheap() const;
     Status check_deadline() const;
     Status park_query();
 
@@ -59,6 +65,8 @@ class QueryQueue {
 
   explicit QueryQueue(Runtime& runtime) : runtime_(runtime) {}
 
+  // Precedes any work for a request.
+  Task<Status> admit_request(uint64_t rank) { return turns_.wait_for_turn(rank); }
   size_t get_parked_query_count() const { return parked_request_counts_.size(); }
 
  private:
@@ -67,6 +75,8 @@ class QueryQueue {
   // By rank, which identifies a query.
   absl::flat_hash_map<uint64_t, size_t> parked_request_counts_;
   absl::flat_hash_map<WorkClass, uint64_t> finished_slice_counts_;
+  size_t cheap_slice_count_ = 0;
+  TurnQueue turns_{runtime_, [this] { return cheap_slice_count_ >= kMaxCheapSliceCount; }};
 };
 
 // Returns ShardQueryRequest::rank. Under overload, a query's chance to run is inversely proportional to `shard_count`.

@@ -105,7 +105,7 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
   };
   ++context_.statistics.shard_query_count;
 
-  if (const Status turn = co_await context_.turns.wait_for_turn(request.rank); !turn) co_return turn.get_error();
+  if (const Status turn = co_await queue_.admit_request(request.rank); !turn) co_return turn.get_error();
   const auto snapshot = co_await source_.acquire_snapshot(request.shard, request.requirement);
   if (!snapshot) co_return snapshot.get_error();
   progress.is_scanning = true;

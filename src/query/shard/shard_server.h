@@ -30,7 +30,7 @@ struct QueryContext {
   QueryOptions options;
   QueryStatistics statistics;
   QueryMemory::NodeTotal memory_total = std::make_shared<std::atomic<uint64_t>>(0);
-  TurnQueue turns{runtime};
+  TurnQueue gateway_turns{runtime};
 };
 
 // The error of a query that has run for options.timeout.

@@ -59,6 +59,7 @@ class QueryQueueTest : public testing::Test {
   Task<> run_query(Duration cost, QueryKind& kind, std::string tenant) {
     const TimePoint start = runtime.get_time();
     const ShardQueryRequest request{.log_scan = LogScan{.query = kind.make_query()}, .rank = draw_query_rank(runtime, 1), .tenant = tenant};
+    if (!co_await queue.admit_request(request.rank)) co_return kind.refusal_times.push_back(runtime.get_time() - start);
     QueryQueue::Entry entry(queue, request, start + 30s, progress_counts.emplace_back());
     while (entry.get_cpu_time() < cost) {
       const Duration remaining = cost - entry.get_cpu_time();
@@ -128,11 +129,23 @@ TEST_F(QueryQueueTest, AFloodOfOneShapeDelaysNoQueryOfACheapShapeHoweverLargeItI
   EXPECT_THAT(expensive.answer_times, testing::Not(testing::IsEmpty()));
 }
 
-TEST_F(QueryQueueTest, OneTenantsCheapQueriesCannotStarveAnotherTenant) {
-  start_queries(5000, 1ms, cheap, "storm");
-  start_queries(10, 15ms, expensive, "other");
-  runtime.run_for(500ms);
-  EXPECT_EQ(expensive.answer_times.size(), 10);
+TEST_F(QueryQueueTest, AFloodOfCheapQueriesKeepsItsGoodputAndIsRefusedInTime) {
+  cheap.make_query = [] { return "{}"; };
+  for (int hundredth = 0; hundredth < 1000; ++hundredth) {
+    start_queries(10, 10ms, cheap);
+    runtime.run_for(10ms);
+  }
+  EXPECT_GT(cheap.answer_times.size(), 900);
+  EXPECT_LE(std::ranges::max(cheap.refusal_times), TurnQueue::kMaxWait);
+}
+
+TEST_F(QueryQueueTest, OneTenantsScansCannotStarveAnotherTenant) {
+  cheap.make_query = expensive.make_query = [] { return "{}"; };
+  start_queries(200, 1s, expensive, "storm");
+  runtime.run_for(1s);
+  start_queries(2, 1s, cheap, "other");
+  runtime.run_for(7s);
+  EXPECT_EQ(cheap.answer_times.size(), 2);
 }
 
 }  // namespace
