@@ -42,7 +42,7 @@ it only in a second run on a kept corpus, so a single run of a minute proves lit
 
 | Found | Fix |
 |---|---|
-| Boost.URL 1.81 parses `http://127.0.0.1.example.com:3100/x` as the host `127.0.0.1` with the path `.example.com:3100/x`, so the client would have dialled port 80 of another host. The access check had its own parser for this reason. | That parser moved to `io/url.cpp` and serves both. |
+| Boost.URL 1.81 parses `http://127.0.0.1.example.com:3100/x` as the host `127.0.0.1` with the path `.example.com:3100/x`, so the client would have dialled port 80 of another host. The access check had its own parser for this reason. | That parser moved to `http/url.cpp` and serves both. |
 | toml++ reaches `__builtin_unreachable` for some unquoted non-ASCII letters. The fuzz target had been restricted to ASCII to avoid it. | `server/toml.h` gives its Unicode tables the answer that toml++ later adopted. The restriction is gone. |
 | etcd has renamed `--experimental-peer-skip-client-san-verification`, and is removing the old names. | The supervisor tries both spellings. The test uses a wrapper script, because only etcd 3.4 was available. |
 | The Loki tail sent nothing while idle, so a proxy would close it, and it ended with the normal close code after a failure. | It pings after each empty poll, and closes with 1011 and the cause, as Loki does. |

@@ -8,8 +8,8 @@
 #include <fstream>
 
 #include "cli/terminal.h"
-#include "io/async.h"
-#include "io/http_client.h"
+#include "http/http_client.h"
+#include "runtime/async.h"
 #include "server/addresses.h"
 #include "server/responses.h"
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "io/event_loop.h"
-#include "io/http.h"
+#include "http/http.h"
+#include "runtime/event_loop.h"
 
 namespace wintrail {
 

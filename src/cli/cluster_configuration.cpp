@@ -11,7 +11,7 @@
 #include "cli/cluster_credentials.h"
 #include "common/result.h"
 #include "coordination/etcd_store.h"
-#include "io/posix_file_system.h"
+#include "disk/posix_file_system.h"
 #include "server/addresses.h"
 #include "server/toml.h"
 

@@ -14,8 +14,8 @@
 #include <vector>
 
 #include "coordination/cluster_map.h"
-#include "io/file_system.h"
-#include "io/tls.h"
+#include "disk/file_system.h"
+#include "net/tls.h"
 
 namespace wintrail {
 

@@ -10,8 +10,8 @@
 #include "coordination/etcd_store.h"
 #include "coordination/placement.h"
 #include "coordination/store_recovery.h"
-#include "io/http_client.h"
-#include "io/socket.h"
+#include "http/http_client.h"
+#include "net/socket.h"
 #include "server/addresses.h"
 
 namespace wintrail {

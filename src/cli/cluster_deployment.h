@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "cli/cluster_configuration.h"
-#include "io/event_loop.h"
-#include "io/http.h"
+#include "http/http.h"
+#include "runtime/event_loop.h"
 
 namespace wintrail {
 

@@ -12,10 +12,10 @@
 #include "cli/cluster_processes.h"
 #include "coordination/etcd_protocol.h"
 #include "coordination/store_recovery.h"
-#include "io/async.h"
-#include "io/http_client.h"
-#include "io/posix_file_system.h"
-#include "io/socket.h"
+#include "disk/posix_file_system.h"
+#include "http/http_client.h"
+#include "net/socket.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 namespace {

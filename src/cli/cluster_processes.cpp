@@ -15,8 +15,8 @@
 #include <thread>
 
 #include "coordination/child_process.h"
-#include "io/posix_file_system.h"
-#include "io/socket.h"
+#include "disk/posix_file_system.h"
+#include "net/socket.h"
 #include "server/membership.h"
 
 namespace wintrail {

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "cli/cluster_configuration.h"
-#include "io/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace wintrail {
 

@@ -3,7 +3,7 @@
 
 #include "cli/commands.h"
 #include "coordination/supervisor.h"
-#include "io/url.h"
+#include "http/url.h"
 #include "server/addresses.h"
 
 namespace wintrail {

@@ -5,8 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "common/file_descriptor.h"
 #include "common/time.h"
-#include "io/file_descriptor.h"
 
 namespace wintrail {
 

@@ -8,7 +8,7 @@
 #include "cli/batch_reader.h"
 #include "cli/client_actions.h"
 #include "common/units.h"
-#include "io/async.h"
+#include "runtime/async.h"
 #include "server/positions.h"
 #include "server/responses.h"
 

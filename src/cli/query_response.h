@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "io/http.h"
+#include "http/http.h"
 
 namespace wintrail {
 

@@ -3,13 +3,13 @@
 namespace wintrail {
 
 FairBudget::Reservation FairBudget::reserve_bytes(uint64_t service_hash, uint64_t byte_count) {
-  if (!has_room(service_hash, byte_count)) return {};
+  if (!has_capacity(service_hash, byte_count)) return {};
   used_bytes_ += byte_count;
   used_bytes_by_service_[service_hash] += byte_count;
   return {this, Releaser{service_hash, byte_count}};
 }
 
-bool FairBudget::has_room(uint64_t service_hash, uint64_t byte_count) const {
+bool FairBudget::has_capacity(uint64_t service_hash, uint64_t byte_count) const {
   if (used_bytes_ == 0) return true;
   if (used_bytes_ + byte_count > capacity_bytes_) return false;
   return 2 * get_service_bytes(service_hash) < capacity_bytes_ - used_bytes_;

@@ -25,7 +25,7 @@ class FairBudget {
 
   // Returns null if refused. An empty budget admits any size, so that no request is refused forever.
   Reservation reserve_bytes(uint64_t service_hash, uint64_t byte_count);
-  bool has_room(uint64_t service_hash, uint64_t byte_count) const;
+  bool has_capacity(uint64_t service_hash, uint64_t byte_count) const;
   uint64_t get_used_bytes() const { return used_bytes_; }
   uint64_t get_service_bytes(uint64_t service_hash) const;
 

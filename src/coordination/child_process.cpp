@@ -8,8 +8,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "common/file_descriptor.h"
 #include "common/result.h"
-#include "io/file_descriptor.h"
 
 namespace wintrail {
 namespace {

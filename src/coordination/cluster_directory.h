@@ -9,8 +9,8 @@
 #include "coordination/cluster_map.h"
 #include "coordination/key_value_store.h"
 #include "coordination/store_lease.h"
-#include "io/async.h"
-#include "io/file_system.h"
+#include "disk/file_system.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 

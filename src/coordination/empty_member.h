@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "coordination/etcd_command.h"
-#include "io/async.h"
-#include "io/http_server.h"
+#include "http/http_server.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 

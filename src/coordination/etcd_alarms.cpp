@@ -4,7 +4,7 @@
 
 #include <boost/json/value.hpp>
 
-#include "io/async.h"
+#include "runtime/async.h"
 
 namespace wintrail::etcd {
 namespace {

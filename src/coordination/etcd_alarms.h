@@ -5,7 +5,7 @@
 #include <string>
 
 #include "coordination/etcd_protocol.h"
-#include "io/runtime.h"
+#include "runtime/runtime.h"
 
 namespace wintrail::etcd {
 

@@ -1,5 +1,5 @@
 #include "coordination/etcd_command.h"
-#include "io/url.h"
+#include "http/url.h"
 
 namespace wintrail {
 namespace {

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "coordination/etcd_protocol.h"
-#include "io/async.h"
+#include "runtime/async.h"
 
 namespace wintrail::etcd {
 

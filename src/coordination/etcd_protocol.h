@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "coordination/key_value_store.h"
-#include "io/http.h"
+#include "http/http.h"
 
 namespace wintrail::etcd {
 

@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "coordination/key_value_store.h"
-#include "io/http.h"
-#include "io/runtime.h"
+#include "http/http.h"
+#include "runtime/runtime.h"
 
 namespace wintrail {
 

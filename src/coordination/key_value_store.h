@@ -7,7 +7,7 @@
 
 #include "common/result.h"
 #include "common/time.h"
-#include "io/task.h"
+#include "runtime/task.h"
 
 namespace wintrail {
 

@@ -8,7 +8,7 @@
 
 #include "common/ids.h"
 #include "coordination/key_value_store.h"
-#include "io/file_system.h"
+#include "disk/file_system.h"
 
 namespace wintrail {
 

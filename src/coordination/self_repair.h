@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "coordination/cluster_directory.h"
-#include "io/network.h"
+#include "rpc/network.h"
 
 namespace wintrail {
 

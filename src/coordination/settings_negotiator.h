@@ -8,7 +8,7 @@
 #include <functional>
 
 #include "coordination/cluster_directory.h"
-#include "io/network.h"
+#include "rpc/network.h"
 
 namespace wintrail {
 

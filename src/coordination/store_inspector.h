@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "coordination/etcd_store.h"
-#include "io/async.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 

@@ -12,7 +12,7 @@
 
 #include "common/ids.h"
 #include "coordination/key_value_store.h"
-#include "io/async.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 

@@ -7,7 +7,7 @@
 #include <boost/json/value.hpp>
 
 #include "coordination/etcd_protocol.h"
-#include "io/async.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 namespace {

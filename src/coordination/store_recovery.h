@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "common/result.h"
-#include "io/http.h"
-#include "io/runtime.h"
+#include "http/http.h"
+#include "runtime/runtime.h"
 
 namespace wintrail {
 

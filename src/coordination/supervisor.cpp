@@ -15,9 +15,9 @@
 #include "coordination/member_marker.h"
 #include "coordination/store_lease.h"
 #include "coordination/store_recovery.h"
-#include "io/http_client.h"
-#include "io/posix_file_system.h"
-#include "io/socket.h"
+#include "disk/posix_file_system.h"
+#include "http/http_client.h"
+#include "net/socket.h"
 
 namespace wintrail {
 namespace {

@@ -14,8 +14,8 @@
 #include <vector>
 
 #include "common/ids.h"
-#include "io/event_loop.h"
-#include "io/tls.h"
+#include "net/tls.h"
+#include "runtime/event_loop.h"
 
 namespace wintrail {
 

@@ -7,7 +7,7 @@
 #include <list>
 
 #include "common/checksum.h"
-#include "io/async.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 

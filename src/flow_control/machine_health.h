@@ -14,8 +14,8 @@
 #include <memory>
 
 #include "coordination/cluster_map.h"
-#include "io/network.h"
-#include "io/runtime.h"
+#include "rpc/network.h"
+#include "runtime/runtime.h"
 
 namespace wintrail {
 

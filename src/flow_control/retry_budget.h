@@ -3,7 +3,7 @@
 #pragma once
 
 #include "flow_control/decaying_sum.h"
-#include "io/runtime.h"
+#include "runtime/runtime.h"
 
 namespace wintrail {
 

@@ -4,9 +4,9 @@
 
 #include "common/encoding.h"
 #include "common/utf8.h"
+#include "http/http.h"
 #include "ingest/decoders.h"
 #include "ingest/decompressor.h"
-#include "io/http.h"
 
 namespace wintrail {
 namespace {

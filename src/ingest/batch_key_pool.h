@@ -9,7 +9,7 @@
 #include <map>
 
 #include "common/ids.h"
-#include "io/runtime.h"
+#include "runtime/runtime.h"
 
 namespace wintrail {
 

@@ -1,8 +1,8 @@
 // Elasticsearch's bulk format: each action line is followed by a document, except for a delete.
+#include "http/http.h"
 #include "ingest/decoders.h"
 #include "ingest/event_mapper.h"
 #include "ingest/line_reader.h"
-#include "io/http.h"
 
 namespace wintrail {
 namespace {

@@ -6,7 +6,7 @@
 #include "common/fair_budget.h"
 
 #include "ingest/batch_decoder.h"
-#include "io/async.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 

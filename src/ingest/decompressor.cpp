@@ -11,7 +11,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "common/result.h"
-#include "io/http.h"
+#include "http/http.h"
 
 namespace wintrail {
 namespace {

@@ -149,7 +149,7 @@ class IngestGateway::Pipeline {
   }
 
   bool has_piece_buffer(const InsertRequest& request, uint64_t byte_count) const {
-    return piece_budget_.has_room(get_sender_service_hash(request), byte_count);
+    return piece_budget_.has_capacity(get_sender_service_hash(request), byte_count);
   }
 
   Task<ClientCredits::Credit> wait_for_credit(const InsertRequest& request, Flow flow, uint64_t byte_count) {

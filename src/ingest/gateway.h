@@ -9,8 +9,8 @@
 #include <string>
 
 #include "flow_control/node_environment.h"
+#include "http/http.h"
 #include "ingest/decode_queue.h"
-#include "io/http.h"
 #include "replication/seal_policy.h"
 
 namespace wintrail {

@@ -7,8 +7,8 @@
 
 #include "common/json_text.h"
 #include "common/result.h"
+#include "http/http.h"
 #include "ingest/text.h"
-#include "io/http.h"
 
 namespace wintrail {
 namespace {

@@ -1,7 +1,7 @@
 #include "ingest/line_reader.h"
 
+#include "http/http.h"
 #include "ingest/text.h"
-#include "io/http.h"
 #include "part/codec/simd.h"
 
 namespace wintrail {

@@ -1,11 +1,11 @@
 #include "ingest/otlp_writer.h"
 
 #include "common/json_text.h"
+#include "http/http.h"
 #include "ingest/event_mapper.h"
 #include "ingest/level.h"
 #include "ingest/level_detection.h"
 #include "ingest/name_table.h"
-#include "io/http.h"
 
 namespace wintrail {
 namespace {

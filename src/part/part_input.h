@@ -6,7 +6,7 @@
 #include <memory>
 #include <mutex>
 
-#include "io/file_system.h"
+#include "disk/file_system.h"
 
 namespace wintrail {
 

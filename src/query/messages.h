@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
-#include "io/network.h"
 #include "query/logql/ast.h"
 #include "replica/snapshot.h"
+#include "rpc/network.h"
 
 namespace wintrail {
 

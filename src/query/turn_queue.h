@@ -8,7 +8,7 @@
 #include <functional>
 #include <map>
 
-#include "io/async.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 
@@ -17,7 +17,9 @@ class TurnQueue {
   static constexpr Duration kMaxWait = 1s;
 
   // Nothing starts while `is_blocked` returns true.
-  explicit TurnQueue(Runtime& runtime, std::function<bool()> is_blocked = [] { return false; }) : runtime_(runtime), is_blocked_(std::move(is_blocked)) {}
+  explicit TurnQueue(
+      Runtime& runtime, std::function<bool()> is_blocked = [] { return false; })
+      : runtime_(runtime), is_blocked_(std::move(is_blocked)) {}
 
   // Low ranks start first. A start that sends `request_count` requests uses up more turns. Yields kOverloaded after
   // kMaxWait, or at once if it would wait although a lower rank has just timed out: a client opens another connection

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "flow_control/fair_queue.h"
-#include "io/network.h"
 #include "part/part.h"
+#include "rpc/network.h"
 
 namespace wintrail {
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "io/file_system.h"
+#include "disk/file_system.h"
 #include "replication/log_chain.h"
 
 namespace wintrail {

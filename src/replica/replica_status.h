@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "io/network.h"
 #include "replication/logged_part.h"
 #include "replication/retention_policy.h"
+#include "rpc/network.h"
 
 namespace wintrail {
 

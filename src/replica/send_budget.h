@@ -8,8 +8,8 @@
 #include <array>
 #include <list>
 
-#include "io/async.h"
 #include "replica/replica_status.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 

@@ -4,8 +4,8 @@
 #include <string>
 #include <string_view>
 
-#include "io/tls.h"
-#include "io/url.h"
+#include "http/url.h"
+#include "net/tls.h"
 
 namespace wintrail {
 

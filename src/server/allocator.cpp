@@ -6,7 +6,7 @@
 #include <ctime>
 #include <fstream>
 
-#include "io/async.h"
+#include "runtime/async.h"
 
 // Null in tests and under sanitizers, which do not link jemalloc.
 #pragma weak mallctl

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "io/runtime.h"
-#include "io/task.h"
+#include "runtime/runtime.h"
+#include "runtime/task.h"
 
 namespace wintrail {
 

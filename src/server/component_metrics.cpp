@@ -2,7 +2,7 @@
 
 #include <ctime>
 
-#include "io/work_scheduler.h"
+#include "runtime/work_scheduler.h"
 
 namespace wintrail {
 namespace {

@@ -2,10 +2,10 @@
 #pragma once
 
 #include "coordination/etcd_store.h"
+#include "http/http_server.h"
 #include "ingest/gateway.h"
-#include "io/http_server.h"
-#include "io/tcp_network.h"
 #include "query/options.h"
+#include "rpc/tcp_network.h"
 #include "server/allocator.h"
 #include "server/metric_set.h"
 #include "server/node_status.h"

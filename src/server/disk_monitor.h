@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
-#include "io/async.h"
-#include "io/file_system.h"
+#include "disk/file_system.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "common/ids.h"
-#include "io/file_system.h"
+#include "disk/file_system.h"
 
 namespace wintrail {
 

@@ -1,8 +1,8 @@
 // What every insert endpoint does with its HTTP request.
 #pragma once
 
+#include "http/http.h"
 #include "ingest/gateway.h"
-#include "io/http.h"
 
 namespace wintrail {
 

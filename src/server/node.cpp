@@ -4,8 +4,8 @@
 
 #include <csignal>
 
-#include "io/http_client.h"
-#include "io/posix_file_system.h"
+#include "disk/posix_file_system.h"
+#include "http/http_client.h"
 #include "server/allocator.h"
 #include "server/component_metrics.h"
 #include "server/identity_file.h"

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "io/file_descriptor.h"
+#include "common/file_descriptor.h"
 #include "server/node_certificates.h"
 #include "server/node_services.h"
 #include "server/request_dispatcher.h"

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "io/stream.h"
-#include "io/url.h"
+#include "http/url.h"
+#include "net/stream.h"
 
 namespace wintrail {
 namespace {

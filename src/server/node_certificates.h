@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "io/event_loop.h"
-#include "io/tls.h"
+#include "net/tls.h"
+#include "runtime/event_loop.h"
 #include "server/metric_set.h"
 
 namespace wintrail {

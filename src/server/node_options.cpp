@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "io/url.h"
+#include "http/url.h"
 #include "server/addresses.h"
 
 namespace wintrail {

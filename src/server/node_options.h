@@ -6,8 +6,8 @@
 #include "coordination/cluster_map.h"
 #include "coordination/etcd_store.h"
 #include "coordination/self_repair.h"
+#include "http/http_server.h"
 #include "ingest/gateway.h"
-#include "io/http_server.h"
 #include "query/options.h"
 #include "replica/options.h"
 

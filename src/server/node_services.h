@@ -4,9 +4,9 @@
 #include <optional>
 
 #include "coordination/settings_negotiator.h"
-#include "io/tcp_network.h"
 #include "query/engine.h"
 #include "server/disk_monitor.h"
+#include "rpc/tcp_network.h"
 #include "server/metric_set.h"
 #include "server/node_options.h"
 #include "server/node_status.h"

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "coordination/cluster_directory.h"
-#include "io/network.h"
+#include "rpc/network.h"
 
 namespace wintrail {
 

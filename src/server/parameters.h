@@ -2,7 +2,7 @@
 #pragma once
 
 #include <string_view>
-#include "io/http.h"
+#include "http/http.h"
 
 namespace wintrail {
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 #include "common/ids.h"
-#include "io/http.h"
+#include "http/http.h"
 
 namespace wintrail {
 

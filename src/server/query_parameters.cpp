@@ -6,7 +6,7 @@
 
 #include "common/timestamp.h"
 #include "common/units.h"
-#include "io/url.h"
+#include "http/url.h"
 #include "query/logql/literals.h"
 #include "query/logql/parser.h"
 #include "server/parameters.h"

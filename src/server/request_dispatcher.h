@@ -5,7 +5,7 @@
 #include <string>
 #include <utility>
 
-#include "io/runtime.h"
+#include "runtime/runtime.h"
 #include "server/access_control.h"
 #include "server/metric_set.h"
 #include "server/router.h"

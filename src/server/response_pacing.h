@@ -2,7 +2,7 @@
 #pragma once
 
 #include "flow_control/link_window.h"
-#include "io/http.h"
+#include "http/http.h"
 
 namespace wintrail {
 

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "io/http.h"
+#include "http/http.h"
 #include "query/requests.h"
 
 namespace wintrail {

@@ -1,7 +1,7 @@
 // /api/v1/admin/set-retention, which docs/http-api.md specifies.
 #pragma once
 
-#include "io/http.h"
+#include "http/http.h"
 #include "replica/replica_host.h"
 
 namespace wintrail {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "io/http.h"
+#include "http/http.h"
 
 namespace wintrail {
 

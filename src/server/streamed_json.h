@@ -6,7 +6,7 @@
 
 #include <deque>
 
-#include "io/http.h"
+#include "http/http.h"
 #include "query/gateway/log_query.h"
 
 namespace wintrail {

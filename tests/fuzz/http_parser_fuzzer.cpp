@@ -1,6 +1,6 @@
 // An HTTP message must parse the same whole and in small pieces, and a request target must survive a round trip.
-#include "io/http_parser.h"
-#include "io/url.h"
+#include "http/http_parser.h"
+#include "http/url.h"
 
 namespace wintrail {
 namespace {

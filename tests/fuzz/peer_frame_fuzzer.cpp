@@ -2,7 +2,7 @@
 // checksum. The parser must return a prefix of the original frames, and all of them if nothing was corrupted.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "io/peer_frame.h"
+#include "rpc/peer_frame.h"
 
 namespace wintrail {
 namespace {

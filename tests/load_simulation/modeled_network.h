@@ -6,8 +6,8 @@
 #include <map>
 #include <set>
 
-#include "io/network.h"
 #include "load_simulation/modeled_runtime.h"
+#include "rpc/network.h"
 
 namespace wintrail {
 

@@ -6,8 +6,8 @@
 
 #include <deque>
 
-#include "io/work_scheduler.h"
 #include "load_simulation/cost_model.h"
+#include "runtime/work_scheduler.h"
 #include "support/seeded_random.h"
 #include "support/simulated_runtime.h"
 

@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "common/result.h"
-#include "io/file_system.h"
+#include "disk/file_system.h"
 #include "support/seeded_random.h"
 
 namespace wintrail {

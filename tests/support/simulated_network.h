@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "io/network.h"
+#include "rpc/network.h"
 #include "support/seeded_random.h"
 #include "support/simulated_runtime.h"
 

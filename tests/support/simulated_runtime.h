@@ -8,7 +8,7 @@
 #include <queue>
 #include <random>
 
-#include "io/async.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 

@@ -6,7 +6,7 @@
 
 #include "common/bytes.h"
 #include "common/result.h"
-#include "io/file_system.h"
+#include "disk/file_system.h"
 #include "part/part.h"
 
 namespace wintrail {

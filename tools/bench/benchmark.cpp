@@ -9,7 +9,7 @@
 #include "bench/audit.h"
 #include "bench/replay.h"
 #include "bench/storage_sampler.h"
-#include "io/http_client.h"
+#include "http/http_client.h"
 
 namespace wintrail::bench {
 namespace {

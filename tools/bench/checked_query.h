@@ -9,7 +9,7 @@
 #include <string>
 
 #include "bench/ledger.h"
-#include "io/http.h"
+#include "http/http.h"
 
 namespace wintrail::bench {
 

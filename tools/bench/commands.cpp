@@ -5,7 +5,7 @@
 
 #include "bench/files.h"
 #include "bench/report.h"
-#include "io/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace wintrail::bench {
 namespace {

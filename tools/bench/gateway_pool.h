@@ -8,8 +8,8 @@
 #include <deque>
 #include <functional>
 
-#include "io/async.h"
-#include "io/http.h"
+#include "http/http.h"
+#include "runtime/async.h"
 
 namespace wintrail::bench {
 

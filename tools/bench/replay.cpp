@@ -8,8 +8,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/file_descriptor.h"
 #include "common/timestamp.h"
-#include "io/file_descriptor.h"
 
 namespace wintrail::bench {
 namespace {

@@ -7,7 +7,7 @@
 #include "common/result.h"
 #include "common/time.h"
 #include "cpu_time.h"
-#include "io/posix_file_system.h"
+#include "disk/posix_file_system.h"
 
 namespace wintrail {
 namespace {

@@ -6,10 +6,10 @@
 #include <thread>
 
 #include "cpu_time.h"
-#include "io/async.h"
-#include "io/batch_poller.h"
-#include "io/http_client.h"
-#include "io/http_server.h"
+#include "http/http_client.h"
+#include "http/http_server.h"
+#include "net/batch_poller.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 namespace {

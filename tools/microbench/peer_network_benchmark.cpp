@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "cpu_time.h"
-#include "io/async.h"
-#include "io/tcp_network.h"
+#include "rpc/tcp_network.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 namespace {
@@ -79,8 +79,7 @@ class BenchmarkNode {
 
   Task<> send_call() {
     const NodeId writer(loop_.draw_random() % std::min(options_.writer_count, options_.node_count));
-    const auto reply = co_await network_->send_request(writer, MessageType::kInsertPieces, request_,
-                                                       {.timeout = 5s});
+    const auto reply = co_await network_->send_request(writer, MessageType::kInsertPieces, request_, {.timeout = 5s});
     ++(reply ? reply_count : error_count);
   }
 

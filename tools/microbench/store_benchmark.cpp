@@ -9,8 +9,8 @@
 
 #include "common/units.h"
 #include "coordination/etcd_store.h"
-#include "io/async.h"
-#include "io/http_client.h"
+#include "http/http_client.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 namespace {

@@ -1,2 +1,2 @@
 add_executable(delay_packets delay_packets.cpp)
-target_link_libraries(delay_packets wintrail_io)
+target_link_libraries(delay_packets wintrail_runtime)

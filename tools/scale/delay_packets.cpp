@@ -15,7 +15,7 @@
 #include <thread>
 #include <vector>
 
-#include "io/file_descriptor.h"
+#include "common/file_descriptor.h"
 
 namespace wintrail {
 namespace {

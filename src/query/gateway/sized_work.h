@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/async.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 

@@ -1,19 +1,19 @@
 // Places the slices of shard queries in the node's WorkScheduler. For the event loop thread.
 //
-// A request's cost is estimated as the CPU time that it has used, or that its shape recently needed if that is more. The
-// cheapest goes first, so a cheap query overtakes any number of expensive ones. Requests of similar cost run in the order
-// of their ranks, which is the same on every node, so under overload some queries finish instead of all timing out. See
-// journal/cpu-scheduler.md.
+// A request's cost is estimated as the CPU time that it has used, or that its shape recently needed if that is more.
+// The cheapest goes first, so a cheap query overtakes any number of expensive ones. Requests of similar cost run in the
+// order of their ranks, which is the same on every node, so under overload some queries finish instead of all timing
+// out. See journal/cpu-scheduler.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
 
-#include "io/async.h"
 #include "query/messages.h"
 #include "query/shard/cost_history.h"
 #include "query/turn_queue.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 
@@ -26,8 +26,8 @@ class QueryQueue {
   static constexpr Duration kParkingDelay = 2s;
   static constexpr size_t kMaxParkedQueryCount = 256;
 
-  // New requests wait while this many slices of cheap shapes are unfinished. They would overtake those, and in a flood of
-  // cheap queries none would finish.
+  // New requests wait while this many slices of cheap shapes are unfinished. They would overtake those, and in a flood
+  // of cheap queries none would finish.
   static constexpr size_t kMaxCheapSliceCount = 32;
 
   // Runs on a worker thread for about `length`, and returns the CPU time that it took.

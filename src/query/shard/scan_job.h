@@ -7,7 +7,6 @@
 #include <optional>
 #include <set>
 
-#include "io/runtime.h"
 #include "part/reader.h"
 #include "query/messages.h"
 #include "query/query_memory.h"
@@ -16,6 +15,7 @@
 #include "query/shard/open_parts.h"
 #include "query/shard/template_cache.h"
 #include "query/shard/window_cache.h"
+#include "runtime/runtime.h"
 
 namespace wintrail {
 

@@ -7,10 +7,10 @@
 #include <memory>
 
 #include "flow_control/flow_control.h"
-#include "io/async.h"
 #include "query/shard/query_queue.h"
 #include "query/shard/scan_job.h"
 #include "query/turn_queue.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 

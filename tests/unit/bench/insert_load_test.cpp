@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "bench/workload.h"
-#include "io/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace wintrail::bench {
 namespace {

@@ -10,8 +10,8 @@
 #include "coordination/etcd_command.h"
 #include "coordination/etcd_protocol.h"
 #include "coordination/store_recovery.h"
-#include "io/http_client.h"
-#include "io/socket.h"
+#include "http/http_client.h"
+#include "net/socket.h"
 #include "support/simulated_store.h"
 
 namespace wintrail {

@@ -4,7 +4,7 @@
 
 #include <boost/json/parse.hpp>
 
-#include "io/http.h"
+#include "http/http.h"
 #include "support/seeded_random.h"
 
 namespace wintrail {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "io/work_scheduler.h"
+#include "runtime/work_scheduler.h"
 #include "support/simulated_runtime.h"
 
 namespace wintrail {
@@ -58,7 +58,8 @@ class QueryQueueTest : public testing::Test {
 
   Task<> run_query(Duration cost, QueryKind& kind, std::string tenant) {
     const TimePoint start = runtime.get_time();
-    const ShardQueryRequest request{.log_scan = LogScan{.query = kind.make_query()}, .rank = draw_query_rank(runtime, 1), .tenant = tenant};
+    const ShardQueryRequest request{
+        .log_scan = LogScan{.query = kind.make_query()}, .rank = draw_query_rank(runtime, 1), .tenant = tenant};
     if (!co_await queue.admit_request(request.rank)) co_return kind.refusal_times.push_back(runtime.get_time() - start);
     QueryQueue::Entry entry(queue, request, start + 30s, progress_counts.emplace_back());
     while (entry.get_cpu_time() < cost) {

@@ -1,0 +1,267 @@
+#include "disk/posix_file_system.h"
+
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cstring>
+#include <filesystem>
+
+#include "common/result.h"
+
+namespace wintrail {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A multiple of every common logical block size, as O_DIRECT requires of addresses, offsets and lengths.
+constexpr size_t kBlockBytes = 4096;
+// Large enough that a typical inserted part is one write; see journal/file-writes.md.
+constexpr size_t kDirectBufferBytes = size_t{2} << 20;
+// Below this size a buffered write costs no more, and leaves the bytes in the page cache.
+constexpr size_t kMinDirectWriteBytes = size_t{256} << 10;
+
+[[noreturn]] void throw_file_error(std::string_view operation, const std::string& path, int error_number = errno) {
+  ErrorCode code = ErrorCode::kDiskFailure;
+  if (error_number == ENOENT) code = ErrorCode::kNotFound;
+  if (error_number == ENOSPC || error_number == EDQUOT) code = ErrorCode::kDiskFull;
+  throw_failure(code, "cannot {} {}: {}", operation, path, std::generic_category().message(error_number));
+}
+
+FileDescriptor open_path(const std::string& path, int flags) {
+  FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, 0640)));
+  if (!file) throw_file_error("open", path);
+  return file;
+}
+
+class OpenFile {
+ public:
+  OpenFile(std::string path, int flags) : path_(std::move(path)), file_(open_path(path_, flags)) {}
+
+  uint64_t get_size() const {
+    struct stat status{};
+    if (fstat(file_.get(), &status) != 0) throw_file_error("stat", path_);
+    return status.st_size;
+  }
+
+  void disable_readahead() const { posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM); }
+
+  void read_bytes(uint64_t offset, std::span<char> buffer) const {
+    while (!buffer.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(pread(file_.get(), buffer.data(), buffer.size(), offset));
+      if (count < 0) throw_file_error("read", path_);
+      if (count == 0) {
+        throw_failure(ErrorCode::kCorrupt, "{} has no data at offset {}; expected {} more bytes", path_, offset,
+                      buffer.size());
+      }
+      offset += count;
+      buffer = buffer.subspan(count);
+    }
+  }
+
+  void write_bytes(uint64_t offset, std::string_view bytes) {
+    while (!bytes.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(pwrite(file_.get(), bytes.data(), bytes.size(), offset));
+      // Some file systems accept O_DIRECT but need a larger alignment.
+      if (count < 0 && errno == EINVAL && is_direct_ && set_direct(false)) continue;
+      if (count < 0) throw_file_error("write", path_);
+      offset += count;
+      bytes.remove_prefix(count);
+    }
+  }
+
+  // Returns false if the file system does not support the mode.
+  bool set_direct(bool is_direct) {
+    if (is_direct != is_direct_ && fcntl(file_.get(), F_SETFL, is_direct ? O_DIRECT : 0) != 0) return false;
+    is_direct_ = is_direct;
+    return true;
+  }
+
+  void sync_data() {
+    if (TEMP_FAILURE_RETRY(fdatasync(file_.get())) != 0) throw_file_error("sync", path_);
+  }
+
+ private:
+  std::string path_;
+  FileDescriptor file_;
+  bool is_direct_ = false;
+};
+
+class PosixReadableFile final : public ReadableFile {
+ public:
+  explicit PosixReadableFile(const std::string& path) : file_(path, O_RDONLY) {}
+  uint64_t get_size() const override { return file_.get_size(); }
+  void read_bytes(uint64_t offset, std::span<char> buffer) const override { file_.read_bytes(offset, buffer); }
+  void disable_readahead() const override { file_.disable_readahead(); }
+
+ private:
+  OpenFile file_;
+};
+
+class BufferedFile final : public WritableFile {
+ public:
+  explicit BufferedFile(OpenFile file) : file_(std::move(file)) {}
+
+  void append_bytes(std::string_view bytes) override {
+    file_.write_bytes(size_, bytes);
+    size_ += bytes.size();
+  }
+  void sync_data() override { file_.sync_data(); }
+
+ private:
+  OpenFile file_;
+  uint64_t size_ = 0;
+};
+
+// Writes whole blocks with O_DIRECT. Partial blocks go through the page cache rather than being padded, so that the
+// file never holds a byte that was not appended, even after a crash.
+class DirectFile final : public WritableFile {
+ public:
+  explicit DirectFile(OpenFile file) : file_(std::move(file)) {}
+
+  void append_bytes(std::string_view bytes) override {
+    if (!buffer_) buffer_ = std::make_unique_for_overwrite<Buffer>();
+    while (!bytes.empty()) {
+      const size_t buffer_offset = written_size_ % kBlockBytes + buffered_size_;
+      const size_t count = std::min(bytes.size(), kDirectBufferBytes - buffer_offset);
+      std::memcpy(buffer_->bytes + buffer_offset, bytes.data(), count);
+      buffered_size_ += count;
+      bytes.remove_prefix(count);
+      if (buffer_offset + count == kDirectBufferBytes) flush_buffer();
+    }
+  }
+
+  void sync_data() override {
+    if (buffered_size_ > 0) flush_buffer();
+    buffer_.reset();
+    file_.sync_data();
+  }
+
+ private:
+  // A byte's offset in the buffer and in the file are equal modulo kBlockBytes.
+  struct Buffer {
+    alignas(kBlockBytes) char bytes[kDirectBufferBytes];
+  };
+
+  void flush_buffer() {
+    std::string_view bytes(buffer_->bytes + written_size_ % kBlockBytes, std::exchange(buffered_size_, 0));
+    if (bytes.size() >= kMinDirectWriteBytes) {
+      write_prefix(bytes, (0 - written_size_) % kBlockBytes, /*is_direct=*/false);
+      write_prefix(bytes, bytes.size() - bytes.size() % kBlockBytes, /*is_direct=*/true);
+    }
+    write_prefix(bytes, bytes.size(), /*is_direct=*/false);
+  }
+
+  void write_prefix(std::string_view& bytes, size_t count, bool is_direct) {
+    if (count == 0) return;
+    file_.set_direct(is_direct);
+    file_.write_bytes(written_size_, bytes.substr(0, count));
+    written_size_ += count;
+    bytes.remove_prefix(count);
+  }
+
+  OpenFile file_;
+  uint64_t written_size_ = 0;
+  size_t buffered_size_ = 0;
+  std::unique_ptr<Buffer> buffer_;
+};
+
+std::unique_ptr<WritableFile> make_writable_file(OpenFile file, WriteMode mode) {
+  if (mode == WriteMode::kBulk && file.set_direct(true)) return std::make_unique<DirectFile>(std::move(file));
+  return std::make_unique<BufferedFile>(std::move(file));
+}
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  std::unique_ptr<ReadableFile> open_file(const std::string& path) override {
+    return std::make_unique<PosixReadableFile>(path);
+  }
+
+  std::unique_ptr<WritableFile> create_file(const std::string& path, WriteMode mode) override {
+    // Unlinking rather than truncating leaves the old contents to any open reader.
+    if (unlink(path.c_str()) != 0 && errno != ENOENT) throw_file_error("replace", path);
+    return make_writable_file(OpenFile(path, O_WRONLY | O_CREAT | O_EXCL), mode);
+  }
+
+  void rename_file(const std::string& old_path, const std::string& new_path) override {
+    if (rename(old_path.c_str(), new_path.c_str()) != 0) throw_file_error("rename", old_path);
+  }
+
+  void remove_path(const std::string& path) override {
+    if (unlink(path.c_str()) == 0 || errno == ENOENT) return;
+    std::error_code error;
+    fs::remove_all(path, error);
+    if (error) throw_file_error("remove", path, error.value());
+  }
+
+  void create_directories(const std::string& path) override {
+    std::error_code error;
+    fs::path directory = fs::absolute(path, error);
+    if (!error) fs::create_directories(directory, error);
+    if (error) throw_file_error("create directory", path, error.value());
+    // Existing levels are synced too: another thread, or a process that crashed, may have created them without a sync.
+    for (; directory.has_relative_path(); directory = directory.parent_path()) {
+      if (access(directory.parent_path().c_str(), R_OK | W_OK) != 0) break;
+      sync_directory(directory.parent_path());
+    }
+  }
+
+  // ext4 otherwise takes all inodes from one group, where each creation searches past every recently deleted inode.
+  // Other file systems refuse the flag. See journal/file-writes.md.
+  void create_independent_directory(const std::string& path) override {
+    const fs::path parent_path = fs::path(path).parent_path();
+    std::error_code ignored_error;
+    fs::create_directories(parent_path, ignored_error);
+    const FileDescriptor parent(open(parent_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (int flags = 0; ioctl(parent.get(), FS_IOC_GETFLAGS, &flags) == 0 && (flags & FS_TOPDIR_FL) == 0) {
+      flags |= FS_TOPDIR_FL;
+      ioctl(parent.get(), FS_IOC_SETFLAGS, &flags);
+    }
+    create_directories(path);
+  }
+
+  void sync_directory(const std::string& path) override {
+    const FileDescriptor directory = open_path(path, O_RDONLY | O_DIRECTORY);
+    if (TEMP_FAILURE_RETRY(fsync(directory.get())) != 0) throw_file_error("sync", path);
+  }
+
+  std::vector<DirectoryEntry> list_directory(const std::string& path) override {
+    std::vector<DirectoryEntry> entries;
+    std::error_code error;
+    for (fs::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
+      struct stat status{};
+      if (stat(entry->path().c_str(), &status) != 0) {
+        if (errno == ENOENT) continue;  // Removed concurrently.
+        throw_file_error("stat", entry->path().native());
+      }
+      const bool is_directory = S_ISDIR(status.st_mode);
+      entries.push_back({entry->path().filename(), is_directory ? 0 : uint64_t(status.st_size), is_directory});
+    }
+    if (error) throw_file_error("list", path, error.value());
+    std::ranges::sort(entries, {}, &DirectoryEntry::name);
+    return entries;
+  }
+
+  uint64_t get_free_bytes(const std::string& path) override {
+    std::error_code error;
+    const fs::space_info space = fs::space(path, error);
+    if (error) throw_file_error("read the free space of", path, error.value());
+    return space.available;
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<FileSystem> make_posix_file_system() { return std::make_unique<PosixFileSystem>(); }
+
+FileDescriptor lock_directory(const std::string& directory) {
+  FileDescriptor lock = open_path(directory, O_RDONLY | O_DIRECTORY);
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno == EWOULDBLOCK) throw_failure(ErrorCode::kConflict, "directory {} is in use by another process", directory);
+  throw_file_error("lock", directory);
+}
+
+}  // namespace wintrail

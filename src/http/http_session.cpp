@@ -1,0 +1,289 @@
+#include "http/http_session.h"
+
+#include <fmt/chrono.h>
+
+#include "http/url.h"
+#include "http/web_socket.h"
+#include "runtime/async.h"
+
+namespace wintrail {
+namespace {
+
+constexpr size_t kUsualHeaderBytes = 500;
+// Skipping this much of a refused body costs less than the client's next connection and handshake would.
+constexpr size_t kMaxSkippedBodyBytes = size_t{1} << 20;
+
+constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
+constexpr Duration kMaxResetCheckInterval = 100ms;
+
+uint64_t get_size_class(size_t byte_count) {
+  return (byte_count > (size_t{256} << 10)) + (byte_count > (size_t{4} << 20));
+}
+
+const std::string& format_http_date(int64_t unix_time_ns) {
+  thread_local std::pair<std::time_t, std::string> cached{-1, {}};
+  if (const std::time_t second = unix_time_ns / 1'000'000'000; second != cached.first) {
+    cached = {second, fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(second))};
+  }
+  return cached.second;
+}
+
+}  // namespace
+
+struct HttpSession::Exchange {
+  void finish_receiving() {
+    HttpMessage& message = parser->get_message();
+    // A client that expects 100-continue may or may not send its body after a refusal.
+    if (!message.is_done && message.content_length && !expects_continue)
+      unread_body_bytes = *message.content_length - message.body.size();
+    const bool can_skip_body = unread_body_bytes > 0 && unread_body_bytes <= kMaxSkippedBodyBytes;
+    keeps_alive = message.keeps_alive && (message.is_done || can_skip_body);
+    if (!response) request.body = std::move(message.body);
+    is_http_1_0 = message.is_http_1_0;
+    parser.reset();
+    body_reservation.reset();
+  }
+
+  HttpRequest take_request() {
+    HttpRequest remainder{.method = request.method, .path = request.path};
+    if (request.find_header("upgrade")) remainder.headers = request.headers;
+    return std::exchange(request, std::move(remainder));
+  }
+
+  FairBudget::Reservation body_reservation;
+  // Null once the request has been received. State that waits for a slow handler is freed from a cold cache.
+  std::unique_ptr<HttpParser> parser;
+  // The handler takes all but the method and the path, unless the request may become a WebSocket.
+  HttpRequest request;
+  bool keeps_alive = false;
+  bool is_http_1_0 = false;
+  bool expects_continue = false;
+  size_t unread_body_bytes = 0;
+  std::optional<HttpResponse> response;
+  std::function<void()> on_handler_done;
+  bool has_sent_status_prefix = false;
+};
+
+HttpSession::HttpSession(HttpServerContext& server, Socket socket, std::optional<Error> refusal)
+    : server_(server), connection_(std::make_unique<Stream>(std::move(socket))), refusal_(std::move(refusal)) {}
+
+Task<> HttpSession::serve_requests() {
+  const HttpServerLimits& limits = server_.options.limits;
+  const TimePoint header_deadline = server_.loop.get_time() + limits.header_timeout;
+  if (server_.options.tls) {
+    try {
+      co_await connection_.get_stream().accept_tls(*server_.options.tls, header_deadline, WorkClass::kClientHandshake);
+    } catch (const Failure&) {
+      co_return;  // OpenSSL has sent the client an alert.
+    }
+  }
+  // A refused connection must not hold its descriptor for long.
+  TimePoint deadline = refusal_ ? header_deadline : server_.loop.get_time() + limits.idle_timeout;
+  std::optional<TimePoint> response_time;
+  while (co_await wait_for_request(deadline)) {
+    std::optional<Duration> idle_time;
+    if (response_time) idle_time = server_.loop.get_time() - *response_time;
+    if (!co_await serve_request(idle_time)) co_return;
+    response_time = server_.loop.get_time();
+    deadline = *response_time + limits.idle_timeout;
+  }
+}
+
+void HttpSession::notify_stopping() {
+  connection_.get_stream().interrupt_read_wait();
+  if (on_stopping_) on_stopping_();
+}
+
+Task<bool> HttpSession::wait_for_request(TimePoint deadline) {
+  // Yields to other connections between pipelined requests.
+  if (connection_.get_unparsed_size() > 0) co_await yield_to_sockets(server_.loop);
+  while (connection_.get_unparsed_size() == 0) {
+    if (server_.is_stopping) co_return connection_.read_available() > 0;
+    if (!co_await connection_.get_stream().wait_until_readable(deadline) || !connection_.read_available()) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+Task<bool> HttpSession::serve_request(std::optional<Duration> idle_time) {
+  ++server_.active_request_count;
+  const absl::Cleanup end_request = [this] { --server_.active_request_count; };
+  Exchange exchange;
+  exchange.request.connection_idle_time = idle_time;
+  exchange.request.connection_tag = connection_tag_;
+  if (!co_await receive_request(exchange)) co_return false;
+  exchange.finish_receiving();
+  const TimePoint handler_start = server_.loop.get_time();
+  if (!exchange.response && !co_await run_handler_until_disconnect(exchange)) co_return false;
+  select_poller(exchange, server_.loop.get_time() - handler_start);
+  if (exchange.response->drops_connection) co_return false;
+  if (!exchange.response->run_web_socket) co_return co_await send_response(exchange);
+  co_await run_web_socket_until_stop(exchange);
+  co_return false;
+}
+
+// Sets the response if the request is refused.
+Task<bool> HttpSession::receive_request(Exchange& exchange) {
+  const HttpServerOptions& options = server_.options;
+  exchange.parser = make_request_parser({options.limits.max_header_bytes, options.limits.max_body_bytes,
+                                         [this, &exchange](size_t size) { reserve_body_bytes(exchange, size); }});
+  HttpMessage& message = exchange.parser->get_message();
+  try {
+    co_await connection_.read_header(*exchange.parser, server_.loop.get_time() + options.limits.header_timeout);
+    exchange.request.method = std::move(message.method);
+    exchange.request.headers = std::move(message.headers);
+    exchange.expects_continue =
+        !message.is_http_1_0 &&
+        is_equal_ignoring_case(exchange.request.find_header("expect").value_or(""), "100-continue");
+    parse_request_target(message.target, exchange.request);
+    if (refusal_) throw Failure(*refusal_);
+    if (options.inspect_headers) exchange.response = options.inspect_headers(exchange.request);
+    if (!exchange.response) co_await receive_body(exchange);
+  } catch (const Failure& failure) {
+    if (!connection_.get_stream().get_close_reason().empty()) co_return false;
+    exchange.request.body_credit.reset();
+    // After a protocol error or a timeout, the rest of the input is not worth waiting for.
+    const ErrorCode code = failure.get_error().code;
+    message.keeps_alive &= message.is_done || (code != ErrorCode::kBadRequest && code != ErrorCode::kTooLarge &&
+                                               code != ErrorCode::kTimeout);
+    exchange.response = options.make_error_response(exchange.request, failure.get_error());
+    if (!message.is_header_done && code == ErrorCode::kTooLarge) exchange.response->status = 431;
+  }
+  co_return true;
+}
+
+Task<> HttpSession::receive_body(Exchange& exchange) {
+  const HttpMessage& message = exchange.parser->get_message();
+  exchange.parser->check_body_size(message.content_length.value_or(0));
+  if (message.is_done) co_return exchange.parser->reserve_body(0);
+  co_await connection_.read_body(*exchange.parser, make_body_deadline(), [this, &exchange](BodyProgress progress) {
+    return start_body_step(exchange, progress);
+  });
+}
+
+Task<> HttpSession::start_body_step(Exchange& exchange, BodyProgress progress) {
+  if (const auto& acquire_credit = server_.options.acquire_body_credit) {
+    (co_await acquire_credit(exchange.request, progress)).throw_if_error();
+  }
+  exchange.parser->reserve_body(progress.declared_bytes.value_or(0));
+  if (std::exchange(exchange.expects_continue, false)) {
+    // A broken stream also fails the next read.
+    co_await connection_.write_message("HTTP/1.1 100 Continue\r\n\r\n", {}, make_body_deadline());
+  }
+}
+
+void HttpSession::reserve_body_bytes(Exchange& exchange, size_t byte_count) const {
+  exchange.body_reservation.reset();
+  exchange.body_reservation = server_.body_budget.reserve_bytes(get_size_class(byte_count), byte_count);
+  if (exchange.body_reservation) return;
+  throw_failure(ErrorCode::kOverloaded, "cannot buffer a request body of {} bytes: other uploads hold {} of {} bytes",
+                byte_count, server_.body_budget.get_used_bytes(), server_.options.limits.max_buffered_body_bytes);
+}
+
+Task<> HttpSession::run_handler(Exchange& exchange) {
+  try {
+    exchange.response = co_await server_.options.handle_request(exchange.take_request());
+  } catch (const Failure& failure) {
+    exchange.response = server_.options.make_error_response(exchange.request, failure.get_error());
+  }
+  if (exchange.on_handler_done) exchange.on_handler_done();
+}
+
+Task<bool> HttpSession::run_handler_until_disconnect(Exchange& exchange) {
+  TaskScope scope;
+  scope.spawn_task(run_handler(exchange));
+  exchange.on_handler_done = [this] { connection_.get_stream().interrupt_read_wait(); };
+  // A disconnect is noticed by reading, which also collects pipelined requests, up to a limit.
+  while (!exchange.response && connection_.get_unparsed_size() < server_.options.limits.max_header_bytes) {
+    co_await connection_.get_stream().wait_until_readable(kNoDeadline);
+    if (!exchange.response && !connection_.read_available()) co_return co_await wait_for_handler_after_input(exchange);
+  }
+  if (!exchange.response) {
+    const Future<Ok> handler_done(server_.loop);
+    exchange.on_handler_done = [handler_done] { handler_done.set_value({}); };
+    co_await handler_done.wait_until(kNoDeadline);
+  }
+  co_return true;
+}
+
+// The input has ended, because the client has left or has only shut down its output. Sending the bytes with which every
+// response starts tells the two apart: a client that has left answers with a reset.
+Task<bool> HttpSession::wait_for_handler_after_input(Exchange& exchange) {
+  Signal handler_done(server_.loop);
+  exchange.on_handler_done = [&handler_done] { handler_done.notify_all(); };
+  if (!co_await connection_.write_message(kStatusLinePrefix, {}, make_body_deadline())) co_return false;
+  exchange.has_sent_status_prefix = true;
+  for (Duration interval = 1ms; !exchange.response; interval = std::min(2 * interval, kMaxResetCheckInterval)) {
+    if (connection_.get_stream().is_reset()) co_return false;
+    co_await handler_done.wait_for_notification(server_.loop.get_time() + interval);
+  }
+  co_return !exchange.response->run_web_socket;
+}
+
+Task<bool> HttpSession::send_response(Exchange& exchange) {
+  HttpResponse& response = *exchange.response;
+  // HTTP/1.0 has no chunked coding, so closing the connection ends a streamed body.
+  const bool is_close_delimited = response.body_producer && exchange.is_http_1_0;
+  const bool keeps_alive = exchange.keeps_alive && !refusal_ && !server_.is_stopping && !is_close_delimited;
+  const bool has_body = response.status != 204 && response.status != 304;
+
+  std::string header;
+  header.reserve(kUsualHeaderBytes);
+  if (!exchange.has_sent_status_prefix) header.append(kStatusLinePrefix);
+  header.append(fmt::format_int(response.status).c_str()).append(" ");
+  header.append(get_reason_phrase(response.status)).append("\r\nDate: ");
+  header.append(format_http_date(server_.loop.get_unix_time_ns())).append("\r\n");
+  append_end_to_end_headers(header, response.headers);
+  if (has_body && !response.body_producer)
+    append_header(header, "Content-Length", std::to_string(response.body.size()));
+  if (has_body && response.body_producer && !is_close_delimited) append_header(header, "Transfer-Encoding", "chunked");
+  if (!keeps_alive || exchange.is_http_1_0) append_header(header, "Connection", keeps_alive ? "keep-alive" : "close");
+  header.append("\r\n");
+
+  const bool sends_body = has_body && exchange.request.method != "HEAD";
+  if (sends_body && response.body_producer) {
+    if (!co_await connection_.write_streamed_message(std::move(header), response, !is_close_delimited,
+                                                     make_body_deadline())) {
+      co_return false;
+    }
+  } else {
+    const std::string_view body = sends_body ? response.body : std::string_view();
+    if (!co_await connection_.write_message(header, body, make_body_deadline())) co_return false;
+  }
+  exchange.response.reset();
+  if (!keeps_alive) co_await connection_.linger(server_.options.limits.body_timeout);
+  if (keeps_alive && exchange.unread_body_bytes > 0)
+    co_return co_await connection_.skip_body(exchange.unread_body_bytes, make_body_deadline());
+  co_return keeps_alive;
+}
+
+Task<> HttpSession::run_web_socket_until_stop(Exchange& exchange) {
+  if (server_.is_stopping) co_return;
+  const Future<Ok> ended(server_.loop);
+  on_stopping_ = [ended] { ended.set_value({}); };
+  const auto serve = [](Task<> session, Future<Ok> done) -> Task<> {
+    co_await session;
+    done.set_value({});
+  };
+  TaskScope scope;
+  scope.spawn_task(serve(serve_web_socket(connection_.get_stream(), exchange.request, exchange.response->run_web_socket,
+                                          server_.options.limits.body_timeout),
+                         ended));
+  co_await ended.wait_until(kNoDeadline);
+}
+
+// A client whose upload has just waited for ten poll periods, as an insert does, will not notice one more. Neither will
+// a shipper that does not wait for its responses, though some of them come quickly by chance.
+void HttpSession::select_poller(const Exchange& exchange, Duration handler_duration) const {
+  const bool has_waited = exchange.request.method == "POST" && handler_duration >= 10 * kBatchPollPeriod;
+  const bool is_polled = has_waited || (exchange.response->tolerates_polling && server_.is_busy());
+  connection_.get_stream().set_poller(is_polled ? &server_.poller : nullptr);
+}
+
+TransferDeadline HttpSession::make_body_deadline() const {
+  const HttpServerLimits& limits = server_.options.limits;
+  return {server_.loop.get_time() + limits.body_timeout, limits.body_timeout, limits.min_body_bytes_per_second};
+}
+
+}  // namespace wintrail

@@ -1,0 +1,60 @@
+// One client connection of an HttpServer.
+#pragma once
+
+#include "common/fair_budget.h"
+#include "http/http_connection.h"
+#include "http/http_server.h"
+#include "net/batch_poller.h"
+
+namespace wintrail {
+
+// What the sessions of one server share.
+struct HttpServerContext {
+  // With fewer requests in progress, frequent wake-ups are affordable.
+  bool is_busy() const { return active_request_count >= 32; }
+
+  EventLoop& loop;
+  const HttpServerOptions options;
+  FairBudget body_budget;
+  BatchPoller poller{loop, [this] { return is_busy(); }};
+  size_t active_request_count = 0;
+  bool is_stopping = false;
+};
+
+class HttpSession {
+ public:
+  // With a `refusal`, the session answers its first request with that error.
+  HttpSession(HttpServerContext& server, Socket socket, std::optional<Error> refusal);
+
+  // Serves requests until the connection must be closed.
+  Task<> serve_requests();
+  // Makes the session notice HttpServerContext::is_stopping.
+  void notify_stopping();
+
+ private:
+  struct Exchange;
+
+  // These yield false if the connection must be closed.
+  Task<bool> wait_for_request(TimePoint deadline);
+  Task<bool> serve_request(std::optional<Duration> idle_time);
+  Task<bool> receive_request(Exchange& exchange);
+  Task<bool> run_handler_until_disconnect(Exchange& exchange);
+  Task<bool> wait_for_handler_after_input(Exchange& exchange);
+  Task<bool> send_response(Exchange& exchange);
+
+  Task<> receive_body(Exchange& exchange);
+  Task<> start_body_step(Exchange& exchange, BodyProgress progress);
+  Task<> run_handler(Exchange& exchange);
+  Task<> run_web_socket_until_stop(Exchange& exchange);
+  void reserve_body_bytes(Exchange& exchange, size_t byte_count) const;
+  void select_poller(const Exchange& exchange, Duration handler_duration) const;
+  TransferDeadline make_body_deadline() const;
+
+  HttpServerContext& server_;
+  HttpConnection connection_;
+  std::optional<Error> refusal_;
+  std::shared_ptr<uint64_t> connection_tag_ = std::make_shared<uint64_t>();
+  std::function<void()> on_stopping_;
+};
+
+}  // namespace wintrail

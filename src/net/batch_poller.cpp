@@ -1,0 +1,87 @@
+#include "net/batch_poller.h"
+
+#include <fcntl.h>
+#include <sys/epoll.h>
+
+#include "net/socket.h"
+#include "runtime/async.h"
+
+namespace wintrail {
+namespace {
+
+// After this many periods without input, polling stops until the next input.
+constexpr int kMaxEmptyPeriods = 3;
+// The callbacks of one poll decode requests for several milliseconds, which each hop of a query would wait for.
+constexpr Duration kMinSliceTime = 200us;
+constexpr Duration kMaxSliceTime = 20ms;
+// Flushes are at multiples of their period on the wall clock. A poll this much earlier has its requests decoded in
+// time.
+constexpr Duration kBusyPollLead = 12ms;
+
+}  // namespace
+
+BatchPoller::BatchPoller(EventLoop& loop, std::function<bool()> is_busy)
+    : loop_(loop), is_busy_(std::move(is_busy)), epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+  if (!epoll_)
+    throw_failure(ErrorCode::kInternal, "cannot create an epoll set: {}", std::generic_category().message(errno));
+  scope_.spawn_task(run_polls());
+}
+
+bool BatchPoller::add_descriptor(int descriptor, std::function<bool()> on_readable) {
+  epoll_event event{.events = EPOLLIN, .data = {.fd = descriptor}};
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) return false;
+  callbacks_.emplace(descriptor, std::move(on_readable));
+  return true;
+}
+
+void BatchPoller::remove_descriptor(int descriptor) {
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  callbacks_.erase(descriptor);
+}
+
+Task<> BatchPoller::run_polls() {
+  for (;;) {
+    co_await wait_for_input();
+    for (int empty_count = 0; empty_count < kMaxEmptyPeriods; ++empty_count) {
+      while (co_await dispatch_events()) {
+        empty_count = -1;
+        co_await yield_to_sockets(loop_);
+      }
+      co_await sleep_until(loop_, get_next_poll_time());
+    }
+  }
+}
+
+TimePoint BatchPoller::get_next_poll_time() const {
+  if (!is_busy_ || !is_busy_()) return get_next_multiple(loop_.get_time(), kBatchPollPeriod);
+  const Duration phase = (Duration(loop_.get_unix_time_ns()) + kBusyPollLead) % kBusyPollPeriod;
+  return loop_.get_time() + (kBusyPollPeriod - phase);
+}
+
+// The set is registered with the reactor only for this wait, because a registered descriptor always wakes the thread.
+Task<> BatchPoller::wait_for_input() {
+  FileDescriptor duplicate(fcntl(epoll_.get(), F_DUPFD_CLOEXEC, 0));
+  if (duplicate) co_await Socket(loop_, std::move(duplicate)).wait_until_ready(Socket::kRead, kNoDeadline);
+}
+
+Task<bool> BatchPoller::dispatch_events() {
+  std::array<epoll_event, 128> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  bool has_progressed = false;
+  TimePoint slice_end = loop_.get_time() + kMinSliceTime;
+  for (int index = 0; index < count; ++index) {
+    if (loop_.get_time() >= slice_end) {
+      const TimePoint yield_time = loop_.get_time();
+      co_await yield_to_sockets(loop_);
+      // These are inserts, so they get most of a saturated loop however long its other work takes.
+      slice_end =
+          loop_.get_time() + std::clamp<Duration>(3 * (loop_.get_time() - yield_time), kMinSliceTime, kMaxSliceTime);
+    }
+    // A callback may remove any descriptor, including its own. One that was reused meanwhile wakes spuriously.
+    const auto entry = callbacks_.find(int{events[index].data.fd});
+    if (entry != callbacks_.end()) has_progressed |= std::function(entry->second)();
+  }
+  co_return has_progressed;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,115 @@
+// What both ends of a peer connection share: batched frame I/O, and a clock that ticks only while the connection is
+// busy. Instances are owned by std::shared_ptr.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "net/stream.h"
+#include "rpc/peer_frame.h"
+#include "rpc/tcp_network.h"
+#include "runtime/async.h"
+
+namespace wintrail {
+
+// What the connections of one network share.
+struct PeerContext {
+  EventLoop& loop;
+  const TcpNetworkOptions options;
+  NetworkStatistics statistics;
+
+  Duration get_tick_period() const { return options.unresponsive_timeout / 4; }
+  Error make_too_large_error(size_t message_bytes) const;
+};
+
+Error make_timeout_error(NodeId node, Duration timeout);
+
+class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
+ public:
+  FrameConnection(PeerContext& context, Duration idle_timeout);
+  virtual ~FrameConnection();
+
+  // Opens and serves the connection, and yields why it closed. Cancelling it closes the connection.
+  Task<std::string> run_connection();
+  // No frame is sent or received afterwards. Only the first reason counts.
+  void close_connection(std::string reason);
+  bool is_closed() const { return is_closed_; }
+  bool is_established() const { return is_established_; }
+  bool is_idle() const { return !is_busy(); }
+
+  // Sends `frame` at the end of this loop turn. Returns its index in the output.
+  uint64_t queue_frame(Frame frame) { return queue_segments(frame, {std::move(frame.payload)}); }
+  // The same, with `payload` in place of frame.payload.
+  uint64_t queue_segments(const Frame& frame, ByteSegments payload);
+  // Frames from this index on have not been handed to the kernel completely.
+  uint64_t get_written_frame_count() const { return written_frame_count_; }
+  bool is_queue_full() const { return queued_bytes_ >= context_.options.max_queued_bytes; }
+
+ protected:
+  // These three may throw Failure to close the connection.
+  virtual Task<std::unique_ptr<Stream>> open_stream() = 0;
+  virtual void handle_frame(Frame frame) = 0;
+  virtual void handle_tick() = 0;
+  virtual void handle_input_bytes() = 0;
+  // Call notify_busy when this becomes true.
+  virtual bool is_busy() const = 0;
+
+  void notify_busy() { became_busy_.notify_all(); }
+  // Enables output, and lifts the payload limit.
+  void complete_handshake();
+  // Only before the handshake has completed, when nothing has been written.
+  void drop_queued_frames();
+  bool has_partial_input() const { return parser_.has_partial_frame(); }
+  size_t get_queued_frame_count() const { return queue_.size(); }
+  PeerContext& get_context() const { return context_; }
+
+  // A call is due once its reply delay has passed. Heartbeats are sent and expected only while a call is due.
+  TimePoint get_due_time(Duration reply_delay) const {
+    return reply_delay > 0s ? context_.loop.get_time() + reply_delay : TimePoint::min();
+  }
+  template <class CallsById>
+  bool has_due_call(const CallsById& calls) const {
+    const TimePoint now = context_.loop.get_time();
+    return std::ranges::any_of(calls, [now](const auto& entry) { return entry.second.due_time <= now; });
+  }
+
+  // Writes the first frame of a connection, ahead of the queue. Throws Failure.
+  static void write_handshake_frame(Stream& stream, const Frame& frame);
+  Stream& get_stream() const { return *stream_; }
+
+ private:
+  struct QueuedFrame {
+    EncodedFrameHeader header;
+    ByteSegments payload;
+    size_t byte_count = 0;  // Including the header.
+  };
+
+  Task<> close_after(Task<> task);
+  Task<> read_frames();
+  void read_available_frames();
+  Task<> run_ticks();
+  void schedule_flush();
+  void flush_queue();
+  // Returns false if the socket did not take everything that was offered.
+  bool write_queue_prefix();
+  Task<> flush_when_writable();
+
+  PeerContext& context_;
+  const Duration idle_timeout_;
+  std::unique_ptr<Stream> stream_;
+  FrameParser parser_;
+  bool is_established_ = false;
+  bool is_closed_ = false;
+
+  std::deque<QueuedFrame> queue_;
+  size_t queued_bytes_ = 0;
+  size_t front_offset_ = 0;  // Bytes of the first queued frame that have been written.
+  uint64_t written_frame_count_ = 0;
+  bool is_flush_pending_ = false;  // At the end of the turn, or when the socket becomes writable.
+
+  Signal became_busy_;
+  Future<std::string> close_reason_;
+  TaskScope scope_;
+};
+
+}  // namespace wintrail

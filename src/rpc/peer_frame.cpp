@@ -1,0 +1,102 @@
+#include "rpc/peer_frame.h"
+
+#include <bit>
+
+#include "common/checksum.h"
+
+namespace wintrail {
+namespace {
+
+struct FrameHeader {
+  uint32_t payload_size;
+  FrameKind kind;
+  MessageType type;
+  uint16_t reply_delay_ms;
+  uint64_t call_id;
+  uint64_t payload_checksum;
+  // Separate, so that a corrupt size is noticed before it is allocated or waited for.
+  uint64_t header_checksum;
+};
+static_assert(sizeof(FrameHeader) == kFrameHeaderBytes && std::endian::native == std::endian::little);
+
+// Readable bytes after each payload, for vectorised parsers.
+constexpr size_t kPayloadPadding = 64;
+constexpr size_t kMaxPrefetchedBytes = 32 << 10;
+
+uint64_t compute_header_checksum(const FrameHeader& header) {
+  return compute_checksum({reinterpret_cast<const char*>(&header), offsetof(FrameHeader, header_checksum)});
+}
+
+uint64_t compute_payload_checksum(const ByteSegments& payload) {
+  if (payload.size() == 1) return compute_checksum(payload.front().get_view());
+  StreamingChecksum checksum;
+  for (const SharedBytes& segment : payload) {
+    // Held segments have left the cache, and are too short for the processor's prefetcher.
+    for (size_t offset = 0; offset < std::min(segment.size(), kMaxPrefetchedBytes); offset += 64) {
+      __builtin_prefetch(segment.data() + offset, 0, 2);
+    }
+    checksum.append(segment.get_view());
+  }
+  return checksum.get_value();
+}
+
+size_t move_prefix(std::string_view& input, std::span<char> output) {
+  const size_t count = input.copy(output.data(), output.size());
+  input.remove_prefix(count);
+  return count;
+}
+
+}  // namespace
+
+EncodedFrameHeader encode_frame_header(const Frame& frame, const ByteSegments& payload) {
+  FrameHeader header{.payload_size = static_cast<uint32_t>(count_bytes(payload)),
+                     .kind = frame.kind,
+                     .type = frame.type,
+                     .reply_delay_ms = frame.reply_delay.count(),
+                     .call_id = frame.call_id,
+                     .payload_checksum = compute_payload_checksum(payload)};
+  header.header_checksum = compute_header_checksum(header);
+  return std::bit_cast<EncodedFrameHeader>(header);
+}
+
+Frame make_error_frame(uint64_t call_id, Error error) {
+  error.message.resize(std::min(error.message.size(), kMaxControlPayloadBytes / 2));
+  return {FrameKind::kError, call_id, SharedBytes(encode_value(error))};
+}
+
+std::optional<Frame> FrameParser::parse_frame(std::string_view& input) {
+  if (header_size_ < kFrameHeaderBytes) {
+    header_size_ += move_prefix(input, std::span(header_).subspan(header_size_));
+    if (header_size_ < kFrameHeaderBytes) return std::nullopt;
+    start_payload();
+  }
+  commit_payload_bytes(move_prefix(input, missing_payload_));
+  if (!missing_payload_.empty()) return std::nullopt;
+
+  const auto header = std::bit_cast<FrameHeader>(header_);
+  if (compute_checksum(payload_.get_view()) != header.payload_checksum) {
+    throw_failure(ErrorCode::kCorrupt, "a frame payload of {} bytes does not match its checksum", payload_.size());
+  }
+  header_size_ = 0;
+  return Frame{header.kind, header.call_id, std::exchange(payload_, {}), header.type,
+               decltype(Frame::reply_delay)(header.reply_delay_ms)};
+}
+
+void FrameParser::start_payload() {
+  const auto header = std::bit_cast<FrameHeader>(header_);
+  if (compute_header_checksum(header) != header.header_checksum) {
+    throw_failure(ErrorCode::kCorrupt,
+                  "a frame header does not match its checksum; the other side may not be a peer port, or may differ in "
+                  "its TLS setting");
+  }
+  if (header.payload_size > max_payload_bytes_) {
+    throw_failure(ErrorCode::kTooLarge, "a frame has {} payload bytes, but the limit is {}", header.payload_size,
+                  max_payload_bytes_);
+  }
+  if (header.payload_size == 0) return;
+  auto buffer = std::make_shared_for_overwrite<char[]>(header.payload_size + kPayloadPadding);
+  missing_payload_ = {buffer.get(), header.payload_size};
+  payload_ = {std::move(buffer), {missing_payload_.data(), missing_payload_.size()}};
+}
+
+}  // namespace wintrail

@@ -1,0 +1,216 @@
+#include "rpc/peer_server.h"
+
+#include <absl/container/flat_hash_map.h>
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 10s;
+
+std::optional<Error> check_hello(const PeerHello& hello, const TcpNetworkOptions& options) {
+  if (hello.version == 0 || hello.version > kPeerProtocolVersion) {
+    return make_error(ErrorCode::kUnsupported, "the node speaks peer protocol version {}, not {}", kPeerProtocolVersion,
+                      hello.version);
+  }
+  if (const uint32_t required_version = options.get_required_version(); hello.max_version < required_version) {
+    return make_error(ErrorCode::kUnsupported, "the cluster uses format version {}; upgrade the calling node",
+                      required_version);
+  }
+  if (hello.cluster != options.cluster) {
+    return make_error(ErrorCode::kForbidden, "its address belongs to a cluster other than {:016x}", hello.cluster);
+  }
+  if (hello.target != options.node) {
+    return make_error(ErrorCode::kForbidden, "its address belongs to node {}, not node {}", options.node, hello.target);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+// Every request is answered exactly once, even if it is cancelled.
+class PeerServer::Connection final : public FrameConnection {
+ public:
+  // The client closes an idle connection first, so that no request races with the close.
+  Connection(PeerServer& server, Socket socket)
+      : FrameConnection(server.context_, 2 * server.context_.options.idle_timeout),
+        server_(server),
+        socket_(std::move(socket)),
+        silence_start_(server.context_.loop.get_time()) {}
+
+  ~Connection() override {
+    for (const auto& [call_id, call] : running_calls_) {
+      if (call.cancelled) call.cancelled->set_value({});
+    }
+  }
+
+  void finish_call(uint64_t call_id, Result<SharedBytes> result) {
+    const auto call = running_calls_.find(call_id);
+    if (call == running_calls_.end()) return;
+    if (call->second.cancelled) call->second.cancelled->set_value({});
+    running_calls_.erase(call);
+    if (result && result->size() > get_context().options.max_message_bytes) {
+      Error error = get_context().make_too_large_error(result->size());
+      error.is_outcome_unknown = true;
+      result = std::move(error);
+    } else if (result && result->size() > kMaxControlPayloadBytes && is_queue_full()) {
+      result = Error{ErrorCode::kOverloaded, "the reply queue holds max_queued_bytes", /*is_outcome_unknown=*/true};
+    }
+    send_frame(result ? Frame{FrameKind::kReply, call_id, std::move(*result)}
+                      : make_error_frame(call_id, result.get_error()));
+  }
+
+ private:
+  struct Call {
+    // Set for a cancellable call.
+    std::optional<Future<Ok>> cancelled;
+    TimePoint due_time;
+  };
+
+  Task<std::unique_ptr<Stream>> open_stream() override {
+    auto stream = std::make_unique<Stream>(std::move(socket_));
+    if (server_.tls_) co_await stream->accept_tls(*server_.tls_, kNoDeadline);
+    co_return stream;
+  }
+
+  void handle_frame(Frame frame) override {
+    const FrameKind kind = frame.kind;
+    if (!is_established() && kind == FrameKind::kHello) {
+      accept_hello(decode_value<PeerHello>(frame.payload));
+    } else if (sender_ && (kind == FrameKind::kRequest || kind == FrameKind::kCancellableRequest)) {
+      server_.on_frame_(*sender_, kind);
+      start_call(std::move(frame));
+    } else if (sender_ && kind == FrameKind::kCancel) {
+      finish_call(frame.call_id, Error{ErrorCode::kCancelled, "the call was cancelled", /*is_outcome_unknown=*/true});
+    } else {
+      throw_failure(ErrorCode::kCorrupt, "unexpected frame of kind {}", int(kind));
+    }
+  }
+
+  void accept_hello(const PeerHello& hello) {
+    if (const std::optional<Error> refusal = check_hello(hello, get_context().options)) {
+      write_handshake_frame(get_stream(), make_error_frame(0, *refusal));
+      throw Failure(*refusal);
+    }
+    complete_handshake();
+    send_frame({FrameKind::kWelcome});
+    sender_ = hello.sender;
+    server_.on_frame_(hello.sender, FrameKind::kHello);
+  }
+
+  void start_call(Frame frame) {
+    std::optional<Future<Ok>> cancelled;
+    if (frame.kind == FrameKind::kCancellableRequest) cancelled.emplace(get_context().loop);
+    if (!running_calls_.emplace(frame.call_id, Call{cancelled, get_due_time(frame.reply_delay)}).second) {
+      throw_failure(ErrorCode::kCorrupt, "call {} is already running", frame.call_id);
+    }
+    Task<> call =
+        server_.serve_remote_call(std::static_pointer_cast<Connection>(shared_from_this()), *sender_, std::move(frame));
+    server_.handler_scope_.spawn_task(cancelled ? run_until_cancelled(std::move(call), *cancelled) : std::move(call));
+  }
+
+  void send_frame(Frame frame) {
+    queue_frame(std::move(frame));
+    silence_start_ = get_context().loop.get_time();
+  }
+
+  void handle_input_bytes() override {
+    if (!is_busy()) silence_start_ = get_context().loop.get_time();
+    notify_busy();
+  }
+
+  // Heartbeats go out every second tick, which is half the client's timeout, and never for a quick call.
+  void handle_tick() override {
+    const Duration silence = get_context().loop.get_time() - silence_start_;
+    if (!is_established()) {
+      if (silence > kHandshakeTimeout) close_connection("handshake timeout");
+    } else if (!has_partial_input() && !has_due_call(running_calls_)) {
+      silence_start_ = get_context().loop.get_time();
+    } else if (silence > get_context().get_tick_period() * 3 / 2 && get_queued_frame_count() == 0) {
+      send_frame({FrameKind::kHeartbeat});
+    }
+  }
+
+  bool is_busy() const override {
+    return !running_calls_.empty() || has_partial_input() || get_queued_frame_count() > 0 || !is_established();
+  }
+
+  PeerServer& server_;
+  Socket socket_;  // Until open_stream.
+  std::optional<NodeId> sender_;
+  // When the client began to wait for a byte.
+  TimePoint silence_start_;
+  absl::flat_hash_map<uint64_t, Call> running_calls_;
+};
+
+PeerServer::PeerServer(PeerContext& context, std::shared_ptr<const TlsContext> tls, FrameObserver on_frame)
+    : context_(context),
+      tls_(std::move(tls)),
+      on_frame_(std::move(on_frame)),
+      listener_(std::in_place, context.loop, context.options.listen_address),
+      port_(listener_->get_port()) {
+  connection_scope_.spawn_task(listener_->accept_connections(
+      [this](Socket socket) { connection_scope_.spawn_task(run_connection(std::move(socket))); }));
+}
+
+void PeerServer::set_handler(MessageType type, Network::Handler handler) {
+  handlers_[static_cast<size_t>(type)] = handler ? std::make_shared<Network::Handler>(std::move(handler)) : nullptr;
+}
+
+void PeerServer::stop_serving() {
+  connection_scope_.cancel_tasks();
+  handler_scope_.cancel_tasks();
+  listener_.reset();
+  handlers_ = {};
+}
+
+Task<> PeerServer::run_connection(Socket socket) {
+  const auto connection = std::make_shared<Connection>(*this, std::move(socket));
+  co_await connection->run_connection();
+}
+
+Task<Result<SharedBytes>> PeerServer::run_handler(NodeId sender, MessageType type, SharedBytes request) {
+  const std::shared_ptr<Network::Handler> handler = handlers_[static_cast<size_t>(type)];
+  if (!handler) {
+    co_return make_error(listener_ ? ErrorCode::kUnsupported : ErrorCode::kUnreachable,
+                         "node {} has no handler for message type {}", context_.options.node, int(type));
+  }
+  try {
+    // A separate statement, so that the argument does not keep the request's buffer while the handler runs.
+    Task<Result<SharedBytes>> task = (*handler)(sender, std::move(request));
+    co_return co_await task;
+  } catch (const Failure& failure) {
+    co_return failure.get_error();
+  }
+}
+
+Task<> PeerServer::serve_remote_call(std::weak_ptr<Connection> connection, NodeId sender, Frame frame) {
+  Result<SharedBytes> result = co_await run_handler(sender, frame.type, std::move(frame.payload));
+  if (const auto open_connection = connection.lock()) open_connection->finish_call(frame.call_id, std::move(result));
+}
+
+Task<> PeerServer::serve_local_call(MessageType type, SharedBytes request, Future<Result<SharedBytes>> reply) {
+  // As for a remote call, the handler does not run inside its caller.
+  co_await yield_to_sockets(context_.loop);
+  reply.set_value(co_await run_handler(context_.options.node, type, std::move(request)));
+}
+
+Task<> PeerServer::run_until_cancelled(Task<> task, Future<Ok> cancelled) {
+  TaskScope scope;
+  scope.spawn_task(std::move(task));
+  co_await cancelled.wait_until(kNoDeadline);
+}
+
+Task<Result<SharedBytes>> PeerServer::call_local_handler(MessageType type, SharedBytes request, CallOptions options) {
+  const Future<Result<SharedBytes>> reply(context_.loop);
+  Task<> call = serve_local_call(type, std::move(request), reply);
+  std::optional<Future<Ok>> cancelled;
+  if (options.cancels_handler) call = run_until_cancelled(std::move(call), cancelled.emplace(context_.loop));
+  const absl::Cleanup cancel_handler = [&cancelled] {
+    if (cancelled) cancelled->set_value({});
+  };
+  handler_scope_.spawn_task(std::move(call));
+  auto result = co_await reply.wait_until(context_.loop.get_deadline_after(options.timeout));
+  co_return result ? std::move(*result) : make_timeout_error(context_.options.node, options.timeout);
+}
+
+}  // namespace wintrail

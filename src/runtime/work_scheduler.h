@@ -1,0 +1,93 @@
+// Decides which work runs on a node's cores. It has no threads and no clock, so a simulation runs the same policy. See
+// journal/cpu-scheduler.md.
+//
+// 1. Running work shares a busy core by the fixed weight of its priority. The event loop has the weight of kInsert.
+// 2. An item starts when work of its own and higher priorities leaves a core free, so it never waits for a lower one.
+//    Every class may run one item regardless, so none starves.
+// 3. The classes of a priority share its cores equally, and the flows of a class share its CPU time equally.
+// 4. The items of a flow start in the order of their ranks.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <optional>
+
+#include "runtime/runtime.h"
+
+namespace wintrail {
+
+enum class WorkPriority : uint8_t { kInsert, kQuery, kBackground };
+inline constexpr size_t kWorkPriorityCount = 3;
+
+// At most 15 characters, so that it can name a thread.
+const char* get_work_class_name(WorkClass work_class);
+WorkPriority get_priority(WorkClass work_class);
+// The kernel applies the weights: each is the one that Linux gives to the nice value.
+int get_nice_increment(WorkPriority priority);
+int get_cpu_weight(WorkPriority priority);
+
+struct WorkItem {
+  Callback work;
+  Callback on_done;
+};
+
+struct StartedWork {
+  WorkTag tag;
+  WorkItem item;
+};
+
+class WorkScheduler {
+ public:
+  explicit WorkScheduler(size_t core_count) : core_count_(core_count) {}
+
+  WorkId add_item(WorkTag tag, WorkItem item);
+  // Returns std::nullopt if the item has started.
+  std::optional<WorkItem> remove_item(WorkId id);
+  // Call this after add_item and finish_item, until it returns std::nullopt.
+  std::optional<StartedWork> start_next_item();
+  void finish_item(const WorkTag& tag, Duration cpu_time);
+
+  WorkStatistics get_statistics() const;
+
+ private:
+  // The items of one class, in start-time fair queueing.
+  class FairQueue {
+   public:
+    void add_item(const WorkTag& tag, WorkId id);
+    void remove_item(const WorkTag& tag, WorkId id);
+    WorkId start_next_item();
+    void finish_item(uint64_t flow_id, Duration cpu_time);
+    const WorkClassStatistics& get_statistics() const { return statistics_; }
+
+   private:
+    struct Flow {
+      Duration virtual_time{};
+      absl::btree_set<std::pair<uint64_t, WorkId>> items_by_rank;
+      size_t running_count = 0;
+    };
+
+    // Applies `change` to a flow, and keeps backlogged_flows_ and flows_ consistent with it.
+    template <class Change>
+    void update_flow(uint64_t flow_id, Change change);
+
+    // The CPU time that a flow would have received if it had always had work.
+    Duration virtual_time_{};
+    // Those with queued or running items.
+    absl::flat_hash_map<uint64_t, Flow> flows_;
+    // Those with queued items, by virtual time.
+    absl::btree_set<std::pair<Duration, uint64_t>> backlogged_flows_;
+    WorkClassStatistics statistics_;
+  };
+
+  bool can_start_item(WorkClass work_class) const;
+  FairQueue& get_queue(WorkClass work_class) { return queues_[static_cast<size_t>(work_class)]; }
+
+  size_t core_count_;
+  WorkId last_id_ = 0;
+  absl::flat_hash_map<WorkId, StartedWork> queued_items_;
+  std::array<FairQueue, kWorkClassCount> queues_;
+};
+
+}  // namespace wintrail

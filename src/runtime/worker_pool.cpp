@@ -1,0 +1,143 @@
+#include "runtime/worker_pool.h"
+
+#include <absl/container/inlined_vector.h>
+#include <pthread.h>
+#include <sys/resource.h>
+
+#include "runtime/cpu.h"
+
+namespace wintrail {
+namespace {
+
+std::optional<StartedWork> take_front(std::deque<StartedWork>& items) {
+  if (items.empty()) return std::nullopt;
+  StartedWork started = std::move(items.front());
+  items.pop_front();
+  return started;
+}
+
+}  // namespace
+
+WorkerPool::WorkerPool(size_t core_count, Duration idle_timeout, std::function<void(WorkItem)> on_finished)
+    : idle_timeout_(idle_timeout),
+      on_finished_(std::move(on_finished)),
+      base_nice_value_(getpriority(PRIO_PROCESS, 0)),
+      scheduler_(core_count) {}
+
+WorkId WorkerPool::submit_item(WorkTag tag, WorkItem item) {
+  std::unique_lock lock(mutex_);
+  if (is_stopped_) return 0;
+  const WorkId id = scheduler_.add_item(tag, std::move(item));
+  dispatch_items(std::move(lock), nullptr);
+  return id;
+}
+
+bool WorkerPool::cancel_item(WorkId id) {
+  std::unique_lock lock(mutex_);
+  const std::optional<WorkItem> item = scheduler_.remove_item(id);
+  lock.unlock();  // The item's destructor may submit work.
+  return item.has_value();
+}
+
+void WorkerPool::join_threads() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopped_ = true;
+  }
+  for (Worker& worker : workers_) {
+    worker.woken->notify_one();
+    worker.thread.join();
+  }
+  workers_.clear();
+  std::ignore = std::exchange(priorities_, {});
+  std::ignore = std::exchange(scheduler_, WorkScheduler(0));
+}
+
+WorkStatistics WorkerPool::get_statistics() const {
+  const std::lock_guard lock(mutex_);
+  return scheduler_.get_statistics();
+}
+
+std::optional<StartedWork> WorkerPool::dispatch_items(std::unique_lock<std::mutex> lock, const Worker* caller) {
+  if (is_stopped_) return std::nullopt;
+  std::optional<StartedWork> own_item;
+  absl::InlinedVector<std::shared_ptr<std::condition_variable>, 2> sleepers;
+  while (std::optional<StartedWork> started = scheduler_.start_next_item()) {
+    const WorkPriority priority = get_priority(started->tag.work_class);
+    PriorityState& state = get_state(priority);
+    state.ready_items.push_back(std::move(*started));
+    if (caller != nullptr && caller->priority == priority && !own_item) {
+      own_item = take_front(state.ready_items);
+    }
+    // A thread that is between two items will find this one.
+    if (++state.unfinished_item_count <= state.live_worker_count - state.idle_workers.size()) continue;
+    if (state.idle_workers.empty()) {
+      start_worker(priority);
+    } else {
+      state.idle_workers.back()->is_idle = false;
+      sleepers.push_back(state.idle_workers.back()->woken);
+      state.idle_workers.pop_back();
+    }
+  }
+  lock.unlock();
+  for (const auto& sleeper : sleepers) sleeper->notify_one();
+  return own_item;
+}
+
+// A new thread inherits its creator's nice value. That is never too high, because a finished item frees a core only for
+// its own priority and lower ones.
+void WorkerPool::start_worker(WorkPriority priority) {
+  workers_.remove_if([priority](Worker& worker) {
+    // Joining a thread of a lower priority could take long on a busy machine.
+    const bool is_joinable = worker.has_exited && worker.priority == priority;
+    if (is_joinable) worker.thread.join();
+    return is_joinable;
+  });
+  Worker& worker = workers_.emplace_back(priority);
+  try {
+    worker.thread = std::thread([this, &worker] { run_worker(worker); });
+    ++get_state(priority).live_worker_count;
+  } catch (const std::system_error&) {
+    // At the system's thread limit, the existing workers take the item.
+    workers_.pop_back();
+    if (get_state(priority).live_worker_count == 0) throw;
+  }
+}
+
+void WorkerPool::run_worker(Worker& worker) {
+  // On Linux this affects only the calling thread.
+  setpriority(PRIO_PROCESS, 0, base_nice_value_ + get_nice_increment(worker.priority));
+  std::optional<WorkClass> named_class;
+  Duration cpu_time = read_thread_cpu_time();
+  for (std::optional<StartedWork> started = wait_for_item(worker); started;) {
+    const WorkTag tag = started->tag;
+    // Profilers and top show what the thread is doing.
+    if (std::exchange(named_class, tag.work_class) != tag.work_class)
+      pthread_setname_np(pthread_self(), get_work_class_name(tag.work_class));
+    started->item.work();
+    on_finished_(std::move(started->item));
+    const Duration start_cpu_time = std::exchange(cpu_time, read_thread_cpu_time());
+    std::unique_lock lock(mutex_);
+    scheduler_.finish_item(tag, cpu_time - start_cpu_time);
+    --get_state(worker.priority).unfinished_item_count;
+    started = dispatch_items(std::move(lock), &worker);
+    if (!started) started = wait_for_item(worker);
+  }
+}
+
+std::optional<StartedWork> WorkerPool::wait_for_item(Worker& worker) {
+  std::unique_lock lock(mutex_);
+  PriorityState& state = get_state(worker.priority);
+  while (state.ready_items.empty() && !is_stopped_ && !worker.is_idle) {
+    worker.is_idle = true;
+    state.idle_workers.push_back(&worker);
+    worker.woken->wait_for(lock, idle_timeout_, [&] { return !worker.is_idle || is_stopped_; });
+  }
+  if (!is_stopped_ && !worker.is_idle) return take_front(state.ready_items);
+  std::erase(state.idle_workers, &worker);
+  worker.has_exited = true;
+  --state.live_worker_count;
+  return std::nullopt;
+}
+
+}  // namespace wintrail

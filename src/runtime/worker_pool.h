@@ -1,0 +1,68 @@
+// The worker threads of a process, which run what a WorkScheduler starts. They start on demand and exit when idle.
+//
+// A thread keeps one priority, because raising it again needs a privilege. The most recently idle thread is woken
+// first, so that a light load stays on one warm thread and the others can exit.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <list>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "runtime/work_scheduler.h"
+
+namespace wintrail {
+
+// Methods are for the event loop thread.
+class WorkerPool {
+ public:
+  // `on_finished` runs on the worker thread, after the item's work.
+  WorkerPool(size_t core_count, Duration idle_timeout, std::function<void(WorkItem)> on_finished);
+  ~WorkerPool() { join_threads(); }
+
+  WorkId submit_item(WorkTag tag, WorkItem item);
+  // Returns false if the item has started.
+  bool cancel_item(WorkId id);
+  // Waits for the running items and discards the others, including those submitted later.
+  void join_threads();
+  WorkStatistics get_statistics() const;
+
+ private:
+  struct Worker {
+    WorkPriority priority;
+    std::thread thread;
+    // Shared, because it is notified after the mutex has been released, when the worker may have exited.
+    std::shared_ptr<std::condition_variable> woken = std::make_shared<std::condition_variable>();
+    bool is_idle = false;
+    bool has_exited = false;
+  };
+  struct PriorityState {
+    // Started by the scheduler, and not yet taken by a thread.
+    std::deque<StartedWork> ready_items;
+    std::vector<Worker*> idle_workers;
+    size_t live_worker_count = 0;
+    size_t unfinished_item_count = 0;  // Ready or running.
+  };
+
+  PriorityState& get_state(WorkPriority priority) { return priorities_[static_cast<size_t>(priority)]; }
+  // Finds a thread for each item that may start, and releases `lock`. Returns an item for `caller`, unless it is null.
+  std::optional<StartedWork> dispatch_items(std::unique_lock<std::mutex> lock, const Worker* caller);
+  void start_worker(WorkPriority priority);
+  void run_worker(Worker& worker);
+  // Returns std::nullopt if the worker must exit.
+  std::optional<StartedWork> wait_for_item(Worker& worker);
+
+  const Duration idle_timeout_;
+  const std::function<void(WorkItem)> on_finished_;
+  const int base_nice_value_;
+  mutable std::mutex mutex_;
+  WorkScheduler scheduler_;
+  std::array<PriorityState, kWorkPriorityCount> priorities_;
+  std::list<Worker> workers_;
+  bool is_stopped_ = false;
+};
+
+}  // namespace wintrail

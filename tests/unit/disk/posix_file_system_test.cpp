@@ -1,0 +1,72 @@
+#include "disk/posix_file_system.h"
+
+#include <random>
+
+#include "support/loopback_support.h"
+
+namespace wintrail {
+namespace {
+
+class PosixFileSystemTest : public testing::Test {
+ protected:
+  TemporaryDirectory directory;
+  std::unique_ptr<FileSystem> files = make_posix_file_system();
+  std::string path = directory.get_path() + "/file";
+};
+
+TEST_F(PosixFileSystemTest, RandomAppendsAndSyncsKeepTheExactContents) {
+  const std::string source = make_random_bytes(size_t{5} << 20);
+  for (const WriteMode mode : {WriteMode::kBulk, WriteMode::kSmallAppends}) {
+    std::mt19937_64 engine(7);
+    auto file = files->create_file(path, mode);
+    std::string expected;
+    for (int step = 0; step < 120; ++step) {
+      const size_t size = engine() % 4 == 0 ? 4096 * (engine() % 3) : engine() % (size_t{2} << (engine() % 22));
+      const std::string_view bytes = std::string_view(source).substr(engine() % 1000, size);
+      file->append_bytes(bytes);
+      expected += bytes;
+      if (engine() % 3 != 0) continue;
+      file->sync_data();
+      ASSERT_TRUE(read_whole_file(*files, path) == expected) << "step " << step;
+    }
+  }
+}
+
+TEST_F(PosixFileSystemTest, AnOpenReaderKeepsTheReplacedFile) {
+  replace_file(*files, directory.get_path(), "file", "old");
+  const auto reader = files->open_file(path);
+  files->create_file(path, WriteMode::kBulk);
+  std::string contents(3, '\0');
+  reader->read_bytes(0, contents);
+  EXPECT_EQ(contents, "old");
+  EXPECT_EQ(capture_failure([&] { reader->read_bytes(1, contents); }).get_error().code, ErrorCode::kCorrupt);
+}
+
+TEST_F(PosixFileSystemTest, ListsAndRemovesDirectories) {
+  files->create_directories(directory.get_path() + "/b/c/d");
+  replace_file(*files, directory.get_path(), "a", "12345");
+  const std::vector<DirectoryEntry> entries = files->list_directory(directory.get_path());
+  ASSERT_EQ(entries.size(), 2);
+  EXPECT_EQ(std::tuple(entries[0].name, entries[0].byte_count, entries[0].is_directory), std::tuple("a", 5, false));
+  EXPECT_EQ(std::tuple(entries[1].name, entries[1].is_directory), std::tuple("b", true));
+  for (const char* name : {"/a", "/b", "/missing"}) files->remove_path(directory.get_path() + name);
+  EXPECT_TRUE(files->list_directory(directory.get_path()).empty());
+  EXPECT_GT(files->get_free_bytes(directory.get_path()), 0);
+}
+
+TEST_F(PosixFileSystemTest, MissingPathsAreNotFound) {
+  EXPECT_EQ(capture_failure([&] { files->open_file(path); }).get_error().code, ErrorCode::kNotFound);
+  EXPECT_EQ(capture_failure([&] { files->list_directory(path); }).get_error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(PosixFileSystemTest, ADirectoryHasOneLockHolder) {
+  const auto try_lock = [&] { return capture_failure([&] { return lock_directory(directory.get_path()); }); };
+  {
+    const FileDescriptor lock = lock_directory(directory.get_path());
+    EXPECT_EQ(try_lock().get_error().code, ErrorCode::kConflict);
+  }
+  EXPECT_TRUE(try_lock());
+}
+
+}  // namespace
+}  // namespace wintrail

@@ -1,0 +1,481 @@
+#include <gmock/gmock.h>
+
+#include "http/http_client.h"
+#include "http/http_server.h"
+#include "http/url.h"
+#include "support/loopback_support.h"
+
+namespace wintrail {
+namespace {
+
+using testing::AllOf;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+
+constexpr std::string_view kUpgradeHeaders =
+    " HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
+    "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n";
+
+class RepeatingProducer final : public HttpBodyProducer {
+ public:
+  RepeatingProducer(std::string chunk, size_t chunk_count, Result<std::string> ending = std::string())
+      : chunk_(std::move(chunk)), remaining_count_(chunk_count), ending_(std::move(ending)) {}
+
+  Task<Result<std::string>> produce_chunk() override {
+    if (remaining_count_ == 0) co_return ending_;
+    --remaining_count_;
+    co_return chunk_;
+  }
+  size_t get_remaining_count() const { return remaining_count_; }
+
+ private:
+  std::string chunk_;
+  size_t remaining_count_;
+  Result<std::string> ending_;
+};
+
+class HttpTest : public testing::Test {
+ protected:
+  void start_server() {
+    options.handle_request = [this](HttpRequest request) { return handle_request(std::move(request)); };
+    options.make_error_response = [](const HttpRequest& /*request*/, const Error& error) {
+      return HttpResponse{.status = 400, .body = fmt::format("[{}]", get_error_name(error.code))};
+    };
+    server = make_http_server(loop, options);
+    port = server->get_port();
+  }
+
+  Task<HttpResponse> handle_request(HttpRequest request) {
+    last_request = request;
+    EXPECT_GE(request.body.capacity(), request.body.size() + kBodyPadding);
+    if (request.path == "/fail") throw_failure(ErrorCode::kNotFound, "no such path");
+    if (request.path == "/drop") co_return HttpResponse{.drops_connection = true};
+    if (request.path == "/inject") co_return HttpResponse{.headers = {{"Name", "a\r\nInjected: b"}}};
+    if (request.path.starts_with("/socket")) {
+      co_return HttpResponse{.run_web_socket = [this](WebSocket& socket) { return run_web_socket(socket); }};
+    }
+    if (request.path == "/stream") co_return HttpResponse{.body = request.body, .body_producer = std::move(producer)};
+    if (request.path == "/slow") co_await sleep_for(loop, 210ms);
+    if (request.path == "/wait") co_await wait_for_release();
+    co_return HttpResponse{.headers = {{"X-Path", request.path}},
+                           .body = request.body.empty() ? "empty" : request.body};
+  }
+
+  Task<> run_web_socket(WebSocket& socket) {
+    EXPECT_TRUE(co_await socket.send_text(std::string(3'000'000, 'x') + "end", /*ends_message=*/true));
+    if (last_request->path == "/socket/fail") throw_failure(ErrorCode::kBadRequest, "the reason");
+    co_await wait_for_release();
+  }
+
+  Task<> wait_for_release() {
+    ++waiting_count;
+    const absl::Cleanup leave = [this] { --waiting_count; };
+    co_await released.wait_for_notification(kNoDeadline);
+  }
+
+  Task<Status> wait_for_credit(Status outcome) {
+    co_await wait_for_release();
+    co_return outcome;
+  }
+
+  Task<Result<HttpResponse>> start_request(HttpRequest request, Duration timeout = kTestTimeout) {
+    return client->send_request(fmt::format("{}://{}:{}", options.tls ? "https" : "http", host, port),
+                                std::move(request), timeout);
+  }
+  Result<HttpResponse> post_body(std::string path, std::string body = "") {
+    return loop.run_task(start_request({.method = "POST", .path = std::move(path), .body = std::move(body)}));
+  }
+  std::string exchange_bytes(std::string_view bytes) {
+    RawClient raw(loop, port);
+    raw.send_bytes(bytes);
+    return raw.read_until_closed();
+  }
+  void wait_for_waiting_count(int expected) {
+    ASSERT_TRUE(run_until(loop, [&] { return waiting_count == expected; }));
+  }
+  void start_tls_server(TlsOptions server_tls) {
+    options.tls = make_server_tls_context(server_tls);
+    start_server();
+  }
+  void use_tls_client(const TlsOptions& tls) { client = make_http_client(loop, {.tls = make_client_tls_context(tls)}); }
+
+  EventLoop loop;
+  TemporaryDirectory directory;
+  HttpServerOptions options{.listen_address = "127.0.0.1:0"};
+  std::string host = "127.0.0.1";
+  uint16_t port = 0;
+  std::optional<HttpRequest> last_request;
+  std::shared_ptr<RepeatingProducer> producer;
+  int waiting_count = 0;
+  Signal released{loop};
+  std::unique_ptr<HttpServer> server;
+  std::unique_ptr<HttpClient> client = make_http_client(loop);
+};
+
+TEST(UrlTest, ParsesUnescapedQueries) {
+  HttpRequest request;
+  parse_request_target(R"(http://h:1/a+b%2Fc?query={a="b"}+|=+"100%"&&flag&x=%4a%zz%4)", request);
+  EXPECT_EQ(request.path, "/a+b/c");
+  EXPECT_EQ(request.parameters, (NameValuePairs{{"query", R"({a="b"} |= "100%")"}, {"flag", ""}, {"x", "J%zz%4"}}));
+}
+
+TEST(UrlTest, ParsesBaseUrls) {
+  const BaseUrl url = parse_base_url("https://[::1]/prefix/");
+  EXPECT_EQ(std::tuple(url.address.host, url.address.port, url.path_prefix), std::tuple("::1", 443, "/prefix"));
+  for (const char* text : {"", "localhost:3100", "ftp://host", "http://", "http://host:99999"}) {
+    EXPECT_THROW(parse_base_url(text), Failure) << text;
+  }
+}
+
+TEST_F(HttpTest, PersistentClientKeepsTheConnectionOfAnAbandonedRequest) {
+  start_server();
+  client = make_persistent_http_client(loop, nullptr, [] { return 1; });
+  const Result<HttpResponse> abandoned = loop.run_task(start_request({.path = "/wait"}, 100ms));
+  ASSERT_FALSE(abandoned);
+  EXPECT_TRUE(abandoned.get_error().is_outcome_unknown);
+  // A closed connection would cancel the handler.
+  loop.run_task(sleep_for(loop, 300ms));
+  EXPECT_EQ(waiting_count, 1);
+  EXPECT_EQ(post_body("/", "second")->body, "second");
+  released.notify_all();
+  wait_for_waiting_count(0);
+  // The late response is discarded, and never mistaken for that of another request.
+  for (const char* body : {"third", "fourth", "fifth"}) EXPECT_EQ(post_body("/", body)->body, body);
+
+  server.reset();
+  loop.run_task(sleep_for(loop, 20ms));
+  EXPECT_EQ(post_body("/").get_error().code, ErrorCode::kUnreachable);
+}
+
+TEST_F(HttpTest, RoundTripsRequestsOnOneConnection) {
+  start_server();
+  host = "localhost";
+  const NameValuePairs parameters{{"a b", "+&=%\r\n\xff"}, {"empty", ""}};
+  for (const size_t size : {1, 13'900, 14'000, 100'000, 20'000'000}) {
+    const std::string body = make_random_bytes(size);
+    const auto response = loop.run_task(start_request({"POST", "/a b?#%", parameters, {{"X-Name", "value"}}, body}));
+    EXPECT_TRUE(response->body == body);
+    EXPECT_EQ(response->find_header("x-path"), "/a b?#%");
+    EXPECT_EQ(last_request->parameters, parameters);
+    EXPECT_EQ(last_request->find_header("x-name"), "value");
+    EXPECT_EQ(last_request->connection_idle_time.has_value(), size > 1);
+  }
+  EXPECT_EQ(loop.run_task(start_request({.method = "HEAD"}))->body, "");
+  EXPECT_EQ(post_body("/fail")->body, "[not_found]");
+  EXPECT_EQ(post_body("/inject")->find_header("injected"), std::nullopt);
+  EXPECT_TRUE(last_request->connection_idle_time);
+}
+
+TEST_F(HttpTest, AnswersPipelinedRequestsSplitAtEveryByte) {
+  start_server();
+  const std::string_view requests =
+      "POST /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n3\r\none\r\n4;x=y\r\n+two\r\n0\r\nTrailer: 1\r\n\r\n"
+      "\r\nPOST /b HTTP/1.1\r\nContent-Length: 5\r\n\r\nthreeGET /c HTTP/1.0\r\n\r\n";
+  const auto is_expected = testing::ContainsRegex("one\\+twoHTTP.*threeHTTP.*Connection: close.*empty$");
+  EXPECT_THAT(exchange_bytes(requests), is_expected);
+  RawClient raw(loop, port);
+  for (const char& byte : requests) {
+    raw.send_bytes({&byte, 1});
+    loop.run_task(sleep_for(loop, 200us));
+  }
+  EXPECT_THAT(raw.read_until_closed(), is_expected);
+}
+
+TEST_F(HttpTest, SendsContinueOnlyForAnAcceptableRequest) {
+  options.inspect_headers = [](const HttpRequest& request) -> std::optional<HttpResponse> {
+    if (request.path == "/secret") return HttpResponse{.status = 401};
+    return std::nullopt;
+  };
+  start_server();
+  const auto format_header = [](std::string_view path, size_t size) {
+    return fmt::format("POST {} HTTP/1.1\r\nExpect: 100-Continue\r\nContent-Length: {}\r\n\r\n", path, size);
+  };
+  EXPECT_THAT(exchange_bytes(format_header("/secret", 4)), StartsWith("HTTP/1.1 401"));
+  EXPECT_THAT(exchange_bytes(format_header("/", 1 << 30)), AllOf(StartsWith("HTTP/1.1 400"), EndsWith("[too_large]")));
+  EXPECT_FALSE(last_request);
+  RawClient raw(loop, port);
+  raw.send_bytes(format_header("/", 4));
+  EXPECT_EQ(raw.read_until("\r\n\r\n"), "HTTP/1.1 100 Continue\r\n\r\n");
+  raw.send_bytes("body");
+  EXPECT_THAT(raw.read_until("body"), EndsWith("body"));
+}
+
+TEST_F(HttpTest, ReadsABodyOnlyAsFarAsItsCredit) {
+  std::vector<std::tuple<std::optional<size_t>, size_t, size_t>> steps;
+  options.acquire_body_credit = [&](HttpRequest& request, BodyProgress progress) {
+    steps.emplace_back(progress.declared_bytes, progress.received_bytes, progress.next_bytes);
+    request.body_credit = std::make_shared<int>();
+    return wait_for_credit(Ok{});
+  };
+  start_server();
+  const std::string body = make_random_bytes(kBodyStepBytes + 5);
+  RunningTask request(loop, start_request({.method = "POST", .body = body}));
+  for (const size_t step_count : {1, 2}) {
+    ASSERT_TRUE(run_until(loop, [&] { return steps.size() == step_count; }));
+    EXPECT_FALSE(last_request);
+    released.notify_all();
+  }
+  EXPECT_TRUE(request.wait_for_value()->body == body);
+  EXPECT_TRUE(last_request->body_credit);
+  EXPECT_THAT(steps, testing::ElementsAre(std::tuple(body.size(), 0, kBodyStepBytes),
+                                          std::tuple(body.size(), kBodyStepBytes, 5)));
+}
+
+TEST_F(HttpTest, ARefusalBeforeASmallBodyKeepsTheConnection) {
+  options.acquire_body_credit = [&](HttpRequest& /*request*/, BodyProgress /*progress*/) {
+    return wait_for_credit(make_error(ErrorCode::kOverloaded, "no credit"));
+  };
+  start_server();
+  RawClient raw(loop, port);
+  const std::string body = std::string(50'000, '\n') + "GET /inner HTTP/1.1\r\n\r\n";
+  raw.send_bytes(
+      fmt::format("POST / HTTP/1.1\r\nContent-Length: {}\r\n\r\n{}GET /next HTTP/1.0\r\n\r\n", body.size(), body));
+  wait_for_waiting_count(1);
+  released.notify_all();
+  EXPECT_THAT(raw.read_until_closed(),
+              AllOf(HasSubstr("[overloaded]HTTP/1.1 200"), HasSubstr("/next"), Not(HasSubstr("/inner"))));
+}
+
+TEST_F(HttpTest, RefusesMalformedAndOversizedRequests) {
+  options.limits.max_body_bytes = 1000;
+  start_server();
+  for (const char* request : {"\x16\x03\x01", "GET\r\n\r\n", "POST / HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n",
+                              "POST / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n",
+                              "POST / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab",
+                              "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"}) {
+    EXPECT_THAT(exchange_bytes(request), EndsWith("[bad_request]")) << request;
+  }
+  EXPECT_THAT(exchange_bytes("GET / HTTP/1.1\r\nA: " + std::string(100'000, 'a')), StartsWith("HTTP/1.1 431"));
+  const std::string chunked = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  EXPECT_THAT(exchange_bytes(chunked + "3e9\r\n" + std::string(1001, 'a')), EndsWith("[too_large]"));
+  EXPECT_THAT(exchange_bytes(chunked + "1;" + std::string(100'000, 'a')), EndsWith("[too_large]"));
+  // The client sends all of this before it reads.
+  EXPECT_EQ(post_body("/", make_random_bytes(30'000'000))->body, "[too_large]");
+  EXPECT_FALSE(last_request);
+  EXPECT_EQ(post_body("/", std::string(1000, 'a'))->status, 200);
+}
+
+TEST_F(HttpTest, ATruncatedUploadNeverReachesTheHandler) {
+  start_server();
+  for (const char* request : {"POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\nshort",
+                              "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nshort\r\n"}) {
+    {
+      RawClient raw(loop, port);
+      raw.send_bytes(request);
+      ASSERT_TRUE(run_until(loop, [&] { return server->get_statistics().buffered_body_bytes > 0; }));
+    }
+    ASSERT_TRUE(run_until(loop, [&] { return server->get_statistics().connection_count == 0; }));
+    EXPECT_EQ(server->get_statistics().buffered_body_bytes, 0);
+  }
+  EXPECT_FALSE(last_request);
+}
+
+TEST_F(HttpTest, LargeUploadsDoNotStarveSmallOnes) {
+  options.limits.max_buffered_body_bytes = 12'000'000;
+  start_server();
+  RawClient stalled(loop, port);
+  stalled.send_bytes("POST / HTTP/1.1\r\nContent-Length: 5000000\r\n\r\n");
+  ASSERT_TRUE(run_until(loop, [&] { return server->get_statistics().buffered_body_bytes > 0; }));
+  EXPECT_EQ(post_body("/", std::string(5'000'000, 'a'))->body, "[overloaded]");
+  EXPECT_EQ(post_body("/", "small")->body, "small");
+}
+
+TEST_F(HttpTest, RefusesConnectionsBeyondTheLimit) {
+  options.limits.max_connection_count = 1;
+  start_server();
+  std::optional<RawClient> first(std::in_place, loop, port);
+  EXPECT_EQ(post_body("/")->body, "[overloaded]");
+  first.reset();
+  ASSERT_TRUE(run_until(loop, [&] { return server->get_statistics().connection_count == 0; }));
+  EXPECT_EQ(post_body("/")->status, 200);
+}
+
+TEST_F(HttpTest, TimesOutSlowClients) {
+  options.limits.header_timeout = options.limits.body_timeout = 30ms;
+  options.limits.idle_timeout = 500ms;
+  start_server();
+  EXPECT_THAT(exchange_bytes("GET / HT"), EndsWith("[timeout]"));
+  EXPECT_THAT(exchange_bytes("POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\nshort"), EndsWith("[timeout]"));
+  EXPECT_EQ(exchange_bytes(""), "");
+}
+
+TEST_F(HttpTest, StreamsABodyToEachKindOfClient) {
+  start_server();
+  producer = std::make_shared<RepeatingProducer>(std::string(100'000, 'x'), 200);
+  EXPECT_TRUE(post_body("/stream", "first")->body == "first" + std::string(20'000'000, 'x'));
+  producer = std::make_shared<RepeatingProducer>("abc", 2);
+  EXPECT_EQ(loop.run_task(start_request({.method = "HEAD", .path = "/stream"}))->body, "");
+  producer = std::make_shared<RepeatingProducer>("abc", 0);
+  EXPECT_EQ(post_body("/stream")->body, "");
+  EXPECT_EQ(server->get_statistics().connection_count, 1);
+  producer = std::make_shared<RepeatingProducer>("abc", 2);
+  EXPECT_THAT(exchange_bytes("GET /stream HTTP/1.0\r\nConnection: keep-alive\r\n\r\n"),
+              EndsWith("Connection: close\r\n\r\nabcabc"));
+}
+
+TEST_F(HttpTest, AFailedProducerNeverYieldsACompleteResponse) {
+  start_server();
+  producer = std::make_shared<RepeatingProducer>("abc", 2, make_error(ErrorCode::kTimeout, "the source failed"));
+  EXPECT_FALSE(post_body("/stream"));
+}
+
+TEST_F(HttpTest, AClientThatStopsReadingStopsAndReleasesTheProducer) {
+  options.limits.body_timeout = 100ms;
+  start_server();
+  const auto observed = producer = std::make_shared<RepeatingProducer>(std::string(1'000'000, 'x'), 1000);
+  RawClient raw(loop, port);
+  raw.send_bytes("GET /stream HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(run_until(loop, [&] { return observed.use_count() == 1; }));
+  EXPECT_GT(observed->get_remaining_count(), 900);
+}
+
+TEST_F(HttpTest, CancellingARequestCancelsItsHandler) {
+  start_server();
+  {
+    const RunningTask request(loop, start_request({.path = "/wait"}));
+    wait_for_waiting_count(1);
+  }
+  wait_for_waiting_count(0);
+}
+
+// After a slow POST, the connection is read through the BatchPoller.
+TEST_F(HttpTest, APolledConnectionCarriesEverySizeAndNoticesADisconnect) {
+  start_server();
+  for (const size_t size : {1, 400'000, 20'000'000, 1}) {
+    const std::string body = make_random_bytes(size);
+    EXPECT_TRUE(post_body("/slow", body)->body == body);
+  }
+  {
+    const RunningTask request(loop, start_request({.path = "/wait"}));
+    wait_for_waiting_count(1);
+    EXPECT_TRUE(last_request->connection_idle_time);
+  }
+  wait_for_waiting_count(0);
+}
+
+TEST_F(HttpTest, HalfClosedClientGetsItsResponses) {
+  start_server();
+  RawClient raw(loop, port);
+  raw.send_bytes(
+      "GET /slow HTTP/1.1\r\nHost: x\r\n\r\nPOST /slow HTTP/1.1\r\nHost: x\r\nContent-Length: 4\r\n\r\nlast");
+  raw.shut_down_output();
+  EXPECT_THAT(raw.read_until_closed(),
+              AllOf(StartsWith("HTTP/1.1 200 OK\r\n"), HasSubstr("emptyHTTP/1.1 200 OK\r\n"), EndsWith("last")));
+}
+
+TEST_F(HttpTest, AbandonedTlsHandshakeIsNotStarted) {
+  start_tls_server(create_certificate(directory, "server"));
+  // The server would answer this truncated hello with an alert.
+  const std::string hello("\x16\x03\x01\x00\x05\x01\x00\x00\x01\x00", 10);
+  ASSERT_THAT(exchange_bytes(hello), StartsWith("\x15"));
+  RawClient raw(loop, port);
+  raw.send_bytes(hello);
+  raw.shut_down_output();
+  EXPECT_EQ(raw.read_until_closed(), "");
+}
+
+TEST_F(HttpTest, ClientReportsWhetherARequestMayHaveBeenDelivered) {
+  start_server();
+  for (const auto& response : {post_body("/drop"), loop.run_task(start_request({.path = "/wait"}, 300ms))}) {
+    EXPECT_EQ(response.get_error().code, ErrorCode::kTimeout);
+    EXPECT_TRUE(response.get_error().is_outcome_unknown);
+  }
+  EXPECT_TRUE(post_body("/"));
+  server.reset();
+  const Error error = post_body("/").get_error();
+  EXPECT_EQ(error.code, ErrorCode::kUnreachable);
+  EXPECT_FALSE(error.is_outcome_unknown);
+}
+
+TEST_F(HttpTest, ClientReplacesAStaleConnection) {
+  start_server();
+  EXPECT_TRUE(post_body("/"));
+  server.reset();
+  options.listen_address = fmt::format("127.0.0.1:{}", port);
+  start_server();
+  EXPECT_TRUE(post_body("/"));
+}
+
+TEST_F(HttpTest, GracefulStopFinishesRequestsInFlight) {
+  start_server();
+  RawClient idle(loop, port);
+  RunningTask request(loop, start_request({.path = "/wait"}));
+  wait_for_waiting_count(1);
+  TaskScope stopping;
+  stopping.spawn_task(server->stop_gracefully(kNoDeadline));
+  EXPECT_EQ(idle.read_until_closed(), "");
+  EXPECT_EQ(post_body("/").get_error().code, ErrorCode::kUnreachable);
+  released.notify_all();
+  EXPECT_EQ(request.wait_for_value()->find_header("connection"), "close");
+  EXPECT_TRUE(run_until(loop, [&] { return stopping.get_task_count() == 0; }));
+}
+
+TEST_F(HttpTest, WebSocketSendsTextAnswersPingsAndEndsWithTheClient) {
+  start_server();
+  {
+    RawClient raw(loop, port);
+    raw.send_bytes(fmt::format("GET /socket{}", kUpgradeHeaders));
+    EXPECT_THAT(raw.read_until("end"), AllOf(StartsWith("HTTP/1.1 101"), HasSubstr("s3pPLMBiTxaQ9kYGzzhZRbK+xOo=")));
+    raw.send_bytes({"\x89\x84\0\0\0\0ping", 10});
+    EXPECT_THAT(raw.read_until("ping"), EndsWith("xxend\x8a\x04ping"));
+    wait_for_waiting_count(1);
+  }
+  wait_for_waiting_count(0);
+}
+
+TEST_F(HttpTest, WebSocketReportsFailuresAndEndsAtGracefulStop) {
+  start_server();
+  EXPECT_THAT(exchange_bytes("GET /socket HTTP/1.1\r\nHost: x\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+  RawClient failing(loop, port);
+  failing.send_bytes(fmt::format("GET /socket/fail{}", kUpgradeHeaders));
+  EXPECT_THAT(failing.read_until("reason"), EndsWith("\x88\x0c\x03\xf3the reason"));
+  RawClient blocked(loop, port);
+  blocked.send_bytes(fmt::format("GET /socket{}", kUpgradeHeaders));
+  blocked.read_until("101");
+  loop.run_task(server->stop_gracefully(kNoDeadline));
+  EXPECT_EQ(server->get_statistics().connection_count, 0);
+}
+
+TEST_F(HttpTest, TlsCarriesLargeBodiesAndVerifiesTheServer) {
+  TlsOptions tls = create_certificate(directory, "server");
+  start_tls_server(tls);
+  use_tls_client({.ca_file = tls.ca_file});
+  for (const size_t size : {1, 14'000, 16'300, 16'384, 20'000'000}) {
+    const std::string body = make_random_bytes(size);
+    EXPECT_TRUE(post_body("/", body)->body == body);
+  }
+  host = "localhost";
+  EXPECT_THAT(post_body("/").get_error().message, HasSubstr("hostname mismatch"));
+  host = "127.0.0.1";
+  use_tls_client({.ca_file = create_certificate(directory, "other").ca_file});
+  EXPECT_THAT(post_body("/").get_error().message, HasSubstr("certificate verify failed"));
+  EXPECT_THAT(exchange_bytes("GET / HTTP/1.1\r\n\r\n"), Not(HasSubstr("200")));
+}
+
+TEST_F(HttpTest, TlsCanRequireAClientCertificate) {
+  TlsOptions tls = create_certificate(directory, "server");
+  tls.requires_client_certificate = true;
+  start_tls_server(tls);
+  use_tls_client({.ca_file = tls.ca_file});
+  EXPECT_FALSE(post_body("/"));
+  EXPECT_FALSE(last_request);
+  use_tls_client(tls);
+  EXPECT_TRUE(post_body("/"));
+  tls.key_file = create_certificate(directory, "other").key_file;
+  EXPECT_THAT(capture_failure([&] { make_server_tls_context(tls); }).get_error().message, HasSubstr("other.pem"));
+}
+
+TEST(UrlTest, HostMayStartLikeAnIpAddress) {
+  for (const std::string host : {"127.0.0.1.example.com", "10.0.0.1x", "1.2.3.456"}) {
+    const BaseUrl url = parse_base_url("HTTP://" + host + ":3100/Prefix");
+    EXPECT_EQ(url.address.host, host);
+    EXPECT_EQ(url.address.port, 3100);
+    EXPECT_EQ(url.path_prefix, "/Prefix");
+    EXPECT_EQ(extract_host(host + ":3100"), host);
+  }
+}
+
+}  // namespace
+}  // namespace wintrail
