@@ -11,7 +11,8 @@ constexpr size_t kRequestsPerTurn = 4;
 constexpr Duration kBlockedPollPeriod = 2ms;
 
 Error make_overload_error() {
-  return make_error(ErrorCode::kOverloaded, "the node is short of CPU: the query cannot start within {}", format_duration(TurnQueue::kMaxWait));
+  return make_error(ErrorCode::kOverloaded, "the node is short of CPU: the query cannot start within {}",
+                    format_duration(TurnQueue::kMaxWait));
 }
 
 }  // namespace

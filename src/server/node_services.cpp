@@ -17,7 +17,8 @@ namespace wintrail {
 namespace {
 
 std::unique_ptr<TcpNetwork> make_network(const NodeOptions& options, NodeId node, EventLoop& loop,
-                                         const ClusterDirectory& directory, std::function<std::vector<NodeId>()> list_expected_peers) {
+                                         const ClusterDirectory& directory,
+                                         std::function<std::vector<NodeId>()> list_expected_peers) {
   const auto resolve_address = [&directory](NodeId peer) -> std::optional<std::string> {
     const std::vector<NodeRecord>& nodes = directory.get_map()->nodes;
     if (peer.value >= nodes.size() || nodes[peer.value].state == NodeState::kRemoved) return std::nullopt;
@@ -100,7 +101,8 @@ void NodeServices::collect_metrics(MetricSet& metrics) const {
   add_metrics(metrics, store_inspector_.get_last_health());
 }
 
-// A node needs the other replicas of its shards. Only once it has clients does it need every shard's writer and standby.
+// A node needs the other replicas of its shards. Only once it has clients does it need every shard's writer and
+// standby.
 std::vector<NodeId> NodeServices::list_expected_peers() const {
   const bool has_clients = gateway_.get_statistics().piece_count > 0 || query_engine_.get_statistics().query_count > 0;
   std::set<NodeId> peers;

@@ -5,8 +5,8 @@
 
 #include "coordination/settings_negotiator.h"
 #include "query/engine.h"
-#include "server/disk_monitor.h"
 #include "rpc/tcp_network.h"
+#include "server/disk_monitor.h"
 #include "server/metric_set.h"
 #include "server/node_options.h"
 #include "server/node_status.h"

@@ -13,10 +13,7 @@ constexpr size_t kSampleNodeCount = 8;
 }  // namespace
 
 OutageMonitor::OutageMonitor(NodeId node, Runtime& runtime, Network& network, const ClusterDirectory& directory)
-    : node_(node),
-      runtime_(runtime),
-      network_(network),
-      directory_(directory) {
+    : node_(node), runtime_(runtime), network_(network), directory_(directory) {
   tasks_.spawn_task(watch_for_outages());
 }
 

@@ -127,7 +127,8 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
   // Later rounds do not queue, because refusing one would waste the earlier ones.
   if (rank_ == 0) {
     rank_ = draw_query_rank(context_.runtime, requests.size());
-    if (const Status turn = co_await context_.gateway_turns.wait_for_turn(rank_, requests.size()); !turn) co_return turn.get_error();
+    if (const Status turn = co_await context_.gateway_turns.wait_for_turn(rank_, requests.size()); !turn)
+      co_return turn.get_error();
   }
   for (ShardQueryRequest& request : requests) {
     const ShardId shard = request.shard;

@@ -33,7 +33,8 @@ uint64_t draw_query_rank(Runtime& runtime, size_t shard_count) {
 QueryQueue::Entry::Entry(QueryQueue& queue, const ShardQueryRequest& request, TimePoint deadline,
                          uint64_t& progress_count)
     : queue_(queue),
-      tenant_hash_(compute_checksum(request.tenant)), shape_(tenant_hash_ + hash_request_shape(request)),
+      tenant_hash_(compute_checksum(request.tenant)),
+      shape_(tenant_hash_ + hash_request_shape(request)),
       rank_(request.rank),
       deadline_(deadline),
       progress_count_(progress_count) {}
@@ -59,7 +60,8 @@ WorkTag QueryQueue::Entry::select_tag() const {
 
 bool QueryQueue::Entry::is_expected_to_be_cheap() const {
   const TimePoint now = queue_.runtime_.get_time();
-  return std::max(cpu_time_, queue_.history_.predict_cpu_time(shape_, now)) < kShortQueryCpuTime && (cpu_time_ == 0s || queue_.history_.has_answers(shape_, now));
+  return std::max(cpu_time_, queue_.history_.predict_cpu_time(shape_, now)) < kShortQueryCpuTime &&
+         (cpu_time_ == 0s || queue_.history_.has_answers(shape_, now));
 }
 
 Status QueryQueue::Entry::park_query() {
@@ -100,7 +102,8 @@ Task<Status> QueryQueue::Entry::run_slice(SliceFunction function) {
       // A simulation measures no CPU time.
       const Duration cost = **cpu_time > 0s ? **cpu_time : length;
       // In a flood, the first slices alone would keep a shape expensive for good.
-      if (cpu_time_ > 0s || tag.work_class == WorkClass::kQuery) queue_.history_.record_cpu_time(shape_, runtime.get_time(), cost);
+      if (cpu_time_ > 0s || tag.work_class == WorkClass::kQuery)
+        queue_.history_.record_slice(shape_, runtime.get_time(), cost, cpu_time_ + cost);
       cpu_time_ += cost;
       ++queue_.finished_slice_counts_[tag.work_class];
       ++progress_count_;
