@@ -23,7 +23,7 @@ wintrail_add_module(coordination wintrail_replication wintrail_http wintrail_rpc
 wintrail_add_module(flow_control wintrail_coordination)
 wintrail_add_module(replica wintrail_flow_control)
 wintrail_add_module(ingest wintrail_flow_control deflate z snappy)
-wintrail_add_module(query wintrail_replica)
+wintrail_add_module(query wintrail_replica hwy_contrib)
 wintrail_add_module(server wintrail_ingest wintrail_query prometheus-cpp-core)
 wintrail_add_module(cli wintrail_server)
 

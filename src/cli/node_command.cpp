@@ -93,7 +93,7 @@ void add_limit_options(CLI::App& command, NodeOptions& options) {
   add_duration_option(command, "--slow-query-time", query.slow_query_time, "A query that takes this long is logged");
   add_size_option(command, "--query-memory", query.max_query_memory_bytes, "Memory of one query");
   add_size_option(command, "--total-query-memory", query.max_total_memory_bytes, "Memory of all queries");
-  command.add_option("--max-series", query.max_series_count, "Series of one aggregation");
+  command.add_option("--max-series", query.max_series_count, "Series of one answer");
   command.add_option("--max-queries", query.max_concurrent_queries, "Concurrent queries");
   command.add_option("--max-tails", query.max_concurrent_tails, "Concurrent live tails");
   add_size_option(command, "--count-cache", query.count_cache_bytes,

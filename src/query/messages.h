@@ -1,8 +1,6 @@
 // What a gateway asks of a shard's replica. A replica parses the query text itself, so no syntax tree is encoded.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <limits>
 #include <optional>
 #include <string>
@@ -123,6 +121,8 @@ struct CountScan {
   Accumulation accumulation = Accumulation::kCount;
   // A line with __error__ gets an error key (see series_key.h), which fails the query if a window holds it.
   bool fails_on_error = false;
+  // The sender reads CountScanResult::counts. A node of format version 1 neither sets nor reads this.
+  bool accepts_bucket_logs = false;
 };
 
 struct BucketCount {
@@ -130,12 +130,11 @@ struct BucketCount {
   uint64_t count = 0;
 };
 
-// Sorted by bucket. An instant query has one.
-using BucketCounts = absl::InlinedVector<BucketCount, 1>;
-
+// See encoded_counts.h. At most one of the two encodings is not empty.
 struct CountScanResult {
-  std::string counts;  // From SeriesTable::encode_counts.
+  SharedBytes version_1_counts;
   bool is_truncated = false;
+  SharedBytes counts;
 };
 
 // Of the requesting tenant's rows only.

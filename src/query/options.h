@@ -17,7 +17,7 @@ struct QueryOptions {
   uint64_t max_query_memory_bytes = uint64_t{256} << 20;
   // The same, summed over all the queries of a node.
   uint64_t max_total_memory_bytes = uint64_t{1} << 30;
-  // Series that an aggregation may hold before topk. 30,000 services by 6 levels must fit.
+  // Series of one answer. 30,000 services by 6 levels must fit. Only memory limits those that a query aggregates.
   uint64_t max_series_count = 200'000;
   // Client queries that one gateway runs at a time.
   uint32_t max_concurrent_queries = 4096;

@@ -45,8 +45,9 @@ uint32_t SeriesIndex::insert_key(std::string_view key) {
   return slot.number;
 }
 
-bool SeriesIndex::contains_key(std::string_view key) const {
-  return !slots_.empty() && !slots_[find_slot(key, hash_key(key))].is_empty();
+std::optional<uint32_t> SeriesIndex::find_key(std::string_view key) const {
+  const Slot slot = slots_.empty() ? Slot() : slots_[find_slot(key, hash_key(key))];
+  return slot.is_empty() ? std::nullopt : std::optional(slot.number);
 }
 
 }  // namespace wintrail

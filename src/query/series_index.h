@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,7 +16,7 @@ class SeriesIndex {
 
   // Returns the key's number, which is the previous size() if the key is new.
   uint32_t insert_key(std::string_view key);
-  bool contains_key(std::string_view key) const;
+  std::optional<uint32_t> find_key(std::string_view key) const;
   // The result is valid until the next insert_key.
   std::string_view get_key(uint32_t number) const {
     const size_t start = number == 0 ? 0 : key_ends_[number - 1];

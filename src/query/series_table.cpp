@@ -2,54 +2,122 @@
 
 #include <algorithm>
 
+#include "query/distribution.h"
+#include "query/encoded_counts.h"
+
 namespace wintrail {
+namespace {
+
+// Values are counted in batches. All series share the first limit, so that their batches stay in the CPU's cache.
+constexpr size_t kMaxOpenValueCount = size_t{1} << 18;
+constexpr size_t kMinBatchValueCount = 128;
+constexpr size_t kMaxBatchValueCount = size_t{1} << 16;
+// A log of counts of this size may be a single entry.
+constexpr size_t kShortLogBytes = 8;
+
+}  // namespace
 
 SeriesTable::SeriesId SeriesTable::find_series(std::string_view key) {
   const SeriesId series = contents_.keys.insert_key(key);
-  if (series < contents_.cells.size()) return series;
-  contents_.cells.emplace_back();
-  if (series >= max_series_count_) {
-    throw_failure(ErrorCode::kLimitExceeded,
-                  "the query has more than the limit of {} series; aggregate with sum by (...) over fewer labels",
-                  max_series_count_);
+  if (series < contents_.series.size()) return series;
+  contents_.series.emplace_back();
+  uint64_t byte_count = SeriesIndex::kBytesPerKey + sizeof(SeriesState) + key.size();
+  if (accumulation_ == Accumulation::kDistribution) {
+    contents_.open_values.emplace_back();
+    byte_count += sizeof(std::vector<double>);
+  } else if (accumulation_ != Accumulation::kCount && accumulation_ != Accumulation::kSequence) {
+    contents_.open_summaries.emplace_back();
+    byte_count += sizeof(SampleSummary);
   }
-  contents_.charge.add_bytes(SeriesIndex::kBytesPerKey + sizeof(BucketCounts) + key.size());
+  contents_.charge.add_bytes(byte_count);
   return series;
-}
-
-uint64_t& SeriesTable::find_cell(SeriesId series, uint64_t bucket) {
-  BucketCounts& cells = contents_.cells[series];
-  auto* cell = cells.end();
-  if (!cells.empty() && cells.back().bucket >= bucket) {
-    cell = cells.back().bucket == bucket ? &cells.back()
-                                         : std::ranges::lower_bound(cells, bucket, {}, &BucketCount::bucket);
-    if (cell->bucket == bucket) return cell->count;
-  }
-  const size_t old_capacity = cells.capacity();
-  cell = cells.insert(cell, BucketCount{bucket, 0});
-  contents_.charge.add_bytes((cells.capacity() - old_capacity) * sizeof *cell);
-  return cell->count;
-}
-
-template <class Change>
-void SeriesTable::change_accumulator(SeriesId series, uint64_t bucket, Change change) {
-  uint64_t& cell = find_cell(series, bucket);
-  const bool is_new = cell == 0;
-  if (is_new) {
-    contents_.accumulators.emplace_back();
-    cell = contents_.accumulators.size();
-  }
-  ValueAccumulator& accumulator = contents_.accumulators[cell - 1];
-  const uint64_t old_bytes = accumulator.get_allocated_bytes();
-  change(accumulator);
-  contents_.charge.add_bytes((is_new ? sizeof accumulator : 0) + accumulator.get_allocated_bytes() - old_bytes);
 }
 
 void SeriesTable::add_values(SeriesId series, uint64_t bucket, std::span<const double> values,
                              std::span<const int64_t> timestamps) {
   if (values.empty()) return;
-  change_accumulator(series, bucket,
-                     [&](ValueAccumulator& total) { total.add_values(accumulation_, values, timestamps); });
+  if (accumulation_ == Accumulation::kSequence) {
+    const std::string payload = encode_sequence(values, timestamps);
+    return append_entry(series, {bucket, payload.size(), payload.data()});
+  }
+  open_bucket(series, bucket);
+  if (accumulation_ != Accumulation::kDistribution) {
+    return contents_.open_summaries[series].add_values(accumulation_, values, timestamps);
+  }
+  std::vector<double>& batch = contents_.open_values[series];
+  const size_t old_capacity = batch.capacity();
+  batch.insert(batch.end(), values.begin(), values.end());
+  contents_.charge.add_bytes((batch.capacity() - old_capacity) * sizeof(double));
+  const size_t max_size = std::clamp(kMaxOpenValueCount / get_series_count(), kMinBatchValueCount, kMaxBatchValueCount);
+  if (batch.size() < max_size) return;
+  close_bucket(series);
+  if (batch.capacity() > 4 * max_size)
+    contents_.charge.remove_bytes(std::exchange(batch, {}).capacity() * sizeof(double));
+}
+
+BucketEntry SeriesTable::make_open_entry(SeriesId series) {
+  const SeriesState& state = contents_.series[series];
+  if (accumulation_ == Accumulation::kCount) return {state.open_bucket, state.open_count};
+  open_payload_ = accumulation_ == Accumulation::kDistribution
+                      ? encode_distribution(count_values(contents_.open_values[series]), is_cancelled_)
+                      : encode_summary(accumulation_, contents_.open_summaries[series]);
+  return {state.open_bucket, open_payload_.size(), open_payload_.data()};
+}
+
+void SeriesTable::close_bucket(SeriesId series) {
+  SeriesState& state = contents_.series[series];
+  if (state.open_bucket == kNoBucket) return;
+  append_entry(series, make_open_entry(series));
+  state.open_bucket = kNoBucket;
+  state.open_count = 0;
+  if (!contents_.open_values.empty()) contents_.open_values[series].clear();
+  if (!contents_.open_summaries.empty()) contents_.open_summaries[series] = {};
+}
+
+BucketLog& SeriesTable::reserve_log(SeriesId series, size_t byte_count) {
+  std::unique_ptr<BucketLog>& log = contents_.series[series].log;
+  if (!log) {
+    log = std::make_unique<BucketLog>();
+    contents_.charge.add_bytes(sizeof(BucketLog) + log->get_capacity());
+  }
+  const size_t old_capacity = log->get_capacity();
+  if (log->get_bytes().size() + byte_count <= old_capacity) return *log;
+  if (!log->is_compact()) {
+    entries_.clear();
+    read_log_entries(log->get_bytes(), accumulation_, entries_);
+    sort_entries(entries_, accumulation_);
+    BucketLog merged(old_capacity);
+    merged.append_merged_entries(entries_, accumulation_, is_cancelled_);
+    *log = std::move(merged);
+  }
+  // The next compaction follows at least as many new bytes as this one has kept, which bounds their total cost.
+  if (const size_t capacity = (2 * log->get_bytes().size()) + byte_count; capacity > log->get_capacity()) {
+    log->set_capacity(capacity);
+  }
+  contents_.charge.add_bytes(log->get_capacity() - old_capacity);
+  return *log;
+}
+
+void SeriesTable::append_entry(SeriesId series, const BucketEntry& entry) {
+  reserve_log(series, entry.get_max_encoded_size()).append_entry(entry);
+}
+
+void SeriesTable::add_log(SeriesId series, std::string_view log, uint64_t first_bucket) {
+  const bool is_count = accumulation_ == Accumulation::kCount;
+  if (first_bucket == 0 && (!is_count || log.size() > kShortLogBytes)) {
+    close_bucket(series);
+    return reserve_log(series, log.size()).append_log(log);
+  }
+  added_entries_.clear();
+  read_log_entries(log, accumulation_, added_entries_);
+  for (const BucketEntry& entry : added_entries_) {
+    if (is_count) {
+      add_count(series, {first_bucket + entry.bucket, entry.count});
+    } else {
+      close_bucket(series);
+      append_entry(series, {first_bucket + entry.bucket, entry.count, entry.payload});
+    }
+  }
 }
 
 void SeriesTable::add_table(SeriesTable& other) {
@@ -58,65 +126,53 @@ void SeriesTable::add_table(SeriesTable& other) {
     std::swap(contents_, other.contents_);
   }
   for (SeriesId other_series = 0; other_series < other.get_series_count(); ++other_series) {
-    const SeriesId series = find_series(other.contents_.keys.get_key(other_series));
-    for (const BucketCount& cell : other.contents_.cells[other_series]) {
-      if (accumulation_ == Accumulation::kCount) {
-        add_count(series, cell);
-      } else if (cell.count > 0) {  // A cell has no accumulator if the memory limit was reached in between.
-        change_accumulator(series, cell.bucket, [&](ValueAccumulator& total) {
-          total.merge(accumulation_, std::move(other.contents_.accumulators[cell.count - 1]));
-        });
-      }
+    check_cancellation(is_cancelled_);
+    const SeriesId series = find_series(other.get_key(other_series));
+    const SeriesState& state = other.contents_.series[other_series];
+    if (state.log || accumulation_ != Accumulation::kCount) {
+      add_log(series, other.make_compact_log(other_series), 0);
+    } else if (state.open_bucket != kNoBucket) {
+      add_count(series, {state.open_bucket, state.open_count});
     }
   }
   other.clear();
 }
 
-void SeriesTable::add_encoded_counts(std::string_view encoded, uint64_t first_bucket, BucketRange range) {
-  const SharedBytes no_buffer;
-  for (encoding::Decoder input(no_buffer, encoded, 0); !input.empty();) {
-    const std::string_view key = input.read_view();
-    std::optional<SeriesId> series;
-    for (auto bucket_count = input.read<uint64_t>(); bucket_count > 0; --bucket_count) {
-      const auto bucket = input.read<uint64_t>();
-      const bool is_in_range = bucket >= range.first && bucket < range.end;
-      if (is_in_range && !series) series = find_series(key);
-      if (accumulation_ == Accumulation::kCount) {
-        const auto count = input.read<uint64_t>();
-        if (is_in_range) add_count(*series, {first_bucket + bucket, count});
-      } else if (is_in_range) {
-        change_accumulator(*series, first_bucket + bucket,
-                           [&](ValueAccumulator& total) { total.merge_encoding(accumulation_, input); });
-      } else {
-        ValueAccumulator().merge_encoding(accumulation_, input);
-      }
-    }
-  }
+void SeriesTable::add_encoded_counts(std::string_view encoded, uint64_t first_bucket) {
+  visit_encoded_series(encoded, [&](std::string_view key, std::string_view log) {
+    check_cancellation(is_cancelled_);
+    add_log(find_series(key), log, first_bucket);
+  });
 }
 
-std::string SeriesTable::encode_counts(uint64_t first_bucket) const {
+std::string_view SeriesTable::make_compact_log(SeriesId series) {
+  const SeriesState& state = contents_.series[series];
+  if (state.log) close_bucket(series);
+  if (state.log && state.log->is_compact()) return state.log->get_bytes();
+  compact_log_.clear();
+  compact_log_.append_merged_entries(read_entries(series), accumulation_, is_cancelled_);
+  return compact_log_.get_bytes();
+}
+
+std::string SeriesTable::encode_counts() {
   std::string encoded;
   for (SeriesId series = 0; series < get_series_count(); ++series) {
-    const BucketCounts& cells = contents_.cells[series];
-    if (cells.empty()) continue;
-    const std::string_view key = contents_.keys.get_key(series);
-    encoding::append_varint(encoded, key.size());
-    encoded.append(key);
-    encoding::append_varint(encoded, cells.size());
-    for (const BucketCount& cell : cells) {
-      encoding::append_varint(encoded, cell.bucket - first_bucket);
-      if (accumulation_ == Accumulation::kCount) {
-        encoding::append_varint(encoded, cell.count);
-      } else {
-        get_accumulator(cell).append_encoding(accumulation_, encoded);
-      }
-    }
+    check_cancellation(is_cancelled_);
+    append_encoded_series(encoded, get_key(series), make_compact_log(series));
   }
   return encoded;
 }
 
-void SeriesTable::read_cells(SeriesId series, std::vector<BucketCount>& cells) const {
-  cells.assign(contents_.cells[series].begin(), contents_.cells[series].end());
+std::span<const BucketEntry> SeriesTable::read_entries(SeriesId series) {
+  const SeriesState& state = contents_.series[series];
+  entries_.clear();
+  if (state.log) read_log_entries(state.log->get_bytes(), accumulation_, entries_);
+  sort_entries(entries_, accumulation_);
+  if (state.open_bucket != kNoBucket) {
+    entries_.insert(std::ranges::upper_bound(entries_, state.open_bucket, {}, &BucketEntry::bucket),
+                    make_open_entry(series));
+  }
+  return entries_;
 }
 
 void SeriesTable::clear() { std::exchange(contents_, {MemoryCharge(memory_)}); }

@@ -1,37 +1,37 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "query/bucket_log.h"
 #include "query/memory_charge.h"
-#include "query/messages.h"
+#include "query/sample_payload.h"
 #include "query/series_index.h"
-#include "query/value_accumulator.h"
 
 namespace wintrail {
 
-struct BucketRange {
-  uint64_t first = 0;
-  uint64_t end = UINT64_MAX;
-};
-
-// Counts, or accumulated samples, by series and bucket. For one thread at a time. Adding throws Failure past the series
-// or memory limit.
+// Counts, or accumulated samples, by series and bucket. For one thread at a time. Its functions throw Failure past the
+// memory limit, and soon after `is_cancelled` is set. After that, the table is only fit to be cleared.
 class SeriesTable {
  public:
   // Dense, from 0. Valid until the table takes part in add_table or is emptied.
   using SeriesId = uint32_t;
 
-  // `memory` must outlive the table.
-  SeriesTable(QueryMemory& memory, uint64_t max_series_count, Accumulation accumulation = Accumulation::kCount)
-      : memory_(memory), max_series_count_(max_series_count), accumulation_(accumulation) {}
+  // `memory` and `is_cancelled` must outlive the table.
+  SeriesTable(QueryMemory& memory, const CancellationFlag& is_cancelled,
+              Accumulation accumulation = Accumulation::kCount)
+      : memory_(memory), is_cancelled_(is_cancelled), accumulation_(accumulation) {}
   SeriesTable(const SeriesTable&) = delete;
 
   // Adds the series if it is new. A series that gets no bucket is left out of the encoding.
   SeriesId find_series(std::string_view key);
   // For kCount.
-  void add_count(SeriesId series, BucketCount count) { find_cell(series, count.bucket) += count.count; }
+  void add_count(SeriesId series, BucketCount count) {
+    open_bucket(series, count.bucket);
+    contents_.series[series].open_count += count.count;
+  }
   void add_count(std::string_view key, BucketCount count) { add_count(find_series(key), count); }
   // For the other accumulations. `timestamps` is read only if needs_timestamps(accumulation).
   void add_values(SeriesId series, uint64_t bucket, std::span<const double> values,
@@ -39,41 +39,62 @@ class SeriesTable {
 
   // Empties `other`, which must have the same memory and accumulation.
   void add_table(SeriesTable& other);
-  // Adds those buckets of a result of encode_counts whose encoded number is in `range`, with `first_bucket` added to
-  // each, modulo 2^64.
-  void add_encoded_counts(std::string_view encoded, uint64_t first_bucket = 0, BucketRange range = {});
-  // For each series, its key, its bucket count, and each bucket less `first_bucket` with its count or accumulator.
-  std::string encode_counts(uint64_t first_bucket = 0) const;
+  // Adds a result of encode_counts, with `first_bucket` added to each bucket.
+  void add_encoded_counts(std::string_view encoded, uint64_t first_bucket = 0);
+  // See encoded_counts.h.
+  std::string encode_counts();
 
-  size_t get_series_count() const { return contents_.cells.size(); }
+  size_t get_series_count() const { return contents_.series.size(); }
   uint64_t get_byte_count() const { return contents_.charge.get_byte_count(); }
-  bool contains_series(std::string_view key) const { return contents_.keys.contains_key(key); }
+  bool contains_series(std::string_view key) const { return contents_.keys.find_key(key).has_value(); }
   std::string_view get_key(SeriesId series) const { return contents_.keys.get_key(series); }
-  // Replaces `cells` with those of `series`, sorted by bucket.
-  void read_cells(SeriesId series, std::vector<BucketCount>& cells) const;
-  // Unless the accumulation is kCount, a cell's count stands for this.
-  const ValueAccumulator& get_accumulator(BucketCount cell) const { return contents_.accumulators.at(cell.count - 1); }
+  // Sorted by bucket, which may repeat. Valid until the next call of a non-const function.
+  std::span<const BucketEntry> read_entries(SeriesId series);
   void clear();
 
  private:
+  static constexpr uint64_t kNoBucket = UINT64_MAX;
+
+  // The bucket that was added to last stays outside the log, so a series of one bucket allocates nothing.
+  struct SeriesState {
+    uint64_t open_bucket = kNoBucket;
+    uint64_t open_count = 0;
+    std::unique_ptr<BucketLog> log;
+  };
+
   struct Contents {
     MemoryCharge charge;
     SeriesIndex keys;
-    // By series. Unless the accumulation is kCount, a count is 1 more than an index of `accumulators`.
-    std::vector<BucketCounts> cells;
-    std::vector<ValueAccumulator> accumulators;
+    std::vector<SeriesState> series;
+    // The samples of each series' open bucket: for kDistribution, and for the accumulations of a SampleSummary.
+    std::vector<std::vector<double>> open_values;
+    std::vector<SampleSummary> open_summaries;
   };
 
-  // A new cell is 0.
-  uint64_t& find_cell(SeriesId series, uint64_t bucket);
-  // Calls change(accumulator), and charges for its growth.
-  template <class Change>
-  void change_accumulator(SeriesId series, uint64_t bucket, Change change);
+  void open_bucket(SeriesId series, uint64_t bucket) {
+    if (contents_.series[series].open_bucket == bucket) return;
+    close_bucket(series);
+    contents_.series[series].open_bucket = bucket;
+  }
+  void close_bucket(SeriesId series);
+  // The payload is valid until the next call.
+  BucketEntry make_open_entry(SeriesId series);
+  // Returns the series' log, with the capacity for `byte_count` more bytes.
+  BucketLog& reserve_log(SeriesId series, size_t byte_count);
+  void append_entry(SeriesId series, const BucketEntry& entry);
+  void add_log(SeriesId series, std::string_view log, uint64_t first_bucket);
+  // Returns all of the series as a compact log, which is valid until the next call of a non-const function.
+  std::string_view make_compact_log(SeriesId series);
 
   QueryMemory& memory_;
-  uint64_t max_series_count_;
+  const CancellationFlag& is_cancelled_;
   Accumulation accumulation_;
   Contents contents_{MemoryCharge(memory_)};
+  // Buffers that calls reuse.
+  std::vector<BucketEntry> entries_;
+  std::vector<BucketEntry> added_entries_;
+  std::string open_payload_;
+  BucketLog compact_log_;
 };
 
 }  // namespace wintrail

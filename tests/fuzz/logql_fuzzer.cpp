@@ -33,9 +33,9 @@ void run_metric_query(std::string_view query, std::string_view reply, logql::Dia
     WINTRAIL_CHECK(capture_failure([&] { logql::parse_log_query(scan.query); }), "cannot parse {}", scan.query);
   }
   QueryMemory memory({}, std::make_shared<std::atomic<uint64_t>>(0));
-  std::deque<SeriesTable> tables;
+  std::deque<CountMerger> results;
   for (const CountScan& scan : plan.scans) {
-    SeriesTable& table = tables.emplace_back(memory, 1000, scan.accumulation);
+    SeriesTable& table = results.emplace_back(scan, memory, kNeverCancelled).get_table();
     for (const auto& [key, bucket] : {std::pair("a=1\xff", 0U), std::pair("a=1\xff", 3U), std::pair("a=2\xff", 1U)}) {
       if (scan.accumulation == Accumulation::kCount) {
         table.add_count(key, {bucket, 2});
@@ -45,7 +45,7 @@ void run_metric_query(std::string_view query, std::string_view reply, logql::Dia
     }
     table.add_encoded_counts(reply);
   }
-  evaluate_metric(plan, tables, memory, std::atomic<bool>(false));
+  evaluate_metric(plan, results, 1000, memory, kNeverCancelled);
 }
 
 }  // namespace

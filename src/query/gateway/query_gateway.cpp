@@ -2,24 +2,8 @@
 
 #include "query/gateway/sized_work.h"
 #include "query/metric/metric_evaluator.h"
-#include "query/series_table.h"
 
 namespace wintrail {
-namespace {
-
-// Returns true if a shard stopped early.
-bool add_replies(SeriesTable& table, const ShardReplies& replies, size_t scan_index, uint64_t max_series_count) {
-  bool is_truncated = false;
-  for (const auto& [shard, reply] : replies) {
-    const auto result = decode_value<CountScanResult>(reply.results.at(scan_index));
-    is_truncated |= result.is_truncated;
-    table.add_encoded_counts(result.counts);
-    if (result.is_truncated && table.get_series_count() > max_series_count / 2) break;
-  }
-  return is_truncated;
-}
-
-}  // namespace
 
 QueryGateway::QueryGateway(QueryContext& context, ClusterMapSource get_map)
     : context_(context), get_map_(std::move(get_map)), client_(context, get_map_), tails_(context, client_, get_map_) {}
@@ -75,13 +59,13 @@ Task<Result<MetricResult>> QueryGateway::run_metric_query(MetricRequest request,
   evaluation.spawn_task(run_sized_work(context_.runtime, work_bytes,
                                        [plan = *plan, replies = std::move(*replies), memory = shards.get_memory(),
                                         max_count = context_.options.max_series_count, is_cancelled] {
-                                         std::deque<SeriesTable> tables;
+                                         std::deque<CountMerger> results;
                                          for (size_t index = 0; index < plan->scans.size(); ++index) {
-                                           add_replies(
-                                               tables.emplace_back(*memory, max_count, plan->scans[index].accumulation),
-                                               replies, index, max_count);
+                                           results.emplace_back(plan->scans[index], *memory, *is_cancelled);
+                                           for (const auto& [shard, reply] : replies)
+                                             results.back().add_result(reply.results.at(index));
                                          }
-                                         return evaluate_metric(*plan, tables, *memory, *is_cancelled);
+                                         return evaluate_metric(*plan, results, max_count, *memory, *is_cancelled);
                                        }));
   std::optional<Result<std::vector<Series>>> outcome = co_await evaluation.wait_for_result(deadline);
   if (!outcome) co_return make_time_limit_error(context_.options);
@@ -102,24 +86,32 @@ Task<Result<LabelCountResult>> QueryGateway::run_label_count(LabelCountRequest r
                  .range = Duration::max(),
                  .labels = std::move(request.labels),
                  .sufficient_series_count = request.sufficient_series_count,
-                 .dialect = request.dialect};
+                 .dialect = request.dialect,
+                 .accepts_bucket_logs = true};
   ScatterGather shards(context_, client_, get_map_, std::move(options));
-  Result<ShardReplies> replies = co_await shards.scatter_request({.count_scans = {std::move(scan)}});
+  Result<ShardReplies> replies = co_await shards.scatter_request({.count_scans = {scan}});
   if (!replies) co_return replies.get_error();
   const size_t work_bytes = 4 * count_result_bytes(*replies);
-  Result<LabelCountResult> result = co_await run_sized_work(
-      context_.runtime, work_bytes,
-      [replies = std::move(*replies), memory = shards.get_memory(), max_count = context_.options.max_series_count] {
-        SeriesTable table(*memory, max_count);
-        LabelCountResult counts{.is_truncated = add_replies(table, replies, 0, max_count), .memory = memory};
-        std::vector<BucketCount> cells;
-        for (SeriesTable::SeriesId series = 0; series < table.get_series_count(); ++series) {
-          table.read_cells(series, cells);
-          counts.counts.push_back({std::string(table.get_key(series)), cells.at(0).count});
-        }
-        std::ranges::sort(counts.counts, {}, &LabelCount::key);
-        return counts;
-      });
+  Result<LabelCountResult> result =
+      co_await run_sized_work(context_.runtime, work_bytes,
+                              [scan, replies = std::move(*replies), memory = shards.get_memory(),
+                               max_count = context_.options.max_series_count] {
+                                CountMerger merger(scan, *memory, kNeverCancelled);
+                                SeriesTable& table = merger.get_table();
+                                for (const auto& [shard, reply] : replies) {
+                                  merger.add_result(reply.results.at(0));
+                                  check_series_limit(table.get_series_count(), max_count);
+                                  if (merger.is_truncated() && table.get_series_count() > max_count / 2) break;
+                                }
+                                LabelCountResult counts{.is_truncated = merger.is_truncated(), .memory = memory};
+                                for (SeriesTable::SeriesId series = 0; series < table.get_series_count(); ++series) {
+                                  LabelCount& count = counts.counts.emplace_back(std::string(table.get_key(series)));
+                                  for (const BucketEntry& entry : table.read_entries(series))
+                                    count.line_count += entry.count;
+                                }
+                                std::ranges::sort(counts.counts, {}, &LabelCount::key);
+                                return counts;
+                              });
   if (result) result->coverage = shards.get_coverage();
   co_return result;
 }

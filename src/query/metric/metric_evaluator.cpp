@@ -48,12 +48,13 @@ void join_equal_series(std::vector<Series>& series) {
 
 class Evaluator {
  public:
-  Evaluator(const MetricPlan& plan, std::deque<SeriesTable>& tables, const EvaluationContext& context)
-      : plan_(plan), tables_(tables), context_(context) {}
+  Evaluator(const MetricPlan& plan, std::deque<CountMerger>& results, const EvaluationContext& context)
+      : plan_(plan), results_(results), context_(context) {}
 
-  std::vector<Series> evaluate_plan() {
+  std::vector<Series> evaluate_plan(uint64_t max_series_count) {
     const MetricExpression& expression = plan_.expression;
-    std::vector<Series> series = collect_series([&](SeriesSink sink) { evaluate_expression(expression, 0, sink); });
+    std::vector<Series> series =
+        collect_series([&](SeriesSink sink) { evaluate_expression(expression, 0, sink); }, max_series_count);
     if (plan_.point_count == 1 && is_extreme_selection(expression.operation)) {
       sort_by_value(series, expression.operation);
     } else if (plan_.point_count > 1 || !contains_sort(expression)) {
@@ -81,8 +82,8 @@ class Evaluator {
       for (uint32_t index = 0; index < plan_.point_count; ++index) samples[index].point_index = index;
       sink("", samples);
     } else if (expression.is_range_aggregation()) {
-      aggregate_windows(expression, plan_.scans[scan_index], tables_[scan_index], context_, sink);
-      tables_[scan_index].clear();
+      aggregate_windows(expression, plan_.scans[scan_index], results_[scan_index].get_table(), context_, sink);
+      results_[scan_index].get_table().clear();
     } else if (expression.is_binary()) {
       apply_binary_operator(expression, context_, first_operand, second_operand, sink);
     } else if (operation == Operation::kLabelReplace) {
@@ -100,10 +101,11 @@ class Evaluator {
     }
   }
 
-  std::vector<Series> collect_series(SeriesSource source) const {
+  std::vector<Series> collect_series(SeriesSource source, uint64_t max_series_count = UINT64_MAX) const {
     std::vector<Series> series;
     source([&](std::string_view key, std::span<Sample> samples) {
       context_.check_cancellation();
+      check_series_limit(series.size() + 1, max_series_count);
       context_.memory.add_bytes(key.size() + (kSampleBytes * (samples.size() + 2)));
       series.push_back({std::string(key), {samples.begin(), samples.end()}});
     });
@@ -118,17 +120,24 @@ class Evaluator {
   }
 
   const MetricPlan& plan_;
-  std::deque<SeriesTable>& tables_;
+  std::deque<CountMerger>& results_;
   const EvaluationContext& context_;
   RegexCompiler regex_compiler_;
 };
 
 }  // namespace
 
-std::vector<Series> evaluate_metric(const MetricPlan& plan, std::deque<SeriesTable>& tables, QueryMemory& memory,
-                                    const std::atomic<bool>& is_cancelled) {
+std::vector<Series> evaluate_metric(const MetricPlan& plan, std::deque<CountMerger>& results, uint64_t max_series_count,
+                                    QueryMemory& memory, const CancellationFlag& is_cancelled) {
   const EvaluationContext context{plan.point_count, plan.dialect, memory, is_cancelled};
-  return Evaluator(plan, tables, context).evaluate_plan();
+  return Evaluator(plan, results, context).evaluate_plan(max_series_count);
+}
+
+void check_series_limit(uint64_t series_count, uint64_t max_series_count) {
+  if (series_count <= max_series_count) return;
+  throw_failure(ErrorCode::kLimitExceeded,
+                "the answer has more than the limit of {} series; use topk, or group by fewer labels",
+                max_series_count);
 }
 
 }  // namespace wintrail

@@ -122,7 +122,8 @@ CountScan make_count_scan(const MetricExpression& aggregation, LabelSelection la
           .dialect = request.dialect,
           .accumulation = accumulation,
           .fails_on_error =
-              !counts_errors && (request.dialect == logql::Dialect::kLoki || accumulation != Accumulation::kCount)};
+              !counts_errors && (request.dialect == logql::Dialect::kLoki || accumulation != Accumulation::kCount),
+          .accepts_bucket_logs = true};
 }
 
 void collect_scans(const MetricExpression& expression, const LabelSelection& required, const MetricRequest& request,

@@ -4,10 +4,10 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <atomic>
 #include <span>
 #include <string_view>
 
+#include "query/cancellation.h"
 #include "query/query_memory.h"
 #include "query/requests.h"
 
@@ -22,11 +22,9 @@ struct EvaluationContext {
   uint32_t point_count = 0;
   logql::Dialect dialect = logql::Dialect::kNative;
   QueryMemory& memory;
-  const std::atomic<bool>& is_cancelled;
+  const CancellationFlag& is_cancelled;
 
-  void check_cancellation() const {
-    if (is_cancelled.load(std::memory_order_relaxed)) throw_failure(ErrorCode::kCancelled, "the query was cancelled");
-  }
+  void check_cancellation() const { wintrail::check_cancellation(is_cancelled); }
 };
 
 }  // namespace wintrail

@@ -1,7 +1,6 @@
 #include "query/metric/sliding_windows.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
 #include "query/sort_key.h"
@@ -14,11 +13,11 @@ constexpr double kMaxExtrapolatedIntervals = 1.1;
 
 }  // namespace
 
-SummaryWindow::Summary SummaryWindow::get_summary(CellRange window) {
+SampleSummary SummaryWindow::get_summary(CellRange window) {
   if (window.first >= tail_cells_.first) {
     head_suffixes_.clear();
     for (size_t index = window.end; index-- > window.first;) {
-      Summary suffix = table_.get_accumulator(cells_[index]).get_summary();
+      SampleSummary suffix = decode_summary(accumulation_, cells_[index].get_payload());
       if (!head_suffixes_.empty()) suffix.merge(accumulation_, head_suffixes_.back());
       head_suffixes_.push_back(suffix);
     }
@@ -26,72 +25,31 @@ SummaryWindow::Summary SummaryWindow::get_summary(CellRange window) {
     tail_ = {};
   }
   for (; tail_cells_.end < window.end; ++tail_cells_.end) {
-    tail_.merge(accumulation_, table_.get_accumulator(cells_[tail_cells_.end]).get_summary());
+    tail_.merge(accumulation_, decode_summary(accumulation_, cells_[tail_cells_.end].get_payload()));
   }
-  Summary summary = head_suffixes_[tail_cells_.first - 1 - window.first];
+  SampleSummary summary = head_suffixes_[tail_cells_.first - 1 - window.first];
   summary.merge(accumulation_, tail_);
   return summary;
 }
 
-QuantileWindow::QuantileWindow(const SeriesTable& table, std::span<const BucketCount> cells,
-                               const EvaluationContext& context)
-    : table_(table), cells_(cells), context_(context), charge_(context.memory) {
-  for (const BucketCount cell : cells) {
-    const ValueAccumulator::ValueCounts& counts = table.get_accumulator(cell).get_value_counts();
-    charge_.add_bytes(counts.size() * sizeof(uint64_t));
-    for (const auto [bits, count] : counts) sorted_values_.push_back(make_sort_key(std::bit_cast<double>(bits)));
-  }
-  std::ranges::sort(sorted_values_);
-  sorted_values_.erase(std::ranges::unique(sorted_values_).begin(), sorted_values_.end());
-  charge_.add_bytes(sorted_values_.size() * sizeof(uint64_t));
-  counts_.resize(sorted_values_.size());
-  block_shift_ = static_cast<int>(std::bit_width(counts_.size()) / 2);
-  block_counts_.resize((counts_.size() >> block_shift_) + 1);
-}
-
-void QuantileWindow::add_cell(size_t index, int64_t sign) {
-  for (const auto [bits, count] : table_.get_accumulator(cells_[index]).get_value_counts()) {
-    context_.check_cancellation();
-    const size_t value_index =
-        std::ranges::lower_bound(sorted_values_, make_sort_key(std::bit_cast<double>(bits))) - sorted_values_.begin();
-    counts_[value_index] += sign * count;
-    block_counts_[value_index >> block_shift_] += sign * count;
-    total_count_ += sign * count;
-  }
-}
-
-double QuantileWindow::find_value(uint64_t rank) const {
-  size_t block = 0;
-  for (; block + 1 < block_counts_.size() && rank >= block_counts_[block]; ++block) rank -= block_counts_[block];
-  size_t index = std::min(block << block_shift_, counts_.size() - 1);
-  for (; index + 1 < counts_.size() && rank >= counts_[index]; ++index) rank -= counts_[index];
-  return get_sort_key_value(sorted_values_[index]);
-}
-
-double QuantileWindow::get_quantile(CellRange window, double quantile) {
-  if (quantile > 1) return INFINITY;
-  for (; window_.end < window.end; ++window_.end) add_cell(window_.end, 1);
-  for (; window_.first < window.first; ++window_.first) add_cell(window_.first, -1);
-  const double rank = quantile * static_cast<double>(total_count_ - 1);
-  const auto lower_rank = static_cast<uint64_t>(rank);
-  const double weight = rank - std::floor(rank);
-  return (find_value(lower_rank) * (1 - weight)) + (find_value(std::min(lower_rank + 1, total_count_ - 1)) * weight);
-}
-
-CounterWindow::CounterWindow(const SeriesTable& table, std::span<const BucketCount> cells,
-                             const EvaluationContext& context) {
+CounterWindow::CounterWindow(std::span<const BucketEntry> cells, const EvaluationContext& context) {
   Reading reading;
-  for (const BucketCount cell : cells) {
-    context.check_cancellation();
-    std::vector<ValueAccumulator::TimedValue> samples = table.get_accumulator(cell).get_sequence();
-    std::ranges::sort(samples, {},
-                      [](const auto& sample) { return std::pair(sample.timestamp_ns, make_sort_key(sample.value)); });
-    for (bool is_first = true; const auto [timestamp_ns, value] : samples) {
+  std::vector<TimedValue> samples;
+  for (size_t first = 0, end = 0; first < cells.size(); first = end, samples.clear()) {
+    for (; end < cells.size() && cells[end].bucket == cells[first].bucket; ++end) {
+      read_sequence(cells[end].get_payload(), samples);
+    }
+    std::ranges::sort(samples, {}, [&](const TimedValue& sample) {
+      context.check_cancellation();
+      return std::pair(sample.timestamp_ns, make_sort_key(sample.value));
+    });
+    std::optional<Reading> first_reading;
+    for (const auto [timestamp_ns, value] : samples) {
       reading = {timestamp_ns, value, reading.sample_count + 1,
                  reading.reset_total + (value < reading.value ? reading.value : 0)};
-      if (std::exchange(is_first, false)) readings_.emplace_back(reading, reading);
+      if (!first_reading) first_reading = reading;
     }
-    readings_.back().second = reading;
+    readings_.resize(end, {*first_reading, reading});
   }
 }
 

@@ -1,13 +1,15 @@
-// The range aggregations of one series. Each class takes the series' cells, and then gives the value of each window,
-// as the cells [first, end). Neither bound may decrease, and no window may be empty. All cost about as much for
-// overlapping windows as for disjoint ones.
+// The range aggregations of one series. Each class takes the series' sorted entries as its cells, and then gives the
+// value of each window, as the cells [first, end). Neither bound may decrease, and no window may be empty. All cost
+// about as much for overlapping windows as for disjoint ones.
 #pragma once
+
+#include <absl/container/inlined_vector.h>
 
 #include <span>
 #include <vector>
 
 #include "query/metric/series_stream.h"
-#include "query/series_table.h"
+#include "query/sample_payload.h"
 
 namespace wintrail {
 
@@ -18,7 +20,7 @@ struct CellRange {
 
 class CountWindow {
  public:
-  explicit CountWindow(std::span<const BucketCount> cells) : cells_(cells) {}
+  explicit CountWindow(std::span<const BucketEntry> cells) : cells_(cells) {}
 
   uint64_t get_count(CellRange window) {
     for (; window_.end < window.end; ++window_.end) count_ += cells_[window_.end].count;
@@ -27,7 +29,7 @@ class CountWindow {
   }
 
  private:
-  std::span<const BucketCount> cells_;
+  std::span<const BucketEntry> cells_;
   CellRange window_;
   uint64_t count_ = 0;
 };
@@ -35,52 +37,24 @@ class CountWindow {
 // Never subtracts, which a minimum cannot, and which would leave the rounding error of a large value in later sums.
 class SummaryWindow {
  public:
-  using Summary = ValueAccumulator::Summary;
+  SummaryWindow(std::span<const BucketEntry> cells, Accumulation accumulation)
+      : cells_(cells), accumulation_(accumulation) {}
 
-  SummaryWindow(const SeriesTable& table, std::span<const BucketCount> cells, Accumulation accumulation)
-      : table_(table), cells_(cells), accumulation_(accumulation) {}
-
-  Summary get_summary(CellRange window);
+  SampleSummary get_summary(CellRange window);
 
  private:
-  const SeriesTable& table_;
-  std::span<const BucketCount> cells_;
+  std::span<const BucketEntry> cells_;
   Accumulation accumulation_;
   // The window is split at tail_cells_.first. Element i covers the i + 1 cells before that.
-  absl::InlinedVector<Summary, 1> head_suffixes_;
+  absl::InlinedVector<SampleSummary, 1> head_suffixes_;
   CellRange tail_cells_;
-  Summary tail_;
-};
-
-// Interpolates linearly between the two nearest samples, as Loki does without sharding.
-class QuantileWindow {
- public:
-  QuantileWindow(const SeriesTable& table, std::span<const BucketCount> cells, const EvaluationContext& context);
-
-  double get_quantile(CellRange window, double quantile);
-
- private:
-  // Adds `sign` times the cell's counts.
-  void add_cell(size_t index, int64_t sign);
-  double find_value(uint64_t rank) const;
-
-  const SeriesTable& table_;
-  std::span<const BucketCount> cells_;
-  const EvaluationContext& context_;
-  MemoryCharge charge_;
-  CellRange window_;
-  std::vector<uint64_t> sorted_values_;  // The distinct values of all the cells, as sort keys.
-  // The window's count of each of those values, and of each block of 2^block_shift_ values.
-  std::vector<uint64_t> counts_;
-  std::vector<uint64_t> block_counts_;
-  int block_shift_ = 0;
-  uint64_t total_count_ = 0;
+  SampleSummary tail_;
 };
 
 // Prometheus's rate of a counter, with its resets and its extrapolation to the ends of the window.
 class CounterWindow {
  public:
-  CounterWindow(const SeriesTable& table, std::span<const BucketCount> cells, const EvaluationContext& context);
+  CounterWindow(std::span<const BucketEntry> cells, const EvaluationContext& context);
 
   double get_rate(CellRange window, int64_t end_ns, Duration range) const;
 
@@ -93,7 +67,7 @@ class CounterWindow {
     double reset_total = 0;
   };
 
-  // The first and the last reading of each cell.
+  // The first and the last reading of each cell's bucket.
   std::vector<std::pair<Reading, Reading>> readings_;
 };
 

@@ -1,5 +1,7 @@
 #include "query/metric/vector_aggregations.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -99,16 +101,16 @@ uint64_t make_preference_key(Operation operation, double value) {
 
 void aggregate_groups(const MetricExpression& expression, const EvaluationContext& context, SeriesSource operand,
                       SeriesSink sink) {
-  using Summary = ValueAccumulator::Summary;
   const Operation operation = expression.operation;
   const bool needs_variance = operation == Operation::kVariance || operation == Operation::kDeviation;
   const Accumulation accumulation = operation == Operation::kMin   ? Accumulation::kMin
                                     : operation == Operation::kMax ? Accumulation::kMax
                                     : needs_variance               ? Accumulation::kVariance
                                                                    : Accumulation::kSum;
-  GroupStates<Summary> groups(expression, context);
+  GroupStates<SampleSummary> groups(expression, context);
   operand([&](std::string_view key, std::span<Sample> samples) {
-    groups.add_series(key, samples, [&](Summary& summary, double value) { summary.add_value(accumulation, value, 0); });
+    groups.add_series(key, samples,
+                      [&](SampleSummary& summary, double value) { summary.add_value(accumulation, value, 0); });
   });
   std::vector<Sample> samples;
   groups.visit_groups([&](std::string_view key, const auto& points) {

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/utf8.h"
+#include "query/metric/quantile_window.h"
 #include "query/metric/sliding_windows.h"
 #include "query/series_key.h"
 #include "query/window_buckets.h"
@@ -19,7 +20,7 @@ constexpr size_t kMaxSortedSeriesCount = 50'000;
 
 class WindowAggregator {
  public:
-  WindowAggregator(const logql::MetricExpression& expression, const CountScan& scan, const SeriesTable& table,
+  WindowAggregator(const logql::MetricExpression& expression, const CountScan& scan, SeriesTable& table,
                    const EvaluationContext& context)
       : expression_(expression),
         scan_(scan),
@@ -30,7 +31,7 @@ class WindowAggregator {
 
   // The result is valid until the next call.
   std::span<Sample> aggregate_series(SeriesTable::SeriesId series) {
-    table_.read_cells(series, cells_);
+    cells_ = table_.read_entries(series);
     const Operation operation = expression_.operation;
     const bool is_rate = operation == Operation::kRate || operation == Operation::kBytesRate;
     const double divisor = is_rate ? convert_to_seconds(scan_.range) : 1;
@@ -40,18 +41,17 @@ class WindowAggregator {
           [&](CellRange window, uint32_t) { return static_cast<double>(counts.get_count(window)) / divisor; });
     }
     if (operation == Operation::kQuantileOverTime) {
-      QuantileWindow values(table_, cells_, context_);
-      return evaluate_windows(
-          [&](CellRange window, uint32_t) { return values.get_quantile(window, expression_.number); });
+      QuantileWindow values(cells_, expression_.number, context_);
+      return evaluate_windows([&](CellRange window, uint32_t) { return values.get_quantile(window); });
     }
     if (operation == Operation::kRateCounter) {
-      const CounterWindow counter(table_, cells_, context_);
+      const CounterWindow counter(cells_, context_);
       return evaluate_windows([&](CellRange window, uint32_t point_index) {
         const Duration age = scan_.step * (context_.point_count - 1 - point_index);
         return counter.get_rate(window, scan_.time_range.max_ns - age.count(), scan_.range);
       });
     }
-    SummaryWindow summaries(table_, cells_, scan_.accumulation);
+    SummaryWindow summaries(cells_, scan_.accumulation);
     return evaluate_windows([&](CellRange window, uint32_t) {
       return get_summary_value(summaries.get_summary(window), operation) / divisor;
     });
@@ -61,7 +61,7 @@ class WindowAggregator {
   // Takes get_value(cells, point index) for each window that has a cell.
   template <class Function>
   std::span<Sample> evaluate_windows(Function get_value) {
-    const std::span<const BucketCount> cells = cells_;
+    const std::span<const BucketEntry> cells = cells_;
     Sample* sample = samples_.data();
     CellRange window;
     for (uint64_t point_index = 0; point_index < context_.point_count && window.first < cells.size();) {
@@ -80,10 +80,10 @@ class WindowAggregator {
 
   const logql::MetricExpression& expression_;
   const CountScan& scan_;
-  const SeriesTable& table_;
+  SeriesTable& table_;
   const EvaluationContext& context_;
   WindowBuckets buckets_;
-  std::vector<BucketCount> cells_;
+  std::span<const BucketEntry> cells_;
   std::vector<Sample> samples_;
 };
 
@@ -103,7 +103,7 @@ std::string make_absent_key(const logql::LogQuery& query) {
 
 }  // namespace
 
-double get_summary_value(const ValueAccumulator::Summary& summary, Operation operation) {
+double get_summary_value(const SampleSummary& summary, Operation operation) {
   const auto count = static_cast<double>(summary.count);
   switch (operation) {
     case Operation::kCount:
@@ -122,12 +122,15 @@ double get_summary_value(const ValueAccumulator::Summary& summary, Operation ope
   }
 }
 
-void aggregate_windows(const logql::MetricExpression& expression, const CountScan& scan, const SeriesTable& table,
+void aggregate_windows(const logql::MetricExpression& expression, const CountScan& scan, SeriesTable& table,
                        const EvaluationContext& context, SeriesSink sink) {
   std::vector<SeriesTable::SeriesId> order(table.get_series_count());
   std::iota(order.begin(), order.end(), 0);
   if (order.size() <= kMaxSortedSeriesCount) {
-    std::ranges::sort(order, {}, [&](SeriesTable::SeriesId series) { return table.get_key(series); });
+    std::ranges::sort(order, {}, [&](SeriesTable::SeriesId series) {
+      context.check_cancellation();
+      return table.get_key(series);
+    });
   }
   std::vector<Sample> absent_samples;
   for (uint32_t index = 0; expression.operation == Operation::kAbsentOverTime && index < context.point_count; ++index) {

@@ -7,10 +7,10 @@ namespace wintrail {
 
 // Evaluates the range aggregation `expression` on `table`, which holds all the shards' results for `scan`. Throws
 // Failure(kBadRequest) if a window holds a line with an error key.
-void aggregate_windows(const logql::MetricExpression& expression, const CountScan& scan, const SeriesTable& table,
+void aggregate_windows(const logql::MetricExpression& expression, const CountScan& scan, SeriesTable& table,
                        const EvaluationContext& context, SeriesSink sink);
 
 // Returns the result of a range or vector aggregation whose samples are in `summary`.
-double get_summary_value(const ValueAccumulator::Summary& summary, logql::Operation operation);
+double get_summary_value(const SampleSummary& summary, logql::Operation operation);
 
 }  // namespace wintrail

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "common/checksum.h"
+#include "query/count_merger.h"
 #include "query/encoded_counts.h"
 #include "query/shard/granule_counter.h"
 #include "query/shard/plan_pool.h"
@@ -57,9 +58,8 @@ class CountJob : public ScanJob {
       return std::nullopt;
     }
     is_truncated_ |= lists_label_names() && table_->get_series_count() >= get_max_label_name_count(context_);
-    CountScanResult result{table_->encode_counts(), is_truncated_};
-    if (window_) result.counts = cache_window(std::move(result.counts));
-    return SharedBytes(encode_value(result));
+    std::string counts = table_->encode_counts();
+    return encode_count_result(scan_, window_ ? cache_window(std::move(counts)) : std::move(counts), is_truncated_);
   }
 
  private:
@@ -83,7 +83,7 @@ class CountJob : public ScanJob {
     return window_->result_bucket_map.back() + 1 == window_->result_bucket_map.size();
   }
   std::unique_ptr<SeriesTable> make_table() const {
-    return std::make_unique<SeriesTable>(context_.memory, context_.max_series_count, scan_.accumulation);
+    return std::make_unique<SeriesTable>(context_.memory, context_.is_cancelled, scan_.accumulation);
   }
 
   // Covers all that decides the counts of given rows.
@@ -116,10 +116,12 @@ class CountJob : public ScanJob {
   std::string cache_window(std::string counts) {
     const bool reuses_counts = !window_->cached_bucket_map.empty();
     if (reuses_counts)
-      counts = renumber_buckets(cached_->counts, scan_.accumulation, window_->cached_bucket_map, counts);
-    std::string result = are_result_buckets_planned()
-                             ? counts
-                             : renumber_buckets(counts, scan_.accumulation, window_->result_bucket_map);
+      counts = renumber_buckets(cached_->counts, scan_.accumulation, window_->cached_bucket_map, counts,
+                                context_.is_cancelled);
+    std::string result =
+        are_result_buckets_planned()
+            ? counts
+            : renumber_buckets(counts, scan_.accumulation, window_->result_bucket_map, {}, context_.is_cancelled);
     WindowCache& cache = context_.caches->windows;
     CachedWindow window{window_->history, context_.snapshot->history_id, context_.snapshot->blocks};
     window.history.max_cost_ns = std::max<int64_t>(window.history.max_cost_ns, cost_ns_);

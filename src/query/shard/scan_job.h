@@ -8,6 +8,7 @@
 #include <set>
 
 #include "part/reader.h"
+#include "query/cancellation.h"
 #include "query/messages.h"
 #include "query/query_memory.h"
 #include "query/shard/count_cache.h"
@@ -51,9 +52,7 @@ struct ScanContext {
   ScanStatistics statistics;
 
   // For work within a step that a query or a row can make long.
-  void check_cancellation() const {
-    if (is_cancelled.load(std::memory_order_relaxed)) throw_failure(ErrorCode::kCancelled, "the query was cancelled");
-  }
+  void check_cancellation() const { wintrail::check_cancellation(is_cancelled); }
 };
 
 // One turn on a worker thread. It ends when its estimated cost or its thread's CPU time reaches `length`. A simulation

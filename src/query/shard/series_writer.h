@@ -73,7 +73,7 @@ class SeriesWriter {
     table_.add_values(find_series(group, make_key), bucket_.index, values, timestamps);
   }
 
-  void start_recording() { recording_.emplace(slice_.context.memory, slice_.context.max_series_count); }
+  void start_recording() { recording_.emplace(slice_.context.memory, slice_.context.is_cancelled); }
   // Returns the encoded counts since start_recording, as of bucket 0, unless they have too many series.
   std::optional<std::string> finish_recording() {
     std::optional<std::string> counts = recording_ ? std::optional(recording_->encode_counts()) : std::nullopt;

@@ -276,7 +276,7 @@ TEST(LimitTest, EachLimitIsNamed) {
   };
   const std::string query = "sum by (id) (count_over_time({}[1h]))";
   EXPECT_THAT(run_with({.max_series_count = 100}, query),
-              HasSubstr("limit_exceeded: the query has more than the limit of 100 series"));
+              HasSubstr("limit_exceeded: the answer has more than the limit of 100 series"));
   EXPECT_THAT(run_with({.max_query_memory_bytes = 100'000}, query), HasSubstr("limit_exceeded: the query needs more"));
   EXPECT_THAT(run_with({.max_total_memory_bytes = 1}, query), HasSubstr("overloaded"));
   EXPECT_THAT(run_with({.timeout = 10us}, query), HasSubstr("limit_exceeded: the query reached the time limit"));

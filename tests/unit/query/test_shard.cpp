@@ -1,13 +1,14 @@
 #include "unit/query/test_shard.h"
 
-#include <bit>
-
 #include "part/row_batch.h"
 #include "part/service_alias.h"
+#include "query/count_merger.h"
+#include "query/distribution.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/pipeline/scan_query.h"
 #include "query/pipeline/series_key_builder.h"
 #include "query/shard/line_renderer.h"
+#include "query/sort_key.h"
 #include "query/window_buckets.h"
 
 namespace wintrail {
@@ -28,18 +29,22 @@ std::set<std::string> list_alias_keys(const std::vector<TestRow>& rows) {
 }
 
 // For kCount and kDistribution.
-TestShard::Cells decode_cells(std::string_view encoded, Accumulation accumulation) {
+TestShard::Cells decode_cells(const SharedBytes& result, const CountScan& scan) {
+  QueryMemory memory({}, std::make_shared<std::atomic<uint64_t>>(0));
+  CountMerger merger(scan, memory, kNeverCancelled);
+  merger.add_result(result);
+  SeriesTable& table = merger.get_table();
   TestShard::Cells cells;
-  const SharedBytes no_buffer;
-  for (encoding::Decoder input(no_buffer, encoded, 0); !input.empty();) {
-    const std::string key(input.read_view());
-    for (auto bucket_count = input.read<uint64_t>(); bucket_count > 0; --bucket_count) {
-      std::vector<double>& values = cells[{key, input.read<uint64_t>()}];
-      auto count = input.read<uint64_t>();
-      if (accumulation == Accumulation::kCount) values.push_back(static_cast<double>(std::exchange(count, 0)));
-      for (; count > 0; --count) {
-        const auto value = std::bit_cast<double>(__builtin_bswap64(input.read<uint64_t>()));
-        values.insert(values.end(), input.read<uint64_t>(), value);
+  for (SeriesTable::SeriesId series = 0; series < table.get_series_count(); ++series) {
+    for (const BucketEntry& entry : table.read_entries(series)) {
+      std::vector<double>& values = cells[{std::string(table.get_key(series)), entry.bucket}];
+      if (scan.accumulation == Accumulation::kCount) {
+        values.resize(1);
+        values[0] += static_cast<double>(entry.count);
+        continue;
+      }
+      for (const auto [key, count] : decode_distribution(entry.get_payload(), kNeverCancelled)) {
+        values.insert(values.end(), count, get_sort_key_value(key));
       }
       std::ranges::sort(values);
     }
@@ -136,7 +141,7 @@ LogScanResult TestShard::run_scan(const LogScan& scan, const std::string& tenant
 
 TestShard::Cells TestShard::run_scan(const CountScan& scan, const std::string& tenant) {
   const SharedBytes result = run_job([&](Slice& slice) { return make_count_job(slice, scan); }, tenant);
-  return decode_cells(decode_value<CountScanResult>(result).counts, scan.accumulation);
+  return decode_cells(result, scan);
 }
 
 std::vector<std::string> TestShard::read_all_pages(LogScan scan, const std::string& tenant) {

@@ -1,0 +1,93 @@
+#include "query/bucket_log.h"
+
+#include <algorithm>
+
+#include "query/sample_payload.h"
+
+namespace wintrail {
+namespace {
+
+// Summing counts in an array is cheaper than sorting them if the array has at most this many slots for each entry.
+constexpr uint64_t kMaxSlotsPerEntry = 16;
+
+void sum_counts_in_array(std::vector<BucketEntry>& entries, uint64_t first_bucket, uint64_t slot_count) {
+  // A slot holds its sum plus one, because a bucket of empty lines has 0 bytes and is still a sample.
+  std::vector<uint64_t> slots(slot_count);
+  for (const BucketEntry& entry : entries) {
+    uint64_t& slot = slots[entry.bucket - first_bucket];
+    slot = std::max<uint64_t>(slot, 1) + entry.count;
+  }
+  size_t entry_count = 0;
+  for (uint64_t index = 0; index < slot_count; ++index) {
+    if (slots[index] != 0) entries[entry_count++] = {first_bucket + index, slots[index] - 1};
+  }
+  entries.resize(entry_count);
+}
+
+}  // namespace
+
+void BucketLog::append_entry(const BucketEntry& entry) {
+  const bool is_ascending = next_bucket_ != kUnknownBucket && entry.bucket >= next_bucket_;
+  const bool is_next = is_ascending && entry.bucket == next_bucket_;
+  is_compact_ &= is_ascending || bytes_.empty();
+  encoding::append_varint(bytes_, (2 * entry.count) + (is_next ? 1 : 0));
+  if (!is_next) encoding::append_varint(bytes_, entry.bucket);
+  if (entry.payload != nullptr) bytes_.append(entry.get_payload());
+  next_bucket_ = entry.bucket + 1;
+}
+
+void BucketLog::append_merged_entries(std::span<const BucketEntry> entries, Accumulation accumulation,
+                                      const CancellationFlag& is_cancelled) {
+  for (size_t first = 0, end = 0; first < entries.size(); first = end) {
+    BucketEntry merged = entries[first];
+    for (end = first + 1; end < entries.size() && entries[end].bucket == merged.bucket; ++end) {
+      merged.count += entries[end].count;
+    }
+    if (accumulation == Accumulation::kCount || end == first + 1) {
+      append_entry(merged);
+    } else {
+      const std::string payload = merge_payloads(accumulation, entries.subspan(first, end - first), is_cancelled);
+      append_entry({merged.bucket, payload.size(), payload.data()});
+    }
+  }
+}
+
+void BucketLog::append_log(std::string_view log) {
+  is_compact_ = bytes_.empty();
+  bytes_.append(log);
+  next_bucket_ = kUnknownBucket;
+}
+
+void BucketLog::clear() {
+  bytes_.clear();
+  next_bucket_ = kUnknownBucket;
+  is_compact_ = true;
+}
+
+void BucketLog::set_capacity(size_t capacity) {
+  std::string bytes;
+  bytes.reserve(capacity);
+  bytes_.swap(bytes.append(bytes_));
+}
+
+void read_log_entries(std::string_view log, Accumulation accumulation, std::vector<BucketEntry>& entries) {
+  const bool has_payloads = accumulation != Accumulation::kCount;
+  uint64_t bucket = 0;
+  for (columnar::ByteReader input(log); !input.empty();) {
+    const auto header = input.read_varint();
+    bucket = (header & 1) != 0 ? bucket + 1 : input.read_varint();
+    entries.emplace_back(bucket, header >> 1, has_payloads ? input.read_bytes(header >> 1).data() : nullptr);
+  }
+}
+
+void sort_entries(std::vector<BucketEntry>& entries, Accumulation accumulation) {
+  if (std::ranges::is_sorted(entries, {}, &BucketEntry::bucket)) return;
+  const auto [first, last] = std::ranges::minmax(entries, {}, &BucketEntry::bucket);
+  if (accumulation == Accumulation::kCount && last.bucket - first.bucket < kMaxSlotsPerEntry * entries.size()) {
+    sum_counts_in_array(entries, first.bucket, last.bucket - first.bucket + 1);
+  } else {
+    std::ranges::sort(entries, {}, [](const BucketEntry& entry) { return std::pair(entry.bucket, entry.payload); });
+  }
+}
+
+}  // namespace wintrail

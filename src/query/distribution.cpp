@@ -1,0 +1,159 @@
+#include "query/distribution.h"
+
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/encoding.h"
+#include "part/codec/byte_stream.h"
+#include "query/sort_key.h"
+
+namespace wintrail {
+namespace {
+
+enum Form : uint8_t { kNextCode, kSingleSample, kGeneral };
+
+constexpr std::array kScales = {1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12};
+constexpr size_t kSortKeyExponent = kScales.size();
+// Below this, the rounding error of scaling is too small to change a code.
+constexpr double kMaxScaledMagnitude = 0x1p50;
+constexpr uint64_t kMaxValueCount = uint64_t{1} << 48;
+
+// Integers from 0 up to these limits are counted in an array, and all other values by sorting.
+constexpr size_t kMaxHistogramSize = size_t{1} << 16;
+constexpr size_t kMaxHistogramSlotsPerSample = 4;
+
+// Returns an arbitrary result if the magnitude of `value` exceeds 2^51, where a cast might be undefined.
+int64_t round_to_integer(double value) {
+  constexpr double kShift = 0x1.8p52;
+  return static_cast<int64_t>(std::bit_cast<uint64_t>(value + kShift) - std::bit_cast<uint64_t>(kShift));
+}
+
+uint64_t convert_key_to_code(uint64_t key, size_t exponent) {
+  return exponent == kSortKeyExponent ? key : round_to_integer(get_sort_key_value(key) * kScales[exponent]);
+}
+
+uint64_t convert_code_to_key(uint64_t code, size_t exponent) {
+  if (exponent == kSortKeyExponent) return code;
+  const auto scaled = static_cast<double>(static_cast<int64_t>(code));
+  return make_sort_key(exponent == 0 ? scaled : scaled / kScales[exponent]);
+}
+
+// A value that one exponent represents exactly is exact with all greater ones too, so one pass suffices.
+size_t select_exponent(const Distribution& distribution, const CancellationFlag& is_cancelled) {
+  size_t exponent = 0;
+  for (const ValueCount& value : distribution) {
+    check_cancellation(is_cancelled);
+    while (convert_code_to_key(convert_key_to_code(value.key, exponent), exponent) != value.key) ++exponent;
+    if (exponent == kSortKeyExponent) return exponent;
+  }
+  const auto is_in_range = [&](const ValueCount& value) {
+    return std::abs(get_sort_key_value(value.key)) * kScales[exponent] < kMaxScaledMagnitude;
+  };
+  return is_in_range(distribution.front()) && is_in_range(distribution.back()) ? exponent : kSortKeyExponent;
+}
+
+Distribution count_keys(std::vector<uint64_t>& keys) {
+  thread_local const hwy::Sorter sort_keys;
+  sort_keys(keys.data(), keys.size(), hwy::SortAscending());
+  Distribution distribution;
+  distribution.reserve(keys.size());
+  for (size_t first = 0, end = 0; first < keys.size(); first = end) {
+    while (end < keys.size() && keys[end] == keys[first]) ++end;
+    distribution.emplace_back(keys[first], end - first);
+  }
+  return distribution;
+}
+
+}  // namespace
+
+Distribution count_values(std::span<const double> values) {
+  std::vector<uint32_t> histogram(std::min(kMaxHistogramSize, kMaxHistogramSlotsPerSample * values.size()));
+  const std::span slots(histogram);
+  std::vector<uint64_t> other_keys;
+  for (const double value : values) {
+    const int64_t integer = round_to_integer(value);
+    // Bits are compared, because -0 is another value than 0.
+    if (static_cast<uint64_t>(integer) < slots.size() &&
+        std::bit_cast<uint64_t>(static_cast<double>(integer)) == std::bit_cast<uint64_t>(value)) {
+      ++slots[integer];
+    } else {
+      other_keys.push_back(make_sort_key(value));
+    }
+  }
+  Distribution integers;
+  for (size_t integer = 0; integer < slots.size() && other_keys.size() < values.size(); ++integer) {
+    if (slots[integer] != 0) integers.emplace_back(make_sort_key(static_cast<double>(integer)), slots[integer]);
+  }
+  if (other_keys.empty()) return integers;
+  if (integers.empty()) return count_keys(other_keys);
+  return merge_distributions(integers, count_keys(other_keys), kNeverCancelled);
+}
+
+Distribution merge_distributions(const Distribution& left, const Distribution& right,
+                                 const CancellationFlag& is_cancelled) {
+  Distribution merged;
+  merged.reserve(left.size() + right.size());
+  auto left_value = left.begin();
+  auto right_value = right.begin();
+  while (left_value != left.end() && right_value != right.end()) {
+    check_cancellation(is_cancelled);
+    // Which side is next is unpredictable, so this has no branch.
+    const auto takes_left = static_cast<uint64_t>(left_value->key <= right_value->key);
+    const auto takes_right = static_cast<uint64_t>(right_value->key <= left_value->key);
+    merged.emplace_back(std::min(left_value->key, right_value->key),
+                        (takes_left * left_value->count) + (takes_right * right_value->count));
+    left_value += takes_left;
+    right_value += takes_right;
+  }
+  merged.insert(merged.end(), left_value, left.end());
+  merged.insert(merged.end(), right_value, right.end());
+  return merged;
+}
+
+std::string encode_distribution(const Distribution& distribution, const CancellationFlag& is_cancelled) {
+  const size_t exponent = select_exponent(distribution, is_cancelled);
+  std::string encoded;
+  encoding::append_varint(encoded, exponent);
+  for (uint64_t code = 0; const auto [key, count] : distribution) {
+    check_cancellation(is_cancelled);
+    const uint64_t difference = convert_key_to_code(key, exponent) - code;
+    code += difference;
+    if (difference == 1) {
+      encoding::append_varint(encoded, (4 * count) + kNextCode);
+    } else if (count == 1 && difference <= UINT64_MAX / 4) {
+      encoding::append_varint(encoded, (4 * difference) + kSingleSample);
+    } else {
+      encoding::append_varint(encoded, (4 * count) + kGeneral);
+      encoding::append_varint(encoded, difference);
+    }
+  }
+  return encoded;
+}
+
+Distribution decode_distribution(std::string_view encoded, const CancellationFlag& is_cancelled) {
+  columnar::ByteReader input(encoded);
+  const auto exponent = input.read_varint();
+  if (exponent > kSortKeyExponent || input.empty()) {
+    throw_failure(ErrorCode::kCorrupt, "a distribution of {} bytes has the exponent {}", encoded.size(), exponent);
+  }
+  Distribution distribution;
+  // Each varint has one byte without the high bit.
+  distribution.reserve(std::ranges::count_if(encoded, [](char byte) { return static_cast<uint8_t>(byte) < 0x80; }));
+  for (uint64_t code = 0; !input.empty();) {
+    check_cancellation(is_cancelled);
+    const auto header = input.read_varint();
+    const uint64_t form = header % 4;
+    const uint64_t count = form == kSingleSample ? 1 : header / 4;
+    code += form >= kGeneral ? input.read_varint() : form == kNextCode ? 1 : header / 4;
+    const uint64_t key = convert_code_to_key(code, exponent);
+    if (count == 0 || count > kMaxValueCount || (!distribution.empty() && key <= distribution.back().key)) {
+      throw_failure(ErrorCode::kCorrupt, "a distribution has a value out of order or an invalid count");
+    }
+    distribution.emplace_back(key, count);
+  }
+  return distribution;
+}
+
+}  // namespace wintrail
