@@ -10,12 +10,13 @@
 
 #include "cli/cluster_deployment.h"
 #include "cli/cluster_processes.h"
-#include "coordination/etcd_protocol.h"
 #include "coordination/store_recovery.h"
 #include "disk/posix_file_system.h"
 #include "http/http_client.h"
 #include "net/socket.h"
 #include "runtime/async.h"
+#include "server/responses.h"
+#include "server/status_fields.h"
 
 namespace wintrail {
 namespace {
@@ -155,24 +156,26 @@ struct Readiness {
   bool needs_restore = false;
 };
 
-Readiness read_readiness(const boost::json::object& status, size_t node_count) {
-  Readiness readiness{.is_settled = etcd::get_array(status, "nodes").size() >= node_count,
-                      .needs_restore = etcd::get_flag(status, "store_needs_restore")};
-  readiness.is_settled &= !status.contains("retention_seconds") || !status.at("retention_seconds").is_null();
-  for (const boost::json::value& coordinator : etcd::get_array(status, "coordinators")) {
-    readiness.is_settled &= etcd::get_text(etcd::require_object(coordinator), "state") == "voting";
+Readiness read_readiness(const HttpResponse& response, size_t node_count) {
+  using namespace status_fields;
+  if (response.status != 200) throw Failure(parse_error_response(response));
+  boost::json::error_code ignored_error;
+  const boost::json::value status = boost::json::parse(response.body, ignored_error);
+  if (get_array(status, "shards").empty()) throw_failure(ErrorCode::kCorrupt, "the node's status lists no shards");
+  Readiness readiness{
+      .is_settled = get_array(status, "nodes").size() >= node_count && !is_null(status, "retention_seconds"),
+      .needs_restore = get_flag(status, "store_needs_restore")};
+  for (const boost::json::value& coordinator : get_array(status, "coordinators")) {
+    readiness.is_settled &= get_text(coordinator, "state") == "voting";
   }
-  for (const boost::json::value& node : etcd::get_array(status, "nodes")) {
-    readiness.is_settled &= etcd::get_flag(etcd::require_object(node), "reachable");
-  }
-  for (const boost::json::value& value : etcd::get_array(status, "shards")) {
-    const boost::json::object& shard = etcd::require_object(value);
+  for (const boost::json::value& node : get_array(status, "nodes")) readiness.is_settled &= get_flag(node, "reachable");
+  for (const boost::json::value& shard : get_array(status, "shards")) {
     // Waiting frees no disk, and the cluster must run for an operator to shorten its retention.
     readiness.refusing_shard_count +=
-        !etcd::get_flag(shard, "accepts_inserts") && etcd::get_text(shard, "insert_error") != "disk_full";
-    for (const boost::json::value& replica : etcd::get_array(shard, "replicas")) {
-      readiness.is_settled &= etcd::get_text(etcd::require_object(replica), "state") == "active";
-      readiness.needs_restore |= etcd::get_flag(replica.get_object(), "needs_restore");
+        !get_flag(shard, "accepts_inserts") && get_text(shard, "insert_error") != "disk_full";
+    for (const boost::json::value& replica : get_array(shard, "replicas")) {
+      readiness.is_settled &= get_text(replica, "state") == "active";
+      readiness.needs_restore |= get_flag(replica, "needs_restore");
     }
   }
   return readiness;
@@ -221,8 +224,8 @@ Task<bool> wait_until_ready(EventLoop& loop, const ClusterConfiguration& configu
     const TimePoint start_time = loop.get_time();
     const Result<HttpResponse> response =
         co_await send_node_request(loop, configuration, node_names[attempt % node_names.size()], request);
-    const auto readiness = capture_failure(
-        [&] { return read_readiness(etcd::parse_response(*response), processes.count_running(node_names)); });
+    const auto readiness =
+        capture_failure([&] { return read_readiness(*response, processes.count_running(node_names)); });
     if (readiness && (readiness->refusing_shard_count == 0 || readiness->needs_restore)) {
       settle_deadline = std::min(settle_deadline, loop.get_time() + kSettleTimeout);
       if (readiness->is_settled || loop.get_time() >= settle_deadline) {

@@ -6,23 +6,16 @@
 #include <algorithm>
 
 #include "common/units.h"
+#include "server/status_fields.h"
 #include "server/status_problems.h"
 
 namespace wintrail {
 namespace {
 
 namespace json = boost::json;
+using namespace status_fields;
 
 constexpr size_t kMaxTableRows = 16;
-
-std::string get_text(const json::value& object, std::string_view key) {
-  const json::value* value = object.as_object().if_contains(key);
-  return value != nullptr ? std::string(value->as_string()) : "";
-}
-
-uint64_t get_count(const json::value& object, std::string_view key) { return object.at(key).to_number<uint64_t>(); }
-
-bool get_flag(const json::value& object, std::string_view key) { return object.at(key).as_bool(); }
 
 Style get_health_style(std::string_view health) {
   if (health == "healthy") return Style::kGreen;
@@ -138,7 +131,7 @@ std::string format_section(const TextStyler& styler, TableRow header, const json
 
 std::string format_status_report(const json::value& status, const TextStyler& styler, bool lists_everything) {
   std::string text = format_summary(status, styler);
-  const std::vector<std::string> problems = list_problems(status.as_object());
+  const std::vector<std::string> problems = list_problems(status);
   if (!problems.empty()) text += '\n';
   for (const std::string& problem : problems) text += styler.format_text("! " + problem, Style::kYellow) + '\n';
   text += format_section(

@@ -7,17 +7,14 @@
 #include <map>
 #include <span>
 
-#include "coordination/etcd_protocol.h"
+#include "server/status_fields.h"
 
 namespace wintrail {
 namespace {
 
 namespace json = boost::json;
 
-// These treat an absent field as empty.
-using etcd::get_array;
-using etcd::get_flag;
-using etcd::get_text;
+using namespace status_fields;
 
 constexpr size_t kMaxListedNames = 8;
 
@@ -51,11 +48,9 @@ class Findings {
   std::map<std::string, size_t> indexes_;
 };
 
-std::string get_shard_name(const json::object& shard) {
-  return fmt::to_string(shard.at("shard").to_number<uint64_t>());
-}
+std::string get_shard_name(const json::value& shard) { return fmt::to_string(get_count(shard, "shard")); }
 
-void find_store_problems(const json::object& status, Findings& findings) {
+void find_store_problems(const json::value& status, Findings& findings) {
   if (!get_flag(status, "store_quorum")) {
     findings.add_finding("The coordination store has no quorum; start the stopped coordinators");
   }
@@ -68,16 +63,16 @@ void find_store_problems(const json::object& status, Findings& findings) {
   if (const std::string refusal = get_text(status, "store_write_error"); !refusal.empty()) {
     findings.add_finding("The coordination store refused a write", refusal);
   }
-  for (const json::value& value : get_array(status, "coordinators")) {
-    const std::string state = get_text(value.as_object(), "state");
-    const std::string name = get_text(value.as_object(), "name");
+  for (const json::value& coordinator : get_array(status, "coordinators")) {
+    const std::string state = get_text(coordinator, "state");
+    const std::string name = get_text(coordinator, "name");
     if (state == "unreachable") findings.add_finding("Unreachable coordinators", name);
     if (state == "leaderless") findings.add_finding("Coordinators that are not part of a quorum", name);
     if (state == "learner") findings.add_finding("Coordinators that are catching up", name);
   }
 }
 
-void find_node_problems(const json::object& status, const json::object& node, Findings& findings) {
+void find_node_problems(const json::value& status, const json::value& node, Findings& findings) {
   const std::string name = get_text(node, "name");
   if (!get_flag(node, "reachable")) return findings.add_finding("Unreachable nodes", name);
   if (get_flag(status, "store_quorum") && !get_flag(node, "store_quorum")) {
@@ -93,7 +88,7 @@ void find_node_problems(const json::object& status, const json::object& node, Fi
   }
 }
 
-void find_shard_outages(const json::object& shard, Findings& findings) {
+void find_shard_outages(const json::value& shard, Findings& findings) {
   if (!get_flag(shard, "accepts_inserts")) {
     const std::string code = get_text(shard, "insert_error");
     findings.add_finding(fmt::format("Inserts are refused for shards{}", code.empty() ? "" : " (" + code + ")"),
@@ -102,11 +97,10 @@ void find_shard_outages(const json::object& shard, Findings& findings) {
   if (!get_flag(shard, "serves_queries")) findings.add_finding("Queries fail for shards", get_shard_name(shard));
 }
 
-void find_replica_problems(const json::object& shard, Findings& findings) {
+void find_replica_problems(const json::value& shard, Findings& findings) {
   const std::string name = get_shard_name(shard);
   if (!get_array(shard, "retiring").empty()) findings.add_finding("A replica is moving for shards", name);
-  for (const json::value& value : get_array(shard, "replicas")) {
-    const json::object& replica = value.as_object();
+  for (const json::value& replica : get_array(shard, "replicas")) {
     const std::string node = get_text(replica, "node");
     const std::string problem = get_text(replica, "problem");
     if (get_text(replica, "state") == "lost") findings.add_finding(node + " is rebuilding shards", name);
@@ -114,27 +108,27 @@ void find_replica_problems(const json::object& shard, Findings& findings) {
   }
 }
 
-void find_setting_problems(const json::object& status, Findings& findings) {
+void find_setting_problems(const json::value& status, Findings& findings) {
   if (get_flag(status, "merges_paused")) findings.add_finding("Merges are paused; run `wintrail admin merges resume`");
   for (const json::value& node : get_array(status, "format_version_held_by")) {
     findings.add_finding(fmt::format("The format version stays at {} until these nodes run this release or are removed",
-                                     status.at("format_version").to_number<uint64_t>()),
+                                     get_count(status, "format_version")),
                          node.as_string().c_str());
   }
-  if (status.contains("retention_seconds") && status.at("retention_seconds").is_null()) {
+  if (is_null(status, "retention_seconds")) {
     findings.add_finding("The cluster has no retention until all nodes are up and run this release");
   }
 }
 
 }  // namespace
 
-std::vector<std::string> list_problems(const json::object& status) {
+std::vector<std::string> list_problems(const json::value& status) {
   Findings findings;
   find_store_problems(status, findings);
-  for (const json::value& node : get_array(status, "nodes")) find_node_problems(status, node.as_object(), findings);
-  for (const json::value& shard : get_array(status, "shards")) find_shard_outages(shard.as_object(), findings);
+  for (const json::value& node : get_array(status, "nodes")) find_node_problems(status, node, findings);
+  for (const json::value& shard : get_array(status, "shards")) find_shard_outages(shard, findings);
   find_setting_problems(status, findings);
-  for (const json::value& shard : get_array(status, "shards")) find_replica_problems(shard.as_object(), findings);
+  for (const json::value& shard : get_array(status, "shards")) find_replica_problems(shard, findings);
   return findings.format_lines();
 }
 
