@@ -61,6 +61,12 @@ void PartFetcher::pull_merged_part(const LoggedPart& part, NodeId source, Positi
   if (!std::exchange(transfer.is_running, true)) tasks_.spawn_task(run_pull(part));
 }
 
+uint64_t PartFetcher::get_remaining_byte_count(const LoggedPart& part) const {
+  const auto transfer = transfers_.find(part.id);
+  if (transfer == transfers_.end()) return part.summary.byte_count;
+  return part.summary.byte_count - std::min(transfer->second.stored_byte_count, part.summary.byte_count);
+}
+
 void PartFetcher::remove_abandoned_transfers() {
   const auto& missing_parts = core_.parts.get_missing_parts();
   if (missing_parts.empty()) problem_.clear();
@@ -260,6 +266,7 @@ Task<Status> PartFetcher::store_chunk(LoggedPart part, SharedBytes bytes, Transf
     writer->append_bytes(bytes.get_view());
     if (is_last) writer->commit_file(part.summary);
   });
+  transfer.stored_byte_count = status && !is_last ? writer->get_byte_count() : 0;
   if (!status) {
     if (is_disk_error(status.get_error())) ++core_.context.statistics.disk_error_count;
     writer->set_kept(false);

@@ -25,6 +25,8 @@ class PartFetcher {
 
   // Deletes the partial files of parts that are no longer needed.
   void remove_abandoned_transfers();
+  // The bytes of `part` that have yet to arrive.
+  uint64_t get_remaining_byte_count(const LoggedPart& part) const;
   // Why a part cannot be obtained; empty if there is no such part.
   const std::string& get_problem() const { return problem_; }
   // Set if the last pushed part could not be written, for a few seconds: an idle shard gets no push that would clear
@@ -40,6 +42,8 @@ class PartFetcher {
   struct Transfer {
     // Null before the first chunk. It survives failed attempts, so that the next one resumes.
     std::shared_ptr<PartFileWriter> writer;
+    // A copy of the writer's byte count, which a worker changes during a write.
+    uint64_t stored_byte_count = 0;
     std::optional<Stage> stage;
     // The generation of the chain that names the part, if one is known to.
     std::optional<uint64_t> logged_generation;

@@ -106,7 +106,7 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
   status.is_voting = log.check_participation() && contains_node(get_voters(state), context_->node);
   status.disk_error = log.get_disk_problem().empty() ? fetcher_.get_recent_push_error() : ErrorCode::kDiskFailure;
   for (const auto& [block, missing] : core_.parts.get_missing_parts()) {
-    status.pending_byte_count += missing.part.summary.byte_count;
+    status.pending_byte_count += fetcher_.get_remaining_byte_count(missing.part);
   }
   if (detail == StatusDetail::kFiles) status.files = core_.parts.list_files();
   if (const auto snapshot = log.get_phase() == ReplicaPhase::kActive ? snapshots_.get_snapshot() : Error{}) {
