@@ -54,6 +54,7 @@ json::object describe_node(const ClusterMap& map, const ClusterReport& report, N
                        {"url", record.url},
                        {"peer_address", record.peer_address},
                        {"state", record.state == NodeState::kDraining ? "draining" : "active"},
+                       {"gateway_only", record.is_gateway_only},
                        {"reachable", status.has_value()}};
   if (!status) return node;
   uint64_t stored_bytes = 0;

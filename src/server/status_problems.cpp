@@ -97,13 +97,15 @@ void find_shard_outages(const json::value& shard, Findings& findings) {
   if (!get_flag(shard, "serves_queries")) findings.add_finding("Queries fail for shards", get_shard_name(shard));
 }
 
-void find_replica_problems(const json::value& shard, Findings& findings) {
+void find_replica_problems(const json::value& status, const json::value& shard, Findings& findings) {
   const std::string name = get_shard_name(shard);
   if (!get_array(shard, "retiring").empty()) findings.add_finding("A replica is moving for shards", name);
   for (const json::value& replica : get_array(shard, "replicas")) {
     const std::string node = get_text(replica, "node");
     const std::string problem = get_text(replica, "problem");
     if (get_text(replica, "state") == "lost") findings.add_finding(node + " is rebuilding shards", name);
+    // Every replica reports a lost quorum, which has a finding of its own.
+    if (!get_flag(status, "store_quorum") && problem.ends_with("store has no quorum")) continue;
     if (!problem.empty()) findings.add_finding(fmt::format("{} reports \"{}\" for shards", node, problem), name);
   }
 }
@@ -128,7 +130,7 @@ std::vector<std::string> list_problems(const json::value& status) {
   for (const json::value& node : get_array(status, "nodes")) find_node_problems(status, node, findings);
   for (const json::value& shard : get_array(status, "shards")) find_shard_outages(shard, findings);
   find_setting_problems(status, findings);
-  for (const json::value& shard : get_array(status, "shards")) find_replica_problems(shard, findings);
+  for (const json::value& shard : get_array(status, "shards")) find_replica_problems(status, shard, findings);
   return findings.format_lines();
 }
 

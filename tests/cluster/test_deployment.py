@@ -252,3 +252,4 @@ def test_gateway_only_nodes_serve_clients_and_take_no_replica(tmp_path):
             deployment.insert_lines(2)
             deployment.check_lines()
         assert {name for shard in deployment.get_status()["shards"] for name in shard["placement"]} == set(NODES)
+        assert [node["gateway_only"] for node in deployment.get_status()["nodes"]] == [False] * 3 + [True] * 2
