@@ -44,7 +44,8 @@ void add_color_option(CLI::App& command, ColorMode& color) {
 
 void add_search_options(CLI::App& command, SearchOptions& options) {
   command.add_option("logql", options.logql, "LogQL, such as '{service=\"api\"} |= \"timeout\"' (default: {})");
-  command.add_option("-w,--word", options.words, "Only lines whose message contains this whole word; repeatable")
+  command
+      .add_option("-w,--word", options.words, "Only lines with this whole word in the message or a field; repeatable")
       ->allow_extra_args(false);
   command.add_option("-s,--since", options.since, "Start of the range: 15m, 2d or a timestamp (default: 1h)");
   add_enum_option(command, "-o,--output", options.format, {"auto", "text", "json", "raw"},

@@ -12,12 +12,19 @@ namespace {
 
 constexpr int64_t kContextRangeNs = Duration(24h).count();
 
+// A pushed label "service" with another value, which the line shows as "service_raw", takes that name in a query.
+std::string make_service_selector(const ParsedResultLine& line) {
+  const auto has_field = [&](std::string_view name) {
+    return std::ranges::any_of(line.fields, [&](const auto& field) { return field.first == name; });
+  };
+  std::string selector = has_field("service_raw") && !has_field("service_name") ? "{service_name=" : "{service=";
+  append_json_string(selector, line.service);
+  return selector + '}';
+}
+
 // Yields, oldest first, all of a service's lines at `time_ns`, which may be many, and those just before and after.
-Task<std::vector<std::string>> read_window(ApiClient& client, LogSearch search, std::string service, int64_t time_ns,
+Task<std::vector<std::string>> read_window(ApiClient& client, LogSearch search, std::string selector, int64_t time_ns,
                                            uint32_t before_count, uint32_t after_count) {
-  std::string selector = "{service=";
-  append_json_string(selector, service);
-  selector += '}';
   const int64_t min_ns = std::max(time_ns, INT64_MIN + kContextRangeNs) - kContextRangeNs;
   const int64_t max_ns = std::min(time_ns, INT64_MAX - kContextRangeNs) + kContextRangeNs;
   const int64_t next_ns = std::min(time_ns, INT64_MAX - 1) + 1;
@@ -39,7 +46,7 @@ Task<> print_lines_with_context(ApiClient& client, const LinePrinter& printer, L
   std::map<std::pair<int64_t, std::string>, std::set<std::string>> matches_by_time_and_service;
   for (const std::string& match : matches) {
     const ParsedResultLine line = parse_result_line(match);
-    matches_by_time_and_service[{parse_rfc3339(line.timestamp).value_or(0), line.service}].insert(match);
+    matches_by_time_and_service[{parse_rfc3339(line.timestamp).value_or(0), make_service_selector(line)}].insert(match);
   }
 
   std::set<std::string> printed_lines;

@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "cli/query_response.h"
+#include "common/json_text.h"
 #include "common/timestamp.h"
 
 namespace wintrail {
@@ -32,6 +33,16 @@ std::string_view simplify_value(std::string_view json_text) {
   const bool is_plain_string =
       json_text.size() > 2 && json_text.starts_with('"') && json_text.find_first_of(" =\\") == std::string_view::npos;
   return is_plain_string ? json_text.substr(1, json_text.size() - 2) : json_text;
+}
+
+std::string format_fields_json(const ParsedResultLine& line) {
+  std::string text = "{";
+  for (const auto& [name, value] : line.fields) {
+    if (text.size() > 1) text += ',';
+    append_json_string(text, name);
+    text += ':' + value;
+  }
+  return text + '}';
 }
 
 // Boost.JSON would write 42.5 as 4.25E1.
@@ -79,18 +90,21 @@ std::string LinePrinter::format_line(std::string_view json_text, bool is_context
     if (is_context) text.insert(1, R"("_context":true,)");
     return text + '\n';
   }
-  const ParsedResultLine line = parse_result_line(json_text);
+  ParsedResultLine line = parse_result_line(json_text);
+  const bool has_only_fields = line.message.empty() && !line.fields.empty();
+  if (has_only_fields && format_ == OutputFormat::kRaw) line.message = format_fields_json(line);
   const auto select_style = [&](Style style) { return is_context ? Style::kDim : style; };
   const std::string message = format_message(line.message, select_style(Style::kPlain));
   if (format_ == OutputFormat::kRaw) return (is_terminal_ ? message : line.message) + '\n';
 
   const std::string level = fmt::format("{:5}", absl::AsciiStrToUpper(line.level));
-  std::string text =
-      fmt::format("{} {} {} {}", styler_.format_text(truncate_to_milliseconds(line.timestamp), Style::kDim),
-                  styler_.format_text(level, select_style(get_level_style(line.level))),
-                  styler_.format_text(line.service, select_style(Style::kCyan)), message);
+  std::string text = fmt::format("{} {} {}", styler_.format_text(truncate_to_milliseconds(line.timestamp), Style::kDim),
+                                 styler_.format_text(level, select_style(get_level_style(line.level))),
+                                 styler_.format_text(line.service, select_style(Style::kCyan)));
+  if (!has_only_fields) text += ' ' + message;
+  const Style field_style = select_style(has_only_fields ? Style::kPlain : Style::kDim);
   for (const auto& [name, value] : line.fields) {
-    text += ' ' + styler_.format_text(fmt::format("{}={}", name, simplify_value(value)), Style::kDim);
+    text += ' ' + highlight_words(fmt::format("{}={}", name, simplify_value(value)), field_style, name.size() + 1);
   }
   return text + '\n';
 }
@@ -107,10 +121,10 @@ std::string LinePrinter::format_message(std::string_view message, Style style) c
   return text + highlight_words(message, style);
 }
 
-std::string LinePrinter::highlight_words(std::string_view text, Style style) const {
+std::string LinePrinter::highlight_words(std::string_view text, Style style, size_t start_offset) const {
   std::string result;
   size_t plain_start = 0;
-  for (size_t index = 0; index < text.size(); ++index) {
+  for (size_t index = start_offset; index < text.size(); ++index) {
     for (const std::string& word : highlighted_words_) {
       if (index < plain_start || !text.substr(index).starts_with(word)) continue;
       result += styler_.format_text(text.substr(plain_start, index - plain_start), style);

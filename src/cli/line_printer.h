@@ -13,12 +13,12 @@ enum class OutputFormat : uint8_t {
   kAuto,  // kText on a terminal, and kJson otherwise.
   kText,
   kJson,  // One object on each line.
-  kRaw,   // Only the message.
+  kRaw,   // Only the message, or the fields of a line that has none, as a JSON object.
 };
 
 class LinePrinter {
  public:
-  // Occurrences of `highlighted_words` in a message are coloured.
+  // Occurrences of `highlighted_words` in a message or a field value are coloured.
   LinePrinter(OutputFormat format, ColorMode color, std::vector<std::string> highlighted_words = {});
 
   // `json_text` is a line as the API returns it. The result ends with a newline.
@@ -30,7 +30,7 @@ class LinePrinter {
 
  private:
   std::string format_message(std::string_view message, Style style) const;
-  std::string highlight_words(std::string_view text, Style style) const;
+  std::string highlight_words(std::string_view text, Style style, size_t start_offset = 0) const;
 
   bool is_terminal_;
   OutputFormat format_;

@@ -32,16 +32,29 @@ HttpRequest make_page_request(const LogSearch& search, uint64_t line_count, cons
 
 }  // namespace
 
-std::string add_word_filters(std::string logql, const std::vector<std::string>& words) {
+std::string add_word_filters(std::string logql, const std::vector<std::string>& words, WordScope scope) {
   for (const std::string& word : words) {
     if (word.empty() || !logql::is_log_query(logql)) {
       throw_failure(ErrorCode::kBadRequest, "--word needs a word and a log query, such as '{{service=\"api\"}}'");
     }
-    logql += logql.find('#') == std::string::npos ? " |~ " : "\n|~ ";
-    append_json_string(logql, fmt::format("{}{}{}", select_word_boundary(word.front()), RE2::QuoteMeta(word),
-                                          select_word_boundary(word.back())));
+    const bool may_end_in_comment = logql.find('#') != std::string::npos || logql.find("//") != std::string::npos;
+    std::string pattern;
+    append_json_string(pattern, fmt::format("{}{}{}", select_word_boundary(word.front()), RE2::QuoteMeta(word),
+                                            select_word_boundary(word.back())));
+    logql += may_end_in_comment ? "\n|~ " : " |~ ";
+    logql += scope == WordScope::kAnyField ? fmt::format("any_field({})", pattern) : pattern;
   }
   return logql;
+}
+
+bool fall_back_to_messages(LogSearch& search, const Error& error) {
+  if (search.message_only_logql.empty() || search.message_only_logql == search.logql ||
+      error.code != ErrorCode::kBadRequest || error.message.find("any_field") == std::string::npos) {
+    return false;
+  }
+  print_diagnostic("warning: --word searches only messages until every node is upgraded");
+  search.logql = search.message_only_logql;
+  return true;
 }
 
 int64_t parse_time_flag(std::string_view flag, std::string_view text, int64_t now_ns) {
@@ -66,6 +79,7 @@ Task<bool> read_pages(ApiClient& client, LogSearch search, std::function<void(Li
       body = co_await client.send_request(make_page_request(search, line_count, cursor),
                                           cursor.empty() ? RetryPolicy{} : RetryPolicy{.retry_timeout = 1min});
     } catch (const Failure& failure) {
+      if (fall_back_to_messages(search, failure.get_error())) continue;
       // Wide lines can exceed a query's memory.
       if (failure.get_error().code != ErrorCode::kLimitExceeded || line_count <= 100) throw;
       page_line_count = std::max<uint64_t>(line_count / 16, 100);

@@ -11,8 +11,11 @@
 
 namespace wintrail {
 
+enum class WordScope : uint8_t { kAnyField, kMessage };
+
 // Appends a filter for each of `words` as a whole word. Throws Failure(kBadRequest) for a metric query.
-std::string add_word_filters(std::string logql, const std::vector<std::string>& words);
+std::string add_word_filters(std::string logql, const std::vector<std::string>& words,
+                             WordScope scope = WordScope::kAnyField);
 // Accepts "now", a duration before `now_ns` such as "15m", or a timestamp. Throws Failure(kBadRequest), naming `flag`.
 int64_t parse_time_flag(std::string_view flag, std::string_view text, int64_t now_ns);
 
@@ -23,7 +26,13 @@ struct LogSearch {
   bool is_forward = false;
   uint64_t limit = UINT64_MAX;
   NameValuePairs other_parameters;
+  // `logql` with its words in WordScope::kMessage, or empty.
+  std::string message_only_logql;
 };
+
+// A replica of release 0.1 cannot parse any_field(). If `error` is that refusal, this warns, switches `search` to
+// message_only_logql and returns true, so that a rolling upgrade fails no query.
+bool fall_back_to_messages(LogSearch& search, const Error& error);
 
 // Passes each page to `consume_page`, and yields true if it stopped at search.limit with lines remaining.
 // Throws Failure.

@@ -24,6 +24,7 @@ LogSearch make_search(const QueryCommandOptions& options, int64_t now_ns) {
                    .end_ns = options.end.empty() ? now_ns : parse_time_flag("--end", options.end, now_ns),
                    .is_forward = options.is_forward,
                    .limit = options.limit == 0 ? UINT64_MAX : options.limit};
+  search.message_only_logql = add_word_filters(options.search.logql, options.search.words, WordScope::kMessage);
   search.start_ns = std::max(search.end_ns, INT64_MIN + kDefaultRangeNs) - kDefaultRangeNs;
   if (!options.search.since.empty()) search.start_ns = parse_time_flag("--since", options.search.since, now_ns);
   if (!options.start.empty()) search.start_ns = parse_time_flag("--start", options.start, now_ns);
@@ -77,8 +78,15 @@ Task<> follow_lines(ApiClient& client, const LinePrinter& printer, LogSearch sea
                                {"start", format_rfc3339(search.start_ns)}};
   for (RetryPolicy policy;; policy.retry_timeout = 24h) {
     parameters.emplace_back("query", search.logql);
-    const LinePage page = parse_line_page(
-        co_await client.send_request({.method = "GET", .path = "/api/v1/tail", .parameters = parameters}, policy));
+    LinePage page;
+    try {
+      page = parse_line_page(
+          co_await client.send_request({.method = "GET", .path = "/api/v1/tail", .parameters = parameters}, policy));
+    } catch (const Failure& failure) {
+      if (!fall_back_to_messages(search, failure.get_error())) throw;
+      parameters.pop_back();
+      continue;
+    }
     print_lines(printer, page.lines);
     parameters = {{"cursor", page.next_cursor}, {"wait", "10s"}};
   }

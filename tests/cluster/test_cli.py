@@ -71,6 +71,15 @@ def test_plain_text_keeps_its_order_and_has_context(cluster):
     assert cluster.run_command("query", '{service="text"}', "--word", "20", "-o", "raw").stdout == b"step 20\n"
 
 
+def test_word_is_found_in_the_message_and_in_any_field(cluster):
+    word = "4bf92f3577b34da6"
+    lines = [{"message": f"trace {word}"}, {"message": "nested", "span": {"parent": f"00-{word}-01"}},
+             {"trace_id": word}, {"message": "longer word", "trace_id": f"{word}0"}]
+    cluster.run_command("insert", "--service", "words", stdin="\n".join(map(json.dumps, lines)).encode())
+    output = cluster.run_command("query", "--word", word, "--forward", "-o", "raw").stdout
+    assert output.decode().splitlines() == [f"trace {word}", "nested", f'{{"trace_id":"{word}"}}']
+
+
 def test_slow_pipe_is_stored_before_it_ends_and_tail_follows_across_a_node_failure(cluster, tmp_path):
     output_path = tmp_path / "tail.ndjson"
     cluster.run_command("insert", stdin=make_lines("piped", 1))

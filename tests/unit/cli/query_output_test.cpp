@@ -33,6 +33,20 @@ TEST(QueryOutputTest, HighlightsWords) {
   EXPECT_THAT(printer.format_line(R"({"message":"timed out."})"), testing::HasSubstr("timed \x1b[33mout\x1b[0m."));
 }
 
+TEST(QueryOutputTest, HighlightsWordsInFieldValuesButNotInNames) {
+  const LinePrinter printer(OutputFormat::kText, ColorMode::kAlways, {"out"});
+  EXPECT_THAT(printer.format_line(R"({"message":"m","out":"out"})"),
+              testing::HasSubstr("out=\x1b[0m\x1b[33mout\x1b[0m"));
+}
+
+TEST(QueryOutputTest, LineWithoutMessageShowsItsFields) {
+  const std::string line = R"({"timestamp":"T","service":"api","level":"error","message":"","a":"b","n":{"c":1.50}})";
+  EXPECT_EQ(LinePrinter(OutputFormat::kText, ColorMode::kNever).format_line(line), "T ERROR api a=b n={\"c\":1.50}\n");
+  const LinePrinter raw_printer(OutputFormat::kRaw, ColorMode::kNever);
+  EXPECT_EQ(raw_printer.format_line(line), "{\"a\":\"b\",\"n\":{\"c\":1.50}}\n");
+  EXPECT_EQ(raw_printer.format_line(R"({"service":"api","message":""})"), "\n");
+}
+
 TEST(QueryOutputTest, SeriesUsePlainNumbers) {
   const std::string body = R"({"series":[{"labels":{"level":"error"},"values":[[1799000000.0,42.5]]}]})";
   EXPECT_EQ(LinePrinter(OutputFormat::kJson, ColorMode::kNever).format_series(body),
@@ -40,8 +54,19 @@ TEST(QueryOutputTest, SeriesUsePlainNumbers) {
 }
 
 TEST(LogSearchTest, WordStaysLiteralInTheQuery) {
-  EXPECT_EQ(add_word_filters("{}", {"a.b", "\"x"}), R"({} |~ "\\ba\\.b\\b" |~ "\\\"x\\b")");
+  EXPECT_EQ(add_word_filters("{}", {"a.b", "\"x"}), R"re({} |~ any_field("\\ba\\.b\\b") |~ any_field("\\\"x\\b"))re");
+  EXPECT_THAT(add_word_filters("{} // comment", {"a"}), testing::HasSubstr("comment\n|~"));
   EXPECT_THROW(add_word_filters("rate({}[1m])", {"a"}), Failure);
+}
+
+TEST(LogSearchTest, FallsBackToMessagesOnceIfAReplicaLacksAnyField) {
+  LogSearch search{.logql = add_word_filters("{}", {"a"}),
+                   .message_only_logql = add_word_filters("{}", {"a"}, WordScope::kMessage)};
+  const Error refusal{ErrorCode::kBadRequest, "expected a string, found 'any_field'"};
+  EXPECT_FALSE(fall_back_to_messages(search, {ErrorCode::kBadRequest, "invalid cursor"}));
+  EXPECT_TRUE(fall_back_to_messages(search, refusal));
+  EXPECT_EQ(search.logql, R"({} |~ "\\ba\\b")");
+  EXPECT_FALSE(fall_back_to_messages(search, refusal));
 }
 
 TEST(LogSearchTest, TimeFlagTakesDurationsAndTimestamps) {
