@@ -78,6 +78,12 @@ class Browser:
                 return False
         wait_until(try_click, f"{selector} is clicked")
 
+    def click_button(self, text):
+        def find_buttons():
+            return self.driver.find_elements(By.XPATH, f'//button[.="{text}"]')
+        wait_until(find_buttons, f"the button {text!r} exists")
+        find_buttons()[0].click()
+
     def press_keys(self, *keys):
         webdriver.ActionChains(self.driver).send_keys(*keys).perform()
 

@@ -19,3 +19,8 @@ def shared_browser():
 def browser(shared_browser):
     yield shared_browser
     shared_browser.check_activity()
+
+
+@pytest.fixture
+def open_search(cluster, browser):
+    return lambda **parameters: browser.open_page(cluster.get_process("node-0")["url"], **parameters)

@@ -56,6 +56,10 @@ def test_shows_a_lost_quorum_and_marks_a_status_that_is_out_of_date(cluster, bro
     browser.wait_for_substring("#findings", "The coordination store has no quorum")
     assert browser.get_texts("#verdict") == ["unavailable"]
     assert "Unreachable coordinators" in browser.get_texts("#findings")[0]
+    browser.click_element("#shard-0")
+    browser.wait_for_substring(".replica-problems", "the coordination store has no quorum")
+    assert browser.get_texts("#findings")[0].count("no quorum") == 1
+    browser.wait_for_texts("#availability", ["Inserts fail on every shard. Queries work on every shard."])
 
     cluster.kill_processes("node-0")
     browser.wait_for_substring("#notice", "This status is out of date")

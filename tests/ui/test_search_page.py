@@ -6,6 +6,7 @@ from datetime import datetime, timezone
 
 import pytest
 from local_cluster import LocalCluster, make_lines, wait_until
+from search_helpers import MESSAGES, insert_lines
 from selenium.webdriver import ActionChains, Keys
 
 BASE_PORT = 20100
@@ -13,7 +14,6 @@ BASE_PORT = 20100
 START_SECONDS = 1_700_000_003
 ORDER_COUNT = 600
 ORDERS = '{service="orders"}'
-MESSAGES = "#lines .message"
 MARKUP = '<img src="/injected" onerror="window.isInjected = true"><script>window.isInjected = true</script>'
 
 
@@ -25,10 +25,6 @@ def list_orders(indexes):
     return [f"order {index}" for index in indexes]
 
 
-def insert_lines(cluster, lines):
-    cluster.run_command("insert", stdin="\n".join(map(json.dumps, lines)).encode())
-
-
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with LocalCluster(tmp_path_factory.mktemp("search"), BASE_PORT, node_flags=["--part-interval", "100ms"]) as cluster:
@@ -36,11 +32,6 @@ def cluster(tmp_path_factory):
                                 "level": "error" if index % 10 == 0 else "info", "pod": {"name": f"pod-{index % 3}"}}
                                for index in range(ORDER_COUNT)])
         yield cluster
-
-
-@pytest.fixture
-def open_search(cluster, browser):
-    return lambda **parameters: browser.open_page(cluster.get_process("node-0")["url"], **parameters)
 
 
 @pytest.fixture
@@ -70,14 +61,6 @@ def test_root_leads_to_the_search_page_and_plain_text_is_searched(cluster, brows
     browser.press_keys('(sda) "full"', Keys.ENTER)
     browser.wait_for_texts(MESSAGES, ['Disk (sda) "FULL"'])
     assert browser.get_texts("#lines mark") == ['(sda) "FULL"']
-
-
-def test_text_that_no_message_contains_can_be_searched_in_fields(cluster, open_search, browser):
-    fields = {f"field_{index}": index for index in range(200)}
-    insert_lines(cluster, [{"service": "traced", "message": "found", "trace_id": "4bf92f3577b34da6", **fields}])
-    open_search(query="4bf92f3577b34da6")
-    browser.click_element(".empty-state button")
-    browser.wait_for_texts(MESSAGES, ["found"])
 
 
 def test_scrolling_loads_every_line_once(open_orders, browser):
@@ -141,7 +124,7 @@ def test_field_filters_and_columns_are_in_the_url(open_orders, browser):
     browser.wait_for_texts(".line .column", ["pod-1"] * 20)
     browser.click_element(".line summary")
     browser.click_element('[aria-label="Exclude this value: level"]')
-    browser.wait_for_substring(".empty-state", "No matching lines")
+    browser.wait_for_texts("#total", ["180 lines"])
 
 
 def test_a_copied_link_has_a_fixed_range(open_search, browser):
@@ -286,22 +269,3 @@ def test_live_tail_neither_skips_nor_repeats_across_a_pause_and_a_restart(cluste
     cluster.run_cluster_command("start", "node-0")
     wait_for_lines(15)
     browser.wait_for_texts("#total", ["15 lines"])
-
-
-def test_secured_cluster_asks_for_a_token(tmp_path, browser):
-    with LocalCluster(tmp_path, BASE_PORT + 50, ["--secure", "--shards", "1"]) as cluster:
-        tokens = {right: (tmp_path / f"config/{right}.token").read_text().strip() for right in ("insert", "query")}
-        cluster.run_command("insert", "--ca-file", tmp_path / "config/ca.pem", stdin=b"secret line",
-                            WINTRAIL_TOKEN=tokens["insert"])
-        browser.open_page(cluster.get_process("node-0")["url"])
-        for token, expected_problem in [("wrong", "invalid token"), (tokens["insert"], "lacks the query right")]:
-            browser.replace_text("#token", token, Keys.ENTER)
-            browser.wait_for_substring("#token-problem", expected_problem)
-        browser.replace_text("#token", tokens["query"], Keys.ENTER)
-        browser.wait_for_texts(MESSAGES, ["secret line"])
-        assert tokens["query"] not in browser.driver.current_url
-        browser.click_element('nav [href="cluster.html"]')
-        browser.wait_for_substring("#nodes", "node-2")
-        browser.click_element("#sign-out")
-        browser.find_element("#token")
-        assert tokens["query"] not in browser.run_script("return JSON.stringify([sessionStorage, localStorage])")

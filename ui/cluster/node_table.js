@@ -23,14 +23,15 @@ export function showNodeTable(container, { nodes, shards }, view) {
     makeCells: (node) => {
       const { health, text } = describeNode(node);
       const replicas = replicasByNode.get(node.name) ?? [];
+      const activeCount = replicas.filter((replica) => replica.state === "active").length;
       const measurements = [formatBytes(node.stored_bytes ?? 0), formatBytes(node.free_disk_bytes ?? 0),
         formatDuration((node.uptime_seconds ?? 0) * 1000), node.version];
       return [
-        makeButton(node.name, () => view.changeSelection({ node: node.name }),
+        node.gateway_only ? node.name : makeButton(node.name, () => view.changeSelection({ node: node.name }),
           { id: `node-${node.name}`, class: "link", title: "Show only its shards" }),
-        makeElement("span", { class: "badge", "data-health": health }, text),
+        makeElement("span", { class: "badge", "data-health": health, title: node.disk_problem || undefined }, text),
         node.site ? `${node.site} / ${node.machine}` : node.machine, node.url,
-        `${replicas.filter((replica) => replica.state === "active").length} / ${replicas.length}`,
+        node.gateway_only ? "gateway only" : `${activeCount} / ${replicas.length}`,
         ...measurements.map((measurement) => node.reachable && measurement),
       ];
     },

@@ -1,12 +1,12 @@
 // A table that shows its first rows until the user asks for all of them.
-import { makeButton, makeElement, makeTable, setChildren } from "../common/dom.js";
+import { getElement, makeButton, makeElement, makeTable, updateChildren } from "../common/dom.js";
 
 /** @import { Child } from "../common/dom.js" */
 
 const INITIAL_ROW_COUNT = 16;
 
-/** @type {WeakSet<Element>} */
-const expandedContainers = new WeakSet();
+/** @type {Set<string>} */
+const expandedContainerIds = new Set();
 
 /**
  * @template T
@@ -15,13 +15,13 @@ const expandedContainers = new WeakSet();
  * @param {{headings: string[], numericColumns: number[], makeCells: (item: T) => Child[]}} layout
  */
 export function showTable(container, items, layout) {
-  const isExpanded = expandedContainers.has(container);
+  const isExpanded = expandedContainerIds.has(container.id);
   const rows = (isExpanded ? items : items.slice(0, INITIAL_ROW_COUNT)).map(layout.makeCells);
   const toggleExpansion = () => {
-    if (!expandedContainers.delete(container)) expandedContainers.add(container);
-    showTable(container, items, layout);
+    if (!expandedContainerIds.delete(container.id)) expandedContainerIds.add(container.id);
+    showTable(getElement(container.id), items, layout);
   };
-  setChildren(container,
+  updateChildren(container,
     makeElement("div", { class: "table-frame" }, makeTable(layout.headings, rows, layout.numericColumns)),
     items.length > INITIAL_ROW_COUNT && makeButton(isExpanded ? "Show fewer" : `Show all ${items.length}`,
       toggleExpansion, { id: `expand-${container.id}`, class: "quiet" }));

@@ -2,9 +2,10 @@
 import { ApiError, callApi } from "../common/api.js";
 import { makeButton, makeElement, makeTable } from "../common/dom.js";
 import { formatBytes, formatCount, formatQuantity } from "../common/format.js";
+import { makeNodeLink } from "../common/status_poller.js";
 import { showTable } from "./paged_table.js";
 import { makeReplicaCell } from "./shard_views.js";
-import { describeReplica, getBlockRange, getClusterPageUrl } from "./status.js";
+import { describeReplica, getBlockRange, getReplicaProblem } from "./status.js";
 
 /** @import { ClusterNode, Shard, View } from "./status.js" */
 /** @typedef {{first_block: number, last_block: number}} BlockRange */
@@ -13,18 +14,16 @@ import { describeReplica, getBlockRange, getClusterPageUrl } from "./status.js";
  *   max_timestamp: string}} Part
  */
 
-// Kept between refreshes, because it identifies the table's expansion.
-const partTable = makeElement("div", { id: "parts" });
+const REQUEST_TIMEOUT_MS = 10_000;
 
 /**
  * @param {string} shard
- * @param {number} timeoutMs
  * @returns {Promise<Part[] | undefined>} Undefined unless this node has an active replica of `shard`.
  */
-export async function fetchLocalParts(shard, timeoutMs) {
+export async function fetchLocalParts(shard) {
   try {
     /** @type {{state: string, parts: Part[]}} */
-    const { state, parts } = await callApi(`shards/${encodeURIComponent(shard)}`, { timeoutMs });
+    const { state, parts } = await callApi(`shards/${encodeURIComponent(shard)}`, { timeoutMs: REQUEST_TIMEOUT_MS });
     return state === "active" ? parts : undefined;
   } catch (error) {
     if (error instanceof ApiError) return undefined;
@@ -37,16 +36,15 @@ export async function fetchLocalParts(shard, timeoutMs) {
  * @param {ClusterNode[]} nodes
  */
 function makeReplicaLinks(shard, nodes) {
-  const links = nodes.filter((node) => node.reachable && shard.placement.includes(node.name)).flatMap((node) => {
-    const url = getClusterPageUrl(node);
-    return url ? [" ", makeElement("a", { href: `${url}?shard=${shard.shard}` }, node.name)] : [];
-  });
+  const links = nodes.filter((node) => node.reachable && shard.placement.includes(node.name))
+    .flatMap((node) => [" ", makeNodeLink(node)]);
   return makeElement("p", { class: "muted" },
     "This node has no active replica of the shard. Its parts are listed on:", ...links);
 }
 
 /** @param {Part[]} parts */
 function makePartTable(parts) {
+  const partTable = makeElement("div", { id: "parts" });
   showTable(partTable, parts, {
     headings: ["Part", "Blocks", "Level", "Lines", "Size", "Oldest line", "Newest line"],
     numericColumns: [1, 2, 3, 4],
@@ -92,5 +90,7 @@ export function makeShardDetails(shard, parts, nodes, view) {
       makeElement("span", { class: "spacer" }),
       makeButton("Close", () => view.changeSelection({ shard: null }), { id: "close-shard" })),
     makeTable(["Replica", axis, "Position", "Parts", "To fetch"], rows, [2, 3, 4]),
+    makeElement("ul", { class: "replica-problems" }, ...shard.replicas.map((replica) =>
+      getReplicaProblem(replica) !== "" && makeElement("li", {}, `${replica.node}: ${getReplicaProblem(replica)}`))),
     parts ? parts.length > 0 && makePartTable(parts) : makeReplicaLinks(shard, nodes));
 }

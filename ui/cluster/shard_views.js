@@ -1,8 +1,8 @@
 // All shards at once: a map with one tile each, and a table with the most urgent first.
-import { makeButton, makeElement, setChildren } from "../common/dom.js";
+import { makeButton, makeElement, updateChildren } from "../common/dom.js";
 import { formatBytes, formatCount } from "../common/format.js";
 import { showTable } from "./paged_table.js";
-import { describeReplica, getBlockRange, getRebuildProgress, getShardSeverity } from "./status.js";
+import { describeReplica, getBlockRange, getRebuildProgress, getReplicaProblem, getShardSeverity } from "./status.js";
 
 /** @import { Replica, Shard, View } from "./status.js" */
 
@@ -42,7 +42,7 @@ function makeTile(shard, view) {
  */
 export function showShardMap(container, shards, view) {
   const mappedShards = shards.length > MAX_UNMAPPED_SHARD_COUNT ? shards : [];
-  setChildren(container, ...mappedShards.map((shard) => makeTile(shard, view)));
+  updateChildren(container, ...mappedShards.map((shard) => makeTile(shard, view)));
 }
 
 /**
@@ -52,7 +52,9 @@ export function showShardMap(container, shards, view) {
 export function makeReplicaCell(replica, shard) {
   const { condition, text } = describeReplica(replica);
   const progress = condition === "rebuilding" ? getRebuildProgress(replica) : 0;
-  return makeElement("span", { class: "replica", "data-condition": condition, style: `--progress: ${100 * progress}%` },
+  const style = `--progress: ${100 * progress}%`;
+  const title = getReplicaProblem(replica) || undefined;
+  return makeElement("span", { class: "replica", "data-condition": condition, style, title },
     makeElement("b", {}, replica.node), shard.retiring.includes(replica.node) ? `${text}, retiring` : text);
 }
 

@@ -15,6 +15,7 @@ import { formatBytes, formatCount } from "../common/format.js";
  * @property {number} [pending_parts]
  * @property {number} [pending_bytes]
  * @property {string} [problem]
+ * @property {string} [query_error]
  */
 /**
  * @typedef {object} Shard Its position and sizes are null if no replica knows them.
@@ -37,14 +38,26 @@ import { formatBytes, formatCount } from "../common/format.js";
  * @property {string} site
  * @property {string} url
  * @property {"active" | "draining"} state
+ * @property {boolean} gateway_only
  * @property {boolean} reachable
  * @property {string} [version]
  * @property {number} [uptime_seconds]
  * @property {boolean} [shutting_down]
  * @property {boolean} [store_quorum]
  * @property {"ok" | "disk_full" | "disk_failure"} [disk]
+ * @property {string} [disk_problem]
+ * @property {string[]} [unreachable_peers]
  * @property {number} [stored_bytes]
  * @property {number} [free_disk_bytes]
+ */
+/**
+ * @typedef {object} Coordinator
+ * @property {string} name
+ * @property {string} url
+ * @property {"voting" | "learner" | "leaderless" | "unreachable"} state
+ * @property {string} [error]
+ * @property {boolean} [leader]
+ * @property {number} [database_bytes]
  */
 /**
  * @typedef {object} ClusterStatus
@@ -54,7 +67,13 @@ import { formatBytes, formatCount } from "../common/format.js";
  * @property {boolean} store_quorum
  * @property {boolean} totals_complete
  * @property {string[]} problems
- * @property {{name: string, state: string}[]} coordinators
+ * @property {Coordinator[]} coordinators
+ * @property {boolean} store_needs_restore
+ * @property {string[]} store_alarms
+ * @property {string} store_write_error
+ * @property {number | null} retention_seconds
+ * @property {number} format_version
+ * @property {string[]} format_version_held_by
  * @property {boolean} rebalancing
  * @property {ClusterNode[]} nodes
  * @property {Shard[]} shards
@@ -79,7 +98,13 @@ export function getRebuildProgress({ bytes = 0, pending_bytes: pendingBytes = 0 
   return bytes > 0 ? Math.max(1 - pendingBytes / bytes, 0) : 0;
 }
 
+/** @param {Replica} replica */
+export function getReplicaProblem(replica) {
+  return replica.problem || replica.query_error || "";
+}
+
 /**
+ * The text omits the problem, which is usually the same for many replicas, and which the summary states once.
  * @param {Replica} replica
  * @returns {{condition: typeof REPLICA_CONDITIONS[number], text: string}}
  */
@@ -90,9 +115,9 @@ export function describeReplica(replica) {
     const percent = Math.floor(100 * getRebuildProgress(replica));
     return { condition: "rebuilding", text: `rebuilding ${percent}%, ${formatBytes(replica.pending_bytes ?? 0)} left` };
   }
-  if (state === "starting") return { condition: "behind", text: "starting" };
-  const text = `lag ${formatCount(lag)}${problem ? `, ${problem}` : ""}`;
-  return { condition: lag > MAX_NORMAL_LAG || problem ? "behind" : "active", text };
+  if (state === "starting") return { condition: "behind", text: problem ? "waiting" : "starting" };
+  if (replica.query_error) return { condition: "behind", text: "serves no queries" };
+  return { condition: lag > MAX_NORMAL_LAG || problem ? "behind" : "active", text: `lag ${formatCount(lag)}` };
 }
 
 /**
@@ -121,13 +146,6 @@ export function describeNode(node) {
   if (node.disk && node.disk !== "ok") return { health: "unavailable", text: node.disk.replace("_", " ") };
   if (node.shutting_down) return { health: "degraded", text: "stopping" };
   if (!node.store_quorum) return { health: "degraded", text: "no store" };
+  if (node.unreachable_peers?.length) return { health: "degraded", text: "partitioned" };
   return node.state === "draining" ? { health: "degraded", text: "draining" } : { health: "healthy", text: "up" };
-}
-
-/**
- * The cluster page on `node`, or undefined if its advertised URL is not HTTP.
- * @param {ClusterNode} node
- */
-export function getClusterPageUrl({ url }) {
-  return /^https?:\/\//.test(url) ? `${url.replace(/\/$/, "")}/ui/cluster.html` : undefined;
 }

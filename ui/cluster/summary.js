@@ -1,16 +1,45 @@
 // The verdict, the totals, and what needs attention.
 import { makeElement } from "../common/dom.js";
-import { formatBytes, formatCompact, formatCount } from "../common/format.js";
+import { formatBytes, formatCompact, formatCount, formatQuantity } from "../common/format.js";
 import { describeReplica } from "./status.js";
 
 /** @import { ClusterStatus, Health } from "./status.js" */
 
 const MAX_FINDING_COUNT = 12;
-const VERDICTS = {
-  healthy: "Every replica is active.",
-  degraded: "Every shard takes inserts and serves queries, with less redundancy.",
-  unavailable: "At least one shard refuses inserts or queries.",
-};
+const RETENTION_UNITS = /** @type {const} */ ([["day", 86_400], ["hour", 3600], ["minute", 60]]);
+
+/**
+ * What works and what does not.
+ * @param {ClusterStatus} status
+ */
+function describeAvailability({ health, shards }) {
+  if (health === "healthy") return "Every replica is active.";
+  /** @type {(subject: string, ability: "accepts_inserts" | "serves_queries") => string} */
+  const describeAbility = (subject, ability) => {
+    const count = shards.filter((shard) => shard[ability]).length;
+    if (count === shards.length) return `${subject} work on every shard.`;
+    return count === 0 ? `${subject} fail on every shard.` : `${subject} work on ${count} of ${shards.length} shards.`;
+  };
+  const hasPartialResults = shards.some((shard) => !shard.serves_queries) &&
+    shards.some((shard) => shard.replicas.some((replica) => replica.state === "active"));
+  return `${describeAbility("Inserts", "accepts_inserts")} ${describeAbility("Queries", "serves_queries")}` +
+    (hasPartialResults ? ' "Search what is available" still reads the active replicas.' : "");
+}
+
+/** @param {ClusterStatus} status */
+function findStoreFault(status) {
+  if (!status.store_quorum) return "no quorum";
+  if (status.store_needs_restore) return "lost data";
+  if (status.store_alarms.length > 0) return status.store_alarms.join(", ");
+  return status.store_write_error ? "read-only" : undefined;
+}
+
+/** @param {number | null} seconds */
+function formatRetention(seconds) {
+  if (seconds === null) return "not set";
+  const [unit, unitSeconds] = RETENTION_UNITS.find(([, length]) => seconds % length === 0) ?? ["second", 1];
+  return formatQuantity(seconds / unitSeconds, unit);
+}
 
 /**
  * @param {string[]} items
@@ -54,14 +83,16 @@ function formatTotal({ shards, totals_complete: isComplete }, field, formatValue
 
 /** @param {ClusterStatus} status */
 export function makeSummary(status) {
-  const { health, nodes, shards, store_quorum: hasQuorum } = status;
+  const { health, nodes, shards } = status;
+  const storeFault = findStoreFault(status);
   const replicas = shards.flatMap((shard) => shard.replicas);
   const rebuilding = replicas.filter((replica) => describeReplica(replica).condition === "rebuilding");
   const findings = abbreviateList(status.problems, MAX_FINDING_COUNT);
   const pendingBytes = rebuilding.reduce((sum, replica) => sum + (replica.pending_bytes ?? 0), 0);
   return [
     makeElement("div", { class: "verdict", "data-health": health },
-      makeElement("h1", { id: "verdict" }, health), makeElement("span", {}, VERDICTS[health]),
+      makeElement("h1", { id: "verdict" }, health),
+      makeElement("span", { id: "availability" }, describeAvailability(status)),
       makeElement("span", { class: "spacer" }),
       makeElement("span", { class: "muted" }, `cluster ${status.cluster_id} · epoch ${status.epoch}`),
       findings.length > 0 &&
@@ -71,10 +102,13 @@ export function makeSummary(status) {
       makeRatio("Shards healthy", shards, (shard) => shard.health === "healthy"),
       makeRatio("Replicas active", replicas, (replica) => replica.state === "active"),
       makeRatio("Coordinators voting", status.coordinators, (coordinator) => coordinator.state === "voting"),
-      makeStatistic("Store quorum", hasQuorum ? "yes" : "no", hasQuorum ? undefined : "unavailable"),
+      makeStatistic("Store", storeFault ?? "writable", storeFault ? "unavailable" : undefined),
       makeStatistic("Largest lag", formatCount(replicas.reduce((lag, replica) => Math.max(lag, replica.lag ?? 0), 0))),
       rebuilding.length > 0 && makeStatistic("Left to rebuild", formatBytes(pendingBytes), "degraded"),
       makeStatistic("Lines", formatTotal(status, "rows", formatCompact)),
-      makeStatistic("Size of one copy", formatTotal(status, "bytes", formatBytes))),
+      makeStatistic("Size of one copy", formatTotal(status, "bytes", formatBytes)),
+      makeStatistic("Retention", formatRetention(status.retention_seconds)),
+      makeStatistic("Format version", String(status.format_version),
+        status.format_version_held_by.length > 0 ? "degraded" : undefined)),
   ];
 }

@@ -1,4 +1,5 @@
 // The client of the node's HTTP API.
+import { getTenant } from "./tenant.js";
 import { getToken, promptForToken } from "./token.js";
 
 // Above the node's default limit on the time of a query, and above the wait of a tail.
@@ -10,6 +11,7 @@ const REQUEST_TIMEOUT_MS = 60_000;
  * @property {Parameters} [form] Sent as a POST form, because a query may be longer than a URL.
  * @property {AbortSignal} [signal]
  * @property {number} [timeoutMs]
+ * @property {{delayMs: number, callback: () => void}} [overdue] Reports a late response, and keeps waiting for it.
  * @property {(text: string) => unknown} [parseBody]
  */
 
@@ -54,13 +56,16 @@ export function encodeParameters(parameters) {
  * @param {string | null} token
  * @param {RequestOptions} options
  */
-async function sendRequest(path, token, { form, signal, timeoutMs = REQUEST_TIMEOUT_MS }) {
+async function sendRequest(path, token, { form, signal, overdue, timeoutMs = REQUEST_TIMEOUT_MS }) {
   const timeout = AbortSignal.timeout(timeoutMs);
+  const overdueTimer = overdue && setTimeout(overdue.callback, overdue.delayMs);
+  // This leaves a valid name unchanged, and makes any other a legal header value, which the node refuses.
+  const tenant = encodeURIComponent(getTenant());
   try {
     const response = await fetch(`../api/v1/${path}`, {
       method: form ? "POST" : "GET",
       body: form && encodeParameters(form),
-      headers: token ? { Authorization: `Bearer ${token}` } : {},
+      headers: { ...(token && { Authorization: `Bearer ${token}` }), ...(tenant && { "X-Scope-OrgID": tenant }) },
       // Otherwise a 401 opens the browser's own password prompt.
       credentials: "omit",
       cache: "no-store",
@@ -70,7 +75,18 @@ async function sendRequest(path, token, { form, signal, timeoutMs = REQUEST_TIME
   } catch {
     const problem = timeout.aborted ? `did not answer within ${timeoutMs / 1000} s` : "is unreachable";
     return { status: 0, body: `${location.host} ${problem}` };
+  } finally {
+    clearTimeout(overdueTimer);
   }
+}
+
+/**
+ * Undefined unless the token is useless for every request. One that is bound to tenants gets 403 only for some.
+ * @param {ApiError} error
+ */
+function describeTokenProblem({ status, message }) {
+  if (status === 401) return "The cluster does not know this token. Check that you copied all of it.";
+  return status === 403 && message.endsWith("lacks the query right") ? "This token lacks the query right." : undefined;
 }
 
 /**
@@ -87,9 +103,9 @@ export async function callApi(path, options = {}) {
     options.signal?.throwIfAborted();
     if (status === 200) return (options.parseBody ?? JSON.parse)(body);
     const error = status === 0 ? new ApiError(0, "unreachable", body) : parseError(status, body);
-    const needsToken = status === 401 || (status === 403 && token !== null);
-    if (!needsToken) throw error;
-    if (getToken() === token) await promptForToken(token === null ? "" : error.message);
+    const tokenProblem = describeTokenProblem(error);
+    if (tokenProblem === undefined) throw error;
+    if (getToken() === token) await promptForToken(token === null ? "" : tokenProblem);
   }
 }
 

@@ -11,7 +11,7 @@
  */
 function populateElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
-    if (typeof value === "function") element.addEventListener(name.slice("on".length), value);
+    if (typeof value === "function") Reflect.set(element, name, value);
     // The Content-Security-Policy refuses style attributes, but allows the style object.
     else if (name === "style") element.style.cssText = String(value);
     else if (value !== false && value !== undefined) element.setAttribute(name, value === true ? "" : String(value));
@@ -80,6 +80,48 @@ export function setChildren(parent, ...children) {
 }
 
 /**
+ * @param {HTMLElement} element
+ * @param {HTMLElement} template Loses the children that `element` lacks.
+ */
+function updateElement(element, template) {
+  for (const name of new Set([...element.getAttributeNames(), ...template.getAttributeNames()])) {
+    const value = template.getAttribute(name);
+    if (value === element.getAttribute(name)) continue;
+    if (value === null) element.removeAttribute(name);
+    else if (name === "style") element.style.cssText = value;
+    else element.setAttribute(name, value);
+  }
+  element.onclick = template.onclick;
+  updateChildren(element, ...template.childNodes);
+}
+
+/**
+ * Like setChildren, but keeps each node whose index, tag and id are unchanged, and with it the focus, the selection,
+ * the scroll position and a click in progress. Of the listeners of `children`, a kept node gets only "onclick".
+ * @param {Element} parent
+ * @param {Child[]} children
+ */
+export function updateChildren(parent, ...children) {
+  const oldNodes = [...parent.childNodes];
+  const newNodes = children.map((child) => (typeof child === "string" ? new Text(child) : child))
+    .filter((child) => child instanceof Node);
+  for (const [index, node] of newNodes.entries()) {
+    const oldNode = oldNodes[index];
+    if (oldNode === undefined) {
+      parent.append(node);
+    } else if (oldNode instanceof Text && node instanceof Text) {
+      if (oldNode.data !== node.data) oldNode.data = node.data;
+    } else if (oldNode instanceof HTMLElement && node instanceof HTMLElement && oldNode.tagName === node.tagName &&
+      oldNode.id === node.id) {
+      updateElement(oldNode, node);
+    } else {
+      oldNode.replaceWith(node);
+    }
+  }
+  for (const node of oldNodes.slice(newNodes.length)) node.remove();
+}
+
+/**
  * @template {HTMLElement} T
  * @param {string} id
  * @param {new () => T} type
@@ -107,9 +149,30 @@ export function openDialog(attributes, ...children) {
   return dialog;
 }
 
+/**
+ * @param {string} text
+ * @returns {Promise<boolean>} False if the browser refuses.
+ */
+async function writeClipboard(text) {
+  try {
+    await navigator.clipboard.writeText(text);
+    return true;
+  } catch {
+    // navigator.clipboard is absent on plain HTTP beyond loopback, as behind a proxy.
+    const setData = (/** @type {ClipboardEvent} */ event) => {
+      event.clipboardData?.setData("text/plain", text);
+      event.preventDefault();
+    };
+    document.addEventListener("copy", setData);
+    const isCopied = document.execCommand("copy");
+    document.removeEventListener("copy", setData);
+    return isCopied;
+  }
+}
+
 /** @param {string} text */
 export async function copyText(text) {
-  const message = await navigator.clipboard.writeText(text).then(() => "Copied", () => "The browser refused to copy");
+  const message = (await writeClipboard(text)) ? "Copied" : "The browser refused to copy";
   const toast = makeElement("div", { class: "toast", role: "status" }, message);
   (document.querySelector("dialog[open]") ?? document.body).append(toast);
   setTimeout(() => toast.remove(), 1500);

@@ -1,5 +1,5 @@
 // The message area below the header.
-import { getElement, makeElement, setChildren } from "./dom.js";
+import { getElement, makeElement, setChildren, updateChildren } from "./dom.js";
 
 /**
  * @param {"error" | "warning"} severity
@@ -7,7 +7,7 @@ import { getElement, makeElement, setChildren } from "./dom.js";
  * @param {import("./dom.js").Child[]} details
  */
 export function showNotice(severity, title, ...details) {
-  setChildren(getElement("notice"),
+  updateChildren(getElement("notice"),
     makeElement("div", { class: `notice ${severity}` }, makeElement("strong", {}, title), ...details));
 }
 

@@ -5,6 +5,11 @@ const STORAGE_KEY = "wintrail.time-zone";
 /** @type {Record<string, number>} */
 const UNIT_MS = { d: 86_400_000, h: 3_600_000, m: 60_000, s: 1000, ms: 1 };
 
+const DATE = /(?:(?<year>\d{4})[-/])?(?<month>\d\d?)[-/](?<day>\d\d?)/.source;
+const TIME_OF_DAY = /(?<hour>\d\d?):(?<minute>\d\d)(?::(?<second>\d\d)(?:[.,](?<fraction>\d+))?)?/.source;
+const ZONE = /(?<zone>Z|UTC|[+-]\d\d:?\d\d)/.source;
+const CALENDAR_TIME = new RegExp(`^(?=\\d)(?!\\d\\d?/)(?:${DATE}(?!\\d))?[T\\s]*(?:${TIME_OF_DAY})?\\s*${ZONE}?$`);
+
 /** @typedef {{startMs: number, endMs: number}} TimeRange The end is exclusive. */
 
 let isLocal = localStorage.getItem(STORAGE_KEY) === "local";
@@ -40,17 +45,48 @@ export function formatShortTime(timeMs) {
 }
 
 /**
- * Accepts a date with an optional time and zone, "now", "now-15m", or a Unix time in seconds or milliseconds.
+ * @param {Record<string, string | undefined>} groups Of CALENDAR_TIME.
+ * @param {number} referenceMs
+ */
+function convertCalendarTime(groups, referenceMs) {
+  const [referenceYear, referenceMonth, referenceDay] = formatTime(referenceMs).split(/[- ]/);
+  const { year, month = referenceMonth, day = referenceDay, hour = "0", minute = "00", second = "00" } = groups;
+  const zone = groups.zone?.replace("UTC", "Z").replace(/(\d\d)(\d\d)/, "$1:$2") ?? (isLocal ? "" : "Z");
+  const years = year === undefined ? [0, -1, 1].map((offset) => Number(referenceYear) + offset) : [year];
+  const candidates = years.map((candidate) => `${candidate}-${month.padStart(2, "0")}-${day.padStart(2, "0")}`)
+    // Date.parse turns February 31 into a day of March.
+    .filter((date) => new Date(date).getUTCDate() === Number(day))
+    .map((date) => Date.parse(`${date}T${hour.padStart(2, "0")}:${minute}:${second}.${groups.fraction ?? 0}${zone}`));
+  return candidates.sort((left, right) => Math.abs(left - referenceMs) - Math.abs(right - referenceMs))[0] ?? NaN;
+}
+
+/**
+ * Accepts a date, a time of day or both, with an optional zone; "now"; "now-15m"; or a Unix time in s, ms, µs or ns.
  * @param {string} text
+ * @param {number} referenceMs Supplies a missing date. A missing year is the one that is nearest to it.
  * @returns {number} NaN if `text` is invalid.
  */
-export function parseTime(text) {
-  const trimmed = text.trim().toUpperCase();
-  if (/^(\d{10}|\d{13})$/.test(trimmed)) return Number(trimmed.padEnd(13, "0"));
+export function parseTime(text, referenceMs = Date.now()) {
+  const trimmed = text.trim().replace(/^"(.*)"$/, "$1").toUpperCase();
+  if (/^\d{10}((\d{3}){0,3}|\.\d+)$/.test(trimmed)) {
+    return Number(trimmed.replace(".", "").padEnd(13, "0").slice(0, 13));
+  }
   const relative = /^NOW(?:\s*-\s*(.+))?$/.exec(trimmed);
   if (relative) return Date.now() - (relative[1] ? parseDuration(relative[1]) : 0);
-  const match = /^(\d{4}-\d\d-\d\d)(?:[T ]+(\d\d:\d\d(?::\d\d(?:\.\d+)?)?))? ?(Z|[+-]\d\d:\d\d)?$/.exec(trimmed);
-  return match ? Date.parse(`${match[1]}T${match[2] ?? "00:00"}${match[3] ?? (isLocal ? "" : "Z")}`) : NaN;
+  const groups = CALENDAR_TIME.exec(trimmed)?.groups;
+  return groups ? convertCalendarTime(groups, referenceMs) : NaN;
+}
+
+/**
+ * A bound without a date takes that of the other bound, or else that of `referenceMs`.
+ * @param {string} startText
+ * @param {string} endText
+ * @param {number} referenceMs
+ * @returns {TimeRange} An invalid bound is NaN.
+ */
+export function parseTimeRange(startText, endText, referenceMs = Date.now()) {
+  const endMs = parseTime(endText, parseTime(startText, referenceMs) || referenceMs);
+  return { startMs: parseTime(startText, endMs || referenceMs), endMs };
 }
 
 /**

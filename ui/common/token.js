@@ -15,10 +15,17 @@ function signOut() {
   location.reload();
 }
 
+// The back-forward cache would restore this page with its lines after a sign-out on another page.
+function discardPageOnLeave() {
+  addEventListener("pagehide", () => (document.body.hidden = true));
+  addEventListener("pageshow", (event) => event.persisted && location.reload());
+}
+
 /** Adds the button to the header if there is a token. */
 export function showSignOutButton() {
   if (getToken() === null || document.getElementById("sign-out")) return;
   getElement("header").append(makeButton("Sign out", signOut, { id: "sign-out", class: "quiet" }));
+  discardPageOnLeave();
 }
 
 /**

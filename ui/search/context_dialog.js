@@ -2,8 +2,9 @@
 import { getErrorMessage } from "../common/api.js";
 import { makeButton, makeElement, openDialog, setChildren } from "../common/dom.js";
 import { formatRfc3339, getNextTimestamp, parseDuration } from "../common/time.js";
+import { fitColumns } from "./line_columns.js";
 import { makeLineRow } from "./line_row.js";
-import { fetchLines, isStandardField, listFields } from "./log_line.js";
+import { fetchLines, getServiceLabel, isStandardField, listFields, resolveField } from "./log_line.js";
 import { escapeText } from "./log_text.js";
 import { addFilter } from "./logql.js";
 
@@ -111,6 +112,7 @@ async function showSurroundingLines(container, target, search, query, signal) {
         const rows = (await reader.takeLines(STEP_LINE_COUNT)).map((other) => makeLineRow(other, rowOptions));
         if (reader === older) list.prepend(...rows.reverse());
         else list.append(...rows);
+        fitColumns(list);
       } finally {
         button.disabled = reader.isAtEnd();
       }
@@ -133,7 +135,7 @@ async function showSurroundingLines(container, target, search, query, signal) {
  */
 export function openContextDialog(line, duplicateIndex, search) {
   const target = { line, duplicateIndex, isForward: search.state.isForward && !search.state.isLive };
-  const serviceQuery = line.service === undefined ? "{}" : addFilter("{}", "service", "=", line.service);
+  const serviceQuery = line.service === undefined ? "{}" : addFilter("{}", getServiceLabel(line), "=", line.service);
   const fields = listFields(line).filter((field) => field.isScalar && !isStandardField(field));
   const container = makeElement("div", { class: "context-lines" });
   let controller = new AbortController();
@@ -141,12 +143,14 @@ export function openContextDialog(line, duplicateIndex, search) {
     makeElement("option", {}, "all lines"),
     ...fields.map((field) => makeElement("option", {}, `same ${escapeText(field.name, 60)}`)));
 
-  function loadLines() {
+  async function loadLines() {
     controller.abort();
     controller = new AbortController();
-    const field = fields[scope.selectedIndex - 1];
+    const { signal } = controller;
+    const selected = fields[scope.selectedIndex - 1];
+    const field = selected && await resolveField(line, selected, search).catch(() => selected);
     const query = field ? addFilter(serviceQuery, field.label, "=", field.text) : serviceQuery;
-    showSurroundingLines(container, target, search, query, controller.signal);
+    if (!signal.aborted) showSurroundingLines(container, target, search, query, signal);
   }
 
   const dialog = openDialog({ id: "context", "aria-label": "Surrounding lines" },

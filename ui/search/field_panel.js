@@ -1,19 +1,23 @@
 // The side panel: the fields of the matching lines, and the most frequent values of those that are expanded.
 import { callApi, getErrorMessage } from "../common/api.js";
-import { getElement, getTypedElement, makeButton, makeElement, setChildren } from "../common/dom.js";
+import { getElement, getTypedElement, makeButton, makeElement, setChildren, updateChildren } from "../common/dom.js";
 import { formatCompact, formatQuantity } from "../common/format.js";
 import { getRangeParameters } from "../common/time.js";
-import { escapeText } from "./log_text.js";
+import { abbreviateText, escapeText } from "./log_text.js";
 
+/** @import { TimeRange } from "../common/time.js" */
 /** @import { Search } from "./search.js" */
 /** @typedef {{value: string, count: number}} ValueCount */
 
 const INDEXED_LABELS = ["service", "level"];
-const VALUE_COUNTS = [8, 100];
+const INITIAL_VALUE_COUNT = 8;
+const MAX_VALUE_COUNT = 100;
 
 const list = getElement("field-list");
 const filterInput = getTypedElement("field-filter", HTMLInputElement);
 const expandedLabels = new Set(INDEXED_LABELS);
+/** @type {Map<string, (range: TimeRange) => Promise<void>>} By label. Each reloads its section, if that is open. */
+const sectionUpdaters = new Map();
 
 /**
  * @param {Search} search
@@ -24,7 +28,8 @@ const expandedLabels = new Set(INDEXED_LABELS);
 function makeValueRow({ fieldActions }, label, { value, count }, maxCount) {
   const text = escapeText(value, 200);
   return makeElement("div", { class: "value", style: `--share: ${(100 * count) / maxCount}%` },
-    makeButton(text, () => fieldActions.addFilter(label, "=", value), { class: "include", title: `Only ${text}` }),
+    makeButton(abbreviateText(value), () => fieldActions.addFilter(label, "=", value),
+      { class: "include", title: `Only ${text}` }),
     makeElement("span", { class: "muted", title: formatQuantity(count, "line") }, formatCompact(count)),
     makeButton("≠", () => fieldActions.addFilter(label, "!=", value),
       { class: "exclude", title: "Exclude this value", "aria-label": `Exclude ${text}` }));
@@ -33,39 +38,44 @@ function makeValueRow({ fieldActions }, label, { value, count }, maxCount) {
 /**
  * @param {Search} search
  * @param {string} label
- * @param {HTMLElement} container
- * @param {number} limit
+ * @param {TimeRange} range
  */
-async function showValues(search, label, container, limit) {
-  try {
-    /** @type {{values: ValueCount[], truncated: boolean}} */
-    const { values, truncated } = await callApi(`fields/${encodeURIComponent(label)}/values`,
-      { form: { ...search.form, ...getRangeParameters(search.range), limit }, signal: search.signal });
-    const nextLimit = VALUE_COUNTS.find((count) => count > limit);
-    setChildren(container, ...values.map((value) => makeValueRow(search, label, value, values[0].count)),
-      values.length === 0 && makeElement("p", { class: "muted" }, "No values"),
-      truncated && (nextLimit
-        ? makeButton("More values", () => showValues(search, label, container, nextLimit), { class: "quiet" })
-        : makeElement("p", { class: "muted" }, `Only the ${limit} most frequent values`)));
-  } catch (error) {
-    setChildren(container, makeElement("p", { class: "error-text" }, getErrorMessage(error)));
-  }
-}
-
-/**
- * @param {Search} search
- * @param {string} label
- */
-function makeFieldSection(search, label) {
-  const values = makeElement("div", {}, makeElement("p", { class: "muted" }, "Loading…"));
+function addFieldSection(search, label, range) {
+  const container = makeElement("div", {}, makeElement("p", { class: "muted" }, "Loading…"));
   const section = makeElement("details", { "data-label": label, open: expandedLabels.has(label) },
-    makeElement("summary", { title: label }, label), values);
+    makeElement("summary", { title: escapeText(label) }, escapeText(label)), container);
+  let limit = INITIAL_VALUE_COUNT;
+
+  async function showValues() {
+    try {
+      /** @type {{values: ValueCount[], truncated: boolean}} */
+      const { values, truncated } = await callApi(`fields/${encodeURIComponent(label)}/values`,
+        { form: { ...search.form, ...getRangeParameters(range), limit }, signal: search.signal });
+      updateChildren(container, ...values.map((value) => makeValueRow(search, label, value, values[0].count)),
+        values.length === 0 && makeElement("p", { class: "muted" }, "No values"),
+        truncated && (limit < MAX_VALUE_COUNT
+          ? makeButton("More values", showMoreValues, { class: "quiet" })
+          : makeElement("p", { class: "muted" }, `Only the ${limit} most frequent values`)));
+    } catch (error) {
+      setChildren(container, makeElement("p", { class: "error-text" }, getErrorMessage(error)));
+    }
+  }
+
+  function showMoreValues() {
+    limit = MAX_VALUE_COUNT;
+    showValues();
+  }
+
   section.addEventListener("toggle", () => {
     if (!section.open) return void expandedLabels.delete(label);
     expandedLabels.add(label);
-    showValues(search, label, values, VALUE_COUNTS[0]);
+    showValues();
   });
-  return section;
+  sectionUpdaters.set(label, async (newRange) => {
+    range = newRange;
+    if (section.open) await showValues();
+  });
+  list.append(section);
 }
 
 function applyFieldFilter() {
@@ -76,29 +86,33 @@ function applyFieldFilter() {
 }
 
 /**
+ * A repeated call for one search updates the values, and adds the fields that are new.
  * @param {Search} search
- * @param {string} query
+ * @param {TimeRange} range
  */
-export async function fetchLabelNames({ form, range, signal }, query) {
-  /** @type {{fields: string[]}} */
-  const { fields } = await callApi("fields", { form: { ...form, ...getRangeParameters(range), query }, signal });
-  return fields;
-}
-
-/** @param {Search} search */
-export async function showFields(search) {
-  setChildren(list, ...INDEXED_LABELS.map((label) => makeFieldSection(search, label)));
-  try {
-    const fields = await fetchLabelNames(search, search.form.query);
-    for (const label of fields) if (!INDEXED_LABELS.includes(label)) list.append(makeFieldSection(search, label));
+export async function showFields(search, range) {
+  const { form, signal } = search;
+  const updates = [...sectionUpdaters.values()].map((updateSection) => updateSection(range));
+  const addSections = (/** @type {string[]} */ labels) => {
+    for (const label of labels) if (!sectionUpdaters.has(label)) addFieldSection(search, label, range);
     applyFieldFilter();
+  };
+  addSections(INDEXED_LABELS);
+  try {
+    /** @type {{fields: string[]}} */
+    const { fields } = await callApi("fields", { form: { ...form, ...getRangeParameters(range) }, signal });
+    addSections(fields);
+    setChildren(getElement("field-error"));
   } catch (error) {
-    if (!search.signal.aborted) setChildren(list, makeElement("p", { class: "error-text" }, getErrorMessage(error)));
+    if (!signal.aborted) setChildren(getElement("field-error"), getErrorMessage(error));
   }
+  await Promise.all(updates);
 }
 
 export function clearFields() {
+  sectionUpdaters.clear();
   setChildren(list);
+  setChildren(getElement("field-error"));
 }
 
 filterInput.addEventListener("input", applyFieldFilter);

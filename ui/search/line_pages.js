@@ -3,6 +3,7 @@ import { getErrorMessage } from "../common/api.js";
 import { getElement, makeButton, makeElement, setChildren } from "../common/dom.js";
 import { formatQuantity } from "../common/format.js";
 import { getRangeParameters } from "../common/time.js";
+import { fitColumns } from "./line_columns.js";
 import { makeLineRow } from "./line_row.js";
 import { fetchLines } from "./log_line.js";
 
@@ -31,6 +32,7 @@ export async function showLinePages(search) {
     const elapsedMs = Math.round(performance.now() - startTime);
     search.reportMissingShards(page.missing_shards);
     list.append(...page.lines.map((line) => makeLineRow(line, search.rowOptions)));
+    fitColumns(getElement("scroller"));
     setChildren(getElement("progress"), `${formatQuantity(list.childElementCount, "line")} shown · ${elapsedMs} ms`);
     const cursor = page.next_cursor;
     if (cursor === null) return setChildren(footer, "No more lines in this time range");

@@ -1,8 +1,9 @@
 // One log line: a summary row that expands to all of its fields.
-import { copyText, makeButton, makeElement } from "../common/dom.js";
+import { copyText, makeButton, makeElement, setChildren } from "../common/dom.js";
 import { formatTime } from "../common/time.js";
+import { makeColumnCell } from "./line_columns.js";
 import { getLevelStyle, isStandardField, listFields } from "./log_line.js";
-import { escapeText, highlightText } from "./log_text.js";
+import { abbreviateText, escapeText, highlightText, makeExcerpt } from "./log_text.js";
 
 /** @import { Field, LogLine } from "./log_line.js" */
 
@@ -14,6 +15,7 @@ const MAX_INLINE_FIELD_COUNT = 12;
 /**
  * @typedef {object} FieldActions
  * @property {(label: string, operator: "=" | "!=", value: string) => void} addFilter
+ * @property {(line: LogLine, field: Field, operator: "=" | "!=") => void} addFieldFilter
  * @property {(label: string) => void} toggleColumn
  */
 /**
@@ -41,36 +43,37 @@ function countDuplicatesAbove(row) {
 }
 
 /**
+ * @param {LogLine} line
  * @param {Field} field
- * @param {FieldActions | undefined} actions
+ * @param {RowOptions} options
  */
-function makeFieldRow(field, actions) {
+function makeFieldRow(line, field, { fieldActions: actions, highlightPattern }) {
   const { label, text } = field;
   const buttons = makeElement("span", { class: "field-actions" });
   /** @type {(symbol: string, title: string, onClick: () => void) => void} */
   const addButton = (symbol, title, onClick) =>
     buttons.append(makeButton(symbol, onClick, { class: "quiet", title, "aria-label": `${title}: ${label}` }));
   if (actions && field.isScalar && field.name !== "timestamp" && field.name !== "message") {
-    addButton("=", "Only lines with this value", () => actions.addFilter(label, "=", text));
-    addButton("≠", "Exclude this value", () => actions.addFilter(label, "!=", text));
+    addButton("=", "Only lines with this value", () => actions.addFieldFilter(line, field, "="));
+    addButton("≠", "Exclude this value", () => actions.addFieldFilter(line, field, "!="));
   }
   if (actions && !isStandardField(field)) addButton("▥", "Show or hide as a column", () => actions.toggleColumn(label));
   return makeElement("div", { class: "field-row", "data-label": label }, buttons,
     makeElement("span", { class: "field-name" }, escapeText(field.name)),
-    makeElement("span", { class: "field-value" }, escapeText(text)));
+    makeElement("span", { class: "field-value" }, ...highlightText(text, highlightPattern)));
 }
 
 /**
  * @param {LogLine} line
- * @param {FieldActions | undefined} fieldActions
+ * @param {RowOptions} options
  * @param {(() => void) | undefined} openContext
  */
-function makeLineDetails(line, fieldActions, openContext) {
+function makeLineDetails(line, options, openContext) {
   const details = makeElement("div", { class: "line-details" }, makeElement("div", { class: "toolbar" },
     openContext && makeButton("Surrounding lines", openContext),
-    makeButton("Copy message", () => copyText(line.message)),
+    line.message !== "" && makeButton("Copy message", () => copyText(line.message)),
     makeButton("Copy JSON", () => copyText(JSON.stringify(line)), { class: "copy-json" })));
-  for (const field of listFields(line)) details.append(makeFieldRow(field, fieldActions));
+  for (const field of listFields(line)) details.append(makeFieldRow(line, field, options));
   return details;
 }
 
@@ -78,27 +81,39 @@ function makeLineDetails(line, fieldActions, openContext) {
  * @param {LogLine} line
  * @param {RowOptions} options
  */
-function makeLineSummary(line, { columns, highlightPattern }) {
+function makeSummaryCells(line, { columns, highlightPattern }) {
   const fields = listFields(line);
   const time = formatTime(Date.parse(line.timestamp));
-  /** @type {(style: string, name: string, value: string | undefined) => HTMLElement} */
-  const makeCell = (style, name, value = "") => {
-    const text = escapeText(value, MAX_VALUE_LENGTH);
-    return makeElement("span", { class: style, title: `${name}: ${text}` }, text);
-  };
-  const inlineText = fields.filter((field) => !isStandardField(field) && !columns.includes(field.label))
-    .slice(0, MAX_INLINE_FIELD_COUNT)
-    .map((field) => escapeText(`${field.name}=${field.text}`, MAX_VALUE_LENGTH)).join(" ");
-  return makeElement("summary", {},
+  const level = escapeText(line.level ?? "", MAX_VALUE_LENGTH);
+  const columnCells = ["service", ...columns].map((label, index) => {
+    const text = (index === 0 ? line.service : fields.findLast((field) => field.label === label)?.text) ?? "";
+    return makeColumnCell(index, escapeText(`${label}: ${text}`, MAX_MESSAGE_LENGTH),
+      ...highlightText(abbreviateText(text), highlightPattern));
+  });
+  // Fields that match come first, so that the row shows why it was found.
+  const getRank = (/** @type {Field} */ field) => (highlightPattern?.test(field.text) ? 0 : 1);
+  const inlineFields = fields.filter((field) => !isStandardField(field) && !columns.includes(field.label))
+    .sort((left, right) => getRank(left) - getRank(right)).slice(0, MAX_INLINE_FIELD_COUNT)
+    .flatMap((field, index) => [`${index > 0 ? " " : ""}${escapeText(field.name, MAX_VALUE_LENGTH)}=`,
+      ...makeExcerpt(field.text, highlightPattern, MAX_VALUE_LENGTH)]);
+  return [
     makeElement("time", { title: line.timestamp }, makeElement("span", { class: "date" }, time.slice(5, 11)),
       time.slice(11)),
-    makeCell("level", "level", line.level),
-    makeCell("service", "service", line.service),
-    ...columns.map((label) => makeCell("column", label, fields.findLast((field) => field.label === label)?.text)),
-    makeElement("span", { class: "content" },
-      makeElement("span", { class: "message" },
-        ...highlightText(escapeText(line.message, MAX_MESSAGE_LENGTH), highlightPattern)),
-      makeElement("span", { class: "inline-fields" }, inlineText)));
+    makeElement("span", { class: "level", title: `level: ${level}` }, level),
+    ...columnCells,
+    makeElement("span", { class: line.message === "" ? "content only-fields" : "content" },
+      makeElement("span", { class: "message" }, ...makeExcerpt(line.message, highlightPattern, MAX_MESSAGE_LENGTH)),
+      makeElement("span", { class: "inline-fields" }, ...inlineFields)),
+  ];
+}
+
+/**
+ * @param {Element} row From makeLineRow.
+ * @param {RowOptions} options
+ */
+export function updateLineRow(row, options) {
+  const line = linesByRow.get(row);
+  if (line) setChildren(row.children[0], ...makeSummaryCells(line, options));
 }
 
 /**
@@ -106,12 +121,12 @@ function makeLineSummary(line, { columns, highlightPattern }) {
  * @param {RowOptions} options
  */
 export function makeLineRow(line, options) {
-  const summary = makeLineSummary(line, options);
+  const summary = makeElement("summary", {}, ...makeSummaryCells(line, options));
   const row = makeElement("details", { class: "line", "data-level": getLevelStyle(line.level) }, summary);
   linesByRow.set(row, line);
-  const { fieldActions, showContext } = options;
+  const { showContext } = options;
   const openContext = showContext && (() => showContext(line, countDuplicatesAbove(row)));
-  row.addEventListener("toggle", () => row.append(makeLineDetails(line, fieldActions, openContext)), { once: true });
+  row.addEventListener("toggle", () => row.append(makeLineDetails(line, options, openContext)), { once: true });
   summary.addEventListener("click", (event) => {
     const selection = getSelection();
     const isSelectingText = event.detail > 0 && selection?.type === "Range" && summary.contains(selection.anchorNode);

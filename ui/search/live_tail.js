@@ -1,59 +1,122 @@
 // Follows new lines, newest first. The cursor outlives pauses and failures, so no line is skipped or repeated.
 import { ApiError, waitForNextPoll } from "../common/api.js";
-import { getElement, setChildren } from "../common/dom.js";
+import { getElement, makeButton, setChildren, updateChildren } from "../common/dom.js";
 import { formatCount, formatQuantity } from "../common/format.js";
-import { formatRfc3339 } from "../common/time.js";
+import { clearNotice } from "../common/notice.js";
+import { formatRfc3339, getRangeParameters } from "../common/time.js";
+import { showFailure } from "./explanations.js";
+import { fitColumns } from "./line_columns.js";
 import { makeLineRow } from "./line_row.js";
 import { fetchLines } from "./log_line.js";
+import { resolveRange } from "./search_state.js";
 
-const HISTORY_LINE_COUNT = 100;
+/** @import { Search } from "./search.js" */
+/** @typedef {import("./log_line.js").LinePage & {replacesList: boolean}} LiveUpdate The oldest line is first. */
+
 const MAX_ROW_COUNT = 1000;
 const POLL_INTERVAL_MS = 250;
+const PARTIAL_POLL_INTERVAL_MS = 2000;
 const RETRY_INTERVAL_MS = 1000;
+
+const pauseButton = getElement("pause");
+let isPaused = false;
 
 /** @param {string} text */
 function showProgress(text) {
   setChildren(getElement("progress"), text);
 }
 
+/** @param {boolean} value */
+function setPaused(value) {
+  isPaused = value;
+  setChildren(pauseButton, isPaused ? "Resume" : "Pause");
+}
+
+export function togglePause() {
+  setPaused(!isPaused);
+}
+
 /**
- * Keeps the list still while the user has scrolled down or expanded a line.
+ * Keeps the list still while the user has paused it, scrolled down or expanded a line.
  * @param {AbortSignal} signal
  */
-async function waitWhileReading(signal) {
-  while (getElement("scroller").scrollTop > 0 || getElement("lines").querySelector("[open]")) {
-    showProgress("Paused. Collapse the lines and scroll to the top to continue.");
+async function waitWhilePaused(signal) {
+  while (isPaused || getElement("scroller").scrollTop > 0 || getElement("lines").querySelector("[open]")) {
+    showProgress(isPaused ? "Paused" : "Paused. Collapse the lines and scroll to the top to continue.");
     await waitForNextPoll(POLL_INTERVAL_MS);
     signal.throwIfAborted();
   }
 }
 
 /**
- * Runs until the search is aborted or the node refuses the query.
- * @param {import("./search.js").Search} search
+ * @param {Search} search
+ * @param {number} lineCount Of all answers so far.
+ * @param {boolean} hasBacklog
  */
-export async function followLines({ form, range, rowOptions, signal }) {
+function showLineCount({ navigate }, lineCount, hasBacklog) {
+  const isFull = lineCount >= MAX_ROW_COUNT;
+  const shown = isFull ? `only the newest ${formatCount(MAX_ROW_COUNT)} lines` : formatQuantity(lineCount, "line");
+  showProgress(`Live · ${shown} shown${hasBacklog ? " · more are waiting; narrow the query to keep up" : ""}`);
+  updateChildren(getElement("results-footer"), lineCount === 0 && "Waiting for matching lines…",
+    isFull && makeButton("Stop Live to see older lines", () => navigate({ isLive: false })));
+}
+
+/**
+ * @param {Search} search
+ * @param {string | null} cursor
+ * @returns {Promise<LiveUpdate>}
+ */
+async function fetchNewLines({ form: { query }, range, signal }, cursor) {
+  const position = cursor === null ? { history: MAX_ROW_COUNT, start: formatRfc3339(range.startMs) } : { cursor };
+  const page = await fetchLines("tail", { query, ...position, limit: MAX_ROW_COUNT, wait: "2s" }, signal);
+  return { ...page, replacesList: cursor === null };
+}
+
+/**
+ * A tail's cursor needs every shard, so a partial search reads the newest available lines afresh each time.
+ * @param {Search} search
+ * @returns {Promise<LiveUpdate>}
+ */
+async function fetchAvailableLines({ form, state, signal }) {
+  const range = getRangeParameters(resolveRange(state.range));
+  const page = await fetchLines("query", { ...form, ...range, limit: MAX_ROW_COUNT }, signal);
+  return { ...page, lines: page.lines.reverse(), replacesList: true };
+}
+
+/**
+ * Runs until the search is aborted or the node refuses the query.
+ * @param {Search} search
+ */
+export async function followLines(search) {
+  const { state: { allowsPartial }, rowOptions, signal } = search;
   const list = getElement("lines");
-  /** @type {import("../common/api.js").Parameters} */
-  let position = { history: HISTORY_LINE_COUNT, start: formatRfc3339(range.startMs) };
+  /** @type {string | null} */
+  let cursor = null;
   let lineCount = 0;
+  let hasFailed = false;
+  setPaused(false);
+  pauseButton.hidden = false;
   for (;;) {
     try {
-      const page = await fetchLines("tail",
-        { query: form.query, ...position, limit: MAX_ROW_COUNT, wait: "2s" }, signal);
-      await waitWhileReading(signal);
-      position = { cursor: page.next_cursor ?? undefined };
-      lineCount += page.lines.length;
+      /** @type {LiveUpdate} */
+      const page = await (allowsPartial ? fetchAvailableLines(search) : fetchNewLines(search, cursor));
+      if (hasFailed) clearNotice();
+      hasFailed = false;
+      search.reportMissingShards(page.missing_shards);
+      await waitWhilePaused(signal);
+      cursor = page.next_cursor;
+      lineCount = page.lines.length + (page.replacesList ? 0 : lineCount);
+      if (page.replacesList) setChildren(list);
       list.prepend(...page.lines.map((line) => makeLineRow(line, rowOptions)).reverse());
       while (list.childElementCount > MAX_ROW_COUNT) list.lastElementChild?.remove();
-      const backlog = page.lines.length === MAX_ROW_COUNT ? " · more are waiting; narrow the query to keep up" : "";
-      showProgress(`Live · ${formatQuantity(lineCount, "line")} received${backlog}`);
-      setChildren(getElement("results-footer"), lineCount === 0 && "Waiting for matching lines…",
-        lineCount > MAX_ROW_COUNT && `Only the newest ${formatCount(MAX_ROW_COUNT)} lines are kept`);
-      await waitForNextPoll(POLL_INTERVAL_MS);
+      if (page.lines.length > 0) fitColumns(getElement("scroller"));
+      showLineCount(search, lineCount, !page.replacesList && page.lines.length === MAX_ROW_COUNT);
+      await waitForNextPoll(allowsPartial ? PARTIAL_POLL_INTERVAL_MS : POLL_INTERVAL_MS);
     } catch (error) {
       if (!(error instanceof ApiError && error.isTransient())) throw error;
-      showProgress(`Reconnecting: ${error.message}`);
+      hasFailed = true;
+      showProgress("Reconnecting…");
+      showFailure(search, error, "Live is interrupted");
       await waitForNextPoll(RETRY_INTERVAL_MS);
     }
   }

@@ -1,51 +1,62 @@
-// Composes LogQL. The node parses it; this module recognises only strings, comments and the leading selector.
+// Composes LogQL. The node parses it; this module recognises only strings, comments, ranges and simple matchers.
 
-const STRING = /"(?:\\.|[^"\\])*"|`[^`]*`/.source;
+export const STRING = /"(?:\\.|[^"\\])*"|`[^`]*`/.source;
+export const NAME = /[\w.\u0080-\uffff]+/.source;
 const SELECTOR = new RegExp(`^\\{((?:${STRING}|[^}"\`])*)\\}`);
-const COMMENT_OR_STRING = new RegExp(`(${STRING})|#.*`, "g");
-const LINE_FILTER_OR_STRING = new RegExp(`(\\|[=~])\\s*(${STRING})|${STRING}`, "g");
+const SELECTOR_MATCHER = new RegExp(`(?:${STRING}|[^,"\`])+`, "g");
+const EQUALITY = `(${NAME}|${STRING})\\s*(!?=)\\s*(${STRING})`;
+const EQUALITY_STAGE_OR_STRING = new RegExp(`\\s*\\|\\s*(${EQUALITY})(?=\\s*(?:$|[|!]))|${STRING}`, "g");
+const COMMENT_OR_STRING = new RegExp(`(${STRING})|(?:#|//).*|/\\*[^]*?\\*/`, "g");
+const PARENTHESIS_OR_STRING = new RegExp(`[()]|${STRING}`, "g");
+const WINDOW_OR_STRING = new RegExp(`\\[\\s*(\\d[\\w.]*)\\s*\\]|${STRING}`, "g");
+const OPERAND = `\\s*(?:any_field\\s*\\(\\s*(?:${STRING})\\s*\\)|${STRING})`;
+const LINE_FILTER_OR_STRING = new RegExp(`(\\|[=~])(${OPERAND}(?:\\s*or${OPERAND})*)|${STRING}`, "g");
 const METACHARACTER = /[\\^$.*+?()[\]{}|]/g;
 
+/** @type {Record<string, number>} */
+const UNIT_MS = { ms: 1, s: 1e3, m: 60e3, h: 3600e3, d: 86_400e3, w: 7 * 86_400e3, y: 365 * 86_400e3 };
+
 /** @param {string} query */
-function removeComments(query) {
-  return query.replace(COMMENT_OR_STRING, "$1").trim();
+export function removeComments(query) {
+  return query.replace(COMMENT_OR_STRING, (_match, literal) => literal ?? " ").trim();
 }
 
 /** @param {string} text */
-function escapeRegularExpression(text) {
+export function escapeRegularExpression(text) {
   return text.replace(METACHARACTER, "\\$&");
 }
 
 /**
- * Whether `input` has no selector and does not begin with a pipeline stage.
- * @param {string} input
+ * @param {string} text A string literal, or a bare word.
+ * @returns {string | undefined} Undefined for an escape that JSON lacks.
  */
-export function isPlainText(input) {
-  return !/^\s*(\||![=~]|$)|\{/.test(input);
-}
-
-/**
- * Turns plain text into a line filter, and adds a missing selector.
- * @param {string} input
- */
-export function completeQuery(input) {
-  const text = input.trim();
-  if (isPlainText(text)) return `{} |~ ${JSON.stringify(`(?i)${escapeRegularExpression(text)}`)}`;
-  return /^(\||!|$)/.test(text) ? `{} ${text}`.trim() : text;
-}
-
-/**
- * Selects the lines in which any of `labels` has `value`.
- * @param {string[]} labels
- * @param {string} value
- */
-export function makeAnyFieldQuery(labels, value) {
-  return `{} | ${labels.map((label) => `${label}=${JSON.stringify(value)}`).join(" or ")}`;
+export function parseString(text) {
+  try {
+    return text.startsWith('"') ? String(JSON.parse(text)) : text.replace(/^`|`$/g, "");
+  } catch {
+    return undefined;
+  }
 }
 
 /** @param {string} query */
 export function isLogQuery(query) {
-  return removeComments(query).startsWith("{");
+  return /^[\s(]*\{/.test(removeComments(query));
+}
+
+/**
+ * Removes comments and enclosing parentheses, so that the selector comes first and stages can be appended.
+ * @param {string} query A log query.
+ * @returns {string}
+ */
+function normalizeLogQuery(query) {
+  const text = removeComments(query);
+  if (!text.startsWith("(")) return text;
+  let depth = 0;
+  for (const { 0: token, index } of text.matchAll(PARENTHESIS_OR_STRING)) {
+    if (token === "(") ++depth;
+    if (token === ")" && --depth === 0) return normalizeLogQuery(text.slice(1, index) + text.slice(index + 1));
+  }
+  return text;
 }
 
 /**
@@ -53,26 +64,59 @@ export function isLogQuery(query) {
  * @param {number} windowMs
  */
 export function makeCountQuery(query, windowMs) {
-  return `sum by (level) (count_over_time(${removeComments(query)} [${windowMs}ms]))`;
+  return `sum by (level) (count_over_time(${normalizeLogQuery(query)} [${windowMs}ms]))`;
 }
 
 /**
- * Service and level go into the selector, where they use the index. Others go last, because a parser may make them.
+ * @param {string} text Such as "1m30s".
+ * @returns {number} Infinity if `text` is invalid, which is for the node to report.
+ */
+function parseWindow(text = "") {
+  const terms = [...text.matchAll(/([\d.]+)([^\d.]*)/g)];
+  return terms.reduce((sum, [, count, unit]) => sum + Number(count) * UNIT_MS[unit], 0) || Infinity;
+}
+
+/**
+ * The shortest range, such as [1m], of a metric query; Infinity if it has none.
+ * @param {string} query
+ */
+export function getMinWindowMs(query) {
+  return Math.min(...[...removeComments(query).matchAll(WINDOW_OR_STRING)].map(([, window]) => parseWindow(window)));
+}
+
+/**
+ * @param {string} query A metric query.
+ * @param {number} minWindowMs
+ */
+export function widenWindows(query, minWindowMs) {
+  return removeComments(query).replace(WINDOW_OR_STRING,
+    (match, window) => (parseWindow(window) < minWindowMs ? `[${minWindowMs}ms]` : match));
+}
+
+/**
+ * Replaces the matchers that the new one repeats or contradicts. Service and level go into the selector, where they
+ * use the index. Others go last, because a parser may make them.
  * @param {string} query A log query.
  * @param {string} label
- * @param {"=" | "!="} operator
+ * @param {string} operator
  * @param {string} value
  */
 export function addFilter(query, label, operator, value) {
-  const matcher = `${label}${operator}${JSON.stringify(value)}`;
-  const text = removeComments(query);
-  const selector = SELECTOR.exec(text);
-  if (!selector || (label !== "service" && label !== "level")) {
-    return text.endsWith(`| ${matcher}`) ? text : `${text} | ${matcher}`;
-  }
-  const matchers = selector[1].trim().replace(/,$/, "");
-  if (`, ${matchers}, `.includes(`, ${matcher}, `)) return text;
-  return `{${matchers === "" ? "" : `${matchers}, `}${matcher}}${text.slice(selector[0].length)}`;
+  const isReplaced = (/** @type {string} */ matcher) => {
+    const [, name, oldOperator, literal] = new RegExp(`^${EQUALITY}$`).exec(matcher) ?? [];
+    if (name === undefined || getLabelName([parseString(name) ?? ""]) !== label) return false;
+    return parseString(literal) === value || (oldOperator === "=" && operator === "=");
+  };
+  const newMatcher = `${label}${operator}${JSON.stringify(value)}`;
+  const text = normalizeLogQuery(query);
+  const [selector = "", matcherList = ""] = SELECTOR.exec(text) ?? [];
+  const matchers = (matcherList.match(SELECTOR_MATCHER) ?? []).map((matcher) => matcher.trim())
+    .filter((matcher) => matcher !== "" && !isReplaced(matcher));
+  const pipeline = text.slice(selector.length)
+    .replace(EQUALITY_STAGE_OR_STRING, (match, matcher) => (matcher && isReplaced(matcher) ? "" : match));
+  return ["service", "service_name", "level"].includes(label)
+    ? `{${[...matchers, newMatcher].join(", ")}}${pipeline}`
+    : `{${matchers.join(", ")}}${pipeline} | ${newMatcher}`;
 }
 
 /**
@@ -80,17 +124,16 @@ export function addFilter(query, label, operator, value) {
  * @param {string[]} path
  */
 export function getLabelName(path) {
-  return path.join("_").replace(/[^A-Za-z0-9_]/gu, "_").replace(/^(?=\d|$)/, "_")
-    .replace(/^(service_name|detected_level)$/, "$1_extracted");
+  return path.join("_").replace(/[^\w\u0080-\uffff]/g, "_").replace(/^(?=\d|$)/, "_");
 }
 
-/** @param {string} literal */
-function parseString(literal) {
-  try {
-    return literal.startsWith("`") ? literal.slice(1, -1) : String(JSON.parse(literal));
-  } catch {
-    return ""; // An escape that JSON lacks.
-  }
+/**
+ * The text that `pattern` matches, or undefined if it is more than a literal.
+ * @param {string} pattern
+ */
+function getLiteralText(pattern) {
+  const body = pattern.replace(/^\(\?i\)/, "").replace(/\\./gs, (escape) => (escape === "\\b" ? "" : escape));
+  return /[\\^$.*+?()[\]{}|]/.test(body.replace(/\\\W/g, "")) ? undefined : body.replace(/\\(\W)/g, "$1");
 }
 
 /**
@@ -99,13 +142,9 @@ function parseString(literal) {
  * @param {string} query
  */
 export function makeHighlightPattern(query) {
-  const terms = [...query.matchAll(LINE_FILTER_OR_STRING)].flatMap(([, operator, literal]) => {
-    if (operator === undefined) return [];
-    if (operator === "|=") return [parseString(literal)];
-    const pattern = parseString(literal).replace(/^\(\?i\)/, "").replace(/^\\b|\\b$/g, "");
-    const text = pattern.replace(/\\(\W)/g, "$1");
-    return escapeRegularExpression(text) === pattern ? [text] : [];
-  });
+  const terms = [...removeComments(query).matchAll(LINE_FILTER_OR_STRING)].flatMap(([, operator, operands = ""]) =>
+    (operands.match(new RegExp(STRING, "g")) ?? []).map((literal) => parseString(literal) ?? "")
+      .map((text) => (operator === "|=" ? text : getLiteralText(text) ?? "")));
   const alternatives = terms.filter((term) => term !== "").map(escapeRegularExpression);
   return alternatives.length > 0 ? new RegExp(`(${alternatives.join("|")})`, "i") : undefined;
 }

@@ -1,13 +1,15 @@
 // The search page. Every change goes into the URL, and the page is then rebuilt from the URL.
-import { callApi } from "../common/api.js";
 import { copyText, getElement, getTypedElement, setChildren } from "../common/dom.js";
 import { showNotice } from "../common/notice.js";
+import { updateHeaderLinks } from "../common/tenant.js";
 import { getTimeZoneName, toggleTimeZone } from "../common/time.js";
 import { showSignOutButton } from "../common/token.js";
+import { watchClusterHealth } from "./health_badge.js";
 import { bindKeys } from "./keyboard.js";
+import { togglePause } from "./live_tail.js";
 import { supportsExactNumbers } from "./log_line.js";
 import { Search } from "./search.js";
-import { bindForm, getQueryInput, showFormState } from "./search_form.js";
+import { bindForm, readTextInputs, showFormState } from "./search_form.js";
 import { formatUrl, readState, transformRange } from "./search_state.js";
 
 const LIVE_RANGE = "5m";
@@ -21,6 +23,7 @@ function loadSearch() {
   search = new Search(state, navigateTo);
   document.title = `${state.query || "Search"} · Wintrail`;
   showFormState(state, search.range);
+  updateHeaderLinks();
   getElement("live").setAttribute("aria-pressed", String(state.isLive));
   getElement("order").hidden = state.isLive;
   setChildren(getElement("order"), state.isForward ? "Oldest first" : "Newest first");
@@ -33,7 +36,9 @@ function loadSearch() {
 function navigateTo(change) {
   const url = formatUrl({ ...search.state, ...change });
   if (url !== formatUrl(search.state)) history.pushState(null, "", url);
-  loadSearch();
+  // Columns need no new results, so the list keeps its pages, its scroll position and its expanded lines.
+  if (change.columns) search.showColumns(change.columns);
+  else loadSearch();
 }
 
 /**
@@ -46,7 +51,7 @@ function changeRange(shift, scale) {
 
 function toggleLiveTail() {
   const { isLive, range } = search.state;
-  navigateTo({ query: getQueryInput(), isLive: !isLive, range: typeof range === "string" ? range : LIVE_RANGE });
+  navigateTo({ ...readTextInputs(), isLive: !isLive, range: typeof range === "string" ? range : LIVE_RANGE });
 }
 
 function toggleWrapping() {
@@ -63,19 +68,11 @@ function copyLink() {
   copyText(formatUrl(search.state.isLive ? search.state : { ...search.state, range: search.range }));
 }
 
-async function showClusterHealth() {
-  /** @type {import("../cluster/status.js").ClusterStatus} */
-  const { health } = await callApi("status");
-  const badge = getElement("health");
-  badge.hidden = health === "healthy";
-  badge.dataset.health = health;
-  setChildren(badge, `Cluster ${health}`);
-}
-
 function bindControls() {
   /** @type {{id?: string, key?: string, action: () => void}[]} */
   const controls = [
     { id: "live", key: "l", action: toggleLiveTail },
+    { id: "pause", key: "p", action: togglePause },
     { id: "wrap", key: "w", action: toggleWrapping },
     { id: "earlier", key: "[", action: () => changeRange(-1, 1) },
     { id: "later", key: "]", action: () => changeRange(1, 1) },
@@ -98,8 +95,8 @@ if (supportsExactNumbers()) {
   bindControls();
   showSignOutButton();
   loadSearch();
-  if (getQueryInput() === "") getElement("query").focus();
-  showClusterHealth().catch(() => {}); // The search reports the same failure.
+  if (readTextInputs().query === "") getElement("query").focus();
+  watchClusterHealth();
 } else {
   showNotice("error", "This browser would round 64-bit integers, because it lacks JSON.rawJSON. Use a newer one.");
 }

@@ -1,15 +1,19 @@
-// Runs one search, and shows its results, its failure or its empty state.
-import { ApiError, getErrorMessage, waitForNextPoll } from "../common/api.js";
+// Runs one search, and shows its results.
+import { getErrorMessage, waitForNextPoll } from "../common/api.js";
 import { getElement, makeButton, makeElement, setChildren } from "../common/dom.js";
 import { clearNotice, showNotice } from "../common/notice.js";
-import { parseDuration } from "../common/time.js";
 import { openContextDialog } from "./context_dialog.js";
-import { clearFields, fetchLabelNames, showFields } from "./field_panel.js";
+import { showEmptyState, showFailure, showInputHint } from "./explanations.js";
+import { clearFields, showFields } from "./field_panel.js";
 import { showHistogram } from "./histogram.js";
+import { showColumnHeadings } from "./line_columns.js";
 import { showLinePages } from "./line_pages.js";
+import { updateLineRow } from "./line_row.js";
 import { followLines } from "./live_tail.js";
-import { addFilter, completeQuery, isLogQuery, isPlainText, makeAnyFieldQuery, makeHighlightPattern } from "./logql.js";
+import { resolveField } from "./log_line.js";
+import { addFilter, isLogQuery, makeHighlightPattern } from "./logql.js";
 import { showMetricChart } from "./metric_chart.js";
+import { completeQuery, isPlainText } from "./query_input.js";
 import { resolveRange } from "./search_state.js";
 import { clearChart } from "./time_chart.js";
 
@@ -22,12 +26,10 @@ import { clearChart } from "./time_chart.js";
  * @property {unknown[]} [missing_shards]
  */
 
-const LIVE_CHART_INTERVAL_MS = 5000;
-const WIDER_RANGES = ["1h", "24h", "7d", "30d"];
+const LIVE_REFRESH_INTERVAL_MS = 5000;
 
 export class Search {
   #controller = new AbortController();
-  #navigate;
   /** @type {Set<string>} */
   #missingShards = new Set();
 
@@ -36,7 +38,7 @@ export class Search {
    * @param {Navigate} navigate
    */
   constructor(state, navigate) {
-    this.#navigate = navigate;
+    this.navigate = navigate;
     this.state = state;
     this.range = resolveRange(state.range);
     this.signal = this.#controller.signal;
@@ -47,6 +49,9 @@ export class Search {
     /** @type {import("./line_row.js").FieldActions} */
     this.fieldActions = {
       addFilter: (label, operator, value) => navigate({ query: addFilter(query, label, operator, value) }),
+      addFieldFilter: (line, field, operator) => resolveField(line, field, this).then(
+        ({ label, text }) => this.fieldActions.addFilter(label, operator, text),
+        (error) => this.signal.aborted || showFailure(this, error)),
       toggleColumn: (label) => navigate({
         columns: state.columns.includes(label)
           ? state.columns.filter((name) => name !== label)
@@ -66,6 +71,13 @@ export class Search {
     this.#controller.abort();
   }
 
+  /** @param {string[]} columns */
+  showColumns(columns) {
+    this.state.columns = this.rowOptions.columns = columns;
+    for (const row of getElement("lines").children) updateLineRow(row, this.rowOptions);
+    showColumnHeadings(this);
+  }
+
   async showResults() {
     const page = getElement("search-page");
     const isMetric = !isLogQuery(this.form.query);
@@ -73,6 +85,8 @@ export class Search {
     page.classList.toggle("metric", isMetric);
     page.setAttribute("aria-busy", String(!this.state.isLive));
     setChildren(getElement("progress"), "Searching…");
+    showInputHint(this);
+    showColumnHeadings(this);
     if (this.state.allowsPartial) this.reportMissingShards([]);
     try {
       await (isMetric ? this.#showMetricResults() : this.#showLogResults());
@@ -81,7 +95,7 @@ export class Search {
       if (this.signal.aborted) return;
       this.abortRequests();
       this.#clearResults();
-      this.#showFailure(error);
+      showFailure(this, error);
     }
     page.setAttribute("aria-busy", "false");
   }
@@ -93,94 +107,49 @@ export class Search {
     const missing = this.#missingShards.size > 0 ? `Missing shards: ${[...this.#missingShards].join(", ")}. ` : "";
     showNotice("warning", "These results may be incomplete",
       makeElement("span", {}, `${missing}Replicas were not checked for the newest lines.`),
-      makeButton("Require complete results", () => this.#navigate({ allowsPartial: false })));
+      makeButton("Require complete results", () => this.navigate({ allowsPartial: false })));
   }
 
   #clearResults() {
-    for (const id of ["total", "legend", "progress", "lines", "results-footer"]) setChildren(getElement(id));
+    for (const id of ["hint", "total", "legend", "progress", "lines", "results-footer"]) setChildren(getElement(id));
+    getElement("pause").hidden = true;
     clearNotice();
     clearChart();
     clearFields();
   }
 
   /** @param {(range: TimeRange) => Promise<void>} showRange Runs once, or periodically in a live search. */
-  async #refreshChart(showRange) {
+  async #refreshPanel(showRange) {
     for (let range = this.range; !this.signal.aborted; range = resolveRange(this.state.range)) {
       await showRange(range);
       if (!this.state.isLive) return;
-      await waitForNextPoll(LIVE_CHART_INTERVAL_MS);
+      await waitForNextPoll(LIVE_REFRESH_INTERVAL_MS);
     }
   }
 
   #showMetricResults() {
-    return this.#refreshChart(async (range) => {
+    return this.#refreshPanel(async (range) => {
       if ((await showMetricChart(this, range)) > 0) setChildren(getElement("results-footer"));
-      else this.#showEmptyState("No series in this time range");
+      else showEmptyState(this, "No series in this time range");
     });
   }
 
   async #showLogResults() {
     // The lines are requested first, because a browser opens only six connections to a node.
     const lineCount = this.state.isLive ? followLines(this) : showLinePages(this);
-    const panels = Promise.all([this.#showVolume(), showFields(this)]);
-    if ((await lineCount) === 0) this.#showEmptyState("No matching lines in this time range");
+    const panels = Promise.all([this.#showVolume(), this.#refreshPanel((range) => showFields(this, range))]);
+    const emptyTitle = isPlainText(this.state.query) ? "No line has this text" : "No matching lines";
+    if ((await lineCount) === 0) showEmptyState(this, `${emptyTitle} in this time range`);
     await panels;
   }
 
   // Counting reads the whole range, so it can exceed a limit that the first page of lines does not.
   #showVolume() {
-    return this.#refreshChart((range) => showHistogram(this, range).catch((error) => {
+    return this.#refreshPanel((range) => showHistogram(this, range).catch((error) => {
       if (this.signal.aborted) return;
       clearChart();
       setChildren(getElement("total"), "Line counts are unavailable");
       setChildren(getElement("legend"), makeElement("span", { class: "error-text" }, getErrorMessage(error)));
     }));
-  }
-
-  // A pasted id is usually in a field, but a line filter reads only the message.
-  async #searchFieldValues() {
-    try {
-      const labels = await fetchLabelNames(this, "{}");
-      this.#navigate({ query: makeAnyFieldQuery(labels.length > 0 ? labels : ["service"], this.state.query.trim()) });
-    } catch (error) {
-      if (!this.signal.aborted) this.#showFailure(error);
-    }
-  }
-
-  /** @param {string} title */
-  #showEmptyState(title) {
-    const widerRange = WIDER_RANGES.find((since) => parseDuration(since) > this.range.endMs - this.range.startMs);
-    const hasFilters = this.form.query !== "{}";
-    setChildren(getElement("results-footer"), makeElement("div", { class: "empty-state" },
-      makeElement("h2", {}, title),
-      !hasFilters && makeElement("p", {}, "To store a line, run ",
-        makeElement("code", {}, `echo hello | wintrail insert --url ${location.origin}`)),
-      isPlainText(this.state.query) && makeButton("Search fields instead of messages", () => this.#searchFieldValues()),
-      widerRange && makeButton(`Search the last ${widerRange}`, () => this.#navigate({ range: widerRange })),
-      hasFilters && makeButton("Clear the query", () => this.#navigate({ query: "" }))));
-  }
-
-  /** @param {unknown} error */
-  #showFailure(error) {
-    const message = makeElement("span", {}, getErrorMessage(error));
-    if (!(error instanceof ApiError && error.status === 400)) {
-      const allowsFallback = error instanceof ApiError && error.status === 503 && !this.state.allowsPartial;
-      return showNotice("error", "The search failed", message, makeButton("Retry", () => this.#navigate({})),
-        allowsFallback && makeButton("Search what is available", () => this.#navigate({ allowsPartial: true })),
-        makeElement("a", { href: "cluster.html" }, "Cluster status"));
-    }
-    const position = /line (\d+), column (\d+)/.exec(error.message);
-    const title = error.code === "limit_exceeded" ? "The query exceeds a limit" : "The query is invalid";
-    showNotice("error", title, message, position && this.#markQuery(Number(position[1]), Number(position[2])));
-  }
-
-  /**
-   * @param {number} lineNumber From 1.
-   * @param {number} column From 1, in bytes of UTF-8.
-   */
-  #markQuery(lineNumber, column) {
-    const line = this.form.query.split("\n")[lineNumber - 1] ?? "";
-    const prefix = new TextDecoder().decode(new TextEncoder().encode(line).subarray(0, column - 1));
-    return makeElement("pre", {}, prefix, makeElement("mark", {}, line.slice(prefix.length) || " "));
   }
 }

@@ -1,6 +1,6 @@
 // The query input and the time range picker.
 import { getElement, getTypedElement, makeElement, setChildren } from "../common/dom.js";
-import { formatShortTime, parseTime } from "../common/time.js";
+import { formatShortTime, parseTimeRange } from "../common/time.js";
 
 /** @import { SearchState } from "./search_state.js" */
 
@@ -9,9 +9,12 @@ const CUSTOM_RANGE = "custom";
 
 const form = getTypedElement("search-form", HTMLFormElement);
 const queryInput = getTypedElement("query", HTMLTextAreaElement);
+const tenantInput = getTypedElement("tenant", HTMLInputElement);
 const rangeSelect = getTypedElement("range", HTMLSelectElement);
 const startInput = getTypedElement("start", HTMLInputElement);
 const endInput = getTypedElement("end", HTMLInputElement);
+
+let shownEndMs = Date.now();
 
 function resizeQueryInput() {
   queryInput.style.height = "0";
@@ -21,18 +24,18 @@ function resizeQueryInput() {
 /** @returns {SearchState["range"] | undefined} Undefined after telling the user why the range is invalid. */
 function readRange() {
   if (rangeSelect.value !== CUSTOM_RANGE) return rangeSelect.value;
-  const range = { startMs: parseTime(startInput.value), endMs: parseTime(endInput.value) };
+  const range = parseTimeRange(startInput.value, endInput.value, shownEndMs - 1);
   if (range.startMs < range.endMs) return range;
   const input = Number.isNaN(range.startMs) ? startInput : endInput;
-  input.setCustomValidity(Number.isNaN(parseTime(input.value))
-    ? "Expected a time such as 2027-01-08 03:00, now or now-2h"
+  input.setCustomValidity(Number.isNaN(range.startMs + range.endMs)
+    ? "Expected a time that exists, such as 2027-01-08 03:00, 13:09, now-2h or a Unix time"
     : "The end must be after the start");
   input.reportValidity();
   return undefined;
 }
 
-export function getQueryInput() {
-  return queryInput.value.trim();
+export function readTextInputs() {
+  return { query: queryInput.value.trim(), tenant: tenantInput.value.trim() };
 }
 
 /**
@@ -41,6 +44,8 @@ export function getQueryInput() {
  */
 export function showFormState(state, range) {
   queryInput.value = state.query;
+  tenantInput.value = state.tenant;
+  shownEndMs = range.endMs;
   resizeQueryInput();
   const selected = typeof state.range === "string" ? state.range : CUSTOM_RANGE;
   setChildren(rangeSelect, ...[...new Set([...PRESET_RANGES, selected, CUSTOM_RANGE])].map((value) =>
@@ -57,7 +62,7 @@ export function bindForm(navigate) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const range = readRange();
-    if (range) navigate({ query: getQueryInput(), range, ...(typeof range !== "string" && { isLive: false }) });
+    if (range) navigate({ ...readTextInputs(), range, ...(typeof range !== "string" && { isLive: false }) });
   });
   form.addEventListener("input", () => [startInput, endInput].forEach((input) => input.setCustomValidity("")));
   rangeSelect.addEventListener("change", () => {

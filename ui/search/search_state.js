@@ -1,6 +1,7 @@
 // The state of a search, which the URL holds completely.
 import { encodeParameters } from "../common/api.js";
-import { getRangeParameters, parseDuration, parseTime } from "../common/time.js";
+import { getTenant } from "../common/tenant.js";
+import { getRangeParameters, parseDuration, parseTimeRange } from "../common/time.js";
 
 /** @import { TimeRange } from "../common/time.js" */
 
@@ -9,6 +10,7 @@ const DEFAULT_SINCE = "1h";
 /**
  * @typedef {object} SearchState
  * @property {string} query
+ * @property {string} tenant Empty for the default one.
  * @property {string | TimeRange} range A string is a duration before now.
  * @property {boolean} isLive
  * @property {boolean} isForward
@@ -24,7 +26,7 @@ function parseRange(parameters) {
   const start = parameters.get("start");
   const since = parameters.get("since") ?? DEFAULT_SINCE;
   if (start === null) return parseDuration(since) > 0 ? since : undefined;
-  const range = { startMs: parseTime(start), endMs: parseTime(parameters.get("end") ?? "now") };
+  const range = parseTimeRange(start, parameters.get("end") ?? "now");
   return range.startMs < range.endMs ? range : undefined;
 }
 
@@ -34,6 +36,7 @@ export function readState() {
   const range = parseRange(parameters);
   const state = {
     query: parameters.get("query") ?? "",
+    tenant: getTenant(),
     range: range ?? DEFAULT_SINCE,
     isLive: parameters.has("live"),
     isForward: parameters.get("direction") === "forward",
@@ -47,6 +50,7 @@ export function readState() {
 export function formatUrl(state) {
   const parameters = encodeParameters({
     query: state.query || undefined,
+    tenant: state.tenant || undefined,
     ...(typeof state.range === "string" ? { since: state.range } : getRangeParameters(state.range)),
     direction: state.isForward && "forward",
     live: state.isLive,

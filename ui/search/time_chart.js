@@ -126,7 +126,8 @@ function addPointerHandlers(svg, { range, describeTime, onZoom }, { getX }) {
 
 function drawChart() {
   isDragging = false;
-  if (!content) return setChildren(container);
+  // A hidden page has no height to draw in.
+  if (!content || container.clientHeight === 0) return setChildren(container);
   const { range } = content;
   const right = Math.max(container.clientWidth - MARGIN.right, MARGIN.left + MIN_TICK_PIXELS);
   const bottom = container.clientHeight - MARGIN.bottom;

@@ -1,0 +1,98 @@
+"""Tokens and tenants in the web UI, on a secured cluster."""
+
+import signal
+
+import pytest
+from local_cluster import LocalCluster, wait_until
+from search_helpers import MESSAGES, insert_lines
+from selenium.webdriver import Keys
+
+BASE_PORT = 20600
+BOUND_TOKEN = "token-of-two-tenants"
+
+
+def read_token(cluster, right):
+    return (cluster.directory / f"config/{right}.token").read_text().strip()
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("access"), BASE_PORT, ["--secure", "--shards", "1"],
+                      ["--part-interval", "20ms"]) as cluster:
+        for path in cluster.directory.glob("config/**/tokens.toml"):
+            path.write_text(f'{path.read_text()}\n[[tokens]]\nsecret = "{BOUND_TOKEN}"\nrights = ["query"]\n'
+                            'tenants = ["team-a", "team-b"]\n')
+        cluster.send_signal("node-0", signal.SIGHUP)
+        headers = {"Authorization": f"Bearer {BOUND_TOKEN}"}
+        wait_until(lambda: cluster.send_request("GET", "/api/v1/status", headers=headers).status == 403,
+                   "the bound token is loaded")
+        for tenant in ("default", "team-a", "team-b"):
+            insert_lines(cluster, [{"message": f"line of {tenant}"}], "--tenant", tenant, "--ca-file",
+                         cluster.directory / "config/ca.pem", WINTRAIL_TOKEN=read_token(cluster, "insert"))
+        yield cluster
+
+
+@pytest.fixture(autouse=True)
+def remove_token(browser):
+    yield
+    browser.run_script("sessionStorage.clear()")
+
+
+def test_token_dialog_explains_a_refusal_and_returns_after_a_sign_out(cluster, open_search, browser):
+    token = read_token(cluster, "query")
+    open_search()
+    for refused_token, expected_problem in [("wrong", "does not know this token"),
+                                            (read_token(cluster, "insert"), "lacks the query right")]:
+        browser.replace_text("#token", refused_token, Keys.ENTER)
+        browser.wait_for_substring("#token-problem", expected_problem)
+        assert "Authorization" not in browser.get_texts("#token-problem")[0]
+    browser.replace_text("#token", token, Keys.ENTER)
+    browser.wait_for_texts(MESSAGES, ["line of default"])
+    browser.find_element('#search-page[aria-busy="false"]')
+    assert token not in browser.driver.current_url
+    browser.run_script("addEventListener('pagehide', (event) => sessionStorage.setItem('isCached', event.persisted))")
+    browser.click_element("nav a:last-child")
+    browser.wait_for_substring("#nodes", "node-2")
+    assert browser.run_script("return sessionStorage.isCached") == "true"
+    browser.click_element("#sign-out")
+    browser.find_element("#token")
+    assert token not in browser.run_script("return JSON.stringify([sessionStorage, localStorage])")
+    browser.driver.back()
+    browser.find_element("#search-page ~ dialog #token")
+    assert browser.get_texts(MESSAGES) == []
+
+
+def test_the_tenant_stays_in_links_and_in_the_history(cluster, open_search, browser):
+    open_search()
+    browser.replace_text("#token", read_token(cluster, "query"), Keys.ENTER)
+    browser.wait_for_texts(MESSAGES, ["line of default"])
+    browser.replace_text("#tenant", "team-b", Keys.ENTER)
+    browser.wait_for_texts(MESSAGES, ["line of team-b"])
+    browser.click_element("nav a:last-child")
+    browser.click_element("#shard-0")
+    browser.driver.refresh()
+    browser.click_element("nav a:first-child")
+    browser.wait_for_texts(MESSAGES, ["line of team-b"])
+    browser.click_element("#live")
+    browser.click_element("#share")
+    browser.driver.get(browser.read_clipboard())
+    browser.wait_for_texts(MESSAGES, ["line of team-b"])
+    browser.replace_text("#tenant", "チーム", Keys.ENTER)
+    browser.wait_for_substring("#notice", "invalid tenant")
+    browser.driver.back()
+    browser.wait_for_texts(MESSAGES, ["line of team-b"])
+
+
+def test_a_bound_token_searches_its_tenants_without_the_status(open_search, browser):
+    open_search()
+    browser.replace_text("#token", BOUND_TOKEN, Keys.ENTER)
+    browser.wait_for_texts(MESSAGES, ["line of team-a"])
+    browser.replace_text("#tenant", "default", Keys.ENTER)
+    browser.wait_for_substring("#notice", 'not bound to tenant "default"')
+    browser.replace_text("#tenant", "team-b", Keys.ENTER)
+    browser.wait_for_texts(MESSAGES, ["line of team-b"])
+    assert browser.get_texts("#token, #health:not([hidden])") == []
+    browser.click_element("nav a:last-child")
+    browser.wait_for_substring("#notice", "This token cannot see the cluster")
+    browser.click_element("#notice a")
+    browser.wait_for_texts(MESSAGES, ["line of team-b"])

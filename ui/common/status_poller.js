@@ -1,0 +1,64 @@
+// Polls the cluster's status, and remembers its nodes for the time when this one stops answering.
+import { ApiError, callApi, waitForNextPoll } from "./api.js";
+import { makeElement } from "./dom.js";
+
+/** @import { ClusterNode, ClusterStatus } from "../cluster/status.js" */
+
+const REQUEST_TIMEOUT_MS = 10_000;
+// A node answers within about 2 s, even when others do not.
+const MAX_EXPECTED_LATENCY_MS = 3000;
+const MAX_SUGGESTED_NODE_COUNT = 5;
+
+/** @type {ClusterNode[]} */
+let knownNodes = [];
+
+/**
+ * Whether the node refuses the status to the token, which is then bound to tenants.
+ * @param {unknown} error
+ */
+export function isForbidden(error) {
+  return error instanceof ApiError && error.status === 403;
+}
+
+/**
+ * Runs until the status is forbidden.
+ * @param {number} intervalMs
+ * @param {(status: ClusterStatus) => void} onStatus
+ * @param {(error: unknown) => void} onFailure Also called when an answer is overdue, although it may still arrive.
+ */
+export async function pollStatus(intervalMs, onStatus, onFailure) {
+  const overdue = {
+    delayMs: MAX_EXPECTED_LATENCY_MS,
+    callback: () => onFailure(new Error(`${location.host} did not answer within ${MAX_EXPECTED_LATENCY_MS / 1000} s`)),
+  };
+  for (;;) {
+    try {
+      /** @type {ClusterStatus} */
+      const status = await callApi("status", { timeoutMs: REQUEST_TIMEOUT_MS, overdue });
+      knownNodes = status.nodes;
+      onStatus(status);
+    } catch (error) {
+      onFailure(error);
+      if (isForbidden(error)) return;
+    }
+    await waitForNextPoll(intervalMs);
+  }
+}
+
+/**
+ * A link to this page, with its parameters, on `node`; undefined if its advertised URL is not HTTP.
+ * @param {ClusterNode} node
+ */
+export function makeNodeLink({ name, url }) {
+  const href = `${url.replace(/\/$/, "")}/ui/${location.pathname.split("/").at(-1)}${location.search}`;
+  return /^https?:\/\//.test(url) ? makeElement("a", { href }, name) : undefined;
+}
+
+/** Undefined if no other node is known. */
+export function makeOtherNodeLinks() {
+  const otherNodes = knownNodes.filter((node) => node.url !== location.origin);
+  // A node that reaches no other may be the one that is cut off.
+  const nodes = otherNodes.some((node) => node.reachable) ? otherNodes.filter((node) => node.reachable) : otherNodes;
+  const links = nodes.slice(0, MAX_SUGGESTED_NODE_COUNT).map(makeNodeLink);
+  return links.length > 0 ? makeElement("span", { class: "other-nodes" }, "Other nodes:", ...links) : undefined;
+}

@@ -1,0 +1,19 @@
+// The cluster's health in the header of the search page. A healthy cluster shows nothing.
+import { getElement, updateChildren } from "../common/dom.js";
+import { isForbidden, makeOtherNodeLinks, pollStatus } from "../common/status_poller.js";
+
+const POLL_INTERVAL_MS = 5000;
+
+/** @param {import("../cluster/status.js").Health | "unknown" | undefined} health Undefined if it is forbidden. */
+function showHealth(health) {
+  const badge = getElement("health");
+  badge.hidden = health === undefined || health === "healthy";
+  badge.dataset.health = health;
+  updateChildren(badge, !badge.hidden && (health === "unknown" ? "This node does not answer" : `Cluster ${health}`));
+  updateChildren(getElement("failover"), health === "unknown" && makeOtherNodeLinks());
+}
+
+export function watchClusterHealth() {
+  pollStatus(POLL_INTERVAL_MS, (status) => showHealth(status.health),
+    (error) => showHealth(isForbidden(error) ? undefined : "unknown"));
+}
