@@ -158,7 +158,7 @@ void MemberSet::record_response(size_t member_index, const boost::json::object& 
     const uint64_t previous_term = std::exchange(raft_term_, *term);
     if (previous_term != 0 && *term > previous_term) {
       ++election_count_;
-      preferred_index_ = member_index;
+      select_member_after_election(member_index);
     }
     schedule_member_check(0s);
   }
@@ -173,8 +173,14 @@ void MemberSet::record_error(size_t member_index, const Error& error, uint64_t e
   if (error.message.find("leader changed") == std::string::npos || election_count_at_start != election_count_) return;
   raft_term_ = 0;
   ++election_count_;
+  select_member_after_election(member_index);
+}
+
+// A leader that is alive loses its role mostly because it is slow, so any other member is better.
+void MemberSet::select_member_after_election(size_t responding_index) {
+  const bool was_leader = std::exchange(leader_index_, {}) == responding_index;
+  preferred_index_ = (responding_index + (was_leader ? 1 : 0)) % members_.size();
   is_stalled_ = false;
-  preferred_index_ = member_index;
 }
 
 void MemberSet::end_stall(size_t member_index) {
@@ -215,7 +221,7 @@ Task<bool> MemberSet::check_member(size_t member_index) {
     return get_integer(*status, "leader") == get_integer(get_object(*status, "header"), "member_id") &&
            get_integer(*status, "raftTerm") >= raft_term_;
   });
-  if (is_leader && *is_leader) preferred_index_ = member_index;
+  if (is_leader && *is_leader) leader_index_ = preferred_index_ = member_index;
   co_return static_cast<bool>(status);
 }
 

@@ -55,6 +55,7 @@ class MemberSet {
   Task<> run_probe(size_t member_index);
   void record_response(size_t member_index, const boost::json::object& response);
   void record_error(size_t member_index, const Error& error, uint64_t election_count_at_start);
+  void select_member_after_election(size_t responding_index);
   void end_stall(size_t member_index);
   void schedule_member_check(Duration min_delay);
   Task<> check_members();
@@ -64,6 +65,8 @@ class MemberSet {
   HttpClient& http_client_;
   std::vector<Member> members_;
   size_t preferred_index_ = 0;
+  // The member that was seen to lead in raft_term_.
+  std::optional<size_t> leader_index_;
   uint64_t raft_term_ = 0;
   uint64_t election_count_ = 0;
   // Set from a failed or overdue attempt until a member shows that it has a leader.

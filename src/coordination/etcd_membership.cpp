@@ -52,6 +52,11 @@ Task<> promote_learner(HttpClient& http_client, std::string endpoint, uint64_t i
   co_await call_cluster(http_client, endpoint, "/v3/cluster/member/promote", {{"ID", std::to_string(id)}});
 }
 
+Task<> transfer_leadership(HttpClient& http_client, std::string leader_endpoint, uint64_t id) {
+  co_await call_cluster(http_client, leader_endpoint, "/v3/maintenance/transfer-leadership",
+                        {{"targetID", std::to_string(id)}});
+}
+
 Task<bool> has_diverged(HttpClient& http_client, std::string local_endpoint, std::vector<std::string> endpoints,
                         std::string key) {
   const Call read{kRangePath, fmt::format(R"({{"key":"{}"}})", absl::Base64Escape(key)), true};

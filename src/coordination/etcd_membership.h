@@ -25,6 +25,8 @@ Task<std::vector<MemberRecord>> add_learner(HttpClient& http_client, std::string
 Task<> remove_member(HttpClient& http_client, std::string endpoint, uint64_t id);
 // Fails until the learner has caught up with the leader.
 Task<> promote_learner(HttpClient& http_client, std::string endpoint, uint64_t id);
+// Asks the leader, at `leader_endpoint`, to hand over to the member `id`.
+Task<> transfer_leadership(HttpClient& http_client, std::string leader_endpoint, uint64_t id);
 
 // True if the member at `local_endpoint` gives a linearizable read of `key` another value or revision than the other
 // members, and these are at least two and agree. Nothing may write `key` meanwhile.

@@ -12,6 +12,7 @@
 #include "coordination/etcd_alarms.h"
 #include "coordination/etcd_membership.h"
 #include "coordination/etcd_store.h"
+#include "coordination/leader_monitor.h"
 #include "coordination/member_marker.h"
 #include "coordination/store_lease.h"
 #include "coordination/store_recovery.h"
@@ -326,7 +327,9 @@ class Supervisor {
     const TimePoint start_time = loop_.get_time();
     EtcdStore store(loop_, *http_client_, {options_.endpoints});
     StoreLease lease(loop_, store);
+    etcd::LeaderMonitor leader_monitor(loop_, *http_client_, local_endpoint_);
     TaskGroup<Ok> watcher(loop_);
+    watcher.spawn_task(yield_ok(leader_monitor.monitor_leader()));
     watcher.spawn_task(yield_ok(lease.maintain_heartbeat(HeartbeatWriter::kCoordinator, is_start_unchecked_)));
     watcher.spawn_task(yield_ok(watch_member(is_forming)));
     watcher.spawn_task(yield_ok(etcd::clear_space_alarms(loop_, *http_client_, local_endpoint_)));

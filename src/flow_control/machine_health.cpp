@@ -7,17 +7,9 @@
 namespace wintrail {
 namespace {
 
-// A latency is slow above this multiple of the median, plus the margin of its kind.
-constexpr int kSlowFactor = 3;
+// See HealthScore::is_slow_latency.
 constexpr Duration kRoundTripMargin = 25ms;
 constexpr Duration kCommitMargin = 200ms;
-// Three slow periods in a row reach the threshold, so one pause does not.
-constexpr Duration kPeriod = 250ms;
-constexpr double kScoreGain = 0.25;
-constexpr double kDemotionScore = 0.5;
-// A demoted machine gets no traffic by which to judge it, so it is tried again after a time that doubles.
-constexpr Duration kMinDemotionTime = 10s;
-constexpr Duration kMaxDemotionTime = 160s;
 constexpr Duration kRefusalTime = 2s;
 constexpr size_t kRemoteNodeCount = 3;
 
@@ -25,7 +17,7 @@ constexpr size_t kRemoteNodeCount = 3;
 bool is_outlier(Duration latency, Duration& median, Duration margin) {
   const Duration step = (median / 64) + 1us;
   median += std::clamp(latency - median, -step, step);
-  return latency > (kSlowFactor * median) + margin;
+  return HealthScore::is_slow_latency(latency, median, margin);
 }
 
 }  // namespace
@@ -59,22 +51,16 @@ void MachineHealth::record_refusal(ShardId shard, NodeId node, ReplicaUse use) {
 
 void MachineHealth::record_sample(Machine& machine, bool is_slow) {
   const TimePoint now = runtime_.get_time();
-  if (now >= machine.period_end_time) {
-    machine.score += kScoreGain * ((std::exchange(machine.slow_majority, 0) > 0 ? 1 : 0) - machine.score);
-    machine.period_end_time = now + kPeriod;
-    if (machine.score >= kDemotionScore && !is_slowness_widespread(now)) {
-      start_demotion(machine, "it answers much more slowly than the others");
-    }
+  if (machine.score.record_sample(now, is_slow) && !is_slowness_widespread(now)) {
+    start_demotion(machine, "it answers much more slowly than the others");
   }
-  machine.slow_majority += is_slow ? 1 : -1;
   machine.has_missed_last_reply &= is_slow;
 }
 
 // Also true if this node is the slow one.
 bool MachineHealth::is_slowness_widespread(TimePoint now) const {
   const auto is_slow = [now](const Machine& machine) {
-    return machine.demotion_end_time > now ||
-           (machine.score > kScoreGain && machine.period_end_time + kMinDemotionTime > now);
+    return machine.score.is_demoted(now) || machine.score.is_suspect(now);
   };
   return std::cmp_greater(std::ranges::count_if(machines_, is_slow), get_max_demoted_count());
 }
@@ -83,10 +69,10 @@ bool MachineHealth::demote_machine(NodeId node) {
   const TimePoint now = runtime_.get_time();
   if (!is_demoted(node) && count_demoted_machines() >= get_max_demoted_count()) {
     const auto replaced = std::ranges::find_if(machines_, [now](const Machine& machine) {
-      return machine.demotion_end_time > now && machine.overdue_time < now - kMinDemotionTime;
+      return machine.score.is_demoted(now) && machine.overdue_time < now - HealthScore::kMinDemotionTime;
     });
     if (replaced == machines_.end()) return false;
-    replaced->demotion_end_time = now;
+    replaced->score.end_demotion(now);
   }
   get_machine(node).overdue_time = now;
   start_demotion(get_machine(node), "its inserts are overdue");
@@ -94,18 +80,13 @@ bool MachineHealth::demote_machine(NodeId node) {
 }
 
 void MachineHealth::start_demotion(Machine& machine, std::string_view reason) {
-  const TimePoint now = runtime_.get_time();
-  machine.score = 0;
-  if (machine.demotion_end_time > now) return;
-  const bool is_repeated = now < machine.demotion_end_time + machine.demotion_time;
-  machine.demotion_time = is_repeated ? std::min(2 * machine.demotion_time, kMaxDemotionTime) : kMinDemotionTime;
-  machine.demotion_end_time = now + machine.demotion_time;
-  spdlog::warn("avoiding machine {} for {} s: {}", machine.name, convert_to_seconds(machine.demotion_time), reason);
+  if (!machine.score.start_demotion(runtime_.get_time())) return;
+  spdlog::warn("avoiding machine {} for {} s: {}", machine.name, convert_to_seconds(machine.score.get_demotion_time()), reason);
 }
 
 size_t MachineHealth::count_demoted_machines() const {
   return std::ranges::count_if(
-      machines_, [now = runtime_.get_time()](const Machine& machine) { return machine.demotion_end_time > now; });
+      machines_, [now = runtime_.get_time()](const Machine& machine) { return machine.score.is_demoted(now); });
 }
 
 RankedReplicas MachineHealth::rank_replicas(ShardId shard, ReplicaUse use) {
@@ -123,9 +104,9 @@ RankedReplicas MachineHealth::rank_replicas(ShardId shard, ReplicaUse use) {
     const bool refuses = (refusal != refusal_end_times_.end() && refusal->second > now) ||
                          (is_query && !placement.retiring_replicas.empty() && node == placement.incoming_replica);
     const Machine& machine = get_machine(node);
-    const bool is_slow = std::max(machine.demotion_end_time, machine.recovery_end_time) > now;
+    const bool is_slow = machine.score.is_demoted(now) || machine.recovery_end_time > now;
     // A query has no time to wait for the score, and is cheap to move.
-    const bool may_be_frozen = is_query && machine.has_missed_last_reply && machine.period_end_time + kPeriod > now;
+    const bool may_be_frozen = is_query && machine.has_missed_last_reply && machine.score.has_recent_sample(now);
     ranks.emplace_back(std::array{is_silent, refuses, may_be_frozen, is_slow}, ranks.size(), node);
   }
   std::ranges::sort(ranks);
@@ -155,7 +136,7 @@ bool MachineHealth::check_responsiveness(NodeId node, TimePoint now) {
     return false;
   }
   if (const auto start_time = std::exchange(silence_start_time, std::nullopt)) {
-    const Duration recovery_time = std::min(2 * (now - *start_time), kMinDemotionTime);
+    const Duration recovery_time = std::min(2 * (now - *start_time), HealthScore::kMinDemotionTime);
     machine.recovery_end_time = std::max(machine.recovery_end_time, now + recovery_time);
   }
   return true;

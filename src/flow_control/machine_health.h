@@ -1,9 +1,8 @@
 // Which machines this node considers slow, and hence which replica of a shard it uses. For the event loop thread.
 //
-// A machine's score is the fraction of recent periods in which most of its latencies were far above the median of all
-// machines. A high score demotes it: its replicas come last, for inserts and queries alike. Every node judges for
-// itself, and a disagreement costs only extra parts, because the log's conditional append arbitrates between writers.
-// See journal/machine-health.md.
+// A machine's HealthScore rises while its latencies are far above the median of all machines. A high score demotes it:
+// its replicas come last, for inserts and queries alike. Every node judges for itself, and a disagreement costs only
+// extra parts, because the log's conditional append arbitrates between writers. See journal/machine-health.md.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -14,6 +13,7 @@
 #include <memory>
 
 #include "coordination/cluster_map.h"
+#include "coordination/health_score.h"
 #include "rpc/network.h"
 #include "runtime/runtime.h"
 
@@ -45,7 +45,7 @@ class MachineHealth {
   RankedReplicas rank_replicas(ShardId shard, ReplicaUse use);
   // Returns responsive nodes of a few other machines in turn.
   std::optional<NodeId> select_remote_node();
-  bool is_demoted(NodeId node) { return get_machine(node).demotion_end_time > runtime_.get_time(); }
+  bool is_demoted(NodeId node) { return get_machine(node).score.is_demoted(runtime_.get_time()); }
   // Equal for the nodes of one machine.
   size_t get_machine_index(NodeId node);
   Duration get_min_round_trip(NodeId node) { return get_machine(node).min_round_trip.value_or(0s); }
@@ -58,14 +58,9 @@ class MachineHealth {
  private:
   struct Machine {
     std::string name;
-    double score = 0;
-    TimePoint period_end_time;
-    // Slow samples minus the others, in the current period.
-    int slow_majority = 0;
+    HealthScore score;
     bool has_missed_last_reply = false;
     std::optional<Duration> min_round_trip;
-    TimePoint demotion_end_time;
-    Duration demotion_time{};
     TimePoint overdue_time = TimePoint::min();
     // A machine that was silent is busy with handshakes and catch-up until then.
     TimePoint recovery_end_time;

@@ -102,6 +102,13 @@ TEST_F(EtcdResend, CompletesAsSoonAsAnElectionEnds) {
   }
 }
 
+TEST_F(EtcdResend, LeavesALeaderThatHasHandedOver) {
+  members.elect_leader(0);
+  measure_write();
+  measure_write();
+  EXPECT_EQ(members.write_counts[1], 1);
+}
+
 TEST_F(EtcdResend, SendsOneProbeToEachLiveMemberDuringAnElection) {
   members.is_frozen[members.leader] = true;
   members.live_request_count = 0;

@@ -1,0 +1,116 @@
+// When followers take over the store's leadership, against scripted members on virtual time.
+#include "coordination/leader_monitor.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <boost/json/parse.hpp>
+#include <deque>
+
+#include "support/simulated_runtime.h"
+
+namespace wintrail {
+namespace {
+
+// Member n has the endpoint "n" and the id n + 1.
+class LeaderMonitorTest : public testing::Test {
+ protected:
+  // The connections of one machine.
+  struct MachineClient : HttpClient {
+    MachineClient(LeaderMonitorTest& owner, size_t index) : test(owner), machine(index) {}
+    Task<Result<HttpResponse>> send_request(std::string base_url, HttpRequest request, Duration timeout) override {
+      return test.serve_request(machine, std::stoul(base_url), std::move(request), timeout);
+    }
+    LeaderMonitorTest& test;
+    size_t machine;
+  };
+
+  LeaderMonitorTest() {
+    for (size_t index = 0; index < 3; ++index) {
+      monitors.emplace_back(runtime, clients.emplace_back(*this, index), std::to_string(index));
+      tasks.spawn_task(monitors.back().monitor_leader());
+    }
+    runtime.run_for(5s);
+  }
+
+  Duration draw_delay(size_t machine) {
+    return delays[machine] + (runtime.draw_random() % 100 < loss_percents[machine] ? 200ms : 0ms);
+  }
+
+  Task<Result<HttpResponse>> serve_request(size_t source, size_t member, HttpRequest request, Duration timeout) {
+    ++request_count;
+    Duration latency = 1ms + (source == member ? 0s : draw_delay(source) + draw_delay(member));
+    if (request.path == etcd::kRangePath) latency += leader_service_time;
+    co_await sleep_for(runtime, std::min(latency, timeout));
+    if (latency >= timeout) co_return make_error(ErrorCode::kTimeout, "no response");
+    if (request.path.ends_with("transfer-leadership")) {
+      if (member != leader) co_return HttpResponse{.status = 400, .body = R"({"code":9,"message":"not leader"})"};
+      leader = etcd::get_integer(boost::json::parse(request.body).as_object(), "targetID") - 1;
+      ++transfer_count;
+    }
+    co_return HttpResponse{.body = fmt::format(
+                               R"({{"header":{{"member_id":"{0}","raft_term":"{1}"}},"leader":"{2}","raftTerm":"{1}",)"
+                               R"("members":[{{"ID":"1","clientURLs":["0"]}},{{"ID":"2","clientURLs":["1"]}},)"
+                               R"({{"ID":"3","clientURLs":["2"]}}]}})",
+                               member + 1, transfer_count + 1, leader + 1)};
+  }
+
+  SimulatedRuntime runtime;
+  size_t leader = 0;
+  std::array<Duration, 3> delays{};
+  std::array<uint64_t, 3> loss_percents{};
+  Duration leader_service_time{};
+  int transfer_count = 0;
+  int request_count = 0;
+  std::deque<MachineClient> clients;
+  std::deque<etcd::LeaderMonitor> monitors;
+  TaskScope tasks;
+};
+
+TEST_F(LeaderMonitorTest, CostsFewRequestsWhileTheLeaderIsHealthy) {
+  request_count = 0;
+  runtime.run_for(100s);
+  EXPECT_EQ(transfer_count, 0);
+  EXPECT_LE(request_count, 1000);
+}
+
+TEST_F(LeaderMonitorTest, MovesTheLeadershipOffASlowMachineOnce) {
+  delays[0] = 150ms;
+  runtime.run_for(2500ms);
+  EXPECT_NE(leader, 0U);
+  runtime.run_for(10min);
+  EXPECT_EQ(transfer_count, 1);
+}
+
+TEST_F(LeaderMonitorTest, IgnoresOnePause) {
+  delays[0] = 900ms;
+  runtime.run_for(1s);
+  delays[0] = 0s;
+  runtime.run_for(1min);
+  EXPECT_EQ(transfer_count, 0);
+}
+
+TEST_F(LeaderMonitorTest, FollowerOnALossyLinkNeverTakesOver) {
+  for (const uint64_t loss_percent : {10, 20, 50}) {
+    loss_percents[1] = loss_percent;
+    runtime.run_for(10min);
+  }
+  EXPECT_EQ(transfer_count, 0);
+}
+
+TEST_F(LeaderMonitorTest, KeepsASlowLeaderWhileAFollowerIsDown) {
+  delays = {150ms, 0s, 1h};
+  runtime.run_for(1min);
+  EXPECT_EQ(transfer_count, 0);
+}
+
+TEST_F(LeaderMonitorTest, BacksOffIfEveryLeaderIsSlow) {
+  leader_service_time = 100ms;
+  runtime.run_for(10min);
+  transfer_count = 0;
+  runtime.run_for(16min);
+  EXPECT_LE(transfer_count, 3 * 7);
+}
+
+}  // namespace
+}  // namespace wintrail
