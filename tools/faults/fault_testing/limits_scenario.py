@@ -18,6 +18,7 @@ from .system import get_percentile
 MEBIBYTE = 1 << 20
 MEMORY_CAP_BYTES = 4096 * MEBIBYTE  # The documented sum of the default buffers, and 0.4 GiB of working memory.
 WIDE_BATCH_LINE_COUNT = 5000
+LARGE_ANSWER_LINE_COUNT = 100_000
 REQUEST_TIMEOUT_SECONDS = 60
 CLIENT_COUNT = 4
 
@@ -47,6 +48,15 @@ def _make_bad_inserts(cluster: Cluster) -> dict[str, BadRequest]:
         "2 million levels in OTLP JSON": make_insert(b'{"resourceLogs":[' + nested + b"]}", 400, "/v1/logs")}
 
 
+def _query_large_answer(cluster: Cluster, url: str) -> Response:
+    """The answer exceeds a query's memory limit, so the node must stream it. An incomplete one gets the status 0."""
+    response = cluster.client.get(url, "/api/v1/query", {"query": '{service="wide"}', "limit": LARGE_ANSWER_LINE_COUNT},
+                                  REQUEST_TIMEOUT_SECONDS)
+    if response.is_ok and len({line["index"] for line in response.body["lines"]}) != LARGE_ANSWER_LINE_COUNT:
+        response.request.status = 0
+    return response
+
+
 def _make_bad_queries(cluster: Cluster) -> dict[str, BadRequest]:
     def make_query(query: str, **parameters: object) -> BadRequest:
         return BadRequest(lambda url: cluster.client.get(url, "/api/v1/query", {"query": query} | parameters,
@@ -56,7 +66,7 @@ def _make_bad_queries(cluster: Cluster) -> dict[str, BadRequest]:
         "too many series": make_query('sum by (index) (count_over_time({service="wide"}[1h]))'),
         "too many points": make_query('sum by (group) (count_over_time({service="wide"}[1h]))', step="1s",
                                       start=time.time_ns(), end=time.time_ns() + 10_000 * 10**9),
-        "too many bytes": make_query('{service="wide"}', limit=100_000),
+        "too many bytes": BadRequest(lambda url: _query_large_answer(cluster, url), 200),
         "1,000 nested calls": make_query("sum(" * 1000 + "rate({}[1m])" + ")" * 1000)}
 
 
