@@ -78,7 +78,7 @@ Task<bool> LeaderMonitor::is_leader_slow(Roles roles) {
   if (!response || get_integer(get_object(*response, "header"), "raft_term") != roles.raft_term) roles_.reset();
   if (latency > kLatencyMargin) comparison_end_time_ = runtime_.get_time() + kComparisonTime;
   co_await reference_probe.wait_for_result();
-  co_return is_compared && HealthScore::is_slow_latency(latency, peak_reference_latency_, kLatencyMargin);
+  co_return is_compared&& HealthScore::is_slow_latency(latency, peak_reference_latency_, kLatencyMargin);
 }
 
 // A follower that is down counts as slow: the leader then needs this member's replies wherever it runs.

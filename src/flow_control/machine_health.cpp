@@ -81,7 +81,8 @@ bool MachineHealth::demote_machine(NodeId node) {
 
 void MachineHealth::start_demotion(Machine& machine, std::string_view reason) {
   if (!machine.score.start_demotion(runtime_.get_time())) return;
-  spdlog::warn("avoiding machine {} for {} s: {}", machine.name, convert_to_seconds(machine.score.get_demotion_time()), reason);
+  spdlog::warn("avoiding machine {} for {} s: {}", machine.name, convert_to_seconds(machine.score.get_demotion_time()),
+               reason);
 }
 
 size_t MachineHealth::count_demoted_machines() const {

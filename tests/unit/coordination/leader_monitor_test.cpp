@@ -48,11 +48,11 @@ class LeaderMonitorTest : public testing::Test {
       leader = etcd::get_integer(boost::json::parse(request.body).as_object(), "targetID") - 1;
       ++transfer_count;
     }
-    co_return HttpResponse{.body = fmt::format(
-                               R"({{"header":{{"member_id":"{0}","raft_term":"{1}"}},"leader":"{2}","raftTerm":"{1}",)"
-                               R"("members":[{{"ID":"1","clientURLs":["0"]}},{{"ID":"2","clientURLs":["1"]}},)"
-                               R"({{"ID":"3","clientURLs":["2"]}}]}})",
-                               member + 1, transfer_count + 1, leader + 1)};
+    co_return HttpResponse{
+        .body = fmt::format(R"({{"header":{{"member_id":"{0}","raft_term":"{1}"}},"leader":"{2}","raftTerm":"{1}",)"
+                            R"("members":[{{"ID":"1","clientURLs":["0"]}},{{"ID":"2","clientURLs":["1"]}},)"
+                            R"({{"ID":"3","clientURLs":["2"]}}]}})",
+                            member + 1, transfer_count + 1, leader + 1)};
   }
 
   SimulatedRuntime runtime;

@@ -7,6 +7,7 @@ import threading
 from contextlib import closing
 from pathlib import Path
 
+from .bad_machine_scenario import BAD_MACHINE
 from .checker import CONVERGENCE_LIMIT_SECONDS, check_history
 from .experiment import Settings, run_scenario
 from .failover_scenario import FAILOVER
@@ -27,7 +28,8 @@ from .upgrade_scenario import UPGRADE
 SCENARIOS = {"random": RANDOM_FAULTS, "merge-backlog": MERGE_BACKLOG, "long-absence": LONG_ABSENCE,
              "merge-during-fetch": MERGE_DURING_FETCH, "failover": FAILOVER, "restore": RESTORE,
              "operations": OPERATIONS, "overload": OVERLOAD, "saturated-links": SATURATED_LINKS,
-             "limits": LIMITS, "outages": OUTAGES, "floor": FLOOR, "many-nodes": MANY_NODES, "upgrade": UPGRADE}
+             "limits": LIMITS, "outages": OUTAGES, "floor": FLOOR, "many-nodes": MANY_NODES, "upgrade": UPGRADE,
+             "bad-machine": BAD_MACHINE}
 
 
 def run_record(arguments: argparse.Namespace) -> int:
