@@ -15,6 +15,12 @@ set_source_files_properties(src/common/uninitialized_string.cpp PROPERTIES COMPI
 wintrail_add_module(runtime wintrail_common)
 wintrail_add_module(disk wintrail_common)
 wintrail_add_module(net wintrail_runtime ssl crypto)
+# Only for x86-64. It is linked statically, which takes just the one cipher from it.
+find_library(IPSEC_MB_LIBRARY libIPSec_MB.a)
+if(IPSEC_MB_LIBRARY)
+  target_link_libraries(wintrail_net PUBLIC ${IPSEC_MB_LIBRARY})
+  set_source_files_properties(src/net/gcm_provider.cpp PROPERTIES COMPILE_DEFINITIONS WINTRAIL_HAS_IPSEC_MB)
+endif()
 wintrail_add_module(http wintrail_net re2 boost_url boost_json)
 wintrail_add_module(rpc wintrail_net)
 wintrail_add_module(part wintrail_disk zstd lz4 hwy re2)

@@ -1,8 +1,6 @@
-// A byte stream over a Socket, with or without TLS. OpenSSL works directly on the descriptor: Asio's TLS stream would
-// hold four 17 KB buffers for each idle connection.
+// A byte stream over a Socket, with or without TLS.
 #pragma once
 
-#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
@@ -11,9 +9,9 @@
 #include "net/socket.h"
 #include "net/tls.h"
 
-struct ssl_st;
-
 namespace wintrail {
+
+class TlsSession;
 
 // A deadline that each transferred byte postpones, up to `max_stall` from now. Fixed if min_bytes_per_second is 0.
 struct TransferDeadline {
@@ -30,10 +28,10 @@ class Stream {
   // The most ranges that one write_available call takes.
   static constexpr size_t kMaxRangeCount = 256;
 
-  explicit Stream(Socket socket) : socket_(std::move(socket)) {}
+  explicit Stream(Socket socket);
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
-  ~Stream() { end_handshake_loan(); }
+  ~Stream();
 
   // Both throw Failure(kUnreachable). A handshake can take milliseconds of CPU, so it runs on worker threads.
   Task<> accept_tls(const TlsContext& context, TimePoint deadline, WorkClass work_class = WorkClass::kHandshake);
@@ -43,6 +41,13 @@ class Stream {
   // or broken. The next write must start with the bytes that this one left.
   std::optional<size_t> read_available(std::span<char> buffer);
   std::optional<size_t> write_available(std::span<const std::string_view> ranges);
+
+  // True if a transfer of this size is worth two thread switches, because the event loop is short of time.
+  bool should_use_worker(size_t byte_count) const;
+  // The same transfers on a worker thread, during which nothing else may use the stream. Cancellation waits for one
+  // that is running.
+  Task<std::optional<size_t>> read_on_worker(std::span<char> buffer);
+  Task<std::optional<size_t>> write_on_worker(std::span<const std::string_view> ranges);
 
   // Always suspends, so that a fast sender cannot monopolise the event loop.
   Socket::Awaiter wait_until_readable(TimePoint deadline) const;
@@ -66,38 +71,14 @@ class Stream {
   const std::string& get_close_reason() const { return close_reason_; }
 
  private:
-  // Lends the session and its descriptor to a worker thread. Null once the stream is gone.
-  struct SharedHandshakeState {
-    std::mutex mutex;
-    Stream* stream = nullptr;
-  };
-  struct HandshakeStep {
-    bool is_complete = false;
-    std::optional<Socket::Direction> direction;  // Unless it is complete or has failed.
-  };
-  struct TlsDeleter {
-    void operator()(ssl_st* session) const;
-  };
-
-  void create_tls_session(const TlsContext& context);
-  Task<> run_tls_handshake(TimePoint deadline, WorkTag tag);
-  Task<HandshakeStep> run_handshake_step(TimePoint deadline, WorkTag tag);
-  HandshakeStep advance_handshake();
-  // Waits for a step that is running, and voids one that is queued.
-  void end_handshake_loan();
-  std::optional<size_t> read_tls(std::span<char> buffer);
-  std::optional<size_t> write_tls(std::span<const std::string_view> ranges);
-  // Returns the direction in which the failed OpenSSL call must wait, or std::nullopt after setting close_reason_.
-  std::optional<Socket::Direction> classify_tls_error(int result);
+  Task<> run_tls_handshake(Socket::Direction first_direction, TimePoint deadline, WorkTag tag);
+  // Yields false if `function` had not started by `start_deadline`.
+  Task<bool> run_borrowed_function(WorkTag tag, TimePoint start_deadline, std::function<void()> function);
   std::optional<size_t> classify_system_result(ssize_t result);
 
   Socket socket_;
-  std::unique_ptr<ssl_st, TlsDeleter> tls_;
-  // OpenSSL holds input, or the end of input, that the reactor will not report.
-  bool has_buffered_input_ = false;
-  bool is_tls_closed_ = false;
   std::string close_reason_;
-  std::shared_ptr<SharedHandshakeState> handshake_state_;
+  std::unique_ptr<TlsSession> tls_;
 };
 
 // `tls` may be null. Throws Failure(kUnreachable).

@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "common/result.h"
+#include "net/gcm_provider.h"
 #include "net/tls_key_exchange.h"
 
 namespace wintrail {
@@ -19,18 +20,14 @@ void check_file_result(int result, std::string_view description, const std::stri
 }
 
 std::shared_ptr<SSL_CTX> make_context(const SSL_METHOD* method, const TlsOptions& options, bool has_certificate) {
-  SSL_CTX* context = SSL_CTX_new(method);
+  SSL_CTX* context = SSL_CTX_new_ex(nullptr, load_gcm_provider(), method);
   WINTRAIL_CHECK(context != nullptr, "SSL_CTX_new failed: {}", take_tls_error());
   std::shared_ptr<SSL_CTX> result(context, SSL_CTX_free);
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   // Every protocol above TLS delimits its own messages, so a missing close_notify cannot truncate one.
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_IGNORE_UNEXPECTED_EOF);
   // Releasing buffers keeps idle connections small.
-  SSL_CTX_set_mode(context,
-                   SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER | SSL_MODE_RELEASE_BUFFERS);
-  SSL_CTX_set_read_ahead(context, 1);
-  // Each read also sends an acknowledgement, so one should take several records.
-  SSL_CTX_set_default_read_buffer_len(context, size_t{64} << 10);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   if (has_certificate) {
     check_file_result(SSL_CTX_use_certificate_chain_file(context, options.certificate_file.c_str()), "certificate",

@@ -35,7 +35,11 @@ Error make_timeout_error(NodeId node, Duration timeout) {
 }
 
 FrameConnection::FrameConnection(PeerContext& context, Duration idle_timeout)
-    : context_(context), idle_timeout_(idle_timeout), became_busy_(context.loop), close_reason_(context.loop) {
+    : context_(context),
+      idle_timeout_(idle_timeout),
+      stream_returned_(context.loop),
+      became_busy_(context.loop),
+      close_reason_(context.loop) {
   ++context_.statistics.connection_count;
 }
 
@@ -69,23 +73,37 @@ Task<> FrameConnection::read_frames() {
   stream_ = co_await open_stream();
   while (!is_closed_) {
     co_await stream_->wait_until_readable(kNoDeadline);
-    if (!is_closed_) read_available_frames();
+    if (is_stream_lent_) co_await wait_for_stream();
+    if (is_closed_) co_return;
+    const std::span<char> missing = parser_.get_missing_payload();
+    const bool is_direct = missing.size() >= kMinDirectReadBytes;
+    const std::span<char> buffer =
+        is_direct ? missing.first(std::min(missing.size(), kMaxDirectReadBytes)) : get_read_buffer();
+    const std::optional<size_t> count = is_direct && stream_->should_use_worker(buffer.size())
+                                            ? co_await lend_stream(stream_->read_on_worker(buffer))
+                                            : stream_->read_available(buffer);
+    if (!count) co_return close_connection(stream_->get_close_reason());
+    if (*count > 0 && !is_closed_) parse_input({buffer.data(), *count}, is_direct);
   }
 }
 
-void FrameConnection::read_available_frames() {
-  const std::span<char> missing = parser_.get_missing_payload();
-  const bool is_direct = missing.size() >= kMinDirectReadBytes;
-  const std::span<char> buffer =
-      is_direct ? missing.first(std::min(missing.size(), kMaxDirectReadBytes)) : get_read_buffer();
-  const std::optional<size_t> count = stream_->read_available(buffer);
-  if (!count) return close_connection(stream_->get_close_reason());
-  if (*count == 0) return;
-  context_.statistics.received_bytes += *count;
-  handle_input_bytes();
+Task<> FrameConnection::wait_for_stream() {
+  co_await stream_returned_.wait_until(kNoDeadline, [this] { return !is_stream_lent_; });
+}
 
-  if (is_direct) parser_.commit_payload_bytes(*count);
-  std::string_view input(buffer.data(), is_direct ? 0 : *count);
+Task<std::optional<size_t>> FrameConnection::lend_stream(Task<std::optional<size_t>> transfer) {
+  is_stream_lent_ = true;
+  const std::optional<size_t> count = co_await transfer;
+  is_stream_lent_ = false;
+  stream_returned_.notify_all();
+  co_return count;
+}
+
+void FrameConnection::parse_input(std::string_view bytes, bool is_direct) {
+  context_.statistics.received_bytes += bytes.size();
+  handle_input_bytes();
+  if (is_direct) parser_.commit_payload_bytes(bytes.size());
+  std::string_view input = is_direct ? std::string_view() : bytes;
   while (std::optional<Frame> frame = parser_.parse_frame(input)) {
     handle_frame(std::move(*frame));
     if (is_closed_) return;
@@ -140,10 +158,27 @@ void FrameConnection::schedule_flush() {
 }
 
 void FrameConnection::flush_queue() {
-  while (!is_closed_ && !queue_.empty() && write_queue_prefix()) {
+  is_flush_pending_ = !is_closed_ && !queue_.empty();
+  if (!is_flush_pending_) return;
+  if (is_stream_lent_ || stream_->should_use_worker(queued_bytes_)) return scope_.spawn_task(flush_on_worker());
+  while (!queue_.empty()) {
+    const QueuePrefix prefix = get_queue_prefix();
+    if (!commit_write(prefix, stream_->write_available(prefix.ranges))) break;
   }
   is_flush_pending_ = !is_closed_ && !queue_.empty();
   if (is_flush_pending_) scope_.spawn_task(flush_when_writable());
+}
+
+Task<> FrameConnection::flush_on_worker() {
+  co_await wait_for_stream();
+  if (is_closed_) co_return;
+  const QueuePrefix prefix = get_queue_prefix();
+  lent_frame_count_ = prefix.frame_count;
+  const std::optional<size_t> written_bytes = co_await lend_stream(stream_->write_on_worker(prefix.ranges));
+  lent_frame_count_ = 0;
+  if (!commit_write(prefix, written_bytes)) co_return co_await flush_when_writable();
+  is_flush_pending_ = false;
+  if (!queue_.empty()) schedule_flush();
 }
 
 Task<> FrameConnection::flush_when_writable() {
@@ -152,21 +187,24 @@ Task<> FrameConnection::flush_when_writable() {
   schedule_flush();
 }
 
-bool FrameConnection::write_queue_prefix() {
-  absl::InlinedVector<std::string_view, Stream::kMaxRangeCount> ranges;
-  size_t offered_bytes = 0;
+FrameConnection::QueuePrefix FrameConnection::get_queue_prefix() const {
+  QueuePrefix prefix;
+  auto& ranges = prefix.ranges;
   auto offer_range = [&, skipped_bytes = front_offset_](std::string_view range) mutable {
     const size_t written_bytes = std::min(skipped_bytes, range.size());
     skipped_bytes -= written_bytes;
     if (written_bytes == range.size() || ranges.size() == Stream::kMaxRangeCount) return;
-    offered_bytes += ranges.emplace_back(range.substr(written_bytes)).size();
+    prefix.byte_count += ranges.emplace_back(range.substr(written_bytes)).size();
   };
   for (auto frame = queue_.begin(); frame != queue_.end() && ranges.size() < Stream::kMaxRangeCount; ++frame) {
     offer_range({frame->header.data(), kFrameHeaderBytes});
     for (const SharedBytes& segment : frame->payload) offer_range(segment.get_view());
+    ++prefix.frame_count;
   }
+  return prefix;
+}
 
-  const std::optional<size_t> count = stream_->write_available(ranges);
+bool FrameConnection::commit_write(const QueuePrefix& prefix, std::optional<size_t> count) {
   if (!count) {
     close_connection(stream_->get_close_reason());
     return false;
@@ -177,7 +215,7 @@ bool FrameConnection::write_queue_prefix() {
     queued_bytes_ -= queue_.front().byte_count;
     ++written_frame_count_;
   }
-  return *count == offered_bytes;
+  return *count == prefix.byte_count;
 }
 
 }  // namespace wintrail

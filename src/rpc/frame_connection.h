@@ -42,7 +42,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   // The same, with `payload` in place of frame.payload.
   uint64_t queue_segments(const Frame& frame, ByteSegments payload);
   // Frames from this index on have not been handed to the kernel completely.
-  uint64_t get_written_frame_count() const { return written_frame_count_; }
+  uint64_t get_written_frame_count() const { return written_frame_count_ + lent_frame_count_; }
   bool is_queue_full() const { return queued_bytes_ >= context_.options.max_queued_bytes; }
 
  protected:
@@ -84,14 +84,27 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
     size_t byte_count = 0;  // Including the header.
   };
 
+  // What one write offers to the socket.
+  struct QueuePrefix {
+    absl::InlinedVector<std::string_view, Stream::kMaxRangeCount> ranges;
+    size_t byte_count = 0;
+    size_t frame_count = 0;
+  };
+
   Task<> close_after(Task<> task);
   Task<> read_frames();
-  void read_available_frames();
+  // `bytes` have just been read, and are part of the current payload if `is_direct`.
+  void parse_input(std::string_view bytes, bool is_direct);
+  Task<> wait_for_stream();
+  // Awaits `transfer`, which uses the stream on a worker thread.
+  Task<std::optional<size_t>> lend_stream(Task<std::optional<size_t>> transfer);
   Task<> run_ticks();
   void schedule_flush();
   void flush_queue();
-  // Returns false if the socket did not take everything that was offered.
-  bool write_queue_prefix();
+  QueuePrefix get_queue_prefix() const;
+  // Returns false if the socket did not take all of `prefix`.
+  bool commit_write(const QueuePrefix& prefix, std::optional<size_t> count);
+  Task<> flush_on_worker();
   Task<> flush_when_writable();
 
   PeerContext& context_;
@@ -106,6 +119,11 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   size_t front_offset_ = 0;  // Bytes of the first queued frame that have been written.
   uint64_t written_frame_count_ = 0;
   bool is_flush_pending_ = false;  // At the end of the turn, or when the socket becomes writable.
+
+  bool is_stream_lent_ = false;
+  // The frames that a worker may have written.
+  size_t lent_frame_count_ = 0;
+  Signal stream_returned_;
 
   Signal became_busy_;
   Future<std::string> close_reason_;

@@ -30,6 +30,8 @@ constexpr int kMaxGenerationsPerTurn = 16;
 constexpr Duration kMaxCpuDebt = 10ms;
 // Reading the CPU time is a system call.
 constexpr Duration kCpuSamplePeriod = 1ms;
+// With fewer, a loop that uses half a core leaves none idle: decoding and sealing take several times its CPU time.
+constexpr size_t kMinOffloadCoreCount = 4;
 
 void raise_open_file_limit() {
   rlimit limit{};
@@ -77,8 +79,9 @@ Task<> run_and_stop_loop(EventLoop& loop, Task<> task, std::exception_ptr& outco
 
 struct EventLoop::State {
   explicit State(const EventLoopOptions& options)
-      : workers(options.thread_count > 0 ? options.thread_count : count_usable_cores(), options.worker_idle_timeout,
-                [this](WorkItem item) { deliver_to_loop(std::move(item)); }) {
+      : core_count(options.thread_count > 0 ? options.thread_count : count_usable_cores()),
+        is_always_busy(options.is_always_busy),
+        workers(core_count, options.worker_idle_timeout, [this](WorkItem item) { deliver_to_loop(std::move(item)); }) {
     wait_for_delivery();
   }
 
@@ -146,6 +149,9 @@ struct EventLoop::State {
     const std::lock_guard lock(delivered_mutex);
     return std::exchange(delivered, {});
   }
+
+  const size_t core_count;
+  const bool is_always_busy;
 
   // Other threads may post and stop, but only the loop thread touches sockets.
   asio::io_context context{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO};
@@ -257,8 +263,10 @@ bool EventLoop::has_spare_time() {
     state.cpu_sample_time += elapsed;
     state.sampled_cpu_time += cpu_time;
   }
-  return state.cpu_debt < kMaxCpuDebt;
+  return state.cpu_debt < kMaxCpuDebt && !state.is_always_busy;
 }
+
+bool EventLoop::should_offload_transfers() { return state_->core_count >= kMinOffloadCoreCount && !has_spare_time(); }
 
 WorkId EventLoop::submit_work(WorkTag tag, Callback work, Callback on_done) {
   return state_->workers.submit_item(tag, {std::move(work), std::move(on_done)});

@@ -20,6 +20,8 @@ struct EventLoopOptions {
   // The cores that the WorkScheduler may keep busy; 0 selects all usable ones.
   size_t thread_count = 0;
   Duration worker_idle_timeout = 30s;
+  // For tests of the transfers on worker threads: the loop never has spare time.
+  bool is_always_busy = false;
 };
 
 // The constructor also ignores SIGPIPE and raises the process's open file limit to its hard limit.
@@ -56,6 +58,8 @@ class EventLoop final : public Runtime {
   // Runs `callback` after the ready sockets, due timers and posted callbacks of this loop turn, to batch their output.
   void post_after_turn(Callback callback);
   WorkStatistics get_work_statistics() const;
+  // True if the loop has no spare time, and the process has enough cores for a worker to be any faster.
+  bool should_offload_transfers();
   // For the net and http modules only.
   boost::asio::io_context& get_io_context();
 

@@ -38,6 +38,8 @@ class RepeatingProducer final : public HttpBodyProducer {
 
 class HttpTest : public testing::Test {
  protected:
+  explicit HttpTest(EventLoopOptions loop_options = {}) : loop(loop_options) {}
+
   void start_server() {
     options.handle_request = [this](HttpRequest request) { return handle_request(std::move(request)); };
     options.make_error_response = [](const HttpRequest& /*request*/, const Error& error) {
@@ -465,6 +467,29 @@ TEST_F(HttpTest, TlsCanRequireAClientCertificate) {
   EXPECT_TRUE(post_body("/"));
   tls.key_file = create_certificate(directory, "other").key_file;
   EXPECT_THAT(capture_failure([&] { make_server_tls_context(tls); }).get_error().message, HasSubstr("other.pem"));
+}
+
+class BusyHttpTest : public HttpTest {
+ protected:
+  BusyHttpTest() : HttpTest({.thread_count = 4, .is_always_busy = true}) {}
+};
+
+TEST_F(BusyHttpTest, ReadsBodiesOnWorkersAndCancelsThemAtAnyTime) {
+  const TlsOptions tls = create_certificate(directory, "server");
+  start_tls_server(tls);
+  use_tls_client({.ca_file = tls.ca_file});
+  const std::string body = make_random_bytes(3'000'000);
+  EXPECT_TRUE(post_body("/", body)->body == body);
+  producer = std::make_shared<RepeatingProducer>(body, 1);
+  EXPECT_TRUE(post_body("/stream")->body == body);
+  const auto socket_work = loop.get_work_statistics()[static_cast<size_t>(WorkClass::kSocket)];
+  EXPECT_GT(socket_work.cpu_time, 0s);
+  for (int step = 0; step < 30; ++step) {
+    const RunningTask request(loop, start_request({.method = "POST", .path = "/", .body = body}));
+    loop.run_task(sleep_for(loop, step * 300us));
+    start_server();
+  }
+  EXPECT_TRUE(post_body("/", body)->body == body);
 }
 
 TEST(UrlTest, HostMayStartLikeAnIpAddress) {

@@ -17,12 +17,13 @@ constexpr MessageType kWait = MessageType::kSyncLog;
 constexpr NodeId kClient(0);
 constexpr NodeId kServer(1);
 
-// The parameter enables TLS.
-class TcpNetworkTest : public testing::TestWithParam<bool> {
+enum class Transport : uint8_t { kPlain, kTls, kTlsOnWorkers };
+
+class TcpNetworkTest : public testing::TestWithParam<Transport> {
  protected:
   TcpNetworkTest() {
     options.resolve_address = [this](NodeId node) { return addresses.at(node); };
-    if (GetParam()) options.tls = create_certificate(directory, "peer");
+    if (GetParam() != Transport::kPlain) options.tls = create_certificate(directory, "peer");
   }
 
   // A restarted node keeps its port.
@@ -68,7 +69,7 @@ class TcpNetworkTest : public testing::TestWithParam<bool> {
     EXPECT_EQ(result.get_error().is_outcome_unknown, is_outcome_unknown);
   }
 
-  EventLoop loop;
+  EventLoop loop{{.thread_count = 4, .is_always_busy = GetParam() == Transport::kTlsOnWorkers}};
   EventLoop other_loop;  // A node on this loop is frozen unless a thread runs it.
   TemporaryDirectory directory;
   TcpNetworkOptions options{.cluster = ClusterId(7)};
@@ -81,7 +82,8 @@ class TcpNetworkTest : public testing::TestWithParam<bool> {
   std::unique_ptr<TcpNetwork> server;
 };
 
-INSTANTIATE_TEST_SUITE_P(PlainAndTls, TcpNetworkTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(PlainAndTls, TcpNetworkTest,
+                         testing::Values(Transport::kPlain, Transport::kTls, Transport::kTlsOnWorkers));
 
 class RunningLoop {
  public:
@@ -214,7 +216,7 @@ TEST_P(TcpNetworkTest, DetectsAFrozenNodeAndItsRecovery) {
 TEST_P(TcpNetworkTest, RecoversFromAFreezeDuringOrAfterTheHandshake) {
   client = start_node(kClient, loop);
   server = start_node(kServer, other_loop);
-  const uint64_t expected_connection_count = GetParam() ? 1 : 0;
+  const uint64_t expected_connection_count = GetParam() != Transport::kPlain ? 1 : 0;
   for (const bool is_established : {false, true}) {
     expect_error(call_echo(), is_established ? ErrorCode::kTimeout : ErrorCode::kUnreachable, is_established);
     EXPECT_FALSE(client->is_responsive(kServer));

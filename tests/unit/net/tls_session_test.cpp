@@ -1,0 +1,148 @@
+#include "net/tls_session.h"
+
+#include <gmock/gmock.h>
+#include <openssl/ssl.h>
+#include <sys/socket.h>
+
+#include <random>
+
+#include "support/loopback_support.h"
+
+namespace wintrail {
+namespace {
+
+struct PeerSettings {
+  int version;
+  const char* tls12_cipher = "DEFAULT";
+  uint8_t max_fragment_length = TLSEXT_max_fragment_length_DISABLED;
+};
+
+// The peer is plain OpenSSL with its own ciphers, so it is independent of our buffering and of our AES-GCM provider.
+class TlsSessionTest : public testing::TestWithParam<PeerSettings> {
+ protected:
+  void SetUp() override {
+    std::array<int, 2> descriptors{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
+    own_socket = FileDescriptor(descriptors[0]);
+    peer_socket = FileDescriptor(descriptors[1]);
+    session.emplace(*context, own_socket.get(), close_reason, std::nullopt);
+    SSL_set_fd(peer.get(), peer_socket.get());
+    SSL_set_mode(peer.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
+    SSL_set_max_proto_version(peer.get(), GetParam().version);
+    SSL_set_cipher_list(peer.get(), GetParam().tls12_cipher);
+    SSL_set_tlsext_max_fragment_length(peer.get(), GetParam().max_fragment_length);
+    bool is_complete = false;
+    for (int step = 0; step < 10 && (SSL_connect(peer.get()) != 1 || !is_complete); ++step) {
+      is_complete = session->advance_handshake().is_complete;
+    }
+    ASSERT_TRUE(is_complete) << close_reason;
+  }
+
+  // Appends all that the peer can decrypt now.
+  void read_at_peer(std::string& output) const {
+    std::array<char, 20'000> buffer;
+    for (size_t count = 0; SSL_read_ex(peer.get(), buffer.data(), buffer.size(), &count) == 1;) {
+      output.append(buffer.data(), count);
+    }
+  }
+  // Returns the records that carry `text`, without delivering them.
+  std::string encrypt_at_peer(std::string_view text) const {
+    EXPECT_EQ(SSL_write(peer.get(), text.data(), static_cast<int>(text.size())), text.size());
+    std::string records(2 * text.size() + 200, 0);
+    records.resize(recv(own_socket.get(), records.data(), records.size(), 0));
+    return records;
+  }
+
+  TemporaryDirectory directory;
+  std::shared_ptr<TlsContext> context = make_server_tls_context(create_certificate(directory, "server"));
+  std::shared_ptr<SSL_CTX> peer_context{SSL_CTX_new_ex(nullptr, "provider=default", TLS_method()), SSL_CTX_free};
+  std::shared_ptr<SSL> peer{SSL_new(peer_context.get()), SSL_free};
+  FileDescriptor own_socket;
+  FileDescriptor peer_socket;
+  std::string close_reason;
+  std::optional<TlsSession> session;
+  std::mt19937 random{1};
+  std::string buffer = std::string(600'000, 0);
+};
+
+INSTANTIATE_TEST_SUITE_P(
+    VersionsAndCiphers, TlsSessionTest,
+    testing::Values(PeerSettings{TLS1_3_VERSION}, PeerSettings{TLS1_2_VERSION, "ECDHE-ECDSA-AES128-GCM-SHA256"},
+                    PeerSettings{TLS1_2_VERSION, "ECDHE-ECDSA-AES256-SHA384", TLSEXT_max_fragment_length_512}));
+
+TEST_P(TlsSessionTest, ReadsEveryByteWhateverTheSizesOfRecordsAndBuffers) {
+  const std::string expected = make_random_bytes(5'000'000);
+  std::string received;
+  for (size_t sent_bytes = 0, record_size = 1; received.size() < expected.size();) {
+    for (size_t count = 0; sent_bytes < expected.size(); sent_bytes += count) {
+      const std::string_view record = std::string_view(expected).substr(sent_bytes, record_size);
+      if (SSL_write_ex(peer.get(), record.data(), record.size(), &count) != 1) break;
+      record_size = 1 + (random() % (size_t{1} << (random() % 17)));
+      if (GetParam().version == TLS1_3_VERSION && random() % 100 == 0)
+        SSL_key_update(peer.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    }
+    const auto count = session->read_available({buffer.data(), 1 + (random() % (size_t{1} << (random() % 20)))});
+    ASSERT_TRUE(count) << close_reason;
+    received.append(buffer, 0, *count);
+    // The reactor would wait forever for input that is in neither place.
+    ASSERT_TRUE(received.size() >= sent_bytes || session->has_buffered_input() ||
+                recv(own_socket.get(), buffer.data(), 1, MSG_PEEK) == 1)
+        << received.size() << " of " << sent_bytes;
+  }
+  EXPECT_TRUE(received == expected);
+  EXPECT_FALSE(session->has_buffered_input());
+  peer_socket = {};
+  EXPECT_EQ(session->read_available(buffer), std::nullopt);
+}
+
+// A call is reported as undelivered if its bytes were not counted.
+TEST_P(TlsSessionTest, CountsAsWrittenExactlyWhatThePeerCanDecrypt) {
+  const std::string expected = make_random_bytes(5'000'000);
+  std::string received;
+  for (size_t written_bytes = 0; written_bytes < expected.size();) {
+    std::vector<std::string_view> ranges;
+    for (size_t offset = written_bytes; offset < expected.size(); offset += ranges.back().size()) {
+      ranges.push_back(std::string_view(expected).substr(offset, random() % (size_t{1} << (random() % 19))));
+    }
+    const std::optional<size_t> count = session->write_available(ranges);
+    ASSERT_TRUE(count) << close_reason;
+    written_bytes += *count;
+    if (GetParam().version == TLS1_3_VERSION) {
+      SSL_key_update(peer.get(), SSL_KEY_UPDATE_REQUESTED);
+      SSL_do_handshake(peer.get());
+      ASSERT_EQ(session->read_available(buffer), 0) << close_reason;
+    }
+    read_at_peer(received);
+    // Only nodes need the exact count, and they never ask for short records.
+    if (GetParam().max_fragment_length == TLSEXT_max_fragment_length_DISABLED) {
+      ASSERT_EQ(received.size(), written_bytes);
+    }
+  }
+  EXPECT_TRUE(received == expected);
+  peer_socket = {};
+  EXPECT_EQ(session->write_available(std::array{std::string_view("x")}), std::nullopt);
+}
+
+TEST_P(TlsSessionTest, RefusesARecordWithAFlippedBit) {
+  // Past the header, from the nonce to the tag.
+  for (const size_t offset : {5, 20, 100, 215, 221}) {
+    std::string records = encrypt_at_peer(std::string(200, 'x'));
+    records.at(offset) ^= 1;
+    ASSERT_EQ(send(peer_socket.get(), records.data(), records.size(), 0), records.size());
+    EXPECT_EQ(session->read_available(buffer), std::nullopt) << offset;
+    EXPECT_THAT(close_reason, testing::HasSubstr("bad record mac"));
+    peer.reset(SSL_new(peer_context.get()), SSL_free);
+    SetUp();
+  }
+}
+
+TEST_P(TlsSessionTest, RefusesAReplayedRecord) {
+  const std::string records = encrypt_at_peer("once");
+  for (const std::optional<size_t> expected : {std::optional<size_t>(4), std::optional<size_t>()}) {
+    ASSERT_EQ(send(peer_socket.get(), records.data(), records.size(), 0), records.size());
+    EXPECT_EQ(session->read_available(buffer), expected);
+  }
+}
+
+}  // namespace
+}  // namespace wintrail
