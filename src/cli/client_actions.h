@@ -69,6 +69,8 @@ ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOption
 ExitCode run_tail(const ConnectionOptions& connection, const TailCommandOptions& options);
 ExitCode run_status(const ConnectionOptions& connection, const StatusCommandOptions& options);
 ExitCode run_set_retention(const ConnectionOptions& connection, const RetentionCommandOptions& options);
+// Prints the lines of `tenant` in the part files at `paths` as NDJSON.
+ExitCode run_export_quarantine(const std::vector<std::string>& paths, const std::string& tenant);
 // Posts to /api/v1/admin/`operation`, and prints `confirmation` on success.
 ExitCode run_admin(const ConnectionOptions& connection, const std::string& operation, const NameValuePairs& parameters,
                    const std::string& confirmation);

@@ -180,6 +180,11 @@ void register_admin_commands(CLI::App& parent, const SharedConnection& connectio
   restore.add_flag_callback(
       "--allow-data-loss", [=] { parameters->emplace_back("allow_data_loss", "true"); },
       "Restore a shard from a single replica, which may lack acknowledged lines");
+  const auto paths = std::make_shared<std::vector<std::string>>();
+  CLI::App& quarantine = *admin.add_subcommand("export-quarantine", "Print the lines of quarantined blocks as NDJSON");
+  quarantine.add_option("files", *paths, "Files in a node's quarantine directory")->required();
+  quarantine.add_option("--tenant", connection->tenant, "Tenant whose lines are printed");
+  set_command_action(quarantine, [=] { return run_export_quarantine(*paths, connection->tenant); });
   CLI::App& merges = *admin.add_subcommand("merges", "Pause or resume merges")->require_subcommand(1);
   add_operation(merges, {"merges/pause", {}, "Start no more merges", "Merges are paused."});
   add_operation(merges, {"merges/resume", {}, "Start merges again", "Merges are running."});

@@ -37,6 +37,10 @@ bool Deduplicator::is_complete() const {
 }
 
 Task<Status> Deduplicator::complete_index() {
+  if (is_complete()) co_return Ok{};
+  const auto lock = co_await loading_lock_.acquire_permit();
+  is_loading_ = true;
+  const absl::Cleanup end_loading = [this] { is_loading_ = false; };
   while (!is_complete()) {
     if (const Status status = co_await read_peer_clock(); !status) co_return status;
     if (!index_ || index_->generation != core_.log.get_generation()) {
@@ -68,8 +72,15 @@ std::optional<BlockNumber> Deduplicator::find_block(const BatchKey& key) const {
   return block && *block >= core_.log.get_state().blocks.first ? block : std::nullopt;
 }
 
+BlockNumber Deduplicator::get_first_indexed_block() const {
+  const auto& times = index_->insert_times;
+  return std::max(core_.log.get_state().blocks.first, times.empty() ? index_->last_block + 1 : times.front().first);
+}
+
 void Deduplicator::add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys) {
-  if (!index_ || index_->generation != core_.log.get_generation() || index_->last_block + 1 != block) return;
+  if (is_loading_ || !index_ || index_->generation != core_.log.get_generation() || index_->last_block + 1 != block) {
+    return;
+  }
   index_->keys.add_keys(block, keys);
   index_->keys.compact_tables();
   index_->insert_times.emplace_back(block, insert_time_ns);

@@ -12,10 +12,9 @@
 
 namespace wintrail {
 
-// Apart from serve_keys and reset_index, for one coroutine at a time.
 class Deduplicator {
  public:
-  explicit Deduplicator(ShardCore& core) : core_(core) {}
+  explicit Deduplicator(ShardCore& core) : core_(core), loading_lock_(core.context.runtime, 1) {}
   Deduplicator(const Deduplicator&) = delete;
   Deduplicator& operator=(const Deduplicator&) = delete;
   ~Deduplicator() { reset_index(); }
@@ -23,8 +22,10 @@ class Deduplicator {
   // True if the index covers the window up to the log's head.
   bool is_complete() const;
   Task<Status> complete_index();
-  // The index must be complete.
+  // For these, the index must be complete.
   std::optional<BlockNumber> find_block(const BatchKey& key) const;
+  BlockNumber get_first_indexed_block() const;
+  bool covers_blocks_after(BlockNumber block) const { return get_first_indexed_block() <= block + 1; }
   // Spares reading back the keys of a block that this replica has just appended.
   void add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys);
   // Frees the index; the next complete_index builds it again.
@@ -52,6 +53,8 @@ class Deduplicator {
   ShardCore& core_;
   std::shared_ptr<Index> index_;
   uint64_t reported_bytes_ = 0;
+  Semaphore loading_lock_;
+  bool is_loading_ = false;
 };
 
 }  // namespace wintrail

@@ -281,7 +281,7 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
   LoggedPart& part = proposal.part;
   part.blocks = {checked_block + 1, checked_block + 1};
   // The later of two clocks, so that one slow clock cannot make new rows expire.
-  part.min_insert_time_ns = part.max_insert_time_ns = proposal.unix_time_ns;
+  part.min_insert_time_ns = part.max_insert_time_ns = proposal.get_insert_time_ns(context.get_time());
   const auto is_appended =
       co_await core_.follower.append_entry({.type = EntryType::kCreatePart, .part = part}, append_delay_);
   has_lost_conflict_ |= is_appended && !*is_appended;

@@ -8,9 +8,16 @@
 #include <vector>
 
 #include "disk/file_system.h"
-#include "replication/log_chain.h"
+#include "replication/restore_plan.h"
 
 namespace wintrail {
+
+// A part of a branch that restore-log did not keep. Its file stays until BranchRecovery has handled its blocks.
+struct AbandonedPart {
+  LoggedPart part;
+  BranchPoint branch_point;
+  BlockNumber next_block;
+};
 
 struct LogFileHeader {
   Checkpoint checkpoint;
@@ -22,6 +29,7 @@ struct LogFileHeader {
   // Identifies the cluster and the shard.
   ChainPoint genesis;
   LogProvenance provenance;
+  std::deque<AbandonedPart> abandoned_parts;
 };
 
 struct LogFileContents {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/fair_budget.h"
+#include "replica/block_quarantine.h"
 #include "replica/part_file.h"
 #include "replica/replica_host.h"
 #include "replica/send_budget.h"
@@ -15,10 +16,11 @@ struct NodeContext : NodeEnvironment {
   // Bounds the memory of fetches when many shards rebuild onto one node.
   static constexpr size_t kMaxChunksInFlight = 16;
 
-  NodeContext(NodeEnvironment environment, ReplicaOptions replica_options, std::string directory_path)
+  NodeContext(NodeEnvironment environment, ReplicaOptions replica_options, const std::string& data_directory)
       : NodeEnvironment(environment),
         options(replica_options),
-        shards_directory(std::move(directory_path)),
+        shards_directory(data_directory + "/shards"),
+        quarantine(runtime, file_system, directory, data_directory + "/quarantine"),
         send_budget(runtime, options.send_bytes_per_second),
         insert_budget(options.insert_buffer_bytes),
         insert_buffer_freed(runtime),
@@ -32,6 +34,7 @@ struct NodeContext : NodeEnvironment {
 
   ReplicaOptions options;
   std::string shards_directory;
+  BlockQuarantine quarantine;
   ReplicaStatistics statistics;
   SendBudget send_budget;
   FairBudget insert_budget;

@@ -141,7 +141,7 @@ void PartSet::remove_obsolete_files(bool has_matched_store) {
   for (; !cleanups_.empty() && cleanups_.front().position <= log_.get_gc_position(); cleanups_.pop_front()) {
     remove_covered_parts(cleanups_.front());
   }
-  if (!missing_.empty() || !log_.is_current()) return;
+  if (!missing_.empty() || !log_.is_current() || !log_.get_abandoned_parts().empty()) return;
   remove_unlogged_parts(has_matched_store);
   for (const auto& [id, quarantined] : std::exchange(quarantined_, {})) quarantined.held.file->is_kept = false;
 }

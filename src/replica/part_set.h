@@ -6,7 +6,7 @@
 // A file is deleted only for one of these reasons, and only for entries up to ShardLog::get_gc_position:
 // - a held logged part covers it, or the log dropped its blocks;
 // - it is unlogged and can no longer be committed, and no target part is missing. The log has then passed its last
-//   position, or dropped some of its blocks.
+//   position, or dropped some of its blocks. None is deleted while the log has abandoned parts.
 #pragma once
 
 #include <deque>
@@ -74,8 +74,7 @@ class PartSet : public LogObserver {
   std::map<BlockNumber, MissingPart>& get_missing_parts() { return missing_; }
   const std::map<BlockNumber, MissingPart>& get_missing_parts() const { return missing_; }
   bool is_missing(const LoggedPart& part) const;
-  // The outermost held logged parts that overlap `range`, in block order.
-  std::vector<VisiblePart> find_cover(BlockRange range) const;
+  std::vector<VisiblePart> find_cover(BlockRange range) const override;
   // The unexpired blocks of `range` that no held logged part covers, up to `max_count` ranges.
   std::vector<BlockRange> find_gaps(BlockRange range, size_t max_count = SIZE_MAX) const;
   bool holds_blocks(BlockRange range) const { return find_gaps(range, 1).empty(); }

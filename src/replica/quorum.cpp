@@ -29,7 +29,7 @@ Task<Status> Quorum::stage_part(Proposal& proposal, TimePoint deadline) {
         node == core_.context.node ? stage_locally(proposal) : stage_on_peer(round, node, proposal, deadline)));
   }
   const Status status = co_await wait_for_two_answers(round, deadline, "stage a part");
-  proposal.unix_time_ns = std::max(round->unix_time_ns, core_.context.runtime.get_unix_time_ns());
+  proposal.clock_offset_ns = std::max(round->clock_offset_ns, core_.context.runtime.get_unix_time_ns() - core_.context.get_time().time_since_epoch().count());
   co_return status;
 }
 
@@ -139,13 +139,14 @@ Task<Status> Quorum::stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Pr
     const StagePartRequest request{core_.shard, core_.log.make_request_exchange(peer), proposal.part, last_position,
                                    proposal.bytes};
     const Duration timeout = push_count > 0 ? std::max(kCallTimeout, deadline - context.get_time()) : kCallTimeout;
+    const TimePoint send_time = context.get_time();
     const auto reply = co_await call_node(context.network, peer, request, {.timeout = timeout});
     if (!reply) co_return reply.get_error();
     if (core_.log.apply_peer_log_state(peer, reply->log).value_or(ChainRelation::kForked) == ChainRelation::kForked) {
       co_return make_error(ErrorCode::kLogDiverged, "its log disagrees");
     }
     if (reply->is_staged) {
-      round->unix_time_ns = std::max(round->unix_time_ns, reply->log.unix_time_ns);
+      round->clock_offset_ns = std::max(round->clock_offset_ns, reply->log.unix_time_ns - send_time.time_since_epoch().count());
       co_return Ok{};
     }
     core_.parts.extend_stage(proposal.part.id, last_position);

@@ -17,8 +17,11 @@ struct Proposal {
   Position last_position;
   ReplicaSet replicas;
   uint64_t generation = 0;
-  // The latest wall-clock time among the replicas that staged it.
-  int64_t unix_time_ns = 0;
+  // The latest wall-clock time among the replicas that staged it, minus the monotonic time.
+  int64_t clock_offset_ns = 0;
+
+  // Taken at the append, so that no block is older than the append of the one before it, which retention relies on.
+  int64_t get_insert_time_ns(TimePoint now) const { return clock_offset_ns + now.time_since_epoch().count(); }
 };
 
 class Quorum {
@@ -46,7 +49,7 @@ class Quorum {
     ReplicaSet successful_nodes;
     std::string errors;
     ErrorCode error_code = ErrorCode::kNotEnoughReplicas;
-    int64_t unix_time_ns = 0;
+    int64_t clock_offset_ns = INT64_MIN;
     bool is_finished = false;
   };
 

@@ -20,6 +20,7 @@ Replica::Replica(std::shared_ptr<NodeContext> context, ShardId shard)
       inserter_(core_, quorum_, deduplicator_),
       merger_(core_, quorum_),
       maintenance_(core_, quorum_),
+      recovery_(core_, quorum_, deduplicator_),
       snapshots_(core_),
       open_status_(make_error(ErrorCode::kReplicaStarting, "node {} is opening shard {}", context_->node, shard)) {
   tasks_.spawn_task(run_replica());
@@ -72,6 +73,10 @@ Task<Result<LogReport>> Replica::serve_request(NodeId /*sender*/, FenceLogReques
     if (!blocks && blocks.get_error().code == ErrorCode::kDiskFailure) co_return blocks.get_error();
   }
   co_return report;
+}
+
+Task<Result<bool>> Replica::serve_request(NodeId /*sender*/, AppendBlockRequest request) {
+  return recovery_.serve_append(std::move(request));
 }
 
 Task<Result<ReplicaStatus>> Replica::serve_request(NodeId /*sender*/, ReplicaStatusRequest request) {

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "replica/branch_recovery.h"
 #include "replica/inserter.h"
 #include "replica/merger.h"
 #include "replica/part_sender.h"
@@ -24,6 +25,7 @@ class Replica {
   Task<Result<HeldKeys>> serve_request(NodeId sender, ReadKeysRequest request);
   Task<Result<Checkpoint>> serve_request(NodeId sender, ReadCheckpointRequest request);
   Task<Result<LogReport>> serve_request(NodeId sender, FenceLogRequest request);
+  Task<Result<bool>> serve_request(NodeId sender, AppendBlockRequest request);
   Task<Result<ReplicaStatus>> serve_request(NodeId sender, ReplicaStatusRequest request);
   Task<Result<std::vector<PieceOutcome>>> serve_request(NodeId sender, InsertShardRequest request);
 
@@ -47,6 +49,7 @@ class Replica {
   Inserter inserter_;
   Merger merger_;
   ShardMaintenance maintenance_;
+  BranchRecovery recovery_;
   SnapshotSource snapshots_;
   Status open_status_;
   TaskScope tasks_;

@@ -53,10 +53,10 @@ Task<> maintain_heartbeat(NodeContext& context) {
 
 }  // namespace
 
-ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, std::string data_directory)
-    : context_(std::make_shared<NodeContext>(environment, options, std::move(data_directory) + "/shards")) {
+ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, const std::string& data_directory)
+    : context_(std::make_shared<NodeContext>(environment, options, data_directory)) {
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
-                       ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertShardRequest>();
+                       ReadCheckpointRequest, FenceLogRequest, AppendBlockRequest, ReplicaStatusRequest, InsertShardRequest>();
   insert_server_ =
       std::make_unique<InsertServer>(*context_, [this](ShardId shard) -> Result<std::shared_ptr<Inserter>> {
         const auto replica = find_replica(shard);
@@ -115,6 +115,8 @@ Result<std::vector<EncodedEntry>> ReplicaHost::list_log_entries(ShardId shard) c
 }
 
 const ReplicaStatistics& ReplicaHost::get_statistics() const { return context_->statistics; }
+
+uint64_t ReplicaHost::get_quarantined_block_count() const { return context_->quarantine.get_block_count(); }
 
 Task<> ReplicaHost::drain_inserts() {
   const auto replicas = replicas_;
@@ -198,15 +200,18 @@ Task<> ReplicaHost::open_leftover_replicas() {
 // The map alone never justifies a deletion: each of the three replicas must say that it is complete without this node.
 Task<bool> ReplicaHost::is_replaced(ShardId shard) {
   const ReplicaSet replicas = context_->get_placement(shard).replicas;
+  const ShardLog& log = replicas_.at(shard)->get_core().log;
   for (const NodeId node : replicas) {
-    const Position own_position = replicas_.at(shard)->get_core().log.get_position();
+    const Position own_position = log.get_position();
     const auto status = co_await call_node(context_->network, node, ReplicaStatusRequest{shard});
     if (!status || status->state != ReplicaState::kActive || status->position < own_position ||
         !have_same_nodes(status->replicas, replicas)) {
       co_return false;
     }
+    // A log of an earlier epoch may hold blocks that restore-log did not keep.
+    if (log.get_epoch() != status->epoch && log.get_epoch() != Epoch(0)) co_return false;
   }
-  co_return !is_placed_here(shard);
+  co_return !is_placed_here(shard) && log.get_abandoned_parts().empty();
 }
 
 Task<> ReplicaHost::remove_retired_replicas() {

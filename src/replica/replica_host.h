@@ -26,7 +26,7 @@ struct NodeContext;
 class ReplicaHost {
  public:
   // environment.directory must have a map. Replicas live in `data_directory`/shards/<shard>.
-  ReplicaHost(NodeEnvironment environment, ReplicaOptions options, std::string data_directory);
+  ReplicaHost(NodeEnvironment environment, ReplicaOptions options, const std::string& data_directory);
   ~ReplicaHost();
 
   // The same as sending `request` to this node, without encoding it.
@@ -45,6 +45,8 @@ class ReplicaHost {
   // The entries of the current epoch that the local log still holds. Their positions are consecutive.
   Result<std::vector<EncodedEntry>> list_log_entries(ShardId shard) const;
   const ReplicaStatistics& get_statistics() const;
+  // See BlockQuarantine.
+  uint64_t get_quarantined_block_count() const;
 
   // For a graceful shutdown: refuses new pieces, seals the buffered ones, and returns when all are answered.
   Task<> drain_inserts();

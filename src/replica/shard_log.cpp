@@ -36,6 +36,7 @@ Task<Status> ShardLog::open_log(LogObserver& observer) {
   if (get_epoch() != Epoch(0)) {
     phase_ = contents->header.is_lost ? ReplicaPhase::kVerifyingCheckpoint : ReplicaPhase::kVerifyingLog;
   }
+  abandoned_parts_ = std::move(contents->header.abandoned_parts);
   provenance_ = contents->header.provenance;
   provenance_.is_incomplete |= contents->is_damaged || get_epoch() == Epoch(0);
   if (!provenance_.last_current_position) provenance_.last_current_position = get_position();
@@ -106,7 +107,19 @@ void ShardLog::enter_epoch(Epoch epoch) {
   request_rewrite();
 }
 
+void ShardLog::record_recovery(BlockNumber last_block) {
+  abandoned_parts_.front().next_block = last_block + 1;
+  if (last_block == abandoned_parts_.front().part.blocks.last) abandoned_parts_.pop_front();
+  request_rewrite();
+}
+
 void ShardLog::replace_chain(LogChain chain) {
+  if (const auto point = find_branch_point(chain_, chain)) {
+    for (const VisiblePart& held : observer_->find_cover({point->last_block + 1, get_state().blocks.last})) {
+      if (std::ranges::count(chain.get_state().parts, held.part.id, &LoggedPart::id) > 0) continue;
+      abandoned_parts_.push_back({held.part, *point, std::max(held.part.blocks.first, point->last_block + 1)});
+    }
+  }
   chain_ = std::move(chain);
   ++generation_;
   provenance_.last_current_position = Position(0);
@@ -242,6 +255,7 @@ Task<Status> ShardLog::write_changes() {
   header_position_ = get_position();
   LogFileHeader header{chain_.make_checkpoint(), fenced_epoch_, is_lost(), observer_->list_superseded_parts()};
   header.provenance = provenance_;
+  header.abandoned_parts = abandoned_parts_;
   return run_work(context_.runtime, WorkClass::kDisk,
                   [file = file_, header = std::move(header)]() mutable { file->rewrite_file(std::move(header)); });
 }

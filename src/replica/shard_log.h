@@ -20,6 +20,8 @@ class LogObserver {
   // The state jumped. The new log vouches only for its target parts and for `superseded_parts`.
   virtual void on_state_replaced(const std::vector<LoggedPart>& superseded_parts) = 0;
   virtual std::vector<LoggedPart> list_superseded_parts() const = 0;
+  // The outermost held logged parts that overlap `range`, in block order.
+  virtual std::vector<VisiblePart> find_cover(BlockRange range) const = 0;
 };
 
 class ShardLog {
@@ -79,7 +81,11 @@ class ShardLog {
   void record_stored_position(std::optional<StoreIncarnation> incarnation, Position position);
   // Makes `epoch` the epoch of the chain as it stands.
   void enter_epoch(Epoch epoch);
+  // The held parts with blocks that `chain` may lack become abandoned parts.
   void replace_chain(LogChain chain);
+  const std::deque<AbandonedPart>& get_abandoned_parts() const { return abandoned_parts_; }
+  // The blocks of the first abandoned part have been handled up to `last_block`.
+  void record_recovery(BlockNumber last_block);
   void fence_epoch(Epoch epoch);
   // Applies `entry` if it directly follows the head and the log is not fenced.
   void apply_committed_entry(EncodedEntry entry);
@@ -116,6 +122,7 @@ class ShardLog {
   uint64_t generation_ = 0;
   ReplicaPhase phase_ = ReplicaPhase::kAwaitingCheckpoint;
   LogProvenance provenance_;
+  std::deque<AbandonedPart> abandoned_parts_;
   TimePoint last_entry_time_;
   StoreIncarnation stored_incarnation_;
   Position stored_position_;

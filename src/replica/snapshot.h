@@ -33,7 +33,7 @@ struct Snapshot {
   // The chain hash at `position`, unless two current replicas are known to have fsynced that entry. Until then a
   // rollback of the store can give the position to another entry.
   std::optional<ChainHash> unconfirmed_hash;
-  // Two snapshots of a shard with the same value have the same rows in the blocks that both hold.
+  // Two snapshots of one replica that have the same id hold the same rows in each block that both cover.
   uint64_t history_id = 0;
 };
 

@@ -89,6 +89,7 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
     if (snapshot->position > core_.log.get_quorum_durable_position()) {
       snapshot->unconfirmed_hash = core_.log.get_chain().find_point(snapshot->position)->hash;
     }
+    snapshot->history_id = core_.start_verifier.get_run_id() + core_.log.get_generation();
     snapshot_ = std::make_shared<const Snapshot>(std::move(*snapshot));
     snapshot_revision_ = core_.parts.get_revision();
   }

@@ -31,6 +31,23 @@ bool append_if_valid(LogChain& chain, LogEntry entry) {
 
 }  // namespace
 
+std::optional<BranchPoint> find_branch_point(const LogChain& chain, const LogChain& kept) {
+  const ShardState& state = chain.get_state();
+  BlockNumber last_block = state.blocks.last;
+  if (const auto shared = chain.find_shared_point(kept)) {
+    last_block = chain.find_last_block(shared->position);
+  } else if (kept.relate_point(state.head) != ChainRelation::kTooOld) {
+    last_block = BlockNumber(0);
+  } else {
+    for (const EpochStart& start : kept.get_state().epoch_starts) {
+      if (start.last_valid_position < state.head.position && std::ranges::count(state.epoch_starts, start) == 0) {
+        last_block = std::min(last_block, start.last_valid_block);
+      }
+    }
+  }
+  return last_block < state.blocks.last ? std::optional(BranchPoint{last_block}) : std::nullopt;
+}
+
 RestorePlan::RestorePlan(std::map<NodeId, LogReport> reports) : reports_(std::move(reports)) {
   for (const auto& [node, report] : reports_) chains_.emplace(node, LogChain(report.checkpoint));
   // Entries of an older epoch were settled by the restore that ended it. Within the fault model only one branch was
@@ -111,6 +128,10 @@ Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions) const
     }
     for (LoggedPart part : branch.parts) {
       part.blocks.first = part.blocks.last = chain.get_state().blocks.last + 1;
+      // Retention takes the expiry of a part as proof that all earlier ones have expired.
+      if (const auto& parts = chain.get_state().parts; !parts.empty()) {
+        part.max_insert_time_ns = std::max(part.max_insert_time_ns, parts.back().max_insert_time_ns);
+      }
       if (add_distinct_keys(part, keys) && append_if_valid(chain, {.type = EntryType::kCreatePart, .part = part})) {
         add_distinct_keys(part, appended_keys);
       }

@@ -31,6 +31,15 @@ struct RestoreConsent {
 // The first position of epoch E is (E - 1) times this. 9,000 epochs fit the integers that JSON clients read exactly.
 inline constexpr uint64_t kPositionsPerEpoch = 1'000'000'000'000;
 
+// Where a branch left the history that restore-log kept.
+struct BranchPoint {
+  // No later block of the branch is known to be in the kept history.
+  BlockNumber last_block;
+};
+
+// Returns std::nullopt if `kept` contains every block of `chain`.
+std::optional<BranchPoint> find_branch_point(const LogChain& chain, const LogChain& kept);
+
 class RestorePlan {
  public:
   // `reports` is from each node that answered; one without a log has epoch 0. Throws Failure if none has a log.

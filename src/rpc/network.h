@@ -31,6 +31,8 @@ enum class MessageType : uint8_t {
   kInsertPieces = 12,
   kAwaitOutcomes = 13,
   kReadRows = 14,
+  kAppendBlock = 20,
+  kFindKeys = 21,
   // query/
   kShardQuery = 32,
   kShardTail = 33,

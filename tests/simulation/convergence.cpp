@@ -47,7 +47,7 @@ std::optional<std::string> find_garbage(CheckedCluster& cluster,
       }
     }
     for (const std::string& path : paths) {
-      if (!expected_paths.contains(path) && cluster.get_disk(node).find_contents(path))
+      if (!expected_paths.contains(path) && !path.starts_with(kQuarantineDirectory) && cluster.get_disk(node).find_contents(path))
         return fmt::format("node {} keeps {}", node, path);
     }
   }
@@ -85,7 +85,7 @@ std::optional<std::string> find_divergence(CheckedCluster& cluster, std::optiona
       }
     }
   }
-  return std::nullopt;
+  return cluster.get_checker().find_unrecovered_block();
 }
 
 bool check_garbage_collection(CheckedCluster& cluster) {

@@ -322,6 +322,8 @@ Task<> FaultInjector::repair_as_operator() {
     if (needs_restore && (is_store_lost_ || has_given_up_ || find_incarnation() != verified_incarnation_)) {
       RestoreConsent consent;
       if (absent_node_) consent.given_up_nodes = {*absent_node_};
+      // Replicas that the loss struck before their first start had ended count as empty. The checker excuses nothing.
+      consent.allows_data_loss = !verified_incarnation_ && failure_count > 4;
       failure_count += co_await cluster_.restore_logs(draw_node(), consent) ? 0 : 1;
     }
     if (absent_node_ && (failure_count > 3 || lacks_target(cluster_.get_newest_map(), *absent_node_))) {

@@ -196,6 +196,11 @@ std::vector<std::string> PromiseChecker::check_restore(ShardId shard, ChainPoint
       block.successor->part_loss_times = block.part_loss_times;
     } else if (block.is_given_up) {
       events.emplace_back("restore gave up an acknowledged block");
+      for (const NodeId node : given_up_nodes_) {
+        if (holds_part(block, node) && is_predecessor(&block, find_last_durable_block(node, shard))) {
+          recoverable_blocks_.emplace(node, &block);
+        }
+      }
     } else {
       report_violation("P8: restore-log left out acknowledged block {} of shard {}", block.number, shard);
     }
@@ -203,6 +208,23 @@ std::vector<std::string> PromiseChecker::check_restore(ShardId shard, ChainPoint
   }
   record.last_acknowledged_block = find_surviving_block(record.last_acknowledged_block);
   return events;
+}
+
+std::optional<std::string> PromiseChecker::find_unrecovered_block() const {
+  for (const auto& [node, block] : recoverable_blocks_) {
+    if (is_damaged(node) || cluster_.get_time() - block->write_time > cluster_.get_options().replica.retention) continue;
+    std::set<PieceId> quarantined_pieces;
+    for (const std::string& path : cluster_.get_disk(node).list_file_paths()) {
+      if (!path.starts_with(kQuarantineDirectory) || !path.ends_with(".part")) continue;
+      for (const PieceId id : read_part_pieces(*cluster_.get_disk(node).find_contents(path))) quarantined_pieces.insert(id);
+    }
+    for (const PieceId id : block->pieces) {
+      if (!quarantined_pieces.contains(id) && std::ranges::all_of(pieces_.at(id).blocks, &ModelBlock::is_given_up)) {
+        return fmt::format("node {} has not recovered piece {} of block {}", node, id, block->number);
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 void PromiseChecker::check_refusal(const TestPiece& piece) {
@@ -299,6 +321,7 @@ void PromiseChecker::check_snapshot(NodeId node, const Snapshot& snapshot, const
 }
 
 void PromiseChecker::record_disk_loss(NodeId node) {
+  recoverable_blocks_.erase(node);
   check_disks();
   for (ShardId shard; shard.value < shards_.size(); shard = shard + 1) {
     const ModelBlock* const last_block = find_last_durable_block(node, shard);
@@ -313,6 +336,7 @@ void PromiseChecker::record_disk_loss(NodeId node) {
 void PromiseChecker::record_repair() {
   damaged_nodes_.clear();
   given_up_nodes_.clear();
+  recoverable_blocks_.clear();
   for (ShardId shard; shard.value < shards_.size(); shard = shard + 1) {
     for (ModelBlock& block : shards_[shard.value].model.get_blocks()) {
       block.part_loss_times.clear();

@@ -35,6 +35,8 @@ class PromiseChecker {
   bool check_entry(ShardId shard, const EncodedEntry& entry);
   // P8, for the log that restore-log has just written. Returns the names of the rare cases that occurred.
   std::vector<std::string> check_restore(ShardId shard, ChainPoint head);
+  // Describes a given-up block whose holder has returned with its disk, and whose rows are neither stored nor quarantined.
+  std::optional<std::string> find_unrecovered_block() const;
   void record_consent(NodeId given_up_node) { given_up_nodes_.insert(given_up_node); }
 
   void record_attempt(const TestPiece& piece) { ++pieces_[piece.id].unrefused_attempt_count; }
@@ -85,6 +87,8 @@ class PromiseChecker {
   std::map<PieceId, PieceRecord> pieces_;
   std::set<NodeId> damaged_nodes_;
   std::set<NodeId> given_up_nodes_;
+  // The acknowledged blocks that each given-up node must recover.
+  std::multimap<NodeId, const ModelBlock*> recoverable_blocks_;
   std::optional<std::string> violation_;
 };
 

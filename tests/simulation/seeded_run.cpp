@@ -63,6 +63,10 @@ class SeededRun {
     for (uint64_t count = random_.draw_integer(1, 3); count > 0 && !has_failed(); --count) run_round();
     if (!has_failed() && random_.draw_bool(0.25) && check_garbage_collection(cluster_))
       cluster_.count_event("garbage check");
+    for (const NodeId node : cluster_.get_nodes()) {
+      const NodeProcess* const process = cluster_.find_process(node);
+      if (process != nullptr && process->host->get_quarantined_block_count() > 0) cluster_.count_event("quarantine");
+    }
     SeedReport report{"", cluster_.get_digest(), cluster_.get_event_counts()};
     if (has_failed()) report.failure = *cluster_.get_checker().get_violation() + "\n" + describe_replicas(cluster_);
     for (const ReplicaStatistics& statistics : cluster_.list_statistics())

@@ -15,6 +15,7 @@
 namespace wintrail {
 
 inline constexpr const char* kDataDirectory = "/data";
+inline constexpr const char* kQuarantineDirectory = "/data/quarantine";
 
 inline std::string get_shard_directory(ShardId shard) { return fmt::format("{}/shards/{}", kDataDirectory, shard); }
 

@@ -1,0 +1,39 @@
+// `wintrail admin export-quarantine`.
+#include <map>
+
+#include "cli/client_actions.h"
+#include "disk/posix_file_system.h"
+#include "part/service_alias.h"
+#include "part/service_key.h"
+#include "query/shard/line_renderer.h"
+#include "replica/block_quarantine.h"
+
+namespace wintrail {
+
+ExitCode run_export_quarantine(const std::vector<std::string>& paths, const std::string& tenant) {
+  const std::unique_ptr<FileSystem> file_system = make_posix_file_system();
+  const LineRenderer renderer(LineFormat::kNative, /*defers_escapes=*/false);
+  std::map<std::string, uint64_t> omitted_line_counts;
+  LogLine line;
+  for (const std::string& path : paths) {
+    std::string output;
+    const uint64_t salt = read_part_salt(*file_system->open_file(path));
+    visit_part_rows(std::make_unique<PartInput>(salt, *file_system, path), [&](uint64_t, const Row& row) {
+      if (row.timestamp_ns == kAliasTimestampNs) return;
+      if (const std::string_view row_tenant = get_key_tenant(row.service); row_tenant != tenant) {
+        ++omitted_line_counts[std::string(row_tenant)];
+        return;
+      }
+      line.load_row(row);
+      renderer.append_text(output, line, {.timestamp_ns = row.timestamp_ns});
+      output += '\n';
+    });
+    write_output(output);
+  }
+  for (const auto& [name, count] : omitted_line_counts) {
+    fmt::print(stderr, "wintrail: {} more lines need --tenant '{}'\n", count, name);
+  }
+  return ExitCode::kSuccess;
+}
+
+}  // namespace wintrail

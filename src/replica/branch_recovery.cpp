@@ -1,0 +1,166 @@
+#include "replica/branch_recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include "part/row_batch.h"
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kAppendTimeout = 10s;
+constexpr Duration kRetryDelay = 1s;
+// A merged part is read once for each group of blocks, which is held in memory.
+constexpr uint64_t kRowsPerPass = 200'000;
+
+// Returns a request for each of `blocks`, with its rows, keys and insert time.
+std::vector<AppendBlockRequest> extract_blocks(FileSystem& file_system, const VisiblePart& held, BlockRange blocks) {
+  const uint64_t first_index = blocks.first.value - held.part.blocks.first.value;
+  const uint64_t block_count = blocks.last.value + 1 - blocks.first.value;
+  std::vector<RowBatchBuilder> builders(block_count);
+  visit_part_rows(held.make_input(file_system), [&](uint64_t block_index, const Row& row) {
+    if (block_index - first_index < block_count) builders[block_index - first_index].add_row(row);
+  });
+  std::vector<AppendBlockRequest> requests(block_count, {.insert_time_ns = held.part.max_insert_time_ns});
+  for (size_t index = 0; index < block_count; ++index) requests[index].rows = builders[index].finish();
+  for (BlockKeys& block : read_batch_keys(*held.make_input(file_system), first_index, INT64_MAX)) {
+    if (block.block_index - first_index < block_count) requests[block.block_index - first_index].keys = std::move(block.keys);
+  }
+  return requests;
+}
+
+// A part does not say which rows belong to which key, so the first key takes them all.
+BuiltPart build_block(const AppendBlockRequest& request, TimeBounds time, uint32_t format_version) {
+  std::vector<KeyedRows> batches(std::max<size_t>(request.keys.size(), 1), {.rows = RowBatchBuilder().finish()});
+  for (size_t index = 0; index < request.keys.size(); ++index) batches[index].key = request.keys[index];
+  batches.front().rows = request.rows;
+  return build_part(batches, time.max_time_ns, time.min_time_ns, format_version);
+}
+
+}  // namespace
+
+BranchRecovery::BranchRecovery(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator)
+    : core_(core), quorum_(quorum), deduplicator_(deduplicator) {
+  tasks_.spawn_task(recover_parts());
+}
+
+Task<> BranchRecovery::recover_parts() {
+  while (true) {
+    co_await core_.context.tick.wait_for_notification(kNoDeadline);
+    while (!core_.log.get_abandoned_parts().empty()) {
+      if (!co_await recover_next_blocks(core_.log.get_abandoned_parts().front())) {
+        co_await sleep_for(core_.context.runtime, kRetryDelay);
+      }
+    }
+  }
+}
+
+Task<Status> BranchRecovery::recover_next_blocks(AbandonedPart abandoned) {
+  NodeContext& context = core_.context;
+  const LoggedPart& part = abandoned.part;
+  const VisiblePart held{part, core_.parts.find_file(part.id)};
+  const uint64_t rows_per_block = (part.summary.row_count / (part.blocks.last.value + 1 - part.blocks.first.value)) + 1;
+  const BlockRange blocks{abandoned.next_block,
+                          std::min(part.blocks.last, abandoned.next_block + (kRowsPerPass / rows_per_block))};
+  Result<std::vector<AppendBlockRequest>> requests = Error{ErrorCode::kNotFound, "its file is missing"};
+  if (held.file) {
+    requests = co_await run_work(context.runtime, WorkClass::kTransfer, [&file_system = context.file_system, held, blocks] {
+      return extract_blocks(file_system, held, blocks);
+    });
+  }
+  if (!requests) {
+    const Error& error = requests.get_error();
+    if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound) co_return error;
+    spdlog::error("shard {}: cannot recover part {} of an abandoned branch: {}", core_.shard, format_part_name(part),
+                  error.message);
+    core_.log.record_recovery(part.blocks.last);
+    co_return Ok{};
+  }
+  BlockNumber block = blocks.first;
+  for (AppendBlockRequest& request : *requests) {
+    request.shard = core_.shard;
+    request.epoch = core_.log.get_epoch();
+    request.branch_point = abandoned.branch_point;
+    const Status status = co_await recover_block(std::move(request), fmt::format("{}-{}-{:016x}", core_.shard, block, part.id));
+    if (!status) co_return status;
+    block = block + 1;
+  }
+  core_.log.record_recovery(blocks.last);
+  co_return Ok{};
+}
+
+Task<Status> BranchRecovery::recover_block(AppendBlockRequest request, std::string name) {
+  NodeContext& context = core_.context;
+  const std::shared_ptr<const ClusterMap> map = context.directory.get_map();
+  Result<bool> is_stored = make_error(ErrorCode::kNotEnoughReplicas, "shard {} has no replica", core_.shard);
+  for (const NodeId node : map->shards.at(core_.shard.value).replicas) {
+    if (!is_stored) is_stored = co_await call_node(context.network, node, request, {.timeout = kAppendTimeout});
+  }
+  if (!is_stored) co_return is_stored.get_error();
+  if (*is_stored) co_return Ok{};
+  const auto proposal = co_await build_proposal(request);
+  if (!proposal) co_return proposal.get_error();
+  co_return co_await context.quarantine.add_block(name, request.insert_time_ns, proposal->bytes);
+}
+
+Task<Result<bool>> BranchRecovery::serve_append(AppendBlockRequest request) {
+  const TimePoint deadline = core_.context.get_time() + kAppendTimeout;
+  std::optional<Proposal> proposal;
+  while (core_.context.get_time() < deadline && core_.log.get_epoch() >= request.epoch) {
+    Status status = core_.check_proposal();
+    if (status) status = co_await deduplicator_.complete_index();
+    if (!status) co_return status.get_error();
+    const std::optional<Duration> retention = core_.context.directory.get_map()->retention;
+    if (retention && core_.log.get_time_bounds().min_time_ns - request.insert_time_ns > retention->count()) co_return true;
+
+    std::vector<BlockNumber> blocks;
+    for (const BatchKey& key : request.keys) {
+      if (const auto block = deduplicator_.find_block(key)) blocks.push_back(*block);
+    }
+    if (!blocks.empty() && blocks.size() == request.keys.size()) {
+      status = co_await quorum_.confirm_blocks({std::ranges::min(blocks), std::ranges::max(blocks)}, deadline);
+      co_return status ? Result<bool>(true) : status.get_error();
+    }
+    if (!blocks.empty() || request.keys.empty() || !deduplicator_.covers_blocks_after(request.branch_point.last_block)) {
+      co_return false;
+    }
+    if (proposal) {
+      status = co_await append_proposal(*proposal, deadline);
+      if (!status) co_return status.get_error();
+    } else {
+      auto built = co_await build_proposal(request);
+      if (!built) co_return built.get_error();
+      proposal = std::move(*built);
+    }
+  }
+  co_return make_error(ErrorCode::kReplicaBehind, "shard {} could not append the block in epoch {}", core_.shard, request.epoch);
+}
+
+Task<Result<Proposal>> BranchRecovery::build_proposal(AppendBlockRequest request) {
+  Runtime& runtime = core_.context.runtime;
+  auto built = co_await run_work(runtime, WorkClass::kTransfer,
+                                 std::bind_front(build_block, std::move(request), core_.log.get_time_bounds(),
+                                                 core_.context.directory.get_map()->format_version));
+  if (!built) co_return built.get_error();
+  co_return Proposal{{PartId(runtime.draw_random()), built->summary}, std::move(built->bytes)};
+}
+
+// Appends only if the log has not moved since the call, when the keys were checked. The caller checks them again.
+Task<Status> BranchRecovery::append_proposal(Proposal& proposal, TimePoint deadline) {
+  if (!quorum_.is_staged(proposal)) co_return co_await quorum_.stage_part(proposal, deadline);
+  const ShardState& state = core_.log.get_state();
+  const ChainPoint checked_head = state.head;
+  const auto lock = co_await core_.follower.lock_appends();
+  if (state.head != checked_head || !quorum_.is_staged(proposal)) co_return Ok{};
+  LoggedPart part = proposal.part;
+  part.blocks = {state.blocks.last + 1, state.blocks.last + 1};
+  part.min_insert_time_ns = part.max_insert_time_ns = proposal.get_insert_time_ns(core_.context.get_time());
+  const auto is_appended = co_await core_.follower.append_entry({.type = EntryType::kCreatePart, .part = part});
+  if (!is_appended) co_return is_appended.get_error();
+  if (*is_appended) {
+    spdlog::info("shard {}: recovered {} lines of an abandoned branch as block {}", core_.shard, part.summary.row_count,
+                 part.blocks.first);
+  }
+  co_return Ok{};
+}
+
+}  // namespace wintrail

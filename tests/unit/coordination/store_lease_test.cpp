@@ -1,0 +1,102 @@
+#include "coordination/store_lease.h"
+
+#include <gtest/gtest.h>
+
+#include "support/simulated_store.h"
+
+namespace wintrail {
+namespace {
+
+class StoreLeaseTest : public testing::Test {
+ protected:
+  StoreLeaseTest() {
+    writers.spawn_task(coordinator.maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/false));
+    clock.run_for(1s);
+    incarnation = *coordinator.get_incarnation();
+  }
+
+  // As a process that has just started.
+  bool prove_incarnation() {
+    StoreLease lease(clock, store);
+    return clock.run_task(lease.prove_incarnation(incarnation));
+  }
+
+  void interrupt_store(Duration duration) {
+    store.set_quorum(false);
+    clock.run_for(duration);
+    store.set_quorum(true);
+  }
+
+  SimulatedRuntime clock{1};
+  SimulatedStore store{clock};
+  StoreLease coordinator{clock, store};
+  StoreIncarnation incarnation;
+  TaskScope writers;
+};
+
+TEST_F(StoreLeaseTest, IncarnationSurvivesElections) {
+  for (int election = 0; election < 20; ++election) {
+    interrupt_store(2s);
+    clock.run_for(1s + (election * 17ms));
+    EXPECT_TRUE(prove_incarnation());
+  }
+}
+
+TEST_F(StoreLeaseTest, IncarnationSurvivesTheRestartOfEachWriterInTurn) {
+  StoreLease successor(clock, store);
+  TaskScope successors;
+  successors.spawn_task(successor.maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/false));
+  clock.run_for(1s);
+  writers.cancel_tasks();
+  interrupt_store(1500ms);
+  clock.run_for(1min);
+  EXPECT_TRUE(prove_incarnation());
+}
+
+TEST_F(StoreLeaseTest, OutageOfTheLeaseTimeEndsTheIncarnation) {
+  interrupt_store(kStoreLeaseTime);
+  EXPECT_FALSE(prove_incarnation());
+  clock.run_for(5s);
+  EXPECT_FALSE(prove_incarnation());
+  incarnation = *coordinator.get_incarnation();
+  EXPECT_TRUE(prove_incarnation());
+}
+
+TEST_F(StoreLeaseTest, RollbackEndsTheIncarnationForAReaderThatHeldTheLease) {
+  StoreLease reader(clock, store);
+  ASSERT_TRUE(clock.run_task(reader.prove_incarnation(incarnation)));
+  // The image is newer than anything that the reader has seen.
+  clock.run_for(500ms);
+  store.restore_image(store.get_image(), kStoreLeaseTime);
+  clock.run_for(kStoreLeaseTime);
+  EXPECT_FALSE(clock.run_task(reader.prove_incarnation(incarnation)));
+}
+
+TEST_F(StoreLeaseTest, LowerSequenceNumberEndsTheIncarnationEvenWithoutAnOutage) {
+  const StoreImage image = store.get_image();
+  clock.run_for(1s);
+  store.restore_image(image);
+  EXPECT_FALSE(prove_incarnation());
+}
+
+TEST_F(StoreLeaseTest, DelayedCopiesOfOldHeartbeatsProveNothing) {
+  const StoreImage image = store.get_image();
+  std::vector<Transaction> writes;
+  store.set_observer([&](NodeId, const Transaction& transaction) { writes.push_back(transaction); });
+  clock.run_for(3s);
+  store.set_observer({});
+  writers.cancel_tasks();
+  store.restore_image(image);
+  const auto replay_writes = [](SimulatedRuntime& runtime, SimulatedStore& target, std::vector<Transaction> copies) -> Task<> {
+    for (Transaction& copy : copies) {
+      co_await sleep_for(runtime, 100ms);
+      (void)co_await target.execute_transaction(std::move(copy), 1s);
+    }
+  };
+  ASSERT_GT(writes.size(), 5);
+  writers.spawn_task(replay_writes(clock, store, writes));
+  EXPECT_FALSE(prove_incarnation());
+}
+
+}  // namespace
+}  // namespace wintrail
