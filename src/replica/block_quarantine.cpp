@@ -40,8 +40,13 @@ void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(
   }
 }
 
-BlockQuarantine::BlockQuarantine(Runtime& runtime, FileSystem& file_system, ClusterDirectory& directory, std::string path)
-    : runtime_(runtime), file_system_(file_system), directory_(directory), path_(std::move(path)), added_(runtime) {
+BlockQuarantine::BlockQuarantine(NodeEnvironment environment, std::string path, uint64_t& block_count)
+    : runtime_(environment.runtime),
+      file_system_(environment.file_system),
+      directory_(environment.directory),
+      path_(std::move(path)),
+      block_count_(block_count),
+      added_(runtime_) {
   tasks_.spawn_task(maintain_directory());
 }
 

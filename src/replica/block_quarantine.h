@@ -5,7 +5,7 @@
 #include <functional>
 #include <string>
 
-#include "coordination/cluster_directory.h"
+#include "flow_control/node_environment.h"
 #include "part/part_input.h"
 #include "part/row.h"
 
@@ -16,12 +16,11 @@ void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(
 
 class BlockQuarantine {
  public:
-  BlockQuarantine(Runtime& runtime, FileSystem& file_system, ClusterDirectory& directory, std::string path);
+  // Keeps `block_count` up to date. A file that the operator deletes counts for a few more seconds.
+  BlockQuarantine(NodeEnvironment environment, std::string path, uint64_t& block_count);
 
   // Durable and idempotent. `name` identifies the block.
   Task<Status> add_block(std::string name, int64_t insert_time_ns, SharedBytes part_bytes);
-  // A file that the operator deletes counts for a few more seconds.
-  uint64_t get_block_count() const { return block_count_; }
 
  private:
   Task<> maintain_directory();
@@ -30,7 +29,7 @@ class BlockQuarantine {
   FileSystem& file_system_;
   ClusterDirectory& directory_;
   std::string path_;
-  uint64_t block_count_ = 0;
+  uint64_t& block_count_;
   uint64_t added_count_ = 0;
   Signal added_;
   TaskScope tasks_;

@@ -26,7 +26,7 @@ class Deduplicator {
   std::optional<BlockNumber> find_block(const BatchKey& key) const;
   BlockNumber get_first_indexed_block() const;
   bool covers_blocks_after(BlockNumber block) const { return get_first_indexed_block() <= block + 1; }
-  // Spares reading back the keys of a block that this replica has just appended.
+  // Avoids reading back the keys of a block that this replica has just appended.
   void add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys);
   // Frees the index; the next complete_index builds it again.
   void reset_index();

@@ -8,8 +8,8 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kPeerTimeout = 1s;
-// A committed entry is as good as a poll, so a busy shard does not poll.
-constexpr Duration kPollSilence = 1500ms;
+// A shard polls only after this long without a new entry.
+constexpr Duration kPollIdleTime = 1500ms;
 
 Error make_fork_error(ShardId shard, NodeId peer) {
   return make_error(ErrorCode::kLogDiverged,
@@ -112,7 +112,7 @@ Task<Result<bool>> LogFollower::append_entry(LogEntry entry, Duration max_delay)
   if (!conflict) {
     status = conflict.get_error();
   } else {
-    // A success tells what a read would have.
+    // A successful append shows the store's head, as a read does.
     status = apply_store_slice(baseline,
                                conflict->value_or(LogSlice{StoreHead{baseline.head.epoch, encoded.point}, {encoded}}));
   }
@@ -132,8 +132,8 @@ Task<Result<bool>> LogFollower::append_entry(LogEntry entry, Duration max_delay)
 Task<> LogFollower::follow_log() {
   while (true) {
     co_await context_.tick.wait_for_notification(kNoDeadline);
-    const bool is_silent = context_.get_time() - log_.get_last_entry_time() >= kPollSilence;
-    if (log_.is_current() && (is_silent || get_store_relation() != StoreRelation::kMatching)) {
+    const bool is_idle = context_.get_time() - log_.get_last_entry_time() >= kPollIdleTime;
+    if (log_.is_current() && (is_idle || get_store_relation() != StoreRelation::kMatching)) {
       co_await poll_for_entries();
     }
   }

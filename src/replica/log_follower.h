@@ -22,7 +22,7 @@ class LogFollower {
   // Polls while the log is current. The log must be open.
   void start_following();
 
-  // Succeeds once this log contains the peer's head, and yields what the peer said. Fails with kLogDiverged on a fork,
+  // Succeeds once this log contains the peer's head, and yields the peer's reply. Fails with kLogDiverged on a fork,
   // with kReplicaBehind if the peer is too far ahead to follow, and with kReplicaLost if it is too far behind.
   Task<Result<LogExchange>> sync_with_peer(NodeId peer);
   // The same for a head that `peer` has just announced in `exchange`.

@@ -12,7 +12,7 @@
 
 namespace wintrail {
 
-// What a replica says about its log. Nearly every request and reply carries one, so logs spread with other traffic.
+// The state of a replica's log. Nearly every request and reply carries one, so logs spread with other traffic.
 struct LogExchange {
   // 0 if the replica has no log.
   Epoch epoch;
@@ -64,7 +64,7 @@ struct ReadCheckpointRequest {
   ShardId shard;
 };
 
-// Makes the receiver promise, durably, to apply and confirm nothing more in any epoch before `epoch`. So the reply
+// Makes the receiver record durably that it applies and confirms nothing more in any epoch before `epoch`. So the reply
 // holds everything that it will ever have confirmed in those. Epoch 0 only reads.
 struct FenceLogRequest {
   static constexpr MessageType kType = MessageType::kFenceLog;

@@ -20,7 +20,7 @@ struct NodeContext : NodeEnvironment {
       : NodeEnvironment(environment),
         options(replica_options),
         shards_directory(data_directory + "/shards"),
-        quarantine(runtime, file_system, directory, data_directory + "/quarantine"),
+        quarantine(environment, data_directory + "/quarantine", statistics.quarantined_block_count),
         send_budget(runtime, options.send_bytes_per_second),
         insert_budget(options.insert_buffer_bytes),
         insert_buffer_freed(runtime),
@@ -34,8 +34,8 @@ struct NodeContext : NodeEnvironment {
 
   ReplicaOptions options;
   std::string shards_directory;
-  BlockQuarantine quarantine;
   ReplicaStatistics statistics;
+  BlockQuarantine quarantine;
   SendBudget send_budget;
   FairBudget insert_budget;
   Signal insert_buffer_freed;
@@ -43,7 +43,7 @@ struct NodeContext : NodeEnvironment {
   // What the latest inserted part took to build and stage.
   Duration last_commit_time{};
   Semaphore chunk_permits;
-  // Notified once a second. One timer for all periodic work keeps an idle node asleep, and lets polls share a request.
+  // Notified once a second. One timer for all periodic work minimizes the wake-ups of an idle node, and lets polls share a request.
   Signal tick;
   std::shared_ptr<DeletionQueue> deletions = std::make_shared<DeletionQueue>();
 };

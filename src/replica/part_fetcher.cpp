@@ -15,7 +15,7 @@ constexpr size_t kMaxUrgentFetches = 2;
 constexpr Duration kRetryDelay = 500ms;
 // The progress deadline: a chunk takes a fraction of a second at the sender's budget.
 constexpr Duration kChunkTimeout = 4s;
-// A proposer repeats its request every second, so after this long it has given up.
+// A proposer repeats its request every second, so after this long it has stopped.
 constexpr Duration kStageRequestTimeout = 5s;
 // After this long without a log entry, the shard has no inserts for a transfer to yield to.
 constexpr Duration kInsertSilence = 2s;
@@ -125,7 +125,7 @@ Task<> PartFetcher::fetch_missing_part(LoggedPart part, bool is_urgent) {
     problem_ = fmt::format("cannot obtain part {}: {}", format_part_name(part), status.get_error().message);
     core_.parts.get_missing_parts().at(part.blocks.first) = {part, core_.context.get_time() + kRetryDelay,
                                                              /*has_failed=*/true};
-    // Holding the slot for a moment keeps thousands of missing parts from spinning against dead peers.
+    // Holding the slot for a moment keeps thousands of missing parts from retrying unreachable peers in a busy loop.
     co_await sleep_for(core_.context.runtime, kRetryDelay / 10);
   } else {
     if (!status) ++core_.context.statistics.redirected_fetch_count;
@@ -219,7 +219,7 @@ Task<Status> PartFetcher::download_part(LoggedPart part, TransferPurpose purpose
       }
       const auto relation = core_.log.apply_peer_log_state(source, reply->log);
       if (reply->bytes.empty()) {
-        // A peer's word on which blocks a part holds is good only if its log is a prefix of this one.
+        // A peer's block range for a part is valid only if its log is a prefix of this one.
         if (relation == ChainRelation::kContained) {
           smaller_parts.insert(smaller_parts.end(), reply->smaller_parts.begin(), reply->smaller_parts.end());
         }
@@ -281,7 +281,7 @@ Task<Status> PartFetcher::store_chunk(LoggedPart part, SharedBytes bytes, Transf
 
 ReplicaSet PartFetcher::list_sources(const Transfer& transfer) {
   ReplicaSet sources = core_.list_other_holders();
-  // The logged peers come first, and take turns.
+  // The logged peers come first, in round-robin order.
   const size_t peer_count = core_.log.list_peers().size();
   std::rotate(sources.begin(), sources.begin() + next_source_index_++ % peer_count, sources.begin() + peer_count);
   const auto proposer = transfer.stage ? std::ranges::find(sources, transfer.stage->source) : sources.end();

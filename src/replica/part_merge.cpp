@@ -14,7 +14,7 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
       core.context.runtime, source_bytes <= kSmallMergeBytes ? WorkClass::kSmallMerge : WorkClass::kLargeMerge,
       [&file_system = core.context.file_system, sources, expected, options, writer, is_cancelled, path = core.path,
        required_bytes = 2 * source_bytes + core.context.options.reserved_disk_bytes] {
-        // Inserts have the first claim on a disk that is nearly full.
+        // Inserts have priority on a disk that is nearly full.
         if (file_system.get_free_bytes(path) < required_bytes) {
           throw_failure(ErrorCode::kDiskFull, "a merge in {} needs {} free bytes", path, required_bytes);
         }

@@ -8,7 +8,7 @@ namespace {
 
 // A new entry usually races the push of its part, so a fetch at once would move the bytes twice.
 constexpr Duration kPushGraceTime = 50ms;
-// Not needed for safety: it spares a proposer whose stage has just lapsed from sending the bytes again.
+// Not needed for safety: a proposer whose stage has just expired need not send the bytes again.
 constexpr Duration kMinStageTime = 3s;
 // A file that has been unreadable for this long counts as lost.
 constexpr Duration kMaxReadErrorTime = 5min;

@@ -101,7 +101,7 @@ class PartSet : public LogObserver {
     }
   };
   using HeldParts = std::map<BlockRange, HeldPart, RangeOrder>;
-  // Once `position` is settled, the parts strictly inside `blocks` may go.
+  // Once ShardLog::get_gc_position reaches `position`, the parts strictly inside `blocks` may be deleted.
   struct Cleanup {
     Position position;
     BlockRange blocks;

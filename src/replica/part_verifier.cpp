@@ -13,10 +13,10 @@ void PartVerifier::report_suspect_part(PartId id) {
   if (suspects_.insert(id).second) tasks_.spawn_task(verify_suspect_part(id));
 }
 
-Task<> PartVerifier::verify_held_part(PartId id, Throttle throttle) {
+Task<> PartVerifier::verify_held_part(PartId id, ReadPacer pacer) {
   const auto part = parts_.find_logged_part(id);
   if (!part) co_return;
-  const Status status = co_await verify_file(*part, std::move(throttle));
+  const Status status = co_await verify_file(*part, std::move(pacer));
   if (status) co_return;
   spdlog::error("part {} is damaged and will be fetched again: {}", format_part_name(part->part),
                 status.get_error().message);
@@ -24,12 +24,12 @@ Task<> PartVerifier::verify_held_part(PartId id, Throttle throttle) {
   parts_.quarantine_part(*part, /*may_be_intact=*/status.get_error().code == ErrorCode::kDiskFailure);
 }
 
-Task<Status> PartVerifier::verify_file(VisiblePart part, Throttle throttle) {
+Task<Status> PartVerifier::verify_file(VisiblePart part, ReadPacer pacer) {
   const PartSummary& summary = part.part.summary;
   const auto checksum = std::make_shared<StreamingChecksum>();
   for (uint64_t begin = 0; begin < summary.byte_count; begin += kVerifiedChunkBytes) {
     const uint64_t end = std::min(begin + kVerifiedChunkBytes, summary.byte_count);
-    if (throttle) co_await throttle(end - begin);
+    if (pacer) co_await pacer(end - begin);
     const Status status = co_await run_work(
         context_.runtime, WorkClass::kTransfer, [&file_system = context_.file_system, part, begin, end, checksum] {
           const auto file = file_system.open_file(part.file->path);

@@ -11,15 +11,15 @@ namespace wintrail {
 class PartVerifier {
  public:
   // Awaited before each read, with its size.
-  using Throttle = std::function<Task<>(uint64_t byte_count)>;
+  using ReadPacer = std::function<Task<>(uint64_t byte_count)>;
 
   PartVerifier(NodeContext& context, PartSet& parts) : context_(context), parts_(parts) {}
 
   // Verifies a held logged part in the background.
   void report_suspect_part(PartId id);
   // Verifies a held logged part, and quarantines it on a failure.
-  Task<> verify_held_part(PartId id, Throttle throttle = {});
-  Task<Status> verify_file(VisiblePart part, Throttle throttle = {});
+  Task<> verify_held_part(PartId id, ReadPacer pacer = {});
+  Task<Status> verify_file(VisiblePart part, ReadPacer pacer = {});
 
  private:
   Task<> verify_suspect_part(PartId id);

@@ -63,6 +63,30 @@ Task<Status> Quorum::confirm_blocks(BlockRange blocks, TimePoint deadline) {
   }
 }
 
+Task<bool> Quorum::propose_entry(ChainPoint head, LogEntry entry) {
+  // These entries stage nothing, so without this a lagging replica alone could fork a rolled-back store's log.
+  if (!co_await find_agreeing_voter()) co_return false;
+  const auto lock = co_await core_.follower.lock_appends();
+  // An insert may be appended while the lock is awaited. append_entry validates `entry` against the new head.
+  if (core_.log.get_chain().relate_point(head) != ChainRelation::kContained ||
+      (entry.type == EntryType::kChangeReplicas && entry.map_version == 0 && core_.log.get_state().head != head)) {
+    co_return false;
+  }
+  const auto is_appended = co_await core_.follower.append_entry(std::move(entry));
+  if (!is_appended || !*is_appended) co_return false;
+  announce_entries();
+  co_return true;
+}
+
+Task<bool> Quorum::find_agreeing_voter() {
+  for (const NodeId node : ReplicaSet(get_voters(core_.log.get_state()))) {
+    if (node == core_.context.node) continue;
+    const auto reply = co_await core_.follower.sync_with_peer(node);
+    if (reply && reply->is_current) co_return true;
+  }
+  co_return false;
+}
+
 void Quorum::announce_entries() {
   for (const NodeId peer : core_.log.list_peers()) tasks_.spawn_task(announce_to_peer(peer));
 }

@@ -34,6 +34,9 @@ class Quorum {
   bool is_staged(const Proposal& proposal) const;
   // Succeeds once two current replicas have fsynced the log up to the current head, and parts that cover `blocks`.
   Task<Status> confirm_blocks(BlockRange blocks, TimePoint deadline);
+  // Appends an entry that needs no staged part, unless the log no longer contains `head`. Yields true if it is known to
+  // be appended.
+  Task<bool> propose_entry(ChainPoint head, LogEntry entry);
   // Sends the newest entries to the peers in the background.
   void announce_entries();
 
@@ -60,6 +63,7 @@ class Quorum {
   Task<Status> confirm_on_peer(std::shared_ptr<Round> round, NodeId peer, BlockRange blocks, TimePoint deadline);
   Task<Status> confirm_locally(ChainPoint point, BlockRange blocks, TimePoint deadline);
   Task<Status> admit_request(NodeId sender, LogExchange exchange);
+  Task<bool> find_agreeing_voter();
   Task<> announce_to_peer(NodeId peer);
 
   ShardCore& core_;

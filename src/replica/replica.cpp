@@ -19,7 +19,8 @@ Replica::Replica(std::shared_ptr<NodeContext> context, ShardId shard)
       deduplicator_(core_),
       inserter_(core_, quorum_, deduplicator_),
       merger_(core_, quorum_),
-      maintenance_(core_, quorum_),
+      membership_(core_, quorum_),
+      retention_(core_, quorum_),
       recovery_(core_, quorum_, deduplicator_),
       snapshots_(core_),
       open_status_(make_error(ErrorCode::kReplicaStarting, "node {} is opening shard {}", context_->node, shard)) {

@@ -5,9 +5,10 @@
 
 #include "replica/branch_recovery.h"
 #include "replica/inserter.h"
+#include "replica/membership_changer.h"
 #include "replica/merger.h"
 #include "replica/part_sender.h"
-#include "replica/shard_maintenance.h"
+#include "replica/retention_enforcer.h"
 #include "replica/snapshot_source.h"
 
 namespace wintrail {
@@ -48,7 +49,8 @@ class Replica {
   Deduplicator deduplicator_;
   Inserter inserter_;
   Merger merger_;
-  ShardMaintenance maintenance_;
+  MembershipChanger membership_;
+  RetentionEnforcer retention_;
   BranchRecovery recovery_;
   SnapshotSource snapshots_;
   Status open_status_;

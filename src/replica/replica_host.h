@@ -1,11 +1,9 @@
-// All of one node's replicas, behind the only interface that queries and endpoints use. It opens and removes replicas
-// as the cluster map changes, and serves the peer messages of this directory, InsertPiecesRequest included.
+// All of one node's replicas, behind the only interface that queries and endpoints use. It dispatches the peer messages
+// of this directory, InsertPiecesRequest included.
 // For the event loop thread. A method that names a shard fails with kNotReplica if the node does not hold it.
 #pragma once
 
-#include <map>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,7 +17,7 @@
 namespace wintrail {
 
 class InsertServer;
-class Replica;
+class ReplicaRegistry;
 struct ClusterMapRequest;
 struct NodeContext;
 
@@ -45,8 +43,6 @@ class ReplicaHost {
   // The entries of the current epoch that the local log still holds. Their positions are consecutive.
   Result<std::vector<EncodedEntry>> list_log_entries(ShardId shard) const;
   const ReplicaStatistics& get_statistics() const;
-  // See BlockQuarantine.
-  uint64_t get_quarantined_block_count() const;
 
   // For a graceful shutdown: refuses new pieces, seals the buffered ones, and returns when all are answered.
   Task<> drain_inserts();
@@ -57,23 +53,12 @@ class ReplicaHost {
   template <class... Requests>
   void serve_shard_requests();
   Task<Result<ClusterMap>> serve_cluster_map(ClusterMapRequest request);
-  Result<std::shared_ptr<Replica>> find_replica(ShardId shard) const;
-  bool is_placed_here(ShardId shard) const;
-  void open_placed_replicas();
-  Task<> follow_cluster_map();
-  Task<> open_leftover_replicas();
-  Task<bool> is_replaced(ShardId shard);
-  Task<> remove_retired_replicas();
   Task<> send_ticks();
   Task<> delete_files();
-  Task<> scrub_parts();
 
   std::shared_ptr<NodeContext> context_;
-  std::map<ShardId, std::shared_ptr<Replica>> replicas_;
-  // The shard whose directory is being deleted. It is not opened again until that has ended.
-  std::optional<ShardId> removed_shard_;
+  std::unique_ptr<ReplicaRegistry> registry_;
   std::unique_ptr<InsertServer> insert_server_;
-  bool has_listed_directories_ = false;
   TaskScope tasks_;
 };
 

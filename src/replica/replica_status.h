@@ -86,6 +86,7 @@ struct ReplicaStatistics {
   uint64_t redirected_fetch_count = 0;
   uint64_t rebuild_count = 0;
   uint64_t corrupt_part_count = 0;
+  uint64_t quarantined_block_count = 0;  // A gauge; see BlockQuarantine.
   uint64_t scrubbed_byte_count = 0;
   uint64_t disk_error_count = 0;
   PartTotals expired;  // By the entries that this node appended.

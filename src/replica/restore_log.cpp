@@ -81,7 +81,7 @@ class ShardRestore {
     ReplicaSet nodes = placement.replicas;
     std::ranges::copy(placement.retiring_replicas, std::back_inserter(nodes));
     do {
-      // A log may name replicas that the map has forgotten.
+      // A log may name replicas that the map no longer lists.
       for (const auto& [node, report] : reports_) {
         std::ranges::copy(list_logged_nodes(report.checkpoint.state), std::back_inserter(nodes));
       }

@@ -7,7 +7,7 @@
 namespace wintrail {
 namespace {
 
-// A request guesses what the peer lacks, so it carries few entries; a reply knows.
+// A request only estimates the peer's position, so it carries few entries. A reply has the exact position.
 constexpr size_t kMaxRequestEntryCount = 8;
 constexpr size_t kMaxReplyEntryCount = 1024;
 constexpr uint64_t kMinKeptEntryCount = 8;

@@ -17,7 +17,7 @@ class LogObserver {
  public:
   virtual ~LogObserver() = default;
   virtual void on_entry_applied(const LogEntry& entry) = 0;
-  // The state jumped. The new log vouches only for its target parts and for `superseded_parts`.
+  // The state was replaced. Only the new target parts and `superseded_parts` count as logged.
   virtual void on_state_replaced(const std::vector<LoggedPart>& superseded_parts) = 0;
   virtual std::vector<LoggedPart> list_superseded_parts() const = 0;
   // The outermost held logged parts that overlap `range`, in block order.
@@ -45,7 +45,7 @@ class ShardLog {
   Position get_durable_position() const { return durable_position_; }
   // The highest position known to be in two current replicas' local logs. No restore-log can undo it.
   Position get_quorum_durable_position() const { return quorum_durable_position_; }
-  // Files may be deleted on the strength of entries up to here.
+  // Only entries up to this position may cause the deletion of a file.
   Position get_gc_position() const { return std::min(quorum_durable_position_, durable_position_); }
   // The number of `nodes` that are known to be current and to have fsynced the log up to `position`.
   size_t count_durable_copies(const ReplicaSet& nodes, Position position) const;

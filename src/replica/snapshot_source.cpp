@@ -1,7 +1,5 @@
 #include "replica/snapshot_source.h"
 
-#include <atomic>
-
 namespace wintrail {
 namespace {
 
@@ -11,9 +9,7 @@ constexpr Duration kProbeHedgeDelay = 10ms;
 constexpr Duration kMinProbeTimeout = 1500ms;
 constexpr Duration kTailConfirmationTimeout = 200ms;
 
-std::atomic<uint64_t> instance_count = 0;
-
-// Of two failed probes, the one that tells more about this replica's log counts.
+// Of two failed probes, the error with the higher severity is reported.
 int get_severity(const Error& error) {
   if (error.code == ErrorCode::kLogDiverged) return 2;
   return error.code == ErrorCode::kReplicaBehind ? 1 : 0;
@@ -22,7 +18,7 @@ int get_severity(const Error& error) {
 }  // namespace
 
 SnapshotSource::SnapshotSource(ShardCore& core)
-    : core_(core), instance_id_(++instance_count), probes_changed_(core.context.runtime) {
+    : core_(core), probes_changed_(core.context.runtime) {
   tasks_.spawn_task(run_probes());
 }
 
@@ -85,7 +81,6 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
     auto snapshot = find_visible_point();
     if (!snapshot) return snapshot.get_error();
     snapshot->parts = core_.parts.find_cover(snapshot->blocks);
-    snapshot->history_id = (instance_id_ << 32) + core_.log.get_generation();
     if (snapshot->position > core_.log.get_quorum_durable_position()) {
       snapshot->unconfirmed_hash = core_.log.get_chain().find_point(snapshot->position)->hash;
     }

@@ -30,8 +30,6 @@ class SnapshotSource {
   Task<Status> probe_peer(NodeId peer);
 
   ShardCore& core_;
-  // A replica that returns to its node counts the generations of its log from 0 again.
-  uint64_t instance_id_;
   std::shared_ptr<const Snapshot> snapshot_;
   uint64_t snapshot_revision_ = 0;
   // The last block that was ever visible, and the generation of the log then. A gap before it is damage, not lag.

@@ -42,7 +42,7 @@ Task<> StartVerifier::run_verification() {
   }
 }
 
-// The replica may have forgotten entries that it confirmed. Each of those is known to another replica, but which one is
+// The replica may have lost entries that it confirmed. Each of those is known to another replica, but which one is
 // unknown, so all must answer. The store has them too, but only if it has not been rolled back.
 Task<> StartVerifier::verify_log() {
   if (log_.get_phase() == ReplicaPhase::kAwaitingCheckpoint) {
@@ -98,7 +98,7 @@ Task<Ok> StartVerifier::survey_peer(NodeId peer, PeerSurvey& survey) {
   const ErrorCode code = reply ? ErrorCode::kInternal : reply.get_error().code;
   bool is_incomplete = false;
   if (reply) {
-    // An old disk has also forgotten its promise to restore-log.
+    // An old disk may also lack the fence of restore-log.
     log_.fence_epoch(reply->fenced_epoch);
     survey.log_count += reply->epoch == Epoch(0) ? 0 : 1;
     is_incomplete = reply->epoch == Epoch(0) || reply->is_incomplete;
@@ -153,6 +153,11 @@ Task<bool> StartVerifier::record_store_evidence(StoreIncarnation incarnation) {
 }
 
 Task<Status> StartVerifier::rebuild_log() {
+  // restore-log may have kept this replica's own log, and then no peer has a checkpoint of the new epoch.
+  if (log_.get_epoch() != Epoch(0) && co_await follower_.sync_with_store()) {
+    log_.finish_checkpoint();
+    co_return Ok{};
+  }
   const ShardId shard = log_.get_shard();
   const ShardPlacement placement = context_.get_placement(shard);
   TaskGroup<std::pair<NodeId, Result<ReplicaStatus>>> calls(context_.runtime);
@@ -190,7 +195,7 @@ Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {
   if (!slice->head || slice->head->epoch != checkpoint.epoch ||
       checkpoint.epoch < std::max(log_.get_epoch(), log_.get_fenced_epoch()) ||
       slice->relate_point(head) != ChainRelation::kContained) {
-    co_return make_error(ErrorCode::kConflict, "the store does not vouch for position {} of epoch {} of shard {}",
+    co_return make_error(ErrorCode::kConflict, "the store's log does not contain position {} of epoch {} of shard {}",
                          head.position, checkpoint.epoch, log_.get_shard());
   }
   if (slice->head->point.position > Position(0)) {

@@ -31,7 +31,7 @@ struct LogProvenance {
 enum class ChainRelation : uint8_t {
   kContained,  // The chain passes through it.
   kAhead,      // Past the chain's head.
-  kTooOld,     // Before the oldest entry that the chain remembers.
+  kTooOld,     // Before the oldest entry that the chain retains.
   kForked,     // The chain has another hash at that position, or skips the position.
 };
 
@@ -48,18 +48,18 @@ class LogChain {
   Checkpoint make_checkpoint() const;
 
   ChainRelation relate_point(ChainPoint point) const;
-  // Returns the last point at or before `position`, unless it is no longer remembered.
+  // Returns the last point at or before `position`, unless it is no longer retained.
   std::optional<ChainPoint> find_point(Position position) const;
-  // Returns up to `limit` entries after `position`; none if the first of them is no longer remembered.
+  // Returns up to `limit` entries after `position`; none if the first of them is no longer retained.
   std::vector<std::string> copy_entries_after(Position position, size_t limit) const;
   // Returns the highest point that this chain and `other` are both known to pass through.
   std::optional<ChainPoint> find_shared_point(const LogChain& other) const;
-  // Returns the last block at `position`, or at the oldest remembered position if that is later.
+  // Returns the last block at `position`, or at the oldest retained position if that is later.
   BlockNumber find_last_block(Position position) const;
   // Returns the highest position at which the blocks were exactly those from state.blocks.first to `last_block`.
   std::optional<Position> find_position_of_blocks(BlockNumber last_block) const;
 
-  // Applies `entry`, which must be valid, and forgets all but the last `kept_entry_count` entries.
+  // Applies `entry`, which must be valid, and discards all but the last `kept_entry_count` entries.
   void append_entry(EncodedEntry entry, size_t kept_entry_count);
 
  private:

@@ -50,7 +50,7 @@ std::optional<BranchPoint> find_branch_point(const LogChain& chain, const LogCha
 
 RestorePlan::RestorePlan(std::map<NodeId, LogReport> reports) : reports_(std::move(reports)) {
   for (const auto& [node, report] : reports_) chains_.emplace(node, LogChain(report.checkpoint));
-  // Entries of an older epoch were settled by the restore that ended it. Within the fault model only one branch was
+  // Entries of an older epoch were kept or abandoned by the restore that ended it. Within the fault model only one branch was
   // acknowledged. Only that one can have deleted files, or have staged a second block or a merge of its first.
   const auto rank_chain = [this](const auto& pair) {
     const LogChain& chain = pair.second;
@@ -164,7 +164,7 @@ std::optional<ChainPoint> RestorePlan::find_agreed_point(Epoch epoch) const {
   return agreed;
 }
 
-// A log that ends before all that another remembers is taken for its prefix: a branch that was never acknowledged is
+// A log that ends before all that another retains is taken for its prefix: a branch that was never acknowledged is
 // short.
 bool RestorePlan::is_extended(const LogChain& chain) const {
   const ChainPoint head = chain.get_state().head;

@@ -90,6 +90,33 @@ TEST_F(SecondHistory, EmptyDiskAndRolledBackStoreWaitForTheThirdReplica) {
   expect_convergence();
 }
 
+TEST_F(SecondHistory, OldDiskAndWipedStoreWaitForTheThirdReplica) {
+  start_with_lagging_node();
+  insert_pieces(kNodeA, 5);
+  old_store = {};
+  roll_back_machine_b(old_disk);
+  EXPECT_THAT(restore_logs().get_error().message, HasSubstr("--give-up machine-0"));
+  heal_faults();
+  EXPECT_TRUE(restore_logs());
+  expect_convergence();
+}
+
+TEST_F(SecondHistory, ReplicaThatAwaitsACheckpointContinuesFromItsOwnRestoredLog) {
+  options.replica.log_retention_entries = 8;
+  start_with_lagging_node();
+  insert_pieces(kNodeA, 30);
+  cluster->kill_node(kNodeA);
+  cluster->replace_disk(kNodeB);
+  cluster->start_node(kNodeB);
+  cluster->start_node(kNodeC);
+  cluster->run_for(5s);
+  EXPECT_TRUE(restore_logs({kNodeA}));
+  wait_for_service(kNodeB);
+  wait_for_service(kNodeC);
+  heal_faults();
+  expect_convergence();
+}
+
 TEST_F(SecondHistory, StartingReplicaDoesNotIgnoreAPeerThatIsTooFarAheadToFollow) {
   options.replica.log_retention_entries = 8;
   start_with_lagging_node();
@@ -167,7 +194,7 @@ TEST_F(SecondHistory, GivenUpReplicaAppendsItsBlocksOnceWhenItReturns) {
   schedule_after_entry(EntryType::kCreatePart, [&] { restart_node(kNodeA); });
   heal_faults();
   expect_convergence();
-  EXPECT_EQ(cluster->find_process(kNodeA)->host->get_quarantined_block_count(), 0);
+  EXPECT_EQ(cluster->find_process(kNodeA)->host->get_statistics().quarantined_block_count, 0);
 }
 
 TEST_F(SecondHistory, BlockThatSharesSomeBatchKeysIsQuarantined) {
@@ -184,7 +211,7 @@ TEST_F(SecondHistory, BlockThatSharesSomeBatchKeysIsQuarantined) {
   heal_faults();
   expect_convergence();
   cluster->run_for(1s);
-  EXPECT_EQ(cluster->find_process(kNodeA)->host->get_quarantined_block_count(), 1);
+  EXPECT_EQ(cluster->find_process(kNodeA)->host->get_statistics().quarantined_block_count, 1);
 }
 
 TEST_F(SecondHistory, RestoreKeepsBothForksWhenEitherMayHaveBeenAcknowledged) {

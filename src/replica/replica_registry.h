@@ -1,0 +1,38 @@
+// The replicas that a node has open. It opens those that the cluster map places here, and deletes replaced ones.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "replica/replica.h"
+
+namespace wintrail {
+
+class ReplicaRegistry {
+ public:
+  explicit ReplicaRegistry(std::shared_ptr<NodeContext> context);
+
+  // Fails with kNotReplica. The pointer keeps the replica alive if it is removed meanwhile.
+  Result<std::shared_ptr<Replica>> find_replica(ShardId shard) const;
+  std::vector<ShardId> list_shards() const;
+  // Until this holds, the disk may have a replica that find_replica does not know.
+  bool has_listed_directories() const { return has_listed_directories_; }
+
+ private:
+  bool is_placed_here(ShardId shard) const;
+  void open_placed_replicas();
+  Task<> follow_cluster_map();
+  Task<> open_leftover_replicas();
+  Task<bool> is_replaced(ShardId shard);
+  Task<> remove_retired_replicas();
+
+  std::shared_ptr<NodeContext> context_;
+  std::map<ShardId, std::shared_ptr<Replica>> replicas_;
+  // The shard whose directory is being deleted. It is not opened again until that has ended.
+  std::optional<ShardId> removed_shard_;
+  bool has_listed_directories_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,93 @@
+#include "replica/retention_enforcer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/units.h"
+
+namespace wintrail {
+namespace {
+
+// A part that has been staged for this long, or for the retention, is taken to be abandoned.
+constexpr Duration kMaxStageTime = 10min;
+
+}  // namespace
+
+RetentionEnforcer::RetentionEnforcer(ShardCore& core, Quorum& quorum) : core_(core), quorum_(quorum) {
+  tasks_.spawn_task(enforce_retention());
+}
+
+Task<> RetentionEnforcer::enforce_retention() {
+  while (true) {
+    co_await core_.context.tick.wait_for_notification(kNoDeadline);
+    observe_future_parts();
+    if (!core_.check_proposal() || (!has_abandoned_stage() && find_expired_parts().empty())) continue;
+    co_await sleep_for(core_.context.runtime, core_.get_proposal_delay());
+    co_await drop_expired_parts();
+    co_await expire_abandoned_stages();
+  }
+}
+
+// Times the parts whose insert time is in the future, for a shard that gets no later part with a correct one.
+void RetentionEnforcer::observe_future_parts() {
+  const ShardState& state = core_.log.get_state();
+  if (observation_.log_generation != core_.log.get_generation()) observation_ = {};
+  if (state.parts.empty() || state.parts.front().blocks.last <= observation_.last_block ||
+      state.parts.front().max_insert_time_ns <= core_.context.runtime.get_unix_time_ns()) {
+    return;
+  }
+  observation_ = {core_.context.get_time(), state.blocks.last, core_.log.get_generation()};
+}
+
+std::span<const LoggedPart> RetentionEnforcer::find_expired_parts(std::optional<int64_t> peer_time_ns) const {
+  const NodeContext& context = core_.context;
+  const std::optional<Duration> retention = context.directory.get_map()->retention;
+  if (!retention) return {};
+  const int64_t own_time_ns = context.runtime.get_unix_time_ns();
+  ExpiryEvidence evidence{own_time_ns, peer_time_ns.value_or(own_time_ns)};
+  if (observation_.log_generation == core_.log.get_generation() &&
+      context.get_time() - observation_.time >= *retention) {
+    evidence.last_aged_block = observation_.last_block;
+  }
+  return select_expired_parts(core_.log.get_state().parts, *retention, evidence);
+}
+
+// Deletion cannot be undone, so it takes the store's retention and two machines' clocks.
+Task<> RetentionEnforcer::drop_expired_parts() {
+  NodeContext& context = core_.context;
+  if (find_expired_parts().empty() || !co_await context.directory.refresh_map()) co_return;
+  for (const NodeId peer : core_.log.list_peers()) {
+    const auto status = co_await call_node(context.network, peer, ReplicaStatusRequest{core_.shard});
+    if (!status) continue;
+    const std::span<const LoggedPart> parts = find_expired_parts(status->unix_time_ns);
+    if (parts.empty()) continue;
+    const BlockRange blocks{parts.front().blocks.first, parts.back().blocks.last};
+    const PartTotals totals = sum_parts(parts);
+    if (co_await quorum_.propose_entry(core_.log.get_state().head,
+                               {.type = EntryType::kDropRange, .part = {.blocks = blocks}})) {
+      context.statistics.expired += totals;
+      spdlog::info("shard {}: dropped {} lines ({}, blocks {} to {}) older than the retention of {}", core_.shard,
+                   totals.row_count, format_byte_count(totals.byte_count), blocks.first, blocks.last,
+                   format_duration(context.get_expected_retention()));
+    }
+    co_return;
+  }
+}
+
+bool RetentionEnforcer::has_abandoned_stage() const {
+  const NodeContext& context = core_.context;
+  return core_.parts.has_abandoned_stage(context.get_time() -
+                                         std::min(context.get_expected_retention(), kMaxStageTime));
+}
+
+// A timer must not delete a staged part, because its append may still be in flight. So an idle shard advances its log
+// with entries that drop nothing, until no append can commit the part.
+Task<> RetentionEnforcer::expire_abandoned_stages() {
+  while (core_.check_proposal() && has_abandoned_stage()) {
+    const ChainPoint head = core_.log.get_state().head;
+    const BlockNumber first_block = core_.log.get_state().blocks.first;
+    co_await quorum_.propose_entry(head, {.type = EntryType::kDropRange, .part = {.blocks = {first_block, first_block - 1}}});
+    if (core_.log.get_state().head == head) co_return;
+  }
+}
+
+}  // namespace wintrail

@@ -1,0 +1,35 @@
+// Appends the DropRange entries that expire old parts and abandoned staged files.
+#pragma once
+
+#include <optional>
+
+#include "replica/quorum.h"
+
+namespace wintrail {
+
+class RetentionEnforcer {
+ public:
+  RetentionEnforcer(ShardCore& core, Quorum& quorum);
+
+ private:
+  // The blocks up to `last_block` existed at `time`.
+  struct BlockObservation {
+    TimePoint time;
+    BlockNumber last_block;
+    uint64_t log_generation = 0;
+  };
+
+  Task<> enforce_retention();
+  void observe_future_parts();
+  std::span<const LoggedPart> find_expired_parts(std::optional<int64_t> peer_time_ns = {}) const;
+  Task<> drop_expired_parts();
+  bool has_abandoned_stage() const;
+  Task<> expire_abandoned_stages();
+
+  ShardCore& core_;
+  Quorum& quorum_;
+  BlockObservation observation_;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail
