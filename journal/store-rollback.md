@@ -15,7 +15,7 @@ replica's own position, the head looks right and the read silently misses acknow
 | Compare etcd's raft term with the last one seen | Not quite | `etcdctl snapshot restore` resets the term, so a cluster that never had an election can come back with the same one. |
 | Term, revision and unbroken polling together | Yes | A lone survivor refuses if the store had an election or an outage, or it restarted itself, since it last reached both peers. |
 
-We chose the last. `StoreContinuity` starts a new generation when a poll shows another term or a lower revision, or comes
+We chose the last, and later replaced it with a lease; see [second-history.md](second-history.md). `StoreContinuity` started a new generation when a poll shows another term or a lower revision, or comes
 more than 3 s after the one before. In each new generation a replica compares the store with both peers' logs. It trusts
 the store alone only within a generation that passed.
 

@@ -109,6 +109,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged parts or disk errors"
+      - alert: WintrailBlocksQuarantined
+        expr: wintrail_quarantined_blocks > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} holds lines that restore-log could not append"
       - alert: WintrailCertificateExpiring
         expr: min by (certificate) (wintrail_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
         labels: {severity: warning}

@@ -58,8 +58,10 @@ Task<Status> BlockQuarantine::add_block(std::string name, int64_t insert_time_ns
         replace_file(file_system, path, name, part_bytes.get_view());
       });
   if (!status) co_return status;
-  spdlog::error("{}/{} holds lines that may have been acknowledged, and that may or may not be stored; read them with "
-                "wintrail admin export-quarantine", path_, name);
+  spdlog::error(
+      "{}/{} holds lines that may have been acknowledged, and that may or may not be stored; read them with "
+      "wintrail admin export-quarantine",
+      path_, name);
   ++added_count_;
   added_.notify_all();
   co_return Ok{};
@@ -76,8 +78,9 @@ Task<> BlockQuarantine::maintain_directory() {
     const int64_t time_ns = std::min(runtime_.get_unix_time_ns(), now.time_since_epoch().count() + clock_offset_ns);
     // A clock that is wrong at the start has an hour to be corrected.
     const int64_t min_time_ns = retention && now >= first_removal_time ? time_ns - retention->count() : INT64_MIN;
-    const auto count = co_await run_work(runtime_, WorkClass::kTransfer,
-                                         std::bind_front(remove_expired_files, std::ref(file_system_), path_, min_time_ns));
+    const auto count =
+        co_await run_work(runtime_, WorkClass::kTransfer,
+                          std::bind_front(remove_expired_files, std::ref(file_system_), path_, min_time_ns));
     const bool is_known = count || count.get_error().code == ErrorCode::kNotFound;
     if (is_known) block_count_ = count ? *count : 0;
     co_await added_.wait_until(is_known && block_count_ == 0 ? kNoDeadline : runtime_.get_time() + kScanInterval,

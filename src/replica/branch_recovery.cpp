@@ -23,7 +23,8 @@ std::vector<AppendBlockRequest> extract_blocks(FileSystem& file_system, const Vi
   std::vector<AppendBlockRequest> requests(block_count, {.insert_time_ns = held.part.max_insert_time_ns});
   for (size_t index = 0; index < block_count; ++index) requests[index].rows = builders[index].finish();
   for (BlockKeys& block : read_batch_keys(*held.make_input(file_system), first_index, INT64_MAX)) {
-    if (block.block_index - first_index < block_count) requests[block.block_index - first_index].keys = std::move(block.keys);
+    if (block.block_index - first_index < block_count)
+      requests[block.block_index - first_index].keys = std::move(block.keys);
   }
   return requests;
 }
@@ -63,9 +64,9 @@ Task<Status> BranchRecovery::recover_next_blocks(AbandonedPart abandoned) {
                           std::min(part.blocks.last, abandoned.next_block + (kRowsPerPass / rows_per_block))};
   Result<std::vector<AppendBlockRequest>> requests = Error{ErrorCode::kNotFound, "its file is missing"};
   if (held.file) {
-    requests = co_await run_work(context.runtime, WorkClass::kTransfer, [&file_system = context.file_system, held, blocks] {
-      return extract_blocks(file_system, held, blocks);
-    });
+    requests = co_await run_work(
+        context.runtime, WorkClass::kTransfer,
+        [&file_system = context.file_system, held, blocks] { return extract_blocks(file_system, held, blocks); });
   }
   if (!requests) {
     const Error& error = requests.get_error();
@@ -80,7 +81,8 @@ Task<Status> BranchRecovery::recover_next_blocks(AbandonedPart abandoned) {
     request.shard = core_.shard;
     request.epoch = core_.log.get_epoch();
     request.branch_point = abandoned.branch_point;
-    const Status status = co_await recover_block(std::move(request), fmt::format("{}-{}-{:016x}", core_.shard, block, part.id));
+    const Status status =
+        co_await recover_block(std::move(request), fmt::format("{}-{}-{:016x}", core_.shard, block, part.id));
     if (!status) co_return status;
     block = block + 1;
   }
@@ -110,7 +112,8 @@ Task<Result<bool>> BranchRecovery::serve_append(AppendBlockRequest request) {
     if (status) status = co_await deduplicator_.complete_index();
     if (!status) co_return status.get_error();
     const std::optional<Duration> retention = core_.context.directory.get_map()->retention;
-    if (retention && core_.log.get_time_bounds().min_time_ns - request.insert_time_ns > retention->count()) co_return true;
+    if (retention && core_.log.get_time_bounds().min_time_ns - request.insert_time_ns > retention->count())
+      co_return true;
 
     std::vector<BlockNumber> blocks;
     for (const BatchKey& key : request.keys) {
@@ -120,7 +123,8 @@ Task<Result<bool>> BranchRecovery::serve_append(AppendBlockRequest request) {
       status = co_await quorum_.confirm_blocks({std::ranges::min(blocks), std::ranges::max(blocks)}, deadline);
       co_return status ? Result<bool>(true) : status.get_error();
     }
-    if (!blocks.empty() || request.keys.empty() || !deduplicator_.covers_blocks_after(request.branch_point.last_block)) {
+    if (!blocks.empty() || request.keys.empty() ||
+        !deduplicator_.covers_blocks_after(request.branch_point.last_block)) {
       co_return false;
     }
     if (proposal) {
@@ -132,7 +136,8 @@ Task<Result<bool>> BranchRecovery::serve_append(AppendBlockRequest request) {
       proposal = std::move(*built);
     }
   }
-  co_return make_error(ErrorCode::kReplicaBehind, "shard {} could not append the block in epoch {}", core_.shard, request.epoch);
+  co_return make_error(ErrorCode::kReplicaBehind, "shard {} could not append the block in epoch {}", core_.shard,
+                       request.epoch);
 }
 
 Task<Result<Proposal>> BranchRecovery::build_proposal(AppendBlockRequest request) {

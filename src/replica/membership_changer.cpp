@@ -92,9 +92,10 @@ Task<> MembershipChanger::start_replica_change() {
   const auto replicas = find_next_replicas();
   if (!replicas) co_return;
   spdlog::info("shard {}: changing replicas to nodes {}", core_.shard, fmt::join(*replicas, ", "));
-  co_await quorum_.propose_entry(core_.log.get_state().head, {.type = EntryType::kChangeReplicas,
-                                                      .replicas = *replicas,
-                                                      .map_version = core_.context.directory.get_map()->version});
+  co_await quorum_.propose_entry(core_.log.get_state().head,
+                                 {.type = EntryType::kChangeReplicas,
+                                  .replicas = *replicas,
+                                  .map_version = core_.context.directory.get_map()->version});
 }
 
 // The completing entry proves to every later reader of the log that two of the old replicas recorded the change.

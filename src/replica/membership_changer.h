@@ -1,5 +1,5 @@
-// Makes the logged replica set follow the cluster map, through ChangeReplicas entries, and repairs a map that was rolled
-// back behind the log.
+// Makes the logged replica set follow the cluster map, through ChangeReplicas entries, and repairs a map that was
+// rolled back behind the log.
 #pragma once
 
 #include <optional>

@@ -43,7 +43,8 @@ struct NodeContext : NodeEnvironment {
   // What the latest inserted part took to build and stage.
   Duration last_commit_time{};
   Semaphore chunk_permits;
-  // Notified once a second. One timer for all periodic work minimizes the wake-ups of an idle node, and lets polls share a request.
+  // Notified once a second. One timer for all periodic work minimizes the wake-ups of an idle node, and lets polls
+  // share a request.
   Signal tick;
   std::shared_ptr<DeletionQueue> deletions = std::make_shared<DeletionQueue>();
 };

@@ -29,7 +29,8 @@ Task<Status> Quorum::stage_part(Proposal& proposal, TimePoint deadline) {
         node == core_.context.node ? stage_locally(proposal) : stage_on_peer(round, node, proposal, deadline)));
   }
   const Status status = co_await wait_for_two_answers(round, deadline, "stage a part");
-  proposal.clock_offset_ns = std::max(round->clock_offset_ns, core_.context.runtime.get_unix_time_ns() - core_.context.get_time().time_since_epoch().count());
+  proposal.clock_offset_ns = std::max(round->clock_offset_ns, core_.context.runtime.get_unix_time_ns() -
+                                                                  core_.context.get_time().time_since_epoch().count());
   co_return status;
 }
 
@@ -170,7 +171,8 @@ Task<Status> Quorum::stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Pr
       co_return make_error(ErrorCode::kLogDiverged, "its log disagrees");
     }
     if (reply->is_staged) {
-      round->clock_offset_ns = std::max(round->clock_offset_ns, reply->log.unix_time_ns - send_time.time_since_epoch().count());
+      round->clock_offset_ns =
+          std::max(round->clock_offset_ns, reply->log.unix_time_ns - send_time.time_since_epoch().count());
       co_return Ok{};
     }
     core_.parts.extend_stage(proposal.part.id, last_position);

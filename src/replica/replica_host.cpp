@@ -23,7 +23,8 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
     : context_(std::make_shared<NodeContext>(environment, options, data_directory)),
       registry_(std::make_unique<ReplicaRegistry>(context_)) {
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
-                       ReadCheckpointRequest, FenceLogRequest, AppendBlockRequest, ReplicaStatusRequest, InsertShardRequest>();
+                       ReadCheckpointRequest, FenceLogRequest, AppendBlockRequest, ReplicaStatusRequest,
+                       InsertShardRequest>();
   insert_server_ =
       std::make_unique<InsertServer>(*context_, [this](ShardId shard) -> Result<std::shared_ptr<Inserter>> {
         const auto replica = registry_->find_replica(shard);

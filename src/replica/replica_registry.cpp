@@ -83,7 +83,8 @@ Task<> ReplicaRegistry::open_leftover_replicas() {
   }
 }
 
-// The map alone never justifies a deletion: each of the three replicas must report that it is complete without this node.
+// The map alone never justifies a deletion: each of the three replicas must report that it is complete without this
+// node.
 Task<bool> ReplicaRegistry::is_replaced(ShardId shard) {
   const ReplicaSet replicas = context_->get_placement(shard).replicas;
   const ShardLog& log = replicas_.at(shard)->get_core().log;

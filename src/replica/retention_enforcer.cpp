@@ -63,7 +63,7 @@ Task<> RetentionEnforcer::drop_expired_parts() {
     const BlockRange blocks{parts.front().blocks.first, parts.back().blocks.last};
     const PartTotals totals = sum_parts(parts);
     if (co_await quorum_.propose_entry(core_.log.get_state().head,
-                               {.type = EntryType::kDropRange, .part = {.blocks = blocks}})) {
+                                       {.type = EntryType::kDropRange, .part = {.blocks = blocks}})) {
       context.statistics.expired += totals;
       spdlog::info("shard {}: dropped {} lines ({}, blocks {} to {}) older than the retention of {}", core_.shard,
                    totals.row_count, format_byte_count(totals.byte_count), blocks.first, blocks.last,
@@ -85,7 +85,8 @@ Task<> RetentionEnforcer::expire_abandoned_stages() {
   while (core_.check_proposal() && has_abandoned_stage()) {
     const ChainPoint head = core_.log.get_state().head;
     const BlockNumber first_block = core_.log.get_state().blocks.first;
-    co_await quorum_.propose_entry(head, {.type = EntryType::kDropRange, .part = {.blocks = {first_block, first_block - 1}}});
+    co_await quorum_.propose_entry(head,
+                                   {.type = EntryType::kDropRange, .part = {.blocks = {first_block, first_block - 1}}});
     if (core_.log.get_state().head == head) co_return;
   }
 }

@@ -27,7 +27,8 @@ struct ShardCore {
     return std::ranges::find(replicas, context.node) - replicas.begin();
   }
 
-  // Any replica may propose a periodic entry. The less preferred ones wait this long first, which avoids most conflicts.
+  // Any replica may propose a periodic entry. The less preferred ones wait this long first, which avoids most
+  // conflicts.
   Duration get_proposal_delay() const { return get_rank() * 300ms; }
 
   // The other nodes that may hold parts: the logged peers, then those that only the map lists. A replica that is being

@@ -17,8 +17,7 @@ int get_severity(const Error& error) {
 
 }  // namespace
 
-SnapshotSource::SnapshotSource(ShardCore& core)
-    : core_(core), probes_changed_(core.context.runtime) {
+SnapshotSource::SnapshotSource(ShardCore& core) : core_(core), probes_changed_(core.context.runtime) {
   tasks_.spawn_task(run_probes());
 }
 

@@ -50,8 +50,9 @@ std::optional<BranchPoint> find_branch_point(const LogChain& chain, const LogCha
 
 RestorePlan::RestorePlan(std::map<NodeId, LogReport> reports) : reports_(std::move(reports)) {
   for (const auto& [node, report] : reports_) chains_.emplace(node, LogChain(report.checkpoint));
-  // Entries of an older epoch were kept or abandoned by the restore that ended it. Within the fault model only one branch was
-  // acknowledged. Only that one can have deleted files, or have staged a second block or a merge of its first.
+  // Entries of an older epoch were kept or abandoned by the restore that ended it. Within the fault model only one
+  // branch was acknowledged. Only that one can have deleted files, or have staged a second block or a merge of its
+  // first.
   const auto rank_chain = [this](const auto& pair) {
     const LogChain& chain = pair.second;
     const ShardState& state = chain.get_state();

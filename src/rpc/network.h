@@ -33,6 +33,8 @@ enum class MessageType : uint8_t {
   kReadRows = 14,
   kAppendBlock = 20,
   kFindKeys = 21,
+  kChangeRouting = 22,
+  kServiceTraffic = 23,
   // query/
   kShardQuery = 32,
   kShardTail = 33,

@@ -70,6 +70,7 @@ json::object describe_node(const ClusterMap& map, const ClusterReport& report, N
                {"free_disk_bytes", status->free_disk_bytes},
                {"disk", status->disk_problem ? get_error_name(status->disk_problem->code) : "ok"},
                {"disk_problem", status->disk_problem ? repair_utf8(status->disk_problem->message) : ""},
+               {"quarantined_blocks", status->quarantined_block_count},
                {"max_format_version", status->max_format_version}});
   node["unreachable_peers"] = list_node_names(map, list_broken_links(report, *status));
   return node;

@@ -84,6 +84,8 @@ void add_metrics(MetricSet& metrics, const ReplicaStatistics& statistics) {
                       statistics.redirected_fetch_count);
   metrics.add_counter("wintrail_rebuilds_total", "Rebuilds of lost replicas", statistics.rebuild_count);
   metrics.add_counter("wintrail_corrupt_parts_total", "Parts found damaged", statistics.corrupt_part_count);
+  metrics.add_gauge("wintrail_quarantined_blocks", "Blocks of abandoned histories that await an operator",
+                    statistics.quarantined_block_count);
   metrics.add_counter("wintrail_scrubbed_bytes_total", "Part bytes verified", statistics.scrubbed_byte_count);
   metrics.add_counter("wintrail_disk_errors_total", "Failed disk operations", statistics.disk_error_count);
   metrics.add_counter("wintrail_expired_parts_total", "Parts whose expiry this node logged",

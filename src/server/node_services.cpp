@@ -129,7 +129,8 @@ NodeStatus NodeServices::get_node_status() const {
                     .is_store_behind = environment_.directory.is_store_behind(),
                     .is_shutting_down = is_shutting_down_,
                     .max_format_version = kClusterFormatVersion,
-                    .disk_problem = disk_monitor_.find_problem()};
+                    .disk_problem = disk_monitor_.find_problem(),
+                    .quarantined_block_count = replicas_.get_statistics().quarantined_block_count};
   for (const ShardId shard : replicas_.list_shards()) {
     Result<ReplicaStatus> replica = replicas_.get_replica_status(shard, StatusDetail::kSummary);
     if (!replica) continue;

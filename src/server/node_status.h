@@ -25,6 +25,7 @@ struct NodeStatus {
   uint32_t max_format_version = 1;
   std::optional<Error> disk_problem;
   std::optional<NodeProbe> probe;  // Only in a reply, and not in that of a node that reads only format version 1.
+  uint64_t quarantined_block_count = 0;
 };
 
 struct NodeStatusRequest {

@@ -1,6 +1,8 @@
 """Coordinators that return with an empty, old or damaged disk, alone and together."""
 
+import json
 import os
+import re
 import shutil
 import signal
 import time
@@ -183,3 +185,38 @@ def test_secured_cluster_starts_on_an_etcd_without_experimental_flags(tmp_path):
     options = ["--shards", 1, "--secure", "--set", f"coordinator.etcd_program={program}"]
     with OperatedCluster(tmp_path / "cluster", BASE_PORT, options) as cluster:
         wait_until(lambda: cluster.send_request("GET", "/ready").status == 200, "node-0 is ready")
+
+
+def get_machine(index):
+    return COORDINATORS[index], NODES[index]
+
+
+def wait_for_missing_machine(cluster):
+    """Returns the machine that the running replicas ask the operator to give up."""
+    def find_machine():
+        return re.search(r"--give-up ([\w.-]+)", json.dumps(cluster.get_status()))
+    wait_until(find_machine, "status names the missing machine")
+    cluster.check_inserts_are_refused()
+    assert cluster.run_text_command("query", '{service="operated"}', check=False).returncode != 0
+    assert cluster.run_text_command("admin", "restore-log", check=False).returncode != 0
+    return find_machine()[1]
+
+
+@pytest.mark.parametrize("is_given_up", [False, True])
+def test_machine_with_an_old_disk_and_a_lagging_one_start_no_second_history(cluster, is_given_up):
+    cluster.wait_until_settled()
+    cluster.kill_processes(*get_machine(2))
+    for name in get_machine(1):
+        copy_disk(cluster, name)
+    cluster.insert_lines(5)
+    cluster.kill_processes(*get_machine(0), *get_machine(1))
+    for name in get_machine(1):
+        restore_disk(cluster, name)
+    cluster.run_cluster_command("start", *get_machine(1), *get_machine(2))
+    machine = wait_for_missing_machine(cluster)
+    if is_given_up:
+        cluster.run_text_command("admin", "restore-log", "--give-up", machine)
+        cluster.insert_lines(2)
+    cluster.run_cluster_command("start", *get_machine(0))
+    wait_until(lambda: cluster.run_text_command("admin", "restore-log", check=False).returncode == 0, "the restore ends")
+    cluster.wait_until_settled(lambda status: sum(shard["rows"] for shard in status["shards"]) == len(cluster.messages))

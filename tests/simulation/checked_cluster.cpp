@@ -17,7 +17,8 @@ std::string describe_message(const NetworkMessage& message) {
                                  "ClusterMap", "TransferGrant",  "InsertPieces",  "AwaitOutcomes", "ReadRows"};
   const auto type = static_cast<size_t>(message.type);
   const std::string name = type < kNames.size() ? kNames[type] : fmt::format("message {}", type);
-  std::string text = fmt::format("{} -> {} {}{}", message.sender, message.receiver, name, message.is_reply ? " reply" : "");
+  std::string text =
+      fmt::format("{} -> {} {}{}", message.sender, message.receiver, name, message.is_reply ? " reply" : "");
   if (message.error) return text + ": " + message.error->message;
   // These requests all start with the fields of SyncLogRequest.
   if (message.is_reply || message.type > MessageType::kReadKeys) return text;

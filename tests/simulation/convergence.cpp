@@ -47,7 +47,8 @@ std::optional<std::string> find_garbage(CheckedCluster& cluster,
       }
     }
     for (const std::string& path : paths) {
-      if (!expected_paths.contains(path) && !path.starts_with(kQuarantineDirectory) && cluster.get_disk(node).find_contents(path))
+      if (!expected_paths.contains(path) && !path.starts_with(kQuarantineDirectory) &&
+          cluster.get_disk(node).find_contents(path))
         return fmt::format("node {} keeps {}", node, path);
     }
   }

@@ -212,11 +212,13 @@ std::vector<std::string> PromiseChecker::check_restore(ShardId shard, ChainPoint
 
 std::optional<std::string> PromiseChecker::find_unrecovered_block() const {
   for (const auto& [node, block] : recoverable_blocks_) {
-    if (is_damaged(node) || cluster_.get_time() - block->write_time > cluster_.get_options().replica.retention) continue;
+    if (is_damaged(node) || cluster_.get_time() - block->write_time > cluster_.get_options().replica.retention)
+      continue;
     std::set<PieceId> quarantined_pieces;
     for (const std::string& path : cluster_.get_disk(node).list_file_paths()) {
       if (!path.starts_with(kQuarantineDirectory) || !path.ends_with(".part")) continue;
-      for (const PieceId id : read_part_pieces(*cluster_.get_disk(node).find_contents(path))) quarantined_pieces.insert(id);
+      for (const PieceId id : read_part_pieces(*cluster_.get_disk(node).find_contents(path)))
+        quarantined_pieces.insert(id);
     }
     for (const PieceId id : block->pieces) {
       if (!quarantined_pieces.contains(id) && std::ranges::all_of(pieces_.at(id).blocks, &ModelBlock::is_given_up)) {

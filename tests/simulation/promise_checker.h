@@ -35,7 +35,8 @@ class PromiseChecker {
   bool check_entry(ShardId shard, const EncodedEntry& entry);
   // P8, for the log that restore-log has just written. Returns the names of the rare cases that occurred.
   std::vector<std::string> check_restore(ShardId shard, ChainPoint head);
-  // Describes a given-up block whose holder has returned with its disk, and whose rows are neither stored nor quarantined.
+  // Describes a given-up block whose holder has returned with its disk, and whose rows are neither stored nor
+  // quarantined.
   std::optional<std::string> find_unrecovered_block() const;
   void record_consent(NodeId given_up_node) { given_up_nodes_.insert(given_up_node); }
 

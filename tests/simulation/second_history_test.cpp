@@ -246,8 +246,9 @@ TEST_F(SecondHistory, TailCursorOfAnEntryThatARollbackReplacedIsRefused) {
   heal_faults();
   expect_convergence();
   insert_pieces(kNodeA, 2);
-  const ReadRequirement cursor{
-      .min_position = snapshot->position, .min_position_hash = snapshot->unconfirmed_hash, .purpose = ReadPurpose::kTail};
+  const ReadRequirement cursor{.min_position = snapshot->position,
+                               .min_position_hash = snapshot->unconfirmed_hash,
+                               .purpose = ReadPurpose::kTail};
   EXPECT_EQ(read_pieces(kNodeA, {}, cursor).get_error().code, ErrorCode::kBadRequest);
 }
 
@@ -261,8 +262,9 @@ TEST_F(SecondHistory, TailCursorOutlivesTheRecentEntriesAndARestore) {
   EXPECT_TRUE(restore_logs());
   expect_convergence();
   insert_pieces(kNodeA, 30);
-  const ReadRequirement cursor{
-      .min_position = snapshot->position, .min_position_hash = snapshot->unconfirmed_hash, .purpose = ReadPurpose::kTail};
+  const ReadRequirement cursor{.min_position = snapshot->position,
+                               .min_position_hash = snapshot->unconfirmed_hash,
+                               .purpose = ReadPurpose::kTail};
   EXPECT_EQ(read_pieces(kNodeA, {}, cursor)->size(), 31);
 }
 

@@ -65,7 +65,8 @@ class SeededRun {
       cluster_.count_event("garbage check");
     for (const NodeId node : cluster_.get_nodes()) {
       const NodeProcess* const process = cluster_.find_process(node);
-      if (process != nullptr && process->host->get_statistics().quarantined_block_count > 0) cluster_.count_event("quarantine");
+      if (process != nullptr && process->host->get_statistics().quarantined_block_count > 0)
+        cluster_.count_event("quarantine");
     }
     SeedReport report{"", cluster_.get_digest(), cluster_.get_event_counts()};
     if (has_failed()) report.failure = *cluster_.get_checker().get_violation() + "\n" + describe_replicas(cluster_);

@@ -87,7 +87,8 @@ TEST_F(StoreLeaseTest, DelayedCopiesOfOldHeartbeatsProveNothing) {
   store.set_observer({});
   writers.cancel_tasks();
   store.restore_image(image);
-  const auto replay_writes = [](SimulatedRuntime& runtime, SimulatedStore& target, std::vector<Transaction> copies) -> Task<> {
+  const auto replay_writes = [](SimulatedRuntime& runtime, SimulatedStore& target,
+                                std::vector<Transaction> copies) -> Task<> {
     for (Transaction& copy : copies) {
       co_await sleep_for(runtime, 100ms);
       (void)co_await target.execute_transaction(std::move(copy), 1s);
