@@ -51,3 +51,6 @@ reuse the position of an entry that was never confirmed, so a tail cursor carrie
   expired. A restore now raises the time to that of the part before it.
 - A replica that already awaited a checkpoint, and whose own log `restore-log` then kept, waited forever: it asked only its
   peers for a checkpoint of the new epoch (seed 1,094). It now tries its own log first.
+- Once health included the coordinators, the shortest script stayed degraded in 5 of 6 runs. The intact coordinator had committed
+  entries that the rolled-back quorum lacked, so its etcd never became ready, and its 5 s marker had not advanced in between.
+  A member that does not vote within about 15 s of its start, while the others have a quorum, now rejoins as a learner.

@@ -32,6 +32,9 @@ constexpr Duration kElectionTime = 2s;
 // An exit after a longer run is not held against the disk.
 constexpr Duration kStableRunTime = 1min;
 constexpr int kSuspectExitCount = 2;
+// Raft never overwrites a committed entry, so a member that has some that a rolled-back quorum lacks cannot follow it.
+// Its marker shows that only if it advanced meanwhile. So its disk is suspect after this many checks without a vote.
+constexpr int kSuspectStallCount = 3;
 // A member that has not seen its new store work by then was the only one to receive the request to form it.
 constexpr Duration kFormationTimeout = 15s;
 // A member that was added and has not started by then has been given up, and blocks the only learner slot.
@@ -195,7 +198,7 @@ class Supervisor {
   Task<InitialCluster> prepare_start() {
     check_addresses();
     const TimePoint start_time = loop_.get_time();
-    is_start_unchecked_ = false;
+    is_start_unchecked_ = has_kept_disk_ = false;
     if (!has_write_ahead_log()) co_return co_await wait_with_empty_disk();
     if (const auto endpoint = co_await find_quorum_member(loop_, *http_client_, options_.endpoints, kElectionTime)) {
       if (suspicion_.empty()) co_await verify_disk(*endpoint);
@@ -212,6 +215,7 @@ class Supervisor {
       co_await sleep_until(loop_, start_time + kStoreLeaseTime);
       is_start_unchecked_ = true;
     }
+    has_kept_disk_ = true;
     co_return InitialCluster{{fmt::format("{}={}", options_.name, options_.get_peer_url())}};
   }
 
@@ -292,6 +296,7 @@ class Supervisor {
     suspicion_.clear();
     const TimePoint start_time = loop_.get_time();
     TimePoint next_verification_time = start_time + kMarkerInterval;
+    int stall_count = 0;
     for (size_t success_count = 0; suspicion_.empty();) {
       try {
         if (loop_.get_time() > next_verification_time) {
@@ -299,9 +304,13 @@ class Supervisor {
           // The others may have formed a new store, or removed this member.
           const auto endpoint = co_await find_quorum_member(loop_, *http_client_, options_.endpoints);
           if (endpoint && !co_await find_quorum_member(loop_, *http_client_, {local_endpoint_})) {
+            if (has_kept_disk_ && success_count == 0 && ++stall_count >= kSuspectStallCount) {
+              suspicion_ = "its member does not follow the quorum of the others";
+            }
             co_await verify_disk(*endpoint);
             continue;
           }
+          stall_count = 0;
         }
         co_await maintain_member(success_count < 3 || success_count % 12 == 0);
         ++success_count;
@@ -360,6 +369,7 @@ class Supervisor {
   std::string suspicion_;
   int64_t exit_count_ = 0;
   bool is_start_unchecked_ = false;
+  bool has_kept_disk_ = false;
   std::optional<TimePoint> first_rejoin_time_;
   std::string last_state_;
   std::optional<ChildProcess> etcd_;

@@ -83,7 +83,7 @@ void find_node_problems(const json::value& status, const json::value& node, Find
   } else if (disk == "disk_failure") {
     findings.add_finding(fmt::format("The disk of {} fails", name), get_text(node, "disk_problem"));
   }
-  if (node.contains("quarantined_blocks") && node.at("quarantined_blocks") != 0) {
+  if (get_count(node, "quarantined_blocks") > 0) {
     findings.add_finding("Nodes with quarantined lines; read them with `wintrail admin export-quarantine`", name);
   }
   for (const json::value& peer : get_array(node, "unreachable_peers")) {

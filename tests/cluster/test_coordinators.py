@@ -218,5 +218,7 @@ def test_machine_with_an_old_disk_and_a_lagging_one_start_no_second_history(clus
         cluster.run_text_command("admin", "restore-log", "--give-up", machine)
         cluster.insert_lines(2)
     cluster.run_cluster_command("start", *get_machine(0))
-    wait_until(lambda: cluster.run_text_command("admin", "restore-log", check=False).returncode == 0, "the restore ends")
+    wait_until(lambda: cluster.run_text_command("admin", "restore-log", check=False).returncode == 0,
+               "restore-log ends")
     cluster.wait_until_settled(lambda status: sum(shard["rows"] for shard in status["shards"]) == len(cluster.messages))
+    cluster.wait_until_healthy()
