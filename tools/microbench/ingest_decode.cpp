@@ -118,14 +118,23 @@ void append_stream(std::string& body, const std::string& service, const std::str
   }
 }
 
-std::string encode_streams(const std::string& ndjson, BodyFormat format) {
+void visit_rows(const std::string& ndjson, const std::function<void(const Row&)>& visit) {
   InsertRequest request{.body = ndjson};
+  visit_batch_rows(decode_batch(request, make_router(1), kArrivalTimeNs, kMaxBodyBytes).pieces.at(0).rows, visit);
+}
+
+std::string encode_text(const std::string& ndjson) {
+  std::string body;
+  visit_rows(ndjson, [&](const Row& row) { body.append(row.message) += '\n'; });
+  return body;
+}
+
+std::string encode_streams(const std::string& ndjson, BodyFormat format) {
   const bool is_loki = format == BodyFormat::kLokiJson || format == BodyFormat::kLokiProtobuf;
   std::map<std::pair<std::string, std::string>, std::string> streams;
-  visit_batch_rows(
-      decode_batch(request, make_router(1), kArrivalTimeNs, kMaxBodyBytes).pieces.at(0).rows, [&](const Row& row) {
-        append_record(streams[{std::string(row.service), std::string(is_loki ? row.level : "")}], row, format);
-      });
+  visit_rows(ndjson, [&](const Row& row) {
+    append_record(streams[{std::string(row.service), std::string(is_loki ? row.level : "")}], row, format);
+  });
   std::string body;
   for (const auto& [labels, records] : streams) append_stream(body, labels.first, labels.second, records, format);
   if (format == BodyFormat::kOtlpProtobuf) return body;
@@ -153,7 +162,8 @@ std::vector<InsertRequest> make_requests(const std::string& path, size_t lines_p
         '\n';
   }
   if (format == BodyFormat::kLines || format == BodyFormat::kElasticsearchBulk) return requests;
-  for (InsertRequest& request : requests) request.body = encode_streams(request.body, format);
+  for (InsertRequest& request : requests)
+    request.body = format == BodyFormat::kText ? encode_text(request.body) : encode_streams(request.body, format);
   return requests;
 }
 
@@ -198,7 +208,7 @@ void run_benchmark(const std::vector<std::string>& arguments) {
   for (size_t index = 0; index < kBodyFormatNames.size(); ++index) {
     const auto format = static_cast<BodyFormat>(index);
     const std::string name(kBodyFormatNames[index]);
-    if (format == BodyFormat::kText || (selection != "all" && selection != name)) continue;
+    if (selection != "all" && selection != name) continue;
     std::vector<InsertRequest> requests = make_requests(arguments[0], lines_per_request, format);
     measure_requests(name, requests);
     if (arguments.size() > 3) write_bodies(std::filesystem::path(arguments[3]) / name, requests);

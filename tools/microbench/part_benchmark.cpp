@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <iostream>
+#include <random>
 
 #include "common/checksum.h"
 #include "cpu_time.h"
@@ -22,6 +23,7 @@ struct Options {
   uint64_t group_count = 1;
   std::string substring = "timeout";
   std::vector<std::string> columns;
+  std::vector<uint32_t> read_row_counts = {1, 10, 100, 8192};
   uint32_t format_version = kPartFormatVersion;
   int scan_count = 1;
   bool skips_reads = false;
@@ -79,6 +81,7 @@ class ShardBenchmark {
   }
 
   const std::vector<BuiltPart>& get_final_parts() const { return levels_.back(); }
+  const BuiltPart& get_inserted_part() const { return inserted_part_; }
 
  private:
   void flush_sender(size_t sender) {
@@ -98,6 +101,7 @@ class ShardBenchmark {
     BuiltPart part;
     stages_[0].cpu_ns += measure_cpu_ns([&] { part = build_part(pieces_, 0, std::nullopt, options_.format_version); });
     pieces_.clear();
+    if (part.summary.row_count >= inserted_part_.summary.row_count) inserted_part_ = part;
     add_part(0, std::move(part));
   }
 
@@ -130,6 +134,7 @@ class ShardBenchmark {
   InsertRequest request_;
   std::vector<KeyedRows> pieces_;
   std::vector<std::vector<BuiltPart>> levels_;
+  BuiltPart inserted_part_;
   Stage decoding_;
   std::vector<Stage> stages_;
   int64_t line_count_ = 0;
@@ -179,6 +184,29 @@ size_t count_greater_rows(GranuleReader& reader, const ColumnKey& key, const std
                        [limit = std::stod(value)](double number) { return number > limit; });
 }
 
+// Reads consecutive rows from a random row of each granule, newest first, as a query for the newest lines does.
+void print_row_reads(std::string_view name, const BuiltPart& part, const Options& options) {
+  PartCache cache(64 << 20);
+  const PartReader reader(cache, PartId(1), make_part_input(part.bytes));
+  const std::vector<GranuleMatch> matches = reader.find_granules({});
+  GranuleReader granule_reader;
+  std::minstd_rand random;
+  for (const uint32_t row_count : options.read_row_counts) {
+    const double cpu_ns = measure_cpu_ns([&] {
+      for (int scan = 0; scan < options.scan_count; ++scan) {
+        for (const GranuleMatch& match : matches) {
+          granule_reader.open_granule(reader, match.granule);
+          const uint32_t count = std::min(row_count, match.granule->row_count);
+          const uint32_t first_row = random() % (match.granule->row_count - count + 1);
+          for (uint32_t row = first_row + count; row > first_row;) granule_reader.read_row(--row);
+        }
+      }
+    });
+    fmt::print("read {:4} rows of each {} granule: {:7.1f} us\n", row_count, name,
+               cpu_ns / 1e3 / options.scan_count / static_cast<double>(matches.size()));
+  }
+}
+
 void print_read_report(const BuiltPart& part, const Options& options) {
   PartCache cache(64 << 20);
   const PartReader reader(cache, PartId(1), make_part_input(part.bytes));
@@ -224,7 +252,6 @@ void print_read_report(const BuiltPart& part, const Options& options) {
   print_scan("find a hex id",
              [&](uint32_t end) { return granule_reader.find_message_rows("00605130d69dfe64", 0, end).size(); });
   print_scan("read timestamps", [&](uint32_t) { return granule_reader.read_timestamps().size(); });
-  print_scan("read a row per granule", [&](uint32_t) { return granule_reader.read_row(0).message.size(); });
   for (const std::string& text : options.columns) {
     const ColumnQuery query(text);
     const auto print_column_scan = [&](std::string_view verb, auto count_rows) {
@@ -285,6 +312,7 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--substring", options.substring, "Text to search for");
   app.add_option("--column", options.columns, "Keys to scan, each as [json:|logfmt:]NAME=VALUE");
+  app.add_option("--read-rows", options.read_row_counts, "Numbers of consecutive rows to read from each granule");
   app.add_option("--format-version", options.format_version, "The format to write")
       ->check(CLI::Range(1U, wintrail::kPartFormatVersion));
   app.add_option("--scans", options.scan_count, "Repeat each scan, and print its least time")
@@ -299,5 +327,8 @@ int main(int argument_count, char** arguments) {
   }
   benchmark.finish();
   benchmark.print_write_report();
-  if (!options.skips_reads) wintrail::print_read_report(benchmark.get_final_parts().front(), options);
+  if (options.skips_reads) return 0;
+  wintrail::print_read_report(benchmark.get_final_parts().front(), options);
+  wintrail::print_row_reads("inserted", benchmark.get_inserted_part(), options);
+  wintrail::print_row_reads("merged", benchmark.get_final_parts().front(), options);
 }
