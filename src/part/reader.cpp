@@ -10,6 +10,7 @@
 #include "part/granule/field_search.h"
 #include "part/granule/granule_decoder.h"
 #include "part/granule/limits.h"
+#include "part/granule/row_field_reader.h"
 #include "part/granule/row_search.h"
 #include "part/part_cache.h"
 #include "part/service_key.h"
@@ -177,7 +178,7 @@ struct GranuleReader::State {
   ByteBuffer message;
   RowSearch search;
   ColumnReader column_reader;
-  Buffer<Field> fields;
+  RowFieldReader field_reader;
   Buffer<uint32_t> rows;
 };
 
@@ -190,6 +191,7 @@ void GranuleReader::open_granule(const PartReader& part, std::shared_ptr<const G
   state_->granule = std::move(granule);
   state_->decoder.open_granule(part.state_->file, *state_->granule);
   state_->column_reader.open_granule(state_->decoder);
+  state_->field_reader.open_granule(state_->decoder.get_fields());
 }
 
 const Granule& GranuleReader::get_granule() const { return *state_->granule; }
@@ -266,9 +268,9 @@ bool GranuleReader::has_message_object(std::string_view path) { return state_->c
 Row GranuleReader::read_row(uint32_t row) {
   const Granule& granule = *state_->granule;
   const std::string_view message = read_message(row);
-  state_->decoder.get_fields().read_row_fields(row, state_->fields);
+  const std::span<const Field> fields = state_->field_reader.read_fields(row);
   const ServiceRun& run = std::ranges::upper_bound(granule.runs, row, {}, &ServiceRun::first_row)[-1];
-  return {read_timestamps()[row], run.service, granule.levels[read_level_indexes()[row]], message, state_->fields};
+  return {read_timestamps()[row], run.service, granule.levels[read_level_indexes()[row]], message, fields};
 }
 
 }  // namespace wintrail

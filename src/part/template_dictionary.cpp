@@ -35,6 +35,7 @@ TemplateDictionary::~TemplateDictionary() = default;
 bool TemplateDictionary::count_granule_rows(GranuleReader& reader, std::vector<uint32_t>& row_counts,
                                             size_t max_byte_count) {
   const MessageDecoder& messages = reader.get_decoder().read_template_indexes();
+  reader.get_decoder().read_lines();
   const std::span<const uint8_t> level_indexes = reader.read_level_indexes();
   std::vector<uint32_t> levels;
   for (const std::string_view level : reader.get_granule().levels) levels.push_back(state_->levels.intern(level));
@@ -51,7 +52,7 @@ bool TemplateDictionary::count_granule_rows(GranuleReader& reader, std::vector<u
   std::vector<LastUse> last_uses(messages.templates.size());
   ByteBuffer whole;
   for (uint32_t row = 0; row < level_indexes.size(); ++row) {
-    if (!messages.lines.empty() && !messages.lines.get_row_lines(row).empty()) [[unlikely]] {
+    if (messages.lines.has_row_lines(row)) [[unlikely]] {
       join_template_lines(messages, row, whole);
       const uint32_t entry = add_entry(whole.get_view(), row);
       ++row_counts[entry];

@@ -1,6 +1,8 @@
 #include "part/codec/integer_codec.h"
 
 #include <bit>
+#include <numeric>
+#include <optional>
 
 #include "part/codec/byte_packing.h"
 #include "part/codec/prefix_code.h"
@@ -79,15 +81,16 @@ void write_sparse_values(ByteBuffer& output, std::span<const uint32_t> values, u
   write_integers(output, exceptions, effort);
 }
 
-void read_sparse_values(ByteReader& input, uint32_t min_value, std::span<uint32_t> values) {
-  Buffer<uint32_t> gaps(input.read_bounded_varint(values.size() / kSparseRatio));
+void read_sparse_values(ByteReader& input, uint32_t min_value, size_t count, std::span<uint32_t> values) {
+  const size_t exception_count = input.read_bounded_varint(count / kSparseRatio);
+  Buffer<uint32_t> gaps(std::min(exception_count, values.size()));
   Buffer<uint32_t> exceptions(gaps.size());
-  read_integers(input, gaps);
-  read_integers(input, exceptions);
+  read_leading_integers(input, exception_count, gaps);
+  read_leading_integers(input, exception_count, exceptions);
   std::ranges::fill(values, min_value);
   for (size_t exception = 0, index = 0; exception < gaps.size(); ++exception, ++index) {
     index += gaps[exception];
-    check_format(index < values.size(), "a sparse value passes the end of its column");
+    if (index >= values.size()) return check_format(index < count, "a sparse value passes the end of its column");
     values[index] = exceptions[exception];
   }
 }
@@ -105,7 +108,7 @@ WINTRAIL_KERNEL bool are_differences_smaller(std::span<const uint32_t> all_value
   return saved_bits > static_cast<int>(values.size()) + 32;
 }
 
-// In both directions 0 stands for a new entry. The group's own entries follow in order of first use, and then the
+// 0 stands for a new entry. The group's own entries follow in order of first use, and then the
 // older ones, newest first.
 uint32_t encode_dictionary_index(uint32_t index, uint32_t group_base, uint32_t& dictionary_size) {
   const uint32_t rank = index >= group_base ? index - group_base + 1 : dictionary_size - index;
@@ -114,18 +117,9 @@ uint32_t encode_dictionary_index(uint32_t index, uint32_t group_base, uint32_t& 
   return rank & (is_new - 1);
 }
 
-uint32_t decode_dictionary_index(uint32_t rank, uint32_t group_base, uint32_t& dictionary_size) {
-  check_format(rank <= dictionary_size, "a dictionary index refers to no entry");
-  const uint32_t index =
-      __builtin_unpredictable(rank - 1 < dictionary_size - group_base) ? group_base + rank - 1 : dictionary_size - rank;
-  dictionary_size += static_cast<uint32_t>(rank == 0);
-  return index;
-}
-
-// The first index is always 0, so `inputs` and `outputs` start at the second. Returns the dictionary's size.
-template <auto Convert>
-uint32_t convert_dictionary_indexes(std::span<const uint32_t> inputs, std::span<const uint32_t> group_sizes,
-                                    uint32_t* outputs) {
+// The first index is always 0, so `indexes` and `ranks` start at the second.
+void encode_dictionary_indexes(std::span<const uint32_t> indexes, std::span<const uint32_t> group_sizes,
+                               uint32_t* ranks) {
   uint32_t dictionary_size = 1;
   size_t index = 0;
   size_t group_end = 0;
@@ -134,14 +128,65 @@ uint32_t convert_dictionary_indexes(std::span<const uint32_t> inputs, std::span<
     group_end = group_sizes.front();
     group_sizes = group_sizes.subspan(1);
 #pragma unroll 4
-    for (; index + 1 < group_end; ++index) outputs[index] = Convert(inputs[index], 0, dictionary_size);
+    for (; index + 1 < group_end; ++index) ranks[index] = encode_dictionary_index(indexes[index], 0, dictionary_size);
   }
   for (const uint32_t group_size : group_sizes) {
     const uint32_t group_base = dictionary_size;
     group_end += group_size;
-    for (; index + 1 < group_end; ++index) outputs[index] = Convert(inputs[index], group_base, dictionary_size);
+    for (; index + 1 < group_end; ++index)
+      ranks[index] = encode_dictionary_index(indexes[index], group_base, dictionary_size);
   }
-  for (; index < inputs.size(); ++index) outputs[index] = Convert(inputs[index], dictionary_size, dictionary_size);
+  for (; index < indexes.size(); ++index)
+    ranks[index] = encode_dictionary_index(indexes[index], dictionary_size, dictionary_size);
+}
+
+// Converts the ranks of one group in place. Without `group_base`, each is a group of its own.
+[[gnu::always_inline]] inline void decode_rank_group(std::span<uint32_t> values, std::optional<uint32_t> group_base,
+                                                     uint32_t& dictionary_size) {
+  using Values = uint32_t __attribute__((ext_vector_type(8)));
+  Values sizes = dictionary_size;
+  Values errors = 0;
+  size_t index = 0;
+  for (; index + 8 <= values.size(); index += 8) {
+    Values ranks;
+    std::memcpy(&ranks, &values[index], sizeof ranks);
+    // A prefix sum counts the new entries up to each rank.
+    const Values is_new = __builtin_bit_cast(Values, ranks == 0) & 1;
+    Values counts = is_new + __builtin_shufflevector(Values(0), is_new, 0, 8, 9, 10, 11, 12, 13, 14);
+    counts += __builtin_shufflevector(Values(0), counts, 0, 0, 8, 9, 10, 11, 12, 13);
+    counts += __builtin_shufflevector(Values(0), counts, 0, 0, 0, 0, 8, 9, 10, 11);
+    const Values earlier_sizes = sizes + counts - is_new;
+    sizes += __builtin_shufflevector(counts, counts, 7, 7, 7, 7, 7, 7, 7, 7);
+    errors |= __builtin_bit_cast(Values, ranks > earlier_sizes);
+    const Values indexes =
+        !group_base ? earlier_sizes - ranks
+                    : (ranks - 1 < earlier_sizes - *group_base ? *group_base + ranks - 1 : earlier_sizes - ranks);
+    std::memcpy(&values[index], &indexes, sizeof indexes);
+  }
+  dictionary_size = sizes[0];
+  bool is_valid = __builtin_reduce_or(errors) == 0;
+#pragma clang loop vectorize(disable) unroll(disable)
+  for (uint32_t& value : values.subspan(index)) {
+    const uint32_t rank = value;
+    const uint32_t base = group_base.value_or(dictionary_size);
+    is_valid &= rank <= dictionary_size;
+    value = __builtin_unpredictable(rank - 1 < dictionary_size - base) ? base + rank - 1 : dictionary_size - rank;
+    dictionary_size += static_cast<uint32_t>(rank == 0);
+  }
+  check_format(is_valid, "a dictionary index refers to no entry");
+}
+
+// `values` must not be empty, and its first element is not a rank. Returns the dictionary's size.
+WINTRAIL_KERNEL uint32_t decode_ranks(std::span<uint32_t> values, std::span<const uint32_t> group_sizes) {
+  uint32_t dictionary_size = 1;
+  size_t start = 1;
+  for (size_t end = 0; const uint32_t group_size : group_sizes) {
+    const uint32_t group_base = end == 0 ? 0 : dictionary_size;
+    end += group_size;
+    decode_rank_group(values.subspan(start, end - start), group_base, dictionary_size);
+    start = end;
+  }
+  decode_rank_group(values.subspan(start), std::nullopt, dictionary_size);
   return dictionary_size;
 }
 
@@ -174,13 +219,22 @@ void write_integers(ByteBuffer& output, std::span<const uint32_t> values, Effort
 }
 
 void read_integers(ByteReader& input, std::span<uint32_t> values) {
-  if (values.empty()) return;
+  read_leading_integers(input, values.size(), values);
+}
+
+void read_leading_integers(ByteReader& input, size_t count, std::span<uint32_t> values) {
+  if (count == 0) return;
   const uint32_t min_value = input.read_bounded_varint(UINT32_MAX);
   const uint32_t tag = input.read_bounded_varint(kBytePackingTag);
-  if (tag == kBytePackingTag) return read_byte_packed_values(input, min_value, values);
-  if (tag == kSparseTag) return read_sparse_values(input, min_value, values);
-  if (tag == kPrefixCodeTag) return read_prefix_coded_values(input, min_value, values);
-  run_kernel<unpack_bits>(input.read_bytes(count_packed_bytes(values.size(), tag)).data(), min_value, tag, values);
+  if (tag == kSparseTag) return read_sparse_values(input, min_value, count, values);
+  if (tag == kPrefixCodeTag) return read_prefix_coded_values(input, min_value, count, values);
+  if (tag != kBytePackingTag)
+    return run_kernel<unpack_bits>(input.read_bytes(count_packed_bytes(count, tag)).data(), min_value, tag, values);
+  if (values.size() == count) return read_byte_packed_values(input, min_value, values);
+  // Only decoding finds the end of these.
+  const Buffer<uint32_t> all_values(count);
+  read_byte_packed_values(input, min_value, all_values);
+  std::copy_n(all_values.begin(), values.size(), values.begin());
 }
 
 void write_series(ByteBuffer& output, std::span<uint32_t> values, Effort effort) {
@@ -194,10 +248,14 @@ void write_series(ByteBuffer& output, std::span<uint32_t> values, Effort effort)
   write_integers(output, values.subspan(1), effort);
 }
 
-void read_series(ByteReader& input, std::span<uint32_t> values) {
-  if (input.read_bounded_varint(values.empty() ? 0 : 1) == 0) return read_integers(input, values);
-  uint32_t previous = values[0] = input.read_bounded_varint(UINT32_MAX);
-  read_integers(input, values.subspan(1));
+void read_series(ByteReader& input, std::span<uint32_t> values) { read_leading_series(input, values.size(), values); }
+
+void read_leading_series(ByteReader& input, size_t count, std::span<uint32_t> values) {
+  if (input.read_bounded_varint(count == 0 ? 0 : 1) == 0) return read_leading_integers(input, count, values);
+  uint32_t previous = input.read_bounded_varint(UINT32_MAX);
+  if (values.empty()) return read_leading_integers(input, count - 1, values);
+  values[0] = previous;
+  read_leading_integers(input, count - 1, values.subspan(1));
   for (uint32_t& value : values.subspan(1)) value = previous += decode_zigzag(value);
 }
 
@@ -208,7 +266,7 @@ void write_dictionary_indexes(ByteBuffer& output, std::span<const uint32_t> inde
   write_varint(output, static_cast<uint64_t>(has_ranks));
   if (!has_ranks) return write_integers(output, indexes.subspan(1), effort);
   const Buffer<uint32_t> ranks(indexes.size() - 1);
-  convert_dictionary_indexes<encode_dictionary_index>(indexes.subspan(1), group_sizes, ranks.data());
+  encode_dictionary_indexes(indexes.subspan(1), group_sizes, ranks.data());
   write_integers(output, ranks, effort);
 }
 
@@ -218,28 +276,39 @@ uint32_t read_dictionary_indexes(ByteReader& input, std::span<uint32_t> indexes,
   const bool has_ranks = input.read_bounded_varint(1) != 0;
   indexes[0] = 0;
   read_integers(input, indexes.subspan(1));
-  if (has_ranks) {
-    return convert_dictionary_indexes<decode_dictionary_index>(indexes.subspan(1), group_sizes, indexes.data() + 1);
-  }
+  if (has_ranks) return run_kernel<decode_ranks>(indexes, group_sizes);
   const uint32_t max_index = find_max_value(indexes);
   check_format(max_index < indexes.size(), "a dictionary index refers to no entry");
   return max_index + 1;
 }
 
 void convert_indexes_to_ranks(std::span<uint32_t> values) {
-  if (!values.empty()) convert_dictionary_indexes<encode_dictionary_index>(values.subspan(1), {}, values.data() + 1);
+  if (!values.empty()) encode_dictionary_indexes(values.subspan(1), {}, values.data() + 1);
 }
 
 uint32_t convert_ranks_to_indexes(std::span<uint32_t> values) {
   if (values.empty()) return 0;
   values[0] = 0;
-  return convert_dictionary_indexes<decode_dictionary_index>(values.subspan(1), {}, values.data() + 1);
+  return values.size() == 1 ? 1 : run_kernel<decode_ranks>(values, std::span<const uint32_t>());
 }
 
 Buffer<uint32_t> count_index_uses(std::span<const uint32_t> indexes, size_t entry_count) {
-  Buffer<uint32_t> counts(entry_count, 0);
+  // An increment waits for the previous one of its counter, so few entries get several counters each.
+  constexpr size_t kCopyCount = 4;
+  const bool has_copies = indexes.size() >= 4 * kCopyCount * entry_count;
+  Buffer<uint32_t> counts(has_copies ? kCopyCount * entry_count : entry_count, 0);
+  uint32_t* const counters = counts.data();
+  if (has_copies) {
+    for (; indexes.size() >= kCopyCount; indexes = indexes.subspan(kCopyCount)) {
+#pragma unroll
+      for (size_t copy = 0; copy < kCopyCount; ++copy) ++counters[(kCopyCount * indexes[copy]) + copy];
+    }
+    for (size_t entry = 0; entry < entry_count; ++entry)
+      counters[entry] = std::reduce(counters + (kCopyCount * entry), counters + (kCopyCount * (entry + 1)));
+    counts.resize(entry_count);
+  }
 #pragma unroll 4
-  for (const uint32_t index : indexes) ++counts[index];
+  for (const uint32_t index : indexes) ++counters[index];
   return counts;
 }
 

@@ -12,10 +12,13 @@ namespace wintrail::columnar {
 // Selects bit packing, a sparse list, and byte packing or a prefix code, by size.
 void write_integers(ByteBuffer& output, std::span<const uint32_t> values, Effort effort);
 void read_integers(ByteReader& input, std::span<uint32_t> values);
+// Passes a column of `count` values, and sets `values` to the first of them, which may be none.
+void read_leading_integers(ByteReader& input, size_t count, std::span<uint32_t> values);
 
 // The same, but high effort stores the differences between neighbours if they are smaller. Overwrites `values`.
 void write_series(ByteBuffer& output, std::span<uint32_t> values, Effort effort);
 void read_series(ByteReader& input, std::span<uint32_t> values);
+void read_leading_series(ByteReader& input, size_t count, std::span<uint32_t> values);
 
 // For indexes into a dictionary that is in order of first use. High effort stores ranks: positions relative to the
 // dictionary's size at the start of the index's group, so that a group's own entries have small values. `group_sizes`

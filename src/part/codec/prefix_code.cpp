@@ -118,7 +118,7 @@ std::array<uint16_t, kMaxSymbolCount> assign_codes(std::span<const uint8_t> leng
   std::array<uint32_t, kMaxCodeLength + 1> next_codes{};
   for (const uint8_t length : lengths) next_codes[length] += (1U << kMaxCodeLength) >> length;
   next_codes[0] = 0;
-  check_format(convert_counts_to_offsets(next_codes) <= 1U << kMaxCodeLength, "a prefix code is oversubscribed");
+  convert_counts_to_offsets(next_codes);
   std::array<uint16_t, kMaxSymbolCount> codes;
   for (size_t symbol = 0; symbol < lengths.size(); ++symbol) {
     codes[symbol] = __builtin_bitreverse16(next_codes[lengths[symbol]] << (16 - kMaxCodeLength));
@@ -216,6 +216,58 @@ WINTRAIL_KERNEL void decode_lanes(const CodedBits& shared_bits, const uint64_t* 
   }
 }
 
+// The first values of a column are those of its first lane.
+template <size_t kGroupSize>
+WINTRAIL_KERNEL void decode_first_lane(const CodedBits& shared_bits, std::span<uint32_t> values) {
+  const CodedBits bits = shared_bits;
+  uint64_t offset = 0;
+  size_t index = 0;
+  for (; index + kGroupSize <= values.size(); index += kGroupSize)
+    bits.decode_group<kGroupSize>(offset, &values[index]);
+  for (; index < values.size(); ++index) bits.decode_group<1>(offset, &values[index]);
+}
+
+struct DecodeTable {
+  std::array<SymbolEntry, size_t{1} << kMaxCodeLength> entries;
+  size_t size = 1;
+  uint8_t max_value_bits = 0;
+};
+
+// Doubling the table for each further code length repeats the shorter codes, so each symbol takes one store.
+WINTRAIL_KERNEL void build_decode_table(std::string_view packed_lengths, uint32_t symbol_count, uint32_t min_value,
+                                        uint32_t mantissa_bits, DecodeTable& table) {
+  std::array<uint8_t, kMaxSymbolCount + TextWindow::kSize> lengths{};
+  for (size_t index = 0; index < packed_lengths.size(); ++index) {
+    lengths[2 * index] = packed_lengths[index] & 15;
+    lengths[(2 * index) + 1] = static_cast<uint8_t>(packed_lengths[index]) >> 4;
+  }
+  lengths[symbol_count] = 0;
+  uint8_t max_length = 0;
+  for (const uint8_t length : lengths) max_length = std::max(max_length, length);
+  check_format(max_length <= kMaxCodeLength, "a prefix code is too long");
+  table.entries[0] = {};
+  uint32_t next_code = 0;
+  uint8_t max_value_bits = 0;
+  for (uint8_t length = 1; length <= max_length; ++length) {
+    const size_t half_size = size_t{1} << (length - 1);
+    std::copy_n(table.entries.begin(), half_size, table.entries.begin() + half_size);
+    for (uint32_t first = 0; first < symbol_count; first += TextWindow::kSize) {
+      uint64_t matches = TextWindow(reinterpret_cast<const char*>(&lengths[first])).match_byte(length);
+      for (; matches != 0; matches &= matches - 1) {
+        const uint16_t code = __builtin_bitreverse16(next_code << (16 - kMaxCodeLength));
+        const SymbolEntry entry =
+            make_symbol_entry(first + std::countr_zero(matches), code, length, min_value, mantissa_bits);
+        table.entries[code] = entry;
+        max_value_bits = std::max(max_value_bits, entry.total_length);
+        next_code += (1U << kMaxCodeLength) >> length;
+      }
+    }
+  }
+  check_format(next_code <= 1U << kMaxCodeLength, "a prefix code is oversubscribed");
+  table.size = size_t{1} << max_length;
+  table.max_value_bits = max_value_bits;
+}
+
 // Calls `function` with the number of values, as a constant, that fit one 64-bit load or store.
 template <class Function>
 void select_group_size(uint32_t max_value_bits, Function function) {
@@ -272,38 +324,26 @@ void PrefixEncoder::write_values(ByteBuffer& output) const {
   for (size_t lane = 1; lane < kLaneCount && lane_size > 0; ++lane) write_varint(output, lane_offsets[lane]);
 }
 
-void read_prefix_coded_values(ByteReader& input, uint32_t min_value, std::span<uint32_t> values) {
+void read_prefix_coded_values(ByteReader& input, uint32_t min_value, size_t count, std::span<uint32_t> values) {
   const uint32_t mantissa_bits = input.read_bounded_varint(kMaxMantissaBits);
   const uint32_t symbol_count =
       input.read_bounded_varint(std::min<size_t>(kMaxSymbolCount, compute_symbol(UINT32_MAX, mantissa_bits) + 1));
   const std::string_view packed_lengths = input.read_bytes((symbol_count + 1) / 2);
-  CodeLengths lengths;
-  uint8_t max_length = 0;
-  for (size_t symbol = 0; symbol < symbol_count; ++symbol) {
-    lengths[symbol] = (static_cast<uint8_t>(packed_lengths[symbol / 2]) >> (4 * (symbol % 2))) & 15;
-    max_length = std::max(max_length, lengths[symbol]);
-  }
-  check_format(max_length <= kMaxCodeLength, "a prefix code is too long");
-  const auto codes = assign_codes({lengths.data(), symbol_count});
-  const size_t table_size = size_t{1} << max_length;
-  std::array<SymbolEntry, size_t{1} << kMaxCodeLength> table;
-  std::fill_n(table.begin(), table_size, SymbolEntry{});
-  uint8_t max_value_bits = 0;
-  for (uint32_t symbol = 0; symbol < symbol_count; ++symbol) {
-    if (lengths[symbol] == 0) continue;
-    const SymbolEntry entry = make_symbol_entry(symbol, codes[symbol], lengths[symbol], min_value, mantissa_bits);
-    max_value_bits = std::max(max_value_bits, entry.total_length);
-    for (size_t slot = entry.code; slot < table_size; slot += size_t{1} << entry.code_length) table[slot] = entry;
-  }
   const uint64_t bit_count = input.read_varint();
   const std::string_view bytes = input.read_bytes((bit_count / 8) + static_cast<uint64_t>(bit_count % 8 != 0));
   std::array<uint64_t, kLaneCount> lane_offsets{};
-  for (size_t lane = 1; lane < kLaneCount && get_lane_size(values.size()) > 0; ++lane) {
-    lane_offsets[lane] = input.read_varint();
-  }
-  select_group_size(max_value_bits, [&](auto group_size) {
-    run_kernel<decode_lanes<group_size()>>(CodedBits{bytes, bit_count, table.data(), table_size - 1},
-                                           lane_offsets.data(), values);
+  const size_t lane_size = get_lane_size(count);
+  for (size_t lane = 1; lane < kLaneCount && lane_size > 0; ++lane) lane_offsets[lane] = input.read_varint();
+  if (values.empty()) return;
+  DecodeTable table;
+  run_kernel<build_decode_table>(packed_lengths, symbol_count, min_value, mantissa_bits, table);
+  const CodedBits bits{bytes, bit_count, table.entries.data(), table.size - 1};
+  select_group_size(table.max_value_bits, [&](auto group_size) {
+    if (lane_size == 0 || values.size() <= lane_size) return run_kernel<decode_first_lane<group_size()>>(bits, values);
+    if (values.size() == count) return run_kernel<decode_lanes<group_size()>>(bits, lane_offsets.data(), values);
+    const Buffer<uint32_t> all_values(count);
+    run_kernel<decode_lanes<group_size()>>(bits, lane_offsets.data(), all_values);
+    std::copy_n(all_values.begin(), values.size(), values.begin());
   });
 }
 

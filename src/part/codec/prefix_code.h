@@ -31,7 +31,8 @@ class PrefixEncoder {
   std::array<uint8_t, kMaxSymbolCount> code_lengths_{};
 };
 
-void read_prefix_coded_values(ByteReader& input, uint32_t min_value, std::span<uint32_t> values);
+// Passes a column of `count` values, and sets `values` to the first of them.
+void read_prefix_coded_values(ByteReader& input, uint32_t min_value, size_t count, std::span<uint32_t> values);
 
 // Appends fields of up to 56 bits, least significant bit first, to padded memory.
 class BitWriter {

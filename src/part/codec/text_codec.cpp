@@ -245,6 +245,12 @@ void read_strings(ByteReader& input, size_t max_count, StringList& strings, Alph
   if (byte_count % 2 != 0) strings.bytes.back() = packed.back();
 }
 
+void skip_strings(ByteReader& input, size_t max_count) {
+  read_leading_integers(input, input.read_bounded_varint(max_count), {});
+  const size_t size = input.read_varint();
+  input.read_bytes(input.read_fixed<Compression>() == Compression::kNone ? size : input.read_varint());
+}
+
 void fold_ascii_case(std::string_view text, ByteBuffer& folded) {
   folded.resize(text.size());
   run_kernel<fold_bytes>(text, folded.data());

@@ -47,6 +47,8 @@ WINTRAIL_KERNEL Alphabet select_alphabet(std::string_view text, size_t string_co
 // The strings must have only bytes of `alphabet`.
 void write_strings(ByteBuffer& output, const StringList& strings, Effort effort, Alphabet alphabet = Alphabet::kAny);
 void read_strings(ByteReader& input, size_t max_count, StringList& strings, Alphabet alphabet = Alphabet::kAny);
+// Passes a list of any alphabet without decoding it.
+void skip_strings(ByteReader& input, size_t max_count);
 
 // Sets `folded` to `text` with A to Z in lower case.
 void fold_ascii_case(std::string_view text, ByteBuffer& folded);

@@ -146,7 +146,7 @@ std::span<const uint32_t> ColumnReader::read_variables(KeyState& state) {
   if (!state.has_variables) {
     const VariableLayout& layout = state.patterns.get_layout();
     if (ColumnTable* table = decoder_->open_message_table()) {
-      layout.read_key_variables(ByteReader(table->read_payload(state.key_index)), 0, state.patterns.get_variables());
+      layout.read_variables(ByteReader(table->read_payload(state.key_index)), state.patterns.get_variables());
     } else {
       parsed_templates_.gather_variables(state.key_index, decoder_->read_messages(), state.patterns);
     }

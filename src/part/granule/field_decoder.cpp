@@ -31,20 +31,20 @@ void FieldDecoder::check_field_count() const {
   check_format(record_field_count <= field_count, "a granule has unused records");
 }
 
-void FieldDecoder::read_shapes() {
-  if (progress_.has_shapes) return;
+void FieldDecoder::read_record_shapes() {
+  if (progress_.has_record_shapes) return;
   ByteReader input = sections_->load_section(kShapeSection);
   if (const ColumnTable* table = open_table()) {
     table_keys_.resize(table->get_keys().size());
     read_integers(input, table_keys_);
     check_format(table_keys_.empty() || find_max_value(table_keys_) < table_keys_.size(), "a key has no column");
-    table->get_keys().list_keys(table_keys_, keys_);
   } else {
     keys_.read_keys(input);
   }
-  shapes_.read_shapes(input, granule_->row_count, keys_.size());
+  shapes_.read_offsets(input, granule_->row_count);
+  shape_key_input_ = input;
+  shapes_.read_keys(input, 0, get_key_count());
   if (has_table()) {
-    read_row_records();
     record_shapes_.resize(table_.get_entry_count());
   } else {
     row_records_.resize(granule_->row_count);
@@ -52,17 +52,36 @@ void FieldDecoder::read_shapes() {
   }
   check_format(read_dictionary_indexes(input, record_shapes_, {}) == shapes_.size(),
                "shape indexes disagree with their dictionary");
+  layout_input_ = input;
+  progress_.has_record_shapes = true;
+}
+
+// Shapes are in order of first use, so the usual ones precede most of those that only a few wide rows have.
+void FieldDecoder::read_shape_keys(size_t shape_count) {
+  const size_t end = shapes_.offsets[shape_count];
+  if (end <= progress_.shape_key_count) return;
+  ByteReader input = shape_key_input_;
+  const bool reads_all = std::exchange(progress_.shape_key_count, 0) > 0 || end > shapes_.offsets.back() / 8;
+  shapes_.read_keys(input, reads_all ? shapes_.size() : shape_count, get_key_count());
+  progress_.shape_key_count = shapes_.keys.size();
+}
+
+void FieldDecoder::read_layout(ByteReader input) {
+  layout_ = static_cast<RecordLayout>(input.read_bounded_varint(uint8_t(RecordLayout::kReferenced)));
+  if (layout_ != RecordLayout::kVersionOnePages)
+    return check_format(sections_->size() == kRecordSection + 1, "whole records must take one section");
+  const Buffer<uint32_t> counts = shapes_.count_occurrences(record_shapes_, keys_.size());
+  for (size_t key = 0; key < counts.size(); ++key) counts[key] = is_hex_kind(keys_.kinds[key]) ? 0 : counts[key];
+  version_one_pages_.read_layout(input, *sections_, counts);
+}
+
+void FieldDecoder::read_shapes() {
+  if (progress_.has_shapes) return;
+  read_record_shapes();
+  read_shape_keys(shapes_.size());
+  read_row_records();
   check_field_count();
-  if (!has_table()) {
-    layout_ = static_cast<RecordLayout>(input.read_bounded_varint(uint8_t(RecordLayout::kReferenced)));
-    if (layout_ == RecordLayout::kVersionOnePages) {
-      const Buffer<uint32_t> counts = shapes_.count_occurrences(record_shapes_, keys_.size());
-      for (size_t key = 0; key < counts.size(); ++key) counts[key] = is_hex_kind(keys_.kinds[key]) ? 0 : counts[key];
-      version_one_pages_.read_layout(input, *sections_, counts);
-    } else {
-      check_format(sections_->size() == kRecordSection + 1, "whole records must take one section");
-    }
-  }
+  has_table() ? table_.get_keys().list_keys(table_keys_, keys_) : read_layout(layout_input_);
   progress_.has_shapes = true;
 }
 
@@ -87,13 +106,13 @@ std::span<const uint32_t> FieldDecoder::read_record_keys(uint32_t record) {
 
 size_t FieldDecoder::read_record_count() {
   if (const ColumnTable* table = open_table()) return table->get_entry_count();
-  read_shapes();
+  read_record_shapes();
   return record_shapes_.size();
 }
 
 std::span<const uint32_t> FieldDecoder::read_row_records() {
   if (!has_table()) {
-    read_shapes();
+    read_record_shapes();
   } else if (!progress_.has_row_records) {
     ByteReader input = sections_->load_section(kRecordSection);
     row_records_.resize(granule_->row_count);
@@ -210,34 +229,6 @@ void FieldDecoder::keep_only_records() {
   read_hex_values();
   table_.release_pages();
   version_one_pages_ = {};
-}
-
-void FieldDecoder::read_row_fields(uint32_t row, Buffer<Field>& fields) {
-  // Looking a row up in the table costs as much as assembling this many records.
-  constexpr size_t kLookupCost = 4;
-  if (!progress_.has_shapes) sections_->read_sections(kShapeSection, granule_->location->message_table_section);
-  const std::span<const FieldKey> keys = read_keys();
-  const StringList& hex_values = read_hex_values();
-  const uint32_t record_index = row_records_[row];
-  const std::span<const uint32_t> shape = shapes_[record_shapes_[record_index]];
-  const auto list_fields = [&](auto read_value) {
-    size_t hex_index = hex_offsets_[row];
-    fields.clear();
-    for (const uint32_t key : shape) {
-      const bool is_hex = is_hex_kind(keys_.kinds[key]);
-      check_format(!is_hex || hex_index < hex_values.size(), "hex counts disagree with their shapes");
-      fields.push_back({keys[key].path, is_hex ? hex_values[hex_index++] : read_value(key), keys[key].type});
-    }
-  };
-  if (has_table() && !progress_.has_records && kLookupCost * ++progress_.read_row_count <= record_shapes_.size()) {
-    key_ranks_.resize(keys.size());
-    for (const uint32_t key : shape) key_ranks_[key] = 0;
-    char* text = row_decimals_.reserve_tail(kMaxDecimalTextBytes * shape.size());
-    return list_fields(
-        [&](uint32_t key) { return table_.read_value(table_keys_[key], record_index, key_ranks_[key]++, text); });
-  }
-  ByteReader record(read_records()[record_index]);
-  list_fields([&](uint32_t) { return read_record_value(record); });
 }
 
 bool FieldDecoder::is_hex_key(uint32_t key) {

@@ -44,26 +44,33 @@ class FieldDecoder {
   const StringList& read_hex_values();
 
   const StringList& read_records();
-  void read_row_fields(uint32_t row, Buffer<Field>& fields);
   // Decodes what FieldEncoder::copy_row needs, and frees the rest. The next call must be open_granule.
   void keep_only_records();
 
  private:
   friend class FieldEncoder;
+  friend class RowFieldReader;
 
   struct Progress {
     bool has_table = false;
     bool has_row_records = false;
+    bool has_record_shapes = false;
     bool has_shapes = false;
     bool has_keys = false;
     bool has_hex_offsets = false;
     bool has_hex_values = false;
     bool has_records = false;
-    size_t read_row_count = 0;
+    size_t shape_key_count = 0;
   };
 
   bool has_table() const { return granule_->location->has_field_table; }
+  // Reads the shape section but for the shapes' keys, and the names of a table.
+  void read_record_shapes();
+  // Reads the keys of at least the first `shape_count` shapes.
+  void read_shape_keys(size_t shape_count);
   void read_shapes();
+  void read_layout(ByteReader input);
+  size_t get_key_count() const { return has_table() ? table_keys_.size() : keys_.size(); }
   void check_field_count() const;
   Buffer<uint32_t> count_hex_values();
   WINTRAIL_KERNEL void join_columns(std::span<const ColumnValues> columns);
@@ -77,6 +84,8 @@ class FieldDecoder {
   StringList paths_;
   Buffer<FieldKey> field_keys_;
   ShapeList shapes_;
+  ByteReader shape_key_input_;
+  ByteReader layout_input_;
   Buffer<uint32_t> record_shapes_;
   Buffer<uint32_t> row_records_;
   Buffer<uint32_t> hex_offsets_;
@@ -89,9 +98,6 @@ class FieldDecoder {
   RecordLayout layout_ = RecordLayout::kCompressed;
   VersionOnePages version_one_pages_;
   ColumnBuilder column_builder_;
-  // For a row that is read from the table: its decimals, and how often it has had each key so far.
-  ByteBuffer row_decimals_;
-  Buffer<uint32_t> key_ranks_;
 };
 
 }  // namespace wintrail::columnar

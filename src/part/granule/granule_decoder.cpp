@@ -13,7 +13,7 @@ void GranuleDecoder::open_granule(const PartInput& file, const Granule& granule)
 
 template <class Decode>
 void GranuleDecoder::run_step(Step step, Decode decode) {
-  if (((finished_steps_ >> step) & 1) != 0) return;
+  if (is_finished(step)) return;
   decode();
   finished_steps_ |= 1U << step;
 }
@@ -91,11 +91,15 @@ MessageTableReader& GranuleDecoder::read_members() {
   return members_;
 }
 
-MessageTableReader& GranuleDecoder::read_table_variables() {
-  run_step(kTableVariables, [&] {
-    read_members().read_variables(sections_.load_section(kVariableSection), messages_.templates, read_row_templates());
+// Sets template_row_counts_. Returns null if the granule has no message table.
+MessageTableReader* GranuleDecoder::arrange_variables() {
+  const bool has_table = granule_->location->has_message_table();
+  run_step(kVariableLayout, [&] {
+    if (has_table) read_members();
+    template_row_counts_ = count_index_uses(read_row_templates(), read_stored_templates().templates.size());
+    if (has_table) members_.arrange_variables(template_row_counts_);
   });
-  return members_;
+  return has_table ? &members_ : nullptr;
 }
 
 const MessageDecoder& GranuleDecoder::read_stored_templates() {
@@ -131,6 +135,31 @@ std::span<const uint32_t> GranuleDecoder::read_row_templates() {
   return messages_.template_indexes;
 }
 
+void GranuleDecoder::read_line_counts() {
+  run_step(kLineCounts, [&] {
+    if (read_stored_templates().lines.empty()) return;
+    if (!granule_->location->has_message_table()) read_row_templates();
+    messages_.lines.read_line_counts(template_index_input_, granule_->row_count);
+  });
+}
+
+const LineDecoder& GranuleDecoder::read_line_dictionary() {
+  run_step(kLineDictionary, [&] {
+    read_stored_templates();
+    messages_.lines.read_dictionary();
+  });
+  return messages_.lines;
+}
+
+const LineDecoder& GranuleDecoder::read_lines() {
+  run_step(kLineIndexes, [&] {
+    read_line_dictionary();
+    read_line_counts();
+    messages_.lines.read_indexes();
+  });
+  return messages_.lines;
+}
+
 const MessageDecoder& GranuleDecoder::read_template_indexes() {
   run_step(kTemplateIndexes, [&] {
     read_templates();
@@ -138,8 +167,7 @@ const MessageDecoder& GranuleDecoder::read_template_indexes() {
     check_format(
         !granule_->location->has_message_table() || message_table_.get_entry_count() == messages_.templates.size(),
         "templates disagree with their table");
-    ByteReader input = template_index_input_;
-    messages_.lines.read_indexes(input, granule_->row_count);
+    read_line_counts();
   });
   return messages_;
 }
@@ -148,19 +176,26 @@ const MessageDecoder& GranuleDecoder::read_messages() {
   run_step(kVariables, [&] {
     read_template_indexes();
     messages_.locate_variables();
-    if (!granule_->location->has_message_table())
-      return messages_.read_variables(sections_.load_section(kVariableSection));
-    read_table_variables().restore_variables(messages_.templates, messages_.numbers, messages_.hex_values);
+    const ByteReader input = sections_.load_section(kVariableSection);
+    if (!granule_->location->has_message_table()) return messages_.read_variables(input);
+    arrange_variables();
+    members_.restore_variables(input, template_row_counts_, messages_);
   });
   return messages_;
 }
 
 void GranuleDecoder::render_message(uint32_t row, ByteBuffer& message) {
-  if (((finished_steps_ >> kVariables) & 1) != 0 || !granule_->location->has_message_table() ||
-      !read_stored_templates().lines.empty() ||
-      !read_table_variables().render_row(messages_.templates, has_only_tails_, row, message)) {
-    read_messages().render_row(row, message);
+  if (!is_finished(kVariables)) {
+    run_step(kMessageCursor, [&] {
+      MessageTableReader* const table = arrange_variables();
+      message_cursor_.open_granule({messages_.templates, read_row_templates(), template_row_counts_},
+                                   sections_.load_section(kVariableSection), table);
+    });
   }
+  if (is_finished(kVariables) || !message_cursor_.render_row(row, has_only_tails_, message))
+    read_messages().render_row(row, message);
+  read_line_counts();
+  if (messages_.lines.has_row_lines(row)) read_lines().append_row_text(row, message);
 }
 
 ByteBuffer GranuleDecoder::read_hex_text() {
@@ -174,6 +209,7 @@ ByteBuffer GranuleDecoder::read_hex_text() {
 }
 
 void GranuleDecoder::keep_only_rows() {
+  read_lines();
   fields_.keep_only_records();
   sections_.release_bytes();
   if (!granule_->location->has_message_table()) return;

@@ -6,7 +6,7 @@
 #include "part/file/index_page.h"
 #include "part/granule/field_decoder.h"
 #include "part/granule/message_column.h"
-#include "part/structure/message_table_reader.h"
+#include "part/granule/message_cursor.h"
 
 namespace wintrail::columnar {
 
@@ -24,11 +24,14 @@ class GranuleDecoder {
   std::span<const uint8_t> read_level_indexes();
   std::span<const uint32_t> read_block_indexes();
 
-  // Each includes the steps before it.
+  // Each includes the steps before it. The second also says which rows have lines.
   const MessageDecoder& read_templates();
   const MessageDecoder& read_template_indexes();
   const MessageDecoder& read_messages();
 
+  // The same for the lines of long messages.
+  const LineDecoder& read_line_dictionary();
+  const LineDecoder& read_lines();
   // The concatenation of the messages' hex values. Far cheaper than read_messages.
   ByteBuffer read_hex_text();
 
@@ -46,7 +49,7 @@ class GranuleDecoder {
 
   FieldDecoder& get_fields() { return fields_; }
 
-  // Decodes the fields, and frees everything but the decoded rows. The next call must be open_granule.
+  // Decodes the lines and the fields, and frees everything but the decoded rows. The next call must be open_granule.
   void keep_only_rows();
 
  private:
@@ -54,19 +57,24 @@ class GranuleDecoder {
     kTimestamps,
     kLevels,
     kBlocks,
-    kTemplates,
     kRowTemplates,
     kTemplateIndexes,
     kVariables,
     kMessageTable,
     kMembers,
     kStoredTemplates,
-    kTableVariables
+    kVariableLayout,
+    kMessageCursor,
+    kLineCounts,
+    kLineDictionary,
+    kLineIndexes
   };
 
   template <class Decode>
   void run_step(Step step, Decode decode);
-  MessageTableReader& read_table_variables();
+  bool is_finished(Step step) const { return ((finished_steps_ >> step) & 1) != 0; }
+  void read_line_counts();
+  MessageTableReader* arrange_variables();
 
   const Granule* granule_ = nullptr;
   GranuleSections sections_;
@@ -81,6 +89,8 @@ class GranuleDecoder {
   ByteReader template_index_input_;
   ColumnTable message_table_;
   MessageTableReader members_;
+  Buffer<uint32_t> template_row_counts_;
+  MessageCursor message_cursor_;
   FieldDecoder fields_;
 };
 

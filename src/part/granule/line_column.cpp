@@ -29,17 +29,29 @@ constexpr size_t kMaxRowEntries = 4096;
 
 }  // namespace
 
-void LineDecoder::read_dictionary(ByteReader& input) {
+void LineDecoder::locate_dictionary(ByteReader& input) {
   index_count_ = input.read_count();
+  dictionary_input_ = input;
   dictionary_.clear();
-  if (index_count_ > 0) read_strings(input, index_count_, dictionary_);
+  if (!empty()) skip_strings(input, index_count_);
 }
 
-void LineDecoder::read_indexes(ByteReader& input, size_t row_count) {
-  if (index_count_ == 0) return;
+void LineDecoder::read_line_counts(ByteReader input, size_t row_count) {
+  if (empty()) return;
   row_offsets_.assign(row_count + 1, 0);
   read_integers(input, row_offsets_.get_span(0, row_count));
   check_format(convert_counts_to_offsets(row_offsets_) == index_count_, "line counts disagree with their total");
+  index_input_ = input;
+}
+
+void LineDecoder::read_dictionary() {
+  ByteReader input = dictionary_input_;
+  if (!empty()) read_strings(input, index_count_, dictionary_);
+}
+
+void LineDecoder::read_indexes() {
+  if (empty()) return;
+  ByteReader input = index_input_;
   indexes_.resize(index_count_);
   read_series(input, indexes_);
   check_format(find_max_value(indexes_) < dictionary_.size(), "a line index refers to no entry");

@@ -13,11 +13,14 @@ namespace wintrail::columnar {
 
 class LineDecoder {
  public:
-  // The steps of decoding, in order.
-  void read_dictionary(ByteReader& input);
-  void read_indexes(ByteReader& input, size_t row_count);
+  // The steps of decoding. Most rows have no lines, so the first two only note where the last two will read.
+  void locate_dictionary(ByteReader& input);
+  void read_line_counts(ByteReader input, size_t row_count);
+  void read_dictionary();
+  void read_indexes();
 
-  bool empty() const { return dictionary_.size() == 0; }
+  bool empty() const { return index_count_ == 0; }
+  bool has_row_lines(uint32_t row) const { return !empty() && row_offsets_[row] != row_offsets_[row + 1]; }
   const StringList& get_dictionary() const { return dictionary_; }
   // The column must not be empty.
   std::span<const uint32_t> get_row_lines(uint32_t row) const {
@@ -26,6 +29,8 @@ class LineDecoder {
   void append_row_text(uint32_t row, ByteBuffer& message) const;
 
  private:
+  ByteReader dictionary_input_;
+  ByteReader index_input_;
   StringList dictionary_;
   size_t index_count_ = 0;
   Buffer<uint32_t> row_offsets_;

@@ -11,7 +11,7 @@ void MessageDecoder::read_templates(ByteReader& input, size_t row_count) {
   for (size_t index = 0; index < templates.size(); ++index) {
     check_format(templates[index].size() >= MessageTemplate::kTrailerBytes, "a template lacks its trailer");
   }
-  lines.read_dictionary(input);
+  lines.locate_dictionary(input);
 }
 
 void MessageDecoder::locate_variables() {
@@ -33,7 +33,7 @@ void MessageDecoder::read_variables(ByteReader input) {
   read_strings(input, hex_offsets.back(), hex_values, Alphabet::kHex);
   check_format(hex_values.size() == hex_offsets.back(), "hex values disagree with their templates");
   numbers.resize(number_offsets.back());
-  read_numbers(input, templates, template_indexes, numbers);
+  read_numbers(input, {templates, template_indexes}, numbers);
 }
 
 void MessageEncoder::prefetch_rows(const MessageDecoder& source, uint32_t row, uint32_t row_count,
@@ -87,7 +87,7 @@ void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_
 void MessageEncoder::write_variables(ByteBuffer& output, Effort effort) {
   if (has_table_) return table_.write_variables(output, numbers_, hex_values_);
   write_strings(output, hex_values_, effort, Alphabet::kHex);
-  write_numbers(output, templates_.get_dictionary().get_strings(), templates_.get_indexes(), numbers_, effort);
+  write_numbers(output, {templates_.get_dictionary().get_strings(), templates_.get_indexes()}, numbers_, effort);
 }
 
 bool MessageEncoder::measure_messages(std::span<ServiceRun> runs) const {

@@ -25,10 +25,10 @@ struct MessageDecoder {
   void locate_variables();
   void read_variables(ByteReader input);
 
+  // Without its lines.
   void render_row(uint32_t row, ByteBuffer& message) const {
     render_message(MessageTemplate(templates[template_indexes[row]]), numbers.data() + number_offsets[row], hex_values,
                    hex_offsets[row], message);
-    if (!lines.empty()) lines.append_row_text(row, message);
   }
 
   StringList templates;
@@ -73,7 +73,7 @@ class MessageEncoder {
 
   // Adds a row of another granule without rendering it.
   [[gnu::always_inline]] void copy_row(const MessageDecoder& source, uint32_t row, SourceMap& map) {
-    if (!source.lines.empty()) [[unlikely]] {
+    if (source.lines.has_row_lines(row)) [[unlikely]] {
       lines_.copy_row(templates_.size(), source.lines, row, map.line_handles.data());
     }
     const uint32_t source_index = source.template_indexes[row];

@@ -10,96 +10,139 @@ namespace {
 constexpr unsigned kContextBits = 13;
 constexpr uint32_t kMinColumnSize = 48;
 
-struct NumberLayout {
-  // For each number in row order.
-  Buffer<uint16_t> columns;
-  Buffer<uint32_t> column_sizes;
-};
-
-WINTRAIL_KERNEL void assign_columns(const StringList& templates, std::span<const uint32_t> template_indexes,
-                                    size_t number_count, NumberLayout& layout) {
-  Buffer<uint32_t> use_counts(templates.size(), 0);
-  for (const uint32_t index : template_indexes) ++use_counts[index];
-
-  // A slot is a number placeholder of a template. It holds its context at first, and then its column.
-  Buffer<uint32_t> first_slots(templates.size() + 1);
-  Buffer<uint16_t> slots;
+WINTRAIL_KERNEL void assign_columns(const TemplateUses& uses, size_t number_count, NumberLayout& layout) {
+  const StringList& templates = uses.templates;
+  const Buffer<uint32_t> counted =
+      uses.use_counts.empty() ? count_index_uses(uses.template_indexes, templates.size()) : Buffer<uint32_t>();
+  const std::span<const uint32_t> use_counts = uses.use_counts.empty() ? counted : uses.use_counts;
+  layout.first_slots.resize(templates.size() + 1);
+  // Each holds its context at first, and then its column.
+  Buffer<uint16_t>& slots = layout.slot_columns;
+  slots.resize(0);
   Buffer<uint32_t> context_sizes(size_t{1} << kContextBits, 0);
   for (size_t index = 0; index < templates.size(); ++index) {
     const MessageTemplate message_template(templates[index]);
     const std::string_view text = message_template.get_text();
-    first_slots[index] = slots.size();
-    uint16_t* slot = slots.extend(message_template.get_number_count());
-    for (size_t offset = 0; slot != slots.end(); offset += TextWindow::kSize) {
+    const uint32_t use_count = use_counts[index];
+    layout.first_slots[index] = slots.size();
+    uint16_t* slot = slots.extend(use_count == 0 ? 0 : message_template.get_number_count());
+    const uint16_t* const end = slots.end();
+    for (size_t offset = 0; slot != end; offset += TextWindow::kSize) {
       check_format(offset < text.size(), "a template lacks a placeholder");
       uint64_t placeholders =
           TextWindow(&text[offset]).match_byte(kNumberPlaceholder) & make_low_mask(text.size() - offset);
-      for (; placeholders != 0 && slot != slots.end(); placeholders &= placeholders - 1, ++slot) {
+      for (; placeholders != 0 && slot != end; placeholders &= placeholders - 1, ++slot) {
         *slot = hash_number_context(text, offset + std::countr_zero(placeholders), kContextBits);
-        context_sizes[*slot] += use_counts[index];
+        context_sizes[*slot] += use_count;
       }
     }
   }
-  first_slots.back() = slots.size();
+  layout.first_slots.back() = slots.size();
 
   Buffer<uint16_t> context_columns(context_sizes.size(), 0);
-  layout.column_sizes.assign(1, number_count);
+  Buffer<uint32_t>& column_sizes = layout.column_offsets;
+  column_sizes.assign(1, number_count);
   for (uint16_t& slot : slots) {
     if (context_sizes[slot] >= kMinColumnSize) {
-      context_columns[slot] = layout.column_sizes.size();
-      layout.column_sizes[0] -= context_sizes[slot];
-      layout.column_sizes.push_back(std::exchange(context_sizes[slot], 0));
+      context_columns[slot] = column_sizes.size();
+      column_sizes[0] -= context_sizes[slot];
+      column_sizes.push_back(std::exchange(context_sizes[slot], 0));
     }
     slot = context_columns[slot];
   }
-
-  layout.columns.resize(number_count);
-  uint16_t* column = layout.columns.data();
-  for (const uint32_t index : template_indexes) {
-    const size_t slot_count = first_slots[index + 1] - first_slots[index];
-    copy_padded(column, &slots[first_slots[index]], slot_count * sizeof *column);
-    column += slot_count;
-  }
+  column_sizes.push_back(0);
+  convert_counts_to_offsets(column_sizes);
 }
 
-Buffer<uint32_t> compute_column_offsets(const NumberLayout& layout) {
-  Buffer<uint32_t> offsets;
-  offsets.append(layout.column_sizes);
-  convert_counts_to_offsets(offsets);
-  return offsets;
+// Returns the column of each number in row order.
+WINTRAIL_KERNEL Buffer<uint16_t> list_columns(const NumberLayout& layout, std::span<const uint32_t> template_indexes) {
+  Buffer<uint16_t> columns(layout.column_offsets.back());
+  uint16_t* column = columns.data();
+  const uint32_t* const first_slots = layout.first_slots.data();
+  for (const uint16_t* const slots = layout.slot_columns.data(); const uint32_t index : template_indexes) {
+    const size_t slot_count = first_slots[index + 1] - first_slots[index];
+    copy_padded(column, slots + first_slots[index], slot_count * sizeof *column);
+    column += slot_count;
+  }
+  return columns;
+}
+
+std::span<uint32_t> get_column_values(const NumberLayout& layout, size_t column, const Buffer<uint32_t>& values) {
+  return {values.data() + layout.column_offsets[column], values.data() + layout.column_offsets[column + 1]};
 }
 
 }  // namespace
 
-void write_numbers(ByteBuffer& output, const StringList& templates, std::span<const uint32_t> template_indexes,
-                   std::span<const uint32_t> numbers, Effort effort) {
+void write_numbers(ByteBuffer& output, const TemplateUses& uses, std::span<const uint32_t> numbers, Effort effort) {
   const bool splits_by_context = effort == Effort::kHigh && numbers.size() >= 2 * kMinColumnSize;
   write_varint(output, static_cast<uint64_t>(splits_by_context));
   if (!splits_by_context) return write_integers(output, numbers, effort);
+
   NumberLayout layout;
-  run_kernel<assign_columns>(templates, template_indexes, numbers.size(), layout);
+  run_kernel<assign_columns>(uses, numbers.size(), layout);
+  const Buffer<uint16_t> columns = run_kernel<list_columns>(layout, uses.template_indexes);
   const Buffer<uint32_t> values(numbers.size());
-  const Buffer<uint32_t> cursors = compute_column_offsets(layout);
+  Buffer<uint32_t> cursors;
+  cursors.append(layout.column_offsets);
 #pragma unroll 4
-  for (const uint16_t* column = layout.columns.data(); const uint32_t number : numbers)
-    values[cursors[*column++]++] = number;
-  for (size_t column = 0; column < cursors.size(); ++column) {
-    write_series(output, values.get_span(cursors[column] - layout.column_sizes[column], layout.column_sizes[column]),
-                 effort);
-  }
+  for (const uint16_t* column = columns.data(); const uint32_t number : numbers) values[cursors[*column++]++] = number;
+  for (size_t column = 0; column + 1 < cursors.size(); ++column)
+    write_series(output, get_column_values(layout, column, values), effort);
 }
 
-void read_numbers(ByteReader& input, const StringList& templates, std::span<const uint32_t> template_indexes,
-                  std::span<uint32_t> numbers) {
+void read_numbers(ByteReader& input, const TemplateUses& uses, std::span<uint32_t> numbers) {
   if (input.read_bounded_varint(numbers.empty() ? 0 : 1) == 0) return read_integers(input, numbers);
+
   NumberLayout layout;
-  run_kernel<assign_columns>(templates, template_indexes, numbers.size(), layout);
+  run_kernel<assign_columns>(uses, numbers.size(), layout);
+  const Buffer<uint16_t> columns = run_kernel<list_columns>(layout, uses.template_indexes);
   const Buffer<uint32_t> values(numbers.size());
-  const Buffer<uint32_t> cursors = compute_column_offsets(layout);
-  for (size_t column = 0; column < cursors.size(); ++column) {
-    read_series(input, values.get_span(cursors[column], layout.column_sizes[column]));
+  const Buffer<uint32_t>& cursors = layout.column_offsets;
+  for (size_t column = 0; column + 1 < cursors.size(); ++column)
+    read_series(input, get_column_values(layout, column, values));
+  for (size_t index = 0; index < numbers.size(); ++index) numbers[index] = values[cursors[columns[index]]++];
+}
+
+void NumberCursor::open_columns(ByteReader input, const TemplateUses& uses, size_t number_count) {
+  is_split_ = input.read_bounded_varint(number_count == 0 ? 0 : 1) != 0;
+  if (is_split_) {
+    run_kernel<assign_columns>(uses, number_count, layout_);
+  } else {
+    layout_.first_slots.assign(uses.templates.size() + 1, 0);
+    for (size_t index = 0; index < uses.templates.size(); ++index) {
+      if (uses.use_counts[index] > 0)
+        layout_.first_slots[index] = MessageTemplate(uses.templates[index]).get_number_count();
+    }
+    layout_.slot_columns.assign(convert_counts_to_offsets(layout_.first_slots), 0);
+    layout_.column_offsets.assign(1, 0);
+    layout_.column_offsets.push_back(number_count);
   }
-  for (size_t index = 0; index < numbers.size(); ++index) numbers[index] = values[cursors[layout.columns[index]]++];
+  cursors_.clear();
+  cursors_.append(layout_.column_offsets);
+  inputs_.assign(1, input);
+  is_decoded_.assign(cursors_.size(), false);
+  values_.resize(number_count);
+}
+
+void NumberCursor::decode_column(size_t column) {
+  while (inputs_.size() <= column) {
+    ByteReader input = inputs_.back();
+    read_leading_series(input, get_column_values(layout_, inputs_.size() - 1, values_).size(), {});
+    inputs_.push_back(input);
+  }
+  ByteReader input = inputs_[column];
+  (is_split_ ? read_series : read_integers)(input, get_column_values(layout_, column, values_));
+  is_decoded_[column] = true;
+}
+
+void NumberCursor::append_numbers(size_t template_index, Buffer<uint32_t>& numbers) {
+  const std::span<const uint16_t> columns = layout_.get_slot_columns(template_index);
+  for (const uint16_t column : columns) {
+    if (!is_decoded_[column]) decode_column(column);
+  }
+  uint32_t* number = numbers.extend(columns.size());
+  for (const uint16_t column : columns) *number++ = values_[cursors_[column]++];
+  skip_rows(template_index, UINT32_MAX);
 }
 
 }  // namespace wintrail::columnar

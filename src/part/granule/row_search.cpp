@@ -21,7 +21,7 @@ std::span<const uint32_t> RowSearch::find_message_rows(GranuleDecoder& decoder, 
       match_templates(decoder.read_templates().templates, substring, ignores_ascii_case, [&](std::string_view text) {
         return find_substring(decoder.read_hex_text().get_view(), text, 0) != std::string_view::npos;
       });
-  const LineDecoder& lines = decoder.read_templates().lines;
+  const LineDecoder& lines = decoder.read_line_dictionary();
   const Buffer<TemplateMatch> line_matches = match_lines(lines.get_dictionary(), substring, ignores_ascii_case);
   const auto has_candidate = [](const Buffer<TemplateMatch>& entries) {
     return std::ranges::count(entries, TemplateMatch::kNever) != std::ssize(entries);
@@ -29,6 +29,7 @@ std::span<const uint32_t> RowSearch::find_message_rows(GranuleDecoder& decoder, 
   const bool has_candidate_line = has_candidate(line_matches);
   if (!has_candidate(matches) && !has_candidate_line) return {};
   const uint32_t* template_indexes = decoder.read_template_indexes().template_indexes.data();
+  if (has_candidate_line) decoder.read_lines();
   uint32_t* next = rows.data();
 #pragma unroll 4
   for (uint32_t row = first_row; row < end_row; ++row) {
@@ -47,7 +48,7 @@ std::span<const uint32_t> RowSearch::find_message_rows(GranuleDecoder& decoder, 
       digits.emplace(decoder.read_messages(), substring, hex_run, next - rows.data());
     }
     if (!digits->may_match_row(row)) return true;
-    decoder.read_messages().render_row(row, message_);
+    decoder.render_message(row, message_);
     const std::string_view message = message_.get_view();
     if (ignores_ascii_case) fold_ascii_case(message, folded_message_);
     return find_substring(ignores_ascii_case ? folded_message_.get_view() : message, substring, 0) ==

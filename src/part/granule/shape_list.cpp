@@ -25,11 +25,19 @@ void ShapeList::write_shapes(ByteBuffer& output, Effort effort) const {
 }
 
 void ShapeList::read_shapes(ByteReader& input, size_t max_shape_count, size_t key_count) {
+  read_offsets(input, max_shape_count);
+  read_keys(input, size(), key_count);
+}
+
+void ShapeList::read_offsets(ByteReader& input, size_t max_shape_count) {
   offsets.assign(input.read_bounded_varint(max_shape_count) + 1, 0);
   read_integers(input, offsets.get_span(0, size()));
-  keys.resize(input.read_count());
-  check_format(convert_counts_to_offsets(offsets) == keys.size(), "shape sizes disagree with their total");
-  read_series(input, keys);
+  check_format(convert_counts_to_offsets(offsets) == input.read_count(), "shape sizes disagree with their total");
+}
+
+void ShapeList::read_keys(ByteReader& input, size_t shape_count, size_t key_count) {
+  keys.resize(offsets[shape_count]);
+  read_leading_series(input, offsets.back(), keys);
   check_format(keys.empty() || find_max_value(keys) < key_count, "a shape refers to no key");
 }
 

@@ -24,6 +24,9 @@ struct ShapeList {
 
   void write_shapes(ByteBuffer& output, Effort effort) const;
   void read_shapes(ByteReader& input, size_t max_shape_count, size_t key_count);
+  // The two halves of read_shapes. The second reads the keys of the first `shape_count` shapes only.
+  void read_offsets(ByteReader& input, size_t max_shape_count);
+  void read_keys(ByteReader& input, size_t shape_count, size_t key_count);
 
   Buffer<uint32_t> offsets{1, 0};
   Buffer<uint32_t> keys;

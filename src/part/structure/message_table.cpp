@@ -106,7 +106,7 @@ void MessageTableWriter::write_variables(ByteBuffer& output, std::span<const uin
   layout_.arrange_table(patterns_, template_row_counts_);
   const VariableLayout::Positions positions =
       layout_.locate_variables(*templates_, patterns_.members, template_indexes_);
-  const UnstructuredMessages unstructured(*templates_, patterns_.members, template_indexes_);
+  const UnstructuredMessages unstructured(*templates_, patterns_.members, template_row_counts_);
   Variables variables{Buffer<uint32_t>(numbers.size())};
   uint32_t* const grouped_numbers = variables.numbers.data();
 #pragma unroll 4
@@ -116,7 +116,7 @@ void MessageTableWriter::write_variables(ByteBuffer& output, std::span<const uin
 
   run_kernel<gather_strings>(hex_values, std::span(hex_indexes).subspan(layout_.get_hex_count()), variables.hex_values);
   write_strings(output, variables.hex_values, Effort::kHigh, Alphabet::kHex);
-  write_numbers(output, unstructured.templates, unstructured.template_indexes,
+  write_numbers(output, {*templates_, template_indexes_, unstructured.use_counts},
                 std::span(variables.numbers).subspan(layout_.get_number_count()), Effort::kHigh);
 
   run_kernel<gather_strings>(hex_values, std::span(hex_indexes).first(layout_.get_hex_count()), variables.hex_values);

@@ -76,9 +76,7 @@ void MessageTableReader::restore_templates(StringList& templates) {
   std::swap(tails_, templates);
 }
 
-void MessageTableReader::read_variables(ByteReader input, const StringList& templates,
-                                        std::span<const uint32_t> template_indexes) {
-  template_indexes_ = template_indexes;
+void MessageTableReader::arrange_variables(std::span<const uint32_t> template_row_counts) {
   list_member_values();
   patterns_.clear();
   for (const ColumnValues& column : columns_) {
@@ -105,98 +103,77 @@ void MessageTableReader::read_variables(ByteReader input, const StringList& temp
     patterns_.members.offsets.push_back(pattern - patterns_.members.keys.data());
   }
   patterns_.members.keys.set_end(pattern);
-  layout_.arrange_table(patterns_, count_index_uses(template_indexes, templates.size()));
-
-  variables_.hex_values.clear();
-  for (uint32_t key = 0; key < columns_.size(); ++key)
-    layout_.read_key_variables(ByteReader(table_->read_payload(key)), key, variables_);
-  const UnstructuredMessages unstructured(templates, patterns_.members, template_indexes);
-  StringList hex_values;
-  read_strings(input, unstructured.totals.hex_count, hex_values, Alphabet::kHex);
-  check_format(hex_values.size() == unstructured.totals.hex_count, "hex values disagree with their templates");
-  variables_.hex_values.append(hex_values, 0, hex_values.size());
-  variables_.numbers.resize(layout_.get_number_count() + unstructured.totals.number_count);
-  read_numbers(input, unstructured.templates, unstructured.template_indexes,
-               std::span(variables_.numbers).subspan(layout_.get_number_count()));
-
-  row_ = 0;
+  layout_.arrange_table(patterns_, template_row_counts);
+  hex_list_indexes_.assign(columns_.size(), kUnmappedIndex);
+  hex_list_count_ = 0;
   use_counts_.assign(patterns_.texts.size(), 0);
-  unstructured_counts_ = {};
-  render_cost_ = 0;
 }
 
-void MessageTableReader::restore_variables(const StringList& templates, Buffer<uint32_t>& numbers,
-                                           StringList& hex_values) const {
-  const VariableLayout::Positions positions = layout_.locate_variables(templates, patterns_.members, template_indexes_);
-  run_kernel<gather_strings>(variables_.hex_values, positions.hex_values, hex_values);
-  numbers.resize(positions.numbers.size());
-  std::ranges::transform(positions.numbers, numbers.begin(),
-                         [grouped = variables_.numbers.data()](uint32_t position) { return grouped[position]; });
+// Returns the key's hex values, which are valid until the next call.
+const StringList& MessageTableReader::load_key_variables(uint32_t key) {
+  uint32_t& index = hex_list_indexes_[key];
+  if (index != kUnmappedIndex) return key_hex_values_[index];
+  if (hex_list_count_ == key_hex_values_.size()) key_hex_values_.emplace_back();
+  StringList& hex_values = key_hex_values_[hex_list_count_];
+  layout_.read_key_variables(ByteReader(table_->read_payload(key)), key, numbers_, hex_values);
+  index = hex_list_count_++;
+  return hex_values;
 }
 
-void MessageTableReader::seek_row(const StringList& templates, uint32_t row) {
-  const auto count_rows = [&](size_t index, uint32_t count) {
-    for (const uint32_t pattern : patterns_.members[index]) use_counts_[pattern] += count;
-    if (!patterns_.members[index].empty()) return;
-    unstructured_counts_.number_count += count * MessageTemplate(templates[index]).get_number_count();
-    unstructured_counts_.hex_count += count * MessageTemplate(templates[index]).get_hex_count();
+void MessageTableReader::restore_variables(ByteReader input, std::span<const uint32_t> template_row_counts,
+                                           MessageDecoder& messages) {
+  StringList hex_values;
+  StringList next_values;
+  const auto append_hex_values = [&] {
+    if (next_values.size() > 0) hex_values.append(next_values, 0, next_values.size());
+    check_format(hex_values.bytes.size() <= kMaxTextBytes, "a granule's hex values are too large");
   };
-  // Counts wrap around when the rows are subtracted.
-  const uint32_t sign = row < row_ ? UINT32_MAX : 1;
-  const auto indexes = template_indexes_.first(std::max(row, row_)).subspan(std::min(row, row_));
-  if (indexes.size() <= templates.size()) {
-    for (const uint32_t index : indexes) count_rows(index, sign);
-  } else {
-    for (size_t index = 0; const uint32_t count : count_index_uses(indexes, templates.size()))
-      count_rows(index++, sign * count);
+  for (uint32_t key = 0; key < columns_.size(); ++key) {
+    layout_.read_key_variables(ByteReader(table_->read_payload(key)), key, numbers_, next_values);
+    append_hex_values();
   }
-  row_ = row;
+  const UnstructuredMessages unstructured(messages.templates, patterns_.members, template_row_counts);
+  read_strings(input, unstructured.totals.hex_count, next_values, Alphabet::kHex);
+  check_format(next_values.size() == unstructured.totals.hex_count, "hex values disagree with their templates");
+  append_hex_values();
+  numbers_.resize(layout_.get_number_count() + unstructured.totals.number_count);
+  read_numbers(input, {messages.templates, messages.template_indexes, unstructured.use_counts},
+               std::span(numbers_).subspan(layout_.get_number_count()));
+
+  const VariableLayout::Positions positions =
+      layout_.locate_variables(messages.templates, patterns_.members, messages.template_indexes);
+  run_kernel<gather_strings>(hex_values, positions.hex_values, messages.hex_values);
+  messages.numbers.resize(positions.numbers.size());
+  std::ranges::transform(positions.numbers, messages.numbers.begin(),
+                         [grouped = numbers_.data()](uint32_t position) { return grouped[position]; });
 }
 
-bool MessageTableReader::render_row(const StringList& templates, bool are_tails, uint32_t row, ByteBuffer& message) {
-  // In units of the time to skip a row.
-  constexpr size_t kRenderCost = 32;
-  constexpr size_t kRestoreCost = 8;
-  render_cost_ += kRenderCost + std::max(row, row_) - std::min(row, row_);
-  if (render_cost_ > kRestoreCost * template_indexes_.size()) return false;
-  seek_row(templates, row);
-  const uint32_t index = template_indexes_[row];
-  auto& [numbers, hex_values] = row_variables_;
-  numbers.resize(0);
-  hex_values.clear();
-  for (const uint32_t member : patterns_.members[index]) {
+void MessageTableReader::append_variables(size_t template_index, Variables& variables) {
+  for (const uint32_t member : patterns_.members[template_index]) {
     const VariableLayout::Pattern& pattern = layout_.get_patterns()[member];
     // A row can use a pattern twice.
     const uint32_t use = use_counts_[member]++;
+    if (!pattern.has_variables()) continue;
+    const StringList& hex_values = load_key_variables(pattern.key);
     for (uint32_t slot = 0; slot < pattern.number_count; ++slot)
-      numbers.push_back(variables_.numbers[layout_.get_slot_offset(pattern.first_slot + slot) + use]);
-    if (pattern.hex_count > 0)
-      hex_values.append(variables_.hex_values, pattern.first_hex_value + (use * pattern.hex_count), pattern.hex_count);
+      variables.numbers.push_back(numbers_[layout_.get_slot_offset(pattern.first_slot + slot) + use]);
+    if (pattern.hex_count == 0) continue;
+    const size_t first_index = pattern.first_hex_value - layout_.get_first_hex_value(pattern.key);
+    variables.hex_values.append(hex_values, first_index + (size_t{use} * pattern.hex_count), pattern.hex_count);
   }
-  for (const uint32_t member : patterns_.members[index]) --use_counts_[member];
-  std::string_view entry = templates[index];
-  const MessageTemplate tail(entry);
-  if (patterns_.members[index].empty()) {
-    numbers.append(variables_.numbers.get_span(layout_.get_number_count() + unstructured_counts_.number_count,
-                                               tail.get_number_count()));
-    hex_values.append(variables_.hex_values, layout_.get_hex_count() + unstructured_counts_.hex_count,
-                      tail.get_hex_count());
+  skip_rows(template_index, UINT32_MAX);
+}
+
+std::string_view MessageTableReader::restore_template(size_t template_index, std::string_view tail) {
+  size_t byte_count = tail.size();
+  for (const uint32_t* value_index = member_values_[template_index].data();
+       const uint32_t prefix : shapes_[template_shapes_[template_index]]) {
+    byte_count += prefixes_[prefix].size() + columns_[prefix_keys_[prefix]].values[*value_index++].size();
   }
-  check_format(numbers.size() == tail.get_number_count() && hex_values.size() == tail.get_hex_count(),
-               "patterns disagree with their template");
-  if (are_tails) {
-    size_t byte_count = entry.size();
-    for (const uint32_t* value_index = member_values_[index].data();
-         const uint32_t prefix : shapes_[template_shapes_[index]]) {
-      byte_count += prefixes_[prefix].size() + columns_[prefix_keys_[prefix]].values[*value_index++].size();
-    }
-    check_format(byte_count <= kMaxTextBytes, "a template is too large");
-    row_template_.resize(byte_count);
-    append_padded(join_members(index, row_template_.data()), entry);
-    entry = row_template_.get_view();
-  }
-  render_message(MessageTemplate(entry), numbers.data(), hex_values, 0, message);
-  return true;
+  check_format(byte_count <= kMaxTextBytes, "a template is too large");
+  row_template_.resize(byte_count);
+  append_padded(join_members(template_index, row_template_.data()), tail);
+  return row_template_.get_view();
 }
 
 }  // namespace wintrail::columnar

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "part/structure/message_table.h"
+#include <vector>
+
+#include "part/granule/message_column.h"
 
 namespace wintrail::columnar {
 
@@ -16,19 +18,26 @@ class MessageTableReader {
   // Replaces tails by whole templates.
   void restore_templates(StringList& templates);
 
-  // Precedes the last two methods. `input` is the variable section, and `templates` may be tails.
-  void read_variables(ByteReader input, const StringList& templates, std::span<const uint32_t> template_indexes);
-  // Sets the variables in row order.
-  void restore_variables(const StringList& templates, Buffer<uint32_t>& numbers, StringList& hex_values) const;
-  // Takes time in proportion to the distance from the previous row. Once that has added up to more than restoring all
-  // rows would take, it returns false instead.
-  bool render_row(const StringList& templates, bool are_tails, uint32_t row, ByteBuffer& message);
+  // Precedes the methods below, and reads no variables.
+  void arrange_variables(std::span<const uint32_t> template_row_counts);
+  // For each template, the patterns of its keys that have variables.
+  const ShapeList& get_member_patterns() const { return patterns_.members; }
+  // Sets the variables of `messages`, which has whole templates and their indexes. `input` is the variable section.
+  void restore_variables(ByteReader input, std::span<const uint32_t> template_row_counts, MessageDecoder& messages);
+
+  // These two work like those of NumberCursor, and decode only the keys of the rows that are read.
+  void skip_rows(size_t template_index, uint32_t row_count) {
+    for (const uint32_t pattern : patterns_.members[template_index]) use_counts_[pattern] += row_count;
+  }
+  void append_variables(size_t template_index, Variables& variables);
+  // Returns the whole template of a tail, which is valid until the next call.
+  std::string_view restore_template(size_t template_index, std::string_view tail);
 
  private:
   void list_member_values();
   WINTRAIL_KERNEL char* join_members(size_t template_index, char* output) const;
   WINTRAIL_KERNEL void join_templates(const StringList& tails, StringList& templates) const;
-  void seek_row(const StringList& templates, uint32_t row);
+  const StringList& load_key_variables(uint32_t key);
 
   ColumnTable* table_ = nullptr;
   StringList prefixes_;
@@ -42,18 +51,17 @@ class MessageTableReader {
   // Keeps the buffers that restore_templates swaps out.
   StringList tails_;
 
-  std::span<const uint32_t> template_indexes_;
   TablePatterns patterns_;
   VariableLayout layout_;
-  Variables variables_;
-
-  // What precedes row_: the uses of each pattern, and the variables of unstructured messages.
-  uint32_t row_ = 0;
+  // Those of the keys that have been loaded.
+  Buffer<uint32_t> numbers_;
+  // For each key, an index into key_hex_values_, or kUnmappedIndex until it is loaded.
+  Buffer<uint32_t> hex_list_indexes_;
+  std::vector<StringList> key_hex_values_;
+  uint32_t hex_list_count_ = 0;
+  // The uses of each pattern before the current row.
   Buffer<uint32_t> use_counts_;
-  PlaceholderCounts unstructured_counts_;
-  size_t render_cost_ = 0;
   ByteBuffer row_template_;
-  Variables row_variables_;
 };
 
 }  // namespace wintrail::columnar

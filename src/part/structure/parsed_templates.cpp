@@ -8,7 +8,7 @@ void ParsedTemplates::parse_granule(const MessageDecoder& messages) {
   if (!messages.lines.empty()) {
     has_lines.assign(templates_->size(), false);
     for (uint32_t row = 0; row < messages.template_indexes.size(); ++row) {
-      has_lines[messages.template_indexes[row]] |= !messages.lines.get_row_lines(row).empty();
+      has_lines[messages.template_indexes[row]] |= messages.lines.has_row_lines(row);
     }
   }
   parser_.parse_templates(*templates_, has_lines);

@@ -44,20 +44,13 @@ constexpr unsigned kMaxContextBits = 13;
 
 }  // namespace
 
-UnstructuredMessages::UnstructuredMessages(const StringList& all_templates, const ShapeList& members,
-                                           std::span<const uint32_t> all_indexes) {
-  const Buffer<uint32_t> new_indexes(all_templates.size(), UINT32_MAX);
-  for (size_t index = 0; index < all_templates.size(); ++index) {
-    if (!members[index].empty() || !MessageTemplate(all_templates[index]).has_variables()) continue;
-    new_indexes[index] = templates.size();
-    templates.push_back(all_templates[index]);
-  }
-  if (templates.size() == 0) return;
-  for (const uint32_t index : all_indexes) {
-    if (new_indexes[index] == UINT32_MAX) continue;
-    template_indexes.push_back(new_indexes[index]);
-    totals.number_count += MessageTemplate(all_templates[index]).get_number_count();
-    totals.hex_count += MessageTemplate(all_templates[index]).get_hex_count();
+UnstructuredMessages::UnstructuredMessages(const StringList& templates, const ShapeList& members,
+                                           std::span<const uint32_t> template_row_counts) {
+  use_counts.append(template_row_counts);
+  for (size_t index = 0; index < members.size(); ++index) use_counts[index] *= members[index].empty() ? 1 : 0;
+  for (size_t index = 0; index < templates.size(); ++index) {
+    totals.number_count += use_counts[index] * MessageTemplate(templates[index]).get_number_count();
+    totals.hex_count += use_counts[index] * MessageTemplate(templates[index]).get_hex_count();
   }
 }
 
@@ -146,21 +139,18 @@ void VariableLayout::write_key_variables(ByteBuffer& output, size_t key, Variabl
   }
 }
 
-void VariableLayout::read_key_variables(ByteReader input, size_t key, Variables& variables) const {
+void VariableLayout::read_key_variables(ByteReader input, size_t key, Buffer<uint32_t>& numbers,
+                                        StringList& hex_values) const {
   const KeyStart start = key_starts_[key];
   const KeyStart end = key_starts_[key + 1];
+  hex_values.clear();
+  numbers.resize(get_number_count());
   if (end.hex_value == start.hex_value && end.column == start.column) return;
-  StringList later_values;
-  read_strings(input, end.hex_value - start.hex_value, start.hex_value == 0 ? variables.hex_values : later_values,
-               Alphabet::kHex);
-  if (start.hex_value > 0) variables.hex_values.append(later_values, 0, later_values.size());
-  check_format(variables.hex_values.size() == end.hex_value && variables.hex_values.bytes.size() <= kMaxTextBytes,
-               "hex values disagree with their patterns");
-  variables.numbers.resize(get_number_count());
-  for (size_t column = start.column; column < end.column; ++column) {
-    read_series(input, variables.numbers.get_span(column_offsets_[column],
-                                                  column_offsets_[column + 1] - column_offsets_[column]));
-  }
+  read_strings(input, end.hex_value - start.hex_value, hex_values, Alphabet::kHex);
+  check_format(hex_values.size() == end.hex_value - start.hex_value, "hex values disagree with their patterns");
+  for (size_t column = start.column; column < end.column; ++column)
+    read_series(input,
+                numbers.get_span(column_offsets_[column], column_offsets_[column + 1] - column_offsets_[column]));
 }
 
 WINTRAIL_KERNEL VariableLayout::Positions VariableLayout::compute_positions(

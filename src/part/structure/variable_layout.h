@@ -36,11 +36,12 @@ struct TablePatterns {
 
 // The messages whose variables are in the variable section: those with variables but no listed pattern.
 struct UnstructuredMessages {
-  UnstructuredMessages(const StringList& all_templates, const ShapeList& members,
-                       std::span<const uint32_t> all_indexes);
+  // `members` is empty if the granule has no message table.
+  UnstructuredMessages(const StringList& templates, const ShapeList& members,
+                       std::span<const uint32_t> template_row_counts);
 
-  StringList templates;
-  Buffer<uint32_t> template_indexes;
+  // The row count of each template of such messages, and 0 for the others.
+  Buffer<uint32_t> use_counts;
   PlaceholderCounts totals;
 };
 
@@ -52,6 +53,7 @@ class VariableLayout {
   struct Pattern {
     std::string_view text;
     uint32_t use_count;
+    uint32_t key;
     uint32_t first_slot;
     uint32_t number_count;
     uint32_t first_hex_value;
@@ -68,7 +70,9 @@ class VariableLayout {
 
   void clear();
   // The patterns of all keys are numbered consecutively. Their padded texts must outlive the layout.
-  void add_pattern(std::string_view text, uint32_t use_count) { patterns_.push_back({text, use_count}); }
+  void add_pattern(std::string_view text, uint32_t use_count) {
+    patterns_.push_back({text, use_count, static_cast<uint32_t>(key_starts_.size() - 1)});
+  }
   // Lays out the patterns that were added since the previous key.
   void end_key();
 
@@ -77,11 +81,16 @@ class VariableLayout {
   uint32_t get_slot_offset(size_t slot) const { return slot_offsets_[slot]; }
   size_t get_number_count() const { return column_offsets_.back(); }
   size_t get_hex_count() const { return key_starts_.back().hex_value; }
+  size_t get_first_hex_value(size_t key) const { return key_starts_[key].hex_value; }
 
   // Writes nothing if the key has no variables, and otherwise its hex values and then its numbers, which it overwrites.
   void write_key_variables(ByteBuffer& output, size_t key, Variables& variables) const;
-  // Appends to `variables`, which has those of the earlier keys.
-  void read_key_variables(ByteReader input, size_t key, Variables& variables) const;
+  // Sets the key's range of `numbers`, which holds those of all keys, and `hex_values` to the key's own.
+  void read_key_variables(ByteReader input, size_t key, Buffer<uint32_t>& numbers, StringList& hex_values) const;
+  // For a layout of one key.
+  void read_variables(ByteReader input, Variables& variables) const {
+    read_key_variables(input, 0, variables.numbers, variables.hex_values);
+  }
 
   // Replaces the layout by that of all keys of a table.
   void arrange_table(const TablePatterns& table, std::span<const uint32_t> template_row_counts);

@@ -137,16 +137,20 @@ std::span<const std::string_view> ColumnPage::list_values(size_t column) {
   return values;
 }
 
-std::string_view ColumnPage::find_value(size_t column, uint32_t entry, uint32_t rank, char*& text) const {
+std::string_view ColumnPage::find_value(size_t column, size_t entry_count, uint32_t entry, uint32_t rank,
+                                        DecimalText& text) {
   const Layout& layout = columns_[column];
-  const auto entries = entries_.get_span(layout.first_cell, layout.cell_count);
-  const size_t cell = std::ranges::lower_bound(entries, entry) - entries.begin() + rank;
-  check_format(cell < entries.size() && layout.value_count > 0, "a column lacks a record's value");
+  size_t cell = rank;
+  if (layout.run_count == 1) {
+    cell += entry - run_gaps_[layout.first_run];
+  } else {
+    const std::span<const uint32_t> entries = list_entries(column, entry_count);
+    cell += std::ranges::lower_bound(entries, entry) - entries.begin();
+  }
+  check_format(cell < layout.cell_count && layout.value_count > 0, "a column lacks a record's value");
   const size_t index = layout.first_stored_value + value_indexes_[layout.first_cell + cell];
   if (!has_decimals(layout.encoding)) return texts_[static_cast<size_t>(layout.encoding)][index];
-  const char* const start = text;
-  text = format_decimal(decimals_[index], text);
-  return {start, text};
+  return {text.data(), format_decimal(decimals_[index], text.data())};
 }
 
 bool ColumnPage::list_numbers(size_t column, Buffer<double>& numbers) const {

@@ -47,6 +47,8 @@ struct DecimalList {
   Buffer<uint32_t> formats;
 };
 
+using DecimalText = std::array<char, kMaxDecimalTextBytes + kPaddingBytes>;
+
 class ColumnPageWriter {
  public:
   // `kinds` and `payloads` have an element for each column, unless `payloads` is empty. All must outlive the writer.
@@ -90,9 +92,8 @@ class ColumnPage {
     return value_indexes_.get_span(columns_[column].first_cell, columns_[column].cell_count);
   }
   std::span<const std::string_view> list_values(size_t column);
-  // Follows list_entries. Returns the value of the occurrence `rank` of the key in `entry`. A decimal is written to
-  // padded `text`, which then advances.
-  std::string_view find_value(size_t column, uint32_t entry, uint32_t rank, char*& text) const;
+  // Returns the padded value of the occurrence `rank` of the key in `entry`. A decimal is written to `text`.
+  std::string_view find_value(size_t column, size_t entry_count, uint32_t entry, uint32_t rank, DecimalText& text);
   // Sets `numbers` to the values. Returns false unless all are decimals that convert_to_double accepts.
   bool list_numbers(size_t column, Buffer<double>& numbers) const;
   std::string_view get_payload(size_t column) const { return columns_[column].payload; }

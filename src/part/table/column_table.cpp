@@ -126,10 +126,9 @@ ColumnValues ColumnTable::read_column(uint32_t key) {
   return column;
 }
 
-std::string_view ColumnTable::read_value(uint32_t key, uint32_t entry, uint32_t rank, char*& text) {
+std::string_view ColumnTable::read_value(uint32_t key, uint32_t entry, uint32_t rank, DecimalText& text) {
   const auto [page, column] = load_column(key);
-  page.list_entries(column, entry_count_);
-  return page.find_value(column, entry, rank, text);
+  return page.find_value(column, entry_count_, entry, rank, text);
 }
 
 bool ColumnTable::read_numbers(uint32_t key, Buffer<double>& numbers) {

@@ -44,7 +44,7 @@ class ColumnTable {
   // The same with the entries.
   ColumnValues read_column(uint32_t key);
   // See ColumnPage::find_value.
-  std::string_view read_value(uint32_t key, uint32_t entry, uint32_t rank, char*& text);
+  std::string_view read_value(uint32_t key, uint32_t entry, uint32_t rank, DecimalText& text);
   bool read_numbers(uint32_t key, Buffer<double>& numbers);
   std::optional<NumberRange> read_number_range(uint32_t key);
   std::string_view read_payload(uint32_t key);

@@ -62,6 +62,25 @@ TEST(IntegerCodec, RoundTripsEveryDistribution) {
   }
 }
 
+TEST(IntegerCodec, ReadsAnyLeadingValuesAndPassesTheRest) {
+  SeededRandom random(2);
+  for (int iteration = 0; iteration < 3000; ++iteration) {
+    const std::vector<uint32_t> values = draw_integers(random);
+    ByteBuffer bytes;
+    const Effort effort = iteration % 2 == 0 ? Effort::kLow : Effort::kHigh;
+    write_integers(bytes, values, effort);
+    std::vector<uint32_t> overwritten = values;
+    write_series(bytes, overwritten, effort);
+    ByteReader input(bytes.get_view());
+    for (const auto read_values : {read_leading_integers, read_leading_series}) {
+      std::vector<uint32_t> leading(random.draw_integer(0, values.size()) >> random.draw_integer(0, 8), 7);
+      read_values(input, values.size(), leading);
+      ASSERT_TRUE(std::ranges::equal(leading, std::span(values).first(leading.size()))) << "iteration " << iteration;
+    }
+    ASSERT_TRUE(input.empty());
+  }
+}
+
 TEST(IntegerCodec, ApproachesTheEntropyOfSkewedValues) {
   SeededRandom random(2);
   std::vector<uint32_t> values(8000);

@@ -149,8 +149,12 @@ void check_substring_search(GranuleReader& reader, const Rows& rows, SeededRando
 
 void check_random_rows(GranuleReader& reader, const Rows& rows, SeededRandom& random) {
   for (int iteration = 0; iteration < 10; ++iteration) {
-    const size_t row = random.draw_index(rows.size());
-    ASSERT_EQ(copy_row(reader.read_row(row), rows[row].block_index), rows[row]);
+    // A query for the newest lines reads backwards.
+    const size_t last_row = random.draw_index(rows.size());
+    for (size_t row = last_row + 1; row > last_row - std::min<size_t>(last_row, 3);) {
+      --row;
+      ASSERT_EQ(copy_row(reader.read_row(row), rows[row].block_index), rows[row]);
+    }
   }
 }
 
