@@ -123,6 +123,8 @@ struct CountScan {
   bool fails_on_error = false;
   // The sender reads CountScanResult::counts. A node of format version 1 neither sets nor reads this.
   bool accepts_bucket_logs = false;
+  // Exempts the errors of parsers from fails_on_error.
+  bool counts_parser_errors = false;
 };
 
 struct BucketCount {

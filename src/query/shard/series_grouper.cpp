@@ -100,7 +100,7 @@ EntryScope SeriesGrouper::read_columns() {
   }
   error_columns_.clear();
   for (const auto& parser : scanner_.get_plan().failing_parsers) {
-    if (!scan_.fails_on_error) break;
+    if (!scan_.fails_on_error || scan_.counts_parser_errors) break;
     if (const LabelColumn errors = read_parser_errors(granule_, *parser); errors.values.size() > 1)
       error_columns_.push_back(errors);
   }

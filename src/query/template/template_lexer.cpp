@@ -32,6 +32,9 @@ TemplateToken consume_token(re2::StringPiece& source) {
     }
     return token;
   }
+  if (static const re2::LazyRE2 kQuote = {R"(\s*')"}; RE2::Consume(&source, *kQuote)) {
+    throw_failure(ErrorCode::kUnsupported, "a character constant is not supported; use a string in double quotes");
+  }
   if (source.find("}}") == re2::StringPiece::npos)
     throw_failure(ErrorCode::kBadRequest, "the template has an unclosed action");
   throw_failure(ErrorCode::kBadRequest, "unexpected `{}`", std::string(source.substr(0, source.find("}}"))));

@@ -133,6 +133,9 @@ TEST(MetricTest, UnwrappedSamplesFollowLoki) {
   const std::string durations = "sum(sum_over_time({} | logfmt | unwrap duration(d)";
   EXPECT_THAT(evaluate_query(cluster, durations + " [10s]))"), HasSubstr("pipeline error: 'SampleExtractionErr'"));
   EXPECT_EQ(evaluate_query(cluster, durations + " | __error__=`` [10s]))"), "[0]60");
+  // A filter before unwrap does not make a sample of 0 from a value that is no duration.
+  EXPECT_THAT(evaluate_query(cluster, "min_over_time({} | logfmt | __error__=`` | unwrap duration(d) [10s]) by ()"),
+              HasSubstr("pipeline error: 'SampleExtractionErr'"));
   // The line with the error lies between the two windows.
   EXPECT_EQ(evaluate_query(cluster, durations + " [2s]))"), "");
   EXPECT_THAT(evaluate_query(cluster, "rate({} | label_format t=`{{now}}` [1s])"), HasSubstr("'now' is not supported"));

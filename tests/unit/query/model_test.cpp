@@ -120,7 +120,7 @@ struct ModelSample {
   int64_t timestamp_ns = 0;
   Labels series;
   double value = 0;
-  bool has_error = false;
+  std::string error;
 };
 
 using Points = std::map<std::pair<Labels, uint32_t>, double>;
@@ -129,15 +129,16 @@ using Points = std::map<std::pair<Labels, uint32_t>, double>;
 std::optional<Points> evaluate_model(const MetricQuery& query, const std::vector<ModelSample>& samples,
                                      const MetricRequest& request, int64_t range_ns) {
   const ModelQuery& pipeline = query.pipeline;
-  const bool fails_on_error = (pipeline.is_loki || !pipeline.sample_name.empty()) &&
-                              (!pipeline.is_grouped || !pipeline.read_names.contains("__error__"));
+  const bool groups_by_error = pipeline.is_grouped && query.grouping && std::ranges::count(query.grouping->names, "__error__") > 0;
+  const bool fails_on_error = (pipeline.is_loki || !pipeline.sample_name.empty()) && !groups_by_error;
+  const bool counts_parser_errors = pipeline.is_grouped && pipeline.read_names.contains("__error__");
   Points points;
   for (uint32_t index = 0; request.start_ns + index * request.step.count() <= request.end_ns; ++index) {
     SeriesValues windows;
     for (const ModelSample& sample : samples) {
       const int64_t age_ns = request.start_ns + (index * request.step.count()) - sample.timestamp_ns;
       if (age_ns < 0 || age_ns >= range_ns) continue;
-      if (sample.has_error && fails_on_error) return std::nullopt;
+      if (!sample.error.empty() && fails_on_error && !(counts_parser_errors && sample.error == "JSONParserErr")) return std::nullopt;
       windows[sample.series].push_back(sample.value);
     }
     const bool has_outer_step = query.grouping && !query.groups_lines;
@@ -195,7 +196,7 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
       if (const std::optional<ModelLine> line = query.pipeline.run_stages(row)) {
         samples.push_back({timestamp_ns, query.get_series(*line),
                            query.inner == "bytes" ? static_cast<double>(line->text.size()) : line->sample,
-                           line->parsed.contains("__error__")});
+                           line->get_value("__error__")});
       }
     }
     return samples;

@@ -53,6 +53,7 @@ class ScanGenerator {
   CountScan draw_count_scan() {
     CountScan scan{.query = draw_log_query(), .dialect = draw_dialect()};
     scan.fails_on_error = scan.dialect == logql::Dialect::kLoki && random.draw_bool(0.7);
+    scan.counts_parser_errors = random.draw_bool(0.3);
     scan.labels = {
         .mode = random.draw_element({Mode::kNamed, Mode::kNamed, Mode::kNamed, Mode::kStream, Mode::kAllExcept}),
         .uses_service_alias = random.draw_bool(0.5),
