@@ -9,6 +9,15 @@ namespace {
 
 // Summing counts in an array is cheaper than sorting them if the array has at most this many slots for each entry.
 constexpr uint64_t kMaxSlotsPerEntry = 16;
+constexpr size_t kMinArrayEntryCount = 16;
+
+// std::stable_sort of libstdc++ 12 does not compile without a deprecation warning.
+void sort_stably(std::vector<BucketEntry>& entries) {
+  const std::vector<BucketEntry> unsorted = entries;
+  for (uint64_t index = 0; BucketEntry& entry : entries) entry.count = index++;
+  std::ranges::sort(entries, {}, [](const BucketEntry& entry) { return std::pair(entry.bucket, entry.count); });
+  for (BucketEntry& entry : entries) entry = unsorted[entry.count];
+}
 
 void sum_counts_in_array(std::vector<BucketEntry>& entries, uint64_t first_bucket, uint64_t slot_count) {
   // A slot holds its sum plus one, because a bucket of empty lines has 0 bytes and is still a sample.
@@ -19,7 +28,9 @@ void sum_counts_in_array(std::vector<BucketEntry>& entries, uint64_t first_bucke
   }
   size_t entry_count = 0;
   for (uint64_t index = 0; index < slot_count; ++index) {
-    if (slots[index] != 0) entries[entry_count++] = {first_bucket + index, slots[index] - 1};
+    // The last slot is never empty, so this stays within `entries`, and it needs no branch.
+    entries[entry_count] = {first_bucket + index, slots[index] - 1};
+    entry_count += slots[index] != 0 ? 1 : 0;
   }
   entries.resize(entry_count);
 }
@@ -82,11 +93,17 @@ void read_log_entries(std::string_view log, Accumulation accumulation, std::vect
 
 void sort_entries(std::vector<BucketEntry>& entries, Accumulation accumulation) {
   if (std::ranges::is_sorted(entries, {}, &BucketEntry::bucket)) return;
-  const auto [first, last] = std::ranges::minmax(entries, {}, &BucketEntry::bucket);
-  if (accumulation == Accumulation::kCount && last.bucket - first.bucket < kMaxSlotsPerEntry * entries.size()) {
-    sum_counts_in_array(entries, first.bucket, last.bucket - first.bucket + 1);
+  if (accumulation != Accumulation::kCount) return sort_stably(entries);
+  uint64_t first_bucket = UINT64_MAX;
+  uint64_t last_bucket = 0;
+  for (const BucketEntry& entry : entries) {
+    first_bucket = std::min(first_bucket, entry.bucket);
+    last_bucket = std::max(last_bucket, entry.bucket);
+  }
+  if (entries.size() >= kMinArrayEntryCount && last_bucket - first_bucket < kMaxSlotsPerEntry * entries.size()) {
+    sum_counts_in_array(entries, first_bucket, last_bucket - first_bucket + 1);
   } else {
-    std::ranges::sort(entries, {}, [](const BucketEntry& entry) { return std::pair(entry.bucket, entry.payload); });
+    std::ranges::sort(entries, {}, &BucketEntry::bucket);
   }
 }
 

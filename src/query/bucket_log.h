@@ -62,7 +62,7 @@ class BucketLog {
 // Appends the entries of `log`, whose payloads point into it. Throws Failure(kCorrupt).
 void read_log_entries(std::string_view log, Accumulation accumulation, std::vector<BucketEntry>& entries);
 
-// Sorts the entries of one log by bucket. The payloads of one bucket keep their order, and its counts may be summed.
+// Sorts by bucket. The payloads of one bucket keep their order, and its counts may be summed.
 void sort_entries(std::vector<BucketEntry>& entries, Accumulation accumulation);
 
 }  // namespace wintrail

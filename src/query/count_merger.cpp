@@ -1,15 +1,15 @@
 #include "query/count_merger.h"
 
-#include "query/encoded_counts.h"
+#include <algorithm>
 
 namespace wintrail {
 
-SharedBytes encode_count_result(const CountScan& scan, std::string counts, bool is_truncated) {
+SharedBytes encode_count_result(const CountScan& scan, SharedBytes counts, bool is_truncated) {
   CountScanResult result{.is_truncated = is_truncated};
   if (scan.accepts_bucket_logs || scan.accumulation != Accumulation::kCount) {
-    result.counts = SharedBytes(std::move(counts));
+    result.counts = std::move(counts);
   } else {
-    result.version_1_counts = SharedBytes(convert_counts_to_version_1(counts));
+    result.version_1_counts = SharedBytes(convert_counts_to_version_1(counts.get_view()));
   }
   return SharedBytes(encode_value(result));
 }
@@ -17,8 +17,41 @@ SharedBytes encode_count_result(const CountScan& scan, std::string counts, bool 
 void CountMerger::add_result(const SharedBytes& encoded_result) {
   const auto result = decode_value<CountScanResult>(encoded_result);
   is_truncated_ |= result.is_truncated;
-  table_.add_encoded_counts(convert_counts_from_version_1(result.version_1_counts.get_view()));
-  table_.add_encoded_counts(result.counts.get_view());
+  const std::string_view old_counts = result.version_1_counts.get_view();
+  encodings_.push_back(old_counts.empty() ? result.counts : SharedBytes(convert_counts_from_version_1(old_counts, is_cancelled_)));
+  charge_.add_bytes(encodings_.back().size());
+  // The sum and its sources exist together, and evaluation needs memory too.
+  if (charge_.get_byte_count() > std::max(memory_.get_max_bytes() / 3, merged_byte_count_ + (merged_byte_count_ / 2))) merge_results();
+}
+
+std::vector<std::string_view> CountMerger::list_encodings() const {
+  std::vector<std::string_view> views(encodings_.size());
+  std::ranges::transform(encodings_, views.begin(), &SharedBytes::get_view);
+  return views;
+}
+
+void CountMerger::merge_results() {
+  if (encodings_.size() == 1) return;
+  SharedBytes merged(merge_encodings(list_encodings(), scan_.accumulation, is_cancelled_));
+  clear();
+  merged_byte_count_ = merged.size();
+  encodings_.push_back(std::move(merged));
+  charge_.add_bytes(merged_byte_count_);
+}
+
+SharedBytes CountMerger::encode_result() {
+  merge_results();
+  return encode_count_result(scan_, encodings_[0], is_truncated_);
+}
+
+void CountMerger::visit_series(SeriesVisitor visit) const {
+  visit_merged_series(list_encodings(), scan_.accumulation, is_cancelled_, visit);
+}
+
+void CountMerger::clear() {
+  encodings_.clear();
+  std::exchange(charge_, MemoryCharge(memory_));
+  merged_byte_count_ = 0;
 }
 
 }  // namespace wintrail

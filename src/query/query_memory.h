@@ -22,6 +22,7 @@ class QueryMemory {
   // Throws Failure: kLimitExceeded past the query's limit, kOverloaded past the node's.
   void add_bytes(uint64_t byte_count);
   void release_bytes(uint64_t byte_count);
+  uint64_t get_max_bytes() const { return max_bytes_; }
   // Up to this size, the query is not refused for the node's total.
   void set_guaranteed_bytes(uint64_t byte_count) { guaranteed_bytes_ = byte_count; }
 

@@ -160,7 +160,7 @@ std::string SeriesTable::encode_counts() {
     check_cancellation(is_cancelled_);
     append_encoded_series(encoded, get_key(series), make_compact_log(series));
   }
-  return encoded;
+  return sort_encoded_series(std::move(encoded), is_cancelled_);
 }
 
 std::span<const BucketEntry> SeriesTable::read_entries(SeriesId series) {

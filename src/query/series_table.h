@@ -48,8 +48,6 @@ class SeriesTable {
   uint64_t get_byte_count() const { return contents_.charge.get_byte_count(); }
   bool contains_series(std::string_view key) const { return contents_.keys.find_key(key).has_value(); }
   std::string_view get_key(SeriesId series) const { return contents_.keys.get_key(series); }
-  // Sorted by bucket, which may repeat. Valid until the next call of a non-const function.
-  std::span<const BucketEntry> read_entries(SeriesId series);
   void clear();
 
  private:
@@ -83,6 +81,8 @@ class SeriesTable {
   BucketLog& reserve_log(SeriesId series, size_t byte_count);
   void append_entry(SeriesId series, const BucketEntry& entry);
   void add_log(SeriesId series, std::string_view log, uint64_t first_bucket);
+  // Sorted by bucket, which may repeat. Valid until the next call of a non-const function.
+  std::span<const BucketEntry> read_entries(SeriesId series);
   // Returns all of the series as a compact log, which is valid until the next call of a non-const function.
   std::string_view make_compact_log(SeriesId series);
 

@@ -4,6 +4,7 @@
 #include "query/logql/parser.h"
 #include "query/metric/metric_evaluator.h"
 #include "query/pipeline/scan_plan.h"
+#include "query/series_table.h"
 #include "query/shard/line_renderer.h"
 
 namespace wintrail {
@@ -35,7 +36,7 @@ void run_metric_query(std::string_view query, std::string_view reply, logql::Dia
   QueryMemory memory({}, std::make_shared<std::atomic<uint64_t>>(0));
   std::deque<CountMerger> results;
   for (const CountScan& scan : plan.scans) {
-    SeriesTable& table = results.emplace_back(scan, memory, kNeverCancelled).get_table();
+    SeriesTable table(memory, kNeverCancelled, scan.accumulation);
     for (const auto& [key, bucket] : {std::pair("a=1\xff", 0U), std::pair("a=1\xff", 3U), std::pair("a=2\xff", 1U)}) {
       if (scan.accumulation == Accumulation::kCount) {
         table.add_count(key, {bucket, 2});
@@ -43,7 +44,10 @@ void run_metric_query(std::string_view query, std::string_view reply, logql::Dia
         table.add_values(table.find_series(key), bucket, std::array{1.5, -2.0 * bucket}, std::array<int64_t, 2>{0, 0});
       }
     }
-    table.add_encoded_counts(reply);
+    CountMerger& merger = results.emplace_back(scan, memory, kNeverCancelled);
+    merger.add_result(encode_count_result(scan, SharedBytes(table.encode_counts()), /*is_truncated=*/false));
+    merger.add_result(encode_count_result(scan, SharedBytes(std::string(reply)), /*is_truncated=*/false));
+    merger.add_result(merger.encode_result());
   }
   evaluate_metric(plan, results, 1000, memory, kNeverCancelled);
 }

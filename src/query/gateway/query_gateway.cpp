@@ -59,7 +59,8 @@ Task<Result<MetricResult>> QueryGateway::run_metric_query(MetricRequest request,
   evaluation.spawn_task(run_sized_work(context_.runtime, work_bytes,
                                        [plan = *plan, replies = std::move(*replies), memory = shards.get_memory(),
                                         max_count = context_.options.max_series_count, is_cancelled] {
-                                         std::deque<CountMerger> results;
+                                         memory->release_bytes(count_result_bytes(replies));  // The mergers count them.
+std::deque<CountMerger> results;
                                          for (size_t index = 0; index < plan->scans.size(); ++index) {
                                            results.emplace_back(plan->scans[index], *memory, *is_cancelled);
                                            for (const auto& [shard, reply] : replies)
@@ -96,20 +97,17 @@ Task<Result<LabelCountResult>> QueryGateway::run_label_count(LabelCountRequest r
       co_await run_sized_work(context_.runtime, work_bytes,
                               [scan, replies = std::move(*replies), memory = shards.get_memory(),
                                max_count = context_.options.max_series_count] {
-                                CountMerger merger(scan, *memory, kNeverCancelled);
-                                SeriesTable& table = merger.get_table();
-                                for (const auto& [shard, reply] : replies) {
-                                  merger.add_result(reply.results.at(0));
-                                  check_series_limit(table.get_series_count(), max_count);
-                                  if (merger.is_truncated() && table.get_series_count() > max_count / 2) break;
-                                }
-                                LabelCountResult counts{.is_truncated = merger.is_truncated(), .memory = memory};
-                                for (SeriesTable::SeriesId series = 0; series < table.get_series_count(); ++series) {
-                                  LabelCount& count = counts.counts.emplace_back(std::string(table.get_key(series)));
-                                  for (const BucketEntry& entry : table.read_entries(series))
-                                    count.line_count += entry.count;
-                                }
-                                std::ranges::sort(counts.counts, {}, &LabelCount::key);
+                                memory->release_bytes(count_result_bytes(replies));  // The merger counts them.
+        CountMerger merger(scan, *memory, kNeverCancelled);
+                                for (const auto& [shard, reply] : replies) merger.add_result(reply.results.at(0));
+        LabelCountResult counts{.is_truncated = merger.is_truncated(), .memory = memory};
+        merger.visit_series([&](std::string_view key, std::span<const BucketEntry> entries) {
+          if (counts.is_truncated && counts.counts.size() == max_count) return;
+          LabelCount& count = counts.counts.emplace_back(std::string(key));
+          check_series_limit(counts.counts.size(), max_count);
+          for (const BucketEntry& entry : entries) count.line_count += entry.count;
+        });
+        std::ranges::sort(counts.counts, {}, &LabelCount::key);
                                 return counts;
                               });
   if (result) result->coverage = shards.get_coverage();

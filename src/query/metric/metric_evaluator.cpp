@@ -82,8 +82,8 @@ class Evaluator {
       for (uint32_t index = 0; index < plan_.point_count; ++index) samples[index].point_index = index;
       sink("", samples);
     } else if (expression.is_range_aggregation()) {
-      aggregate_windows(expression, plan_.scans[scan_index], results_[scan_index].get_table(), context_, sink);
-      results_[scan_index].get_table().clear();
+      aggregate_windows(expression, plan_.scans[scan_index], results_[scan_index], context_, sink);
+      results_[scan_index].clear();
     } else if (expression.is_binary()) {
       apply_binary_operator(expression, context_, first_operand, second_operand, sink);
     } else if (operation == Operation::kLabelReplace) {

@@ -10,6 +10,7 @@
 #include "query/metric/window_aggregator.h"
 #include "query/pipeline/predicates.h"
 #include "query/pipeline/regex_replacement.h"
+#include "query/series_index.h"
 #include "query/sort_key.h"
 
 namespace wintrail {

@@ -1,7 +1,6 @@
 #include "query/metric/window_aggregator.h"
 
 #include <cmath>
-#include <numeric>
 
 #include "common/utf8.h"
 #include "query/metric/quantile_window.h"
@@ -14,24 +13,18 @@ namespace {
 
 using logql::Operation;
 
-// Up to this many series are evaluated in the order of their keys, so that the rounding of a sum of them does not
-// depend on the order of replies.
-constexpr size_t kMaxSortedSeriesCount = 50'000;
-
 class WindowAggregator {
  public:
-  WindowAggregator(const logql::MetricExpression& expression, const CountScan& scan, SeriesTable& table,
-                   const EvaluationContext& context)
+  WindowAggregator(const logql::MetricExpression& expression, const CountScan& scan, const EvaluationContext& context)
       : expression_(expression),
         scan_(scan),
-        table_(table),
         context_(context),
         buckets_(scan),
         samples_(context.point_count) {}
 
   // The result is valid until the next call.
-  std::span<Sample> aggregate_series(SeriesTable::SeriesId series) {
-    cells_ = table_.read_entries(series);
+  std::span<Sample> aggregate_series(std::span<const BucketEntry> entries) {
+    cells_ = entries;
     const Operation operation = expression_.operation;
     const bool is_rate = operation == Operation::kRate || operation == Operation::kBytesRate;
     const double divisor = is_rate ? convert_to_seconds(scan_.range) : 1;
@@ -80,7 +73,6 @@ class WindowAggregator {
 
   const logql::MetricExpression& expression_;
   const CountScan& scan_;
-  SeriesTable& table_;
   const EvaluationContext& context_;
   WindowBuckets buckets_;
   std::span<const BucketEntry> cells_;
@@ -122,26 +114,16 @@ double get_summary_value(const SampleSummary& summary, Operation operation) {
   }
 }
 
-void aggregate_windows(const logql::MetricExpression& expression, const CountScan& scan, SeriesTable& table,
+void aggregate_windows(const logql::MetricExpression& expression, const CountScan& scan, const CountMerger& results,
                        const EvaluationContext& context, SeriesSink sink) {
-  std::vector<SeriesTable::SeriesId> order(table.get_series_count());
-  std::iota(order.begin(), order.end(), 0);
-  if (order.size() <= kMaxSortedSeriesCount) {
-    std::ranges::sort(order, {}, [&](SeriesTable::SeriesId series) {
-      context.check_cancellation();
-      return table.get_key(series);
-    });
-  }
   std::vector<Sample> absent_samples;
   for (uint32_t index = 0; expression.operation == Operation::kAbsentOverTime && index < context.point_count; ++index) {
     absent_samples.push_back({index, 1});
   }
-  WindowAggregator aggregator(expression, scan, table, context);
-  for (const SeriesTable::SeriesId series : order) {
-    context.check_cancellation();
-    const std::span<Sample> samples = aggregator.aggregate_series(series);
-    const std::string_view key = table.get_key(series);
-    if (samples.empty()) continue;
+  WindowAggregator aggregator(expression, scan, context);
+  results.visit_series([&](std::string_view key, std::span<const BucketEntry> entries) {
+    const std::span<Sample> samples = aggregator.aggregate_series(entries);
+    if (samples.empty()) return;
     if (key.starts_with(kErrorKeyPrefix)) {
       throw_failure(ErrorCode::kBadRequest,
                     R"(pipeline error: {}; to skip such lines, end the pipeline with | __error__="")", key.substr(1));
@@ -151,7 +133,7 @@ void aggregate_windows(const logql::MetricExpression& expression, const CountSca
     } else {
       for (const Sample& sample : samples) absent_samples[sample.point_index].value = 0;
     }
-  }
+  });
   std::erase_if(absent_samples, [](const Sample& sample) { return sample.value == 0; });
   if (!absent_samples.empty()) sink(make_absent_key(expression.log_query), absent_samples);
 }

@@ -7,8 +7,10 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "query/metric/metric_evaluator.h"
+#include "query/series_table.h"
 #include "unit/query/test_cluster.h"
 
 namespace wintrail {
@@ -20,13 +22,13 @@ constexpr int64_t kSecond = 1'000'000'000;
 
 class CountMergerTest : public testing::Test {
  protected:
-  static Counts read_counts(SeriesTable& table) {
+  static Counts read_counts(const CountMerger& merger) {
     Counts counts;
-    for (SeriesTable::SeriesId series = 0; series < table.get_series_count(); ++series) {
-      for (const BucketEntry& entry : table.read_entries(series)) {
-        counts[{std::string(table.get_key(series)), entry.bucket}] += entry.count;
-      }
-    }
+    std::set<std::string_view> keys;
+    merger.visit_series([&](std::string_view key, std::span<const BucketEntry> entries) {
+      EXPECT_TRUE(keys.insert(key).second) << key;
+      for (const BucketEntry& entry : entries) counts[{std::string(key), entry.bucket}] += entry.count;
+    });
     return counts;
   }
 
@@ -52,7 +54,7 @@ TEST_F(CountMergerTest, AnyTreeOfMergesGivesTheSum) {
         expected[{key, bucket}] += count;
         if (remaining == 1 || random() % 100 == 0) table.add_table(slice_table);
       }
-      results.push_back(encode_count_result(scans[random() % 2], table.encode_counts(), /*is_truncated=*/shard == 3));
+      results.push_back(encode_count_result(scans[random() % 2], SharedBytes(table.encode_counts()), /*is_truncated=*/shard == 3));
     }
     while (results.size() > 1) {
       std::ranges::shuffle(results, random);
@@ -62,10 +64,28 @@ TEST_F(CountMergerTest, AnyTreeOfMergesGivesTheSum) {
     }
     CountMerger total(scans[1], memory_, kNeverCancelled);
     total.add_result(results[0]);
-    ASSERT_EQ(read_counts(total.get_table()), expected) << round;
+    ASSERT_EQ(read_counts(total), expected) << round;
     ASSERT_TRUE(total.is_truncated());
   }
   EXPECT_EQ(*used_bytes_, 0);
+}
+
+// Several pairs of this many keys have equal 32-bit hashes.
+TEST_F(CountMergerTest, KeysWithEqualHashesStayApart) {
+  const CountScan scan{.accepts_bucket_logs = true};
+  CountMerger merger(scan, memory_, kNeverCancelled);
+  constexpr uint64_t kKeyCount = 300'000;
+  for (const bool is_reversed : {false, true}) {
+    SeriesTable table(memory_, kNeverCancelled);
+    for (uint64_t index = 0; index < kKeyCount; ++index) {
+      const uint64_t number = is_reversed ? kKeyCount - 1 - index : index;
+      table.add_count(std::to_string(number), {0, number});
+    }
+    merger.add_result(encode_count_result(scan, SharedBytes(table.encode_counts()), /*is_truncated=*/false));
+  }
+  const Counts counts = read_counts(merger);
+  ASSERT_EQ(counts.size(), kKeyCount);
+  for (const auto& [cell, count] : counts) ASSERT_EQ(count, 2 * std::stoull(cell.first));
 }
 
 TEST_F(CountMergerTest, ReadsAndWritesTheResultsOfFormatVersion1) {
@@ -77,7 +97,7 @@ TEST_F(CountMergerTest, ReadsAndWritesTheResultsOfFormatVersion1) {
   const CountScan scan;
   CountMerger merger(scan, memory_, kNeverCancelled);
   merger.add_result(SharedBytes(encode_value(Version1Result{counts})));
-  EXPECT_EQ(read_counts(merger.get_table()), (Counts{{{"k=v\xff", 3}, 7}, {{"k=v\xff", 4}, 300}}));
+  EXPECT_EQ(read_counts(merger), (Counts{{{"k=v\xff", 3}, 7}, {{"k=v\xff", 4}, 300}}));
   EXPECT_EQ(decode_value<Version1Result>(merger.encode_result()).counts, counts);
 }
 
@@ -86,19 +106,22 @@ TEST_F(CountMergerTest, MergingAndEvaluationStopOnceCancelled) {
   CancellationFlag is_cancelled = false;
   std::deque<CountMerger> results;
   CountMerger& merger = results.emplace_back(plan.scans[0], memory_, is_cancelled);
-  merger.get_table().add_count("k=v\xff", {0, 1});
-  const SharedBytes result = merger.encode_result();
+  SeriesTable table(memory_, is_cancelled);
+  table.add_count("k=v\xff", {0, 1});
+  const SharedBytes result = encode_count_result(plan.scans[0], SharedBytes(table.encode_counts()), /*is_truncated=*/false);
+  merger.add_result(result);
+  merger.add_result(result);
   is_cancelled = true;
-  EXPECT_EQ(capture_failure([&] { merger.add_result(result); }).get_error().code, ErrorCode::kCancelled);
+  EXPECT_EQ(capture_failure([&] { table.encode_counts(); }).get_error().code, ErrorCode::kCancelled);
   EXPECT_EQ(capture_failure([&] { merger.encode_result(); }).get_error().code, ErrorCode::kCancelled);
   EXPECT_EQ(capture_failure([&] { evaluate_metric(plan, results, 1, memory_, is_cancelled); }).get_error().code,
             ErrorCode::kCancelled);
 }
 
-// Every service has lines in every step on each of three shards, which as rows would be too many for a test.
+// Every service has lines in every step on each of six shards, which as rows would be too many for a test.
 TEST_F(CountMergerTest, TopRatesOf30000ServicesOverAnHourFitTheMemoryLimit) {
   constexpr uint64_t kServiceCount = 30'000;
-  constexpr uint64_t kShardCount = 3;
+  constexpr uint64_t kShardCount = 6;
   constexpr uint64_t kBucketsPerWindow = 12;
   const MetricPlan plan = make_metric_plan({"topk(10, sum by (service) (rate({}[1m])))", 0, 3600 * kSecond, 5s});
   const uint64_t bucket_count = plan.point_count + kBucketsPerWindow - 1;
@@ -112,14 +135,14 @@ TEST_F(CountMergerTest, TopRatesOf30000ServicesOverAnHourFitTheMemoryLimit) {
     for (uint64_t bucket = 0; bucket < bucket_count; ++bucket)
       table.add_count(series, {bucket, get_count(service, bucket)});
   }
-  const SharedBytes result = encode_count_result(plan.scans[0], table.encode_counts(), /*is_truncated=*/false);
+  const SharedBytes result = encode_count_result(plan.scans[0], SharedBytes(table.encode_counts()), /*is_truncated=*/false);
   EXPECT_LT(result.size(), 1.05 * kServiceCount * bucket_count);
   table.clear();
 
   std::deque<CountMerger> results;
   results.emplace_back(plan.scans[0], memory_, kNeverCancelled);
   for (uint64_t shard = 0; shard < kShardCount; ++shard) results[0].add_result(result);
-  EXPECT_LT(*used_bytes_, uint64_t{80} << 20);
+  EXPECT_LT(*used_bytes_, uint64_t{100} << 20);
   const std::vector<Series> series = evaluate_metric(plan, results, 10, memory_, kNeverCancelled);
   ASSERT_EQ(series.size(), 10);
   for (uint64_t service = kServiceCount - 10; const Series& member : series) {

@@ -33,11 +33,10 @@ TestShard::Cells decode_cells(const SharedBytes& result, const CountScan& scan) 
   QueryMemory memory({}, std::make_shared<std::atomic<uint64_t>>(0));
   CountMerger merger(scan, memory, kNeverCancelled);
   merger.add_result(result);
-  SeriesTable& table = merger.get_table();
   TestShard::Cells cells;
-  for (SeriesTable::SeriesId series = 0; series < table.get_series_count(); ++series) {
-    for (const BucketEntry& entry : table.read_entries(series)) {
-      std::vector<double>& values = cells[{std::string(table.get_key(series)), entry.bucket}];
+  merger.visit_series([&](std::string_view series_key, std::span<const BucketEntry> entries) {
+    for (const BucketEntry& entry : entries) {
+      std::vector<double>& values = cells[{std::string(series_key), entry.bucket}];
       if (scan.accumulation == Accumulation::kCount) {
         values.resize(1);
         values[0] += static_cast<double>(entry.count);
@@ -48,7 +47,7 @@ TestShard::Cells decode_cells(const SharedBytes& result, const CountScan& scan) 
       }
       std::ranges::sort(values);
     }
-  }
+  });
   return cells;
 }
 
