@@ -14,7 +14,7 @@ constexpr size_t kMinArrayEntryCount = 16;
 // std::stable_sort of libstdc++ 12 does not compile without a deprecation warning.
 void sort_stably(std::vector<BucketEntry>& entries) {
   const std::vector<BucketEntry> unsorted = entries;
-  for (uint64_t index = 0; BucketEntry& entry : entries) entry.count = index++;
+  for (uint64_t index = 0; BucketEntry & entry : entries) entry.count = index++;
   std::ranges::sort(entries, {}, [](const BucketEntry& entry) { return std::pair(entry.bucket, entry.count); });
   for (BucketEntry& entry : entries) entry = unsorted[entry.count];
 }

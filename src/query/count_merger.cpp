@@ -18,10 +18,12 @@ void CountMerger::add_result(const SharedBytes& encoded_result) {
   const auto result = decode_value<CountScanResult>(encoded_result);
   is_truncated_ |= result.is_truncated;
   const std::string_view old_counts = result.version_1_counts.get_view();
-  encodings_.push_back(old_counts.empty() ? result.counts : SharedBytes(convert_counts_from_version_1(old_counts, is_cancelled_)));
+  encodings_.push_back(old_counts.empty() ? result.counts
+                                          : SharedBytes(convert_counts_from_version_1(old_counts, is_cancelled_)));
   charge_.add_bytes(encodings_.back().size());
   // The sum and its sources exist together, and evaluation needs memory too.
-  if (charge_.get_byte_count() > std::max(memory_.get_max_bytes() / 3, merged_byte_count_ + (merged_byte_count_ / 2))) merge_results();
+  if (charge_.get_byte_count() > std::max(memory_.get_max_bytes() / 3, merged_byte_count_ + (merged_byte_count_ / 2)))
+    merge_results();
 }
 
 std::vector<std::string_view> CountMerger::list_encodings() const {

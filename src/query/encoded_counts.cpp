@@ -77,7 +77,8 @@ class MergingReader {
 };
 
 // Renumbers the buckets of the first encoding, unless `bucket_map` is empty.
-std::string merge_series(std::span<const std::string_view> encodings, Accumulation accumulation, std::span<const uint64_t> bucket_map, const CancellationFlag& is_cancelled) {
+std::string merge_series(std::span<const std::string_view> encodings, Accumulation accumulation,
+                         std::span<const uint64_t> bucket_map, const CancellationFlag& is_cancelled) {
   std::string output;
   size_t byte_count = 0;
   for (const std::string_view encoded : encodings) byte_count += encoded.size();
@@ -129,7 +130,8 @@ std::string sort_encoded_series(std::string encoded, const CancellationFlag& is_
   sorted.reserve(encoded.size());
   for (size_t rank = 0; rank < positions.size(); ++rank) {
     check_cancellation(is_cancelled);
-    if (rank + kPrefetchDistance < positions.size()) __builtin_prefetch(bounds[get_index(positions[rank + kPrefetchDistance])]);
+    if (rank + kPrefetchDistance < positions.size())
+      __builtin_prefetch(bounds[get_index(positions[rank + kPrefetchDistance])]);
     const uint32_t index = get_index(positions[rank]);
     sorted.append(bounds[index], bounds[index + 1] - bounds[index]);
   }

@@ -1,6 +1,6 @@
 // The encoding of a SeriesTable, for caches and replies. Each series is its key and then its compact BucketLog, both
-// as strings of common/encoding.h. Series ascend by the low 32 bits of the XXH3 hash of their keys, so encodings merge in
-// one sequential pass, without a hash table. Readers throw Failure(kCorrupt), and Failure(kCancelled) soon after
+// as strings of common/encoding.h. Series ascend by the low 32 bits of the XXH3 hash of their keys, so encodings merge
+// in one sequential pass, without a hash table. Readers throw Failure(kCorrupt), and Failure(kCancelled) soon after
 // `is_cancelled` is set.
 #pragma once
 

@@ -60,7 +60,7 @@ Task<Result<MetricResult>> QueryGateway::run_metric_query(MetricRequest request,
                                        [plan = *plan, replies = std::move(*replies), memory = shards.get_memory(),
                                         max_count = context_.options.max_series_count, is_cancelled] {
                                          memory->release_bytes(count_result_bytes(replies));  // The mergers count them.
-std::deque<CountMerger> results;
+                                         std::deque<CountMerger> results;
                                          for (size_t index = 0; index < plan->scans.size(); ++index) {
                                            results.emplace_back(plan->scans[index], *memory, *is_cancelled);
                                            for (const auto& [shard, reply] : replies)
@@ -98,16 +98,16 @@ Task<Result<LabelCountResult>> QueryGateway::run_label_count(LabelCountRequest r
                               [scan, replies = std::move(*replies), memory = shards.get_memory(),
                                max_count = context_.options.max_series_count] {
                                 memory->release_bytes(count_result_bytes(replies));  // The merger counts them.
-        CountMerger merger(scan, *memory, kNeverCancelled);
+                                CountMerger merger(scan, *memory, kNeverCancelled);
                                 for (const auto& [shard, reply] : replies) merger.add_result(reply.results.at(0));
-        LabelCountResult counts{.is_truncated = merger.is_truncated(), .memory = memory};
-        merger.visit_series([&](std::string_view key, std::span<const BucketEntry> entries) {
-          if (counts.is_truncated && counts.counts.size() == max_count) return;
-          LabelCount& count = counts.counts.emplace_back(std::string(key));
-          check_series_limit(counts.counts.size(), max_count);
-          for (const BucketEntry& entry : entries) count.line_count += entry.count;
-        });
-        std::ranges::sort(counts.counts, {}, &LabelCount::key);
+                                LabelCountResult counts{.is_truncated = merger.is_truncated(), .memory = memory};
+                                merger.visit_series([&](std::string_view key, std::span<const BucketEntry> entries) {
+                                  if (counts.is_truncated && counts.counts.size() == max_count) return;
+                                  LabelCount& count = counts.counts.emplace_back(std::string(key));
+                                  check_series_limit(counts.counts.size(), max_count);
+                                  for (const BucketEntry& entry : entries) count.line_count += entry.count;
+                                });
+                                std::ranges::sort(counts.counts, {}, &LabelCount::key);
                                 return counts;
                               });
   if (result) result->coverage = shards.get_coverage();

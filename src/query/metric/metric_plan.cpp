@@ -101,8 +101,8 @@ CountScan make_count_scan(const MetricExpression& aggregation, LabelSelection la
   // Counts are cached, so they must depend on nothing but the lines.
   if (hints.reads_clock)
     throw_failure(ErrorCode::kUnsupported, "the template function 'now' is not supported in a metric query");
-  // As in Loki, a grouped query that names __error__ counts the lines that a parser failed on. A value that could not be
-  // converted would distort its series, so it is counted only in a series of errors.
+  // As in Loki, a grouped query that names __error__ counts the lines that a parser failed on. A value that could not
+  // be converted would distort its series, so it is counted only in a series of errors.
   const bool names_errors = query.output_labels && std::ranges::count(hints.names, kErrorLabel) > 0;
   const bool counts_errors = query.output_labels && std::ranges::count(*query.output_labels, kErrorLabel) > 0;
   const Accumulation accumulation = select_accumulation(aggregation);
@@ -126,7 +126,7 @@ CountScan make_count_scan(const MetricExpression& aggregation, LabelSelection la
           .fails_on_error =
               !counts_errors && (request.dialect == logql::Dialect::kLoki || accumulation != Accumulation::kCount),
           .accepts_bucket_logs = true,
-.counts_parser_errors = names_errors};
+          .counts_parser_errors = names_errors};
 }
 
 void collect_scans(const MetricExpression& expression, const LabelSelection& required, const MetricRequest& request,

@@ -16,11 +16,7 @@ using logql::Operation;
 class WindowAggregator {
  public:
   WindowAggregator(const logql::MetricExpression& expression, const CountScan& scan, const EvaluationContext& context)
-      : expression_(expression),
-        scan_(scan),
-        context_(context),
-        buckets_(scan),
-        samples_(context.point_count) {}
+      : expression_(expression), scan_(scan), context_(context), buckets_(scan), samples_(context.point_count) {}
 
   // The result is valid until the next call.
   std::span<Sample> aggregate_series(std::span<const BucketEntry> entries) {

@@ -48,7 +48,7 @@ void SeriesKeyBuilder::collect_labels(LogLine& line) {
 const std::string& SeriesKeyBuilder::make_key(LogLine& line) {
   key_.clear();
   if (scan_.fails_on_error && !line.get_error().empty() &&
- !(scan_.counts_parser_errors && line.get_error().ends_with(kParserErrorSuffix))) {
+      !(scan_.counts_parser_errors && line.get_error().ends_with(kParserErrorSuffix))) {
     const std::string_view details = line.get_label_value(kErrorDetailsLabel).substr(0, kMaxErrorDetailsBytes);
     key_.append(1, kErrorKeyPrefix).append("'").append(line.get_error()).append("'");
     return details.empty() ? key_ : key_.append(" (").append(repair_utf8(details)).append(")");

@@ -146,6 +146,7 @@ bool IndexCounter::count_open_granule_bytes() {
   }
   for (const ServiceRun* run : scanner_.get_runs()) {
     const std::string_view level = index.levels[run->level_counts[0].level_index];
+    writer_.enter_bucket(run->min_timestamp_ns);
     writer_.reset_groups(1);
     writer_.add_count(
         0, [&]() -> auto& { return grouper_.make_index_key(run->service, level); }, *run->message_byte_count);

@@ -54,7 +54,8 @@ TEST_F(CountMergerTest, AnyTreeOfMergesGivesTheSum) {
         expected[{key, bucket}] += count;
         if (remaining == 1 || random() % 100 == 0) table.add_table(slice_table);
       }
-      results.push_back(encode_count_result(scans[random() % 2], SharedBytes(table.encode_counts()), /*is_truncated=*/shard == 3));
+      results.push_back(
+          encode_count_result(scans[random() % 2], SharedBytes(table.encode_counts()), /*is_truncated=*/shard == 3));
     }
     while (results.size() > 1) {
       std::ranges::shuffle(results, random);
@@ -108,7 +109,8 @@ TEST_F(CountMergerTest, MergingAndEvaluationStopOnceCancelled) {
   CountMerger& merger = results.emplace_back(plan.scans[0], memory_, is_cancelled);
   SeriesTable table(memory_, is_cancelled);
   table.add_count("k=v\xff", {0, 1});
-  const SharedBytes result = encode_count_result(plan.scans[0], SharedBytes(table.encode_counts()), /*is_truncated=*/false);
+  const SharedBytes result =
+      encode_count_result(plan.scans[0], SharedBytes(table.encode_counts()), /*is_truncated=*/false);
   merger.add_result(result);
   merger.add_result(result);
   is_cancelled = true;
@@ -135,7 +137,8 @@ TEST_F(CountMergerTest, TopRatesOf30000ServicesOverAnHourFitTheMemoryLimit) {
     for (uint64_t bucket = 0; bucket < bucket_count; ++bucket)
       table.add_count(series, {bucket, get_count(service, bucket)});
   }
-  const SharedBytes result = encode_count_result(plan.scans[0], SharedBytes(table.encode_counts()), /*is_truncated=*/false);
+  const SharedBytes result =
+      encode_count_result(plan.scans[0], SharedBytes(table.encode_counts()), /*is_truncated=*/false);
   EXPECT_LT(result.size(), 1.05 * kServiceCount * bucket_count);
   table.clear();
 

@@ -129,7 +129,8 @@ using Points = std::map<std::pair<Labels, uint32_t>, double>;
 std::optional<Points> evaluate_model(const MetricQuery& query, const std::vector<ModelSample>& samples,
                                      const MetricRequest& request, int64_t range_ns) {
   const ModelQuery& pipeline = query.pipeline;
-  const bool groups_by_error = pipeline.is_grouped && query.grouping && std::ranges::count(query.grouping->names, "__error__") > 0;
+  const bool groups_by_error =
+      pipeline.is_grouped && query.grouping && std::ranges::count(query.grouping->names, "__error__") > 0;
   const bool fails_on_error = (pipeline.is_loki || !pipeline.sample_name.empty()) && !groups_by_error;
   const bool counts_parser_errors = pipeline.is_grouped && pipeline.read_names.contains("__error__");
   Points points;
@@ -138,7 +139,8 @@ std::optional<Points> evaluate_model(const MetricQuery& query, const std::vector
     for (const ModelSample& sample : samples) {
       const int64_t age_ns = request.start_ns + (index * request.step.count()) - sample.timestamp_ns;
       if (age_ns < 0 || age_ns >= range_ns) continue;
-      if (!sample.error.empty() && fails_on_error && !(counts_parser_errors && sample.error == "JSONParserErr")) return std::nullopt;
+      if (!sample.error.empty() && fails_on_error && !(counts_parser_errors && sample.error == "JSONParserErr"))
+        return std::nullopt;
       windows[sample.series].push_back(sample.value);
     }
     const bool has_outer_step = query.grouping && !query.groups_lines;
