@@ -87,7 +87,8 @@ METRIC_QUERIES = [
     ('sum(count_over_time({job="ingress" ,pod != ""} | json | logfmt | drop __error__, __error_details__ '
      '| status!="" [60000ms])) by (status)', {"status=200": 2, "status=404": 1, "status=503": 1}),
     ('count_over_time({job="ingress"}[1m])',
-     {"job=ingress,pod=ingress-7f9c-a1,service_name=ingress": 3, "job=ingress,pod=ingress-7f9c-b2,service_name=ingress": 2}),
+     {"job=ingress,pod=ingress-7f9c-a1,service_name=ingress": 3,
+      "job=ingress,pod=ingress-7f9c-b2,service_name=ingress": 2}),
     ('count(sum by (pod) (count_over_time({job="ingress"}[1h30m])))', {"": 2}),
     ('avg(rate(({job="ingress"} |= "cart")[1m])) by (job)', {"job=ingress": 2 / 60}),
     ('sum(bytes_over_time({job="sshd"} | line_format "12345" [1m]))', {"": 10}),
@@ -176,7 +177,8 @@ def test_log_queries(cluster):
 def test_metric_queries(cluster):
     for query, expected in METRIC_QUERIES:
         actual = {",".join(map("=".join, sorted(series["metric"].items()))): float(value)
-                  for series in get_result(send_query(cluster, query)) for time, value in series["values"] if time == END}
+                  for series in get_result(send_query(cluster, query))
+                  for time, value in series["values"] if time == END}
         assert actual == pytest.approx(expected), query
 
 
