@@ -101,7 +101,7 @@ void add_limit_options(CLI::App& command, NodeOptions& options) {
   add_size_option(command, "--granule-cache", query.granule_cache_bytes,
                   "Memory for decoded granules of the newest parts, for each replica; 0 turns it off");
   add_size_option(command, "--template-cache", query.template_cache_bytes,
-                  "Memory for the message templates of busy services, for each replica; 0 turns it off");
+                  "Memory for summaries of message templates, for each replica; 0 turns it off");
   add_size_option(command, "--index-cache", query.index_cache_bytes,
                   "Memory for the indexes of parts, for each replica");
   command.add_option("--elasticsearch-version", options.ingest.elasticsearch_version,

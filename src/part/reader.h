@@ -207,7 +207,7 @@ class GranuleReader {
   Row read_row(uint32_t row);
 
  private:
-  friend class TemplateDictionary;
+  friend class FragmentCollector;
   const Granule& get_granule() const;
   columnar::GranuleDecoder& get_decoder();
 

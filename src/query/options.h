@@ -33,8 +33,8 @@ struct QueryOptions {
   uint64_t max_open_large_part_count = 128;
   // Counts of parts and of decoded granules, likewise for each replica; 0 turns the cache off.
   uint64_t count_cache_bytes = uint64_t{16} << 20;
-  // Row counts by message template of busy services, likewise for each replica; 0 turns the cache off.
-  uint64_t template_cache_bytes = uint64_t{32} << 20;
+  // Row counts by fragment of message template, likewise for each replica; 0 turns the cache off.
+  uint64_t template_cache_bytes = uint64_t{64} << 20;
   // Slices of one shard query that may run at a time.
   uint32_t max_parallel_slices = 8;
 };

@@ -133,6 +133,8 @@ Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_v
   return matches;
 }
 
+std::string_view find_required_literal(std::string_view substring) { return analyze_substring(substring).literal; }
+
 std::string_view find_hex_run(std::string_view substring, bool ignores_ascii_case) {
   return ignores_ascii_case ? std::string_view() : analyze_substring(substring).hex_run;
 }

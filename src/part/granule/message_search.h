@@ -14,6 +14,9 @@ namespace wintrail::columnar {
 Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_view substring, bool ignores_ascii_case,
                                       const std::function<bool(std::string_view)>& do_hex_values_contain);
 
+// Returns the longest part of `substring` that no variable can overlap.
+std::string_view find_required_literal(std::string_view substring);
+
 // Returns a part of `substring` that lies within one hex value or within the template wherever it occurs, or nothing.
 std::string_view find_hex_run(std::string_view substring, bool ignores_ascii_case);
 

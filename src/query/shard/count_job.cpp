@@ -146,7 +146,7 @@ class CountJob : public ScanJob {
     std::unique_ptr<SeriesTable> table = take_table();
     const PlanPool::Lease plan = plans_.lease_plan();
     SeriesWriter writer(scan_, window_ ? std::span(window_->bounds) : std::span<int64_t>(), slice, *table);
-    GranuleCounter counter(scan_, *plan, slice, writer, query_hash_);
+    GranuleCounter counter(scan_, *plan, slice, writer, fragment_filter_, query_hash_);
     std::shared_ptr<const OpenScope> open;  // The counter refers to it between steps.
     bool has_more = true;
     while (has_more && !slice.is_over()) has_more = run_step(counter, table->get_series_count(), open);
@@ -195,14 +195,16 @@ class CountJob : public ScanJob {
         pending.tries_groups ? counter.get_index_counter().find_first_group(pending.matches) : pending.matches.first(1);
     if (open != pending.open) open = pending.open;
     const uint32_t first_row = pending.first_row;
+    const bool tries_groups = pending.tries_groups;
     pending.matches = pending.matches.subspan(group.size());
     if (pending.matches.empty()) pending_.pop_back();
     ++granule_count_;
     lock.unlock();
 
     counter.set_scope(open->scope);
+    if (tries_groups && counter.get_index_counter().count_from_templates(open->part, group)) return true;
     if (group.size() > 1) {
-      if (!counter.get_index_counter().count_from_templates(open->part, group)) push_pending({open, group});
+      push_pending({open, group});
     } else if (const std::optional<uint32_t> next_row = counter.count_granule(open->part, group.front(), first_row)) {
       push_pending({open, group, /*tries_groups=*/false, *next_row});
     }
@@ -225,6 +227,7 @@ class CountJob : public ScanJob {
   ScanContext& context_;
   CountScan scan_;
   PlanPool plans_;
+  FragmentFilter fragment_filter_{plans_.lease_plan()->message_filters};
   std::optional<BatchKey> query_hash_;  // Set if the caches apply.
   BatchKey window_key_;
   std::shared_ptr<const CachedWindow> cached_;

@@ -16,12 +16,13 @@ constexpr uint64_t kSampleCostNs = 10;
 }  // namespace
 
 GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesWriter& writer,
-                               std::optional<BatchKey> query_hash)
+                               FragmentFilter& fragment_filter, std::optional<BatchKey> query_hash)
     : scan_(scan),
       plan_(plan),
       slice_(slice),
       query_hash_(query_hash),
       writer_(writer),
+      index_counter_(scan, scanner_, grouper_, writer, fragment_filter, query_hash),
       label_lister_(scanner_, writer.get_table(), get_max_label_name_count(slice.context)) {}
 
 void GranuleCounter::set_scope(const PartScope& scope) {

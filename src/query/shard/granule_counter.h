@@ -15,7 +15,7 @@ class GranuleCounter {
  public:
   // With `query_hash`, which identifies the query and its labels, decoded granules go through the count cache.
   GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slice& slice, SeriesWriter& writer,
-                 std::optional<BatchKey> query_hash);
+                 FragmentFilter& fragment_filter, std::optional<BatchKey> query_hash);
 
   GranuleScanner& get_scanner() { return scanner_; }
   IndexCounter& get_index_counter() { return index_counter_; }
@@ -52,7 +52,7 @@ class GranuleCounter {
   SeriesGrouper grouper_{scan_, scanner_};
   SeriesKeyBuilder key_builder_{scan_};
   SeriesWriter& writer_;
-  IndexCounter index_counter_{scan_, scanner_, grouper_, writer_, query_hash_};
+  IndexCounter index_counter_;
   LabelLister label_lister_;
   std::optional<BlockRange> blocks_;  // Set if the scope has only some blocks of the part.
 

@@ -12,7 +12,7 @@ class IndexCounter {
  public:
   // The arguments must outlive the counter. `query_hash` is set if the count cache applies.
   IndexCounter(const CountScan& scan, GranuleScanner& scanner, SeriesGrouper& grouper, SeriesWriter& writer,
-               std::optional<BatchKey> query_hash);
+               FragmentFilter& fragment_filter, std::optional<BatchKey> query_hash);
 
   // Nothing here tells the blocks of a part apart.
   void set_block_selection(bool selects_blocks) { selects_blocks_ = selects_blocks; }
@@ -49,7 +49,7 @@ class IndexCounter {
   Slice& slice_;
   SeriesGrouper& grouper_;
   SeriesWriter& writer_;
-  TemplateScanner templates_{scanner_, slice_};
+  TemplateScanner templates_;
   const bool groups_by_service_ = grouper_.reads_source(LabelSource::kService);
   const bool groups_by_level_ = grouper_.reads_source(LabelSource::kLevel);
   bool selects_blocks_ = false;

@@ -145,6 +145,7 @@ bool LineSearch::run_step(GranuleScanner& scanner, TemplateScanner& templates) {
       expand_tied_group(std::move(candidate), scanner);
       break;
     case Candidate::Kind::kGranule:
+      if (is_ruled_out(*candidate.granule.part, {&candidate.granule.match, 1}, templates)) break;
       search_granule(std::move(candidate), time_range, worst, scanner);
   }
   return true;
@@ -168,7 +169,7 @@ void LineSearch::expand_segment(const VisiblePart& visible, uint32_t segment_ind
     const bool is_tied = tied_count > 1;
     const std::span group = remaining.first(is_tied ? tied_count : templates.find_first_group(remaining).size());
     remaining = remaining.subspan(group.size());
-    if (!is_tied && !templates.accepts_group(group, time_range)) {
+    if (!is_tied && (group.size() == 1 || !templates.accepts_group(*part, group, time_range))) {
       push_granules(part, group);
       continue;
     }
@@ -182,11 +183,15 @@ void LineSearch::expand_segment(const VisiblePart& visible, uint32_t segment_ind
   }
 }
 
+bool LineSearch::is_ruled_out(const ScannedPart& part, GranuleGroup group, TemplateScanner& templates) const {
+  if (failed_granule_count_ < kMinFailedGranuleCount || !templates.accepts_group(part, group, scan_.time_range))
+    return false;
+  const auto counts = templates.count_group_rows(part, group, scan_.time_range);
+  return counts && counts->empty();
+}
+
 void LineSearch::expand_template_group(Candidate candidate, TemplateScanner& templates) {
-  if (failed_granule_count_ >= kMinFailedGranuleCount) {
-    const auto level_counts = templates.count_group_rows(*candidate.granule.part, candidate.group);
-    if (level_counts && level_counts->empty()) return;
-  }
+  if (is_ruled_out(*candidate.granule.part, candidate.group, templates)) return;
   const std::scoped_lock lock(mutex_);
   push_granules(candidate.granule.part, candidate.group);
 }

@@ -93,6 +93,7 @@ class LineSearch {
 
   void expand_segment(const VisiblePart& visible, uint32_t segment_index, TimeRange time_range, GranuleScanner& scanner,
                       const TemplateScanner& templates);
+  bool is_ruled_out(const ScannedPart& part, GranuleGroup group, TemplateScanner& templates) const;
   void expand_template_group(Candidate candidate, TemplateScanner& templates);
   void expand_tied_group(Candidate candidate, GranuleScanner& scanner);
   void search_granule(Candidate candidate, TimeRange time_range, const Rank& worst, GranuleScanner& scanner);

@@ -35,7 +35,7 @@ class LogJob : public ScanJob {
   bool run_steps(Slice& slice) override {
     const PlanPool::Lease plan = plans_.lease_plan();
     GranuleScanner scanner(*plan, slice);
-    TemplateScanner templates(scanner, slice);
+    TemplateScanner templates(scanner, fragment_filter_, slice);
     bool has_more = true;
     while (has_more && !slice.is_over()) {
       has_more = is_rendering_ ? run_render_step(scanner) : search_.run_step(scanner, templates);
@@ -164,6 +164,7 @@ class LogJob : public ScanJob {
   LogScan scan_;
   uint64_t max_bytes_;
   PlanPool plans_;
+  FragmentFilter fragment_filter_{plans_.lease_plan()->message_filters};
   LineSearch search_;
   bool is_rendering_ = false;
   std::vector<FoundLine> found_;

@@ -1,77 +1,88 @@
 #include "query/shard/template_cache.h"
 
+#include <algorithm>
+
 namespace wintrail {
 namespace {
 
-// A group with more templates than this is hardly cheaper to search than its granules.
-constexpr size_t kMaxGroupDictionaryBytes = size_t{2} << 20;
-// A service starts another dictionary after this size, so that templates that it no longer logs can be freed.
-constexpr size_t kFullDictionaryBytes = size_t{4} << 20;
-constexpr uint64_t kSlotOverheadBytes = 384;
+// With more distinct text than this, a summary is hardly cheaper to search than its granules.
+constexpr size_t kMaxFragmentBytesPerRow = 128;
+constexpr size_t kMaxGroupFragmentBytes = size_t{2} << 20;
+// A shard starts another dictionary after this size, so that fragments that nobody logs any more can be freed.
+constexpr size_t kFullDictionaryBytes = size_t{16} << 20;
+constexpr uint64_t kSlotOverheadBytes = 256;
 constexpr uint64_t kInUseEpochCount = 10;
 
 }  // namespace
 
-std::shared_ptr<const TemplateCache::Summary> TemplateCache::load_summary(const Key& key, std::string_view service,
+std::shared_ptr<const TemplateCache::Summary> TemplateCache::load_summary(const Group& group,
                                                                           const GranuleOpener& open) {
-  const std::shared_ptr<Slot> slot = acquire_slot(key);
+  const std::shared_ptr<Slot> slot = acquire_slot(group);
   if (!slot) return nullptr;
   const std::scoped_lock lock(slot->mutex);
-  if (!slot->summary) slot->summary = build_summary(std::get<2>(key), service, open);
+  if (!slot->summary) slot->summary = build_summary(group, open);
   return slot->summary;
 }
 
 void TemplateCache::advance_epoch() {
   const std::scoped_lock lock(mutex_);
   ++epoch_;
-  absl::erase_if(dictionaries_, [](const auto& entry) { return entry.second.expired(); });
 }
 
-std::shared_ptr<TemplateCache::Slot> TemplateCache::acquire_slot(const Key& key) {
-  const std::scoped_lock lock(mutex_);
-  if (const auto found = slots_by_key_.find(key); found != slots_by_key_.end()) {
-    slots_.splice(slots_.begin(), slots_, found->second);
-  } else {
-    while (used_bytes_ >= capacity_bytes_) {
-      if (slots_.empty() || slots_.back()->epoch + kInUseEpochCount > epoch_) return nullptr;
-      slots_by_key_.erase(slots_.back()->key);
-      slots_.pop_back();
-    }
-    slots_by_key_[key] = slots_.insert(slots_.begin(), std::make_shared<Slot>(key));
+bool TemplateCache::evict_slots(uint64_t max_byte_count) {
+  for (; used_bytes_ >= max_byte_count; slots_.pop_back()) {
+    if (slots_.empty() || slots_.back()->epoch + kInUseEpochCount > epoch_) return false;
+    slots_by_key_.erase(slots_.back()->key);
   }
-  slots_.front()->epoch = epoch_;
-  return slots_.front();
+  return true;
 }
 
-std::shared_ptr<const TemplateCache::Summary> TemplateCache::build_summary(uint32_t granule_count,
-                                                                           std::string_view service,
+// The summary of a single granule takes the most memory for a row, and costs several scans to build. So it waits for a
+// second use, and leaves part of the capacity to the others.
+std::shared_ptr<TemplateCache::Slot> TemplateCache::acquire_slot(const Group& group) {
+  const bool is_single = group.granule_count == 1;
+  const uint64_t max_byte_count = is_single ? capacity_bytes_ / 8 * 7 : capacity_bytes_;
+  const Key key{group.part, group.first_granule, group.granule_count};
+  const std::scoped_lock lock(mutex_);
+  const auto found = slots_by_key_.find(key);
+  if (found == slots_by_key_.end()) {
+    if (!evict_slots(max_byte_count)) return nullptr;
+    const auto slot = std::make_shared<Slot>(key, used_bytes_);
+    slot->allocation.set_byte_count(kSlotOverheadBytes);
+    slot->epoch = epoch_;
+    slots_by_key_[key] = {slots_.insert(slots_.begin(), slot), !is_single};
+    return is_single ? nullptr : slot;
+  }
+  auto& [slot, may_build] = found->second;
+  slots_.splice(slots_.begin(), slots_, slot);
+  (*slot)->epoch = epoch_;
+  may_build = may_build || evict_slots(max_byte_count);
+  return may_build ? *slot : nullptr;
+}
+
+std::shared_ptr<const TemplateCache::Summary> TemplateCache::build_summary(const Group& group,
                                                                            const GranuleOpener& open) {
   const auto summary = std::make_shared<Summary>(used_bytes_);
-  summary->allocation.set_byte_count(kSlotOverheadBytes);
-  // The granules are decoded without the shared dictionary's lock.
-  TemplateDictionary group;
-  std::vector<uint32_t> row_counts;
-  for (uint32_t index = 0; index < granule_count; ++index) {
-    if (!group.count_granule_rows(open(index), row_counts, kMaxGroupDictionaryBytes)) return summary;
+  FragmentCollector collector;
+  const size_t max_byte_count = std::min(kMaxFragmentBytesPerRow * group.row_count, kMaxGroupFragmentBytes);
+  for (uint32_t index = 0; index < group.granule_count; ++index) {
+    if (!collector.add_granule(open(index), max_byte_count)) return summary;
   }
-  summary->dictionary = acquire_dictionary(service);
-  SharedDictionary& shared = *summary->dictionary;
-  summary->counts.reserve(row_counts.size());
-  summary->allocation.set_byte_count(kSlotOverheadBytes + (row_counts.size() * sizeof(EntryCount)));
-  const std::scoped_lock lock(shared.mutex);
-  for (uint32_t entry = 0; entry < row_counts.size(); ++entry) {
-    summary->counts.push_back({shared.entries.copy_entry(group, entry), row_counts[entry]});
-  }
-  summary->dictionary_size = shared.entries.get_entry_count();
-  shared.allocation.set_byte_count(shared.entries.get_byte_count());
+  std::shared_ptr<SharedDictionary> dictionary = acquire_dictionary(group.shard);
+  std::optional<FragmentSummary> fragments = dictionary->entries.add_summary(collector);
+  if (!fragments) return summary;
+  dictionary->allocation.set_byte_count(dictionary->entries.get_byte_count());
+  summary->allocation.set_byte_count(sizeof *summary + fragments->get_byte_count());
+  summary->dictionary = std::move(dictionary);
+  summary->fragments = *std::move(fragments);
   return summary;
 }
 
-std::shared_ptr<TemplateCache::SharedDictionary> TemplateCache::acquire_dictionary(std::string_view service) {
+std::shared_ptr<TemplateCache::SharedDictionary> TemplateCache::acquire_dictionary(ShardId shard) {
   const std::scoped_lock lock(mutex_);
-  std::weak_ptr<SharedDictionary>& current = dictionaries_[std::string(service)];
+  std::weak_ptr<SharedDictionary>& current = dictionaries_[shard];
   std::shared_ptr<SharedDictionary> dictionary = current.lock();
-  if (!dictionary || dictionary->allocation.get_byte_count() >= kFullDictionaryBytes) {
+  if (!dictionary || dictionary->allocation.get_byte_count() >= std::min(kFullDictionaryBytes, capacity_bytes_ / 4)) {
     current = dictionary = std::make_shared<SharedDictionary>(used_bytes_);
   }
   return dictionary;

@@ -1,5 +1,5 @@
-// Summaries of groups of granules: how many rows of each level have each message template. A summary does not depend on
-// the query, so it speeds up the search for any substring. See journal/query-template-cache.md. Thread-safe.
+// The FragmentSummary of groups of granules. A summary does not depend on the query, so it speeds up the search for any
+// word. See journal/query-template-cache.md. Thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -11,7 +11,7 @@
 #include <mutex>
 #include <tuple>
 
-#include "part/template_dictionary.h"
+#include "part/fragment_dictionary.h"
 
 namespace wintrail {
 
@@ -31,31 +31,30 @@ class TemplateCache {
     std::atomic<uint64_t> byte_count_ = 0;
   };
 
-  // Summaries of one service share a dictionary, which only grows.
+  // Summaries of one shard share a dictionary, which only grows.
   struct SharedDictionary {
     explicit SharedDictionary(std::atomic<uint64_t>& total_bytes) : allocation(total_bytes) {}
 
     Allocation allocation;
-    std::mutex mutex;
-    TemplateDictionary entries;
-  };
-
-  struct EntryCount {
-    uint32_t entry = 0;
-    uint32_t row_count = 0;
+    FragmentDictionary entries;
   };
 
   struct Summary {
     explicit Summary(std::atomic<uint64_t>& total_bytes) : allocation(total_bytes) {}
 
     Allocation allocation;
-    std::shared_ptr<SharedDictionary> dictionary;  // Null if the group has too many distinct templates.
-    size_t dictionary_size = 0;                    // Exceeds every entry of `counts`.
-    std::vector<EntryCount> counts;
+    std::shared_ptr<SharedDictionary> dictionary;  // Null if the group has too many distinct fragments.
+    FragmentSummary fragments;
   };
 
-  // The part, the first granule, and the granule count.
-  using Key = std::tuple<PartId, uint32_t, uint32_t>;
+  struct Group {
+    ShardId shard;
+    PartId part;
+    uint32_t first_granule = 0;
+    uint32_t granule_count = 0;
+    uint64_t row_count = 0;
+  };
+
   // Opens the granule of the group that has the given index.
   using GranuleOpener = std::function<GranuleReader&(uint32_t)>;
 
@@ -63,34 +62,39 @@ class TemplateCache {
 
   bool is_enabled() const { return capacity_bytes_ > 0; }
   uint64_t get_used_bytes() const { return used_bytes_; }
-  // Builds the summary if it is absent, or waits for the thread that is building it. Returns null if the cache is full
-  // of summaries in use: evicting those would make a scan that exceeds the cache rebuild all of them every time.
-  // The result must not outlive the cache.
-  std::shared_ptr<const Summary> load_summary(const Key& key, std::string_view service, const GranuleOpener& open);
+  // Builds the summary if it is absent, or waits for the thread that is building it. Returns null the first time for a
+  // single granule, and if the cache is full of summaries in use: evicting those would make a scan that exceeds the
+  // cache rebuild all of them every time. The result must not outlive the cache.
+  std::shared_ptr<const Summary> load_summary(const Group& group, const GranuleOpener& open);
   // To be called every few seconds while queries run. A summary is in use for some epochs after it was loaded.
   void advance_epoch();
 
  private:
+  using Key = std::tuple<PartId, uint32_t, uint32_t>;
   struct Slot {
+    Slot(Key slot_key, std::atomic<uint64_t>& total_bytes) : key(std::move(slot_key)), allocation(total_bytes) {}
+
     Key key;
+    Allocation allocation;
     uint64_t epoch = 0;  // Guarded by the cache's mutex.
     std::mutex mutex;
     std::shared_ptr<const Summary> summary;
   };
   using SlotList = std::list<std::shared_ptr<Slot>>;
 
-  std::shared_ptr<Slot> acquire_slot(const Key& key);
-  std::shared_ptr<const Summary> build_summary(uint32_t granule_count, std::string_view service,
-                                               const GranuleOpener& open);
-  std::shared_ptr<SharedDictionary> acquire_dictionary(std::string_view service);
+  std::shared_ptr<Slot> acquire_slot(const Group& group);
+  // Needs mutex_. Returns false if only slots in use are left to evict.
+  bool evict_slots(uint64_t max_byte_count);
+  std::shared_ptr<const Summary> build_summary(const Group& group, const GranuleOpener& open);
+  std::shared_ptr<SharedDictionary> acquire_dictionary(ShardId shard);
 
   const uint64_t capacity_bytes_;
   std::atomic<uint64_t> used_bytes_ = 0;
   std::mutex mutex_;
   uint64_t epoch_ = 0;
-  SlotList slots_;  // Most recently used first.
-  absl::flat_hash_map<Key, SlotList::iterator> slots_by_key_;
-  absl::flat_hash_map<std::string, std::weak_ptr<SharedDictionary>> dictionaries_;
+  SlotList slots_;                                                              // Most recently used first.
+  absl::flat_hash_map<Key, std::pair<SlotList::iterator, bool>> slots_by_key_;  // With whether it may be built.
+  absl::flat_hash_map<ShardId, std::weak_ptr<SharedDictionary>> dictionaries_;
 };
 
 }  // namespace wintrail

@@ -7,43 +7,16 @@ namespace {
 
 // A larger group takes less memory for each row, but a bucket boundary inside it has more granules decoded.
 constexpr uint32_t kMaxGroupGranuleCount = 32;
-constexpr size_t kMinGroupGranuleCount = 2;
-// A scan of every service would fill the cache with the dictionaries of small ones.
-constexpr size_t kMinWideGroupGranuleCount = kMaxGroupGranuleCount;
 
-constexpr uint32_t kRejectedClass = 0;
-constexpr uint32_t kUndecidedClass = 1;
-constexpr uint32_t kFirstLevelClass = 2;
-
-constexpr uint64_t kBuildRowCostNs = 15;
-constexpr uint64_t kMatchEntryCostNs = 15;
-constexpr uint64_t kSumEntryCostNs = 1;
-
-std::vector<TemplateMatch> match_filter(const MessagePredicate& filter, const TemplateDictionary& dictionary) {
-  if (filter.searches_fields()) return {dictionary.get_entry_count(), TemplateMatch::kDependsOnVariables};
-  const bool has_substrings = !filter.get_substrings().empty();
-  std::vector<TemplateMatch> matches(dictionary.get_entry_count(),
-                                     has_substrings ? TemplateMatch::kNever : TemplateMatch::kDependsOnVariables);
-  for (const RequiredLiteral& substring : filter.get_substrings()) {
-    std::ranges::transform(matches, dictionary.match_substring(substring.text, substring.ignores_case), matches.begin(),
-                           std::ranges::max);
-  }
-  for (TemplateMatch& match : matches) {
-    if (!filter.is_substring_search()) match = std::min(match, TemplateMatch::kDependsOnVariables);
-    if (filter.is_negated() && match != TemplateMatch::kDependsOnVariables) {
-      match = match == TemplateMatch::kNever ? TemplateMatch::kAlways : TemplateMatch::kNever;
-    }
-  }
-  return matches;
-}
+constexpr uint64_t kBuildRowCostNs = 30;
+constexpr uint64_t kSummaryCostNs = 500;
+constexpr uint64_t kFragmentCostNs = 1;
 
 }  // namespace
 
 bool TemplateScanner::is_useful() const {
-  return slice_.context.caches->templates.is_enabled() &&
-         std::ranges::any_of(scanner_.get_plan().message_filters, [](const MessagePredicate& filter) {
-           return !filter.get_substrings().empty() && !filter.searches_fields();
-         });
+  return slice_.context.caches->templates.is_enabled() && filter_.is_useful() &&
+         scanner_.get_plan().id_token_sets.empty();
 }
 
 GranuleGroup TemplateScanner::find_first_group(std::span<const GranuleMatch> matches) const {
@@ -61,68 +34,56 @@ GranuleGroup TemplateScanner::find_first_group(std::span<const GranuleMatch> mat
   return matches.first(count);
 }
 
-bool TemplateScanner::accepts_group(GranuleGroup group, TimeRange time_range) const {
-  return group.size() >= (scanner_.get_plan().services ? kMinGroupGranuleCount : kMinWideGroupGranuleCount) &&
-         time_range.contains(group.front().granule->min_timestamp_ns, group.back().granule->max_timestamp_ns);
+bool TemplateScanner::accepts_group(const ScannedPart& part, GranuleGroup group, TimeRange time_range) const {
+  if (!is_useful()) return false;
+  // An inserted part is merged before the summary of many small services has paid off.
+  if (group.size() == 1)
+    return part.logged.blocks.first != part.logged.blocks.last || group[0].granule->runs.size() == 1;
+  return time_range.contains(group.front().granule->min_timestamp_ns, group.back().granule->max_timestamp_ns);
 }
 
-std::optional<std::vector<LevelRowCount>> TemplateScanner::count_group_rows(const ScannedPart& part,
-                                                                            GranuleGroup group) {
+std::optional<std::vector<RunLevelCount>> TemplateScanner::count_group_rows(const ScannedPart& part, GranuleGroup group,
+                                                                            TimeRange time_range) {
   const Granule& first = *group.front().granule;
-  std::vector<LevelRowCount> level_counts;
-  const auto is_in_index = [&](const GranuleMatch& match) {
-    return scanner_.are_filters_in_index(part, match.granule->traits);
-  };
-  if (!std::ranges::all_of(group, is_in_index)) return std::nullopt;
-  if (!scanner_.accepts_service(first.runs[0].service)) return level_counts;
-  const auto open_granule = [&](uint32_t index) -> GranuleReader& {
+  TemplateCache::Group key{slice_.context.snapshot->shard, part.logged.id, first.index,
+                           static_cast<uint32_t>(group.size())};
+  for (const GranuleMatch& match : group) {
+    if (!scanner_.are_filters_in_index(part, match.granule->traits)) return std::nullopt;
+    key.row_count += match.granule->row_count;
+  }
+  std::vector<bool> is_run_accepted(first.runs.size());
+  for (const ServiceRun& run : group.front().runs) {
+    is_run_accepted[&run - first.runs.data()] =
+        time_range.overlaps(run.min_timestamp_ns, run.max_timestamp_ns) &&
+        (scanner_.get_plan().service_filters.empty() || scanner_.accepts_service(run.service));
+  }
+  std::vector<RunLevelCount> counts;
+  if (std::ranges::count(is_run_accepted, true) == 0) return counts;
+
+  summary_ = slice_.context.caches->templates.load_summary(key, [&](uint32_t index) -> GranuleReader& {
     scanner_.open_granule(part, group[index], {});
     slice_.add_cost(kBuildRowCostNs * group[index].granule->row_count);
     return scanner_.get_granule().get_reader();
-  };
-  const auto summary = slice_.context.caches->templates.load_summary({part.logged.id, first.index, group.size()},
-                                                                     first.runs[0].service, open_granule);
-  if (!summary || !summary->dictionary) return std::nullopt;
-  if (summary->dictionary != dictionary_ || summary->dictionary_size > entry_classes_.size()) {
-    match_entries(summary->dictionary);
+  });
+  if (!summary_ || !summary_->dictionary) return std::nullopt;
+  const FragmentSummary& fragments = summary_->fragments;
+  std::vector<bool> is_level_accepted;
+  for (const std::string& level : fragments.levels) is_level_accepted.push_back(scanner_.accepts_level_name(level));
+  std::vector<uint32_t> row_sets;
+  for (uint32_t index = 0; const FragmentSummary::RowSet& row_set : fragments.row_sets) {
+    if (is_run_accepted[row_set.run_index] && is_level_accepted[row_set.level_index]) row_sets.push_back(index);
+    ++index;
   }
-  std::vector<uint64_t> class_counts(kFirstLevelClass + levels_.size());
-  for (const auto [entry, row_count] : summary->counts) {
-    if (entry_classes_[entry] != kRejectedClass) class_counts[entry_classes_[entry]] += row_count;
+  slice_.add_cost(kSummaryCostNs +
+                  (kFragmentCostNs * fragments.counts.size() * row_sets.size() / fragments.row_sets.size()));
+  const std::optional<std::vector<uint32_t>> row_counts = filter_.count_rows(*summary_, row_sets);
+  if (!row_counts) return std::nullopt;
+  for (size_t index = 0; index < row_sets.size(); ++index) {
+    const FragmentSummary::RowSet& row_set = fragments.row_sets[row_sets[index]];
+    if ((*row_counts)[index] == 0) continue;
+    counts.push_back({&first.runs[row_set.run_index], fragments.levels[row_set.level_index], (*row_counts)[index]});
   }
-  slice_.add_cost(kSumEntryCostNs * summary->counts.size());
-  if (class_counts[kUndecidedClass] > 0) return std::nullopt;
-  for (size_t level = 0; level < levels_.size(); ++level) {
-    const uint64_t row_count = class_counts[kFirstLevelClass + level];
-    if (row_count > 0) level_counts.push_back({levels_[level], row_count});
-  }
-  return level_counts;
-}
-
-void TemplateScanner::match_entries(const std::shared_ptr<TemplateCache::SharedDictionary>& dictionary) {
-  dictionary_ = dictionary;
-  const std::scoped_lock lock(dictionary->mutex);
-  const TemplateDictionary& entries = dictionary->entries;
-  levels_.clear();
-  std::vector<uint32_t> level_classes;
-  for (uint32_t level = 0; level < entries.get_level_count(); ++level) {
-    const bool is_accepted = scanner_.accepts_level_name(levels_.emplace_back(entries.get_level_name(level)));
-    level_classes.push_back(is_accepted ? kFirstLevelClass + level : kRejectedClass);
-  }
-  entry_classes_.clear();
-  for (const uint32_t level : entries.get_entry_levels()) entry_classes_.push_back(level_classes[level]);
-  const std::vector<uint32_t> empty_entries = entries.find_empty_entries();
-  for (const MessagePredicate& filter : scanner_.get_plan().message_filters) {
-    std::vector<TemplateMatch> matches = match_filter(filter, entries);
-    // The text of a row without a message may be derived from its fields.
-    for (const uint32_t entry : empty_entries) matches[entry] = TemplateMatch::kDependsOnVariables;
-    for (size_t entry = 0; entry < matches.size(); ++entry) {
-      if (matches[entry] == TemplateMatch::kAlways) continue;
-      entry_classes_[entry] =
-          std::min(entry_classes_[entry], matches[entry] == TemplateMatch::kNever ? kRejectedClass : kUndecidedClass);
-    }
-    slice_.add_cost(kMatchEntryCostNs * matches.size() * std::max<size_t>(filter.get_substrings().size(), 1));
-  }
+  return counts;
 }
 
 }  // namespace wintrail
