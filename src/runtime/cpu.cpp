@@ -1,11 +1,16 @@
 #include "runtime/cpu.h"
 
+#include <fcntl.h>
 #include <sched.h>
 
 #include <algorithm>
+#include <array>
+#include <charconv>
 #include <ctime>
 #include <fstream>
 #include <thread>
+
+#include "runtime/file_descriptor.h"
 
 namespace wintrail {
 
@@ -33,6 +38,19 @@ size_t count_usable_cores() {
       core_count = std::min(core_count, read_core_quota("/sys/fs/cgroup", line.substr(3)).value_or(SIZE_MAX));
   }
   return core_count;
+}
+
+int count_idle_cores() {
+  static const FileDescriptor file(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
+  static const auto core_count = static_cast<int>(sysconf(_SC_NPROCESSORS_ONLN));
+  std::array<char, 128> buffer{};
+  const std::string_view text(buffer.data(), std::max<ssize_t>(0, pread(file.get(), buffer.data(), buffer.size(), 0)));
+  // Three averages precede "RUNNABLE/TOTAL".
+  const size_t end = text.find('/');
+  if (end == std::string_view::npos) return 0;
+  int runnable_count = core_count;
+  std::from_chars(text.data() + (text.rfind(' ', end) + 1), text.data() + end, runnable_count);
+  return core_count - runnable_count;
 }
 
 Duration read_thread_cpu_time() {

@@ -9,6 +9,10 @@
 namespace wintrail {
 namespace {
 
+// What queries get of a machine that has no idle core. Small, because a machine may run several nodes.
+constexpr double kQueryCoreShare = 1.0 / 16;
+constexpr double kLongQueryCoreShare = 1.0 / 32;
+
 std::optional<StartedWork> take_front(std::deque<StartedWork>& items) {
   if (items.empty()) return std::nullopt;
   StartedWork started = std::move(items.front());
@@ -22,7 +26,14 @@ WorkerPool::WorkerPool(size_t core_count, Duration idle_timeout, std::function<v
     : idle_timeout_(idle_timeout),
       on_finished_(std::move(on_finished)),
       base_nice_value_(getpriority(PRIO_PROCESS, 0)),
+      query_gate_(kQueryCoreShare * static_cast<double>(core_count), [] { return count_idle_cores() >= (getenv("G1") ? atoi(getenv("G1")) : 0); }),
+      long_query_gate_(kLongQueryCoreShare * static_cast<double>(core_count), [] { return count_idle_cores() >= (getenv("G2") ? atoi(getenv("G2")) : 1); }),
       scheduler_(core_count) {}
+
+CoreGate* WorkerPool::find_gate(WorkClass work_class) {
+  if (work_class == WorkClass::kQuery) return &query_gate_;
+  return work_class == WorkClass::kLongQuery ? &long_query_gate_ : nullptr;
+}
 
 WorkId WorkerPool::submit_item(WorkTag tag, WorkItem item) {
   std::unique_lock lock(mutex_);
@@ -114,9 +125,12 @@ void WorkerPool::run_worker(Worker& worker) {
     // Profilers and top show what the thread is doing.
     if (std::exchange(named_class, tag.work_class) != tag.work_class)
       pthread_setname_np(pthread_self(), get_work_class_name(tag.work_class));
+    CoreGate* const gate = find_gate(tag.work_class);
+    const CoreGate::Admission admission = gate != nullptr ? gate->wait_for_admission() : CoreGate::Admission::kNone;
     started->item.work();
     on_finished_(std::move(started->item));
     const Duration start_cpu_time = std::exchange(cpu_time, read_thread_cpu_time());
+    if (gate != nullptr) gate->record_cpu_time(admission, cpu_time - start_cpu_time, std::chrono::steady_clock::now());
     std::unique_lock lock(mutex_);
     scheduler_.finish_item(tag, cpu_time - start_cpu_time);
     --get_state(worker.priority).unfinished_item_count;
