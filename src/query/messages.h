@@ -183,10 +183,17 @@ struct ShardQueryRequest {
   std::string tenant;
 };
 
-struct ShardProgressReply {
+struct RequestProgress {
   // The request has its snapshot.
   bool is_scanning = false;
   uint64_t finished_slice_count = 0;
+};
+
+// The RequestProgress of request_id, and then of other_request_ids.
+struct ShardProgressReply {
+  bool is_scanning = false;
+  uint64_t finished_slice_count = 0;
+  std::vector<RequestProgress> others;
 };
 
 // Tells an expensive request from a replica that is frozen, behind or stuck.
@@ -195,6 +202,7 @@ struct ShardProgressRequest {
   using Reply = ShardProgressReply;
 
   uint64_t request_id = 0;
+  std::vector<uint64_t> other_request_ids;
 };
 
 // Answers once the replica has passed `position`, or fails at the timeout.

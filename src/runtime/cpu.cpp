@@ -10,7 +10,7 @@
 #include <fstream>
 #include <thread>
 
-#include "runtime/file_descriptor.h"
+#include "common/file_descriptor.h"
 
 namespace wintrail {
 

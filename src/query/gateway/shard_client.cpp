@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kMinHedgeDelay = 10ms;
 constexpr Duration kMinRelaxedHedgeDelay = 80ms;
 constexpr size_t kMaxUrgentShardCount = 32;
-constexpr Duration kMaxProbeInterval = 200ms;
-constexpr Duration kStallTimeout = 2s;
 constexpr Duration kSnapshotTimeout = 500ms;
 // Covers a restart's catch-up or a failover, after which every replica has refused for a good reason.
 constexpr Duration kRetryPeriod = 4s;
@@ -46,22 +44,22 @@ bool is_final_error(const Error& error) {
 }
 
 struct ShardClient::Attempt {
-  enum class State : uint8_t { kSent, kScanning, kSlow };
+  ProgressMonitor::State get_state() const { return watch->get_state(); }
 
   NodeId node;
-  State state = State::kSent;
+  std::optional<ProgressMonitor::Watch> watch;
   std::optional<Result<ShardQueryReply>> result;
   TaskScope tasks;
 };
 
 // A cheap query takes one round trip to the replica, and the replica's freshness check another.
 Duration ShardClient::get_hedge_delay(NodeId node, Duration min_delay) {
-  return min_delay + std::min(2 * context_.flow_control.health.get_expected_round_trip(node), kMaxProbeInterval);
+  return min_delay + std::min(2 * context_.flow_control.health.get_expected_round_trip(node), ProgressMonitor::kMaxProbeInterval);
 }
 
 bool ShardClient::take_hedge_credit(TimePoint request_time) {
   // The transport reports a frozen node by itself, but not a replica that is stuck.
-  if (!context_.flow_control.retries.take_query_retry() && context_.runtime.get_time() < request_time + kStallTimeout)
+  if (!context_.flow_control.retries.take_query_retry() && context_.runtime.get_time() < request_time + ProgressMonitor::kStallTimeout)
     return false;
   ++context_.statistics.hedged_request_count;
   return true;
@@ -134,14 +132,14 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       attempt = attempts.erase(attempt);
     }
     // Hedges that were sent after a replica that turns out to be scanning would only repeat its work.
-    const auto scanning = std::ranges::find(attempts, Attempt::State::kScanning, &Attempt::state);
+    const auto scanning = std::ranges::find(attempts, ProgressMonitor::State::kScanning, &Attempt::get_state);
     while (scanning != attempts.end() && &attempts.back() != &*scanning) {
       untried.push_front(attempts.back().node);
       attempts.pop_back();
     }
     if (attempts.empty() && untried.empty()) co_return std::nullopt;
     if (!untried.empty() &&
-        std::ranges::count(attempts, Attempt::State::kSlow, &Attempt::state) == std::ssize(attempts) &&
+        std::ranges::count(attempts, ProgressMonitor::State::kSlow, &Attempt::get_state) == std::ssize(attempts) &&
         (attempts.empty() || take_hedge_credit(start_time))) {
       Attempt& attempt = attempts.emplace_back();
       attempt.node = untried.front();
@@ -149,8 +147,7 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       request.request_id = context_.runtime.draw_random();
       request.timeout = context_.options.timeout - (context_.runtime.get_time() - start_time);
       attempt.tasks.spawn_task(call_replica(attempt, request, changed));
-      attempt.tasks.spawn_task(
-          monitor_attempt(attempt, request.request_id, get_hedge_delay(attempt.node, min_hedge_delay), changed));
+      attempt.watch.emplace(monitor_, attempt.node, request.request_id, get_hedge_delay(attempt.node, min_hedge_delay), changed);
       if (attempt.result) continue;
     }
     co_await changed.wait_for_notification(kNoDeadline);
@@ -168,31 +165,6 @@ Task<> ShardClient::call_replica(Attempt& attempt, const ShardQueryRequest& requ
     context_.flow_control.health.record_round_trip(attempt.node, duration - (*attempt.result)->service_time);
   }
   changed.notify_all();
-}
-
-Task<> ShardClient::monitor_attempt(Attempt& attempt, uint64_t request_id, Duration hedge_delay, Signal& changed) {
-  Runtime& runtime = context_.runtime;
-  uint64_t finished_slice_count = 0;
-  TimePoint last_progress = runtime.get_time();
-  for (Duration interval = hedge_delay;; interval = std::min(4 * interval, kMaxProbeInterval)) {
-    co_await sleep_for(runtime, interval);
-    TaskGroup<Result<ShardProgressReply>> probe(runtime);
-    probe.spawn_task(call_node(context_.network, attempt.node, ShardProgressRequest{request_id}));
-    auto progress = co_await probe.wait_for_result(runtime.get_time() + std::max(hedge_delay, interval / 2));
-    if (!progress) {
-      context_.flow_control.health.record_missed_reply(attempt.node);
-      attempt.state = Attempt::State::kSlow;
-      changed.notify_all();
-      progress = co_await probe.wait_for_result();
-    }
-    const ShardProgressReply reply = *progress ? **progress : ShardProgressReply{};
-    if (std::exchange(finished_slice_count, reply.finished_slice_count) != reply.finished_slice_count) {
-      last_progress = runtime.get_time();
-    }
-    const bool is_scanning = reply.is_scanning && runtime.get_time() < last_progress + kStallTimeout;
-    attempt.state = is_scanning ? Attempt::State::kScanning : Attempt::State::kSlow;
-    changed.notify_all();
-  }
 }
 
 Task<> ShardClient::wait_for_shard(ShardId shard, Position position, Duration timeout) {

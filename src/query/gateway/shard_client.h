@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "coordination/cluster_map.h"
+#include "query/gateway/progress_monitor.h"
 #include "query/requests.h"
 #include "query/shard/shard_server.h"
 
@@ -20,7 +21,7 @@ bool is_final_error(const Error& error);
 
 class ShardClient {
  public:
-  ShardClient(QueryContext& context, ClusterMapSource get_map) : context_(context), get_map_(std::move(get_map)) {}
+  ShardClient(QueryContext& context, ClusterMapSource get_map) : context_(context), get_map_(std::move(get_map)), monitor_(context) {}
 
   // Sets the request's id and timeouts. `options` must outlive the call. `shard_count` is that of the query.
   Task<Result<ShardQueryReply>> query_shard(ShardQueryRequest request, const ReadOptions& options, size_t shard_count);
@@ -38,10 +39,10 @@ class ShardClient {
   Task<std::optional<Result<ShardQueryReply>>> race_replicas(ShardQueryRequest& request, Duration min_hedge_delay,
                                                              std::vector<Error>& errors);
   Task<> call_replica(Attempt& attempt, const ShardQueryRequest& request, Signal& changed);
-  Task<> monitor_attempt(Attempt& attempt, uint64_t request_id, Duration hedge_delay, Signal& changed);
 
   QueryContext& context_;
   ClusterMapSource get_map_;
+  ProgressMonitor monitor_;
 };
 
 }  // namespace wintrail

@@ -87,7 +87,7 @@ ShardServer::ShardServer(QueryContext& context, ShardAccess source)
       queue_(context.runtime) {
   Network& network = context.network;
   serve_requests<ShardQueryRequest>(network, [this](NodeId, auto request) { return serve_query(std::move(request)); });
-  serve_requests<ShardProgressRequest>(network, [this](NodeId, auto request) { return serve_progress(request); });
+  serve_requests<ShardProgressRequest>(network, [this](NodeId, auto request) { return serve_progress(std::move(request)); });
   serve_requests<ShardTailRequest>(network, [this](NodeId, auto request) { return serve_tail(request); });
 }
 
@@ -97,7 +97,7 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
   }
   const TimePoint start = context_.runtime.get_time();
   const TimePoint deadline = start + request.timeout;
-  ShardProgressReply progress;
+  RequestProgress progress;
   // The network may deliver a request twice.
   const bool is_first_copy = running_requests_.emplace(request.request_id, &progress).second;
   const absl::Cleanup unregister = [this, is_first_copy, id = request.request_id] {
@@ -122,7 +122,7 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
                             (*snapshot)->unconfirmed_hash};
 }
 
-Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, ShardProgressReply& progress,
+Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, RequestProgress& progress,
                                      TimePoint deadline) {
   QueryQueue::Entry entry(queue_, execution->get_request(), deadline, progress.finished_slice_count);
   TaskGroup<SliceOutcome> slices(context_.runtime);
@@ -180,8 +180,14 @@ Task<> ShardServer::close_idle_parts() {
 }
 
 Task<Result<ShardProgressReply>> ShardServer::serve_progress(ShardProgressRequest request) {
-  const auto running = running_requests_.find(request.request_id);
-  co_return running == running_requests_.end() ? ShardProgressReply{} : *running->second;
+  const auto find_progress = [this](uint64_t request_id) {
+    const auto running = running_requests_.find(request_id);
+    return running == running_requests_.end() ? RequestProgress{} : *running->second;
+  };
+  const RequestProgress first = find_progress(request.request_id);
+  ShardProgressReply reply{first.is_scanning, first.finished_slice_count};
+  std::ranges::transform(request.other_request_ids, std::back_inserter(reply.others), find_progress);
+  co_return reply;
 }
 
 Task<Result<Position>> ShardServer::serve_tail(ShardTailRequest request) {
