@@ -7,7 +7,7 @@ namespace wintrail {
 namespace {
 
 // The share of this long can be used at once, so that a light load never waits.
-constexpr Duration kBurstTime = 200ms;
+constexpr Duration kBurstTime = 400ms;
 // An item that overran its slice must not block the others for long.
 constexpr Duration kMaxWaitTime = 1s;
 constexpr Duration kPollInterval = 1ms;

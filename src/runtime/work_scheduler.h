@@ -6,6 +6,8 @@
 //    Every class may run one item regardless, so none starves.
 // 3. The classes of a priority share its cores equally, and the flows of a class share its CPU time equally.
 // 4. The items of a flow start in the order of their ranks.
+//
+// The WorkerPool also holds a started query back while the machine has no idle core. See CoreGate.
 #pragma once
 
 #include <absl/container/btree_set.h>

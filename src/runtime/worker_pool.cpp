@@ -10,8 +10,8 @@ namespace wintrail {
 namespace {
 
 // What queries get of a machine that has no idle core. Small, because a machine may run several nodes.
-constexpr double kQueryCoreShare = 1.0 / 16;
-constexpr double kLongQueryCoreShare = 1.0 / 32;
+constexpr double kQueryCoreShare = 1.0 / 32;
+constexpr double kLongQueryCoreShare = 1.0 / 64;
 
 std::optional<StartedWork> take_front(std::deque<StartedWork>& items) {
   if (items.empty()) return std::nullopt;
@@ -26,8 +26,9 @@ WorkerPool::WorkerPool(size_t core_count, Duration idle_timeout, std::function<v
     : idle_timeout_(idle_timeout),
       on_finished_(std::move(on_finished)),
       base_nice_value_(getpriority(PRIO_PROCESS, 0)),
-      query_gate_(kQueryCoreShare * static_cast<double>(core_count), [] { return count_idle_cores() >= (getenv("G1") ? atoi(getenv("G1")) : 0); }),
-      long_query_gate_(kLongQueryCoreShare * static_cast<double>(core_count), [] { return count_idle_cores() >= (getenv("G2") ? atoi(getenv("G2")) : 1); }),
+      query_gate_(kQueryCoreShare * static_cast<double>(core_count), [] { return count_idle_cores() >= 0; }),
+      // A long query leaves a core to the others.
+      long_query_gate_(kLongQueryCoreShare * static_cast<double>(core_count), [] { return count_idle_cores() >= 1; }),
       scheduler_(core_count) {}
 
 CoreGate* WorkerPool::find_gate(WorkClass work_class) {

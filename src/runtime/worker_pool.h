@@ -12,8 +12,8 @@
 #include <thread>
 #include <vector>
 
-#include "runtime/work_scheduler.h"
 #include "runtime/core_gate.h"
+#include "runtime/work_scheduler.h"
 
 namespace wintrail {
 

@@ -51,7 +51,8 @@ Task<> ProgressMonitor::run_probes(NodeId node, NodeState& state) {
   Runtime& runtime = context_.runtime;
   while (true) {
     state.wake_time = kNoDeadline;
-    for (const auto& [request_id, watch] : state.watches) state.wake_time = std::min(state.wake_time, watch->probe_time_);
+    for (const auto& [request_id, watch] : state.watches)
+      state.wake_time = std::min(state.wake_time, watch->probe_time_);
     if (runtime.get_time() < state.wake_time) {
       co_await state.earlier_watch_added.wait_for_notification(state.wake_time);
       continue;

@@ -1,8 +1,8 @@
 // Asks nodes for the progress of overdue shard requests, to tell an expensive request from a replica that is frozen,
 // behind or stuck. For the event loop thread.
 //
-// One message asks a node about all its overdue requests, and the more there are, the rarer it is. Otherwise an overload
-// would multiply the messages that the event loops must handle.
+// One message asks a node about all its overdue requests, and the more there are, the rarer it is. Otherwise an
+// overload would multiply the messages that the event loops must handle.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -54,12 +54,14 @@ struct ShardClient::Attempt {
 
 // A cheap query takes one round trip to the replica, and the replica's freshness check another.
 Duration ShardClient::get_hedge_delay(NodeId node, Duration min_delay) {
-  return min_delay + std::min(2 * context_.flow_control.health.get_expected_round_trip(node), ProgressMonitor::kMaxProbeInterval);
+  return min_delay +
+         std::min(2 * context_.flow_control.health.get_expected_round_trip(node), ProgressMonitor::kMaxProbeInterval);
 }
 
 bool ShardClient::take_hedge_credit(TimePoint request_time) {
   // The transport reports a frozen node by itself, but not a replica that is stuck.
-  if (!context_.flow_control.retries.take_query_retry() && context_.runtime.get_time() < request_time + ProgressMonitor::kStallTimeout)
+  if (!context_.flow_control.retries.take_query_retry() &&
+      context_.runtime.get_time() < request_time + ProgressMonitor::kStallTimeout)
     return false;
   ++context_.statistics.hedged_request_count;
   return true;
@@ -147,7 +149,8 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       request.request_id = context_.runtime.draw_random();
       request.timeout = context_.options.timeout - (context_.runtime.get_time() - start_time);
       attempt.tasks.spawn_task(call_replica(attempt, request, changed));
-      attempt.watch.emplace(monitor_, attempt.node, request.request_id, get_hedge_delay(attempt.node, min_hedge_delay), changed);
+      attempt.watch.emplace(monitor_, attempt.node, request.request_id, get_hedge_delay(attempt.node, min_hedge_delay),
+                            changed);
       if (attempt.result) continue;
     }
     co_await changed.wait_for_notification(kNoDeadline);

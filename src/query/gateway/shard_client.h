@@ -21,7 +21,8 @@ bool is_final_error(const Error& error);
 
 class ShardClient {
  public:
-  ShardClient(QueryContext& context, ClusterMapSource get_map) : context_(context), get_map_(std::move(get_map)), monitor_(context) {}
+  ShardClient(QueryContext& context, ClusterMapSource get_map)
+      : context_(context), get_map_(std::move(get_map)), monitor_(context) {}
 
   // Sets the request's id and timeouts. `options` must outlive the call. `shard_count` is that of the query.
   Task<Result<ShardQueryReply>> query_shard(ShardQueryRequest request, const ReadOptions& options, size_t shard_count);

@@ -87,7 +87,8 @@ ShardServer::ShardServer(QueryContext& context, ShardAccess source)
       queue_(context.runtime) {
   Network& network = context.network;
   serve_requests<ShardQueryRequest>(network, [this](NodeId, auto request) { return serve_query(std::move(request)); });
-  serve_requests<ShardProgressRequest>(network, [this](NodeId, auto request) { return serve_progress(std::move(request)); });
+  serve_requests<ShardProgressRequest>(network,
+                                       [this](NodeId, auto request) { return serve_progress(std::move(request)); });
   serve_requests<ShardTailRequest>(network, [this](NodeId, auto request) { return serve_tail(request); });
 }
 

@@ -214,6 +214,21 @@ TEST_F(OverloadTest, SlowGatewayHedgesLater) {
   EXPECT_EQ(count_answers(), 1);
 }
 
+TEST_F(OverloadTest, ProgressMessagesDoNotGrowWithTheWaitingQueries) {
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
+    cluster.get_node(index).runtime.set_work_delays({.stall_probability = 1, .max_stall = 1000h});
+  }
+  int probe_count = 0;
+  cluster.get_network().set_interceptor([&](const NetworkMessage& message) {
+    if (message.type == MessageType::kShardProgress && !message.is_reply) ++probe_count;
+    return 0s;
+  });
+  start_queries(service_query, 200);
+  cluster.clock.run_for(1500ms);
+  cluster.get_network().set_interceptor({});
+  EXPECT_THAT(probe_count, testing::AllOf(testing::Gt(0), testing::Le(10 * TestCluster::kNodeCount)));
+}
+
 TEST_F(OverloadTest, HedgesHaveABudget) {
   for (const uint32_t index : {0, 1}) cluster.get_node(index).refusal = ErrorCode::kReplicaBehind;
   start_queries(service_query, 500);

@@ -73,6 +73,7 @@ class TestCluster {
   const std::vector<TestRow>& get_rows() const { return rows_; }
   TestNode& get_node(uint32_t index) { return *nodes_[index]; }
   // Of the last node, which is the last choice for every shard.
+  SimulatedNetwork& get_network() { return network_; }
   QueryGateway& get_gateway() { return nodes_.back()->gateway; }
   const QueryStatistics& get_gateway_statistics() { return nodes_.back()->context.statistics; }
 

@@ -1,0 +1,58 @@
+#include "runtime/core_gate.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include "runtime/cpu.h"
+
+namespace wintrail {
+namespace {
+
+using Admission = CoreGate::Admission;
+
+class CoreGateTest : public testing::Test {
+ protected:
+  // Offers an item of 2 ms every millisecond for `duration`, and returns the CPU time of those admitted.
+  Duration offer_items(Duration duration) {
+    Duration cpu_time{};
+    for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
+      const Admission admission = gate.try_admission(now);
+      if (admission == Admission::kNone) continue;
+      gate.record_cpu_time(admission, 2ms, now);
+      cpu_time += 2ms;
+    }
+    return cpu_time;
+  }
+
+  TimePoint now = TimePoint(1h);
+  bool has_idle_core = false;
+  CoreGate gate{0.25, [this] { return has_idle_core; }};
+};
+
+TEST_F(CoreGateTest, BusyMachineYieldsExactlyTheShare) {
+  offer_items(1s);
+  EXPECT_EQ(offer_items(8s), 2s);
+}
+
+TEST_F(CoreGateTest, IdleCoresAreNotChargedToTheShare) {
+  has_idle_core = true;
+  EXPECT_EQ(offer_items(10s), 20s);
+  has_idle_core = false;
+  EXPECT_EQ(offer_items(8s), 2s);
+}
+
+TEST_F(CoreGateTest, UnusedShareDoesNotAccumulate) {
+  now += 1h;
+  EXPECT_LT(offer_items(1s), 400ms);
+}
+
+TEST_F(CoreGateTest, OverrunBlocksForASecondAtMost) {
+  gate.record_cpu_time(gate.try_admission(now), 1min, now);
+  EXPECT_EQ(gate.try_admission(now + 900ms), Admission::kNone);
+  EXPECT_EQ(gate.try_admission(now + 1s), Admission::kShare);
+}
+
+TEST(CpuTest, CallerOccupiesACore) { EXPECT_LT(count_idle_cores(), sysconf(_SC_NPROCESSORS_ONLN)); }
+
+}  // namespace
+}  // namespace wintrail
