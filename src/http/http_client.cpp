@@ -22,7 +22,7 @@ constexpr Duration kExtraHandshakePeriod = 10ms;
 // Spare connections are opened at random times within this period, so that clients which start together take turns.
 constexpr Duration kSpareConnectionSpread = 10s;
 
-std::string format_request_header(const BaseUrl& url, const HttpRequest& request) {
+std::string format_request_header(const BaseUrl& url, const HttpRequest& request, bool keeps_alive) {
   const std::string_view method = request.method.empty() ? std::string_view("GET") : request.method;
   std::string header = fmt::format("{} {}{} HTTP/1.1\r\n", method, url.path_prefix, format_request_target(request));
   if (std::ranges::none_of(request.headers,
@@ -30,6 +30,7 @@ std::string format_request_header(const BaseUrl& url, const HttpRequest& request
     append_header(header, "Host", url.host_header);
   }
   append_end_to_end_headers(header, request.headers);
+  if (!keeps_alive) append_header(header, "Connection", "close");
   if (!request.body.empty() || (method != "GET" && method != "HEAD")) {
     append_header(header, "Content-Length", std::to_string(request.body.size()));
   }
@@ -52,14 +53,14 @@ struct HttpExchange {
 };
 
 Task<HttpExchange> exchange_messages(HttpConnection& connection, const BaseUrl& url, std::string_view base_url,
-                                     HttpRequest request, size_t max_response_bytes, TimePoint deadline) {
+                                     HttpRequest request, const HttpClientOptions& options, TimePoint deadline) {
   try {
     const bool is_sent =
-        co_await connection.write_message(format_request_header(url, request), request.body, {deadline});
+        co_await connection.write_message(format_request_header(url, request, options.max_idle_connection_count > 0), request.body, {deadline});
     std::string().swap(request.body);
     // A server may refuse a request and close before it has read the body, so a failed write still has a response.
     for (;;) {
-      const auto parser = make_response_parser({kMaxResponseHeaderBytes, max_response_bytes}, request.method == "HEAD");
+      const auto parser = make_response_parser({kMaxResponseHeaderBytes, options.max_response_bytes}, request.method == "HEAD");
       co_await connection.read_header(*parser, deadline);
       HttpMessage& message = parser->get_message();
       if (message.status / 100 == 1) continue;
@@ -88,7 +89,7 @@ class PooledHttpClient final : public HttpClient {
             co_await connect_stream(loop_, pool.url.address, select_tls_context(pool.url, options_.tls), deadline));
       }
       HttpExchange exchange = co_await exchange_messages(*connection, pool.url, base_url, std::move(request),
-                                                         options_.max_response_bytes, deadline);
+                                                         options_, deadline);
       if (exchange.is_connection_reusable && pool.idle_connections.size() < options_.max_idle_connection_count) {
         pool.idle_connections.push_back({std::move(*connection), loop_.get_time() + options_.idle_timeout});
       }
@@ -179,7 +180,7 @@ class PersistentPool {
                       Future<Result<HttpResponse>> response) {
     ++busy_connection_count_;
     HttpExchange exchange = co_await exchange_messages(connection, url_, base_url_, std::move(request),
-                                                       HttpClientOptions().max_response_bytes, deadline);
+                                                       HttpClientOptions(), deadline);
     --busy_connection_count_;
     response.set_value(std::move(exchange.response));
     if (!exchange.is_connection_reusable) {

@@ -20,6 +20,7 @@ struct GatewayOptions {
   std::string token;
   // Connections that the shared client keeps open, over all gateways.
   size_t max_idle_connection_count = 400;
+  bool reuses_connections = true;
 };
 
 struct RequestTimeouts {
