@@ -55,12 +55,13 @@ struct HttpExchange {
 Task<HttpExchange> exchange_messages(HttpConnection& connection, const BaseUrl& url, std::string_view base_url,
                                      HttpRequest request, const HttpClientOptions& options, TimePoint deadline) {
   try {
-    const bool is_sent =
-        co_await connection.write_message(format_request_header(url, request, options.max_idle_connection_count > 0), request.body, {deadline});
+    const bool is_sent = co_await connection.write_message(
+        format_request_header(url, request, options.max_idle_connection_count > 0), request.body, {deadline});
     std::string().swap(request.body);
     // A server may refuse a request and close before it has read the body, so a failed write still has a response.
     for (;;) {
-      const auto parser = make_response_parser({kMaxResponseHeaderBytes, options.max_response_bytes}, request.method == "HEAD");
+      const auto parser =
+          make_response_parser({kMaxResponseHeaderBytes, options.max_response_bytes}, request.method == "HEAD");
       co_await connection.read_header(*parser, deadline);
       HttpMessage& message = parser->get_message();
       if (message.status / 100 == 1) continue;
@@ -88,8 +89,8 @@ class PooledHttpClient final : public HttpClient {
         connection.emplace(
             co_await connect_stream(loop_, pool.url.address, select_tls_context(pool.url, options_.tls), deadline));
       }
-      HttpExchange exchange = co_await exchange_messages(*connection, pool.url, base_url, std::move(request),
-                                                         options_, deadline);
+      HttpExchange exchange =
+          co_await exchange_messages(*connection, pool.url, base_url, std::move(request), options_, deadline);
       if (exchange.is_connection_reusable && pool.idle_connections.size() < options_.max_idle_connection_count) {
         pool.idle_connections.push_back({std::move(*connection), loop_.get_time() + options_.idle_timeout});
       }
@@ -179,8 +180,8 @@ class PersistentPool {
   Task<> run_exchange(HttpConnection connection, HttpRequest request, TimePoint deadline,
                       Future<Result<HttpResponse>> response) {
     ++busy_connection_count_;
-    HttpExchange exchange = co_await exchange_messages(connection, url_, base_url_, std::move(request),
-                                                       HttpClientOptions(), deadline);
+    HttpExchange exchange =
+        co_await exchange_messages(connection, url_, base_url_, std::move(request), HttpClientOptions(), deadline);
     --busy_connection_count_;
     response.set_value(std::move(exchange.response));
     if (!exchange.is_connection_reusable) {

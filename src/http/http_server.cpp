@@ -23,8 +23,8 @@ class TcpHttpServer final : public HttpServer {
         port_(listener_->get_port()),
         connection_limit_(get_connection_limit(options.limits)),
         session_ended_(loop) {
-    accept_scope_.spawn_task(
-        listener_->accept_connections([this](Socket socket) { admit_connection(std::move(socket)); }));
+    accept_scope_.spawn_task(listener_->accept_connections(
+        [this](Socket socket) { admit_connection(std::move(socket)); }, [this] { return context_.is_busy(); }));
   }
 
   uint16_t get_port() const override { return port_; }

@@ -38,6 +38,7 @@ struct HttpSession::Exchange {
       unread_body_bytes = *message.content_length - message.body.size();
     const bool can_skip_body = unread_body_bytes > 0 && unread_body_bytes <= kMaxSkippedBodyBytes;
     keeps_alive = message.keeps_alive && (message.is_done || can_skip_body);
+    is_last_input = message.is_done && !message.keeps_alive;
     if (!response) request.body = std::move(message.body);
     is_http_1_0 = message.is_http_1_0;
     parser.reset();
@@ -56,6 +57,7 @@ struct HttpSession::Exchange {
   // The handler takes all but the method and the path, unless the request may become a WebSocket.
   HttpRequest request;
   bool keeps_alive = false;
+  bool is_last_input = false;  // The client has said that it sends nothing after this complete request.
   bool is_http_1_0 = false;
   bool expects_continue = false;
   size_t unread_body_bytes = 0;
@@ -80,7 +82,9 @@ Task<> HttpSession::serve_requests() {
   // A refused connection must not hold its descriptor for long.
   TimePoint deadline = refusal_ ? header_deadline : server_.loop.get_time() + limits.idle_timeout;
   std::optional<TimePoint> response_time;
-  while (co_await wait_for_request(deadline)) {
+  // A busy server accepts late, so the request has usually arrived.
+  if (server_.is_busy() && !connection_.read_available()) co_return;
+  while (co_await wait_for_request(deadline, response_time.has_value())) {
     std::optional<Duration> idle_time;
     if (response_time) idle_time = server_.loop.get_time() - *response_time;
     if (!co_await serve_request(idle_time)) co_return;
@@ -94,9 +98,9 @@ void HttpSession::notify_stopping() {
   if (on_stopping_) on_stopping_();
 }
 
-Task<bool> HttpSession::wait_for_request(TimePoint deadline) {
+Task<bool> HttpSession::wait_for_request(TimePoint deadline, bool follows_request) {
   // Yields to other connections between pipelined requests.
-  if (connection_.get_unparsed_size() > 0) co_await yield_to_sockets(server_.loop);
+  if (connection_.get_unparsed_size() > 0 && follows_request) co_await yield_to_sockets(server_.loop);
   while (connection_.get_unparsed_size() == 0) {
     if (server_.is_stopping) co_return connection_.read_available() > 0;
     if (!co_await connection_.get_stream().wait_until_readable(deadline) || !connection_.read_available()) {
@@ -252,7 +256,11 @@ Task<bool> HttpSession::send_response(Exchange& exchange) {
     if (!co_await connection_.write_message(header, body, make_body_deadline())) co_return false;
   }
   exchange.response.reset();
-  if (!keeps_alive) co_await connection_.linger(server_.options.limits.body_timeout);
+  if (exchange.is_last_input && connection_.get_unparsed_size() == 0) {
+    if (server_.options.tls) connection_.get_stream().shut_down_output();
+  } else if (!keeps_alive) {
+    co_await connection_.linger(server_.options.limits.body_timeout);
+  }
   if (keeps_alive && exchange.unread_body_bytes > 0)
     co_return co_await connection_.skip_body(exchange.unread_body_bytes, make_body_deadline());
   co_return keeps_alive;

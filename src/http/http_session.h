@@ -35,7 +35,7 @@ class HttpSession {
   struct Exchange;
 
   // These yield false if the connection must be closed.
-  Task<bool> wait_for_request(TimePoint deadline);
+  Task<bool> wait_for_request(TimePoint deadline, bool follows_request);
   Task<bool> serve_request(std::optional<Duration> idle_time);
   Task<bool> receive_request(Exchange& exchange);
   Task<bool> run_handler_until_disconnect(Exchange& exchange);

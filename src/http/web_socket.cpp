@@ -17,13 +17,32 @@ namespace asio = boost::asio;
 namespace beast = boost::beast;
 namespace websocket = beast::websocket;
 
+// Lets Beast run its handlers on the event loop.
+struct LoopExecutor {
+  // It only holds the services of Beast's timers, which are never started.
+  asio::execution_context& query(asio::execution::context_t /*property*/) const {
+    static auto* const kContext = new asio::io_context;
+    return *kContext;
+  }
+  static constexpr asio::execution::blocking_t query(asio::execution::blocking_t /*property*/) {
+    return asio::execution::blocking_t::never;
+  }
+  template <class Function>
+  void execute(Function function) const {
+    loop->post_to_next_turn(std::move(function));
+  }
+  bool operator==(const LoopExecutor&) const noexcept = default;
+
+  EventLoop* loop;
+};
+
 // Presents a Stream to Beast as an Asio AsyncStream.
 class AsioStreamAdapter {
  public:
-  using executor_type = asio::io_context::executor_type;
+  using executor_type = LoopExecutor;
 
   AsioStreamAdapter(Stream& stream, Duration send_timeout)
-      : stream_(stream), executor_(stream.get_loop().get_io_context().get_executor()), send_timeout_(send_timeout) {}
+      : stream_(stream), executor_{&stream.get_loop()}, send_timeout_(send_timeout) {}
 
   executor_type get_executor() const { return executor_; }
 

@@ -1,10 +1,9 @@
 #include "net/batch_poller.h"
 
 #include <fcntl.h>
-#include <sys/epoll.h>
 
 #include "net/socket.h"
-#include "runtime/async.h"
+#include "runtime/periodic.h"
 
 namespace wintrail {
 namespace {
@@ -20,23 +19,8 @@ constexpr Duration kBusyPollLead = 12ms;
 
 }  // namespace
 
-BatchPoller::BatchPoller(EventLoop& loop, std::function<bool()> is_busy)
-    : loop_(loop), is_busy_(std::move(is_busy)), epoll_(epoll_create1(EPOLL_CLOEXEC)) {
-  if (!epoll_)
-    throw_failure(ErrorCode::kInternal, "cannot create an epoll set: {}", std::generic_category().message(errno));
+BatchPoller::BatchPoller(EventLoop& loop, std::function<bool()> is_busy) : loop_(loop), is_busy_(std::move(is_busy)) {
   scope_.spawn_task(run_polls());
-}
-
-bool BatchPoller::add_descriptor(int descriptor, std::function<bool()> on_readable) {
-  epoll_event event{.events = EPOLLIN, .data = {.fd = descriptor}};
-  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) return false;
-  callbacks_.emplace(descriptor, std::move(on_readable));
-  return true;
-}
-
-void BatchPoller::remove_descriptor(int descriptor) {
-  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
-  callbacks_.erase(descriptor);
 }
 
 Task<> BatchPoller::run_polls() {
@@ -60,16 +44,15 @@ TimePoint BatchPoller::get_next_poll_time() const {
 
 // The set is registered with the reactor only for this wait, because a registered descriptor always wakes the thread.
 Task<> BatchPoller::wait_for_input() {
-  FileDescriptor duplicate(fcntl(epoll_.get(), F_DUPFD_CLOEXEC, 0));
+  FileDescriptor duplicate(fcntl(poller_.get_descriptor(), F_DUPFD_CLOEXEC, 0));
   if (duplicate) co_await Socket(loop_, std::move(duplicate)).wait_until_ready(Socket::kRead, kNoDeadline);
 }
 
 Task<bool> BatchPoller::dispatch_events() {
   std::array<epoll_event, 128> events;
-  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
   bool has_progressed = false;
   TimePoint slice_end = loop_.get_time() + kMinSliceTime;
-  for (int index = 0; index < count; ++index) {
+  for (const epoll_event& event : poller_.collect_events(events, /*may_block=*/false)) {
     if (loop_.get_time() >= slice_end) {
       const TimePoint yield_time = loop_.get_time();
       co_await yield_to_sockets(loop_);
@@ -77,9 +60,7 @@ Task<bool> BatchPoller::dispatch_events() {
       slice_end =
           loop_.get_time() + std::clamp<Duration>(3 * (loop_.get_time() - yield_time), kMinSliceTime, kMaxSliceTime);
     }
-    // A callback may remove any descriptor, including its own. One that was reused meanwhile wakes spuriously.
-    const auto entry = callbacks_.find(int{events[index].data.fd});
-    if (entry != callbacks_.end()) has_progressed |= std::function(entry->second)();
+    has_progressed |= poller_.dispatch_event(event);
   }
   co_return has_progressed;
 }

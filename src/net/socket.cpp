@@ -1,13 +1,16 @@
 #include "net/socket.h"
 
 #include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/posix/basic_stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <future>
 
 #include "net/batch_poller.h"
 #include "runtime/async.h"
@@ -17,10 +20,11 @@ namespace {
 
 namespace asio = boost::asio;
 using Tcp = asio::ip::tcp;
-using Descriptor = asio::posix::basic_stream_descriptor<asio::io_context::executor_type>;
+using Endpoints = std::vector<Tcp::endpoint>;
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kAcceptsPerTurn = 64;
+constexpr Duration kBusyAcceptPeriod = 5ms;
 
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
@@ -39,36 +43,50 @@ FileDescriptor open_socket(const Tcp::endpoint& endpoint) {
   return descriptor;
 }
 
-Task<std::vector<Tcp::endpoint>> resolve_endpoints(EventLoop& loop, HostAndPort address, TimePoint deadline) {
-  using Endpoints = std::vector<Tcp::endpoint>;
+// Blocks.
+Result<Endpoints> look_up_endpoints(const HostAndPort& address, Tcp::resolver::flags flags) {
+  asio::io_context context;
+  boost::system::error_code error;
+  const auto results = Tcp::resolver(context).resolve(address.host, std::to_string(address.port), flags, error);
+  if (error) return Error{ErrorCode::kUnreachable, error.message()};
+  return Endpoints(results.begin(), results.end());
+}
+
+Task<Endpoints> resolve_endpoints(EventLoop& loop, HostAndPort address, TimePoint deadline) {
   boost::system::error_code parse_error;
   const asio::ip::address numeric_address = asio::ip::make_address(address.host, parse_error);
   if (!parse_error) co_return Endpoints{{numeric_address, address.port}};
 
-  const Future<Result<Endpoints>> resolved(loop);
-  Tcp::resolver resolver(loop.get_io_context());
-  resolver.async_resolve(
-      address.host, std::to_string(address.port), Tcp::resolver::numeric_service,
-      [resolved](const boost::system::error_code& error, const Tcp::resolver::results_type& results) {
-        if (error) return resolved.set_value(Error{ErrorCode::kUnreachable, error.message()});
-        resolved.set_value(Endpoints(results.begin(), results.end()));
-      });
-  auto endpoints = co_await resolved.wait_until(deadline);
-  if (endpoints && *endpoints) co_return **endpoints;
-  throw_failure(ErrorCode::kUnreachable, "cannot resolve host {}: {}", address.host,
-                endpoints ? endpoints->get_error().message : "timeout");
+  // Not a worker, and never joined, so that a silent name server can hold up neither other work nor an exit.
+  static auto* const kLookupThread = new asio::thread_pool(1);
+  FileDescriptor event(eventfd(0, EFD_CLOEXEC));
+  FileDescriptor sender(fcntl(event.get(), F_DUPFD_CLOEXEC, 0));
+  Result<Endpoints> endpoints = Error{ErrorCode::kUnreachable, "no file descriptor is free"};
+  if (sender) {
+    std::promise<Result<Endpoints>> promise;
+    std::future<Result<Endpoints>> future = promise.get_future();
+    asio::post(*kLookupThread, [address, promise = std::move(promise), sender = std::move(sender)]() mutable {
+      promise.set_value(look_up_endpoints(address, Tcp::resolver::numeric_service));
+      eventfd_write(sender.get(), 1);
+    });
+    const Socket receiver(loop, std::move(event));
+    const bool is_ready = co_await receiver.wait_until_ready(Socket::kRead, deadline);
+    endpoints = is_ready ? future.get() : Error{ErrorCode::kUnreachable, "timeout"};
+  }
+  if (endpoints) co_return *endpoints;
+  throw_failure(ErrorCode::kUnreachable, "cannot resolve host {}: {}", address.host, endpoints.get_error().message);
 }
 
-FileDescriptor open_listening_socket(EventLoop& loop, const std::string& address) {
-  const auto [host, port] = parse_host_and_port(address);
-  boost::system::error_code error;
-  const auto results =
-      Tcp::resolver(loop.get_io_context()).resolve(host, std::to_string(port), Tcp::resolver::passive, error);
-  if (error) throw_failure(ErrorCode::kBadRequest, "cannot resolve listen address {}: {}", address, error.message());
+FileDescriptor open_listening_socket(const std::string& address) {
+  const Result<Endpoints> endpoints = look_up_endpoints(parse_host_and_port(address), Tcp::resolver::passive);
+  if (!endpoints) {
+    throw_failure(ErrorCode::kBadRequest, "cannot resolve listen address {}: {}", address,
+                  endpoints.get_error().message);
+  }
   // Clients try every address of a name, and more of them support IPv4.
-  Tcp::endpoint endpoint = *results.begin();
-  for (const auto& result : results) {
-    if (!endpoint.address().is_v4()) endpoint = result;
+  Tcp::endpoint endpoint = endpoints->front();
+  for (const Tcp::endpoint& candidate : *endpoints) {
+    if (!endpoint.address().is_v4()) endpoint = candidate;
   }
   FileDescriptor descriptor = open_socket(endpoint);
   if (descriptor) set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1);
@@ -99,19 +117,21 @@ Task<> yield_to_sockets(EventLoop& loop) {
     ~Awaiter() { *waiter = {}; }
     void await_suspend(std::coroutine_handle<> handle) const {
       *waiter = handle;
-      asio::post(context, [waiter = waiter] {
+      loop.post_to_next_turn([waiter = waiter] {
         if (*waiter) waiter->resume();
       });
     }
-    asio::io_context& context;
+    EventLoop& loop;
     std::shared_ptr<std::coroutine_handle<>> waiter = std::make_shared<std::coroutine_handle<>>();
   };
-  co_await Awaiter{{}, loop.get_io_context()};
+  co_await Awaiter{{}, loop};
 }
 
-struct Socket::State : std::enable_shared_from_this<State> {
-  State(EventLoop& event_loop, FileDescriptor descriptor)
-      : loop(event_loop), file(std::move(descriptor)), registration(loop.get_io_context().get_executor(), file.get()) {}
+// An interest outlives its wait until an event finds no waiter, so most waits make no system call.
+struct Socket::State final : Poller::Watcher, std::enable_shared_from_this<State> {
+  static constexpr std::array<uint32_t, 2> kEvents{EPOLLIN, EPOLLOUT};
+
+  State(EventLoop& event_loop, FileDescriptor descriptor) : loop(event_loop), file(std::move(descriptor)) {}
 
   // Returns false if there was no waiter.
   bool resume_waiter(Direction direction) {
@@ -120,43 +140,34 @@ struct Socket::State : std::enable_shared_from_this<State> {
     return true;
   }
 
-  // Asio completes its pending waits, so their coroutines wait again in the new way.
-  void unregister_descriptor() {
-    if (poller != nullptr) {
-      std::exchange(poller, nullptr)->remove_descriptor(file.get());
-    } else {
-      registration.release();
+  bool handle_events(uint32_t events) override {
+    const std::shared_ptr<State> self = shared_from_this();
+    bool has_resumed = false;
+    for (const Direction direction : {kRead, kWrite}) {
+      if ((events & (kEvents[direction] | EPOLLERR | EPOLLHUP)) == 0) continue;
+      const bool had_waiter = resume_waiter(direction);
+      has_resumed |= had_waiter;
+      // A socket is nearly always writable.
+      if (!waiters[direction] && (!had_waiter || direction == kWrite)) set_interest(interest & ~kEvents[direction]);
     }
+    return has_resumed;
   }
 
-  void set_poller(BatchPoller* new_poller) {
-    if (new_poller == poller) return;
-    unregister_descriptor();
-    const auto on_readable = [this] { return shared_from_this()->resume_waiter(kRead); };
-    if (new_poller != nullptr && new_poller->add_descriptor(file.get(), on_readable)) {
-      poller = new_poller;
-      return;
-    }
-    registration.assign(file.get());
-    if (waiters[kRead]) start_asio_wait(kRead);
-  }
-
-  void start_asio_wait(Direction direction) {
-    if (std::exchange(has_asio_wait[direction], true)) return;
-    registration.async_wait(direction == kRead ? Descriptor::wait_read : Descriptor::wait_write,
-                            [state = shared_from_this(), direction](const boost::system::error_code& /*error*/) {
-                              state->has_asio_wait[direction] = false;
-                              state->resume_waiter(direction);
-                            });
+  void set_interest(uint32_t events) {
+    Poller* const new_poller = batch_poller != nullptr ? &batch_poller->get_poller() : &loop.get_poller();
+    if (events == interest && (new_poller == poller || events == 0)) return;
+    if (new_poller != poller && interest != 0) poller->set_interest(file.get(), 0, nullptr);
+    poller = new_poller;
+    interest = events;
+    poller->set_interest(file.get(), events, this);
   }
 
   EventLoop& loop;
   FileDescriptor file;
-  Descriptor registration;  // Borrows `file` while `poller` is null.
-  BatchPoller* poller = nullptr;
+  BatchPoller* batch_poller = nullptr;  // For the next wait.
+  Poller* poller = nullptr;
+  uint32_t interest = 0;
   std::array<std::coroutine_handle<>, 2> waiters{};
-  // An Asio wait outlives a coroutine's timeout or cancellation, and the next waiter reuses it.
-  std::array<bool, 2> has_asio_wait{};
 };
 
 Socket::Awaiter::~Awaiter() {
@@ -165,7 +176,7 @@ Socket::Awaiter::~Awaiter() {
 }
 
 void Socket::Awaiter::await_suspend(std::coroutine_handle<> waiter) {
-  if (direction_ == kWrite) state_->set_poller(nullptr);
+  if (direction_ == kWrite) state_->batch_poller = nullptr;
   state_->waiters[direction_] = waiter;
   if (deadline_ != kNoDeadline) {
     timer_ = state_->loop.schedule_timer(deadline_, [this] {
@@ -173,7 +184,7 @@ void Socket::Awaiter::await_suspend(std::coroutine_handle<> waiter) {
       std::shared_ptr<State>(state_)->resume_waiter(direction_);
     });
   }
-  if (state_->poller == nullptr) state_->start_asio_wait(direction_);
+  state_->set_interest(state_->interest | State::kEvents[direction_]);
 }
 
 Socket::Socket(EventLoop& loop, FileDescriptor descriptor)
@@ -181,7 +192,7 @@ Socket::Socket(EventLoop& loop, FileDescriptor descriptor)
 
 Socket::~Socket() {
   if (!state_) return;
-  state_->unregister_descriptor();
+  state_->set_interest(0);
   state_->file = {};
 }
 
@@ -195,7 +206,7 @@ std::string Socket::get_remote_host() const {
   return getpeername(get_descriptor(), endpoint.data(), &length) == 0 ? endpoint.address().to_string() : "";
 }
 
-void Socket::set_poller(BatchPoller* poller) const { state_->set_poller(poller); }
+void Socket::set_poller(BatchPoller* poller) const { state_->batch_poller = poller; }
 
 void Socket::interrupt_wait(Direction direction) const {
   state_->loop.post_callback([state = state_, direction] { state->resume_waiter(direction); });
@@ -221,7 +232,7 @@ Task<Socket> connect_socket(EventLoop& loop, HostAndPort address, TimePoint dead
                 std::generic_category().message(error_number));
 }
 
-Listener::Listener(EventLoop& loop, const std::string& address) : socket_(loop, open_listening_socket(loop, address)) {}
+Listener::Listener(EventLoop& loop, const std::string& address) : socket_(loop, open_listening_socket(address)) {}
 
 uint16_t Listener::get_port() const {
   Tcp::endpoint endpoint;
@@ -230,10 +241,14 @@ uint16_t Listener::get_port() const {
   return endpoint.port();
 }
 
-Task<> Listener::accept_connections(std::function<void(Socket)> on_accepted) const {
-  for (;;) {
-    co_await socket_.wait_until_ready(Socket::kRead, kNoDeadline);
-    for (int count = 0; count < kAcceptsPerTurn; ++count) {
+Task<> Listener::accept_connections(std::function<void(Socket)> on_accepted, std::function<bool()> is_busy) const {
+  for (int count = 0;;) {
+    if (count > 0 && count < kAcceptsPerTurn && is_busy && is_busy()) {
+      co_await sleep_for(socket_.get_loop(), kBusyAcceptPeriod);
+    } else {
+      co_await socket_.wait_until_ready(Socket::kRead, kNoDeadline);
+    }
+    for (count = 0; count < kAcceptsPerTurn; ++count) {
       FileDescriptor descriptor(accept4(socket_.get_descriptor(), nullptr, nullptr, kSocketFlags));
       if (descriptor) {
         on_accepted(Socket(socket_.get_loop(), std::move(descriptor)));

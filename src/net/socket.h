@@ -1,7 +1,7 @@
 // Non-blocking TCP sockets for coroutines on the event loop thread.
 //
-// Asio reports readiness only, and the system calls are made synchronously. So the reactor never holds a pointer to a
-// buffer, and a waiting coroutine can be destroyed at any time.
+// The event loop reports readiness only, and the system calls are made synchronously. So the reactor never holds a
+// pointer to a buffer, and a waiting coroutine can be destroyed at any time.
 #pragma once
 
 #include <array>
@@ -66,7 +66,8 @@ class Socket {
   Awaiter wait_until_ready(Direction direction, TimePoint deadline) const { return {state_, direction, deadline}; }
   // Ends the wait that is in progress when the next posted callbacks run, if any.
   void interrupt_wait(Direction direction) const;
-  // Lets `poller` report input from now on, or the reactor if it is null. A wait to write also returns to the reactor.
+  // Lets `poller` report input from the next wait on, or the reactor if it is null. A wait to write also returns to the
+  // reactor.
   void set_poller(BatchPoller* poller) const;
 
  private:
@@ -82,8 +83,9 @@ class Listener {
   Listener(EventLoop& loop, const std::string& address);
 
   uint16_t get_port() const;
-  // Runs until it is cancelled.
-  Task<> accept_connections(std::function<void(Socket)> on_accepted) const;
+  // Runs until it is cancelled. While `is_busy` returns true, connections wait a few milliseconds, so that one wake-up
+  // accepts several and finds their requests.
+  Task<> accept_connections(std::function<void(Socket)> on_accepted, std::function<bool()> is_busy = {}) const;
 
  private:
   Socket socket_;

@@ -2,28 +2,26 @@
 
 #include <sys/eventfd.h>
 #include <sys/resource.h>
+#include <sys/timerfd.h>
 
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/signal_set.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <atomic>
 #include <csignal>
 #include <map>
 #include <random>
 
 #include "runtime/cpu.h"
+#include "runtime/signal_watcher.h"
 #include "runtime/timer_queue.h"
 #include "runtime/worker_pool.h"
 
 namespace wintrail {
 namespace {
 
-namespace asio = boost::asio;
-
 // Callbacks that keep posting callbacks yield to the sockets and timers after this many generations.
 constexpr int kMaxGenerationsPerTurn = 16;
+constexpr size_t kMaxEventsPerTurn = 1024;
+// A wait for events that was any shorter has not slept.
+constexpr Duration kMinSleepTime = 30us;
 
 // The loop has spare time until its CPU time is this far ahead of half the elapsed time. So it may use a whole core for
 // twice as long, which covers the requests of one poll period.
@@ -46,24 +44,24 @@ std::mt19937_64 make_random_engine() {
   return std::mt19937_64(seed);
 }
 
-class SignalHandler {
+// An edge-triggered descriptor that only wakes the loop, so it is never read.
+class WakeUpSource final : public Poller::Watcher {
  public:
-  SignalHandler(asio::io_context& context, int signal_number) : signals_(context, signal_number) { wait_for_signal(); }
-  void set_function(std::function<void()> function) { function_ = std::move(function); }
+  WakeUpSource(Poller& poller, FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {
+    poller.set_interest(descriptor_.get(), EPOLLIN | EPOLLET, this);
+  }
+  int get_descriptor() const { return descriptor_.get(); }
 
  private:
-  void wait_for_signal() {
-    signals_.async_wait([this](const boost::system::error_code& error, int /*signal_number*/) {
-      if (error) return;
-      wait_for_signal();
-      const std::function<void()> function = function_;  // The call may replace function_.
-      if (function) function();
-    });
-  }
+  bool handle_events(uint32_t /*events*/) override { return true; }
 
-  asio::signal_set signals_;
-  std::function<void()> function_;
+  FileDescriptor descriptor_;
 };
+
+void run_callbacks(std::vector<Callback>& callbacks) {
+  for (Callback& callback : callbacks) std::exchange(callback, nullptr)();
+  callbacks.clear();
+}
 
 Task<> run_and_stop_loop(EventLoop& loop, Task<> task, std::exception_ptr& outcome) {
   try {
@@ -81,86 +79,79 @@ struct EventLoop::State {
   explicit State(const EventLoopOptions& options)
       : core_count(options.thread_count > 0 ? options.thread_count : count_usable_cores()),
         is_always_busy(options.is_always_busy),
-        workers(core_count, options.worker_idle_timeout, [this](WorkItem item) { deliver_to_loop(std::move(item)); }) {
-    wait_for_delivery();
-  }
+        workers(core_count, options.worker_idle_timeout, [this](WorkItem item) { deliver_to_loop(std::move(item)); }) {}
 
-  // One Asio handler runs all the posted callbacks of a turn.
-  void schedule_turn() {
-    if (std::exchange(is_turn_scheduled, true)) return;
-    asio::post(context, [this] {
-      for (int generation = 0; generation < kMaxGenerationsPerTurn && !posted.empty(); ++generation) run_all(posted);
-      run_all(after_turn);
-      is_turn_scheduled = false;
-      if (!posted.empty() || !after_turn.empty()) schedule_turn();
-    });
-  }
-
-  void run_all(std::vector<Callback>& callbacks) {
-    running.swap(callbacks);
-    for (Callback& callback : running) std::exchange(callback, nullptr)();
-    running.clear();
-  }
-
-  // The kernel timer is only ever moved earlier, so most timeouts are set and cancelled without a system call.
-  void arm_kernel_timer() {
-    if (timers.get_next_deadline() >= armed_deadline) return;
-    armed_deadline = timers.get_next_deadline();
-    kernel_timer.expires_at(armed_deadline);
-    kernel_timer.async_wait([this](const boost::system::error_code& error) {
-      if (!error) run_due_timers();
-    });
-  }
-
-  void run_due_timers() {
-    armed_deadline = TimePoint::min();  // Defers arming until the end.
+  void run_turn() {
+    const bool may_block = posted.empty() && after_turn.empty() && next_turn.empty() && prepare_to_sleep();
+    const TimePoint poll_time = std::chrono::steady_clock::now();
+    const std::span<epoll_event> ready_events = poller.collect_events(events, may_block);
     const TimePoint now = std::chrono::steady_clock::now();
-    // The count bounds the turn even if a callback keeps scheduling a deadline in the past.
+    if (may_block && now - poll_time >= kMinSleepTime) busy_start = now;
+    take_delivered();
+
+    running.swap(next_turn);
+    for (const epoll_event& event : ready_events) poller.dispatch_event(event);
+    run_callbacks(running);
+    for (WorkItem& item : finished) {
+      item.work = nullptr;
+      if (item.on_done) std::exchange(item.on_done, nullptr)();
+    }
+    finished.clear();
+    // Only those that were due at the poll, so that no timeout overtakes input that has arrived in time. The count
+    // bounds the turn even if a callback keeps scheduling a deadline in the past.
     for (size_t count = timers.size(); count > 0 && timers.get_next_deadline() <= now; --count) {
       timers.remove_next_timer()();
     }
-    armed_deadline = kNoDeadline;
-    arm_kernel_timer();
+    for (int generation = 0; generation < kMaxGenerationsPerTurn && !posted.empty(); ++generation) {
+      running.swap(posted);
+      run_callbacks(running);
+    }
+    running.swap(after_turn);
+    run_callbacks(running);
   }
 
-  // Thread-safe. Only the first item of a batch wakes the loop.
+  // Returns false if there is something to do. A busy loop sets no kernel timer, and its workers wake nobody.
+  bool prepare_to_sleep() {
+    const TimePoint deadline = timers.get_next_deadline();
+    if (deadline <= std::chrono::steady_clock::now()) return false;
+    if (std::exchange(armed_deadline, deadline) != deadline) {
+      const auto seconds = floor<std::chrono::seconds>(deadline.time_since_epoch());
+      const itimerspec setting{.it_value = {seconds.count(), (deadline.time_since_epoch() - seconds).count()}};
+      timerfd_settime(kernel_timer.get_descriptor(), TFD_TIMER_ABSTIME, &setting, nullptr);
+    }
+    const std::lock_guard lock(delivered_mutex);
+    return is_sleeping = delivered.empty();
+  }
+
+  // Thread-safe.
   void deliver_to_loop(WorkItem item) {
     std::unique_lock lock(delivered_mutex);
     delivered.push_back(std::move(item));
-    if (delivered.size() > 1) return;
-    lock.unlock();
-    // asio::post would wake the loop while it holds a mutex that the loop needs next, which inverts the priorities.
-    eventfd_write(delivery_event.native_handle(), 1);
+    if (!std::exchange(is_sleeping, false)) return;
+    lock.unlock();  // The loop needs the mutex first.
+    wake_loop();
   }
 
-  void wait_for_delivery() {
-    delivery_event.async_read_some(asio::buffer(&delivery_count, sizeof delivery_count),
-                                   [this](const boost::system::error_code& error, size_t /*byte_count*/) {
-                                     if (error == asio::error::operation_aborted) return;
-                                     wait_for_delivery();
-                                     for (WorkItem& finished : take_delivered()) {
-                                       finished.work = nullptr;
-                                       if (finished.on_done) std::exchange(finished.on_done, nullptr)();
-                                     }
-                                   });
-  }
+  void wake_loop() const { eventfd_write(wake_up_event.get_descriptor(), 1); }
 
-  std::vector<WorkItem> take_delivered() {
+  void take_delivered() {
     const std::lock_guard lock(delivered_mutex);
-    return std::exchange(delivered, {});
+    is_sleeping = false;
+    finished.swap(delivered);
   }
 
   const size_t core_count;
   const bool is_always_busy;
 
-  // Other threads may post and stop, but only the loop thread touches sockets.
-  asio::io_context context{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO};
-  asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
+  Poller poller;
+  std::array<epoll_event, kMaxEventsPerTurn> events;
+  WakeUpSource wake_up_event{poller, check_descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};
+  WakeUpSource kernel_timer{poller, check_descriptor(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")};
+  std::atomic<bool> is_stop_requested = false;
   std::mt19937_64 random_engine = make_random_engine();
-  std::map<int, SignalHandler> signal_handlers;
+  std::map<int, SignalWatcher> signal_watchers;
 
   TimerQueue timers;
-  asio::steady_timer kernel_timer{context};
   TimePoint armed_deadline = kNoDeadline;
 
   std::optional<TimePoint> busy_start;
@@ -170,13 +161,13 @@ struct EventLoop::State {
 
   std::vector<Callback> posted;
   std::vector<Callback> after_turn;
+  std::vector<Callback> next_turn;
   std::vector<Callback> running;
-  bool is_turn_scheduled = false;
+  std::vector<WorkItem> finished;
 
   std::mutex delivered_mutex;
   std::vector<WorkItem> delivered;
-  asio::posix::stream_descriptor delivery_event{context, eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
-  eventfd_t delivery_count = 0;
+  bool is_sleeping = false;
   WorkerPool workers;
 };
 
@@ -189,15 +180,18 @@ EventLoop::EventLoop(EventLoopOptions options) {
 EventLoop::~EventLoop() { join_workers(); }
 
 void EventLoop::run_loop() {
-  while (state_->context.run_one() > 0) {
-    state_->busy_start = get_time();
-    state_->context.poll();
-    state_->busy_start.reset();
-  }
-  state_->context.restart();
+  state_->busy_start = get_time();
+  while (!state_->is_stop_requested.load(std::memory_order_acquire)) state_->run_turn();
+  state_->is_stop_requested = false;
+  state_->busy_start.reset();
 }
 
-void EventLoop::stop_loop() { state_->context.stop(); }
+void EventLoop::stop_loop() {
+  // Under the mutex, which the loop takes before it is destroyed.
+  const std::lock_guard lock(state_->delivered_mutex);
+  state_->is_stop_requested = true;
+  state_->wake_loop();
+}
 
 void EventLoop::run_void_task(Task<> task) {
   std::exception_ptr outcome =
@@ -209,21 +203,21 @@ void EventLoop::run_void_task(Task<> task) {
 }
 
 void EventLoop::set_signal_handler(int signal_number, std::function<void()> handler) {
-  auto& entry = *state_->signal_handlers.try_emplace(signal_number, state_->context, signal_number).first;
+  auto& entry = *state_->signal_watchers.try_emplace(signal_number, state_->poller, signal_number).first;
   entry.second.set_function(std::move(handler));
 }
 
 void EventLoop::join_workers() {
   state_->workers.join_threads();
   state_->take_delivered();
+  state_->finished.clear();
 }
 
-void EventLoop::post_after_turn(Callback callback) {
-  state_->after_turn.push_back(std::move(callback));
-  state_->schedule_turn();
-}
+void EventLoop::post_after_turn(Callback callback) { state_->after_turn.push_back(std::move(callback)); }
 
-asio::io_context& EventLoop::get_io_context() { return state_->context; }
+void EventLoop::post_to_next_turn(Callback callback) { state_->next_turn.push_back(std::move(callback)); }
+
+Poller& EventLoop::get_poller() { return state_->poller; }
 
 TimePoint EventLoop::get_time() const { return std::chrono::steady_clock::now(); }
 
@@ -238,15 +232,10 @@ int64_t EventLoop::get_unix_time_ns() const {
 
 uint64_t EventLoop::draw_random() { return state_->random_engine(); }
 
-void EventLoop::post_callback(Callback callback) {
-  state_->posted.push_back(std::move(callback));
-  state_->schedule_turn();
-}
+void EventLoop::post_callback(Callback callback) { state_->posted.push_back(std::move(callback)); }
 
 TimerId EventLoop::schedule_timer(TimePoint deadline, Callback callback) {
-  const TimerId timer = state_->timers.add_timer(deadline, std::move(callback));
-  state_->arm_kernel_timer();
-  return timer;
+  return state_->timers.add_timer(deadline, std::move(callback));
 }
 
 void EventLoop::cancel_timer(TimerId timer) { state_->timers.remove_timer(timer); }

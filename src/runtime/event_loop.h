@@ -1,4 +1,5 @@
-// The production Runtime: one Asio reactor thread, and a pool of worker threads.
+// The production Runtime: one event loop thread, and a pool of worker threads. Each turn of the loop serves the ready
+// sockets, finished work, due timers and posted callbacks, in that order.
 //
 // Shutdown order: stop_loop, run_loop returns, join_workers, destroy the components, destroy the EventLoop.
 #pragma once
@@ -10,11 +11,9 @@
 #include "runtime/runtime.h"
 #include "runtime/task.h"
 
-namespace boost::asio {
-class io_context;  // NOLINT(readability-identifier-naming): the name is from Asio.
-}  // namespace boost::asio
-
 namespace wintrail {
+
+class Poller;
 
 struct EventLoopOptions {
   // The cores that the WorkScheduler may keep busy; 0 selects all usable ones.
@@ -57,11 +56,13 @@ class EventLoop final : public Runtime {
   void join_workers();
   // Runs `callback` after the ready sockets, due timers and posted callbacks of this loop turn, to batch their output.
   void post_after_turn(Callback callback);
+  // Runs `callback` in the next turn, after its ready sockets.
+  void post_to_next_turn(Callback callback);
   WorkStatistics get_work_statistics() const;
   // True if the loop has no spare time, and the process has enough cores for a worker to be any faster.
   bool should_offload_transfers();
-  // For the net and http modules only.
-  boost::asio::io_context& get_io_context();
+  // For the net module only.
+  Poller& get_poller();
 
   TimePoint get_time() const override;
   int64_t get_unix_time_ns() const override;

@@ -6,7 +6,7 @@
 #include <ctime>
 #include <fstream>
 
-#include "runtime/async.h"
+#include "runtime/periodic.h"
 
 // Null in tests and under sanitizers, which do not link jemalloc.
 #pragma weak mallctl
@@ -56,7 +56,7 @@ Task<> release_free_memory(Runtime& runtime) {
   std::clock_t clock_ticks = std::clock();
   uint64_t resident_bytes = 0;
   for (Duration interval = kCheckInterval; &mallctl != nullptr;) {
-    co_await sleep_for(runtime, interval);
+    co_await sleep_until_next_multiple(runtime, interval);
     const uint64_t previous_bytes = std::exchange(resident_bytes, read_resident_bytes());
     interval = resident_bytes == previous_bytes ? kIdleCheckInterval : kCheckInterval;
     bool is_periodic = false;

@@ -1,6 +1,7 @@
 #include "server/disk_monitor.h"
 
 #include "common/units.h"
+#include "runtime/periodic.h"
 
 namespace wintrail {
 namespace {
@@ -55,7 +56,7 @@ Task<> DiskMonitor::poll_disk() {
     const Status status = result ? result->second : result.get_error();
     last_error_ = status ? std::nullopt : std::optional(status.get_error());
     if (last_error_ && last_error_->code != ErrorCode::kDiskFull) last_error_->code = ErrorCode::kDiskFailure;
-    co_await sleep_for(runtime_, kPollInterval);
+    co_await sleep_until_next_multiple(runtime_, kPollInterval);
   }
 }
 

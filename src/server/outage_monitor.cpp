@@ -1,6 +1,7 @@
 #include "server/outage_monitor.h"
 
 #include "replica/replica_status.h"
+#include "runtime/periodic.h"
 
 namespace wintrail {
 namespace {
@@ -24,7 +25,7 @@ Status OutageMonitor::check_connections() const {
 
 Task<> OutageMonitor::watch_for_outages() {
   while (true) {
-    co_await sleep_for(runtime_, kCheckInterval);
+    co_await sleep_until_next_multiple(runtime_, kCheckInterval);
     if (directory_.has_quorum()) continue;
     // Without a quorum the node refuses inserts at once, so nothing else would call its peers.
     for (const NodeId node : select_sample_nodes()) tasks_.spawn_task(call_sample_node(node));

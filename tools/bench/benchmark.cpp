@@ -117,7 +117,8 @@ class Benchmark {
   GatewayPool make_gateway_pool(EventLoop& loop, size_t max_idle_connection_count) const {
     GatewayOptions gateways = options_.gateways;
     gateways.max_idle_connection_count = max_idle_connection_count;
-    return {loop, std::move(gateways), [&loop, tls = tls_, reuses = options_.gateways.reuses_connections](size_t idle_count) {
+    return {loop, std::move(gateways),
+            [&loop, tls = tls_, reuses = options_.gateways.reuses_connections](size_t idle_count) {
               return make_http_client(loop, {.tls = tls, .max_idle_connection_count = reuses ? idle_count : 0});
             }};
   }

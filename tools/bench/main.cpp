@@ -103,7 +103,8 @@ void add_insert_options(CLI::App& command, BenchmarkOptions& options) {
   add_duration_option(command, "--timeout", inserts.timeout, "How long to wait for a gateway that answers no probe");
   command.add_flag("--always-retry-on-timeout", inserts.always_retries_on_timeout,
                    "Leave a live gateway at --timeout too");
-  command.add_flag("!--connection-per-request", options.gateways.reuses_connections, "Close each connection after one request");
+  command.add_flag("!--connection-per-request", options.gateways.reuses_connections,
+                   "Close each connection after one request");
   add_duration_option(command, "--retry-period", inserts.retry_period, "How long after it was due a batch is given up");
   add_size_option(command, "--max-pending", inserts.max_pending_bytes, "Bytes of unanswered batches");
   command.add_flag("!--no-idempotency-key", inserts.sends_idempotency_keys, "Do not give each batch a fresh key");

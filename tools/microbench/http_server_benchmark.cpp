@@ -8,8 +8,8 @@
 #include "cpu_time.h"
 #include "http/http_client.h"
 #include "http/http_server.h"
-#include "net/batch_poller.h"
 #include "runtime/async.h"
+#include "runtime/periodic.h"
 
 namespace wintrail {
 namespace {
