@@ -127,6 +127,7 @@ METRIC_QUERIES = [
 ]
 
 REFUSED_QUERIES = [
+    ('sum(count_over_time({job="ingress"} | pod!="" | json [1m]))', "pipeline error"),
     ('sum(count_over_time({job="ingress"} | json | status="" [1m]))', "pipeline error"),
     (f'avg_over_time({INGRESS} | unwrap upstream_time [1m]) by ()', "SampleExtractionErr"),
     ('variants(rate({job="api"}[1m])) of ({job="api"}[1m])', "variants"),

@@ -59,12 +59,16 @@ bool SeriesGrouper::is_stage_needed(const PlannedStage& stage) const {
          (stage.may_set_error && (scan_.fails_on_error || scan_.labels.mode != Mode::kNamed));
 }
 
+bool SeriesGrouper::fails_on_parser_error() const {
+  return scan_.fails_on_error && !scan_.counts_parser_errors && !scanner_.get_plan().failing_parsers.empty();
+}
+
 bool SeriesGrouper::uses_labels(const RowTraits& traits) const {
   return labels_ && (scan_.labels.mode == Mode::kNamed || !traits.has_stream_label);
 }
 
 bool SeriesGrouper::is_in_index(const ScannedPart& part, const RowTraits& traits) const {
-  return !needs_lines_ && uses_labels(traits) && std::ranges::all_of(*labels_, [&](const LabelReference& label) {
+  return !needs_lines_ && !fails_on_parser_error() && uses_labels(traits) && std::ranges::all_of(*labels_, [&](const LabelReference& label) {
     return part.is_label_in_index(label, traits);
   });
 }
@@ -100,7 +104,7 @@ EntryScope SeriesGrouper::read_columns() {
   }
   error_columns_.clear();
   for (const auto& parser : scanner_.get_plan().failing_parsers) {
-    if (!scan_.fails_on_error || scan_.counts_parser_errors) break;
+    if (!fails_on_parser_error()) break;
     if (const LabelColumn errors = read_parser_errors(granule_, *parser); errors.values.size() > 1)
       error_columns_.push_back(errors);
   }

@@ -38,6 +38,7 @@ class SeriesGrouper {
 
  private:
   bool is_stage_needed(const PlannedStage& stage) const;
+  bool fails_on_parser_error() const;
   bool uses_labels(const RowTraits& traits) const;
   void read_key_columns();
 
