@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 
-#include "common/encoding.h"
 #include "part/codec/byte_stream.h"
 #include "query/sort_key.h"
 
@@ -16,8 +15,6 @@ enum Form : uint8_t { kNextCode, kSingleSample, kGeneral };
 
 constexpr std::array kScales = {1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12};
 constexpr size_t kSortKeyExponent = kScales.size();
-// Below this, the rounding error of scaling is too small to change a code.
-constexpr double kMaxScaledMagnitude = 0x1p50;
 constexpr uint64_t kMaxValueCount = uint64_t{1} << 48;
 
 // Integers from 0 up to these limits are counted in an array, and all other values by sorting.
@@ -40,18 +37,10 @@ uint64_t convert_code_to_key(uint64_t code, size_t exponent) {
   return make_sort_key(exponent == 0 ? scaled : scaled / kScales[exponent]);
 }
 
-// A value that one exponent represents exactly is exact with all greater ones too, so one pass suffices.
-size_t select_exponent(const Distribution& distribution, const CancellationFlag& is_cancelled) {
-  size_t exponent = 0;
-  for (const ValueCount& value : distribution) {
-    check_cancellation(is_cancelled);
-    while (convert_code_to_key(convert_key_to_code(value.key, exponent), exponent) != value.key) ++exponent;
-    if (exponent == kSortKeyExponent) return exponent;
-  }
-  const auto is_in_range = [&](const ValueCount& value) {
-    return std::abs(get_sort_key_value(value.key)) * kScales[exponent] < kMaxScaledMagnitude;
-  };
-  return is_in_range(distribution.front()) && is_in_range(distribution.back()) ? exponent : kSortKeyExponent;
+// Returns the least exponent from `exponent` on that represents the value of `key` exactly.
+size_t find_exponent(uint64_t key, size_t exponent) {
+  while (convert_code_to_key(convert_key_to_code(key, exponent), exponent) != key) ++exponent;
+  return exponent;
 }
 
 Distribution count_keys(std::vector<uint64_t>& keys) {
@@ -113,23 +102,28 @@ Distribution merge_distributions(const Distribution& left, const Distribution& r
 }
 
 std::string encode_distribution(const Distribution& distribution, const CancellationFlag& is_cancelled) {
-  const size_t exponent = select_exponent(distribution, is_cancelled);
-  std::string encoded;
-  encoding::append_varint(encoded, exponent);
-  for (uint64_t code = 0; const auto [key, count] : distribution) {
+  columnar::ByteBuffer encoded;
+  size_t exponent = 0;
+  uint64_t previous_code = 0;
+  // A value that needs a greater exponent starts the pass again. Nearly always, one of the first few does.
+  for (size_t index = 0; index < distribution.size();) {
     check_cancellation(is_cancelled);
-    const uint64_t difference = convert_key_to_code(key, exponent) - code;
-    code += difference;
-    if (difference == 1) {
-      encoding::append_varint(encoded, (4 * count) + kNextCode);
-    } else if (count == 1 && difference <= UINT64_MAX / 4) {
-      encoding::append_varint(encoded, (4 * difference) + kSingleSample);
-    } else {
-      encoding::append_varint(encoded, (4 * count) + kGeneral);
-      encoding::append_varint(encoded, difference);
+    const auto [key, count] = distribution[index];
+    const uint64_t code = convert_key_to_code(key, exponent);
+    if (convert_code_to_key(code, exponent) != key) [[unlikely]] {
+      exponent = find_exponent(key, exponent);
+      index = 0;
+      previous_code = 0;
+      encoded.clear();
+      continue;
     }
+    if (index++ == 0) columnar::write_varint(encoded, exponent);
+    const uint64_t difference = code - std::exchange(previous_code, code);
+    const bool is_single = count == 1 && difference <= UINT64_MAX / 4;
+    columnar::write_varint(encoded, is_single ? (4 * difference) + kSingleSample : (4 * count) + (difference == 1 ? kNextCode : kGeneral));
+    if (!is_single && difference != 1) columnar::write_varint(encoded, difference);
   }
-  return encoded;
+  return {encoded.data(), encoded.size()};
 }
 
 Distribution decode_distribution(std::string_view encoded, const CancellationFlag& is_cancelled) {

@@ -182,6 +182,7 @@ TEST(SeriesLimitTest, TopOfAMillionUsersAnswersWithinTheDefaultLimits) {
   const std::string counts = "sum by (user_id) (count_over_time({}[1s]))";
   const MetricResult top = *run_query("topk(3, " + counts + ")");
   std::vector<std::pair<std::string, double>> actual;
+  actual.reserve(top.series.size());
   for (const Series& series : top.series) actual.emplace_back(series.key, series.samples.at(0).value);
   EXPECT_EQ(actual, (decltype(actual){{"user_id=u999998\xff", 16}, {"user_id=u7\xff", 9}, {"user_id=u100\xff", 5}}));
   EXPECT_EQ(run_query("count(" + counts + ")")->series.at(0).samples.at(0).value, kUserCount);
