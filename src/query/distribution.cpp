@@ -120,7 +120,8 @@ std::string encode_distribution(const Distribution& distribution, const Cancella
     if (index++ == 0) columnar::write_varint(encoded, exponent);
     const uint64_t difference = code - std::exchange(previous_code, code);
     const bool is_single = count == 1 && difference <= UINT64_MAX / 4;
-    columnar::write_varint(encoded, is_single ? (4 * difference) + kSingleSample : (4 * count) + (difference == 1 ? kNextCode : kGeneral));
+    columnar::write_varint(
+        encoded, is_single ? (4 * difference) + kSingleSample : (4 * count) + (difference == 1 ? kNextCode : kGeneral));
     if (!is_single && difference != 1) columnar::write_varint(encoded, difference);
   }
   return {encoded.data(), encoded.size()};

@@ -68,9 +68,9 @@ bool SeriesGrouper::uses_labels(const RowTraits& traits) const {
 }
 
 bool SeriesGrouper::is_in_index(const ScannedPart& part, const RowTraits& traits) const {
-  return !needs_lines_ && !fails_on_parser_error() && uses_labels(traits) && std::ranges::all_of(*labels_, [&](const LabelReference& label) {
-    return part.is_label_in_index(label, traits);
-  });
+  return !needs_lines_ && !fails_on_parser_error() && uses_labels(traits) &&
+         std::ranges::all_of(*labels_,
+                             [&](const LabelReference& label) { return part.is_label_in_index(label, traits); });
 }
 
 bool SeriesGrouper::reads_source(LabelSource source) const {
