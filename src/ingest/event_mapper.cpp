@@ -226,16 +226,17 @@ void EventMapper::add_aliased_event(FieldList& event, uint64_t line_number, std:
 
 void EventMapper::add_text(std::string_view text, std::span<const Field> fields, std::string_view fallback_service) {
   Row row{.service = default_service_.empty() ? fallback_service : default_service_, .message = text, .fields = fields};
-  // On a row with a stream label, the detected level does not hide a `level` that a query parses from the text. A
-  // service that the sender did not name must not hide a parsed `service` either.
-  static const std::string kServicePath = std::string(kStreamLabelPrefix) + "service";
-  static const std::string kServiceNamePath = kServicePath + "_name";
-  const Field service_label{default_service_.empty() ? kServiceNamePath : kServicePath, row.service};
-  if (fields.empty() && !sink_.writes_version_1()) {
-    row.fields = {&service_label, 1};
-    row.level = normalize_level(detect_line_level(text));
+  if (!fields.empty() || sink_.writes_version_1()) return sink_.add_row(row, std::nullopt);
+  if (!are_texts_equal(text_label_.value, row.service)) {
+    // On a row with a stream label, the detected level does not hide a `level` that a query parses from the text. A
+    // service that the sender did not name must not hide a parsed `service` either.
+    static const std::string kServicePath = std::string(kStreamLabelPrefix) + "service";
+    static const std::string kServiceNamePath = kServicePath + "_name";
+    text_label_ = {default_service_.empty() ? kServiceNamePath : kServicePath, row.service};
+    sink_.start_stream(row.service, {&text_label_, 1});
   }
-  sink_.add_row(row, std::nullopt);
+  row.level = normalize_level(detect_line_level(text));
+  sink_.add_stream_row(row, std::nullopt);
 }
 
 void EventMapper::select_candidates(FieldList& event) {

@@ -56,6 +56,8 @@ class EventMapper {
   // Indexed by role, like candidates_.
   std::array<std::string_view, kNoRole> custom_names_;
   bool has_custom_names_ = false;
+  // The one field of the sink's stream of text lines. Its value is empty until the first line.
+  Field text_label_;
   std::array<Candidate, kNoRole> candidates_;
   // How many fields of the event have an alias of each role.
   std::array<uint32_t, kNoRole> alias_counts_{};

@@ -4,6 +4,8 @@
 #include <boost/nowide/utf/utf.hpp>
 #include <charconv>
 
+#include "part/codec/byte_filter.h"
+
 namespace wintrail {
 namespace {
 
@@ -52,15 +54,24 @@ constexpr auto kEscapedBytes = [] {
 
 WINTRAIL_KERNEL RewrittenText unescape_windows(const char* input, char* output) {
   for (;;) {
-    const uint64_t stops = match_string_stops(input);
-    std::memcpy(output, input, 64);
+    // JSON text inside a string has an escape every few bytes, so the common ones take no branch. Any other escape is a
+    // stop, so none of their backslashes is itself escaped.
+    columnar::TextWindow window(input);
+    const uint64_t backslashes = window.match_byte('\\');
+    const uint64_t line_feeds = window.match_byte('n') & (backslashes << 1);
+    const uint64_t tabs = window.match_byte('t') & (backslashes << 1);
+    const uint64_t escaped_bytes = (window.match_byte('"') & (backslashes << 1)) | line_feeds | tabs;
+    const uint64_t escapes = escaped_bytes >> 1;
+    const uint64_t stops = match_string_stops(input) & ~(escapes | escaped_bytes);
+    const size_t length = std::countr_zero(stops);
+    columnar::copy_kept_bytes(window.replace_bytes(line_feeds, '\n').replace_bytes(tabs, '\t'), escapes, output);
     if (stops == 0) {
-      input += 64;
-      output += 64;
+      input += columnar::TextWindow::kSize;
+      output += std::popcount(~escapes);
       continue;
     }
-    input += std::countr_zero(stops);
-    output += std::countr_zero(stops);
+    input += length;
+    output += length - std::popcount(escapes & (stops ^ (stops - 1)));
     if (*input != '\\') return *input == '"' ? RewrittenText{input + 1, output} : RewrittenText{};
     do {
       if (const char byte = kEscapedBytes[static_cast<uint8_t>(input[1])]; byte != 0) [[likely]] {

@@ -31,22 +31,14 @@ class StreamWriter {
     if (sink_.writes_version_1()) return start_version_1_stream();
     level_ = detect_label_level(labels_.fields);
     convert_to_stream_labels();
+    sink_.start_stream(service_, labels_.fields);
   }
 
   // Call this once the entry's metadata is in row_fields.
   void add_entry(std::optional<int64_t> timestamp_ns, std::string_view line) {
-    Row row{.service = service_, .message = line, .fields = labels_.fields};
-    if (sink_.writes_version_1()) {
-      row.level = level_.empty() ? take_version_1_level(entry_) : level_;
-    } else {
-      row.level = detect_entry_level(line);
-    }
-    if (!entry_.fields.empty()) {
-      entry_.prepend_fields(labels_);
-      if (sink_.writes_version_1()) entry_.rename_reserved_fields();
-      row.fields = entry_.fields;
-    }
-    sink_.add_row(row, timestamp_ns);
+    if (sink_.writes_version_1()) return add_version_1_entry(timestamp_ns, line);
+    Row row{.level = detect_entry_level(line), .message = line, .fields = entry_.fields};
+    sink_.add_stream_row(row, timestamp_ns);
   }
 
  private:
@@ -109,6 +101,17 @@ class StreamWriter {
     });
     level_ = take_version_1_level(labels_);
     labels_.rename_reserved_fields();
+  }
+
+  void add_version_1_entry(std::optional<int64_t> timestamp_ns, std::string_view line) {
+    Row row{.service = service_, .message = line, .fields = labels_.fields};
+    row.level = level_.empty() ? take_version_1_level(entry_) : level_;
+    if (!entry_.fields.empty()) {
+      entry_.prepend_fields(labels_);
+      entry_.rename_reserved_fields();
+      row.fields = entry_.fields;
+    }
+    sink_.add_row(row, timestamp_ns);
   }
 
   static std::string_view take_version_1_level(FieldList& list) {

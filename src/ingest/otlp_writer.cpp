@@ -86,6 +86,7 @@ void OtlpWriter::start_resource() {
   }
   if (!context_.sink.writes_version_1()) mark_stream_labels();
   resource_field_count_ = resource.fields.size();
+  has_stream_ = false;
 }
 
 // Moves the stream labels to the front, sorted by name.
@@ -114,7 +115,6 @@ void OtlpWriter::add_scope_name(std::string_view name, std::string_view version)
 
 void OtlpWriter::add_record(const OtlpRecord& record) {
   FieldList& list = context_.row_fields;
-  list.prepend_fields(context_.shared_fields);
   add_id_field(list, "trace_id", record.trace_id);
   add_id_field(list, "span_id", record.span_id);
   add_number_field(list, "trace_flags", record.flags);
@@ -122,9 +122,16 @@ void OtlpWriter::add_record(const OtlpRecord& record) {
   const bool has_body = record.body.type == FieldType::kString || record.body.text != "null";
   Row row{.service = service_, .level = convert_severity(record), .message = has_body ? record.body.text : ""};
   const std::optional<int64_t> timestamp_ns = convert_times(record);
-  if (context_.sink.writes_version_1()) list.rename_reserved_fields();
+  RowSink& sink = context_.sink;
+  if (sink.writes_version_1()) {
+    list.prepend_fields(context_.shared_fields);
+    list.rename_reserved_fields();
+    row.fields = list.fields;
+    return sink.add_row(row, timestamp_ns);
+  }
+  if (!std::exchange(has_stream_, true)) sink.start_stream(service_, context_.shared_fields.fields);
   row.fields = list.fields;
-  context_.sink.add_row(row, timestamp_ns);
+  sink.add_stream_row(row, timestamp_ns);
 }
 
 std::string_view OtlpWriter::convert_severity(const OtlpRecord& record) {
@@ -141,11 +148,12 @@ std::string_view OtlpWriter::convert_severity(const OtlpRecord& record) {
 
 // For a record without a valid severity number.
 std::string_view OtlpWriter::detect_level(const OtlpRecord& record) {
-  const FieldList& list = context_.row_fields;
+  all_fields_ = context_.shared_fields.fields;
+  all_fields_.insert(all_fields_.end(), context_.row_fields.fields.begin(), context_.row_fields.fields.end());
   std::string_view text = record.severity_text;
-  if (text.empty() || text.size() > kMaxLevelBytes) text = detect_label_level(list.fields);
+  if (text.empty() || text.size() > kMaxLevelBytes) text = detect_label_level(all_fields_);
   if (text.empty()) text = detect_line_level(record.body.text);
-  std::string_view level = find_level_name(text, list.fields);
+  std::string_view level = find_level_name(text, all_fields_);
   if (level.empty()) level = normalize_level(text);
   return level.empty() ? text : level;
 }

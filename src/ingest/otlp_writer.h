@@ -47,7 +47,10 @@ class OtlpWriter {
   // Call this once the resource's attributes are in shared_fields.
   void start_resource();
   // Removes the previous scope's fields from shared_fields, so that the next one can add its own.
-  void clear_scope() { context_.shared_fields.fields.resize(resource_field_count_); }
+  void clear_scope() {
+    context_.shared_fields.fields.resize(resource_field_count_);
+    has_stream_ = false;
+  }
   void add_scope_name(std::string_view name, std::string_view version);
   // Call this once the record's attributes are in row_fields.
   void add_record(const OtlpRecord& record);
@@ -69,6 +72,9 @@ class OtlpWriter {
   DecodeContext& context_;
   std::string_view service_;
   size_t resource_field_count_ = 0;
+  // Whether the sink has the shared fields of the current scope.
+  bool has_stream_ = false;
+  std::vector<Field> all_fields_;
 };
 
 }  // namespace wintrail

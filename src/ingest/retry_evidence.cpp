@@ -5,6 +5,8 @@
 #include "common/checksum.h"
 #include "ingest/name_table.h"
 #include "part/codec/simd.h"
+#include "part/row_batch.h"
+#include "part/row_batch_format.h"
 
 namespace wintrail {
 namespace {
@@ -55,10 +57,28 @@ std::string_view find_sub_second_time(std::string_view text) {
   return has_fraction ? text.substr(0, end).substr(point - kTimeOfDayLength) : std::string_view();
 }
 
+// Returns false only if no row has a trace id or a sub-second time. It decodes no row.
+bool may_have_text_evidence(std::string_view row_batch) {
+  columnar::BatchReader reader;
+  reader.open_batch(row_batch);
+  bool has_trace_id = false;
+  for (const std::string_view shape : reader.get_shapes()) {
+    columnar::visit_shape_keys(
+        shape, [&](std::string_view parent) { has_trace_id |= equals_ignoring_case(parent, "trace\xff"); },
+        [&](std::string_view leaf, uint32_t) { has_trace_id |= kTraceIdTable.find_entry(leaf) != nullptr; });
+    if (has_trace_id) return true;
+  }
+  return columnar::run_kernel<&find_fraction>(reader.get_row_bytes()) != 0;
+}
+
 }  // namespace
 
+void RetryEvidence::add_batch_text(const SharedBytes& row_batch) {
+  if (is_sufficient() || !may_have_text_evidence(row_batch.get_view())) return;
+  visit_batch_rows_while(row_batch, [this](const Row& row) { return add_row_text(row), !is_sufficient(); });
+}
+
 void RetryEvidence::add_row_text(const Row& row) {
-  if (is_sufficient()) return;
   const std::string_view time = find_sub_second_time(row.message.substr(0, kMaxSearchedBytes));
   if (!time.empty()) message_times_.add_value(compute_checksum(time));
   for (const Field& field : row.fields) {

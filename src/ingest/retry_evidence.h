@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "common/bytes.h"
 #include "part/row.h"
 
 namespace wintrail {
@@ -18,8 +19,8 @@ class RetryEvidence {
   void add_timestamp(int64_t timestamp_ns) {
     if (!timestamps_.is_full() && timestamp_ns % 1'000'000'000 != 0) timestamps_.add_value(timestamp_ns);
   }
-  // Adds the row's trace id, and the first sub-second time in its message.
-  void add_row_text(const Row& row);
+  // Adds each row's trace id, and the first sub-second time in its message, until the evidence is sufficient.
+  void add_batch_text(const SharedBytes& row_batch);
 
   bool is_sufficient() const { return timestamps_.is_full() || message_times_.is_full() || trace_ids_.is_full(); }
 
@@ -37,6 +38,8 @@ class RetryEvidence {
     std::array<uint64_t, kMinDistinctCount> values_{};
     size_t count_ = 0;
   };
+
+  void add_row_text(const Row& row);
 
   // Counted apart, because one event can have all three.
   DistinctValues timestamps_;

@@ -34,24 +34,49 @@ void RowSink::start_batch(const ShardRouter& router, const InsertRequest& reques
   identified_row_count_ = 0;
 }
 
-void RowSink::add_row(Row& row, std::optional<int64_t> own_timestamp_ns) {
-  row.timestamp_ns = own_timestamp_ns ? *own_timestamp_ns : next_assigned_time_ns_++;
-  own_timestamp_ns ? evidence_.add_timestamp(*own_timestamp_ns) : evidence_.add_row_text(row);
-  for (const Field& field : row.fields) {
-    path_bytes_ += field.path.size();
+[[gnu::always_inline]] inline int64_t RowSink::select_timestamp(std::optional<int64_t> own_timestamp_ns) {
+  if (!own_timestamp_ns) return next_assigned_time_ns_++;
+  evidence_.add_timestamp(*own_timestamp_ns);
+  return *own_timestamp_ns;
+}
+
+[[gnu::always_inline]] inline uint64_t RowSink::inspect_fields(std::span<const Field> fields, std::string_view service) {
+  uint64_t path_bytes = 0;
+  for (const Field& field : fields) {
+    path_bytes += field.path.size();
     std::string_view name = field.path;
     name.remove_prefix(is_stream_label(name) ? kStreamLabelPrefix.size() : 0);
-    if (is_service_label(name) && !are_texts_equal(field.value, row.service)) add_alias_rows(field.value, row.service);
+    if (is_service_label(name) && !are_texts_equal(field.value, service)) add_alias_rows(field.value, service);
   }
+  return path_bytes;
+}
+
+void RowSink::add_row(Row& row, std::optional<int64_t> own_timestamp_ns) {
+  row.timestamp_ns = select_timestamp(own_timestamp_ns);
+  path_bytes_ += inspect_fields(row.fields, row.service);
   if (tenant_prefix_size_ > 0) row.service = write_service_key(row.service);
-  route_row(row, &RowBatchBuilder::add_row);
+  route_row(compute_checksum(row.service), [&](RowBatchBuilder& builder) { builder.add_row(row); });
+}
+
+void RowSink::start_stream(std::string_view service, std::span<const Field> fields) { stream_ = {service, fields}; }
+
+void RowSink::add_stream_row(Row& row, std::optional<int64_t> own_timestamp_ns) {
+  if (!stream_.has_rows) {
+    stream_.path_bytes = inspect_fields(stream_.fields, stream_.service);
+    stream_fields_.encode_fields(stream_.fields);
+  }
+  row.timestamp_ns = select_timestamp(own_timestamp_ns);
+  path_bytes_ += stream_.path_bytes + inspect_fields(row.fields, stream_.service);
+  row.service = tenant_prefix_size_ > 0 ? write_service_key(stream_.service) : stream_.service;
+  if (!std::exchange(stream_.has_rows, true)) stream_.service_hash = compute_checksum(row.service);
+  route_row(stream_.service_hash, [&](RowBatchBuilder& builder) { builder.add_row(row, stream_fields_); });
 }
 
 void RowSink::add_encoded_row(EncodedRow row, uint64_t path_bytes) {
   evidence_.add_timestamp(row.timestamp_ns);
   path_bytes_ += path_bytes;
   if (tenant_prefix_size_ > 0) row.service = write_service_key(row.service);
-  route_row(row, &RowBatchBuilder::add_encoded_row);
+  route_row(compute_checksum(row.service), [&](RowBatchBuilder& builder) { builder.add_encoded_row(row); });
 }
 
 std::string_view RowSink::write_service_key(std::string_view service) {
@@ -79,15 +104,12 @@ void RowSink::add_alias_rows(std::string_view label_value, std::string_view serv
   if (service_group != label_group) add_to_group(groups_[service_group]);
 }
 
-template <class AnyRow>
-[[gnu::always_inline]] inline void RowSink::route_row(const AnyRow& row,
-                                                      void (RowBatchBuilder::*add_to_builder)(const AnyRow&)) {
+template <class RowAdder>
+[[gnu::always_inline]] inline void RowSink::route_row(uint64_t service_hash, RowAdder add_to_builder) {
   ++report_.line_count;
-
-  const uint64_t service_hash = compute_checksum(row.service);
   Group& group = groups_[router_->select_group_by_hash(service_hash)];
   const uint64_t previous_bytes = group.builder.get_byte_count();
-  (group.builder.*add_to_builder)(row);
+  add_to_builder(group.builder);
   const uint64_t row_bytes = group.builder.get_byte_count() - previous_bytes;
 
   const bool is_leading = service_hash == group.leading_service_hash;
@@ -107,12 +129,7 @@ template <class AnyRow>
 bool RowSink::has_retry_evidence(const std::vector<DecodedPiece>& pieces) {
   if (identified_row_count_ == report_.line_count) return true;
   if (report_.line_count < RetryEvidence::kMinDistinctCount) return false;
-  if (std::cmp_equal(next_assigned_time_ns_ - arrival_time_ns_, report_.line_count)) return evidence_.is_sufficient();
-  // Timestamps settle most batches, so add_row has searched the text only of the rows that have none.
-  for (const DecodedPiece& piece : pieces) {
-    if (evidence_.is_sufficient()) break;
-    visit_batch_rows(piece.rows, [this](const Row& row) { evidence_.add_row_text(row); });
-  }
+  for (const DecodedPiece& piece : pieces) evidence_.add_batch_text(piece.rows);
   return evidence_.is_sufficient();
 }
 

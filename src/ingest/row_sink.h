@@ -47,6 +47,10 @@ class RowSink {
   // without one, because Loki's clients page by time alone. Replaces row.service, which must be valid, with its key.
   // Throws Failure(kTooLarge).
   void add_row(Row& row, std::optional<int64_t> own_timestamp_ns);
+  // Sets the service and the first fields of the rows of add_stream_row, which both must outlive.
+  void start_stream(std::string_view service, std::span<const Field> fields);
+  // Like add_row, but sets row.service, and row.fields follow those of the stream.
+  void add_stream_row(Row& row, std::optional<int64_t> own_timestamp_ns);
   // For a row with its own timestamp and no service label. `path_bytes` is the total size of its fields' paths.
   void add_encoded_row(EncodedRow row, uint64_t path_bytes);
   // Call this for each row that has a document id from its sender.
@@ -73,8 +77,21 @@ class RowSink {
     uint64_t alias_row_count = 0;
   };
 
-  template <class AnyRow>
-  void route_row(const AnyRow& row, void (RowBatchBuilder::*add_to_builder)(const AnyRow&));
+  struct Stream {
+    std::string_view service;
+    std::span<const Field> fields;
+    // The rest is set by the first row.
+    bool has_rows = false;
+    uint64_t service_hash = 0;
+    uint64_t path_bytes = 0;
+  };
+
+  int64_t select_timestamp(std::optional<int64_t> own_timestamp_ns);
+  // Adds the alias rows that `fields` need, and returns the total size of their paths.
+  uint64_t inspect_fields(std::span<const Field> fields, std::string_view service);
+  // Calls add_to_builder(builder) for the group of a service key with this hash.
+  template <class RowAdder>
+  void route_row(uint64_t service_hash, RowAdder add_to_builder);
   // The result is padded, and valid until the next call.
   std::string_view write_service_key(std::string_view service);
   // Lets a query for the service `label_value` find the rows that are stored under `service`. See service_alias.h.
@@ -90,6 +107,8 @@ class RowSink {
   // The arguments of the last add_alias_rows call, which the rows of a stream repeat.
   std::string last_alias_label_value_;
   std::string last_alias_service_;
+  Stream stream_;
+  SharedFields stream_fields_;
   bool writes_version_1_ = false;
   int64_t arrival_time_ns_ = 0;
   int64_t next_assigned_time_ns_ = 0;

@@ -142,24 +142,67 @@ class PathSplitter {
   std::string_view parent_;
 };
 
+struct SizeBounds {
+  size_t record_bytes = 0;
+  size_t shape_bytes = 0;
+  size_t hex_bytes = 0;
+};
+
+[[gnu::always_inline]] inline SizeBounds compute_size_bounds(std::span<const Field> fields) {
+  SizeBounds bounds{.hex_bytes = (1 + kMaxHexFieldLength) * fields.size()};
+#pragma clang loop vectorize(disable) unroll(disable)
+  for (const Field& field : fields) {
+    bounds.record_bytes += kMaxRecordLengthBytes + field.value.size();
+    bounds.shape_bytes += 1 + (2 * kMaxVarintBytes) + field.path.size();
+  }
+  return bounds;
+}
+
+[[gnu::always_inline]] inline void write_fields(std::span<const Field> fields, PathSplitter& splitter,
+                                                ShapeWriter& shape, ValueWriter& values) {
+  for (const Field field : fields) {
+    splitter.add_key(field.path, static_cast<uint32_t>(field.type) | values.add_value(field.value), shape);
+  }
+}
+
+// The state after the first fields of a row.
+struct EncodedFields {
+  std::string_view shape;
+  uint64_t shape_hash = 0;
+  std::string_view record;
+  std::string_view hex_values;
+  PathSplitter splitter;
+};
+
 }  // namespace
 
-struct RowBatchBuilder::State {
-  struct SizeBounds {
-    size_t row_bytes;
-    size_t shape_bytes;
-  };
-
-  [[gnu::always_inline]] static SizeBounds compute_size_bounds(const Row& row) {
-    SizeBounds bounds{(2 * kMaxVarintBytes) + row.level.size() + row.message.size(), 0};
-#pragma clang loop vectorize(disable) unroll(disable)
-    for (const Field& field : row.fields) {
-      bounds.row_bytes += kMaxRecordLengthBytes + field.value.size();
-      bounds.shape_bytes += 1 + (2 * kMaxVarintBytes) + field.path.size();
-    }
-    return bounds;
+struct SharedFields::State {
+  WINTRAIL_KERNEL void encode_fields(std::span<const Field> fields) {
+    const SizeBounds bounds = compute_size_bounds(fields);
+    char* const shape_start = bytes.reserve_tail(bounds.shape_bytes + bounds.record_bytes + bounds.hex_bytes +
+                                                 (2 * kPaddingBytes));
+    char* const record = shape_start + bounds.shape_bytes + kPaddingBytes;
+    char* const hex_start = record + bounds.record_bytes + kPaddingBytes;
+    PathSplitter splitter;
+    ShapeWriter shape(shape_start);
+    ValueWriter values{record, hex_start};
+    write_fields(fields, splitter, shape, values);
+    encoded = {{shape_start, shape.get_end()}, shape.get_hash(), {record, values.record_end}, {hex_start, values.hex_end}, splitter};
   }
 
+  // Only its capacity is used.
+  ByteBuffer bytes;
+  EncodedFields encoded;
+};
+
+SharedFields::SharedFields() : state_(std::make_unique<State>()) {}
+SharedFields::~SharedFields() = default;
+
+void SharedFields::encode_fields(std::span<const Field> fields) {
+  run_kernel<&State::encode_fields>(state_.get(), fields);
+}
+
+struct RowBatchBuilder::State {
   // Writes everything before the record, and returns its address.
   [[gnu::always_inline]] char* begin_row(std::string_view level, size_t max_row_bytes) {
     if (max_row_bytes > kMaxRowBytes) [[unlikely]] {
@@ -177,19 +220,24 @@ struct RowBatchBuilder::State {
     bytes.set_end(end);
   }
 
-  WINTRAIL_KERNEL void add_row(const Row& row) {
-    const SizeBounds bounds = compute_size_bounds(row);
+  WINTRAIL_KERNEL void add_whole_row(const Row& row) { add_row(row, {}, false); }
+  WINTRAIL_KERNEL void add_continued_row(const Row& row, const EncodedFields& leading) { add_row(row, leading, true); }
+
+  [[gnu::always_inline]] void add_row(const Row& row, const EncodedFields& leading, bool has_leading_fields) {
+    const SizeBounds bounds = compute_size_bounds(row.fields);
     char* const service = services.begin_text(row.service.size());
     char* const service_end = copy_to_padded(service, row.service);
-    char* const shape_start = shapes.begin_text(bounds.shape_bytes);
-    char* const record = begin_row(row.level, bounds.row_bytes);
-    char* const hex_start = hex_values.reserve_tail((1 + kMaxHexFieldLength) * row.fields.size());
-    ShapeWriter shape(shape_start);
-    PathSplitter splitter;
-    ValueWriter values{record, hex_start};
-    for (const Field field : row.fields) {
-      splitter.add_key(field.path, static_cast<uint32_t>(field.type) | values.add_value(field.value), shape);
-    }
+    char* const shape_start = shapes.begin_text(leading.shape.size() + bounds.shape_bytes);
+    char* const record = begin_row(row.level, (2 * kMaxVarintBytes) + row.level.size() + row.message.size() +
+                                                  leading.record.size() + leading.hex_values.size() + bounds.record_bytes);
+    char* const hex_start = hex_values.reserve_tail(leading.hex_values.size() + bounds.hex_bytes);
+    const auto copy_leading = [&](char* output, std::string_view text) __attribute__((always_inline)) {
+      return has_leading_fields ? append_padded(output, text) : output;
+    };
+    ShapeWriter shape(copy_leading(shape_start, leading.shape), leading.shape_hash);
+    ValueWriter values{copy_leading(record, leading.record), copy_leading(hex_start, leading.hex_values)};
+    PathSplitter splitter = leading.splitter;
+    write_fields(row.fields, splitter, shape, values);
     store_unaligned<uint32_t>(record - sizeof(uint32_t), values.record_end - record);
     const uint32_t service_index = services.add_written_text(service_end, sample_text({service, service_end}));
     char* const message = append_padded(values.record_end, {hex_start, values.hex_end});
@@ -237,7 +285,12 @@ RowBatchBuilder& RowBatchBuilder::operator=(RowBatchBuilder&& other) noexcept {
 }
 
 void RowBatchBuilder::add_row(const Row& row) {
-  run_kernel<&State::add_row>(&prepare_state(), row);
+  run_kernel<&State::add_whole_row>(&prepare_state(), row);
+  count_row();
+}
+
+void RowBatchBuilder::add_row(const Row& row, const SharedFields& leading_fields) {
+  run_kernel<&State::add_continued_row>(&prepare_state(), row, leading_fields.state_->encoded);
   count_row();
 }
 

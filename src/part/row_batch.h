@@ -22,6 +22,21 @@ struct EncodedRow {
   std::string_view hex_values;
 };
 
+// The first fields of several rows, such as the labels of a stream, encoded once.
+class SharedFields {
+ public:
+  SharedFields();
+  ~SharedFields();
+
+  // The paths must stay valid for as long as rows use the fields.
+  void encode_fields(std::span<const Field> fields);
+
+ private:
+  friend class RowBatchBuilder;
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
 // For one thread at a time. Construction allocates nothing; a builder that is reused after finish keeps its buffers.
 class RowBatchBuilder {
  public:
@@ -32,6 +47,7 @@ class RowBatchBuilder {
 
   // Copies `row`.
   void add_row(const Row& row);
+  void add_row(const Row& row, const SharedFields& leading_fields);
   void add_encoded_row(const EncodedRow& row);
 
   uint64_t get_row_count() const { return row_count_; }
@@ -53,5 +69,7 @@ class RowBatchBuilder {
 
 // Calls `visit` for each row of `batch`, in order. The row is valid during the call. Throws Failure(kCorrupt).
 void visit_batch_rows(const SharedBytes& batch, const std::function<void(const Row&)>& visit);
+// The same, but stops once `visit` returns false.
+void visit_batch_rows_while(const SharedBytes& batch, const std::function<bool(const Row&)>& visit);
 
 }  // namespace wintrail

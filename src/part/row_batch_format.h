@@ -46,6 +46,7 @@ class BatchReader {
   static void prefetch_tables(std::string_view batch);
 
   size_t get_row_count() const { return entries_.size() / sizeof(BatchRowEntry); }
+  std::string_view get_row_bytes() const { return rows_; }
   std::span<const std::string_view> get_services() const { return services_; }
   std::span<const std::string_view> get_shapes() const { return shapes_; }
 

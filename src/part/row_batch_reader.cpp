@@ -44,6 +44,10 @@ void BatchReader::prefetch_tables(std::string_view batch) {
 }
 
 void visit_batch_rows(const SharedBytes& batch, const std::function<void(const Row&)>& visit) {
+  visit_batch_rows_while(batch, [&](const Row& row) { return visit(row), true; });
+}
+
+void visit_batch_rows_while(const SharedBytes& batch, const std::function<bool(const Row&)>& visit) {
   struct Key {
     std::string path;
     uint32_t kind;
@@ -59,7 +63,9 @@ void visit_batch_rows(const SharedBytes& batch, const std::function<void(const R
         [&](std::string_view leaf, uint32_t kind) { keys.push_back({parent + std::string(leaf), kind}); });
   }
   Buffer<Field> fields;
+  bool continues = true;
   reader.visit_rows([&](const BatchRowEntry& entry, std::string_view bytes) {
+    if (!continues) return;
     BatchRow row(bytes);
     ByteReader record(row.record);
     fields.clear();
@@ -69,7 +75,7 @@ void visit_batch_rows(const SharedBytes& batch, const std::function<void(const R
       check_format(!is_hex_kind(kind) || is_hex_text(fields.back().value), "a hex value has another character");
     }
     check_format(record.empty(), "a row of a batch has more values than keys");
-    visit({entry.timestamp_ns, reader.get_services()[entry.service_index], row.level, row.rest.get_remaining_bytes(),
+    continues = visit({entry.timestamp_ns, reader.get_services()[entry.service_index], row.level, row.rest.get_remaining_bytes(),
            fields});
   });
 }

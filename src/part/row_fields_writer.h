@@ -10,7 +10,8 @@ namespace wintrail::columnar {
 // Writes one shape, whose texts need not be padded.
 class ShapeWriter {
  public:
-  explicit ShapeWriter(char* output) : output_(output) {}
+  // `hash` is that of the keys before `output`.
+  explicit ShapeWriter(char* output, uint64_t hash = 0) : output_(output), hash_(hash) {}
 
   // The key has the parent of the key before it.
   [[gnu::always_inline]] void add_key(std::string_view leaf, uint32_t kind) {
@@ -37,7 +38,7 @@ class ShapeWriter {
   }
 
   char* output_;
-  uint64_t hash_ = 0;
+  uint64_t hash_;
 };
 
 // Writes the record and the hex values of one row, whose values need not be padded.

@@ -3,6 +3,7 @@
 #include <array>
 #include <bit>
 
+#include "part/codec/byte_filter.h"
 #include "part/granule/id_hash.h"
 #include "part/granule/message_template.h"
 
@@ -84,50 +85,6 @@ void flip_bit(uint64_t* bits, size_t position) { bits[position / 64] ^= uint64_t
   const TextWindow window(text);
   return (window.match_hex_digits() & make_low_mask(kUuidLength + 1)) == (make_low_mask(kUuidLength) & ~kUuidHyphens) &&
          (window.match_byte('-') & kUuidHyphens) == kUuidHyphens;
-}
-
-#if defined(__x86_64__)
-// Indexed by a mask of the dropped bytes among eight. A shuffle is loaded with the one after it.
-struct KeptBytes {
-  std::array<std::array<uint8_t, 8>, 257> shuffles;
-  std::array<uint64_t, 256> counts;
-};
-
-constexpr auto kKeptBytes = [] {
-  KeptBytes table{};
-  for (size_t mask = 0; mask < table.counts.size(); ++mask) {
-    for (uint8_t byte = 0; byte < 8; ++byte) {
-      if (((mask >> byte) & 1) == 0) table.shuffles[mask][table.counts[mask]++] = byte;
-    }
-  }
-  return table;
-}();
-
-WINTRAIL_AVX2 char* shuffle_kept_bytes(const char* block, const uint64_t& dropped_bytes, char* output) {
-  // Loads take fewer instructions than extracting the same bytes from registers, as the compiler would.
-  const auto* masks = reinterpret_cast<const uint8_t*>(&dropped_bytes);
-  asm("" : "+r"(block), "+r"(masks) : : "memory");
-#pragma unroll
-  for (size_t group = 0; group < kBlockSize / 8; ++group) {
-    const size_t mask = masks[group];
-    _mm_storeu_si64(output, _mm_shuffle_epi8(_mm_loadu_si64(block + (8 * group)),
-                                             load_unaligned<__m128i>(&kKeptBytes.shuffles[mask])));
-    output += kKeptBytes.counts[mask];
-  }
-  return output;
-}
-#endif
-
-// Returns the end of the copy in padded `output`.
-[[gnu::always_inline]] inline char* copy_kept_bytes(const char* block, const uint64_t& dropped_bytes, char* output) {
-#if defined(__x86_64__)
-  if (uses_avx2()) return shuffle_kept_bytes(block, dropped_bytes, output);
-#endif
-  for (size_t offset = 0; offset < kBlockSize; ++offset) {
-    *output = block[offset];
-    output += (~dropped_bytes >> offset) & 1;
-  }
-  return output;
 }
 
 // Stores the 8 bytes that end at each bit of `ends`, and up to 8 more texts in the padding.
@@ -305,9 +262,8 @@ WINTRAIL_KERNEL void MessageSplitter::remove_variables() {
     counts.number_ends += std::popcount(number_ends[block]);
     counts.hex_starts += std::popcount(hex_starts_[block]);
     counts.id_ranges += std::popcount(id_ranges_[block]);
-    std::array<char, kBlockSize> bytes;
-    TextWindow(input).replace_bytes(number_ends[block], kNumberPlaceholder).store_bytes(bytes.data());
-    output = copy_kept_bytes(bytes.data(), dropped_bytes[block], output);
+    output = copy_kept_bytes(TextWindow(input).replace_bytes(number_ends[block], kNumberPlaceholder),
+                             dropped_bytes[block], output);
   }
   number_texts_.set_end(number_texts + counts.number_ends);
 }
