@@ -40,7 +40,8 @@ void RowSink::start_batch(const ShardRouter& router, const InsertRequest& reques
   return *own_timestamp_ns;
 }
 
-[[gnu::always_inline]] inline uint64_t RowSink::inspect_fields(std::span<const Field> fields, std::string_view service) {
+[[gnu::always_inline]] inline uint64_t RowSink::inspect_fields(std::span<const Field> fields,
+                                                               std::string_view service) {
   uint64_t path_bytes = 0;
   for (const Field& field : fields) {
     path_bytes += field.path.size();

@@ -6,7 +6,7 @@ PartWriter::PartWriter(WritableFile* output, uint64_t salt, const Options& optio
     : options_(options),
       output_(output, salt),
       index_(output_, options.effort, format_version),
-      id_index_(output_, options.effort),
+      id_index_(output_, options.effort, format_version),
       batch_keys_(output_),
       encoder_(format_version) {
   summary_.format_version = footer_.format_version = format_version;

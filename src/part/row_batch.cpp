@@ -179,15 +179,19 @@ struct EncodedFields {
 struct SharedFields::State {
   WINTRAIL_KERNEL void encode_fields(std::span<const Field> fields) {
     const SizeBounds bounds = compute_size_bounds(fields);
-    char* const shape_start = bytes.reserve_tail(bounds.shape_bytes + bounds.record_bytes + bounds.hex_bytes +
-                                                 (2 * kPaddingBytes));
+    char* const shape_start =
+        bytes.reserve_tail(bounds.shape_bytes + bounds.record_bytes + bounds.hex_bytes + (2 * kPaddingBytes));
     char* const record = shape_start + bounds.shape_bytes + kPaddingBytes;
     char* const hex_start = record + bounds.record_bytes + kPaddingBytes;
     PathSplitter splitter;
     ShapeWriter shape(shape_start);
     ValueWriter values{record, hex_start};
     write_fields(fields, splitter, shape, values);
-    encoded = {{shape_start, shape.get_end()}, shape.get_hash(), {record, values.record_end}, {hex_start, values.hex_end}, splitter};
+    encoded = {{shape_start, shape.get_end()},
+               shape.get_hash(),
+               {record, values.record_end},
+               {hex_start, values.hex_end},
+               splitter};
   }
 
   // Only its capacity is used.
@@ -228,8 +232,9 @@ struct RowBatchBuilder::State {
     char* const service = services.begin_text(row.service.size());
     char* const service_end = copy_to_padded(service, row.service);
     char* const shape_start = shapes.begin_text(leading.shape.size() + bounds.shape_bytes);
-    char* const record = begin_row(row.level, (2 * kMaxVarintBytes) + row.level.size() + row.message.size() +
-                                                  leading.record.size() + leading.hex_values.size() + bounds.record_bytes);
+    char* const record =
+        begin_row(row.level, (2 * kMaxVarintBytes) + row.level.size() + row.message.size() + leading.record.size() +
+                                 leading.hex_values.size() + bounds.record_bytes);
     char* const hex_start = hex_values.reserve_tail(leading.hex_values.size() + bounds.hex_bytes);
     const auto copy_leading = [&](char* output, std::string_view text) __attribute__((always_inline)) {
       return has_leading_fields ? append_padded(output, text) : output;

@@ -75,8 +75,8 @@ void visit_batch_rows_while(const SharedBytes& batch, const std::function<bool(c
       check_format(!is_hex_kind(kind) || is_hex_text(fields.back().value), "a hex value has another character");
     }
     check_format(record.empty(), "a row of a batch has more values than keys");
-    continues = visit({entry.timestamp_ns, reader.get_services()[entry.service_index], row.level, row.rest.get_remaining_bytes(),
-           fields});
+    continues = visit({entry.timestamp_ns, reader.get_services()[entry.service_index], row.level,
+                       row.rest.get_remaining_bytes(), fields});
   });
 }
 

@@ -3,13 +3,25 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <numeric>
+
 #include "part/granule/id_hash.h"
 
 namespace wintrail::columnar {
 namespace {
 
-// An entry takes about 14 bits, so values add less than a byte to a row.
-constexpr size_t kMinRowsPerValue = 2;
+// A rarer value is about as selective as its key, or is an id token anyway.
+constexpr size_t kMinRowsPerValue = 4;
+// An entry takes about 18 bits, so this keeps the values of wide rows to about a byte for each row.
+constexpr size_t kMinGranuleRowsPerValue = 2;
+
+bool has_recurring_values(const TableColumns& columns, size_t key, std::span<const uint32_t> entry_row_counts) {
+  const size_t min_row_count = kMinRowsPerValue * columns.get_value_count(key);
+  size_t row_count = 0;
+  return std::ranges::any_of(columns.get_cells(key), [&](const Cell& cell) {
+    return (row_count += entry_row_counts[cell.entry]) >= min_row_count;
+  });
+}
 
 }  // namespace
 
@@ -21,20 +33,23 @@ uint32_t hash_field_key(NameCode name, bool has_indexed_values) {
   return (hash_field_value(name, "\xff") & ~1U) | (has_indexed_values ? 1 : 0);
 }
 
-void collect_field_hashes(const TableKeys& keys, const TableColumns& columns, size_t row_count,
-                          Buffer<uint32_t>& hashes) {
+void collect_field_hashes(const TableKeys& keys, const TableColumns& columns,
+                          std::span<const uint32_t> entry_row_counts, Buffer<uint32_t>& hashes) {
   // The keys with the fewest values come first, in classes of equal bit width.
   std::array<size_t, 33> budgets{};
-  for (size_t key = 0; key < columns.size(); ++key)
-    budgets[std::bit_width(columns.get_value_count(key))] += columns.get_value_count(key);
-  size_t remaining_count = row_count / kMinRowsPerValue;
+  const Buffer<bool> is_eligible(columns.size());
+  for (size_t key = 0; key < columns.size(); ++key) {
+    is_eligible[key] = !is_hex_kind(keys.kinds[key]) && has_recurring_values(columns, key, entry_row_counts);
+    if (is_eligible[key]) budgets[std::bit_width(columns.get_value_count(key))] += columns.get_value_count(key);
+  }
+  size_t remaining_count = std::reduce(entry_row_counts.begin(), entry_row_counts.end()) / kMinGranuleRowsPerValue;
   for (size_t& budget : budgets) remaining_count -= budget = std::min(budget, remaining_count);
   const std::span<const NameCode> codes = keys.table.list_name_codes();
   for (size_t key = 0; key < columns.size(); ++key) {
     const NameCode name = codes[keys.ids[key]];
     const size_t value_count = columns.get_value_count(key);
     size_t& budget = budgets[std::bit_width(value_count)];
-    const bool has_indexed_values = !is_hex_kind(keys.kinds[key]) && value_count <= budget;
+    const bool has_indexed_values = is_eligible[key] && value_count <= budget;
     hashes.push_back(hash_field_key(name, has_indexed_values));
     if (!has_indexed_values) continue;
     budget -= value_count;

@@ -10,11 +10,11 @@
 
 namespace wintrail::columnar {
 
-// Part of the format. The two hashes of a key are adjacent, so one page nearly always has both.
+// Part of the format. The two hashes of a key are adjacent, so one page has both.
 uint32_t hash_field_key(NameCode name, bool has_indexed_values);
 uint32_t hash_field_value(NameCode name, std::string_view value);
 
-void collect_field_hashes(const TableKeys& keys, const TableColumns& columns, size_t row_count,
-                          Buffer<uint32_t>& hashes);
+void collect_field_hashes(const TableKeys& keys, const TableColumns& columns,
+                          std::span<const uint32_t> entry_row_counts, Buffer<uint32_t>& hashes);
 
 }  // namespace wintrail::columnar

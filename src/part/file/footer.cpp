@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "common/encoding.h"
-#include "part/file/id_index.h"
+#include "part/file/id_segment.h"
 #include "part/file/index_page.h"
 
 namespace wintrail::columnar {
@@ -50,7 +50,8 @@ void check_footer(const Footer& footer, uint64_t file_size) {
   check_format(page_count == footer.index_pages.size() && footer.segments.size() <= kMaxSegmentCount,
                "time segments disagree with the index pages");
   for (const IdSegment& segment : footer.id_segments) {
-    check_format(!segment.granules.empty() && segment.granules.size() <= kMaxSegmentGranules &&
+    check_format(!segment.granules.empty() &&
+                     segment.granules.size() <= get_id_segment_limits(footer.format_version).granule_count &&
                      std::ranges::max(segment.granules) < granule_count && !segment.page_bounds.empty(),
                  "an id segment is malformed");
   }

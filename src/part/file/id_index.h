@@ -1,8 +1,7 @@
 // Maps the hashes of id tokens, and those of field_index.h, to granules.
 //
-// A segment covers up to 256 granules. It is the sorted set of (hash * granule count + granule), cut by hash range into
-// pages of a few hundred entries, so a lookup reads one small page for each segment. Segments bound a writer's memory,
-// and a merge moves the entries of copied granules without decoding those granules.
+// The index is a list of segments (id_segment.h), each for some granules. They bound a writer's memory, and a merge
+// moves the entries of copied granules without decoding those granules.
 #pragma once
 
 #include <cstdint>
@@ -10,34 +9,37 @@
 #include <string_view>
 #include <vector>
 
-#include "part/codec/effort.h"
-#include "part/file/footer.h"
+#include "part/file/id_segment.h"
 #include "part/reader.h"
 
 namespace wintrail::columnar {
 
-inline constexpr size_t kMaxSegmentGranules = 256;
 inline constexpr uint32_t kDroppedGranule = UINT32_MAX;
 
 class IdIndexWriter {
  public:
-  IdIndexWriter(SectionWriter& output, Effort effort) : output_(output), effort_(effort) {}
+  IdIndexWriter(SectionWriter& output, Effort effort, uint32_t format_version)
+      : output_(output), effort_(effort), format_version_(format_version) {}
 
   // `hashes` may repeat.
   void add_granule(uint32_t granule, std::span<const uint32_t> hashes);
   // Adds the entries of another part. `granule_map` has, for each of its granules, the index here or kDroppedGranule.
+  // Unless the part has the same format version, all must be dropped.
   void copy_segment(const PartInput& file, const IdSegment& segment, std::span<const uint32_t> granule_map);
   std::vector<IdSegment> finish();
 
  private:
+  // Writes the current segment unless it has room for so many more.
+  void make_room(size_t granule_count, size_t entry_count);
   void write_segment();
 
   SectionWriter& output_;
   Effort effort_;
+  uint32_t format_version_;
   std::vector<IdSegment> segments_;
   std::vector<uint32_t> granules_;
-  // The hash, and then 8 bits of index into granules_.
-  Buffer<uint32_t> entries_;
+  IdEntries entries_;
+  Buffer<uint32_t> recent_hashes_;
 };
 
 struct GranuleRange {

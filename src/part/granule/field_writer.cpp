@@ -115,7 +115,7 @@ void FieldEncoder::write_table_sections(ByteBuffer& output, std::span<const uint
   const Buffer<uint32_t> hex_counts(record_shapes.size());
   std::ranges::transform(record_shapes, hex_counts.begin(), [&](uint32_t shape) { return shape_hex_counts_[shape]; });
   write_column_table(output, {keys, key_order, columns_, {}, row_counts, hex_counts}, end_section);
-  collect_field_hashes(keys, columns_, records_.size(), field_hashes_);
+  collect_field_hashes(keys, columns_, row_counts, field_hashes_);
 }
 
 }  // namespace wintrail::columnar

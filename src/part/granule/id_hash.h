@@ -8,7 +8,8 @@
 
 namespace wintrail::columnar {
 
-inline constexpr unsigned kIdHashBits = 24;
+// A lookup passes one wrong granule for this power of two of entries. Format version 1 stores only the top 24 bits.
+inline constexpr unsigned kIdHashBits = 27;
 
 // Part of the format.
 uint32_t hash_id_token(std::string_view token);

@@ -1,0 +1,242 @@
+#include "part/file/id_segment.h"
+
+#include "part/codec/integer_codec.h"
+#include "part/codec/prefix_code.h"
+#include "part/codec/radix_sort.h"
+#include "part/granule/id_hash.h"
+
+namespace wintrail::columnar {
+namespace {
+
+constexpr unsigned kFullPageBits = 10;
+constexpr unsigned kVersionOneHashBits = 24;
+constexpr unsigned kVersionOneGranuleBits = 32 - kVersionOneHashBits;
+constexpr unsigned kVersionOneHashShift = kIdHashBits - kVersionOneHashBits;
+
+size_t select_version_one_page(uint32_t short_hash, size_t page_count) {
+  return (short_hash * page_count) >> kVersionOneHashBits;
+}
+
+void write_version_one_pages(SectionWriter& output, const IdEntries& unsorted, Effort effort, IdSegment& segment) {
+  Buffer<uint32_t> entries(unsorted.size());
+  for (size_t index = 0; index < entries.size(); ++index) {
+    entries[index] =
+        (unsorted.hashes[index] >> kVersionOneHashShift << kVersionOneGranuleBits) | unsorted.granule_indexes[index];
+  }
+  const auto get_hash = [](uint32_t entry) { return entry >> kVersionOneGranuleBits; };
+  // Entries with one hash were added in granule order.
+  radix_sort(entries, kVersionOneHashBits, get_hash);
+  entries.set_end(std::unique(entries.begin(), entries.end()));
+
+  const auto compute_key = [&, granule_count = static_cast<uint32_t>(segment.granules.size())](uint32_t entry) {
+    return (get_hash(entry) * granule_count) + (entry % (1U << kVersionOneGranuleBits));
+  };
+  const size_t page_count = (entries.size() >> kFullPageBits) + 1;
+  Buffer<uint32_t> gaps;
+  uint32_t* first = entries.begin();
+  for (size_t page = 0; page < page_count; ++page) {
+    uint32_t* end = std::partition_point(first, entries.end(), [&](uint32_t entry) {
+      return select_version_one_page(get_hash(entry), page_count) <= page;
+    });
+    gaps.assign(end - first, 0);
+    for (size_t index = 1; index < gaps.size(); ++index)
+      gaps[index] = compute_key(first[index]) - compute_key(first[index - 1]);
+    write_varint(output.get_buffer(), gaps.size());
+    write_varint(output.get_buffer(), gaps.empty() ? 0 : compute_key(*first));
+    write_integers(output.get_buffer(), gaps, effort);
+    segment.page_bounds.push_back(output.end_section().byte_count);
+    first = end;
+  }
+}
+
+// Sets `keys` to the page's, in ascending order.
+void read_version_one_page(ByteReader input, Buffer<uint32_t>& keys) {
+  keys.resize(input.read_bounded_varint(size_t{1} << 24));
+  uint32_t key = input.read_bounded_varint(UINT32_MAX);
+  read_integers(input, keys);
+  for (uint32_t& element : keys) element = key += element;
+}
+
+struct KeyLayout {
+  KeyLayout(size_t page_count, size_t segment_granule_count)
+      : hash_bits(kIdHashBits - std::countr_zero(page_count)), granule_count(segment_granule_count) {
+    check_format(std::has_single_bit(page_count) && page_count <= 1U << kIdHashBits && get_key_limit() <= 1ULL << 32,
+                 "an id segment has an impossible page count");
+  }
+
+  uint64_t get_key_limit() const { return uint64_t{granule_count} << hash_bits; }
+  uint32_t compute_first_key(uint32_t hash) const { return (hash & ((1U << hash_bits) - 1)) * granule_count; }
+  size_t count_slots(unsigned low_bits) const { return ((get_key_limit() - 1) >> low_bits) + 1; }
+  size_t count_slot_bytes(size_t entry_count, unsigned low_bits) const {
+    return sizeof(uint64_t) * ((entry_count + count_slots(low_bits) + 63) / 64);
+  }
+
+  unsigned hash_bits;  // Within a page.
+  uint32_t granule_count;
+};
+
+// Sets `keys`, whose order within a page is that of `unsorted`, and returns the end of each page.
+WINTRAIL_KERNEL Buffer<uint32_t> divide_into_pages(const IdEntries& unsorted, KeyLayout layout,
+                                                   uint32_t* __restrict keys) {
+  Buffer<uint32_t> offsets(size_t{1} << (kIdHashBits - layout.hash_bits), 0);
+  uint32_t* __restrict const cursors = offsets.data();
+#pragma unroll 4
+  for (const uint32_t hash : unsorted.hashes) ++cursors[hash >> layout.hash_bits];
+  convert_counts_to_offsets(offsets);
+#pragma unroll 4
+  for (const uint16_t* granule_index = unsorted.granule_indexes.data(); const uint32_t hash : unsorted.hashes)
+    keys[cursors[hash >> layout.hash_bits]++] = layout.compute_first_key(hash) + *granule_index++;
+  return offsets;
+}
+
+class PageWriter {
+ public:
+  explicit PageWriter(KeyLayout layout) : layout_(layout) {}
+
+  WINTRAIL_KERNEL void write_page(ByteBuffer& output, std::span<const uint32_t> unsorted) {
+    const unsigned low_bits = std::bit_width((layout_.get_key_limit() / (unsorted.size() + 1)) | 1) - 1;
+    offsets_.resize(std::bit_ceil(layout_.count_slots(low_bits)));
+    sorted_.resize(unsorted.size());
+    sort_by_digit(unsorted, [](uint32_t key) { return key; }, low_bits, offsets_, sorted_.data());
+    const std::span<const uint32_t> keys(sorted_.begin(), std::unique(sorted_.begin(), sorted_.end()));
+
+    write_varint(output, keys.size());
+    write_varint(output, low_bits);
+    const size_t slot_byte_count = layout_.count_slot_bytes(keys.size(), low_bits);
+    char* const slot_bytes = output.extend(slot_byte_count + (((keys.size() * low_bits) + 7) / 8));
+    std::memset(slot_bytes, 0, slot_byte_count);
+    BitWriter low_writer(slot_bytes + slot_byte_count);
+    const uint64_t low_mask = make_low_mask(low_bits);
+    // The current word stays in a register, since loading what was just stored would be slow.
+    uint64_t word = 0;
+    size_t word_index = 0;
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const size_t position = (uint64_t{keys[index]} >> low_bits) + index;
+      word = (std::exchange(word_index, position / 64) == position / 64 ? word : 0) | (uint64_t{1} << (position % 64));
+      store_unaligned(slot_bytes + (sizeof word * word_index), word);
+      low_writer.write_bits(keys[index] & low_mask, low_bits);
+    }
+  }
+
+ private:
+  KeyLayout layout_;
+  Buffer<uint32_t> offsets_;
+  Buffer<uint32_t> sorted_;
+};
+
+void write_pages(SectionWriter& output, const IdEntries& unsorted, IdSegment& segment) {
+  const size_t page_count = std::max(std::bit_ceil((unsorted.size() >> kFullPageBits) + 1),
+                                     std::bit_ceil(segment.granules.size()) >> (32 - kIdHashBits));
+  const KeyLayout layout(page_count, segment.granules.size());
+  const Buffer<uint32_t> keys(unsorted.size());
+  PageWriter writer(layout);
+  for (uint32_t start = 0; const uint32_t end : run_kernel<divide_into_pages>(unsorted, layout, keys.data())) {
+    run_kernel<&PageWriter::write_page>(&writer, output.get_buffer(), keys.get_span(start, end - start));
+    segment.page_bounds.push_back(output.end_section().byte_count);
+    start = end;
+  }
+}
+
+class PageView {
+ public:
+  PageView(ByteReader input, KeyLayout layout)
+      : entry_count_(input.read_bounded_varint(8 * input.get_remaining_bytes().size())),
+        low_bits_(input.read_bounded_varint(32)),
+        slot_bytes_(input.read_bytes(layout.count_slot_bytes(entry_count_, low_bits_))),
+        low_bytes_(input.read_bytes(((entry_count_ * low_bits_) + 7) / 8)) {}
+
+  // Calls visit(key - first_key) for each key from `first_key` to before `end_key`.
+  template <class Visit>
+  [[gnu::always_inline]] void visit_keys(uint64_t first_key, uint64_t end_key, Visit visit) const {
+    size_t index = 0;
+    for (size_t position = 0; position < 8 * slot_bytes_.size(); position += 64) {
+      auto word = load_unaligned<uint64_t>(&slot_bytes_[position / 8]);
+      if (position + 64 - index - std::popcount(word) < first_key >> low_bits_) {
+        index += std::popcount(word);
+        continue;
+      }
+      for (; word != 0; word &= word - 1, ++index) {
+        const uint64_t slot = position + std::countr_zero(word) - index;
+        if (slot > (end_key - 1) >> low_bits_) return;
+        check_format(index < entry_count_, "an id page has too many entries");
+        const uint64_t key =
+            (slot << low_bits_) | (load_bits(low_bytes_.begin(), index * low_bits_) & make_low_mask(low_bits_));
+        if (key >= first_key && key < end_key) visit(static_cast<uint32_t>(key - first_key));
+      }
+    }
+  }
+
+ private:
+  size_t entry_count_;
+  unsigned low_bits_;
+  std::string_view slot_bytes_;
+  std::string_view low_bytes_;
+};
+
+WINTRAIL_KERNEL void find_page_hash(const PageView& page, KeyLayout layout, uint32_t hash,
+                                    std::vector<uint16_t>& indexes) {
+  const uint64_t first_key = layout.compute_first_key(hash);
+  page.visit_keys(first_key, first_key + layout.granule_count, [&](uint32_t index) { indexes.push_back(index); });
+}
+
+WINTRAIL_KERNEL void list_page_entries(const PageView& page, KeyLayout layout, uint32_t first_hash,
+                                       IdEntries& entries) {
+  page.visit_keys(0, layout.get_key_limit(), [&](uint32_t key) __attribute__((always_inline)) {
+    entries.hashes.push_back(first_hash + (key / layout.granule_count));
+    entries.granule_indexes.push_back(key % layout.granule_count);
+  });
+}
+
+}  // namespace
+
+void write_id_segment(SectionWriter& output, const IdEntries& entries, uint32_t format_version, Effort effort,
+                      IdSegment& segment) {
+  segment.offset = output.get_offset();
+  format_version == 1 ? write_version_one_pages(output, entries, effort, segment)
+                      : write_pages(output, entries, segment);
+}
+
+// Also sets keys_ in format version 1.
+ByteReader IdSegmentReader::load_page(const IdSegment& segment, size_t page) {
+  if (loaded_page_ == std::pair(&segment, page)) return loaded_input_;
+  const uint32_t start = page == 0 ? 0 : segment.page_bounds[page - 1];
+  loaded_input_ = read_section(file_, {segment.offset + start, segment.page_bounds[page] - start}, buffer_);
+  if (format_version_ == 1) read_version_one_page(loaded_input_, keys_);
+  loaded_page_ = {&segment, page};
+  return loaded_input_;
+}
+
+std::vector<uint16_t> IdSegmentReader::find_hash(const IdSegment& segment, uint32_t hash) {
+  std::vector<uint16_t> indexes;
+  if (format_version_ == 1) {
+    load_page(segment, select_version_one_page(hash >> kVersionOneHashShift, segment.page_bounds.size()));
+    const uint32_t first_key = (hash >> kVersionOneHashShift) * segment.granules.size();
+    for (const uint32_t* key = std::ranges::lower_bound(keys_, first_key);
+         key != keys_.end() && *key - first_key < segment.granules.size(); ++key) {
+      indexes.push_back(*key - first_key);
+    }
+  } else {
+    const KeyLayout layout(segment.page_bounds.size(), segment.granules.size());
+    run_kernel<find_page_hash>(PageView(load_page(segment, hash >> layout.hash_bits), layout), layout, hash, indexes);
+  }
+  std::ranges::sort(indexes);
+  indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+  return indexes;
+}
+
+void IdSegmentReader::read_page(const IdSegment& segment, size_t page, IdEntries& entries) {
+  const ByteReader input = load_page(segment, page);
+  entries.hashes.clear();
+  entries.granule_indexes.clear();
+  if (format_version_ == 1) {
+    for (const uint32_t granule_count = segment.granules.size(); const uint32_t key : keys_) {
+      entries.hashes.push_back(((key / granule_count) << kVersionOneHashShift) & make_low_mask(kIdHashBits));
+      entries.granule_indexes.push_back(key % granule_count);
+    }
+  } else {
+    const KeyLayout layout(segment.page_bounds.size(), segment.granules.size());
+    run_kernel<list_page_entries>(PageView(input, layout), layout, page << layout.hash_bits, entries);
+  }
+}
+
+}  // namespace wintrail::columnar

@@ -1,0 +1,90 @@
+#include "part/file/id_index.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <numeric>
+#include <set>
+
+#include "part/granule/id_hash.h"
+#include "support/string_file.h"
+#include "unit/part/random_rows.h"
+
+namespace wintrail::columnar {
+namespace {
+
+// The granules of each token.
+using TokenGranules = std::map<std::string, std::set<uint32_t>>;
+
+struct IndexFile {
+  std::unique_ptr<PartInput> input;
+  Footer footer;
+};
+
+IndexFile write_index(uint32_t format_version, const std::function<void(IdIndexWriter&)>& add_entries) {
+  SectionWriter output(nullptr, 0);
+  IdIndexWriter writer(output, Effort::kHigh, format_version);
+  add_entries(writer);
+  Footer footer;
+  footer.format_version = format_version;
+  footer.id_segments = writer.finish();
+  for (IdSegment& segment : footer.id_segments)
+    std::partial_sum(segment.page_bounds.begin(), segment.page_bounds.end(), segment.page_bounds.begin());
+  // make_part_input reads the salt from the trailer.
+  write_footer(output, {});
+  return {make_part_input(share_bytes(std::move(output.get_buffer()))), std::move(footer)};
+}
+
+void check_index(const IndexFile& file, const TokenGranules& expected) {
+  size_t false_positive_count = 0;
+  for (const auto& [token, expected_granules] : expected) {
+    const std::string_view tokens[] = {token};
+    const std::vector<uint32_t> granules =
+        find_indexed_granules(*file.input, file.footer, {.id_tokens = tokens}, {0, UINT32_MAX})
+            .value_or(std::vector<uint32_t>());
+    ASSERT_TRUE(std::ranges::includes(granules, expected_granules)) << token;
+    false_positive_count += static_cast<size_t>(granules.size() > expected_granules.size());
+  }
+  EXPECT_LE(false_positive_count, 2 + (expected.size() / 100));
+}
+
+TEST(IdIndex, FindsTokensOfAnyFrequencyAndKeepsThoseOfCopiedGranules) {
+  for (uint64_t seed = 1; seed <= 24; ++seed) {
+    SCOPED_TRACE(seed);
+    SeededRandom random(seed);
+    const uint32_t version = 1 + (seed % 2);
+    const auto granule_count = std::array<uint32_t, 6>{1, 2, 17, 300, 4096, 9000}[(seed / 2) % 6];
+    const size_t max_token_count = std::max<size_t>(2, (seed <= 12 ? 10 : 20'000) / granule_count);
+    const auto vocabulary_size = random.draw_element<size_t>({3, 500, 1'000'000});
+    TokenGranules expected;
+    const IndexFile source = write_index(version, [&](IdIndexWriter& writer) {
+      for (uint32_t granule = 0; granule < granule_count; ++granule) {
+        std::vector<uint32_t> hashes(random.draw_integer(1, max_token_count));
+        for (uint32_t& hash : hashes) {
+          const std::string token = fmt::format("token_{:06}", random.draw_index(vocabulary_size));
+          expected[token].insert(granule);
+          hash = hash_id_token(token);
+        }
+        writer.add_granule(granule, hashes);
+      }
+    });
+    check_index(source, expected);
+
+    std::vector<uint32_t> granule_map(granule_count);
+    for (uint32_t granule = 0; granule < granule_count; ++granule)
+      granule_map[granule] = random.draw_bool(0.3) ? kDroppedGranule : 2 * granule;
+    for (auto& [token, granules] : expected) {
+      for (const uint32_t granule : std::exchange(granules, {})) {
+        if (granule_map[granule] != kDroppedGranule) granules.insert(granule_map[granule]);
+      }
+    }
+    const IndexFile copy = write_index(version, [&](IdIndexWriter& writer) {
+      for (const IdSegment& segment : source.footer.id_segments)
+        writer.copy_segment(*source.input, segment, granule_map);
+    });
+    check_index(copy, expected);
+  }
+}
+
+}  // namespace
+}  // namespace wintrail::columnar
