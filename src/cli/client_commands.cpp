@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <map>
 
+#include "cli/backup_actions.h"
 #include "cli/client_actions.h"
 
 namespace wintrail {
@@ -132,6 +133,27 @@ void register_retention_command(CLI::App& parent, const SharedConnection& connec
   set_command_action(command, [=] { return run_set_retention(*connection, *options); });
 }
 
+void register_backup_commands(CLI::App& parent, const SharedConnection& connection) {
+  const auto options = std::make_shared<BackupCommandOptions>();
+  CLI::App& backup = add_client_command(parent, connection, "backup", "Copy the cluster to a directory or S3");
+  CLI::App& list = *parent.add_subcommand("list-backups", "List the backups at a location");
+  CLI::App& verify = *parent.add_subcommand("verify-backup", "Read a whole backup, and check its checksums");
+  for (CLI::App* command : {&backup, &list, &verify}) {
+    command->add_option("location", options->location, "A directory, or s3://BUCKET/PREFIX")->required();
+    if (command != &list) add_transfer_options(*command, options->transfer);
+    if (command != &verify) command->add_flag("--json", options->prints_json, "Print JSON, with positions");
+  }
+  backup.add_flag("--verify", options->verifies_reused_files,
+                  "Read the files of earlier backups, and replace damaged ones");
+  backup.add_option("--keep", options->kept_count, "Afterwards, remove all but this many backups")
+      ->check(CLI::Range(1, 1'000'000));
+  backup.add_flag("-y,--yes", options->is_confirmed, "Remove them without asking");
+  verify.add_option("--backup", options->backup_number, "Its number (default: the newest)");
+  set_command_action(backup, [=] { return run_backup(*connection, *options); });
+  set_command_action(list, [=] { return run_list_backups(*options); });
+  set_command_action(verify, [=] { return run_verify_backup(*options); });
+}
+
 struct AdminOperation {
   std::string path;  // Its last segment names the command.
   std::vector<std::string> node_parameters;
@@ -160,6 +182,7 @@ void register_admin_commands(CLI::App& parent, const SharedConnection& connectio
   const std::string moving = "Replicas move in the background; `wintrail status` shows the progress.";
   CLI::App& admin = *add_client_command(parent, connection, "admin", "Change the cluster").require_subcommand(1);
   register_retention_command(admin, connection);
+  register_backup_commands(admin, connection);
   add_operation(admin, {"replace-node", {"old", "new"}, "Move one node's replicas to another", moving});
   add_operation(admin, {"drain", {"node"}, "Move all replicas off a node", moving});
   add_operation(admin, {"undrain", {"node"}, "Let a drained node hold replicas again", "The node is active."});

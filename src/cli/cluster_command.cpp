@@ -3,7 +3,9 @@
 
 #include "cli/cluster_deployment.h"
 #include "cli/cluster_local.h"
+#include "cli/cluster_restore.h"
 #include "cli/commands.h"
+#include "common/units.h"
 
 namespace wintrail {
 namespace {
@@ -30,6 +32,20 @@ void add_shard_options(CLI::App& command, Count& shard_count, std::optional<uint
       .add_option("--shards-per-group", shards_per_group,
                   "Shards that one service spreads over; cannot change later (default: 6, and more from 144 shards on)")
       ->check(CLI::Range(1U, kMaxShardCount));
+}
+
+void add_restore_options(CLI::App& command, RestoreOptions& options) {
+  CLI::Option* location =
+      command
+          .add_option("--restore-from", options.location, "Build the cluster from a backup: a directory or s3:// URL")
+          ->type_name("LOCATION")
+          ->check([](const std::string& text) { return text.empty() ? "must not be empty" : ""; })
+          ->excludes("--shards", "--shards-per-group");
+  command.add_option("--restore-backup", options.backup_number, "Its number (default: the newest)")->needs(location);
+  const auto set_retention = [&options](const std::string& text) { options.retention = parse_duration(text); };
+  command.add_option_function<std::string>("--restore-retention", set_retention, "Replaces the backup's retention")
+      ->type_name("DURATION")
+      ->needs(location);
 }
 
 void add_set_option(CLI::App& command, std::vector<std::string>& assignments) {
@@ -62,6 +78,7 @@ void register_local_commands(CLI::App& cluster) {
   up.add_flag("--secure", options->is_secured, "Use TLS and tokens, as on real machines");
   up.add_flag("--detach", options->detaches, "Return when every shard takes inserts, and leave the cluster running");
   add_duration_option(up, "--timeout", options->timeout, "How long to wait for that");
+  add_restore_options(up, options->restore);
   add_set_option(up, options->assignments);
   up.add_option("NODE_FLAGS", options->node_flags, "After --: flags of `wintrail node`, kept for later starts");
   set_simple_action(up, [options] { run_cluster_up(*options); });
@@ -116,6 +133,7 @@ void register_deployment_commands(CLI::App& cluster) {
       ->excludes(coordinator_hosts);
   init.add_option("--data-root", options->data_root, "Parent of the data directories on the machines")
       ->capture_default_str();
+  add_restore_options(init, options->restore);
   add_set_option(init, options->assignments);
   set_simple_action(init, [options] { initialize_deployment(*options); });
 
@@ -144,6 +162,23 @@ void register_deployment_commands(CLI::App& cluster) {
       [options] { ClusterConfiguration(options->directory).refresh_credentials(); });
 }
 
+void register_restore_node_command(CLI::App& cluster) {
+  struct Options {
+    std::string config_file;
+    std::string location;
+    TransferOptions transfer;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *cluster.add_subcommand("restore-node", "Fill a node's data directory from the backup, before it starts")
+           ->group("On real machines");
+  command.add_option("--config", options->config_file, "The node's config.toml")->type_name("FILE")->required();
+  command.add_option("--restore-from", options->location, "Where this machine finds the backup, if that differs")
+      ->type_name("LOCATION");
+  add_transfer_options(command, options->transfer);
+  set_simple_action(command, [options] { restore_node(options->config_file, options->location, options->transfer); });
+}
+
 }  // namespace
 
 void register_cluster_commands(CLI::App& parent) {
@@ -151,6 +186,7 @@ void register_cluster_commands(CLI::App& parent) {
   cluster.require_subcommand(1);
   register_local_commands(cluster);
   register_deployment_commands(cluster);
+  register_restore_node_command(cluster);
 }
 
 }  // namespace wintrail

@@ -1,5 +1,6 @@
 #include "cli/cluster_configuration.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
@@ -131,6 +132,12 @@ void ClusterConfiguration::save_settings() const {
                                                      {"nodes", make_array(settings_.node_names)},
                                                      {"node_flags", make_array(settings_.node_flags)},
                                                      {"node_defaults", std::move(node_defaults)}}));
+}
+
+ClusterId ClusterConfiguration::parse_cluster_id() const {
+  ClusterId cluster_id;
+  if (absl::SimpleHexAtoi(settings_.cluster_id, &cluster_id.value)) return cluster_id;
+  throw_failure(ErrorCode::kBadRequest, "{}/cluster.toml needs a hexadecimal cluster_id", directory_);
 }
 
 std::string ClusterConfiguration::read_file(const std::string& name) const {
@@ -324,6 +331,13 @@ ProcessConfiguration ClusterConfiguration::read_process(const std::string& name)
           .store_prefix = table["store_prefix"].value_or(std::string(kDefaultKeyPrefix)),
           .store_tls = {get_tls_file("tls_cert_file"), get_tls_file("tls_key_file"), get_tls_file("tls_ca_file")},
           .client_certificate_file = std::move(client_certificate_file)};
+}
+
+std::vector<NodeRecord> ClusterConfiguration::read_node_records() const {
+  std::vector<NodeRecord> records;
+  records.reserve(settings_.node_names.size());
+  for (const std::string& name : settings_.node_names) records.push_back(read_process(name).record);
+  return records;
 }
 
 std::vector<std::string> ClusterConfiguration::list_store_endpoints() const {

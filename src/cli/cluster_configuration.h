@@ -76,6 +76,8 @@ class ClusterConfiguration {
   const ClusterSettings& get_settings() const { return settings_; }
   ClusterSettings& get_settings() { return settings_; }
   void save_settings() const;
+  void write_file(const std::string& relative_path, std::string_view contents) const;
+  ClusterId parse_cluster_id() const;
 
   // These return the new process's name.
   std::string add_coordinator(const ProcessLocation& location);
@@ -92,6 +94,7 @@ class ClusterConfiguration {
   // Coordinators first.
   std::vector<std::string> list_process_names() const;
   ProcessConfiguration read_process(const std::string& name) const;
+  std::vector<NodeRecord> read_node_records() const;
   // The coordinators' direct URLs, or else the operator's etcd.
   std::vector<std::string> list_store_endpoints() const;
   // The secret of the token that has every right; empty if the cluster is not secured.
@@ -99,7 +102,6 @@ class ClusterConfiguration {
 
  private:
   std::string read_file(const std::string& name) const;
-  void write_file(const std::string& relative_path, std::string_view contents) const;
   void create_shared_credentials() const;
   void write_process(const std::string& name, const ProcessLocation& location, bool is_coordinator) const;
   void write_process_credentials(const std::string& name) const;

@@ -1,11 +1,11 @@
 #include "cli/cluster_deployment.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <filesystem>
 
+#include "cli/cluster_restore.h"
 #include "coordination/cluster_directory.h"
 #include "coordination/etcd_store.h"
 #include "coordination/placement.h"
@@ -124,13 +124,13 @@ std::vector<std::string> select_client_urls(const ClusterConfiguration& configur
 
 ClusterMap make_initial_map(const ClusterConfiguration& configuration) {
   const ClusterSettings& settings = configuration.get_settings();
-  ClusterMap map{.shards_per_group = settings.shards_per_group, .format_version = kClusterFormatVersion};
-  if (!absl::SimpleHexAtoi(settings.cluster_id, &map.cluster_id.value) || settings.shard_count == 0 ||
-      settings.shards_per_group == 0) {
-    throw_failure(ErrorCode::kBadRequest,
-                  "cluster.toml needs a hexadecimal cluster_id, and shards and shards_per_group above 0");
+  if (settings.shard_count == 0 || settings.shards_per_group == 0) {
+    throw_failure(ErrorCode::kBadRequest, "cluster.toml needs shards and shards_per_group above 0");
   }
-  for (const std::string& name : settings.node_names) map.nodes.push_back(configuration.read_process(name).record);
+  ClusterMap map{.cluster_id = configuration.parse_cluster_id(),
+                 .shards_per_group = settings.shards_per_group,
+                 .nodes = configuration.read_node_records(),
+                 .format_version = kClusterFormatVersion};
   place_shards(map, settings.shard_count);
   return map;
 }
@@ -155,6 +155,7 @@ void initialize_deployment(const DeploymentOptions& options) {
   if (!options.store_endpoints.empty()) {
     settings.node_defaults["store_endpoints"] = fmt::format("{}", fmt::join(options.store_endpoints, ","));
   }
+  const auto restore = select_restore(options.restore, settings);
   absl::Cleanup remove_partial_output = [&] {
     std::error_code ignored_error;
     std::filesystem::remove_all(options.directory, ignored_error);
@@ -174,11 +175,14 @@ void initialize_deployment(const DeploymentOptions& options) {
   }
   configuration.size_coordinators();
   configuration.apply_assignments(options.assignments);
+  if (restore) record_restore(configuration, *restore);
   configuration.save_settings();
   std::move(remove_partial_output).Cancel();
 
   fmt::print("Created cluster {}. Copy each directory to its host:\n", configuration.get_settings().cluster_id);
   for (const std::string& name : configuration.list_process_names()) print_process(configuration, name);
+  if (restore)
+    fmt::print("Before a node starts, run on its host: wintrail cluster restore-node --config CONFIG.toml\n");
   fmt::print("Start the processes, then run once: wintrail cluster bootstrap --config-dir {}\n", options.directory);
   fmt::print("Spread the clients over: {}\n", fmt::join(select_client_urls(configuration), ","));
 }
@@ -225,7 +229,11 @@ void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration) {
   loop.run_task(ensure_store_exists(loop, *http_client, endpoints, EmptyMemberRule::kAll)).throw_if_error();
   EtcdStore store(loop, *http_client,
                   {endpoints, configuration.read_process(settings.node_names.front()).store_prefix});
-  loop.run_task(initialize_cluster(store, std::move(map))).throw_if_error();
+  if (const auto restore = read_recorded_restore(configuration.get_directory())) {
+    initialize_restored_store(loop, store, configuration, *restore);
+  } else {
+    loop.run_task(initialize_cluster(store, std::move(map))).throw_if_error();
+  }
   settings.is_bootstrapped = true;
   configuration.save_settings();
 }

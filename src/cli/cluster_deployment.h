@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "backup/restore.h"
 #include "cli/cluster_configuration.h"
 #include "http/http.h"
 #include "runtime/event_loop.h"
@@ -30,6 +31,7 @@ struct DeploymentOptions {
   std::string data_root = "/var/lib/wintrail";
   std::vector<std::string> store_endpoints;
   std::vector<std::string> assignments;
+  RestoreOptions restore;
 };
 
 void initialize_deployment(const DeploymentOptions& options);

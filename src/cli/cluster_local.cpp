@@ -10,6 +10,7 @@
 
 #include "cli/cluster_deployment.h"
 #include "cli/cluster_processes.h"
+#include "cli/cluster_restore.h"
 #include "coordination/store_recovery.h"
 #include "disk/posix_file_system.h"
 #include "http/http_client.h"
@@ -88,12 +89,12 @@ ClusterConfiguration create_configuration(const std::string& directory, const Lo
                   directory);
   }
   const uint32_t shard_count = options.shard_count.value_or(kDefaultShardCount);
-  ClusterConfiguration configuration(
-      directory + "/config",
-      {.shard_count = shard_count,
-       .shards_per_group = options.shards_per_group.value_or(select_shards_per_group(shard_count)),
-       .is_secured = options.is_secured,
-       .data_root = "../.."});
+  ClusterSettings settings{.shard_count = shard_count,
+                           .shards_per_group = options.shards_per_group.value_or(select_shards_per_group(shard_count)),
+                           .is_secured = options.is_secured,
+                           .data_root = "../.."};
+  const auto restore = select_restore(options.restore, settings);
+  ClusterConfiguration configuration(directory + "/config", std::move(settings));
   for (uint32_t index = 0; index < kCoordinatorCount; ++index) {
     configuration.add_coordinator({.host = kHost,
                                    .port = check_port(store_port + index),
@@ -102,6 +103,9 @@ ClusterConfiguration create_configuration(const std::string& directory, const Lo
   for (uint32_t index = 0; index < node_count; ++index) {
     add_local_node(configuration, options, base_port + index, base_port + node_count + index);
   }
+  // Whether a node takes replicas depends on --set.
+  configuration.apply_assignments(options.assignments);
+  if (restore) record_restore(configuration, *restore);
   return configuration;
 }
 
@@ -126,6 +130,7 @@ ClusterConfiguration extend_configuration(const std::string& directory, const Lo
     throw_failure(ErrorCode::kBadRequest, "this cluster has {} nodes; --nodes can only add more",
                   settings.node_names.size());
   }
+  if (!options.restore.location.empty()) check_same_restore(configuration, options.restore);
   uint32_t last_port = 0;
   for (const std::string& name : configuration.list_process_names()) {
     last_port = std::max<uint32_t>(last_port, get_port(configuration.read_process(name).peer_listen_address));
@@ -133,6 +138,7 @@ ClusterConfiguration extend_configuration(const std::string& directory, const Lo
   for (; settings.node_names.size() < options.node_count.value_or(0); last_port += 2) {
     add_local_node(configuration, options, last_port + 1, last_port + 2);
   }
+  configuration.apply_assignments(options.assignments);
   return configuration;
 }
 
@@ -286,6 +292,17 @@ void remove_cluster(const std::filesystem::path& directory, const ClusterConfigu
   std::filesystem::remove(directory / "cluster.json");
 }
 
+// The same command resumes this. A damaged backup leaves nothing behind, so that the next command can name another.
+void restore_local_nodes(const std::string& directory, const ClusterConfiguration& configuration) {
+  const auto restore = read_recorded_restore(configuration.get_directory());
+  if (!restore) return;
+  const Status status = capture_failure([&] {
+    for (const NodeRecord& node : restore->map.nodes) restore_node(configuration.read_process(node.name).config_file);
+  });
+  if (!status && status.get_error().code == ErrorCode::kNotFound) remove_cluster(directory, configuration);
+  status.throw_if_error();
+}
+
 // Until a signal stops the loop, or no process is left, as after `cluster down`.
 void run_in_foreground(EventLoop& loop, const std::string& directory) {
   fmt::print("Press Ctrl-C to stop the cluster.\n");
@@ -313,10 +330,10 @@ void run_cluster_up(const LocalClusterOptions& options) {
   ClusterConfiguration configuration =
       is_new ? create_configuration(directory, options) : extend_configuration(directory, options);
   ClusterSettings& settings = configuration.get_settings();
-  configuration.apply_assignments(options.assignments);
   const std::vector<std::string> previous_node_flags = settings.node_flags;
   if (!options.node_flags.empty()) settings.node_flags = options.node_flags;
   configuration.save_settings();
+  if (!settings.is_bootstrapped) restore_local_nodes(directory, configuration);
 
   EventLoop loop;
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {

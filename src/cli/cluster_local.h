@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "backup/restore.h"
 #include "common/time.h"
 
 namespace wintrail {
@@ -23,6 +24,7 @@ struct LocalClusterOptions {
   Duration timeout = 5min;
   std::vector<std::string> assignments;
   std::vector<std::string> node_flags;
+  RestoreOptions restore;
 };
 
 void run_cluster_up(const LocalClusterOptions& options);

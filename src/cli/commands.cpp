@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <sstream>
 
+#include "backup/transfer.h"
 #include "common/result.h"
 #include "common/units.h"
 #include "server/toml.h"
@@ -84,6 +85,14 @@ CLI::Option* add_list_option(CLI::App& command, const std::string& name, std::ve
                              const std::string& help) {
   const auto strip_spaces = [](const std::string& text) { return std::string(absl::StripAsciiWhitespace(text)); };
   return command.add_option(name, values, help)->delimiter(',')->transform(strip_spaces);
+}
+
+void add_transfer_options(CLI::App& command, TransferOptions& options) {
+  add_size_option(command, "--bandwidth", options.bytes_per_second, "Bytes per second in all; 0 for no limit");
+  command.add_option("--concurrency", options.concurrency, "Files in flight")
+      ->check(CLI::Range(1, 64))
+      ->capture_default_str();
+  add_duration_option(command, "--retry-timeout", options.retry_timeout, "How long to retry without progress");
 }
 
 CLI::Option* add_cluster_id_option(CLI::App& command, ClusterId& value) {

@@ -26,6 +26,8 @@ class Option;
 
 namespace wintrail {
 
+struct TransferOptions;
+
 enum class ExitCode : uint8_t {
   kSuccess = 0,
   kFailure = 1,
@@ -49,6 +51,8 @@ CLI::Option* add_list_option(CLI::App& command, const std::string& name, std::ve
                              const std::string& help);
 // Adds --cluster-id, which takes up to 16 hexadecimal digits.
 CLI::Option* add_cluster_id_option(CLI::App& command, ClusterId& value);
+// Adds --bandwidth, --concurrency and --retry-timeout.
+void add_transfer_options(CLI::App& command, TransferOptions& options);
 
 void register_cluster_commands(CLI::App& parent);
 void register_coordinator_command(CLI::App& parent);

@@ -51,13 +51,18 @@ Transaction make_map_swap(std::optional<std::string> expected_version_value, con
 
 }  // namespace
 
-Task<Status> initialize_cluster(KeyValueStore& store, ClusterMap map) {
-  // The map goes first and claims the store, so that logs are never created inside another cluster.
+Task<Status> claim_store(KeyValueStore& store, ClusterMap map) {
   const auto claim = co_await store.execute_transaction(make_map_swap(std::nullopt, map), kUpdateTimeout);
   if (!claim) co_return claim.get_error();
   if (!claim->is_applied && !claim->reads.at(0).at(0).value.starts_with(fmt::format("{} ", map.cluster_id))) {
     co_return make_error(ErrorCode::kConflict, "the store already holds a cluster other than {}", map.cluster_id);
   }
+  co_return Ok{};
+}
+
+Task<Status> initialize_cluster(KeyValueStore& store, ClusterMap map) {
+  // The map goes first, so that logs are never created inside another cluster.
+  if (const Status claimed = co_await claim_store(store, map); !claimed) co_return claimed;
   for (size_t first = 0; first < map.shards.size(); first += kShardsPerCreation) {
     Transaction transaction;
     for (size_t index = first; index < std::min(first + kShardsPerCreation, map.shards.size()); ++index) {

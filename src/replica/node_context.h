@@ -15,6 +15,7 @@ namespace wintrail {
 struct NodeContext : NodeEnvironment {
   // Bounds the memory of fetches when many shards rebuild onto one node.
   static constexpr size_t kMaxChunksInFlight = 16;
+  static constexpr uint64_t kMinChunksPerSecond = 32;
 
   NodeContext(NodeEnvironment environment, ReplicaOptions replica_options, const std::string& data_directory)
       : NodeEnvironment(environment),
@@ -29,6 +30,10 @@ struct NodeContext : NodeEnvironment {
 
   TimePoint get_time() const { return runtime.get_time(); }
   const ShardPlacement& get_placement(ShardId shard) const { return directory.get_map()->shards.at(shard.value); }
+  // Small chunks keep a low send budget smooth, and let a higher priority in soon.
+  uint64_t get_max_chunk_bytes() const {
+    return std::min(options.fetch_chunk_bytes, (options.send_bytes_per_second / kMinChunksPerSecond) + 1);
+  }
   // For planning only. Nothing expires until the map has a retention.
   Duration get_expected_retention() const { return directory.get_map()->retention.value_or(options.retention); }
 

@@ -30,6 +30,10 @@ std::optional<FileName> parse_file_name(std::string_view text) {
 
 }  // namespace
 
+std::string format_part_file_name(PartId id, uint64_t sequence_number, bool is_temporary) {
+  return fmt::format("{:016x}-{:012x}{}", id, sequence_number, is_temporary ? kTemporaryExtension : kPartExtension);
+}
+
 PartDirectory::PartDirectory(NodeContext& context, std::string path)
     : context_(context),
       path_(std::move(path)),
@@ -60,14 +64,14 @@ Task<Result<FoundFiles>> PartDirectory::scan_files() {
 }
 
 std::shared_ptr<PartFileWriter> PartDirectory::make_writer(PartId id, const FoundFile& partial, WriteMode mode) {
-  auto temporary_file = make_file(id, kTemporaryExtension);
+  auto temporary_file = make_file(id, /*is_temporary=*/true);
   return std::make_shared<PartFileWriter>(context_.file_system, std::move(temporary_file),
-                                          make_file(id, kPartExtension), partial, context_.options.reserved_disk_bytes,
-                                          mode);
+                                          make_file(id, /*is_temporary=*/false), partial,
+                                          context_.options.reserved_disk_bytes, mode);
 }
 
-std::shared_ptr<OwnedFile> PartDirectory::make_file(PartId id, std::string_view extension) {
-  return std::make_shared<OwnedFile>(fmt::format("{}/{:016x}-{:012x}{}", path_, id, next_sequence_number_++, extension),
+std::shared_ptr<OwnedFile> PartDirectory::make_file(PartId id, bool is_temporary) {
+  return std::make_shared<OwnedFile>(path_ + "/" + format_part_file_name(id, next_sequence_number_++, is_temporary),
                                      deletions_, false);
 }
 

@@ -9,6 +9,8 @@
 
 namespace wintrail {
 
+std::string format_part_file_name(PartId id, uint64_t sequence_number, bool is_temporary);
+
 struct FoundFiles {
   std::map<PartId, FoundFile> complete;
   std::map<PartId, FoundFile> partial;
@@ -35,7 +37,7 @@ class PartDirectory {
   }
 
  private:
-  std::shared_ptr<OwnedFile> make_file(PartId id, std::string_view extension);
+  std::shared_ptr<OwnedFile> make_file(PartId id, bool is_temporary);
 
   NodeContext& context_;
   std::string path_;

@@ -6,8 +6,6 @@ namespace {
 constexpr Duration kPinTime = 10s;
 // Shorter than the receiver's timeout, so that budget is not spent on a reply that nobody waits for.
 constexpr Duration kBudgetTimeout = 2s;
-// Small chunks keep a low budget smooth, and let a higher priority in soon.
-constexpr uint64_t kMinChunksPerSecond = 32;
 
 }  // namespace
 
@@ -34,8 +32,7 @@ Task<Result<FetchPartReply>> PartSender::serve_fetch(NodeId sender, FetchPartReq
     co_return reply;
   }
 
-  const uint64_t byte_count = std::min({part.summary.byte_count - request.offset, context.options.fetch_chunk_bytes,
-                                        context.options.send_bytes_per_second / kMinChunksPerSecond + 1});
+  const uint64_t byte_count = std::min(part.summary.byte_count - request.offset, context.get_max_chunk_bytes());
   if (byte_count < part.summary.byte_count) pins_[part.id] = {file, context.get_time() + kPinTime};
   if (!co_await context.send_budget.acquire_bytes(request.purpose, byte_count, context.get_time() + kBudgetTimeout)) {
     co_return make_error(ErrorCode::kOverloaded, "the send budget of node {} is exhausted", context.node);

@@ -1,5 +1,6 @@
 #include "replica/replica_host.h"
 
+#include "replica/backup_source.h"
 #include "replica/insert_server.h"
 #include "replica/part_scrubber.h"
 
@@ -32,6 +33,7 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
           return status.get_error();
         return std::shared_ptr<Inserter>(*replica, &(*replica)->get_inserter());
       });
+  backup_source_ = std::make_unique<BackupSource>(*context_, *registry_);
   serve_requests<ClusterMapRequest>(context_->network, [this](NodeId /*sender*/, ClusterMapRequest request) {
     return serve_cluster_map(std::move(request));
   });

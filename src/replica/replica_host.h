@@ -16,6 +16,7 @@
 
 namespace wintrail {
 
+class BackupSource;
 class InsertServer;
 class ReplicaRegistry;
 struct ClusterMapRequest;
@@ -43,6 +44,7 @@ class ReplicaHost {
   // The entries of the current epoch that the local log still holds. Their positions are consecutive.
   Result<std::vector<EncodedEntry>> list_log_entries(ShardId shard) const;
   const ReplicaStatistics& get_statistics() const;
+  BackupSource& get_backup_source() { return *backup_source_; }
 
   // For a graceful shutdown: refuses new pieces, seals the buffered ones, and returns when all are answered.
   Task<> drain_inserts();
@@ -59,6 +61,7 @@ class ReplicaHost {
   std::shared_ptr<NodeContext> context_;
   std::unique_ptr<ReplicaRegistry> registry_;
   std::unique_ptr<InsertServer> insert_server_;
+  std::unique_ptr<BackupSource> backup_source_;
   TaskScope tasks_;
 };
 

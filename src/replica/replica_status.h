@@ -66,8 +66,8 @@ struct ReplicaStatusRequest {
   StatusDetail detail = StatusDetail::kSummary;
 };
 
-enum class TransferPurpose : uint8_t { kStage, kCatchUp, kMerge, kClone };  // In descending priority.
-inline constexpr size_t kTransferPurposeCount = 4;
+enum class TransferPurpose : uint8_t { kStage, kCatchUp, kMerge, kClone, kBackup };  // In descending priority.
+inline constexpr size_t kTransferPurposeCount = 5;
 
 // Totals over all of a node's replicas since it started.
 struct ReplicaStatistics {

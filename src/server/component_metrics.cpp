@@ -8,7 +8,8 @@ namespace wintrail {
 namespace {
 
 // Indexed by TransferPurpose.
-constexpr std::array<const char*, kTransferPurposeCount> kPurposeNames = {"stage", "catch_up", "merge", "clone"};
+constexpr std::array<const char*, kTransferPurposeCount> kPurposeNames = {"stage", "catch_up", "merge", "clone",
+                                                                          "backup"};
 
 void add_replica_metrics(MetricSet& metrics, const ReplicaStatus& replica) {
   const MetricSet::Labels labels = {{"shard", fmt::to_string(replica.shard.value)}};

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "server/admin_endpoints.h"
+#include "server/backup_endpoints.h"
 #include "server/component_metrics.h"
 #include "server/identity_file.h"
 #include "server/ingest_endpoints.h"
@@ -74,6 +75,7 @@ Routes NodeServices::make_routes(HttpClient& store_client) {
   for (Route& route : routes) route.handler = pace_responses(flow_control_.link, std::move(route.handler));
   add_status_routes(routes, replicas_, status_collector_);
   add_admin_routes(routes, environment_, store_client, options_.store.endpoints);
+  add_backup_routes(routes, environment_.directory, replicas_.get_backup_source());
   // Last, because the Elasticsearch routes begin with a wildcard.
   add_ingest_routes(routes, gateway_);
   return routes;

@@ -1,0 +1,43 @@
+// Copies a running cluster into a BackupRepository, and removes old backups. Blocks, and throws Failure.
+#pragma once
+
+#include "backup/repository.h"
+#include "http/http.h"
+
+namespace wintrail {
+
+// Returns the body of a successful response, or throws Failure. For one thread at a time.
+using NodeClient = std::function<std::string(HttpRequest)>;
+
+struct BackupOptions {
+  TransferOptions transfer;
+  // Reads each file that the repository already has, and copies it again if it is damaged.
+  bool verifies_reused_files = false;
+  // Only for the progress.
+  uint64_t expected_bytes = 0;
+  // Reaches any node.
+  NodeClient cluster_client;
+  // Returns a client for the node at an advertised URL, which makes one attempt for each request. Thread-safe.
+  std::function<NodeClient(const std::string& url)> connect_to_node;
+};
+
+struct BackupResult {
+  BackupEntry entry;
+  Manifest manifest;
+  TransferProgress progress;
+  // The stored files that are older than the manifest's images, or part of them.
+  ObjectSizes known_files;
+};
+
+BackupResult create_backup(const BackupRepository& repository, const BackupOptions& options);
+
+struct PrunePlan {
+  std::vector<BackupEntry> backups;
+  ObjectSizes files;
+};
+
+// Keeps the last `kept_count` backups up to `newest`, and their files.
+PrunePlan plan_pruning(const BackupRepository& repository, const BackupResult& newest, size_t kept_count);
+void apply_pruning(const BackupRepository& repository, const PrunePlan& plan);
+
+}  // namespace wintrail

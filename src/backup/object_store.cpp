@@ -1,0 +1,22 @@
+#include "backup/object_store.h"
+
+#include <re2/re2.h>
+
+#include "common/result.h"
+
+namespace wintrail {
+
+std::unique_ptr<ObjectStore> open_object_store(const std::string& location) {
+  std::string bucket;
+  std::string prefix;
+  if (RE2::FullMatch(location, R"((?i)s3://([\w.-]+)(?:/+(.*?)/*)?)", &bucket, &prefix)) {
+    return make_s3_store(bucket, prefix);
+  }
+  if (location.empty() || location.find("://") != std::string::npos) {
+    throw_failure(ErrorCode::kBadRequest, "invalid backup location \"{}\": expected a directory or s3://BUCKET/PREFIX",
+                  location);
+  }
+  return make_directory_store(location);
+}
+
+}  // namespace wintrail

@@ -1,0 +1,41 @@
+// Where backups are kept. Thread-safe and blocking. Every method throws Failure: kNotFound for a missing object, and
+// kUnreachable for any failure that another attempt may cure.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+
+namespace wintrail {
+
+// Returns the next bytes of an object, at least one. It is not called after the last byte.
+using ChunkSource = std::function<std::string()>;
+using ChunkSink = std::function<void(std::string_view)>;
+// From the name of an object to its byte count.
+using ObjectSizes = std::map<std::string, uint64_t>;
+
+// An object's name is "<directory>/<file>".
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  // The same from any working directory.
+  virtual std::string get_location() const = 0;
+  virtual ObjectSizes list_objects(const std::string& directory) = 0;
+  // Atomic and durable. Nothing changes if `source` throws.
+  virtual void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source) = 0;
+  virtual void read_object(const std::string& name, const ChunkSink& sink) = 0;
+  // Does nothing if the object is missing.
+  virtual void remove_object(const std::string& name) = 0;
+};
+
+std::unique_ptr<ObjectStore> make_directory_store(const std::string& path);
+// Takes the endpoint, region and credentials from the AWS_ environment variables.
+std::unique_ptr<ObjectStore> make_s3_store(const std::string& bucket, const std::string& prefix);
+// `location` is a directory, or s3://BUCKET[/PREFIX].
+std::unique_ptr<ObjectStore> open_object_store(const std::string& location);
+
+}  // namespace wintrail

@@ -1,0 +1,155 @@
+#include "backup/repository.h"
+
+#include <fmt/ranges.h>
+#include <re2/re2.h>
+
+#include <span>
+
+#include "common/checksum.h"
+
+namespace wintrail {
+namespace {
+
+// For the requests that are not part of a transfer.
+constexpr Duration kRetryTimeout = 10s;
+constexpr size_t kMaxListedProblems = 20;
+
+}  // namespace
+
+std::string format_object_name(ShardId shard, const ShardFile& file) {
+  return fmt::format("parts/{}-{:016x}-{:016x}", shard, file.id, file.checksum);
+}
+
+std::vector<BackupEntry> BackupRepository::list_backups() const {
+  static const RE2 pattern(R"(manifests/(\d{8})-([0-9a-f]{16})-\d+)");
+  std::vector<BackupEntry> entries;
+  for (const auto& object : run_with_retries(kRetryTimeout, [&] { return store_->list_objects("manifests"); })) {
+    BackupEntry entry{.object_name = object.first};
+    if (RE2::FullMatch(object.first, pattern, &entry.number, RE2::Hex(&entry.cluster_id.value))) {
+      entries.push_back(std::move(entry));
+    }
+  }
+  return entries;
+}
+
+BackupEntry BackupRepository::find_backup(std::optional<uint32_t> number) const {
+  const std::vector<BackupEntry> entries = list_backups();
+  if (entries.empty()) throw_failure(ErrorCode::kNotFound, "{} holds no complete backup", get_location());
+  const auto entry = std::ranges::find(entries, number.value_or(entries.back().number), &BackupEntry::number);
+  if (entry != entries.end()) return *entry;
+  throw_failure(ErrorCode::kNotFound, "{} holds no backup {}; `wintrail admin list-backups` shows those that it has",
+                get_location(), number.value_or(0));
+}
+
+Manifest BackupRepository::read_manifest(const BackupEntry& entry) const {
+  const std::string bytes = run_with_retries(kRetryTimeout, [&] {
+    std::string contents;
+    store_->read_object(entry.object_name, [&](std::string_view chunk) { contents += chunk; });
+    return contents;
+  });
+  auto manifest = capture_failure([&] { return decode_manifest(bytes); });
+  if (manifest) return std::move(*manifest);
+  const Error& error = manifest.get_error();
+  throw_failure(error.code == ErrorCode::kCorrupt ? ErrorCode::kNotFound : error.code, "{}/{} is unusable: {}",
+                get_location(), entry.object_name, error.message);
+}
+
+BackupEntry BackupRepository::write_manifest(uint32_t number, const Manifest& manifest) const {
+  BackupEntry entry{number, manifest.cluster_id,
+                    fmt::format("manifests/{:08}-{:016x}-{}", number, manifest.cluster_id, manifest.start_time_ns)};
+  std::string bytes = encode_manifest(manifest);
+  run_with_retries(kRetryTimeout,
+                   [&] { store_->write_object(entry.object_name, bytes.size(), [&] { return bytes; }); });
+  return entry;
+}
+
+ObjectSizes BackupRepository::list_files() const {
+  static const RE2 pattern(R"(parts/\d+-[0-9a-f]{16}-[0-9a-f]{16}(\.tmp\d+)?)");
+  ObjectSizes objects = run_with_retries(kRetryTimeout, [&] { return store_->list_objects("parts"); });
+  std::erase_if(objects, [](const auto& object) { return !RE2::FullMatch(object.first, pattern); });
+  return objects;
+}
+
+void BackupRepository::read_file(ShardId shard, const ShardFile& file, const ChunkSink& sink) const {
+  const std::string name = format_object_name(shard, file);
+  StreamingChecksum checksum;
+  uint64_t byte_count = 0;
+  const Status status = capture_failure([&] {
+    store_->read_object(name, [&](std::string_view bytes) {
+      checksum.append(bytes);
+      byte_count += bytes.size();
+      sink(bytes);
+    });
+  });
+  if (!status && status.get_error().code == ErrorCode::kNotFound) {
+    throw_failure(ErrorCode::kNotFound, "{}/{} is missing", get_location(), name);
+  }
+  status.throw_if_error();
+  if (byte_count != file.byte_count || checksum.get_value() != file.checksum) {
+    throw_failure(ErrorCode::kNotFound,
+                  "{}/{} is damaged: it has {} bytes with checksum {:016x}; expected {} with {:016x}", get_location(),
+                  name, byte_count, checksum.get_value(), file.byte_count, file.checksum);
+  }
+}
+
+void BackupRepository::write_file(ShardId shard, const ShardFile& file, const ChunkSource& source) const {
+  StreamingChecksum checksum;
+  uint64_t byte_count = 0;
+  store_->write_object(format_object_name(shard, file), file.byte_count, [&] {
+    std::string chunk = source();
+    checksum.append(chunk);
+    byte_count += chunk.size();
+    // The last chunk is withheld unless the whole file is right, so that the object is never completed.
+    if (chunk.empty() || (byte_count >= file.byte_count && checksum.get_value() != file.checksum)) {
+      throw_failure(ErrorCode::kCorrupt, "its copy of file {:016x} fails the checksum", file.id);
+    }
+    return chunk;
+  });
+}
+
+void BackupRepository::remove_object(const std::string& name) const {
+  run_with_retries(kRetryTimeout, [&] { store_->remove_object(name); });
+}
+
+void BackupRepository::check_presence(const Manifest& manifest) const {
+  const ObjectSizes objects = list_files();
+  std::vector<std::string> problems;
+  for (const auto& [shard, file] : manifest.list_files()) {
+    const std::string name = format_object_name(shard, file);
+    if (const auto object = objects.find(name); object == objects.end()) {
+      problems.push_back(fmt::format("{}/{} is missing", get_location(), name));
+    } else if (object->second != file.byte_count) {
+      problems.push_back(fmt::format("{}/{} is damaged: it has {} bytes; expected {}", get_location(), name,
+                                     object->second, file.byte_count));
+    }
+  }
+  report_damage(problems);
+}
+
+void BackupRepository::verify_contents(const Manifest& manifest, const TransferOptions& options) const {
+  const auto files = manifest.list_files();
+  std::vector<std::string> problems(files.size());
+  TransferPool pool(options, manifest.count_bytes());
+  pool.run_jobs(0, files.size(), [&](size_t index) {
+    const Status status = capture_failure([&] {
+      run_with_retries(options.retry_timeout, [&] {
+        read_file(files[index].first, files[index].second,
+                  [&](std::string_view bytes) { pool.record_copied_bytes(bytes.size()); });
+      });
+    });
+    if (status || status.get_error().code != ErrorCode::kNotFound) return status.throw_if_error();
+    problems[index] = status.get_error().message;
+  });
+  std::erase(problems, "");
+  report_damage(problems);
+}
+
+void BackupRepository::report_damage(const std::vector<std::string>& problems) {
+  if (problems.empty()) return;
+  throw_failure(ErrorCode::kNotFound, "the backup cannot be restored, because of {} of its objects:\n{}{}",
+                problems.size(),
+                fmt::join(std::span(problems).first(std::min(problems.size(), kMaxListedProblems)), "\n"),
+                problems.size() > kMaxListedProblems ? "\n..." : "");
+}
+
+}  // namespace wintrail

@@ -1,0 +1,57 @@
+// The backups of one cluster at one location. Thread-safe and blocking. Every method throws Failure; a missing or
+// damaged object is kNotFound.
+//
+//   manifests/<number>-<cluster id>-<start time>   written last, so a backup exists only once it is complete
+//   parts/<shard>-<file id>-<checksum>             shared by all the backups that name the file
+#pragma once
+
+#include <optional>
+
+#include "backup/manifest.h"
+#include "backup/object_store.h"
+#include "backup/transfer.h"
+
+namespace wintrail {
+
+struct BackupEntry {
+  uint32_t number = 0;
+  ClusterId cluster_id;
+  std::string object_name;
+
+  bool operator==(const BackupEntry&) const = default;
+};
+
+std::string format_object_name(ShardId shard, const ShardFile& file);
+
+class BackupRepository {
+ public:
+  explicit BackupRepository(std::unique_ptr<ObjectStore> store) : store_(std::move(store)) {}
+
+  std::string get_location() const { return store_->get_location(); }
+  // Oldest first.
+  std::vector<BackupEntry> list_backups() const;
+  // The newest by default.
+  BackupEntry find_backup(std::optional<uint32_t> number) const;
+  Manifest read_manifest(const BackupEntry& entry) const;
+  BackupEntry write_manifest(uint32_t number, const Manifest& manifest) const;
+
+  // Includes the leftovers of interrupted writes, but no object that another program has stored.
+  ObjectSizes list_files() const;
+  // These two make one attempt. `sink` may have received damaged bytes by the time that read_file throws. write_file
+  // throws Failure(kCorrupt), and stores nothing, if the bytes of `source` do not match `file`.
+  void read_file(ShardId shard, const ShardFile& file, const ChunkSink& sink) const;
+  void write_file(ShardId shard, const ShardFile& file, const ChunkSource& source) const;
+  void remove_object(const std::string& name) const;
+
+  // Names the files of `manifest` that are missing or of the wrong size.
+  void check_presence(const Manifest& manifest) const;
+  // Reads every file of `manifest`, and names those that are missing or damaged.
+  void verify_contents(const Manifest& manifest, const TransferOptions& options) const;
+
+ private:
+  static void report_damage(const std::vector<std::string>& problems);
+
+  std::unique_ptr<ObjectStore> store_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,118 @@
+#include "backup/restore.h"
+
+#include "common/encoding.h"
+#include "common/units.h"
+#include "coordination/placement.h"
+#include "replica/replica_seeder.h"
+#include "replication/restore_plan.h"
+#include "replication/retention_policy.h"
+
+namespace wintrail {
+namespace {
+
+void check_retention(const Manifest& manifest, Duration retention) {
+  const int64_t now_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
+  int64_t oldest_time_ns = now_ns;
+  uint64_t expired_row_count = 0;
+  for (const ShardImage& image : manifest.shards) {
+    const auto state = decode_value<ShardState>(image.state);
+    for (const LoggedPart& part : select_expired_parts(state.parts, retention, {now_ns, now_ns})) {
+      expired_row_count += part.summary.row_count;
+      oldest_time_ns = std::min(oldest_time_ns, part.max_insert_time_ns);
+    }
+  }
+  if (expired_row_count == 0) return;
+  throw_failure(ErrorCode::kBadRequest,
+                "{} of the backup's {} lines are past its retention of {}, and would expire at once. Pass "
+                "--restore-retention {} to keep them for another day, or --restore-retention {} to let them expire",
+                expired_row_count, manifest.count_rows(), format_duration(retention),
+                format_duration(std::chrono::ceil<std::chrono::days>(Duration(now_ns - oldest_time_ns) + 24h)),
+                format_duration(retention));
+}
+
+}  // namespace
+
+RestoreSpecification select_backup(const RestoreOptions& options) {
+  const BackupRepository repository(open_object_store(options.location));
+  const BackupEntry entry = repository.find_backup(options.backup_number);
+  const Manifest manifest = repository.read_manifest(entry);
+  auto map = decode_value<ClusterMap>(manifest.cluster_map);
+  if (map.format_version > kClusterFormatVersion) {
+    throw_failure(ErrorCode::kUnsupported, "backup {} has format version {}, but this release reads only up to {}",
+                  entry.number, map.format_version, kClusterFormatVersion);
+  }
+  repository.check_presence(manifest);
+  if (options.retention) {
+    if (*options.retention < 1s) throw_failure(ErrorCode::kBadRequest, "--restore-retention must be at least 1s");
+    map.retention = options.retention;
+  } else if (map.retention) {
+    check_retention(manifest, *map.retention);
+  } else {
+    throw_failure(ErrorCode::kBadRequest,
+                  "backup {} was taken before its cluster had a retention; pass --restore-retention", entry.number);
+  }
+  return {repository.get_location(), entry, std::move(map)};
+}
+
+void assign_restored_shards(RestoreSpecification& specification, ClusterId cluster_id, std::vector<NodeRecord> nodes) {
+  ClusterMap& map = specification.map;
+  map.cluster_id = cluster_id;
+  map.epoch = map.epoch + 1;
+  map.format_version = kClusterFormatVersion;
+  map.are_merges_paused = map.is_rebalancing = false;
+  map.nodes = std::move(nodes);
+  place_shards(map, map.shards.size());
+}
+
+Checkpoint make_restored_log(const Manifest& manifest, const ClusterMap& map, ShardId shard) {
+  const ShardImage& image = manifest.shards.at(shard.value);
+  Checkpoint checkpoint{image.epoch + 1, decode_value<ShardState>(image.state)};
+  ShardState& state = checkpoint.state;
+  state.replicas = map.shards.at(shard.value).replicas;
+  state.previous_replicas.clear();
+  state.map_version = 0;
+  // The old cluster went on after the backup. Its later positions must be refused, not given to other lines.
+  const Position position = std::max(Position(image.epoch.value * kPositionsPerEpoch), image.position + 1);
+  const EncodedEntry entry = encode_entry({.previous = state.head,
+                                           .id = map.cluster_id.value,
+                                           .type = EntryType::kStartEpoch,
+                                           .epoch_start = {{position, image.position, state.blocks.last}}});
+  apply_entry(state, entry);
+  checkpoint.recent_entries = {entry.bytes};
+  return checkpoint;
+}
+
+TransferProgress seed_node(const RestoreSpecification& specification, NodeId node, FileSystem& file_system,
+                           const std::string& data_directory, const TransferOptions& options) {
+  const BackupRepository repository(open_object_store(specification.location));
+  const Manifest manifest = repository.read_manifest(specification.backup);
+  const ClusterMap& map = specification.map;
+  std::map<ShardId, ReplicaSeeder> seeders;
+  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+    if (!contains_node(map.shards[shard.value].replicas, node)) continue;
+    const ReplicaSeeder seeder(file_system, data_directory, map.cluster_id, shard);
+    if (!seeder.has_log()) seeders.emplace(shard, seeder);
+  }
+  auto files = manifest.list_files();
+  std::erase_if(files, [&](const auto& entry) { return !seeders.contains(entry.first); });
+  uint64_t expected_bytes = 0;
+  for (const auto& [shard, file] : files) expected_bytes += file.byte_count;
+
+  TransferPool pool(options, expected_bytes);
+  pool.run_jobs(0, files.size(), [&](size_t index) {
+    const auto& [shard, file] = files[index];
+    const ReplicaSeeder& seeder = seeders.at(shard);
+    if (seeder.has_file(file)) return pool.record_reused_bytes(file.byte_count);
+    const auto download_file = [&](WritableFile& output) {
+      repository.read_file(shard, file, [&](std::string_view bytes) {
+        output.append_bytes(bytes);
+        pool.record_copied_bytes(bytes.size());
+      });
+    };
+    run_with_retries(options.retry_timeout, [&] { seeder.write_file(file, download_file); });
+  });
+  for (const auto& [shard, seeder] : seeders) seeder.write_log(make_restored_log(manifest, map, shard));
+  return pool.get_progress();
+}
+
+}  // namespace wintrail

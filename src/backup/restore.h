@@ -1,0 +1,38 @@
+// Builds a new cluster from a backup: each node's directory is seeded before it starts, and the store is created with
+// logs that continue from the backup's positions. Blocks, and throws Failure.
+#pragma once
+
+#include "backup/repository.h"
+#include "coordination/cluster_map.h"
+#include "disk/file_system.h"
+#include "replication/log_chain.h"
+
+namespace wintrail {
+
+struct RestoreOptions {
+  std::string location;
+  std::optional<uint32_t> backup_number;  // The newest by default.
+  // Replaces the backup's retention. Required if that would expire lines at once.
+  std::optional<Duration> retention;
+};
+
+// What the nodes and the store of the new cluster must agree on.
+struct RestoreSpecification {
+  std::string location;
+  BackupEntry backup;
+  ClusterMap map;
+};
+
+// Checks that the backup is complete. The result still needs assign_restored_shards.
+RestoreSpecification select_backup(const RestoreOptions& options);
+// Places the shards on the nodes of the new cluster. Every other setting stays as in the backup.
+void assign_restored_shards(RestoreSpecification& specification, ClusterId cluster_id, std::vector<NodeRecord> nodes);
+
+// The log with which `shard` starts, in the store and on its replicas.
+Checkpoint make_restored_log(const Manifest& manifest, const ClusterMap& map, ShardId shard);
+
+// Skips what an earlier call has written, and any replica that already has a log.
+TransferProgress seed_node(const RestoreSpecification& specification, NodeId node, FileSystem& file_system,
+                           const std::string& data_directory, const TransferOptions& options);
+
+}  // namespace wintrail

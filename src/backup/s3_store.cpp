@@ -1,0 +1,236 @@
+// An S3-compatible store, through libcurl and its AWS Signature Version 4.
+#include <absl/cleanup/cleanup.h>
+#include <curl/curl.h>
+
+#include <array>
+#include <boost/property_tree/xml_parser.hpp>
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+#include <sstream>
+
+#include "backup/object_store.h"
+#include "common/result.h"
+
+namespace wintrail {
+namespace {
+
+namespace urls = boost::urls;
+using boost::property_tree::ptree;
+
+constexpr long kConnectTimeoutSeconds = 10;
+constexpr long kStallTimeoutSeconds = 60;
+constexpr long kBufferBytes = 512 << 10;
+constexpr size_t kMaxErrorBytes = 16 << 10;
+
+// Returns the first of the variables that is set, or an empty string.
+std::string read_environment(std::initializer_list<const char*> names) {
+  for (const char* name : names) {
+    if (const char* value = std::getenv(name); value != nullptr && *value != '\0') return value;
+  }
+  return "";
+}
+
+// Returns an empty tree if `text` is not XML.
+ptree parse_xml(const std::string& text) {
+  ptree tree;
+  try {
+    std::istringstream stream(text);
+    boost::property_tree::read_xml(stream, tree);
+  } catch (const boost::property_tree::ptree_error&) {
+    tree.clear();
+  }
+  return tree;
+}
+
+ErrorCode classify_error(long status, const std::string& s3_code) {
+  if (status >= 500 || status == 408 || status == 429 || s3_code == "RequestTimeout") return ErrorCode::kUnreachable;
+  if (status == 401 || status == 403) return ErrorCode::kForbidden;
+  return status == 404 && s3_code != "NoSuchBucket" ? ErrorCode::kNotFound : ErrorCode::kBadRequest;
+}
+
+// The state of one request's callbacks. An exception must not unwind through libcurl, so it waits in `exception`.
+struct Exchange {
+  ChunkSink sink;
+  ChunkSource source;
+  uint64_t upload_byte_count = 0;
+  CURL* handle = nullptr;
+  std::string chunk;
+  size_t chunk_offset = 0;
+  uint64_t uploaded_byte_count = 0;
+  std::string error_body;
+  std::exception_ptr exception;
+
+  long get_status() const {
+    long status = 0;
+    curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
+    return status;
+  }
+
+  static size_t receive_bytes(char* bytes, size_t /*item_size*/, size_t byte_count, Exchange* self) try {
+    if (self->get_status() / 100 != 2) {
+      if (self->error_body.size() < kMaxErrorBytes) self->error_body.append(bytes, byte_count);
+    } else if (self->sink) {
+      self->sink({bytes, byte_count});
+    }
+    return byte_count;
+  } catch (...) {
+    self->exception = std::current_exception();
+    return 0;
+  }
+
+  static size_t send_bytes(char* buffer, size_t item_size, size_t item_count, Exchange* self) try {
+    if (self->uploaded_byte_count == self->upload_byte_count) return 0;
+    if (self->chunk_offset == self->chunk.size()) {
+      self->chunk = self->source();
+      self->chunk_offset = 0;
+    }
+    const size_t byte_count = self->chunk.copy(buffer, item_size * item_count, self->chunk_offset);
+    self->chunk_offset += byte_count;
+    self->uploaded_byte_count += byte_count;
+    return byte_count;
+  } catch (...) {
+    self->exception = std::current_exception();
+    return CURL_READFUNC_ABORT;
+  }
+};
+
+class S3Store final : public ObjectStore {
+ public:
+  S3Store(const std::string& bucket, const std::string& prefix)
+      : bucket_(bucket), key_prefix_(prefix.empty() ? "" : prefix + "/") {
+    if (access_key_.empty() || secret_key_.empty()) {
+      throw_failure(ErrorCode::kBadRequest, "s3://{} needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", bucket);
+    }
+    if (region_.empty()) region_ = "us-east-1";
+    std::string endpoint = read_environment({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"});
+    while (endpoint.ends_with('/')) endpoint.pop_back();
+    if (!endpoint.empty()) {
+      bucket_url_ = fmt::format("{}/{}", endpoint, bucket);
+    } else if (bucket.find('.') != std::string::npos) {  // The wildcard certificate does not cover such a host name.
+      bucket_url_ = fmt::format("https://s3.{}.amazonaws.com/{}", region_, bucket);
+    } else {
+      bucket_url_ = fmt::format("https://{}.s3.{}.amazonaws.com", bucket, region_);
+    }
+    curl_global_init(CURL_GLOBAL_DEFAULT);
+  }
+
+  std::string get_location() const override {
+    const std::string location = fmt::format("s3://{}/{}", bucket_, key_prefix_);
+    return location.substr(0, location.size() - 1);
+  }
+
+  ObjectSizes list_objects(const std::string& directory) override {
+    ObjectSizes objects;
+    // libcurl before 8.3 signs the query as it is, so it must be sorted and encoded already.
+    const std::string query =
+        "list-type=2&prefix=" + urls::encode(key_prefix_ + directory + "/", urls::unreserved_chars);
+    std::string continuation;
+    do {
+      std::string body;
+      send_request("GET", fmt::format("{}/?{}{}", bucket_url_, continuation, query),
+                   {.sink = [&](std::string_view bytes) { body += bytes; }});
+      try {
+        const ptree page = parse_xml(body).get_child("ListBucketResult");
+        for (const auto& [tag, object] : page) {
+          if (tag != "Contents") continue;
+          objects[object.get<std::string>("Key").substr(key_prefix_.size())] = object.get<uint64_t>("Size");
+        }
+        continuation.clear();
+        if (page.get("IsTruncated", false)) {
+          const auto token = page.get<std::string>("NextContinuationToken");
+          continuation = fmt::format("continuation-token={}&", urls::encode(token, urls::unreserved_chars));
+        }
+      } catch (const std::exception& error) {
+        throw_failure(ErrorCode::kBadRequest, "{} did not answer with an S3 listing: {}", bucket_url_, error.what());
+      }
+    } while (!continuation.empty());
+    return objects;
+  }
+
+  // A part is far below the 5 GB that one PUT takes.
+  void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source) override {
+    send_request("PUT", make_object_url(name), {.source = source, .upload_byte_count = byte_count});
+  }
+
+  void read_object(const std::string& name, const ChunkSink& sink) override {
+    send_request("GET", make_object_url(name), {.sink = sink});
+  }
+
+  void remove_object(const std::string& name) override {
+    const Status status = capture_failure([&] { send_request("DELETE", make_object_url(name), {}); });
+    if (!status && status.get_error().code != ErrorCode::kNotFound) status.throw_if_error();
+  }
+
+ private:
+  std::string make_object_url(const std::string& name) const {
+    return bucket_url_ + "/" + urls::encode(key_prefix_ + name, urls::unreserved_chars + '/');
+  }
+
+  void send_request(const char* method, const std::string& url, Exchange exchange) const {
+    // A handle keeps its connection open for the thread's next request.
+    thread_local const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> owner(curl_easy_init(), curl_easy_cleanup);
+    CURL* const handle = exchange.handle = owner.get();
+    // A body is streamed, so its hash is unknown when the request is signed.
+    curl_slist* headers = curl_slist_append(nullptr, "x-amz-content-sha256: UNSIGNED-PAYLOAD");
+    if (!session_token_.empty())
+      headers = curl_slist_append(headers, ("x-amz-security-token: " + session_token_).c_str());
+    std::array<char, CURL_ERROR_SIZE> error_text{};
+    const absl::Cleanup reset_handle = [&] {
+      curl_easy_reset(handle);
+      curl_slist_free_all(headers);
+    };
+    curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
+    curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
+    curl_easy_setopt(handle, CURLOPT_DEFAULT_PROTOCOL, "https");
+    curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, method);
+    curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers);
+    curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", region_).c_str());
+    curl_easy_setopt(handle, CURLOPT_USERNAME, access_key_.c_str());
+    curl_easy_setopt(handle, CURLOPT_PASSWORD, secret_key_.c_str());
+    if (!ca_file_.empty()) curl_easy_setopt(handle, CURLOPT_CAINFO, ca_file_.c_str());
+    curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
+    curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kBufferBytes);
+    curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text.data());
+    curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, Exchange::receive_bytes);
+    curl_easy_setopt(handle, CURLOPT_WRITEDATA, &exchange);
+    if (exchange.source) {
+      curl_easy_setopt(handle, CURLOPT_UPLOAD, 1L);
+      curl_easy_setopt(handle, CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(exchange.upload_byte_count));
+      curl_easy_setopt(handle, CURLOPT_READFUNCTION, Exchange::send_bytes);
+      curl_easy_setopt(handle, CURLOPT_READDATA, &exchange);
+    }
+    const CURLcode code = curl_easy_perform(handle);
+    if (exchange.exception) std::rethrow_exception(exchange.exception);
+    if (const long status = exchange.get_status(); status >= 300) {
+      const ptree body = parse_xml(exchange.error_body);
+      const std::string s3_code = body.get("Error.Code", "");
+      throw_failure(classify_error(status, s3_code), "{} {}: HTTP status {} {} {}", method, url, status, s3_code,
+                    body.get("Error.Message", ""));
+    }
+    if (code == CURLE_OK) return;
+    const bool is_misconfigured = code == CURLE_URL_MALFORMAT || code == CURLE_UNSUPPORTED_PROTOCOL ||
+                                  code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_SSL_CACERT_BADFILE;
+    throw_failure(is_misconfigured ? ErrorCode::kBadRequest : ErrorCode::kUnreachable, "{} {}: {}", method, url,
+                  error_text[0] != '\0' ? error_text.data() : curl_easy_strerror(code));
+  }
+
+  std::string bucket_;
+  std::string key_prefix_;
+  std::string bucket_url_;
+  std::string region_ = read_environment({"AWS_REGION", "AWS_DEFAULT_REGION"});
+  std::string access_key_ = read_environment({"AWS_ACCESS_KEY_ID"});
+  std::string secret_key_ = read_environment({"AWS_SECRET_ACCESS_KEY"});
+  std::string session_token_ = read_environment({"AWS_SESSION_TOKEN"});
+  std::string ca_file_ = read_environment({"AWS_CA_BUNDLE"});
+};
+
+}  // namespace
+
+std::unique_ptr<ObjectStore> make_s3_store(const std::string& bucket, const std::string& prefix) {
+  return std::make_unique<S3Store>(bucket, prefix);
+}
+
+}  // namespace wintrail

@@ -1,0 +1,33 @@
+// A shard at one position, as a backup stores it. These structs are part of the manifest's format.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+
+namespace wintrail {
+
+// An immutable file in a replica's directory.
+struct ShardFile {
+  PartId id;
+  uint64_t byte_count = 0;
+  uint64_t checksum = 0;
+};
+
+struct ShardImage {
+  Epoch epoch;
+  Position position;
+  uint64_t row_count = 0;
+  // An encoded ShardState. A backup passes it on unchanged, so it keeps the fields that only the node knows.
+  std::string state;
+  // Every file that the state names.
+  std::vector<ShardFile> files;
+};
+
+struct BackupLease {
+  uint64_t id = 0;
+  ShardImage image;
+};
+
+}  // namespace wintrail
