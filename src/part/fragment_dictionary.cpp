@@ -176,7 +176,7 @@ FragmentCollector::~FragmentCollector() = default;
 
 bool FragmentCollector::add_granule(GranuleReader& reader, size_t max_byte_count) {
   State& state = *state_;
-  const MessageDecoder& messages = reader.get_decoder().read_templates();
+  const MessageDecoder& messages = reader.get_decoder().read_template_indexes();
   const StringList& templates = messages.templates;
   Buffer<uint32_t> entries;
   Buffer<uint32_t> entry_offsets(1, 0);
@@ -187,7 +187,7 @@ bool FragmentCollector::add_granule(GranuleReader& reader, size_t max_byte_count
   state.add_lines(reader.get_decoder().read_line_dictionary().get_dictionary());
   if (estimate_dictionary_bytes(state.entries) > max_byte_count) return false;
 
-  const auto uses = state.list_template_uses(reader.get_granule(), reader.get_decoder().read_row_templates(),
+  const auto uses = state.list_template_uses(reader.get_granule(), messages.template_indexes,
                                              reader.read_level_indexes(), templates.size());
   state.counts.resize(state.row_sets.size());
   for (const auto [row_set, template_index, row_count] : uses) {

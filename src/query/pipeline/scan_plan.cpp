@@ -19,6 +19,7 @@ class PlanBuilder {
   ScanPlan build_plan(const logql::LogQuery& query) {
     plan_.dialect = query.dialect;
     hints_ = make_parser_hints(query);
+    plan_.reads_clock = hints_.reads_clock;
     for (const logql::Stage& source : query.stages) {
       PlannedStage stage =
           std::visit([this](const auto& alternative) { return this->plan_stage(alternative); }, source);

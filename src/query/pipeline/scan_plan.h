@@ -71,6 +71,7 @@ struct ScanPlan {
   // If set, only rows with these services, or with these aliases, can match. Sorted.
   std::optional<std::vector<std::string>> services;
   IdTokenSets id_token_sets;
+  bool reads_clock = false;
 
   // In order of cost. The index of a part usually decides the first two.
   std::vector<ColumnFilter> service_filters;

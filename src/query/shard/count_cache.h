@@ -1,5 +1,5 @@
 // Remembers what a count query found in each granule that it had to decode. Parts never change, so an entry is never
-// stale. It serves the repetitions of a query whose buckets differ from those in the WindowCache. Thread-safe.
+// stale. It serves the repetitions of a query whose buckets differ from those of its CachedWindow. Thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -100,7 +100,7 @@ class CountJob : public ScanJob {
     const std::vector<int64_t> shape = {context_.snapshot->shard.value, scan_.step.count(), scan_.range.count(),
                                         static_cast<int64_t>(std::bit_width(static_cast<uint64_t>(length_ns)))};
     window_key_ = compute_batch_key(encode_value(*query_hash_), encode_value(shape));
-    cached_ = context_.caches->windows.find_window(window_key_);
+    cached_ = context_.caches->windows.find_value(window_key_);
     window_ = plan_window(scan_, *context_.snapshot, cached_.get());
   }
 
@@ -123,8 +123,8 @@ class CountJob : public ScanJob {
         are_result_buckets_planned()
             ? counts
             : renumber_buckets(counts, scan_.accumulation, window_->result_bucket_map, {}, context_.is_cancelled);
-    WindowCache& cache = context_.caches->windows;
-    CachedWindow window{window_->history, context_.snapshot->history_id, context_.snapshot->blocks};
+    ResultCache<CachedWindow>& cache = context_.caches->windows;
+    CachedWindow window{ResultOrigin(*context_.snapshot), window_->history};
     window.history.max_cost_ns = std::max<int64_t>(window.history.max_cost_ns, cost_ns_);
     const uint64_t result_bucket_count = WindowBuckets(scan_).find_bucket(scan_.time_range.max_ns).index + 1;
     if (scan_.accumulation != Accumulation::kCount) {
@@ -133,11 +133,13 @@ class CountJob : public ScanJob {
                !reuses_counts || byte_count > window.history.bytes_per_bucket) {
       window.history.bytes_per_bucket = byte_count;
     }
-    if (counts.size() <= cache.get_max_value_bytes()) {
+    // Larger counts would evict most others.
+    if (counts.size() <= cache.get_capacity_bytes() / 2) {
       window.bounds = std::move(window_->bounds);
       window.counts = std::move(counts);
+      window.counts.shrink_to_fit();
     }
-    cache.insert_window(window_key_, std::move(window));
+    cache.insert_value(window_key_, std::move(window));
     return result;
   }
 

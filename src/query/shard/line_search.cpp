@@ -29,9 +29,9 @@ size_t count_tied_granules(std::span<const GranuleMatch> matches) {
 }  // namespace
 
 template <class Bounded>
-LineSearch::Rank LineSearch::get_best_rank(const Bounded& rows, const LoggedPart& part) const {
-  return scan_.is_forward ? make_rank(rows.min_timestamp_ns, part.blocks.first, 0)
-                          : make_rank(rows.max_timestamp_ns, part.blocks.last, UINT64_MAX);
+LineSearch::Rank LineSearch::get_best_rank(const Bounded& rows, const LoggedPart& part, TimeRange time_range) const {
+  return scan_.is_forward ? make_rank(std::max(rows.min_timestamp_ns, time_range.min_ns), part.blocks.first, 0)
+                          : make_rank(std::min(rows.max_timestamp_ns, time_range.max_ns), part.blocks.last, UINT64_MAX);
 }
 
 // In the direction of the scan.
@@ -43,20 +43,51 @@ uint32_t LineSearch::get_last_row(std::span<const ServiceRun> runs) const {
   return scan_.is_forward ? runs.back().first_row + runs.back().row_count - 1 : runs.front().first_row;
 }
 
-LineSearch::LineSearch(ScanContext& context, LogScan scan) : context_(context), scan_(std::move(scan)) {
+LineSearch::LineSearch(ScanContext& context, LogScan scan, const std::optional<KnownLines>& known)
+    : context_(context), scan_(std::move(scan)) {
   if (scan_.limit == 0 || (scan_.after && !start_after_cursor())) return;
-  for (const VisiblePart& visible : context.snapshot->parts) {
-    const LoggedPart& part = visible.part;
-    if (part.blocks.last < scan_.blocks.first || part.blocks.first > scan_.blocks.last ||
-        !scan_.time_range.overlaps(part.summary.min_timestamp_ns, part.summary.max_timestamp_ns)) {
+  if (known && scan_.time_range.overlaps(known->time_range.min_ns, known->time_range.max_ns)) {
+    start_from_known_lines(*known);
+  } else {
+    for (const VisiblePart& visible : context.snapshot->parts) push_segments(visible, {scan_.time_range, scan_.blocks});
+  }
+}
+
+void LineSearch::push_segments(const VisiblePart& visible, Scope scope) {
+  const LoggedPart& part = visible.part;
+  if (part.blocks.last < scope.blocks.first || part.blocks.first > scope.blocks.last ||
+      !scope.time_range.overlaps(part.summary.min_timestamp_ns, part.summary.max_timestamp_ns)) {
+    return;
+  }
+  const auto segments = list_time_segments(part.summary);
+  for (uint32_t index = 0; index < segments.size(); ++index) {
+    if (!scope.time_range.overlaps(segments[index].min_timestamp_ns, segments[index].max_timestamp_ns)) continue;
+    push_candidate({.best_rank = get_best_rank(segments[index], part, scope.time_range),
+                    .scope = scope,
+                    .visible_part = &visible,
+                    .segment_index = index});
+  }
+}
+
+// A known line and a searched row differ in timestamp or block, so known lines need locations only among themselves.
+void LineSearch::start_from_known_lines(const KnownLines& known) {
+  const TimeRange all = scan_.time_range;
+  const TimeRange covered{std::max(all.min_ns, known.time_range.min_ns), std::min(all.max_ns, known.time_range.max_ns)};
+  std::vector<Hit> hits;
+  for (const ResultLine& line : known.lines) {
+    if (!covered.contains(line.key.timestamp_ns, line.key.timestamp_ns)) continue;
+    hits.push_back(
+        {.rank = make_rank(line.key.timestamp_ns, line.key.block, UINT64_MAX - hits.size()), .known_line = &line});
+  }
+  keep_best_hits(hits, nullptr);
+  for (const VisiblePart& visible : context_.snapshot->parts) {
+    if (visible.part.blocks.first > known.last_block) {
+      push_segments(visible, {all, scan_.blocks});
       continue;
     }
-    const auto segments = list_time_segments(part.summary);
-    for (uint32_t index = 0; index < segments.size(); ++index) {
-      if (!scan_.time_range.overlaps(segments[index].min_timestamp_ns, segments[index].max_timestamp_ns)) continue;
-      push_candidate(
-          {.best_rank = get_best_rank(segments[index], part), .visible_part = &visible, .segment_index = index});
-    }
+    push_segments(visible, {covered, {known.last_block + 1, scan_.blocks.last}});
+    if (covered.max_ns < all.max_ns) push_segments(visible, {{covered.max_ns + 1, all.max_ns}, scan_.blocks});
+    if (covered.min_ns > all.min_ns) push_segments(visible, {{all.min_ns, covered.min_ns - 1}, scan_.blocks});
   }
 }
 
@@ -106,7 +137,8 @@ void LineSearch::push_candidate(Candidate candidate) {
   std::ranges::push_heap(candidates_, std::greater(), &Candidate::best_rank);
 }
 
-void LineSearch::push_granules(const std::shared_ptr<const ScannedPart>& part, std::span<GranuleMatch> matches) {
+void LineSearch::push_granules(const std::shared_ptr<const ScannedPart>& part, std::span<GranuleMatch> matches,
+                               Scope scope) {
   const BlockRange blocks = part->logged.blocks;
   for (GranuleMatch& match : matches) {
     const Granule& granule = *match.granule;
@@ -114,10 +146,10 @@ void LineSearch::push_granules(const std::shared_ptr<const ScannedPart>& part, s
     const Rank worst_rank = scan_.is_forward ? make_rank(granule.max_timestamp_ns, blocks.last, last_location)
                                              : make_rank(granule.min_timestamp_ns, blocks.first, last_location);
     if (precedes_cursor(worst_rank, (scan_.is_forward ? match.runs.back() : match.runs.front()).service)) continue;
-    Rank rank =
-        match.runs.size() == 1 ? get_best_rank(match.runs[0], part->logged) : get_best_rank(granule, part->logged);
+    Rank rank = match.runs.size() == 1 ? get_best_rank(match.runs[0], part->logged, scope.time_range)
+                                       : get_best_rank(granule, part->logged, scope.time_range);
     rank.location = orient_value(make_row_location(granule.index, get_first_row(match.runs)));
-    push_candidate({Candidate::Kind::kGranule, rank, nullptr, {part, std::move(match)}});
+    push_candidate({Candidate::Kind::kGranule, rank, scope, nullptr, {part, std::move(match)}});
   }
 }
 
@@ -131,12 +163,12 @@ bool LineSearch::run_step(GranuleScanner& scanner, TemplateScanner& templates) {
   candidates_.pop_back();
   lock.unlock();
 
-  TimeRange time_range = scan_.time_range;
+  TimeRange time_range = candidate.scope.time_range;
   int64_t& last_ns = scan_.is_forward ? time_range.max_ns : time_range.min_ns;
   last_ns = orient_value(std::min(orient_value(last_ns), worst.time));
   switch (candidate.kind) {
     case Candidate::Kind::kSegment:
-      expand_segment(*candidate.visible_part, candidate.segment_index, time_range, scanner, templates);
+      expand_segment(candidate, time_range, scanner, templates);
       break;
     case Candidate::Kind::kTemplateGroup:
       expand_template_group(std::move(candidate), templates);
@@ -151,8 +183,10 @@ bool LineSearch::run_step(GranuleScanner& scanner, TemplateScanner& templates) {
   return true;
 }
 
-void LineSearch::expand_segment(const VisiblePart& visible, uint32_t segment_index, TimeRange time_range,
-                                GranuleScanner& scanner, const TemplateScanner& templates) {
+void LineSearch::expand_segment(const Candidate& candidate, TimeRange time_range, GranuleScanner& scanner,
+                                const TemplateScanner& templates) {
+  const VisiblePart& visible = *candidate.visible_part;
+  const uint32_t segment_index = candidate.segment_index;
   const auto part = std::make_shared<ScannedPart>(context_, visible);
   part->uses_granule_cache = context_.caches->granules.is_enabled() &&
                              context_.snapshot->blocks.last.value - visible.part.blocks.first.value < kCachedBlockCount;
@@ -170,13 +204,15 @@ void LineSearch::expand_segment(const VisiblePart& visible, uint32_t segment_ind
     const std::span group = remaining.first(is_tied ? tied_count : templates.find_first_group(remaining).size());
     remaining = remaining.subspan(group.size());
     if (!is_tied && (group.size() == 1 || !templates.accepts_group(*part, group, time_range))) {
-      push_granules(part, group);
+      push_granules(part, group, candidate.scope);
       continue;
     }
-    const Rank rank = get_best_rank((scan_.is_forward ? group.front() : group.back()).runs[0], visible.part);
+    const Rank rank =
+        get_best_rank((scan_.is_forward ? group.front() : group.back()).runs[0], visible.part, time_range);
     if (is_tied && scan_.is_forward) std::ranges::reverse(group);
     push_candidate({is_tied ? Candidate::Kind::kTiedGroup : Candidate::Kind::kTemplateGroup,
                     rank,
+                    candidate.scope,
                     nullptr,
                     {part},
                     {std::move_iterator(group.begin()), std::move_iterator(group.end())}});
@@ -193,7 +229,7 @@ bool LineSearch::is_ruled_out(const ScannedPart& part, GranuleGroup group, Templ
 void LineSearch::expand_template_group(Candidate candidate, TemplateScanner& templates) {
   if (is_ruled_out(*candidate.granule.part, candidate.group, templates)) return;
   const std::scoped_lock lock(mutex_);
-  push_granules(candidate.granule.part, candidate.group);
+  push_granules(candidate.granule.part, candidate.group, candidate.scope);
 }
 
 // The index does not order these granules against other rows of their timestamp, but their rows are in rank order. So
@@ -218,14 +254,14 @@ void LineSearch::expand_tied_group(Candidate candidate, GranuleScanner& scanner)
   const Rank first_rank = read_rank(first, get_first_row(first.runs));
   if (!group.empty()) candidate.best_rank = read_rank(group.back(), get_first_row(group.back().runs));
   const std::scoped_lock lock(mutex_);
-  push_candidate({Candidate::Kind::kGranule, first_rank, nullptr, {part, std::move(first)}});
+  push_candidate({Candidate::Kind::kGranule, first_rank, candidate.scope, nullptr, {part, std::move(first)}});
   if (!group.empty()) push_candidate(std::move(candidate));
 }
 
 void LineSearch::search_granule(Candidate candidate, TimeRange time_range, const Rank& worst, GranuleScanner& scanner) {
   const auto granule = std::make_shared<const ScannedGranule>(candidate.granule);
   if (!scanner.open_granule(*granule->part, granule->match, time_range)) return;
-  const RowList& rows = scanner.select_rows(candidate.remaining_rows, scan_.blocks);
+  const RowList& rows = scanner.select_rows(candidate.remaining_rows, candidate.scope.blocks);
   if (candidate.remaining_rows.size() == kAllRows.size()) scanner.record_statistics();
   failed_granule_count_ += rows.empty() ? 1 : 0;
   if (rows.empty()) return;
@@ -233,6 +269,7 @@ void LineSearch::search_granule(Candidate candidate, TimeRange time_range, const
   const std::span<const ServiceRun* const> runs = scanner.get_runs();
 
   std::vector<Hit> hits;
+  int64_t best_skipped_time = INT64_MAX;
   std::optional<uint32_t> next_row;  // Set if the step ends before the granule does.
   for (size_t run_index = 0; run_index < runs.size() && !next_row; ++run_index) {
     const ServiceRun* run = runs[scan_.is_forward ? run_index : runs.size() - 1 - run_index];
@@ -240,11 +277,14 @@ void LineSearch::search_granule(Candidate candidate, TimeRange time_range, const
     const auto run_end = std::lower_bound(run_begin, rows.end(), run->first_row + run->row_count);
     // A run is in rank order, so only its first capacity_ matches can count.
     const size_t max_hit_count = hits.size() + capacity_;
-    for (ptrdiff_t index = 0; index < run_end - run_begin && hits.size() < max_hit_count && !next_row; ++index) {
+    for (ptrdiff_t index = 0; index < run_end - run_begin && !next_row; ++index) {
       const uint32_t row = scan_.is_forward ? run_begin[index] : run_end[-1 - index];
       const Rank rank = make_rank(timestamps[row], scanner.get_granule().read_block(row),
                                   make_row_location(granule->match.granule->index, row));
-      if (rank > worst) break;
+      if (rank > worst || hits.size() == max_hit_count) {
+        best_skipped_time = std::min(best_skipped_time, rank.time);
+        break;
+      }
       if (precedes_cursor(rank, run->service)) continue;
       if (scanner.get_granule().is_step_over()) {
         next_row = row;
@@ -256,6 +296,7 @@ void LineSearch::search_granule(Candidate candidate, TimeRange time_range, const
   // Rendering often reads only this granule.
   if (!hits.empty()) scanner.get_granule().keep_decoded_columns();
   const std::scoped_lock lock(mutex_);
+  best_skipped_time_ = std::min(best_skipped_time_, best_skipped_time);
   keep_best_hits(hits, granule);
   if (!next_row) return;
   RowRange& remaining = candidate.remaining_rows;
@@ -267,6 +308,7 @@ void LineSearch::keep_best_hits(std::vector<Hit>& hits, const std::shared_ptr<co
   const size_t old_count = hits_.size();
   for (Hit& hit : hits) {
     if (hits_.size() == capacity_) {
+      best_skipped_time_ = std::min(best_skipped_time_, std::max(hit.rank, hits_.front().rank).time);
       if (hit.rank > hits_.front().rank) continue;
       std::ranges::pop_heap(hits_, {}, &Hit::rank);
       hits_.pop_back();
@@ -281,15 +323,19 @@ void LineSearch::keep_best_hits(std::vector<Hit>& hits, const std::shared_ptr<co
 FoundLines LineSearch::take_lines() {
   FoundLines found{.may_have_more = !candidates_.empty() || (capacity_ > 0 && hits_.size() == capacity_)};
   std::erase_if(hits_, [this](const Hit& hit) { return !is_settled(hit); });
+  if (!candidates_.empty()) best_skipped_time_ = std::min(best_skipped_time_, candidates_.front().best_rank.time);
   candidates_.clear();
   std::ranges::sort(hits_, {}, &Hit::rank);
+  found.is_last_timestamp_complete =
+      !hits_.empty() && hits_.size() <= scan_.limit && hits_.back().rank.time < best_skipped_time_;
   const std::optional<LineKey>& cursor = scan_.after;
   // After a cursor with a row number, the ordinals continue from its own.
   LineKey key = cursor && cursor->row_number > 0 ? *cursor : LineKey{.shard = context_.snapshot->shard};
   key.row_number = 0;
   for (Hit& hit : hits_) {
-    const auto identity = std::tuple(orient_value(hit.rank.time), BlockNumber(orient_value(hit.rank.block)),
-                                     get_key_service(hit.run->service));
+    const auto identity = std::tuple(
+        orient_value(hit.rank.time), BlockNumber(orient_value(hit.rank.block)),
+        hit.known_line != nullptr ? std::string_view(hit.known_line->key.service) : get_key_service(hit.run->service));
     key.ordinal = identity == std::tie(key.timestamp_ns, key.block, key.service) ? key.ordinal + 1 : 1;
     std::tie(key.timestamp_ns, key.block, key.service) = identity;
     if (cursor && identity == std::tie(cursor->timestamp_ns, cursor->block, cursor->service) &&
@@ -300,7 +346,7 @@ FoundLines LineSearch::take_lines() {
       found.may_have_more = true;
       break;
     }
-    found.lines.push_back({key, std::move(hit.granule), hit.row});
+    found.lines.push_back({key, std::move(hit.granule), hit.row, hit.known_line});
   }
   hits_ = {};
   return found;

@@ -18,17 +18,27 @@ struct FoundLine {
   LineKey key;  // Without a row_number.
   std::shared_ptr<const ScannedGranule> granule;
   uint32_t row = 0;
+  const ResultLine* known_line = nullptr;  // Set instead of `granule`.
+};
+
+// All the matching lines of a time range in the blocks up to one, newest first.
+struct KnownLines {
+  TimeRange time_range;
+  BlockNumber last_block;
+  std::vector<ResultLine> lines;
 };
 
 struct FoundLines {
   std::vector<FoundLine> lines;  // In the direction of the scan.
   bool may_have_more = false;
+  // No line that is left out has the timestamp of the last one.
+  bool is_last_timestamp_complete = false;
 };
 
 class LineSearch {
  public:
-  // `context` must outlive the search.
-  LineSearch(ScanContext& context, LogScan scan);
+  // `context` and `known` must outlive the search. `known` is only for a backward scan of all blocks without a cursor.
+  LineSearch(ScanContext& context, LogScan scan, const std::optional<KnownLines>& known);
 
   // Returns false if no step is left to start. Several threads may call this at a time.
   bool run_step(GranuleScanner& scanner, TemplateScanner& templates);
@@ -46,6 +56,12 @@ class LineSearch {
     auto operator<=>(const Rank&) const = default;
   };
 
+  // The rows of a part that are searched.
+  struct Scope {
+    TimeRange time_range;
+    BlockRange blocks;
+  };
+
   struct Candidate {
     enum class Kind : uint8_t {
       kSegment,
@@ -56,6 +72,7 @@ class LineSearch {
 
     Kind kind = Kind::kSegment;
     Rank best_rank;  // No row of the candidate precedes it.
+    Scope scope;
     const VisiblePart* visible_part = nullptr;
     ScannedGranule granule;  // A group has only the part.
     std::vector<GranuleMatch> group;
@@ -68,6 +85,7 @@ class LineSearch {
     std::shared_ptr<const ScannedGranule> granule;
     const ServiceRun* run = nullptr;
     uint32_t row = 0;
+    const ResultLine* known_line = nullptr;
   };
 
   template <class Integer>
@@ -78,20 +96,22 @@ class LineSearch {
     return {orient_value(timestamp_ns), orient_value(block.value), orient_value(location)};
   }
   template <class Bounded>
-  Rank get_best_rank(const Bounded& rows, const LoggedPart& part) const;
+  Rank get_best_rank(const Bounded& rows, const LoggedPart& part, TimeRange time_range) const;
   uint32_t get_first_row(std::span<const ServiceRun> runs) const;
   uint32_t get_last_row(std::span<const ServiceRun> runs) const;
 
   bool start_after_cursor();
+  void push_segments(const VisiblePart& visible, Scope scope);
+  void start_from_known_lines(const KnownLines& known);
   bool precedes_cursor(const Rank& rank, std::string_view service_key) const;
   bool is_settled(const Hit& hit) const;
   bool has_sufficient_hits() const;
 
   // These need mutex_.
   void push_candidate(Candidate candidate);
-  void push_granules(const std::shared_ptr<const ScannedPart>& part, std::span<GranuleMatch> matches);
+  void push_granules(const std::shared_ptr<const ScannedPart>& part, std::span<GranuleMatch> matches, Scope scope);
 
-  void expand_segment(const VisiblePart& visible, uint32_t segment_index, TimeRange time_range, GranuleScanner& scanner,
+  void expand_segment(const Candidate& candidate, TimeRange time_range, GranuleScanner& scanner,
                       const TemplateScanner& templates);
   bool is_ruled_out(const ScannedPart& part, GranuleGroup group, TemplateScanner& templates) const;
   void expand_template_group(Candidate candidate, TemplateScanner& templates);
@@ -108,8 +128,9 @@ class LineSearch {
   std::atomic<uint64_t> failed_granule_count_ = 0;
 
   std::mutex mutex_;
-  std::vector<Candidate> candidates_;  // A heap with the most promising one first.
-  std::vector<Hit> hits_;              // A heap with the worst one first.
+  std::vector<Candidate> candidates_;      // A heap with the most promising one first.
+  int64_t best_skipped_time_ = INT64_MAX;  // Of the rows that may match and are neither hits nor in candidates.
+  std::vector<Hit> hits_;                  // A heap with the worst one first.
 };
 
 }  // namespace wintrail

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <numeric>
 
+#include "common/checksum.h"
 #include "query/shard/line_renderer.h"
 #include "query/shard/line_search.h"
 #include "query/shard/plan_pool.h"
@@ -20,6 +21,7 @@ constexpr size_t kMaxUnsampledLineCount = 512;
 constexpr size_t kSampleLineCount = 64;
 // After a cursor with a lower ordinal, finding the returned lines again is cheaper than locating its row.
 constexpr uint64_t kMinNumberedOrdinal = 256;
+constexpr uint64_t kMinCachedResultCount = 16;
 
 size_t get_byte_count(const ResultLine& line) { return line.text.size() + line.stream.size(); }
 
@@ -30,7 +32,7 @@ class LogJob : public ScanJob {
         scan_(std::move(scan)),
         max_bytes_(scan_.max_bytes == 0 ? kMaxReplyBytes : std::min(scan_.max_bytes, kMaxReplyBytes)),
         plans_(slice, parse_scan_query(scan_)),
-        search_(context_, scan_) {}
+        search_(context_, scan_, known_) {}
 
   bool run_steps(Slice& slice) override {
     const PlanPool::Lease plan = plans_.lease_plan();
@@ -49,6 +51,7 @@ class LogJob : public ScanJob {
       FoundLines found = search_.take_lines();
       found_ = std::move(found.lines);
       result_.may_have_more = found.may_have_more;
+      is_last_timestamp_complete_ = found.is_last_timestamp_complete;
       line_limit_ = found_.size();
       queue_lines(found_.size() <= kMaxUnsampledLineCount ? found_.size() : kSampleLineCount);
       return std::nullopt;
@@ -64,12 +67,51 @@ class LogJob : public ScanJob {
       result_.lines.resize(line_limit_);
     }
     slice.statistics.matched_line_count += result_.lines.size();
-    return SharedBytes(encode_value(result_));
+    SharedBytes result(encode_value(result_));
+    if (cache_key_) cache_result(result);
+    return result;
   }
 
  private:
   // Indexes into found_, of lines in one granule. The first to render is last.
   using RenderTask = std::vector<uint32_t>;
+
+  std::optional<BatchKey> make_cache_key() {
+    const Snapshot& snapshot = *context_.snapshot;
+    if (context_.caches->lines.get_capacity_bytes() == 0 || scan_.is_forward || scan_.after || scan_.limit == 0 ||
+        !scan_.blocks.contains(snapshot.blocks) || plans_.lease_plan()->reads_clock) {
+      return std::nullopt;
+    }
+    const LogScan rendering{.query = scan_.query,
+                            .format = scan_.format,
+                            .max_bytes = scan_.max_bytes > 0 ? 1U : 0U,
+                            .dialect = scan_.dialect};
+    return compute_batch_key(encode_value(std::pair(context_.tenant, plans_.get_services())),
+                             encode_value(std::pair(snapshot.shard, rendering)));
+  }
+
+  std::optional<KnownLines> find_known_lines() const {
+    const auto cached = cache_key_ ? context_.caches->lines.find_value(*cache_key_) : nullptr;
+    if (!cached || !cached->origin.is_prefix_of(*context_.snapshot)) return std::nullopt;
+    return KnownLines{cached->time_range, cached->origin.blocks.last,
+                      decode_value<LogScanResult>(cached->result).lines};
+  }
+
+  void cache_result(const SharedBytes& result) {
+    ResultCache<CachedLines>& cache = context_.caches->lines;
+    TimeRange time_range = scan_.time_range;
+    if (result_.may_have_more) {
+      if (result_.lines.empty() || result_.lines.back().key.timestamp_ns == time_range.max_ns) return;
+      time_range.min_ns =
+          result_.lines.back().key.timestamp_ns + (is_last_timestamp_complete_ && !result_.next_key ? 0 : 1);
+    }
+    // Only its granule gives a line's row number.
+    const auto is_numbered = [](const ResultLine& line) { return line.key.ordinal >= kMinNumberedOrdinal; };
+    if (result.size() > cache.get_capacity_bytes() / kMinCachedResultCount ||
+        std::ranges::any_of(result_.lines, is_numbered))
+      return;
+    cache.insert_value(*cache_key_, {ResultOrigin(*context_.snapshot), time_range, result});
+  }
 
   // Lets the next phase render up to `line_count` more lines.
   void queue_lines(size_t line_count) {
@@ -78,6 +120,12 @@ class LogJob : public ScanJob {
     for (size_t index = first; index < std::min(first + line_count, found_.size()); ++index) {
       const FoundLine& line = found_[index];
       result_.lines.push_back({line.key});
+      if (line.known_line != nullptr) {
+        result_.lines.back().text = line.known_line->text;
+        result_.lines.back().stream = line.known_line->stream;
+        rendered_bytes_ += get_byte_count(*line.known_line);
+        continue;
+      }
       const auto [entry, is_new] = task_indexes.try_emplace(
           {line.granule->part.get(), line.granule->match.granule->index}, render_tasks_.size());
       if (is_new) render_tasks_.emplace_back();
@@ -86,6 +134,7 @@ class LogJob : public ScanJob {
       if (index == first || line.key.ordinal == kMinNumberedOrdinal) numbering_tasks_.emplace_back(index, index);
       numbering_tasks_.back().second = index + 1;
     }
+    drop_excess_lines();
     // Leading lines are rendered first, because they decide whether the others fit.
     std::ranges::reverse(render_tasks_);
     std::ranges::for_each(render_tasks_, std::ranges::reverse);
@@ -165,8 +214,11 @@ class LogJob : public ScanJob {
   uint64_t max_bytes_;
   PlanPool plans_;
   FragmentFilter fragment_filter_{plans_.lease_plan()->message_filters};
+  std::optional<BatchKey> cache_key_ = make_cache_key();  // Set if the cache applies.
+  std::optional<KnownLines> known_ = find_known_lines();
   LineSearch search_;
   bool is_rendering_ = false;
+  bool is_last_timestamp_complete_ = false;
   std::vector<FoundLine> found_;
   // The lines from this index on do not fit the reply.
   std::atomic<size_t> line_limit_ = 0;

@@ -11,11 +11,12 @@
 #include "query/cancellation.h"
 #include "query/messages.h"
 #include "query/query_memory.h"
+#include "query/shard/cached_results.h"
 #include "query/shard/count_cache.h"
 #include "query/shard/granule_cache.h"
 #include "query/shard/open_parts.h"
+#include "query/shard/result_cache.h"
 #include "query/shard/template_cache.h"
-#include "query/shard/window_cache.h"
 #include "runtime/runtime.h"
 
 namespace wintrail {
@@ -25,7 +26,8 @@ struct ScanCaches {
   ScanCaches(const QueryOptions& options, FileSystem& file_system)
       : indexes(options.index_cache_bytes),
         open_parts(indexes, file_system, options.max_open_part_count, options.max_open_large_part_count),
-        granules(options.granule_cache_bytes),
+        granules(options.granule_cache_bytes / 2),
+        lines(options.granule_cache_bytes / 2),
         counts(options.count_cache_bytes / 4),
         windows(options.count_cache_bytes / 4 * 3),
         templates(options.template_cache_bytes) {}
@@ -33,8 +35,9 @@ struct ScanCaches {
   PartCache indexes;
   OpenParts open_parts;
   GranuleCache granules;
+  ResultCache<CachedLines> lines;
   CountCache counts;
-  WindowCache windows;
+  ResultCache<CachedWindow> windows;
   TemplateCache templates;
 };
 

@@ -107,8 +107,7 @@ class WindowPlanner {
   }
 
   void select_reused_buckets() {
-    if (cached_ == nullptr || cached_->bounds.empty() || cached_->history_id != snapshot_.history_id ||
-        cached_->blocks.first != snapshot_.blocks.first || cached_->blocks.last > snapshot_.blocks.last ||
+    if (cached_ == nullptr || cached_->bounds.empty() || !cached_->origin.is_prefix_of(snapshot_) ||
         cached_->bounds.back() - end_ns_ > get_length_ns() / 2) {
       return;
     }
@@ -119,9 +118,9 @@ class WindowPlanner {
       is_reused_.push_back(bounds[bucket] >= start_ns_ &&
                            (next_query_bound == query_bounds_.end() || *next_query_bound >= bounds[bucket + 1]));
     }
-    const auto merged = std::ranges::upper_bound(snapshot_.parts, cached_->blocks.last, {},
+    const auto merged = std::ranges::upper_bound(snapshot_.parts, cached_->origin.blocks.last, {},
                                                  [](const VisiblePart& visible) { return visible.part.blocks.last; });
-    if (merged != snapshot_.parts.end() && merged->part.blocks.first <= cached_->blocks.last) {
+    if (merged != snapshot_.parts.end() && merged->part.blocks.first <= cached_->origin.blocks.last) {
       discard_buckets(std::ranges::max(list_time_segments(merged->part.summary), {}, &TimeSegment::row_count));
     }
   }
@@ -211,7 +210,7 @@ class WindowPlanner {
   }
 
   void list_scopes(const std::vector<TimeRange>& gaps) {
-    const BlockNumber first_new_block = is_reused_.empty() ? BlockNumber(0) : cached_->blocks.last + 1;
+    const BlockNumber first_new_block = is_reused_.empty() ? BlockNumber(0) : cached_->origin.blocks.last + 1;
     for (const VisiblePart& visible : snapshot_.parts) {
       if (visible.part.blocks.first >= first_new_block) {
         add_part_scope(plan_.scopes, {&visible, {start_ns_, covered_end_ns_ - 1}});

@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "query/shard/cached_results.h"
 #include "query/shard/open_granule.h"
-#include "query/shard/window_cache.h"
 
 namespace wintrail {
 

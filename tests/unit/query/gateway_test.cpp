@@ -163,13 +163,18 @@ TEST_F(GatewayTest, ProvenanceRenamesStoredFieldsOfTheSameName) {
 }
 
 TEST_F(GatewayTest, PartFilesStayOpenOnlyWhileQueriesUseThem) {
-  ASSERT_EQ(query_all_lines(cluster)->lines.size(), 96);
+  // No result of a forward scan is cached.
+  const auto count_lines = [&] {
+    return cluster.run_query(cluster.get_gateway().query_logs({.query = "{}", .is_forward = true, .limit = 1000}, {}))
+        ->lines.size();
+  };
+  ASSERT_EQ(count_lines(), 96);
   TestNode& node = cluster.get_node(0);
   node.file_system.remove_path("parts/1");
-  EXPECT_EQ(query_all_lines(cluster)->lines.size(), 96);
+  EXPECT_EQ(count_lines(), 96);
   EXPECT_THAT(node.suspect_parts, testing::IsEmpty());
   cluster.clock.run_for(5s);
-  EXPECT_EQ(query_all_lines(cluster)->lines.size(), 96);
+  EXPECT_EQ(count_lines(), 96);
   EXPECT_THAT(node.suspect_parts, testing::ElementsAre(PartId(1)));
 }
 

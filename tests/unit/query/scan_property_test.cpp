@@ -242,16 +242,19 @@ void check_count_scan(TestShard& shard, const CountScan& scan, const std::string
       fmt::underlying(scan.labels.mode), fmt::join(scan.labels.names, ","), describe_difference(actual, expected));
 }
 
-void check_random_log_scan(TestShard& shard, ScanGenerator& generator, const std::string& tenant) {
+LogScan draw_log_scan(ScanGenerator& generator) {
   const int64_t min_ns = kStartNs + generator.draw_time(100 * kSecondNs) - (20 * kSecondNs);
-  const LogScan scan{.query = generator.draw_log_query(),
-                     .time_range = {min_ns, min_ns + generator.draw_time(60 * kSecondNs)},
-                     .is_forward = generator.random.draw_bool(0.5),
-                     .limit = generator.random.draw_element<uint32_t>({300, 2000}),
-                     .format = generator.random.draw_element({LineFormat::kNativeWithProvenance, LineFormat::kLoki}),
-                     .max_bytes = generator.random.draw_element<uint64_t>({0, 100'000}),
-                     .needs_first_line = true,
-                     .dialect = generator.draw_dialect()};
+  return {.query = generator.draw_log_query(),
+          .time_range = {min_ns, min_ns + generator.draw_time(60 * kSecondNs)},
+          .is_forward = generator.random.draw_bool(0.5),
+          .limit = generator.random.draw_element<uint32_t>({300, 2000}),
+          .format = generator.random.draw_element({LineFormat::kNativeWithProvenance, LineFormat::kLoki}),
+          .max_bytes = generator.random.draw_element<uint64_t>({0, 100'000}),
+          .needs_first_line = true,
+          .dialect = generator.draw_dialect()};
+}
+
+void check_log_scan(TestShard& shard, const LogScan& scan, const std::string& tenant) {
   const std::vector<std::string> actual = shard.read_all_pages(scan, tenant);
   const std::vector<std::string> expected = shard.compute_expected(scan, tenant);
   EXPECT_TRUE(actual == expected) << fmt::format("{} in dialect {}: {}", scan.query, fmt::underlying(scan.dialect),
@@ -286,7 +289,7 @@ void check_seed(uint64_t seed) {
       check_count_scan(shard, scan, draw_tenant());
     }
     for (int index = 0; index < 5; ++index) check_count_scan(shard, generator.draw_count_scan(), draw_tenant());
-    for (int index = 0; index < 2; ++index) check_random_log_scan(shard, generator, draw_tenant());
+    for (int index = 0; index < 2; ++index) check_log_scan(shard, draw_log_scan(generator), draw_tenant());
   }
 }
 

@@ -91,6 +91,53 @@ TEST_F(WindowCacheTest, CountsOfAnotherHistoryOrOfDroppedBlocksAreNotReused) {
   EXPECT_GT(refresh_scan(range_scan), row_count / 2);
 }
 
+TEST_F(WindowCacheTest, RepeatedLogQueryReadsOnlyNewParts) {
+  const LogScan scan{
+      .query = "{host=`host-7`} | took > 5", .time_range = {kStartNs, get_end_ns() + (600 * kSecondNs)}, .limit = 50};
+  const auto count_decoded_rows = [&] {
+    const uint64_t old_count = shard.decoded_row_count;
+    EXPECT_EQ(shard.run_scan(scan).lines.size(), scan.limit);
+    return shard.decoded_row_count - old_count;
+  };
+  EXPECT_GT(count_decoded_rows(), 20 * kBlockRowCount);
+  EXPECT_EQ(count_decoded_rows(), 0);
+  insert_block();
+  EXPECT_LE(count_decoded_rows(), 2 * kBlockRowCount);
+  shard.change_history();
+  EXPECT_GT(count_decoded_rows(), 20 * kBlockRowCount);
+}
+
+// Timestamps are few, so that the end of a page often falls among equal ones.
+TEST(LineCacheTest, RepeatedLogQueriesReturnTheLinesOfAFreshScan) {
+  for (uint64_t seed = 1; seed <= 60 && !HasFailure(); ++seed) {
+    SeededRandom random(seed);
+    TestShard shard;
+    const uint64_t time_count = random.draw_element<uint64_t>({8, 60, 1000});
+    const auto draw_time = [&] { return static_cast<int64_t>(random.draw_index(time_count)) * kSecondNs; };
+    for (int block = 0; block < 12; ++block) {
+      std::vector<TestRow> rows(random.draw_element<size_t>({1, 10, 80}));
+      for (TestRow& row : rows) {
+        row = {draw_time(), random.draw_element<std::string>({"api", "db"}), "info",
+               std::to_string(random.draw_index(1000))};
+      }
+      shard.insert_rows(std::move(rows));
+      if (const size_t count = shard.get_part_count(); count > 2 && random.draw_bool(0.4))
+        shard.merge_parts(count - 3, count);
+      if (shard.get_part_count() > 1 && random.draw_bool(0.05)) shard.drop_first_part();
+      for (size_t count = random.draw_index(4); count > 0; --count) {
+        const LogScan scan{.query = random.draw_element<std::string>({"{}", "{} |= `1`"}),
+                           .time_range = {draw_time() / 4, (draw_time() / 4) + std::max(draw_time(), draw_time())},
+                           .limit = random.draw_element<uint32_t>({3, 10, 10, 100}),
+                           .format = LineFormat::kNativeWithProvenance,
+                           .sufficient_line_count = random.draw_element<uint32_t>({2, UINT32_MAX}),
+                           .max_bytes = random.draw_element<uint64_t>({700, 100'000}),
+                           .needs_first_line = true};
+        EXPECT_EQ(shard.read_all_pages(scan), shard.compute_expected(scan)) << "seed " << seed;
+      }
+    }
+  }
+}
+
 TEST(WindowLimitTest, SeriesAfterTheWindowDoNotCountAgainstTheLimit) {
   TestShard shard({.max_series_count = 10});
   std::vector<TestRow> rows = {{kStartNs + 1, "inside"}};
