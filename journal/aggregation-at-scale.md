@@ -7,7 +7,7 @@ passed the memory limit of 256 MiB. A `topk` over a million users was refused by
 hash map for each cell, and evaluation sorted all values and searched for each one twice.
 
 All figures are from `tools/compare/measure_aggregations.py`: three nodes and 12 shards on one 32-core host, whose load from
-other work was between 20 and 70. "Uncached" is `--count-cache 0`. The first two tables are single runs.
+other work was between 20 and 70. "Uncached" is `--count-cache 0`. The tables are from single runs, with 900,000 users.
 
 ## Counts
 
@@ -20,7 +20,7 @@ other work was between 20 and 70. "Uncached" is `--count-cache 0`. The first two
 - **A series is an append-only log.** Adding needs no search, whatever the order of parts. A log that fills its capacity is
   compacted, and then gets twice its size. The newest bucket stays outside it, so an instant query allocates nothing for a series.
 - **The first guess was that the gateway could use the shards' table**, since merging two logs is a copy. But one thread
-  then looks up 3.9M keys in a table of a million, with up to four cache misses each. Sorting moves that random access to the shards,
+  then looks up 3.9M keys in a table of nearly a million, with up to four cache misses each. Sorting moves that random access to the shards,
   which run in parallel on smaller tables. The order is that of a 32-bit hash, because integers sort with SIMD and merge
   without branches; equal hashes are told apart by their keys. It also makes the rounding of a sum over series independent of the
   order of replies, which used to need a sort and held only up to 50,000 series.
@@ -57,5 +57,5 @@ calculation, an hour of 200,000 lines a second fits with whole milliseconds, and
 
 ## Cancellation
 
-Every loop over series or values polls a flag. In 45 disconnects, 50 to 700 ms into five of these queries, no thread of the gateway's node
+Merging, encoding and evaluation poll a flag for each series, and for each value of a distribution. In 45 disconnects, 50 to 700 ms into five of these queries, no thread of the gateway's node
 used more than 5 ms of CPU afterwards.

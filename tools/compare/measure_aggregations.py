@@ -47,7 +47,7 @@ def insert_tick(tick: int) -> None:
     """Every service has a line in every tick, and the first few have many."""
     generator = random.Random(tick)
     services = [*range(SERVICE_COUNT), *(int(SERVICE_COUNT ** generator.random()) for _ in range(5000))]
-    users = [(tick * USER_LINES_PER_TICK + index) * 7919 % USER_COUNT if index % 10 else generator.randrange(100)
+    users = [(tick * USER_LINES_PER_TICK + index) * 7919 % USER_COUNT if index % 11 else generator.randrange(100)
              for index in range(USER_LINES_PER_TICK)]
     latencies = [generator.lognormvariate(4, 1.2) for _ in range(REQUEST_LINES_PER_TICK)]
     fields = {

@@ -206,6 +206,18 @@ TEST(RendererTest, FieldsKeepTheirNestingTypesAndOrder) {
             R"({"service_name":"s"}["5","m",{"structuredMetadata":{"d_e":"y"},"parsed":{"p":"q"}}])");
 }
 
+TEST(RendererTest, MembersOfOneObjectAreReunited) {
+  const auto make_path = [](std::string path) { return std::ranges::replace(path, '/', kPathSeparator), path; };
+  const TestRow row{5,
+                    "s",
+                    "info",
+                    "m",
+                    {{make_path("log/logger"), "cart"}, {"host", "h"}, {make_path("log/origin/function"), "add"}}};
+  EXPECT_EQ(
+      render_line("", row),
+      R"("service":"s","level":"info","message":"m","log":{"logger":"cart","origin":{"function":"add"}},"host":"h")");
+}
+
 TEST(CursorTest, DamagedOrForeignCursorIsRefused) {
   const std::string cursor = encode_cursor(PageCursor{{5, ShardId(1), BlockNumber(2), "api", 3}});
   EXPECT_EQ(decode_page_cursor(cursor).after.service, "api");
