@@ -29,14 +29,6 @@ std::optional<size_t> append_available(Stream& stream, std::string& buffer, size
   return count;
 }
 
-Task<std::optional<size_t>> append_on_worker(Stream& stream, std::string& buffer, size_t max_byte_count) {
-  const size_t size = buffer.size();
-  resize_uninitialized(buffer, size + max_byte_count);
-  const std::optional<size_t> count = co_await stream.read_on_worker({buffer.data() + size, max_byte_count});
-  buffer.resize(size + count.value_or(0));
-  co_return count;
-}
-
 // Polling would limit an upload to one receive window per period.
 Socket::Awaiter wait_for_body_bytes(const Stream& stream, TimePoint deadline) {
   stream.set_poller(nullptr);
@@ -92,9 +84,14 @@ Task<> HttpConnection::read_unsized_body(HttpParser& parser, size_t target_bytes
   for (parse_buffered_input(parser); !message.is_done && message.body.size() < target_bytes;
        parse_buffered_input(parser)) {
     if (!co_await wait_for_body_bytes(*stream_, deadline.time)) throw_timeout("body");
-    const auto count = stream_->should_use_worker(message.body.size() + unparsed_.size())
-                           ? co_await append_on_worker(*stream_, unparsed_, 8 * kReadBytes)
-                           : append_available(*stream_, unparsed_, 8 * kReadBytes);
+    std::optional<size_t> count;
+    const auto read_input = [&] { count = append_available(*stream_, unparsed_, 8 * kReadBytes); };
+    // The bytes so far are the only sign of the body's size.
+    if (stream_->should_use_worker(message.body.size())) {
+      co_await stream_->run_on_worker(read_input);
+    } else {
+      read_input();
+    }
     if (count) {
       deadline.record_progress(stream_->get_loop(), *count);
     } else {
@@ -109,16 +106,23 @@ Task<> HttpConnection::read_sized_body(HttpParser& parser, size_t target_bytes, 
   HttpMessage& message = parser.get_message();
   const size_t size = *message.content_length;
   parser.reserve_body(size);
-  const size_t missing_bytes = size - message.body.size();
-  message.body.append(unparsed_, 0, missing_bytes);
-  discard_input(missing_bytes);
+  std::optional<size_t> count;
+  // A worker also takes the page faults of a new body.
+  const auto read_input = [&] {
+    const size_t missing_bytes = size - message.body.size();
+    message.body.append(unparsed_, 0, missing_bytes);
+    discard_input(missing_bytes);
+    const size_t max_bytes = target_bytes - std::min(target_bytes, message.body.size());
+    count = max_bytes > 0 ? append_available(*stream_, message.body, max_bytes) : 0;
+  };
   // The first read does not wait: the body usually arrived with the header.
   for (bool is_first = true; message.body.size() < target_bytes; is_first = false) {
     if (!is_first && !co_await wait_for_body_bytes(*stream_, deadline.time)) throw_timeout("body");
-    const size_t max_bytes = target_bytes - message.body.size();
-    const auto count = stream_->should_use_worker(max_bytes)
-                           ? co_await append_on_worker(*stream_, message.body, max_bytes)
-                           : append_available(*stream_, message.body, max_bytes);
+    if (stream_->should_use_worker(target_bytes - message.body.size())) {
+      co_await stream_->run_on_worker(read_input);
+    } else {
+      read_input();
+    }
     if (!count) throw_closed(*stream_);
     deadline.record_progress(stream_->get_loop(), *count);
   }

@@ -89,16 +89,8 @@ bool Stream::should_use_worker(size_t byte_count) const {
   return byte_count >= kMinWorkerTransferBytes && get_loop().should_offload_transfers();
 }
 
-Task<std::optional<size_t>> Stream::read_on_worker(std::span<char> buffer) {
-  std::optional<size_t> count;
-  co_await run_borrowed_function(WorkClass::kSocket, kNoDeadline, [&] { count = read_available(buffer); });
-  co_return count;
-}
-
-Task<std::optional<size_t>> Stream::write_on_worker(std::span<const std::string_view> ranges) {
-  std::optional<size_t> count;
-  co_await run_borrowed_function(WorkClass::kSocket, kNoDeadline, [&] { count = write_available(ranges); });
-  co_return count;
+Task<> Stream::run_on_worker(std::function<void()> transfer) {
+  co_await run_borrowed_function(WorkClass::kSocket, kNoDeadline, std::move(transfer));
 }
 
 std::optional<size_t> Stream::classify_system_result(ssize_t result) {

@@ -44,10 +44,9 @@ class Stream {
 
   // True if a transfer of this size is worth two thread switches, because the event loop is short of time.
   bool should_use_worker(size_t byte_count) const;
-  // The same transfers on a worker thread, during which nothing else may use the stream. Cancellation waits for one
-  // that is running.
-  Task<std::optional<size_t>> read_on_worker(std::span<char> buffer);
-  Task<std::optional<size_t>> write_on_worker(std::span<const std::string_view> ranges);
+  // Runs `transfer`, which calls the methods above, on a worker thread. Nothing else may use the stream meanwhile.
+  // Cancellation waits for a running `transfer`, so it may refer to the caller's variables.
+  Task<> run_on_worker(std::function<void()> transfer);
 
   // Always suspends, so that a fast sender cannot monopolise the event loop.
   Socket::Awaiter wait_until_readable(TimePoint deadline) const;

@@ -8,6 +8,8 @@ constexpr size_t kReadBufferBytes = size_t{128} << 10;
 constexpr size_t kMinDirectReadBytes = size_t{32} << 10;
 // Bounds the time of one read, so that other connections are not delayed.
 constexpr size_t kMaxDirectReadBytes = size_t{2} << 20;
+// A write takes no further frame after this size, so that what the checksums have read is still in the cache.
+constexpr size_t kFullWriteBytes = size_t{512} << 10;
 
 // All connections of a thread share it, so an idle connection has no buffer and the buffer stays in the cache.
 std::span<char> get_read_buffer() {
@@ -79,11 +81,21 @@ Task<> FrameConnection::read_frames() {
     const bool is_direct = missing.size() >= kMinDirectReadBytes;
     const std::span<char> buffer =
         is_direct ? missing.first(std::min(missing.size(), kMaxDirectReadBytes)) : get_read_buffer();
-    const std::optional<size_t> count = is_direct && stream_->should_use_worker(buffer.size())
-                                            ? co_await lend_stream(stream_->read_on_worker(buffer))
-                                            : stream_->read_available(buffer);
+    std::optional<size_t> count;
+    const auto read_input = [&] {
+      count = stream_->read_available(buffer);
+      if (is_direct) parser_.commit_payload_bytes(count.value_or(0));
+    };
+    if (is_direct && stream_->should_use_worker(buffer.size())) {
+      co_await run_on_worker(read_input);
+    } else {
+      read_input();
+    }
     if (!count) co_return close_connection(stream_->get_close_reason());
-    if (*count > 0 && !is_closed_) parse_input({buffer.data(), *count}, is_direct);
+    if (*count == 0 || is_closed_) continue;
+    context_.statistics.received_bytes += *count;
+    handle_input_bytes();
+    parse_input({buffer.data(), is_direct ? 0 : *count});
   }
 }
 
@@ -91,19 +103,14 @@ Task<> FrameConnection::wait_for_stream() {
   co_await stream_returned_.wait_until(kNoDeadline, [this] { return !is_stream_lent_; });
 }
 
-Task<std::optional<size_t>> FrameConnection::lend_stream(Task<std::optional<size_t>> transfer) {
+Task<> FrameConnection::run_on_worker(std::function<void()> transfer) {
   is_stream_lent_ = true;
-  const std::optional<size_t> count = co_await transfer;
+  co_await stream_->run_on_worker(std::move(transfer));
   is_stream_lent_ = false;
   stream_returned_.notify_all();
-  co_return count;
 }
 
-void FrameConnection::parse_input(std::string_view bytes, bool is_direct) {
-  context_.statistics.received_bytes += bytes.size();
-  handle_input_bytes();
-  if (is_direct) parser_.commit_payload_bytes(bytes.size());
-  std::string_view input = is_direct ? std::string_view() : bytes;
+void FrameConnection::parse_input(std::string_view input) {
   while (std::optional<Frame> frame = parser_.parse_frame(input)) {
     handle_frame(std::move(*frame));
     if (is_closed_) return;
@@ -139,7 +146,7 @@ void FrameConnection::write_handshake_frame(Stream& stream, const Frame& frame) 
 uint64_t FrameConnection::queue_segments(const Frame& frame, ByteSegments payload) {
   const size_t byte_count = kFrameHeaderBytes + count_bytes(payload);
   queued_bytes_ += byte_count;
-  queue_.push_back({encode_frame_header(frame, payload), std::move(payload), byte_count});
+  queue_.push_back({{frame.kind, frame.call_id, {}, frame.type, frame.reply_delay}, std::move(payload), byte_count});
   schedule_flush();
   return written_frame_count_ + queue_.size() - 1;
 }
@@ -162,8 +169,9 @@ void FrameConnection::flush_queue() {
   if (!is_flush_pending_) return;
   if (is_stream_lent_ || stream_->should_use_worker(queued_bytes_)) return scope_.spawn_task(flush_on_worker());
   while (!queue_.empty()) {
-    const QueuePrefix prefix = get_queue_prefix();
-    if (!commit_write(prefix, stream_->write_available(prefix.ranges))) break;
+    QueueWrite write = prepare_write();
+    write.run_write(*stream_);
+    if (!commit_write(write)) break;
   }
   is_flush_pending_ = !is_closed_ && !queue_.empty();
   if (is_flush_pending_) scope_.spawn_task(flush_when_writable());
@@ -172,11 +180,11 @@ void FrameConnection::flush_queue() {
 Task<> FrameConnection::flush_on_worker() {
   co_await wait_for_stream();
   if (is_closed_) co_return;
-  const QueuePrefix prefix = get_queue_prefix();
-  lent_frame_count_ = prefix.frame_count;
-  const std::optional<size_t> written_bytes = co_await lend_stream(stream_->write_on_worker(prefix.ranges));
+  QueueWrite write = prepare_write();
+  lent_frame_count_ = write.frames.size();
+  co_await run_on_worker([&] { write.run_write(*stream_); });
   lent_frame_count_ = 0;
-  if (!commit_write(prefix, written_bytes)) co_return co_await flush_when_writable();
+  if (!commit_write(write)) co_return co_await flush_when_writable();
   is_flush_pending_ = false;
   if (!queue_.empty()) schedule_flush();
 }
@@ -187,24 +195,37 @@ Task<> FrameConnection::flush_when_writable() {
   schedule_flush();
 }
 
-FrameConnection::QueuePrefix FrameConnection::get_queue_prefix() const {
-  QueuePrefix prefix;
-  auto& ranges = prefix.ranges;
-  auto offer_range = [&, skipped_bytes = front_offset_](std::string_view range) mutable {
-    const size_t written_bytes = std::min(skipped_bytes, range.size());
-    skipped_bytes -= written_bytes;
-    if (written_bytes == range.size() || ranges.size() == Stream::kMaxRangeCount) return;
-    prefix.byte_count += ranges.emplace_back(range.substr(written_bytes)).size();
-  };
-  for (auto frame = queue_.begin(); frame != queue_.end() && ranges.size() < Stream::kMaxRangeCount; ++frame) {
-    offer_range({frame->header.data(), kFrameHeaderBytes});
-    for (const SharedBytes& segment : frame->payload) offer_range(segment.get_view());
-    ++prefix.frame_count;
+FrameConnection::QueueWrite FrameConnection::prepare_write() {
+  QueueWrite write{.front_offset = front_offset_};
+  size_t range_count = 0;
+  size_t byte_count = 0;
+  for (QueuedFrame& frame : queue_) {
+    write.frames.push_back(&frame);
+    range_count += 1 + frame.payload.size();
+    byte_count += frame.byte_count;
+    if (range_count >= Stream::kMaxRangeCount || byte_count >= front_offset_ + kFullWriteBytes) break;
   }
-  return prefix;
+  return write;
 }
 
-bool FrameConnection::commit_write(const QueuePrefix& prefix, std::optional<size_t> count) {
+void FrameConnection::QueueWrite::run_write(Stream& stream) {
+  absl::InlinedVector<std::string_view, Stream::kMaxRangeCount> ranges;
+  auto offer_range = [&, skipped_bytes = front_offset](std::string_view range) mutable {
+    const size_t sent_bytes = std::min(skipped_bytes, range.size());
+    skipped_bytes -= sent_bytes;
+    if (sent_bytes == range.size() || ranges.size() == Stream::kMaxRangeCount) return;
+    offered_bytes += ranges.emplace_back(range.substr(sent_bytes)).size();
+  };
+  for (QueuedFrame* queued : frames) {
+    if (!queued->header) queued->header = encode_frame_header(queued->frame, queued->payload);
+    offer_range({queued->header->data(), kFrameHeaderBytes});
+    for (const SharedBytes& segment : queued->payload) offer_range(segment.get_view());
+  }
+  written_bytes = stream.write_available(ranges);
+}
+
+bool FrameConnection::commit_write(const QueueWrite& write) {
+  const std::optional<size_t> count = write.written_bytes;
   if (!count) {
     close_connection(stream_->get_close_reason());
     return false;
@@ -215,7 +236,7 @@ bool FrameConnection::commit_write(const QueuePrefix& prefix, std::optional<size
     queued_bytes_ -= queue_.front().byte_count;
     ++written_frame_count_;
   }
-  return *count == prefix.byte_count;
+  return *count == write.offered_bytes;
 }
 
 }  // namespace wintrail

@@ -79,31 +79,34 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
 
  private:
   struct QueuedFrame {
-    EncodedFrameHeader header;
+    Frame frame;  // Without its payload.
     ByteSegments payload;
     size_t byte_count = 0;  // Including the header.
+    // Its checksum reads the whole payload, so the thread that writes the frame encodes it.
+    std::optional<EncodedFrameHeader> header;
   };
 
-  // What one write offers to the socket.
-  struct QueuePrefix {
-    absl::InlinedVector<std::string_view, Stream::kMaxRangeCount> ranges;
-    size_t byte_count = 0;
-    size_t frame_count = 0;
+  // One write of the first queued frames. It may run on a worker while more frames are queued.
+  struct QueueWrite {
+    void run_write(Stream& stream);
+
+    absl::InlinedVector<QueuedFrame*, 8> frames;
+    size_t front_offset = 0;
+    size_t offered_bytes = 0;
+    std::optional<size_t> written_bytes;
   };
 
   Task<> close_after(Task<> task);
   Task<> read_frames();
-  // `bytes` have just been read, and are part of the current payload if `is_direct`.
-  void parse_input(std::string_view bytes, bool is_direct);
+  void parse_input(std::string_view input);
   Task<> wait_for_stream();
-  // Awaits `transfer`, which uses the stream on a worker thread.
-  Task<std::optional<size_t>> lend_stream(Task<std::optional<size_t>> transfer);
+  Task<> run_on_worker(std::function<void()> transfer);
   Task<> run_ticks();
   void schedule_flush();
   void flush_queue();
-  QueuePrefix get_queue_prefix() const;
-  // Returns false if the socket did not take all of `prefix`.
-  bool commit_write(const QueuePrefix& prefix, std::optional<size_t> count);
+  QueueWrite prepare_write();
+  // Returns false if the socket did not take everything that was offered.
+  bool commit_write(const QueueWrite& write);
   Task<> flush_on_worker();
   Task<> flush_when_writable();
 

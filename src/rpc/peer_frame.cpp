@@ -74,15 +74,21 @@ std::optional<Frame> FrameParser::parse_frame(std::string_view& input) {
   if (!missing_payload_.empty()) return std::nullopt;
 
   const auto header = std::bit_cast<FrameHeader>(header_);
-  if (compute_checksum(payload_.get_view()) != header.payload_checksum) {
-    throw_failure(ErrorCode::kCorrupt, "a frame payload of {} bytes does not match its checksum", payload_.size());
-  }
   header_size_ = 0;
   return Frame{header.kind, header.call_id, std::exchange(payload_, {}), header.type,
                decltype(Frame::reply_delay)(header.reply_delay_ms)};
 }
 
+void FrameParser::commit_payload_bytes(size_t byte_count) {
+  missing_payload_ = missing_payload_.subspan(byte_count);
+  if (!missing_payload_.empty() || std::exchange(is_payload_verified_, true)) return;
+  if (compute_checksum(payload_.get_view()) != std::bit_cast<FrameHeader>(header_).payload_checksum) {
+    throw_failure(ErrorCode::kCorrupt, "a frame payload of {} bytes does not match its checksum", payload_.size());
+  }
+}
+
 void FrameParser::start_payload() {
+  is_payload_verified_ = false;
   const auto header = std::bit_cast<FrameHeader>(header_);
   if (compute_header_checksum(header) != header.header_checksum) {
     throw_failure(ErrorCode::kCorrupt,

@@ -69,7 +69,8 @@ class FrameParser {
   // The part of the current payload that has not arrived. The caller may read into its start, report that through
   // commit_payload_bytes, and then call parse_frame.
   std::span<char> get_missing_payload() const { return missing_payload_; }
-  void commit_payload_bytes(size_t byte_count) { missing_payload_ = missing_payload_.subspan(byte_count); }
+  // Also verifies a payload that is now complete.
+  void commit_payload_bytes(size_t byte_count);
   bool has_partial_frame() const { return header_size_ > 0; }
 
  private:
@@ -80,6 +81,7 @@ class FrameParser {
   size_t header_size_ = 0;
   SharedBytes payload_;
   std::span<char> missing_payload_;
+  bool is_payload_verified_ = false;
 };
 
 }  // namespace wintrail
