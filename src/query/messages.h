@@ -187,13 +187,16 @@ struct RequestProgress {
   // The request has its snapshot.
   bool is_scanning = false;
   uint64_t finished_slice_count = 0;
+  // It has mostly waited for a core.
+  bool is_starved = false;
 };
 
-// The RequestProgress of request_id, and then of other_request_ids.
 struct ShardProgressReply {
+  // Of request_id. A node of format version 1 reports nothing else.
   bool is_scanning = false;
   uint64_t finished_slice_count = 0;
-  std::vector<RequestProgress> others;
+  // Of request_id, and then of other_request_ids.
+  std::vector<RequestProgress> requests;
 };
 
 // Tells an expensive request from a replica that is frozen, behind or stuck.

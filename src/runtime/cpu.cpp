@@ -40,17 +40,17 @@ size_t count_usable_cores() {
   return core_count;
 }
 
-int count_idle_cores() {
+double measure_machine_load() {
   static const FileDescriptor file(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
-  static const auto core_count = static_cast<int>(sysconf(_SC_NPROCESSORS_ONLN));
+  static const auto core_count = static_cast<double>(sysconf(_SC_NPROCESSORS_ONLN));
   std::array<char, 128> buffer{};
   const std::string_view text(buffer.data(), std::max<ssize_t>(0, pread(file.get(), buffer.data(), buffer.size(), 0)));
   // Three averages precede "RUNNABLE/TOTAL".
   const size_t end = text.find('/');
   if (end == std::string_view::npos) return 0;
-  int runnable_count = core_count;
+  int runnable_count = 0;
   std::from_chars(text.data() + (text.rfind(' ', end) + 1), text.data() + end, runnable_count);
-  return core_count - runnable_count;
+  return runnable_count / core_count;
 }
 
 Duration read_thread_cpu_time() {

@@ -15,8 +15,8 @@ size_t count_usable_cores();
 // The lowest quota, in whole cores, of the version 2 control group `group` and its ancestors under `mount_point`.
 std::optional<size_t> read_core_quota(const std::filesystem::path& mount_point, const std::filesystem::path& group);
 
-// The machine's cores minus its running and runnable threads, among them the caller. 0 if the kernel does not say.
-int count_idle_cores();
+// The machine's runnable threads per core at this instant, the caller included. 0 if the kernel does not say.
+double measure_machine_load();
 
 Duration read_thread_cpu_time();
 

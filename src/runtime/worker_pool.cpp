@@ -9,7 +9,11 @@
 namespace wintrail {
 namespace {
 
-// What queries get of a machine that has no idle core. Small, because a machine may run several nodes.
+// In runnable threads per core. Many of those run for only microseconds, so a limit of 1 leaves a third of the CPU
+// idle.
+constexpr double kMaxQueryLoad = 1.75;
+constexpr double kMaxLongQueryLoad = 1.25;
+// What queries get beyond that load. Small, because a machine may run several nodes.
 constexpr double kQueryCoreShare = 1.0 / 32;
 constexpr double kLongQueryCoreShare = 1.0 / 64;
 
@@ -26,9 +30,10 @@ WorkerPool::WorkerPool(size_t core_count, Duration idle_timeout, std::function<v
     : idle_timeout_(idle_timeout),
       on_finished_(std::move(on_finished)),
       base_nice_value_(getpriority(PRIO_PROCESS, 0)),
-      query_gate_(kQueryCoreShare * static_cast<double>(core_count), [] { return count_idle_cores() >= 0; }),
-      // A long query leaves a core to the others.
-      long_query_gate_(kLongQueryCoreShare * static_cast<double>(core_count), [] { return count_idle_cores() >= 1; }),
+      query_gate_(kQueryCoreShare * static_cast<double>(core_count),
+                  [] { return measure_machine_load() <= kMaxQueryLoad; }),
+      long_query_gate_(kLongQueryCoreShare * static_cast<double>(core_count),
+                       [] { return measure_machine_load() <= kMaxLongQueryLoad; }),
       scheduler_(core_count) {}
 
 CoreGate* WorkerPool::find_gate(WorkClass work_class) {

@@ -42,7 +42,9 @@ void ProgressMonitor::Watch::apply_progress(const RequestProgress& progress, Tim
   if (std::exchange(finished_slice_count_, progress.finished_slice_count) != progress.finished_slice_count) {
     progress_time_ = now;
   }
-  set_state(progress.is_scanning && now < progress_time_ + kStallTimeout ? State::kScanning : State::kSlow);
+  is_starved_ = progress.is_starved;
+  set_state(progress.is_scanning && !is_starved_ && now < progress_time_ + kStallTimeout ? State::kScanning
+                                                                                         : State::kSlow);
   probe_interval_ = std::min(4 * probe_interval_, kMaxProbeInterval);
   probe_time_ = now + probe_interval_;
 }
@@ -88,8 +90,8 @@ Task<> ProgressMonitor::probe_node(NodeId node, NodeState& state) {
   }
   std::vector<RequestProgress> progress(request_ids.size());
   if (*reply) {
-    progress = std::move((*reply)->others);
-    progress.insert(progress.begin(), {(*reply)->is_scanning, (*reply)->finished_slice_count});
+    progress = std::move((*reply)->requests);
+    if (progress.empty()) progress.push_back({(*reply)->is_scanning, (*reply)->finished_slice_count});
   }
   // A node of format version 1 reports only the first request. The others stay due.
   for (size_t index = 0; index < std::min(progress.size(), request_ids.size()); ++index) {

@@ -1,5 +1,5 @@
 // Asks nodes for the progress of overdue shard requests, to tell an expensive request from a replica that is frozen,
-// behind or stuck. For the event loop thread.
+// behind, stuck or short of CPU. For the event loop thread.
 //
 // One message asks a node about all its overdue requests, and the more there are, the rarer it is. Otherwise an
 // overload would multiply the messages that the event loops must handle.
@@ -32,6 +32,7 @@ class ProgressMonitor {
     ~Watch();
 
     State get_state() const { return state_; }
+    bool is_starved() const { return is_starved_; }
 
    private:
     friend class ProgressMonitor;
@@ -44,6 +45,7 @@ class ProgressMonitor {
     Duration hedge_delay_;
     Signal& changed_;
     State state_ = State::kSent;
+    bool is_starved_ = false;
     Duration probe_interval_;
     TimePoint progress_time_;
     TimePoint probe_time_;

@@ -47,7 +47,7 @@ struct ShardClient::Attempt {
   ProgressMonitor::State get_state() const { return watch->get_state(); }
 
   NodeId node;
-  std::optional<ProgressMonitor::Watch> watch;
+  std::unique_ptr<ProgressMonitor::Watch> watch;
   std::optional<Result<ShardQueryReply>> result;
   TaskScope tasks;
 };
@@ -120,7 +120,12 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
         ++attempt;
         continue;
       }
-      if (*attempt->result || is_final_error(attempt->result->get_error())) co_return std::move(attempt->result);
+      if (*attempt->result || is_final_error(attempt->result->get_error())) {
+        for (auto overtaken = attempts.begin(); overtaken != attempt; ++overtaken) {
+          if (overtaken->watch->is_starved()) health.record_refusal(request.shard, overtaken->node, ReplicaUse::kQuery);
+        }
+        co_return std::move(attempt->result);
+      }
       const Error& error = attempt->result->get_error();
       errors.push_back(make_error(error.code, "{}: {}", get_map_()->nodes[attempt->node.value].name, error.message));
       ++context_.statistics.failover_count;
@@ -149,8 +154,8 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       request.request_id = context_.runtime.draw_random();
       request.timeout = context_.options.timeout - (context_.runtime.get_time() - start_time);
       attempt.tasks.spawn_task(call_replica(attempt, request, changed));
-      attempt.watch.emplace(monitor_, attempt.node, request.request_id, get_hedge_delay(attempt.node, min_hedge_delay),
-                            changed);
+      attempt.watch = std::make_unique<ProgressMonitor::Watch>(monitor_, attempt.node, request.request_id,
+                                                               get_hedge_delay(attempt.node, min_hedge_delay), changed);
       if (attempt.result) continue;
     }
     co_await changed.wait_for_notification(kNoDeadline);

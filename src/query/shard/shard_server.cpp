@@ -8,6 +8,10 @@ namespace {
 // Parallelism grows with the work done, so a query that is about to end does not wake many threads.
 constexpr Duration kCpuTimePerParallelSlice = 5ms;
 constexpr Duration kIdlePartTimeout = 2s;
+// A request is starved once it is this old, and this many times older than its CPU time. Another replica has colder
+// caches, so it is faster only if this one is far slower than an idle core.
+constexpr Duration kMinStarvationTime = 400ms;
+constexpr int kStarvationRatio = 5;
 constexpr size_t kMaxRunningRequestCount = 65'536;
 
 bool indicates_damage(ErrorCode code) {
@@ -98,7 +102,7 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
   }
   const TimePoint start = context_.runtime.get_time();
   const TimePoint deadline = start + request.timeout;
-  RequestProgress progress;
+  RunningRequest progress{.start_time = start};
   // The network may deliver a request twice.
   const bool is_first_copy = running_requests_.emplace(request.request_id, &progress).second;
   const absl::Cleanup unregister = [this, is_first_copy, id = request.request_id] {
@@ -123,7 +127,7 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
                             (*snapshot)->unconfirmed_hash};
 }
 
-Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, RequestProgress& progress,
+Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, RunningRequest& progress,
                                      TimePoint deadline) {
   QueryQueue::Entry entry(queue_, execution->get_request(), deadline, progress.finished_slice_count);
   TaskGroup<SliceOutcome> slices(context_.runtime);
@@ -138,6 +142,7 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Reque
     if (!result) co_return make_time_limit_error(context_.options);
     const SliceOutcome& outcome = *result;
     --running_count;
+    progress.cpu_time = entry.get_cpu_time();
     context_.statistics.scanned_row_count += outcome.scanned_row_count;
     if (outcome.error && outcome.last_part && indicates_damage(outcome.error->code)) {
       source_.report_suspect_part(execution->context.snapshot->shard, *outcome.last_part);
@@ -182,12 +187,16 @@ Task<> ShardServer::close_idle_parts() {
 
 Task<Result<ShardProgressReply>> ShardServer::serve_progress(ShardProgressRequest request) {
   const auto find_progress = [this](uint64_t request_id) {
-    const auto running = running_requests_.find(request_id);
-    return running == running_requests_.end() ? RequestProgress{} : *running->second;
+    const auto entry = running_requests_.find(request_id);
+    if (entry == running_requests_.end()) return RequestProgress{};
+    const RunningRequest& running = *entry->second;
+    const Duration age = context_.runtime.get_time() - running.start_time;
+    return RequestProgress{running.is_scanning, running.finished_slice_count,
+                           age >= kMinStarvationTime && running.cpu_time * kStarvationRatio < age};
   };
   const RequestProgress first = find_progress(request.request_id);
-  ShardProgressReply reply{first.is_scanning, first.finished_slice_count};
-  std::ranges::transform(request.other_request_ids, std::back_inserter(reply.others), find_progress);
+  ShardProgressReply reply{first.is_scanning, first.finished_slice_count, {first}};
+  std::ranges::transform(request.other_request_ids, std::back_inserter(reply.requests), find_progress);
   co_return reply;
 }
 

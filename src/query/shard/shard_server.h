@@ -46,11 +46,17 @@ class ShardServer {
  private:
   class Execution;
   struct SliceOutcome;
+  struct RunningRequest {
+    TimePoint start_time;
+    bool is_scanning = false;
+    uint64_t finished_slice_count = 0;
+    Duration cpu_time{};
+  };
 
   Task<Result<ShardQueryReply>> serve_query(ShardQueryRequest request);
   Task<Result<ShardProgressReply>> serve_progress(ShardProgressRequest request);
   Task<Result<Position>> serve_tail(ShardTailRequest request);
-  Task<Status> run_slices(std::shared_ptr<Execution> execution, RequestProgress& progress, TimePoint deadline);
+  Task<Status> run_slices(std::shared_ptr<Execution> execution, RunningRequest& progress, TimePoint deadline);
   static Task<SliceOutcome> run_slice(std::shared_ptr<Execution> execution, QueryQueue::Entry& entry, bool is_alone);
   Task<> close_idle_parts();
 
@@ -59,7 +65,7 @@ class ShardServer {
   std::shared_ptr<ScanCaches> caches_;
   QueryQueue queue_;
   // By request id. The handlers' frames own the values.
-  absl::flat_hash_map<uint64_t, const RequestProgress*> running_requests_;
+  absl::flat_hash_map<uint64_t, const RunningRequest*> running_requests_;
   TaskScope idle_part_closer_;  // Runs only while parts may be open.
 };
 

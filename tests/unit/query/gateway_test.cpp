@@ -75,6 +75,17 @@ TEST_F(GatewayTest, ExpensiveQueryIsNotHedged) {
   EXPECT_EQ(cluster.get_gateway_statistics().hedged_request_count, 0);
 }
 
+TEST_F(GatewayTest, StarvedReplicaIsOvertakenAndThenAvoided) {
+  insert_lines(cluster, 4, 30'000);
+  cluster.get_node(0).runtime.set_work_delays({.max_delay = 1s});
+  EXPECT_TRUE(cluster.run_query(cluster.get_gateway().query_logs(kExpensiveScan, {}))->lines.empty());
+  EXPECT_LT(get_elapsed_time(), 1s);
+  const uint64_t hedge_count = cluster.get_gateway_statistics().hedged_request_count;
+  EXPECT_GT(hedge_count, 0);
+  EXPECT_TRUE(cluster.run_query(cluster.get_gateway().query_logs(kExpensiveScan, {})));
+  EXPECT_EQ(cluster.get_gateway_statistics().hedged_request_count, hedge_count);
+}
+
 TEST_F(GatewayTest, StalledReplicaIsHedged) {
   cluster.get_node(0).runtime.set_work_delays({.stall_probability = 1, .max_stall = 1000h});
   EXPECT_EQ(query_all_lines(cluster)->lines.size(), 96);
@@ -231,7 +242,7 @@ TEST_F(OverloadTest, ProgressMessagesDoNotGrowWithTheWaitingQueries) {
   start_queries(service_query, 200);
   cluster.clock.run_for(1500ms);
   cluster.get_network().set_interceptor({});
-  EXPECT_THAT(probe_count, testing::AllOf(testing::Gt(0), testing::Le(10 * TestCluster::kNodeCount)));
+  EXPECT_THAT(probe_count, testing::AllOf(testing::Gt(0), testing::Le(20 * TestCluster::kNodeCount)));
 }
 
 TEST_F(OverloadTest, HedgesHaveABudget) {

@@ -1,9 +1,6 @@
 #include "runtime/core_gate.h"
 
 #include <gtest/gtest.h>
-#include <unistd.h>
-
-#include "runtime/cpu.h"
 
 namespace wintrail {
 namespace {
@@ -51,8 +48,6 @@ TEST_F(CoreGateTest, OverrunBlocksForASecondAtMost) {
   EXPECT_EQ(gate.try_admission(now + 900ms), Admission::kNone);
   EXPECT_EQ(gate.try_admission(now + 1s), Admission::kShare);
 }
-
-TEST(CpuTest, CallerOccupiesACore) { EXPECT_LT(count_idle_cores(), sysconf(_SC_NPROCESSORS_ONLN)); }
 
 }  // namespace
 }  // namespace wintrail
