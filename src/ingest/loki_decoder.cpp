@@ -185,7 +185,7 @@ void keep_unreadable_timestamp(std::string_view text, DecodeContext& context) {
 std::optional<int64_t> read_protobuf_timestamp(std::string_view message, DecodeContext& context) {
   int64_t seconds = 0;
   int64_t nanoseconds = 0;
-  for (ProtobufReader reader(message.data(), message.size()); reader.next();) {
+  for (ProtobufReader reader(message.data(), message.size()); read_next_field(reader);) {
     if (reader.tag_and_type() == make_varint_tag(1)) {
       seconds = reader.get_int64();
     } else if (reader.tag_and_type() == make_varint_tag(2)) {
@@ -205,7 +205,7 @@ void read_protobuf_entry(std::string_view message, StreamWriter& writer, DecodeC
   metadata.clear_fields();
   std::optional<int64_t> timestamp_ns;
   std::string_view line;
-  for (ProtobufReader reader(message.data(), message.size()); reader.next();) {
+  for (ProtobufReader reader(message.data(), message.size()); read_next_field(reader);) {
     switch (reader.tag_and_type()) {
       case make_bytes_tag(1):
         timestamp_ns = read_protobuf_timestamp(read_bytes(reader), context);

@@ -27,7 +27,7 @@ AnyValue convert_double(double value, TextArena& arena) {
 }
 
 AnyValue read_any_value(std::string_view message, TextArena& arena, ContainerBuilder& containers) {
-  for (ProtobufReader reader(message.data(), message.size()); reader.next(); reader.skip()) {
+  for (ProtobufReader reader(message.data(), message.size()); read_next_field(reader); reader.skip()) {
     switch (reader.tag_and_type()) {
       case make_bytes_tag(1):
         return {read_text(reader, arena), FieldType::kString};
@@ -93,7 +93,8 @@ class ProtobufDecoder {
   void read_record(std::string_view message) {
     attributes_.clear_fields();
     OtlpRecord record;
-    for (ProtobufReader reader(message.data(), message.size()); reader.next();) read_record_field(reader, record);
+    for (ProtobufReader reader(message.data(), message.size()); read_next_field(reader);)
+      read_record_field(reader, record);
     writer_.add_record(record);
   }
 

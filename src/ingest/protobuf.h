@@ -23,7 +23,10 @@ constexpr uint32_t make_bytes_tag(uint32_t number) {
   return protozero::tag_and_type(number, protozero::pbf_wire_type::length_delimited);
 }
 
-inline std::string_view read_bytes(ProtobufReader& reader) {
+// Clang would call the reader's methods, which keeps its state in memory and costs more than their work.
+[[gnu::always_inline, gnu::flatten]] inline bool read_next_field(ProtobufReader& reader) { return reader.next(); }
+
+[[gnu::always_inline, gnu::flatten]] inline std::string_view read_bytes(ProtobufReader& reader) {
   const protozero::data_view bytes = reader.get_view();
   return {bytes.data(), bytes.size()};
 }
@@ -36,7 +39,8 @@ inline std::string_view read_text(ProtobufReader& reader, TextArena& arena) {
 template <class Visitor>
 void visit_bytes_fields(std::string_view message, uint32_t number, Visitor visit) {
   ProtobufReader reader(message.data(), message.size());
-  while (reader.next(number, protozero::pbf_wire_type::length_delimited)) visit(read_bytes(reader));
+  while (read_next_field(reader))
+    reader.tag_and_type() == make_bytes_tag(number) ? visit(read_bytes(reader)) : reader.skip();
 }
 
 // Returns the last such field, or an empty string.
@@ -49,7 +53,7 @@ inline std::string_view find_bytes_field(std::string_view message, uint32_t numb
 // Returns fields 1 and 2 of a message that is a name and a value.
 inline std::pair<std::string_view, std::string_view> read_bytes_pair(std::string_view message) {
   std::pair<std::string_view, std::string_view> pair("", "");
-  for (ProtobufReader reader(message.data(), message.size()); reader.next();) {
+  for (ProtobufReader reader(message.data(), message.size()); read_next_field(reader);) {
     if (reader.tag_and_type() == make_bytes_tag(1)) {
       pair.first = read_bytes(reader);
     } else if (reader.tag_and_type() == make_bytes_tag(2)) {

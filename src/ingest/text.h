@@ -6,12 +6,23 @@
 
 #include "common/utf8.h"
 #include "ingest/text_arena.h"
+#include "part/codec/simd.h"
 
 namespace wintrail {
 
-// Returns `text`, or a repaired copy in `arena`.
-inline std::string_view ensure_utf8(std::string_view text, TextArena& arena) {
+[[gnu::noinline]] inline std::string_view ensure_long_utf8(std::string_view text, TextArena& arena) {
   return is_valid_utf8(text) ? text : arena.store_text(repair_utf8(text));
+}
+
+// Returns `text`, or a repaired copy in `arena`.
+[[gnu::always_inline]] inline std::string_view ensure_utf8(std::string_view text, TextArena& arena) {
+  // Most names and values are short and ASCII.
+  using Window = columnar::ShortTextWindow;
+  if (text.size() <= Window::kSize && columnar::can_load_past_end(text, Window::kSize) &&
+      (Window::load_unpadded(text).match_range(0x80, 0xff) & columnar::make_low_mask(text.size())) == 0) {
+    return text;
+  }
+  return ensure_long_utf8(text, arena);
 }
 
 // The same as ==, without a library call for up to 16 bytes.

@@ -67,12 +67,13 @@ void MergeSource::prefetch_rows(uint32_t row) const {
   FieldEncoder::prefetch_rows(*decoded_.fields, row, kPrefetchInterval, decoded_.field_map);
 }
 
-void MergeSource::reset_maps(uint32_t output_granule, uint64_t epoch) {
+void MergeSource::reset_maps(uint32_t output_granule, GranuleEncoder& encoder) {
   decoded_.mapped_granule = output_granule;
   decoded_.level_map.assign(granule_->levels.size(), kUnmappedIndex);
-  if (std::exchange(decoded_.mapped_epoch, epoch) == epoch) return;
+  if (std::exchange(decoded_.mapped_epoch, encoder.get_epoch()) == encoder.get_epoch()) return;
   decoded_.message_map.reset(*decoded_.messages);
   decoded_.field_map.reset(*decoded_.fields);
+  encoder.get_fields().intern_all_keys(*decoded_.fields, decoded_.field_map);
 }
 
 void MergeSource::copy_granule(PartWriter& writer) {

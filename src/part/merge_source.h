@@ -60,7 +60,7 @@ class MergeSource {
   [[gnu::always_inline]] void copy_row(uint32_t row, int64_t timestamp_ns, uint32_t output_granule,
                                        GranuleEncoder& encoder) {
     if (decoded_.mapped_granule != output_granule) [[unlikely]] {
-      reset_maps(output_granule, encoder.get_epoch());
+      reset_maps(output_granule, encoder);
     }
     if (row % kPrefetchInterval == 0) [[unlikely]] {
       prefetch_rows(row);
@@ -99,7 +99,7 @@ class MergeSource {
 
   void decode_granule();
   void prefetch_rows(uint32_t row) const;
-  void reset_maps(uint32_t output_granule, uint64_t epoch);
+  void reset_maps(uint32_t output_granule, GranuleEncoder& encoder);
   bool advance_run();
   void advance_granule();
 

@@ -172,6 +172,8 @@ struct EncodedFields {
   std::string_view record;
   std::string_view hex_values;
   PathSplitter splitter;
+  // Counts the calls of encode_fields.
+  uint64_t number = 0;
 };
 
 }  // namespace
@@ -203,7 +205,9 @@ SharedFields::SharedFields() : state_(std::make_unique<State>()) {}
 SharedFields::~SharedFields() = default;
 
 void SharedFields::encode_fields(std::span<const Field> fields) {
+  const uint64_t number = state_->encoded.number + 1;
   run_kernel<&State::encode_fields>(state_.get(), fields);
+  state_->encoded.number = number;
 }
 
 struct RowBatchBuilder::State {
@@ -225,7 +229,17 @@ struct RowBatchBuilder::State {
   }
 
   WINTRAIL_KERNEL void add_whole_row(const Row& row) { add_row(row, {}, false); }
-  WINTRAIL_KERNEL void add_continued_row(const Row& row, const EncodedFields& leading) { add_row(row, leading, true); }
+  WINTRAIL_KERNEL void add_continued_row(const Row& row, const EncodedFields& leading) {
+    if (!row.fields.empty()) return add_row(row, leading, true);
+    if (last_bare_row.fields != &leading || last_bare_row.number != leading.number) {
+      add_row(row, leading, true);
+      last_bare_row = {&leading, leading.number, row_entries.back().service_index, row_entries.back().shape_index};
+      return;
+    }
+    char* const message = write_encoded_fields(row.level, leading.record, leading.hex_values, row.message.size());
+    end_row(std::copy_n(row.message.data(), row.message.size(), message), row.timestamp_ns, last_bare_row.service_index,
+            last_bare_row.shape_index);
+  }
 
   [[gnu::always_inline]] void add_row(const Row& row, const EncodedFields& leading, bool has_leading_fields) {
     const SizeBounds bounds = compute_size_bounds(row.fields);
@@ -251,12 +265,18 @@ struct RowBatchBuilder::State {
     end_row(end, row.timestamp_ns, service_index, shapes.add_written_text(shape.get_end(), shape_hash));
   }
 
+  // Writes everything before the message, and returns its address.
+  [[gnu::always_inline]] char* write_encoded_fields(std::string_view level, std::string_view record,
+                                                    std::string_view hex_text, size_t message_size) {
+    char* const output =
+        begin_row(level, (2 * kMaxVarintBytes) + level.size() + record.size() + hex_text.size() + message_size);
+    store_unaligned<uint32_t>(output - sizeof(uint32_t), record.size());
+    return append_padded(append_padded(output, record), hex_text);
+  }
+
   WINTRAIL_KERNEL void add_encoded_row(const EncodedRow& row) {
-    char* const record = begin_row(row.level, (2 * kMaxVarintBytes) + row.level.size() + row.record.size() +
-                                                  row.hex_values.size() + row.message.size());
-    store_unaligned<uint32_t>(record - sizeof(uint32_t), row.record.size());
     const char* const end =
-        append_padded(append_padded(append_padded(record, row.record), row.hex_values), row.message);
+        append_padded(write_encoded_fields(row.level, row.record, row.hex_values, row.message.size()), row.message);
     end_row(end, row.timestamp_ns, services.add_padded_text(row.service, sample_text(row.service)),
             shapes.add_padded_text(row.shape, row.shape_hash + sample_text(row.shape)));
   }
@@ -267,6 +287,13 @@ struct RowBatchBuilder::State {
   ByteBuffer hex_values;
   TextListWriter services;
   TextListWriter shapes;
+  // The last row of this batch that had only shared fields.
+  struct {
+    const EncodedFields* fields = nullptr;
+    uint64_t number = 0;
+    uint32_t service_index = 0;
+    uint32_t shape_index = 0;
+  } last_bare_row;
 };
 
 RowBatchBuilder::RowBatchBuilder() = default;
@@ -322,6 +349,7 @@ SharedBytes RowBatchBuilder::finish(SharedArena* arena) {
   write_fixed(bytes, trailer);
   std::memset(bytes.extend(kPaddingBytes), 0, kPaddingBytes);
   state.row_entries.clear();
+  state.last_bare_row = {};
   row_count_ = 0;
   byte_count_ = 0;
   if (bytes.size() > kMaxCopiedBytes) return share_bytes(std::move(bytes));

@@ -47,6 +47,7 @@ class RowBatchBuilder {
 
   // Copies `row`.
   void add_row(const Row& row);
+  // The rows that follow one encode_fields must all have one service.
   void add_row(const Row& row, const SharedFields& leading_fields);
   void add_encoded_row(const EncodedRow& row);
 

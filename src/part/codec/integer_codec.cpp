@@ -312,6 +312,12 @@ Buffer<uint32_t> count_index_uses(std::span<const uint32_t> indexes, size_t entr
   return counts;
 }
 
+Buffer<uint32_t> list_indexes(size_t count) {
+  Buffer<uint32_t> indexes(count);
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return indexes;
+}
+
 Buffer<uint32_t> invert_permutation(std::span<const uint32_t> permutation) {
   Buffer<uint32_t> inverse(permutation.size());
   for (size_t index = 0; index < permutation.size(); ++index) inverse[permutation[index]] = index;

@@ -35,6 +35,8 @@ uint32_t convert_ranks_to_indexes(std::span<uint32_t> values);
 
 // Returns how often each of `entry_count` entries occurs in `indexes`.
 Buffer<uint32_t> count_index_uses(std::span<const uint32_t> indexes, size_t entry_count);
+// Returns 0 to count - 1.
+Buffer<uint32_t> list_indexes(size_t count);
 Buffer<uint32_t> invert_permutation(std::span<const uint32_t> permutation);
 
 // Returns 0 if `values` is empty.

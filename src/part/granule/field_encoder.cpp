@@ -91,6 +91,13 @@ WINTRAIL_KERNEL void FieldEncoder::intern_source_keys(const KeyList& source, std
   for (size_t index = 0; index < keys.size(); ++index) map.key_ids[keys[index]] = translated_shape_[index];
 }
 
+void FieldEncoder::intern_all_keys(const FieldDecoder& source, SourceMap& map) {
+  // If keys hardly recur, those of all open sources would restart the table for every granule.
+  if (key_table_.get_weight() > kMaxKeyTableWeight / 4) return;
+  translated_shape_.resize(source.keys_.size());
+  run_kernel<&FieldEncoder::intern_source_keys>(this, source.keys_, list_indexes(source.keys_.size()), map);
+}
+
 std::span<const uint32_t> FieldEncoder::translate_shape(const FieldDecoder& source, uint32_t source_shape,
                                                         SourceMap& map) {
   const std::span<const uint32_t> keys = source.shapes_[source_shape];

@@ -44,6 +44,9 @@ class FieldEncoder {
   }
   [[gnu::always_inline]] void add_hex_value(std::string_view value) { hex_values_.push_back(value); }
 
+  // Interns the keys of a source that has just been decoded, while they are in the cache, unless the key table is
+  // large.
+  void intern_all_keys(const FieldDecoder& source, SourceMap& map);
   // Prefetches what copy_row reads for the rows after the first `row_count` from `row`.
   static void prefetch_rows(const FieldDecoder& source, uint32_t row, uint32_t row_count, const SourceMap& map);
 
@@ -91,7 +94,8 @@ class FieldEncoder {
   WINTRAIL_KERNEL void intern_source_keys(const KeyList& source, std::span<const uint32_t> keys, SourceMap& map);
   RecordLayout write_whole_records(ByteBuffer& output) const;
   void write_hex_values(ByteBuffer& output, Effort effort) const;
-  void transpose_records();
+  // `key_columns` has the column of each key, and `kinds` the kind of each column.
+  void transpose_records(std::span<const uint32_t> key_columns, std::span<const uint32_t> kinds);
 
   KeyTable key_table_;
   // For each key id, its index in this granule or kUnmappedIndex; and the inverse.

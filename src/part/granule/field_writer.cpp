@@ -28,10 +28,12 @@ void FieldEncoder::write_hex_values(ByteBuffer& output, Effort effort) const {
 }
 
 // Sets columns_.
-void FieldEncoder::transpose_records() {
+void FieldEncoder::transpose_records(std::span<const uint32_t> key_columns, std::span<const uint32_t> kinds) {
   const StringDictionary& records = records_.get_dictionary();
-  const Buffer<uint32_t> positions =
-      columns_.allocate_cells(indexed_shapes_.count_occurrences(records.get_tags(), kinds_.size()));
+  const Buffer<uint32_t> key_counts = indexed_shapes_.count_occurrences(records.get_tags(), kinds_.size());
+  Buffer<uint32_t> cell_counts(kinds_.size());
+  for (size_t key = 0; key < kinds_.size(); ++key) cell_counts[key_columns[key]] = key_counts[key];
+  const Buffer<uint32_t> positions = columns_.allocate_cells(std::move(cell_counts));
   // The mask is 0 for a hex key, which takes no value from the record. That avoids an unpredictable branch.
   struct Cursor {
     uint32_t position;
@@ -40,7 +42,7 @@ void FieldEncoder::transpose_records() {
   const Buffer<Cursor> storage(kinds_.size());
   Cursor* const cursors = storage.data();
   for (size_t key = 0; key < kinds_.size(); ++key)
-    cursors[key] = {positions[key], is_hex_kind(kinds_[key]) ? 0 : UINT32_MAX};
+    cursors[key] = {positions[key_columns[key]], is_hex_kind(kinds_[key]) ? 0 : UINT32_MAX};
   Cell* const cells = columns_.cells.data();
   const char* const bytes = records.get_strings().bytes.data();
   for (uint32_t record = 0; record < records.size(); ++record) {
@@ -65,7 +67,7 @@ void FieldEncoder::transpose_records() {
     }
     check_format(offset == end, "a record has more values than its shape");
   }
-  columns_.intern_values(bytes, kinds_, false);
+  columns_.intern_values(bytes, kinds, false);
 }
 
 void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort,
@@ -80,7 +82,7 @@ void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> 
     write_fixed(output, write_whole_records(whole_records));
   } else {
     write_fixed(output, RecordLayout::kVersionOnePages);
-    transpose_records();
+    transpose_records(list_indexes(kinds_.size()), kinds_);
     page_key_counts = divide_into_version_one_pages(columns_, kinds_);
     write_integers(output, page_key_counts, effort);
   }
@@ -100,9 +102,16 @@ void FieldEncoder::write_sections(ByteBuffer& output, std::span<const uint32_t> 
 void FieldEncoder::write_table_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes,
                                         const std::function<void()>& end_section) {
   const std::span<const uint32_t> record_shapes = records_.get_dictionary().get_tags();
-  const TableKeys keys{key_table_, key_ids_, kinds_};
-  const Buffer<uint32_t> key_order = sort_table_keys(keys);
-  write_integers(output, invert_permutation(key_order), Effort::kLow);
+  // The columns are laid out in directory order, so that writing them reads memory in order.
+  const Buffer<uint32_t> key_columns = invert_permutation(sort_table_keys({key_table_, key_ids_, kinds_}));
+  const Buffer<uint32_t> column_ids(key_ids_.size());
+  const Buffer<uint32_t> column_kinds(key_ids_.size());
+  for (size_t key = 0; key < key_ids_.size(); ++key) {
+    column_ids[key_columns[key]] = key_ids_[key];
+    column_kinds[key_columns[key]] = kinds_[key];
+  }
+  const TableKeys keys{key_table_, column_ids, column_kinds};
+  write_integers(output, key_columns, Effort::kLow);
   indexed_shapes_.write_shapes(output, Effort::kHigh);
   write_dictionary_indexes(output, record_shapes, {}, Effort::kHigh);
   end_section();
@@ -110,11 +119,11 @@ void FieldEncoder::write_table_sections(ByteBuffer& output, std::span<const uint
   end_section();
   write_dictionary_indexes(output, records_.get_indexes(), run_sizes, Effort::kHigh);
   end_section();
-  transpose_records();
+  transpose_records(key_columns, column_kinds);
   const Buffer<uint32_t> row_counts = count_index_uses(records_.get_indexes(), record_shapes.size());
   const Buffer<uint32_t> hex_counts(record_shapes.size());
   std::ranges::transform(record_shapes, hex_counts.begin(), [&](uint32_t shape) { return shape_hex_counts_[shape]; });
-  write_column_table(output, {keys, key_order, columns_, {}, row_counts, hex_counts}, end_section);
+  write_column_table(output, {keys, list_indexes(key_ids_.size()), columns_, {}, row_counts, hex_counts}, end_section);
   collect_field_hashes(keys, columns_, row_counts, field_hashes_);
 }
 

@@ -152,8 +152,7 @@ void MessageTableWriter::write_members(ByteBuffer& output, std::span<const uint3
 
 void MessageTableWriter::write_sections(ByteBuffer& output, std::span<const uint32_t> run_sizes,
                                         const std::function<void()>& end_section) {
-  const Buffer<uint32_t> key_ids(columns_.size());
-  std::iota(key_ids.begin(), key_ids.end(), 0);
+  const Buffer<uint32_t> key_ids = list_indexes(columns_.size());
   const TableKeys keys{parser_.get_key_table(), key_ids, parser_.get_key_kinds()};
   const Buffer<uint32_t> key_order = sort_table_keys(keys);
   write_members(output, key_order);

@@ -62,6 +62,35 @@ TEST(RowBatch, ReturnsItsRowsAndIsReusable) {
   }
 }
 
+TEST(RowBatch, PutsSharedFieldsBeforeThoseOfEachRow) {
+  SeededRandom random(1);
+  RowGenerator generator(random);
+  RowBatchBuilder expected;
+  RowBatchBuilder actual;
+  SharedFields shared_fields;
+  const auto list_fields = [](const OwnedRow& row) {
+    std::vector<Field> fields;
+    for (const OwnedField& field : row.fields) fields.push_back({field.path, field.value, field.type});
+    return fields;
+  };
+  const auto decode_rows = [](const SharedBytes& batch) {
+    Rows rows;
+    visit_batch_rows(batch, [&](const Row& row) { rows.push_back(copy_row(row, 0)); });
+    return rows;
+  };
+  for (const OwnedRow& stream : generator.draw_block(200)) {
+    const std::vector<Field> leading_fields = list_fields(stream);
+    shared_fields.encode_fields(leading_fields);
+    for (const OwnedRow& entry : generator.draw_block(random.draw_index(8))) {
+      std::vector<Field> fields = random.draw_bool(0.6) ? std::vector<Field>() : list_fields(entry);
+      actual.add_row({entry.timestamp_ns, stream.service, entry.level, entry.message, fields}, shared_fields);
+      fields.insert(fields.begin(), leading_fields.begin(), leading_fields.end());
+      expected.add_row({entry.timestamp_ns, stream.service, entry.level, entry.message, fields});
+      if (random.draw_bool(0.1)) ASSERT_TRUE(decode_rows(actual.finish()) == decode_rows(expected.finish()));
+    }
+  }
+}
+
 TEST(RowBatch, KeepsMoreServicesAndShapesThanItsHintsCanIndex) {
   Rows rows;
   for (int64_t index = 0; index < 140'000; ++index) {
