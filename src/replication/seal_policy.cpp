@@ -59,6 +59,7 @@ void SealPolicy::record_piece(const Arrival& arrival) {
   // The first piece after a long silence has nobody to wait for.
   const bool was_idle = arrival.time - last_piece_time_ >= part_interval_;
   last_piece_time_ = arrival.time;
+  did_previous_buffer_qualify_ |= was_idle;
   byte_count_ += arrival.byte_count;
   has_resent_piece_ |= arrival.is_resent;
   are_all_senders_waiting_ &= arrival.is_sender_waiting || was_idle;
@@ -66,10 +67,15 @@ void SealPolicy::record_piece(const Arrival& arrival) {
 
 void SealPolicy::record_seal(TimePoint now) {
   last_seal_time_ = now;
+  did_previous_buffer_qualify_ = has_few_waiting_senders();
   piece_count_ = 0;
   byte_count_ = 0;
   has_resent_piece_ = false;
   are_all_senders_waiting_ = true;
+}
+
+bool SealPolicy::has_few_waiting_senders() const {
+  return are_all_senders_waiting_ && piece_count_ <= kMaxEarlyPieceCount;
 }
 
 TimePoint SealPolicy::get_seal_time(size_t unmerged_part_count, bool has_early_seal_token) const {
@@ -79,7 +85,8 @@ TimePoint SealPolicy::get_seal_time(size_t unmerged_part_count, bool has_early_s
   const TimePoint earliest_time = last_seal_time_ + std::min(kMinSealSpacing, part_interval_);
   const TimePoint regular_time = std::max(regular_seal_time_, earliest_time);
   if (has_resent_piece_) return earliest_time;
-  if (are_all_senders_waiting_ && piece_count_ <= kMaxEarlyPieceCount && unmerged_part_count < kNoEarlySealPartCount &&
+  // The first pieces of a busy shard's buffer may qualify by chance, so the previous buffer must have qualified too.
+  if (has_few_waiting_senders() && did_previous_buffer_qualify_ && unmerged_part_count < kNoEarlySealPartCount &&
       has_early_seal_token) {
     return std::min(regular_time, std::max(earliest_time, last_piece_time_ + kQuietTime));
   }

@@ -71,6 +71,8 @@ class SealPolicy {
   TimePoint get_seal_time(size_t unmerged_part_count, bool has_early_seal_token) const;
 
  private:
+  bool has_few_waiting_senders() const;
+
   Duration part_interval_;
   TimePoint last_seal_time_;
   TimePoint regular_seal_time_;
@@ -79,6 +81,7 @@ class SealPolicy {
   uint64_t byte_count_ = 0;
   bool has_resent_piece_ = false;
   bool are_all_senders_waiting_ = true;
+  bool did_previous_buffer_qualify_ = true;
 };
 
 }  // namespace wintrail

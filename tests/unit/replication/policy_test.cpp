@@ -127,6 +127,21 @@ TEST(SealPolicy, SealsEarlyOnlyForWaitingSendersAndFewParts) {
   EXPECT_GT(get_seal_delay(1, false, false, kSlowSealPartCount), 1s);
 }
 
+TEST(SealPolicy, WaitingSendersOfABusyShardCauseNoEarlySeal) {
+  for (const bool are_all_waiting : {false, true}) {
+    SealPolicy policy(1s);
+    TimePoint now(1h);
+    for (int index = 0; index < 100; ++index, now += 10ms) policy.record_piece({now, now + 1s, 1, false, are_all_waiting});
+    policy.record_seal(now);
+    policy.record_piece({now, now + 1s, 1, false, true});
+    EXPECT_EQ(policy.get_seal_time(0, true), now + 1s);
+    // Only this sender is left.
+    policy.record_seal(now += 1s);
+    policy.record_piece({now - 10ms, now + 1s, 1, false, true});
+    EXPECT_EQ(policy.get_seal_time(0, true), now + 100ms);
+  }
+}
+
 TEST(EarlySealBudget, GivesAllNodesTogetherFifteenSealsASecond) {
   for (const size_t node_count : {1, 3, 60}) {
     EarlySealBudget budget;
