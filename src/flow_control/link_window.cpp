@@ -5,8 +5,6 @@ namespace {
 
 constexpr uint64_t kMinWindowBytes = 128 << 10;
 constexpr uint64_t kMaxWindowBytes = 16 << 20;
-// A larger reply would hold up the other messages of its connection. It is also the initial window.
-constexpr uint64_t kMaxChunkBytes = 1 << 20;
 // A pause of either process makes round trips late too, but only a queue keeps all of them late for this long.
 constexpr Duration kShrinkInterval = 100ms;
 constexpr Duration kExternalDelayInterval = 1s;
@@ -19,7 +17,7 @@ constexpr Duration kMaxClientWait = 10s;
 
 LinkWindow::LinkWindow(Runtime& runtime, Network& network, MachineHealth& health)
     : runtime_(runtime), network_(network), health_(health), window_bytes_(kMaxChunkBytes), queue_(runtime, [this] {
-        return used_bytes_ < window_bytes_;
+        return has_capacity();
       }) {
   network.set_handler(MessageType::kPing, [](NodeId /*sender*/, SharedBytes /*request*/) -> Task<Result<SharedBytes>> {
     co_return SharedBytes();
@@ -64,9 +62,11 @@ void LinkWindow::record_round_trip(uint64_t byte_count, Duration round_trip, Dur
   }
 }
 
-Task<bool> LinkWindow::wait_for_untimed_credit(Flow flow, uint64_t byte_count) {
+Task<bool> LinkWindow::wait_for_untimed_credit(Flow flow, uint64_t byte_count, bool is_guaranteed) {
+  if (!has_capacity() && late_start_time_) upload_rate_.record_throttling(runtime_.get_time());
+  if (!has_capacity() && is_guaranteed) co_return true;
   for (const TimePoint deadline = runtime_.get_time() + kMaxClientWait; byte_count > 0;) {
-    const uint64_t step_bytes = std::min(byte_count, get_chunk_bytes());
+    const uint64_t step_bytes = is_guaranteed ? byte_count : std::min(byte_count, get_chunk_bytes());
     Credit credit = co_await acquire_credit(flow, step_bytes, QueuePosition::kBack, deadline);
     if (!credit) co_return false;
     untimed_credits_.push_back(std::move(credit));

@@ -49,6 +49,10 @@ void MachineHealth::record_refusal(ShardId shard, NodeId node, ReplicaUse use) {
   refusal_end_times_[{shard, node, use}] = now + kRefusalTime;
 }
 
+void MachineHealth::record_writer(ShardId shard, NodeId writer) {
+  designations_[shard] = {writer, runtime_.get_time()};
+}
+
 void MachineHealth::record_sample(Machine& machine, bool is_slow) {
   const TimePoint now = runtime_.get_time();
   if (machine.score.record_sample(now, is_slow) && !is_slowness_widespread(now)) {
@@ -98,7 +102,8 @@ RankedReplicas MachineHealth::rank_replicas(ShardId shard, ReplicaUse use) {
   if (!is_query)
     replicas.insert(replicas.end(), placement.retiring_replicas.begin(), placement.retiring_replicas.end());
   const TimePoint now = runtime_.get_time();
-  absl::InlinedVector<std::tuple<std::array<bool, 4>, size_t, NodeId>, 4> ranks;
+  const auto designation = is_query ? designations_.end() : designations_.find(shard);
+  absl::InlinedVector<std::tuple<std::array<bool, 5>, size_t, NodeId>, 4> ranks;
   for (const NodeId node : replicas) {
     const bool is_silent = !check_responsiveness(node, now);
     const auto refusal = refusal_end_times_.find({shard, node, use});
@@ -108,7 +113,10 @@ RankedReplicas MachineHealth::rank_replicas(ShardId shard, ReplicaUse use) {
     const bool is_slow = machine.score.is_demoted(now) || machine.recovery_end_time > now;
     // A query has no time to wait for the score, and is cheap to move.
     const bool may_be_frozen = is_query && machine.has_missed_last_reply && machine.score.has_recent_sample(now);
-    ranks.emplace_back(std::array{is_silent, refuses, may_be_frozen, is_slow}, ranks.size(), node);
+    const bool is_designated =
+        designation != designations_.end() && designation->second.writer == node &&
+        designation->second.start_time > std::max(machine.overdue_time, now - HealthScore::kMinDemotionTime);
+    ranks.emplace_back(std::array{is_silent, refuses, may_be_frozen, !is_designated, is_slow}, ranks.size(), node);
   }
   std::ranges::sort(ranks);
   std::ranges::transform(ranks, replicas.begin(), [](const auto& rank) { return std::get<NodeId>(rank); });

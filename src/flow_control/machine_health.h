@@ -1,8 +1,9 @@
 // Which machines this node considers slow, and hence which replica of a shard it uses. For the event loop thread.
 //
 // A machine's HealthScore rises while its latencies are far above the median of all machines. A high score demotes it:
-// its replicas come last, for inserts and queries alike. Every node judges for itself, and a disagreement costs only
-// extra parts, because the log's conditional append arbitrates between writers. See journal/machine-health.md.
+// its replicas come last, for inserts and queries alike. Every node judges for itself. If gateways disagree, the log's
+// conditional append arbitrates, and the replica that keeps losing redirects its gateways to the winner. See
+// journal/machine-health.md.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -37,6 +38,8 @@ class MachineHealth {
   void record_missed_reply(NodeId node);
   // The replica is unable to serve this use, whatever the state of its machine.
   void record_refusal(ShardId shard, NodeId node, ReplicaUse use);
+  // Another replica has yielded the shard to `writer`, which now ranks first for inserts unless it fails.
+  void record_writer(ShardId shard, NodeId writer);
   // For a machine whose inserts are overdue. At the limit on demotions it replaces another one, or returns false if
   // all of those were overdue recently too.
   bool demote_machine(NodeId node);
@@ -48,6 +51,7 @@ class MachineHealth {
   bool is_demoted(NodeId node) { return get_machine(node).score.is_demoted(runtime_.get_time()); }
   // Equal for the nodes of one machine.
   size_t get_machine_index(NodeId node);
+  bool is_remote(NodeId node) { return get_machine_index(node) != get_machine_index(node_); }
   Duration get_min_round_trip(NodeId node) { return get_machine(node).min_round_trip.value_or(0s); }
   // With the median delay of all machines, which includes that of this node's own event loop and link.
   Duration get_expected_round_trip(NodeId node) { return get_min_round_trip(node) + median_queueing_delay_; }
@@ -64,6 +68,10 @@ class MachineHealth {
     TimePoint overdue_time = TimePoint::min();
     // A machine that was silent is busy with handshakes and catch-up until then.
     TimePoint recovery_end_time;
+  };
+  struct Designation {
+    NodeId writer;
+    TimePoint start_time;
   };
   struct NodeEntry {
     size_t machine_index = 0;
@@ -87,6 +95,7 @@ class MachineHealth {
   Duration median_queueing_delay_ = 1ms;
   Duration median_commit_time_ = 50ms;
   std::map<std::tuple<ShardId, NodeId, ReplicaUse>, TimePoint> refusal_end_times_;
+  std::map<ShardId, Designation> designations_;
 };
 
 }  // namespace wintrail

@@ -11,6 +11,7 @@ constexpr std::array<uint64_t, 3> kMaxClassBytes = {256 << 10, 4 << 20, UINT64_M
 constexpr uint64_t kFreeBytes = 512 << 10;
 // So that a few greedy flows cannot spend their class's account.
 constexpr uint64_t kFreeRequestsPerClass = 4;
+constexpr Duration kMaxTransitTime = 1s;
 constexpr size_t kMinRetainedAccountCount = 1024;
 
 }  // namespace
@@ -70,12 +71,14 @@ Task<ClientCredits::Credit> ClientCredits::wait_for_credit(Flow flow, uint64_t b
   co_return credit;
 }
 
-void ClientCredits::redeem_credit(Credit credit) {
+void ClientCredits::redeem_credit(Credit credit, Duration transit_time) {
   const auto [flow, byte_count] = credit.get_deleter();
   const TimePoint now = runtime_.get_time();
+  const double gain = 1 + (convert_to_seconds(std::clamp<Duration>(transit_time, 0s, kMaxTransitTime)) /
+                           convert_to_seconds(kTargetDelay));
   for (Account* account :
        {&flow_accounts_.at(flow.get_hash()), &size_classes_[select_size_class(byte_count)].account}) {
-    account->taken_bytes.add_term(now, static_cast<double>(byte_count));
+    account->taken_bytes.add_term(now, gain * static_cast<double>(byte_count));
   }
 }
 

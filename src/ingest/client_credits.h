@@ -34,8 +34,9 @@ class ClientCredits {
   // Yields null at `deadline`. Within a flow the newest request goes first, because its client is the least likely to
   // time out. The request also waits until `has_buffer` returns true.
   Task<Credit> wait_for_credit(Flow flow, uint64_t byte_count, TimePoint deadline, std::function<bool()> has_buffer);
-  // Returns the credit of a request whose rows the writers have taken, which earns more.
-  void redeem_credit(Credit credit);
+  // Returns the credit of a request whose rows the writers have taken, which earns more. The `transit_time` on the
+  // network is no queueing, and extends the delay that the new credit is worth.
+  void redeem_credit(Credit credit, Duration transit_time = 0s);
   // Call this when a `has_buffer` may have become true.
   void serve_waiters();
 

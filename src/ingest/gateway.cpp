@@ -87,7 +87,12 @@ class IngestGateway::Pipeline {
     }
     request.credit_wait_time += runtime_.get_time() - start_time;
     if (progress.received_bytes < kBodyStepBytes) co_return;
-    co_await link_.wait_for_untimed_credit(flow, progress.next_bytes);
+    // A body with one throttled step is as late as one with many, so the guarantee covers all of it if its size is
+    // known.
+    if (!request.is_upload_guaranteed || !progress.declared_bytes) {
+      request.is_upload_guaranteed = link_.take_upload_guarantee(progress.declared_bytes.value_or(progress.next_bytes));
+    }
+    co_await link_.wait_for_untimed_credit(flow, progress.next_bytes, *request.is_upload_guaranteed);
   }
 
   Task<Result<InsertResult>> insert_batch(InsertRequest request) {
@@ -142,7 +147,8 @@ class IngestGateway::Pipeline {
     if (!reservation) co_return make_overload_error("decoded lines");
     const auto replies = co_await sender_.send_pieces(
         make_piece_requests(*batch, key, is_sender_waiting),
-        {flow.tenant_hash, std::move(reservation), [&] { credits_.redeem_credit(std::move(credit)); }});
+        {flow.tenant_hash, std::move(reservation),
+         [&](Duration transit_time) { credits_.redeem_credit(std::move(credit), transit_time); }});
     if (!replies) co_return replies.get_error();
     key_lease.mark_acknowledged();
     co_return record_success(format, std::move(*batch), key, *replies);

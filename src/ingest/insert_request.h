@@ -62,6 +62,8 @@ struct InsertRequest {
   std::shared_ptr<uint64_t> sender_service_hash;
   // How long the upload has waited for credit.
   Duration credit_wait_time{};
+  // Set once the gateway has decided whether the upload is within its GuaranteedRate.
+  std::optional<bool> is_upload_guaranteed;
 };
 
 struct LineWarning {

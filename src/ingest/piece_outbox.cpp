@@ -29,8 +29,9 @@ void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destin
   std::optional<Flow> offer_flow;
   // At format version 1, a message carries one shard.
   MessageKey key(writer, false, 0, environment_.directory.get_map()->format_version > 1 ? 0 : piece.shard.value);
-  if (client_.take_push_credit(writer, piece, now)) {
-    attempt.observer->record_transfer(attempt.piece_index);
+  const TransferMode mode = client_.select_transfer_mode(writer, piece, now);
+  if (mode == TransferMode::kPush) {
+    attempt.observer->record_transfer(attempt.piece_index, 0s);
   } else {
     offer_flow = {tenant_hash, piece.piece_class == PieceClass::kOrdinary ? 0 : piece.service_hash};
     key = {writer, true, offer_flow->tenant_hash, offer_flow->service_hash};
@@ -42,19 +43,30 @@ void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destin
   if (is_first_piece) message = {.writer = writer, .start_time = now, .offer_flow = offer_flow};
   message.deadline = std::max(message.deadline, deadline);
   message.is_resent |= is_resent;
+  message.is_guaranteed &= mode == TransferMode::kGuaranteedOffer;
   message.pieces.push_back(piece);
   message.attempts.push_back(std::move(attempt));
   message.charged_bytes += byte_count;
+  const bool is_awaited = is_piece_awaited(piece, now);
   if (is_large || message.charged_bytes >= (offer_flow ? kFullOfferBytes : WriterClient::kMaxPushedMessageBytes)) {
     return flush_message(key);
   }
-  if (!is_first_piece && !is_resent && !piece.is_sender_waiting) return;
-  const TimePoint flush_time = now + select_flush_delay(message, piece.is_sender_waiting);
+  if (!is_first_piece && !is_resent && !is_awaited) return;
+  const TimePoint flush_time = now + select_flush_delay(message, is_awaited);
   // Flush times are converted from the wall clock, so those of one flush differ slightly.
   if (flush_time + 1ms >= held.flush_time) return;
   if (held.flush_timer) runtime.cancel_timer(*held.flush_timer);
   held.flush_time = flush_time;
   held.flush_timer = runtime.schedule_timer(flush_time, [this, key] { flush_message(key); });
+}
+
+// Beside open-loop senders a shard seals on its schedule, and some of those send soon after a response by chance.
+bool PieceOutbox::is_piece_awaited(const InsertPieceRequest& piece, TimePoint now) {
+  if (piece.shard.value >= shard_traffic_.size()) shard_traffic_.resize(piece.shard.value + 1);
+  ShardTraffic& traffic = shard_traffic_[piece.shard.value];
+  const bool was_idle = now >= std::exchange(traffic.last_piece_time, now) + part_interval_;
+  if (!piece.is_sender_waiting && !was_idle) traffic.open_loop_end_time = now + part_interval_;
+  return piece.is_sender_waiting && now >= traffic.open_loop_end_time;
 }
 
 // A delay of 0 still collects this turn of the event loop, in which all pieces of a failed writer are resent.

@@ -38,6 +38,12 @@ class PieceOutbox {
     std::optional<TimerId> flush_timer;
   };
 
+  struct ShardTraffic {
+    TimePoint last_piece_time;
+    TimePoint open_loop_end_time;
+  };
+
+  bool is_piece_awaited(const InsertPieceRequest& piece, TimePoint now);
   Duration select_flush_delay(const PieceMessage& message, bool is_sender_waiting);
   void flush_message(MessageKey key);
 
@@ -46,6 +52,7 @@ class PieceOutbox {
   SealSchedule schedule_;
   absl::flat_hash_map<MessageKey, HeldMessage> held_messages_;
   absl::flat_hash_map<NodeId, TimePoint> last_flush_times_;
+  std::vector<ShardTraffic> shard_traffic_;  // Indexed by shard.
   WriterClient client_;
 };
 

@@ -60,9 +60,10 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
   // Frees the rows. Later outcomes are ignored.
   void finish_delivery() { pieces_.clear(); }
 
-  void record_transfer(size_t piece_index) override {
+  void record_transfer(size_t piece_index, Duration transit_time) override {
     if (pieces_.empty() || std::exchange(pieces_[piece_index].is_transferred, true)) return;
-    if (--untransferred_count_ == 0 && options_.on_transferred) options_.on_transferred();
+    max_transit_time_ = std::max(max_transit_time_, transit_time);
+    if (--untransferred_count_ == 0 && options_.on_transferred) options_.on_transferred(max_transit_time_);
   }
 
   void record_outcome(size_t piece_index, const PieceOutcome& outcome) override {
@@ -72,8 +73,13 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     may_have_stored_ |= !outcome.error || outcome.error->is_outcome_unknown;
     if (outcome.error) {
       record_error(piece, *outcome.error);
+      if (outcome.writer) {
+        flow_control_.health.record_writer(piece.request.shard, *outcome.writer);
+        piece.tried_nodes = {piece.tried_nodes.back()};
+      }
     } else {
       piece.reply = outcome.reply;
+      sender_.get_success_time(piece.request.shard) = runtime_.get_time();
       if (--unanswered_count_ == 0) report_slow_piece(piece);
     }
     if (outcome.error || unanswered_count_ == 0 || final_error_) changed_.set_value({});
@@ -122,18 +128,28 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     RankedReplicas tried_nodes;
     // kNoDeadline during an attempt.
     TimePoint next_attempt_time = TimePoint::min();
+    // When the last attempt failed. kNoDeadline if it may still be in progress at its replica.
+    TimePoint refusal_time = kNoDeadline;
     size_t attempt_count = 0;
     bool is_transferred = false;
     bool may_be_stored = false;
   };
 
+  // True if the next attempt repeats work in a way that could feed an overload.
+  bool needs_retry_budget(const Piece& piece, bool is_resent) {
+    if (piece.attempt_count == 0) return false;
+    // The first attempt was refused at once, or its node has failed.
+    if (piece.attempt_count == 1 &&
+        (!is_resent || !sender_.environment_.network.is_responsive(piece.tried_nodes.back()))) {
+      return false;
+    }
+    // An outage spends the budget, which must not hold back the refused pieces once the shard works again.
+    return sender_.get_success_time(piece.request.shard) <= piece.refusal_time;
+  }
+
   void start_attempt(Piece& piece, TimePoint now) {
     const bool is_resent = piece.attempt_count > 0 && now - start_time_ >= kMinResendAge;
-    // A second attempt repeats no work if the first was refused at once, or its node has failed.
-    const bool is_free = piece.attempt_count == 0 ||
-                         (piece.attempt_count == 1 &&
-                          (!is_resent || !sender_.environment_.network.is_responsive(piece.tried_nodes.back())));
-    if (!is_free && !flow_control_.retries.take_insert_retry()) {
+    if (needs_retry_budget(piece, is_resent) && !flow_control_.retries.take_insert_retry()) {
       piece.next_attempt_time = now + kMaxBackoff;
       return;
     }
@@ -158,6 +174,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     if (std::ranges::count(kUnavailableReplicaCodes, error.code) > 0) {
       flow_control_.health.record_refusal(piece.request.shard, piece.tried_nodes.back(), ReplicaUse::kInsert);
     }
+    piece.refusal_time = error.is_outcome_unknown ? kNoDeadline : runtime_.get_time();
     piece.may_be_stored |= error.is_outcome_unknown;
     // Another replica would only add to the overload. An earlier attempt may have succeeded, though.
     if (error.code == ErrorCode::kOverloaded && !piece.may_be_stored && !final_error_) {
@@ -191,6 +208,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
   size_t active_attempt_count_ = 0;
   TimePoint start_time_ = runtime_.get_time();
   TimePoint deadline_;
+  Duration max_transit_time_{};
   // Once set, no attempt starts. The active ones are awaited, because they decide between refused and unknown.
   std::optional<Error> final_error_;
   bool may_have_stored_ = false;
@@ -201,6 +219,11 @@ PieceSender::PieceSender(NodeEnvironment environment, Duration part_interval, Du
       part_interval_(part_interval),
       request_timeout_(request_timeout + std::max<Duration>(part_interval - 1s, 0s)),
       outbox_(environment, part_interval) {}
+
+TimePoint& PieceSender::get_success_time(ShardId shard) {
+  if (shard.value >= success_times_.size()) success_times_.resize(shard.value + 1);
+  return success_times_[shard.value];
+}
 
 Status PieceSender::check_quorum() const {
   if (environment_.directory.has_quorum()) return Ok{};

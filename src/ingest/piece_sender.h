@@ -15,8 +15,9 @@ struct DeliveryOptions {
   uint64_t tenant_hash = 0;
   // Held until the last attempt ends, because an attempt keeps the buffer that the pieces share.
   FairBudget::Reservation reservation;
-  // Optional. Called once no piece waits for credit any more, unless the delivery has ended.
-  Callback on_transferred;
+  // Optional. Called once no piece waits for credit any more, unless the delivery has ended. It gets the pieces'
+  // longest transit time.
+  std::function<void(Duration)> on_transferred;
 };
 
 class PieceSender {
@@ -38,10 +39,13 @@ class PieceSender {
  private:
   class Delivery;
 
+  TimePoint& get_success_time(ShardId shard);
+
   NodeEnvironment environment_;
   Duration part_interval_;
   Duration request_timeout_;
   uint64_t resent_piece_count_ = 0;
+  std::vector<TimePoint> success_times_;  // Indexed by shard: when it last acknowledged a piece.
   TimePoint next_slow_report_time_;
   PieceOutbox outbox_;
 };

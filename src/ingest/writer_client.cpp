@@ -9,8 +9,6 @@ namespace {
 
 constexpr uint64_t kMinCreditBytes = 64 << 10;
 constexpr uint64_t kMaxCreditBytes = 64 << 20;
-// A writer that reads an offer later than this is congested.
-constexpr Duration kMaxOfferDelay = 100ms;
 constexpr Duration kCongestionTime = 2s;
 
 // How long after the part interval a call is late, and how long until it is overdue.
@@ -40,15 +38,22 @@ WriterClient::Writer& WriterClient::get_writer(NodeId node) {
   return writers_[node.value];
 }
 
-bool WriterClient::take_push_credit(NodeId writer, const InsertPieceRequest& piece, TimePoint now) {
+TransferMode WriterClient::select_transfer_mode(NodeId writer, const InsertPieceRequest& piece, TimePoint now) {
   Writer& state = get_writer(writer);
   const uint64_t byte_count = get_charged_bytes(piece.batch.rows.size());
   const bool has_credit =
       state.may_use_credit(piece.piece_class, now) && state.pushed_bytes + byte_count <= state.credit_bytes;
+  if (piece.shard.value >= guaranteed_rates_.size()) guaranteed_rates_.resize(piece.shard.value + 1);
+  GuaranteedRate& rate = guaranteed_rates_[piece.shard.value];
+  const bool is_guaranteed = rate.take_bytes(now, byte_count);
+  const bool is_exempt = !has_credit && is_guaranteed && piece.piece_class != PieceClass::kLarge;
+  if (is_exempt || now < state.congestion_end_time) rate.record_throttling(now);
   // Format version 1 has no offers.
-  if (!has_credit && environment_.directory.get_map()->format_version > 1) return false;
+  if (!has_credit && !is_exempt && environment_.directory.get_map()->format_version > 1) {
+    return is_guaranteed ? TransferMode::kGuaranteedOffer : TransferMode::kOffer;
+  }
   state.pushed_bytes += byte_count;
-  return true;
+  return TransferMode::kPush;
 }
 
 void WriterClient::send_message(PieceMessage message) {
@@ -102,7 +107,10 @@ Task<Result<InsertPiecesReply>> WriterClient::start_call(InsertCallId id, PieceM
   CallOptions options{.timeout = request.timeout};
   if (message.offer_flow) {
     request.pieces = message.pieces;
-    request.offer = {*message.offer_flow, {}, environment_.flow_control.health.get_min_round_trip(message.writer)};
+    request.offer = {*message.offer_flow,
+                     {},
+                     environment_.flow_control.health.get_min_round_trip(message.writer),
+                     message.is_guaranteed};
     for (InsertPieceRequest& piece : request.pieces) {
       request.offer->row_bytes.push_back(std::exchange(piece.batch.rows, {}).size());
     }
@@ -156,17 +164,16 @@ Task<Result<std::vector<SharedBytes>>> WriterClient::serve_rows(ReadRowsRequest 
     if (rows.size() > request.max_bytes) co_return fragments;
     request.max_bytes -= rows.size();
   }
-  if (!call->second.is_transferred) finish_transfer(call->second);
+  if (!call->second.is_transferred) finish_transfer(call->second, request);
   co_return fragments;
 }
 
-void WriterClient::finish_transfer(Call& call) {
+void WriterClient::finish_transfer(Call& call, const ReadRowsRequest& request) {
   const TimePoint now = environment_.runtime.get_time();
   const PieceMessage& message = call.message;
   call.is_transferred = true;
   if (is_busy_offer(message)) call.service_start_time = now + get_transfer_allowance(message.charged_bytes);
-  const Duration round_trip = environment_.flow_control.health.get_min_round_trip(message.writer);
-  if (now - call.send_time > kMaxOfferDelay + (2 * round_trip)) {
+  if (request.is_congested) {
     reduce_credit(call);
   } else {
     Writer& writer = get_writer(message.writer);
@@ -176,7 +183,7 @@ void WriterClient::finish_transfer(Call& call) {
     }
   }
   for (const auto& [observer, piece_index] : message.attempts) {
-    if (observer) observer->record_transfer(piece_index);
+    if (observer) observer->record_transfer(piece_index, now - call.send_time - request.wait_time);
   }
 }
 

@@ -15,8 +15,9 @@ namespace wintrail {
 class AttemptObserver {
  public:
   virtual ~AttemptObserver() = default;
-  // The piece waits for credit no longer: it will be pushed, or its writer has read it.
-  virtual void record_transfer(size_t piece_index) = 0;
+  // The piece waits for credit no longer: it will be pushed, or its writer has read it. `transit_time` is the part of
+  // the wait that it spent on the network.
+  virtual void record_transfer(size_t piece_index, Duration transit_time) = 0;
   virtual void record_outcome(size_t piece_index, const PieceOutcome& outcome) = 0;
 };
 
@@ -33,10 +34,14 @@ struct PieceMessage {
   // Set if the rows are offered instead of pushed. The service hash is 0 for a mix of services that are not busy.
   std::optional<Flow> offer_flow;
   bool is_resent = false;
+  // For an offer: the GuaranteedRate covers every piece.
+  bool is_guaranteed = true;
   std::vector<InsertPieceRequest> pieces;
   std::vector<PieceAttempt> attempts;
   uint64_t charged_bytes = 0;
 };
+
+enum class TransferMode : uint8_t { kPush, kGuaranteedOffer, kOffer };
 
 class WriterClient {
  public:
@@ -45,8 +50,8 @@ class WriterClient {
 
   WriterClient(NodeEnvironment environment, Duration part_interval);
 
-  // Returns false if the piece must be offered. The credit returns when its message is answered.
-  bool take_push_credit(NodeId writer, const InsertPieceRequest& piece, TimePoint now);
+  // The credit of a pushed piece returns when its message is answered.
+  TransferMode select_transfer_mode(NodeId writer, const InsertPieceRequest& piece, TimePoint now);
   size_t count_open_calls(NodeId writer) { return get_writer(writer).open_call_count; }
   void send_message(PieceMessage message);
 
@@ -82,7 +87,7 @@ class WriterClient {
   static bool report_outcomes(Call& call, const InsertPiecesReply& reply);
   static void fail_call(Call& call, Error error);
   Task<Result<std::vector<SharedBytes>>> serve_rows(ReadRowsRequest request);
-  void finish_transfer(Call& call);
+  void finish_transfer(Call& call, const ReadRowsRequest& request);
   void reduce_credit(const Call& call);
   Task<> monitor_calls();
   void hand_over_overdue_writers();
@@ -90,6 +95,8 @@ class WriterClient {
   NodeEnvironment environment_;
   Duration part_interval_;
   std::vector<Writer> writers_;  // Indexed by node.
+  // Indexed by shard, so that a guarantee moves with a handover.
+  std::vector<GuaranteedRate> guaranteed_rates_;
   // Ids are consecutive, so these are in the order of their start.
   std::map<InsertCallId, Call> calls_;
   InsertCallId last_call_id_;

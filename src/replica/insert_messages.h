@@ -46,6 +46,8 @@ struct PieceOutcome {
   InsertPieceReply reply;
   // Error::is_outcome_unknown tells whether this request may have stored the rows.
   std::optional<Error> error;
+  // With an error: the replica has yielded the shard to this one, which commits faster.
+  std::optional<NodeId> writer;
 };
 
 // Replaces the rows of a request for which the gateway has no credit. The writer reads them when it has room.
@@ -53,10 +55,12 @@ struct RowOffer {
   Flow flow;
   std::vector<uint32_t> row_bytes;  // For each piece.
   Duration min_round_trip{};        // Between the two nodes, which only the gateway measures.
+  // The rows are within the GuaranteedRate of their shards, so they do not wait for the link's credit.
+  bool is_guaranteed = false;
 };
 
 struct InsertPiecesReply {
-  // For each piece. One shard must not delay the others, so a slow shard's are absent: see AwaitOutcomesRequest.
+  // For each piece. One piece must not delay the others, so slow ones are absent: see AwaitOutcomesRequest.
   std::vector<std::optional<PieceOutcome>> outcomes;
   // From the request's arrival to the reply.
   Duration service_time{};
@@ -95,6 +99,10 @@ struct ReadRowsRequest {
   uint64_t first_piece_index = 0;
   uint64_t offset = 0;  // In that piece.
   uint64_t max_bytes = 0;
+  // How long the offer has waited for buffers and credit so far. Unlike its age, this leaves out the network's delay.
+  Duration wait_time{};
+  // The offer has waited for long, or would have without its guarantee.
+  bool is_congested = false;
 };
 
 // The pieces of one shard. Gateways send it as a message only at format version 1.

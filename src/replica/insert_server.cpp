@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMaxOutcomeDelay = 150ms;
 // Longer than a shard works on a piece.
 constexpr Duration kOpenCallLifetime = 40s;
+// A writer at which an offer waits for longer than this is congested.
+constexpr Duration kMaxOfferDelay = 100ms;
 // After a longer wait for a chunk, the gateway offers the rows again.
 constexpr Duration kReadTimeout = 2s;
 
@@ -38,7 +40,8 @@ Task<Result<InsertPiecesReply>> InsertServer::serve_insert(NodeId gateway, Inser
     // The rest of the time is for the transfer and the commit.
     const TimePoint start_deadline = start_time + (request.timeout / 3);
     Status status = co_await reserve_buffers(request, shards, start_deadline);
-    if (status) status = co_await read_rows(gateway, request, start_deadline, deadline);
+    if (status)
+      status = co_await read_rows(gateway, request, context_.get_time() - start_time, start_deadline, deadline);
     if (!status) {
       context_.statistics.refused_piece_count += request.pieces.size();
       // No shard has seen a row, so even a timeout is a refusal.
@@ -46,7 +49,7 @@ Task<Result<InsertPiecesReply>> InsertServer::serve_insert(NodeId gateway, Inser
     }
   }
   const auto call = std::make_shared<Call>(std::vector<std::optional<PieceOutcome>>(request.pieces.size()),
-                                           Signal(context_.runtime), shards.size());
+                                           Signal(context_.runtime), request.pieces.size());
   for (auto& [shard, pieces] : shards) {
     InsertShardRequest shard_request{shard, {}, deadline - context_.get_time(), request.is_resent};
     shard_request.pieces.reserve(pieces.piece_indexes.size());
@@ -76,34 +79,41 @@ Task<Status> InsertServer::reserve_buffers(const InsertPiecesRequest& request, P
   co_return acceptance;
 }
 
-Task<Status> InsertServer::read_rows(NodeId gateway, InsertPiecesRequest& request, TimePoint start_deadline,
-                                     TimePoint deadline) {
+Task<Status> InsertServer::read_rows(NodeId gateway, InsertPiecesRequest& request, Duration wait_time,
+                                     TimePoint start_deadline, TimePoint deadline) {
   LinkWindow& link = context_.flow_control.link;
-  MachineHealth& health = context_.flow_control.health;
-  const bool crosses_link = health.get_machine_index(gateway) != health.get_machine_index(context_.node);
-  const auto& [flow, row_bytes, min_round_trip] = *request.offer;
+  const bool crosses_link = context_.flow_control.health.is_remote(gateway);
+  const auto& [flow, row_bytes, min_round_trip, is_guaranteed] = *request.offer;
   const uint64_t total_bytes = std::accumulate(row_bytes.begin(), row_bytes.end(), uint64_t{0});
   uint64_t remaining_bytes = total_bytes;
   std::string partial_rows;
+  bool is_congested = false;
   for (size_t piece_index = 0; piece_index < row_bytes.size();) {
-    const uint64_t chunk_bytes = crosses_link ? std::min(remaining_bytes, link.get_chunk_bytes()) : remaining_bytes;
+    const bool skips_queue = crosses_link && is_guaranteed && !link.has_capacity();
+    const bool needs_credit = crosses_link && !skips_queue;
+    const uint64_t max_chunk_bytes = is_guaranteed ? LinkWindow::kMaxChunkBytes : link.get_chunk_bytes();
+    const uint64_t chunk_bytes = crosses_link ? std::min(remaining_bytes, max_chunk_bytes) : remaining_bytes;
+    const TimePoint wait_start_time = context_.get_time();
     LinkWindow::Credit credit;
-    if (crosses_link) {
+    if (needs_credit) {
       // A transfer that has started goes before its flow's others, so that they do not all time out together.
       credit = co_await (remaining_bytes == total_bytes
                              ? link.acquire_credit(flow, chunk_bytes, QueuePosition::kBack, start_deadline)
                              : link.acquire_credit(flow, chunk_bytes, QueuePosition::kFront, deadline));
     }
     const TimePoint start_time = context_.get_time();
-    if (crosses_link && (!credit || start_time >= deadline)) {
+    wait_time += start_time - wait_start_time;
+    is_congested |= skips_queue || wait_time > kMaxOfferDelay;
+    if (needs_credit && (!credit || start_time >= deadline)) {
       co_return make_error(ErrorCode::kOverloaded, "the link of node {} has no room for {} more bytes of this service",
                            context_.node, remaining_bytes);
     }
-    const auto fragments =
-        co_await call_node(context_.network, gateway,
-                           ReadRowsRequest{request.id, piece_index, partial_rows.size(), chunk_bytes}, {kReadTimeout});
+    const auto fragments = co_await call_node(
+        context_.network, gateway,
+        ReadRowsRequest{request.id, piece_index, partial_rows.size(), chunk_bytes, wait_time, is_congested},
+        {kReadTimeout});
     if (!fragments) co_return fragments.get_error();
-    if (crosses_link) link.record_round_trip(chunk_bytes, context_.get_time() - start_time, min_round_trip);
+    if (needs_credit) link.record_round_trip(chunk_bytes, context_.get_time() - start_time, min_round_trip);
     if (fragments->empty()) co_return make_error(ErrorCode::kCorrupt, "node {} sent fewer rows than offered", gateway);
     for (const SharedBytes& fragment : *fragments) {
       if (piece_index == row_bytes.size() || partial_rows.size() + fragment.size() > row_bytes[piece_index]) {
@@ -124,20 +134,25 @@ Task<Status> InsertServer::read_rows(NodeId gateway, InsertPiecesRequest& reques
 }
 
 Task<> InsertServer::insert_into_shard(std::shared_ptr<Call> call, InsertShardRequest request, ShardPieces pieces) {
+  const auto set_outcome = [&](size_t index, const PieceOutcome& outcome) {
+    std::optional<PieceOutcome>& stored_outcome = call->outcomes[pieces.piece_indexes[index]];
+    if (stored_outcome) return;
+    stored_outcome = outcome;
+    // A failed piece needs its remaining time for another replica.
+    const bool is_urgent = --call->pending_piece_count == 0 || outcome.error;
+    if (!is_urgent && call->reply_time != kNoDeadline) return;
+    call->reply_time = context_.get_time() + (is_urgent ? 0s : kMaxOutcomeDelay);
+    call->reply_time_changed.notify_all();
+  };
   const auto inserter = find_inserter_(request.shard);
   Result<std::vector<PieceOutcome>> outcomes = inserter ? Error{} : inserter.get_error();
-  if (inserter) outcomes = co_await (*inserter)->insert_pieces(std::move(request), std::move(pieces.reservations));
-  // A failed piece needs its remaining time for another replica.
-  bool is_urgent = --call->pending_shard_count == 0;
-  for (size_t index = 0; index < pieces.piece_indexes.size(); ++index) {
-    PieceOutcome outcome = outcomes ? std::move((*outcomes)[index]) : PieceOutcome{.error = outcomes.get_error()};
-    is_urgent |= outcome.error.has_value();
-    call->outcomes[pieces.piece_indexes[index]] = std::move(outcome);
+  if (inserter) {
+    outcomes = co_await (*inserter)->insert_pieces(std::move(request), std::move(pieces.reservations), set_outcome);
   }
-  const TimePoint reply_time = context_.get_time() + (is_urgent ? 0s : kMaxOutcomeDelay);
-  if (reply_time >= call->reply_time) co_return;
-  call->reply_time = reply_time;
-  call->reply_time_changed.notify_all();
+  const PieceOutcome failure{.error = outcomes ? std::nullopt : std::optional(outcomes.get_error())};
+  for (size_t index = 0; index < pieces.piece_indexes.size(); ++index) {
+    set_outcome(index, outcomes ? (*outcomes)[index] : failure);
+  }
 }
 
 Task<Result<InsertPiecesReply>> InsertServer::wait_for_reply(InsertCallId id, std::shared_ptr<Call> call,
@@ -145,7 +160,7 @@ Task<Result<InsertPiecesReply>> InsertServer::wait_for_reply(InsertCallId id, st
   while (context_.get_time() < call->reply_time) {
     co_await call->reply_time_changed.wait_for_notification(call->reply_time);
   }
-  if (call->pending_shard_count == 0) {
+  if (call->pending_piece_count == 0) {
     open_calls_.erase(id);
   } else {
     call->reply_time = kNoDeadline;

@@ -21,7 +21,7 @@ class InsertServer {
   struct Call {
     std::vector<std::optional<PieceOutcome>> outcomes;
     Signal reply_time_changed;
-    size_t pending_shard_count = 0;
+    size_t pending_piece_count = 0;
     // When the outcomes that no reply has carried yet are sent at the latest.
     TimePoint reply_time = kNoDeadline;
   };
@@ -34,7 +34,8 @@ class InsertServer {
   Task<Result<InsertPiecesReply>> serve_insert(NodeId gateway, InsertPiecesRequest request);
   Task<Status> reserve_buffers(const InsertPiecesRequest& request, PiecesByShard& shards, TimePoint deadline);
   // Fails with kOverloaded if the link has no room by `start_deadline`, or the rows have not arrived by `deadline`.
-  Task<Status> read_rows(NodeId gateway, InsertPiecesRequest& request, TimePoint start_deadline, TimePoint deadline);
+  Task<Status> read_rows(NodeId gateway, InsertPiecesRequest& request, Duration wait_time, TimePoint start_deadline,
+                         TimePoint deadline);
   Task<> insert_into_shard(std::shared_ptr<Call> call, InsertShardRequest request, ShardPieces pieces);
   Task<Result<InsertPiecesReply>> wait_for_reply(InsertCallId id, std::shared_ptr<Call> call, TimePoint start_time);
   Task<Result<InsertPiecesReply>> continue_call(InsertCallId id);

@@ -19,6 +19,9 @@ constexpr Duration kIndexIdleTime = 5min;
 constexpr Duration kRegularAppendDelay = 15ms;
 // A standby that has been loading keys for this long, as after a start, leaves new pieces to the current writer.
 constexpr Duration kMaxKeyLoadingDelay = 200ms;
+// A writer whose part must be built again yields if another has overtaken the commit this often. A slow writer can
+// overtake a fast one once, with the commit that it began earlier. See journal/standby-writer.md.
+constexpr int kYieldRoundCount = 2;
 constexpr Duration kSlowCommitTime = 500ms;
 
 }  // namespace
@@ -34,11 +37,13 @@ Inserter::Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator)
 }
 
 void Inserter::Piece::set_outcome(PieceOutcome outcome) const {
+  if (submission->on_outcome) submission->on_outcome(outcome_index, outcome);
   submission->outcomes[outcome_index] = std::move(outcome);
   if (--submission->unanswered_count == 0) submission->answered.set_value({});
 }
 
-Task<Result<std::vector<PieceOutcome>>> Inserter::insert_pieces(InsertShardRequest request, Reservations reservations) {
+Task<Result<std::vector<PieceOutcome>>> Inserter::insert_pieces(InsertShardRequest request, Reservations reservations,
+                                                                OutcomeHandler on_outcome) {
   NodeContext& context = core_.context;
   const absl::Cleanup wake_offers = [&context] { context.insert_buffer_freed.notify_all(); };
   Status status = check_acceptance();
@@ -55,6 +60,8 @@ Task<Result<std::vector<PieceOutcome>>> Inserter::insert_pieces(InsertShardReque
       context.get_time() + std::min(request.timeout, kMaxPieceTimeout + context.options.part_interval);
   const auto submission = std::make_shared<Submission>(deadline, Future<Ok>(context.runtime));
   submission->reservations = std::move(reservations);
+  submission->on_outcome = std::move(on_outcome);
+  const absl::Cleanup remove_handler = [&submission] { submission->on_outcome = {}; };
   buffer_pieces(std::move(request), submission);
   if (submission->unanswered_count == 0 || co_await submission->answered.wait_until(deadline)) {
     co_return std::move(submission->outcomes);
@@ -171,7 +178,9 @@ Task<> Inserter::wait_for_first_piece() {
     }
     if (std::exchange(has_keys_to_follow_, false) && buffer_.empty()) follow_start_time_ = core_.context.get_time();
     // A new writer loads the keys while its buffer fills. The commit reports a failure.
+    const TimePoint start_time = core_.context.get_time();
     if (!deduplicator_.is_complete()) (void)co_await deduplicator_.complete_index();
+    report_slow_step("loading keys", start_time);
     follow_start_time_.reset();
   }
 }
@@ -191,6 +200,8 @@ Task<> Inserter::commit_pieces(Pieces pieces) {
   // The pieces are known not to repeat any block up to this one, in this generation of the log.
   std::optional<std::pair<uint64_t, BlockNumber>> checked;
   TimePoint build_start_time;
+  bool has_built = false;
+  int lost_round_count = 0;
   has_lost_conflict_ = false;
   StepTimes times(context.get_time());
   const absl::Cleanup report_slow_commit = [&times, shard = core_.shard] {
@@ -210,9 +221,12 @@ Task<> Inserter::commit_pieces(Pieces pieces) {
     if (!status) break;
     if (const std::pair head(log.get_generation(), log.get_state().blocks.last); checked != head) {
       checked = head;
+      lost_round_count += has_built ? 1 : 0;
       if (!remove_duplicates(pieces) || !proposal) continue;
       core_.parts.discard_unlogged_part(std::exchange(proposal, {})->part.id);
+      if (lost_round_count >= kYieldRoundCount && competitor_) co_return yield_pieces(std::move(pieces));
     } else if (!proposal) {
+      has_built = true;
       build_start_time = context.get_time();
       auto built = co_await build_proposal(pieces);
       times.record_step("building", context.get_time());
@@ -297,8 +311,10 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
 
 Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_duplicates) {
   const Position position = core_.log.get_position();
+  const TimePoint start_time = core_.context.get_time();
   const Status status = co_await quorum_.confirm_blocks(
       blocks, std::ranges::max_element(pieces, {}, &Piece::get_deadline)->get_deadline());
+  report_slow_step("confirming", start_time);
   if (!status) {
     // If the block is lost everywhere, a new index leaves its keys out, and the next retry is stored.
     if (are_duplicates && !core_.parts.holds_blocks(blocks)) deduplicator_.reset_index();
@@ -312,9 +328,24 @@ Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_dupli
   }
 }
 
-void Inserter::fail_pieces(Pieces pieces, const Error& error) {
+void Inserter::fail_pieces(Pieces pieces, const Error& error, std::optional<NodeId> writer) {
   if (!error.is_outcome_unknown) core_.context.statistics.refused_piece_count += pieces.size();
-  for (const Piece& piece : pieces) piece.set_outcome({.error = error});
+  for (const Piece& piece : pieces) piece.set_outcome({.error = error, .writer = writer});
+}
+
+void Inserter::yield_pieces(Pieces pieces) {
+  Error error = make_error(ErrorCode::kReplicaBehind, "node {} commits to shard {} faster", *competitor_, core_.shard);
+  spdlog::info("shard {}: yielding {} pieces to node {}", core_.shard, pieces.size() + buffer_.size(), *competitor_);
+  fail_pieces(std::exchange(buffer_, {}), error, competitor_);
+  seal_policy_.record_seal(core_.context.get_time());
+  error.is_outcome_unknown = has_lost_conflict_;
+  fail_pieces(std::move(pieces), error, competitor_);
+}
+
+void Inserter::report_slow_step(std::string_view step, TimePoint start_time) const {
+  const Duration time = core_.context.get_time() - start_time;
+  if (time >= kSlowCommitTime)
+    spdlog::info("shard {}: slow commit: {} {:.3f} s", core_.shard, step, convert_to_seconds(time));
 }
 
 size_t Inserter::count_unmerged_parts() const {

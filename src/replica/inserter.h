@@ -1,6 +1,7 @@
 // The write path of a replica: buffer, seal, stage on two machines, append, confirm on two replicas, answer.
-// Any replica may do this at any time; two at once cost a conflict, never a wrong result. While another replica writes,
-// the standby keeps its key index current, so that it can take over at once.
+// Any replica may do this at any time; two at once cost a conflict, never a wrong result, and one that keeps losing
+// yields its pieces to the other. While another replica writes, the standby keeps its key index current, so that it can
+// take over at once.
 #pragma once
 
 #include <memory>
@@ -16,15 +17,21 @@ namespace wintrail {
 class Inserter {
  public:
   using Reservations = std::vector<FairBudget::Reservation>;
+  // Gets the index of a piece in its request.
+  using OutcomeHandler = std::function<void(size_t, const PieceOutcome&)>;
 
   Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator);
 
   // Reserves memory for rows that have yet to be read. Yields kOverloaded at `deadline`.
   Task<Result<Reservations>> wait_for_buffer(uint64_t service_hash, uint64_t byte_count, TimePoint deadline);
-  // Without `reservations`, a piece for which the buffer has no room is refused.
-  Task<Result<std::vector<PieceOutcome>>> insert_pieces(InsertShardRequest request, Reservations reservations = {});
+  // Without `reservations`, a piece for which the buffer has no room is refused. `on_outcome` gets outcomes as they
+  // become known, because a duplicate of an old block may wait long for its confirmation.
+  Task<Result<std::vector<PieceOutcome>>> insert_pieces(InsertShardRequest request, Reservations reservations = {},
+                                                        OutcomeHandler on_outcome = {});
   // Call this after confirming a block that `writer` has appended.
   void follow_writer(NodeId writer);
+  // Call this when `writer` stages an inserted part here.
+  void record_competitor(NodeId writer) { competitor_ = writer; }
   // Fails with the reason for which a piece would be refused now.
   Status check_acceptance() const;
   // Refuses new pieces, and seals the buffered ones at once.
@@ -39,6 +46,7 @@ class Inserter {
     size_t unanswered_count = 0;
     std::vector<PieceOutcome> outcomes;
     Reservations reservations;
+    OutcomeHandler on_outcome;
   };
   struct Piece {
     TimePoint get_deadline() const { return submission->deadline; }
@@ -64,7 +72,10 @@ class Inserter {
   // Yields false after a conflict, or if the proposal must be checked or staged again.
   Task<Result<bool>> append_proposal(Proposal& proposal, const Pieces& pieces, BlockNumber checked_block);
   Task<> confirm_pieces(Pieces pieces, BlockRange blocks, bool are_duplicates);
-  void fail_pieces(Pieces pieces, const Error& error);
+  void fail_pieces(Pieces pieces, const Error& error, std::optional<NodeId> writer = std::nullopt);
+  // Redirects `pieces` and the buffered ones to the competitor.
+  void yield_pieces(Pieces pieces);
+  void report_slow_step(std::string_view step, TimePoint start_time) const;
   size_t count_unmerged_parts() const;
 
   ShardCore& core_;
@@ -85,6 +96,8 @@ class Inserter {
   Duration append_delay_{};
   // An entry for the pieces that are being committed was sent, and another took its position.
   bool has_lost_conflict_ = false;
+  // The other replica that last staged an inserted part.
+  std::optional<NodeId> competitor_;
   TaskScope tasks_;
 };
 

@@ -61,6 +61,21 @@ void PartFetcher::pull_merged_part(const LoggedPart& part, NodeId source, Positi
   if (!std::exchange(transfer.is_running, true)) tasks_.spawn_task(run_pull(part));
 }
 
+void PartFetcher::expedite_block(BlockNumber block) {
+  const auto& missing_parts = core_.parts.get_missing_parts();
+  const auto next = missing_parts.upper_bound(block);
+  if (next == missing_parts.begin() || !core_.log.is_current() || urgent_count_ == 2 * kMaxUrgentFetches) return;
+  const auto& [part, next_attempt_time, has_failed] = std::prev(next)->second;
+  // A large part would hold up the newest ones.
+  if (part.blocks.last < block || part.summary.byte_count > kFullBufferBytes ||
+      next_attempt_time > core_.context.get_time() || pushed_parts_.contains(part.id) ||
+      std::exchange(transfers_[part.id].is_running, true)) {
+    return;
+  }
+  ++urgent_count_;
+  tasks_.spawn_task(fetch_missing_part(part, /*is_urgent=*/true));
+}
+
 uint64_t PartFetcher::get_remaining_byte_count(const LoggedPart& part) const {
   const auto transfer = transfers_.find(part.id);
   if (transfer == transfers_.end()) return part.summary.byte_count;
@@ -105,7 +120,7 @@ TimePoint PartFetcher::start_due_fetches() {
     }
     const bool is_urgent = is_near_head && part.level == 0;
     size_t& running_count = is_urgent ? urgent_count_ : background_count_;
-    if (running_count == (is_urgent ? kMaxUrgentFetches : kMaxBackgroundFetches) || pushed_parts_.contains(part.id) ||
+    if (running_count >= (is_urgent ? kMaxUrgentFetches : kMaxBackgroundFetches) || pushed_parts_.contains(part.id) ||
         std::exchange(transfers_[part.id].is_running, true)) {
       continue;
     }

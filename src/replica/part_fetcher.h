@@ -22,6 +22,8 @@ class PartFetcher {
   Task<Status> store_pushed_part(LoggedPart part, SharedBytes bytes, Position last_position);
   // Obtains a merge result that is not logged yet, and stages it. The transfer goes on for as long as this is repeated.
   void pull_merged_part(const LoggedPart& part, NodeId source, Position last_position);
+  // Fetches the part of `block` out of turn, because the retry of an old batch waits for it.
+  void expedite_block(BlockNumber block);
 
   // Deletes the partial files of parts that are no longer needed.
   void remove_abandoned_transfers();

@@ -204,6 +204,7 @@ Task<Status> Quorum::confirm_on_peer(std::shared_ptr<Round> round, NodeId peer, 
 
 Task<Status> Quorum::confirm_locally(ChainPoint point, BlockRange blocks, TimePoint deadline) {
   const ShardLog& log = core_.log;
+  fetcher_.expedite_block(blocks.first);
   const auto history = std::pair(log.get_epoch(), log.get_generation());
   const bool is_durable = co_await core_.changed.wait_until(
       deadline, [&] { return log.get_durable_position() >= point.position && core_.parts.holds_blocks(blocks); });

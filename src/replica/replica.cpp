@@ -41,6 +41,7 @@ Task<Result<LogExchange>> Replica::serve_request(NodeId sender, ConfirmRequest r
 }
 
 Task<Result<StagePartReply>> Replica::serve_request(NodeId sender, StagePartRequest request) {
+  if (!request.bytes.empty()) inserter_.record_competitor(sender);
   return quorum_.serve_stage(sender, std::move(request));
 }
 

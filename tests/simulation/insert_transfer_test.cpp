@@ -80,6 +80,79 @@ TEST_F(InsertTransfer, StuckShardDoesNotDelayAnotherOfTheSameMessage) {
   cluster->intercept_messages({});
 }
 
+TEST_F(InsertTransfer, WriterThatIsOvertakenTwiceYieldsItsPiecesAndItsGateway) {
+  start_cluster();
+  delay_appends(kNodeA, {.request = 250ms});
+  std::vector<TestPiece> pieces;
+  std::vector<PendingInsert> inserts;
+  for (int index = 0; index < 8; ++index) {
+    inserts.push_back(start_piece(kNodeD, 8, 0));
+    pieces.push_back(last_piece);
+    acknowledged_pieces[{}].insert(last_piece.id);
+  }
+  // As from gateways that give up on node A one after another.
+  const TimePoint start_time = cluster->get_time();
+  for (size_t index = 0; !inserts.back()->has_value() && index < 6; ++index) {
+    insert_piece(kNodeB, pieces[index]);
+    cluster->run_for(150ms);
+  }
+  for (const PendingInsert& insert : inserts) EXPECT_TRUE(wait_for_insert(insert));
+  EXPECT_LT(cluster->get_time() - start_time, 1200ms);
+
+  heal_faults();
+  start_load(kNodeD, {}, 100ms);
+  cluster->run_for(5s);
+  EXPECT_EQ(get_statistics(kNodeA).sealed_part_count, 0);
+  cluster->run_for(10s);
+  EXPECT_GT(get_statistics(kNodeA).sealed_part_count, 0);
+  stop_load();
+  expect_convergence();
+}
+
+TEST_F(InsertTransfer, RetryOfAnOldBatchNeitherWaitsForACloneNorDelaysItsMessage) {
+  options.replica.send_bytes_per_second = 20'000;
+  start_cluster();
+  set_merges_paused(true);
+  cluster->kill_node(kNodeC);
+  const TestPiece old_piece = cluster->make_piece({});
+  insert_piece(kNodeA, old_piece);
+  insert_pieces(kNodeA, 100, 2000);
+  drop_requests(MessageType::kFetchPart, kNodeC);
+  cluster->start_node(kNodeC);
+  cluster->run_for(3s);
+  cluster->kill_node(kNodeB);
+
+  const PendingInsert retry = start_insert(cluster->insert_batch(kNodeD, {old_piece}));
+  std::vector<PendingInsert> inserts(8);
+  for (PendingInsert& insert : inserts) insert = start_piece(kNodeD, 8, 0);
+  for (const PendingInsert& insert : inserts) EXPECT_LT(time_insert(insert), 500ms);
+  EXPECT_FALSE(retry->has_value());
+  cluster->intercept_messages({});
+  // The dropped fetches time out.
+  cluster->run_for(5s);
+  EXPECT_LT(time_insert(start_insert(cluster->insert_batch(kNodeD, {old_piece}))), 1s);
+  EXPECT_GT(get_status(kNodeC).pending_part_count, 50);
+}
+
+TEST_F(InsertTransfer, OutageThatSpendsTheRetryBudgetDelaysNoPieceAfterItsEnd) {
+  start_cluster();
+  start_load(kNodeD, {}, 5ms);
+  cluster->run_for(3s);
+  const auto set_disk_error = [&](std::optional<ErrorCode> error) {
+    for (const NodeId node : {kNodeB, kNodeC}) {
+      cluster->get_disk(node).set_fault_hook([error](FileOperation, const std::string& path) {
+        return path.ends_with(".tmp") ? error : std::nullopt;
+      });
+    }
+  };
+  set_disk_error(ErrorCode::kDiskFailure);
+  cluster->run_for(2s);
+  set_disk_error(std::nullopt);
+  cluster->run_for(4s);
+  stop_load();
+  EXPECT_LT(std::ranges::max(acknowledgement_times), 3600ms);
+}
+
 TEST_F(InsertTransfer, StandbyTakesOverWithoutReadingAPart) {
   start_cluster();
   EXPECT_TRUE(wait_for_insert(start_piece(kNodeD, 8, 0)));

@@ -60,7 +60,9 @@ class Gateway : public testing::Test {
     if (request.offer) {
       co_await sleep_for(runtime, scripts[node].offer_delay);
       if (scripts[node].offer_error) co_return *scripts[node].offer_error;
-      const auto rows = co_await call_node(*writers[node], kGatewayNode, ReadRowsRequest{request.id, 0, 0, UINT64_MAX});
+      const Duration wait_time = scripts[node].offer_delay;
+      const ReadRowsRequest read{request.id, 0, 0, UINT64_MAX, wait_time, /*is_congested=*/wait_time > 0s};
+      const auto rows = co_await call_node(*writers[node], kGatewayNode, read);
       if (!rows) co_return rows.get_error();
       EXPECT_EQ(rows->back().size(), request.offer->row_bytes.back());
     }
