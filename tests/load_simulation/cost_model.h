@@ -37,8 +37,8 @@ struct CostModel {
   double link_ns_per_byte = 5;  // 200 MB/s in each direction of a machine.
   Duration link_delay = 1ms;
   Duration disk_delay = 3ms;
-  Duration store_delay = 4ms;               // In each direction.
-  Duration store_transaction_time = 100us;  // The store's leader handles one transaction at a time.
+  Duration store_delay = 4ms;           // In each direction.
+  Duration store_request_time = 300us;  // The store's leader handles one request at a time.
   // The simulated lines compress far better than real ones, so a staged part counts as its rows divided by this.
   uint64_t compression_ratio = 7;
 };

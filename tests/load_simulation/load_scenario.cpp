@@ -14,13 +14,16 @@ struct LatencySummary {
   uint64_t failed_attempt_count = 0;
 };
 
-LatencySummary summarize_latencies(const ClientGroup& group, TimePoint start_time, TimePoint end_time) {
+LatencySummary summarize_latencies(const std::vector<const ClientGroup*>& groups, TimePoint start_time,
+                                   TimePoint end_time) {
   std::vector<Duration> latencies;
   uint64_t failed_attempt_count = 0;
-  for (const RequestRecord& record : group.get_records()) {
-    if (record.due_time < start_time || record.due_time >= end_time) continue;
-    latencies.push_back(std::min(record.success_time - record.due_time, kUnfinishedLatency));
-    failed_attempt_count += record.failed_attempt_count;
+  for (const ClientGroup* group : groups) {
+    for (const RequestRecord& record : group->get_records()) {
+      if (record.due_time < start_time || record.due_time >= end_time) continue;
+      latencies.push_back(std::min(record.success_time - record.due_time, kUnfinishedLatency));
+      failed_attempt_count += record.failed_attempt_count;
+    }
   }
   if (latencies.empty()) return {};
   std::ranges::sort(latencies);
@@ -38,62 +41,77 @@ ModeledClusterOptions scale_cluster(const LoadOptions& options) {
 LoadScenario::LoadScenario(const LoadOptions& options, bool keeps_connections)
     : options_(options),
       cluster_(scale_cluster(options)),
-      agents_(start_clients({.client_count = options.agent_count,
-                             .batch_bytes = kAgentBatchBytes,
-                             .keeps_connections = keeps_connections})),
-      readers_(start_clients({.client_count = options.queries_per_second})) {}
+      readers_(start_clients({.client_count = options.queries_per_second})) {
+  start_clients({.client_count = options.agent_count / options.batch_factor,
+                 .batch_bytes = kAgentBatchBytes * options.batch_factor,
+                 .keeps_connections = keeps_connections,
+                 .is_ordinary = true});
+}
 
 ClientGroup& LoadScenario::start_clients(ClientGroupOptions group) {
   group.client_count /= options_.scale;
   group.gateway_count = options_.gateway_count;
-  groups_.emplace_back(std::piecewise_construct, std::tuple(group.batch_bytes), std::tie(cluster_, group));
-  return groups_.back().second;
+  return groups_.emplace_back(cluster_, std::move(group));
 }
 
 void LoadScenario::run_phase(std::string name, Duration duration, PhaseLimits limits) {
   const TimePoint start_time = cluster_.get_clock().get_time();
   const Duration cpu_time = cluster_.sum_cpu_time();
   const uint64_t call_count = cluster_.count_calls();
-  const uint64_t part_count = cluster_.count_sealed_parts();
+  const auto count_parts = [this] { return cluster_.sum_statistic(&ReplicaStatistics::sealed_part_count); };
+  const auto count_conflicts = [this] { return cluster_.sum_statistic(&ReplicaStatistics::append_conflict_count); };
+  const uint64_t part_count = count_parts();
+  const uint64_t conflict_count = count_conflicts();
   cluster_.get_clock().run_for(duration);
   phases_.push_back({std::move(name), limits, start_time, start_time + duration, cluster_.sum_cpu_time() - cpu_time,
-                     cluster_.count_calls() - call_count, cluster_.count_sealed_parts() - part_count});
+                     cluster_.count_calls() - call_count, count_parts() - part_count,
+                     count_conflicts() - conflict_count});
 }
 
 void LoadScenario::exit_with_report() {
   cluster_.get_clock().run_for(2500ms);
-  fmt::print("{:16} {:>7} {:>8} {:>8} {:>8} {:>9} {:>8} {:>6} {:>8} {:>7}\n", "phase", "goodput", "ack p99", "ack max",
-             "retries", "query p99", "retries", "cores", "calls/s", "parts/s");
+  fmt::print("{:16} {:>7} {:>5} {:>8} {:>8} {:>8} {:>9} {:>8} {:>6} {:>8} {:>7} {:>9}\n", "phase", "goodput", "storm",
+             "ack p99", "ack max", "retries", "query p99", "retries", "cores", "calls/s", "parts/s", "conflicts");
   bool has_passed = true;
   for (const Phase& phase : phases_) has_passed &= report_phase(phase);
+  for (const ClientGroup& group : groups_) {
+    if (!group.get_options().is_ordinary) continue;
+    for (const auto& [message, count] : group.get_failure_counts()) fmt::print("{:8} inserts: {}\n", count, message);
+  }
   std::fflush(stdout);
   std::_Exit(has_passed ? 0 : 1);
 }
 
 bool LoadScenario::report_phase(const Phase& phase) const {
-  const LatencySummary inserts = summarize_latencies(agents_, phase.start_time, phase.end_time);
-  const LatencySummary queries = summarize_latencies(readers_, phase.start_time, phase.end_time);
   const auto get_rate = [&](auto total) {
     return static_cast<double>(total) / convert_to_seconds(phase.end_time - phase.start_time);
   };
-  uint64_t acknowledged_bytes = 0;
-  for (const auto& [batch_bytes, group] : groups_) {
-    acknowledged_bytes += batch_bytes * std::ranges::count_if(group.get_records(), [&](const RequestRecord& record) {
-                            return record.success_time >= phase.start_time && record.success_time < phase.end_time;
-                          });
+  std::vector<const ClientGroup*> ordinary_groups;
+  double goodput = 0;
+  double storm_goodput = 0;
+  for (const ClientGroup& group : groups_) {
+    const ClientGroupOptions& clients = group.get_options();
+    if (clients.is_ordinary) ordinary_groups.push_back(&group);
+    const auto success_count = std::ranges::count_if(group.get_records(), [&](const RequestRecord& record) {
+      return record.success_time >= phase.start_time && record.success_time < phase.end_time;
+    });
+    const double group_goodput = get_rate(success_count * clients.batch_bytes * options_.scale) /
+                                 static_cast<double>(kAgentBatchBytes * options_.agent_count);
+    goodput += group_goodput;
+    if (!clients.service.empty()) storm_goodput += group_goodput;
   }
-  const double goodput =
-      get_rate(acknowledged_bytes * options_.scale) / static_cast<double>(kAgentBatchBytes * options_.agent_count);
+  const LatencySummary inserts = summarize_latencies(ordinary_groups, phase.start_time, phase.end_time);
+  const LatencySummary queries = summarize_latencies({&readers_}, phase.start_time, phase.end_time);
   // A scaled query is itself slower, and so is each message that it waits behind.
   const int query_scale = std::max(options_.scale / 2, 1);
   const PhaseLimits& limits = phase.limits;
   const bool has_passed = inserts.p99 <= limits.insert_p99 && inserts.maximum <= limits.insert_maximum &&
                           queries.p99 / query_scale <= limits.query_p99 && goodput >= limits.min_goodput;
-  fmt::print("{:16} {:7.2f} {:6.2f} s {:6.2f} s {:8} {:6.0f} ms {:8} {:6.1f} {:8.0f} {:7.0f}{}\n", phase.name, goodput,
-             convert_to_seconds(inserts.p99), convert_to_seconds(inserts.maximum), inserts.failed_attempt_count,
-             1000 * convert_to_seconds(queries.p99), queries.failed_attempt_count,
+  fmt::print("{:16} {:7.2f} {:5.2f} {:6.2f} s {:6.2f} s {:8} {:6.0f} ms {:8} {:6.1f} {:8.0f} {:7.0f} {:9}{}\n",
+             phase.name, goodput, storm_goodput, convert_to_seconds(inserts.p99), convert_to_seconds(inserts.maximum),
+             inserts.failed_attempt_count, 1000 * convert_to_seconds(queries.p99), queries.failed_attempt_count,
              get_rate(convert_to_seconds(phase.cpu_time)), get_rate(phase.call_count), get_rate(phase.part_count),
-             has_passed ? "" : "  FAILED");
+             phase.conflict_count, has_passed ? "" : "  FAILED");
   return has_passed;
 }
 

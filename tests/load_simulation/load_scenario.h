@@ -12,6 +12,7 @@ struct LoadOptions {
   uint32_t gateway_count = 15;
   uint32_t agent_count = 4000;  // Each sends 125 kB a second, which is 500 lines of 250 bytes.
   uint32_t queries_per_second = 500;
+  uint32_t batch_factor = 1;  // Multiplies the size of the agents' batches, and divides their count.
   // Divides every client count. See CostModel::scale_costs.
   int scale = 1;
 };
@@ -48,6 +49,7 @@ class LoadScenario {
     Duration cpu_time{};
     uint64_t call_count = 0;
     uint64_t part_count = 0;
+    uint64_t conflict_count = 0;
   };
 
   // Returns false if a limit was exceeded.
@@ -55,9 +57,7 @@ class LoadScenario {
 
   LoadOptions options_;
   ModeledCluster cluster_;
-  // Each with the size of its batches.
-  std::list<std::pair<uint64_t, ClientGroup>> groups_;
-  const ClientGroup& agents_;
+  std::list<ClientGroup> groups_;
   const ClientGroup& readers_;
   std::vector<Phase> phases_;
 };

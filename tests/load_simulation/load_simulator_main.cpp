@@ -11,6 +11,7 @@ constexpr PhaseLimits kNormalLimits{.insert_p99 = 1200ms, .insert_maximum = 2500
 constexpr PhaseLimits kFaultLimits{.insert_maximum = 2500ms, .query_p99 = 50ms};
 constexpr Duration kOverloadTime = 10s;
 constexpr Duration kRecoveryTime = 10s;
+const ClientGroupOptions kStormClients{.client_count = 750, .batch_bytes = 1'000'000, .service = "storm"};
 
 void run_recovery(LoadScenario& scenario) {
   scenario.run_phase("recovery", kRecoveryTime, {});
@@ -42,8 +43,19 @@ void run_new_agents(LoadScenario& scenario) {
 
 // One service sends 3M lines a second, which is more than its writers' links carry.
 void run_storm(LoadScenario& scenario) {
-  run_overload(scenario, {.client_count = 750, .batch_bytes = 1'000'000, .service = "storm"},
-               {.insert_maximum = 2500ms, .min_goodput = 1.5});
+  run_overload(scenario, kStormClients, {.insert_maximum = 2500ms, .min_goodput = 1.5});
+}
+
+// Four times the load: the ordinary services send 2.5 times as much, and one more service 3M lines a second.
+void run_burst_and_storm(LoadScenario& scenario) {
+  ClientGroup& agents = scenario.start_clients({.client_count = scenario.get_options().agent_count,
+                                                .batch_bytes = 3 * LoadScenario::kAgentBatchBytes / 2,
+                                                .is_ordinary = true});
+  ClientGroup& storm = scenario.start_clients(kStormClients);
+  scenario.run_phase("overload", 2 * kOverloadTime, {.insert_maximum = 2500ms, .min_goodput = 2.5});
+  agents.stop_clients();
+  storm.stop_clients();
+  run_recovery(scenario);
 }
 
 void run_query_flood(LoadScenario& scenario) {
@@ -55,6 +67,30 @@ void run_slow_store(LoadScenario& scenario) {
   scenario.get_cluster().set_added_store_delay(700ms);
   scenario.run_phase("slow store", kOverloadTime, {.insert_maximum = 2500ms, .min_goodput = 0.9});
   scenario.get_cluster().set_added_store_delay(0s);
+  run_recovery(scenario);
+}
+
+// The packets of every `stride`th machine wait for a delay that changes at random, whatever the load.
+Task<> vary_link_delays(ModeledCluster& cluster, size_t stride, Duration min_delay, Duration max_delay) {
+  SeededRandom random(cluster.get_clock().draw_random());
+  const auto set_delays = [&](Duration min, Duration max) {
+    for (size_t index = 0; index < cluster.get_options().machine_count; index += stride) {
+      cluster.get_machine(index).added_link_delay = random.draw_duration(min, max);
+    }
+  };
+  const absl::Cleanup remove_delays = [&] { set_delays(0s, 0s); };
+  for (;; co_await sleep_for(cluster.get_clock(), 200ms)) set_delays(min_delay, max_delay);
+}
+
+// As on machines whose network stack is short of CPU. No throttle and no handover can remove such a delay.
+void run_slow_network(LoadScenario& scenario) {
+  scenario.run_phase("steady", 5s, {});
+  for (const size_t stride : {3, 1}) {
+    TaskScope delays;
+    delays.spawn_task(vary_link_delays(scenario.get_cluster(), stride, 0ms, 250ms));
+    scenario.run_phase(stride == 1 ? "all machines" : "a third", 3s, {});
+    scenario.run_phase("  continued", kOverloadTime, {.min_goodput = 0.95});
+  }
   run_recovery(scenario);
 }
 
@@ -79,11 +115,15 @@ void run_bad_machines(LoadScenario& scenario) {
 }
 
 int run_load_simulator(int argument_count, char** arguments) {
-  const std::map<std::string, void (*)(LoadScenario&)> scenarios = {
-      {"steady", run_steady_load},       {"burst", run_burst},
-      {"new-agents", run_new_agents},    {"storm", run_storm},
-      {"query-flood", run_query_flood},  {"slow-store", run_slow_store},
-      {"bad-machines", run_bad_machines}};
+  const std::map<std::string, void (*)(LoadScenario&)> scenarios = {{"steady", run_steady_load},
+                                                                    {"burst", run_burst},
+                                                                    {"new-agents", run_new_agents},
+                                                                    {"storm", run_storm},
+                                                                    {"query-flood", run_query_flood},
+                                                                    {"slow-store", run_slow_store},
+                                                                    {"bad-machines", run_bad_machines},
+                                                                    {"slow-network", run_slow_network},
+                                                                    {"burst-and-storm", run_burst_and_storm}};
   std::string name;
   LoadOptions options;
   bool reconnects = false;
@@ -95,8 +135,10 @@ int run_load_simulator(int argument_count, char** arguments) {
   app.add_option("--machines", options.cluster.machine_count)->check(CLI::Range(4, 1000));
   app.add_option("--nodes", options.cluster.node_count);
   app.add_option("--shards", options.cluster.shard_count);
+  app.add_option("--shards-per-group", options.cluster.shards_per_group)->check(CLI::PositiveNumber);
   app.add_option("--gateways", options.gateway_count, "The nodes that clients connect to")->check(CLI::PositiveNumber);
   app.add_option("--agents", options.agent_count, "Each sends 500 lines a second");
+  app.add_option("--batch-factor", options.batch_factor, "Joins this many agents into one")->check(CLI::Range(1, 200));
   app.add_option("--queries", options.queries_per_second, "Per second");
   app.add_option("--scale", options.scale, "Divides the load and multiplies its costs")->check(CLI::PositiveNumber);
   app.add_flag("--reconnect", reconnects, "Agents open a connection for each request");

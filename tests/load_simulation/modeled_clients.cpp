@@ -1,5 +1,7 @@
 #include "load_simulation/modeled_clients.h"
 
+#include <absl/strings/ascii.h>
+
 #include <cmath>
 
 #include "query/gateway/query_gateway.h"
@@ -53,6 +55,11 @@ ClientGroup::ClientGroup(ModeledCluster& cluster, ClientGroupOptions options)
   }
 }
 
+void ClientGroup::stop_clients() {
+  tasks_.cancel_tasks();
+  if (!options_.is_ordinary) requests_.cancel_tasks();
+}
+
 // Zipf's law: the busiest service has about 7% of the lines.
 std::string ClientGroup::draw_service() {
   if (!options_.service.empty()) return options_.service;
@@ -71,7 +78,7 @@ std::string ClientGroup::make_body() {
 Task<> ClientGroup::run_client(Client& client) {
   co_await sleep_for(clock_, random_.draw_duration(0s, 1s));
   while (true) {
-    tasks_.spawn_task(retry_request(client));
+    requests_.spawn_task(retry_request(client));
     co_await sleep_for(clock_, 1s);
   }
 }
@@ -83,6 +90,7 @@ Task<> ClientGroup::retry_request(Client& client) {
     TaskGroup<Status> attempt(clock_);
     attempt.spawn_task(send_request(client, request_id));
     const std::optional<Status> status = co_await attempt.wait_for_result(clock_.get_time() + kClientTimeout);
+    if (!status || !*status) record_failure(status ? status->get_error().message : "no response");
     if (!status) {
       client.gateway_index = random_.draw_bits() % options_.gateway_count;
       client.idle_connections.clear();
@@ -93,6 +101,11 @@ Task<> ClientGroup::retry_request(Client& client) {
       co_return;
     }
   }
+}
+
+void ClientGroup::record_failure(std::string message) {
+  std::erase_if(message, absl::ascii_isdigit);
+  ++failure_counts_[message];
 }
 
 Task<Status> ClientGroup::send_request(Client& client, uint64_t request_id) {

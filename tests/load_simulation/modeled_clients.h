@@ -22,6 +22,8 @@ struct ClientGroupOptions {
   std::string service;
   std::string tenant;
   bool keeps_connections = true;
+  // The limits on acknowledgements apply to these clients.
+  bool is_ordinary = false;
 };
 
 // Destruction stops the clients.
@@ -30,8 +32,11 @@ class ClientGroup {
   ClientGroup(ModeledCluster& cluster, ClientGroupOptions options);
 
   const std::deque<RequestRecord>& get_records() const { return records_; }
-  // Also abandons the requests in progress.
-  void stop_clients() { tasks_.cancel_tasks(); }
+  // By error message, without its numbers.
+  const std::map<std::string, uint64_t>& get_failure_counts() const { return failure_counts_; }
+  const ClientGroupOptions& get_options() const { return options_; }
+  // Only ordinary clients finish their requests in progress.
+  void stop_clients();
 
  private:
   struct Client {
@@ -45,6 +50,7 @@ class ClientGroup {
   std::string make_body();
   Task<> run_client(Client& client);
   Task<> retry_request(Client& client);
+  void record_failure(std::string message);
   Task<Status> send_request(Client& client, uint64_t request_id);
 
   ModeledCluster& cluster_;
@@ -55,6 +61,8 @@ class ClientGroup {
   std::vector<std::string> bodies_;
   std::deque<Client> clients_;
   std::deque<RequestRecord> records_;
+  std::map<std::string, uint64_t> failure_counts_;
+  TaskScope requests_;
   TaskScope tasks_;
 };
 

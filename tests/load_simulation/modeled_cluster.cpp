@@ -15,16 +15,22 @@ ModeledCluster::ModeledCluster(const ModeledClusterOptions& options)
       clock_(options.seed),
       store_(clock_, options.seed),
       machines_(options.machine_count, {.link_ns_per_byte = options.costs.link_ns_per_byte}) {
-  ClusterMap map{.cluster_id = ClusterId(1), .format_version = kClusterFormatVersion};
+  ClusterMap map{.cluster_id = ClusterId(1),
+                 .shards_per_group = options.shards_per_group,
+                 .format_version = kClusterFormatVersion};
   for (uint32_t index = 0; index < options.node_count; ++index) {
     map.nodes.push_back({fmt::format("node-{}", index), fmt::format("machine-{}", index % options.machine_count)});
   }
   place_shards(map, options.shard_count);
   clock_.run_task(initialize_cluster(store_, map)).throw_if_error();
-  store_.set_interceptor([this](NodeId /*node*/, const Transaction& /*transaction*/) {
+  coordinator_.spawn_task(lease_.maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/true));
+  store_.set_interceptor([this](NodeId node, const Transaction& /*transaction*/) {
     const CostModel& costs = options_.costs;
     const TimePoint now = clock_.get_time();
-    store_queue_end_time_ = std::max(store_queue_end_time_, now) + costs.store_transaction_time;
+    // EtcdStore lets a node's transactions share requests, and resends nothing while the store is behind.
+    const bool starts_request = now >= store_request_end_times_[node];
+    store_queue_end_time_ = std::max(store_queue_end_time_, now) + (starts_request ? costs.store_request_time : 0s);
+    if (starts_request) store_request_end_times_[node] = store_queue_end_time_;
     return TransactionDelays{costs.store_delay + (store_queue_end_time_ - now), costs.store_delay + added_store_delay_};
   });
   for (NodeId id; id.value < options.node_count; id = id + 1) {
@@ -66,9 +72,9 @@ uint64_t ModeledCluster::count_calls() const {
   return count;
 }
 
-uint64_t ModeledCluster::count_sealed_parts() const {
+uint64_t ModeledCluster::sum_statistic(uint64_t ReplicaStatistics::* counter) const {
   uint64_t count = 0;
-  for (const auto& node : nodes_) count += node->replicas->get_statistics().sealed_part_count;
+  for (const auto& node : nodes_) count += node->replicas->get_statistics().*counter;
   return count;
 }
 

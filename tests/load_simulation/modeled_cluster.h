@@ -17,6 +17,7 @@ struct ModeledClusterOptions {
   uint32_t machine_count = 30;
   uint32_t node_count = 180;  // Node n is on machine n modulo machine_count.
   uint32_t shard_count = 60;
+  uint32_t shards_per_group = 6;
   CostModel costs;
 };
 
@@ -47,7 +48,7 @@ class ModeledCluster {
   // Totals over all nodes.
   Duration sum_cpu_time() const;
   uint64_t count_calls() const;
-  uint64_t count_sealed_parts() const;
+  uint64_t sum_statistic(uint64_t ReplicaStatistics::* counter) const;
 
  private:
   void start_services(NodeId id, ModeledNode& node);
@@ -55,7 +56,10 @@ class ModeledCluster {
   ModeledClusterOptions options_;
   SimulatedRuntime clock_;
   SimulatedStore store_;
+  StoreLease lease_{clock_, store_};
+  TaskScope coordinator_;
   TimePoint store_queue_end_time_;
+  std::map<NodeId, TimePoint> store_request_end_times_;
   Duration added_store_delay_{};
   std::deque<ModeledMachine> machines_;
   std::vector<ModeledNetwork*> endpoints_;

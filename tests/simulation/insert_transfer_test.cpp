@@ -140,9 +140,8 @@ TEST_F(InsertTransfer, OutageThatSpendsTheRetryBudgetDelaysNoPieceAfterItsEnd) {
   cluster->run_for(3s);
   const auto set_disk_error = [&](std::optional<ErrorCode> error) {
     for (const NodeId node : {kNodeB, kNodeC}) {
-      cluster->get_disk(node).set_fault_hook([error](FileOperation, const std::string& path) {
-        return path.ends_with(".tmp") ? error : std::nullopt;
-      });
+      cluster->get_disk(node).set_fault_hook(
+          [error](FileOperation, const std::string& path) { return path.ends_with(".tmp") ? error : std::nullopt; });
     }
   };
   set_disk_error(ErrorCode::kDiskFailure);

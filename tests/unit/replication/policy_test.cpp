@@ -131,7 +131,8 @@ TEST(SealPolicy, WaitingSendersOfABusyShardCauseNoEarlySeal) {
   for (const bool are_all_waiting : {false, true}) {
     SealPolicy policy(1s);
     TimePoint now(1h);
-    for (int index = 0; index < 100; ++index, now += 10ms) policy.record_piece({now, now + 1s, 1, false, are_all_waiting});
+    for (int index = 0; index < 100; ++index, now += 10ms)
+      policy.record_piece({now, now + 1s, 1, false, are_all_waiting});
     policy.record_seal(now);
     policy.record_piece({now, now + 1s, 1, false, true});
     EXPECT_EQ(policy.get_seal_time(0, true), now + 1s);
