@@ -1,0 +1,67 @@
+# Backup and restore
+
+## Problem
+
+There was no backup. A copied data directory is an old disk, which catches up with its peers or is refused by a new cluster.
+A backup has to copy files that merges replace every few seconds, from replicas that may die, and a restore has to create a
+log that the start rules accept. Only the chosen designs were built; the others were rejected on paper.
+
+## Who copies
+
+| Option | Verdict |
+|---|---|
+| Each node uploads its replicas | Scales with the cluster, but every node needs the credentials or a shared mount, and the cluster needs a job state that survives failures. |
+| The command reads through any gateway | Works behind a load balancer, but sends every byte twice. |
+| The command reads from the replicas | Chosen. Nodes keep only leases in memory. One machine's link is the limit: at 2M lines/s and 35 B a line, new data is 70 MB/s. A first backup of 30 such days (180 TB) would take 17 days at 1 Gbit/s. That is the reason to build the first option one day. |
+
+## A consistent image
+
+| Option | Verdict |
+|---|---|
+| Pause merges | A long backup would cause a merge backlog, and a killed one would leave merges paused. |
+| Pin nothing, and start again when a part is gone | A throttled copy may never overtake the merges of the newest parts. |
+| Pin all shards at the start | One point in time, but every shard keeps its replaced and expired parts for the whole backup. |
+| Pin one shard at a time, under a lease | Chosen. Shards have no common order anyway, and each image includes all that was acknowledged before the start. |
+
+A query's snapshot was the obvious thing to pin, but it may show the sources of a merge, so its files are not the ones that
+the state names. The image is the log's own state, and a replica that lacks one of its files passes the shard on. The state
+and the map stay encoded from the node to the restore, so a new field needs no change here.
+
+## Removing old backups
+
+Lock objects need timeouts, and would block the resumption of a killed backup. None is needed: a file that has left a shard's
+state never returns. So a backup may remove any file that existed before its own images and that no kept manifest names. That
+can only harm a backup that began earlier, and that one finds the new manifest before and after writing its own, and gives up.
+
+## Restore
+
+Importing parts through a running cluster needs a new log entry, because `CreatePart` adds one block, and would send each byte
+through one machine. Instead a node's directory is filled before it starts, and the protocol sees an ordinary disk. A flag in
+the node's configuration would have saved a command, but would seed a replaced disk from a stale backup months later.
+
+- The seeded log is marked incomplete, like an empty disk, so it cannot vouch for entries that an earlier disk confirmed.
+- A `StartEpoch` entry skips the positions that the old cluster went on to use.
+- Retention counts from the insert, so a restored backup that is older than its retention would have been dropped within
+  seconds. The restore now refuses until it is told which retention to use.
+
+## S3
+
+libcurl signs requests, and Debian 12 ships it; the AWS SDK is not in Debian 12. A part is one streamed `PUT`, so there are no
+multipart leftovers, and the last chunk is withheld until the file's checksum is right. Linking libcurl adds 26 shared
+libraries: `wintrail --version` went from 19 to 32 ms of CPU, and from 20 to 24 MB resident.
+
+## Cost
+
+Three idle nodes with TLS, 24M lines in 0.85 GB, nine full backups on a host with a load average of 70:
+
+| CPU-seconds for each GB | Directory | SeaweedFS |
+|---|---|---|
+| Nodes | 0.86 to 1.07 | 0.77 to 0.89 |
+| Of that, their event loops | 0.61 to 0.80 | 0.54 to 0.65 |
+| The command | 1.1 to 1.4 | 0.84 to 1.01 |
+
+So a node at its default send budget of 100 MB/s spends under a tenth of a core, and a chunk of 1 MiB costs its event loop
+about 0.7 ms. An unchanged cluster's next backup took 0.12 s, and a restore onto four nodes 4.4 s (6.3 s from SeaweedFS).
+
+A first latency comparison on that host said nothing: without any backup, the p99 of newest-lines queries ranged from 63 to
+1,776 ms.
