@@ -19,6 +19,9 @@ constexpr uint64_t kMaxLabelNameGranuleCount = 2000;
 // repeats between them.
 constexpr uint64_t kMaxSliceTableBytes = uint64_t{6} << 20;
 constexpr uint64_t kEncodedCountBytes = 3;
+// After this much work, the counts of the finished parts are cached, so that the repetition of a query that was
+// cancelled or timed out continues from them.
+constexpr int64_t kCheckpointCostNs = 100'000'000;
 
 class CountJob : public ScanJob {
  public:
@@ -57,9 +60,14 @@ class CountJob : public ScanJob {
       list_scopes();
       return std::nullopt;
     }
+    if (!scopes_.empty() && !is_truncated_) {
+      cache_window(table_->encode_counts(), scopes_.back().part->part.blocks.first - 1);
+      checkpoint_cost_ns_ = cost_ns_ + kCheckpointCostNs;
+      return std::nullopt;
+    }
     is_truncated_ |= lists_label_names() && table_->get_series_count() >= get_max_label_name_count(context_);
     std::string counts = table_->encode_counts();
-    return encode_count_result(scan_, SharedBytes(window_ ? cache_window(std::move(counts)) : std::move(counts)),
+    return encode_count_result(scan_, SharedBytes(window_ ? cache_window(std::move(counts), context_.snapshot->blocks.last) : std::move(counts)),
                                is_truncated_);
   }
 
@@ -113,8 +121,8 @@ class CountJob : public ScanJob {
     if (!may_stop_early()) std::ranges::reverse(scopes_);
   }
 
-  // Takes the scanned counts, and returns all counts in the query's buckets.
-  std::string cache_window(std::string counts) {
+  // Takes the scanned counts of the blocks up to `last_block`, and returns all their counts in the query's buckets.
+  std::string cache_window(std::string counts, BlockNumber last_block) {
     const bool reuses_counts = !window_->cached_bucket_map.empty();
     if (reuses_counts)
       counts = renumber_buckets(cached_->counts, scan_.accumulation, window_->cached_bucket_map, counts,
@@ -125,6 +133,7 @@ class CountJob : public ScanJob {
             : renumber_buckets(counts, scan_.accumulation, window_->result_bucket_map, {}, context_.is_cancelled);
     ResultCache<CachedWindow>& cache = context_.caches->windows;
     CachedWindow window{ResultOrigin(*context_.snapshot), window_->history};
+    window.origin.blocks.last = last_block;
     window.history.max_cost_ns = std::max<int64_t>(window.history.max_cost_ns, cost_ns_);
     const uint64_t result_bucket_count = WindowBuckets(scan_).find_bucket(scan_.time_range.max_ns).index + 1;
     if (scan_.accumulation != Accumulation::kCount) {
@@ -134,8 +143,9 @@ class CountJob : public ScanJob {
       window.history.bytes_per_bucket = byte_count;
     }
     // Larger counts would evict most others.
-    if (counts.size() <= cache.get_capacity_bytes() / 2) {
-      window.bounds = std::move(window_->bounds);
+    is_cacheable_ = counts.size() <= cache.get_capacity_bytes() / 2;
+    if (is_cacheable_) {
+      window.bounds = window_->bounds;
       window.counts = std::move(counts);
       window.counts.shrink_to_fit();
     }
@@ -180,6 +190,11 @@ class CountJob : public ScanJob {
     return scan_.sufficient_series_count > 0 && series_count >= scan_.sufficient_series_count;
   }
 
+  bool needs_checkpoint(const VisiblePart& next) const {
+    return window_ && is_cacheable_ && cost_ns_ >= checkpoint_cost_ns_ && &next != last_opened_part_ &&
+           (window_->cached_bucket_map.empty() || next.part.blocks.first > cached_->origin.blocks.last);
+  }
+
   bool run_step(GranuleCounter& counter, uint64_t slice_series_count, std::shared_ptr<const OpenScope>& open) {
     std::unique_lock lock(queue_mutex_);
     if (needs_restart_ || (pending_.empty() && scopes_.empty())) return false;
@@ -187,6 +202,8 @@ class CountJob : public ScanJob {
     if (is_truncated_) return false;
     if (pending_.empty()) {
       const PartScope scope = scopes_.back();
+      if (needs_checkpoint(*scope.part)) return false;
+      last_opened_part_ = scope.part;
       scopes_.pop_back();
       lock.unlock();
       open_scope(scope, counter);
@@ -236,9 +253,12 @@ class CountJob : public ScanJob {
   std::optional<WindowPlan> window_;
   std::atomic<bool> needs_restart_ = false;
   std::atomic<int64_t> cost_ns_ = 0;
+  int64_t checkpoint_cost_ns_ = kCheckpointCostNs;
+  bool is_cacheable_ = true;
 
   std::mutex queue_mutex_;
   std::vector<PartScope> scopes_;  // Not opened yet. The next is last.
+  const VisiblePart* last_opened_part_ = nullptr;
   std::vector<PendingGranules> pending_;
   uint64_t granule_count_ = 0;
   bool is_truncated_ = false;

@@ -138,6 +138,27 @@ TEST(LineCacheTest, RepeatedLogQueriesReturnTheLinesOfAFreshScan) {
   }
 }
 
+TEST(CheckpointTest, RepetitionsOfACancelledScanContinueIt) {
+  TestShard shard;
+  for (int64_t block = 0; block < 10; ++block) {
+    std::vector<TestRow> rows;
+    rows.reserve(1000);
+    for (int64_t index = 0; index < 1000; ++index) {
+      rows.push_back({kStartNs + ((block + (index % 3)) * kSecondNs), "api", "info", fmt::format("n={} {:20000}", index % 50, "")});
+    }
+    shard.insert_rows(std::move(rows));
+  }
+  const CountScan scan{"{} | logfmt --strict | n != `7`", {kStartNs, kStartNs + (20 * kSecondNs) - 1}, 1s, 1s, {.names = {"n"}}};
+  shard.cost_limit = 200ms;
+  int attempt_count = 1;
+  const auto run_scan = [&] { return capture_failure([&] { return shard.run_scan(scan); }); };
+  Result<TestShard::Cells> cells = run_scan();
+  for (; !cells && attempt_count < 10; ++attempt_count) cells = run_scan();
+  EXPECT_GT(attempt_count, 1);
+  ASSERT_TRUE(cells);
+  EXPECT_EQ(*cells, shard.compute_expected(scan));
+}
+
 TEST(WindowLimitTest, SeriesAfterTheWindowDoNotCountAgainstTheLimit) {
   TestShard shard({.max_series_count = 10});
   std::vector<TestRow> rows = {{kStartNs + 1, "inside"}};

@@ -31,6 +31,8 @@ class TestShard {
   std::vector<std::string> compute_expected(const LogScan& scan, const std::string& tenant = {}) const;
   Cells compute_expected(const CountScan& scan, const std::string& tenant = {}) const;
 
+  // A scan that has cost this much throws Failure(kCancelled).
+  Duration cost_limit = Duration::max();
   // Of the last scan.
   ScanStatistics statistics;
   std::set<std::string> aliased_services;

@@ -1,0 +1,33 @@
+#include "query/shard/repetition_queue.h"
+
+#include <bit>
+
+#include "common/checksum.h"
+
+namespace wintrail {
+namespace {
+
+// Windows of similar length that mostly overlap usually get the same result.
+TimeRange round_time_range(TimeRange range) {
+  const int bit_count = std::bit_width((static_cast<uint64_t>(range.max_ns) - static_cast<uint64_t>(range.min_ns)) / 4);
+  return {bit_count, range.min_ns >> bit_count};
+}
+
+}  // namespace
+
+std::optional<BatchKey> make_repetition_key(const ShardQueryRequest& request, const QueryOptions& options) {
+  const auto may_stop_early = [](const CountScan& scan) {
+    return scan.labels.mode == LabelSelection::Mode::kLabelNames || scan.sufficient_series_count > 0;
+  };
+  std::optional<LogScan> log_scan = request.log_scan;
+  if (log_scan ? options.granule_cache_bytes == 0 || log_scan->is_forward || log_scan->after || log_scan->blocks.last != LogScan().blocks.last
+               : options.count_cache_bytes == 0 || std::ranges::all_of(request.count_scans, may_stop_early)) {
+    return std::nullopt;
+  }
+  if (log_scan) log_scan->time_range = round_time_range(log_scan->time_range);
+  std::vector<CountScan> count_scans = request.count_scans;
+  for (CountScan& scan : count_scans) scan.time_range = round_time_range(scan.time_range);
+  return compute_batch_key(encode_value(std::pair(request.shard, request.tenant)), encode_value(std::pair(log_scan, count_scans)));
+}
+
+}  // namespace wintrail
