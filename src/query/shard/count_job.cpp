@@ -109,6 +109,10 @@ class CountJob : public ScanJob {
                                         static_cast<int64_t>(std::bit_width(static_cast<uint64_t>(length_ns)))};
     window_key_ = compute_batch_key(encode_value(*query_hash_), encode_value(shape));
     cached_ = context_.caches->windows.find_value(window_key_);
+    if (cached_ && context_.may_restart && cached_->origin.history_id == context_.snapshot->history_id &&
+        cached_->origin.blocks.last > context_.snapshot->blocks.last) {
+      throw_failure(kRestartCode, "a later request has cached the counts of newer blocks");
+    }
     window_ = plan_window(scan_, *context_.snapshot, cached_.get());
   }
 

@@ -41,6 +41,9 @@ struct ScanCaches {
   TemplateCache templates;
 };
 
+// The request must start again, from a newer snapshot. No other failure of a scan has this code.
+inline constexpr ErrorCode kRestartCode = ErrorCode::kReplicaBehind;
+
 // What the jobs of one request share.
 struct ScanContext {
   std::shared_ptr<const Snapshot> snapshot;
@@ -48,6 +51,7 @@ struct ScanContext {
   uint64_t max_series_count = 0;
   QueryMemory memory;
   std::string tenant;
+  bool may_restart = false;  // A job may fail with kRestartCode.
   std::atomic<bool> is_cancelled = false;
   // For the reply. Only a slice that runs alone changes it.
   std::set<std::string> aliased_services;

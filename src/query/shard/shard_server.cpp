@@ -1,6 +1,7 @@
 #include "query/shard/shard_server.h"
 
 #include "common/units.h"
+#include "query/shard/repetition_key.h"
 
 namespace wintrail {
 namespace {
@@ -111,20 +112,33 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
   ++context_.statistics.shard_query_count;
 
   if (const Status turn = co_await queue_.admit_request(request.rank); !turn) co_return turn.get_error();
-  const auto snapshot = co_await source_.acquire_snapshot(request.shard, request.requirement);
-  if (!snapshot) co_return snapshot.get_error();
-  progress.is_scanning = true;
-  if (idle_part_closer_.get_task_count() == 0) idle_part_closer_.spawn_task(close_idle_parts());
-  const auto execution = std::make_shared<Execution>(context_, caches_, *snapshot, std::move(request));
-  const absl::Cleanup stop_workers = [&execution] { execution->context.is_cancelled = true; };
-  if (const Status status = co_await run_slices(execution, progress, deadline); !status) co_return status.get_error();
-  co_return ShardQueryReply{(*snapshot)->position,
-                            (*snapshot)->blocks.last,
-                            context_.runtime.get_time() - start,
-                            std::move(execution->results),
-                            execution->context.statistics,
-                            {execution->context.aliased_services.begin(), execution->context.aliased_services.end()},
-                            (*snapshot)->unconfirmed_hash};
+  for (bool is_restart = false;; is_restart = true) {
+    const auto snapshot = co_await source_.acquire_snapshot(request.shard, request.requirement);
+    if (!snapshot) co_return snapshot.get_error();
+    progress.is_scanning = true;
+    if (idle_part_closer_.get_task_count() == 0) idle_part_closer_.spawn_task(close_idle_parts());
+    const auto execution = std::make_shared<Execution>(context_, caches_, *snapshot, request);
+    execution->context.may_restart = !is_restart;
+    const absl::Cleanup stop_workers = [&execution] { execution->context.is_cancelled = true; };
+    if (const Status status = co_await run_slices(execution, progress, deadline); !status) {
+      if (status.get_error().code == kRestartCode) continue;
+      co_return status.get_error();
+    }
+    co_return ShardQueryReply{(*snapshot)->position,
+                              (*snapshot)->blocks.last,
+                              context_.runtime.get_time() - start,
+                              std::move(execution->results),
+                              execution->context.statistics,
+                              {execution->context.aliased_services.begin(), execution->context.aliased_services.end()},
+                              (*snapshot)->unconfirmed_hash};
+  }
+}
+
+Task<Error> ShardServer::wait_for_leader(std::shared_ptr<Leader> leader, RunningRequest& progress, TimePoint deadline) {
+  progress.awaited = leader;
+  if (!co_await leader->finished.wait_for_notification(deadline)) co_return make_time_limit_error(context_.options);
+  progress = {.start_time = context_.runtime.get_time(), .is_scanning = true};
+  co_return make_error(kRestartCode, "an identical request has ended");
 }
 
 Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, RunningRequest& progress,
@@ -132,6 +146,14 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Runni
   QueryQueue::Entry entry(queue_, execution->get_request(), deadline, progress.finished_slice_count);
   TaskGroup<SliceOutcome> slices(context_.runtime);
   uint64_t running_count = 0;
+  bool is_long = false;
+  std::optional<BatchKey> led_key;
+  const absl::Cleanup stop_leading = [&] {
+    if (!led_key) return;
+    const std::shared_ptr<Leader> leader = leaders_.extract(*led_key).mapped();
+    leader->request = nullptr;
+    leader->finished.notify_all();
+  };
   const auto start_slice = [&](bool is_alone) {
     ++running_count;
     slices.spawn_task(run_slice(execution, entry, is_alone));
@@ -151,6 +173,12 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Runni
     }
     if (outcome.error) co_return *outcome.error;
     if (!outcome.has_more_steps) continue;
+    // No other slice is running yet. A short request never waits, because that would cost more than its work.
+    if (entry.get_cpu_time() >= kCpuTimePerParallelSlice && !std::exchange(is_long, true)) {
+      const std::optional<BatchKey> key = make_repetition_key(execution->get_request(), context_.options);
+      if (key && leaders_.contains(*key)) co_return co_await wait_for_leader(leaders_[*key], progress, deadline);
+      if ((led_key = key)) leaders_[*key] = std::make_shared<Leader>(context_.runtime, progress);
+    }
     const uint64_t target_count =
         std::min<uint64_t>(entry.get_cpu_time() / kCpuTimePerParallelSlice, context_.options.max_parallel_slices);
     do {
@@ -189,7 +217,8 @@ Task<Result<ShardProgressReply>> ShardServer::serve_progress(ShardProgressReques
   const auto find_progress = [this](uint64_t request_id) {
     const auto entry = running_requests_.find(request_id);
     if (entry == running_requests_.end()) return RequestProgress{};
-    const RunningRequest& running = *entry->second;
+    const Leader* const leader = entry->second->awaited.get();
+    const RunningRequest& running = leader != nullptr && leader->request != nullptr ? *leader->request : *entry->second;
     const Duration age = context_.runtime.get_time() - running.start_time;
     return RequestProgress{running.is_scanning, running.finished_slice_count,
                            age >= kMinStarvationTime && running.cpu_time * kStarvationRatio < age};

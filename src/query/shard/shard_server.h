@@ -46,17 +46,28 @@ class ShardServer {
  private:
   class Execution;
   struct SliceOutcome;
+  struct Leader;
   struct RunningRequest {
     TimePoint start_time;
     bool is_scanning = false;
     uint64_t finished_slice_count = 0;
     Duration cpu_time{};
+    std::shared_ptr<const Leader> awaited;  // Its progress counts as that of this request.
+  };
+  // A long request. Its repetitions wait for it, and then start again from what it has cached.
+  struct Leader {
+    Leader(Runtime& runtime, const RunningRequest& running) : finished(runtime), request(&running) {}
+
+    Signal finished;
+    const RunningRequest* request;  // Null once it has ended.
   };
 
   Task<Result<ShardQueryReply>> serve_query(ShardQueryRequest request);
   Task<Result<ShardProgressReply>> serve_progress(ShardProgressRequest request);
   Task<Result<Position>> serve_tail(ShardTailRequest request);
   Task<Status> run_slices(std::shared_ptr<Execution> execution, RunningRequest& progress, TimePoint deadline);
+  // Yields kRestartCode, or the error of the time limit.
+  Task<Error> wait_for_leader(std::shared_ptr<Leader> leader, RunningRequest& progress, TimePoint deadline);
   static Task<SliceOutcome> run_slice(std::shared_ptr<Execution> execution, QueryQueue::Entry& entry, bool is_alone);
   Task<> close_idle_parts();
 
@@ -66,6 +77,7 @@ class ShardServer {
   QueryQueue queue_;
   // By request id. The handlers' frames own the values.
   absl::flat_hash_map<uint64_t, const RunningRequest*> running_requests_;
+  absl::flat_hash_map<BatchKey, std::shared_ptr<Leader>> leaders_;  // By make_repetition_key.
   TaskScope idle_part_closer_;  // Runs only while parts may be open.
 };
 

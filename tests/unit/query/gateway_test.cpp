@@ -245,6 +245,38 @@ TEST_F(OverloadTest, ProgressMessagesDoNotGrowWithTheWaitingQueries) {
   EXPECT_THAT(probe_count, testing::AllOf(testing::Gt(0), testing::Le(20 * TestCluster::kNodeCount)));
 }
 
+TEST_F(OverloadTest, IdenticalConcurrentQueriesScanOnce) {
+  constexpr size_t kRowCount = 240'000;
+  cluster.insert_rows(std::vector<TestRow>(kRowCount, {0, "service-1", "info", std::string(100, 'x')}));
+  for (const uint32_t index : {0, 1, 2}) cluster.get_node(index).runtime.set_work_delays({.long_query_delay = 100ms});
+  start_queries(service_query + " | logfmt --strict | absent = `1`", 12);
+  EXPECT_EQ(count_answers(), 12);
+  uint64_t row_count = 0;
+  for (const uint32_t index : {0, 1, 2}) row_count += cluster.get_node(index).context.statistics.scanned_row_count;
+  EXPECT_THAT(row_count, testing::AllOf(testing::Ge(kRowCount), testing::Lt(4 * kRowCount)));
+}
+
+// Requests overtake each other in the queue, so one may start after another has cached a newer snapshot's counts.
+TEST_F(OverloadTest, OvertakenRequestDoesNotCountEverythingAgain) {
+  constexpr size_t kRowCount = 20'000;
+  std::vector<TestRow> rows(kRowCount, {1, "service-1", "info", "text"});
+  for (size_t index = 0; index < kRowCount; ++index) rows[index].fields = {{"host", std::to_string(index % 50)}};
+  cluster.insert_rows(std::move(rows));
+  TestNode& node = cluster.get_node(0);
+  const MetricRequest request{"sum by (host) (count_over_time({service=`service-1`}[1ms]))", 1'000'000, 1'000'000};
+  ASSERT_TRUE(cluster.run_query(node.gateway.query_metric(request, {.is_local = true})));
+  const uint64_t old_row_count = node.context.statistics.scanned_row_count;
+  node.runtime.set_work_delays({.stall_probability = 0.5, .max_stall = 100ms});
+  TaskGroup<Result<MetricResult>> queries(cluster.clock);
+  for (int index = 0; index < 20; ++index) {
+    queries.spawn_task(node.gateway.query_metric(request, {.is_local = true}));
+    cluster.clock.run_for(index % 2 == 0 ? 20ms : 1s);
+    if (index % 2 == 0) cluster.insert_rows({{2, "service-1", "info", "text"}});
+  }
+  while (const auto result = cluster.clock.run_task(queries.wait_for_result())) EXPECT_TRUE(*result);
+  EXPECT_LT(node.context.statistics.scanned_row_count - old_row_count, kRowCount);
+}
+
 TEST_F(OverloadTest, HedgesHaveABudget) {
   for (const uint32_t index : {0, 1}) cluster.get_node(index).refusal = ErrorCode::kReplicaBehind;
   start_queries(service_query, 500);

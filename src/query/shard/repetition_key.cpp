@@ -1,4 +1,4 @@
-#include "query/shard/repetition_queue.h"
+#include "query/shard/repetition_key.h"
 
 #include <bit>
 

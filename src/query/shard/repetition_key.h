@@ -1,0 +1,14 @@
+#pragma once
+
+#include <optional>
+
+#include "query/messages.h"
+#include "query/options.h"
+
+namespace wintrail {
+
+// Identifies the requests of which one can continue from the cached result of another. Returns nothing if the result of
+// `request` is not cached.
+std::optional<BatchKey> make_repetition_key(const ShardQueryRequest& request, const QueryOptions& options);
+
+}  // namespace wintrail
