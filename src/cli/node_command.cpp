@@ -97,7 +97,7 @@ void add_limit_options(CLI::App& command, NodeOptions& options) {
   command.add_option("--max-queries", query.max_concurrent_queries, "Concurrent queries");
   command.add_option("--max-tails", query.max_concurrent_tails, "Concurrent live tails");
   add_size_option(command, "--count-cache", query.count_cache_bytes,
-                  "Memory for counts of parts and granules, for each replica; 0 turns it off");
+                  "Memory for the results of repeated queries, for each replica; 0 turns it off");
   add_size_option(command, "--granule-cache", query.granule_cache_bytes,
                   "Memory for decoded granules of the newest parts, for each replica; 0 turns it off");
   add_size_option(command, "--template-cache", query.template_cache_bytes,

@@ -67,8 +67,10 @@ class CountJob : public ScanJob {
     }
     is_truncated_ |= lists_label_names() && table_->get_series_count() >= get_max_label_name_count(context_);
     std::string counts = table_->encode_counts();
-    return encode_count_result(scan_, SharedBytes(window_ ? cache_window(std::move(counts), context_.snapshot->blocks.last) : std::move(counts)),
-                               is_truncated_);
+    return encode_count_result(
+        scan_,
+        SharedBytes(window_ ? cache_window(std::move(counts), context_.snapshot->blocks.last) : std::move(counts)),
+        is_truncated_);
   }
 
  private:

@@ -20,14 +20,15 @@ std::optional<BatchKey> make_repetition_key(const ShardQueryRequest& request, co
     return scan.labels.mode == LabelSelection::Mode::kLabelNames || scan.sufficient_series_count > 0;
   };
   std::optional<LogScan> log_scan = request.log_scan;
-  if (log_scan ? options.granule_cache_bytes == 0 || log_scan->is_forward || log_scan->after || log_scan->blocks.last != LogScan().blocks.last
-               : options.count_cache_bytes == 0 || std::ranges::all_of(request.count_scans, may_stop_early)) {
-    return std::nullopt;
-  }
+  const bool is_cached =
+      log_scan ? !log_scan->is_forward && !log_scan->after && log_scan->blocks.last == LogScan().blocks.last
+               : !std::ranges::all_of(request.count_scans, may_stop_early);
+  if (!is_cached || options.count_cache_bytes == 0) return std::nullopt;
   if (log_scan) log_scan->time_range = round_time_range(log_scan->time_range);
   std::vector<CountScan> count_scans = request.count_scans;
   for (CountScan& scan : count_scans) scan.time_range = round_time_range(scan.time_range);
-  return compute_batch_key(encode_value(std::pair(request.shard, request.tenant)), encode_value(std::pair(log_scan, count_scans)));
+  return compute_batch_key(encode_value(std::pair(request.shard, request.tenant)),
+                           encode_value(std::pair(log_scan, count_scans)));
 }
 
 }  // namespace wintrail

@@ -26,10 +26,10 @@ struct ScanCaches {
   ScanCaches(const QueryOptions& options, FileSystem& file_system)
       : indexes(options.index_cache_bytes),
         open_parts(indexes, file_system, options.max_open_part_count, options.max_open_large_part_count),
-        granules(options.granule_cache_bytes / 2),
-        lines(options.granule_cache_bytes / 2),
-        counts(options.count_cache_bytes / 4),
-        windows(options.count_cache_bytes / 4 * 3),
+        granules(options.granule_cache_bytes),
+        lines(options.count_cache_bytes / 8 * 3),
+        counts(options.count_cache_bytes / 8),
+        windows(options.count_cache_bytes / 2),
         templates(options.template_cache_bytes) {}
 
   PartCache indexes;

@@ -78,7 +78,7 @@ class ShardServer {
   // By request id. The handlers' frames own the values.
   absl::flat_hash_map<uint64_t, const RunningRequest*> running_requests_;
   absl::flat_hash_map<BatchKey, std::shared_ptr<Leader>> leaders_;  // By make_repetition_key.
-  TaskScope idle_part_closer_;  // Runs only while parts may be open.
+  TaskScope idle_part_closer_;                                      // Runs only while parts may be open.
 };
 
 }  // namespace wintrail

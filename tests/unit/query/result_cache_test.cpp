@@ -144,11 +144,13 @@ TEST(CheckpointTest, RepetitionsOfACancelledScanContinueIt) {
     std::vector<TestRow> rows;
     rows.reserve(1000);
     for (int64_t index = 0; index < 1000; ++index) {
-      rows.push_back({kStartNs + ((block + (index % 3)) * kSecondNs), "api", "info", fmt::format("n={} {:20000}", index % 50, "")});
+      rows.push_back({kStartNs + ((block + (index % 3)) * kSecondNs), "api", "info",
+                      fmt::format("n={} {:20000}", index % 50, "")});
     }
     shard.insert_rows(std::move(rows));
   }
-  const CountScan scan{"{} | logfmt --strict | n != `7`", {kStartNs, kStartNs + (20 * kSecondNs) - 1}, 1s, 1s, {.names = {"n"}}};
+  const CountScan scan{
+      "{} | logfmt --strict | n != `7`", {kStartNs, kStartNs + (20 * kSecondNs) - 1}, 1s, 1s, {.names = {"n"}}};
   shard.cost_limit = 200ms;
   int attempt_count = 1;
   const auto run_scan = [&] { return capture_failure([&] { return shard.run_scan(scan); }); };
