@@ -10,7 +10,13 @@ namespace {
 constexpr Duration kBurstTime = 400ms;
 // An item that overran its slice must not block the others for long.
 constexpr Duration kMaxWaitTime = 1s;
-constexpr Duration kPollInterval = 1ms;
+// In runnable threads per core. Many of those run for only microseconds, so a limit of 1 leaves a third of the CPU
+// idle.
+constexpr double kMaxQueryLoad = 1.75;
+constexpr double kMaxLongQueryLoad = 1.25;
+// What queries get beyond that load. Small, because a machine may run several nodes.
+constexpr double kQueryCoreShare = 1.0 / 32;
+constexpr double kLongQueryCoreShare = 1.0 / 64;
 
 }  // namespace
 
@@ -33,6 +39,16 @@ void CoreGate::record_cpu_time(Admission admission, Duration cpu_time, TimePoint
   const std::scoped_lock lock(share_mutex_);
   const auto payment_time = std::chrono::duration_cast<Duration>(cpu_time / guaranteed_core_count_);
   paid_time_ = std::min(std::max(paid_time_, now) + payment_time, now + kBurstTime + kMaxWaitTime);
+}
+
+QueryGates::QueryGates(size_t core_count, const std::function<double()>& measure_load)
+    : query_gate_(kQueryCoreShare * static_cast<double>(core_count), [=] { return measure_load() <= kMaxQueryLoad; }),
+      long_query_gate_(kLongQueryCoreShare * static_cast<double>(core_count),
+                       [=] { return measure_load() <= kMaxLongQueryLoad; }) {}
+
+CoreGate* QueryGates::find_gate(WorkClass work_class) {
+  if (work_class == WorkClass::kQuery) return &query_gate_;
+  return work_class == WorkClass::kLongQuery ? &long_query_gate_ : nullptr;
 }
 
 }  // namespace wintrail

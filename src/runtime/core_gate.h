@@ -8,7 +8,7 @@
 #include <functional>
 #include <mutex>
 
-#include "common/time.h"
+#include "runtime/runtime.h"
 
 namespace wintrail {
 
@@ -16,6 +16,7 @@ namespace wintrail {
 class CoreGate {
  public:
   enum class Admission : uint8_t { kNone, kShare, kIdleCore };
+  static constexpr Duration kPollInterval = 1ms;
 
   // `has_idle_core` is called only once the share of `guaranteed_core_count` is used up.
   CoreGate(double guaranteed_core_count, std::function<bool()> has_idle_core)
@@ -34,6 +35,20 @@ class CoreGate {
   TimePoint paid_time_;
   // Held by the one thread that polls.
   std::mutex poll_mutex_;
+};
+
+// The gates of one process.
+class QueryGates {
+ public:
+  // `measure_load` is like measure_machine_load.
+  QueryGates(size_t core_count, const std::function<double()>& measure_load);
+
+  // Returns null for a class that has no gate.
+  CoreGate* find_gate(WorkClass work_class);
+
+ private:
+  CoreGate query_gate_;
+  CoreGate long_query_gate_;
 };
 
 }  // namespace wintrail

@@ -9,14 +9,6 @@
 namespace wintrail {
 namespace {
 
-// In runnable threads per core. Many of those run for only microseconds, so a limit of 1 leaves a third of the CPU
-// idle.
-constexpr double kMaxQueryLoad = 1.75;
-constexpr double kMaxLongQueryLoad = 1.25;
-// What queries get beyond that load. Small, because a machine may run several nodes.
-constexpr double kQueryCoreShare = 1.0 / 32;
-constexpr double kLongQueryCoreShare = 1.0 / 64;
-
 std::optional<StartedWork> take_front(std::deque<StartedWork>& items) {
   if (items.empty()) return std::nullopt;
   StartedWork started = std::move(items.front());
@@ -30,16 +22,8 @@ WorkerPool::WorkerPool(size_t core_count, Duration idle_timeout, std::function<v
     : idle_timeout_(idle_timeout),
       on_finished_(std::move(on_finished)),
       base_nice_value_(getpriority(PRIO_PROCESS, 0)),
-      query_gate_(kQueryCoreShare * static_cast<double>(core_count),
-                  [] { return measure_machine_load() <= kMaxQueryLoad; }),
-      long_query_gate_(kLongQueryCoreShare * static_cast<double>(core_count),
-                       [] { return measure_machine_load() <= kMaxLongQueryLoad; }),
+      gates_(core_count, measure_machine_load),
       scheduler_(core_count) {}
-
-CoreGate* WorkerPool::find_gate(WorkClass work_class) {
-  if (work_class == WorkClass::kQuery) return &query_gate_;
-  return work_class == WorkClass::kLongQuery ? &long_query_gate_ : nullptr;
-}
 
 WorkId WorkerPool::submit_item(WorkTag tag, WorkItem item) {
   std::unique_lock lock(mutex_);
@@ -131,7 +115,7 @@ void WorkerPool::run_worker(Worker& worker) {
     // Profilers and top show what the thread is doing.
     if (std::exchange(named_class, tag.work_class) != tag.work_class)
       pthread_setname_np(pthread_self(), get_work_class_name(tag.work_class));
-    CoreGate* const gate = find_gate(tag.work_class);
+    CoreGate* const gate = gates_.find_gate(tag.work_class);
     const CoreGate::Admission admission = gate != nullptr ? gate->wait_for_admission() : CoreGate::Admission::kNone;
     started->item.work();
     on_finished_(std::move(started->item));

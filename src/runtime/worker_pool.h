@@ -51,8 +51,6 @@ class WorkerPool {
   PriorityState& get_state(WorkPriority priority) { return priorities_[static_cast<size_t>(priority)]; }
   // Finds a thread for each item that may start, and releases `lock`. Returns an item for `caller`, unless it is null.
   std::optional<StartedWork> dispatch_items(std::unique_lock<std::mutex> lock, const Worker* caller);
-  // Returns null for a class that may take any core.
-  CoreGate* find_gate(WorkClass work_class);
   void start_worker(WorkPriority priority);
   void run_worker(Worker& worker);
   // Returns std::nullopt if the worker must exit.
@@ -61,8 +59,7 @@ class WorkerPool {
   const Duration idle_timeout_;
   const std::function<void(WorkItem)> on_finished_;
   const int base_nice_value_;
-  CoreGate query_gate_;
-  CoreGate long_query_gate_;
+  QueryGates gates_;
   mutable std::mutex mutex_;
   WorkScheduler scheduler_;
   std::array<PriorityState, kWorkPriorityCount> priorities_;

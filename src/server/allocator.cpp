@@ -20,6 +20,8 @@ constexpr Duration kIdleCheckInterval = 1s;
 constexpr Duration kPurgeInterval = 30s;
 // A node that used more CPU time than this in the interval would fault the purged pages in again at once.
 constexpr std::clock_t kMaxQuietClockTicks = 3 * CLOCKS_PER_SEC;
+// Below that it keeps this much for each CPU-second, because a light but steady load reuses its pages too.
+constexpr uint64_t kKeptBytesPerCpuSecond = uint64_t{64} << 20;
 // Above what steady ingest reuses. Buffers of ever different sizes are not reused, and would pile up for gigabytes.
 constexpr uint64_t kMaxFreeBytes = uint64_t{512} << 20;
 
@@ -59,16 +61,18 @@ Task<> release_free_memory(Runtime& runtime) {
     co_await sleep_until_next_multiple(runtime, interval);
     const uint64_t previous_bytes = std::exchange(resident_bytes, read_resident_bytes());
     interval = resident_bytes == previous_bytes ? kIdleCheckInterval : kCheckInterval;
-    bool is_periodic = false;
+    uint64_t max_free_bytes = kMaxFreeBytes;
     if (runtime.get_time() >= purge_time) {
       purge_time = runtime.get_time() + kPurgeInterval;
       const std::clock_t previous_ticks = std::exchange(clock_ticks, std::clock());
-      is_periodic = clock_ticks - previous_ticks <= kMaxQuietClockTicks;
+      if (const std::clock_t used_ticks = clock_ticks - previous_ticks; used_ticks <= kMaxQuietClockTicks) {
+        max_free_bytes = kKeptBytesPerCpuSecond * used_ticks / CLOCKS_PER_SEC;
+      }
     }
     // jemalloc's statistics take its locks, so a small node does not read them, and the event loop never does.
-    if (!is_periodic && resident_bytes <= kMaxFreeBytes) continue;
-    std::ignore = co_await run_work(runtime, WorkClass::kTransfer, [is_periodic] {
-      if (is_periodic || read_allocator_statistics().free_bytes > kMaxFreeBytes) purge_arenas();
+    if (resident_bytes <= max_free_bytes) continue;
+    std::ignore = co_await run_work(runtime, WorkClass::kTransfer, [max_free_bytes] {
+      if (read_allocator_statistics().free_bytes > max_free_bytes) purge_arenas();
     });
   }
 }

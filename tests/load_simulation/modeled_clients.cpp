@@ -121,7 +121,10 @@ Task<Status> ClientGroup::send_request(Client& client, uint64_t request_id) {
   co_await connection.transmit_bytes(0);
   co_await sleep_for(runtime, 0s);
   if (is_new_connection) {
-    (void)co_await run_cancellable_work(runtime, WorkClass::kClientHandshake, kNoDeadline,
+    // As in Stream::accept_tls. Queries come from the host of a dashboard server, and each agent from its own.
+    const WorkTag tag(WorkClass::kClientHandshake, options_.batch_bytes == 0 ? 0 : request_id,
+                      (kNoDeadline - clock_.get_time()).count());
+    (void)co_await run_cancellable_work(runtime, tag, kNoDeadline,
                                         [&runtime, &costs] { runtime.charge_cpu_time(costs.handshake_cost); });
   }
   runtime.charge_cpu_time(costs.request_cost);

@@ -34,6 +34,7 @@ void ModeledRuntime::post_callback(Callback callback) {
   machine_.add_threads(WorkPriority::kInsert, 1);
   const Duration delay = scale_duration(kKernelTimeSlice, machine_.get_slowdown(WorkPriority::kInsert) - 1);
   clock_.schedule_timer(clock_.get_time() + delay, [this] {
+    wake_up_time_ = clock_.get_time();
     charge_cpu_time(costs_.wake_up_cost);
     run_callbacks();
   });
@@ -98,6 +99,11 @@ Duration ModeledRuntime::take_work_cost(WorkClass work_class) {
 Task<> ModeledRuntime::run_work_item(StartedWork started) {
   const WorkClass work_class = started.tag.work_class;
   const WorkPriority priority = get_priority(work_class);
+  CoreGate* const gate = gates_.find_gate(work_class);
+  auto admission = CoreGate::Admission::kNone;
+  while (gate != nullptr && (admission = gate->try_admission(clock_.get_time())) == CoreGate::Admission::kNone) {
+    co_await sleep_for(clock_, CoreGate::kPollInterval);
+  }
   std::exchange(started.item.work, {})();
   const Duration cost = std::exchange(charged_time_, 0s) + take_work_cost(work_class);
   machine_.add_threads(priority, 1);
@@ -111,6 +117,7 @@ Task<> ModeledRuntime::run_work_item(StartedWork started) {
   machine_.add_threads(priority, -1);
   co_await sleep_for(clock_, work_class == WorkClass::kDisk ? costs_.disk_delay : 0s);
   cpu_time_ += cost;
+  if (gate != nullptr) gate->record_cpu_time(admission, cost, clock_.get_time());
   scheduler_.finish_item(started.tag, cost);
   post_callback(std::move(started.item.on_done));
   clock_.post_callback([this] { start_work(); });

@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "load_simulation/cost_model.h"
+#include "runtime/core_gate.h"
 #include "runtime/work_scheduler.h"
 #include "support/seeded_random.h"
 #include "support/simulated_runtime.h"
@@ -45,6 +46,7 @@ class ModeledRuntime : public Runtime {
   WorkId submit_work(WorkTag tag, Callback work, Callback on_done) override;
   bool cancel_work(WorkId work) override { return scheduler_.remove_item(work).has_value(); }
   bool has_spare_time() override;
+  Duration get_busy_time() const override { return get_time() - wake_up_time_; }
 
   // Adds to the cost of the callback or work item that is running.
   void charge_cpu_time(Duration cost) { charged_time_ += cost; }
@@ -67,10 +69,13 @@ class ModeledRuntime : public Runtime {
   const CostModel& costs_;
   SeededRandom random_;
   WorkScheduler scheduler_{ModeledMachine::kCoreCount};
+  QueryGates gates_{ModeledMachine::kCoreCount,
+                    [this] { return (machine_.running_thread_count + 1.0) / ModeledMachine::kCoreCount; }};
   std::deque<std::pair<TimePoint, Callback>> ready_;
   absl::flat_hash_map<TimerId, Callback> timers_;
   TimerId last_timer_ = 0;
   bool is_awake_ = false;
+  TimePoint wake_up_time_;
   Duration charged_time_{};
   Duration cpu_time_{};
   // When the event loop's recent CPU time falls back to half of the elapsed time.
