@@ -28,6 +28,8 @@ enum class MessageFormat : uint8_t {
   kLogfmt,
   // Anything else. It has no columns, and must be rendered to be parsed.
   kUnknown,
+  // kText that is not blank, and is known to have no '=' in any of its lines.
+  kTextWithoutPairs,
 };
 
 // The values with one path and one type. The values of a message are its exact text: for kString the bytes between the

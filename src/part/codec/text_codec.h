@@ -56,4 +56,16 @@ void fold_ascii_case(std::string_view text, ByteBuffer& folded);
 // Returns the offset of the first occurrence of non-empty `substring` in padded `text` at or after `offset`, or npos.
 size_t find_substring(std::string_view text, std::string_view substring, size_t offset);
 
+// Calls visit(index) for each string that contains non-empty `substring` before its last `trailer_size` bytes.
+template <class Visit>
+void visit_strings_containing(std::string_view bytes, std::span<const uint32_t> offsets, size_t trailer_size,
+                              std::string_view substring, Visit visit) {
+  const uint32_t* next_offset = offsets.data();
+  for (size_t offset = 0; (offset = find_substring(bytes, substring, offset)) != std::string_view::npos;
+       offset = *next_offset) {
+    while (*next_offset <= offset) ++next_offset;
+    if (offset + substring.size() + trailer_size <= *next_offset) visit(next_offset - offsets.data() - 1);
+  }
+}
+
 }  // namespace wintrail::columnar

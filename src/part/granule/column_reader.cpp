@@ -235,7 +235,8 @@ std::span<const MessageFormat> ColumnReader::read_message_formats() {
   if (table == nullptr) return parse_templates().get_parser().get_formats();
   if (!formats_.empty()) return formats_;
   const std::span<const uint32_t> tags = table->read_entry_tags();
-  check_format(find_max_value(tags) <= static_cast<uint32_t>(MessageFormat::kUnknown), "a message format is unknown");
+  check_format(find_max_value(tags) <= static_cast<uint32_t>(MessageFormat::kTextWithoutPairs),
+               "a message format is unknown");
   formats_.resize(tags.size());
   std::ranges::transform(tags, formats_.begin(), [](uint32_t tag) { return static_cast<MessageFormat>(tag); });
   return formats_;

@@ -184,15 +184,17 @@ const MessageDecoder& GranuleDecoder::read_messages() {
   return messages_;
 }
 
+MessageCursor& GranuleDecoder::open_message_cursor() {
+  run_step(kMessageCursor, [&] {
+    MessageTableReader* const table = arrange_variables();
+    message_cursor_.open_granule({messages_.templates, read_row_templates(), template_row_counts_},
+                                 sections_.load_section(kVariableSection), table);
+  });
+  return message_cursor_;
+}
+
 void GranuleDecoder::render_message(uint32_t row, ByteBuffer& message) {
-  if (!is_finished(kVariables)) {
-    run_step(kMessageCursor, [&] {
-      MessageTableReader* const table = arrange_variables();
-      message_cursor_.open_granule({messages_.templates, read_row_templates(), template_row_counts_},
-                                   sections_.load_section(kVariableSection), table);
-    });
-  }
-  if (is_finished(kVariables) || !message_cursor_.render_row(row, has_only_tails_, message))
+  if (is_finished(kVariables) || !open_message_cursor().render_row(row, has_only_tails_, message))
     read_messages().render_row(row, message);
   read_line_counts();
   if (messages_.lines.has_row_lines(row)) read_lines().append_row_text(row, message);

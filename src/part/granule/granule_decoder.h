@@ -44,6 +44,7 @@ class GranuleDecoder {
   // Like read_templates, but does not restore templates of which only the tails are stored.
   const MessageDecoder& read_stored_templates();
   bool has_only_tails() const { return has_only_tails_; }
+  MessageCursor& open_message_cursor();
   // Decodes less than read_messages if few rows are read.
   void render_message(uint32_t row, ByteBuffer& message);
 

@@ -56,15 +56,12 @@ class LineEncoder {
   bool are_handles_exhausted() const { return first_handle_ > INT32_MAX; }
   void restart_handles() { first_handle_ = 0; }
 
-  // Calls visit(row, total size of its lines) for each row that has lines.
+  const StringList& get_dictionary() const { return dictionary_.get_strings(); }
+  // Calls visit(row, the indexes of its lines) for each row that has lines.
   template <class Visit>
   void visit_rows(Visit visit) const {
-    const uint32_t* index = indexes_.data();
-    for (size_t row = 0; row < line_counts_.size(); ++row) {
-      size_t byte_count = 0;
-      for (const uint32_t* end = index + line_counts_[row]; index != end; ++index)
-        byte_count += dictionary_.get_strings()[*index].size();
-      if (byte_count > 0) visit(row, byte_count);
+    for (size_t row = 0, offset = 0; row < line_counts_.size(); offset += line_counts_[row++]) {
+      if (line_counts_[row] > 0) visit(row, indexes_.get_span(offset, line_counts_[row]));
     }
   }
 

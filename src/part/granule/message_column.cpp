@@ -63,9 +63,16 @@ void MessageEncoder::split_queue() {
 
 bool MessageEncoder::prepare_table() {
   const StringList& templates = templates_.get_dictionary().get_strings();
-  const Buffer<bool> has_lines(templates.size(), false);
-  lines_.visit_rows([&](size_t row, size_t) { has_lines[templates_.get_indexes()[row]] = true; });
-  return has_table_ = table_.prepare_table(templates, templates_.get_indexes(), has_lines);
+  const StringList& entries = lines_.get_dictionary();
+  const Buffer<FurtherLines> entry_kinds(entries.size(), FurtherLines::kWithoutEqualsSign);
+  visit_strings_containing(entries.bytes.get_view(), entries.offsets, 0, "=",
+                           [&](size_t entry) { entry_kinds[entry] = FurtherLines::kAny; });
+  const Buffer<FurtherLines> template_lines(templates.size(), FurtherLines::kNone);
+  lines_.visit_rows([&](size_t row, std::span<const uint32_t> lines) {
+    FurtherLines& kind = template_lines[templates_.get_indexes()[row]];
+    for (const uint32_t line : lines) kind = std::max(kind, entry_kinds[line]);
+  });
+  return has_table_ = table_.prepare_table(templates, templates_.get_indexes(), template_lines);
 }
 
 void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_t> run_sizes, Effort effort) const {
@@ -103,9 +110,9 @@ bool MessageEncoder::measure_messages(std::span<ServiceRun> runs) const {
     has_empty_template |= entry.get_text().empty();
   }
   const Buffer<uint64_t> line_byte_counts(runs.size(), 0);
-  lines_.visit_rows([&, run = size_t{0}](size_t row, size_t byte_count) mutable {
+  lines_.visit_rows([&, run = size_t{0}](size_t row, std::span<const uint32_t> lines) mutable {
     while (row >= runs[run].first_row + runs[run].row_count) ++run;
-    line_byte_counts[run] += byte_count;
+    for (const uint32_t line : lines) line_byte_counts[run] += lines_.get_dictionary()[line].size();
   });
   const uint32_t* numbers = numbers_.data();
   const uint32_t* hex_offset = hex_values_.offsets.data();

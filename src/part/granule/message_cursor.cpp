@@ -40,15 +40,13 @@ void MessageCursor::seek_row(uint32_t row) {
   row_ = row;
 }
 
-void MessageCursor::append_hex_values(uint32_t count) {
-  if (count == 0) return;
-  if (!has_hex_values_) {
-    ByteReader input = hex_input_;
-    read_strings(input, hex_count_, hex_values_, Alphabet::kHex);
-    check_format(hex_values_.size() == hex_count_, "hex values disagree with their templates");
-    has_hex_values_ = true;
-  }
-  row_variables_.hex_values.append(hex_values_, hex_index_, count);
+const StringList& MessageCursor::read_hex_values() {
+  if (has_hex_values_) return hex_values_;
+  ByteReader input = hex_input_;
+  read_strings(input, hex_count_, hex_values_, Alphabet::kHex);
+  check_format(hex_values_.size() == hex_count_, "hex values disagree with their templates");
+  has_hex_values_ = true;
+  return hex_values_;
 }
 
 bool MessageCursor::render_row(uint32_t row, bool are_tails, ByteBuffer& message) {
@@ -67,7 +65,7 @@ bool MessageCursor::render_row(uint32_t row, bool are_tails, ByteBuffer& message
   hex_values.clear();
   if (is_unstructured(index)) {
     numbers_.append_numbers(index, numbers);
-    append_hex_values(stored.get_hex_count());
+    if (stored.get_hex_count() > 0) hex_values.append(read_hex_values(), hex_index_, stored.get_hex_count());
   } else {
     table_->append_variables(index, row_variables_);
   }

@@ -17,12 +17,19 @@ class MessageCursor {
   // rows would take, it returns false instead. With `are_tails`, the templates are the tails of a message table.
   bool render_row(uint32_t row, bool are_tails, ByteBuffer& message);
 
- private:
+  const StringList& get_templates() const { return *templates_; }
+  std::span<const uint32_t> get_template_indexes() const { return template_indexes_; }
+  // If not, the variables of the template's messages are in the table.
   bool is_unstructured(size_t template_index) const {
     return table_ == nullptr || table_->get_member_patterns()[template_index].empty();
   }
+  MessageTableReader* get_table() const { return table_; }
+  // Those of the unstructured messages.
+  NumberCursor& get_numbers() { return numbers_; }
+  const StringList& read_hex_values();
+
+ private:
   void seek_row(uint32_t row);
-  void append_hex_values(uint32_t count);
 
   const StringList* templates_ = nullptr;
   std::span<const uint32_t> template_indexes_;

@@ -55,12 +55,8 @@ SubstringRequirements analyze_substring(std::string_view substring) {
 }
 
 // Returns false if no values of the variables make a template's `text` contain `substring`, which has no placeholder
-// byte. `literal` is from analyze_substring(substring).
+// byte. `literal` is from analyze_substring(substring), and is not empty.
 bool can_variables_complete(std::string_view text, std::string_view substring, std::string_view literal) {
-  if (literal.empty()) {
-    return std::ranges::any_of(substring, is_digit) ||
-           text.find(static_cast<char>(kHexPlaceholder)) != std::string_view::npos;
-  }
   const size_t literal_start = literal.data() - substring.data();
   const std::string_view before = substring.substr(0, literal_start);
   const std::string_view after = substring.substr(literal_start + literal.size());
@@ -74,20 +70,6 @@ bool can_variables_complete(std::string_view text, std::string_view substring, s
     }
   }
   return false;
-}
-
-// Calls visit(index) for each string that contains non-empty `substring` before its last `trailer_size` bytes.
-template <class Visit>
-void visit_strings_containing(std::string_view bytes, std::span<const uint32_t> offsets, size_t trailer_size,
-                              std::string_view substring, Visit visit) {
-  const uint32_t* next_offset = offsets.data();
-  for (size_t offset = 0; (offset = find_substring(bytes, substring, offset)) != std::string_view::npos;
-       offset = *next_offset) {
-    while (*next_offset <= offset) ++next_offset;
-    if (offset + substring.size() + trailer_size <= *next_offset) {
-      visit(next_offset - offsets.data() - 1);
-    }
-  }
 }
 
 }  // namespace
@@ -124,12 +106,23 @@ Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_v
       matches[index] = TemplateMatch::kDependsOnVariables;
     }
   };
-  if (requirements.literal.empty()) {
-    for (size_t index = 0; index < templates.size(); ++index) classify_candidate(index);
-  } else {
+  if (!requirements.literal.empty()) {
     visit_strings_containing(bytes, templates.offsets, MessageTemplate::kTrailerBytes, requirements.literal,
                              classify_candidate);
+    return matches;
   }
+  // The substring is one run of hex digits. A template that lacks it needs a variable that can hold a part of it.
+  const bool has_digit = std::ranges::any_of(substring, is_digit);
+  if (requirements.hex_run.empty() || may_be_in_hex_value) {
+    const bool needs_hex_value = !has_digit || !requirements.hex_run.empty();
+    for (size_t index = 0; index < templates.size(); ++index) {
+      const MessageTemplate entry(templates[index]);
+      const bool is_candidate = entry.get_hex_count() + (needs_hex_value ? 0 : entry.get_number_count()) > 0;
+      matches[index] = is_candidate ? TemplateMatch::kDependsOnVariables : TemplateMatch::kNever;
+    }
+  }
+  visit_strings_containing(bytes, templates.offsets, MessageTemplate::kTrailerBytes, substring,
+                           [&](size_t index) { matches[index] = TemplateMatch::kAlways; });
   return matches;
 }
 
@@ -147,6 +140,14 @@ Buffer<TemplateMatch> match_lines(const StringList& lines, std::string_view subs
   visit_strings_containing((ignores_ascii_case ? folded_bytes : lines.bytes).get_view(), lines.offsets, 0, substring,
                            [&](size_t index) { matches[index] = TemplateMatch::kAlways; });
   return matches;
+}
+
+Buffer<TemplateMatch> expand_template_matches(std::span<const TemplateMatch> matches,
+                                              std::span<const uint32_t> template_indexes) {
+  Buffer<TemplateMatch> row_matches(template_indexes.size());
+#pragma unroll 4
+  for (TemplateMatch* match = row_matches.data(); const uint32_t index : template_indexes) *match++ = matches[index];
+  return row_matches;
 }
 
 std::vector<uint32_t> find_empty_templates(const StringList& templates) {

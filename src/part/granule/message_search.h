@@ -24,6 +24,10 @@ std::string_view find_hex_run(std::string_view substring, bool ignores_ascii_cas
 // that none decides. A message matches as the greatest of its template and its lines does.
 Buffer<TemplateMatch> match_lines(const StringList& lines, std::string_view substring, bool ignores_ascii_case);
 
+// Returns the match of each row's template.
+Buffer<TemplateMatch> expand_template_matches(std::span<const TemplateMatch> matches,
+                                              std::span<const uint32_t> template_indexes);
+
 std::vector<uint32_t> find_empty_templates(const StringList& templates);
 
 }  // namespace wintrail::columnar

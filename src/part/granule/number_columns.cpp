@@ -124,21 +124,24 @@ void NumberCursor::open_columns(ByteReader input, const TemplateUses& uses, size
   values_.resize(number_count);
 }
 
-void NumberCursor::decode_column(size_t column) {
+std::span<const uint32_t> NumberCursor::read_column(size_t column) {
+  const std::span<uint32_t> values = get_column_values(layout_, column, values_);
+  if (is_decoded_[column]) return values;
   while (inputs_.size() <= column) {
     ByteReader input = inputs_.back();
     read_leading_series(input, get_column_values(layout_, inputs_.size() - 1, values_).size(), {});
     inputs_.push_back(input);
   }
   ByteReader input = inputs_[column];
-  (is_split_ ? read_series : read_integers)(input, get_column_values(layout_, column, values_));
+  (is_split_ ? read_series : read_integers)(input, values);
   is_decoded_[column] = true;
+  return values;
 }
 
 void NumberCursor::append_numbers(size_t template_index, Buffer<uint32_t>& numbers) {
   const std::span<const uint16_t> columns = layout_.get_slot_columns(template_index);
   for (const uint16_t column : columns) {
-    if (!is_decoded_[column]) decode_column(column);
+    if (!is_decoded_[column]) read_column(column);
   }
   uint32_t* number = numbers.extend(columns.size());
   for (const uint16_t column : columns) *number++ = values_[cursors_[column]++];

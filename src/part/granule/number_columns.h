@@ -49,9 +49,11 @@ class NumberCursor {
   // Appends those of the current row, which has this template.
   void append_numbers(size_t template_index, Buffer<uint32_t>& numbers);
 
- private:
-  void decode_column(size_t column);
+  const NumberLayout& get_layout() const { return layout_; }
+  // In row order, and padded.
+  std::span<const uint32_t> read_column(size_t column);
 
+ private:
   NumberLayout layout_;
   bool is_split_ = false;
   Buffer<uint32_t> cursors_;

@@ -28,26 +28,26 @@ std::span<const uint32_t> RowSearch::find_message_rows(GranuleDecoder& decoder, 
   };
   const bool has_candidate_line = has_candidate(line_matches);
   if (!has_candidate(matches) && !has_candidate_line) return {};
-  const uint32_t* template_indexes = decoder.read_template_indexes().template_indexes.data();
-  if (has_candidate_line) decoder.read_lines();
-  uint32_t* next = rows.data();
-#pragma unroll 4
-  for (uint32_t row = first_row; row < end_row; ++row) {
-    *next = row;
-    next += static_cast<size_t>(has_candidate_line || matches[template_indexes[row]] != TemplateMatch::kNever);
+  const Buffer<TemplateMatch> row_matches =
+      std::ranges::count(matches, TemplateMatch::kDependsOnVariables) == 0
+          ? expand_template_matches(matches, decoder.read_row_templates())
+          : match_rows_by_digits(decoder.open_message_cursor(), matches, substring,
+                                 find_hex_run(substring, ignores_ascii_case));
+  if (has_candidate_line) {
+    decoder.read_lines();
+    for (uint32_t row = first_row; row < end_row; ++row) {
+      for (const uint32_t line : lines.get_row_lines(row))
+        row_matches[row] = std::max(row_matches[row], line_matches[line]);
+    }
   }
-  std::optional<DigitFilter> digits;
+  uint32_t* next = rows.data();
+  for (uint32_t start = first_row; start < end_row; start += TextWindow::kSize) {
+    const TextWindow window(reinterpret_cast<const char*>(&row_matches[start]));
+    uint64_t bits = ~window.match_byte(static_cast<uint8_t>(TemplateMatch::kNever)) & make_low_mask(end_row - start);
+    for (; bits != 0; bits &= bits - 1) *next++ = start + std::countr_zero(bits);
+  }
   rows.set_end(std::remove_if(rows.begin(), next, [&](uint32_t row) {
-    TemplateMatch match = matches[template_indexes[row]];
-    if (has_candidate_line) {
-      for (const uint32_t line : lines.get_row_lines(row)) match = std::max(match, line_matches[line]);
-    }
-    if (match != TemplateMatch::kDependsOnVariables) return match == TemplateMatch::kNever;
-    if (!digits) {
-      const std::string_view hex_run = find_hex_run(substring, ignores_ascii_case);
-      digits.emplace(decoder.read_messages(), substring, hex_run, next - rows.data());
-    }
-    if (!digits->may_match_row(row)) return true;
+    if (row_matches[row] == TemplateMatch::kAlways) return false;
     decoder.render_message(row, message_);
     const std::string_view message = message_.get_view();
     if (ignores_ascii_case) fold_ascii_case(message, folded_message_);

@@ -24,10 +24,10 @@ WINTRAIL_KERNEL void intern_shapes(const ShapeList& members, StringDictionary& s
 }  // namespace
 
 bool MessageTableWriter::prepare_table(const StringList& templates, std::span<const uint32_t> template_indexes,
-                                       std::span<const bool> has_lines) {
+                                       std::span<const FurtherLines> lines) {
   templates_ = &templates;
   template_indexes_ = template_indexes;
-  parser_.parse_templates(templates, has_lines);
+  parser_.parse_templates(templates, lines);
   const ShapeList& members = parser_.get_members();
   if (members.keys.empty()) return false;
   template_row_counts_ = count_index_uses(template_indexes, templates.size());

@@ -24,7 +24,7 @@ class MessageTableWriter {
  public:
   // Returns false if a table is not worth writing. The arguments must outlive the calls that follow.
   bool prepare_table(const StringList& templates, std::span<const uint32_t> template_indexes,
-                     std::span<const bool> has_lines);
+                     std::span<const FurtherLines> lines);
 
   StringList list_tails() const;
   // Writes the variable section, and keeps the other variables for write_sections. The arguments are in row order.

@@ -109,7 +109,6 @@ void MessageTableReader::arrange_variables(std::span<const uint32_t> template_ro
   use_counts_.assign(patterns_.texts.size(), 0);
 }
 
-// Returns the key's hex values, which are valid until the next call.
 const StringList& MessageTableReader::load_key_variables(uint32_t key) {
   uint32_t& index = hex_list_indexes_[key];
   if (index != kUnmappedIndex) return key_hex_values_[index];

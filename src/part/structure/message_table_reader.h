@@ -25,6 +25,11 @@ class MessageTableReader {
   // Sets the variables of `messages`, which has whole templates and their indexes. `input` is the variable section.
   void restore_variables(ByteReader input, std::span<const uint32_t> template_row_counts, MessageDecoder& messages);
 
+  const VariableLayout& get_layout() const { return layout_; }
+  // Returns the key's hex values, which are valid until the next call, and sets its range of get_numbers().
+  const StringList& load_key_variables(uint32_t key);
+  std::span<const uint32_t> get_numbers() const { return numbers_; }
+
   // These two work like those of NumberCursor, and decode only the keys of the rows that are read.
   void skip_rows(size_t template_index, uint32_t row_count) {
     for (const uint32_t pattern : patterns_.members[template_index]) use_counts_[pattern] += row_count;
@@ -37,7 +42,6 @@ class MessageTableReader {
   void list_member_values();
   WINTRAIL_KERNEL char* join_members(size_t template_index, char* output) const;
   WINTRAIL_KERNEL void join_templates(const StringList& tails, StringList& templates) const;
-  const StringList& load_key_variables(uint32_t key);
 
   ColumnTable* table_ = nullptr;
   StringList prefixes_;

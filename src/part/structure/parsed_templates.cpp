@@ -4,14 +4,14 @@ namespace wintrail::columnar {
 
 void ParsedTemplates::parse_granule(const MessageDecoder& messages) {
   templates_ = &messages.templates;
-  Buffer<bool> has_lines;
+  Buffer<FurtherLines> lines;
   if (!messages.lines.empty()) {
-    has_lines.assign(templates_->size(), false);
+    lines.assign(templates_->size(), FurtherLines::kNone);
     for (uint32_t row = 0; row < messages.template_indexes.size(); ++row) {
-      has_lines[messages.template_indexes[row]] |= messages.lines.has_row_lines(row);
+      if (messages.lines.has_row_lines(row)) lines[messages.template_indexes[row]] = FurtherLines::kAny;
     }
   }
-  parser_.parse_templates(*templates_, has_lines);
+  parser_.parse_templates(*templates_, lines);
 }
 
 Buffer<Cell> ParsedTemplates::find_cells(uint32_t key) const {

@@ -34,6 +34,13 @@ bool consume_logfmt_key(std::string_view& text, std::string_view& key) {
   return text.size();
 }
 
+[[gnu::always_inline]] inline bool has_equals_sign(std::string_view text) {
+  for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
+    if ((TextWindow(&text[offset]).match_byte('=') & make_low_mask(text.size() - offset)) != 0) return true;
+  }
+  return false;
+}
+
 bool is_blank(std::string_view text) { return std::ranges::all_of(text, is_json_space); }
 
 // Text that is not UTF-8 can have bytes that only look like placeholders.
@@ -139,11 +146,12 @@ WINTRAIL_KERNEL bool StructureParser::parse_members(std::string_view text, const
   return false;
 }
 
-WINTRAIL_KERNEL void StructureParser::parse_all(const StringList& templates, std::span<const bool> has_lines) {
+WINTRAIL_KERNEL void StructureParser::parse_all(const StringList& templates, std::span<const FurtherLines> lines) {
   for (size_t index = 0; index < templates.size(); ++index) {
     const MessageTemplate message_template(templates[index]);
     std::string_view text = message_template.get_text();
-    const bool is_whole = has_lines.empty() || !has_lines[index];
+    const FurtherLines further_lines = lines.empty() ? FurtherLines::kNone : lines[index];
+    const bool is_whole = further_lines == FurtherLines::kNone;
     if (is_whole && may_be_structured(text) && parse_members(text, templates.bytes.data()) &&
         has_exact_placeholders(message_template)) {
       formats_[index] = text[0] == '{' ? MessageFormat::kJson : MessageFormat::kLogfmt;
@@ -151,14 +159,18 @@ WINTRAIL_KERNEL void StructureParser::parse_all(const StringList& templates, std
       members_.keys.resize(members_.offsets.back());
       values_.resize(members_.offsets.back());
       skip_json_space(text);
-      formats_[index] =
-          text.starts_with('{') || (text.empty() && !is_whole) ? MessageFormat::kUnknown : MessageFormat::kText;
+      if (text.starts_with('{') || (text.empty() && !is_whole)) {
+        formats_[index] = MessageFormat::kUnknown;
+      } else {
+        const bool may_have_pair = text.empty() || further_lines == FurtherLines::kAny || has_equals_sign(text);
+        formats_[index] = may_have_pair ? MessageFormat::kText : MessageFormat::kTextWithoutPairs;
+      }
     }
     members_.offsets.push_back(values_.size());
   }
 }
 
-void StructureParser::parse_templates(const StringList& templates, std::span<const bool> has_lines) {
+void StructureParser::parse_templates(const StringList& templates, std::span<const FurtherLines> lines) {
   formats_.resize(templates.size());
   members_.clear();
   values_.clear();
@@ -171,7 +183,7 @@ void StructureParser::parse_templates(const StringList& templates, std::span<con
   outer_scopes_.assign(scope_paths_.size(), kMessageStart);
   keys_.clear();
   kinds_.clear();
-  run_kernel<&StructureParser::parse_all>(this, templates, has_lines);
+  run_kernel<&StructureParser::parse_all>(this, templates, lines);
 }
 
 }  // namespace wintrail::columnar

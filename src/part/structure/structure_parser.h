@@ -19,6 +19,9 @@ namespace wintrail::columnar {
 
 inline constexpr size_t kMaxMemberCount = 999;
 
+// What follows the template of a long message.
+enum class FurtherLines : uint8_t { kNone, kWithoutEqualsSign, kAny };
+
 class StructureParser {
  public:
   // In the bytes of the templates.
@@ -27,8 +30,8 @@ class StructureParser {
     uint32_t size;
   };
 
-  // `has_lines` is empty, or says for each template whether one of its rows has further lines.
-  void parse_templates(const StringList& templates, std::span<const bool> has_lines);
+  // `lines` is empty, or has for each template the greatest value among its rows.
+  void parse_templates(const StringList& templates, std::span<const FurtherLines> lines);
 
   std::span<const MessageFormat> get_formats() const { return formats_; }
   // For each template, the prefix of each member. get_values() is parallel to its keys.
@@ -53,7 +56,7 @@ class StructureParser {
     uint32_t successor;
   };
 
-  WINTRAIL_KERNEL void parse_all(const StringList& templates, std::span<const bool> has_lines);
+  WINTRAIL_KERNEL void parse_all(const StringList& templates, std::span<const FurtherLines> lines);
   WINTRAIL_KERNEL bool parse_members(std::string_view text, const char* base);
   WINTRAIL_KERNEL uint32_t parse_prefix(std::string_view& text, const Prefix& previous);
   WINTRAIL_KERNEL bool consume_json_key(std::string_view& text, uint32_t& scope, std::string_view& leaf);

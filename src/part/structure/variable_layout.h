@@ -82,6 +82,8 @@ class VariableLayout {
   size_t get_number_count() const { return column_offsets_.back(); }
   size_t get_hex_count() const { return key_starts_.back().hex_value; }
   size_t get_first_hex_value(size_t key) const { return key_starts_[key].hex_value; }
+  // `key` may be the number of keys.
+  size_t get_first_number(size_t key) const { return column_offsets_[key_starts_[key].column]; }
 
   // Writes nothing if the key has no variables, and otherwise its hex values and then its numbers, which it overwrites.
   void write_key_variables(ByteBuffer& output, size_t key, Variables& variables) const;

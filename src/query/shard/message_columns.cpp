@@ -127,8 +127,10 @@ LabelColumn find_unparsed_rows(OpenGranule& granule, const ColumnParser& parser,
     return reader.has_message_object(parser.paths.at(name)) ? get_undecided_column()
                                                             : mark_empty_messages(granule, column);
   }
-  const LabelColumn others = map_formats(
-      granule, [](MessageFormat format) { return format == MessageFormat::kLogfmt ? kAbsentCode : kUndecidedCode; });
+  const LabelColumn others = map_formats(granule, [&](MessageFormat format) {
+    const bool lacks_pairs = format == MessageFormat::kTextWithoutPairs && parser.paths.empty();
+    return format == MessageFormat::kLogfmt || lacks_pairs ? kAbsentCode : kUndecidedCode;
+  });
   if (!others.codes.scope) return others;
   std::string text = get_required_pair_text(parser.paths.empty() ? name : parser.paths.at(name));
   // A named key counts even without a value.
@@ -150,7 +152,7 @@ LabelColumn read_parser_errors(OpenGranule& granule, const ColumnParser& parser)
                                if (format == MessageFormat::kJson) return kAbsentCode;
                                // With expressions, an array or a string is no error.
                                const bool is_error = format == MessageFormat::kLogfmt ||
-                                                     (format == MessageFormat::kText && parser.paths.empty());
+                                                     (format != MessageFormat::kUnknown && parser.paths.empty());
                                return is_error ? kErrorCode : kUndecidedCode;
                              }));
 }

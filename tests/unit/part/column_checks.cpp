@@ -181,6 +181,11 @@ std::vector<MessageFormat> check_message_columns(GranuleReader& reader, const Ro
   std::map<MessageFormat, ExpectedColumns> columns;
   for (size_t row = 0; row < rows.size(); ++row) {
     const std::string& message = rows[row].message;
+    // An inserted part does not look into further lines, so callers compare parts without this distinction.
+    if (formats[row] == MessageFormat::kTextWithoutPairs) {
+      EXPECT_EQ(message.find('='), std::string::npos) << message;
+      formats[row] = MessageFormat::kText;
+    }
     if (formats[row] == MessageFormat::kText) {
       EXPECT_NE(message[std::min(message.find_first_not_of(" \t\r\n"), message.size())], '{') << message;
     } else if (formats[row] != MessageFormat::kUnknown) {

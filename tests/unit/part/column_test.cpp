@@ -124,6 +124,18 @@ TEST(MessageColumns, HaveDocumentedFormats) {
   }
 }
 
+TEST(MessageColumns, SayWhichTextHasNoPairs) {
+  using enum MessageFormat;
+  const std::string frames = "\n\tat " + std::string(600, 'x');
+  std::vector<std::string> messages = {"stopped", "stopped a=1", "failed" + frames, "broke" + frames + "\n\tat a=1",
+                                       ""};
+  messages.resize(30, "a=1");
+  OpenPart part(build_merged_part(make_message_rows(messages)).bytes);
+  part.granule_reader.open_granule(part.reader, part.reader.find_granules({}).at(0).granule);
+  EXPECT_TRUE(std::ranges::equal(part.granule_reader.read_message_formats(),
+                                 std::array{kTextWithoutPairs, kText, kTextWithoutPairs, kText, kText, kLogfmt}));
+}
+
 TEST(MessageColumns, GiveNumbersAndRefuseHugeValues) {
   std::vector<std::string> messages;
   messages.reserve(400);

@@ -204,13 +204,23 @@ TEST(PartProperties, SubstringsOfVariablesAreFound) {
       row.message.resize(random.draw_index(random.draw_bool(0.1) ? 200 : 24));
       for (char& byte : row.message) byte = random.draw_element(alphabets[seed % alphabets.size()]);
     }
-    const BuiltPart part = build_block(rows);
-    OpenPart open_part(part.bytes);
-    size_t granule_count = 0;
-    open_part.visit_granules({.tenant = std::nullopt}, [&](const GranuleMatch&) {
-      ASSERT_EQ(++granule_count, 1);
-      for (int round = 0; round < 60; ++round) check_substring_search(open_part.granule_reader, rows, random);
-    });
+    const auto check_searches = [&](const BuiltPart& part) {
+      OpenPart open_part(part.bytes);
+      size_t granule_count = 0;
+      open_part.visit_granules({.tenant = std::nullopt}, [&](const GranuleMatch&) {
+        ASSERT_EQ(++granule_count, 1);
+        for (int round = 0; round < 60; ++round) check_substring_search(open_part.granule_reader, rows, random);
+      });
+    };
+    check_searches(build_block(rows));
+    // Merged, the variables are in columns and in a message table, beside messages with further lines.
+    for (size_t index = 0; index < rows.size(); index += 2) {
+      const std::string& message = rows[index].message;
+      rows[index].message = index % 50 == 0  ? fmt::format("{0}\n{0}{1}", message, std::string(600, '.'))
+                            : index % 4 == 0 ? fmt::format(R"({{"a":"{}","n":{}}})", message, random.draw_index(2000))
+                                             : fmt::format(R"(n={} a="{}")", random.draw_index(2000), message);
+    }
+    check_searches(merge_in_memory(std::vector{build_block(rows)}));
   }
 }
 
