@@ -188,6 +188,16 @@ void register_admin_commands(CLI::App& parent, const SharedConnection& connectio
   add_operation(admin, {"undrain", {"node"}, "Let a drained node hold replicas again", "The node is active."});
   add_operation(admin, {"remove-node", {"node"}, "Remove a drained node from the cluster", "The node is removed."});
   add_operation(admin, {"rebalance", {}, "Spread replicas evenly over the nodes", moving});
+  CLI::App& grow = add_operation(
+      admin, {"add-shards", {}, "Add shards, and route new lines over all of them", "New lines go to all shards."});
+  const auto add_count_option = [&](const std::string& flag, const std::string& parameter,
+                                    const std::string& description) {
+    return grow.add_option_function<uint32_t>(
+        flag, [=](uint32_t count) { parameters->emplace_back(parameter, std::to_string(count)); }, description);
+  };
+  add_count_option("--total", "total", "The number of shards, with those that exist")->required();
+  add_count_option("--shards-per-group", "shards_per_group",
+                   "How many shards share a service's lines (default: unchanged)");
   CLI::App& restore = add_operation(admin, {"restore-log",
                                             {},
                                             "Rewrite a wiped or rolled-back store from the replicas",

@@ -112,7 +112,7 @@ ClusterConfiguration create_configuration(const std::string& directory, const Lo
 template <class T>
 void check_unchanged(std::string_view flag, std::optional<T> value, T current_value) {
   if (value && *value != current_value) {
-    throw_failure(ErrorCode::kBadRequest, "this cluster was created with {} {}, which cannot change", flag,
+    throw_failure(ErrorCode::kBadRequest, "this cluster was created with {} {}, which `cluster up` cannot change", flag,
                   current_value);
   }
 }

@@ -15,6 +15,7 @@ constexpr Duration kTickInterval = 1s;
 // A poll that fails after this long means that the store has no quorum; an election takes half as long.
 constexpr Duration kQuorumTimeout = 1800ms;
 constexpr Duration kUpdateTimeout = 5s;
+constexpr Duration kRoutingPollInterval = 50ms;
 constexpr int kMaxUpdateAttempts = 200;
 constexpr size_t kShardsPerCreation = 30;
 // The map can be tens of kilobytes, so nodes poll a small key that changes with it.
@@ -38,11 +39,6 @@ std::string format_version_value(const ClusterMap& map) {
   return fmt::format("{} {} {} {:016x}", map.cluster_id, map.epoch, map.version, compute_checksum(encode_map(map)));
 }
 
-bool is_older(const ClusterMap& left, const ClusterMap& right) {
-  return std::tuple(left.epoch, left.format_version, left.version) <
-         std::tuple(right.epoch, right.format_version, right.version);
-}
-
 Transaction make_map_swap(std::optional<std::string> expected_version_value, const ClusterMap& map) {
   return {.comparisons = {{kVersionKey, std::move(expected_version_value)}},
           .puts = {{kVersionKey, format_version_value(map)}, {kMapKey, encode_map(map)}},
@@ -50,6 +46,13 @@ Transaction make_map_swap(std::optional<std::string> expected_version_value, con
 }
 
 }  // namespace
+
+bool is_older(const ClusterMap& left, const ClusterMap& right) {
+  const auto get_rank = [](const ClusterMap& map) {
+    return std::tuple(map.get_routing_version(), map.shards.size(), map.epoch, map.format_version, map.version);
+  };
+  return get_rank(left) < get_rank(right);
+}
 
 Task<Status> claim_store(KeyValueStore& store, ClusterMap map) {
   const auto claim = co_await store.execute_transaction(make_map_swap(std::nullopt, map), kUpdateTimeout);
@@ -66,7 +69,7 @@ Task<Status> initialize_cluster(KeyValueStore& store, ClusterMap map) {
   for (size_t first = 0; first < map.shards.size(); first += kShardsPerCreation) {
     Transaction transaction;
     for (size_t index = first; index < std::min(first + kShardsPerCreation, map.shards.size()); ++index) {
-      LogStore(store, ShardId(index)).add_creation(transaction, map.cluster_id, map.shards[index].replicas);
+      LogStore(store, ShardId(index)).add_creation(transaction, map);
     }
     const auto created = co_await store.execute_transaction(std::move(transaction), kUpdateTimeout);
     if (!created) co_return created.get_error();
@@ -105,7 +108,7 @@ void ClusterDirectory::adopt_map(ClusterMap map) {
   changed_.notify_all();
 }
 
-Task<Status> ClusterDirectory::update_map(std::function<void(ClusterMap&)> change) {
+Task<Status> ClusterDirectory::update_map(std::function<void(ClusterMap&)> change, StoreIncarnation incarnation) {
   for (int attempt = 1; attempt <= kMaxUpdateAttempts; ++attempt) {
     const auto known_map = map_;
     auto stored = co_await read_stored_map();
@@ -119,7 +122,11 @@ Task<Status> ClusterDirectory::update_map(std::function<void(ClusterMap&)> chang
     if (const Status changed = capture_failure([&] { change(map); }); !changed) co_return changed;
     if (map == *stored->map) co_return Ok{};
     ++map.version;
-    const auto swapped = co_await swap_stored_map(stored->version_value, std::move(map));
+    Transaction swap = make_map_swap(stored->version_value, map);
+    for (size_t index = stored->map->shards.size(); index < map.shards.size(); ++index) {
+      LogStore(store_, ShardId(index)).add_replacement(swap, map, incarnation);
+    }
+    const auto swapped = co_await swap_stored_map(std::move(swap), std::move(map));
     if (!swapped) co_return swapped.get_error();
     if (*swapped) co_return Ok{};
     co_await sleep_for(runtime_, 1ms * (runtime_.draw_random() % (10 * std::min(attempt, 50))));
@@ -134,9 +141,9 @@ Task<Status> ClusterDirectory::restore_map() {
   if (!map_) co_return make_error(ErrorCode::kNotFound, "this node has no copy of the cluster map; use another node");
   if (stored->map == *map_) co_return Ok{};
   ClusterMap map = *map_;
-  map.epoch = map.epoch + 1;
+  map.epoch = std::max(map.epoch, stored->map ? stored->map->epoch : Epoch(0)) + 1;
   ++map.version;
-  const auto swapped = co_await swap_stored_map(stored->version_value, std::move(map));
+  const auto swapped = co_await swap_stored_map(make_map_swap(stored->version_value, map), map);
   if (!swapped) co_return swapped.get_error();
   if (!*swapped) co_return make_error(ErrorCode::kConflict, "the store's cluster map changed during the restore");
   co_return Ok{};
@@ -179,6 +186,25 @@ Task<Status> ClusterDirectory::refresh_map() {
   co_return Ok{};
 }
 
+Task<Status> ClusterDirectory::wait_for_routing(RoutingVersion version, TimePoint deadline) {
+  const auto has_version = [&] { return map_->get_routing_version() >= version; };
+  if (has_version()) co_return Ok{};
+  ++routing_waiter_count_;
+  const absl::Cleanup end_wait = [this] { --routing_waiter_count_; };
+  if (routing_poll_.get_task_count() == 0) routing_poll_.spawn_task(poll_for_routing());
+  if (co_await changed_.wait_until(deadline, has_version)) co_return Ok{};
+  co_return make_error(has_quorum_ ? ErrorCode::kReplicaBehind : ErrorCode::kNoQuorum,
+                       "this node has routing version {}, and cannot read version {} from the coordination store",
+                       map_->get_routing_version(), version);
+}
+
+Task<> ClusterDirectory::poll_for_routing() {
+  while (routing_waiter_count_ > 0) {
+    (void)co_await refresh_map();
+    co_await sleep_for(runtime_, kRoutingPollInterval);
+  }
+}
+
 Task<Result<uint32_t>> ClusterDirectory::confirm_format_version() {
   // A raise needs the consent of this process, or of an earlier one on this node.
   if (map_->format_version < kClusterFormatVersion && (is_format_raise_expected_ || !has_read_store_)) {
@@ -199,6 +225,7 @@ void ClusterDirectory::load_map() {
   });
   if (map) {
     adopt_map(std::move(*map));
+    if (map_) saved_shard_count_ = map_->shards.size();
   } else if (map.get_error().code != ErrorCode::kNotFound) {
     spdlog::warn("cannot load the saved cluster map: {}", map.get_error().message);
   }
@@ -218,6 +245,7 @@ Task<> ClusterDirectory::save_maps() {
         });
     if (status) {
       saved_map = map;
+      if (std::exchange(saved_shard_count_, map->shards.size()) != map->shards.size()) changed_.notify_all();
     } else {
       spdlog::warn("cannot save the cluster map: {}", status.get_error().message);
       co_await sleep_for(runtime_, 5s);
@@ -240,10 +268,8 @@ Task<Result<ClusterDirectory::StoredMap>> ClusterDirectory::read_stored_map() {
   });
 }
 
-Task<Result<bool>> ClusterDirectory::swap_stored_map(std::optional<std::string> expected_version_value,
-                                                     ClusterMap map) {
-  const auto result =
-      co_await store_.execute_transaction(make_map_swap(std::move(expected_version_value), map), kUpdateTimeout);
+Task<Result<bool>> ClusterDirectory::swap_stored_map(Transaction swap, ClusterMap map) {
+  const auto result = co_await store_.execute_transaction(std::move(swap), kUpdateTimeout);
   if (!result) co_return result.get_error();
   const bool is_swapped =
       result->is_applied || (!result->reads.at(0).empty() && result->reads[0][0].value == format_version_value(map));

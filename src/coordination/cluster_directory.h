@@ -14,6 +14,9 @@
 
 namespace wintrail {
 
+// A rollback can fork the map. Lines may have been stored under any routing version, so that counts first.
+bool is_older(const ClusterMap& left, const ClusterMap& right);
+
 // Writes `map` and an empty log for each of its shards into an empty store. Only an explicit bootstrap command may
 // call this. Safe to repeat with the same map; yields kConflict if the store holds another cluster.
 Task<Status> initialize_cluster(KeyValueStore& store, ClusterMap map);
@@ -41,6 +44,11 @@ class ClusterDirectory {
   // Polls now. After a success the map is at least as new as the store's was at the call.
   Task<Status> refresh_map();
 
+  // Polls until the map has routing version `version` or a later one. Concurrent callers share the polls.
+  Task<Status> wait_for_routing(RoutingVersion version, TimePoint deadline);
+  // The shard count of the map on this node's disk. get_change_signal is notified when it grows.
+  size_t get_saved_shard_count() const { return saved_shard_count_; }
+
   // Nodes learn of a raise at different times. This yields a format version that no node had exceeded at the call, for
   // requests whose meaning depends on it. It reads the store only just after a start, and while a raise is imminent.
   Task<Result<uint32_t>> confirm_format_version();
@@ -54,8 +62,11 @@ class ClusterDirectory {
   static constexpr Duration kPollDelay = 5ms;
 
   // Applies `change` to the store's map by compare-and-swap, calling it again after each conflict. `change` must be
-  // idempotent, and may throw Failure to give up.
-  Task<Status> update_map(std::function<void(ClusterMap&)> change);
+  // idempotent, and may throw Failure to give up. The same transaction creates the logs of the shards that it adds,
+  // with `incarnation` as their StoreEvidence.
+  Task<Status> update_map(std::function<void(ClusterMap&)> change, StoreIncarnation incarnation = {});
+  // What one `change` may add. A transaction has at most 128 operations.
+  static constexpr size_t kMaxAddedShardCount = 25;
   // Overwrites the store's map, if it is missing or older, with this node's under a new epoch.
   Task<Status> restore_map();
   // Takes `map` if it is newer than the current one.
@@ -71,7 +82,8 @@ class ClusterDirectory {
   void load_map();
   Task<> save_maps();
   Task<Result<StoredMap>> read_stored_map();
-  Task<Result<bool>> swap_stored_map(std::optional<std::string> expected_version_value, ClusterMap map);
+  Task<Result<bool>> swap_stored_map(Transaction swap, ClusterMap map);
+  Task<> poll_for_routing();
 
   Runtime& runtime_;
   FileSystem& file_system_;
@@ -87,7 +99,10 @@ class ClusterDirectory {
   bool is_store_behind_ = false;
   bool has_read_store_ = false;
   bool is_format_raise_expected_ = false;
+  size_t saved_shard_count_ = 0;
+  size_t routing_waiter_count_ = 0;
   Signal changed_;
+  TaskScope routing_poll_;
   TaskScope tasks_;
 };
 

@@ -8,6 +8,7 @@
 #include "common/ids.h"
 #include "common/time.h"
 #include "replication/logged_part.h"
+#include "replication/routing_state.h"
 
 namespace wintrail {
 
@@ -50,8 +51,7 @@ struct ClusterMap {
   ClusterId cluster_id;
   Epoch epoch{1};
   uint64_t version = 1;
-  // Shards [g * shards_per_group, (g + 1) * shards_per_group) form group g; the last group takes the remainder too.
-  // Fixed at creation, like the shard count, because retries and queries must find the same shards.
+  // Of routing version 0. ShardRouter has the present value.
   uint32_t shards_per_group = 6;
   bool are_merges_paused = false;
   std::vector<NodeRecord> nodes;       // Indexed by NodeId.
@@ -63,8 +63,22 @@ struct ClusterMap {
   uint32_t format_version = 1;
   // How long lines are kept after their insert. Nothing expires until SettingsNegotiator or an operator has set it.
   std::optional<Duration> retention;
+  // The shard count of routing version 0. It is 0 until shards are added.
+  uint32_t initial_shard_count = 0;
+  // A copy of those in the log of shard 0. Element N makes routing version N + 1.
+  std::vector<RoutingChange> routing_changes;
 
   bool operator==(const ClusterMap&) const = default;
+  uint32_t get_initial_shard_count() const {
+    return initial_shard_count > 0 ? initial_shard_count : static_cast<uint32_t>(shards.size());
+  }
+  RoutingVersion get_routing_version() const { return RoutingVersion(static_cast<uint32_t>(routing_changes.size())); }
 };
+
+// Has no replicas if the map lacks `shard`. A rollback of the store can remove a shard to which nothing was routed yet.
+inline const ShardPlacement& get_placement(const ClusterMap& map, ShardId shard) {
+  static const ShardPlacement kAbsent;
+  return shard.value < map.shards.size() ? map.shards[shard.value] : kAbsent;
+}
 
 }  // namespace wintrail

@@ -62,10 +62,33 @@ ChainRelation LogSlice::relate_point(ChainPoint point) const {
   return point == oldest_point ? ChainRelation::kContained : ChainRelation::kForked;
 }
 
-void LogStore::add_creation(Transaction& transaction, ClusterId cluster, const ReplicaSet& replicas) const {
+ShardState make_genesis_state(const ClusterMap& map, ShardId shard, const ReplicaSet& replicas) {
+  // After a rollback, a shard can be added a second time, on other nodes.
+  const bool is_added = shard.value >= map.get_initial_shard_count();
+  return {.head = make_genesis_point(map.cluster_id, shard, is_added ? replicas : ReplicaSet()), .replicas = replicas};
+}
+
+void LogStore::add_creation(Transaction& transaction, const ClusterMap& map) const {
   transaction.comparisons.push_back({make_key("head"), std::nullopt});
-  transaction.puts.push_back({make_key("head"), format_head({Epoch(1), make_genesis_point(cluster, shard_)})});
-  transaction.puts.push_back({make_key("genesis"), encode_value(replicas)});
+  add_genesis(transaction, map);
+}
+
+void LogStore::add_replacement(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const {
+  add_genesis(transaction, map);
+  transaction.puts.push_back({make_key("evidence"), encode_value(StoreEvidence{.incarnation = incarnation})});
+  transaction.deletions.push_back({make_entry_key(Position(0)), make_entry_key(kEndPosition)});
+}
+
+Task<Status> LogStore::create_log(const ClusterMap& map) const {
+  Transaction transaction;
+  add_creation(transaction, map);
+  return execute_and_parse(store_, std::move(transaction), [](const TransactionResult& /*result*/) { return Ok{}; });
+}
+
+void LogStore::add_genesis(Transaction& transaction, const ClusterMap& map) const {
+  const ShardState state = make_genesis_state(map, shard_, map.shards.at(shard_.value).replicas);
+  transaction.puts.push_back({make_key("head"), format_head({Epoch(1), state.head})});
+  transaction.puts.push_back({make_key("genesis"), encode_value(state.replicas)});
 }
 
 Task<Result<std::optional<StoreHead>>> LogStore::read_head(Duration max_delay) const {

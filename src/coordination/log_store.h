@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "coordination/cluster_map.h"
 #include "coordination/store_lease.h"
 #include "replication/log_chain.h"
 
@@ -42,12 +43,17 @@ struct StoreEvidence {
   std::vector<uint64_t> restored_run_ids;
 };
 
+ShardState make_genesis_state(const ClusterMap& map, ShardId shard, const ReplicaSet& replicas);
+
 class LogStore {
  public:
   LogStore(KeyValueStore& store, ShardId shard) : store_(store), shard_(shard) {}
 
-  // Adds to `transaction` the writes that create the empty log.
-  void add_creation(Transaction& transaction, ClusterId cluster, const ReplicaSet& replicas) const;
+  // Adds to `transaction` the writes that create the empty log, on the replicas that `map` names, if there is no log.
+  void add_creation(Transaction& transaction, const ClusterMap& map) const;
+  // The same for a shard that `transaction` adds to the map. It replaces the log of one that a rollback removed.
+  void add_replacement(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const;
+  Task<Status> create_log(const ClusterMap& map) const;
 
   Task<Result<std::optional<StoreHead>>> read_head(Duration max_delay) const;
   Task<Result<LogSlice>> read_entries_after(Position position) const;
@@ -67,6 +73,7 @@ class LogStore {
                            const StoreEvidence& evidence) const;
 
  private:
+  void add_genesis(Transaction& transaction, const ClusterMap& map) const;
   std::string make_key(std::string_view kind) const;
   std::string make_entry_key(Position position) const;
   std::vector<KeyRange> make_slice_reads(Position position) const;

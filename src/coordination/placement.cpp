@@ -17,6 +17,13 @@ std::optional<NodeId> search_node(const ClusterMap& map, std::string_view name) 
   return node == map.nodes.end() ? std::nullopt : std::optional(NodeId(node - map.nodes.begin()));
 }
 
+void check_machine_count(const PlacementPlanner& planner) {
+  if (const size_t machine_count = planner.count_usable_machines(); machine_count < kReplicasPerShard) {
+    throw_failure(ErrorCode::kBadRequest, "a shard's {0} replicas need {0} machines, but the nodes are on {1}",
+                  kReplicasPerShard, machine_count);
+  }
+}
+
 bool is_moving(const ShardPlacement& shard) { return !shard.retiring_replicas.empty(); }
 
 }  // namespace
@@ -24,11 +31,15 @@ bool is_moving(const ShardPlacement& shard) { return !shard.retiring_replicas.em
 void place_shards(ClusterMap& map, uint32_t shard_count) {
   map.shards.clear();
   PlacementPlanner planner(map, make_unthrottled_policy());
-  if (const size_t machine_count = planner.count_usable_machines(); machine_count < kReplicasPerShard) {
-    throw_failure(ErrorCode::kBadRequest, "a shard's {0} replicas need {0} machines, but the nodes are on {1}",
-                  kReplicasPerShard, machine_count);
-  }
+  check_machine_count(planner);
   map.shards = planner.place_shards(shard_count);
+}
+
+void append_shards(ClusterMap& map, uint32_t shard_count, const std::set<NodeId>& unreachable_nodes) {
+  PlacementPlanner planner(map, {.unreachable_nodes = unreachable_nodes});
+  check_machine_count(planner);
+  map.initial_shard_count = map.get_initial_shard_count();
+  map.shards = planner.append_shards(shard_count);
 }
 
 std::vector<NodeId> list_present_nodes(const ClusterMap& map) {

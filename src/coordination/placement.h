@@ -18,6 +18,10 @@ namespace wintrail {
 // Fills map.shards from the active nodes. Throws kBadRequest if they are on fewer than three machines.
 void place_shards(ClusterMap& map, uint32_t shard_count);
 
+// Extends map.shards to `shard_count`, on the least loaded nodes, and leaves the other shards as they are. It uses
+// `unreachable_nodes` only where no other node is eligible. Throws kBadRequest without three machines.
+void append_shards(ClusterMap& map, uint32_t shard_count, const std::set<NodeId>& unreachable_nodes);
+
 // The nodes that have not been removed, in ascending order.
 std::vector<NodeId> list_present_nodes(const ClusterMap& map);
 // Throws kNotFound unless a node that has not been removed has this name.

@@ -122,11 +122,15 @@ std::optional<NodeId> PlacementPlanner::select_node(const ReplicaSet& peers, boo
   return best_node;
 }
 
-std::vector<ShardPlacement> PlacementPlanner::place_shards(uint32_t shard_count) {
+std::vector<ShardPlacement> PlacementPlanner::append_shards(uint32_t shard_count) {
   while (map_.shards.size() < shard_count) {
     ReplicaSet replicas;
     while (replicas.size() < kReplicasPerShard) {
-      const auto node = select_node(replicas, false, [&](NodeId candidate) { return can_join(replicas, candidate); });
+      const auto is_eligible = [&](NodeId candidate) { return can_join(replicas, candidate); };
+      auto node = select_node(replicas, false, [&](NodeId candidate) {
+        return nodes_[candidate.value].is_reachable && is_eligible(candidate);
+      });
+      if (!node) node = select_node(replicas, false, is_eligible);
       if (!node) throw_failure(ErrorCode::kBadRequest, "the nodes of one machine must all name the same site");
       replicas.push_back(*node);
     }
@@ -144,6 +148,11 @@ std::vector<ShardPlacement> PlacementPlanner::place_shards(uint32_t shard_count)
     count_replicas(replicas, 1);
     map_.shards.push_back({std::move(replicas)});
   }
+  return map_.shards;
+}
+
+std::vector<ShardPlacement> PlacementPlanner::place_shards(uint32_t shard_count) {
+  append_shards(shard_count);
   // The last shards may have found only loaded nodes eligible.
   do {
     moves_.clear();

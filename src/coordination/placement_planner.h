@@ -18,6 +18,8 @@ class PlacementPlanner {
   PlacementPlanner(ClusterMap map, MovePolicy policy);
 
   size_t count_usable_machines() const;
+  // Both return all shards. place_shards then evens out the load, without regard for the replicas that exist.
+  std::vector<ShardPlacement> append_shards(uint32_t shard_count);
   std::vector<ShardPlacement> place_shards(uint32_t shard_count);
   // Plans the moves off `source` that may start now.
   void plan_evacuation(NodeId source);

@@ -96,7 +96,7 @@ size_t MachineHealth::count_demoted_machines() const {
 
 RankedReplicas MachineHealth::rank_replicas(ShardId shard, ReplicaUse use) {
   const std::shared_ptr<const ClusterMap> map = get_map_();
-  const ShardPlacement& placement = map->shards[shard.value];
+  const ShardPlacement& placement = get_placement(*map, shard);
   RankedReplicas replicas(placement.replicas.begin(), placement.replicas.end());
   const bool is_query = use == ReplicaUse::kQuery;
   if (!is_query)

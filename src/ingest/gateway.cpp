@@ -4,9 +4,9 @@
 
 #include "common/fair_budget.h"
 #include "ingest/batch_key_pool.h"
+#include "ingest/batch_router.h"
 #include "ingest/client_credits.h"
 #include "ingest/decompressor.h"
-#include "ingest/piece_sender.h"
 
 namespace wintrail {
 namespace {
@@ -65,12 +65,12 @@ class IngestGateway::Pipeline {
         link_(environment.flow_control.link),
         key_pool_(runtime_),
         max_request_bytes_(options.max_request_bytes),
-        router_(*environment.directory.get_map()),
         body_budget_(options.buffer_bytes / 2),
         piece_budget_(options.buffer_bytes / 2),
         credits_(runtime_),
         decoder_(runtime_, options.decode, options.max_request_bytes),
-        sender_(environment, options.part_interval, options.request_timeout) {}
+        sender_(environment, options.part_interval, options.request_timeout),
+        batch_router_(environment, sender_) {}
 
   // A paused upload holds no credit, because its client may be slow. So it polls instead of queueing.
   Task<> wait_for_upload_credit(InsertRequest& request, BodyProgress progress) {
@@ -108,6 +108,9 @@ class IngestGateway::Pipeline {
 
   IngestStatistics get_statistics() const {
     IngestStatistics statistics = statistics_;
+    statistics.piece_count = batch_router_.get_piece_count();
+    statistics.rerouted_batch_count = batch_router_.get_rerouted_batch_count();
+    statistics.key_lookup_count = batch_router_.get_key_lookup_count();
     statistics.resent_piece_count = sender_.get_resent_piece_count();
     statistics.message_count = sender_.get_client().get_message_count();
     statistics.offer_count = sender_.get_client().get_offer_count();
@@ -137,7 +140,8 @@ class IngestGateway::Pipeline {
     const BodyFormat format = request.format;
     const bool is_sender_waiting = request.is_sender_waiting;
     const std::shared_ptr<uint64_t> sender_service_hash = request.sender_service_hash;
-    Result<DecodedBatch> batch = co_await decoder_.decode_request(std::move(request), router_, flow.get_hash(),
+    ShardRouter router = batch_router_.get_router();
+    Result<DecodedBatch> batch = co_await decoder_.decode_request(std::move(request), router, flow.get_hash(),
                                                                   body_bytes, std::move(body_reservation));
     if (!batch) co_return batch.get_error();
 
@@ -145,13 +149,13 @@ class IngestGateway::Pipeline {
     const BatchKey key = key_lease.get_key();
     FairBudget::Reservation reservation = reserve_pieces(*batch, key, sender_service_hash.get());
     if (!reservation) co_return make_overload_error("decoded lines");
-    const auto replies = co_await sender_.send_pieces(
-        make_piece_requests(*batch, key, is_sender_waiting),
-        {flow.tenant_hash, std::move(reservation),
-         [&](Duration transit_time) { credits_.redeem_credit(std::move(credit), transit_time); }});
-    if (!replies) co_return replies.get_error();
+    auto receipt = co_await batch_router_.send_batch(
+        {std::move(router), key, std::move(batch->pieces), is_sender_waiting,
+         [this](const DecodedPiece& piece) { return classify_piece(piece); }},
+        {flow.tenant_hash, std::move(reservation), [&](Duration transit_time) { credits_.redeem_credit(std::move(credit), transit_time); }});
+    if (!receipt) co_return receipt.get_error();
     key_lease.mark_acknowledged();
-    co_return record_success(format, std::move(*batch), key, *replies);
+    co_return record_success(format, std::move(*batch), std::move(*receipt));
   }
 
   bool has_piece_buffer(const InsertRequest& request, uint64_t byte_count) const {
@@ -182,29 +186,8 @@ class IngestGateway::Pipeline {
     return is_busy ? PieceClass::kBusyService : PieceClass::kOrdinary;
   }
 
-  // Moves the rows out of `batch`.
-  std::vector<InsertPieceRequest> make_piece_requests(DecodedBatch& batch, BatchKey key, bool is_sender_waiting) {
-    std::vector<InsertPieceRequest> requests;
-    requests.reserve(batch.pieces.size());
-    for (DecodedPiece& piece : batch.pieces) {
-      const PieceClass piece_class = classify_piece(piece);
-      requests.push_back({.shard = router_.select_shard(piece.group, key),
-                          .batch = {key, std::move(piece.rows)},
-                          .service_hash = piece.service_hash,
-                          .is_sender_waiting = is_sender_waiting,
-                          .piece_class = piece_class});
-    }
-    statistics_.piece_count += requests.size();
-    return requests;
-  }
-
-  InsertResult record_success(BodyFormat format, DecodedBatch batch, BatchKey key,
-                              const std::vector<InsertPieceReply>& replies) {
-    InsertResult result{.report = std::move(batch.report)};
-    for (size_t index = 0; index < replies.size(); ++index) {
-      result.positions[router_.select_shard(batch.pieces[index].group, key)] = replies[index].position;
-      if (replies[index].is_duplicate) result.deduplicated_line_count += batch.pieces[index].row_count;
-    }
+  InsertResult record_success(BodyFormat format, DecodedBatch batch, BatchReceipt receipt) {
+    InsertResult result{std::move(batch.report), receipt.duplicate_row_count, std::move(receipt.positions)};
     IngestStatistics::FormatCounters& counters = statistics_.formats[static_cast<size_t>(format)];
     ++counters.request_count;
     counters.line_count += result.report.line_count;
@@ -219,13 +202,13 @@ class IngestGateway::Pipeline {
   LinkWindow& link_;
   BatchKeyPool key_pool_;
   uint64_t max_request_bytes_;
-  ShardRouter router_;
   // These outlive decoder_ and sender_, which hold reservations.
   FairBudget body_budget_;
   FairBudget piece_budget_;
   ClientCredits credits_;
   DecodeQueue decoder_;
   PieceSender sender_;
+  BatchRouter batch_router_;
   IngestStatistics statistics_;
 };
 

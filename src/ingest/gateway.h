@@ -44,6 +44,8 @@ struct IngestStatistics {
   uint64_t warning_count = 0;
   uint64_t piece_count = 0;
   uint64_t resent_piece_count = 0;     // Attempts after a piece's first.
+  uint64_t rerouted_batch_count = 0;   // Split again, because the routing changed during the request.
+  uint64_t key_lookup_count = 0;       // For pieces that an earlier routing may have stored.
   uint64_t message_count = 0;          // To writers.
   uint64_t offer_count = 0;            // Those of the messages that had no credit for their rows.
   uint64_t delayed_request_count = 0;  // Requests that waited for credit.

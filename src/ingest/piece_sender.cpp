@@ -164,7 +164,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     piece.next_attempt_time = kNoDeadline;
     if (piece.attempt_count++ > 0) ++sender_.resent_piece_count_;
     ++active_attempt_count_;
-    sender_.outbox_.send_piece(piece.request, {*node, deadline_, is_resent, options_.tenant_hash},
+    sender_.outbox_.send_piece(piece.request, {*node, deadline_, is_resent || options_.is_resent, options_.tenant_hash},
                                {shared_from_this(), static_cast<size_t>(&piece - pieces_.data())});
   }
 
@@ -176,6 +176,10 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     }
     piece.refusal_time = error.is_outcome_unknown ? kNoDeadline : runtime_.get_time();
     piece.may_be_stored |= error.is_outcome_unknown;
+    if (is_stale_routing(error) && !final_error_) {
+      final_error_ = error;
+      deadline_ = runtime_.get_time();
+    }
     // Another replica would only add to the overload. An earlier attempt may have succeeded, though.
     if (error.code == ErrorCode::kOverloaded && !piece.may_be_stored && !final_error_) {
       final_error_ = make_shard_error(piece.request.shard, error);

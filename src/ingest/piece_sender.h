@@ -18,6 +18,8 @@ struct DeliveryOptions {
   // Optional. Called once no piece waits for credit any more, unless the delivery has ended. It gets the pieces'
   // longest transit time.
   std::function<void(Duration)> on_transferred;
+  // An earlier delivery has used up the part interval.
+  bool is_resent = false;
 };
 
 class PieceSender {
@@ -26,7 +28,7 @@ class PieceSender {
   PieceSender(NodeEnvironment environment, Duration part_interval, Duration request_timeout = 5s);
 
   // Yields the replies in the order of `pieces`. On an error, Error::is_outcome_unknown is false only if every attempt
-  // of every piece was refused.
+  // of every piece was refused. An error for which is_stale_routing holds ends the delivery at once.
   Task<Result<std::vector<InsertPieceReply>>> send_pieces(std::vector<InsertPieceRequest> pieces,
                                                           DeliveryOptions options = {});
 

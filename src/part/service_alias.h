@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "part/service_key.h"
 
@@ -20,6 +21,16 @@ inline std::string make_alias_prefix(std::string_view tenant, std::string_view a
 
 inline std::string make_alias_key(std::string_view tenant, std::string_view alias, std::string_view stored_service) {
   return make_alias_prefix(tenant, alias).append(stored_service);
+}
+
+inline bool is_alias_key(std::string_view key) { return key.starts_with("\xff\xfe"); }
+
+// Returns the service keys of the alias and of the stored service.
+inline std::pair<std::string, std::string> split_alias_key(std::string_view key) {
+  const std::string_view tenant = get_key_tenant(key).substr(1);
+  const std::string_view names = get_key_service(key);
+  const size_t separator = names.find(kTenantSeparator);
+  return {make_service_key(tenant, names.substr(0, separator)), make_service_key(tenant, names.substr(separator + 1))};
 }
 
 }  // namespace wintrail

@@ -164,6 +164,7 @@ struct ShardQueryReply {
   // Other services that hold rows of the ones that the request names. See part/service_alias.h.
   std::vector<std::string> aliased_services;
   std::optional<ChainHash> unconfirmed_hash;  // See Snapshot.
+  RoutingVersion fence_version;               // See Snapshot.
 };
 
 // All scans of one request read one snapshot. A request without a scan only reports the position.

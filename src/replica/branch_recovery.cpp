@@ -80,7 +80,8 @@ Task<Status> BranchRecovery::recover_next_blocks(AbandonedPart abandoned) {
   for (AppendBlockRequest& request : *requests) {
     request.shard = core_.shard;
     request.epoch = core_.log.get_epoch();
-    request.branch_point = abandoned.branch_point;
+    request.branch_point = {abandoned.branch_point.last_block};
+    request.fence_version = find_block_version(abandoned.branch_point.fences, block);
     const Status status =
         co_await recover_block(std::move(request), fmt::format("{}-{}-{:016x}", core_.shard, block, part.id));
     if (!status) co_return status;
@@ -94,7 +95,7 @@ Task<Status> BranchRecovery::recover_block(AppendBlockRequest request, std::stri
   NodeContext& context = core_.context;
   const std::shared_ptr<const ClusterMap> map = context.directory.get_map();
   Result<bool> is_stored = make_error(ErrorCode::kNotEnoughReplicas, "shard {} has no replica", core_.shard);
-  for (const NodeId node : map->shards.at(core_.shard.value).replicas) {
+  for (const NodeId node : get_placement(*map, core_.shard).replicas) {
     if (!is_stored) is_stored = co_await call_node(context.network, node, request, {.timeout = kAppendTimeout});
   }
   if (!is_stored) co_return is_stored.get_error();
@@ -119,11 +120,13 @@ Task<Result<bool>> BranchRecovery::serve_append(AppendBlockRequest request) {
     for (const BatchKey& key : request.keys) {
       if (const auto block = deduplicator_.find_block(key)) blocks.push_back(*block);
     }
-    if (!blocks.empty() && blocks.size() == request.keys.size()) {
+    const RoutingState& routing = core_.log.get_state().routing;
+    if (!blocks.empty() && blocks.size() == request.keys.size() &&
+        find_block_version(routing.fences, std::ranges::max(blocks)) <= request.fence_version) {
       status = co_await quorum_.confirm_blocks({std::ranges::min(blocks), std::ranges::max(blocks)}, deadline);
       co_return status ? Result<bool>(true) : status.get_error();
     }
-    if (!blocks.empty() || request.keys.empty() ||
+    if (!blocks.empty() || request.keys.empty() || request.fence_version != routing.get_fence_version() ||
         !deduplicator_.covers_blocks_after(request.branch_point.last_block)) {
       co_return false;
     }

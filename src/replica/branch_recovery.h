@@ -21,6 +21,8 @@ struct AppendBlockRequest {
   std::vector<BatchKey> keys;
   SharedBytes rows;
   int64_t insert_time_ns = 0;
+  // The same key stands for fewer services under a later one.
+  RoutingVersion fence_version;
 };
 
 class BranchRecovery {

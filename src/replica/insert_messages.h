@@ -3,6 +3,7 @@
 
 #include "flow_control/fair_queue.h"
 #include "part/part.h"
+#include "replication/routing_state.h"
 #include "rpc/network.h"
 
 namespace wintrail {
@@ -29,7 +30,12 @@ struct InsertPieceRequest {
   // The client appears to send its next batch only after this one is answered, so an early seal speeds it up.
   bool is_sender_waiting = false;
   PieceClass piece_class = PieceClass::kOrdinary;
+  // ShardRouter::get_fence_version.
+  RoutingVersion fence_version;
 };
+
+// True for the error of a piece whose shard has logged a later fence. No replica will take the piece.
+inline bool is_stale_routing(const Error& error) { return error.code == ErrorCode::kConflict; }
 
 // What a piece of `row_bytes` counts for in credits and budgets. The rest is its bookkeeping.
 inline uint64_t get_charged_bytes(uint64_t row_bytes) { return row_bytes + 1024; }

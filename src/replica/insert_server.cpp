@@ -74,6 +74,7 @@ Task<Status> InsertServer::reserve_buffers(const InsertPiecesRequest& request, P
     for (const size_t index : pieces.piece_indexes) byte_count += get_charged_bytes(request.offer->row_bytes[index]);
     auto reservations = co_await (*inserter)->wait_for_buffer(request.offer->flow.get_hash(), byte_count, deadline);
     if (!reservations) co_return reservations.get_error();
+    pieces.inserter = *inserter;
     pieces.reservations = std::move(*reservations);
   }
   co_return acceptance;
@@ -144,7 +145,7 @@ Task<> InsertServer::insert_into_shard(std::shared_ptr<Call> call, InsertShardRe
     call->reply_time = context_.get_time() + (is_urgent ? 0s : kMaxOutcomeDelay);
     call->reply_time_changed.notify_all();
   };
-  const auto inserter = find_inserter_(request.shard);
+  const auto inserter = pieces.inserter ? pieces.inserter : find_inserter_(request.shard);
   Result<std::vector<PieceOutcome>> outcomes = inserter ? Error{} : inserter.get_error();
   if (inserter) {
     outcomes = co_await (*inserter)->insert_pieces(std::move(request), std::move(pieces.reservations), set_outcome);

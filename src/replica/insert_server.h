@@ -27,6 +27,8 @@ class InsertServer {
   };
   struct ShardPieces {
     std::vector<size_t> piece_indexes;
+    // Its budget must outlive `reservations`, even if the replica is removed meanwhile.
+    std::shared_ptr<Inserter> inserter;
     Inserter::Reservations reservations;
   };
   using PiecesByShard = std::map<ShardId, ShardPieces>;

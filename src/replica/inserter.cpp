@@ -26,10 +26,11 @@ constexpr Duration kSlowCommitTime = 500ms;
 
 }  // namespace
 
-Inserter::Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator)
+Inserter::Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, RoutingLog& routing_log)
     : core_(core),
       quorum_(quorum),
       deduplicator_(deduplicator),
+      routing_log_(routing_log),
       shard_budget_(kShardBudgetBytes),
       seal_policy_(core.context.options.part_interval),
       seal_needed_(core.context.runtime) {
@@ -116,10 +117,14 @@ void Inserter::buffer_pieces(InsertShardRequest request, const std::shared_ptr<S
   submission->outcomes.resize(request.pieces.size());
   for (size_t index = 0; index < request.pieces.size(); ++index) {
     InsertPieceRequest& piece = request.pieces[index];
+    if (const Status fence = check_fence(piece.fence_version); !fence) {
+      submission->outcomes[index].error = fence.get_error();
+      continue;
+    }
     const uint64_t byte_count = get_charged_bytes(piece.batch.rows.size());
     if (is_reserved || reserve_bytes(submission->reservations, piece.service_hash, byte_count)) {
       ++submission->unanswered_count;
-      buffer_.push_back({std::move(piece.batch), submission, index});
+      buffer_.push_back({std::move(piece.batch), submission, index, piece.fence_version});
       seal_policy_.record_piece({now, regular_seal_time, byte_count, request.is_resent, piece.is_sender_waiting});
       continue;
     }
@@ -163,7 +168,7 @@ Task<> Inserter::seal_buffers() {
     }
     append_delay_ = seal_policy_.is_regular_seal_due(now) ? kRegularAppendDelay : 0s;
     seal_policy_.record_seal(now);
-    co_await commit_pieces(std::exchange(buffer_, {}));
+    co_await commit_buffer();
     unmerged_part_count_ = count_unmerged_parts();
   }
 }
@@ -185,7 +190,20 @@ Task<> Inserter::wait_for_first_piece() {
   }
 }
 
-Task<> Inserter::commit_pieces(Pieces pieces) {
+Task<> Inserter::commit_buffer() {
+  std::map<RoutingVersion, Pieces> pieces_by_version;
+  for (Piece& piece : std::exchange(buffer_, {})) pieces_by_version[piece.fence_version].push_back(std::move(piece));
+  for (auto& [version, pieces] : pieces_by_version) co_await commit_pieces(std::move(pieces), version);
+}
+
+Status Inserter::check_fence(RoutingVersion version) const {
+  const RoutingVersion logged_version = core_.log.get_state().routing.get_fence_version();
+  if (version >= logged_version) return Ok{};
+  return make_error(ErrorCode::kConflict, "shard {} takes only pieces of routing version {} or later", core_.shard,
+                    logged_version);
+}
+
+Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version) {
   NodeContext& context = core_.context;
   const ShardLog& log = core_.log;
   std::erase_if(pieces, [now = context.get_time()](const Piece& piece) { return piece.get_deadline() <= now; });
@@ -218,8 +236,11 @@ Task<> Inserter::commit_pieces(Pieces pieces) {
       status = co_await deduplicator_.complete_index();
       times.record_step("loading keys", context.get_time());
     }
+    if (status) status = check_fence(fence_version);
     if (!status) break;
-    if (const std::pair head(log.get_generation(), log.get_state().blocks.last); checked != head) {
+    if (log.get_state().routing.get_fence_version() < fence_version) {
+      status = co_await routing_log_.append_fence(fence_version, deadline);
+    } else if (const std::pair head(log.get_generation(), log.get_state().blocks.last); checked != head) {
       checked = head;
       lost_round_count += has_built ? 1 : 0;
       if (!remove_duplicates(pieces) || !proposal) continue;
@@ -289,7 +310,8 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
   NodeContext& context = core_.context;
   const auto lock = co_await core_.follower.lock_appends();
   const ShardState& state = core_.log.get_state();
-  if (state.blocks.last != checked_block || !state.previous_replicas.empty() || !quorum_.is_staged(proposal)) {
+  if (state.blocks.last != checked_block || !state.previous_replicas.empty() || !quorum_.is_staged(proposal) ||
+      state.routing.get_fence_version() != pieces.front().fence_version) {
     co_return false;
   }
   LoggedPart& part = proposal.part;

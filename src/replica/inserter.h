@@ -7,9 +7,8 @@
 #include <memory>
 #include <vector>
 
-#include "replica/deduplicator.h"
 #include "replica/insert_messages.h"
-#include "replica/quorum.h"
+#include "replica/routing_log.h"
 #include "replication/seal_policy.h"
 
 namespace wintrail {
@@ -20,7 +19,7 @@ class Inserter {
   // Gets the index of a piece in its request.
   using OutcomeHandler = std::function<void(size_t, const PieceOutcome&)>;
 
-  Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator);
+  Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, RoutingLog& routing_log);
 
   // Reserves memory for rows that have yet to be read. Yields kOverloaded at `deadline`.
   Task<Result<Reservations>> wait_for_buffer(uint64_t service_hash, uint64_t byte_count, TimePoint deadline);
@@ -55,6 +54,7 @@ class Inserter {
     KeyedRows batch;
     std::shared_ptr<Submission> submission;
     size_t outcome_index = 0;
+    RoutingVersion fence_version;
     // An earlier piece of the same seal has the same key.
     bool is_repeated = false;
   };
@@ -65,7 +65,10 @@ class Inserter {
   void buffer_pieces(InsertShardRequest request, const std::shared_ptr<Submission>& submission);
   Task<> seal_buffers();
   Task<> wait_for_first_piece();
-  Task<> commit_pieces(Pieces pieces);
+  // Commits the pieces of each fence version as one block, the oldest version first.
+  Task<> commit_buffer();
+  Status check_fence(RoutingVersion version) const;
+  Task<> commit_pieces(Pieces pieces, RoutingVersion fence_version);
   // Answers the pieces that are stored already, and keeps the rest. Returns true if it removed any.
   bool remove_duplicates(Pieces& pieces);
   Task<Result<Proposal>> build_proposal(const Pieces& pieces);
@@ -81,6 +84,7 @@ class Inserter {
   ShardCore& core_;
   Quorum& quorum_;
   Deduplicator& deduplicator_;
+  RoutingLog& routing_log_;
   FairBudget shard_budget_;
   SealPolicy seal_policy_;
   Pieces buffer_;

@@ -11,7 +11,7 @@ constexpr Duration kChangeSyncDelay = 20ms;
 
 // The logged replicas that the map does not list, so that nobody would ask them for the parts that they hold.
 ReplicaSet list_unplaced_replicas(const ClusterMap& map, ShardId shard, const ShardState& state) {
-  const ShardPlacement& placement = map.shards.at(shard.value);
+  const ShardPlacement& placement = get_placement(map, shard);
   ReplicaSet nodes = state.replicas;
   std::erase_if(nodes, [&](NodeId node) {
     return contains_node(placement.replicas, node) || contains_node(placement.retiring_replicas, node) ||
@@ -23,6 +23,7 @@ ReplicaSet list_unplaced_replicas(const ClusterMap& map, ShardId shard, const Sh
 // True if the log has followed a version of the map that `map` does not descend from. A store that was wiped or rolled
 // back can take the only copy of that version with it.
 bool is_map_behind_log(const ClusterMap& map, ShardId shard, const ShardState& state) {
+  if (shard.value >= map.shards.size()) return false;
   if (have_same_nodes(map.shards.at(shard.value).replicas, state.replicas)) return map.version < state.map_version;
   return map.version <= state.map_version || !list_unplaced_replicas(map, shard, state).empty();
 }
@@ -127,8 +128,8 @@ bool MembershipChanger::is_move_finished() const {
 Task<> MembershipChanger::record_finished_move() {
   if (!is_move_finished()) co_return;
   const Status status = co_await core_.context.directory.update_map(
-      [index = core_.shard.value, finished = core_.context.get_placement(core_.shard)](ClusterMap& map) {
-        if (map.shards.at(index) == finished) map.shards[index].retiring_replicas.clear();
+      [shard = core_.shard, finished = core_.context.get_placement(core_.shard)](ClusterMap& map) {
+        if (get_placement(map, shard) == finished) map.shards[shard.value].retiring_replicas.clear();
       });
   if (!status) spdlog::warn("shard {}: cannot record the finished move: {}", core_.shard, status.get_error().message);
 }

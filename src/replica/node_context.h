@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/fair_budget.h"
+#include "coordination/routing.h"
 #include "replica/block_quarantine.h"
 #include "replica/part_file.h"
 #include "replica/replica_host.h"
@@ -29,7 +30,10 @@ struct NodeContext : NodeEnvironment {
         tick(runtime) {}
 
   TimePoint get_time() const { return runtime.get_time(); }
-  const ShardPlacement& get_placement(ShardId shard) const { return directory.get_map()->shards.at(shard.value); }
+  const ShardPlacement& get_placement(ShardId shard) const {
+    return wintrail::get_placement(*directory.get_map(), shard);
+  }
+  const ShardRouter& get_router() { return routers.get_router(*directory.get_map()); }
   // Small chunks keep a low send budget smooth, and let a higher priority in soon.
   uint64_t get_max_chunk_bytes() const {
     return std::min(options.fetch_chunk_bytes, (options.send_bytes_per_second / kMinChunksPerSecond) + 1);
@@ -41,6 +45,7 @@ struct NodeContext : NodeEnvironment {
   std::string shards_directory;
   ReplicaStatistics statistics;
   BlockQuarantine quarantine;
+  RouterCache routers;
   SendBudget send_budget;
   FairBudget insert_budget;
   Signal insert_buffer_freed;

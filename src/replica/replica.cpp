@@ -17,7 +17,8 @@ Replica::Replica(std::shared_ptr<NodeContext> context, ShardId shard)
       fetcher_(core_),
       quorum_(core_, fetcher_),
       deduplicator_(core_),
-      inserter_(core_, quorum_, deduplicator_),
+      routing_log_(core_, quorum_, deduplicator_),
+      inserter_(core_, quorum_, deduplicator_, routing_log_),
       merger_(core_, quorum_),
       membership_(core_, quorum_),
       retention_(core_, quorum_),
@@ -81,6 +82,10 @@ Task<Result<bool>> Replica::serve_request(NodeId /*sender*/, AppendBlockRequest 
   return recovery_.serve_append(std::move(request));
 }
 
+Task<Result<RoutingVersion>> Replica::serve_request(NodeId /*sender*/, ChangeRoutingRequest request) {
+  return routing_log_.serve_change(std::move(request));
+}
+
 Task<Result<ReplicaStatus>> Replica::serve_request(NodeId /*sender*/, ReplicaStatusRequest request) {
   co_return get_status(request.detail);
 }
@@ -105,6 +110,8 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
       .needs_restore = log.is_fenced() || (!store && store.get_error().code == ErrorCode::kLogDiverged),
       .problem = describe_problem(),
       .unix_time_ns = context_->runtime.get_unix_time_ns()};
+  status.routing = state.routing.get_progress();
+  status.confirmed_routing = state.routing.confirmed;
   status.awaited_nodes = core_.start_verifier.get_awaited_nodes();
   for (const LoggedPart& part : state.parts) {
     status.target_byte_count += part.summary.byte_count;

@@ -27,12 +27,14 @@ class Replica {
   Task<Result<Checkpoint>> serve_request(NodeId sender, ReadCheckpointRequest request);
   Task<Result<LogReport>> serve_request(NodeId sender, FenceLogRequest request);
   Task<Result<bool>> serve_request(NodeId sender, AppendBlockRequest request);
+  Task<Result<RoutingVersion>> serve_request(NodeId sender, ChangeRoutingRequest request);
   Task<Result<ReplicaStatus>> serve_request(NodeId sender, ReplicaStatusRequest request);
   Task<Result<std::vector<PieceOutcome>>> serve_request(NodeId sender, InsertShardRequest request);
 
   ReplicaStatus get_status(StatusDetail detail);
   ShardCore& get_core() { return core_; }
   Inserter& get_inserter() { return inserter_; }
+  RoutingLog& get_routing_log() { return routing_log_; }
   SnapshotSource& get_snapshots() { return snapshots_; }
 
  private:
@@ -47,6 +49,7 @@ class Replica {
   PartFetcher fetcher_;
   Quorum quorum_;
   Deduplicator deduplicator_;
+  RoutingLog routing_log_;
   Inserter inserter_;
   Merger merger_;
   MembershipChanger membership_;

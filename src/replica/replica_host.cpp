@@ -2,6 +2,7 @@
 
 #include "replica/backup_source.h"
 #include "replica/insert_server.h"
+#include "replica/key_lookup_server.h"
 #include "replica/part_scrubber.h"
 
 namespace wintrail {
@@ -24,8 +25,8 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
     : context_(std::make_shared<NodeContext>(environment, options, data_directory)),
       registry_(std::make_unique<ReplicaRegistry>(context_)) {
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
-                       ReadCheckpointRequest, FenceLogRequest, AppendBlockRequest, ReplicaStatusRequest,
-                       InsertShardRequest>();
+                       ReadCheckpointRequest, FenceLogRequest, AppendBlockRequest, ChangeRoutingRequest,
+                       ReplicaStatusRequest, InsertShardRequest>();
   insert_server_ =
       std::make_unique<InsertServer>(*context_, [this](ShardId shard) -> Result<std::shared_ptr<Inserter>> {
         const auto replica = registry_->find_replica(shard);
@@ -36,6 +37,9 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
   backup_source_ = std::make_unique<BackupSource>(*context_, *registry_);
   serve_requests<ClusterMapRequest>(context_->network, [this](NodeId /*sender*/, ClusterMapRequest request) {
     return serve_cluster_map(std::move(request));
+  });
+  serve_requests<FindKeysRequest>(context_->network, [this](NodeId /*sender*/, FindKeysRequest request) {
+    return serve_key_lookups(context_->runtime, *registry_, std::move(request));
   });
   tasks_.spawn_task(send_ticks());
   tasks_.spawn_task(maintain_heartbeat(*context_));

@@ -49,7 +49,10 @@ bool ReplicaRegistry::is_placed_here(ShardId shard) const {
 }
 
 void ReplicaRegistry::open_placed_replicas() {
-  for (ShardId shard; shard.value < context_->directory.get_map()->shards.size(); shard = shard + 1) {
+  // A node never has the log of an added shard without a map that names it, from which restore-log could learn of it.
+  const size_t shard_count = std::max<size_t>(context_->directory.get_map()->get_initial_shard_count(),
+                                              context_->directory.get_saved_shard_count());
+  for (ShardId shard; shard.value < shard_count; shard = shard + 1) {
     if (is_placed_here(shard) && shard != removed_shard_ && !replicas_.contains(shard)) {
       replicas_.emplace(shard, std::make_shared<Replica>(context_, shard));
     }

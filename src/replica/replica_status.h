@@ -6,6 +6,7 @@
 
 #include "replication/logged_part.h"
 #include "replication/retention_policy.h"
+#include "replication/routing_state.h"
 #include "rpc/network.h"
 
 namespace wintrail {
@@ -50,6 +51,8 @@ struct ReplicaStatus {
   bool is_voting = true;
   // Set while writes of its local log or of inserted parts fail.
   std::optional<ErrorCode> disk_error;
+  RoutingProgress routing;  // What its log holds.
+  RoutingProgress confirmed_routing;
 };
 
 inline bool is_disk_error(const Error& error) {

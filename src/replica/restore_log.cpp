@@ -5,6 +5,7 @@
 #include <set>
 
 #include "coordination/log_store.h"
+#include "coordination/routing.h"
 #include "replica/log_messages.h"
 
 namespace wintrail {
@@ -25,6 +26,7 @@ class ShardRestore {
   Task<ShardRestoreReport> run_restore() {
     // A fence stops the shard until the restore succeeds, so it is set only if the restore is needed and possible.
     co_await collect_reports({shard_});
+    if (!is_routed() && get_highest_epoch() == Epoch(0)) co_return co_await create_missing_log();
     const RestorePlan preview(reports_);
     const bool is_matching = co_await does_store_match();
     auto head = *co_await store_.read_head(0s);
@@ -54,6 +56,22 @@ class ShardRestore {
   }
 
  private:
+  // If not, add-shards was interrupted, and the shard has never held a line.
+  bool is_routed() const { return shard_.value < ShardRouter(*environment_.directory.get_map()).get_shard_count(); }
+
+  Task<ShardRestoreReport> create_missing_log() {
+    const auto head = *co_await store_.read_head(0s);
+    if (head) co_return ShardRestoreReport{shard_, false, head->epoch, head->point.position};
+    const std::shared_ptr<const ClusterMap> map = environment_.directory.get_map();
+    if (shard_.value >= map->shards.size())
+      throw_failure(ErrorCode::kConflict, "the cluster map changed during the restore");
+    ReplicaSet missing_nodes = map->shards[shard_.value].replicas;
+    std::erase_if(missing_nodes, [this](NodeId node) { return reports_.contains(node); });
+    check_missing_nodes(missing_nodes);
+    (co_await store_.create_log(*map)).throw_if_error();
+    co_return ShardRestoreReport{shard_, true, Epoch(1)};
+  }
+
   Task<Ok> collect_report(NodeId node, FenceLogRequest request) {
     Runtime& runtime = environment_.runtime;
     const TimePoint deadline = runtime.get_time() + (consent_.given_up_nodes.contains(node) ? 0s : kAbsenceTime);
@@ -73,7 +91,7 @@ class ShardRestore {
   }
 
   Task<> collect_reports(FenceLogRequest request) {
-    const ShardPlacement placement = environment_.directory.get_map()->shards.at(shard_.value);
+    const ShardPlacement placement = get_placement(*environment_.directory.get_map(), shard_);
     reports_.clear();
     node_errors_.clear();
     std::set<NodeId> asked_nodes;
@@ -122,14 +140,18 @@ class ShardRestore {
     return current_count < 2 && !plan.list_missing_nodes().empty();
   }
 
+  void check_missing_nodes(const ReplicaSet& nodes) const {
+    const auto is_given_up = [this](NodeId node) { return consent_.given_up_nodes.contains(node); };
+    if (consent_.allows_data_loss || std::ranges::all_of(nodes, is_given_up)) return;
+    throw_failure(ErrorCode::kNotEnoughReplicas, "{}{}", node_errors_,
+                  describe_missing_nodes(*environment_.directory.get_map(), nodes));
+  }
+
   void check_consent(const RestorePlan& plan) const {
     if (consent_.allows_data_loss) return;
     const ReplicaSet nodes = plan.list_missing_nodes();
-    if (!std::ranges::all_of(nodes, [this](NodeId node) { return consent_.given_up_nodes.contains(node); })) {
-      throw_failure(ErrorCode::kNotEnoughReplicas, "{}{}", node_errors_,
-                    describe_missing_nodes(*environment_.directory.get_map(), nodes));
-    }
-    plan.check_log_count().throw_if_error();
+    check_missing_nodes(nodes);
+    if (is_routed()) plan.check_log_count().throw_if_error();
   }
 
   StoreEvidence make_evidence() const {

@@ -35,6 +35,8 @@ struct Snapshot {
   std::optional<ChainHash> unconfirmed_hash;
   // Two snapshots of one replica that have the same id hold the same rows in each block that both cover.
   uint64_t history_id = 0;
+  // A reader with an older routing version may not know every shard that it must ask.
+  RoutingVersion fence_version;
 };
 
 // The values are part of the wire format.

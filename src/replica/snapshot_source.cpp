@@ -84,6 +84,7 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
       snapshot->unconfirmed_hash = core_.log.get_chain().find_point(snapshot->position)->hash;
     }
     snapshot->history_id = core_.start_verifier.get_run_id() + core_.log.get_generation();
+    snapshot->fence_version = core_.log.get_state().routing.get_fence_version();
     snapshot_ = std::make_shared<const Snapshot>(std::move(*snapshot));
     snapshot_revision_ = core_.parts.get_revision();
   }

@@ -182,8 +182,8 @@ Task<Status> StartVerifier::rebuild_log() {
   const auto replicas = co_await store_.read_genesis_replicas();
   if (!replicas) co_return replicas.get_error();
   if (!*replicas) co_return follower_.record_store_mismatch("it is missing");
-  const ChainPoint genesis = make_genesis_point(context_.directory.get_map()->cluster_id, shard);
-  co_return co_await install_checkpoint({Epoch(1), {.head = genesis, .replicas = **replicas}});
+  co_return co_await install_checkpoint(
+      {Epoch(1), make_genesis_state(*context_.directory.get_map(), shard, **replicas)});
 }
 
 Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {

@@ -29,6 +29,12 @@ std::string_view get_entry_type_name(EntryType type) {
       return "ChangeReplicas";
     case EntryType::kStartEpoch:
       return "StartEpoch";
+    case EntryType::kFenceRouting:
+      return "FenceRouting";
+    case EntryType::kRecordRouting:
+      return "RecordRouting";
+    case EntryType::kConfirmRouting:
+      return "ConfirmRouting";
   }
   return "Unknown";
 }

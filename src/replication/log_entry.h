@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "replication/logged_part.h"
+#include "replication/routing_state.h"
 
 namespace wintrail {
 
@@ -25,7 +26,10 @@ enum class EntryType : uint8_t {
   kMergeParts = 2,
   kDropRange = 3,
   kChangeReplicas = 4,
-  kStartEpoch = 5
+  kStartEpoch = 5,
+  kFenceRouting = 6,
+  kRecordRouting = 10,
+  kConfirmRouting = 11,
 };
 
 // Returns a name such as "CreatePart".
@@ -57,6 +61,8 @@ struct LogEntry {
   uint64_t map_version = 0;
   // Only kStartEpoch has one.
   std::optional<EpochStart> epoch_start;
+  // Only the three routing types have one.
+  std::optional<RoutingEntry> routing;
 };
 
 // An entry with its stored form. The hash covers those bytes, so they are passed on unchanged, never encoded again.

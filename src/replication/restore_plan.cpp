@@ -9,12 +9,14 @@ namespace {
 // The appended entries must fit the transaction that replaces the store's log.
 constexpr size_t kMaxAppendedPartCount = 16;
 
-// Returns the target parts after `fork_point`, unless one of them was merged or dropped, or there are too many.
+// Returns the target parts after `fork_point`, unless one of them was merged, dropped or fenced, or there are too many.
 std::optional<std::vector<LoggedPart>> list_inserted_parts(const LogChain& chain, ChainPoint fork_point) {
   const ShardState& state = chain.get_state();
   const BlockNumber fork_block = chain.find_last_block(fork_point.position);
   const auto parts = find_target_parts(state, {fork_block + 1, state.blocks.last});
-  if (fork_block + parts.size() != state.blocks.last || parts.size() > kMaxAppendedPartCount ||
+  const RoutingFences& fences = state.routing.fences;
+  if ((!fences.empty() && fences.back().last_block > fork_block) || fork_block + parts.size() != state.blocks.last ||
+      parts.size() > kMaxAppendedPartCount ||
       std::ranges::any_of(parts, [](const LoggedPart& part) { return part.level > 0; })) {
     return std::nullopt;
   }
@@ -45,22 +47,23 @@ std::optional<BranchPoint> find_branch_point(const LogChain& chain, const LogCha
       }
     }
   }
-  return last_block < state.blocks.last ? std::optional(BranchPoint{last_block}) : std::nullopt;
+  return last_block < state.blocks.last ? std::optional(BranchPoint{last_block, state.routing.fences}) : std::nullopt;
 }
 
 RestorePlan::RestorePlan(std::map<NodeId, LogReport> reports) : reports_(std::move(reports)) {
   for (const auto& [node, report] : reports_) chains_.emplace(node, LogChain(report.checkpoint));
   // Entries of an older epoch were kept or abandoned by the restore that ended it. Within the fault model only one
-  // branch was acknowledged. Only that one can have deleted files, or have staged a second block or a merge of its
-  // first.
+  // branch was acknowledged. Only that one can have deleted files, have logged a ConfirmRouting, or have staged a
+  // second block or a merge of its first.
   const auto rank_chain = [this](const auto& pair) {
     const LogChain& chain = pair.second;
     const ShardState& state = chain.get_state();
     const auto agreed = find_agreed_point(chain.get_epoch());
     const bool is_contradicted = agreed && chain.relate_point(*agreed) == ChainRelation::kForked;
     return std::tuple(chain.get_epoch(), !is_extended(chain), !is_contradicted, are_parts_held(chain),
-                      state.blocks.last, state.parts.empty() || state.parts.back().level > 0,
-                      state.previous_replicas.empty(), state.head.position);
+                      state.routing.confirmed.fence_version, state.routing.confirmed.change_version, state.blocks.last,
+                      state.parts.empty() || state.parts.back().level > 0, state.previous_replicas.empty(),
+                      state.head.position);
   };
   const auto best = std::ranges::max_element(chains_, {}, rank_chain);
   if (best == chains_.end() || best->second.get_epoch() == Epoch(0)) {
@@ -192,7 +195,7 @@ std::vector<RestorePlan::Branch> RestorePlan::list_branches() const {
     }
     const auto fork_point = chain.find_shared_point(kept);
     Branch& branch = branches.emplace_back(fork_point.value_or(ChainPoint{}));
-    if (!fork_point) continue;
+    if (!fork_point || chain.get_state().routing.fences != kept.get_state().routing.fences) continue;
     auto kept_parts = list_inserted_parts(kept, *fork_point);
     auto parts = list_inserted_parts(chain, *fork_point);
     if (kept_parts && parts) std::tie(branch.kept_parts, branch.parts) = std::pair(*kept_parts, *parts);

@@ -35,6 +35,8 @@ inline constexpr uint64_t kPositionsPerEpoch = 1'000'000'000'000;
 struct BranchPoint {
   // No later block of the branch is known to be in the kept history.
   BlockNumber last_block;
+  // The branch's own.
+  RoutingFences fences;
 };
 
 // Returns std::nullopt if `kept` contains every block of `chain`.

@@ -26,6 +26,14 @@ bool is_valid_merge(const ShardState& state, const LoggedPart& merged) {
   return sources.size() >= 2 && is_tiled_exactly(sources, merged.blocks) && row_count == merged.summary.row_count;
 }
 
+bool is_valid_routing(const RoutingState& routing, const LogEntry& entry) {
+  if (!entry.routing) return false;
+  const RoutingProgress progress = entry.routing->progress;
+  if (entry.type == EntryType::kFenceRouting) return progress.fence_version > routing.get_fence_version();
+  if (entry.type == EntryType::kRecordRouting) return progress.change_version.value == routing.changes.size() + 1;
+  return routing.get_progress().covers(progress) && progress.covers(routing.confirmed) && progress != routing.confirmed;
+}
+
 bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
   if (entry.previous != state.head || entry.epoch_start.has_value() != (entry.type == EntryType::kStartEpoch)) {
     return false;
@@ -42,6 +50,10 @@ bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
     case EntryType::kDropRange:
       return blocks.first == state.blocks.first &&
              (blocks.last + 1 == blocks.first || is_tiled_exactly(find_target_parts(state, blocks), blocks));
+    case EntryType::kFenceRouting:
+    case EntryType::kRecordRouting:
+    case EntryType::kConfirmRouting:
+      return is_valid_routing(state.routing, entry);
     default:
       return false;
   }
@@ -70,8 +82,10 @@ const EpochStart* find_invalidating_restore(const ShardState& state, Position po
   return start == state.epoch_starts.end() ? nullptr : &*start;
 }
 
-ChainPoint make_genesis_point(ClusterId cluster, ShardId shard) {
-  return {Position(0), ChainHash(compute_checksum(fmt::format("{}/{}", cluster, shard)))};
+ChainPoint make_genesis_point(ClusterId cluster, ShardId shard, const ReplicaSet& replicas) {
+  std::string text = fmt::format("{}/{}", cluster, shard);
+  for (const NodeId node : replicas) text += fmt::format("/{}", node);
+  return {Position(0), ChainHash(compute_checksum(text))};
 }
 
 std::span<const LoggedPart> find_target_parts(const ShardState& state, BlockRange range) {
@@ -124,6 +138,15 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       break;
     case EntryType::kStartEpoch:
       state.epoch_starts.push_back(*entry.epoch_start);
+      break;
+    case EntryType::kFenceRouting:
+      state.routing.fences.push_back({entry.routing->progress.fence_version, state.blocks.last});
+      break;
+    case EntryType::kRecordRouting:
+      state.routing.changes.push_back(entry.routing->change);
+      break;
+    case EntryType::kConfirmRouting:
+      state.routing.confirmed = entry.routing->progress;
       break;
   }
   state.head = encoded.point;

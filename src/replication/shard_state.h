@@ -20,6 +20,7 @@ struct ShardState {
   // The target part set, in block order. It covers `blocks` exactly.
   std::vector<LoggedPart> parts;
   std::vector<EpochStart> epoch_starts;
+  RoutingState routing;
 
   bool operator==(const ShardState&) const = default;
 };
@@ -36,7 +37,8 @@ ReplicaSet list_logged_nodes(const ShardState& state);
 // Returns the first restore that made `position` invalid, or null.
 const EpochStart* find_invalidating_restore(const ShardState& state, Position position);
 
-ChainPoint make_genesis_point(ClusterId cluster, ShardId shard);
+// Logs that start with different `replicas` are forks of each other. The cluster's first shards pass none.
+ChainPoint make_genesis_point(ClusterId cluster, ShardId shard, const ReplicaSet& replicas = {});
 
 // Returns the target parts that overlap `range`.
 std::span<const LoggedPart> find_target_parts(const ShardState& state, BlockRange range);

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "coordination/placement.h"
+#include "coordination/routing.h"
 #include "coordination/store_recovery.h"
 #include "replica/restore_log.h"
+#include "replica/routing_admin.h"
 #include "server/parameters.h"
 #include "server/responses.h"
 #include "server/retention_endpoint.h"
@@ -36,6 +38,21 @@ Task<HttpResponse> edit_map(NodeEnvironment environment, MapEdit edit, HttpReque
   spdlog::info("applied {}; the cluster map is at version {}", request.path, map.version);
   co_return make_json_response(
       {{"map_version", map.version}, {"merges_paused", map.are_merges_paused}, {"rebalancing", map.is_rebalancing}});
+}
+
+std::optional<uint32_t> find_count_parameter(const HttpRequest& request, std::string_view name) {
+  const std::optional<std::string_view> text = request.find_parameter(name);
+  return text ? std::optional(static_cast<uint32_t>(parse_unsigned(name, *text, kMaxShardCount))) : std::nullopt;
+}
+
+Task<HttpResponse> grow_cluster(NodeEnvironment environment, HttpRequest request) {
+  const std::optional<uint32_t> total = find_count_parameter(request, "total");
+  if (!total) throw_failure(ErrorCode::kBadRequest, "missing parameter \"total\": the new number of shards");
+  (co_await add_shards(environment, *total, find_count_parameter(request, "shards_per_group"))).throw_if_error();
+  const ShardRouter router(*environment.directory.get_map());
+  co_return make_json_response({{"routed_shards", router.get_shard_count()},
+                                {"shards_per_group", router.get_shards_per_group()},
+                                {"routing_version", router.get_version().value}});
 }
 
 RestoreConsent parse_consent(const ClusterMap& map, const HttpRequest& request) {
@@ -87,6 +104,7 @@ void add_admin_routes(Routes& routes, NodeEnvironment environment, HttpClient& s
     add_route(name, std::bind_front(edit_map, environment, std::move(edit)));
   };
   add_route("set-retention", std::bind_front(set_retention, environment));
+  add_route("add-shards", std::bind_front(grow_cluster, environment));
   add_edit("merges/pause", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = true; });
   add_edit("merges/resume", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = false; });
   add_edit("rebalance", [](ClusterMap& map, const HttpRequest&) { start_rebalance(map); });

@@ -4,6 +4,7 @@
 
 #include "common/utf8.h"
 #include "coordination/placement.h"
+#include "coordination/routing.h"
 #include "server/shard_health.h"
 #include "server/status_problems.h"
 
@@ -182,6 +183,7 @@ Health add_shards(const ClusterMap& map, const ClusterReport& report, json::obje
 }  // namespace
 
 json::object describe_cluster(const ClusterMap& map, const ClusterReport& report) {
+  const ShardRouter router(map);
   json::object body = {{"cluster_id", fmt::format("{:016x}", map.cluster_id)},
                        {"health", nullptr},
                        {"problems", nullptr},
@@ -191,7 +193,9 @@ json::object describe_cluster(const ClusterMap& map, const ClusterReport& report
                        {"retention_seconds", map.retention ? json::value(*map.retention / 1s) : json::value()},
                        {"merges_paused", map.are_merges_paused},
                        {"rebalancing", map.is_rebalancing},
-                       {"shards_per_group", map.shards_per_group}};
+                       {"routing_version", router.get_version().value},
+                       {"routed_shards", router.get_shard_count()},
+                       {"shards_per_group", router.get_shards_per_group()}};
   const Health health =
       std::max({add_store(report, body), add_nodes(map, report, body), add_shards(map, report, body)});
   body["health"] = get_health_name(health);

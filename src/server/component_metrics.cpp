@@ -118,6 +118,10 @@ void add_metrics(MetricSet& metrics, const IngestStatistics& statistics) {
   metrics.add_counter("wintrail_deduplicated_lines_total", "Lines of retries", statistics.deduplicated_line_count);
   metrics.add_counter("wintrail_insert_warnings_total", "Warnings about lines", statistics.warning_count);
   metrics.add_counter("wintrail_pieces_total", "Pieces sent to writers", statistics.piece_count);
+  metrics.add_counter("wintrail_rerouted_batches_total", "Batches that met a routing change",
+                      statistics.rerouted_batch_count);
+  metrics.add_counter("wintrail_key_lookups_total", "Checks for pieces of an earlier routing",
+                      statistics.key_lookup_count);
   metrics.add_counter("wintrail_resent_pieces_total", "Attempts after a piece's first", statistics.resent_piece_count);
   metrics.add_gauge("wintrail_active_inserts", "Inserts in progress", statistics.active_request_count);
   metrics.add_counter("wintrail_insert_messages_total", "Messages with pieces, to writers", statistics.message_count);

@@ -30,7 +30,7 @@ bool is_shortening(const ClusterMap& map, Duration retention) { return !map.rete
 Task<Result<PartTotals>> sum_expired_parts(NodeEnvironment environment, Semaphore& permits, ShardId shard,
                                            Duration retention) {
   const Semaphore::Permit permit = co_await permits.acquire_permit();
-  const ReplicaSet replicas = environment.directory.get_map()->shards.at(shard.value).replicas;
+  const ReplicaSet replicas = get_placement(*environment.directory.get_map(), shard).replicas;
   for (const NodeId node : replicas) {
     const auto status =
         co_await call_node(environment.network, node, ReplicaStatusRequest{shard, StatusDetail::kParts});

@@ -114,6 +114,10 @@ void find_replica_problems(const json::value& status, const json::value& shard, 
 }
 
 void find_setting_problems(const json::value& status, Findings& findings) {
+  if (const size_t count = get_array(status, "shards").size(); get_count(status, "routed_shards") < count) {
+    findings.add_finding(
+        fmt::format("New shards get no lines until `wintrail admin add-shards --total {}` has succeeded", count));
+  }
   if (get_flag(status, "merges_paused")) findings.add_finding("Merges are paused; run `wintrail admin merges resume`");
   for (const json::value& node : get_array(status, "format_version_held_by")) {
     findings.add_finding(fmt::format("The format version stays at {} until these nodes run this release or are removed",

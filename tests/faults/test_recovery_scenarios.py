@@ -9,3 +9,7 @@ def test_restarts_and_replica_moves_lose_nothing(tmp_path):
 
 def test_restore_log_brings_back_every_line_after_a_wipe_and_a_rollback(tmp_path):
     run_short_scenario("restore", tmp_path, BASE_PORT + 20)
+
+
+def test_cluster_doubles_while_a_machine_dies(tmp_path):
+    run_short_scenario("growth", tmp_path, BASE_PORT + 40)

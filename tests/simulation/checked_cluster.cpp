@@ -27,6 +27,11 @@ std::string describe_message(const NetworkMessage& message) {
                      request.log.head.position, request.log.durable_position);
 }
 
+InsertPieceRequest add_fence_version(InsertPieceRequest request, NodeProcess& process) {
+  request.fence_version = process.batch_router->get_router().get_fence_version(request.shard);
+  return request;
+}
+
 Task<InsertReplies> insert_locally(ReplicaHost& host, InsertPieceRequest request) {
   const auto reply = co_await insert_one_piece(host, std::move(request));
   if (!reply) co_return reply.get_error();
@@ -110,13 +115,15 @@ Task<InsertReplies> CheckedCluster::insert_batch(NodeId gateway, std::vector<Tes
   for (InsertPieceRequest& request : requests) {
     if (request.batch.key.low % 2 == 0) request.piece_class = PieceClass::kLarge;
   }
-  return check_insert(gateway, std::move(pieces),
-                      [requests](NodeProcess& process) { return process.sender->send_pieces(requests); });
+  return check_insert(gateway, std::move(pieces), [requests](NodeProcess& process) mutable {
+    for (InsertPieceRequest& request : requests) request = add_fence_version(request, process);
+    return process.sender->send_pieces(requests);
+  });
 }
 
 Task<InsertReplies> CheckedCluster::insert_at_writer(NodeId writer, TestPiece piece) {
   return check_insert(writer, {piece}, [piece](NodeProcess& process) {
-    return insert_locally(*process.host, make_insert_request(piece));
+    return insert_locally(*process.host, add_fence_version(make_insert_request(piece), process));
   });
 }
 
@@ -186,7 +193,7 @@ void CheckedCluster::verify_pinned_files(NodeProcess& process, const Snapshot& s
 
 void CheckedCluster::check_visible_parts() {
   for (const NodeId node : get_nodes()) {
-    for (ShardId shard; shard.value < get_options().shard_count; shard = shard + 1) {
+    for (ShardId shard; shard.value < get_options().get_max_shard_count(); shard = shard + 1) {
       const auto status = get_replica_status(node, shard, StatusDetail::kParts);
       if (!status || status->state != ReplicaState::kActive) continue;
       Snapshot snapshot{shard, status->position, status->blocks};
@@ -221,7 +228,7 @@ ClusterMap CheckedCluster::get_newest_map() const {
   for (const NodeId node : get_nodes()) {
     const NodeProcess* const process = find_process(node);
     const ClusterMap* const map = process != nullptr ? process->directory->get_map().get() : newest;
-    if (std::pair(map->epoch, map->version) > std::pair(newest->epoch, newest->version)) newest = map;
+    if (is_older(*newest, *map)) newest = map;
   }
   return *newest;
 }

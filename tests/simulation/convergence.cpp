@@ -19,6 +19,9 @@ std::optional<std::string> find_replica_divergence(CheckedCluster& cluster, Node
   if (!status->problem.empty()) return status->problem;
   if (status->epoch != head->epoch || status->position != head->point.position) return "is not at the store's head";
   if (!cluster.has_store_evidence(node, shard)) return "has no evidence in the store";
+  const ShardRouter& router = cluster.find_process(node)->batch_router->get_router();
+  if (status->confirmed_routing.fence_version != router.get_fence_version(shard)) return "has not confirmed its fence";
+  if (status->routing.change_version > router.get_version()) return "has a routing change that the map lacks";
   if (status->pending_part_count > 0) return "has pending parts";
   if (!have_same_nodes(status->replicas, replicas)) return "has another replica set than the map";
   const auto first_status = cluster.get_replica_status(replicas.front(), shard, StatusDetail::kParts);
@@ -96,7 +99,7 @@ bool check_garbage_collection(CheckedCluster& cluster) {
   }
   const auto find_problem = [&] { return find_garbage(cluster, old_paths); };
   for (uint64_t count = 0; count < 2 * kMergeStagePositions && find_problem(); ++count) {
-    for (ShardId shard; shard.value < cluster.get_options().shard_count; shard = shard + 1) {
+    for (ShardId shard; shard.value < ShardRouter(cluster.get_newest_map()).get_shard_count(); shard = shard + 1) {
       const NodeId writer = cluster.get_newest_map().shards[shard.value].replicas.front();
       (void)cluster.run_call(cluster.insert_at_writer(writer, cluster.make_piece(shard)));
     }

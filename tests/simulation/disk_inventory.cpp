@@ -18,7 +18,8 @@ std::optional<ChainPoint> read_log_head(std::string_view bytes) {
 
 DiskInventory::DiskInventory(SimulatedCluster& cluster)
     : cluster_(cluster),
-      disks_(cluster.get_options().node_count, {0, std::vector<DurableReplica>(cluster.get_options().shard_count)}) {}
+      disks_(cluster.get_options().node_count,
+             {0, std::vector<DurableReplica>(cluster.get_options().get_max_shard_count())}) {}
 
 std::set<ShardId> DiskInventory::refresh_disks() {
   std::set<ShardId> changed_shards;

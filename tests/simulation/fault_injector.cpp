@@ -2,6 +2,7 @@
 
 #include "coordination/placement.h"
 #include "simulation/convergence.h"
+#include "simulation/routed_client.h"
 
 namespace wintrail {
 namespace {
@@ -10,7 +11,7 @@ constexpr Duration kMaxStall = 4s;
 
 // Does nothing if the rules of ShardPlacement forbid the move.
 void move_if_allowed(ClusterMap& map, const ReplicaMove& move) {
-  const ShardPlacement& placement = map.shards[move.shard.value];
+  const ShardPlacement& placement = get_placement(map, move.shard);
   if (contains_node(placement.replicas, move.source) && !contains_node(placement.replicas, move.target) &&
       !contains_node(placement.retiring_replicas, move.target) &&
       (placement.retiring_replicas.empty() || placement.incoming_replica == move.source)) {
@@ -60,7 +61,7 @@ void FaultInjector::start_round() {
   verified_incarnation_ = has_formed_ ? find_incarnation() : std::nullopt;
   if (absent_node_) cluster_.start_node(*std::exchange(absent_node_, {}));
   is_round_running_ = true;
-  is_store_lost_ = has_given_up_ = false;
+  is_store_lost_ = has_given_up_ = has_added_shards_ = false;
   lost_node_ = draw_node();
   loss_ =
       random_.draw_element({RoundLoss::kNone, RoundLoss::kMachine, RoundLoss::kMachine, RoundLoss::kStoreAndMachine,
@@ -68,6 +69,11 @@ void FaultInjector::start_round() {
   given_up_node_ = may_lose_store() && random_.draw_bool(0.3) ? std::optional(draw_node()) : std::nullopt;
   round_tasks_.spawn_task(save_images());
   round_tasks_.spawn_task(inject_faults(kinds_, random_.draw_element<Duration>({300ms, 1s, 3s})));
+  // Giving up a healthy node can lose a fence, like any other acknowledged entry.
+  if (cluster_.get_options().max_shard_count > 0 && given_up_node_.value_or(lost_node_) == lost_node_) {
+    round_tasks_.spawn_task(
+        inject_faults({{"change routing", &FaultInjector::change_routing}}, random_.draw_element<Duration>({1s, 4s})));
+  }
   if (may_lose_machine()) {
     disk_losses_ = {{"wipe disk", &FaultInjector::wipe_disk},
                     {"restore old disk", &FaultInjector::restore_old_disk},
@@ -286,7 +292,7 @@ void FaultInjector::toggle_merges() {
 }
 
 void FaultInjector::move_replica() {
-  const ShardId shard(random_.draw_index(cluster_.get_options().shard_count));
+  const ShardId shard(random_.draw_index(cluster_.get_newest_map().shards.size()));
   const ReplicaMove move{shard, random_.draw_element(cluster_.get_newest_map().shards[shard.value].replicas),
                          draw_node()};
   if (move.target != absent_node_)
@@ -294,6 +300,22 @@ void FaultInjector::move_replica() {
 }
 
 void FaultInjector::run_restore_log() { round_tasks_.spawn_task(attempt_restore()); }
+
+void FaultInjector::change_routing() { routing_tasks_.spawn_task(attempt_routing_change()); }
+
+Task<> FaultInjector::attempt_routing_change() {
+  const NodeId node = draw_node();
+  const uint32_t max_count = cluster_.get_options().max_shard_count;
+  const auto count = static_cast<uint32_t>(random_.draw_integer(1, max_count));
+  const auto group_size = static_cast<uint32_t>(random_.draw_integer(1, 2));
+  const std::string& service = random_.draw_element(kRoutedServices);
+  const bool adds_shards = random_.draw_bool(0.5);
+  has_added_shards_ |= adds_shards;
+  const Status status =
+      co_await (adds_shards ? add_shards_on_node(cluster_, node, count, group_size)
+                            : spread_service_on_node(cluster_, node, service, ShardId(count), group_size));
+  cluster_.print_trace("operator: routing change on node {}: {}", node, status ? "done" : status.get_error().message);
+}
 
 Task<> FaultInjector::update_map(std::function<void(ClusterMap&)> change) {
   (void)co_await cluster_.update_map(draw_node(), std::move(change));
@@ -313,7 +335,7 @@ Task<> FaultInjector::repair_as_operator() {
     for (const NodeId node : cluster_.get_nodes()) {
       const NodeProcess* const process = cluster_.find_process(node);
       needs_restore |= process != nullptr && process->directory->is_store_behind();
-      for (ShardId shard; shard.value < cluster_.get_options().shard_count; shard = shard + 1) {
+      for (ShardId shard; shard.value < cluster_.get_options().get_max_shard_count(); shard = shard + 1) {
         const auto status = cluster_.get_replica_status(node, shard);
         needs_restore |= status && status->problem.find("restore-log") != std::string::npos;
       }
@@ -323,7 +345,7 @@ Task<> FaultInjector::repair_as_operator() {
       RestoreConsent consent;
       if (absent_node_) consent.given_up_nodes = {*absent_node_};
       // Replicas that the loss struck before their first start had ended count as empty. The checker excuses nothing.
-      consent.allows_data_loss = !verified_incarnation_ && failure_count > 4;
+      consent.allows_data_loss = (!verified_incarnation_ || has_added_shards_) && failure_count > 4;
       failure_count += co_await cluster_.restore_logs(draw_node(), consent) ? 0 : 1;
     }
     if (absent_node_ && (failure_count > 3 || lacks_target(cluster_.get_newest_map(), *absent_node_))) {

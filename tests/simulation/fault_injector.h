@@ -6,6 +6,8 @@
 
 namespace wintrail {
 
+inline const std::vector<std::string> kRoutedServices = {"a", "b", "c", "d", "e"};
+
 enum class RoundLoss : uint8_t { kNone, kMachine, kStoreAndMachine, kStoreRollback, kRollbackAndMachine };
 
 class FaultInjector {
@@ -18,6 +20,8 @@ class FaultInjector {
   void stop_round();
   // A machine that was lost for good, whose replicas the operator moves. It is back in the next round.
   std::optional<NodeId> get_absent_node() const { return absent_node_; }
+  // A routing change may outlast its round.
+  bool is_changing_routing() const { return routing_tasks_.get_task_count() > 0; }
 
  private:
   struct FaultKind {
@@ -51,6 +55,7 @@ class FaultInjector {
   void toggle_merges();
   void move_replica();
   void run_restore_log();
+  void change_routing();
 
   void wipe_disk();
   void restore_old_disk();
@@ -69,6 +74,7 @@ class FaultInjector {
   size_t save_disk_image();
   Task<> update_map(std::function<void(ClusterMap&)> change);
   Task<> attempt_restore();
+  Task<> attempt_routing_change();
   Task<> repair_as_operator();
 
   CheckedCluster& cluster_;
@@ -87,12 +93,14 @@ class FaultInjector {
   std::optional<StoreIncarnation> verified_incarnation_;
   bool has_given_up_ = false;
   bool has_formed_ = false;
+  bool has_added_shards_ = false;
   bool is_store_lost_ = false;
   bool is_round_running_ = false;
   std::vector<std::vector<DiskImage>> disk_images_;
   std::vector<StoreImage> store_images_;
   TaskScope round_tasks_;
   TaskScope operator_tasks_;
+  TaskScope routing_tasks_;
 };
 
 }  // namespace wintrail

@@ -27,7 +27,7 @@ ModelBlock* find_surviving_block(ModelBlock* block) {
 }  // namespace
 
 PromiseChecker::PromiseChecker(SimulatedCluster& cluster)
-    : cluster_(cluster), inventory_(cluster), shards_(cluster.get_options().shard_count) {}
+    : cluster_(cluster), inventory_(cluster), shards_(cluster.get_options().get_max_shard_count()) {}
 
 void PromiseChecker::check_disks() {
   for (const ShardId shard : inventory_.refresh_disks()) {
@@ -110,7 +110,7 @@ bool PromiseChecker::check_entry(ShardId shard, const EncodedEntry& entry) {
   const Status status = capture_failure([&] {
     added = shards_[shard.value].model.add_entry(entry);
     if (added == nullptr) return;
-    if (entry.entry.type == EntryType::kCreatePart) check_created_block(*added);
+    if (entry.entry.type == EntryType::kCreatePart) check_created_block(shard, *added);
     if (entry.entry.type == EntryType::kMergeParts) check_merged_part(shard, *added);
     if (entry.entry.type == EntryType::kDropRange) check_dropped_blocks(*added);
     update_part_holders(shard);
@@ -127,9 +127,10 @@ std::vector<PieceId> PromiseChecker::read_logged_pieces(const LoggedPart& part) 
   return read_part_pieces(written->contents);
 }
 
-void PromiseChecker::check_created_block(const ModelEntry& added) {
+void PromiseChecker::check_created_block(ShardId shard, const ModelEntry& added) {
   const ReplicaOptions& options = cluster_.get_options().replica;
   ModelBlock& block = *added.last_block;
+  block.shard = shard;
   block.pieces = read_logged_pieces(added.entry.part);
   block.write_time = inventory_.find_written_part(added.entry.part.summary.checksum)->write_time;
   for (const PieceId id : block.pieces) {
@@ -237,6 +238,13 @@ void PromiseChecker::check_refusal(const TestPiece& piece) {
 }
 
 void PromiseChecker::check_acknowledgement(const TestPiece& piece, Position position, TimePoint start_time) {
+  if (const auto problem = record_acknowledgement(piece, position, start_time)) {
+    report_violation("P1: piece {} is acknowledged, but {}", piece.id, *problem);
+  }
+}
+
+std::optional<std::string> PromiseChecker::record_acknowledgement(const TestPiece& piece, Position position,
+                                                                  TimePoint start_time) {
   ShardRecord& record = shards_[piece.shard.value];
   std::string problem = fmt::format("no block at position {} holds it", position);
   const std::vector<ModelBlock*>& blocks = pieces_[piece.id].blocks;
@@ -244,7 +252,7 @@ void PromiseChecker::check_acknowledgement(const TestPiece& piece, Position posi
     for (auto candidate = blocks.rbegin(); candidate != blocks.rend(); ++candidate) {
       if (!is_predecessor(*candidate, entry->last_block)) continue;
       // An acknowledgement may reach its client after a restore.
-      if ((*candidate)->is_given_up && (*candidate)->successor == nullptr) return;
+      if ((*candidate)->is_given_up && (*candidate)->successor == nullptr) return std::nullopt;
       ModelBlock& block = *find_surviving_block(*candidate);
       const auto missing = find_missing_copies(piece.shard, block, start_time);
       if (missing && find_missing_copies(piece.shard, **candidate, start_time)) {
@@ -254,13 +262,13 @@ void PromiseChecker::check_acknowledgement(const TestPiece& piece, Position posi
         block.protected_since = std::max(block.protected_since.value_or(start_time), start_time);
         if (is_predecessor(record.last_acknowledged_block, &block)) record.last_acknowledged_block = &block;
         record.reported_positions.try_emplace({position, std::nullopt}, *candidate);
-        return;
+        return std::nullopt;
       } else {
         problem = fmt::format("block {} is on another fork than the last acknowledged block", block.number);
       }
     }
   }
-  report_violation("P1: piece {} is acknowledged, but {}", piece.id, problem);
+  return problem;
 }
 
 ReadExpectation PromiseChecker::make_expectation(ShardId shard, const ReadRequirement& requirement) const {

@@ -45,6 +45,11 @@ class PromiseChecker {
   void check_refusal(const TestPiece& piece);
   // P1, for an attempt that started at `start_time`.
   void check_acknowledgement(const TestPiece& piece, Position position, TimePoint start_time);
+  // The same, except that it returns the problem instead of reporting it.
+  std::optional<std::string> record_acknowledgement(const TestPiece& piece, Position position, TimePoint start_time);
+  // On all shards and forks, in the order of their entries.
+  const std::vector<ModelBlock*>& get_piece_blocks(PieceId id) { return pieces_[id].blocks; }
+  LogModel& get_model(ShardId shard) { return shards_[shard.value].model; }
 
   ReadExpectation make_expectation(ShardId shard, const ReadRequirement& requirement) const;
   // P2, P4, P7.
@@ -73,7 +78,7 @@ class PromiseChecker {
   };
 
   std::vector<PieceId> read_logged_pieces(const LoggedPart& part) const;
-  void check_created_block(const ModelEntry& added);
+  void check_created_block(ShardId shard, const ModelEntry& added);
   void check_merged_part(ShardId shard, const ModelEntry& added);
   void check_dropped_blocks(const ModelEntry& added);
   void check_shown_blocks(ShardId shard);

@@ -5,12 +5,15 @@
 
 #include "simulation/convergence.h"
 #include "simulation/fault_injector.h"
+#include "simulation/routed_client.h"
 
 namespace wintrail {
 namespace {
 
 // Messages, transactions and work items that a fault delayed have all landed by then.
 constexpr Duration kSettlingTime = 12s;
+// The smallest insert buffer holds about ten pieces, and must work off this backlog within the convergence timeout.
+constexpr size_t kMaxRoutedCallCount = 24;
 
 // Puts the product's log messages into the trace, on virtual time.
 class TraceSink : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
@@ -45,6 +48,10 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
                           .max_part_bytes = random.draw_element<uint64_t>({6'000, 1 << 30})};
   replica.reproduces_merges = random.draw_bool(0.3);
   options.has_coordinators = random.draw_bool(0.8);
+  if (random.draw_bool(0.4)) {
+    options.shards_per_group = random.draw_element({1U, 2U});
+    options.max_shard_count = options.shard_count + random.draw_element({1U, 2U, 3U});
+  }
   return options;
 }
 
@@ -65,6 +72,8 @@ class SeededRun {
       cluster_.count_event("garbage check");
     for (const NodeId node : cluster_.get_nodes()) {
       const NodeProcess* const process = cluster_.find_process(node);
+      if (process != nullptr && process->batch_router->get_rerouted_batch_count() > 0)
+        cluster_.count_event("rerouted batch");
       if (process != nullptr && process->host->get_statistics().quarantined_block_count > 0)
         cluster_.count_event("quarantine");
     }
@@ -94,6 +103,9 @@ class SeededRun {
     injector_.start_round();
     generators_.spawn_task(generate_inserts(random_.draw_element<Duration>({100ms, 300ms, 1s})));
     generators_.spawn_task(generate_reads(random_.draw_element<Duration>({50ms, 300ms})));
+    if (cluster_.get_options().max_shard_count > 0) {
+      generators_.spawn_task(generate_routed_calls(random_.draw_element<Duration>({100ms, 400ms})));
+    }
     generators_.spawn_task(follow_tail(draw_shard()));
     cluster_.run_for(random_.draw_duration(3s, 20s));
     injector_.stop_round();
@@ -102,18 +114,20 @@ class SeededRun {
     const bool has_converged = wait_until_solved(cluster_, [&]() -> std::optional<std::string> {
       if (cluster_.get_time() < stop_time + kSettlingTime) return "the cluster is settling";
       if (auto problem = find_divergence(cluster_, injector_.get_absent_node())) return problem;
-      if (calls_.get_task_count() > 0) return "a batch has not been acknowledged";
+      if (injector_.is_changing_routing()) return "a routing change has not ended";
+      if (calls_.get_task_count() + routed_calls_.get_task_count() > 0) return "a batch has not been acknowledged";
       return std::nullopt;
     });
     if (!has_converged) return;
     cluster_.record_repair();
+    routed_client_.check_duplicates();
     check_service();
   }
 
   // Every replica must take an insert and answer a fresh read.
   void check_service() {
     const ClusterMap map = cluster_.get_newest_map();
-    for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+    for (ShardId shard; shard.value < ShardRouter(map).get_shard_count(); shard = shard + 1) {
       for (const NodeId node : map.shards[shard.value].replicas) {
         const auto reply = cluster_.run_call(cluster_.insert_at_writer(node, cluster_.make_piece(shard)));
         const auto snapshot = cluster_.run_call(cluster_.read_shard(node, shard));
@@ -163,6 +177,33 @@ class SeededRun {
     }
   }
 
+  Task<> generate_routed_calls(Duration mean_gap) {
+    while (true) {
+      co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 2 * mean_gap));
+      if (routed_calls_.get_task_count() >= kMaxRoutedCallCount) continue;
+      if (routed_batches_.empty() || random_.draw_bool(0.6)) {
+        std::vector<std::string> services = kRoutedServices;
+        std::erase_if(services, [this](const std::string& /*service*/) { return random_.draw_bool(0.4); });
+        if (services.empty()) continue;
+        routed_batches_.push_back(routed_client_.make_batch(services));
+      }
+      routed_calls_.spawn_task(
+          send_routed_batch(random_.draw_bool(0.7) ? routed_batches_.back() : random_.draw_element(routed_batches_)));
+    }
+  }
+
+  Task<> send_routed_batch(std::vector<TestPiece> pieces) {
+    const bool is_persistent = random_.draw_bool(0.6);
+    for (Duration backoff = 200ms; !co_await routed_client_.insert_batch(draw_node(), pieces);
+         backoff = std::min<Duration>(2 * backoff, 4s)) {
+      if (!is_persistent) co_return;
+      co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, backoff));
+    }
+    const NodeId node = draw_node();
+    const size_t replica_index = random_.draw_index(3);
+    (void)co_await routed_client_.read_service(node, random_.draw_element(pieces).service, replica_index);
+  }
+
   Task<> generate_reads(Duration mean_gap) {
     while (true) {
       co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 2 * mean_gap));
@@ -176,6 +217,9 @@ class SeededRun {
                                 .timeout = random_.draw_element<Duration>({0s, 100ms, 1s, 3s})};
     if (random_.draw_bool(0.3)) requirement.min_position = acknowledged_positions_[shard] + random_.draw_index(3);
     const NodeId node = draw_node();
+    // A replica on a fork has another entry at the end of its log than the one that was acknowledged there.
+    const auto status = cluster_.get_replica_status(node, shard);
+    if (status && requirement.allows_stale && random_.draw_bool(0.5)) requirement.min_position = status->log_position;
     (void)co_await cluster_.read_shard(node, shard, requirement, random_.draw_skewed_duration(8s));
   }
 
@@ -197,10 +241,13 @@ class SeededRun {
   SeededRandom random_;
   CheckedCluster cluster_;
   FaultInjector injector_;
+  RoutedClient routed_client_{cluster_};
+  std::vector<std::vector<TestPiece>> routed_batches_;
   std::vector<std::vector<TestPiece>> sent_batches_;
   Positions acknowledged_positions_;
   std::map<ShardId, ReadRequirement> tail_cursors_;
   TaskScope calls_;
+  TaskScope routed_calls_;
   TaskScope generators_;
 };
 

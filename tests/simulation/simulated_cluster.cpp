@@ -8,8 +8,10 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       clock_(random_.draw_bits()),
       network_(clock_, random_.draw_bits()),
       store_(clock_, random_.draw_bits()),
-      initial_map_{
-          .cluster_id = ClusterId(1), .format_version = kClusterFormatVersion, .retention = options.replica.retention} {
+      initial_map_{.cluster_id = ClusterId(1),
+                   .shards_per_group = options.shards_per_group,
+                   .format_version = kClusterFormatVersion,
+                   .retention = options.replica.retention} {
   for (uint32_t index = 0; index < options.node_count; ++index) {
     nodes_.emplace_back(index);
     machines_.push_back(std::make_unique<Machine>(random_.draw_bits()));
@@ -81,9 +83,8 @@ Task<> SimulatedCluster::open_replicas(NodeProcess& process) {
   process.flow_control = std::make_unique<FlowControl>(process.node, process.runtime, *process.network,
                                                        [&directory] { return directory.get_map(); });
   process.host = std::make_unique<ReplicaHost>(process.get_environment(), options_.replica, kDataDirectory);
-  process.sender = std::make_unique<PieceSender>(process.get_environment(),
-
-                                                 options_.replica.part_interval);
+  process.sender = std::make_unique<PieceSender>(process.get_environment(), options_.replica.part_interval);
+  process.batch_router = std::make_unique<BatchRouter>(process.get_environment(), *process.sender);
 }
 
 void SimulatedCluster::kill_node(NodeId node) {

@@ -1,11 +1,11 @@
-// Machines that run the production ClusterDirectory, ReplicaHost and PieceSender on one virtual clock.
+// Machines that run the production ClusterDirectory, ReplicaHost and BatchRouter on one virtual clock.
 #pragma once
 
 #include <functional>
 #include <memory>
 #include <vector>
 
-#include "ingest/piece_sender.h"
+#include "ingest/batch_router.h"
 #include "replica/replica_host.h"
 #include "support/memory_file_system.h"
 #include "support/node_runtime.h"
@@ -27,6 +27,11 @@ struct ClusterOptions {
   ReplicaOptions replica;
   // Without coordinators, the nodes write the store's heartbeat.
   bool has_coordinators = true;
+  uint32_t shards_per_group = 1;
+  // The cluster may grow to this many shards. 0 if the routing never changes.
+  uint32_t max_shard_count = 0;
+
+  uint32_t get_max_shard_count() const { return std::max(shard_count, max_shard_count); }
 };
 
 // What one run of a node holds in memory.
@@ -47,6 +52,7 @@ struct NodeProcess {
   std::unique_ptr<FlowControl> flow_control;
   std::unique_ptr<ReplicaHost> host;
   std::unique_ptr<PieceSender> sender;
+  std::unique_ptr<BatchRouter> batch_router;
   TaskScope tasks;
 };
 

@@ -39,7 +39,7 @@ InsertPieceRequest make_insert_request(const TestPiece& piece) {
       bits = bits * 6364136223846793005U + 1;
       character = static_cast<char>(':' + (bits >> 58));
     }
-    builder.add_row({static_cast<int64_t>(piece.id.value * kMaxRowCount + index), "service", "info", message});
+    builder.add_row({static_cast<int64_t>(piece.id.value * kMaxRowCount + index), piece.service, "info", message});
   }
   return {.shard = piece.shard,
           .batch = {compute_batch_key("", name), builder.finish()},

@@ -17,6 +17,7 @@ struct TestPiece {
   size_t message_bytes = 8;
   uint64_t service_hash = 0;
   bool is_sender_waiting = false;
+  std::string service = "service";
 };
 
 // Equal pieces give equal requests, and each id has its own batch key.

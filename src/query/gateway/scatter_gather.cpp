@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "coordination/routing.h"
 #include "part/service_key.h"
 #include "query/gateway/sized_work.h"
 #include "query/logql/parser.h"
@@ -13,6 +12,10 @@ namespace {
 
 // What compiling a regular expression is taken to cost, in the bytes of run_sized_work.
 constexpr size_t kRegexWorkBytes = size_t{1} << 20;
+
+// How long a node looks for a newer map before it refuses a shard that the client names.
+constexpr Duration kUnknownShardTimeout = 300ms;
+constexpr Duration kRoutingTimeout = 3s;
 
 using ShardResult = std::pair<ShardId, Result<ShardQueryReply>>;
 
@@ -48,7 +51,8 @@ ScatterGather::ScatterGather(QueryContext& context, ShardClient& client, Cluster
       client_(client),
       get_map_(std::move(get_map)),
       options_(std::move(options)),
-      memory_(std::make_shared<QueryMemory>(context.options, context.memory_total)) {
+      memory_(std::make_shared<QueryMemory>(context.options, context.memory_total)),
+      router_(context.routers.get_router(*get_map_())) {
   restart_time_limit();
 }
 
@@ -66,41 +70,60 @@ Task<Status> ScatterGather::route_request(ShardQueryRequest request) {
   const auto services = co_await run_sized_work(context_.runtime, may_have_regex ? kRegexWorkBytes : 0,
                                                 [queries] { return find_services(queries); });
   if (!services) co_return services.get_error();
-  if (options_.shard) co_return add_shard(*options_.shard);
-  select_shards(*services);
+  if (options_.shard) co_return co_await add_shard(*options_.shard);
+  if (*services) {
+    service_hashes_.emplace();
+    add_services(**services);
+  }
+  select_service_shards();
   // A demanded position is checked even on a shard that cannot hold a match.
   for (const auto& [shard, position] : options_.min_positions) {
-    if (const Status status = add_shard(shard); !status) co_return status;
+    if (const Status status = co_await add_shard(shard); !status) co_return status;
   }
   co_return Ok{};
 }
 
-Status ScatterGather::add_shard(ShardId shard) {
+Task<Status> ScatterGather::add_shard(ShardId shard) {
+  if (shard.value >= get_map_()->shards.size()) {
+    (void)co_await context_.wait_for_routing(get_map_()->get_routing_version() + 1,
+                                             context_.runtime.get_time() + kUnknownShardTimeout);
+  }
   if (const size_t shard_count = get_map_()->shards.size(); shard.value >= shard_count) {
-    return make_error(ErrorCode::kBadRequest, "shard {} does not exist; the cluster has {} shards", shard, shard_count);
+    co_return make_error(ErrorCode::kBadRequest, "shard {} does not exist; the cluster has {} shards", shard,
+                         shard_count);
   }
   select_shard(shard);
-  return Ok{};
+  co_return Ok{};
 }
 
 void ScatterGather::select_shard(ShardId shard) {
   if (options_.shard.value_or(shard) == shard && selected_shards_.insert(shard).second) new_shards_.push_back(shard);
 }
 
-void ScatterGather::select_shards(const std::optional<std::vector<std::string>>& services) {
-  const ShardRouter router(*get_map_());
-  const auto select_group = [&](uint32_t group) {
-    for (uint32_t index = 0; index < router.get_shard_count(group); ++index) {
-      select_shard(router.get_first_shard(group) + index);
-    }
-  };
-  if (!services) {
-    for (uint32_t group = 0; group < router.get_group_count(); ++group) select_group(group);
+void ScatterGather::add_services(const std::vector<std::string>& services) {
+  for (const std::string& service : services) {
+    service_hashes_->insert(compute_checksum(make_service_key(options_.tenant, service)));
+  }
+}
+
+void ScatterGather::select_service_shards() {
+  if (!service_hashes_) {
+    for (ShardId shard; shard.value < router_.get_shard_count(); shard = shard + 1) select_shard(shard);
     return;
   }
-  for (const std::string& service : *services) {
-    select_group(router.select_group(make_service_key(options_.tenant, service)));
+  for (const uint64_t service_hash : *service_hashes_) {
+    for (const ShardId shard : router_.list_service_shards(service_hash)) select_shard(shard);
   }
+}
+
+// No line is stored under a new routing before a shard that the service has left shows the fence.
+Task<Status> ScatterGather::follow_fence(RoutingVersion fence_version) {
+  const Status status = co_await context_.wait_for_routing(
+      fence_version, std::min(deadline_, context_.runtime.get_time() + kRoutingTimeout));
+  if (!status) co_return status;
+  router_ = context_.routers.get_router(*get_map_());
+  select_service_shards();
+  co_return Ok{};
 }
 
 std::vector<ShardQueryRequest> ScatterGather::take_first_requests() {
@@ -147,11 +170,18 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     }
     const Status charge = capture_failure([&] { memory_->add_bytes(count_reply_bytes(*reply)); });
     if (!charge) co_return charge.get_error();
-    coverage_.positions.emplace(shard, reply->position);
+    const bool is_first_reply = coverage_.positions.emplace(shard, reply->position).second;
     coverage_.statistics += reply->statistics;
     snapshot_ends_.try_emplace(shard, shard, reply->position, reply->last_block + 1, reply->last_block,
                                reply->unconfirmed_hash);
-    if (!reply->aliased_services.empty()) select_shards(std::exchange(reply->aliased_services, {}));
+    if (!reply->aliased_services.empty() && service_hashes_) {
+      add_services(std::exchange(reply->aliased_services, {}));
+      select_service_shards();
+    }
+    // A later page of a log query reads the snapshots of the first.
+    if (is_first_reply && reply->fence_version > router_.get_version() && !options_.shard) {
+      if (const Status status = co_await follow_fence(reply->fence_version); !status) co_return status.get_error();
+    }
     replies.emplace_back(shard, std::move(*reply));
   }
   std::ranges::sort(coverage_.missing_shards);

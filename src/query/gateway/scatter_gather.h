@@ -22,7 +22,7 @@ class ScatterGather {
   // Compiles the queries of `request`, which checks them, and selects the shards that can hold their lines.
   Task<Status> route_request(ShardQueryRequest request);
   // Also selects `shard`, unless the options name one shard.
-  Status add_shard(ShardId shard);
+  Task<Status> add_shard(ShardId shard);
   // Returns a copy of the request for each selected shard that has had none. Replies may select more shards.
   std::vector<ShardQueryRequest> take_first_requests();
   // A shard has no reply only if the options allow a partial answer.
@@ -42,8 +42,10 @@ class ScatterGather {
 
  private:
   void select_shard(ShardId shard);
-  // std::nullopt stands for all services.
-  void select_shards(const std::optional<std::vector<std::string>>& services);
+  void add_services(const std::vector<std::string>& services);
+  void select_service_shards();
+  // Selects the shards that `fence_version` adds.
+  Task<Status> follow_fence(RoutingVersion fence_version);
   bool may_omit_shard(ShardId shard, const Error& error) const;
 
   QueryContext& context_;
@@ -54,6 +56,10 @@ class ScatterGather {
   uint64_t rank_ = 0;
   std::shared_ptr<QueryMemory> memory_;
   ShardQueryRequest request_;
+  // std::nullopt stands for all services.
+  std::optional<std::set<uint64_t>> service_hashes_;
+  // Changes only for a fence, so that no shard joins a log query after its first page.
+  ShardRouter router_;
   std::set<ShardId> selected_shards_;
   std::vector<ShardId> new_shards_;
   Coverage coverage_;

@@ -63,7 +63,7 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
   ScatterGather shards(context_, client_, get_map_, {.tenant = request.tenant});
   Status status = co_await shards.route_request({.log_scan = scan});
   for (const TailCursor::Shard& shard : cursor.shards) {
-    if (status) status = shards.add_shard(shard.shard);
+    if (status) status = co_await shards.add_shard(shard.shard);
   }
   if (!status) co_return status.get_error();
   LogReader reader(std::move(shards), scan, context_.options.page_bytes, [&](ShardQueryRequest& shard_request) {

@@ -130,7 +130,8 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
                               std::move(execution->results),
                               execution->context.statistics,
                               {execution->context.aliased_services.begin(), execution->context.aliased_services.end()},
-                              (*snapshot)->unconfirmed_hash};
+                              (*snapshot)->unconfirmed_hash,
+                              (*snapshot)->fence_version};
   }
 }
 

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 
+#include "coordination/routing.h"
 #include "flow_control/flow_control.h"
 #include "query/shard/query_queue.h"
 #include "query/shard/scan_job.h"
@@ -31,6 +32,9 @@ struct QueryContext {
   QueryStatistics statistics;
   QueryMemory::NodeTotal memory_total = std::make_shared<std::atomic<uint64_t>>(0);
   TurnQueue gateway_turns{runtime};
+  RouterCache routers;
+  // ClusterDirectory::wait_for_routing.
+  std::function<Task<Status>(RoutingVersion, TimePoint)> wait_for_routing;
 };
 
 // The error of a query that has run for options.timeout.

@@ -3,6 +3,7 @@
 #include <zstd.h>
 
 #include "decoding.h"
+#include "ingest/piece_splitter.h"
 #include "part/service_alias.h"
 #include "part/service_key.h"
 
@@ -174,6 +175,29 @@ TEST(Routing, NoInputYieldsTheKeyOfAnotherTenantOrAStreamLabel) {
   EXPECT_THAT(decode_rows("{\"service\":\"\xfft\xffs\",\"\xfe\xffk\":1,\"\\u00fe\\u00ff\":2}"),
               ElementsAre("arrival|�t�s|||��k=1|þÿ=2"));
   EXPECT_EQ(get_decode_error({.body = "a", .tenant = "t\xffs"}).code, ErrorCode::kBadRequest);
+}
+
+TEST(Routing, SplittingPiecesAgainEqualsDecodingForTheNewRouting) {
+  std::string body;
+  for (int index = 0; index < 200; ++index) {
+    body += fmt::format(R"({{"service":"s{}","service_name":"alias{}","n":{},"o":{{"p":[1]}},"message":"m"}})"
+                        "\n",
+                        index % 30, index % 7, index);
+  }
+  const auto list_rows = [](const std::vector<DecodedPiece>& pieces) {
+    std::multiset<std::string> rows;
+    for (const DecodedPiece& piece : pieces) {
+      visit_batch_rows(piece.rows, [&](const Row& row) {
+        rows.insert(fmt::format("{} {} {} {}", piece.group, piece.row_count, row.timestamp_ns, format_row(row)));
+      });
+    }
+    return rows;
+  };
+  for (const std::string tenant : {"", "t"}) {
+    const InsertRequest request{.body = body, .tenant = tenant};
+    EXPECT_EQ(list_rows(split_pieces(decode_request(request, 6).pieces, make_router(50), {})),
+              list_rows(decode_request(request, 50).pieces));
+  }
 }
 
 TEST(Routing, AddsOneAliasRowToTheGroupOfEachServiceName) {

@@ -154,6 +154,29 @@ TEST_F(GatewayTest, TailWakesForANewBlock) {
   EXPECT_LT(get_elapsed_time(), 3300ms);
 }
 
+TEST_F(GatewayTest, GatewayWithAnOldMapFindsTheLinesOfNewShards) {
+  const MetricRequest count{R"(sum(count_over_time({service="service-1"}[1h])))", 1000, 1000};
+  cluster.change_routing({.shard_count = 12, .shards_per_group = 1});
+  insert_lines(cluster, 1, 16);
+  EXPECT_EQ(query_all_lines(cluster)->lines.size(), 112);
+  cluster.change_routing({.spreads = {{compute_checksum("service-1"), ShardId(4), 8}}});
+  insert_lines(cluster, 10, 16);
+  EXPECT_EQ(cluster.run_query(cluster.get_gateway().query_metric(count, {}))->series[0].samples[0].value, 34);
+}
+
+TEST_F(GatewayTest, TailContinuesAcrossRoutingChangesAtAnyGateway) {
+  TailRequest request{.query = R"({service=~"service-1|service-2"})"};
+  request.cursor = cluster.run_query(cluster.get_gateway().tail_logs(request))->cursor;
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
+    insert_lines(cluster, 1, 16);
+    cluster.change_routing({.shard_count = 8U << index, .shards_per_group = 2});
+    insert_lines(cluster, 2, 16);
+    const TailResult result = *cluster.run_query(cluster.get_node(index).gateway.tail_logs(request));
+    EXPECT_EQ(result.lines.size(), 12);
+    request.cursor = result.cursor;
+  }
+}
+
 TEST_F(GatewayTest, RepeatedCountDecodesOnlyNewGranules) {
   const auto count_lines = [&] {
     const MetricRequest request{"sum(count_over_time({} |= `xx` [1h]))", 1000, 1000};

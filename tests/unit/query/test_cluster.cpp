@@ -28,14 +28,20 @@ void visit_as_row(const TestRow& row, const std::function<void(const Row&)>& vis
 }
 
 TestNode::TestNode(NodeId id, SimulatedRuntime& clock, SimulatedNetwork& simulated_network, const QueryOptions& options,
-                   const std::shared_ptr<const ClusterMap>& map)
-    : runtime(clock, id.value + 1),
+                   const std::shared_ptr<const ClusterMap>& stored_map)
+    : map(stored_map),
+      runtime(clock, id.value + 1),
       network(simulated_network.attach_node(id, runtime)),
-      flow_control(id, runtime, *network, [map] { return map; }),
+      flow_control(id, runtime, *network, [this] { return map; }),
       context{id, runtime, file_system, *network, flow_control, options},
       server(context, {std::bind_front(&TestNode::acquire_snapshot, this),
                        [this](ShardId, PartId part) { suspect_parts.push_back(part); }}),
-      gateway(context, [map] { return map; }) {
+      gateway(context, [this] { return map; }) {
+  context.wait_for_routing = [this, &stored_map](RoutingVersion version, TimePoint /*deadline*/) -> Task<Status> {
+    map = stored_map;
+    if (map->get_routing_version() >= version) co_return Ok{};
+    co_return Error{ErrorCode::kReplicaBehind, "the store has no such routing version"};
+  };
   file_system.create_directories("parts");
   for (uint32_t shard = 0; shard < map->shards.size(); ++shard) snapshots.push_back({ShardId(shard)});
 }
@@ -74,9 +80,23 @@ void TestCluster::insert_rows(std::vector<TestRow> rows) {
   const BatchKey key{.middle = static_cast<uint32_t>(random.draw_bits())};
   std::map<ShardId, std::vector<TestRow>> pieces;
   for (TestRow& row : rows)
-    pieces[router.select_shard(router.select_group(row.routing_key.empty() ? row.service : row.routing_key), key)]
+    pieces[router.get_group(router.select_group(row.routing_key.empty() ? row.service : row.routing_key))
+               .select_shard(key)]
         .push_back(std::move(row));
   for (auto& [shard, piece] : pieces) add_block(shard, std::move(piece));
+}
+
+void TestCluster::change_routing(const RoutingChange& change) {
+  ClusterMap map = *map_;
+  map.initial_shard_count = map.get_initial_shard_count();
+  map.shards.resize(std::max<size_t>(map.shards.size(), change.shard_count), map.shards.front());
+  map.routing_changes.push_back(change);
+  map_ = std::make_shared<const ClusterMap>(std::move(map));
+  const ShardRouter router(*map_);
+  for (const auto& node : nodes_) {
+    while (node->snapshots.size() < map_->shards.size()) node->snapshots.push_back({ShardId(node->snapshots.size())});
+    for (Snapshot& snapshot : node->snapshots) snapshot.fence_version = router.get_fence_version(snapshot.shard);
+  }
 }
 
 void TestCluster::add_block(ShardId shard, std::vector<TestRow> rows) {

@@ -38,10 +38,11 @@ void visit_as_row(const TestRow& row, const std::function<void(const Row&)>& vis
 
 struct TestNode {
   TestNode(NodeId id, SimulatedRuntime& clock, SimulatedNetwork& simulated_network, const QueryOptions& options,
-           const std::shared_ptr<const ClusterMap>& map);
+           const std::shared_ptr<const ClusterMap>& stored_map);
 
   Task<Result<std::shared_ptr<const Snapshot>>> acquire_snapshot(ShardId shard, ReadRequirement requirement);
 
+  std::shared_ptr<const ClusterMap> map;
   NodeRuntime runtime;
   MemoryFileSystem file_system;
   Signal changed{runtime};
@@ -66,6 +67,8 @@ class TestCluster {
 
   // Adds one block to one shard of each group that `rows` belong to.
   void insert_rows(std::vector<TestRow> rows);
+  // The shards log their fences, and each node keeps its map until it asks for a newer one.
+  void change_routing(const RoutingChange& change);
   // Merges a random range of parts on each replica.
   void merge_random_parts();
   void freeze_node(uint32_t index);

@@ -121,12 +121,22 @@ class LoopbackCluster(Cluster):
     def __init__(self, binary_directory: Path, directory: Path, base_port: int, node_count: int, shard_count: int,
                  node_flags: list[str], machine_count: int) -> None:
         super().__init__(binary_directory, directory)
-        run_command(self.wintrail, "cluster", "up", "--data-dir", directory, "--nodes", node_count, "--shards",
-                    shard_count, "--machines", machine_count, "--base-port", base_port, "--detach",
-                    *(["--", *node_flags] if node_flags else []))
+        self._node_flags = ["--", *node_flags] if node_flags else []
+        self._start_cluster("--nodes", node_count, "--shards", shard_count, "--machines", machine_count, "--base-port",
+                            base_port)
+
+    def add_nodes(self, count: int) -> list[Process]:
+        """Each is a machine of its own. Every process must be running."""
+        self._start_cluster("--nodes", len(self.nodes) + count)
+        return self.nodes[-count:]
+
+    def _start_cluster(self, *flags: str | int) -> None:
+        run_command(self.wintrail, "cluster", "up", "--data-dir", self.directory, "--detach", *flags, *self._node_flags)
+        known_names = {process.name for process in self.get_processes()}
         for entry in self._read_process_list():
             process = Process(entry["name"], entry["machine"], entry["url"], Path(entry["data_dir"]), entry["pid"])
-            (self.nodes if entry["role"] == "node" else self.coordinators).append(process)
+            if process.name not in known_names:
+                (self.nodes if entry["role"] == "node" else self.coordinators).append(process)
 
     def _read_process_list(self) -> list[dict[str, Any]]:
         return list(json.loads((self.directory / "cluster.json").read_text())["processes"])

@@ -11,6 +11,7 @@ from .bad_machine_scenario import BAD_MACHINE
 from .checker import CONVERGENCE_LIMIT_SECONDS, check_history
 from .experiment import Settings, run_scenario
 from .failover_scenario import FAILOVER
+from .growth_scenario import GROWTH
 from .health_scenario import OUTAGES
 from .history import FAULT_EFFECTS, Fault, HistoryWriter, read_records
 from .http_client import HttpClient
@@ -29,7 +30,7 @@ SCENARIOS = {"random": RANDOM_FAULTS, "merge-backlog": MERGE_BACKLOG, "long-abse
              "merge-during-fetch": MERGE_DURING_FETCH, "failover": FAILOVER, "restore": RESTORE,
              "operations": OPERATIONS, "overload": OVERLOAD, "saturated-links": SATURATED_LINKS,
              "limits": LIMITS, "outages": OUTAGES, "floor": FLOOR, "many-nodes": MANY_NODES, "upgrade": UPGRADE,
-             "bad-machine": BAD_MACHINE}
+             "bad-machine": BAD_MACHINE, "growth": GROWTH}
 
 
 def run_record(arguments: argparse.Namespace) -> int:

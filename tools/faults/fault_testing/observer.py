@@ -28,7 +28,10 @@ class Observer:
         self._replica_urls: dict[str, list[str]] = {}
         if not self.refresh_placement():
             raise ConnectionError(f"no node of {urls} answers /api/v1/status")
-        self.shards = list(self._replica_urls)
+
+    @property
+    def shards(self) -> list[str]:
+        return list(self._replica_urls)
 
     def close(self) -> None:
         self._executor.shutdown()
@@ -48,7 +51,8 @@ class Observer:
         return False
 
     def get_replica_urls(self, shard: str) -> list[str]:
-        return self._replica_urls[shard]
+        """Any node may hold a shard that was added after the last refresh."""
+        return self._replica_urls.get(shard, self._urls)
 
     def get_replica(self, url: str, shard: str) -> Replica | None:
         response = self._client.get(url, f"/api/v1/shards/{shard}", timeout=OBSERVATION_TIMEOUT_SECONDS)

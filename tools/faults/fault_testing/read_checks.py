@@ -130,7 +130,8 @@ class ReadCheck:
     def _check_tail(self) -> None:
         first_positions, last_positions = self._read.page_positions[0], self._read.page_positions[-1]
         for shard, position in last_positions.items():
-            after = first_positions.get(shard, position)
+            # A shard that joins a tail later had no line of the service before.
+            after = first_positions.get(shard, 0)
             for line_id in self._model.get_lines_between_positions(self._read.service, shard, after, position):
                 self._check_locations(line_id, {shard: after}, {shard: position}, "API")
 

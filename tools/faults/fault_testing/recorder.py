@@ -83,6 +83,10 @@ class Recorder:
             for index, (operation, interval) in enumerate(operations)]
         self._futures += [self._executor.submit(self._sample_health, url) for url in self._urls[:HEALTH_SAMPLER_COUNT]]
 
+    def add_urls(self, urls: list[str]) -> None:
+        """The observer shares the list."""
+        self._urls.extend(urls)
+
     def stop_clients(self) -> None:
         """Raises the exception of a client that failed."""
         self._stop_event.set()

@@ -1,0 +1,125 @@
+#include "ingest/batch_router.h"
+
+#include <numeric>
+
+#include "ingest/piece_splitter.h"
+
+namespace wintrail {
+namespace {
+
+// For key lookups and for new cluster maps. Each delivery has its own timeout.
+constexpr Duration kRoutingTimeout = 5s;
+
+uint64_t count_rows(const std::vector<DecodedPiece>& pieces) {
+  return std::transform_reduce(pieces.begin(), pieces.end(), uint64_t{0}, std::plus(),
+                               std::mem_fn(&DecodedPiece::row_count));
+}
+
+void add_position(BatchReceipt& receipt, ShardId shard, Position position) {
+  Position& highest = receipt.positions[shard];
+  highest = std::max(highest, position);
+}
+
+void add_replies(BatchReceipt& receipt, const RoutedBatch& batch, const std::vector<InsertPieceReply>& replies) {
+  for (size_t index = 0; index < replies.size(); ++index) {
+    const DecodedPiece& piece = batch.pieces[index];
+    add_position(receipt, batch.router.get_group(piece.group).select_shard(batch.key), replies[index].position);
+    if (replies[index].is_duplicate) receipt.duplicate_row_count += piece.row_count;
+  }
+}
+
+}  // namespace
+
+Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOptions options) {
+  const TimePoint deadline = environment_.runtime.get_time() + kRoutingTimeout;
+  BatchReceipt receipt;
+  bool may_have_stored = false;
+  Status status = Ok{};
+  while (status) {
+    if (std::vector<FormerGroup> groups = list_groups_to_check(batch); !groups.empty()) {
+      status = co_await remove_stored_rows(batch, std::move(groups), receipt, deadline);
+      if (!status) break;
+    }
+    // A later delivery is a resend, so that it does not wait for a second part interval.
+    const auto replies = co_await sender_.send_pieces(
+        make_requests(batch), std::exchange(options, {.tenant_hash = options.tenant_hash, .is_resent = true}));
+    if (replies) {
+      add_replies(receipt, batch, *replies);
+      co_return receipt;
+    }
+    status = replies.get_error();
+    may_have_stored |= replies.get_error().is_outcome_unknown;
+    if (!is_stale_routing(replies.get_error())) break;
+    ++rerouted_batch_count_;
+    status = co_await environment_.directory.wait_for_routing(batch.router.get_version() + 1, deadline);
+    if (!status) break;
+    batch.router = get_router();
+    status = co_await split_batch(batch, {});
+  }
+  co_return Error{status.get_error().code, status.get_error().message, may_have_stored};
+}
+
+std::vector<FormerGroup> BatchRouter::list_groups_to_check(const RoutedBatch& batch) const {
+  std::vector<FormerGroup> groups;
+  for (const DecodedPiece& piece : batch.pieces) {
+    for (const FormerGroup& former : batch.router.get_former_groups(piece.group)) {
+      if (key_finder_.may_hold_keys(former.group.select_shard(batch.key), former.end_version)) groups.push_back(former);
+    }
+  }
+  std::ranges::sort(groups, {}, [](const FormerGroup& former) {
+    return std::tuple(former.end_version, former.group.first_shard, former.group.key_mask);
+  });
+  groups.erase(std::ranges::unique(groups).begin(), groups.end());
+  return groups;
+}
+
+Task<Status> BatchRouter::remove_stored_rows(RoutedBatch& batch, std::vector<FormerGroup> groups, BatchReceipt& receipt,
+                                             TimePoint deadline) {
+  std::vector<KeyLookup> lookups;
+  lookups.reserve(groups.size());
+  for (const auto& [group, end_version] : groups) {
+    const ShardId shard = group.select_shard(batch.key);
+    lookups.push_back({shard, group.make_piece_key(batch.key), end_version, batch.router.get_fence_version(shard)});
+  }
+  const auto positions = co_await key_finder_.find_keys(lookups, deadline);
+  if (!positions) co_return positions.get_error();
+  std::vector<FormerGroup> stored_groups;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    if (const std::optional<Position> position = (*positions)[index]) {
+      stored_groups.push_back(groups[index]);
+      add_position(receipt, lookups[index].shard, *position);
+    }
+  }
+  if (stored_groups.empty()) co_return Ok{};
+  const uint64_t row_count = count_rows(batch.pieces);
+  const Status status = co_await split_batch(batch, std::move(stored_groups));
+  receipt.duplicate_row_count += row_count - count_rows(batch.pieces);
+  co_return status;
+}
+
+Task<Status> BatchRouter::split_batch(RoutedBatch& batch, std::vector<FormerGroup> stored_groups) {
+  auto pieces = co_await run_work(environment_.runtime, WorkClass::kDecode,
+                                  std::bind_front(split_pieces, batch.pieces, batch.router, std::move(stored_groups)));
+  if (!pieces) co_return pieces.get_error();
+  batch.pieces = std::move(*pieces);
+  co_return Ok{};
+}
+
+std::vector<InsertPieceRequest> BatchRouter::make_requests(const RoutedBatch& batch) {
+  std::vector<InsertPieceRequest> requests;
+  requests.reserve(batch.pieces.size());
+  for (const DecodedPiece& piece : batch.pieces) {
+    const ShardGroup& group = batch.router.get_group(piece.group);
+    const ShardId shard = group.select_shard(batch.key);
+    requests.push_back({.shard = shard,
+                        .batch = {group.make_piece_key(batch.key), piece.rows},
+                        .service_hash = piece.service_hash,
+                        .is_sender_waiting = batch.is_sender_waiting,
+                        .piece_class = batch.classify_piece(piece),
+                        .fence_version = batch.router.get_fence_version(shard)});
+  }
+  piece_count_ += requests.size();
+  return requests;
+}
+
+}  // namespace wintrail

@@ -1,0 +1,71 @@
+#include "ingest/key_finder.h"
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kFlushDelay = 10ms;
+constexpr Duration kRetryDelay = 100ms;
+
+}  // namespace
+
+Task<Result<std::vector<std::optional<Position>>>> KeyFinder::find_keys(std::vector<KeyLookup> lookups,
+                                                                        TimePoint deadline) {
+  lookup_count_ += lookups.size();
+  std::vector<std::optional<Position>> positions(lookups.size());
+  TaskGroup<Status> calls(environment_.runtime);
+  for (size_t index = 0; index < lookups.size(); ++index) {
+    calls.spawn_task(store_position(lookups[index], deadline, positions[index]));
+  }
+  while (const auto status = co_await calls.wait_for_result()) {
+    if (!*status) co_return status->get_error();
+  }
+  co_return positions;
+}
+
+Task<Status> KeyFinder::store_position(KeyLookup lookup, TimePoint deadline, std::optional<Position>& position) {
+  Runtime& runtime = environment_.runtime;
+  std::string last_error = "no replica answered in time";
+  while (environment_.directory.has_quorum()) {
+    // The writer and then the standby have the key index in memory.
+    for (const NodeId node : environment_.flow_control.health.rank_replicas(lookup.shard, ReplicaUse::kInsert)) {
+      const std::optional<KeyLookupResult> result = co_await queue_lookup(node, lookup).wait_until(deadline);
+      if (result && !result->error) {
+        expired_versions_.resize(std::max<size_t>(expired_versions_.size(), lookup.shard.value + 1));
+        RoutingVersion& expired_version = expired_versions_[lookup.shard.value];
+        expired_version = std::max(expired_version, result->expired_version);
+        position = result->position;
+        co_return Ok{};
+      }
+      if (result) last_error = result->error->message;
+      if (runtime.get_time() >= deadline) {
+        co_return make_error(ErrorCode::kNotEnoughReplicas,
+                             "shard {} cannot tell whether it stored this batch before routing version {}: {}",
+                             lookup.shard, lookup.end_version, last_error);
+      }
+    }
+    co_await sleep_for(runtime, kRetryDelay);
+  }
+  co_return make_error(ErrorCode::kNoQuorum, "the coordination store has no quorum, so inserts are refused");
+}
+
+Future<KeyLookupResult> KeyFinder::queue_lookup(NodeId node, const KeyLookup& lookup) {
+  Message& message = queued_messages_[node];
+  message.request.lookups.push_back(lookup);
+  if (message.results.empty()) tasks_.spawn_task(send_message(node));
+  return message.results.emplace_back(environment_.runtime);
+}
+
+Task<> KeyFinder::send_message(NodeId node) {
+  co_await sleep_for(environment_.runtime, kFlushDelay);
+  const Message message = std::move(queued_messages_.extract(node).mapped());
+  auto reply = co_await call_node(environment_.network, node, message.request);
+  if (reply && reply->size() != message.results.size()) {
+    reply = make_error(ErrorCode::kCorrupt, "node {} answered {} of {} lookups", node, reply->size(),
+                       message.results.size());
+  }
+  for (size_t index = 0; index < message.results.size(); ++index) {
+    message.results[index].set_value(reply ? std::move((*reply)[index]) : KeyLookupResult{.error = reply.get_error()});
+  }
+}
+
+}  // namespace wintrail

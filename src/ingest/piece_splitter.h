@@ -1,0 +1,14 @@
+// Sorts the rows of a decoded batch into the groups of another routing version. For any thread.
+#pragma once
+
+#include <span>
+
+#include "ingest/row_sink.h"
+
+namespace wintrail {
+
+// Leaves out the rows of the services that one of `stored_groups` has held. Throws Failure.
+std::vector<DecodedPiece> split_pieces(std::span<const DecodedPiece> pieces, const ShardRouter& router,
+                                       std::span<const FormerGroup> stored_groups);
+
+}  // namespace wintrail

@@ -1,0 +1,18 @@
+// Changes of the routing, which any node can carry out. See docs/routing.md.
+#pragma once
+
+#include "flow_control/node_environment.h"
+
+namespace wintrail {
+
+inline constexpr uint32_t kMaxShardCount = 10'000;
+
+// Makes `change` the successor of routing version `base_version`, and offers the new map to every node. Fails with
+// kConflict if another change is that successor. After any other error, the change may still take effect.
+Task<Status> change_routing(NodeEnvironment environment, RoutingVersion base_version, RoutingChange change);
+
+// Adds shards until there are `shard_count`, waits until they accept inserts, and routes new lines over all shards.
+// Without `shards_per_group`, that stays as it is. Safe to repeat, which also completes an interrupted call.
+Task<Status> add_shards(NodeEnvironment environment, uint32_t shard_count, std::optional<uint32_t> shards_per_group);
+
+}  // namespace wintrail

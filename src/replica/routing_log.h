@@ -1,0 +1,43 @@
+// A replica's part in routing changes: it logs fences, tells which keys were stored before them, and on shard 0 records
+// the changes themselves. See docs/routing.md.
+#pragma once
+
+#include "replica/deduplicator.h"
+#include "replica/quorum.h"
+#include "replica/routing_messages.h"
+
+namespace wintrail {
+
+class RoutingLog {
+ public:
+  RoutingLog(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator);
+
+  // Succeeds once the log has a fence of `version` or later.
+  Task<Status> append_fence(RoutingVersion version, TimePoint deadline);
+  // All of `lookups` are for this shard.
+  Task<Result<std::vector<KeyLookupResult>>> find_keys(std::vector<KeyLookup> lookups);
+  Task<Result<RoutingVersion>> serve_change(ChangeRoutingRequest request);
+
+ private:
+  const RoutingState& get_routing() const { return core_.log.get_state().routing; }
+  Task<> follow_routing();
+  bool has_unpublished_change() const;
+  Task<Status> propose_entry(ChainPoint head, EntryType type, RoutingEntry entry, TimePoint deadline);
+  // Succeeds once two replicas have confirmed a kConfirmRouting entry that covers `progress`, which the log must have.
+  Task<Status> confirm_progress(RoutingProgress progress, TimePoint deadline);
+  bool is_confirmed(RoutingProgress progress) const;
+  Task<Status> confirm_fence(RoutingVersion version, TimePoint deadline);
+  RoutingVersion find_expired_version() const;
+  Task<Status> publish_changes(TimePoint deadline);
+
+  ShardCore& core_;
+  Quorum& quorum_;
+  Deduplicator& deduplicator_;
+  // Lets the lookups that arrive together share one attempt.
+  Semaphore confirmation_lock_;
+  RoutingProgress confirmed_progress_;
+  std::pair<Epoch, uint64_t> confirmed_history_;
+  TaskScope tasks_;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,46 @@
+// The messages by which routing changes keep inserts exactly-once. See docs/routing.md.
+#pragma once
+
+#include "replication/routing_state.h"
+#include "rpc/network.h"
+
+namespace wintrail {
+
+// Asks whether `shard` stored the piece `key` before `end_version`. The shard first logs and confirms its fence, so the
+// answer is final.
+struct KeyLookup {
+  ShardId shard;
+  BatchKey key;
+  RoutingVersion end_version;
+  // ShardRouter::get_fence_version, which is at least `end_version`.
+  RoutingVersion fence_version;
+};
+
+struct KeyLookupResult {
+  // Set if the piece is stored: a position at which it is visible, and durable on two replicas.
+  std::optional<Position> position;
+  // No key from before this version is in the shard's deduplication window any more.
+  RoutingVersion expired_version;
+  std::optional<Error> error;
+};
+
+// For any of the receiver's shards. The reply has one element for each lookup.
+struct FindKeysRequest {
+  static constexpr MessageType kType = MessageType::kFindKeys;
+  using Reply = std::vector<KeyLookupResult>;
+
+  std::vector<KeyLookup> lookups;
+};
+
+// Records `change` in the log of shard 0, unless `version` is taken, and then copies every recorded change to the
+// cluster map. The reply is the last version, which is at least that of any map at the time of the request.
+struct ChangeRoutingRequest {
+  static constexpr MessageType kType = MessageType::kChangeRouting;
+  using Reply = RoutingVersion;
+
+  ShardId shard;
+  RoutingVersion version;
+  std::optional<RoutingChange> change;
+};
+
+}  // namespace wintrail

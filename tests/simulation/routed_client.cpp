@@ -1,0 +1,142 @@
+#include "simulation/routed_client.h"
+
+#include "ingest/piece_splitter.h"
+#include "replica/routing_admin.h"
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kRoutingTimeout = 3s;
+
+Task<Result<BatchReceipt>> send_batch(const std::vector<TestPiece>& pieces, NodeProcess& process) {
+  std::vector<DecodedPiece> rows;
+  rows.reserve(pieces.size());
+  for (const TestPiece& piece : pieces) rows.push_back({.rows = make_insert_request(piece).batch.rows});
+  const ShardRouter& router = process.batch_router->get_router();
+  return process.batch_router->send_batch({router, make_insert_request(pieces.front()).batch.key,
+                                           split_pieces(rows, router, {}), pieces.front().is_sender_waiting,
+                                           [](const DecodedPiece& /*piece*/) { return PieceClass::kOrdinary; }});
+}
+
+Task<Result<ClusterMap>> wait_for_map(RoutingVersion version, NodeProcess& process) {
+  const Status status =
+      co_await process.directory->wait_for_routing(version, process.runtime.get_time() + kRoutingTimeout);
+  if (!status) co_return status.get_error();
+  co_return *process.directory->get_map();
+}
+
+}  // namespace
+
+std::vector<TestPiece> RoutedClient::make_batch(const std::vector<std::string>& services) {
+  std::vector<TestPiece> pieces;
+  for (const std::string& service : services) {
+    TestPiece& piece = pieces.emplace_back(cluster_.make_piece());
+    piece.service = service;
+    piece_ids_.push_back(piece.id);
+  }
+  return pieces;
+}
+
+Task<Result<BatchReceipt>> RoutedClient::insert_batch(NodeId gateway, std::vector<TestPiece> pieces) {
+  const TimePoint start_time = cluster_.get_time();
+  cluster_.print_trace("client: sends routed pieces {} to {} to node {}", pieces.front().id, pieces.back().id, gateway);
+  for (const TestPiece& piece : pieces) checker_.record_attempt(piece);
+  const auto receipt = co_await cluster_.run_on_node<BatchReceipt>(gateway, std::bind_front(send_batch, pieces));
+  cluster_.print_trace("client: routed pieces {} to {}: {}", pieces.front().id, pieces.back().id,
+                       receipt ? "acknowledged" : receipt.get_error().message);
+  if (receipt) cluster_.count_event("routed batch acknowledged");
+  for (const TestPiece& piece : pieces) {
+    if (receipt) check_acknowledgement(piece, receipt->positions, start_time);
+    if (!receipt && !receipt.get_error().is_outcome_unknown) checker_.check_refusal(piece);
+  }
+  co_return receipt;
+}
+
+void RoutedClient::check_acknowledgement(TestPiece piece, const Positions& positions, TimePoint start_time) {
+  std::string problem = "no reported shard holds it";
+  bool is_too_old = false;
+  for (const ModelBlock* const block : checker_.get_piece_blocks(piece.id)) {
+    is_too_old |= has_left_window(*block, cluster_.get_time());
+    const auto position = positions.find(block->shard);
+    if (position == positions.end()) continue;
+    piece.shard = block->shard;
+    const auto shard_problem = checker_.record_acknowledgement(piece, position->second, start_time);
+    if (!shard_problem) {
+      acknowledged_shards_[piece.service].insert(block->shard);
+      return;
+    }
+    problem = *shard_problem;
+  }
+  // An earlier retry has stored the rest of the piece's group, and the old shard no longer knows the key.
+  if (!is_too_old) checker_.report_violation("P1: routed piece {} is acknowledged, but {}", piece.id, problem);
+}
+
+Task<Status> RoutedClient::read_service(NodeId gateway, std::string service, size_t replica_index) {
+  const std::set<ShardId> expected_shards = acknowledged_shards_[service];
+  std::set<ShardId> read_shards;
+  for (RoutingVersion version;;) {
+    const auto map = co_await cluster_.run_on_node<ClusterMap>(gateway, std::bind_front(wait_for_map, version));
+    if (!map) co_return map.get_error();
+    for (const ShardId shard : ShardRouter(*map).list_service_shards(compute_checksum(service))) {
+      if (!read_shards.insert(shard).second) continue;
+      const ReplicaSet& replicas = map->shards[shard.value].replicas;
+      const SnapshotResult snapshot = co_await cluster_.read_shard(replicas[replica_index % replicas.size()], shard);
+      if (!snapshot) co_return snapshot.get_error();
+      version = std::max(version, (*snapshot)->fence_version);
+    }
+    if (version <= map->get_routing_version()) break;
+    cluster_.count_event("routed read with an old map");
+  }
+  if (!std::ranges::includes(read_shards, expected_shards)) {
+    checker_.report_violation("P7: node {} reads {} from shards [{}], but it was acknowledged on [{}]", gateway,
+                              service, fmt::join(read_shards, " "), fmt::join(expected_shards, " "));
+  }
+  co_return Ok{};
+}
+
+void RoutedClient::check_duplicates() {
+  for (const PieceId id : piece_ids_) {
+    std::vector<const ModelBlock*> earlier_blocks;
+    for (const ModelBlock* const block : checker_.get_piece_blocks(id)) {
+      const ModelEntry* const head =
+          checker_.get_model(block->shard).find_entry(cluster_.get_store_head(block->shard)->point);
+      if (head == nullptr || !is_predecessor(block, head->last_block)) continue;
+      for (const ModelBlock* const earlier : earlier_blocks) {
+        if (earlier->shard == block->shard || has_left_window(*earlier, block->write_time)) continue;
+        checker_.report_violation("P6: piece {} is in block {} of shard {} and block {} of shard {}", id,
+                                  earlier->number, earlier->shard, block->number, block->shard);
+      }
+      earlier_blocks.push_back(block);
+    }
+  }
+}
+
+bool RoutedClient::has_left_window(const ModelBlock& block, TimePoint time) const {
+  const ReplicaOptions& options = cluster_.get_options().replica;
+  if (block.is_dropped) return true;
+  return time - block.write_time >= options.deduplication_time / 2 &&
+         std::ranges::any_of(checker_.get_model(block.shard).get_blocks(), [&](const ModelBlock& later) {
+           return later.number >= block.number + options.deduplication_blocks && later.write_time <= time;
+         });
+}
+
+Task<Status> add_shards_on_node(CheckedCluster& cluster, NodeId node, uint32_t shard_count,
+                                std::optional<uint32_t> shards_per_group) {
+  cluster.print_trace("operator: grows the cluster to {} shards on node {}", shard_count, node);
+  return cluster.run_on_node<Ok>(
+      node, [=](NodeProcess& process) { return add_shards(process.get_environment(), shard_count, shards_per_group); });
+}
+
+Task<Status> spread_service_on_node(CheckedCluster& cluster, NodeId node, const std::string& service,
+                                    ShardId first_shard, uint32_t shard_count) {
+  cluster.print_trace("operator: spreads {} on node {}", service, node);
+  return cluster.run_on_node<Ok>(node, [=](NodeProcess& process) {
+    const ShardRouter& router = process.batch_router->get_router();
+    const ShardId first(first_shard.value % router.get_shard_count());
+    const ServiceSpread spread{compute_checksum(service), first,
+                               std::min(shard_count, router.get_shard_count() - first.value)};
+    return change_routing(process.get_environment(), router.get_version(), {.spreads = {spread}});
+  });
+}
+
+}  // namespace wintrail

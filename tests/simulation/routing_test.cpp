@@ -1,0 +1,170 @@
+// Retries, queries and faults across routing changes.
+#include <gmock/gmock.h>
+
+#include "simulation/routed_client.h"
+#include "simulation/scenario.h"
+
+namespace wintrail {
+namespace {
+
+class Routing : public Scenario {
+ protected:
+  void start_with_two_shards() {
+    options.node_count = 5;
+    options.shard_count = 2;
+    options.max_shard_count = 6;
+    options.shards_per_group = 1;
+    start_cluster();
+    client.emplace(*cluster);
+    for (int index = 0; index < 12; ++index) services.push_back(fmt::format("service-{}", index));
+  }
+
+  Result<BatchReceipt> insert_batch(NodeId gateway, const std::vector<TestPiece>& pieces) {
+    return cluster->run_call(client->insert_batch(gateway, pieces));
+  }
+
+  Status add_shards(uint32_t shard_count) {
+    return cluster->run_call(add_shards_on_node(*cluster, kNodeA, shard_count));
+  }
+
+  void expect_one_copy_of_each(const std::vector<TestPiece>& pieces) {
+    ASSERT_TRUE(wait_until_solved(*cluster, [&] { return find_divergence(*cluster); }));
+    std::vector<PieceId> stored_pieces;
+    const ClusterMap map = cluster->get_newest_map();
+    for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+      std::ranges::copy(*read_pieces(map.shards[shard.value].replicas[0], shard), std::back_inserter(stored_pieces));
+    }
+    std::vector<PieceId> expected_pieces(pieces.size());
+    std::ranges::transform(pieces, expected_pieces.begin(), &TestPiece::id);
+    EXPECT_THAT(stored_pieces, testing::UnorderedElementsAreArray(expected_pieces));
+    for (const std::string& service : services) EXPECT_TRUE(cluster->run_call(client->read_service(kNodeB, service)));
+  }
+
+  std::optional<RoutedClient> client;
+  std::vector<std::string> services;
+};
+
+TEST_F(Routing, RetryAfterEachOfSeveralChangesIsStoredOnce) {
+  start_with_two_shards();
+  const auto batch = client->make_batch(services);
+  EXPECT_EQ(insert_batch(kNodeA, batch)->duplicate_row_count, 0);
+  ASSERT_TRUE(add_shards(3));
+  EXPECT_EQ(insert_batch(kNodeB, batch)->duplicate_row_count, 24);
+  ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeC, services[0], ShardId(1), 2)));
+  EXPECT_EQ(insert_batch(kNodeC, batch)->duplicate_row_count, 24);
+  ASSERT_TRUE(add_shards(6));
+  EXPECT_EQ(insert_batch(kNodeD, batch)->duplicate_row_count, 24);
+  expect_one_copy_of_each(batch);
+}
+
+TEST_F(Routing, RetryStoresOnlyTheRowsThatTheFirstAttemptDidNot) {
+  start_with_two_shards();
+  const auto batch = client->make_batch(services);
+  // Shard 1 is on B, C and D, and shard 0 keeps A and B.
+  cluster->kill_node(kNodeC);
+  cluster->kill_node(kNodeD);
+  EXPECT_TRUE(insert_batch(kNodeA, batch).get_error().is_outcome_unknown);
+  heal_faults();
+  cluster->run_for(3s);
+  ASSERT_TRUE(add_shards(5));
+  const uint64_t duplicate_count = insert_batch(kNodeB, batch)->duplicate_row_count;
+  EXPECT_GT(duplicate_count, 0);
+  EXPECT_LT(duplicate_count, 24);
+  expect_one_copy_of_each(batch);
+}
+
+TEST_F(Routing, FirstAttemptThatArrivesAfterTheRetryIsFencedAndRerouted) {
+  start_with_two_shards();
+  const auto batch = client->make_batch(services);
+  bool is_delayed = true;
+  cluster->intercept_messages([&](const NetworkMessage& message) {
+    return is_delayed && message.type == MessageType::kInsertPieces && message.sender == NodeId(4) ? 1200ms : 0ms;
+  });
+  std::optional<Result<BatchReceipt>> first_receipt;
+  const auto send_first_attempt = [&]() -> Task<> { first_receipt = co_await client->insert_batch(NodeId(4), batch); };
+  TaskScope calls;
+  calls.spawn_task(send_first_attempt());
+  cluster->run_for(10ms);
+  ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeA, services[0], ShardId(0), 2)));
+  EXPECT_EQ(insert_batch(kNodeB, batch)->duplicate_row_count, 0);
+  ASSERT_FALSE(first_receipt);
+  is_delayed = false;
+  wait_until([&] { return first_receipt.has_value(); });
+  EXPECT_TRUE(*first_receipt);
+  EXPECT_EQ(cluster->find_process(NodeId(4))->batch_router->get_rerouted_batch_count(), 1);
+  expect_one_copy_of_each(batch);
+}
+
+TEST_F(Routing, GatewayWithAnOldMapReadsTheNewShards) {
+  start_with_two_shards();
+  cluster->get_store().cut_off_node(NodeId(4));
+  drop_requests(MessageType::kClusterMap, NodeId(4));
+  ASSERT_TRUE(add_shards(6));
+  const auto batch = client->make_batch(services);
+  EXPECT_GT(insert_batch(kNodeA, batch)->positions.size(), 2);
+  for (const std::string& service : services) EXPECT_FALSE(cluster->run_call(client->read_service(NodeId(4), service)));
+  heal_faults();
+  EXPECT_TRUE(cluster->run_call(client->read_service(NodeId(4), services[0])));
+  expect_one_copy_of_each(batch);
+}
+
+TEST_F(Routing, ShardsAreAddedWhileAMachineIsDown) {
+  start_with_two_shards();
+  for (const NodeId node : {NodeId(2), NodeId(3), NodeId(4)}) {
+    cluster->kill_node(node);
+    ASSERT_TRUE(add_shards(node.value + 2));
+    EXPECT_TRUE(insert_batch(kNodeA, client->make_batch(services)));
+    heal_faults();
+    ASSERT_TRUE(wait_until_solved(*cluster, [&] { return find_divergence(*cluster); }));
+  }
+  EXPECT_EQ(ShardRouter(cluster->get_newest_map()).get_shard_count(), 6);
+}
+
+TEST_F(Routing, ChangeThatEveryMapHasLostReturnsFromTheLogOfShardZero) {
+  start_with_two_shards();
+  const StoreImage old_store = cluster->get_store().get_image();
+  // No node can save the new map.
+  for (const NodeId node : cluster->get_nodes()) {
+    cluster->get_disk(node).set_fault_hook([](FileOperation /*operation*/, const std::string& path) {
+      return path.find("cluster_map") != std::string::npos ? std::optional(ErrorCode::kDiskFailure) : std::nullopt;
+    });
+  }
+  ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeA, services[0], ShardId(1), 1)));
+  const ClusterMap changed_map = cluster->get_newest_map();
+  const auto batch = client->make_batch(services);
+  ASSERT_TRUE(insert_batch(kNodeA, batch));
+  for (const NodeId node : cluster->get_nodes()) {
+    cluster->cut_power(node);
+    cluster->get_disk(node).set_fault_hook({});
+  }
+  cluster->roll_back_store(old_store);
+  heal_faults();
+  cluster->run_for(10s);
+  EXPECT_FALSE(cluster->run_call(spread_service_on_node(*cluster, kNodeB, services[1], ShardId(0), 2)));
+  EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA)));
+  cluster->run_for(5s);
+  EXPECT_EQ(cluster->get_newest_map().routing_changes, changed_map.routing_changes);
+  EXPECT_TRUE(insert_batch(kNodeB, batch));
+  expect_one_copy_of_each(batch);
+}
+
+TEST_F(Routing, LookupsEndWithTheDeduplicationWindow) {
+  options.replica.deduplication_blocks = 2;
+  options.replica.deduplication_time = 2s;
+  start_with_two_shards();
+  ASSERT_TRUE(insert_batch(kNodeA, client->make_batch(services)));
+  ASSERT_TRUE(add_shards(4));
+  const auto count_lookups_of_one_batch = [&] {
+    const BatchRouter& router = *cluster->find_process(kNodeA)->batch_router;
+    const uint64_t earlier_count = router.get_key_lookup_count();
+    EXPECT_TRUE(insert_batch(kNodeA, client->make_batch(services)));
+    cluster->run_for(1s);
+    return router.get_key_lookup_count() - earlier_count;
+  };
+  EXPECT_EQ(count_lookups_of_one_batch(), 2);
+  for (int index = 0; index < 5; ++index) count_lookups_of_one_batch();
+  EXPECT_EQ(count_lookups_of_one_batch(), 0);
+}
+
+}  // namespace
+}  // namespace wintrail
