@@ -51,6 +51,8 @@ reuse the position of an entry that was never confirmed, so a tail cursor carrie
   expired. A restore now raises the time to that of the part before it.
 - A replica that already awaited a checkpoint, and whose own log `restore-log` then kept, waited forever: it asked only its
   peers for a checkpoint of the new epoch (seed 1,094). It now tries its own log first.
+- A delayed write replaced a shard's evidence with that of an earlier incarnation (2 of 60,000 seeds). That is safe, but the next
+  restart with a peer down would have needed an operator. Replicas now record it again after 5 s, 10 s and so on.
 - Once health included the coordinators, the shortest script stayed degraded in 5 of 6 runs. The intact coordinator had committed
   entries that the rolled-back quorum lacked, so its etcd never became ready, and its 5 s marker had not advanced in between.
   A member that does not vote within about 15 s of its start, while the others have a quorum, now rejoins as a learner.

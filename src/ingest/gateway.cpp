@@ -152,7 +152,8 @@ class IngestGateway::Pipeline {
     auto receipt = co_await batch_router_.send_batch(
         {std::move(router), key, std::move(batch->pieces), is_sender_waiting,
          [this](const DecodedPiece& piece) { return classify_piece(piece); }},
-        {flow.tenant_hash, std::move(reservation), [&](Duration transit_time) { credits_.redeem_credit(std::move(credit), transit_time); }});
+        {flow.tenant_hash, std::move(reservation),
+         [&](Duration transit_time) { credits_.redeem_credit(std::move(credit), transit_time); }});
     if (!receipt) co_return receipt.get_error();
     key_lease.mark_acknowledged();
     co_return record_success(format, std::move(*batch), std::move(*receipt));

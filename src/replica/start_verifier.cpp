@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kPeerTimeout = 1s;
 constexpr Duration kCheckpointTimeout = 5s;
+// A delayed write can replace the evidence with that of an earlier incarnation, so it is recorded again, ever less
+// often.
+constexpr Duration kMinEvidenceCheckDelay = 5s;
+constexpr Duration kMaxEvidenceCheckDelay = 1h;
 
 Task<std::pair<NodeId, Result<ReplicaStatus>>> read_peer_status(Network& network, NodeId peer, ShardId shard) {
   co_return std::pair(peer, co_await call_node(network, peer, ReplicaStatusRequest{shard}, {.timeout = kPeerTimeout}));
@@ -125,14 +129,20 @@ Task<bool> StartVerifier::find_store_evidence() {
 
 Task<> StartVerifier::maintain_store_evidence() {
   StoreLease& lease = context_.directory.get_store_lease();
-  StoreIncarnation recorded_incarnation;
+  StoreIncarnation incarnation;
+  Duration check_delay = kMaxEvidenceCheckDelay;
   while (true) {
-    co_await lease.get_change_signal().wait_until(
-        kNoDeadline, [&] { return lease.get_incarnation().value_or(recorded_incarnation) != recorded_incarnation; });
-    const StoreIncarnation incarnation = *lease.get_incarnation();
-    if (incarnation == StoreIncarnation(0) || co_await record_store_evidence(incarnation)) {
-      recorded_incarnation = incarnation;
+    if (co_await lease.get_change_signal().wait_until(context_.get_time() + check_delay, [&] {
+          return lease.get_incarnation().value_or(incarnation) != incarnation;
+        })) {
+      incarnation = *lease.get_incarnation();
+      check_delay = kMinEvidenceCheckDelay;
     } else {
+      check_delay = std::min(2 * check_delay, kMaxEvidenceCheckDelay);
+    }
+    while (incarnation != StoreIncarnation(0) && incarnation == lease.get_incarnation() &&
+           !co_await record_store_evidence(incarnation)) {
+      check_delay = kMinEvidenceCheckDelay;
       co_await sleep_for(context_.runtime, kRetryDelay);
     }
   }

@@ -173,6 +173,13 @@ TEST_F(SecondHistory, TwoRunningReplicasVerifyTheStoreAgainAfterItsOutage) {
   insert_pieces(kNodeB, 1);
 }
 
+TEST_F(SecondHistory, EvidenceThatADelayedWriteReplacedIsRecordedAgain) {
+  start_cluster();
+  ASSERT_TRUE(cluster->run_call(LogStore(cluster->get_store(), {}).record_evidence(StoreIncarnation(7))));
+  ASSERT_FALSE(cluster->has_store_evidence(kNodeA, {}));
+  wait_until([&] { return cluster->has_store_evidence(kNodeA, {}); }, 10s);
+}
+
 TEST_F(SecondHistory, GivenUpReplicaAppendsItsBlocksOnceWhenItReturns) {
   options.replica.merge_policy.fan_in = 3;
   start_with_lagging_node();
