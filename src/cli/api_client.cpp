@@ -77,6 +77,8 @@ Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy polic
   if (!tenant_.empty()) request.headers.emplace_back("x-scope-orgid", tenant_);
   const TimePoint start_time = loop_.get_time();
   bool is_outcome_unknown = false;
+  // A node's refusal names the cause, so another URL's connection error in the same round must not replace it.
+  std::optional<Error> refusal;
   for (size_t attempt = 0;; ++attempt) {
     const size_t url_index = url_index_;
     const std::string& url = urls_[url_index];
@@ -90,8 +92,11 @@ Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy polic
     if (get_http_status(error.code) != 503) throw Failure(error);
     error.message = fmt::format("{}: {} ({})", url, error.message, get_error_name(error.code));
     if (url_index_ == url_index) url_index_ = (url_index + 1) % urls_.size();
+    if (response) refusal = error;
     if ((attempt + 1) % urls_.size() != 0) continue;
 
+    error = std::exchange(refusal, std::nullopt).value_or(error);
+    error.is_outcome_unknown = is_outcome_unknown;
     const Duration elapsed = loop_.get_time() - start_time;
     if (!has_reached_node_ && elapsed >= std::min(kFirstContactTimeout, policy.retry_timeout)) {
       error.message += "\nNo node answered. Check --url or WINTRAIL_URL, and that the cluster is running.";

@@ -176,6 +176,14 @@ def test_unreachable_cluster_exits_with_3(cluster):
     assert b"was not stored" in result.stderr and b"WINTRAIL_URL" in result.stderr
 
 
+def test_refusal_of_a_node_is_reported_although_a_later_url_is_unreachable(cluster):
+    with socket.socket() as unused_socket:
+        unused_socket.bind(("127.0.0.1", 0))
+        urls = f"{cluster.list_urls()[0]},127.0.0.1:{unused_socket.getsockname()[1]}"
+        result = cluster.run_command("query", "--url", urls, "--min-positions", "0:999999", expected_exit_code=3)
+    assert b"requested position 999999" in result.stderr.splitlines()[-1]
+
+
 def test_signal_stores_the_lines_of_an_open_pipe_before_the_flush_interval(cluster):
     with cluster.start_command("insert", "--flush-interval", "1h", stdin=subprocess.PIPE) as process:
         try:
