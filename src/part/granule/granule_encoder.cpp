@@ -85,7 +85,7 @@ const Granule& GranuleEncoder::write_granule(SectionWriter& output, Effort effor
     fields_.describe_keys(granule_.traits);
   }
   location_.has_field_table = format_version_ > 1 && effort == Effort::kHigh;
-  const bool has_message_table = false;
+  const bool has_message_table = location_.has_field_table && messages_.prepare_table();
   location_.offset = output.get_offset();
   location_.weight = std::min<size_t>(get_weight(), UINT32_MAX);
   section_sizes_.clear();
