@@ -75,7 +75,9 @@ void PartWriter::end_segment(bool is_outlying) {
   summary_.max_timestamp_ns = std::max(is_first ? INT64_MIN : summary_.max_timestamp_ns, segment_.max_timestamp_ns);
   summary_.row_count += segment_.row_count;
   summary_.segments.push_back(segment_);
-  footer_.segments.push_back({std::exchange(segment_, {}), index_.write_page(), is_outlying});
+  // Format version 1 stores no segments, and its last index page follows the id segments that a merge copies.
+  if (footer_.format_version > 1) footer_.segments.push_back({segment_, index_.write_page(), is_outlying});
+  segment_ = {};
 }
 
 BatchKeyWriter& PartWriter::begin_batch_keys() {

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <thread>
 
+#include "part/file/footer.h"
 #include "part/row_batch.h"
 #include "support/string_file.h"
 #include "unit/part/random_rows.h"
@@ -276,7 +277,12 @@ TEST(IdIndex, SelectsFewGranulesAcrossSegments) {
     for (int64_t block = 0; block < 3; ++block) {
       parts.push_back(build_block(make_sequential_rows(block * kBlockRows, kBlockRows), 50, 0, version));
     }
-    const OpenPart part(merge_in_memory(parts, {version}).bytes);
+    const SharedBytes bytes = merge_in_memory(parts, {version}).bytes;
+    // Release 0.1.0 must be able to reproduce a merge of version 1, so its sections keep their order.
+    const columnar::Footer footer = columnar::read_footer(*make_part_input(bytes));
+    ASSERT_EQ(footer.id_segments.size(), version == 1 ? 2 : 1);
+    EXPECT_EQ(footer.index_pages.back().range.offset > footer.id_segments[0].offset, version == 1);
+    const OpenPart part(bytes);
     size_t match_count = 0;
     for (int64_t number = 0; number < 3 * kBlockRows; number += 1200) {
       const std::string id = make_request_id(number);
