@@ -2,8 +2,11 @@
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
+#include "part/file/index_page.h"
+#include "part/service_key.h"
 #include "support/part_model.h"
 #include "support/string_file.h"
+#include "unit/part/column_checks.h"
 
 namespace wintrail::part_model {
 namespace {
@@ -101,6 +104,48 @@ constexpr std::string_view kVersionOneMergedWidePart =
     "Co/p2xNzAQRpbmZvAgABAhmbBVFl/uhywwE8AAAAAQABARMAAAADAAAA7wM2AAEDYXBpA2FwaQAyAQYAAAABAKUEAQ8BCQAAAAMAAAC0BB4AAAMA"
     "AADSBBMBcP2jPRTife7qQPqtl6kd9kkAAABXVFBU";
 
+// The merge of the two blocks of make_structured_blocks, and the second of them as build_part wrote it.
+constexpr std::string_view kVersionTwoPart =
+    "ASEHCSEAAAACqAGAAAECBAgQIFCAAAECBAgQIPz///8AAG1NsjRGIpe0AADH+lPGwZAhTAAiAi8GKAACAFBE3RjDrXcmAAQUBAPcbAFW8h5zdGF0"
+    "dXM9/iBub3RlPSJ0cnkg/iICAG9mZnNldCD+IHRvb2sg/iBtcwIAeyItAP8JIjr+LCJ1c2VyIjp7ImlkIjoi/SJ9fQEBIAAHcP7+In19A4ABAecE"
+    "AOcEAR3/AQoJYXQgV29ya2VyLnJ1bi4BAP//QVAuLi4uLgAiAQcAAQAAAABztOblSK4uGwAAAAAMIQEXZgZlVUQzBlBFNAYD3QYxFgP8PciOMvsN"
+    "nMbrrNgnSTpnaBUQNUpUcFnfsfrk3qB0DrKvAF0X7slVxw79TO12hhaASknrKKqyhQYfhTL1S1A3TPvZP0PwvzF1D7e3IDoPuC9BuZakpwk5npkf"
+    "utwSzUuhnRbIh6VcWgQwdsvWRLnjGAACBgICAQIFAAACRAIBACEHAyYBpQFVVVVVAwCAAAAEABAAQAAAAgAQAABzOYcxVweLvQcQADgAr8jPcxfB"
+    "0ptlLudbJt791TuDEDNF+xkQ8Ng4G2QZJFq2PmDygyZPlIyDiNqiQ1re6XOXm/ekx1HuHBCaW7HDwQEAAHK/+sxTdcTFiwEDBQAS/v90cmFjZV9p"
+    "ZHNpemVob3N0BUAoJwEBBAMaAQIGAjkBAAAiBxABZwEANaEFfAiBd2EFAAcHABEBZgEAAAD7v63AxKls2QQAAAAAAAAA4D8AAAAAAHBhQIsBAQAA"
+    "AIsBAAEPFCEBFwEAAAACAAADAAAABtECgAiIgAiIgAiIgAhiBERABERABERABEQcxw4cOHDgwIEDBw4cOHDgwIEDAQAAAgBey69Sz2uQKwAAiwEB"
+    "AAAAiwEAAALAttu227bbttu227bbttvmtu227bbttu227bbttu12VVVVFQMGABIAaG9zdC0xaG9zdC0yaG9zdC0w9BSbqOY96sQEBAcEAIMnAHN0"
+    "YXR1cz0gbm90ZT0ieyJzdGF0dXMiOiwidXNlciI6eyJpZCI6IgACNgMAAiIEAAAC5AEAAQSGUuG8sbHK3AEAApBnnmeeZ55nnmSeZ55nnpvnmeeZ"
+    "55nnmeeZ55nnmaeqqqoKHlZz4vOS85wEBAUAEXVzZXL/aWRub3Rlc3RhdHVzBaWcFQEBDgMaCQSAGQMEAQZt2wIBAg2HbAomkpKh7QAABgEAAAKC"
+    "AQEJAAE8BQEDCAEKAP3+/nRyeSD+/v77AS4JAXv/////H+UBAIfdbl7fNUhFIbfYIW575nOXm/eUyHT18HBj6hNtLri3fWY65aIqfou6QL8+hOnE"
+    "GNUyRJvavY0ZSWBtO4MQM0WGSL3IBTSyhIvsj4cyEaw94QnjdIi2pnk0NhF9PByB5SvB2z9Q8ZSzihWfKmMoj2bsS4NUFHILIb7qReKMg4jaoirt"
+    "X52KhbINIzojLdP1Eo7xcYvR6XOXm/fiohzjj+vhgEwn5BEFlM7tQHn8VtZ//UX9375irZXY7eb1LdEdW17E2kzfplzTi0QP89y6yFeb1ek9vyPe"
+    "KbEIytdYNmBSfaiKm2YAaBoAAAAwE/sOEQAAAAECBiIDAgUgGgwIDgDCEwAAAADjBAKxsbGxsXFsbGxsbAwNAAAAALcCAZmZmRlVVYso8zowBns6"
+    "TgAQAQICABAqChGXAYoBM0ULOBRmT0cuNdgCAMhq6AcAAgEEAAAAAAAAAAABBGluZm8CAmRiAYoBiB8BAHsJ/3RlYW3/YXBpAIcBkAUBABBiLIDP"
+    "uOKiJB4gqOHKMwJSAADh4VPGwZAhTAAA6+FTxsGQIUwBFwAXAHN0YXR1cz3+IG5vdGU9InRyeSD+IgIAAAHWkDKCmIbYRgAAAABRChQCALQwSQyz"
+    "K1PfAAEBAQIAAgAAAQIBSfeYZ2agORgAAAAonVRrRNZZlAGle/0yHUoqngECBAAK/v9zaXplaG9zdAQgpgECAg4BAQICAQAAAMV7C5CVDGfTAAME"
+    "AgEAAAABAAEAAMEFAAAAAgABBgAGAGhvc3QtMYaCrdd0kze6NQAKAQEBxAoKCAoKJhEUCwkmJwD9AYCU69wDAAIBAADwWisX////AQRpbmZvAQJk"
+    "YgAAGQEAATPkDgszoWiFPhawtlWttiVSwyHLVC6Zb5kFeiOXmibLLRAhCVKQ242bKIaBu7iR4moMvHmtR9e0wxXikGEqMLBJGycpOphcqokmYIiJ"
+    "+GvjGSZvpQzr72kVMiDHEjkhrW6krGmT4gREkLLNhcmBu8qUJZJTp1rijdrcG6hdVOEUFxgobFlBzNws/yP8LoVv3WLJzXS/KITRQkp4a+sHILEA"
+    "P34ARi4D5Maw/SxEsqu00iStNALYHDR7KatGkevH5fox4DgD2qqIpsGG3scAAAAAAAAAAAACAAAAAAAAAAAAAAAAAAAAAAAAAAABAAAAAQAAAAAA"
+    "AAAAAQAAAAAAAAAAAAAAAHV5Zn2K9W2XAgRpbmZvAp8fAaIfewr/dGVhbf9pbmZvAgABAg/bEm7ufqEUAwIuKgAAAAIMAAAABgAAAADw+xCLAQEA"
+    "EwAAAA0AAAD/v6jKmjr/v6jKmjoBAgECAGQAAAACAAICGgAAAAMAAADsCVgAAQJkYgn/dGVhbf9hcGkA8PsQGwAAAAMAAACMDD8BAQJkYgJkYv+/"
+    "qMqaOv+/qMqaOgEIAAAAAgABywwBxQEBCQAAAAMAAACQDkABAAMAAADQDiUB93r4C6zdeKWYr3vZz7MEf6AAAABXVFBU";
+constexpr std::string_view kVersionTwoInsertedPart =
+    "AQQAAAAQAAAAEAAAABAAAAAQAICIAADhC3SVgBZtQQAAz2hbchUE/OUAANFoW3IVBPzlAxQEAwxLAHN0YXR1cz3+IG5vdGU9InRyeSD+IgIAb2Zm"
+    "c2V0IP4gdG9vayD+IG1zAgB7InN0YXR1cyI6/iwidXNlciI6eyJpZCI6Iv0ifX0BAQAAAAJJEkkSSRJJEokqH9zgeZV9yYcNCQH/D0EAihWfKmMo"
+    "j2bsS4NUFHILIb7qReKMg4jaoirtX52KhbINIzojLdP1Eo7xcYvR1ek9vyPeKbEIytdYNmBSfaiKm2YADAxXcgw9GAAroSXKsIU4wBJZ0gx56AJY"
+    "Ag2XWAIscSXTUIscsBJaYg3TKAFZkg3xmAArgSXc8JAAwBJX8g0taQNaIg5L2QIskSXlkJYksBJYgg6HqQFXsg6lGQEroSXusBIssRIsAZaJqztx"
+    "2mnWAwIAAgICAP7/AAEGAwQDAAEQAGhvc3RzaXpldHJhY2VfaWQAAiQAAiQCAgEBBQAAAiQBAAEGQCAMRGEcSKIsTOM8UCRNVGVdWKZtXOd9YCiO"
+    "ZGkCAAAB///9/38ALC2oQjcgiZgCEAAQALY+YPKDJk+UjIOI2qJDWt7YVuGJXq0mjCgNAIgEAYsC0oZob3N0LTGFMTAwLjUNAFQyhTEwMQ0AVDCF"
+    "MTAyDQAAJwAUMw0AACcAFDQNAAAnABQ1DQAAJwAUNg0AACcAFDcNAAAaABQ5DQBFMoUxMXUARTCFMTF1AEUxhTExdQAAJwAFdQAAJwAFdQAAJwAF"
+    "dQAAJwAFdQAAGgAYOGgABXUARTCFMTJ1AEUxhTEydQBFMoUxMnUAACcABXUAACcABXUAACcABXUAABoABd0AABoABXUAAEEABXUARTGFMTN1AEUy"
+    "hTEzdQBFMIUxM3UAACcABXUAACcABXUAABoABd0AABoABXUAAEEABXUAACcABXUAAJMBBRoAADgBCDQAFTJOAHAwhTEzNS41xboxfl543qRDAAgB"
+    "AgIACB8KCmi4AWUdmwIAmx/oBwACAACghgEAAAAAAAEEaW5mbwICZGIAJ+4HAQAkCf90ZWFt/2FwaQgbpAEBAAT2afoOmtbreA8XslFjHQAAAAAM"
+    "3GUwsBkyTKUJGDJ5K9tcmDhwV1Th1AO1SynhLcJoAZAbi2YvzapRBrA5AKeZgFRzWd85AAAAAAAAAAAAAQAAAAAAAAAAAAAAAINBg09lVddTAgRp"
+    "bmZvAQIkCv90ZWFt/2luZm8BAgQMDHhBAjo7YwIZFQAAAAENAAAABwAAAMCaDPD7ECgBAAIBAEUAAAABAAEBHAAAAAMAAADwBU0AAQJkYgn/dGVh"
+    "bf9hcGnAmgzw+xABBgAAAAEAvQYBPgEJAAAAAwAAAPsGHgAAAwAAAJkHHwHZg4MeybwmNKs9c20bJ9nWbAAAAFdUUFQ=";
+
 Rows make_wide_block() {
   Rows rows;
   for (int64_t index = 0; index < 26; ++index) {
@@ -126,6 +171,26 @@ std::vector<Rows> make_stored_blocks() {
       row.message += fmt::format("\n\tat Worker.run(Worker.java:{})", (index + frame) % 7);
     }
     blocks[index / 160].push_back(std::move(row));
+  }
+  return blocks;
+}
+
+// They have a message table, decimal and hex columns, further lines, a tenant, and a late row.
+std::vector<Rows> make_structured_blocks() {
+  std::vector<Rows> blocks(2);
+  for (int64_t index = 0; index < 140; ++index) {
+    const uint64_t bits = (index + 1) * uint64_t{0x9e3779b97f4a7c15};
+    OwnedRow row{index == 70 ? -1'000'000'000'000 : index * 1000,
+                 index % 9 == 0 ? make_service_key("team", "api") : "db", "info"};
+    row.message = index % 3 == 0
+                      ? fmt::format(R"({{"status":{},"user":{{"id":"{:x}"}}}})", 200 + (index % 2), bits >> 24)
+                  : index % 3 == 1 ? fmt::format(R"(status={} note="try {}")", 500 + (index % 4), index)
+                                   : fmt::format("offset {} took {:02} ms", 10 * index, bits >> 58);
+    if (index == 8) row.message += "\n\tat Worker.run" + std::string(600, '.');
+    row.fields = {{std::string(kStreamLabelPrefix) + "host", fmt::format("host-{}", index % 3)},
+                  {"size", fmt::format("{}.5", index), FieldType::kJson}};
+    if (index % 20 == 0) row.fields.push_back({"trace_id", fmt::format("{:016x}", bits)});
+    blocks[index / 100].push_back(std::move(row));
   }
   return blocks;
 }
@@ -158,6 +223,45 @@ TEST(StoredFormat, VersionOneIsReadable) {
   ASSERT_EQ(blocks.size(), 1);
   EXPECT_EQ(blocks[0].insert_time_ns, 6);
   EXPECT_EQ(blocks[0].keys, (std::vector<BatchKey>{{6, 0, 0}}));
+}
+
+TEST(StoredFormat, VersionOneIsRewrittenByAMerge) {
+  const SharedBytes bytes = decode_base64(kVersionOnePart);
+  const BuiltPart merged = merge_in_memory(std::vector{BuiltPart{{}, bytes}});
+  EXPECT_EQ(merged.summary.format_version, 2);
+  OpenPart part(merged.bytes);
+  EXPECT_TRUE(part.read_all_rows() == compute_expected_rows(make_stored_blocks()));
+  EXPECT_EQ(part.reader.find_granules({.id_tokens = find_id_tokens("9e3779b97f4a7c15 worker_0032")}).size(), 1);
+  const RequiredField absent_field{compute_name_code("host"), "host-3"};
+  EXPECT_TRUE(part.reader.find_granules({.required_fields = {&absent_field, 1}}).empty());
+}
+
+TEST(StoredFormat, InsertedPartOfVersionTwoIsReadable) {
+  OpenPart part(decode_base64(kVersionTwoInsertedPart));
+  EXPECT_TRUE(part.read_all_rows() ==
+              compute_expected_rows(std::span<const Rows>(make_structured_blocks()).subspan(1)));
+}
+
+TEST(StoredFormat, VersionTwoIsReadable) {
+  OpenPart part(decode_base64(kVersionTwoPart));
+  EXPECT_TRUE(part.read_all_rows() == compute_expected_rows(make_structured_blocks()));
+  const auto count_granules = [&](std::string_view text, const std::vector<RequiredField>& fields) {
+    return part.reader.find_granules({.id_tokens = find_id_tokens(text), .required_fields = fields}).size();
+  };
+  // Only the late row has the second time segment, and its value is too rare to be indexed.
+  EXPECT_EQ(count_granules("", {}), 2);
+  EXPECT_EQ(count_granules("9e3779b97f4a7c15", {{compute_name_code("host"), "host-2"}}), 1);
+  EXPECT_EQ(count_granules("9e3779b97f4a7c15", {{compute_name_code("host"), "host-3"}}), 0);
+  EXPECT_EQ(count_granules("9e3779b97f4a7c16", {}), 0);
+  EXPECT_EQ(count_granules("", {{compute_name_code("trace_id")}}), 1);
+
+  SeededRandom random(1);
+  part.visit_granules({}, [&](const GranuleMatch& match) {
+    const Rows rows = part.read_granule_rows(*match.granule);
+    EXPECT_EQ(match.granule->location->has_message_table(), rows.size() > 1);
+    check_field_columns(part.granule_reader, rows, random);
+    check_message_columns(part.granule_reader, rows, random);
+  });
 }
 
 }  // namespace
