@@ -191,6 +191,31 @@ def test_restored_cluster_keeps_routing_tenants_retention_and_batch_keys(cluster
                                              "--restore-from", tmp_path / "backup")
 
 
+def test_backup_that_spans_a_routing_change_restores_both_routings(tmp_path):
+    location = tmp_path / "backup"
+    with OperatedCluster(tmp_path / "source", LOADED_BASE_PORT, ["--shards", 2, "--shards-per-group", 1],
+                         NODE_FLAGS) as source:
+        for index in range(8):
+            insert_batch(source, index)
+        with run_background_backup(source, location, "--bandwidth", "50kB", "--concurrency", 1) as process:
+            # The image of shard 0 lacks the change and its fence, which the map and the other shards have.
+            wait_until(lambda: list_stored_files(location), "a file of shard 0 is stored")
+            process.send_signal(signal.SIGSTOP)
+            source.run_command("admin", "add-shards", "--total", 4, "--shards-per-group", 2)
+            for index in range(8, 12):
+                insert_batch(source, index)
+            process.send_signal(signal.SIGCONT)
+            backup = json.loads(process.communicate(timeout=TIMEOUT_SECONDS)[0])
+    assert len(backup["positions"]) == 4 and 8 * 200 < backup["lines"] < 12 * 200
+    with make_restored_cluster(source, tmp_path / "restored", location) as restored:
+        assert sum(insert_batch(restored, index)["deduplicated"] for index in range(12)) == backup["lines"]
+        restored.run_command("admin", "add-shards", "--total", 6)
+        assert [insert_batch(restored, index)["deduplicated"] for index in [0, 11, 12]] == [200, 200, 0]
+        ids = [line["id"] for index in range(SERVICE_COUNT)
+               for line in export_lines(restored, query=f'{{service="service-{index}"}}')]
+        assert sorted(ids) == sorted(f"{index}-{line}" for index in range(13) for line in range(200))
+
+
 def test_backup_is_throttled_resumable_and_incremental(cluster, tmp_path):
     with run_background_backup(cluster, tmp_path, "--bandwidth", "20kB") as process:
         wait_until(lambda: len(list_stored_files(tmp_path)) >= 4, "some files are stored")
