@@ -42,6 +42,8 @@ Task<Status> maintain_membership(Runtime& runtime, ClusterDirectory& directory, 
   const auto get_stored_record = [&] { return directory.get_map()->nodes.at(node.value); };
   const auto is_removed = [&] { return get_stored_record().state == NodeState::kRemoved; };
   const auto has_other_address = [&] { return get_stored_record().peer_address != record.peer_address; };
+  // The saved map may predate another process's registration, which would then pass for one after this start.
+  while (!is_removed() && !co_await directory.refresh_map()) co_await sleep_for(runtime, kRetryInterval);
   while (!is_removed() && (has_other_address() || get_stored_record().url != record.url)) {
     co_await try_map_update(runtime, directory, [&](ClusterMap& map) {
       map.nodes.at(node.value).peer_address = record.peer_address;

@@ -2,6 +2,7 @@
 
 import base64
 import re
+import shutil
 import signal
 import subprocess
 import threading
@@ -75,6 +76,29 @@ def test_restarts_from_its_cached_map_while_the_store_is_down(cluster):
                                            expected_exit_code=None).stdout.count(b"\n") == 5, "node-0 answers")
     assert cluster.send_request("POST", "/api/v1/insert", make_lines("cached", 1)).status == 503
     cluster.run_cluster_command("start", "coordinator-0", "coordinator-1")
+    cluster.wait_until_healthy()
+
+
+def test_restarted_node_takes_its_name_back_from_a_stopped_copy(cluster, tmp_path):
+    def get_registered_url():
+        return cluster.send_request("GET", "/api/v1/status").parse_json()["nodes"][2]["url"]
+
+    original_url = get_registered_url()
+    cluster.run_cluster_command("stop", "node-2")
+    data_directory = shutil.copytree(cluster.directory / "node-2", tmp_path / "copy")
+    with cluster.start_command("node", "--config", cluster.directory / "config/node-2/config.toml", "--data-dir",
+                               data_directory, "--listen", "127.0.0.1:10280", "--peer-listen", "127.0.0.1:10281",
+                               "--advertise-url", "http://127.0.0.1:10280",
+                               "--peer-advertise", "127.0.0.1:10281") as copy:
+        try:
+            wait_until(lambda: get_registered_url() != original_url, "the copy has registered")
+        finally:
+            copy.kill()
+    # The original's saved map still has its own address.
+    cluster.run_cluster_command("start", "node-2")
+    wait_until(lambda: get_registered_url() == original_url or "another process" in cluster.read_log("node-2"),
+               "the original has registered or exited")
+    assert get_registered_url() == original_url
     cluster.wait_until_healthy()
 
 
