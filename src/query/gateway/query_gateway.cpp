@@ -93,12 +93,14 @@ Task<Result<LabelCountResult>> QueryGateway::run_label_count(LabelCountRequest r
   Result<ShardReplies> replies = co_await shards.scatter_request({.count_scans = {scan}});
   if (!replies) co_return replies.get_error();
   const size_t work_bytes = 4 * count_result_bytes(*replies);
+  const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
+  const absl::Cleanup cancel_merge = [is_cancelled] { *is_cancelled = true; };
   Result<LabelCountResult> result =
       co_await run_sized_work(context_.runtime, work_bytes,
                               [scan, replies = std::move(*replies), memory = shards.get_memory(),
-                               max_count = context_.options.max_series_count] {
+                               max_count = context_.options.max_series_count, is_cancelled] {
                                 memory->release_bytes(count_result_bytes(replies));  // The merger counts them.
-                                CountMerger merger(scan, *memory, kNeverCancelled);
+                                CountMerger merger(scan, *memory, *is_cancelled);
                                 for (const auto& [shard, reply] : replies) merger.add_result(reply.results.at(0));
                                 LabelCountResult counts{.is_truncated = merger.is_truncated(), .memory = memory};
                                 merger.visit_series([&](std::string_view key, std::span<const BucketEntry> entries) {

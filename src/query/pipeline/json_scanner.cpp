@@ -146,14 +146,35 @@ bool JsonScanner::scan_value() {
          set_error(kUnknownType);
 }
 
+bool JsonScanner::skip_to_next_key() {
+  if (error_.empty() || closing_bracket_ != '}') return false;
+  while (position_ != end_ && *position_ != '}') {
+    const char* const start = position_;
+    if (*start == '{' || *start == '[') {
+      scan_block(*start, *start == '{' ? '}' : ']');
+    } else if (*start != '"') {
+      ++position_;
+    } else if (scan_string(key_) && skip_spaces() == ':') {
+      position_ = start;
+      is_at_key_ = true;
+      is_value_invalid_ = false;
+      error_ = {};
+      return true;
+    }
+  }
+  return false;
+}
+
 bool JsonScanner::scan_member() {
   const bool is_array = closing_bracket_ == ']';
   const bool is_first = std::exchange(is_at_first_member_, false);
-  const char delimiter = skip_spaces();
-  if (!is_first && delimiter == closing_bracket_) return false;
-  if (!is_first && position_ == end_) return set_error(kMalformedArray);
-  if (delimiter != (!is_first ? ',' : is_array ? '[' : '{')) return set_error(kMalformedObject);
-  ++position_;
+  if (!std::exchange(is_at_key_, false)) {
+    const char delimiter = skip_spaces();
+    if (!is_first && delimiter == closing_bracket_) return false;
+    if (!is_first && position_ == end_) return set_error(kMalformedArray);
+    if (delimiter != (!is_first ? ',' : is_array ? '[' : '{')) return set_error(kMalformedObject);
+    ++position_;
+  }
   const char first = skip_spaces();
   if (position_ == end_) return set_error(is_first ? kMalformedJson : kMalformedArray);
   if (first == closing_bracket_) return false;

@@ -24,6 +24,9 @@ class JsonScanner {
 
   // Returns false after the last member, or on an error.
   bool scan_member();
+  // After an error in an object, lets scan_member continue at the next string of this object that a colon follows.
+  // Returns false if there is none.
+  bool skip_to_next_key();
   const JsonValue& get_key() const { return key_; }
   const JsonValue& get_value() const { return value_; }
   // Returns Loki's __error_details__, or the empty text.
@@ -43,6 +46,7 @@ class JsonScanner {
   const char* end_;
   char closing_bracket_;
   bool is_at_first_member_ = true;
+  bool is_at_key_ = false;
   bool is_value_invalid_ = false;
   JsonValue key_;
   JsonValue value_;

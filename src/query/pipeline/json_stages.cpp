@@ -124,8 +124,12 @@ class JsonPathFinder {
   void find_values(std::string_view text, const Indexes& candidates, size_t depth) {
     const bool is_array = text[0] == '[';
     JsonScanner scanner(text, is_array);
-    for (size_t member_index = 0; missing_count_ > 0 && scanner.get_error().empty(); ++member_index) {
-      if (!scanner.scan_member() && !scanner.is_value_invalid()) return;
+    for (size_t member_index = 0; missing_count_ > 0; ++member_index) {
+      if (!scanner.get_error().empty() && !scanner.skip_to_next_key()) return;
+      if (!scanner.scan_member() && !scanner.is_value_invalid()) {
+        if (scanner.get_error().empty()) return;
+        continue;
+      }
       const JsonValue& value = scanner.get_value();
       const std::string_view key = read_text(scanner.get_key(), line_);
       Indexes nested_candidates;
