@@ -1,6 +1,8 @@
 #include "query/series_index.h"
 
+#include <absl/container/inlined_vector.h>
 #include <absl/hash/hash.h>
+#include <absl/strings/string_view.h>
 
 #include <algorithm>
 
@@ -9,9 +11,31 @@ namespace {
 
 constexpr size_t kMinSlotCount = 16;
 
-uint32_t hash_key(std::string_view key) { return absl::Hash<std::string_view>()(key); }
-
 }  // namespace
+
+// The hash of std::string_view is several times slower than that of absl::string_view.
+uint32_t SeriesIndex::hash_key(std::string_view key) { return absl::HashOf(absl::string_view(key.data(), key.size())); }
+
+void SeriesIndex::prefetch_keys(std::span<const std::string_view> keys, std::span<uint32_t> hashes) const {
+  const size_t mask = slots_.size() - 1;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    hashes[index] = hash_key(keys[index]);
+    if (!slots_.empty()) __builtin_prefetch(&slots_[hashes[index] & mask]);
+  }
+  if (slots_.empty()) return;
+  absl::InlinedVector<uint32_t, 64> numbers;
+  for (const uint32_t hash : hashes) {
+    size_t index = hash & mask;
+    while (!slots_[index].is_empty() && slots_[index].hash != hash) index = (index + 1) & mask;
+    if (slots_[index].is_empty()) continue;
+    __builtin_prefetch(&key_ends_[numbers.emplace_back(slots_[index].number)]);
+  }
+  for (const uint32_t number : numbers) {
+    const std::string_view key = get_key(number);
+    __builtin_prefetch(key.begin());
+    __builtin_prefetch(key.end());
+  }
+}
 
 size_t SeriesIndex::find_slot(std::string_view key, uint32_t hash) const {
   const size_t mask = slots_.size() - 1;
@@ -34,9 +58,8 @@ void SeriesIndex::grow_slots() {
   slots_ = std::move(slots);
 }
 
-uint32_t SeriesIndex::insert_key(std::string_view key) {
+uint32_t SeriesIndex::insert_key(std::string_view key, uint32_t hash) {
   if (3 * key_ends_.size() >= 2 * slots_.size()) grow_slots();
-  const uint32_t hash = hash_key(key);
   Slot& slot = slots_[find_slot(key, hash)];
   if (slot.is_empty()) {
     slot = {hash, size()};

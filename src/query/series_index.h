@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,7 +16,10 @@ class SeriesIndex {
   static constexpr uint64_t kBytesPerKey = 24;
 
   // Returns the key's number, which is the previous size() if the key is new.
-  uint32_t insert_key(std::string_view key);
+  uint32_t insert_key(std::string_view key) { return insert_key(key, hash_key(key)); }
+  uint32_t insert_key(std::string_view key, uint32_t hash);
+  // Sets `hashes`, and prefetches what inserting `keys` reads. In a large index, their cache misses then overlap.
+  void prefetch_keys(std::span<const std::string_view> keys, std::span<uint32_t> hashes) const;
   std::optional<uint32_t> find_key(std::string_view key) const;
   // The result is valid until the next insert_key.
   std::string_view get_key(uint32_t number) const {
@@ -32,6 +36,7 @@ class SeriesIndex {
     bool is_empty() const { return number == UINT32_MAX; }
   };
 
+  static uint32_t hash_key(std::string_view key);
   // Returns the index of the key's slot, or of the empty slot where it belongs.
   size_t find_slot(std::string_view key, uint32_t hash) const;
   void grow_slots();

@@ -11,7 +11,8 @@ namespace wintrail {
 inline constexpr char kErrorKeyPrefix = '\xfe';
 
 inline void append_possibly_empty_label(std::string& key, std::string_view name, std::string_view value) {
-  key.append(name).append(1, '=').append(value).push_back('\xff');
+  key.append(name).push_back('=');
+  key.append(value).push_back('\xff');
 }
 
 inline void append_key_label(std::string& key, std::string_view name, std::string_view value) {

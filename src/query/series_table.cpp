@@ -1,6 +1,7 @@
 #include "query/series_table.h"
 
 #include <algorithm>
+#include <array>
 
 #include "query/distribution.h"
 #include "query/encoded_counts.h"
@@ -17,8 +18,16 @@ constexpr size_t kShortLogBytes = 8;
 
 }  // namespace
 
-SeriesTable::SeriesId SeriesTable::find_series(std::string_view key) {
-  const SeriesId series = contents_.keys.insert_key(key);
+void SeriesTable::find_series(std::span<const std::string_view> keys, std::span<SeriesId> series) {
+  std::array<uint32_t, kMaxBatchSize> hashes;
+  contents_.keys.prefetch_keys(keys, std::span(hashes).first(keys.size()));
+  for (size_t index = 0; index < keys.size(); ++index) {
+    series[index] = add_state(contents_.keys.insert_key(keys[index], hashes[index]), keys[index]);
+    __builtin_prefetch(&contents_.series[series[index]]);
+  }
+}
+
+SeriesTable::SeriesId SeriesTable::add_state(SeriesId series, std::string_view key) {
   if (series < contents_.series.size()) return series;
   contents_.series.emplace_back();
   uint64_t byte_count = SeriesIndex::kBytesPerKey + sizeof(SeriesState) + key.size();

@@ -18,6 +18,7 @@ class SeriesTable {
  public:
   // Dense, from 0. Valid until the table takes part in add_table or is emptied.
   using SeriesId = uint32_t;
+  static constexpr size_t kMaxBatchSize = 64;
 
   // `memory` and `is_cancelled` must outlive the table.
   SeriesTable(QueryMemory& memory, const CancellationFlag& is_cancelled,
@@ -26,7 +27,9 @@ class SeriesTable {
   SeriesTable(const SeriesTable&) = delete;
 
   // Adds the series if it is new. A series that gets no bucket is left out of the encoding.
-  SeriesId find_series(std::string_view key);
+  SeriesId find_series(std::string_view key) { return add_state(contents_.keys.insert_key(key), key); }
+  // The same for a batch of up to kMaxBatchSize keys, which is several times faster in a large table.
+  void find_series(std::span<const std::string_view> keys, std::span<SeriesId> series);
   // For kCount.
   void add_count(SeriesId series, BucketCount count) {
     open_bucket(series, count.bucket);
@@ -69,6 +72,8 @@ class SeriesTable {
     std::vector<SampleSummary> open_summaries;
   };
 
+  // Returns `series`, which gets a state if it is new.
+  SeriesId add_state(SeriesId series, std::string_view key);
   void open_bucket(SeriesId series, uint64_t bucket) {
     if (contents_.series[series].open_bucket == bucket) return;
     close_bucket(series);

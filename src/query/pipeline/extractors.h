@@ -26,6 +26,8 @@ struct ParserHints {
   bool reads_clock = false;
 
   bool needs_no_label() const { return is_complete && names.empty(); }
+  // False if the query cannot read the label of non-empty `key`. With `is_prefix`, of any key that starts with `key`.
+  bool may_read_label(std::string_view key, bool is_prefix = false) const;
 };
 
 // Adds the keys of one line to it as labels, under the rules that json, logfmt and unpack share.

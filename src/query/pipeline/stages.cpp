@@ -88,11 +88,15 @@ struct StageCompiler {
       if (capture.name != "_") names.push_back(capture.name);
     }
     check_capture_names(names, fmt::format("pattern `{}`", stage.pattern), "<name>");
-    return [pattern = std::move(pattern)](LogLine& line) {
+    std::vector<uint8_t> is_needed;
+    for (const LinePattern::Capture& capture : pattern.get_captures()) {
+      is_needed.push_back(capture.name != "_" && hints.may_read_label(capture.name) ? 1 : 0);
+    }
+    return [pattern = std::move(pattern), is_needed = std::move(is_needed)](LogLine& line) {
       line.begin_parsing();
       if (line.get_message().empty()) return true;
       pattern.match_text(line.get_message(), [&](const LinePattern::Capture& capture, std::string_view value) {
-        if (capture.name != "_") line.add_parsed_label(capture.name, value);
+        if (is_needed[&capture - pattern.get_captures().data()] != 0) line.add_parsed_label(capture.name, value);
       });
       return true;
     };

@@ -18,6 +18,9 @@ constexpr size_t kMinLazyValueCount = 128;
 
 Verdict make_verdict(bool is_accepted) { return is_accepted ? Verdict::kAccepted : Verdict::kRejected; }
 
+// A conditional on captured values would select between their addresses, which does not vectorise.
+Verdict select_verdict(bool condition, Verdict if_true, Verdict if_false) { return condition ? if_true : if_false; }
+
 Verdicts simplify_verdicts(const OpenGranule& granule, Verdicts verdicts) {
   const RowRange entries = granule.get_defined_entries(verdicts);
   const Verdict* first = &verdicts.values[entries.first];
@@ -58,11 +61,10 @@ std::optional<Verdicts> evaluate_stored_numbers(OpenGranule& granule, const Colu
                 evaluate_number(std::clamp(bound, range->min_value, range->max_value))}) == Verdict::kRejected) {
     return make_uniform_verdicts(Verdict::kRejected);
   }
-  const std::optional<NumberColumn> column = granule.get_reader().read_number_column(key);
+  const std::optional<NumberColumn> column = granule.read_number_column(key);
   if (!column) return std::nullopt;
   return granule.map_entries(EntryValues<double>{column->entry_kind, column->numbers}, [=](double number) {
-    return std::max({number < bound ? less : Verdict::kRejected, number == bound ? equal : Verdict::kRejected,
-                     number > bound ? greater : Verdict::kRejected});
+    return select_verdict(number < bound, less, select_verdict(number == bound, equal, select_verdict(number > bound, greater, Verdict::kRejected)));
   });
 }
 
@@ -76,7 +78,7 @@ std::optional<Verdicts> evaluate_stored_matches(OpenGranule& granule, const Colu
   const Verdict equal = evaluate_value(filter, value);
   const Verdict different = value.empty() ? evaluate_value(filter, "different") : absent;
   return granule.map_entries(EntryValues<ValueMatch>{column->entry_kind, column->matches}, [=](ValueMatch match) {
-    return match == ValueMatch::kEqual ? equal : match == ValueMatch::kAbsent ? absent : different;
+    return select_verdict(match == ValueMatch::kEqual, equal, select_verdict(match == ValueMatch::kAbsent, absent, different));
   });
 }
 
@@ -173,7 +175,7 @@ Verdicts apply_column_filter(OpenGranule& granule, const ColumnFilter& filter, V
 EntryValues<double> read_samples(OpenGranule& granule, const ColumnFilter& unwrap) {
   LabelReader label(granule, unwrap.label);
   if (const ColumnKey* key = label.find_only_key(); key != nullptr && unwrap.kind == FilterKind::kNumber) {
-    if (const auto column = granule.get_reader().read_number_column(*key)) return {column->entry_kind, column->numbers};
+    if (const auto column = granule.read_number_column(*key)) return {column->entry_kind, column->numbers};
   }
   const LabelColumn column = label.read_column();
   const std::span samples = granule.allocate_array<double>(column.values.size());

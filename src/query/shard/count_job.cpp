@@ -17,7 +17,7 @@ namespace {
 constexpr uint64_t kMaxLabelNameGranuleCount = 2000;
 // Slices that run at one time have a table each. One of this size is added to the job's, which bounds the memory that
 // repeats between them.
-constexpr uint64_t kMaxSliceTableBytes = uint64_t{6} << 20;
+constexpr uint64_t kMaxSliceTableBytes = uint64_t{16} << 20;
 constexpr uint64_t kEncodedCountBytes = 3;
 // After this much work, the counts of the finished parts are cached, so that the repetition of a query that was
 // cancelled or timed out continues from them.

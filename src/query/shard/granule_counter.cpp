@@ -109,6 +109,23 @@ std::optional<uint32_t> GranuleCounter::count_decoded_rows(uint32_t first_row) {
   return next_row;
 }
 
+void GranuleCounter::reset_groups() {
+  group_sizes_.resize(std::max<size_t>(group_sizes_.size(), grouper_.get_group_count()));
+  writer_.reset_groups(grouper_.get_group_count());
+}
+
+template <class Visit>
+void GranuleCounter::visit_pending_groups(const ServiceRun& run, EntryScope scope, Visit visit) {
+  writer_.visit_groups(
+      std::span<const PendingGroup>(pending_groups_),
+      [&](std::string& keys, PendingGroup pending) { grouper_.append_group_key(keys, run, scope, pending.first_entry); },
+      [&](PendingGroup pending) { visit(pending.group); });
+}
+
+void GranuleCounter::add_group_counts(const ServiceRun& run, EntryScope scope) {
+  visit_pending_groups(run, scope, [this](uint32_t group) { writer_.add_count(group, std::exchange(group_sizes_[group], 0)); });
+}
+
 // For a granule that is wholly in the current bucket. Returns false, having counted nothing, if it needs rows.
 bool GranuleCounter::count_entries(Verdicts verdicts, EntryScope group_scope) {
   const EntryScope scope = intersect_scopes(verdicts.scope, group_scope);
@@ -122,14 +139,15 @@ bool GranuleCounter::count_entries(Verdicts verdicts, EntryScope group_scope) {
   const std::span entry_verdicts = granule_.expand_entries(verdicts, scope);
   const std::span<const uint32_t> row_counts =
       scope ? granule_.get_reader().read_entry_row_counts(*scope) : std::span(&index.row_count, 1);
-  writer_.reset_groups(grouper_.get_group_count());
+  reset_groups();
+  pending_groups_.clear();
   for (uint32_t entry = 0; entry < row_counts.size(); ++entry) {
     if (entry_verdicts[entry] == Verdict::kRejected || row_counts[entry] == 0) continue;
-    writer_.add_count(
-        groups[entry], [&]() -> auto& { return grouper_.make_group_key(index.runs[0], scope, entry); },
-        row_counts[entry]);
+    if (group_sizes_[groups[entry]] == 0) pending_groups_.push_back({groups[entry], entry});
+    group_sizes_[groups[entry]] += row_counts[entry];
     slice_.statistics.matched_line_count += row_counts[entry];
   }
+  add_group_counts(index.runs[0], scope);
   return true;
 }
 
@@ -159,15 +177,15 @@ void GranuleCounter::count_line(LogLine& line) {
   ++slice_.statistics.matched_line_count;
   if (scan_.labels.mode == Mode::kLabelNames) return label_lister_.add_line_names(line);
   const std::string& key = key_builder_.make_key(line);
-  const auto get_key = [&]() -> auto& { return key; };
   const int64_t timestamp_ns = line.get_timestamp_ns();
   writer_.enter_bucket(timestamp_ns);
   writer_.reset_groups(1);
+  writer_.find_series(0, [&]() -> auto& { return key; });
   if (scan_.accumulation == Accumulation::kCount) {
-    writer_.add_count(0, get_key, scan_.counts_bytes ? line.get_message().size() : 1);
+    writer_.add_count(0, scan_.counts_bytes ? line.get_message().size() : 1);
   } else {
     const double sample = line.get_sample();
-    writer_.add_values(0, get_key, {&sample, 1}, {&timestamp_ns, 1});
+    writer_.add_values(0, {&sample, 1}, {&timestamp_ns, 1});
   }
 }
 
@@ -175,8 +193,7 @@ void GranuleCounter::count_selected_rows(const RowList& rows) {
   const EntryValues<uint32_t> entry_groups = grouper_.assign_groups(rows);
   const uint32_t* groups = entry_groups.scope ? granule_.expand_entries(entry_groups, EntryKind::kRow).data() : nullptr;
   if (plan_.sample) samples_ = granule_.expand_entries(read_samples(granule_, *plan_.sample), EntryKind::kRow);
-  group_sizes_.resize(std::max<size_t>(group_sizes_.size(), grouper_.get_group_count()));
-  writer_.reset_groups(grouper_.get_group_count());
+  reset_groups();
   auto first = rows.begin();
   for (const ServiceRun* run : scanner_.get_runs()) {
     const auto run_end = std::lower_bound(first, rows.end(), run->first_row + run->row_count);
@@ -204,16 +221,17 @@ void GranuleCounter::count_bucket_rows(const ServiceRun& run, std::span<const ui
     pending_groups_.push_back({0, rows[0]});
     sizes[0] = rows.size();
   } else {
+    // Whether a row is the first of its group is unpredictable, so this has no branch.
+    pending_groups_.resize(std::min<size_t>(rows.size(), grouper_.get_group_count()) + 1);
+    PendingGroup* next = pending_groups_.data();
     for (const uint32_t row : rows) {
-      if (sizes[groups[row]]++ == 0) pending_groups_.push_back({groups[row], row});
+      const uint32_t group = groups[row];
+      *next = {group, row};
+      next += sizes[group]++ == 0 ? 1 : 0;
     }
+    pending_groups_.resize(next - pending_groups_.data());
   }
-  if (!samples_.empty()) return add_group_samples(run, rows, groups);
-  for (const PendingGroup& pending : pending_groups_) {
-    writer_.add_count(
-        pending.group, [&]() -> auto& { return grouper_.make_group_key(run, EntryKind::kRow, pending.first_row); },
-        std::exchange(sizes[pending.group], 0));
-  }
+  samples_.empty() ? add_group_counts(run, EntryKind::kRow) : add_group_samples(run, rows, groups);
 }
 
 // Sorts the samples by group, keeping their order. group_sizes_ holds each group's next offset meanwhile.
@@ -230,17 +248,17 @@ void GranuleCounter::add_group_samples(const ServiceRun& run, std::span<const ui
     if (timestamps != nullptr) grouped_timestamps_[offset] = timestamps[row];
   }
   if (groups == nullptr) group_sizes_[0] = rows.size();
-  for (uint32_t offset = 0; const PendingGroup& pending : pending_groups_) {
-    const uint32_t size = std::exchange(group_sizes_[pending.group], 0) - offset;
+  uint32_t offset = 0;
+  visit_pending_groups(run, EntryKind::kRow, [&](uint32_t group) {
+    const uint32_t size = std::exchange(group_sizes_[group], 0) - offset;
     const std::span values(&grouped_samples_[offset], size);
-    const auto make_key = [&]() -> auto& { return grouper_.make_group_key(run, EntryKind::kRow, pending.first_row); };
     if (plan_.sample) {
-      writer_.add_values(pending.group, make_key, values, {&grouped_timestamps_[offset], size});
+      writer_.add_values(group, values, {&grouped_timestamps_[offset], size});
     } else {
-      writer_.add_count(pending.group, make_key, static_cast<uint64_t>(std::reduce(values.begin(), values.end())));
+      writer_.add_count(group, static_cast<uint64_t>(std::reduce(values.begin(), values.end())));
     }
     offset += size;
-  }
+  });
 }
 
 }  // namespace wintrail

@@ -27,7 +27,7 @@ class GranuleCounter {
  private:
   struct PendingGroup {
     uint32_t group = 0;
-    uint32_t first_row = 0;
+    uint32_t first_entry = 0;
   };
 
   // These three return the row to continue at.
@@ -36,6 +36,11 @@ class GranuleCounter {
   // Does all that needs single rows. Leaves in `rows` the matching ones that it has passed and not counted.
   std::optional<uint32_t> read_single_rows(RowList& rows);
 
+  void reset_groups();
+  // Finds the series of pending_groups_, and calls visit(group) for each.
+  template <class Visit>
+  void visit_pending_groups(const ServiceRun& run, EntryScope scope, Visit visit);
+  void add_group_counts(const ServiceRun& run, EntryScope scope);
   bool count_entries(Verdicts verdicts, EntryScope group_scope);
   void count_line(LogLine& line);
   void count_selected_rows(const RowList& rows);

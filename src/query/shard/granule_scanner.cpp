@@ -37,21 +37,23 @@ void add_rows(RowList& rows, std::span<const uint32_t> added) {
 }
 
 // Writes the rows of `range` that are not rejected, and returns the end of them.
-uint32_t* list_candidate_rows(const Verdict* verdicts, RowRange range, uint32_t* output) {
-  static_assert(static_cast<int>(Verdict::kRejected) == 0);
-  const auto append_row = [&](uint32_t row) {
+WINTRAIL_KERNEL uint32_t* list_candidate_rows(const Verdict* verdicts, RowRange range, uint32_t* output) {
+  using columnar::TextWindow;
+  uint32_t row = range.first;
+  for (; row + TextWindow::kSize <= range.end; row += TextWindow::kSize) {
+    const TextWindow window(reinterpret_cast<const char*>(&verdicts[row]));
+    uint64_t candidates = ~window.match_byte(static_cast<uint8_t>(Verdict::kRejected));
+    if (candidates == UINT64_MAX) {
+      std::iota(output, output + TextWindow::kSize, row);
+      output += TextWindow::kSize;
+      continue;
+    }
+    for (; candidates != 0; candidates &= candidates - 1) *output++ = row + std::countr_zero(candidates);
+  }
+  for (; row < range.end; ++row) {
     *output = row;
     output += verdicts[row] != Verdict::kRejected ? 1 : 0;
-  };
-  constexpr uint32_t kChunkSize = 32;
-  uint32_t row = range.first;
-  for (; row + kChunkSize <= range.end; row += kChunkSize) {
-    std::array<uint64_t, kChunkSize / 8> words;
-    std::memcpy(words.data(), &verdicts[row], kChunkSize);
-    if (std::reduce(words.begin(), words.end(), uint64_t{0}, std::bit_or()) == 0) continue;
-    for (uint32_t offset = 0; offset < kChunkSize; ++offset) append_row(row + offset);
   }
-  for (; row < range.end; ++row) append_row(row);
   return output;
 }
 
@@ -232,7 +234,7 @@ void GranuleScanner::select_by_labels_and_time(RowRange range) {
     if (rows.first >= rows.end) continue;
     uint32_t* const run_first = end;
     if (verdicts.scope) {
-      end = list_candidate_rows(row_verdicts, rows, end);
+      end = columnar::run_kernel<list_candidate_rows>(row_verdicts, rows, end);
     } else {
       std::iota(run_first, end += rows.size(), rows.first);
     }

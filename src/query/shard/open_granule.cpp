@@ -55,6 +55,7 @@ void OpenGranule::open(const ScannedPart& part, const GranuleMatch& match, RowRa
   rows_ = rows;
   timestamps_ = {};
   block_indexes_ = {};
+  number_key_.reset();
   first_row_time_.reset();
   arena_.release();
   slice_.current_part = part.logged.id;
@@ -105,6 +106,14 @@ BlockNumber OpenGranule::read_block(uint32_t row) {
     slice_.add_cost(kColumnRowCostNs * block_indexes_.size());
   }
   return blocks.first + block_indexes_[row];
+}
+
+std::optional<NumberColumn> OpenGranule::read_number_column(const ColumnKey& key) {
+  if (const std::pair id(key.source, key.index); number_key_ != id) {
+    number_column_ = get_reader().read_number_column(key);
+    number_key_ = id;
+  }
+  return number_column_;
 }
 
 void OpenGranule::begin_row_read() {

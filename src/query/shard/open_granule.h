@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "part/codec/simd.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/shard/scan_job.h"
 
@@ -63,6 +64,12 @@ struct EntryValues {
   std::span<const Value> values;
 };
 
+// Sets outputs[i] to function(inputs[i]...) for each i of `range`.
+template <class Output, class Function, class... Inputs>
+WINTRAIL_KERNEL void transform_entries(RowRange range, Output* __restrict outputs, Function function, const Inputs*... inputs) {
+  for (size_t entry = range.first; entry < range.end; ++entry) outputs[entry] = function(inputs[entry]...);
+}
+
 // For one thread. All results are valid until the next granule is opened.
 class OpenGranule {
  public:
@@ -85,6 +92,8 @@ class OpenGranule {
 
   std::span<const int64_t> read_timestamps();
   BlockNumber read_block(uint32_t row);
+  // An unwrap stage reads its column twice: as a filter, and for the samples.
+  std::optional<NumberColumn> read_number_column(const ColumnKey& key);
   // These two are valid until the next call of either.
   std::string_view read_message(uint32_t row);
   Row read_row(uint32_t row);
@@ -105,9 +114,9 @@ class OpenGranule {
   // Returns function(value) for each entry.
   template <class Value, class Function, class Mapped = std::invoke_result_t<Function, Value>>
   EntryValues<Mapped> map_entries(EntryValues<Value> entries, Function function) {
-    Mapped* __restrict const mapped = allocate_array<Mapped>(entries.values.size()).data();
+    Mapped* const mapped = allocate_array<Mapped>(entries.values.size()).data();
     const RowRange range = get_defined_entries(entries);
-    for (size_t entry = range.first; entry < range.end; ++entry) mapped[entry] = function(entries.values[entry]);
+    columnar::run_kernel<transform_entries<Mapped, Function, Value>>(range, mapped, function, entries.values.data());
     slice_.add_cost(range.size());
     return {entries.scope, {mapped, entries.values.size()}};
   }
@@ -137,11 +146,9 @@ class OpenGranule {
     const EntryScope scope = intersect_scopes(left.scope, right.scope);
     left = {scope, expand_entries(left, scope)};
     right = {scope, expand_entries(right, scope)};
-    Combined* __restrict const combined = allocate_array<Combined>(left.values.size()).data();
+    Combined* const combined = allocate_array<Combined>(left.values.size()).data();
     const RowRange range = get_defined_entries(left);
-    for (size_t entry = range.first; entry < range.end; ++entry) {
-      combined[entry] = function(left.values[entry], right.values[entry]);
-    }
+    columnar::run_kernel<transform_entries<Combined, Function, Left, Right>>(range, combined, function, left.values.data(), right.values.data());
     slice_.add_cost(range.size());
     return {scope, {combined, left.values.size()}};
   }
@@ -159,6 +166,8 @@ class OpenGranule {
   std::unique_ptr<GranuleCache::Entry> cache_entry_;
   std::span<const int64_t> timestamps_;
   std::span<const uint32_t> block_indexes_;
+  std::optional<std::pair<ColumnSource, uint32_t>> number_key_;
+  std::optional<NumberColumn> number_column_;
   std::pmr::monotonic_buffer_resource arena_{kFirstArenaBytes};
 
   // Since the first row was read. The costs are values of Slice::remaining_ns.

@@ -210,18 +210,19 @@ EntryValues<uint32_t> SeriesGrouper::assign_groups(const RowList& rows) {
   return groups;
 }
 
-const std::string& SeriesGrouper::make_group_key(const ServiceRun& run, EntryScope scope, uint32_t entry) {
-  if (!uses_labels_) return key_builder_.make_key(scanner_.read_accepted_line(entry));
-  key_.clear();
+void SeriesGrouper::append_group_key(std::string& key, const ServiceRun& run, EntryScope scope, uint32_t entry) {
+  if (!uses_labels_) {
+    key.append(key_builder_.make_key(scanner_.read_accepted_line(entry)));
+    return;
+  }
   for (size_t index = 0; index < columns_.size(); ++index) {
     const auto& [codes, values] = columns_[index];
     const uint32_t own_entry = !codes.scope           ? 0
                                : codes.scope == scope ? entry
                                                       : granule_.get_reader().read_row_entries(*codes.scope)[entry];
-    append_key_label(key_, (*labels_)[index].name,
+    append_key_label(key, (*labels_)[index].name,
                      values.empty() ? get_key_service(run.service) : values[codes.values[own_entry]]);
   }
-  return key_;
 }
 
 }  // namespace wintrail

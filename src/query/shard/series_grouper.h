@@ -32,9 +32,9 @@ class SeriesGrouper {
   // With the scope kRow, only the groups of `rows` are defined.
   EntryValues<uint32_t> assign_groups(const RowList& rows);
   uint32_t get_group_count() const { return group_count_; }
-  // True if make_group_key takes a row and not an entry.
+  // True if append_group_key takes a row and not an entry.
   bool needs_representative_row() const { return !uses_labels_; }
-  const std::string& make_group_key(const ServiceRun& run, EntryScope scope, uint32_t entry);
+  void append_group_key(std::string& key, const ServiceRun& run, EntryScope scope, uint32_t entry);
 
  private:
   bool is_stage_needed(const PlannedStage& stage) const;

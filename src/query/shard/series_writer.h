@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -49,28 +50,59 @@ class SeriesWriter {
 
   // make_key() returns the key of the group's series.
   template <class MakeKey>
-  SeriesTable::SeriesId find_series(uint32_t group, MakeKey make_key) {
-    KnownSeries& known = groups_[group];
-    if (known.generation != generation_) {
-      known = {generation_, table_.find_series(make_key())};
-      slice_.add_cost(kSeriesCostNs);
+  void find_series(uint32_t group, MakeKey make_key) {
+    if (groups_[group].generation == generation_) return;
+    groups_[group] = {generation_, table_.find_series(make_key())};
+    slice_.add_cost(kSeriesCostNs);
+  }
+
+  // Finds the series of `items` in batches, and calls visit(item) for each. An item has a `group`, which no other has,
+  // and append_key(keys, item) appends the key of its series.
+  template <class Item, class AppendKey, class Visit>
+  void visit_groups(std::span<const Item> items, AppendKey append_key, Visit visit) {
+    for (constexpr size_t kBatchSize = SeriesTable::kMaxBatchSize; !items.empty();) {
+      const std::span batch = items.first(std::min(items.size(), kBatchSize));
+      items = items.subspan(batch.size());
+      std::array<uint32_t, kBatchSize> new_groups;
+      std::array<size_t, kBatchSize> key_ends;
+      size_t count = 0;
+      keys_.clear();
+      for (const Item& item : batch) {
+        if (groups_[item.group].generation == generation_) continue;
+        append_key(keys_, item);
+        key_ends[count] = keys_.size();
+        new_groups[count++] = item.group;
+      }
+      key_views_.clear();
+      for (size_t start = 0; const size_t end : std::span(key_ends).first(count)) {
+        key_views_.emplace_back(keys_.data() + start, end - start);
+        start = end;
+      }
+      std::array<SeriesTable::SeriesId, kBatchSize> series;
+      table_.find_series(key_views_, series);
+      for (size_t index = 0; index < count; ++index) groups_[new_groups[index]] = {generation_, series[index]};
+      slice_.add_cost(kSeriesCostNs * count);
+      std::ranges::for_each(batch, visit);
     }
-    slice_.add_cost(kCellCostNs);
-    return known.series;
   }
 
   template <class MakeKey>
   void add_count(uint32_t group, MakeKey make_key, uint64_t count) {
-    table_.add_count(find_series(group, make_key), {bucket_.index, count});
-    if (!recording_) return;
-    recording_->add_count(make_key(), {0, count});
-    if (recording_->get_series_count() > kMaxRecordedSeriesCount) recording_.reset();
+    find_series(group, make_key);
+    add_count(group, count);
   }
 
-  template <class MakeKey>
-  void add_values(uint32_t group, MakeKey make_key, std::span<const double> values,
-                  std::span<const int64_t> timestamps) {
-    table_.add_values(find_series(group, make_key), bucket_.index, values, timestamps);
+  // These two are for a group whose series has been found.
+  void add_count(uint32_t group, uint64_t count) {
+    slice_.add_cost(kCellCostNs);
+    table_.add_count(groups_[group].series, {bucket_.index, count});
+    if (!recording_) return;
+    recording_->add_count(table_.get_key(groups_[group].series), {0, count});
+    if (recording_->get_series_count() > kMaxRecordedSeriesCount) recording_.reset();
+  }
+  void add_values(uint32_t group, std::span<const double> values, std::span<const int64_t> timestamps) {
+    slice_.add_cost(kCellCostNs);
+    table_.add_values(groups_[group].series, bucket_.index, values, timestamps);
   }
 
   void start_recording() { recording_.emplace(slice_.context.memory, slice_.context.is_cancelled); }
@@ -100,6 +132,8 @@ class SeriesWriter {
   WindowBuckets::Bucket bucket_;
   uint32_t generation_ = 0;
   std::vector<KnownSeries> groups_;
+  std::string keys_;
+  std::vector<std::string_view> key_views_;
   std::optional<SeriesTable> recording_;
 };
 
