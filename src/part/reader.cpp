@@ -217,6 +217,8 @@ std::span<const uint32_t> GranuleReader::find_field_rows(std::string_view substr
   return state_->rows;
 }
 
+void GranuleReader::prepare_all_messages() { state_->decoder.read_messages(); }
+
 std::string_view GranuleReader::read_message(uint32_t row) {
   WINTRAIL_CHECK(row < state_->granule->row_count, "row {} is out of range", row);
   state_->decoder.render_message(row, state_->message);

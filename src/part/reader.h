@@ -172,6 +172,8 @@ class GranuleReader {
                                               bool ignores_ascii_case = false);
   // Returns, in ascending order, at least the rows whose message is empty. Valid until the next search.
   std::span<const uint32_t> find_empty_message_rows();
+  // Decodes the variables of all messages, which is cheaper than doing so as needed if many rows will be read.
+  void prepare_all_messages();
   // Rows may be read in any order. Valid until the next read_message, read_row or find_message_rows.
   std::string_view read_message(uint32_t row);
 

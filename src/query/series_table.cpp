@@ -134,9 +134,16 @@ void SeriesTable::add_table(SeriesTable& other) {
   if (get_series_count() < (needs_timestamps(accumulation_) ? 1 : other.get_series_count())) {
     std::swap(contents_, other.contents_);
   }
+  std::array<SeriesId, kMaxBatchSize> batch;
   for (SeriesId other_series = 0; other_series < other.get_series_count(); ++other_series) {
     check_cancellation(is_cancelled_);
-    const SeriesId series = find_series(other.get_key(other_series));
+    if (other_series % kMaxBatchSize == 0) {
+      std::array<std::string_view, kMaxBatchSize> keys;
+      const size_t count = std::min(kMaxBatchSize, other.get_series_count() - other_series);
+      for (size_t index = 0; index < count; ++index) keys[index] = other.get_key(other_series + index);
+      find_series(std::span(keys).first(count), batch);
+    }
+    const SeriesId series = batch[other_series % kMaxBatchSize];
     const SeriesState& state = other.contents_.series[other_series];
     if (state.log || accumulation_ != Accumulation::kCount) {
       add_log(series, other.make_compact_log(other_series), 0);

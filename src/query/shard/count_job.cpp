@@ -3,6 +3,7 @@
 
 #include <bit>
 #include <mutex>
+#include <thread>
 
 #include "common/checksum.h"
 #include "query/count_merger.h"
@@ -34,10 +35,11 @@ class CountJob : public ScanJob {
     }
     if (context_.caches->counts.is_enabled() && !lists_label_names()) query_hash_ = hash_query();
     if (query_hash_ && !may_stop_early()) start_from_cache(length_ns);
-    list_scopes();
+    if (!is_answer_cached_) list_scopes();
   }
 
   bool run_steps(Slice& slice) override {
+    if (is_answer_cached_) return false;
     try {
       return count_scopes(slice);
     } catch (const Failure& failure) {
@@ -52,6 +54,7 @@ class CountJob : public ScanJob {
   }
 
   std::optional<SharedBytes> finish_phase(Slice&) override {
+    if (is_answer_cached_) return encode_count_result(scan_, SharedBytes(cached_->answer.value_or(cached_->counts)), /*is_truncated=*/false);
     if (needs_restart_.exchange(false)) {
       table_->clear();
       idle_tables_.clear();
@@ -74,6 +77,8 @@ class CountJob : public ScanJob {
   }
 
  private:
+  using IdleTable = std::pair<std::thread::id, std::unique_ptr<SeriesTable>>;
+
   struct OpenScope {
     PartScope scope;
     ScannedPart part;
@@ -115,7 +120,10 @@ class CountJob : public ScanJob {
         cached_->origin.blocks.last > context_.snapshot->blocks.last) {
       throw_failure(kRestartCode, "a later request has cached the counts of newer blocks");
     }
-    window_ = plan_window(scan_, *context_.snapshot, cached_.get());
+    is_answer_cached_ = cached_ && !cached_->bounds.empty() && cached_->origin.is_prefix_of(*context_.snapshot) &&
+                        cached_->origin.blocks.last == context_.snapshot->blocks.last &&
+                        cached_->time_range.min_ns == scan_.time_range.min_ns && cached_->time_range.max_ns == scan_.time_range.max_ns;
+    if (!is_answer_cached_) window_ = plan_window(scan_, *context_.snapshot, cached_.get());
   }
 
   void list_scopes() {
@@ -149,9 +157,11 @@ class CountJob : public ScanJob {
       window.history.bytes_per_bucket = byte_count;
     }
     // Larger counts would evict most others.
-    is_cacheable_ = counts.size() <= cache.get_capacity_bytes() / 2;
+    is_cacheable_ = counts.size() + (are_result_buckets_planned() ? 0 : result.size()) <= cache.get_capacity_bytes() / 2;
     if (is_cacheable_) {
       window.bounds = window_->bounds;
+      window.time_range = scan_.time_range;
+      if (!are_result_buckets_planned()) window.answer = result;
       window.counts = std::move(counts);
       window.counts.shrink_to_fit();
     }
@@ -173,18 +183,21 @@ class CountJob : public ScanJob {
     const std::scoped_lock lock(table_mutex_);
     if (may_stop_early() || !has_more || table->get_byte_count() > kMaxSliceTableBytes) {
       table_->add_table(*table);
-      for (; !has_more && !idle_tables_.empty(); idle_tables_.pop_back()) table_->add_table(*idle_tables_.back());
+      for (; !has_more && !idle_tables_.empty(); idle_tables_.pop_back()) table_->add_table(*idle_tables_.back().second);
       series_count_ = table_->get_series_count();
     } else {
-      idle_tables_.push_back(std::move(table));
+      idle_tables_.emplace_back(std::this_thread::get_id(), std::move(table));
     }
     return has_more;
   }
 
   std::unique_ptr<SeriesTable> take_table() {
     const std::scoped_lock lock(table_mutex_);
-    if (idle_tables_.empty()) idle_tables_.push_back(make_table());
-    std::unique_ptr<SeriesTable> table = std::move(idle_tables_.back());
+    if (idle_tables_.empty()) return make_table();
+    // This thread's last table is still in its core's cache.
+    const auto own = std::ranges::find(idle_tables_, std::this_thread::get_id(), &IdleTable::first);
+    if (own != idle_tables_.end()) std::swap(*own, idle_tables_.back());
+    std::unique_ptr<SeriesTable> table = std::move(idle_tables_.back().second);
     idle_tables_.pop_back();
     return table;
   }
@@ -256,6 +269,7 @@ class CountJob : public ScanJob {
   std::optional<BatchKey> query_hash_;  // Set if the caches apply.
   BatchKey window_key_;
   std::shared_ptr<const CachedWindow> cached_;
+  bool is_answer_cached_ = false;
   std::optional<WindowPlan> window_;
   std::atomic<bool> needs_restart_ = false;
   std::atomic<int64_t> cost_ns_ = 0;
@@ -271,7 +285,7 @@ class CountJob : public ScanJob {
 
   std::mutex table_mutex_;
   std::unique_ptr<SeriesTable> table_ = make_table();
-  std::vector<std::unique_ptr<SeriesTable>> idle_tables_;
+  std::vector<IdleTable> idle_tables_;
   std::atomic<uint64_t> series_count_ = 0;
 };
 

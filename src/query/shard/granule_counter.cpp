@@ -156,6 +156,9 @@ std::optional<uint32_t> GranuleCounter::read_single_rows(RowList& rows) {
   if (!grouper_.needs_lines() && !scanner_.has_row_checks() && !scan_.counts_bytes) return std::nullopt;
   const std::span sizes = granule_.allocate_array<double>(scan_.counts_bytes ? granule_.get_index().row_count : 0);
   samples_ = sizes;
+  if ((grouper_.needs_lines() || scan_.counts_bytes) && rows.size() >= granule_.get_index().row_count / 8) {
+    granule_.get_reader().prepare_all_messages();
+  }
   std::optional<uint32_t> next_row;
   keep_rows(rows, [&](uint32_t row) {
     if (!next_row && granule_.is_step_over()) next_row = row;
