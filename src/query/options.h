@@ -25,8 +25,6 @@ struct QueryOptions {
   uint32_t max_concurrent_tails = 256;
   // Indexes of parts, for each replica that the node holds when it starts. Its replicas share one cache.
   uint64_t index_cache_bytes = uint64_t{64} << 20;
-  // Decoded granules of the newest parts, likewise for each replica; 0 turns the cache off.
-  uint64_t granule_cache_bytes = uint64_t{24} << 20;
   // Part files that stay open between queries, likewise for each replica, up to a quarter of the open file limit.
   uint64_t max_open_part_count = 4096;
   // Of those, the parts of several MiB, whose footers take memory outside the index cache.

@@ -20,7 +20,7 @@ _SHARD_COUNT = 6
 _LINE_RATE = 200000
 _QUERY_RATE = 50
 _DEFAULT_FLAGS = "--threads 0"
-_NO_CACHE_FLAGS = "--index-cache 64KiB --granule-cache 0 --deduplication-time 10s --deduplication-blocks 10"
+_NO_CACHE_FLAGS = "--index-cache 64KiB --deduplication-time 10s --deduplication-blocks 10"
 _WORDS = ["timeout", "refused", "cache", "retry", "user", "absent"]
 # Promise, p99 limit in seconds, weight, query.
 _QUERIES = [("M4", 0.05, 55, '{service="SERVICE"}'),

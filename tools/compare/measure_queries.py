@@ -255,7 +255,7 @@ def main() -> None:
     parser.add_argument("--lines", type=int, default=120_000_000)
     parser.add_argument("--keep-directory", type=Path, help="keeps Wintrail's data here, and reuses it if it exists")
     parser.add_argument("--cold-runs", type=int, default=3)
-    parser.add_argument("--template-cache", default="32MiB", help="the nodes' flag of that name")
+    parser.add_argument("--template-cache", default="64MiB", help="the nodes' flag of that name")
     parser.add_argument("--clickhouse", action="store_true", help="takes 8 GB of disk for 120M lines")
     add_cluster_arguments(parser)
     arguments = parser.parse_args()

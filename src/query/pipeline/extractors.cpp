@@ -22,7 +22,8 @@ bool may_yield_name(std::string_view key, std::string_view name, bool is_prefix)
 }  // namespace
 
 bool ParserHints::may_read_label(std::string_view key, bool is_prefix) const {
-  return !is_complete || std::ranges::any_of(names, [&](const std::string& name) { return may_yield_name(key, name, is_prefix); });
+  return !is_complete ||
+         std::ranges::any_of(names, [&](const std::string& name) { return may_yield_name(key, name, is_prefix); });
 }
 
 bool ParsedLabelWriter::is_key_needed(std::string_view key, bool is_prefix) const {

@@ -34,14 +34,16 @@ struct WindowHistory {
 };
 
 struct CachedWindow {
-  uint64_t get_byte_count() const { return (bounds.capacity() * sizeof(int64_t)) + counts.capacity() + (answer ? answer->size() : 0); }
+  uint64_t get_byte_count() const {
+    return (bounds.capacity() * sizeof(int64_t)) + counts.capacity() + (answer ? answer->size() : 0);
+  }
 
   ResultOrigin origin;
   WindowHistory history;
   // Bucket i is [bounds[i], bounds[i + 1]). Empty if the counts were too large to keep.
   std::vector<int64_t> bounds;
-  std::string counts;  // From SeriesTable::encode_counts.
-  TimeRange time_range;  // Of the last scan.
+  std::string counts;                 // From SeriesTable::encode_counts.
+  TimeRange time_range;               // Of the last scan.
   std::optional<std::string> answer;  // Its counts, unless its buckets are the same as those above.
 };
 

@@ -64,7 +64,9 @@ std::optional<Verdicts> evaluate_stored_numbers(OpenGranule& granule, const Colu
   const std::optional<NumberColumn> column = granule.read_number_column(key);
   if (!column) return std::nullopt;
   return granule.map_entries(EntryValues<double>{column->entry_kind, column->numbers}, [=](double number) {
-    return select_verdict(number < bound, less, select_verdict(number == bound, equal, select_verdict(number > bound, greater, Verdict::kRejected)));
+    return select_verdict(
+        number < bound, less,
+        select_verdict(number == bound, equal, select_verdict(number > bound, greater, Verdict::kRejected)));
   });
 }
 
@@ -78,7 +80,8 @@ std::optional<Verdicts> evaluate_stored_matches(OpenGranule& granule, const Colu
   const Verdict equal = evaluate_value(filter, value);
   const Verdict different = value.empty() ? evaluate_value(filter, "different") : absent;
   return granule.map_entries(EntryValues<ValueMatch>{column->entry_kind, column->matches}, [=](ValueMatch match) {
-    return select_verdict(match == ValueMatch::kEqual, equal, select_verdict(match == ValueMatch::kAbsent, absent, different));
+    return select_verdict(match == ValueMatch::kEqual, equal,
+                          select_verdict(match == ValueMatch::kAbsent, absent, different));
   });
 }
 

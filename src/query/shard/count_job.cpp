@@ -54,7 +54,8 @@ class CountJob : public ScanJob {
   }
 
   std::optional<SharedBytes> finish_phase(Slice&) override {
-    if (is_answer_cached_) return encode_count_result(scan_, SharedBytes(cached_->answer.value_or(cached_->counts)), /*is_truncated=*/false);
+    if (is_answer_cached_)
+      return encode_count_result(scan_, SharedBytes(cached_->answer.value_or(cached_->counts)), /*is_truncated=*/false);
     if (needs_restart_.exchange(false)) {
       table_->clear();
       idle_tables_.clear();
@@ -122,7 +123,8 @@ class CountJob : public ScanJob {
     }
     is_answer_cached_ = cached_ && !cached_->bounds.empty() && cached_->origin.is_prefix_of(*context_.snapshot) &&
                         cached_->origin.blocks.last == context_.snapshot->blocks.last &&
-                        cached_->time_range.min_ns == scan_.time_range.min_ns && cached_->time_range.max_ns == scan_.time_range.max_ns;
+                        cached_->time_range.min_ns == scan_.time_range.min_ns &&
+                        cached_->time_range.max_ns == scan_.time_range.max_ns;
     if (!is_answer_cached_) window_ = plan_window(scan_, *context_.snapshot, cached_.get());
   }
 
@@ -157,7 +159,8 @@ class CountJob : public ScanJob {
       window.history.bytes_per_bucket = byte_count;
     }
     // Larger counts would evict most others.
-    is_cacheable_ = counts.size() + (are_result_buckets_planned() ? 0 : result.size()) <= cache.get_capacity_bytes() / 2;
+    is_cacheable_ =
+        counts.size() + (are_result_buckets_planned() ? 0 : result.size()) <= cache.get_capacity_bytes() / 2;
     if (is_cacheable_) {
       window.bounds = window_->bounds;
       window.time_range = scan_.time_range;
@@ -183,7 +186,8 @@ class CountJob : public ScanJob {
     const std::scoped_lock lock(table_mutex_);
     if (may_stop_early() || !has_more || table->get_byte_count() > kMaxSliceTableBytes) {
       table_->add_table(*table);
-      for (; !has_more && !idle_tables_.empty(); idle_tables_.pop_back()) table_->add_table(*idle_tables_.back().second);
+      for (; !has_more && !idle_tables_.empty(); idle_tables_.pop_back())
+        table_->add_table(*idle_tables_.back().second);
       series_count_ = table_->get_series_count();
     } else {
       idle_tables_.emplace_back(std::this_thread::get_id(), std::move(table));

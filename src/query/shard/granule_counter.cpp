@@ -118,12 +118,15 @@ template <class Visit>
 void GranuleCounter::visit_pending_groups(const ServiceRun& run, EntryScope scope, Visit visit) {
   writer_.visit_groups(
       std::span<const PendingGroup>(pending_groups_),
-      [&](std::string& keys, PendingGroup pending) { grouper_.append_group_key(keys, run, scope, pending.first_entry); },
+      [&](std::string& keys, PendingGroup pending) {
+        grouper_.append_group_key(keys, run, scope, pending.first_entry);
+      },
       [&](PendingGroup pending) { visit(pending.group); });
 }
 
 void GranuleCounter::add_group_counts(const ServiceRun& run, EntryScope scope) {
-  visit_pending_groups(run, scope, [this](uint32_t group) { writer_.add_count(group, std::exchange(group_sizes_[group], 0)); });
+  visit_pending_groups(run, scope,
+                       [this](uint32_t group) { writer_.add_count(group, std::exchange(group_sizes_[group], 0)); });
 }
 
 // For a granule that is wholly in the current bucket. Returns false, having counted nothing, if it needs rows.

@@ -9,9 +9,6 @@
 namespace wintrail {
 namespace {
 
-// The granules of this many of the newest blocks are cached. They fill the default capacity at the floor load.
-constexpr uint64_t kCachedBlockCount = 4;
-
 // A search that has read this many granules without a match consults template summaries. Building one costs
 // more than most searches do.
 constexpr uint64_t kMinFailedGranuleCount = 32;
@@ -188,8 +185,6 @@ void LineSearch::expand_segment(const Candidate& candidate, TimeRange time_range
   const VisiblePart& visible = *candidate.visible_part;
   const uint32_t segment_index = candidate.segment_index;
   const auto part = std::make_shared<ScannedPart>(context_, visible);
-  part->uses_granule_cache = context_.caches->granules.is_enabled() &&
-                             context_.snapshot->blocks.last.value - visible.part.blocks.first.value < kCachedBlockCount;
   std::vector<GranuleMatch> matches = scanner.find_candidate_granules(*part, time_range, segment_index);
   if (const std::optional<LineKey>& cursor = scan_.after;
       cursor && cursor->row_number > 0 && visible.part.blocks.contains({cursor->block, cursor->block})) {
@@ -239,7 +234,6 @@ void LineSearch::expand_tied_group(Candidate candidate, GranuleScanner& scanner)
   const auto read_rank = [&](const GranuleMatch& match, uint32_t row) {
     scanner.open_granule(*part, match, {});
     const BlockNumber block = scanner.get_granule().read_block(row);
-    scanner.get_granule().close();
     return make_rank(match.runs[0].min_timestamp_ns, block, make_row_location(match.granule->index, row));
   };
   const auto has_remaining_rows = [&](const GranuleMatch& match) {

@@ -42,7 +42,6 @@ class LogJob : public ScanJob {
     while (has_more && !slice.is_over()) {
       has_more = is_rendering_ ? run_render_step(scanner) : search_.run_step(scanner, templates);
     }
-    scanner.get_granule().close();
     return has_more;
   }
 

@@ -49,7 +49,7 @@ bool ScannedPart::is_filter_in_index(const ColumnFilter& filter, const RowTraits
 }
 
 void OpenGranule::open(const ScannedPart& part, const GranuleMatch& match, RowRange rows) {
-  close();
+  reader_ = nullptr;
   part_ = &part;
   match_ = &match;
   rows_ = rows;
@@ -61,28 +61,19 @@ void OpenGranule::open(const ScannedPart& part, const GranuleMatch& match, RowRa
   slice_.current_part = part.logged.id;
 }
 
-void OpenGranule::close() {
-  reader_ = nullptr;
-  if (cache_entry_) slice_.context.caches->granules.return_entry(std::move(cache_entry_));
-}
-
 void OpenGranule::keep_decoded_columns() {
   if (ThreadReaders& readers = get_thread_readers(); reader_ == readers.current.get()) {
     std::swap(readers.current, readers.kept);
     slice_.kept_part = part_->reader;
     slice_.kept_granule = match_->granule.get();
   }
-  close();
+  reader_ = nullptr;
 }
 
 GranuleReader& OpenGranule::get_reader() {
   if (reader_ != nullptr) return *reader_;
   slice_.add_cost(kGranuleReadCostNs);
   slice_.scanned_row_count += get_index().row_count;
-  if (part_->uses_granule_cache) {
-    cache_entry_ = slice_.context.caches->granules.take_entry(part_->logged.id, part_->reader, match_->granule);
-    return *(reader_ = &cache_entry_->reader);
-  }
   const ThreadReaders& readers = get_thread_readers();
   if (slice_.kept_part == part_->reader && slice_.kept_granule == match_->granule.get())
     return *(reader_ = readers.kept.get());

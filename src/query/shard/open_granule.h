@@ -22,7 +22,6 @@ struct ScannedPart {
 
   const LoggedPart& logged;
   std::shared_ptr<const PartReader> reader;
-  bool uses_granule_cache = false;
 };
 
 struct RowRange {
@@ -66,7 +65,8 @@ struct EntryValues {
 
 // Sets outputs[i] to function(inputs[i]...) for each i of `range`.
 template <class Output, class Function, class... Inputs>
-WINTRAIL_KERNEL void transform_entries(RowRange range, Output* __restrict outputs, Function function, const Inputs*... inputs) {
+WINTRAIL_KERNEL void transform_entries(RowRange range, Output* __restrict outputs, Function function,
+                                       const Inputs*... inputs) {
   for (size_t entry = range.first; entry < range.end; ++entry) outputs[entry] = function(inputs[entry]...);
 }
 
@@ -77,8 +77,6 @@ class OpenGranule {
 
   // Reads nothing. The arguments must outlive the calls that follow. The scan needs no row outside `rows`.
   void open(const ScannedPart& part, const GranuleMatch& match, RowRange rows);
-  // Returns the granule to the cache, if it came from there. Not to be called after a failure.
-  void close();
   // Closes the granule, and keeps its decoded columns until the slice ends or keeps another.
   void keep_decoded_columns();
 
@@ -148,7 +146,8 @@ class OpenGranule {
     right = {scope, expand_entries(right, scope)};
     Combined* const combined = allocate_array<Combined>(left.values.size()).data();
     const RowRange range = get_defined_entries(left);
-    columnar::run_kernel<transform_entries<Combined, Function, Left, Right>>(range, combined, function, left.values.data(), right.values.data());
+    columnar::run_kernel<transform_entries<Combined, Function, Left, Right>>(range, combined, function,
+                                                                             left.values.data(), right.values.data());
     slice_.add_cost(range.size());
     return {scope, {combined, left.values.size()}};
   }
@@ -163,7 +162,6 @@ class OpenGranule {
   const GranuleMatch* match_ = nullptr;
   RowRange rows_;
   GranuleReader* reader_ = nullptr;  // Null until the granule is first read.
-  std::unique_ptr<GranuleCache::Entry> cache_entry_;
   std::span<const int64_t> timestamps_;
   std::span<const uint32_t> block_indexes_;
   std::optional<std::pair<ColumnSource, uint32_t>> number_key_;

@@ -13,7 +13,6 @@
 #include "query/query_memory.h"
 #include "query/shard/cached_results.h"
 #include "query/shard/count_cache.h"
-#include "query/shard/granule_cache.h"
 #include "query/shard/open_parts.h"
 #include "query/shard/result_cache.h"
 #include "query/shard/template_cache.h"
@@ -26,7 +25,6 @@ struct ScanCaches {
   ScanCaches(const QueryOptions& options, FileSystem& file_system)
       : indexes(options.index_cache_bytes),
         open_parts(indexes, file_system, options.max_open_part_count, options.max_open_large_part_count),
-        granules(options.granule_cache_bytes),
         lines(options.count_cache_bytes / 8 * 3),
         counts(options.count_cache_bytes / 8),
         windows(options.count_cache_bytes / 2),
@@ -34,7 +32,6 @@ struct ScanCaches {
 
   PartCache indexes;
   OpenParts open_parts;
-  GranuleCache granules;
   ResultCache<CachedLines> lines;
   CountCache counts;
   ResultCache<CachedWindow> windows;

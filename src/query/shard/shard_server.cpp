@@ -207,7 +207,6 @@ Task<> ShardServer::close_idle_parts() {
     const uint64_t query_count = context_.statistics.shard_query_count;
     has_open_parts = *co_await run_work(context_.runtime, WorkClass::kTransfer, [caches = caches_] {
       const bool has_remaining = caches->open_parts.close_idle_parts();
-      caches->granules.drop_idle_entries();
       caches->templates.advance_epoch();
       return has_remaining;
     }) || query_count != context_.statistics.shard_query_count;

@@ -33,7 +33,6 @@ TiedRows::TiedRows(OpenGranule& granule, const ScannedPart& part, uint32_t segme
       end_offset = offset;
     }
   }
-  granule.close();
 }
 
 std::pair<size_t, uint32_t> TiedRows::resolve_offset(uint64_t offset) const {
