@@ -49,7 +49,7 @@ test-cluster-sanitizers: test-dependencies
 # The black-box check of docs/promises.md. Needs root, for namespaces and loop devices.
 acceptance: test-dependencies deb
 	@PYTHONPATH=tools $(PYTHON) -m acceptance run --binary build/release/bin/wintrail --output-directory build/acceptance
-	@PYTHONPATH=tools $(PYTHON) -m acceptance doctor build/acceptance/cut_power_everywhere/record.ndjson
+	@PYTHONPATH=tools $(PYTHON) -m acceptance mutate build/acceptance/cut_power_everywhere/record.ndjson
 
 clean:
 	rm -rf build

@@ -1,4 +1,4 @@
-"""Batches whose lines follow from a few numbers, so that the judge can regenerate what was sent."""
+"""Batches whose lines follow from a few numbers, so that the checker can regenerate what was sent."""
 
 import functools
 import hashlib

@@ -89,6 +89,7 @@ def use_own_etcd(environment: Environment) -> None:
         key[:6] for key in store.run_etcdctl("get", "--prefix", "", "--keys-only").stdout.split()}), ["/logs/"])
     wait_until(lambda: "space exceeded" in store.run_etcdctl("put", "filler", stdin="x" * 10**6).stderr, 30)
     time.sleep(1)
+    recorder.expect_equal("CHECKER", "the alarm", "NOSPACE" in store.run_etcdctl("alarm", "list").stdout, True)
     response = insert_line("after-the-alarm")
     recorder.expect_equal("OP24", f"an insert under NOSPACE: {response.body!r}",
                           [response.status, "retry-after" in response.headers], [503, True])

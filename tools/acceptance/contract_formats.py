@@ -18,6 +18,7 @@ from .machine import run_command
 from .scenario import Environment, register_scenario
 
 _NODES = ["node-0", "node-1", "node-2"]
+_FORMAT_VERSION = 2
 _LINE_COUNT = 3
 _RECORD_HEADER_SIZE = 12
 _TRAILER_SIZE = 16
@@ -53,7 +54,7 @@ def _read_logs(cluster: LocalCluster) -> str:
 
 
 def _refuse_files(environment: Environment, pattern: str, set_version: Callable[[bytes, int], bytes],
-                  cause: str = "version", has_store: bool = True) -> None:
+                  version: int = 1, cause: str = "version", has_store: bool = True) -> None:
     """All three nodes are downgraded, and then upgraded again: they must say why they refuse, and destroy nothing."""
     cluster = LocalCluster(environment, "", "--shards 1")
     for _ in range(_LINE_COUNT):
@@ -62,8 +63,8 @@ def _refuse_files(environment: Environment, pattern: str, set_version: Callable[
     cluster.run_cluster_command("stop", *_NODES)
     originals = {path: path.read_bytes() for path in cluster.directory.glob(f"node-*/{pattern}")}
     cluster.expect_equal("CHECKER", f"{pattern} has the documented layout", bool(originals) and all(
-        set_version(content, 1) == content for content in originals.values()), True)
-    newer = {path: set_version(content, 2) for path, content in originals.items()}
+        set_version(content, version) == content for content in originals.values()), True)
+    newer = {path: set_version(content, version + 1) for path, content in originals.items()}
     for path, content in newer.items():
         path.write_bytes(content)
     if not has_store:
@@ -92,7 +93,7 @@ def _refuse_files(environment: Environment, pattern: str, set_version: Callable[
 @register_scenario
 def refuse_newer_parts(environment: Environment) -> None:
     """The log keeps the checksum of the original file, so a node rightly calls the changed one damaged."""
-    _refuse_files(environment, "shards/0/*.part", _set_footer_version, cause="damaged")
+    _refuse_files(environment, "shards/0/*.part", _set_footer_version, _FORMAT_VERSION, cause="damaged")
 
 
 @register_scenario
@@ -108,7 +109,8 @@ def refuse_newer_log_entry(environment: Environment) -> None:
 @register_scenario
 def refuse_newer_cluster_map(environment: Environment) -> None:
     """The file is a copy of the store's map, and is needed only while the store is down."""
-    _refuse_files(environment, "cluster_map", functools.partial(_set_record_version, record_index=0), has_store=False)
+    _refuse_files(environment, "cluster_map", functools.partial(_set_record_version, record_index=0),
+                  _FORMAT_VERSION, has_store=False)
 
 
 def _read_setting(config: Path, key: str) -> str:
@@ -117,7 +119,7 @@ def _read_setting(config: Path, key: str) -> str:
 
 def _send_hello(config: Path, version: int) -> tuple[int, bytes]:
     """Returns the kind and payload of the frame with which node 0 answers a caller that claims to be node 1."""
-    fields = b"".join(map(encode_varint, [version, int(_read_setting(config, "cluster_id"), 16), 1, 0, 0]))
+    fields = b"".join(map(encode_varint, [version, int(_read_setting(config, "cluster_id"), 16), 1, 0, 0, version]))
     payload = struct.pack("<I", len(fields)) + fields
     header = struct.pack("<IBBHQ", len(payload), _HELLO, 0, 0, 0) + _compute_checksum(payload)
     host, port = _read_setting(config, "peer_listen").split(":")
@@ -131,10 +133,12 @@ def _send_hello(config: Path, version: int) -> tuple[int, bytes]:
 def refuse_newer_peer_and_store(environment: Environment) -> None:
     cluster = LocalCluster(environment, "", "--shards 1")
     config = cluster.directory / "config/node-0/config.toml"
-    cluster.expect_equal("CHECKER", "the answer to a Hello of version 1", _send_hello(config, 1)[0], _WELCOME)
-    kind, payload = _send_hello(config, 2)
-    cluster.expect_equal("OP19", f"the answer to a Hello of version 2: {payload!r}", [kind, b"version" in payload],
-                         [_ERROR, True])
+    wait_until(lambda: cluster.get_status()["format_version"] == _FORMAT_VERSION, 10)
+    cluster.expect_equal("CHECKER", "the answer to a current Hello", _send_hello(config, _FORMAT_VERSION)[0], _WELCOME)
+    for version in [_FORMAT_VERSION - 1, _FORMAT_VERSION + 1]:
+        kind, payload = _send_hello(config, version)
+        cluster.expect_equal("OP19", f"the answer to a Hello of version {version}: {payload!r}",
+                             [kind, b"version" in payload], [_ERROR, True])
     cluster.insert(b"line\n")
     etcdctl = ["etcdctl", "--endpoints", _read_setting(config, "store_endpoints")]
 

@@ -113,19 +113,20 @@ def overload_gateway(environment: Environment) -> None:
         return results
 
     with ThreadPoolExecutor(170) as executor:
-        storm = [executor.submit(send_batches, "storm", body, 0.3) for _ in range(160)]
+        overload = [executor.submit(send_batches, "overload", body, 0.3) for _ in range(160)]
         small = [executor.submit(send_batches, "small", create_bulk_body(1), 0.1) for _ in range(5)]
         medium = [executor.submit(send_batches, "medium", create_bulk_body(2000), 0.3) for _ in range(2)]
-    responses = [response for future in storm for response, _ in future.result()]
+    responses = [response for future in overload for response, _ in future.result()]
     refusals = [response for response in responses if response.status != 200]
-    cluster.expect_at_least("CHECKER", "refused requests of the storm", len(refusals), 1)
-    cluster.expect_equal("P9", "answers to the storm other than 200 and 503 with Retry-After", [
+    cluster.expect_at_least("CHECKER", "refused requests of the overload", len(refusals), 1)
+    cluster.expect_equal("P9", "answers to the overload other than 200 and 503 with Retry-After", [
         [response.status, response.get_error()] for response in refusals
         if response.status != 503 or "retry-after" not in response.headers][:3], [])
     unknown_count = sum(response.get_error().get("outcome") != "refused" for response in refusals)
-    stored = cluster.count_lines('{service="storm"}') / 20000
-    cluster.expect_at_least("P9", "stored batches of the storm", stored, len(responses) - len(refusals))
-    cluster.expect_at_most("P9", "stored batches of the storm", stored, len(responses) - len(refusals) + unknown_count)
+    stored = cluster.count_lines('{service="overload"}') / 20000
+    cluster.expect_at_least("P9", "stored batches of the overload", stored, len(responses) - len(refusals))
+    cluster.expect_at_most("P9", "stored batches of the overload", stored,
+                           len(responses) - len(refusals) + unknown_count)
     for name, futures in [("one-line", small), ("200 kB", medium)]:
         results = [result for future in futures for result in future.result()]
         errors = [response.get_error() for response, _ in results if response.status != 200]

@@ -1,6 +1,6 @@
 """The query limits, the part count and the memory at a tenth of the required rate, on a tenth of the shards.
 
-`wintrail-bench` supplies the lines. Every figure that is judged is measured here, through the API and /proc.
+`wintrail-bench` supplies the lines. Every figure that is checked is measured here, through the API and /proc.
 """
 
 import collections

@@ -61,8 +61,7 @@ def spread_over_three_sites(environment: Environment) -> None:
         r"https://(\w)\d\.test:3379", (directory / "node-0/config.toml").read_text())), ["a", "b", "c"])
 
 
-@register_scenario
-def hold_back_repair(environment: Environment) -> None:
+def _hold_back_repair(environment: Environment, is_verified_after_outage: bool) -> None:
     cluster = LocalCluster(environment, f"--repair-after {_REPAIR_SECONDS}s", "--nodes 8 --shards 24")
     cluster.insert(_BODY)
     initial = _get_placements(cluster)
@@ -75,8 +74,13 @@ def hold_back_repair(environment: Environment) -> None:
 
     cluster.send_signal(signal.SIGKILL, "coordinator-0", "coordinator-1", min(pair))
     expect_no_move("without a store quorum", 3 * _REPAIR_SECONDS)
+    if is_verified_after_outage:
+        cluster.run_cluster_command("up", "--detach")
+        wait_until(lambda: cluster.run_client("status").returncode == 0, 60)
+        time.sleep(5)
+        cluster.send_signal(signal.SIGKILL, min(pair))
     cluster.send_signal(signal.SIGKILL, max(pair), third)
-    for name in ["coordinator-0", "coordinator-1"]:
+    for name in [] if is_verified_after_outage else ["coordinator-0", "coordinator-1"]:
         cluster.run_cluster_command("start", name)
     expect_no_move("with three of eight nodes unreachable", 3 * _REPAIR_SECONDS)
     cluster.run_cluster_command("start", third)
@@ -89,4 +93,25 @@ def hold_back_repair(environment: Environment) -> None:
     cluster.run_cluster_command("start", min(pair))
     cluster.expect_at_most("OP21", "seconds until those move too, once one of the two is back", wait_until(
         lambda: not any(max(pair) in placement for placement in _get_placements(cluster)), 90), 90)
+    if not is_verified_after_outage:
+        time.sleep(5)
+        status = cluster.run_client("status", "--all").stdout.decode()
+        machine = cluster.find_process(max(pair))["machine"]
+        cluster.expect_equal("OP21", f"status names the machine to give up: {status}",
+                             f"--give-up {machine}" in status, True)
+        result = cluster.run_client("admin", "restore-log", "--give-up", machine)
+        cluster.expect_equal("OP21", f"restore-log: {result.stderr!r}", result.returncode, 0)
+        cluster.expect_at_most("OP21", "seconds until every shard is healthy", wait_until(
+            lambda: all(shard["health"] == "healthy" for shard in cluster.get_status()["shards"]), 60), 60)
     cluster.expect_equal("OP21", "lines at the end", cluster.count_lines("{}"), 100)
+
+
+@register_scenario
+def hold_back_repair(environment: Environment) -> None:
+    _hold_back_repair(environment, is_verified_after_outage=True)
+
+
+@register_scenario
+def hold_back_repair_through_store_outage(environment: Environment) -> None:
+    """Two replicas of a shard are absent when the store returns, so by the start rule it waits for both."""
+    _hold_back_repair(environment, is_verified_after_outage=False)

@@ -9,6 +9,7 @@ from .client import Response
 from .local_cluster import LocalCluster
 from .scenario import Environment, register_scenario
 
+_PROMISES = {"otlp": "PR1", "loki": "PR2", "bulk": "PR3"}
 _JSON = {"Content-Type": "application/json"}
 _PROTOBUF = {"Content-Type": "application/x-protobuf"}
 
@@ -28,32 +29,44 @@ def _encode_snappy(content: bytes) -> bytes:
     return encode_varint(len(content)) + bytes([61 << 2]) + struct.pack("<H", len(content) - 1) + content
 
 
-def _create_requests(now: int) -> dict[str, tuple[str, bytes, dict[str, str], int]]:
-    """Each request holds one error line `m` with the field k=v, for the service that is the request's name."""
+def _create_requests(times: list[int]) -> dict[str, tuple[str, bytes, dict[str, str], int]]:
+    """Each request holds an error line `m` with the field k=v at each time, for the service that is its name."""
     def encode_attribute(key: bytes, value: bytes) -> bytes:
         return _encode_field(1, key) + _encode_field(2, _encode_field(1, value))
 
-    otlp_record = (b"\x09" + struct.pack("<Q", now) + _encode_field(2, 17) + _encode_field(5, _encode_field(1, b"m"))
-                   + _encode_field(6, encode_attribute(b"k", b"v")) + _encode_field(99, b"unknown field"))
-    otlp = _encode_field(1, _encode_field(2, _encode_field(2, otlp_record))
+    otlp_records = b"".join(_encode_field(
+        2, b"\x09" + struct.pack("<Q", now) + _encode_field(2, 17) + _encode_field(5, _encode_field(1, b"m"))
+        + _encode_field(6, encode_attribute(b"k", b"v")) + _encode_field(99, b"unknown field")) for now in times)
+    otlp = _encode_field(1, _encode_field(2, otlp_records)
                          + _encode_field(1, _encode_field(1, encode_attribute(b"service.name", b"otlp"))))
     otlp_json = {"resourceLogs": [{"scopeLogs": [{"logRecords": [{
         "timeUnixNano": str(now), "severityNumber": 17, "body": {"stringValue": "m"},
-        "attributes": [{"value": {"stringValue": "v"}, "key": "k"}]}]}],
+        "attributes": [{"value": {"stringValue": "v"}, "key": "k"}]} for now in times]}],
         "resource": {"attributes": [{"key": "service.name", "value": {"stringValue": "otlp_json"}}]}}]}
-    loki_entry = (_encode_field(1, _encode_field(1, now // 10**9) + _encode_field(2, now % 10**9))
-                  + _encode_field(2, b"m") + _encode_field(3, _encode_field(1, b"k") + _encode_field(2, b"v")))
-    loki = _encode_field(1, _encode_field(1, b'{level="error", service_name="loki"}')
-                         + _encode_field(2, loki_entry))
-    loki_json = {"streams": [{"values": [[str(now), "m", {"k": "v"}]],
+    loki_entries = b"".join(_encode_field(
+        2, _encode_field(1, _encode_field(1, now // 10**9) + _encode_field(2, now % 10**9))
+        + _encode_field(2, b"m") + _encode_field(3, _encode_field(1, b"k") + _encode_field(2, b"v"))) for now in times)
+    loki = _encode_field(1, _encode_field(1, b'{level="error", service_name="loki"}') + loki_entries)
+    loki_json = {"streams": [{"values": [[str(now), "m", {"k": "v"}] for now in times],
                               "stream": {"service_name": "loki_json", "level": "error"}}]}
-    bulk = encode_lines([{"create": {}}, {"@timestamp": format_timestamp(now), "level": "error", "message": "m",
-                                          "k": "v"}])
+    bulk = b"".join(encode_lines([{"create": {}}, {"@timestamp": format_timestamp(now), "level": "error",
+                                                   "message": "m", "k": "v"}]) for now in times)
     return {"otlp": ("/v1/logs", otlp, _PROTOBUF, 200),
             "otlp_json": ("/otlp/v1/logs", json.dumps(otlp_json).encode(), _JSON, 200),
             "loki": ("/loki/api/v1/push", _encode_snappy(loki), _PROTOBUF, 204),
             "loki_json": ("/loki/api/v1/push", json.dumps(loki_json).encode(), _JSON, 204),
             "bulk": ("/bulk/_bulk", bulk, {"Content-Type": "application/x-ndjson"}, 200)}
+
+
+def _check_keyless_retries(cluster: LocalCluster, now: int) -> None:
+    """Ten distinct times make a retry recognisable, and nine do not."""
+    for line_count, copy_count in [(10, 1), (9, 3)]:
+        start = now - line_count * 86400 * 10**9
+        for name, (path, body, headers, _) in _create_requests([start + 2 * n for n in range(line_count)]).items():
+            for node in range(3):
+                cluster.post(path, body, headers, node)
+            cluster.expect_equal(_PROMISES[name[:4]], f"{line_count} lines of {name}, sent three times", len(
+                cluster.read_lines(f'{{service="{name}"}}', start=start, end=start + 100)), line_count * copy_count)
 
 
 def _check_loki_queries(cluster: LocalCluster, now: int) -> None:
@@ -106,17 +119,20 @@ def _check_freshness_options(cluster: LocalCluster) -> None:
 @register_scenario
 def speak_protocols(environment: Environment) -> None:
     cluster, now = LocalCluster(environment), time.time_ns() | 1
-    requests = _create_requests(now)
+    _check_keyless_retries(cluster, now)
+    requests = _create_requests([now])
     for name, (path, body, headers, status) in requests.items():
-        promise = {"otlp": "PR1", "loki": "PR2", "bulk": "PR3"}[name[:4]]
-        responses = [cluster.post(path, body, headers, node) for node in range(3)]
+        promise = _PROMISES[name[:4]]
+        responses = [cluster.post(path, body, {**headers, "Idempotency-Key": name}, node) for node in range(3)]
         cluster.expect_equal(promise, name, [[response.status, bool(response.get_positions())]
                                              for response in responses], [[status, True]] * 3)
         if name != "bulk":
             cluster.expect_equal("IN7", f"cut {name}", cluster.post(path, body[:-3], headers).status, 400)
         cluster.expect_equal(promise, f"{name}, sent three times", [
-            {key: value for key, value in line.items() if key != "_index"} for line in cluster.read_service(name)],
-            [{"timestamp": format_timestamp(now), "service": name, "level": "error", "message": "m", "k": "v"}])
+            {key: value for key, value in line.items() if key != "_index"}
+            for line in cluster.read_lines(f'{{service="{name}"}}', start=now)],
+            [{"timestamp": format_timestamp(now), "service": name, "level": "error", "message": "m", "k": "v",
+              **({"severity_number": 17} if promise == "PR1" else {})}])
     answer = cluster.post("/_bulk", encode_lines([
         {"index": {"_index": "e", "_id": "1"}}, {"message": "a"}, {"delete": {"_index": "e", "_id": "1"}},
         {"update": {"_index": "e", "_id": "1"}}, {"doc": {}}, {"index": {"_index": "e", "_id": "1"}}, {"index": {}}]))
@@ -137,7 +153,7 @@ def speak_protocols(environment: Environment) -> None:
         cluster.client.get(cluster.urls[0], path).status for path in ["/ready", "/metrics", "/ui/"]], [200] * 3)
     cluster.run_cluster_command("stop", "coordinator-0", "coordinator-1")
     time.sleep(3)
-    for name, (path, body, headers, _) in _create_requests(now + 2).items():
+    for name, (path, body, headers, _) in _create_requests([now + 2]).items():
         response = cluster.post(path, body, headers)
         cluster.expect_equal("API2", f"{name} without a quorum", [response.status, "retry-after" in response.headers],
                              [503, True])

@@ -141,7 +141,8 @@ def _check_stages_and_operators(cluster: LocalCluster) -> None:
     cluster.insert(encode_lines([
         {"service": "p", "message": '{"user": {"id": 7}, "host": "inner"}', "host": "outer", "9x": "d", "a-b": "c"},
         {"service": "p", "message": "took=1.5s size=2MB", "level": "error"}, {"service": "p", "message": "took=20ms"},
-        {"service": "q", "message": "GET /a 200"}]))
+        {"service": "q", "message": "GET /a 200"}, {"service": "r", "message": "from 192.0.2.7"},
+        {"service": "r", "message": '{"_entry": "from 192.0.3.7", "pod": "a"}'}]))
     for query, expected in [
             ('{service_name="p"} | json | user_id = 7 | line_format "{{.host}} {{.host_extracted}}"', ["outer inner"]),
             ('{service="p"} | logfmt | took > 250ms and size > 1MB', ["took=1.5s size=2MB"]),
@@ -149,16 +150,20 @@ def _check_stages_and_operators(cluster: LocalCluster) -> None:
             ('{service="p", detected_level="unknown"} | json | __error__ != ""', ["took=20ms"]),
             ('{service="q"} | pattern "<verb> <_> <code>" | code < 300 | line_format "{{.verb}}"', ["GET"]),
             ('{service="q"} | regexp "(?P<path>/\\\\w)" | label_format p=path | line_format "{{.p}}"', ["/a"]),
+            ('{service="r"} |= ip("192.0.2.0/24")', ["from 192.0.2.7"]),
+            ('{service="r"} | unpack | pod="a"', ["from 192.0.3.7"]),
             ('{service="q"} |> "GET <_> 200"', ["GET /a 200"])]:
         cluster.expect_equal("Q6", query, [line.get("message") for line in cluster.read_lines(query)], expected)
     counts = 'sum by (service) (count_over_time({service=~"p|q"}[1h]))'
     for query, values in [(f"topk(1, {counts})", [3]), (f"bottomk(1, {counts})", [1]), (f"avg({counts})", [2]),
                           (f"count({counts} > 1)", [1]), (f"sort_desc({counts} * 2 ^ 3 ^ 0 - 1)", [5, 1]),
                           (f"{counts} unless on (service) ({counts} == bool 1) > 0", [3]), ("vector(1) + 1", [2]),
+                          ('sum(sum_over_time({service="p"} | logfmt | unwrap duration(took) [1h])) * 100', [152]),
                           ('sum(rate({service="p"}[10m])) * 600', [3]), (f"max({counts}) / min({counts})", [3])]:
         cluster.expect_equal("Q6", query, [round(series["values"][0][1], 6) * 1.0 for series in cluster.query(
             query).parse_json().get("series", [])], [float(value) for value in values])
-    for query in ['sum_over_time({} | unwrap a [1m])', "{} | unpack", '{} |= ip("192.0.2.1")']:
+    for query in ['variants(count_over_time({a="b"}[1m])) of ({a="b"}[1m])', '{} | line_format "{{ js .a }}"',
+                  '{} | line_format `{{ define "a" }}{{ end }}`']:
         cluster.expect_equal("Q6", query, cluster.query(query).get_status_and_code(), [400, "unsupported"])
 
 

@@ -70,8 +70,8 @@ def _check_search(cluster: LocalCluster, browser: _Browser) -> None:
     browser.expect_text("a column with a 64-bit number", [str(2**63 - 1)], ("9223372036854776000",))
     browser.open_page("/ui/", query="sum by (service) (count_over_time({}[1h]))")
     browser.expect_text("a metric query", ["bulk", "shop"], ("cart opened",))
-    browser.open_page("/ui/", query='{service="shop"} | unpack')
-    browser.expect_text("an unsupported stage", ["unpack", "support"], ("cart opened",))
+    browser.open_page("/ui/", query='{service="shop"} | line_format "{{ js .id }}"')
+    browser.expect_text("an unsupported function", ["js", "support"], ("cart opened",))
 
 
 def _check_live_lines(cluster: LocalCluster, browser: _Browser) -> None:

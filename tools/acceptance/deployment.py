@@ -7,7 +7,7 @@ import signal
 import subprocess
 import time
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 from .client import Client, wait_until
 from .machine import Machine, create_bridge, run_command
@@ -28,21 +28,31 @@ class Deployment:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.node_flags: list[str] = []
         self.environments: dict[str, dict[str, str]] = {}
+        self.binaries: dict[str, Path] = {}
         self.moved_machines: dict[str, Machine] = {}
         self._log_directory = log_directory
         self._recorder = recorder
 
     def create(self, machine_count: int, shard_count: int, node_flags: str) -> None:
+        self.configure(machine_count, node_flags, "--shards", shard_count, "--shards-per-group", 2)
+        self.start(*self.get_names(*range(machine_count)))
+        self.bootstrap()
+        self.wait_until_healthy("DEP1")
+
+    def configure(self, machine_count: int, node_flags: str, *init_flags: object) -> None:
         create_bridge()
         self.node_flags = ["--threads", "2", *node_flags.split()]
         self.machines = [Machine(index, self.directory) for index in range(machine_count)]
         self.urls += [self.get_url(index) for index in range(machine_count)]
-        run_command(self.binary, "cluster", "init", "--config-dir", self.config_directory, "--shards", shard_count,
-                    "--shards-per-group", 2, "--hosts", ",".join(machine.address for machine in self.machines))
-        self.client = Client(self.config_directory / "ca.pem", self.read_token("admin"))
-        self.start(*self.get_names(*range(machine_count)))
+        run_command(self.binary, "cluster", "init", "--config-dir", self.config_directory, *init_flags,
+                    "--hosts", ",".join(machine.address for machine in self.machines))
+        self.client = self.create_client()
+
+    def bootstrap(self) -> None:
         run_command(self.binary, "cluster", "bootstrap", "--config-dir", self.config_directory)
-        self.wait_until_healthy("DEP1")
+
+    def create_client(self) -> Client:
+        return Client(self.config_directory / "ca.pem", self.read_token("admin"))
 
     def add_machine(self) -> int:
         index = len(self.machines)
@@ -72,6 +82,9 @@ class Deployment:
     def note_action(self, action: str, subject: object) -> None:
         self._recorder.add("action", action=action, subject=subject)
 
+    def open_log(self, name: str) -> BinaryIO:
+        return (self._log_directory / f"{name}.log").open("ab")
+
     def start(self, *names: str) -> None:
         """Starts those of `names` that are not running."""
         for name in names:
@@ -79,9 +92,9 @@ class Deployment:
                 continue
             self.note_action("start", name)
             role = name.split("-")[0]
-            with (self._log_directory / f"{name}.log").open("ab") as log:
+            with self.open_log(name) as log:
                 self.processes[name] = subprocess.Popen(
-                    [*self.get_machine(name).command_prefix, self.binary, role, "--config",
+                    [*self.get_machine(name).command_prefix, self.binaries.get(name, self.binary), role, "--config",
                      self.config_directory / name / "config.toml", "--data-dir", self.get_data_directory(name),
                      *(self.node_flags if role == "node" else [])], stdout=log, stderr=log, start_new_session=True,
                     env={**os.environ, **self.environments.get(name, {})})
@@ -170,6 +183,8 @@ class Deployment:
             run_command("sync", "-f", self.get_data_directory(name))
 
     def run_client(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        if {"--give-up", "--allow-data-loss"} & set(arguments):
+            self.note_action("give_up", arguments)
         result = subprocess.run([self.binary, *arguments], capture_output=True, text=True, timeout=150,
                                 env=self.get_client_environment())
         self.note_action("wintrail", [arguments, result.returncode, result.stderr[-1000:]])

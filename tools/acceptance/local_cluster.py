@@ -67,8 +67,10 @@ class LocalCluster:
         return self.read_lines(f"{{service={json.dumps(service, ensure_ascii=False)}}}")
 
     def count_lines(self, selector: str) -> int:
-        return sum(series["values"][0][1] for series in self.query(
-            f"sum(count_over_time({selector}[1h]))").parse_json()["series"])
+        response = self.query(f"sum(count_over_time({selector}[1h]))")
+        if response.status != 200:
+            raise RuntimeError(f"counting {selector} got {response.status} {response.get_error()}")
+        return sum(series["values"][0][1] for series in response.parse_json()["series"])
 
     def run_client(self, *arguments: str, stdin: bytes = b"") -> subprocess.CompletedProcess[bytes]:
         return subprocess.run([self.binary, *arguments], input=stdin, capture_output=True, timeout=150,

@@ -21,7 +21,7 @@ def summarize_line(line: Line) -> list[Any]:
 
 
 class Readers:
-    """A read's `scope` tells the judge which lines it asked for: service, min_batch, batch, index, shard, is_bulk."""
+    """A read's `scope` tells the checker which lines it asked for: service, min_batch, batch, index, shard, is_bulk."""
 
     def __init__(self, recorder: Recorder, client: Client, urls: list[str], writers: Writers, shard_count: int) -> None:
         self._recorder = recorder
@@ -95,8 +95,15 @@ class Readers:
 
     def export_lines(self, generator: random.Random, service: str | None, page_size: int, timeout: float) -> None:
         """Pages through a service, or through everything for the final audit, with a random node for each page."""
-        direction, cursor, lines = generator.choice(["forward", "backward"]), None, []
-        start = self._recorder.get_time()
+        direction, start = generator.choice(["forward", "backward"]), self._recorder.get_time()
+        if (lines := self.export_all_pages(generator, service, page_size, timeout, direction)) is not None:
+            self._recorder.add("export", start=start, scope={"service": service} if service else {}, lines=lines,
+                               direction=direction, is_final=service is None)
+
+    def export_all_pages(self, generator: random.Random, service: str | None, page_size: int, timeout: float,
+                         direction: str) -> list[list[Any]] | None:
+        """Returns None after `timeout` seconds."""
+        cursor, lines, start = None, [], self._recorder.get_time()
         while self._recorder.get_time() < start + timeout:
             response = self._client.get(
                 generator.choice(self._urls), "/api/v1/query", limit=page_size, provenance="true", cursor=cursor,
@@ -109,18 +116,22 @@ class Readers:
             lines += [summarize_line(line) for line in page["lines"]]
             cursor = page["next_cursor"]
             if cursor is None:
-                self._recorder.add("export", start=start, scope={"service": service} if service else {}, lines=lines,
-                                   direction=direction, is_final=service is None)
-                return
+                return lines
+        return None
 
     def poll_tail(self, generator: random.Random) -> int | None:
         """Returns the number of new lines, or None after a failure."""
         response = self._client.get(generator.choice(self._urls), "/api/v1/tail", query=_COMPARED_SELECTOR, timeout=3,
                                     cursor=self._tail_cursor, provenance="true", wait="1s",
                                     limit=generator.choice([7, 300, 5000]))
+        if response.status == 400:
+            self._recorder.add("tail_refusal", error=response.get_error())
+            self._tail_cursor = None
         if response.status != 200:
             return None
         answer = response.parse_json()
+        if self._tail_cursor is None:
+            self._recorder.add("tail_start")
         self._tail_cursor = answer["next_cursor"]
         self._recorder.add("tail", lines=[summarize_line(line) for line in answer["lines"]])
         return len(answer["lines"])

@@ -1,4 +1,4 @@
-"""The record: one JSON event per line, with times from one monotonic clock. The judge reads nothing else."""
+"""The record: one JSON event per line, with times from one monotonic clock. The checker reads nothing else."""
 
 import json
 import threading

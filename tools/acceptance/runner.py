@@ -8,7 +8,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .judge import judge_record
+from .checker import check_record
 from .machine import run_command
 from .record import Recorder, load_record
 from .scenario import EXCLUSIVE_NAMES, SCENARIOS, Environment
@@ -17,7 +17,7 @@ from .verdict import Verdict
 RECORD_NAME = "record.ndjson"
 
 
-def run_isolated_scenario(name: str, binary: Path, directory: Path, seed: int) -> None:
+def run_isolated_scenario(name: str, binary: Path, directory: Path, seed: int, previous_binary: Path | None) -> None:
     if os.getpid() != 1:
         raise SystemExit("`isolated` must be the first process of new namespaces; use `run`")
     scratch_directory = directory / "scratch"
@@ -26,13 +26,14 @@ def run_isolated_scenario(name: str, binary: Path, directory: Path, seed: int) -
     run_command("ip", "link", "set", "lo", "up")
     recorder = Recorder(directory / RECORD_NAME)
     try:
-        SCENARIOS[name](Environment(binary, scratch_directory, directory, recorder, seed))
+        SCENARIOS[name](Environment(binary, scratch_directory, directory, recorder, seed, previous_binary))
         recorder.add("end")
     except Exception:
         recorder.add("exception", text=traceback.format_exc())
 
 
-def run_scenarios(names: list[str], binary: Path, output_directory: Path, seed: int, job_count: int) -> None:
+def run_scenarios(names: list[str], binary: Path, output_directory: Path, seed: int, job_count: int,
+                  previous_binary: Path | None) -> None:
     def run_scenario(name: str) -> None:
         directory, start = output_directory / name, time.monotonic()
         directory.mkdir(parents=True, exist_ok=True)
@@ -40,7 +41,9 @@ def run_scenarios(names: list[str], binary: Path, output_directory: Path, seed: 
             path.unlink(missing_ok=True)
         subprocess.run(["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc",
                         sys.executable, "-m", __package__, "isolated", name, "--binary", binary,
-                        "--output-directory", directory, "--seed", str(seed)], stdin=subprocess.DEVNULL)
+                        "--output-directory", directory, "--seed", str(seed),
+                        *([f"--previous-binary={previous_binary}"] if previous_binary else [])],
+                       stdin=subprocess.DEVNULL)
         print(f"ran {name} in {time.monotonic() - start:.0f} s", flush=True)
 
     with ThreadPoolExecutor(job_count) as executor:
@@ -54,7 +57,7 @@ def report_records(paths: list[Path]) -> bool:
     """Prints the verdict on each record and each promise, and returns whether all promises hold."""
     total = Verdict()
     for path in paths:
-        verdict = judge_record(load_record(path))
+        verdict = check_record(load_record(path))
         total.merge(verdict, path.parent.name)
         print(f"{'FAIL' if verdict.violations else 'pass'} {path}")
         print("".join(f"  . {text}\n" for text in verdict.measurements) + verdict.format_violations(3), end="")

@@ -6,9 +6,10 @@ import time
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Callable, Iterator
+from typing import Callable, Iterator, Sequence
 
 from .deployment import Deployment
+from .model_client import ModelClient, run_model_clients
 from .record import Recorder
 from .workload import Workload
 
@@ -23,15 +24,22 @@ class Environment:
     log_directory: Path
     recorder: Recorder
     seed: int
+    previous_binary: Path | None = None
 
     def create_deployment(self, machine_count: int, shard_count: int, node_flags: str = "") -> Deployment:
         cluster = Deployment(self.binary, self.scratch_directory, self.log_directory, self.recorder)
         cluster.create(machine_count, shard_count, node_flags)
         return cluster
 
+    def create_model_clients(self, cluster: Deployment, tenants: Sequence[str],
+                             retention_seconds: float | None = None) -> list[ModelClient]:
+        return [ModelClient(self.recorder, cluster.create_client(), list(cluster.urls), tenant, self.seed,
+                            retention_seconds) for tenant in tenants]
+
 
 @dataclass
 class FaultRun:
+    environment: Environment
     cluster: Deployment
     workload: Workload
     recorder: Recorder
@@ -55,6 +63,14 @@ class FaultRun:
         result = self.cluster.run_client("admin", *arguments)
         self.recorder.expect_equal(promise, f"admin {' '.join(arguments)}: {result.stderr}", result.returncode, 0)
 
+    def give_up_node(self, promise: str, index: int) -> None:
+        """`restore-log` must refuse while the node is absent, and succeed once its machine is given up."""
+        response = self.cluster.create_client().send("POST", self.cluster.get_url((index + 1) % 3),
+                                                     "/api/v1/admin/restore-log", timeout=60)
+        self.recorder.expect_equal(promise, f"restore-log without node-{index}: {response.body[:300]!r}",
+                                   [response.status, b"--give-up" in response.body], [503, True])
+        self.run_admin(promise, "restore-log", "--give-up", self.cluster.machines[index].address)
+
     def recover(self) -> None:
         """Waits for full redundancy, and lets the clients' retries drain."""
         self.cluster.wait_until_healthy()
@@ -63,6 +79,7 @@ class FaultRun:
 
 Scenario = Callable[[Environment], None]
 FaultScript = Callable[[FaultRun], None]
+TENANTS = ("", "team-a", "team-b")
 SCENARIOS: dict[str, Scenario] = {}
 ON_REQUEST_NAMES: set[str] = set()
 EXCLUSIVE_NAMES: set[str] = set()
@@ -85,26 +102,33 @@ def register_exclusive(function: Scenario) -> Scenario:
     return register_scenario(function)
 
 
-def register_faults(promises: str, machine_count: int = 3, shard_count: int = 6,
-                    node_flags: str = "--merge-fan-in 6") -> Callable[[FaultScript], FaultScript]:
-    """Runs the script under the standard workload. `promises` fail if the record shows a wrong answer."""
+def run_faults(environment: Environment, cluster: Deployment, script: FaultScript,
+               model_clients: list[ModelClient]) -> None:
+    """Runs `script` under the standard workload and `model_clients`, and audits the cluster."""
+    recorder = environment.recorder
+    workload = Workload(recorder, cluster.client, cluster.urls, environment.seed)
+    try:
+        with run_model_clients(recorder, model_clients):
+            workload.start()
+            time.sleep(4)
+            script(FaultRun(environment, cluster, workload, recorder, random.Random(environment.seed)))
+        workload.stop_and_audit()
+        cluster.record_crashes()
+        recorder.expect_equal("NOCRASH", "processes that have exited", [
+            name for name, process in cluster.processes.items() if process.poll() is not None], [])
+    finally:
+        cluster.send_signal(signal.SIGKILL, *cluster.processes)
+        workload.stop(0)
+
+
+def register_faults(promises: str, machine_count: int = 3, shard_count: int = 6, node_flags: str = "--merge-fan-in 6",
+                    tenants: Sequence[str] = ()) -> Callable[[FaultScript], FaultScript]:
+    """Each of `tenants` gets a model client. `promises` fail if the record shows a wrong answer."""
     def register(script: FaultScript) -> FaultScript:
         def run_scenario(environment: Environment) -> None:
-            recorder = environment.recorder
-            recorder.add("scenario", promises=promises.split())
+            environment.recorder.add("scenario", promises=promises.split())
             cluster = environment.create_deployment(machine_count, shard_count, node_flags)
-            workload = Workload(recorder, cluster.client, cluster.urls, environment.seed)
-            workload.start()
-            try:
-                time.sleep(4)
-                script(FaultRun(cluster, workload, recorder, random.Random(environment.seed)))
-                workload.stop_and_audit()
-                cluster.record_crashes()
-                recorder.expect_equal("NOCRASH", "processes that have exited", [
-                    name for name, process in cluster.processes.items() if process.poll() is not None], [])
-            finally:
-                cluster.send_signal(signal.SIGKILL, *cluster.processes)
-                workload.stop(0)
+            run_faults(environment, cluster, script, environment.create_model_clients(cluster, tenants))
 
         SCENARIOS[script.__name__] = run_scenario
         return script

@@ -1,7 +1,9 @@
 """Seeded random combinations of faults."""
 
 import signal
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from .scenario import FaultRun, register_faults
 
@@ -26,7 +28,7 @@ def _inject_random_fault(run: FaultRun, index: int) -> None:
         cluster.machines[index].fill_disk()
 
 
-def _inject_random_faults(run: FaultRun) -> None:
+def inject_random_faults(run: FaultRun) -> None:
     """Each round damages the data of at most one node, and gives any machine faults that keep its data."""
     cluster, generator, indexes = run.cluster, run.generator, range(len(run.cluster.machines))
     for _ in range(4):
@@ -50,10 +52,38 @@ def _inject_random_faults(run: FaultRun) -> None:
 
 @register_faults("P1", node_flags="--merge-fan-in 3 --part-interval 100ms --log-retention-entries 15")
 def mix_faults_on_three_machines(run: FaultRun) -> None:
-    _inject_random_faults(run)
+    inject_random_faults(run)
 
 
 @register_faults("P1", machine_count=5, node_flags="--merge-fan-in 4 --part-interval 200ms --reproduce-merges "
                                                    "--log-retention-entries 40")
 def mix_faults_on_five_machines(run: FaultRun) -> None:
-    _inject_random_faults(run)
+    inject_random_faults(run)
+
+
+@register_faults("OP11", machine_count=5, node_flags="--merge-fan-in 4 --part-interval 200ms --repair-after 1s")
+def mix_faults_with_eager_repair(run: FaultRun) -> None:
+    inject_random_faults(run)
+
+
+@register_faults("P6")
+def send_equal_lines_through_faults(run: FaultRun) -> None:
+    """Equal lines without a key or a time are separate events, so each acknowledged one must be stored."""
+    is_stopping, cluster = threading.Event(), run.cluster
+
+    def send_lines(index: int) -> int:
+        count = 0
+        while not is_stopping.wait(0.05):
+            count += cluster.client.send("POST", cluster.urls[index % 3], f"/api/v1/insert?service=equal-{index % 2}",
+                                         b"failed\n", timeout=[0.5, 8][index // 6 % 2]).status == 200
+        return count
+
+    with ThreadPoolExecutor(24) as executor:
+        counts = executor.map(send_lines, range(24))
+        try:
+            inject_random_faults(run)
+        finally:
+            is_stopping.set()
+    answer = cluster.client.get(cluster.urls[0], "/api/v1/query", query='sum(count_over_time({service=~"eq.*"}[1h]))')
+    run.recorder.expect_at_least("P6", "stored equal lines, against the acknowledged ones",
+                                 answer.parse_json()["series"][0]["values"][0][1], sum(counts))

@@ -1,4 +1,4 @@
-"""The result of judging: for each promise, how many observations bore on it and which of them broke it."""
+"""The result of checking: for each promise, how many observations bore on it and which of them broke it."""
 
 import collections
 from dataclasses import dataclass, field

@@ -1,9 +1,9 @@
-"""Shows that the judge can fail: each falsification of a passing record must break the promise that it targets."""
+"""Shows that the checker can fail: each mutation of a passing record must break the promise that it targets."""
 
 from pathlib import Path
 from typing import Any, Callable
 
-from .judge import judge_record
+from .checker import check_record
 from .record import Event, load_record
 
 
@@ -104,7 +104,7 @@ def fail_query(events: list[Event]) -> None:
 
 
 def _add_window(events: list[Event], expectation: str) -> None:
-    events.append({"kind": "window", "subject": "doctored", "start": 0, "time": 10**6, "excluded_urls": [],
+    events.append({"kind": "window", "subject": "mutated", "start": 0, "time": 10**6, "excluded_urls": [],
                    "expectations": [expectation]})
 
 
@@ -119,7 +119,7 @@ def delay_acknowledgements(events: list[Event]) -> None:
 
 
 def confuse_types(events: list[Event]) -> None:
-    events.append({"kind": "comparison", "time": 0, "promise": "IN1", "subject": "doctored", "operator": "==",
+    events.append({"kind": "comparison", "time": 0, "promise": "IN1", "subject": "mutated", "operator": "==",
                    "actual": 1, "expected": True})
 
 
@@ -127,7 +127,7 @@ def cut_record(events: list[Event]) -> None:
     events.remove(_find_last(events, "end"))
 
 
-_FALSIFICATIONS: list[tuple[Callable[[list[Event]], None], str]] = [
+_MUTATIONS: list[tuple[Callable[[list[Event]], None], str]] = [
     (lose_line, "P1"), (duplicate_line, "P6"), (duplicate_line, "Q2"), (alter_line, "IN1"), (swap_lines, "Q1"),
     (make_read_stale, "P7"), (count_twice, "P6"), (lower_total, "P7"), (overstate_position, "P4"),
     (ignore_min_positions, "P4"), (store_refused_batch, "P5"), (leave_gap, "P2"), (show_source_beside_merge, "P2"),
@@ -136,15 +136,15 @@ _FALSIFICATIONS: list[tuple[Callable[[list[Event]], None], str]] = [
     (delay_acknowledgements, "M3"), (confuse_types, "IN1"), (cut_record, "CHECKER")]
 
 
-def check_doctored_records(path: Path) -> bool:
-    if violations := judge_record(load_record(path)).format_violations(1):
-        raise SystemExit(f"{path} must pass before it is doctored:\n{violations}")
+def check_mutated_records(path: Path) -> bool:
+    if violations := check_record(load_record(path)).format_violations(1):
+        raise SystemExit(f"{path} must pass before it is mutated:\n{violations}")
     missed_count = 0
-    for falsify, promise in _FALSIFICATIONS:
+    for mutate, promise in _MUTATIONS:
         events = load_record(path)
-        falsify(events)
-        is_detected = promise in judge_record(events).violations
+        mutate(events)
+        is_detected = promise in check_record(events).violations
         missed_count += not is_detected
-        print(f"{'detected' if is_detected else 'MISSED'}: {falsify.__name__} breaks {promise}")
-    print(f"{len(_FALSIFICATIONS) - missed_count} passed, {missed_count} failed")
+        print(f"{'detected' if is_detected else 'MISSED'}: {mutate.__name__} breaks {promise}")
+    print(f"{len(_MUTATIONS) - missed_count} passed, {missed_count} failed")
     return not missed_count

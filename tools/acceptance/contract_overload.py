@@ -1,4 +1,4 @@
-"""P9 on saturated links and processors: one service sends a storm, while 12 others keep to a modest rate.
+"""P9 on saturated links and processors: one service sends an overload, while 12 others keep to a modest rate.
 
 The manual allows a saturated cluster to slow every service down. A service counts as starved if more than 1% of its
 batches, retried as `Retry-After` says, take over twice the insert timeout.
@@ -15,33 +15,33 @@ from .deployment import Deployment
 from .machine import run_command
 from .record import Recorder
 from .scenario import Environment, register_exclusive
-from .storm import QUERY_LIMIT, STORM_SECONDS, Storm, create_body, send_storm, send_storm_through_pool
+from .overload import QUERY_LIMIT, OVERLOAD_SECONDS, Overload, create_body, send_overload, send_overload_through_pool
 
 _STARVATION_SECONDS = 10
 _LINK_RATE = "100mbit"
 _RATE_BY_LINE_COUNT = {1: 10, 100: 10, 1000: 2, 5000: 0.5}  # Batches a second: 1.1 MB/s in all.
 _SERVICE_COUNT = 12
 
-STORMS = {
-    "storm_of_small_requests": Storm(3000, 20),
-    "storm_of_medium_requests": Storm(90, 1000),
-    "storm_of_huge_requests": Storm(12, 150000),
-    "storm_of_gzip": Storm(60, 40000, is_compressed=True, has_own_address=False),
-    "storm_of_gzip_from_own_address": Storm(60, 40000, is_compressed=True),
-    "storm_on_new_connections": Storm(60, 40000, is_compressed=True, is_reconnecting=True),
-    "storm_on_shared_connections": Storm(60, 40000, is_compressed=True, shares_connections=True),
-    "storm_of_huge_gzip": Storm(18, 300000, is_compressed=True),
-    "storm_of_small_gzip": Storm(600, 1000, is_compressed=True),
-    "storm_of_gzip_at_one_gateway": Storm(60, 10000, is_compressed=True, gateway_count=1),
-    "storm_in_mixed_batches": Storm(120, 10000, is_compressed=True, is_mixed=True),
-    "storm_on_one_core": Storm(120, 40000, is_compressed=True, is_link_limited=False),
-    "storm_of_exports": Storm(60, query='{service="storm"}'),
-    "storm_of_scans_on_one_core": Storm(300, query='{service="storm"} | logfmt | object =~ ".*zz.*"',
-                                        is_link_limited=False)}
+OVERLOADS = {
+    "overload_of_small_requests": Overload(3000, 20),
+    "overload_of_medium_requests": Overload(90, 1000),
+    "overload_of_huge_requests": Overload(12, 150000),
+    "overload_of_gzip": Overload(60, 40000, is_compressed=True, has_own_address=False),
+    "overload_of_gzip_from_own_address": Overload(60, 40000, is_compressed=True),
+    "overload_on_new_connections": Overload(60, 40000, is_compressed=True, is_reconnecting=True),
+    "overload_on_shared_connections": Overload(60, 40000, is_compressed=True, shares_connections=True),
+    "overload_of_huge_gzip": Overload(18, 300000, is_compressed=True),
+    "overload_of_small_gzip": Overload(600, 1000, is_compressed=True),
+    "overload_of_gzip_at_one_gateway": Overload(60, 10000, is_compressed=True, gateway_count=1),
+    "overload_in_mixed_batches": Overload(120, 10000, is_compressed=True, is_mixed=True),
+    "overload_on_one_core": Overload(120, 40000, is_compressed=True, is_link_limited=False),
+    "overload_of_exports": Overload(60, query='{service="overload"}'),
+    "overload_of_scans_on_one_core": Overload(300, query='{service="overload"} | logfmt | object =~ ".*zz.*"',
+                                              is_link_limited=False)}
 
 
 def _send_modest_load(cluster: Deployment, recorder: Recorder, seconds: float, generator: random.Random) -> int:
-    """Sends open-loop batches of other services, judges their latency by size, and returns the acknowledged lines."""
+    """Sends open-loop batches of other services, checks their latency by size, and returns the acknowledged lines."""
     bodies = {line_count: create_body(line_count, ["SERVICE"], line_count) for line_count in _RATE_BY_LINE_COUNT}
     latencies: dict[int, list[float]] = collections.defaultdict(list)
     failures: collections.Counter[str] = collections.Counter()
@@ -78,12 +78,12 @@ def _send_modest_load(cluster: Deployment, recorder: Recorder, seconds: float, g
 def _count_lines(cluster: Deployment, selector: str) -> int:
     response = cluster.client.get(cluster.urls[0], "/api/v1/query", 40, query=f"sum(count_over_time({selector}[1h]))")
     if response.status != 200:
-        raise RuntimeError(f"counting {selector} after the storm failed: {response.get_error()}")
+        raise RuntimeError(f"counting {selector} after the overload failed: {response.get_error()}")
     return sum(series["values"][0][1] for series in response.parse_json()["series"])
 
 
-def _limit_resources(cluster: Deployment, storm: Storm) -> None:
-    if storm.is_link_limited:
+def _limit_resources(cluster: Deployment, overload: Overload) -> None:
+    if overload.is_link_limited:
         for machine in cluster.machines:
             machine.limit_link(_LINK_RATE)
         return
@@ -93,46 +93,46 @@ def _limit_resources(cluster: Deployment, storm: Storm) -> None:
     os.sched_setaffinity(0, client_cores or [server_core])
 
 
-def _run_storm(environment: Environment, storm: Storm) -> None:
+def _run_overload(environment: Environment, overload: Overload) -> None:
     cluster, recorder = environment.create_deployment(3, 6), environment.recorder
-    if storm.query:
-        body = create_body(100000, ["storm"], 100000)
+    if overload.query:
+        body = create_body(100000, ["overload"], 100000)
         for url in cluster.urls * 3:
             cluster.client.send("POST", url, "/api/v1/insert", body, timeout=30)
-    _limit_resources(cluster, storm)
-    if storm.query:
+    _limit_resources(cluster, overload)
+    if overload.query:
         start = time.monotonic()
-        response = cluster.client.get(cluster.urls[0], "/api/v1/query", 40, query=storm.query, limit=QUERY_LIMIT)
-        recorder.expect_equal("CHECKER", "status of the storm's query by itself", response.status, 200)
-        recorder.add("measurement", text=f"the storm's query by itself: {time.monotonic() - start:.2f} s")
+        response = cluster.client.get(cluster.urls[0], "/api/v1/query", 40, query=overload.query, limit=QUERY_LIMIT)
+        recorder.expect_equal("CHECKER", "status of the overload's query by itself", response.status, 200)
+        recorder.add("measurement", text=f"the overload's query by itself: {time.monotonic() - start:.2f} s")
     with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as process, ThreadPoolExecutor(1) as thread:
-        if storm.shares_connections:
-            future = thread.submit(send_storm_through_pool, storm, cluster.urls, cluster.client)
+        if overload.shares_connections:
+            future = thread.submit(send_overload_through_pool, overload, cluster.urls, cluster.client)
         else:
-            future = process.submit(send_storm, storm, cluster.urls, cluster.config_directory / "ca.pem",
+            future = process.submit(send_overload, overload, cluster.urls, cluster.config_directory / "ca.pem",
                                     cluster.read_token("admin"))
-        modest_line_count = _send_modest_load(cluster, recorder, STORM_SECONDS, random.Random(environment.seed))
+        modest_line_count = _send_modest_load(cluster, recorder, OVERLOAD_SECONDS, random.Random(environment.seed))
     answers = future.result()
-    recorder.add("measurement", text=f"answers to the storm: {dict(answers)}")
-    recorder.expect_equal("P9", "answers to the storm other than 200 and 503 with Retry-After",
+    recorder.add("measurement", text=f"answers to the overload: {dict(answers)}")
+    recorder.expect_equal("P9", "answers to the overload other than 200 and 503 with Retry-After",
                           sorted(answers.keys() - {"200", "503 refused", "503 unknown"}), [])
     cluster.wait_until_healthy("P9")
     recorder.expect_equal("P9", "stored lines of the other services", _count_lines(cluster, '{service=~"modest-.*"}'),
                           modest_line_count)
-    if not storm.query:
-        stored = _count_lines(cluster, '{service!~"modest-.*"}') / storm.line_count
-        recorder.expect_at_least("P9", "stored batches of the storm", stored, answers["200"])
-        recorder.expect_at_most("P9", "stored batches of the storm", stored, answers["200"] + answers["503 unknown"])
+    if not overload.query:
+        stored = _count_lines(cluster, '{service!~"modest-.*"}') / overload.line_count
+        recorder.expect_at_least("P9", "stored batches of the overload", stored, answers["200"])
+        recorder.expect_at_most("P9", "stored batches of the overload", stored, answers["200"] + answers["503 unknown"])
     cluster.record_crashes()
 
 
-def _register_storm(name: str, storm: Storm) -> None:
+def _register_overload(name: str, overload: Overload) -> None:
     def run_scenario(environment: Environment) -> None:
-        _run_storm(environment, storm)
+        _run_overload(environment, overload)
 
     run_scenario.__name__ = name
     register_exclusive(run_scenario)
 
 
-for _name, _storm in STORMS.items():
-    _register_storm(_name, _storm)
+for _name, _overload in OVERLOADS.items():
+    _register_overload(_name, _overload)

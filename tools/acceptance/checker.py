@@ -1,13 +1,13 @@
-"""Judges a record against the promises. It needs no cluster."""
+"""Checks a record against the promises. It needs no cluster."""
 
 import json
 import operator
 from typing import Any, Callable
 
 from .history import History
-from .judge_reads import judge_reads
-from .judge_replicas import judge_replicas
-from .judge_service import judge_service
+from .checker_reads import check_reads
+from .checker_replicas import check_replicas
+from .checker_service import check_service
 from .record import Event
 from .verdict import Verdict
 
@@ -18,11 +18,11 @@ _OPERATORS: dict[str, Callable[[Any, Any], bool]] = {
     "<=": operator.le, ">=": operator.ge}
 
 
-def judge_record(events: list[Event]) -> Verdict:
+def check_record(events: list[Event]) -> Verdict:
     history, verdict = History(events), Verdict()
-    judge_reads(history, verdict)
-    judge_replicas(history, verdict)
-    judge_service(history, verdict)
+    check_reads(history, verdict)
+    check_replicas(history, verdict)
+    check_service(history, verdict)
     for comparison in history.events["comparison"]:
         verdict.check(comparison["promise"], _OPERATORS[comparison["operator"]](comparison["actual"],
                                                                                 comparison["expected"]),

@@ -1,4 +1,4 @@
-"""Judges statuses, and the availability and latency that each window of a scenario demands."""
+"""Checks statuses, and the availability and latency that each window of a scenario demands."""
 
 from .history import History
 from .record import Event
@@ -9,7 +9,7 @@ _STEADY_P99_SECONDS = 1.2
 _MAX_ANSWER_SECONDS = 5.5  # 5 s and 40 ms per MB, plus the client's own scheduling and TLS handshake.
 
 
-def judge_service(history: History, verdict: Verdict) -> None:
+def check_service(history: History, verdict: Verdict) -> None:
     for attempt in history.events["insert"]:
         if attempt["status"] == 200:
             verdict.check("API1", attempt["accepted"] == history.batches[attempt["batch"]].batch.line_count
@@ -27,7 +27,7 @@ def judge_service(history: History, verdict: Verdict) -> None:
             verdict.check("API2", read["status"] == 503 and read["has_retry_after"], lambda: str(read))
     for window in history.events["window"]:
         for expectation in window["expectations"]:
-            _WINDOW_JUDGES[expectation](history, window, verdict)
+            _WINDOW_CHECKS[expectation](history, window, verdict)
 
 
 def _select_requests(requests: list[Event], window: Event) -> list[Event]:
@@ -36,10 +36,10 @@ def _select_requests(requests: list[Event], window: Event) -> list[Event]:
 
 
 def _require_evidence(requests: list[Event] | list[float], window: Event, verdict: Verdict) -> None:
-    verdict.check("CHECKER", requests, lambda: f"no request to judge in the window {window}")
+    verdict.check("CHECKER", requests, lambda: f"no request to check in the window {window}")
 
 
-def _judge_queries(history: History, window: Event, verdict: Verdict) -> None:
+def _check_queries(history: History, window: Event, verdict: Verdict) -> None:
     reads = [read for read in _select_requests(history.events["read"], window) if not read["options"].get(
         "min_positions") and (window["subject"] == "final audit" or not read["options"].get("local"))]
     _require_evidence(reads, window, verdict)
@@ -50,7 +50,7 @@ def _judge_queries(history: History, window: Event, verdict: Verdict) -> None:
 def _measure_acknowledgements(history: History, window: Event) -> list[tuple[float, Event]]:
     """Returns, for each batch whose first attempt is in the window, the seconds until its acknowledgement.
 
-    A batch that was never retried has no such time if it failed; its failure is judged by `_judge_insert_success`.
+    A batch that was never retried has no such time if it failed; its failure is checked by `_check_insert_success`.
     """
     latencies = []
     for entry in history.batches.values():
@@ -62,7 +62,7 @@ def _measure_acknowledgements(history: History, window: Event) -> list[tuple[flo
     return sorted(latencies, key=lambda pair: pair[0])
 
 
-def _judge_insert_pause(history: History, window: Event, verdict: Verdict) -> None:
+def _check_insert_pause(history: History, window: Event, verdict: Verdict) -> None:
     latencies = _measure_acknowledgements(history, window)
     _require_evidence([first for _, first in latencies], window, verdict)
     for seconds, first in latencies[::-1]:
@@ -72,7 +72,7 @@ def _judge_insert_pause(history: History, window: Event, verdict: Verdict) -> No
         verdict.measurements.append(f"{window['subject']}: acknowledgement maximum {latencies[-1][0]:.2f} s")
 
 
-def _judge_steady_latency(history: History, window: Event, verdict: Verdict) -> None:
+def _check_steady_latency(history: History, window: Event, verdict: Verdict) -> None:
     latencies = [seconds for seconds, _ in _measure_acknowledgements(history, window)]
     _require_evidence(latencies, window, verdict)
     percentile = latencies[len(latencies) * 99 // 100] if latencies else 0
@@ -80,7 +80,7 @@ def _judge_steady_latency(history: History, window: Event, verdict: Verdict) -> 
     verdict.measurements.append(f"{window['subject']}: acknowledgement p99 {percentile:.2f} s")
 
 
-def _judge_insert_success(history: History, window: Event, verdict: Verdict) -> None:
+def _check_insert_success(history: History, window: Event, verdict: Verdict) -> None:
     attempts = _select_requests(history.events["insert"], window)
     _require_evidence(attempts, window, verdict)
     for attempt in attempts:  # Status 0 is a pooled connection to a node that has restarted.
@@ -89,7 +89,7 @@ def _judge_insert_success(history: History, window: Event, verdict: Verdict) -> 
                       lambda: f"{window['subject']} from {window['start']:.3f} s: {attempt}")
 
 
-def _judge_insert_refusal(history: History, window: Event, verdict: Verdict) -> None:
+def _check_insert_refusal(history: History, window: Event, verdict: Verdict) -> None:
     """Only a batch that may have been stored before the window can be acknowledged in it."""
     attempts = [attempt for attempt in _select_requests(history.events["insert"], window)
                 if history.batches[attempt["batch"]].first_possible_time > window["start"]]
@@ -101,6 +101,6 @@ def _judge_insert_refusal(history: History, window: Event, verdict: Verdict) -> 
                       lambda: f"{window['subject']}: {attempt}")
 
 
-_WINDOW_JUDGES = {"queries_succeed": _judge_queries, "inserts_fast": _judge_insert_pause,
-                  "inserts_steady": _judge_steady_latency, "inserts_succeed": _judge_insert_success,
-                  "inserts_refused": _judge_insert_refusal}
+_WINDOW_CHECKS = {"queries_succeed": _check_queries, "inserts_fast": _check_insert_pause,
+                  "inserts_steady": _check_steady_latency, "inserts_succeed": _check_insert_success,
+                  "inserts_refused": _check_insert_refusal}

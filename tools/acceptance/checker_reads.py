@@ -1,4 +1,4 @@
-"""Judges the content of every answer against the batches that were sent and acknowledged."""
+"""Checks the content of every answer against the batches that were sent and acknowledged."""
 
 import bisect
 import collections
@@ -9,16 +9,16 @@ from .record import Event
 from .verdict import Verdict
 
 
-def judge_reads(history: History, verdict: Verdict) -> None:
+def check_reads(history: History, verdict: Verdict) -> None:
     for read in history.events["read"]:
         if read["status"] == 200:
-            _judge_positions(read, verdict)
-            _judge_content(history, read, verdict)
+            _check_positions(read, verdict)
+            _check_content(history, read, verdict)
     for export in history.events["export"]:
-        _judge_content(history, export, verdict)
+        _check_content(history, export, verdict)
     if history.batches:
         verdict.check("P1", history.final_export, lambda: "the final export did not complete")
-        _judge_tail(history, verdict)
+        _check_tail(history, verdict)
 
 
 def _describe(read: Event) -> str:
@@ -26,7 +26,7 @@ def _describe(read: Event) -> str:
             f"options {read.get('options')}, positions {read.get('positions')}")
 
 
-def _judge_positions(read: Event, verdict: Verdict) -> None:
+def _check_positions(read: Event, verdict: Verdict) -> None:
     positions = read["positions"] or {}
     demanded = [pair.split(":") for pair in (read["options"].get("min_positions") or "").split(",") if pair]
     verdict.check("P4", positions and positions == read["header_positions"]
@@ -69,15 +69,15 @@ def _find_requiring_promise(entry: BatchHistory, read: Event, audit_start: float
     return None
 
 
-def _judge_content(history: History, read: Event, verdict: Verdict) -> None:
+def _check_content(history: History, read: Event, verdict: Verdict) -> None:
     scope = read["scope"]
     if "shard" in scope and not history.final_export:
         return
     counts = dict(read["counts"]) if "counts" in read else collections.Counter(
         line[0] for line in read.get("lines", []))
     if "lines" in read:
-        _judge_lines(history, read["lines"], _describe(read), verdict)
-        _judge_order(read, verdict)
+        _check_lines(history, read["lines"], _describe(read), verdict)
+        _check_order(read, verdict)
     verdict.check("P2", counts.keys() <= history.batches.keys(), lambda: f"unknown batches: {_describe(read)}")
     audit_start = history.final_export["start"] if history.final_export else float("inf")
     minimum_total = maximum_total = 0
@@ -107,7 +107,7 @@ def _judge_content(history: History, read: Event, verdict: Verdict) -> None:
                       lambda: f"{len(failures[name])} batches, {failures[name][:3]}: {_describe(read)}")
 
 
-def _judge_lines(history: History, lines: list[list[Any]], source: str, verdict: Verdict) -> None:
+def _check_lines(history: History, lines: list[list[Any]], source: str, verdict: Verdict) -> None:
     altered = [line for line in lines if line[0] not in history.batches
                or history.batches[line[0]].digests[line[1]:line[1] + 1] != [line[2]]]
     verdict.check("IN1", not altered, lambda: f"{len(altered)} lines differ from those sent, {altered[:2]}: {source}")
@@ -117,7 +117,7 @@ def _find_repeated_lines(lines: list[list[Any]]) -> list[tuple[int, int]]:
     return [line for line, count in collections.Counter((line[0], line[1]) for line in lines).items() if count > 1]
 
 
-def _judge_order(read: Event, verdict: Verdict) -> None:
+def _check_order(read: Event, verdict: Verdict) -> None:
     """Between two batches of one block the input order is not observable, so it is compared only within a batch."""
     lines = read["lines"] if read["direction"] == "forward" else read["lines"][::-1]
     misordered = [(first, second) for first, second in zip(lines, lines[1:]) if first[3:] > second[3:]
@@ -128,12 +128,32 @@ def _judge_order(read: Event, verdict: Verdict) -> None:
                   lambda: f"repeated lines {repeated[:3]}: {_describe(read)}")
 
 
-def _judge_tail(history: History, verdict: Verdict) -> None:
+def _check_tail(history: History, verdict: Verdict) -> None:
     lines = [line for poll in history.events["tail"] for line in poll["lines"]]
-    _judge_lines(history, lines, "tail", verdict)
+    _check_lines(history, lines, "tail", verdict)
     repeated = _find_repeated_lines(lines)
     verdict.check("Q3", not repeated, lambda: f"the tail repeated {len(repeated)} lines: {repeated[:3]}")
+    give_up_time = min((action["time"] for action in history.events["action"] if action["action"] == "give_up"),
+                       default=float("inf"))
+    for refusal in history.events["tail_refusal"]:
+        verdict.check("Q3", refusal["time"] > give_up_time, lambda: f"a cursor was refused without cause: {refusal}")
     if history.final_export:
-        difference = {(line[0], line[1]) for line in lines} ^ {(line[0], line[1]) for line in history.final_lines}
+        delivered = {(line[0], line[1]) for line in lines}
+        difference = (delivered - {(line[0], line[1]) for line in history.final_lines}
+                      | _list_required_tail_lines(history) - delivered)
         verdict.check("Q3", not difference, lambda: f"the tail and the final export differ in {len(difference)} lines: "
                                                     f"{sorted(difference)[:3]}")
+
+
+def _list_required_tail_lines(history: History) -> set[tuple[int, int]]:
+    """A tail that was refused must have no gap before its last block of each shard. The next one starts afresh."""
+    starts = [0.0] + [event["time"] for event in history.events["tail_start"][1:]]
+    required: set[tuple[int, int]] = set()
+    for start, end in zip(starts, [*starts[1:], float("inf")]):
+        last_blocks = {line[4]: line[5] for line in sorted(
+            (line for poll in history.events["tail"] if start < poll["time"] < end for line in poll["lines"]),
+            key=lambda line: int(line[5]))}
+        required |= {(line[0], line[1]) for line in history.final_lines
+                     if (end == float("inf") or line[5] < last_blocks.get(line[4], 0))
+                     and (start == 0 or history.batches[line[0]].first_possible_time > start)}
+    return required

@@ -1,11 +1,11 @@
-"""Judges what replicas said about their parts and logs."""
+"""Checks what replicas said about their parts and logs."""
 
 from .history import History
 from .verdict import Verdict
 from .workload import CONVERGENCE_SECONDS
 
 
-def judge_replicas(history: History, verdict: Verdict) -> None:
+def check_replicas(history: History, verdict: Verdict) -> None:
     rows_by_range: dict[tuple[int, ...], int] = {}
     for replica in history.events["replica"]:
         parts = replica["parts"]
@@ -19,7 +19,7 @@ def judge_replicas(history: History, verdict: Verdict) -> None:
         key = (replica["shard"], replica["epoch"], replica["first_block"], replica["last_block"])
         verdict.check("P2", rows_by_range.setdefault(key, row_count) == row_count,
                       lambda: f"the same blocks had {rows_by_range[key]} rows and {row_count} rows: {replica}")
-    _judge_logs(history, verdict)
+    _check_logs(history, verdict)
     for convergence in history.events["convergence"]:
         part_sets = convergence["replicas"].values()
         verdict.check("P3", convergence["seconds"] <= CONVERGENCE_SECONDS and part_sets
@@ -27,7 +27,7 @@ def judge_replicas(history: History, verdict: Verdict) -> None:
                       lambda: f"no convergence after {convergence['seconds']:.1f} s: {convergence['replicas']}")
 
 
-def _judge_logs(history: History, verdict: Verdict) -> None:
+def _check_logs(history: History, verdict: Verdict) -> None:
     """An entry at or below an acknowledged position must never change. `restore-log` may discard later ones."""
     hashes: dict[tuple[int, int], str] = {}
     acknowledged: dict[str, int] = {}

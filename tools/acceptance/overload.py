@@ -1,4 +1,4 @@
-"""The senders of a storm. They share one event loop, since thousands of threads would starve each other."""
+"""The senders of an overload. They share one event loop, since thousands of threads would starve each other."""
 
 import asyncio
 import collections
@@ -16,14 +16,14 @@ from .batches import encode_lines
 from .client import Client, Response
 from .machine import SECOND_CLIENT_ADDRESS
 
-STORM_SECONDS = 30
+OVERLOAD_SECONDS = 30
 QUERY_LIMIT = 20000
 _RAMP_SECONDS = 8
 _RESPONSE_TIMEOUT_SECONDS = 60
 
 
 @dataclass(frozen=True)
-class Storm:
+class Overload:
     """Each connection sends its next request as soon as the last is answered, whatever the answer."""
 
     connection_count: int
@@ -47,20 +47,20 @@ def create_body(line_count: int, services: list[str], distinct_count: int) -> by
                          for index in range(line_count)])
 
 
-def _create_storm_body(storm: Storm) -> bytes:
-    mixed_services = [name for index in range(50) for name in ["storm"] * 19 + [f"neighbour-{index}"]]
-    body = create_body(storm.line_count, mixed_services if storm.is_mixed else ["storm"],
-                       50 if storm.is_compressed else storm.line_count)
-    return gzip.compress(body) if storm.is_compressed else body
+def _create_overload_body(overload: Overload) -> bytes:
+    mixed_services = [name for index in range(50) for name in ["overload"] * 19 + [f"neighbour-{index}"]]
+    body = create_body(overload.line_count, mixed_services if overload.is_mixed else ["overload"],
+                       50 if overload.is_compressed else overload.line_count)
+    return gzip.compress(body) if overload.is_compressed else body
 
 
-def _create_request(storm: Storm, token: str) -> bytes:
-    headers = f" HTTP/1.1\r\nHost: storm\r\nAuthorization: Bearer {token}\r\n"
-    if storm.query:
-        parameters = urllib.parse.urlencode({"query": storm.query, "limit": QUERY_LIMIT})
+def _create_request(overload: Overload, token: str) -> bytes:
+    headers = f" HTTP/1.1\r\nHost: overload\r\nAuthorization: Bearer {token}\r\n"
+    if overload.query:
+        parameters = urllib.parse.urlencode({"query": overload.query, "limit": QUERY_LIMIT})
         return f"GET /api/v1/query?{parameters}{headers}\r\n".encode()
-    body = _create_storm_body(storm)
-    headers += "Content-Encoding: gzip\r\n" if storm.is_compressed else ""
+    body = _create_overload_body(overload)
+    headers += "Content-Encoding: gzip\r\n" if overload.is_compressed else ""
     return f"POST /api/v1/insert{headers}Content-Length: {len(body)}\r\n\r\n".encode() + body
 
 
@@ -80,12 +80,12 @@ def _classify_response(response: Response) -> str:
     return "200" if response.status == 200 else f"{response.status} {response.get_error()}"
 
 
-def send_storm(storm: Storm, urls: list[str], ca_file: Path, token: str) -> collections.Counter[str]:
+def send_overload(overload: Overload, urls: list[str], ca_file: Path, token: str) -> collections.Counter[str]:
     """Returns the count of each kind of answer. Call it in a process of its own."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    request, context = _create_request(storm, token), ssl.create_default_context(cafile=ca_file)
-    source = (SECOND_CLIENT_ADDRESS, 0) if storm.has_own_address else None
-    deadline, answers = time.monotonic() + STORM_SECONDS, collections.Counter[str]()
+    request, context = _create_request(overload, token), ssl.create_default_context(cafile=ca_file)
+    source = (SECOND_CLIENT_ADDRESS, 0) if overload.has_own_address else None
+    deadline, answers = time.monotonic() + OVERLOAD_SECONDS, collections.Counter[str]()
 
     async def use_connection(url: urllib.parse.SplitResult) -> None:
         reader, writer = await asyncio.open_connection(url.hostname, url.port, ssl=context, local_addr=source)
@@ -94,37 +94,37 @@ def send_storm(storm: Storm, urls: list[str], ca_file: Path, token: str) -> coll
                 writer.write(request)
                 response = await asyncio.wait_for(_read_response(reader), _RESPONSE_TIMEOUT_SECONDS)
                 answers[_classify_response(response)] += 1
-                if storm.is_reconnecting or response.headers.get("connection") == "close":
+                if overload.is_reconnecting or response.headers.get("connection") == "close":
                     return
         finally:
             writer.transport.abort()
 
     async def run_sender(index: int) -> None:
-        await asyncio.sleep(_RAMP_SECONDS * index / storm.connection_count)
+        await asyncio.sleep(_RAMP_SECONDS * index / overload.connection_count)
         while time.monotonic() < deadline:
             try:
-                await use_connection(urllib.parse.urlsplit(urls[index % storm.gateway_count]))
+                await use_connection(urllib.parse.urlsplit(urls[index % overload.gateway_count]))
             except (OSError, asyncio.IncompleteReadError) as error:
                 answers[f"no response: {error!r}"] += 1
 
     async def run_senders() -> None:
-        await asyncio.gather(*map(run_sender, range(storm.connection_count)))
+        await asyncio.gather(*map(run_sender, range(overload.connection_count)))
 
     asyncio.run(run_senders())
     return answers
 
 
-def send_storm_through_pool(storm: Storm, urls: list[str], client: Client) -> collections.Counter[str]:
+def send_overload_through_pool(overload: Overload, urls: list[str], client: Client) -> collections.Counter[str]:
     """Uses the connections of the other services' `client`, as behind an HTTP load balancer."""
-    body, deadline = _create_storm_body(storm), time.monotonic() + STORM_SECONDS
+    body, deadline = _create_overload_body(overload), time.monotonic() + OVERLOAD_SECONDS
 
     def run_sender(index: int) -> collections.Counter[str]:
         answers = collections.Counter[str]()
-        time.sleep(_RAMP_SECONDS * index / storm.connection_count)
+        time.sleep(_RAMP_SECONDS * index / overload.connection_count)
         while time.monotonic() < deadline:
-            answers[_classify_response(client.send("POST", urls[index % storm.gateway_count], "/api/v1/insert", body,
+            answers[_classify_response(client.send("POST", urls[index % overload.gateway_count], "/api/v1/insert", body,
                                                    timeout=_RESPONSE_TIMEOUT_SECONDS))] += 1
         return answers
 
-    with ThreadPoolExecutor(storm.connection_count) as executor:
-        return sum(executor.map(run_sender, range(storm.connection_count)), collections.Counter())
+    with ThreadPoolExecutor(overload.connection_count) as executor:
+        return sum(executor.map(run_sender, range(overload.connection_count)), collections.Counter())

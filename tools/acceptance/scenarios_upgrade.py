@@ -1,0 +1,161 @@
+"""docs/operations.md: a rolling upgrade from `--previous-binary`, under load and faults."""
+
+import json
+import time
+
+from .batches import encode_lines, format_timestamp
+from .client import wait_until
+from .deployment import COORDINATORS, Deployment
+from .scenario import Environment, FaultRun, FaultScript, register_on_request, run_faults
+
+_LINE_COUNT = 12
+
+
+def _create_previous_cluster(environment: Environment, node_flags: str, shard_count: int = 6) -> Deployment:
+    if environment.previous_binary is None:
+        raise RuntimeError("this scenario needs --previous-binary")
+    cluster = Deployment(environment.previous_binary, environment.scratch_directory, environment.log_directory,
+                         environment.recorder)
+    cluster.create(3, shard_count, node_flags)
+    cluster.binaries = dict.fromkeys(cluster.processes, environment.previous_binary)
+    cluster.binary = environment.binary
+    return cluster
+
+
+def _upgrade_machine(cluster: Deployment, index: int) -> None:
+    for name in cluster.get_names(index):
+        cluster.terminate(name)
+        del cluster.binaries[name]
+        cluster.start(name)
+
+
+def _wait_for_format_version(cluster: Deployment, environment: Environment) -> None:
+    environment.recorder.expect_at_most("OP30", "seconds until the format version is 2", wait_until(
+        lambda: cluster.get_status().get("format_version") == 2, 60), 60)
+
+
+def _run_upgrade(environment: Environment, script: FaultScript) -> None:
+    environment.recorder.add("scenario", promises=["OP30"])
+    cluster = _create_previous_cluster(environment, "--merge-fan-in 4 --log-retention-entries 30")
+    client, = environment.create_model_clients(cluster, [""])
+    client.queries = [query for query in client.queries if "unwrap" not in query.format_text()]  # New since 0.1.0.
+    run_faults(environment, cluster, script, [client])
+
+
+@register_on_request
+def upgrade_in_turn(environment: Environment) -> None:
+    def upgrade(run: FaultRun) -> None:
+        for index in range(3):
+            time.sleep(5)
+            with run.expect_service(f"upgrade of machine {index}", index):
+                _upgrade_machine(run.cluster, index)
+                run.recover()
+        with run.expect_service("the format version rises"):
+            _wait_for_format_version(run.cluster, environment)
+            time.sleep(15)
+
+    _run_upgrade(environment, upgrade)
+
+
+@register_on_request
+def upgrade_through_faults(environment: Environment) -> None:
+    """Rebuilds between the releases in both directions, a downgrade, power cuts, and a snapshot of the old release."""
+    def upgrade(run: FaultRun) -> None:
+        cluster, previous_binary = run.cluster, run.cluster.binaries["node-0"]
+        cluster.save_data(*COORDINATORS, "node-0")
+        for index in [0, 1]:
+            _upgrade_machine(cluster, index)
+            run.recover()
+            for name in ["node-0", "node-2"]:
+                cluster.erase_data(name)
+                cluster.start(name)
+                run.recover()
+            cluster.cut_power(0, 1, 2)
+            cluster.restore_power(0, 1, 2)
+            run.recover()
+        cluster.kill("node-1")
+        cluster.binaries["node-1"] = previous_binary
+        cluster.start("node-1")
+        run.recover()
+        cluster.binaries.clear()
+        cluster.cut_power(0, 1, 2)
+        cluster.restore_power(0, 1, 2)
+        _wait_for_format_version(cluster, environment)
+        time.sleep(8)
+        cluster.roll_back_data(*COORDINATORS, "node-0")
+        cluster.binaries["node-0"] = previous_binary
+        cluster.start(*COORDINATORS, "node-0")
+        time.sleep(10)
+        cluster.kill("node-0")
+        cluster.binaries.clear()
+        cluster.start("node-0")
+        time.sleep(3)
+        run.run_admin("OP30", "restore-log")
+        run.recover()
+        _wait_for_format_version(cluster, environment)
+
+    _run_upgrade(environment, upgrade)
+
+
+def _create_requests(tag: str) -> dict[str, tuple[str, bytes]]:
+    """Returns the target and body of a request of each protocol, by the word that its messages start with."""
+    times = [time.time_ns() - index * 1000003 for index in range(_LINE_COUNT)]
+
+    def create_events(kind: str) -> list[dict[str, str]]:
+        return [{"timestamp": format_timestamp(nanoseconds), "service": f"s{index}", "message": f"{kind}-{tag} {index}"}
+                for index, nanoseconds in enumerate(times)]
+
+    def create_push(kind: str, *labels: str) -> bytes:
+        return json.dumps({"streams": [
+            {"stream": {label: f"{label}{index}" for label in labels},
+             "values": [[str(nanoseconds), f"{kind}-{tag} {index}"]]}
+            for index, nanoseconds in enumerate(times)]}).encode()
+
+    def create_export(kind: str, *keys: str) -> bytes:
+        return json.dumps({"resourceLogs": [
+            {"resource": {"attributes": [{"key": key, "value": {"stringValue": f"{key}{index}"}} for key in keys]},
+             "scopeLogs": [{"logRecords": [{"timeUnixNano": str(nanoseconds),
+                                            "body": {"stringValue": f"{kind}-{tag} {index}"}}]}]}
+            for index, nanoseconds in enumerate(times)]}).encode()
+
+    requests = {"ndjson": ("/api/v1/insert", encode_lines(create_events("ndjson"))),
+                "bulk": ("/logs/_bulk", b"".join(encode_lines([{"index": {}}, event])
+                                                 for event in create_events("bulk")))}
+    for labels in ["service_name", "service service_name", "job", "app job", "container job", "name component", "pod",
+                   "app_kubernetes_io_name", "workload", "k8s_job_name", "app name", "application container"]:
+        kind = f"loki_{labels.replace(' ', '_and_')}"
+        requests[kind] = ("/loki/api/v1/push", create_push(kind, *labels.split()))
+    for key in ["service.name", "k8s.container.name"]:
+        requests[f"otlp_{key}"] = ("/v1/logs", create_export(f"otlp_{key}", key))
+    return {f"{kind}-{tag}": request for kind, request in requests.items()}
+
+
+@register_on_request
+def upgrade_between_retries(environment: Environment) -> None:
+    """P6 across releases: each batch is sent in one stage of the upgrade, and retried in that and all later stages."""
+    cluster = _create_previous_cluster(environment, "", shard_count=12)
+    requests: dict[str, tuple[str, bytes]] = {}
+
+    def send_requests(stage: str, indexes: list[int]) -> None:
+        requests.update({**_create_requests(f"{stage}-keyed"), **_create_requests(f"{stage}-keyless")})
+        for index in indexes:
+            client = cluster.create_client()
+            for name, (target, body) in requests.items():
+                headers = {"Content-Type": "application/json", **({"Idempotency-Key": name} if "keyed" in name else {})}
+                environment.recorder.expect_at_most("OP30", f"seconds to store {name}", wait_until(lambda: client.send(
+                    "POST", cluster.urls[index], target, body, headers).status in (200, 204), 20), 20)
+        words = [line["message"].split()[0] for line in client.get(
+            cluster.urls[0], "/api/v1/query", query="{}", limit=100000).parse_json()["lines"]]
+        environment.recorder.expect_equal("P6", f"batches without {_LINE_COUNT} lines in the stage {stage}", {
+            name: words.count(name) for name in requests if words.count(name) != _LINE_COUNT}, {})
+
+    send_requests("old", [2])
+    _upgrade_machine(cluster, 0)
+    cluster.wait_until_healthy()
+    send_requests("mixed", [0, 2])
+    for index in [1, 2]:
+        _upgrade_machine(cluster, index)
+        cluster.wait_until_healthy()
+    _wait_for_format_version(cluster, environment)
+    time.sleep(3)
+    send_requests("new", [1])
