@@ -83,6 +83,8 @@ void read_part(const SharedBytes& bytes) {
     // Each column fails separately, so that one error does not hide the decoders after it.
     static_cast<void>(capture_failure([&] { reader.find_message_rows("ww-1", 0, match.granule->row_count); }));
     static_cast<void>(capture_failure([&] { reader.read_row(match.granule->row_count / 2); }));
+    static_cast<void>(capture_failure([&] { reader.find_message_rows("23", 0, match.granule->row_count); }));
+    static_cast<void>(capture_failure([&] { reader.find_message_rows(":2", 0, match.granule->row_count); }));
     static_cast<void>(capture_failure([&] { reader.find_message_rows("t 1", 0, match.granule->row_count); }));
     static_cast<void>(capture_failure([&] { reader.find_message_rows("9e3779b97f", 0, match.granule->row_count); }));
     static_cast<void>(capture_failure([&] { reader.find_field_rows("1"); }));

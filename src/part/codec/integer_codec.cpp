@@ -62,8 +62,20 @@ WINTRAIL_KERNEL void unpack_bits(const char* bytes, uint32_t min_value, uint32_t
     return;
   }
   const uint64_t mask = make_low_mask(bit_width);
+  size_t index = 0;
+  // Four values fit one load.
+  for (; bit_width <= 14 && index + 8 <= values.size(); index += 8) {
+    using Words = uint64_t __attribute__((ext_vector_type(4)));
+    using Values = uint32_t __attribute__((ext_vector_type(8)));
+    const Words shifts = Words{0, 1, 2, 3} * bit_width;
+    const auto first = __builtin_bit_cast(Values, load_bits(bytes, index * bit_width) >> shifts);
+    const auto second = __builtin_bit_cast(Values, load_bits(bytes, (index + 4) * bit_width) >> shifts);
+    const Values group =
+        min_value + (__builtin_shufflevector(first, second, 0, 2, 4, 6, 8, 10, 12, 14) & static_cast<uint32_t>(mask));
+    std::memcpy(&values[index], &group, sizeof group);
+  }
 #pragma clang loop vectorize(disable) unroll_count(4)
-  for (size_t index = 0; index < values.size(); ++index) {
+  for (; index < values.size(); ++index) {
     values[index] = min_value + (load_bits(bytes, index * bit_width) & mask);
   }
 }

@@ -161,6 +161,22 @@ void write_bytes(ByteBuffer& output, std::string_view bytes, Effort effort, Alph
   }
 }
 
+// Sets `bytes` to at least the first `min_size`, or to all.
+void read_leading_bytes(ByteReader& input, size_t min_size, ByteBuffer& bytes) {
+  const size_t size = input.read_bounded_varint(kMaxTextBytes);
+  const auto compression = static_cast<Compression>(input.read_bounded_varint(uint8_t(Compression::kZstd)));
+  bytes.clear();
+  if (compression == Compression::kNone) return bytes.append(input.read_bytes(size));
+  const std::string_view compressed = input.read_text();
+  check_format(compressed.size() < size && size <= compressed.size() * kMaxCompressionRatio,
+               "a compressed size is impossible");
+  const bool is_partial = compression == Compression::kLz4 && min_size < size;
+  bytes.resize(is_partial ? min_size : size);
+  const size_t result = is_partial ? LZ4_decompress_safe_partial(compressed.begin(), bytes.data(), compressed.size(), bytes.size(), bytes.size())
+                                   : decompress_bytes(compressed, compression, bytes);
+  check_format(result == bytes.size(), "a column does not decompress");
+}
+
 }  // namespace
 
 void write_compressed(ByteBuffer& output, std::string_view bytes, Effort effort) {
@@ -183,17 +199,7 @@ void write_compressed_words(ByteBuffer& output, std::string_view text, Effort ef
   write_compressed(output, text, effort);
 }
 
-void read_compressed(ByteReader& input, ByteBuffer& bytes) {
-  const size_t size = input.read_bounded_varint(kMaxTextBytes);
-  const auto compression = static_cast<Compression>(input.read_bounded_varint(uint8_t(Compression::kZstd)));
-  bytes.clear();
-  if (compression == Compression::kNone) return bytes.append(input.read_bytes(size));
-  const std::string_view compressed = input.read_text();
-  check_format(compressed.size() < size && size <= compressed.size() * kMaxCompressionRatio,
-               "a compressed size is impossible");
-  bytes.resize(size);
-  check_format(decompress_bytes(compressed, compression, bytes) == size, "a column does not decompress");
-}
+void read_compressed(ByteReader& input, ByteBuffer& bytes) { read_leading_bytes(input, SIZE_MAX, bytes); }
 
 void write_lengths(ByteBuffer& output, const StringList& strings, Effort effort) {
   Buffer<uint32_t> lengths(strings.size());
@@ -243,6 +249,14 @@ void read_strings(ByteReader& input, size_t max_count, StringList& strings, Alph
     run_kernel<unpack_digits<Alphabet::kNumeric>>(packed.data(), byte_count / 2, strings.bytes.data());
   }
   if (byte_count % 2 != 0) strings.bytes.back() = packed.back();
+}
+
+void read_leading_strings(ByteReader& input, size_t max_count, size_t count, StringList& strings) {
+  read_lengths(input, max_count, strings);
+  check_format(count <= strings.size(), "a list lacks strings");
+  strings.offsets.resize(count + 1);
+  read_leading_bytes(input, strings.offsets.back(), strings.bytes);
+  check_format(strings.bytes.size() >= strings.offsets.back(), "string lengths disagree with their bytes");
 }
 
 void skip_strings(ByteReader& input, size_t max_count) {

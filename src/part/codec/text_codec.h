@@ -47,6 +47,8 @@ WINTRAIL_KERNEL Alphabet select_alphabet(std::string_view text, size_t string_co
 // The strings must have only bytes of `alphabet`.
 void write_strings(ByteBuffer& output, const StringList& strings, Effort effort, Alphabet alphabet = Alphabet::kAny);
 void read_strings(ByteReader& input, size_t max_count, StringList& strings, Alphabet alphabet = Alphabet::kAny);
+// Sets `strings` to the first `count` of a list of Alphabet::kAny. With low effort, it decompresses no others.
+void read_leading_strings(ByteReader& input, size_t max_count, size_t count, StringList& strings);
 // Passes a list of any alphabet without decoding it.
 void skip_strings(ByteReader& input, size_t max_count);
 

@@ -194,8 +194,12 @@ MessageCursor& GranuleDecoder::open_message_cursor() {
 }
 
 void GranuleDecoder::render_message(uint32_t row, ByteBuffer& message) {
-  if (is_finished(kVariables) || !open_message_cursor().render_row(row, has_only_tails_, message))
+  if (is_finished(kVariables)) {
+    messages_.render_row(row, message);
+  } else if (!open_message_cursor().render_row(row, has_only_tails_, message)) {
     read_messages().render_row(row, message);
+  }
+  if (messages_.lines.empty()) return;
   read_line_counts();
   if (messages_.lines.has_row_lines(row)) read_lines().append_row_text(row, message);
 }

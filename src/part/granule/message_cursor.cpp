@@ -51,7 +51,7 @@ const StringList& MessageCursor::read_hex_values() {
 
 bool MessageCursor::render_row(uint32_t row, bool are_tails, ByteBuffer& message) {
   // In units of the time to skip a row.
-  constexpr size_t kRenderCost = 48;
+  constexpr size_t kRenderCost = 128;
   constexpr size_t kDecodeCost = 8;
   render_cost_ += kRenderCost + std::max(row, row_) - std::min(row, row_);
   if (render_cost_ > kDecodeCost * template_indexes_.size()) return false;

@@ -1,6 +1,8 @@
 #include "part/granule/row_field_reader.h"
 
 #include "part/codec/dictionary_column.h"
+#include "part/codec/integer_codec.h"
+#include "part/codec/text_codec.h"
 
 namespace wintrail::columnar {
 
@@ -19,6 +21,7 @@ void RowFieldReader::start_reading() {
   paths_.resize(0);
   record_indexes_.assign(decoder_->has_table() ? decoder_->read_record_count() : 0, kUnmappedIndex);
   records_.clear();
+  has_leading_records_ = false;
   looked_up_value_count_ = 0;
   has_started_ = true;
 }
@@ -50,12 +53,26 @@ RowFieldReader::ShapeState RowFieldReader::load_shape(uint32_t shape) {
   return state;
 }
 
+// Records are in order of first use, and most readers want the rows of one run. So decompression ends with that run's.
+std::string_view RowFieldReader::read_whole_record(uint32_t row) {
+  const uint32_t record = decoder_->row_records_[row];
+  if (!has_leading_records_ && decoder_->layout_ == RecordLayout::kCompressed) {
+    const ServiceRun& run = std::ranges::upper_bound(decoder_->granule_->runs, row, {}, &ServiceRun::first_row)[-1];
+    const size_t count = find_max_value(decoder_->row_records_.get_span(0, run.first_row + run.row_count)) + 1;
+    ByteReader input = decoder_->sections_->load_section(kRecordSection);
+    read_leading_strings(input, decoder_->record_shapes_.size(), count, records_);
+    has_leading_records_ = true;
+  }
+  return record < records_.size() ? records_[record] : decoder_->read_records()[record];
+}
+
 // The keys of `shape` must have been loaded.
-std::string_view RowFieldReader::read_record(uint32_t record, std::span<const uint32_t> shape) {
+std::string_view RowFieldReader::read_record(uint32_t row, std::span<const uint32_t> shape) {
   // Looking a value up costs as much as assembling this many.
   constexpr size_t kLookupCost = 8;
+  const uint32_t record = decoder_->row_records_[row];
   if (decoder_->progress_.has_records) return decoder_->records_[record];
-  if (!decoder_->has_table()) return decoder_->read_records()[record];
+  if (!decoder_->has_table()) return read_whole_record(row);
   if (record_indexes_[record] != kUnmappedIndex) return records_[record_indexes_[record]];
   looked_up_value_count_ += shape.size();
   if (kLookupCost * records_.size() > record_indexes_.size() &&
@@ -82,15 +99,14 @@ std::string_view RowFieldReader::read_record(uint32_t record, std::span<const ui
 
 std::span<const Field> RowFieldReader::read_fields(uint32_t row) {
   if (!has_started_) start_reading();
-  const uint32_t record_index = decoder_->row_records_[row];
-  const uint32_t shape_index = decoder_->record_shapes_[record_index];
+  const uint32_t shape_index = decoder_->record_shapes_[decoder_->row_records_[row]];
   ShapeState& state = shape_states_[shape_index];
   if (state == ShapeState::kUnread) {
     const ShapeState loaded = load_shape(shape_index);
     if (loaded == ShapeState::kWithHexKeys) decoder_->read_hex_values();
     state = loaded;
   }
-  ByteReader record(read_record(record_index, decoder_->shapes_[shape_index]));
+  ByteReader record(read_record(row, decoder_->shapes_[shape_index]));
   const StringList& hex_values = decoder_->hex_values_;
   size_t hex_index = state == ShapeState::kWithHexKeys ? decoder_->hex_offsets_[row] : 0;
 

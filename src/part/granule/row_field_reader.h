@@ -27,7 +27,8 @@ class RowFieldReader {
   void start_reading();
   void load_key(uint32_t key);
   ShapeState load_shape(uint32_t shape);
-  std::string_view read_record(uint32_t record, std::span<const uint32_t> shape);
+  std::string_view read_record(uint32_t row, std::span<const uint32_t> shape);
+  std::string_view read_whole_record(uint32_t row);
 
   FieldDecoder* decoder_ = nullptr;
   bool has_started_ = false;
@@ -36,7 +37,9 @@ class RowFieldReader {
   Buffer<ShapeState> shape_states_;
   // For each record, an index into records_, or kUnmappedIndex until it is looked up.
   Buffer<uint32_t> record_indexes_;
+  // Without a table, the first records instead.
   StringList records_;
+  bool has_leading_records_ = false;
   size_t looked_up_value_count_ = 0;
   Buffer<Field> fields_;
 };
