@@ -24,9 +24,9 @@ is a judgement, not a measurement. The known cost is that a small keyless batch 
 
 The key is taken after decompression, because a retry may be compressed differently, and before UTF-8 repair.
 
-Timestamps settle most batches within their first rows, so the text of rows that have a timestamp is searched only
-afterwards, if they did not. Usual NDJSON costs the same number of instructions as before. The worst case, whole-second
-timestamps and no other evidence, costs 28% more.
+Timestamps settle most batches within their first rows, so text is searched only afterwards, if they did not. Usual NDJSON
+costs the same as before. The worst case, whole-second timestamps and no other evidence, first took 28% more instructions to
+decode. Each piece is now searched as one text before any row is decoded, which leaves 17%, or 7 to 10% of the time.
 
 ## Retries without evidence
 

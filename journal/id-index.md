@@ -39,3 +39,24 @@ ids are the hex values, and a merge hashes those. Otherwise it renders that mess
 
 A search for a hex id rendered every row that had a hex value: 87 ns a line, so 4 wrong granules took the query to
 4.2 ms. Searching the hex values first, without decoding the numbers, takes 11 to 21 ns a line.
+
+## Format version 2
+
+On a shard-hour of `incident` lines (130M lines, 250M entries, 75 parts) a lookup took 7.7 ms, which at 25 lookups a second
+on 60 shards is 11.6 cores. The design had assumed 0.6 ids a line, and these have 1.9. Half went to 250 pages, each decoded
+whole, and half to 15 to 25 wrong granules.
+
+| Change | Gain | Cost |
+|---|---|---|
+| Segments of 4M entries and 4,096 granules | A quarter of the pages of a large part; a part still needs at least one | Up to 40 MiB in a merge, instead of 8 |
+| Pages in the Elias-Fano code | No decoding. A lookup in a part of 12M `standard` lines takes 2.3 µs. The writer sorts only by slot. | About half a bit an entry, by calculation |
+| 27-bit hashes | An eighth of the wrong granules | 3 bits an entry |
+
+With the fewer field values of [column-tables.md](column-tables.md), they add 0.4 B to a line of `incident`, 0.3 B to a reference
+line and 1.4 B to one of `json`.
+
+The first attempt had 28 bits, and kept the granule's index in whole bits below the hash. It added 0.8, 0.5 and 1.7 B, which
+brought `incident` to 8.7% above version 1. Multiplying by the granule count recovers the fraction of a bit.
+
+One segment for each part would need the entries of all repacked granules in memory, or a temporary file. Smaller pages in the
+old code would have cost a code table and a checksum each.

@@ -145,6 +145,32 @@ the second for the six small clusters, so compare the ratios and not the rates.
 
 Three inputs exceed the target of 2 by only 2 to 8%. Nested events now take 312 bytes per line instead of 297.
 
+## The incident mix
+
+Three nodes with TLS and 10 shards took 333,333 `incident` lines a second (459 B) for 70 s, on a Zen 5 at a load average of 95. In
+one profile, decoding took 475 ns a line, sealing 822 and the first merge 712. The last column adds the profile's items that
+this design cannot avoid.
+
+| Stage | Measured | Unavoidable |
+|---|---|---|
+| Decode | 475 | 310: scanning 212, one copy into the piece 61, UTF-8 and the body's hash 24, timestamps 12 |
+| Seal | 822 | 310: LZ4 119, the tokenizer 68, reading the cold row 48, two dictionaries 43, hashing ids 29 |
+| First merge | 712 | 240: moving the row 67, zstd 59, dictionaries 49, entropy coding 40, LZ4 25 |
+
+The rest is page faults (about 160 ns in that run, whose heap was still growing) and some eighty functions of under 25 ns. So
+the three stages are 2.3 times their roofline, and no single change is worth more than 3% of them. Format version 2 first added
+7.5% to them. Escapes ([json-parsing.md](json-parsing.md)) and the merge's cache misses ([column-tables.md](column-tables.md))
+brought that to 2 or 3%.
+
+A piece of 50 such rows takes 328 B a line: 169 of message and hex values, 86 of record, 31 of shapes, 20 of row table, 11 of
+services and 11 of levels and sizes. With TLS, we estimate a byte between nodes at 1.3 ns.
+
+| Option for pieces | Verdict |
+|---|---|
+| LZ4 | 167 B instead of 328, which saves about 210 ns. It measured 678 ns to compress and 152 to decompress. |
+| A row table of 8 bytes a row, and packed hex values | About 20 B, or 26 ns before the work of packing. Not built, since nodes would need both layouts during an upgrade. |
+| Split messages into templates at the gateway | Moves the tokenizer and saves no lookup, because the rows of a piece come from different services and share few templates. Not built. |
+
 ## What remains
 
 The roofline of 461 ns assumes one pass in one process. The pipeline makes three, and moves each line through the kernel.

@@ -93,6 +93,39 @@ We had estimated 10 ns for a nested field, and it takes about 21. Most samples f
 literal, which the data makes unpredictable, and on the vector chain that must finish before it resolves. The AVX-512
 unescaper is gone: it needed the string's end in advance, and the portable loop finds it while it copies.
 
+## Escapes, stream labels and levels
+
+Stream labels, level detection and retry evidence had added 13 to 26% to the instructions that decode OTLP and Loki, and 129%
+to those of plain text. Instructions are from callgrind with AVX2, for each line of requests of 500.
+
+| Change | Gain by itself |
+|---|---|
+| Remove `\"`, `\n` and `\t` escapes 64 bytes at a time with a byte compression, instead of a branch for each | Decoding time: `json` −23 to −26%, access logs −29 to −32%, a wide event as the message −56 to −62%, `incident` −6% |
+| Encode a stream's labels once for its rows | Nothing on streams of two rows |
+| Rows with only those labels skip the lookups of the shape and the service | Plain text: 434 to 151 instructions in the row builder |
+| Inline protozero's `next` and `get_view`, and the test for short ASCII text | OTLP −570 instructions, Loki −400. Both now decode faster than in 0.1.0. |
+| Combine the letters of level words as vectors, and extract two masks instead of 17 | 475 to 450 instructions; dropped. The constants no longer fit the registers. |
+
+Decoding, sealing and merging together, against 0.1.0. Each is 40,000 lines in 8 blocks, with both builds on one processor, three
+times. The lines come from 3,000 services, so a stream has about two.
+
+| Input | Decoding | All three | Merged bytes |
+|---|---|---|---|
+| OTLP protobuf | −16, −19, −21% | +2, +5, +5% | +5.4% |
+| OTLP JSON | +7, +12, +12% | +11, +13, +14% | +5.4% |
+| Loki protobuf | −8, −7, +4% | +4, +9, +12% | +5.4% |
+| Loki JSON | +20, +25, +26% | +14, +16, +16% | +5.4% |
+| Elasticsearch bulk | +1, +3, +5% | +4, +7, +8% | +2.7% |
+| NDJSON without timestamps | −1, +3, +8% | +4, +5, +7% | +10.7% |
+| Plain text: real programs | +37, +41, +49% | +8, +9, +9% | +0.6% |
+| Plain text: `standard` messages | +41, +52, +58% | +9, +11, +13% | +0.9% |
+| Plain text: `incident` messages | +28, +33, +43% | +20, +25, +28% | +4.5% |
+
+Several miss the limit of 10%. A stream's labels are now stored, which doubles a short record in the seal and the merge. A text
+line is the cheapest input, about 360 ns in all, so the 20 ns that find its level weigh much, and so does the message table
+that a third of the `incident` messages get. Lines without timestamps are a nanosecond apart, which takes bits. Storing a label
+that equals the service as a mark would recover much of the first; it was not built.
+
 ## What is left
 
 - gzip adds about 270 ns in libdeflate, more than everything else together.

@@ -172,7 +172,8 @@ void read_leading_bytes(ByteReader& input, size_t min_size, ByteBuffer& bytes) {
                "a compressed size is impossible");
   const bool is_partial = compression == Compression::kLz4 && min_size < size;
   bytes.resize(is_partial ? min_size : size);
-  const size_t result = is_partial ? LZ4_decompress_safe_partial(compressed.begin(), bytes.data(), compressed.size(), bytes.size(), bytes.size())
+  const size_t result = is_partial ? LZ4_decompress_safe_partial(compressed.begin(), bytes.data(), compressed.size(),
+                                                                 bytes.size(), bytes.size())
                                    : decompress_bytes(compressed, compression, bytes);
   check_format(result == bytes.size(), "a column does not decompress");
 }
