@@ -4,6 +4,7 @@
 
 #include "cli/backup_actions.h"
 #include "cli/client_actions.h"
+#include "cli/deletion_actions.h"
 
 namespace wintrail {
 namespace {
@@ -154,6 +155,30 @@ void register_backup_commands(CLI::App& parent, const SharedConnection& connecti
   set_command_action(verify, [=] { return run_verify_backup(*options); });
 }
 
+void register_deletion_commands(CLI::App& parent, const SharedConnection& connection) {
+  const auto options = std::make_shared<DeleteCommandOptions>();
+  CLI::App& command = add_client_command(parent, connection, "delete", "Delete the lines that match a filter");
+  command.add_option("logql", options->logql, "LogQL, such as '{service=\"api\"} |= \"hunter2\"'")->required();
+  command
+      .add_option("-w,--word", options->words, "Only lines with this whole word in the message or a field; repeatable")
+      ->allow_extra_args(false);
+  command.add_option_function<std::string>(
+      "--start,--since,--from", [=](const std::string& text) { options->start = text; },
+      "Start of the range: 15m, 2d or a timestamp (default: unlimited)");
+  command.add_option_function<std::string>(
+      "--end,--to,--until", [=](const std::string& text) { options->end = text; },
+      "End of the range, exclusive (default: unlimited)");
+  command.add_flag("--dry-run", options->is_dry_run, "Only count the lines");
+  command.add_flag("-y,--yes", options->is_confirmed, "Delete without asking");
+  command.add_flag("--wait", options->waits_for_completion, "Return only when no file holds the lines");
+  set_command_action(command, [=] { return run_delete(*connection, *options); });
+
+  const auto prints_json = std::make_shared<bool>();
+  CLI::App& list = add_client_command(parent, connection, "deletions", "Show the progress of the tenant's deletions");
+  list.add_flag("--json", *prints_json, "Print the response of /api/v1/admin/deletions");
+  set_command_action(list, [=] { return run_list_deletions(*connection, *prints_json); });
+}
+
 struct AdminOperation {
   std::string path;  // Its last segment names the command.
   std::vector<std::string> node_parameters;
@@ -183,6 +208,7 @@ void register_admin_commands(CLI::App& parent, const SharedConnection& connectio
   CLI::App& admin = *add_client_command(parent, connection, "admin", "Change the cluster").require_subcommand(1);
   register_retention_command(admin, connection);
   register_backup_commands(admin, connection);
+  register_deletion_commands(admin, connection);
   add_operation(admin, {"replace-node", {"old", "new"}, "Move one node's replicas to another", moving});
   add_operation(admin, {"drain", {"node"}, "Move all replicas off a node", moving});
   add_operation(admin, {"undrain", {"node"}, "Let a drained node hold replicas again", "The node is active."});

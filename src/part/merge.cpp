@@ -2,6 +2,7 @@
 #include <deque>
 #include <queue>
 
+#include "common/encoding.h"
 #include "common/result.h"
 #include "part/codec/radix_sort.h"
 #include "part/key_window.h"
@@ -79,7 +80,7 @@ std::vector<SourcePart> open_sources(std::span<const std::unique_ptr<PartInput>>
     SourcePart& part = parts.emplace_back(*files[index], read_footer(*files[index]), block_count);
     check_format(part.footer.block_count <= UINT32_MAX - block_count, "the sources have too many blocks");
     block_count += part.footer.block_count;
-    if (!options.omitted_rows.empty()) part.omitted_rows = options.omitted_rows[index];
+    if (!options.omitted_rows.empty()) part.omitted_rows = options.omitted_rows[index].get();
     part.granule_map.assign(part.footer.granule_count, kDroppedGranule);
   }
   return parts;
@@ -90,9 +91,7 @@ uint64_t derive_salt(std::span<const SourcePart> parts) {
   uint64_t salt = 0;
   for (const SourcePart& part : parts) {
     salt += part.file.get_salt();
-    if (!part.omitted_rows.empty())
-      salt +=
-          compute_checksum({reinterpret_cast<const char*>(part.omitted_rows.data()), part.omitted_rows.size_bytes()});
+    if (part.omitted_rows != nullptr) salt += compute_checksum(encode_value(*part.omitted_rows));
   }
   return salt;
 }

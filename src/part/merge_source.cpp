@@ -23,7 +23,7 @@ void MergeSource::advance_granule() {
     decoded_ = {};
     return;
   }
-  omitted_rows_ = std::ranges::equal_range(part_.omitted_rows, granule_->index, {}, &RowLocation::granule_index);
+  if (part_.omitted_rows != nullptr) omitted_rows_ = part_.omitted_rows->list_rows(granule_->index);
   is_copyable_ = granule_->location->is_copyable && has_result_format_ && omitted_rows_.empty();
   run_ = granule_->runs.data();
   timestamp_ns_ = run_->min_timestamp_ns;
@@ -104,7 +104,7 @@ bool MergeSource::advance_cursor(PartWriter& writer) {
 }
 
 bool MergeSource::omit_row(uint32_t row, TimeHistogramWriter& histogram) const {
-  if (!std::ranges::binary_search(omitted_rows_, row, {}, &RowLocation::row)) return false;
+  if (!std::ranges::binary_search(omitted_rows_, row)) return false;
   histogram.remove_row(run_->service, granule_->levels[decoded_.level_indexes[row]], decoded_.timestamps[row]);
   return true;
 }

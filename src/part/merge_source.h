@@ -25,7 +25,7 @@ struct SourcePart {
   Footer footer;
   // Its blocks start here in the result, which also orders it among the sources.
   uint32_t block_index_offset = 0;
-  std::span<const RowLocation> omitted_rows;
+  const RowMask* omitted_rows = nullptr;
   // For each granule, its index in the result, or kDroppedGranule unless it was copied.
   std::vector<uint32_t> granule_map;
 };
@@ -112,7 +112,7 @@ class MergeSource {
   std::unique_ptr<IndexPage> page_;
   const Granule* granule_ = nullptr;
   // Of granule_.
-  std::span<const RowLocation> omitted_rows_;
+  std::vector<uint32_t> omitted_rows_;
   bool is_copyable_ = false;
   const ServiceRun* run_ = nullptr;
   uint32_t row_ = 0;

@@ -14,6 +14,7 @@
 #include "common/bytes.h"
 #include "common/ids.h"
 #include "part/part_input.h"
+#include "part/row_mask.h"
 
 namespace wintrail {
 
@@ -64,19 +65,12 @@ struct BuiltPart {
 BuiltPart build_part(std::span<const KeyedRows> batches, int64_t insert_time_ns,
                      std::optional<int64_t> window_end_ns = std::nullopt, uint32_t format_version = kPartFormatVersion);
 
-struct RowLocation {
-  uint32_t granule_index = 0;
-  uint32_t row = 0;
-
-  auto operator<=>(const RowLocation&) const = default;
-};
-
 struct MergeOptions {
   // The result has the greatest of this and the sources' versions.
   uint32_t format_version = kPartFormatVersion;
-  // Empty, or for each source the rows to leave out, in ascending order. Nothing of them reaches the result, but their
-  // batch keys stay.
-  std::vector<std::vector<RowLocation>> omitted_rows;
+  // Empty, or for each source null or the rows to leave out. Nothing of them reaches the result, but their batch keys
+  // stay.
+  std::vector<std::shared_ptr<const RowMask>> omitted_rows;
 };
 
 // Streams the merge of `sources`, which are adjacent and in block order, to `output` in bounded memory, without

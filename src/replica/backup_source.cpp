@@ -2,6 +2,7 @@
 
 #include "common/encoding.h"
 #include "replica/replica_registry.h"
+#include "replication/deletion_fold.h"
 
 namespace wintrail {
 namespace {
@@ -16,8 +17,11 @@ ShardImage make_image(const ShardLog& log) {
   const ShardState& state = log.get_state();
   ShardImage image{.epoch = log.get_epoch(), .position = state.head.position, .state = encode_value(state)};
   for (const LoggedPart& part : state.parts) {
-    image.row_count += part.summary.row_count;
+    image.row_count += part.get_visible_row_count();
     image.files.push_back({part.id, part.summary.byte_count, part.summary.checksum});
+  }
+  for (const auto& [id, file] : list_mask_files(state.parts)) {
+    image.files.push_back({id, file.summary.byte_count, file.summary.checksum});
   }
   return image;
 }
@@ -38,8 +42,9 @@ Task<Result<BackupLease>> BackupSource::create_lease(ShardId shard) {
   if (const auto fresh = co_await (*replica)->get_snapshots().acquire_snapshot({.is_probe = true}); !fresh) {
     co_return fresh.get_error();
   }
-  co_await core.changed.wait_until(context_.get_time() + kMissingFileTimeout,
-                                   [&] { return core.parts.get_missing_parts().empty(); });
+  co_await core.changed.wait_until(context_.get_time() + kMissingFileTimeout, [&] {
+    return core.parts.get_missing_parts().empty() && core.masks.has_target_masks();
+  });
   if (generation != core.log.get_generation()) {
     co_return make_error(ErrorCode::kReplicaBehind, "the log of shard {} was replaced during the request", shard);
   }

@@ -29,15 +29,23 @@ uint64_t remove_expired_files(FileSystem& file_system, const std::string& path, 
 
 }  // namespace
 
-void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(uint64_t, const Row&)>& visit) {
+void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(uint64_t, const Row&)>& visit,
+                     const RowMask& mask) {
   PartCache cache(kCacheBytes);
   const PartReader part(cache, PartId(1), std::move(input));
   GranuleReader reader;
   for (const GranuleMatch& match : part.find_granules({})) {
     reader.open_granule(part, match.granule);
     const auto block_indexes = reader.read_block_indexes();
-    for (uint32_t row = 0; row < block_indexes.size(); ++row) visit(block_indexes[row], reader.read_row(row));
+    const std::vector<uint32_t> masked_rows = mask.list_rows(match.granule->index);
+    for (uint32_t row = 0; row < block_indexes.size(); ++row) {
+      if (!std::ranges::binary_search(masked_rows, row)) visit(block_indexes[row], reader.read_row(row));
+    }
   }
+}
+
+bool is_quarantined_block_of_shard(std::string_view file_name, ShardId shard) {
+  return file_name.substr(file_name.find('-', 1) + 1).starts_with(fmt::format("{}-", shard));
 }
 
 BlockQuarantine::BlockQuarantine(NodeEnvironment environment, std::string path, uint64_t& block_count)

@@ -11,16 +11,21 @@
 
 namespace wintrail {
 
-// Calls `visit` with each row of a part and the index of its block. It blocks, and throws Failure.
-void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(uint64_t, const Row&)>& visit);
+// Calls `visit` with each row of a part that is not in `mask`, and the index of its block. It blocks, and throws
+// Failure.
+void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(uint64_t, const Row&)>& visit,
+                     const RowMask& mask = {});
+
+bool is_quarantined_block_of_shard(std::string_view file_name, ShardId shard);
 
 class BlockQuarantine {
  public:
   // Keeps `block_count` up to date. A file that the operator deletes counts for a few more seconds.
   BlockQuarantine(NodeEnvironment environment, std::string path, uint64_t& block_count);
 
-  // Durable and idempotent. `name` identifies the block.
+  // Durable and idempotent. `name` identifies the block, and starts with "<shard>-".
   Task<Status> add_block(std::string name, int64_t insert_time_ns, SharedBytes part_bytes);
+  const std::string& get_path() const { return path_; }
 
  private:
   Task<> maintain_directory();

@@ -17,9 +17,12 @@ std::vector<AppendBlockRequest> extract_blocks(FileSystem& file_system, const Vi
   const uint64_t first_index = blocks.first.value - held.part.blocks.first.value;
   const uint64_t block_count = blocks.last.value + 1 - blocks.first.value;
   std::vector<RowBatchBuilder> builders(block_count);
-  visit_part_rows(held.make_input(file_system), [&](uint64_t block_index, const Row& row) {
-    if (block_index - first_index < block_count) builders[block_index - first_index].add_row(row);
-  });
+  visit_part_rows(
+      held.make_input(file_system),
+      [&](uint64_t block_index, const Row& row) {
+        if (block_index - first_index < block_count) builders[block_index - first_index].add_row(row);
+      },
+      held.mask ? *held.mask : RowMask());
   std::vector<AppendBlockRequest> requests(block_count, {.insert_time_ns = held.part.max_insert_time_ns});
   for (size_t index = 0; index < block_count; ++index) requests[index].rows = builders[index].finish();
   for (BlockKeys& block : read_batch_keys(*held.make_input(file_system), first_index, INT64_MAX)) {
@@ -58,7 +61,9 @@ Task<> BranchRecovery::recover_parts() {
 Task<Status> BranchRecovery::recover_next_blocks(AbandonedPart abandoned) {
   NodeContext& context = core_.context;
   const LoggedPart& part = abandoned.part;
-  const VisiblePart held{part, core_.parts.find_file(part.id)};
+  VisiblePart held{part, core_.parts.find_file(part.id)};
+  const Status has_mask = core_.masks.attach_masks({&held, 1});
+  if (!has_mask && core_.parts.find_file(part.mask->file_id)) co_return has_mask;
   const uint64_t rows_per_block = (part.summary.row_count / (part.blocks.last.value + 1 - part.blocks.first.value)) + 1;
   const BlockRange blocks{abandoned.next_block,
                           std::min(part.blocks.last, abandoned.next_block + (kRowsPerPass / rows_per_block))};
@@ -82,6 +87,8 @@ Task<Status> BranchRecovery::recover_next_blocks(AbandonedPart abandoned) {
     request.epoch = core_.log.get_epoch();
     request.branch_point = {abandoned.branch_point.last_block};
     request.fence_version = find_block_version(abandoned.branch_point.fences, block);
+    // Without keys the block is quarantined, so that no deleted line is appended.
+    if (!has_mask || abandoned.lacks_deletions) request.keys.clear();
     const Status status =
         co_await recover_block(std::move(request), fmt::format("{}-{}-{:016x}", core_.shard, block, part.id));
     if (!status) co_return status;

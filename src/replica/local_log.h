@@ -17,6 +17,8 @@ struct AbandonedPart {
   LoggedPart part;
   BranchPoint branch_point;
   BlockNumber next_block;
+  // Its branch may have deleted rows that neither its file nor its mask leaves out.
+  bool lacks_deletions = false;
 };
 
 struct LogFileHeader {

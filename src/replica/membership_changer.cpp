@@ -122,7 +122,7 @@ bool MembershipChanger::is_move_finished() const {
   const ShardState& state = core_.log.get_state();
   return !placement.retiring_replicas.empty() && placement.incoming_replica == core_.context.node &&
          have_same_nodes(placement.replicas, state.replicas) && state.previous_replicas.empty() &&
-         !core_.log.is_lost() && core_.parts.get_missing_parts().empty();
+         !core_.log.is_lost() && core_.parts.get_missing_parts().empty() && core_.masks.has_target_masks();
 }
 
 Task<> MembershipChanger::record_finished_move() {

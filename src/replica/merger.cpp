@@ -67,6 +67,14 @@ std::vector<std::span<const LoggedPart>> Merger::list_runs() const {
     rest.first = missing.part.blocks.last + 1;
   }
   add_runs(rest);
+  if (!state.deletion_log.is_pending()) return runs;
+  // Rewrites follow the merges, which apply masks too. The oldest deletion's come first.
+  const auto merge_count = std::ssize(runs);
+  for (const LoggedPart& part : state.parts) {
+    if (part.mask) runs.emplace_back(&part, 1);
+  }
+  std::ranges::sort(runs.begin() + merge_count, runs.end(), {},
+                    [](auto run) { return std::pair(run[0].mask->first_position, run[0].blocks.first); });
   return runs;
 }
 
@@ -77,12 +85,13 @@ std::vector<VisiblePart> Merger::select_sources(Lane lane) const {
     const BlockRange blocks{run.front().blocks.first, run.back().blocks.last};
     uint64_t byte_count = 0;
     for (const LoggedPart& part : run) byte_count += part.summary.byte_count;
-    if ((byte_count <= kSmallMergeBytes) != (lane == kSmallLane) ||
+    if ((byte_count <= kSmallMergeBytes && run.size() > 1) != (lane == kSmallLane) ||
         std::ranges::any_of(busy_ranges_, [&](BlockRange busy) { return busy.overlaps(blocks); }) ||
         std::ranges::any_of(run, [&](const LoggedPart& part) { return core_.parts.is_missing(part); })) {
       continue;
     }
-    return core_.parts.find_cover(blocks);
+    std::vector<VisiblePart> sources = core_.parts.find_cover(blocks);
+    if (core_.masks.attach_masks(sources)) return sources;
   }
   return {};
 }
@@ -137,7 +146,8 @@ Task<Status> Merger::commit_merge(Proposal proposal) {
     }
     if (const Status valid = validate_entry(core_.log.get_state(), entry); !valid) co_return valid;
     if (!quorum_.is_staged(proposal)) {
-      if (const Status staged = co_await quorum_.stage_part(proposal, deadline); !staged) co_return staged;
+      const Status staged = co_await quorum_.stage_part(proposal, deadline);
+      if (!staged && is_valid_merge(core_.log.get_state(), proposal.part)) co_return staged;
       continue;
     }
     const auto lock = co_await core_.follower.lock_appends();

@@ -16,7 +16,8 @@ class Merger {
   bool can_merge() const;
 
  private:
-  // Small and large merges run side by side, so that a large one cannot let small parts pile up.
+  // Small and large merges run side by side, so that a large one cannot let small parts pile up. The rewrites of
+  // masked parts count as large.
   enum Lane : uint8_t { kSmallLane, kLargeLane, kLaneCount };
 
   Task<> run_lane(Lane lane);

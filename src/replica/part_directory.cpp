@@ -65,9 +65,27 @@ Task<Result<FoundFiles>> PartDirectory::scan_files() {
 
 std::shared_ptr<PartFileWriter> PartDirectory::make_writer(PartId id, const FoundFile& partial, WriteMode mode) {
   auto temporary_file = make_file(id, /*is_temporary=*/true);
-  return std::make_shared<PartFileWriter>(context_.file_system, std::move(temporary_file),
-                                          make_file(id, /*is_temporary=*/false), partial,
-                                          context_.options.reserved_disk_bytes, mode);
+  auto writer = std::make_shared<PartFileWriter>(context_.file_system, std::move(temporary_file),
+                                                 make_file(id, /*is_temporary=*/false), partial,
+                                                 context_.options.reserved_disk_bytes, mode);
+  std::erase_if(writers_, [](const auto& entry) { return entry.second.expired(); });
+  writers_.emplace_back(id, writer);
+  return writer;
+}
+
+Task<Result<std::set<PartId>>> PartDirectory::list_file_ids() {
+  std::set<PartId> ids;
+  for (const auto& [id, writer] : writers_) {
+    if (!writer.expired()) ids.insert(id);
+  }
+  return run_work(context_.runtime, WorkClass::kTransfer,
+                  [&file_system = context_.file_system, path = path_, ids]() mutable {
+                    for (const DirectoryEntry& entry : file_system.list_directory(path)) {
+                      if (const auto name = parse_file_name(entry.name)) ids.insert(name->id);
+                    }
+                    file_system.sync_directory(path);
+                    return ids;
+                  });
 }
 
 std::shared_ptr<OwnedFile> PartDirectory::make_file(PartId id, bool is_temporary) {

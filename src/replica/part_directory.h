@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "replica/node_context.h"
@@ -29,6 +30,9 @@ class PartDirectory {
   std::shared_ptr<PartFileWriter> make_writer(PartId id, const FoundFile& partial = {},
                                               WriteMode mode = WriteMode::kBulk);
 
+  // The ids of the files that exist, or that a writer may still create. No other file returns after a power cut.
+  Task<Result<std::set<PartId>>> list_file_ids();
+
   // While a replica answers queries, its inserted parts are read within milliseconds. Otherwise bypassing the page
   // cache is cheaper; see journal/file-writes.md.
   void record_query() { cached_until_ = context_.get_time() + 2s; }
@@ -44,6 +48,7 @@ class PartDirectory {
   // The node's queue, with a reference count of its own.
   std::shared_ptr<DeletionQueue> deletions_;
   uint64_t next_sequence_number_ = 0;
+  std::vector<std::pair<PartId, std::weak_ptr<PartFileWriter>>> writers_;
   TimePoint cached_until_;
 };
 

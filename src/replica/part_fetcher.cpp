@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/part_merge.h"
+#include "replication/deletion_fold.h"
 #include "replication/merge_policy.h"
 
 namespace wintrail {
@@ -191,8 +192,11 @@ Task<Status> PartFetcher::recover_part(LoggedPart part, std::vector<LoggedPart> 
 
 Task<bool> PartFetcher::reproduce_merge(LoggedPart part) {
   auto sources = core_.parts.find_cover(part.blocks);
-  if (sources.size() < 2 || !core_.parts.holds_blocks(part.blocks) ||
-      std::exchange(transfers_.at(part.id).has_tried_merging, true)) {
+  uint64_t deleted_row_count = 0;
+  for (const VisiblePart& source : sources) deleted_row_count += source.part.get_deleted_row_count();
+  const bool is_rewrite = sources.size() == 1 && sources[0].part.blocks == part.blocks && sources[0].part.mask;
+  if ((sources.size() < 2 && !is_rewrite) || deleted_row_count != part.omitted_row_count ||
+      !core_.parts.holds_blocks(part.blocks) || std::exchange(transfers_.at(part.id).has_tried_merging, true)) {
     co_return false;
   }
   const auto merged = co_await write_merged_file(core_, part.id, std::move(sources), part.summary);
@@ -240,6 +244,7 @@ Task<Status> PartFetcher::download_part(LoggedPart part, TransferPurpose purpose
         }
         break;
       }
+      if (is_outdated(core_.log.get_state(), part)) co_return make_error(ErrorCode::kCancelled, "it has deleted rows");
       if (!contains_node(used_sources, source)) used_sources.push_back(source);
       const Status stored = co_await store_chunk(part, reply->bytes, purpose);
       if (stored && transfer.writer) continue;
@@ -306,7 +311,7 @@ ReplicaSet PartFetcher::list_sources(const Transfer& transfer) {
 
 bool PartFetcher::is_needed(const LoggedPart& part) const {
   if (core_.parts.is_missing(part)) return true;
-  if (core_.parts.find_file(part.id)) return false;
+  if (core_.parts.find_file(part.id) || is_outdated(core_.log.get_state(), part)) return false;
   const Transfer& transfer = transfers_.at(part.id);
   if (transfer.logged_generation == core_.log.get_generation()) {
     // The part has left the target set. Finishing it still adds blocks, so merges cannot starve a slow replica.

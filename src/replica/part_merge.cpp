@@ -4,12 +4,16 @@ namespace wintrail {
 
 Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vector<VisiblePart> sources,
                                            std::optional<PartSummary> expected) {
+  if (const Status status = core.masks.attach_current_masks(sources); !status) co_return status.get_error();
   uint64_t source_bytes = 0;
-  for (const VisiblePart& source : sources) source_bytes += source.part.summary.byte_count;
+  MergeOptions options{expected ? expected->format_version : core.context.directory.get_map()->format_version};
+  for (const VisiblePart& source : sources) {
+    source_bytes += source.part.summary.byte_count;
+    options.omitted_rows.push_back(source.mask);
+  }
   const auto writer = core.directory.make_writer(id);
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
   const absl::Cleanup cancel_merge = [&] { *is_cancelled = true; };
-  const MergeOptions options{expected ? expected->format_version : core.context.directory.get_map()->format_version};
   const auto summary = co_await run_work(
       core.context.runtime, source_bytes <= kSmallMergeBytes ? WorkClass::kSmallMerge : WorkClass::kLargeMerge,
       [&file_system = core.context.file_system, sources, expected, options, writer, is_cancelled, path = core.path,

@@ -15,8 +15,8 @@ struct MergedFile {
   std::shared_ptr<OwnedFile> file;
 };
 
-// Merges `sources` into a new file for part `id`. If a source cannot be read, the sources are verified.
-// Fails with kConflict if the result differs from `expected`.
+// Merges `sources`, without their masked rows, into a new file for part `id`. If a source cannot be read, the sources
+// are verified. Fails with kConflict if the result differs from `expected`.
 Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vector<VisiblePart> sources,
                                            std::optional<PartSummary> expected = std::nullopt);
 

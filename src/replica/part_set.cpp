@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "replication/deletion_fold.h"
+
 namespace wintrail {
 namespace {
 
@@ -17,6 +19,10 @@ constexpr BlockNumber kMaxBlock{std::numeric_limits<uint64_t>::max()};
 }  // namespace
 
 void PartSet::on_entry_applied(const LogEntry& entry) {
+  if (entry.type == EntryType::kMaskRows) update_masked_parts(entry);
+  if (entry.type != EntryType::kCreatePart && log_.get_state().deletion_log.is_pending()) {
+    mask_release_position_ = log_.get_position();
+  }
   const bool has_part = entry.type == EntryType::kCreatePart || entry.type == EntryType::kMergeParts;
   if (has_part || entry.type == EntryType::kDropRange) erase_missing_parts(entry.part.blocks);
   if (entry.type == EntryType::kDropRange) {
@@ -46,6 +52,8 @@ void PartSet::on_state_replaced(const std::vector<LoggedPart>& superseded_parts)
     if (!promote_unlogged_part(part)) missing_.emplace(part.blocks.first, MissingPart{part});
   }
   cleanups_.push_back({log_.get_position(), {BlockNumber(0), state.blocks.first - 1}});
+  mask_release_position_ = state.deletion_log.is_pending() ? log_.get_position() : Position(0);
+  masks_changed_.notify_all();
   record_change();
 }
 
@@ -76,18 +84,19 @@ void PartSet::add_unlogged_part(PartId id, FoundFile file, std::optional<Positio
 }
 
 void PartSet::add_logged_part(const LoggedPart& part, std::shared_ptr<OwnedFile> file) {
-  if (part.blocks.first < log_.get_state().blocks.first || logged_.contains(part.blocks)) return;
+  if (part.blocks.first < log_.get_state().blocks.first || !remove_older_version(part)) return;
   file->is_kept = true;
   discard_unlogged_part(part.id);
   if (const auto quarantined = quarantined_.extract(part.id); quarantined && quarantined.mapped().held.file != file) {
     quarantined.mapped().held.file->is_kept = false;
   }
-  logged_.emplace(part.blocks, HeldPart{part, std::move(file)});
+  // The caller's description may predate a mask.
+  const LoggedPart& target = find_target_parts(log_.get_state(), part.blocks).front();
+  logged_.emplace(part.blocks, HeldPart{target.id == part.id ? target : part, std::move(file)});
   logged_ranges_.emplace(part.id, part.blocks);
   if (is_missing(part)) missing_.erase(part.blocks.first);
   // Either this part covers others, or it arrived late and is covered itself.
-  const BlockRange target_blocks = find_target_parts(log_.get_state(), part.blocks).front().blocks;
-  if (part.level > 0 || target_blocks != part.blocks) cleanups_.push_back({log_.get_position(), target_blocks});
+  if (part.level > 0 || target.blocks != part.blocks) cleanups_.push_back({log_.get_position(), target.blocks});
   record_change();
 }
 
@@ -241,6 +250,28 @@ void PartSet::erase_missing_parts(BlockRange range) {
   missing_.erase(missing_.lower_bound(range.first), missing_.upper_bound(range.last));
 }
 
+void PartSet::update_masked_parts(const LogEntry& entry) {
+  for (const MaskChange& change : entry.deletion->changes) {
+    if (!logged_ranges_.contains(change.part_id)) continue;
+    logged_.at(change.blocks).part = find_target_parts(log_.get_state(), change.blocks).front();
+  }
+  // No append is pending for the mask file now.
+  if (const auto file = unlogged_.find(entry.part.id); file != unlogged_.end())
+    file->second.last_position = log_.get_position();
+  masks_changed_.notify_all();
+}
+
+bool PartSet::remove_older_version(const LoggedPart& part) {
+  const auto held = logged_.find(part.blocks);
+  if (held == logged_.end()) return true;
+  const auto& [older, file] = held->second;
+  if (older.omitted_row_count >= part.omitted_row_count) return false;
+  unlogged_[older.id] = {{file, older.summary.byte_count}, log_.get_position()};
+  logged_ranges_.erase(older.id);
+  logged_.erase(held);
+  return true;
+}
+
 PartSet::HeldParts::iterator PartSet::delete_part(HeldParts::iterator held) {
   held->second.file->is_kept = false;
   logged_ranges_.erase(held->second.part.id);
@@ -263,8 +294,12 @@ void PartSet::remove_covered_parts(const Cleanup& cleanup) {
 }
 
 void PartSet::remove_unlogged_parts(bool has_matched_store) {
+  if (log_.get_gc_position() < mask_release_position_) return;
+  const ShardState& state = log_.get_state();
+  const auto mask_files = state.deletion_log.is_pending() ? list_mask_files(state.parts) : list_mask_files({});
   for (auto entry = unlogged_.begin(); entry != unlogged_.end();) {
     auto& [id, unlogged] = *entry++;
+    if (mask_files.contains(id)) continue;
     // An idle shard would never reach the last position, and would keep the expired rows.
     const bool has_expired = unlogged.blocks && unlogged.blocks->first < log_.get_state().blocks.first &&
                              log_.get_gc_position() == log_.get_position();

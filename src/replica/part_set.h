@@ -7,6 +7,9 @@
 // - a held logged part covers it, or the log dropped its blocks;
 // - it is unlogged and can no longer be committed, and no target part is missing. The log has then passed its last
 //   position, or dropped some of its blocks. None is deleted while the log has abandoned parts.
+//
+// A mask file counts as unlogged, and is kept while a target part refers to it. A part that a rewrite has replaced
+// becomes unlogged too.
 #pragma once
 
 #include <deque>
@@ -38,7 +41,7 @@ struct HeldPart {
 class PartSet : public LogObserver {
  public:
   PartSet(NodeContext& context, const ShardLog& log, Signal& changed)
-      : context_(context), log_(log), changed_(changed) {}
+      : context_(context), log_(log), changed_(changed), masks_changed_(context.runtime) {}
 
   void on_entry_applied(const LogEntry& entry) override;
   void on_state_replaced(const std::vector<LoggedPart>& superseded_parts) override;
@@ -81,6 +84,8 @@ class PartSet : public LogObserver {
   std::vector<PartFileStatus> list_files() const;
   // Changes whenever the log or the logged parts do.
   uint64_t get_revision() const { return revision_; }
+  // Notified when a part may have got a mask.
+  Signal& get_mask_signal() { return masks_changed_; }
 
  private:
   struct UnloggedPart {
@@ -110,6 +115,9 @@ class PartSet : public LogObserver {
   // Returns false if no file of the right size is waiting under the part's id.
   bool promote_unlogged_part(const LoggedPart& part);
   void erase_missing_parts(BlockRange range);
+  void update_masked_parts(const LogEntry& entry);
+  // Returns false if a held part with the same blocks is no older than `part`.
+  bool remove_older_version(const LoggedPart& part);
   HeldParts::iterator delete_part(HeldParts::iterator held);
   void remove_covered_parts(const Cleanup& cleanup);
   void remove_unlogged_parts(bool has_matched_store);
@@ -118,6 +126,9 @@ class PartSet : public LogObserver {
   NodeContext& context_;
   const ShardLog& log_;
   Signal& changed_;
+  Signal masks_changed_;
+  // Of the last entry that may have ended the need for a mask file.
+  Position mask_release_position_;
   HeldParts logged_;
   std::map<PartId, BlockRange> logged_ranges_;
   std::map<PartId, UnloggedPart> unlogged_;

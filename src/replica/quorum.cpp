@@ -101,6 +101,10 @@ Task<Result<StagePartReply>> Quorum::serve_stage(NodeId sender, StagePartRequest
   }
   const PartId id = request.part.id;
   if (!request.bytes.empty()) {
+    if (request.log.head.position < core_.min_stage_position) {
+      co_return make_error(ErrorCode::kReplicaBehind, "the push precedes the deletion at position {}",
+                           core_.min_stage_position);
+    }
     context.statistics.received_bytes[static_cast<size_t>(TransferPurpose::kStage)] += request.bytes.size();
     const Status status = co_await fetcher_.store_pushed_part(request.part, request.bytes, request.last_position);
     if (!status) co_return status.get_error();
@@ -176,7 +180,8 @@ Task<Status> Quorum::stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Pr
       co_return Ok{};
     }
     core_.parts.extend_stage(proposal.part.id, last_position);
-  } while (!round->is_finished && push_count == 0);
+    // A merge result that a deletion or an expiry has overtaken will never be fetched.
+  } while (!round->is_finished && push_count == 0 && is_valid_merge(core_.log.get_state(), proposal.part));
   co_return make_error(ErrorCode::kTimeout, "it has not obtained the part");
 }
 

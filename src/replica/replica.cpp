@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replica/row_masker.h"
+
 namespace wintrail {
 namespace {
 
@@ -24,6 +26,7 @@ Replica::Replica(std::shared_ptr<NodeContext> context, ShardId shard)
       retention_(core_, quorum_),
       recovery_(core_, quorum_, deduplicator_),
       snapshots_(core_),
+      deletion_verifier_(core_, quorum_),
       open_status_(make_error(ErrorCode::kReplicaStarting, "node {} is opening shard {}", context_->node, shard)) {
   tasks_.spawn_task(run_replica());
 }
@@ -94,6 +97,19 @@ Task<Result<std::vector<PieceOutcome>>> Replica::serve_request(NodeId /*sender*/
   return inserter_.insert_pieces(std::move(request));
 }
 
+Task<Result<SharedBytes>> Replica::serve_request(NodeId /*sender*/, ReadMaskFileRequest request) {
+  return core_.masks.serve_read(request.id);
+}
+
+Task<Status> Replica::serve_request(NodeId sender, VerifyDeletionRequest request) {
+  return deletion_verifier_.serve_verify(sender, std::move(request));
+}
+
+Task<Result<uint64_t>> Replica::mask_rows(DeletionRequest request, RowSelector select_rows) {
+  if (!open_status_) co_return open_status_.get_error();
+  co_return co_await RowMasker(core_, quorum_, snapshots_, std::move(request), std::move(select_rows)).mask_rows();
+}
+
 ReplicaStatus Replica::get_status(StatusDetail detail) {
   const ShardLog& log = core_.log;
   const ShardState& state = log.get_state();
@@ -115,8 +131,10 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
   status.awaited_nodes = core_.start_verifier.get_awaited_nodes();
   for (const LoggedPart& part : state.parts) {
     status.target_byte_count += part.summary.byte_count;
-    status.target_row_count += part.summary.row_count;
+    status.target_row_count += part.get_visible_row_count();
+    status.masked_row_count += part.get_masked_row_count();
   }
+  status.has_pending_deletion = state.deletion_log.is_pending();
   status.is_voting = log.check_participation() && contains_node(get_voters(state), context_->node);
   status.disk_error = log.get_disk_problem().empty() ? fetcher_.get_recent_push_error() : ErrorCode::kDiskFailure;
   for (const auto& [block, missing] : core_.parts.get_missing_parts()) {
@@ -156,6 +174,7 @@ Task<> Replica::run_replica() {
     fetcher_.remove_abandoned_transfers();
     sender_.release_idle_pins();
     snapshots_.release_stale_snapshot();
+    deletion_verifier_.start_if_due();
   }
 }
 
@@ -184,6 +203,7 @@ std::string Replica::describe_problem() const {
   if (const Status store = core_.follower.check_store(); !store) return store.get_error().message;
   if (!core_.start_verifier.get_problem().empty()) return core_.start_verifier.get_problem();
   if (core_.log.is_fenced()) return core_.log.check_participation().get_error().message;
+  if (!core_.masks.get_problem().empty()) return core_.masks.get_problem();
   return core_.log.get_disk_problem().empty() ? fetcher_.get_problem() : core_.log.get_disk_problem();
 }
 

@@ -4,11 +4,13 @@
 #include <memory>
 
 #include "replica/branch_recovery.h"
+#include "replica/deletion_verifier.h"
 #include "replica/inserter.h"
 #include "replica/membership_changer.h"
 #include "replica/merger.h"
 #include "replica/part_sender.h"
 #include "replica/retention_enforcer.h"
+#include "replica/row_selector.h"
 #include "replica/snapshot_source.h"
 
 namespace wintrail {
@@ -30,6 +32,11 @@ class Replica {
   Task<Result<RoutingVersion>> serve_request(NodeId sender, ChangeRoutingRequest request);
   Task<Result<ReplicaStatus>> serve_request(NodeId sender, ReplicaStatusRequest request);
   Task<Result<std::vector<PieceOutcome>>> serve_request(NodeId sender, InsertShardRequest request);
+  Task<Result<SharedBytes>> serve_request(NodeId sender, ReadMaskFileRequest request);
+  Task<Status> serve_request(NodeId sender, VerifyDeletionRequest request);
+
+  Task<Result<uint64_t>> mask_rows(DeletionRequest request, RowSelector select_rows);
+  const DeletionVerifier& get_deletion_verifier() const { return deletion_verifier_; }
 
   ReplicaStatus get_status(StatusDetail detail);
   ShardCore& get_core() { return core_; }
@@ -56,6 +63,7 @@ class Replica {
   RetentionEnforcer retention_;
   BranchRecovery recovery_;
   SnapshotSource snapshots_;
+  DeletionVerifier deletion_verifier_;
   Status open_status_;
   TaskScope tasks_;
 };

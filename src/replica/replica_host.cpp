@@ -26,7 +26,8 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
       registry_(std::make_unique<ReplicaRegistry>(context_)) {
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
                        ReadCheckpointRequest, FenceLogRequest, AppendBlockRequest, ChangeRoutingRequest,
-                       ReplicaStatusRequest, InsertShardRequest>();
+                       ReplicaStatusRequest, InsertShardRequest, ReadMaskFileRequest>();
+  serve_requests<VerifyDeletionRequest>(context_->network, std::bind_front(&ReplicaHost::serve_verify_deletion, this));
   insert_server_ =
       std::make_unique<InsertServer>(*context_, [this](ShardId shard) -> Result<std::shared_ptr<Inserter>> {
         const auto replica = registry_->find_replica(shard);
@@ -62,6 +63,20 @@ Task<Result<std::shared_ptr<const Snapshot>>> ReplicaHost::acquire_snapshot(Shar
 
 void ReplicaHost::report_suspect_part(ShardId shard, PartId part) {
   if (const auto replica = registry_->find_replica(shard)) (*replica)->get_core().verifier.report_suspect_part(part);
+}
+
+Task<Result<uint64_t>> ReplicaHost::mask_rows(ShardId shard, DeletionRequest request, RowSelector select_rows) {
+  const auto replica = registry_->find_replica(shard);
+  if (!replica) co_return replica.get_error();
+  co_return co_await (*replica)->mask_rows(std::move(request), std::move(select_rows));
+}
+
+Task<Result<ShardDeletions>> ReplicaHost::list_deletions(ShardId shard) {
+  const auto replica = registry_->find_replica(shard);
+  if (!replica) co_return replica.get_error();
+  if (const auto fresh = co_await acquire_snapshot(shard, {.is_probe = true}); !fresh) co_return fresh.get_error();
+  co_return ShardDeletions{(*replica)->get_core().log.get_state().deletion_log,
+                           (*replica)->get_deletion_verifier().describe_pending_work()};
 }
 
 std::vector<ShardId> ReplicaHost::list_shards() const { return registry_->list_shards(); }
@@ -113,6 +128,14 @@ void ReplicaHost::serve_shard_requests() {
 Task<Result<ClusterMap>> ReplicaHost::serve_cluster_map(ClusterMapRequest request) {
   if (request.map) context_->directory.adopt_map(std::move(*request.map));
   co_return *context_->directory.get_map();
+}
+
+Task<Status> ReplicaHost::serve_verify_deletion(NodeId sender, VerifyDeletionRequest request) {
+  const bool has_replica = static_cast<bool>(registry_->find_replica(request.shard));
+  if (has_replica) {
+    if (const Status status = co_await serve_shard_request(sender, request); !status) co_return status;
+  }
+  co_return co_await verify_node_files(*context_, request.shard, has_replica);
 }
 
 Task<> ReplicaHost::send_ticks() {

@@ -11,6 +11,7 @@
 #include "replica/insert_messages.h"
 #include "replica/options.h"
 #include "replica/replica_status.h"
+#include "replica/row_selector.h"
 #include "replica/snapshot.h"
 #include "replication/log_entry.h"
 
@@ -21,6 +22,13 @@ class InsertServer;
 class ReplicaRegistry;
 struct ClusterMapRequest;
 struct NodeContext;
+struct VerifyDeletionRequest;
+
+struct ShardDeletions {
+  DeletionLog log;
+  // What its pending deletions wait for. Only the shard's first replica knows about other nodes.
+  std::string pending_work;
+};
 
 class ReplicaHost {
  public:
@@ -39,6 +47,11 @@ class ReplicaHost {
   // fetches it again if it is damaged.
   void report_suspect_part(ShardId shard, PartId part);
 
+  // Deletes rows; see RowMasker::mask_rows.
+  Task<Result<uint64_t>> mask_rows(ShardId shard, DeletionRequest request, RowSelector select_rows);
+  // Reflects every deletion that was acknowledged before the call.
+  Task<Result<ShardDeletions>> list_deletions(ShardId shard);
+
   std::vector<ShardId> list_shards() const;
   Result<ReplicaStatus> get_replica_status(ShardId shard, StatusDetail detail) const;
   // The entries of the current epoch that the local log still holds. Their positions are consecutive.
@@ -55,6 +68,7 @@ class ReplicaHost {
   template <class... Requests>
   void serve_shard_requests();
   Task<Result<ClusterMap>> serve_cluster_map(ClusterMapRequest request);
+  Task<Status> serve_verify_deletion(NodeId sender, VerifyDeletionRequest request);
   Task<> send_ticks();
   Task<> delete_files();
 

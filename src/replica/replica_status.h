@@ -53,6 +53,9 @@ struct ReplicaStatus {
   std::optional<ErrorCode> disk_error;
   RoutingProgress routing;  // What its log holds.
   RoutingProgress confirmed_routing;
+  // Deleted rows that the target parts still hold.
+  uint64_t masked_row_count = 0;
+  bool has_pending_deletion = false;
 };
 
 inline bool is_disk_error(const Error& error) {
@@ -92,7 +95,8 @@ struct ReplicaStatistics {
   uint64_t quarantined_block_count = 0;  // A gauge; see BlockQuarantine.
   uint64_t scrubbed_byte_count = 0;
   uint64_t disk_error_count = 0;
-  PartTotals expired;  // By the entries that this node appended.
+  uint64_t masked_row_count = 0;  // By the entries that this node appended.
+  PartTotals expired;             // By the entries that this node appended.
 };
 
 }  // namespace wintrail

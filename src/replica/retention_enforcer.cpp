@@ -9,6 +9,8 @@ namespace {
 
 // A part that has been staged for this long, or for the retention, is taken to be abandoned.
 constexpr Duration kMaxStageTime = 10min;
+// The same while a deletion is pending, whose completion waits for such a file.
+constexpr Duration kMaxStageTimeDuringDeletion = 5s;
 
 }  // namespace
 
@@ -75,8 +77,9 @@ Task<> RetentionEnforcer::drop_expired_parts() {
 
 bool RetentionEnforcer::has_abandoned_stage() const {
   const NodeContext& context = core_.context;
-  return core_.parts.has_abandoned_stage(context.get_time() -
-                                         std::min(context.get_expected_retention(), kMaxStageTime));
+  const Duration max_time =
+      core_.log.get_state().deletion_log.is_pending() ? kMaxStageTimeDuringDeletion : kMaxStageTime;
+  return core_.parts.has_abandoned_stage(context.get_time() - std::min(context.get_expected_retention(), max_time));
 }
 
 // A timer must not delete a staged part, because its append may still be in flight. So an idle shard advances its log

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "replica/mask_cache.h"
 #include "replica/part_verifier.h"
 #include "replica/start_verifier.h"
 
@@ -19,7 +20,8 @@ struct ShardCore {
         parts(context, log, changed),
         verifier(context, parts),
         follower(context, log),
-        start_verifier(context, log, follower) {}
+        start_verifier(context, log, follower),
+        masks(*this) {}
 
   // The position of this node in the order of preference; the replica count if the map does not list it.
   size_t get_rank() const {
@@ -61,6 +63,9 @@ struct ShardCore {
   PartVerifier verifier;
   LogFollower follower;
   StartVerifier start_verifier;
+  MaskCache masks;
+  // A push from a sender before this position is refused: it may be a late copy of lines that have been deleted since.
+  Position min_stage_position;
 };
 
 }  // namespace wintrail

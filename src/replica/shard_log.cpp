@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "replication/deletion_fold.h"
+
 namespace wintrail {
 namespace {
 
@@ -117,7 +119,9 @@ void ShardLog::replace_chain(LogChain chain) {
   if (const auto point = find_branch_point(chain_, chain)) {
     for (const VisiblePart& held : observer_->find_cover({point->last_block + 1, get_state().blocks.last})) {
       if (std::ranges::count(chain.get_state().parts, held.part.id, &LoggedPart::id) > 0) continue;
-      abandoned_parts_.push_back({held.part, *point, std::max(held.part.blocks.first, point->last_block + 1)});
+      abandoned_parts_.push_back(
+          {held.part, *point, std::max(held.part.blocks.first, point->last_block + 1),
+           count_deleted_rows(get_state(), held.part.blocks) > held.part.get_deleted_row_count()});
     }
   }
   chain_ = std::move(chain);

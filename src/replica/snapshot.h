@@ -17,6 +17,8 @@ struct PartFile {
 struct VisiblePart {
   LoggedPart part;
   std::shared_ptr<const PartFile> file;
+  // The rows that no query may see. In a snapshot it is set exactly if part.mask is.
+  std::shared_ptr<const RowMask> mask;
 
   std::unique_ptr<PartInput> make_input(FileSystem& file_system) const {
     return std::make_unique<PartInput>(part.summary.salt, file_system, file->path);

@@ -34,7 +34,9 @@ Task<Result<std::shared_ptr<const Snapshot>>> SnapshotSource::acquire_snapshot(R
   }
   co_await core_.changed.wait_until(start_time + requirement.timeout, [&] {
     const auto point = find_visible_point();
-    return !check_readability() || (point && point->position >= required_position);
+    if (!point || point->position < required_position) return !check_readability();
+    // A mask may still be loading.
+    return !core_.log.get_state().deletion_log.is_pending() || get_snapshot();
   });
   // This replica's entry at the requested position may be on a fork, where the client's is the acknowledged one.
   if (requirement.allows_stale && requirement.purpose != ReadPurpose::kNotification && !requirement.min_position_hash &&
@@ -80,10 +82,12 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
     auto snapshot = find_visible_point();
     if (!snapshot) return snapshot.get_error();
     snapshot->parts = core_.parts.find_cover(snapshot->blocks);
+    if (const Status status = core_.masks.attach_current_masks(snapshot->parts); !status) return status.get_error();
     if (snapshot->position > core_.log.get_quorum_durable_position()) {
       snapshot->unconfirmed_hash = core_.log.get_chain().find_point(snapshot->position)->hash;
     }
-    snapshot->history_id = core_.start_verifier.get_run_id() + core_.log.get_generation();
+    snapshot->history_id = core_.start_verifier.get_run_id() + (core_.log.get_generation() * 0x9e3779b97f4a7c15) +
+                           core_.log.get_state().deletion_log.masked_position.value;
     snapshot->fence_version = core_.log.get_state().routing.get_fence_version();
     snapshot_ = std::make_shared<const Snapshot>(std::move(*snapshot));
     snapshot_revision_ = core_.parts.get_revision();

@@ -35,6 +35,12 @@ std::string_view get_entry_type_name(EntryType type) {
       return "RecordRouting";
     case EntryType::kConfirmRouting:
       return "ConfirmRouting";
+    case EntryType::kMaskRows:
+      return "MaskRows";
+    case EntryType::kConfirmDeletion:
+      return "ConfirmDeletion";
+    case EntryType::kCompleteDeletion:
+      return "CompleteDeletion";
   }
   return "Unknown";
 }

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "replication/logged_part.h"
+#include "replication/deletion_log.h"
 #include "replication/routing_state.h"
 
 namespace wintrail {
@@ -28,6 +28,9 @@ enum class EntryType : uint8_t {
   kChangeReplicas = 4,
   kStartEpoch = 5,
   kFenceRouting = 6,
+  kMaskRows = 7,
+  kConfirmDeletion = 8,
+  kCompleteDeletion = 9,
   kRecordRouting = 10,
   kConfirmRouting = 11,
 };
@@ -63,6 +66,8 @@ struct LogEntry {
   std::optional<EpochStart> epoch_start;
   // Only the three routing types have one.
   std::optional<RoutingEntry> routing;
+  // Only kMaskRows, kConfirmDeletion and kCompleteDeletion have one.
+  std::optional<DeletionStep> deletion;
 };
 
 // An entry with its stored form. The hash covers those bytes, so they are passed on unchanged, never encoded again.

@@ -21,6 +21,19 @@ struct BlockRange {
   bool overlaps(const BlockRange& other) const { return std::max(first, other.first) <= std::min(last, other.last); }
 };
 
+// The deleted rows that a part's file still holds.
+struct LoggedMask {
+  // The mask file, which may also hold the masks of other parts.
+  PartId file_id;
+  uint64_t checksum = 0;
+  uint64_t byte_count = 0;
+  uint64_t row_count = 0;
+  // Of the earliest entry that masked any of the rows.
+  Position first_position;
+
+  bool operator==(const LoggedMask&) const = default;
+};
+
 // A part as the log describes it.
 struct LoggedPart {
   PartId id;
@@ -30,7 +43,13 @@ struct LoggedPart {
   uint32_t level = 0;
   int64_t min_insert_time_ns = 0;
   int64_t max_insert_time_ns = 0;
+  // The deleted rows of its blocks that the file does not hold.
+  uint64_t omitted_row_count = 0;
+  std::optional<LoggedMask> mask;
 
+  uint64_t get_masked_row_count() const { return mask ? mask->row_count : 0; }
+  uint64_t get_visible_row_count() const { return summary.row_count - get_masked_row_count(); }
+  uint64_t get_deleted_row_count() const { return omitted_row_count + get_masked_row_count(); }
   bool operator==(const LoggedPart&) const = default;
 };
 

@@ -9,15 +9,17 @@ namespace {
 // The appended entries must fit the transaction that replaces the store's log.
 constexpr size_t kMaxAppendedPartCount = 16;
 
-// Returns the target parts after `fork_point`, unless one of them was merged, dropped or fenced, or there are too many.
+// Returns the target parts after `fork_point`, unless one of them was merged, masked, dropped or fenced, or there are
+// too many.
 std::optional<std::vector<LoggedPart>> list_inserted_parts(const LogChain& chain, ChainPoint fork_point) {
   const ShardState& state = chain.get_state();
   const BlockNumber fork_block = chain.find_last_block(fork_point.position);
   const auto parts = find_target_parts(state, {fork_block + 1, state.blocks.last});
   const RoutingFences& fences = state.routing.fences;
   if ((!fences.empty() && fences.back().last_block > fork_block) || fork_block + parts.size() != state.blocks.last ||
-      parts.size() > kMaxAppendedPartCount ||
-      std::ranges::any_of(parts, [](const LoggedPart& part) { return part.level > 0; })) {
+      parts.size() > kMaxAppendedPartCount || std::ranges::any_of(parts, [](const LoggedPart& part) {
+        return part.level > 0 || part.get_deleted_row_count() > 0;
+      })) {
     return std::nullopt;
   }
   return std::vector(parts.begin(), parts.end());
@@ -158,6 +160,7 @@ std::optional<ChainPoint> RestorePlan::find_agreed_point(Epoch epoch) const {
     const LogReport& report = reports_.at(node);
     const Position current_position = report.provenance.last_current_position.value_or(chain.get_state().head.position);
     consider(chain, report.quorum_durable_position);
+    consider(chain, chain.get_state().deletion_log.confirmed_position);
     for (const auto& [other, other_position] : voters) {
       if (const auto shared = chain.find_shared_point(*other)) {
         consider(chain, std::min({shared->position, current_position, other_position}));
@@ -180,8 +183,11 @@ bool RestorePlan::is_extended(const LogChain& chain) const {
 }
 
 bool RestorePlan::are_parts_held(const LogChain& chain) const {
-  return std::ranges::all_of(chain.get_state().parts, [this](const LoggedPart& part) {
-    return std::ranges::any_of(reports_, [&](const auto& pair) { return pair.second.held_parts.contains(part.id); });
+  const auto is_held = [this](PartId id) {
+    return std::ranges::any_of(reports_, [&](const auto& pair) { return pair.second.held_parts.contains(id); });
+  };
+  return std::ranges::all_of(chain.get_state().parts, [&](const LoggedPart& part) {
+    return is_held(part.id) && (!part.mask || is_held(part.mask->file_id));
   });
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/checksum.h"
+#include "replication/deletion_fold.h"
 
 namespace wintrail {
 namespace {
@@ -17,13 +18,6 @@ bool is_valid_change(const ShardState& state, const LogEntry& entry) {
       std::ranges::count_if(state.replicas, [&](NodeId node) { return contains_node(entry.replicas, node); });
   return entry.replicas.size() == state.replicas.size() && kept_count + 1 == std::ssize(state.replicas) &&
          entry.map_version > state.map_version;
-}
-
-bool is_valid_merge(const ShardState& state, const LoggedPart& merged) {
-  const auto sources = find_target_parts(state, merged.blocks);
-  uint64_t row_count = 0;
-  for (const LoggedPart& source : sources) row_count += source.summary.row_count;
-  return sources.size() >= 2 && is_tiled_exactly(sources, merged.blocks) && row_count == merged.summary.row_count;
 }
 
 bool is_valid_routing(const RoutingState& routing, const LogEntry& entry) {
@@ -41,6 +35,7 @@ bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
   if (entry.epoch_start) return entry.epoch_start->position > state.head.position;
   if (entry.type == EntryType::kChangeReplicas) return is_valid_change(state, entry);
   if (!state.previous_replicas.empty()) return false;
+  if (entry.deletion) return is_valid_deletion_entry(state, entry);
   const BlockRange blocks = entry.part.blocks;
   switch (entry.type) {
     case EntryType::kCreatePart:
@@ -102,12 +97,24 @@ LoggedPart describe_merged_part(std::span<const LoggedPart> sources, PartId id, 
   merged.id = id;
   merged.summary = summary;
   merged.blocks.last = sources.back().blocks.last;
+  merged.omitted_row_count = 0;
+  merged.mask.reset();
   for (const LoggedPart& source : sources) {
-    merged.level = std::max(merged.level, source.level + 1);
+    merged.omitted_row_count += source.get_deleted_row_count();
+    if (sources.size() > 1) merged.level = std::max(merged.level, source.level + 1);
     merged.min_insert_time_ns = std::min(merged.min_insert_time_ns, source.min_insert_time_ns);
     merged.max_insert_time_ns = std::max(merged.max_insert_time_ns, source.max_insert_time_ns);
   }
   return merged;
+}
+
+bool is_valid_merge(const ShardState& state, const LoggedPart& merged) {
+  const auto sources = find_target_parts(state, merged.blocks);
+  uint64_t row_count = 0;
+  for (const LoggedPart& source : sources) row_count += source.get_visible_row_count();
+  // A merge that began before a deletion has too many rows.
+  return is_tiled_exactly(sources, merged.blocks) && (sources.size() >= 2 || sources[0].mask) &&
+         row_count == merged.summary.row_count;
 }
 
 Status validate_entry(const ShardState& state, const LogEntry& entry) {
@@ -147,6 +154,11 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       break;
     case EntryType::kConfirmRouting:
       state.routing.confirmed = entry.routing->progress;
+      break;
+    case EntryType::kMaskRows:
+    case EntryType::kConfirmDeletion:
+    case EntryType::kCompleteDeletion:
+      apply_deletion_entry(state, encoded);
       break;
   }
   state.head = encoded.point;

@@ -21,6 +21,7 @@ struct ShardState {
   std::vector<LoggedPart> parts;
   std::vector<EpochStart> epoch_starts;
   RoutingState routing;
+  DeletionLog deletion_log;
 
   bool operator==(const ShardState&) const = default;
 };
@@ -43,9 +44,11 @@ ChainPoint make_genesis_point(ClusterId cluster, ShardId shard, const ReplicaSet
 // Returns the target parts that overlap `range`.
 std::span<const LoggedPart> find_target_parts(const ShardState& state, BlockRange range);
 
-// Describes the merge of `sources`, which are adjacent and in block order.
+// Describes the merge of `sources`, which are adjacent and in block order, without their masked rows. The merge of one
+// source is a rewrite, which keeps its level.
 LoggedPart describe_merged_part(std::span<const LoggedPart> sources, PartId id, const PartSummary& summary);
 
+bool is_valid_merge(const ShardState& state, const LoggedPart& merged);
 // Fails with kConflict unless `entry` may follow state.head.
 Status validate_entry(const ShardState& state, const LogEntry& entry);
 

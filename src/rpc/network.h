@@ -35,10 +35,15 @@ enum class MessageType : uint8_t {
   kFindKeys = 21,
   kChangeRouting = 22,
   kServiceTraffic = 23,
+  kReadMaskFile = 24,
+  kVerifyDeletion = 25,
   // query/
   kShardQuery = 32,
   kShardTail = 33,
   kShardProgress = 34,
+  // deletion/
+  kDeleteLines = 44,
+  kListDeletions = 45,
   // coordination/
   kProbeNodes = 48,
   kNodeSettings = 49,

@@ -25,6 +25,8 @@ void add_replica_metrics(MetricSet& metrics, const ReplicaStatus& replica) {
   add_gauge("parts", "Parts that the log names", replica.target_part_count);
   add_gauge("bytes", "Size of the parts that the log names", replica.target_byte_count);
   add_gauge("rows", "Lines in the parts that the log names", replica.target_row_count);
+  add_gauge("masked_rows", "Deleted lines that the parts still hold", replica.masked_row_count);
+  add_gauge("pending_deletion", "1 until no file holds a deleted line", replica.has_pending_deletion ? 1 : 0);
   add_gauge("pending_parts", "Parts still to be fetched", replica.pending_part_count);
   add_gauge("pending_bytes", "Size of the parts still to be fetched", replica.pending_byte_count);
 }
@@ -89,6 +91,8 @@ void add_metrics(MetricSet& metrics, const ReplicaStatistics& statistics) {
                     statistics.quarantined_block_count);
   metrics.add_counter("wintrail_scrubbed_bytes_total", "Part bytes verified", statistics.scrubbed_byte_count);
   metrics.add_counter("wintrail_disk_errors_total", "Failed disk operations", statistics.disk_error_count);
+  metrics.add_counter("wintrail_deleted_lines_total", "Lines whose deletion this node logged",
+                      statistics.masked_row_count);
   metrics.add_counter("wintrail_expired_parts_total", "Parts whose expiry this node logged",
                       statistics.expired.part_count);
   metrics.add_counter("wintrail_expired_lines_total", "Lines in expired parts", statistics.expired.row_count);

@@ -6,6 +6,7 @@
 #include "server/admin_endpoints.h"
 #include "server/backup_endpoints.h"
 #include "server/component_metrics.h"
+#include "server/deletion_endpoints.h"
 #include "server/identity_file.h"
 #include "server/ingest_endpoints.h"
 #include "server/query_endpoints.h"
@@ -56,6 +57,7 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       replicas_(environment_, options.replica, options.data_directory),
       gateway_(environment_, options.ingest),
       query_engine_(environment_, replicas_, options.query),
+      deletions_(environment_, replicas_),
       self_repair_(node, loop, *network_, directory, options.repair),
       settings_negotiator_(
           node, loop, *network_, directory, options.replica.retention,
@@ -76,6 +78,7 @@ Routes NodeServices::make_routes(HttpClient& store_client) {
   add_status_routes(routes, replicas_, status_collector_);
   add_admin_routes(routes, environment_, store_client, options_.store.endpoints);
   add_backup_routes(routes, environment_.directory, replicas_.get_backup_source());
+  add_deletion_routes(routes, deletions_, query_engine_);
   // Last, because the Elasticsearch routes begin with a wildcard.
   add_ingest_routes(routes, gateway_);
   return routes;

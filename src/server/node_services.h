@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "coordination/settings_negotiator.h"
+#include "deletion/deletion_service.h"
 #include "query/engine.h"
 #include "rpc/tcp_network.h"
 #include "server/disk_monitor.h"
@@ -43,6 +44,7 @@ class NodeServices {
   ReplicaHost replicas_;
   IngestGateway gateway_;
   QueryEngine query_engine_;
+  DeletionService deletions_;
   SelfRepair self_repair_;
   SettingsNegotiator settings_negotiator_;
   DiskMonitor disk_monitor_;

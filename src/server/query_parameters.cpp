@@ -21,15 +21,19 @@ constexpr size_t kMaxFormBytes = 4 * logql::kMaxQueryBytes;
 
 }  // namespace
 
+void add_form_parameters(HttpRequest& request) {
+  if (request.body.size() > kMaxFormBytes) {
+    throw_failure(ErrorCode::kTooLarge, "the form is longer than {} bytes", kMaxFormBytes);
+  }
+  std::ranges::move(parse_query_string(request.body), std::back_inserter(request.parameters));
+}
+
 void add_query_route(Routes& routes, std::string path_pattern, QueryGateway& gateway, QueryHandler handler) {
   routes.push_back({{"GET", "POST"},
                     std::move(path_pattern),
                     Right::kQuery,
                     [&gateway, handler](HttpRequest request) {
-                      if (request.body.size() > kMaxFormBytes) {
-                        throw_failure(ErrorCode::kTooLarge, "the form is longer than {} bytes", kMaxFormBytes);
-                      }
-                      std::ranges::move(parse_query_string(request.body), std::back_inserter(request.parameters));
+                      add_form_parameters(request);
                       return handler(gateway, std::move(request));
                     },
                     /*is_tenant_scoped=*/true});

@@ -13,6 +13,9 @@ namespace wintrail {
 
 using QueryHandler = Task<HttpResponse> (*)(QueryGateway&, HttpRequest);
 
+// Adds the fields of a form in the body to the parameters.
+void add_form_parameters(HttpRequest& request);
+
 // Adds a GET route that also takes its parameters as a POST form, for queries that are too long for a URL.
 void add_query_route(Routes& routes, std::string path_pattern, QueryGateway& gateway, QueryHandler handler);
 

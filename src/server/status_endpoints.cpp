@@ -19,7 +19,8 @@ json::object describe_part(const LoggedPart& part) {
           {"first_block", part.blocks.first.value},
           {"last_block", part.blocks.last.value},
           {"level", part.level},
-          {"rows", part.summary.row_count},
+          {"rows", part.get_visible_row_count()},
+          {"masked_rows", part.get_masked_row_count()},
           {"bytes", part.summary.byte_count},
           {"checksum", fmt::format("{:016x}", part.summary.checksum)},
           {"min_timestamp", format_rfc3339(part.summary.min_timestamp_ns)},
@@ -46,6 +47,11 @@ json::object describe_entry(const EncodedEntry& encoded) {
     description.insert({{"first_block", entry.part.blocks.first.value}, {"last_block", entry.part.blocks.last.value}});
   } else if (entry.epoch_start) {
     description["last_valid_position"] = entry.epoch_start->last_valid_position.value;
+  } else if (entry.type == EntryType::kMaskRows) {
+    description.insert({{"mask_file", fmt::format("{:016x}", entry.part.id)},
+                        {"checksum", fmt::format("{:016x}", entry.part.summary.checksum)}});
+  } else if (entry.deletion) {
+    description["covered_position"] = entry.deletion->position.value;
   } else {
     const json::object part = describe_part(entry.part);
     description.insert(part.begin(), part.end());

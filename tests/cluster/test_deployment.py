@@ -64,6 +64,8 @@ def test_coordinator_without_a_store_refuses_them_too(tmp_path, foreign_credenti
     ("/api/v1/insert", b"line", {"insert", "admin"}),
     ("/api/v1/query?query=%7B%7D", None, {"query", "admin"}),
     ("/api/v1/admin/merges/resume", b"", {"admin"}),
+    ("/api/v1/admin/delete", b"query={}&dry_run", {"admin"}),
+    ("/loki/api/v1/delete", None, {"admin"}),
 ])
 def test_client_port_needs_a_token_with_the_right(deployment, path, body, allowed_tokens):
     def get_http_status(url, secret):

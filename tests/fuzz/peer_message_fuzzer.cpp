@@ -1,5 +1,7 @@
 // Decodes the input as each request and reply that nodes exchange. What decodes must encode to a fixed point.
+#include "deletion/messages.h"
 #include "query/messages.h"
+#include "replica/deletion_verifier.h"
 #include "replica/insert_messages.h"
 #include "replica/part_messages.h"
 #include "server/node_status.h"
@@ -28,7 +30,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   check_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
                  ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest,
                  AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest, TransferGrantRequest, ClusterMapRequest,
-                 ShardQueryRequest, ShardProgressRequest, ShardTailRequest, NodeStatusRequest>(
+                 ShardQueryRequest, ShardProgressRequest, ShardTailRequest, NodeStatusRequest, ReadMaskFileRequest,
+                 VerifyDeletionRequest, DeleteLinesRequest, ListDeletionsRequest>(
       SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }

@@ -76,6 +76,7 @@ void CheckedCluster::observe_writes(NodeId node, const Transaction& transaction)
     print_trace("store: node {} appends shard {} position {}: {} {} [{}]", node, shard, encoded.point.position,
                 get_entry_type_name(entry.type), format_part_name(entry.part), fmt::join(entry.replicas, " "));
     count_event(fmt::format("entry {}", get_entry_type_name(entry.type)));
+    if (is_checking_) deletion_checker_.check_entry(shard, encoded);
     if (entry_observer_) entry_observer_(node, shard, entry);
   }
   // Only restore-log writes both the head and the evidence.
@@ -83,6 +84,7 @@ void CheckedCluster::observe_writes(NodeId node, const Transaction& transaction)
     const ShardId shard(std::stoul(transaction.puts[1].key.substr(9)));
     count_event("restore");
     for (const std::string& event : checker_.check_restore(shard, get_store_head(shard)->point)) count_event(event);
+    deletion_checker_.record_restore(shard);
   }
 }
 
@@ -154,6 +156,15 @@ Task<InsertReplies> CheckedCluster::check_insert(NodeId node, std::vector<TestPi
   co_return replies;
 }
 
+Task<Result<uint64_t>> CheckedCluster::delete_pieces(NodeId node, ShardId shard, std::set<PieceId> pieces) {
+  print_trace("client: deletes pieces [{}] of shard {} at node {}", fmt::join(pieces, " "), shard, node);
+  const auto row_count = co_await deletion_checker_.delete_pieces(node, shard, pieces);
+  print_trace("client: deletion of [{}]: {}", fmt::join(pieces, " "),
+              row_count ? "acknowledged" : row_count.get_error().message);
+  count_event(row_count ? "deletion acknowledged" : "deletion failed");
+  co_return row_count;
+}
+
 Task<SnapshotResult> CheckedCluster::read_shard(NodeId node, ShardId shard, ReadRequirement requirement,
                                                 Duration read_time) {
   return run_on_node<std::shared_ptr<const Snapshot>>(
@@ -174,13 +185,14 @@ Task<SnapshotResult> CheckedCluster::read_in_process(NodeProcess& process, Shard
   if (!is_checking_) co_return snapshot;
 
   checker_.check_snapshot(process.node, **snapshot, expectation);
+  deletion_checker_.check_snapshot(process.node, **snapshot, expectation);
   co_await sleep_for(process.runtime, read_time);
   verify_pinned_files(process, **snapshot);
   co_return snapshot;
 }
 
 void CheckedCluster::verify_pinned_files(NodeProcess& process, const Snapshot& snapshot) {
-  for (const auto& [part, file] : snapshot.parts) {
+  for (const auto& [part, file, mask] : snapshot.parts) {
     const auto contents = get_disk(process.node).find_contents(file->path);
     if (contents && compute_checksum(*contents) == part.summary.checksum) continue;
     process.host->report_suspect_part(snapshot.shard, part.id);
@@ -217,6 +229,7 @@ Task<Status> CheckedCluster::restore_logs(NodeId node, RestoreConsent consent) {
 
 void CheckedCluster::replace_disk(NodeId node, const DiskImage& image) {
   if (is_checking_) checker_.record_disk_loss(node);
+  deletion_checker_.record_disk_loss(node);
   cut_power(node);
   get_disk(node).restore_image(image);
 }

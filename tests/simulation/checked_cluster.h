@@ -3,6 +3,7 @@
 
 #include "coordination/log_store.h"
 #include "replica/restore_log.h"
+#include "simulation/deletion_checker.h"
 #include "simulation/promise_checker.h"
 
 namespace wintrail {
@@ -44,6 +45,8 @@ class CheckedCluster : public SimulatedCluster {
   Task<InsertReplies> insert_batch(NodeId gateway, std::vector<TestPiece> pieces);
   // One attempt at `writer` alone.
   Task<InsertReplies> insert_at_writer(NodeId writer, TestPiece piece);
+  // One attempt at the replica on `node`. Yields the number of rows.
+  Task<Result<uint64_t>> delete_pieces(NodeId node, ShardId shard, std::set<PieceId> pieces);
   // Pins the snapshot for `read_time`, then verifies its files as a query would.
   Task<SnapshotResult> read_shard(NodeId node, ShardId shard, ReadRequirement requirement = {},
                                   Duration read_time = 0s);
@@ -90,6 +93,7 @@ class CheckedCluster : public SimulatedCluster {
   void add_to_digest(uint64_t value) { digest_ = (digest_ ^ value) * 0x9e3779b97f4a7c15 + (digest_ >> 32); }
 
   PromiseChecker checker_;
+  DeletionChecker deletion_checker_{*this, checker_};
   bool prints_trace_;
   bool is_checking_ = true;
   TimePoint start_time_ = get_time();

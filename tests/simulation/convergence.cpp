@@ -3,11 +3,21 @@
 #include <algorithm>
 
 #include "replica/part_set.h"
+#include "replication/deletion_fold.h"
 
 namespace wintrail {
 namespace {
 
 constexpr Duration kPollInterval = 200ms;
+
+// A deletion waits for paused merges, for a node that is down, and for the operator to remove quarantined blocks.
+bool can_complete_deletions(CheckedCluster& cluster) {
+  return !cluster.get_newest_map().are_merges_paused && std::ranges::all_of(cluster.get_nodes(), [&](NodeId node) {
+    return cluster.find_process(node) != nullptr &&
+           std::ranges::none_of(cluster.get_disk(node).list_file_paths(),
+                                [](const std::string& path) { return path.starts_with(kQuarantineDirectory); });
+  });
+}
 
 std::optional<std::string> find_replica_divergence(CheckedCluster& cluster, NodeId node, ShardId shard,
                                                    const ReplicaSet& replicas) {
@@ -23,6 +33,7 @@ std::optional<std::string> find_replica_divergence(CheckedCluster& cluster, Node
   if (status->confirmed_routing.fence_version != router.get_fence_version(shard)) return "has not confirmed its fence";
   if (status->routing.change_version > router.get_version()) return "has a routing change that the map lacks";
   if (status->pending_part_count > 0) return "has pending parts";
+  if (status->has_pending_deletion && can_complete_deletions(cluster)) return "has a pending deletion";
   if (!have_same_nodes(status->replicas, replicas)) return "has another replica set than the map";
   const auto first_status = cluster.get_replica_status(replicas.front(), shard, StatusDetail::kParts);
   if (status->parts != first_status->parts) return "has other parts than the first replica";
@@ -32,6 +43,9 @@ std::optional<std::string> find_replica_divergence(CheckedCluster& cluster, Node
   const std::set durable_parts(durable.parts.begin(), durable.parts.end());
   for (const LoggedPart& part : status->parts) {
     if (!durable_parts.contains({part.id, part.summary.checksum})) return "has no intact " + format_part_name(part);
+    if (part.mask && !durable_parts.contains({part.mask->file_id, part.mask->checksum})) {
+      return "has no intact mask of " + format_part_name(part);
+    }
   }
   return std::nullopt;
 }
@@ -46,7 +60,9 @@ std::optional<std::string> find_garbage(CheckedCluster& cluster,
       if (!status || !contains_node(map.shards[shard.value].replicas, node)) continue;
       expected_paths.insert(get_shard_directory(shard) + "/log");
       for (const PartFileStatus& file : status->files) {
-        if (std::ranges::count(status->parts, file.id, &LoggedPart::id) > 0) expected_paths.insert(file.path);
+        if (std::ranges::count(status->parts, file.id, &LoggedPart::id) > 0 ||
+            list_mask_files(status->parts).contains(file.id))
+          expected_paths.insert(file.path);
       }
     }
     for (const std::string& path : paths) {

@@ -139,6 +139,7 @@ void PromiseChecker::check_created_block(ShardId shard, const ModelEntry& added)
     for (const ModelBlock* const earlier : piece.blocks) {
       const bool has_left_window = block.number > earlier->number + options.deduplication_blocks &&
                                    cluster_.get_time() - earlier->write_time >= options.deduplication_time / 2;
+      piece.is_stored_twice |= is_predecessor(earlier, &block);
       if (is_predecessor(earlier, &block) && earlier->number >= added.blocks.first && !has_left_window) {
         report_violation("P6: piece {} is in blocks {} and {}", id, earlier->number, block.number);
       }
@@ -153,7 +154,11 @@ void PromiseChecker::check_merged_part(ShardId shard, const ModelEntry& added) {
     expected_pieces.insert(expected_pieces.end(), block->pieces.begin(), block->pieces.end());
   }
   std::ranges::sort(expected_pieces);
-  if (read_logged_pieces(added.entry.part) != expected_pieces) {
+  const std::vector<PieceId> pieces = read_logged_pieces(added.entry.part);
+  std::vector<PieceId> omitted_pieces;
+  std::ranges::set_difference(expected_pieces, pieces, std::back_inserter(omitted_pieces));
+  if (!std::ranges::includes(expected_pieces, pieces) ||
+      !std::ranges::all_of(omitted_pieces, [this](PieceId id) { return may_be_deleted(id); })) {
     report_violation("P2: part {} does not hold the rows of its blocks", format_part_name(added.entry.part));
   }
 }
@@ -222,7 +227,8 @@ std::optional<std::string> PromiseChecker::find_unrecovered_block() const {
         quarantined_pieces.insert(id);
     }
     for (const PieceId id : block->pieces) {
-      if (!quarantined_pieces.contains(id) && std::ranges::all_of(pieces_.at(id).blocks, &ModelBlock::is_given_up)) {
+      if (!quarantined_pieces.contains(id) && !may_be_deleted(id) &&
+          std::ranges::all_of(pieces_.at(id).blocks, &ModelBlock::is_given_up)) {
         return fmt::format("node {} has not recovered piece {} of block {}", node, id, block->number);
       }
     }
@@ -275,7 +281,7 @@ ReadExpectation PromiseChecker::make_expectation(ShardId shard, const ReadRequir
   const ShardRecord& record = shards_[shard.value];
   const auto reported = record.reported_positions.find({requirement.min_position, requirement.min_position_hash});
   return {requirement, requirement.allows_stale ? nullptr : record.last_acknowledged_block,
-          reported == record.reported_positions.end() ? nullptr : reported->second};
+          reported == record.reported_positions.end() ? nullptr : reported->second, cluster_.get_time()};
 }
 
 bool PromiseChecker::matches_entry(const Snapshot& snapshot, const ModelEntry& entry) const {
@@ -284,7 +290,9 @@ bool PromiseChecker::matches_entry(const Snapshot& snapshot, const ModelEntry& e
   for (auto visible = snapshot.parts.rbegin(); visible != snapshot.parts.rend(); ++visible) {
     const auto versions = shards_[snapshot.shard.value].model.find_part(visible->part.id);
     const auto part = std::ranges::find_if(versions, [&](const ModelPart& version) {
-      return version.part == visible->part && version.blocks.back() == expected_block;
+      LoggedPart unmasked = visible->part;
+      unmasked.mask.reset();
+      return version.part == unmasked && version.blocks.back() == expected_block;
     });
     if (part == versions.end()) return false;
     expected_block = part->blocks.front()->previous;

@@ -16,6 +16,7 @@ struct ReadExpectation {
   ModelBlock* last_acknowledged_block = nullptr;
   // The last block that requirement.min_position stood for, when an acknowledgement or a snapshot named it.
   const ModelBlock* required_block = nullptr;
+  TimePoint start_time;
 };
 
 class PromiseChecker {
@@ -40,7 +41,10 @@ class PromiseChecker {
   std::optional<std::string> find_unrecovered_block() const;
   void record_consent(NodeId given_up_node) { given_up_nodes_.insert(given_up_node); }
 
-  void record_attempt(const TestPiece& piece) { ++pieces_[piece.id].unrefused_attempt_count; }
+  void record_attempt(const TestPiece& piece) {
+    ++pieces_[piece.id].attempt_count;
+    ++pieces_[piece.id].unrefused_attempt_count;
+  }
   // P5.
   void check_refusal(const TestPiece& piece);
   // P1, for an attempt that started at `start_time`.
@@ -64,12 +68,27 @@ class PromiseChecker {
   void record_repair();
 
   const DiskInventory& get_inventory() const { return inventory_; }
+  const std::set<NodeId>& get_given_up_nodes() const { return given_up_nodes_; }
+
+  // For the DeletionChecker. From here on, merges and recovered blocks may leave the piece out.
+  void record_deletion_attempt(PieceId id) { deletable_pieces_.insert(id); }
+  bool may_be_deleted(PieceId id) const { return deletable_pieces_.contains(id); }
+  // True if an acknowledged block holds the piece.
+  bool is_protected(PieceId id) {
+    return std::ranges::any_of(pieces_[id].blocks,
+                               [](const ModelBlock* block) { return block->protected_since.has_value(); });
+  }
+  bool is_retried(PieceId id) { return pieces_[id].attempt_count > 1; }
+  // True if one history holds it twice, which P6 allows once its key has expired.
+  bool is_stored_twice(PieceId id) { return pieces_[id].is_stored_twice; }
 
  private:
   struct PieceRecord {
     // Attempts that are running, or ended in any other way than a refusal.
     uint64_t unrefused_attempt_count = 0;
     std::vector<ModelBlock*> blocks;
+    uint64_t attempt_count = 0;
+    bool is_stored_twice = false;
   };
   struct ShardRecord {
     LogModel model;
@@ -91,6 +110,7 @@ class PromiseChecker {
   DiskInventory inventory_;
   std::vector<ShardRecord> shards_;
   std::map<PieceId, PieceRecord> pieces_;
+  std::set<PieceId> deletable_pieces_;
   std::set<NodeId> damaged_nodes_;
   std::set<NodeId> given_up_nodes_;
   // The acknowledged blocks that each given-up node must recover.

@@ -141,7 +141,7 @@ Result<std::vector<PieceId>> Scenario::read_pieces(NodeId node, ShardId shard, R
   return capture_failure([&] {
     std::vector<PieceId> pieces;
     for (const VisiblePart& part : (*snapshot)->parts) {
-      std::ranges::copy(read_part_pieces(read_whole_file(cluster->get_disk(node), part.file->path)),
+      std::ranges::copy(read_part_pieces(read_whole_file(cluster->get_disk(node), part.file->path), part.mask.get()),
                         std::back_inserter(pieces));
     }
     std::ranges::sort(pieces);

@@ -3,6 +3,8 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "simulation/convergence.h"
 #include "simulation/fault_injector.h"
 #include "simulation/routed_client.h"
@@ -58,7 +60,10 @@ ClusterOptions draw_cluster_options(SeededRandom& random) {
 class SeededRun {
  public:
   SeededRun(uint64_t seed, bool prints_trace)
-      : random_(seed), cluster_(draw_cluster_options(random_), prints_trace), injector_(cluster_, random_.draw_bits()) {
+      : random_(seed),
+        cluster_(draw_cluster_options(random_), prints_trace),
+        injector_(cluster_, random_.draw_bits()),
+        deletion_random_(~seed) {
     const auto logger = spdlog::default_logger();
     logger->set_level(prints_trace ? spdlog::level::debug : spdlog::level::off);
     logger->sinks() = {std::make_shared<TraceSink>(cluster_)};
@@ -107,6 +112,7 @@ class SeededRun {
       generators_.spawn_task(generate_routed_calls(random_.draw_element<Duration>({100ms, 400ms})));
     }
     generators_.spawn_task(follow_tail(draw_shard()));
+    if (deletion_random_.draw_bool(0.4)) generators_.spawn_task(generate_deletions());
     cluster_.run_for(random_.draw_duration(3s, 20s));
     injector_.stop_round();
     generators_.cancel_tasks();
@@ -204,6 +210,25 @@ class SeededRun {
     (void)co_await routed_client_.read_service(node, random_.draw_element(pieces).service, replica_index);
   }
 
+  Task<> generate_deletions() {
+    const auto mean_gap = deletion_random_.draw_element<Duration>({300ms, 2s, 5s});
+    while (true) {
+      co_await sleep_for(cluster_.get_clock(), deletion_random_.draw_duration(0s, 2 * mean_gap));
+      const ShardId shard(deletion_random_.draw_index(cluster_.get_options().shard_count));
+      const double probability = deletion_random_.draw_element({0.05, 0.2, 0.9});
+      std::set<PieceId> pieces;
+      for (const TestPiece& piece : sent_batches_ | std::views::join) {
+        if (piece.shard == shard && deletion_random_.draw_bool(probability)) pieces.insert(piece.id);
+      }
+      calls_.spawn_task(delete_pieces(shard, std::move(pieces)));
+    }
+  }
+
+  Task<> delete_pieces(ShardId shard, std::set<PieceId> pieces) {
+    if (co_await cluster_.delete_pieces(deletion_random_.draw_element(cluster_.get_nodes()), shard, pieces))
+      co_await read_once(shard);
+  }
+
   Task<> generate_reads(Duration mean_gap) {
     while (true) {
       co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 2 * mean_gap));
@@ -243,6 +268,7 @@ class SeededRun {
   FaultInjector injector_;
   RoutedClient routed_client_{cluster_};
   std::vector<std::vector<TestPiece>> routed_batches_;
+  SeededRandom deletion_random_;
   std::vector<std::vector<TestPiece>> sent_batches_;
   Positions acknowledged_positions_;
   std::map<ShardId, ReadRequirement> tail_cursors_;

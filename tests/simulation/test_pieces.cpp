@@ -15,15 +15,26 @@ constexpr uint64_t kMaxRowCount = 3;
 
 uint64_t count_rows(PieceId id) { return 1 + id.value % kMaxRowCount; }
 
-std::vector<int64_t> read_timestamps(std::string_view file_contents) {
+// Calls `visit` with each granule's index and timestamps.
+void visit_timestamps(std::unique_ptr<PartInput> input,
+                      const std::function<void(uint32_t, std::span<const int64_t>)>& visit) {
   static GranuleReader granule_reader;
   PartCache cache(1 << 20);
-  const PartReader part(cache, PartId(1), make_part_input(SharedBytes(std::string(file_contents))));
-  std::vector<int64_t> timestamps;
+  const PartReader part(cache, PartId(1), std::move(input));
   for (const GranuleMatch& match : part.find_granules({})) {
     granule_reader.open_granule(part, match.granule);
-    std::ranges::copy(granule_reader.read_timestamps(), std::back_inserter(timestamps));
+    visit(match.granule->index, granule_reader.read_timestamps());
   }
+}
+
+std::vector<int64_t> read_timestamps(std::string_view file_contents, const RowMask* mask) {
+  std::vector<int64_t> timestamps;
+  visit_timestamps(make_part_input(SharedBytes(std::string(file_contents))), [&](uint32_t granule, auto values) {
+    const std::vector<uint32_t> masked_rows = mask != nullptr ? mask->list_rows(granule) : std::vector<uint32_t>();
+    for (uint32_t row = 0; row < values.size(); ++row) {
+      if (!std::ranges::binary_search(masked_rows, row)) timestamps.push_back(values[row]);
+    }
+  });
   return timestamps;
 }
 
@@ -47,8 +58,18 @@ InsertPieceRequest make_insert_request(const TestPiece& piece) {
           .is_sender_waiting = piece.is_sender_waiting};
 }
 
-std::vector<PieceId> read_part_pieces(std::string_view file_contents) {
-  std::vector<int64_t> timestamps = read_timestamps(file_contents);
+void add_piece_rows(RowMask& mask, std::unique_ptr<PartInput> input, const std::set<PieceId>& pieces) {
+  visit_timestamps(std::move(input), [&](uint32_t granule, auto timestamps) {
+    std::vector<uint32_t> rows;
+    for (uint32_t row = 0; row < timestamps.size(); ++row) {
+      if (pieces.contains(PieceId(timestamps[row] / kMaxRowCount))) rows.push_back(row);
+    }
+    mask.add_rows(granule, rows);
+  });
+}
+
+std::vector<PieceId> read_part_pieces(std::string_view file_contents, const RowMask* mask) {
+  std::vector<int64_t> timestamps = read_timestamps(file_contents, mask);
   std::vector<PieceId> pieces;
   std::vector<int64_t> expected_timestamps;
   for (const int64_t timestamp : timestamps) {

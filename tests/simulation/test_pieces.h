@@ -1,6 +1,7 @@
 // Rows that tell which piece they belong to.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "replica/insert_messages.h"
@@ -23,9 +24,11 @@ struct TestPiece {
 // Equal pieces give equal requests, and each id has its own batch key.
 InsertPieceRequest make_insert_request(const TestPiece& piece);
 
-// Returns the pieces whose rows the part holds, sorted, and repeated if their rows are. Throws Failure(kCorrupt) if a
-// piece is incomplete or the file is damaged.
-std::vector<PieceId> read_part_pieces(std::string_view file_contents);
+// Returns the pieces whose rows the part holds outside `mask`, sorted, and repeated if their rows are. Throws
+// Failure(kCorrupt) if a piece is incomplete or the file is damaged.
+std::vector<PieceId> read_part_pieces(std::string_view file_contents, const RowMask* mask = nullptr);
+
+void add_piece_rows(RowMask& mask, std::unique_ptr<PartInput> input, const std::set<PieceId>& pieces);
 
 Task<Result<InsertPieceReply>> insert_one_piece(ReplicaHost& host, InsertPieceRequest piece);
 

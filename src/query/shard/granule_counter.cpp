@@ -35,6 +35,11 @@ std::optional<uint32_t> GranuleCounter::count_granule(const ScannedPart& part, c
                                                       uint32_t first_row) {
   if (!scanner_.open_granule(part, match, writer_.get_time_range())) return std::nullopt;
   const Granule& index = *match.granule;
+  // A selection of blocks rules out every shortcut, until the next set_scope.
+  if (part.has_masked_rows(index)) {
+    blocks_ = blocks_.value_or(kAllBlocks);
+    index_counter_.set_block_selection(true);
+  }
   const bool needs_only_index = plan_.column_filters.empty() && plan_.message_filters.empty() &&
                                 index_counter_.is_count_in_index(part, index.traits) &&
                                 scanner_.are_filters_in_index(part, index.traits);

@@ -208,6 +208,9 @@ RowRange GranuleScanner::find_rows_in_time_range(const ServiceRun& run) {
 
 RowList& GranuleScanner::select_rows(RowRange range, BlockRange blocks) {
   select_by_labels_and_time(range);
+  if (const RowMask* const mask = granule_.get_part().mask) {
+    intersect_rows(rows_, mask->list_rows(granule_.get_index().index), /*keeps_members=*/false);
+  }
   if (!rows_.empty() && !accepts_all_levels()) {
     keep_rows(rows_, [levels = granule_.get_reader().read_level_indexes().data(),
                       accepted = accepted_levels_.data()](uint32_t row) { return accepted[levels[row]] != 0; });

@@ -63,7 +63,7 @@ bool IndexCounter::is_count_in_index(const ScannedPart& part, const RowTraits& t
 }
 
 bool IndexCounter::count_from_histogram(const ScannedPart& part) {
-  if (groups_by_service_ || !plan_.service_filters.empty() || !plan_.column_filters.empty() ||
+  if (part.mask != nullptr || groups_by_service_ || !plan_.service_filters.empty() || !plan_.column_filters.empty() ||
       !plan_.message_filters.empty()) {
     return false;
   }

@@ -14,13 +14,18 @@ namespace wintrail {
 
 struct ScannedPart {
   ScannedPart(ScanContext& context, const VisiblePart& visible)
-      : logged(visible.part), reader(context.caches->open_parts.open_part(visible)) {}
+      : logged(visible.part), mask(visible.mask.get()), reader(context.caches->open_parts.open_part(visible)) {}
 
   // True if `label` is the built-in service or level on all of the part's rows that have `traits`.
   bool is_label_in_index(const LabelReference& label, const RowTraits& traits) const;
   bool is_filter_in_index(const ColumnFilter& filter, const RowTraits& traits) const;
+  bool has_masked_rows(const Granule& granule) const {
+    return mask != nullptr && mask->contains_granule(granule.index);
+  }
 
   const LoggedPart& logged;
+  // Deleted rows, or null. Indexes, summaries and caches include them; only GranuleScanner::select_rows does not.
+  const RowMask* mask;
   std::shared_ptr<const PartReader> reader;
 };
 

@@ -132,22 +132,26 @@ void check_part(const BuiltPart& part, const Rows& expected, uint32_t format_ver
 // Rewrites `part` without some of its rows.
 void check_omission(const BuiltPart& part, SeededRandom& random) {
   OpenPart open_part(part.bytes);
-  std::vector<RowLocation> omitted;
+  const auto omitted = std::make_shared<RowMask>();
   std::vector<Rows> kept_blocks;
   open_part.visit_granules({.tenant = std::nullopt}, [&](const GranuleMatch& match) {
     const double probability = random.draw_element({0.0, 0.01, 0.5, 1.0});
+    // A second deletion adds to the rows of the first.
+    std::array<std::vector<uint32_t>, 2> deletions;
     for (uint32_t index = 0; OwnedRow & row : open_part.read_granule_rows(*match.granule)) {
       kept_blocks.resize(std::max<size_t>(kept_blocks.size(), row.block_index + 1));
       if (random.draw_bool(probability)) {
-        omitted.push_back({match.granule->index, index});
+        deletions[random.draw_index(2)].push_back(index);
       } else {
         kept_blocks[row.block_index].push_back(std::move(row));
       }
       ++index;
     }
+    for (const auto& rows : deletions) omitted->add_rows(match.granule->index, rows);
   });
   const BuiltPart result = merge_in_memory({&part, 1}, {.omitted_rows = {omitted}});
-  EXPECT_EQ(result.summary.salt == part.summary.salt, omitted.empty());
+  EXPECT_NE(result.summary.salt, part.summary.salt);
+  EXPECT_EQ(result.summary.row_count + omitted->row_count, part.summary.row_count);
   check_part(result, compute_expected_rows(kept_blocks), kPartFormatVersion, random);
 }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 #include <thread>
 
 #include "part/file/footer.h"
@@ -322,6 +323,48 @@ TEST(PartCache, AnswersWithoutOpeningTheFile) {
                   .size(),
               1);
   EXPECT_EQ(open_count, 1);
+}
+
+// A template, dictionary entry, key, level or index entry that outlived its row would change the size.
+TEST(PartMerge, SizeDoesNotDependOnTheContentsOfOmittedRows) {
+  for (const size_t merge_count : {0, 1}) {
+    std::set<uint64_t> byte_counts;
+    for (uint64_t seed = 0; seed < 6; ++seed) {
+      SeededRandom random(seed);
+      const auto draw_word = [&] {
+        std::string word(random.draw_integer(1, 30), ' ');
+        for (char& letter : word) letter = static_cast<char>('g' + random.draw_index(20));
+        return word;
+      };
+      Rows rows = make_sequential_rows(0, 900);
+      for (size_t index = 0; index < rows.size(); ++index) {
+        OwnedRow& row = rows[index];
+        row.fields = {{"pod", fmt::format("pod-{}", index % 7)}};
+        if (index % 3 == 0) row.message = fmt::format(R"({{"user":"name{}","status":"ok"}})", index % 5);
+        if (index % 3 == 1) row.message += "\n" + std::string(600, 'x') + "\n  at a frame that repeats";
+        if (index % 100 != 50) continue;
+        row.level = draw_word();
+        row.message = std::array{fmt::format("{} {}", draw_word(), make_request_id(random.draw_index(1000))),
+                                 fmt::format(R"({{"{}":"{}","status":"ok"}})", draw_word(), draw_word()),
+                                 fmt::format("{}\n{:y<600}\n{}", draw_word(), draw_word(), draw_word())}[index % 3];
+        row.fields = {
+            {"pod", draw_word()}, {draw_word(), draw_word()}, {"trace_id", fmt::format("{:016x}", random.draw_bits())}};
+      }
+      BuiltPart part = build_block(rows);
+      if (merge_count > 0) part = merge_in_memory({&part, 1});
+      const auto mask = std::make_shared<RowMask>();
+      OpenPart open_part(part.bytes);
+      open_part.visit_granules({}, [&](const GranuleMatch& match) {
+        for (uint32_t row = 0; const int64_t timestamp_ns : open_part.granule_reader.read_timestamps()) {
+          if (timestamp_ns % 100 == 50) mask->add_rows(match.granule->index, {&row, 1});
+          ++row;
+        }
+      });
+      ASSERT_EQ(mask->row_count, 9);
+      byte_counts.insert(merge_in_memory({&part, 1}, {.omitted_rows = {mask}}).summary.byte_count);
+    }
+    EXPECT_EQ(byte_counts.size(), 1) << testing::PrintToString(byte_counts);
+  }
 }
 
 }  // namespace

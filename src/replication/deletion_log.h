@@ -1,0 +1,75 @@
+// What a shard's log records about deletions. None of it holds a filter or a line. See docs/replication.md.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "replication/logged_part.h"
+
+namespace wintrail {
+
+// The same on every shard.
+struct DeletionRequest {
+  uint64_t id = 0;
+  std::string tenant;
+  // Of the lines' timestamps; both inclusive.
+  int64_t min_time_ns = 0;
+  int64_t max_time_ns = 0;
+  int64_t creation_time_ns = 0;
+  // The request covers the shards below this number.
+  uint32_t shard_count = 0;
+
+  bool operator==(const DeletionRequest&) const = default;
+};
+
+// Replaces the mask of a target part by a superset of it.
+struct MaskChange {
+  PartId part_id;
+  BlockRange blocks;
+  uint64_t old_row_count = 0;
+  uint64_t new_row_count = 0;
+};
+
+// The contents of a MaskRows, ConfirmDeletion or CompleteDeletion entry.
+struct DeletionStep {
+  // Not for CompleteDeletion.
+  DeletionRequest request;
+  // MaskRows. The entry's part is the file that holds the new masks.
+  std::vector<MaskChange> changes;
+  // ConfirmDeletion: two replicas have fsynced the log up to here. CompleteDeletion: no node has a file with a row that
+  // was masked up to here.
+  Position position;
+};
+
+struct LoggedDeletion {
+  DeletionRequest request;
+  uint64_t row_count = 0;
+  // Of its latest entry.
+  Position position;
+  // It has masked all of its rows in this shard.
+  bool is_confirmed = false;
+
+  bool operator==(const LoggedDeletion&) const = default;
+};
+
+// A shard keeps this many requests.
+inline constexpr size_t kMaxLoggedDeletionCount = 512;
+
+struct DeletionLog {
+  // True from a deletion's first entry until its bytes are gone. Only then can a part have a mask.
+  bool is_pending() const { return last_position > completed_position; }
+
+  // Oldest first.
+  std::vector<LoggedDeletion> deletions;
+  // Of the latest MaskRows or ConfirmDeletion entry.
+  Position last_position;
+  // Of the latest MaskRows entry.
+  Position masked_position;
+  // The highest DeletionStep::position of each type.
+  Position confirmed_position;
+  Position completed_position;
+
+  bool operator==(const DeletionLog&) const = default;
+};
+
+}  // namespace wintrail

@@ -1,0 +1,242 @@
+// Deletions against merges, rebuilds, old disks, restore-log and retries. The DeletionChecker also judges each test.
+#include <gmock/gmock.h>
+
+#include "simulation/scenario.h"
+
+namespace wintrail {
+namespace {
+
+using testing::HasSubstr;
+
+class Deletion : public Scenario {
+ protected:
+  // Stores `secret` between other pieces.
+  void start_with_secret() {
+    start_cluster();
+    insert_pieces(kNodeA, 2);
+    secret = cluster->make_piece();
+    insert_piece(kNodeA, secret);
+    insert_pieces(kNodeA, 2);
+    expect_convergence();
+  }
+
+  void delete_piece(NodeId node, const TestPiece& piece) {
+    const auto row_count = cluster->run_call(cluster->delete_pieces(node, piece.shard, {piece.id}));
+    ASSERT_TRUE(row_count) << row_count.get_error().message;
+    EXPECT_GT(*row_count, 0);
+    acknowledged_pieces[piece.shard].erase(piece.id);
+  }
+
+  void expect_secret_hidden(NodeId node, ReadRequirement requirement = {}) {
+    const auto pieces = read_pieces(node, {}, requirement);
+    EXPECT_TRUE(!pieces || std::ranges::count(*pieces, secret.id) == 0) << "node " << node.value;
+  }
+
+  void expect_completion() {
+    expect_convergence();
+    EXPECT_FALSE(get_status(kNodeA).has_pending_deletion);
+    EXPECT_GT(count_entries(EntryType::kCompleteDeletion), 0);
+  }
+
+  std::string describe_pending_work() {
+    return cluster
+        ->run_call(cluster->run_on_node<ShardDeletions>(
+            kNodeA, [](NodeProcess& process) { return process.host->list_deletions({}); }))
+        ->pending_work;
+  }
+
+  TestPiece secret;
+};
+
+TEST_F(Deletion, RewriteRemovesTheRowsAndKeepsTheBatchKey) {
+  start_with_secret();
+  delete_piece(kNodeB, secret);
+  expect_completion();
+  for (const NodeId node : cluster->get_nodes()) restart_node(node);
+  expect_convergence();
+  EXPECT_TRUE(cluster->run_call(cluster->insert_at_writer(kNodeC, secret))->front().is_duplicate);
+  expect_convergence();
+  EXPECT_TRUE(check_garbage_collection(*cluster));
+}
+
+TEST_F(Deletion, MergeThatBeganEarlierIsRejected) {
+  options.replica.merge_policy.fan_in = 6;
+  start_with_secret();
+  bool has_sent_merge = false;
+  cluster->intercept_transactions([&](NodeId node, const Transaction& transaction) {
+    const bool is_merge =
+        node == kNodeA && std::ranges::any_of(transaction.puts, [](const KeyValue& put) {
+          return put.key.starts_with("log/") && decode_entry(put.value).entry.type == EntryType::kMergeParts;
+        });
+    return TransactionDelays{.request = is_merge && !std::exchange(has_sent_merge, true) ? 500ms : 0ms};
+  });
+  insert_pieces(kNodeB, 1);
+  wait_until([&] { return has_sent_merge; });
+  delete_piece(kNodeB, secret);
+  EXPECT_EQ(count_entries(EntryType::kMergeParts), 0);
+  expect_completion();
+  EXPECT_EQ(get_status(kNodeA).target_part_count, 1);
+}
+
+TEST_F(Deletion, ReplicaWithOnlyTheSourcesOfAMaskedPartRefusesReads) {
+  options.replica.merge_policy.fan_in = 6;
+  start_with_secret();
+  drop_requests(MessageType::kFetchPart, kNodeC);
+  insert_pieces(kNodeA, 1);
+  wait_until([&] { return count_entries(EntryType::kMergeParts) == 1; });
+  EXPECT_TRUE(read_pieces(kNodeC));
+  delete_piece(kNodeA, secret);
+  EXPECT_THAT(read_pieces(kNodeC).get_error().message, HasSubstr("predate the deletion"));
+  EXPECT_FALSE(read_pieces(kNodeC, {}, {.allows_stale = true}));
+  heal_faults();
+  expect_completion();
+}
+
+TEST_F(Deletion, MaskSurvivesTheLossOfItsProposerAndARebuild) {
+  start_with_secret();
+  set_merges_paused(true);
+  cluster->kill_node(kNodeC);
+  delete_piece(kNodeA, secret);
+  cluster->replace_disk(kNodeA);
+  cluster->cut_power(kNodeB);
+  heal_faults();
+  expect_convergence();
+  EXPECT_THAT(describe_pending_work(), HasSubstr("merges are paused"));
+  set_merges_paused(false);
+  expect_completion();
+}
+
+TEST_F(Deletion, DamagedMaskIsFetchedAgain) {
+  start_with_secret();
+  set_merges_paused(true);
+  const std::vector<std::string> old_paths = list_part_paths(kNodeC);
+  delete_piece(kNodeA, secret);
+  expect_convergence();
+  for (const std::string& path : list_part_paths(kNodeC)) {
+    if (std::ranges::count(old_paths, path) == 0) cluster->get_disk(kNodeC).flip_bit(path, 100);
+  }
+  restart_node(kNodeC);
+  expect_convergence();
+  EXPECT_EQ(get_statistics(kNodeC).corrupt_part_count, 1);
+}
+
+TEST_F(Deletion, OldDiskNeitherShowsNorKeepsTheRows) {
+  options.replica.log_retention_entries = 4;
+  start_with_secret();
+  const DiskImage old_disk = cluster->get_disk(kNodeC).take_image();
+  delete_piece(kNodeA, secret);
+  insert_pieces(kNodeA, 20);
+  expect_completion();
+  cluster->replace_disk(kNodeC, old_disk);
+  cluster->start_node(kNodeC);
+  for (int count = 0; count < 20; ++count) expect_secret_hidden(kNodeC, {.allows_stale = true, .timeout = 0s});
+  expect_convergence();
+  EXPECT_TRUE(check_garbage_collection(*cluster));
+}
+
+TEST_F(Deletion, CompletionWaitsForAReplacedReplicaUntilItIsRemoved) {
+  options.node_count = 4;
+  start_with_secret();
+  cluster->kill_node(kNodeC);
+  delete_piece(kNodeA, secret);
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(
+      kNodeA, [](ClusterMap& map) { map.shards[0] = {{kNodeA, kNodeB, kNodeD}, {kNodeC}, kNodeD}; })));
+  cluster->run_for(30s);
+  EXPECT_EQ(count_entries(EntryType::kCompleteDeletion), 0);
+  EXPECT_THAT(describe_pending_work(), HasSubstr("node-2"));
+  cluster->replace_disk(kNodeC);
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeA, [](ClusterMap& map) { map.nodes[kNodeC.value].state = NodeState::kRemoved; })));
+  wait_until([&] { return count_entries(EntryType::kCompleteDeletion) == 1; });
+}
+
+TEST_F(Deletion, CompletionRemovesAnOrphanOnAnIdleShard) {
+  start_cluster();
+  secret = cluster->make_piece();
+  delay_appends(kNodeB, {.request = 1h});
+  EXPECT_FALSE(try_insert(kNodeB, secret));
+  insert_piece(kNodeA, secret);
+  heal_faults();
+  for (const NodeId node : cluster->get_nodes()) restart_node(node);
+  expect_convergence();
+  ASSERT_EQ(list_part_paths(kNodeC).size(), 2);
+  delete_piece(kNodeA, secret);
+  expect_completion();
+}
+
+// The store forgets the deletion and takes a block from C instead, and B is lost. Only A's log has the deletion, and it
+// has fewer blocks than C's.
+TEST_F(Deletion, RestoreKeepsAnAcknowledgedDeletionOverALongerFork) {
+  start_with_secret();
+  set_merges_paused(true);
+  const StoreImage old_store = cluster->get_store().get_image();
+  bool has_sent_append = false;
+  cluster->intercept_transactions([&](NodeId node, const Transaction& transaction) {
+    const bool is_held = node == kNodeC && !transaction.puts.empty();
+    has_sent_append |= is_held;
+    return TransactionDelays{.request = is_held ? kStoreLeaseTime + 1s : 0ms};
+  });
+  const Position position = get_status(kNodeC).position;
+  const TestPiece forked_piece = cluster->make_piece();
+  const auto insert = start_insert(cluster->insert_at_writer(kNodeC, forked_piece));
+  wait_until([&] { return has_sent_append; });
+  isolate_node(kNodeC);
+  cluster->pause_node(kNodeC);
+  delete_piece(kNodeA, secret);
+  cluster->cut_power(kNodeA);
+  cluster->replace_disk(kNodeB);
+  cluster->roll_back_store(old_store);
+  cluster->resume_node(kNodeC);
+  wait_until([&] { return get_status(kNodeC).log_position == position + 1; });
+  EXPECT_FALSE(wait_for_insert(insert));
+  heal_faults();
+  cluster->run_for(2s);
+  EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC)));
+  acknowledged_pieces[{}].insert(forked_piece.id);
+  set_merges_paused(false);
+  expect_completion();
+}
+
+TEST_F(Deletion, GivenUpReplicaRecoversItsBlocksWithoutTheDeletedRows) {
+  start_cluster();
+  set_merges_paused(true);
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  cluster->kill_node(kNodeC);
+  const DiskImage old_disk = cluster->get_disk(kNodeB).take_image();
+  const StoreImage old_store = cluster->get_store().get_image();
+  secret = cluster->make_piece();
+  const TestPiece other_piece = cluster->make_piece();
+  const auto first_insert = start_insert(cluster->insert_at_writer(kNodeA, secret));
+  const auto second_insert = start_insert(cluster->insert_at_writer(kNodeA, other_piece));
+  ASSERT_EQ(wait_for_insert(first_insert)->front().position, wait_for_insert(second_insert)->front().position);
+  acknowledged_pieces[{}].insert(other_piece.id);
+  delete_piece(kNodeA, secret);
+
+  cluster->cut_power(kNodeA);
+  cluster->replace_disk(kNodeB, old_disk);
+  cluster->roll_back_store(old_store);
+  cluster->start_node(kNodeB);
+  cluster->start_node(kNodeC);
+  cluster->run_for(10s);
+  EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA}})));
+  heal_faults();
+  expect_convergence();
+  EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
+}
+
+TEST_F(Deletion, CompletionWaitsUntilQuarantinedBlocksAreRemoved) {
+  start_with_secret();
+  MemoryFileSystem& disk = cluster->get_disk(kNodeB);
+  disk.create_directories(kQuarantineDirectory);
+  replace_file(disk, kQuarantineDirectory, "1800000000-0-3-00000000000000ab.part",
+               *disk.find_contents(find_part_path(kNodeB, 3)));
+  delete_piece(kNodeA, secret);
+  cluster->run_for(30s);
+  EXPECT_THAT(describe_pending_work(), HasSubstr("node-1: export and remove /data/quarantine/1800000000-0-3"));
+  disk.remove_path(fmt::format("{}/1800000000-0-3-00000000000000ab.part", kQuarantineDirectory));
+  expect_completion();
+}
+
+}  // namespace
+}  // namespace wintrail
