@@ -41,14 +41,27 @@ was enough alone. The limit costs queries: at 600 a second, it answered 18% fewe
 ## Decision
 
 - `CoreGate`: beyond a fixed share, a query slice starts only while `/proc/loadavg` shows an idle core. That makes a semaphore
-  of the whole machine without shared state, and counts other nodes, coordinators and network processing alike. The shares
-  became 1/32 and 1/64 of the cores, because six nodes could still claim half of the machine with the first ones.
+  of the whole machine without shared state, and counts other nodes, coordinators and network processing alike.
 - `ProgressMonitor`: one message asks a node about all overdue requests.
+
+## Two corrections
+
+**The gate was too strict.** On the whole floor (30 machines, 500 queries a second), it let queries use 21 cores while the machines
+were 25 to 75% busy, and 989 queries timed out. Most runnable threads run for microseconds, so "no idle core at this instant" is far
+more common than saturation. The limits became 1.75 runnable threads a core for short queries and 1.25 for long ones. And since the
+gate keeps the event loop of a saturated machine responsive, the health score no longer noticed that machine, and every query of all
+services waited for it. So a request that has had under a fifth of a core for 400 ms is now hedged. The next run had no failed query,
+but it also had twice the machines and cheaper queries.
+
+**The guaranteed shares were too small.** I had cut them to 1/32 and 1/64 of the cores, so that six nodes could not claim half of a
+machine. The independent check then ran on a host that compilers at nice 10 kept busy: 1,547 of 2,139 queries failed, where 0.1.0 failed
+none. A node was yielding to programs that it outranks. The shares are now 1/4 and 1/8 of the machine, divided among the nodes that
+the cluster map places on it. A lone node is thus hardly limited, and nice values suffice for it.
 
 ## Rejected without building
 
 - **Nice 19 or `SCHED_IDLE`.** Any other busy process in the control group would then starve queries, and a preempted worker holds
   the pool's mutex.
-- **Dividing the cores among a machine's nodes.** A node would get 0.67 cores, also when the machine is idle and its shard is hot.
+- **Only dividing the cores among a machine's nodes.** A node would get 0.67 cores, also when the machine is idle and its shard is hot.
 - **One query request per node, with results combined there.** With 180 nodes and 60 shards, a node holds one replica, so there is
   nothing to combine. Where it holds several, the frames of one event loop turn already share a write.

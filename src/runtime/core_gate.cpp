@@ -14,11 +14,16 @@ constexpr Duration kMaxWaitTime = 1s;
 // idle.
 constexpr double kMaxQueryLoad = 1.75;
 constexpr double kMaxLongQueryLoad = 1.25;
-// What queries get beyond that load. Small, because a machine may run several nodes.
-constexpr double kQueryCoreShare = 1.0 / 32;
-constexpr double kLongQueryCoreShare = 1.0 / 64;
+// What the queries of all of a machine's nodes get beyond that load, which other programs may cause.
+constexpr double kQueryCoreShare = 1.0 / 4;
+constexpr double kLongQueryCoreShare = 1.0 / 8;
 
 }  // namespace
+
+void CoreGate::set_guaranteed_core_count(double core_count) {
+  const std::scoped_lock lock(share_mutex_);
+  guaranteed_core_count_ = core_count;
+}
 
 CoreGate::Admission CoreGate::try_admission(TimePoint now) {
   if (const std::scoped_lock lock(share_mutex_); paid_time_ <= now + kBurstTime) return Admission::kShare;
@@ -42,9 +47,16 @@ void CoreGate::record_cpu_time(Admission admission, Duration cpu_time, TimePoint
 }
 
 QueryGates::QueryGates(size_t core_count, const std::function<double()>& measure_load)
-    : query_gate_(kQueryCoreShare * static_cast<double>(core_count), [=] { return measure_load() <= kMaxQueryLoad; }),
+    : core_count_(core_count),
+      query_gate_(kQueryCoreShare * static_cast<double>(core_count), [=] { return measure_load() <= kMaxQueryLoad; }),
       long_query_gate_(kLongQueryCoreShare * static_cast<double>(core_count),
                        [=] { return measure_load() <= kMaxLongQueryLoad; }) {}
+
+void QueryGates::set_machine_node_count(size_t node_count) {
+  const double cores_per_node = static_cast<double>(core_count_) / static_cast<double>(std::max<size_t>(1, node_count));
+  query_gate_.set_guaranteed_core_count(kQueryCoreShare * cores_per_node);
+  long_query_gate_.set_guaranteed_core_count(kLongQueryCoreShare * cores_per_node);
+}
 
 CoreGate* QueryGates::find_gate(WorkClass work_class) {
   if (work_class == WorkClass::kQuery) return &query_gate_;

@@ -263,6 +263,10 @@ WorkId EventLoop::submit_work(WorkTag tag, Callback work, Callback on_done) {
 
 bool EventLoop::cancel_work(WorkId work) { return state_->workers.cancel_item(work); }
 
+void EventLoop::set_machine_node_count(size_t node_count) {
+  state_->workers.get_query_gates().set_machine_node_count(node_count);
+}
+
 WorkStatistics EventLoop::get_work_statistics() const { return state_->workers.get_statistics(); }
 
 }  // namespace wintrail

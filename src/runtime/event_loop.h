@@ -59,6 +59,8 @@ class EventLoop final : public Runtime {
   // Runs `callback` in the next turn, after its ready sockets.
   void post_to_next_turn(Callback callback);
   WorkStatistics get_work_statistics() const;
+  // See QueryGates.
+  void set_machine_node_count(size_t node_count);
   // True if the loop has no spare time, and the process has enough cores for a worker to be any faster.
   bool should_offload_transfers();
   // For the net module only.

@@ -30,6 +30,7 @@ class WorkerPool {
   // Waits for the running items and discards the others, including those submitted later.
   void join_threads();
   WorkStatistics get_statistics() const;
+  QueryGates& get_query_gates() { return gates_; }
 
  private:
   struct Worker {

@@ -123,9 +123,20 @@ Task<Status> Node::serve_cluster() {
   });
   if (!status) co_return status;
   spdlog::info("serving as node {} of cluster {:016x}", *node, options_.cluster_id);
+  TaskScope tracking;
+  tracking.spawn_task(track_machine_node_count());
   status = co_await maintain_membership(loop_, directory_, *node, options_.record);
   if (status) spdlog::info("this node {}", kRemovalNotice);
   co_return status;
+}
+
+Task<> Node::track_machine_node_count() {
+  while (true) {
+    loop_.set_machine_node_count(std::ranges::count_if(directory_.get_map()->nodes, [this](const NodeRecord& record) {
+      return record.machine == options_.record.machine && record.state != NodeState::kRemoved;
+    }));
+    co_await directory_.get_change_signal().wait_for_notification(kNoDeadline);
+  }
 }
 
 Task<> Node::report_exit(Task<Status> task) { exit_status_.set_value(co_await task); }

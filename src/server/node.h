@@ -31,6 +31,7 @@ class Node {
 
   Task<Status> serve_cluster();
   Task<> report_exit(Task<Status> task);
+  Task<> track_machine_node_count();
   Task<Status> manage_lifecycle();
   Task<Ok> drain_requests(TimePoint deadline);
 

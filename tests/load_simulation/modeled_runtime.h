@@ -45,6 +45,7 @@ class ModeledRuntime : public Runtime {
   void cancel_timer(TimerId timer) override { timers_.extract(timer); }
   WorkId submit_work(WorkTag tag, Callback work, Callback on_done) override;
   bool cancel_work(WorkId work) override { return scheduler_.remove_item(work).has_value(); }
+  QueryGates& get_query_gates() { return gates_; }
   bool has_spare_time() override;
   Duration get_busy_time() const override { return get_time() - wake_up_time_; }
 

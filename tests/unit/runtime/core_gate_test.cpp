@@ -49,5 +49,22 @@ TEST_F(CoreGateTest, OverrunBlocksForASecondAtMost) {
   EXPECT_EQ(gate.try_admission(now + 1s), Admission::kShare);
 }
 
+TEST(QueryGatesTest, NodesOfAMachineDivideTheShare) {
+  const auto measure_share = [](size_t node_count) {
+    QueryGates gates(8, [] { return 100.0; });
+    gates.set_machine_node_count(node_count);
+    CoreGate& gate = *gates.find_gate(WorkClass::kQuery);
+    Duration cpu_time{};
+    for (TimePoint now(1h); now < TimePoint(1h + 100s); now += 1ms) {
+      if (gate.try_admission(now) == Admission::kNone) continue;
+      gate.record_cpu_time(Admission::kShare, 4ms, now);
+      cpu_time += 4ms;
+    }
+    return convert_to_seconds(cpu_time) / 100;
+  };
+  EXPECT_NEAR(measure_share(1), 2, 0.02);
+  EXPECT_NEAR(measure_share(4), 0.5, 0.02);
+}
+
 }  // namespace
 }  // namespace wintrail
