@@ -13,3 +13,7 @@ def test_restore_log_brings_back_every_line_after_a_wipe_and_a_rollback(tmp_path
 
 def test_cluster_doubles_while_a_machine_dies(tmp_path):
     run_short_scenario("growth", tmp_path, BASE_PORT + 40)
+
+
+def test_key_index_stays_within_its_bound_and_survives_a_failover(tmp_path):
+    run_short_scenario("key-index", tmp_path, BASE_PORT + 70)

@@ -15,6 +15,7 @@ from .growth_scenario import GROWTH
 from .health_scenario import OUTAGES
 from .history import FAULT_EFFECTS, Fault, HistoryWriter, read_records
 from .http_client import HttpClient
+from .key_index_scenario import KEY_INDEX
 from .large_cluster_scenarios import FLOOR, MANY_NODES
 from .limits_scenario import LIMITS
 from .machines import enter_private_namespaces
@@ -30,7 +31,7 @@ SCENARIOS = {"random": RANDOM_FAULTS, "merge-backlog": MERGE_BACKLOG, "long-abse
              "merge-during-fetch": MERGE_DURING_FETCH, "failover": FAILOVER, "restore": RESTORE,
              "operations": OPERATIONS, "overload": OVERLOAD, "saturated-links": SATURATED_LINKS,
              "limits": LIMITS, "outages": OUTAGES, "floor": FLOOR, "many-nodes": MANY_NODES, "upgrade": UPGRADE,
-             "bad-machine": BAD_MACHINE, "growth": GROWTH}
+             "bad-machine": BAD_MACHINE, "growth": GROWTH, "key-index": KEY_INDEX}
 
 
 def run_record(arguments: argparse.Namespace) -> int:
