@@ -75,10 +75,10 @@ Duration PieceOutbox::select_flush_delay(const PieceMessage& message, bool is_se
   const bool may_seal_early =
       (is_sender_waiting || was_idle) && client_.count_open_calls(message.writer) < kMaxImmediateCallCount;
   if (message.is_resent || may_seal_early) return 0s;
-  const int64_t unix_time_ns = environment_.runtime.get_unix_time_ns();
   // An offer holds its clients' credit until it is read.
-  return message.offer_flow ? schedule_.get_flush_delay(unix_time_ns)
-                            : schedule_.get_sparse_flush_delay(unix_time_ns, message.writer);
+  if (message.offer_flow) return schedule_.get_flush_delay(environment_.runtime.get_unix_time_ns());
+  return schedule_.get_sparse_flush_delay(client_.predict_arrival_time(message.writer), environment_.node,
+                                          message.writer);
 }
 
 void PieceOutbox::flush_message(MessageKey key) {

@@ -16,6 +16,11 @@ constexpr Duration kLateDelay = 250ms;
 constexpr Duration kOverdueDelay = 550ms;
 constexpr Duration kMonitorPeriod = 100ms;
 
+// From minus half of `period` to plus half.
+Duration get_centered_remainder(Duration time, Duration period) {
+  return (((time % period) + period + (period / 2)) % period) - (period / 2);
+}
+
 bool is_busy_offer(const PieceMessage& message) { return message.offer_flow && message.offer_flow->service_hash != 0; }
 
 Task<Result<InsertPiecesReply>> convert_shard_reply(Task<Result<std::vector<PieceOutcome>>> call, Runtime& runtime) {
@@ -56,6 +61,25 @@ TransferMode WriterClient::select_transfer_mode(NodeId writer, const InsertPiece
   return TransferMode::kPush;
 }
 
+// Whole periods keep the flushes for all writers on the same timer ticks.
+int64_t WriterClient::predict_arrival_time(NodeId writer) {
+  const Duration period = SealSchedule(part_interval_).get_flush_period();
+  const Duration offset = get_writer(writer).arrival_offset;
+  return environment_.runtime.get_unix_time_ns() + (offset - get_centered_remainder(offset, period)).count();
+}
+
+void WriterClient::record_arrival(NodeId writer, TimePoint send_time, int64_t arrival_unix_time_ns) {
+  const Runtime& runtime = environment_.runtime;
+  const Duration offset =
+      Duration(arrival_unix_time_ns - runtime.get_unix_time_ns()) + (runtime.get_time() - send_time);
+  Duration& estimate = get_writer(writer).arrival_offset;
+  // Only the phase matters. Small steps keep a pause from shifting the flushes.
+  const SealSchedule schedule(part_interval_);
+  const Duration error = get_centered_remainder(offset - estimate, schedule.get_cycle_time());
+  const Duration max_step = schedule.get_flush_period() / 2;
+  estimate += std::clamp(error / 2, -max_step, max_step);
+}
+
 void WriterClient::send_message(PieceMessage message) {
   ++message_count_;
   offer_count_ += message.offer_flow ? 1 : 0;
@@ -86,6 +110,7 @@ Task<> WriterClient::run_call(InsertCallId id) {
     }
     health.record_round_trip(writer, runtime.get_time() - request_time - reply->service_time);
     health.record_commit_time(writer, reply->commit_time);
+    if (reply->arrival_unix_time_ns != 0) record_arrival(writer, request_time, reply->arrival_unix_time_ns);
     if (report_outcomes(call, *reply)) break;
     request_time = runtime.get_time();
     reply = co_await call_node(environment_.network, writer, AwaitOutcomesRequest{id},
@@ -119,7 +144,8 @@ Task<Result<InsertPiecesReply>> WriterClient::start_call(InsertCallId id, PieceM
   request.pieces = std::move(message.pieces);
   // Heartbeats until the seal would be a third of a large cluster's packets. See journal/large-clusters.md.
   if (!message.is_resent) {
-    options.reply_delay = SealSchedule(part_interval_).get_seal_delay(runtime.get_unix_time_ns(), message.writer);
+    options.reply_delay =
+        SealSchedule(part_interval_).get_seal_delay(predict_arrival_time(message.writer), message.writer);
   }
   if (environment_.directory.get_map()->format_version > 1) {
     return call_node(environment_.network, message.writer, request, options);

@@ -53,6 +53,8 @@ class WriterClient {
   // The credit of a pushed piece returns when its message is answered.
   TransferMode select_transfer_mode(NodeId writer, const InsertPieceRequest& piece, TimePoint now);
   size_t count_open_calls(NodeId writer) { return get_writer(writer).open_call_count; }
+  // What the wall clock of `writer` will show when a message that is sent now arrives, to within a flush period.
+  int64_t predict_arrival_time(NodeId writer);
   void send_message(PieceMessage message);
 
   uint64_t get_message_count() const { return message_count_; }
@@ -70,6 +72,8 @@ class WriterClient {
     uint64_t pushed_bytes = 0;
     TimePoint congestion_end_time;
     size_t open_call_count = 0;
+    // Its clock at a message's arrival minus this node's at the sending, smoothed.
+    Duration arrival_offset{};
   };
   struct Call {
     PieceMessage message;
@@ -83,6 +87,7 @@ class WriterClient {
   Writer& get_writer(NodeId node);
   Task<> run_call(InsertCallId id);
   Task<Result<InsertPiecesReply>> start_call(InsertCallId id, PieceMessage& message);
+  void record_arrival(NodeId writer, TimePoint send_time, int64_t arrival_unix_time_ns);
   // Returns false if some outcomes are still absent.
   static bool report_outcomes(Call& call, const InsertPiecesReply& reply);
   static void fail_call(Call& call, Error error);

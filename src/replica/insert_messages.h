@@ -72,6 +72,8 @@ struct InsertPiecesReply {
   Duration service_time{};
   // What the node took to build and stage its latest part.
   Duration commit_time{};
+  // The writer's wall clock at the request's arrival, or 0.
+  int64_t arrival_unix_time_ns = 0;
 };
 
 // Pieces for any of the receiver's shards. An error of the whole call applies to all of them.

@@ -167,7 +167,9 @@ Task<Result<InsertPiecesReply>> InsertServer::wait_for_reply(InsertCallId id, st
     call->reply_time = kNoDeadline;
     if (open_calls_.emplace(id, call).second) tasks_.spawn_task(expire_call(id));
   }
-  co_return InsertPiecesReply{call->outcomes, context_.get_time() - start_time, context_.last_commit_time};
+  const Duration service_time = context_.get_time() - start_time;
+  co_return InsertPiecesReply{call->outcomes, service_time, context_.last_commit_time,
+                              context_.runtime.get_unix_time_ns() - service_time.count()};
 }
 
 Task<Result<InsertPiecesReply>> InsertServer::continue_call(InsertCallId id) {

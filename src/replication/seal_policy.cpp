@@ -1,7 +1,6 @@
 #include "replication/seal_policy.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace wintrail {
 namespace {
@@ -19,6 +18,9 @@ constexpr Duration kMaxEarlySealDebt = 40s;
 constexpr int kFlushesPerInterval = 20;
 // Coprime with kFlushesPerInterval, so that consecutive nodes use every phase and stay apart.
 constexpr int kFlushesBetweenNodes = 3;
+// How long before the last flush most pieces are sent. Gateways take turns, which spreads the writer's burst.
+constexpr int kMinEarlyFlushPeriods = 2;
+constexpr int kEarlyFlushPhaseCount = 3;
 
 Duration get_time_to_next_multiple(Duration time, Duration period) {
   return period - (((time % period) + period) % period);
@@ -30,22 +32,25 @@ Duration SealSchedule::get_flush_period() const {
   return std::max<Duration>(part_interval_ / kFlushesPerInterval, 1ns);
 }
 
+Duration SealSchedule::get_cycle_time() const { return get_flush_period() * kFlushesPerInterval; }
+
 Duration SealSchedule::get_flush_delay(int64_t unix_time_ns) const {
   return get_time_to_next_multiple(Duration(unix_time_ns), get_flush_period());
 }
 
-Duration SealSchedule::get_sparse_flush_delay(int64_t unix_time_ns, NodeId writer) const {
+Duration SealSchedule::get_sparse_flush_delay(int64_t unix_time_ns, NodeId gateway, NodeId writer) const {
   const Duration period = get_flush_period();
   const Duration delay = get_flush_delay(unix_time_ns);
-  const uint64_t remaining_count = 1 + (get_seal_delay(unix_time_ns + delay.count(), writer) / period);
-  return delay + (period * static_cast<int64_t>(remaining_count - std::bit_floor(remaining_count)));
+  const int64_t remaining_count = get_seal_delay(unix_time_ns + delay.count(), writer) / period;
+  const int64_t early_count = kMinEarlyFlushPeriods + (gateway.value % kEarlyFlushPhaseCount);
+  return delay + (period * (remaining_count - (remaining_count >= early_count ? early_count : 0)));
 }
 
 Duration SealSchedule::get_seal_delay(int64_t unix_time_ns, NodeId writer) const {
   const Duration period = get_flush_period();
   // Half a period lets a flush reach the writer.
   const Duration phase = (period * (writer.value % kFlushesPerInterval) * kFlushesBetweenNodes) + (period / 2);
-  return get_time_to_next_multiple(Duration(unix_time_ns) - phase, period * kFlushesPerInterval);
+  return get_time_to_next_multiple(Duration(unix_time_ns) - phase, get_cycle_time());
 }
 
 bool EarlySealBudget::has_token(TimePoint now) const { return refill_time_ < now + kMaxEarlySealDebt; }

@@ -19,21 +19,22 @@ inline constexpr uint64_t kFullBufferBytes = uint64_t{16} << 20;
 
 // Regular seals and the flushes of busy gateways follow the wall clock, so that a flush arrives just before a seal.
 // Each node has its own phase: its shards seal together and share a request to the store, while the nodes take turns.
-// Clocks that disagree cost latency, never correctness.
+// A gateway follows each writer's clock. An error costs latency, never correctness.
 class SealSchedule {
  public:
   explicit SealSchedule(Duration part_interval) : part_interval_(part_interval) {}
 
   // These return the time from `unix_time_ns` to the next such event.
   Duration get_flush_delay(int64_t unix_time_ns) const;
-  // Only the flushes that are 1, 2, 4, 8 and 16 periods before a seal of `writer`. Few calls then carry all pieces, yet
-  // a flush that misses the seal delays them in proportion to how late it is.
-  Duration get_sparse_flush_delay(int64_t unix_time_ns, NodeId writer) const;
+  // Only two flushes for each seal of `writer`: an early one for most pieces, and the last. If that one misses the
+  // seal, its pieces have not waited long yet. See journal/node-messages.md.
+  Duration get_sparse_flush_delay(int64_t unix_time_ns, NodeId gateway, NodeId writer) const;
   Duration get_seal_delay(int64_t unix_time_ns, NodeId writer) const;
+  Duration get_flush_period() const;
+  // The part interval, rounded to whole flush periods.
+  Duration get_cycle_time() const;
 
  private:
-  Duration get_flush_period() const;
-
   Duration part_interval_;
 };
 

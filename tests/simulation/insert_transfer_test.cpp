@@ -152,6 +152,19 @@ TEST_F(InsertTransfer, OutageThatSpendsTheRetryBudgetDelaysNoPieceAfterItsEnd) {
   EXPECT_LT(std::ranges::max(acknowledgement_times), 3600ms);
 }
 
+TEST_F(InsertTransfer, GatewayFlushesByTheClockOfTheWriter) {
+  start_cluster();
+  start_load(kNodeD, {}, 20ms);
+  for (const Duration offset : std::initializer_list<Duration>{300ms, -450ms, 1h + 200ms}) {
+    cluster->set_wall_clock_offset(kNodeA, offset);
+    cluster->run_for(20s);
+    acknowledgement_times.clear();
+    cluster->run_for(5s);
+    EXPECT_LT(std::ranges::max(acknowledgement_times), options.replica.part_interval + 100ms);
+  }
+  stop_load();
+}
+
 TEST_F(InsertTransfer, StandbyTakesOverWithoutReadingAPart) {
   start_cluster();
   EXPECT_TRUE(wait_for_insert(start_piece(kNodeD, 8, 0)));

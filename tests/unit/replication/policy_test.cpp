@@ -171,13 +171,16 @@ TEST(SealSchedule, NodesSealInTurnShortlyAfterAFlush) {
   }
 }
 
-TEST(SealSchedule, SparseFlushesBecomeMoreFrequentTowardsTheSeal) {
+TEST(SealSchedule, GatewaysFlushInTurnAndAgainJustBeforeTheSeal) {
   const SealSchedule schedule(1s);
-  for (NodeId node; node.value < 20; node = node + 1) {
-    int64_t now_ns = schedule.get_seal_delay(0, node).count();
-    for (const Duration expected_lead : {775ms, 375ms, 175ms, 75ms, 25ms, 775ms}) {
-      now_ns += schedule.get_sparse_flush_delay(now_ns, node).count();
-      EXPECT_EQ(schedule.get_seal_delay(now_ns, node), expected_lead);
+  for (NodeId writer; writer.value < 20; writer = writer + 1) {
+    for (NodeId gateway; gateway.value < 6; gateway = gateway + 1) {
+      int64_t now_ns = schedule.get_seal_delay(0, writer).count();
+      const Duration early_lead = 125ms + (50ms * (gateway.value % 3));
+      for (const Duration expected_lead : {early_lead, Duration(25ms), early_lead}) {
+        now_ns += schedule.get_sparse_flush_delay(now_ns, gateway, writer).count();
+        EXPECT_EQ(schedule.get_seal_delay(now_ns, writer), expected_lead);
+      }
     }
   }
 }
