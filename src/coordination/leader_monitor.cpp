@@ -13,12 +13,15 @@ constexpr Duration kLatencyMargin = 50ms;
 constexpr Duration kProbeTimeout = 1s;
 // The other follower is probed only for this long after a late reply of the leader.
 constexpr Duration kComparisonTime = 10s;
+// Otherwise probes are rare, because four a second double the CPU time of an idle store.
+constexpr Duration kIdleProbeInterval = 1s;
 
 }  // namespace
 
 Task<> LeaderMonitor::monitor_leader() {
   while (true) {
-    co_await sleep_for(runtime_, HealthScore::kPeriod);
+    co_await sleep_for(runtime_,
+                       runtime_.get_time() < comparison_end_time_ ? HealthScore::kPeriod : kIdleProbeInterval);
     try {
       co_await check_leader();
     } catch (const Failure& failure) {
@@ -49,7 +52,7 @@ Task<> LeaderMonitor::check_leader() {
   if (roles.reference_endpoint.empty()) {
     // The leader's role, or another member's, may change.
     roles_.reset();
-    co_return co_await sleep_for(runtime_, 3 * HealthScore::kPeriod);
+    co_return;
   }
   if (std::exchange(scored_leader_id_, roles.leader.id) != roles.leader.id) score_.clear_samples();
   const bool is_slow = co_await is_leader_slow(roles);

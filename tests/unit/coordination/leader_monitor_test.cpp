@@ -71,12 +71,12 @@ TEST_F(LeaderMonitorTest, CostsFewRequestsWhileTheLeaderIsHealthy) {
   request_count = 0;
   runtime.run_for(100s);
   EXPECT_EQ(transfer_count, 0);
-  EXPECT_LE(request_count, 1000);
+  EXPECT_LE(request_count, 400);
 }
 
 TEST_F(LeaderMonitorTest, MovesTheLeadershipOffASlowMachineOnce) {
   delays[0] = 150ms;
-  runtime.run_for(2500ms);
+  runtime.run_for(3500ms);
   EXPECT_NE(leader, 0U);
   runtime.run_for(10min);
   EXPECT_EQ(transfer_count, 1);
