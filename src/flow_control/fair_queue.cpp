@@ -1,12 +1,16 @@
 #include "flow_control/fair_queue.h"
 
+#include <algorithm>
+
 namespace wintrail {
 
 Task<> FairQueue::wait_for_turn(Flow flow, QueuePosition position, TimePoint deadline,
                                 std::function<bool()> try_acquire) {
-  Waiter waiter{std::move(try_acquire), Future<Ok>(runtime_)};
+  Waiter waiter{std::move(try_acquire), Future<Ok>(runtime_), position};
   Waiters& waiters = tenants_.find_or_append(flow.tenant_hash).find_or_append(flow.service_hash);
-  const auto entry = waiters.insert(position == QueuePosition::kFront ? waiters.begin() : waiters.end(), &waiter);
+  const auto is_overtaken = [position](const Waiter* other) { return other->position >= position; };
+  const auto entry = waiters.insert(
+      position == QueuePosition::kBack ? waiters.end() : std::ranges::find_if(waiters, is_overtaken), &waiter);
   const absl::Cleanup leave_queue = [&] {
     if (waiter.is_queued) remove_waiter(flow, entry);
   };

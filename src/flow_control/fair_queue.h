@@ -25,8 +25,8 @@ inline uint64_t hash_tenant(std::string_view tenant) { return tenant.empty() ? 0
 // All of a tenant's query results together get the share of one service.
 inline Flow make_query_flow(std::string_view tenant) { return {hash_tenant(tenant), UINT64_MAX}; }
 
-// Where a waiter joins the other waiters of its flow.
-enum class QueuePosition : uint8_t { kFront, kBack };
+// Where a waiter joins the other waiters of its flow. kBehindFront overtakes all but those that joined at kFront.
+enum class QueuePosition : uint8_t { kFront, kBehindFront, kBack };
 
 class FairQueue {
  public:
@@ -45,6 +45,7 @@ class FairQueue {
   struct Waiter {
     std::function<bool()> try_acquire;
     Future<Ok> served;
+    QueuePosition position;
     bool is_queued = true;
   };
 

@@ -10,8 +10,13 @@ constexpr Duration kShrinkInterval = 100ms;
 constexpr Duration kExternalDelayInterval = 1s;
 // Bounds the CPU time of pings on a fast link.
 constexpr Duration kMinPingInterval = 4ms;
-// A client that sees no progress for much longer times out.
-constexpr Duration kMaxClientWait = 10s;
+constexpr Duration kCongestionTime = 2s;
+constexpr Flow kDiscardFlow{UINT64_MAX, 0};
+
+// TCP needs more than one round trip for a chunk until its own window has grown.
+Duration get_queueing_delay(Duration round_trip, Duration min_round_trip) {
+  return std::max<Duration>(round_trip - (2 * min_round_trip), 0s);
+}
 
 }  // namespace
 
@@ -31,49 +36,75 @@ void LinkWindow::Releaser::operator()(LinkWindow* window) const {
 
 uint64_t LinkWindow::get_chunk_bytes() const { return std::clamp(window_bytes_ / 2, kMinWindowBytes, kMaxChunkBytes); }
 
+LinkWindow::Credit LinkWindow::take_credit(uint64_t byte_count) {
+  used_bytes_ += byte_count;
+  return {this, Releaser{byte_count}};
+}
+
 Task<LinkWindow::Credit> LinkWindow::acquire_credit(Flow flow, uint64_t byte_count, QueuePosition position,
                                                     TimePoint deadline) {
   Credit credit;
   co_await queue_.wait_for_turn(flow, position, deadline, [&] {
-    used_bytes_ += byte_count;
-    credit = {this, Releaser{byte_count}};
+    credit = take_credit(byte_count);
     return true;
   });
   co_return credit;
 }
 
 void LinkWindow::record_round_trip(uint64_t byte_count, Duration round_trip, Duration min_round_trip) {
-  const TimePoint now = runtime_.get_time();
-  // TCP needs more than one round trip for a chunk until its own window has grown.
-  const Duration delay = std::max<Duration>(round_trip - (2 * min_round_trip), 0s);
+  const Duration delay = get_queueing_delay(round_trip, min_round_trip);
   external_delay_ = std::min(external_delay_, delay);
-  if (delay <= kTargetDelay + (2 * external_delay_)) {
+  adjust_window(byte_count, delay > kTargetDelay + (2 * external_delay_));
+  if (late_start_time_ && runtime_.get_time() >= *late_start_time_ + kExternalDelayInterval) external_delay_ = delay;
+}
+
+void LinkWindow::adjust_window(uint64_t byte_count, bool is_late) {
+  const TimePoint now = runtime_.get_time();
+  if (!is_late) {
     late_start_time_.reset();
     if (2 * used_bytes_ + 1 >= window_bytes_) {
       window_bytes_ = std::min(window_bytes_ + (std::min(byte_count, window_bytes_) / 4), kMaxWindowBytes);
     }
   } else if (!late_start_time_) {
     late_start_time_ = now;
-  } else if (window_bytes_ > kMinWindowBytes && now >= *late_start_time_ + kShrinkInterval) {
+  } else if (now >= *late_start_time_ + kShrinkInterval) {
+    congestion_end_time_ = now + kCongestionTime;
+    if (window_bytes_ == kMinWindowBytes) return;
     window_bytes_ = std::max(std::min(window_bytes_, used_bytes_) / 2, kMinWindowBytes);
     late_start_time_ = now;
-  } else if (now >= *late_start_time_ + kExternalDelayInterval) {
-    external_delay_ = delay;
   }
 }
 
-Task<bool> LinkWindow::wait_for_untimed_credit(Flow flow, uint64_t byte_count, bool is_guaranteed) {
+Task<bool> LinkWindow::wait_for_untimed_credit(Flow flow, uint64_t byte_count, UntimedOptions options) {
+  const bool is_guaranteed = options.is_guaranteed;
   if (!has_capacity() && late_start_time_) upload_rate_.record_throttling(runtime_.get_time());
   if (!has_capacity() && is_guaranteed) co_return true;
-  for (const TimePoint deadline = runtime_.get_time() + kMaxClientWait; byte_count > 0;) {
+  for (const TimePoint deadline = runtime_.get_time() + options.timeout; byte_count > 0;) {
     const uint64_t step_bytes = is_guaranteed ? byte_count : std::min(byte_count, get_chunk_bytes());
-    Credit credit = co_await acquire_credit(flow, step_bytes, QueuePosition::kBack, deadline);
+    size_t& started_count = started_waiter_counts_.at(options.size_class);
+    bool is_counted = options.position == QueuePosition::kFront;
+    started_count += is_counted ? 1 : 0;
+    const auto stop_counting = [&] { started_count -= std::exchange(is_counted, false) ? 1 : 0; };
+    const absl::Cleanup end_wait = stop_counting;
+    Credit credit;
+    co_await queue_.wait_for_turn(flow, options.position, deadline, [&] {
+      if (options.position == QueuePosition::kBehindFront && started_count > 0) return false;
+      stop_counting();
+      credit = take_credit(step_bytes);
+      return true;
+    });
     if (!credit) co_return false;
+    if (options.position == QueuePosition::kBehindFront) options.position = QueuePosition::kFront;
     untimed_credits_.push_back(std::move(credit));
     if (pinger_.get_task_count() == 0) pinger_.spawn_task(release_untimed_credits());
     byte_count -= step_bytes;
   }
   co_return true;
+}
+
+Task<bool> LinkWindow::wait_for_discard_credit(uint64_t byte_count, bool has_started) {
+  return wait_for_untimed_credit(kDiscardFlow, byte_count,
+                                 {has_started ? QueuePosition::kFront : QueuePosition::kBehindFront});
 }
 
 Task<> LinkWindow::release_untimed_credits() {
@@ -85,7 +116,9 @@ Task<> LinkWindow::release_untimed_credits() {
       (void)co_await network_.send_request(*peer, MessageType::kPing, {}, {.timeout = kShrinkInterval});
       uint64_t byte_count = 0;
       for (const Credit& credit : credits) byte_count += credit.get_deleter().byte_count;
-      record_round_trip(byte_count, runtime_.get_time() - start_time, health_.get_min_round_trip(*peer));
+      // No delay counts as external here. Clients that connect at once cause one, and uploads would then sustain it.
+      adjust_window(byte_count, get_queueing_delay(runtime_.get_time() - start_time,
+                                                   health_.get_min_round_trip(*peer)) > kTargetDelay);
     }
     credits.clear();
     co_await sleep_until(runtime_, start_time + kMinPingInterval);

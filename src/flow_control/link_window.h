@@ -11,6 +11,16 @@
 
 namespace wintrail {
 
+struct UntimedOptions {
+  QueuePosition position = QueuePosition::kBack;
+  // A client that sees no progress for much longer times out.
+  Duration timeout = 10s;
+  bool is_guaranteed = false;
+  // For an upload: the bit width of its size. No upload starts (kBehindFront) while a started one (kFront) of its class
+  // waits, so few are in progress and each ends soon.
+  size_t size_class = 0;
+};
+
 class LinkWindow {
   struct Releaser {
     uint64_t byte_count;
@@ -35,14 +45,21 @@ class LinkWindow {
   // Reports the call that `byte_count` bytes of credit were held for. `min_round_trip` is that of an idle link.
   void record_round_trip(uint64_t byte_count, Duration round_trip, Duration min_round_trip);
   // For bytes whose transfer cannot be timed: those of a client, or of a reply that follows a scan. Their credit is
-  // held for the round trip of a ping, which crosses the link's queues in both directions. Yields false after 10 s.
-  Task<bool> wait_for_untimed_credit(Flow flow, uint64_t byte_count, bool is_guaranteed = false);
+  // held for the round trip of a ping, which crosses the link's queues in both directions. Yields false after
+  // `options.timeout`.
+  Task<bool> wait_for_untimed_credit(Flow flow, uint64_t byte_count, UntimedOptions options = {});
+  // For the rest of a refused body, which many clients send before they read the refusal. All of those are one flow.
+  Task<bool> wait_for_discard_credit(uint64_t byte_count, bool has_started);
   // Returns true if an upload is within the GuaranteedRate. None of its steps then waits.
   bool take_upload_guarantee(uint64_t byte_count) { return upload_rate_.take_bytes(runtime_.get_time(), byte_count); }
 
+  // True for a while after every round trip was late.
+  bool is_congested() const { return runtime_.get_time() < congestion_end_time_; }
   uint64_t get_window_bytes() const { return window_bytes_; }
 
  private:
+  Credit take_credit(uint64_t byte_count);
+  void adjust_window(uint64_t byte_count, bool is_late);
   Task<> release_untimed_credits();
 
   Runtime& runtime_;
@@ -52,9 +69,11 @@ class LinkWindow {
   uint64_t used_bytes_ = 0;
   // Every round trip since then has been late, and the window has not shrunk.
   std::optional<TimePoint> late_start_time_;
+  TimePoint congestion_end_time_;
   // Delay that the smallest window did not remove, so these transfers are not its cause.
   Duration external_delay_{};
   GuaranteedRate upload_rate_;
+  std::array<size_t, 65> started_waiter_counts_{};  // By UntimedOptions::size_class.
   FairQueue queue_;
   std::vector<Credit> untimed_credits_;
   TaskScope pinger_;

@@ -12,6 +12,8 @@ constexpr size_t kReadBytes = 14'000;
 // Many clients send their whole body before they read a refusal, so lingering continues while they upload.
 constexpr Duration kLingerTimeout = 2s;
 constexpr size_t kMinLingerBytesPerSecond = size_t{64} << 10;
+// Smaller than an upload's step, so that refused bodies get the smaller share of a full link.
+constexpr size_t kDiscardStepBytes = size_t{32} << 10;
 
 [[noreturn]] void throw_timeout(std::string_view section) {
   throw_failure(ErrorCode::kTimeout, "timeout while receiving the HTTP {}", section);
@@ -36,6 +38,15 @@ Socket::Awaiter wait_for_body_bytes(const Stream& stream, TimePoint deadline) {
 }
 
 }  // namespace
+
+struct HttpConnection::Discard {
+  DiscardHook before_read;
+  // The waits for `before_read` do not count against it.
+  TransferDeadline deadline;
+  TimePoint end_time = kNoDeadline;
+  size_t byte_count = 0;
+  size_t allowed_bytes = kDiscardStepBytes;
+};
 
 std::optional<size_t> HttpConnection::read_available() {
   const std::optional<size_t> count = append_available(*stream_, unparsed_, kReadBytes);
@@ -131,13 +142,31 @@ Task<> HttpConnection::read_sized_body(HttpParser& parser, size_t target_bytes, 
   if (!message.is_done) co_await yield_to_sockets(stream_->get_loop());
 }
 
-Task<bool> HttpConnection::skip_body(size_t byte_count, TransferDeadline deadline) {
+Task<bool> HttpConnection::read_refused_input(size_t max_bytes, Discard& discard) {
+  const EventLoop& loop = stream_->get_loop();
+  if (!co_await wait_for_body_bytes(*stream_, std::min(discard.deadline.time, discard.end_time))) co_return false;
+  // The first step has arrived anyway, and may be followed by the end of the stream.
+  if (discard.before_read && discard.byte_count >= discard.allowed_bytes) {
+    const TimePoint start = loop.get_time();
+    while (!co_await discard.before_read(kDiscardStepBytes, discard.allowed_bytes > kDiscardStepBytes)) {
+      if (loop.get_time() >= discard.end_time || stream_->is_reset()) co_return false;
+    }
+    discard.deadline.time += loop.get_time() - start;
+    discard.allowed_bytes += kDiscardStepBytes;
+  }
+  const std::optional<size_t> count = append_available(*stream_, unparsed_, std::min(max_bytes, kDiscardStepBytes));
+  if (!count) co_return false;
+  discard.byte_count += *count;
+  discard.deadline.record_progress(stream_->get_loop(), *count);
+  co_return true;
+}
+
+Task<bool> HttpConnection::skip_body(size_t byte_count, TransferDeadline deadline, DiscardHook before_read) {
+  Discard discard{std::move(before_read), deadline};
   while (unparsed_.size() < byte_count) {
     byte_count -= unparsed_.size();
-    deadline.record_progress(stream_->get_loop(), unparsed_.size());
     discard_input(unparsed_.size());
-    if (!co_await wait_for_body_bytes(*stream_, deadline.time)) co_return false;
-    if (!append_available(*stream_, unparsed_, std::min(byte_count, kBodyStepBytes))) co_return false;
+    if (!co_await read_refused_input(byte_count, discard)) co_return false;
   }
   discard_input(byte_count);
   co_return true;
@@ -174,17 +203,14 @@ Task<bool> HttpConnection::write_streamed_message(std::string header, HttpRespon
   co_return true;
 }
 
-Task<> HttpConnection::linger(Duration max_duration) {
+Task<> HttpConnection::linger(Duration max_duration, DiscardHook before_read) {
   const TimePoint start = stream_->get_loop().get_time();
-  TransferDeadline deadline{start + kLingerTimeout, kLingerTimeout, kMinLingerBytesPerSecond};
+  Discard discard{
+      std::move(before_read), {start + kLingerTimeout, kLingerTimeout, kMinLingerBytesPerSecond}, start + max_duration};
   stream_->shut_down_output();
-  for (;;) {
+  do {
     discard_input(unparsed_.size());
-    if (!co_await stream_->wait_until_readable(std::min(deadline.time, start + max_duration))) co_return;
-    const std::optional<size_t> count = append_available(*stream_, unparsed_, 8 * kReadBytes);
-    if (!count) co_return;
-    deadline.record_progress(stream_->get_loop(), *count);
-  }
+  } while (co_await read_refused_input(SIZE_MAX, discard));
 }
 
 }  // namespace wintrail

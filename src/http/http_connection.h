@@ -13,11 +13,14 @@ class HttpConnection {
 
   explicit HttpConnection(std::unique_ptr<Stream> stream) : stream_(std::move(stream)) {}
 
+  // See HttpServerOptions::acquire_discard_credit.
+  using DiscardHook = std::function<Task<bool>(size_t byte_count, bool has_started)>;
+
   // Both throw the parser's Failure, kTimeout at the deadline, or kUnreachable if the stream closes.
   Task<> read_header(HttpParser& parser, TimePoint deadline);
   Task<> read_body(HttpParser& parser, TransferDeadline deadline, BodyStepHook before_step = {});
   // Skips a body of `byte_count` bytes. Yields false if the stream closes or the deadline passes.
-  Task<bool> skip_body(size_t byte_count, TransferDeadline deadline);
+  Task<bool> skip_body(size_t byte_count, TransferDeadline deadline, DiscardHook before_read);
   // Yields false if the stream broke or the deadline passed.
   Task<bool> write_message(std::string_view header, std::string_view body, TransferDeadline deadline);
   // Likewise for a response with a body_producer. The time that the producer takes does not count against `deadline`.
@@ -29,12 +32,16 @@ class HttpConnection {
   size_t get_unparsed_size() const { return unparsed_.size(); }
   // Ends the output, and discards input until the other side closes. Closing with unread input would reset the
   // connection, and the other side could lose the last response.
-  Task<> linger(Duration max_duration);
+  Task<> linger(Duration max_duration, DiscardHook before_read);
 
   Stream& get_stream() const { return *stream_; }
 
  private:
+  struct Discard;
+
   void parse_buffered_input(HttpParser& parser);
+  // Yields false on a timeout, or if the stream closes.
+  Task<bool> read_refused_input(size_t max_bytes, Discard& discard);
   // Both read until the body has `target_bytes` or is complete.
   Task<> read_sized_body(HttpParser& parser, size_t target_bytes, TransferDeadline& deadline);
   Task<> read_unsized_body(HttpParser& parser, size_t target_bytes, TransferDeadline& deadline);

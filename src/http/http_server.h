@@ -44,6 +44,8 @@ struct HttpServerOptions {
   // meanwhile and a disconnect is not noticed, so the wait must be bounded. An error refuses the request. What it
   // reserves belongs in HttpRequest::body_credit.
   std::function<Task<Status>(HttpRequest&, BodyProgress)> acquire_body_credit;
+  // Optional. Awaited before `byte_count` bytes of a refused body are discarded. After false it is awaited again.
+  std::function<Task<bool>(size_t byte_count, bool has_started)> acquire_discard_credit;
 };
 
 struct HttpServerStatistics {

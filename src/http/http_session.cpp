@@ -15,6 +15,7 @@ constexpr size_t kMaxSkippedBodyBytes = size_t{1} << 20;
 
 constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
 constexpr Duration kMaxResetCheckInterval = 100ms;
+constexpr Duration kBufferPollInterval = 100ms;
 
 uint64_t get_size_class(size_t byte_count) {
   return (byte_count > (size_t{256} << 10)) + (byte_count > (size_t{4} << 20));
@@ -170,10 +171,20 @@ Task<> HttpSession::start_body_step(Exchange& exchange, BodyProgress progress) {
   if (const auto& acquire_credit = server_.options.acquire_body_credit) {
     (co_await acquire_credit(exchange.request, progress)).throw_if_error();
   }
+  if (progress.received_bytes == 0) co_await wait_for_body_buffer(progress.declared_bytes.value_or(0));
   exchange.parser->reserve_body(progress.declared_bytes.value_or(0));
   if (std::exchange(exchange.expects_continue, false)) {
     // A broken stream also fails the next read.
     co_await connection_.write_message("HTTP/1.1 100 Continue\r\n\r\n", {}, make_body_deadline());
+  }
+}
+
+// A refused client comes back at once, and a large body then costs a handshake and some of the link each time.
+Task<> HttpSession::wait_for_body_buffer(size_t byte_count) const {
+  const TimePoint deadline = server_.loop.get_time() + std::min<Duration>(3us * static_cast<int64_t>(byte_count), 5s);
+  while (!server_.body_budget.has_capacity(get_size_class(byte_count), byte_count) &&
+         server_.loop.get_time() < deadline) {
+    co_await sleep_until(server_.loop, std::min(deadline, server_.loop.get_time() + kBufferPollInterval));
   }
 }
 
@@ -259,10 +270,11 @@ Task<bool> HttpSession::send_response(Exchange& exchange) {
   if (exchange.is_last_input && connection_.get_unparsed_size() == 0) {
     if (server_.options.tls) connection_.get_stream().shut_down_output();
   } else if (!keeps_alive) {
-    co_await connection_.linger(server_.options.limits.body_timeout);
+    co_await connection_.linger(server_.options.limits.body_timeout, server_.options.acquire_discard_credit);
   }
   if (keeps_alive && exchange.unread_body_bytes > 0)
-    co_return co_await connection_.skip_body(exchange.unread_body_bytes, make_body_deadline());
+    co_return co_await connection_.skip_body(exchange.unread_body_bytes, make_body_deadline(),
+                                             server_.options.acquire_discard_credit);
   co_return keeps_alive;
 }
 

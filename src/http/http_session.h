@@ -46,6 +46,7 @@ class HttpSession {
   Task<> start_body_step(Exchange& exchange, BodyProgress progress);
   Task<> run_handler(Exchange& exchange);
   Task<> run_web_socket_until_stop(Exchange& exchange);
+  Task<> wait_for_body_buffer(size_t byte_count) const;
   void reserve_body_bytes(Exchange& exchange, size_t byte_count) const;
   void select_poller(const Exchange& exchange, Duration handler_duration) const;
   TransferDeadline make_body_deadline() const;

@@ -19,7 +19,7 @@ constexpr uint64_t kBusyServiceBytes = 256 << 10;
 // How long a request waits for credit before it is refused. A refused body is uploaded again, often at once, so the
 // wait also bounds what one connection's retries cost.
 Duration get_max_credit_wait(uint64_t upload_bytes) {
-  return std::min<Duration>(2s + (1us * static_cast<int64_t>(upload_bytes)), 20s);
+  return std::min<Duration>(2s + (3us * static_cast<int64_t>(upload_bytes)), 20s);
 }
 
 uint64_t estimate_body_bytes(const InsertRequest& request) {
@@ -55,6 +55,10 @@ Error make_overload_error(std::string_view buffer_name) {
                     buffer_name);
 }
 
+Error make_credit_error() {
+  return {ErrorCode::kOverloaded, "the cluster is overloaded, and this sender has used its share"};
+}
+
 }  // namespace
 
 class IngestGateway::Pipeline {
@@ -73,7 +77,7 @@ class IngestGateway::Pipeline {
         batch_router_(environment, sender_) {}
 
   // A paused upload holds no credit, because its client may be slow. So it polls instead of queueing.
-  Task<> wait_for_upload_credit(InsertRequest& request, BodyProgress progress) {
+  Task<Status> wait_for_upload_credit(InsertRequest& request, BodyProgress progress) {
     const uint64_t upload_bytes = progress.declared_bytes.value_or(progress.received_bytes);
     const uint64_t byte_count = upload_bytes + kRequestOverheadBytes;
     const Flow flow = select_flow(request, byte_count);
@@ -85,14 +89,26 @@ class IngestGateway::Pipeline {
       const Duration delay(runtime_.draw_random() % max_delay.count());
       co_await sleep_until(runtime_, std::min(deadline, runtime_.get_time() + delay));
     }
-    request.credit_wait_time += runtime_.get_time() - start_time;
-    if (progress.received_bytes < kBodyStepBytes) co_return;
-    // A body with one throttled step is as late as one with many, so the guarantee covers all of it if its size is
-    // known.
-    if (!request.is_upload_guaranteed || !progress.declared_bytes) {
-      request.is_upload_guaranteed = link_.take_upload_guarantee(progress.declared_bytes.value_or(progress.next_bytes));
+    const bool is_first_step = progress.received_bytes == 0;
+    bool has_credit = runtime_.get_time() < deadline;
+    if (upload_bytes > kBodyStepBytes && (has_credit || !is_first_step)) {
+      // A body with one throttled step is as late as one with many, so the guarantee covers all of it if it can.
+      if (!request.is_upload_guaranteed || !progress.declared_bytes) {
+        request.is_upload_guaranteed =
+            link_.take_upload_guarantee(progress.declared_bytes.value_or(progress.next_bytes));
+      }
+      // Uploads that have started go first, or they would all finish late. The newest of the others follows, because
+      // its client is the least likely to time out.
+      UntimedOptions options{.position = is_first_step ? QueuePosition::kBehindFront : QueuePosition::kFront,
+                             .is_guaranteed = *request.is_upload_guaranteed,
+                             .size_class = static_cast<size_t>(std::bit_width(upload_bytes))};
+      if (is_first_step) options.timeout = deadline - runtime_.get_time();
+      has_credit = co_await link_.wait_for_untimed_credit(flow, progress.next_bytes, options);
     }
-    co_await link_.wait_for_untimed_credit(flow, progress.next_bytes, *request.is_upload_guaranteed);
+    request.credit_wait_time += runtime_.get_time() - start_time;
+    if (has_credit || !is_first_step) co_return Ok{};
+    ++statistics_.failed_request_counts[ErrorCode::kOverloaded];
+    co_return make_credit_error();
   }
 
   Task<Result<InsertResult>> insert_batch(InsertRequest request) {
@@ -132,9 +148,7 @@ class IngestGateway::Pipeline {
     ClientCredits::Credit credit;
     if (has_piece_buffer(request, byte_count)) credit = credits_.try_acquire_credit(flow, byte_count);
     if (!credit) credit = co_await wait_for_credit(request, flow, byte_count);
-    if (!credit) {
-      co_return Error{ErrorCode::kOverloaded, "the cluster is overloaded, and this sender has used its share"};
-    }
+    if (!credit) co_return make_credit_error();
 
     request.format_version = directory_.get_map()->format_version;
     const BodyFormat format = request.format;
@@ -165,8 +179,10 @@ class IngestGateway::Pipeline {
 
   Task<ClientCredits::Credit> wait_for_credit(const InsertRequest& request, Flow flow, uint64_t byte_count) {
     ++statistics_.delayed_request_count;
+    // A refusal now would waste the upload, so a body that was admitted late still gets some time.
     const TimePoint deadline =
-        runtime_.get_time() + get_max_credit_wait(request.body.size()) - request.credit_wait_time;
+        runtime_.get_time() +
+        std::max<Duration>(get_max_credit_wait(request.body.size()) - request.credit_wait_time, 1s);
     return credits_.wait_for_credit(flow, byte_count, deadline,
                                     [this, &request, byte_count] { return has_piece_buffer(request, byte_count); });
   }
@@ -222,7 +238,7 @@ Task<Result<InsertResult>> IngestGateway::insert_batch(InsertRequest request) {
   return pipeline_->insert_batch(std::move(request));
 }
 
-Task<> IngestGateway::wait_for_upload_credit(InsertRequest& request, BodyProgress progress) {
+Task<Status> IngestGateway::wait_for_upload_credit(InsertRequest& request, BodyProgress progress) {
   return pipeline_->wait_for_upload_credit(request, progress);
 }
 

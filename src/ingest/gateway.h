@@ -60,9 +60,9 @@ class IngestGateway {
   explicit IngestGateway(NodeEnvironment environment, IngestOptions options = {});
   ~IngestGateway();
 
-  // Returns when the next step of an upload may be read. `request` needs neither its body nor its compression yet, and
-  // its credit_wait_time grows by the wait.
-  Task<> wait_for_upload_credit(InsertRequest& request, BodyProgress progress);
+  // Returns when the next step of an upload may be read, or refuses it before the first. `request` needs neither its
+  // body nor its compression yet, and its credit_wait_time grows by the wait.
+  Task<Status> wait_for_upload_credit(InsertRequest& request, BodyProgress progress);
   // Yields once every line is durable. On an error, Error::is_outcome_unknown is false only if no line of this request
   // was or ever will be stored.
   Task<Result<InsertResult>> insert_batch(InsertRequest request);

@@ -14,6 +14,9 @@ constexpr Duration kCongestionTime = 2s;
 // How long after the part interval a call is late, and how long until it is overdue.
 constexpr Duration kLateDelay = 250ms;
 constexpr Duration kOverdueDelay = 550ms;
+// An overload would move to the standby with its shards, and one of this node's own link would stay. Either gives a
+// writer more time.
+constexpr Duration kOverloadAllowance = 1s;
 constexpr Duration kMonitorPeriod = 100ms;
 
 // From minus half of `period` to plus half.
@@ -53,6 +56,7 @@ TransferMode WriterClient::select_transfer_mode(NodeId writer, const InsertPiece
   const bool is_guaranteed = rate.take_bytes(now, byte_count);
   const bool is_exempt = !has_credit && is_guaranteed && piece.piece_class != PieceClass::kLarge;
   if (is_exempt || now < state.congestion_end_time) rate.record_throttling(now);
+  if (!is_guaranteed && now < state.congestion_end_time) state.overload_end_time = state.congestion_end_time;
   // Format version 1 has no offers.
   if (!has_credit && !is_exempt && environment_.directory.get_map()->format_version > 1) {
     return is_guaranteed ? TransferMode::kGuaranteedOffer : TransferMode::kOffer;
@@ -241,8 +245,11 @@ void WriterClient::hand_over_overdue_writers() {
   for (const auto& [id, call] : calls_) {
     if (call.service_start_time > due_start_time - kLateDelay) continue;
     late_times_[health.get_machine_index(call.message.writer)] = now;
+    const bool is_overloaded =
+        environment_.flow_control.link.is_congested() || now < get_writer(call.message.writer).overload_end_time;
+    const Duration delay = kOverdueDelay + (is_overloaded ? kOverloadAllowance : 0s);
     // If the standby is slow too, a third attempt would only add to the load.
-    if (call.service_start_time <= due_start_time - kOverdueDelay && !call.message.is_resent) {
+    if (call.service_start_time <= due_start_time - delay && !call.message.is_resent) {
       overdue_writer = call.message.writer;
     }
   }

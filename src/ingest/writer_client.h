@@ -71,6 +71,8 @@ class WriterClient {
     uint64_t credit_bytes = kMaxPushedMessageBytes;
     uint64_t pushed_bytes = 0;
     TimePoint congestion_end_time;
+    // Until then, it is congested by more than its shards' guaranteed rates.
+    TimePoint overload_end_time;
     size_t open_call_count = 0;
     // Its clock at a message's arrival minus this node's at the sending, smoothed.
     Duration arrival_offset{};

@@ -99,8 +99,8 @@ Task<Status> acquire_upload_credit(IngestGateway* gateway, HttpRequest& request,
     request.body_credit = std::make_shared<InsertRequest>(InsertRequest{
         .parameters = std::move(*parameters), .tenant = request.tenant, .sender_service_hash = request.connection_tag});
   }
-  co_await gateway->wait_for_upload_credit(*std::static_pointer_cast<InsertRequest>(request.body_credit), progress);
-  co_return Ok{};
+  co_return co_await gateway->wait_for_upload_credit(*std::static_pointer_cast<InsertRequest>(request.body_credit),
+                                                     progress);
 }
 
 Task<Result<InsertResult>> insert_http_body(IngestGateway& gateway, HttpRequest& request, BodyFormat format,

@@ -73,9 +73,15 @@ HttpServerOptions Node::make_server_options() {
           .handle_request = std::bind_front(&RequestDispatcher::handle_request, &dispatcher_),
           .inspect_headers = std::bind_front(&RequestDispatcher::inspect_headers, &dispatcher_),
           .make_error_response = std::bind_front(&RequestDispatcher::refuse_request, &dispatcher_),
-          .acquire_body_credit = [this](HttpRequest& request, BodyProgress progress) {
-            return acquire_upload_credit(services_ ? &services_->get_gateway() : nullptr, request, progress);
-          }};
+          .acquire_body_credit =
+              [this](HttpRequest& request, BodyProgress progress) {
+                return acquire_upload_credit(services_ ? &services_->get_gateway() : nullptr, request, progress);
+              },
+          .acquire_discard_credit = std::bind_front(&Node::acquire_discard_credit, this)};
+}
+
+Task<bool> Node::acquire_discard_credit(size_t byte_count, bool has_started) {
+  co_return !services_ || co_await services_->get_link().wait_for_discard_credit(byte_count, has_started);
 }
 
 Task<HttpResponse> Node::get_readiness() const {

@@ -25,6 +25,7 @@ class Node {
   AccessControl load_access_control() const;
   Routes make_startup_routes();
   HttpServerOptions make_server_options();
+  Task<bool> acquire_discard_credit(size_t byte_count, bool has_started);
   Task<HttpResponse> get_readiness() const;
   Task<HttpResponse> get_metrics();
   void reload_token_file();

@@ -28,6 +28,7 @@ class NodeServices {
   // Fails while a restart of another node could make one of this node's shards unavailable, or during a shutdown.
   Status check_readiness() const;
   std::vector<std::shared_ptr<TlsContext>> list_tls_contexts() const { return network_->list_tls_contexts(); }
+  LinkWindow& get_link() { return flow_control_.link; }
   IngestGateway& get_gateway() { return gateway_; }
   void collect_metrics(MetricSet& metrics) const;
   // Makes gateways choose other writers, and returns when every piece that this node has accepted is answered.

@@ -17,3 +17,7 @@ def test_storm_is_refused_explicitly_and_other_services_are_served(tmp_path):
 
 def test_storm_that_exceeds_its_writers_link_is_refused_and_loses_nothing(tmp_path):
     run_short_scenario("saturated-links", tmp_path)
+
+
+def test_uploads_beyond_the_rate_of_the_gateways_links_lose_nothing(tmp_path):
+    run_short_scenario("upload-flood", tmp_path)

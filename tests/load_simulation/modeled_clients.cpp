@@ -32,7 +32,8 @@ Task<Status> upload_batch(ModeledNode& node, const CostModel& costs, ModeledConn
   co_await sleep_for(node.runtime, 0s);
   for (size_t offset = 0; offset < body.size(); offset += kBodyStepBytes) {
     const size_t step_bytes = std::min(body.size() - offset, kBodyStepBytes);
-    co_await node.gateway->wait_for_upload_credit(request, {body.size(), offset, step_bytes});
+    const Status credit = co_await node.gateway->wait_for_upload_credit(request, {body.size(), offset, step_bytes});
+    if (!credit) co_return credit;
     if (offset > 0) {
       co_await connection.transmit_bytes(step_bytes);
       co_await sleep_for(node.runtime, 0s);

@@ -7,6 +7,7 @@ namespace wintrail {
 namespace {
 
 constexpr const char* kDataDirectory = "/data";
+constexpr int kCoordinatorCount = 3;
 
 }  // namespace
 
@@ -23,7 +24,11 @@ ModeledCluster::ModeledCluster(const ModeledClusterOptions& options)
   }
   place_shards(map, options.shard_count);
   clock_.run_task(initialize_cluster(store_, map)).throw_if_error();
-  coordinator_.spawn_task(lease_.maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/true));
+  for (int index = 0; index < kCoordinatorCount; ++index) {
+    coordinators_.spawn_task(coordinator_leases_.emplace_back(clock_, store_)
+                                 .maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/index == 0));
+    clock_.run_for(100ms);
+  }
   store_.set_interceptor([this](NodeId node, const Transaction& /*transaction*/) {
     const CostModel& costs = options_.costs;
     const TimePoint now = clock_.get_time();

@@ -56,8 +56,8 @@ class ModeledCluster {
   ModeledClusterOptions options_;
   SimulatedRuntime clock_;
   SimulatedStore store_;
-  StoreLease lease_{clock_, store_};
-  TaskScope coordinator_;
+  std::deque<StoreLease> coordinator_leases_;
+  TaskScope coordinators_;
   TimePoint store_queue_end_time_;
   std::map<NodeId, TimePoint> store_request_end_times_;
   Duration added_store_delay_{};

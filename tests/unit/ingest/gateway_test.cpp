@@ -390,13 +390,14 @@ TEST_F(Gateway, PausesAndRefusesOnlyTheUploadsOfAServiceWhoseRowsWait) {
   InsertRequest quiet_request = make_request("quiet");
   InsertRequest storm_request = make_request("storm");
   for (InsertRequest* request : {&quiet_request, &storm_request}) {
-    runtime.run_task(yield_ok(gateway->wait_for_upload_credit(*request, {request->body.size(), 0, kBodyStepBytes})));
+    const Status credit =
+        runtime.run_task(gateway->wait_for_upload_credit(*request, {request->body.size(), 0, kBodyStepBytes}));
+    EXPECT_EQ(static_cast<bool>(credit), request == &quiet_request);
+    EXPECT_TRUE(credit ||
+                (credit.get_error().code == ErrorCode::kOverloaded && !credit.get_error().is_outcome_unknown));
   }
   EXPECT_EQ(quiet_request.credit_wait_time, 0s);
-  EXPECT_THAT(storm_request.credit_wait_time, testing::AllOf(testing::Gt(2s), testing::Lt(3s)));
-  const Error error = runtime.run_task(gateway->insert_batch(storm_request)).get_error();
-  EXPECT_EQ(error.code, ErrorCode::kOverloaded);
-  EXPECT_FALSE(error.is_outcome_unknown);
+  EXPECT_THAT(storm_request.credit_wait_time, testing::AllOf(testing::Gt(3s), testing::Lt(4s)));
   EXPECT_EQ(finish_inserts(inserts), 1);
 }
 

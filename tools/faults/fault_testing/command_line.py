@@ -26,12 +26,13 @@ from .recovery_scenarios import OPERATIONS, RESTORE
 from .scale_scenarios import LONG_ABSENCE, MERGE_BACKLOG, MERGE_DURING_FETCH
 from .system import ScenarioError
 from .upgrade_scenario import UPGRADE
+from .upload_flood_scenario import UPLOAD_FLOOD
 
 SCENARIOS = {"random": RANDOM_FAULTS, "merge-backlog": MERGE_BACKLOG, "long-absence": LONG_ABSENCE,
              "merge-during-fetch": MERGE_DURING_FETCH, "failover": FAILOVER, "restore": RESTORE,
              "operations": OPERATIONS, "overload": OVERLOAD, "saturated-links": SATURATED_LINKS,
              "limits": LIMITS, "outages": OUTAGES, "floor": FLOOR, "many-nodes": MANY_NODES, "upgrade": UPGRADE,
-             "bad-machine": BAD_MACHINE, "growth": GROWTH, "key-index": KEY_INDEX}
+             "bad-machine": BAD_MACHINE, "growth": GROWTH, "key-index": KEY_INDEX, "upload-flood": UPLOAD_FLOOD}
 
 
 def run_record(arguments: argparse.Namespace) -> int:
