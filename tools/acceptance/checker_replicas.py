@@ -16,7 +16,9 @@ def check_replicas(history: History, verdict: Verdict) -> None:
                       == [replica["first_block"]] + [part[1] + 1 for part in parts],
                       lambda: f"the parts do not tile the blocks: {replica}")
         row_count = sum(part[2] for part in parts)
-        key = (replica["shard"], replica["epoch"], replica["first_block"], replica["last_block"])
+        key: tuple[int, ...] = (replica["shard"], replica["epoch"], replica["first_block"], replica["last_block"])
+        if history.events["deletion"]:  # The same blocks then have fewer rows at a later position.
+            key += (replica["position"], replica["log_position"])
         verdict.check("P2", rows_by_range.setdefault(key, row_count) == row_count,
                       lambda: f"the same blocks had {rows_by_range[key]} rows and {row_count} rows: {replica}")
     _check_logs(history, verdict)

@@ -15,7 +15,7 @@ from .scenario import Environment, register_scenario
 _TENANTS = ["default", "a", "A", "ab", "a.b", "a*", "z" * 150]
 _COUNT = 'sum by (service, owner) (count_over_time({service=~".+"}[1h]))'
 _SELECTOR = '{service=~".+"}'
-_READS: list[tuple[str, dict[str, str]]] = [
+READS: list[tuple[str, dict[str, str]]] = [
     *(("/api/v1/query", {"query": query}) for query in [
         "{}", '{service="api"}', '{service!="none"}', '{level="error"}', '{trace_id="4bf92f3577b34da6"}',
         r"{} |~ any_field(`\b4bf92f3577b34da6\b`)", _COUNT, 'sum by (service) (count_over_time({level="error"}[1h]))']),
@@ -26,7 +26,7 @@ _READS: list[tuple[str, dict[str, str]]] = [
         "query_range", "index/volume", "index/volume_range", "detected_fields", "detected_field/owner/values"])]
 
 
-def _read(client: Client, url: str, tenant: str, path: str, parameters: dict[str, str]) -> Response:
+def read_path(client: Client, url: str, tenant: str, path: str, parameters: dict[str, str]) -> Response:
     return client.send("GET", url, f"{path}?{urllib.parse.urlencode(parameters)}", None,
                        {"X-Scope-OrgID": tenant} if tenant else {})
 
@@ -48,28 +48,29 @@ def isolate_tenants(environment: Environment) -> None:
             response = client.send("POST", urls[0], "/api/v1/insert", _create_body(index),
                                    {"X-Scope-OrgID": tenant, "Idempotency-Key": str(batch_count)})
             recorder.expect_equal("TEN1", f"an insert of {tenant}: {response.body[:200]!r}", response.status, 200)
-        for path, parameters in _READS:
+        for path, parameters in READS:
             for tenant_index, tenant in enumerate(_TENANTS):
-                response = _read(client, urls[1], tenant, path, parameters)
+                response = read_path(client, urls[1], tenant, path, parameters)
                 recorder.expect_equal("TEN1", f"owners in {path} {parameters} of {tenant}: {response.body[:99]!r}", [
                     index for index in range(len(_TENANTS)) if b"mark%dx" % index in response.body], [tenant_index])
         for tenant, expected in [*((tenant, line_count * batch_count) for tenant in _TENANTS), ("absent", 0)]:
-            totals = [sum(series["values"][0][1] for series in _read(client, urls[2], tenant, "/api/v1/query", {
+            totals = [sum(series["values"][0][1] for series in read_path(client, urls[2], tenant, "/api/v1/query", {
                 "query": f"sum(count_over_time({selector}[1h]))"}).parse_json()["series"])
                 for selector in ["{}", '{level="error"}', '{} |= "mark"']]
-            statistics = _read(client, urls[2], tenant, "/loki/api/v1/index/stats", {"query": _SELECTOR}).parse_json()
-            volumes = [sum(int(value[1]) for series in _read(client, urls[2], tenant, f"/loki/api/v1/index/{path}", {
-                "query": _SELECTOR}).parse_json()["data"]["result"] for value in series.get("values") or [
-                series["value"]]) for path in ["volume", "volume_range"]]
+            answers = [read_path(client, urls[2], tenant, f"/loki/api/v1/index/{path}", {"query": _SELECTOR})
+                       for path in ["stats", "volume", "volume_range"]]
+            statistics, *volume_answers = [answer.parse_json() for answer in answers]
+            volumes = [sum(int(value[1]) for series in answer["data"]["result"]
+                           for value in series.get("values") or [series["value"]]) for answer in volume_answers]
             recorder.expect_equal("PR4", f"volume and volume_range of {tenant}", volumes, [expected * 6] * 2)
             recorder.expect_equal("TEN1", f"counts of {tenant}", [*totals, statistics["entries"]], [expected] * 4)
     for path, key in [("/api/v1/query", "limit"), ("/api/v1/tail", "history")]:
-        cursor = _read(client, urls[0], "a", path, {"query": "{}", key: "1"}).parse_json()["next_cursor"]
+        cursor = read_path(client, urls[0], "a", path, {"query": "{}", key: "1"}).parse_json()["next_cursor"]
         client.send("POST", urls[0], "/api/v1/insert", _create_body(1), {"X-Scope-OrgID": "a"})
-        response = _read(client, urls[0], "ab", path, {"query": "{}", "cursor": cursor, "wait": "1s"})
+        response = read_path(client, urls[0], "ab", path, {"query": "{}", "cursor": cursor, "wait": "1s"})
         recorder.expect_equal("TEN1", f"lines of a in {path} of ab, with a's cursor", b"mark1x" in response.body, False)
     recorder.expect_equal("TEN1", "statuses for invalid tenants", [
-        _read(client, urls[0], tenant, "/api/v1/query", {"query": "{}"}).status
+        read_path(client, urls[0], tenant, "/api/v1/query", {"query": "{}"}).status
         for tenant in ["a|ab", "z" * 151, "a/b", "a b"]], [400] * 4)
     secret = "the-secret-of-two-tenants"
     with (cluster.config_directory / "tokens.toml").open("a") as tokens:
@@ -79,10 +80,10 @@ def isolate_tenants(environment: Environment) -> None:
     cluster.send_signal(signal.SIGHUP, "node-0")
     time.sleep(2)
     client = Client(cluster.config_directory / "ca.pem", secret)
-    for path, parameters in _READS:
+    for path, parameters in READS:
         recorder.expect_equal("TEN2", f"{path} without a header, and for other tenants", [
-            b"mark3x" in _read(client, urls[0], "", path, parameters).body,
-            *(_read(client, urls[0], tenant, path, parameters).status for tenant in ["a", "A", "default"])],
+            b"mark3x" in read_path(client, urls[0], "", path, parameters).body,
+            *(read_path(client, urls[0], tenant, path, parameters).status for tenant in ["a", "A", "default"])],
             [True, 200, 403, 403])
     for method, path, tenant in [
             ("GET", "/metrics", "a"), *(("GET", f"/api/v1/{path}", "a") for path in ["status", "shards/0/log"]),
@@ -106,7 +107,7 @@ def isolate_tenants_before_all_nodes_start(environment: Environment) -> None:
     for stage in ["before", "after"]:
         environment.recorder.expect_equal("TEN1", f"tenants that see the line {stage} the last node starts", [
             tenant for tenant in ["a", "b", "default"]
-            if b"mark" in _read(cluster.client, cluster.urls[1], tenant, "/api/v1/query", {"query": "{}"}).body],
+            if b"mark" in read_path(cluster.client, cluster.urls[1], tenant, "/api/v1/query", {"query": "{}"}).body],
             ["a"] * (response.status == 200))
         cluster.start("node-3")
         wait_until(lambda: cluster.get_status()["format_version"] == 2, 30)

@@ -9,12 +9,13 @@ from contextlib import contextmanager
 from typing import Any, Iterator
 
 from .batches import format_timestamp
-from .client import Client, Response
+from .client import Client, Response, wait_until
 from .model_lines import SECOND, ModelLine, create_line, encode_loki_body, encode_native_body
 from .model_queries import ModelQuery, create_queries
 from .record import Recorder
 
 _RETRY_SECONDS = 180
+_COMPLETION_SECONDS = 120
 _ALL_LINES = '{service=~"m-.*"}'
 
 
@@ -22,7 +23,7 @@ class ModelClient:
     """All tenants use the same services, queries and idempotency keys. The tenant "" sends no X-Scope-OrgID."""
 
     def __init__(self, recorder: Recorder, client: Client, urls: list[str], tenant: str, seed: int,
-                 retention_seconds: float | None = None) -> None:
+                 retention_seconds: float | None = None, deletion_probability: float = 0) -> None:
         self.client = client
         self.urls = urls
         self.lines: dict[int, ModelLine] = {}
@@ -33,6 +34,7 @@ class ModelClient:
         self._headers = {"X-Scope-OrgID": tenant} if tenant else {}
         self._generator = random.Random(f"{seed}/{tenant}")
         self._retention_seconds = retention_seconds
+        self._deletion_probability = deletion_probability
         self._send_times: list[float] = []
         self._matches: dict[ModelQuery, list[ModelLine]] = {query: [] for query in self.queries}
         self._fixed_end = time.time_ns() // SECOND * SECOND
@@ -71,6 +73,30 @@ class ModelClient:
         self.lines = {number: line for number, line in self.lines.items() if number not in numbers}
         for matches in self._matches.values():
             matches[:] = [line for line in matches if line.number not in numbers]
+
+    def delete_lines(self) -> None:
+        """Deletes what one of the queries selects, in a range whose bounds are the timestamps of lines."""
+        query = self._generator.choice([query for query in self.queries if self._matches[query]] or self.queries)
+        start, end = sorted(self._generator.choices([line.nanoseconds for line in self._matches[query]] or [0], k=2))
+        if start == end or self._generator.random() < 0.2:
+            start, end = self._fixed_end - 3600 * SECOND, self._fixed_end + 3600 * SECOND
+        numbers = {line.number for line in self._matches[query] if start <= line.nanoseconds < end}
+        parameters = urllib.parse.urlencode({"query": query.selection, "start": start, "end": end})
+        self._recorder.add("deletion", tenant=self._tenant, parameters=parameters, line_count=len(numbers))
+        if self._retention_seconds is None:
+            answer = self.send_with_retries("POST", f"/api/v1/admin/delete?{parameters}&dry_run=true").parse_json()
+            self._recorder.expect_equal("DEL1", f"lines that {parameters} would delete", answer["lines"], len(numbers))
+        self.send_with_retries("POST", f"/api/v1/admin/delete?{parameters}")
+        self.remove_lines(numbers)
+        self.check_query(query)
+
+    def wait_for_deletions(self) -> None:
+        def list_pending() -> list[Any]:
+            return [deletion for deletion in self._get_json("/api/v1/admin/deletions")["deletions"]
+                    if deletion["state"] == "hidden"]
+
+        wait_until(lambda: not list_pending(), _COMPLETION_SECONDS)
+        self._recorder.expect_equal("DEL2", f"incomplete deletions after {_COMPLETION_SECONDS} s", list_pending(), [])
 
     def _export_lines(self) -> list[dict[str, Any]]:
         """The query's text is new each time, so that no cached result can answer it."""
@@ -148,16 +174,29 @@ class ModelClient:
 
     def run_round(self) -> None:
         self.insert_batch()
+        if self._deletion_probability and self._generator.random() < self._deletion_probability:
+            self.delete_lines()
         if self._retention_seconds is None and self._generator.random() < 0.2:
             self.send_with_retries("POST", *self._generator.choice(self.requests))
         self._remove_expired_lines()
         for query in self._generator.sample(self.queries, 14):
             self.check_query(query)
 
-    def check_sensitivity(self) -> None:
+    def audit_tenant(self) -> None:
+        self.insert_batch()
+        self.check_all_lines("TEN1")
+        if self._deletion_probability:
+            self.wait_for_deletions()
+            for request in self.requests[-40:] if self._retention_seconds is None else []:
+                self.send_with_retries("POST", *request)
+            self.check_all_lines("DEL1")
+        self._check_sensitivity()
+
+    def _check_sensitivity(self) -> None:
         """Shows that the comparison can fail: it must notice one line that the model lacks."""
-        query = next(query for query in self.queries if query.function in ("count", "bytes", "sum")
-                     and self._matches[query])
+        while not (query := next((query for query in self.queries if query.function in ("count", "bytes")
+                                  and self._matches[query]), None)):
+            self.insert_batch()
         line = self._matches[query].pop()
         self._recorder.expect_at_least("CHECKER", "differences from a model that lacks one line",
                                        len(self._compare_metric_query(query, line.nanoseconds)), 1)
@@ -174,9 +213,7 @@ def run_model_clients(recorder: Recorder, clients: list[ModelClient]) -> Iterato
         try:
             while not is_stopping.wait(0.3):
                 client.run_round()
-            client.insert_batch()
-            client.check_all_lines("TEN1")
-            client.check_sensitivity()
+            client.audit_tenant()
         except Exception:
             recorder.add("exception", text=traceback.format_exc())
 

@@ -32,9 +32,10 @@ class Environment:
         return cluster
 
     def create_model_clients(self, cluster: Deployment, tenants: Sequence[str],
-                             retention_seconds: float | None = None) -> list[ModelClient]:
+                             retention_seconds: float | None = None,
+                             deletion_probability: float = 0) -> list[ModelClient]:
         return [ModelClient(self.recorder, cluster.create_client(), list(cluster.urls), tenant, self.seed,
-                            retention_seconds) for tenant in tenants]
+                            retention_seconds, deletion_probability) for tenant in tenants]
 
 
 @dataclass
@@ -122,13 +123,15 @@ def run_faults(environment: Environment, cluster: Deployment, script: FaultScrip
 
 
 def register_faults(promises: str, machine_count: int = 3, shard_count: int = 6, node_flags: str = "--merge-fan-in 6",
-                    tenants: Sequence[str] = ()) -> Callable[[FaultScript], FaultScript]:
+                    tenants: Sequence[str] = (),
+                    deletion_probability: float = 0) -> Callable[[FaultScript], FaultScript]:
     """Each of `tenants` gets a model client. `promises` fail if the record shows a wrong answer."""
     def register(script: FaultScript) -> FaultScript:
         def run_scenario(environment: Environment) -> None:
             environment.recorder.add("scenario", promises=promises.split())
             cluster = environment.create_deployment(machine_count, shard_count, node_flags)
-            run_faults(environment, cluster, script, environment.create_model_clients(cluster, tenants))
+            run_faults(environment, cluster, script, environment.create_model_clients(
+                cluster, tenants, deletion_probability=deletion_probability))
 
         SCENARIOS[script.__name__] = run_scenario
         return script

@@ -37,10 +37,10 @@ def repeat_queries_through_restores(run: FaultRun) -> None:
         run.recover()
 
 
-@register_scenario
-def repeat_queries_through_expiry(environment: Environment) -> None:
+def run_through_expiry(environment: Environment, deletion_probability: float) -> None:
     cluster = environment.create_deployment(3, 2, f"{_FREQUENT_MERGES} --retention 15s")
-    with run_model_clients(environment.recorder, environment.create_model_clients(cluster, TENANTS, 15)):
+    clients = environment.create_model_clients(cluster, TENANTS, 15, deletion_probability)
+    with run_model_clients(environment.recorder, clients):
         time.sleep(25)
         for index in range(3):
             cluster.cut_power(index)
@@ -51,3 +51,8 @@ def repeat_queries_through_expiry(environment: Environment) -> None:
         environment.recorder.expect_at_least("CHECKER", "the first block of shard 0", min(
             replica["first_block"] for replica in cluster.get_status()["shards"][0]["replicas"]), 20)
     cluster.record_crashes()
+
+
+@register_scenario
+def repeat_queries_through_expiry(environment: Environment) -> None:
+    run_through_expiry(environment, deletion_probability=0)

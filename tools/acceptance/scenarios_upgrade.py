@@ -7,6 +7,7 @@ from .batches import encode_lines, format_timestamp
 from .client import wait_until
 from .deployment import COORDINATORS, Deployment
 from .scenario import Environment, FaultRun, FaultScript, register_on_request, run_faults
+from .scenarios_backup import restore_backup, start_backup
 
 _LINE_COUNT = 12
 
@@ -95,6 +96,28 @@ def upgrade_through_faults(environment: Environment) -> None:
         _wait_for_format_version(cluster, environment)
 
     _run_upgrade(environment, upgrade)
+
+
+@register_on_request
+def upgrade_and_delete(environment: Environment) -> None:
+    """Deletes lines from the parts of the previous release, and restores a backup that has parts of both."""
+    cluster = _create_previous_cluster(environment, "", shard_count=2)
+    client, = environment.create_model_clients(cluster, [""], deletion_probability=1)
+    for _ in range(15):
+        client.insert_batch()
+    for index in range(3):
+        _upgrade_machine(cluster, index)
+        cluster.wait_until_healthy()
+    _wait_for_format_version(cluster, environment)
+    environment.recorder.expect_equal("OP30", "add-shards",
+                                      cluster.run_client("admin", "add-shards", "--total", "5").returncode, 0)
+    client.run_round()
+    environment.recorder.expect_equal("OP30", "exit status of the backup", start_backup(cluster).wait(), 0)
+    restored = restore_backup(environment)
+    client.client, client.urls = restored.client, restored.urls
+    for _ in range(5):
+        client.run_round()
+    client.audit_tenant()
 
 
 def _create_requests(tag: str) -> dict[str, tuple[str, bytes]]:
