@@ -112,3 +112,8 @@ remaining 1 MiB of index cache, the deduplication window, and the buffers that t
 The peaks at 10x probably come from the eightfold load that stores the data: 30 s later, its free pages had not met a whole
 quiet interval. With the unconditional purge the peak was 163 MiB. The tool now waits for two intervals, and
 one run then gave peaks of 94 and 50 MiB at 10x. With minimal caches its live memory rose from 6.6 to 9.6 MiB.
+
+## Lightly loaded nodes
+
+On separate machines, storage nodes used just about a tenth of a core, and faults of huge pages were 4.8% of the cluster's profile.
+A quiet node now keeps 64 MiB of free pages for each CPU-second of the last 30 s. The gain was not measured.

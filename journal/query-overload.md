@@ -1,5 +1,7 @@
 # Query floods
 
+**Superseded** by [cpu-scheduler.md](cpu-scheduler.md): the throttles described here were removed.
+
 ## Problem
 
 At 20 million lines a second on 400 nodes, 1,000 queries a second from cold caches cut insert goodput to about 1%, and 500

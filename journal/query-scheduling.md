@@ -1,5 +1,7 @@
 # Keeping cheap queries ahead of expensive ones
 
+The thread pools, backlogs and lag signals described here are **superseded** by [cpu-scheduler.md](cpu-scheduler.md).
+
 ## Problem
 
 A node had one thread a core for the first 6 ms of each query, and as many at a lower priority for the rest. On a 2-core

@@ -1,5 +1,8 @@
 # TLS handshakes and the event loop
 
+Since this entry, the handshake queue and its throttle became a class of the [scheduler](cpu-scheduler.md), clients can resume sessions,
+and cheap key exchanges are preferred. [tls-records.md](tls-records.md) has the cost after the handshake.
+
 ## Problem
 
 A secured cluster of three nodes acknowledged almost nothing when 4,000 shippers connected at once: 0 to 550 lines a

@@ -1,5 +1,8 @@
 # The event loop and the peer transport
 
+Since this entry, Asio was [replaced](event-loop.md), TLS records are [batched](tls-records.md) instead of corked, and peer connections
+are no longer polled.
+
 ## Problem
 
 At the floor load, gateways forward about 40,000 pieces of 8 KB a second, and each waits up to a second for its reply.

@@ -306,7 +306,7 @@ TEST_F(HttpTest, TimesOutSlowClients) {
 TEST_F(HttpTest, StreamsABodyToEachKindOfClient) {
   start_server();
   producer = std::make_shared<RepeatingProducer>(std::string(100'000, 'x'), 200);
-  EXPECT_TRUE(post_body("/stream", "first")->body == "first" + std::string(20'000'000, 'x'));
+  EXPECT_TRUE(post_body("/stream", "first")->body == std::string("first").append(20'000'000, 'x'));
   producer = std::make_shared<RepeatingProducer>("abc", 2);
   EXPECT_EQ(loop.run_task(start_request({.method = "HEAD", .path = "/stream"}))->body, "");
   producer = std::make_shared<RepeatingProducer>("abc", 0);
