@@ -28,7 +28,8 @@ once. It does not linger after a request that said `Connection: close`. Three pe
 | Its milliseconds of CPU a second | 2.3 | 1.9 |
 
 So calls fell by up to half, and CPU time by only 2 to 6% under load. The calls that went were the cheap ones. An idle node's cost is
-its wake-ups, with cold caches; most of the rest are the poll of the store and the disk check.
+its wake-ups, with cold caches; most of the rest are the poll of the store and the disk check. That table was taken 14 s after the start. After
+45 s, each of 18 idle nodes used 1.11 ms and 26 calls a second, beside 1.15 ms and 32 for release 0.1.0, which checks no disk.
 
 New connections had cost 1.6 to 1.8 times the CPU, and we blamed the accepts. The cause was [early seals](early-seals.md). After
 their fix, a connection for each request cost 11 and 18% more than persistent ones, in two runs side by side that both overloaded
