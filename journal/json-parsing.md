@@ -121,6 +121,9 @@ times. The lines come from 3,000 services, so a stream has about two.
 | Plain text: `standard` messages | +41, +52, +58% | +9, +11, +13% | +0.9% |
 | Plain text: `incident` messages | +28, +33, +43% | +20, +25, +28% | +4.5% |
 
+With 20 services, and so longer streams, all three stages take 2 to 6% more for OTLP protobuf, 6 to 7% for OTLP JSON, 1 to 5%
+for Loki protobuf and 11 to 16% for Loki JSON.
+
 Several miss the limit of 10%. A stream's labels are now stored, which doubles a short record in the seal and the merge. A text
 line is the cheapest input, about 360 ns in all, so the 20 ns that find its level weigh much, and so does the message table
 that a third of the `incident` messages get. Lines without timestamps are a nanosecond apart, which takes bits. Storing a label
