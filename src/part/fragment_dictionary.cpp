@@ -108,7 +108,7 @@ uint64_t join_numbers(uint32_t high, uint32_t low) { return (uint64_t{high} << 3
 size_t FragmentSummary::get_byte_count() const {
   size_t byte_count =
       std::span(row_sets).size_bytes() + std::span(counts).size_bytes() + std::span(line_words).size_bytes();
-  for (const std::string& level : levels) byte_count += sizeof level + level.size();
+  for (const std::string& level : levels) byte_count += sizeof(std::string) + level.size();
   return byte_count;
 }
 

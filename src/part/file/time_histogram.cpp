@@ -48,7 +48,7 @@ TenantHistograms read_tenant_histograms(const PartInput& file, FileRange range) 
 }
 
 size_t estimate_memory_bytes(const TenantHistograms& histograms) {
-  size_t byte_count = sizeof histograms;
+  size_t byte_count = sizeof(TenantHistograms);
   for (const auto& [tenant, histogram] : histograms) {
     byte_count += sizeof(TenantHistograms::value_type) + tenant.capacity();
     for (const auto& entry : histogram)

@@ -36,7 +36,7 @@ void MessageTableReader::read_members(ByteReader input, ColumnTable& table) {
 
 void MessageTableReader::list_member_values() {
   if (member_values_.size() > 0) return;
-  const Buffer<const uint32_t*> cursors(columns_.size());
+  std::vector<const uint32_t*> cursors(columns_.size());
   for (size_t key = 0; key < columns_.size(); ++key) cursors[key] = columns_[key].value_indexes.data();
   for (const uint32_t* const keys = prefix_keys_.data(); const uint32_t shape : template_shapes_) {
     uint32_t* value_index = member_values_.keys.extend(shapes_[shape].size());

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <functional>
+#include <vector>
 
 #include "part/granule/granule_sections.h"
 #include "part/table/column_page.h"
@@ -79,7 +80,7 @@ class ColumnTable {
   bool has_entry_tags_ = false;
 
   // For each page, null until it is decoded. The first used_page_count_ of `page_storage_` are in use.
-  Buffer<ColumnPage*> pages_;
+  std::vector<ColumnPage*> pages_;
   std::deque<ColumnPage> page_storage_;
   size_t used_page_count_ = 0;
   PageRange last_range_{};

@@ -72,6 +72,7 @@ TEST(RowBatch, PutsSharedFieldsBeforeThoseOfEachRow) {
   SharedFields shared_fields;
   const auto list_fields = [](const OwnedRow& row) {
     std::vector<Field> fields;
+    fields.reserve(row.fields.size());
     for (const OwnedField& field : row.fields) fields.push_back({field.path, field.value, field.type});
     return fields;
   };
