@@ -99,22 +99,50 @@ Task<HttpResponse> serve_series(QueryGateway& gateway, HttpRequest request) {
   co_return co_await make_key_response(gateway.get_runtime(), std::move(streams), append_labels_json);
 }
 
-// Returns a request for the line bytes of each stream: in all of the time range, or in each step of it.
-MetricRequest make_bytes_request(const QueryParameters& parameters, bool is_instant, std::string_view filters = "") {
-  const TimeRange time_range = parameters.get_time_range();
-  const uint64_t length_ns = static_cast<uint64_t>(time_range.max_ns) - static_cast<uint64_t>(time_range.min_ns) + 1;
-  const Duration whole_range(std::clamp<uint64_t>(length_ns, 1, INT64_MAX));
-  const Duration step =
-      is_instant ? whole_range : parameters.find_duration("step").value_or(std::max<Duration>(whole_range / 250, 1s));
-  const int64_t end_ns = is_instant && time_range.max_ns < INT64_MAX ? time_range.max_ns + 1 : parameters.get_end_ns();
+// Returns a request for the line bytes of each stream in each of the `step_count` steps before `end_ns`.
+MetricRequest make_bytes_request(const QueryParameters& parameters, int64_t end_ns, Duration step, uint64_t step_count,
+                                 std::string_view filters) {
   // The line break ends a trailing comment, and the offset turns the window (start, end] into [start, end).
   return {
       .query = fmt::format("bytes_over_time({}\n{}[{}ns] offset 1ns)", parameters.get_query(), filters, step.count()),
-      .start_ns = is_instant ? end_ns : parameters.get_start_ns(),
+      .start_ns = static_cast<int64_t>(static_cast<uint64_t>(end_ns) - ((step_count - 1) * step.count())),
       .end_ns = end_ns,
       .step = step,
       .uses_service_alias = true,
       .dialect = parameters.get_dialect()};
+}
+
+// The same for all of the time range, as one step.
+MetricRequest make_total_bytes_request(const QueryParameters& parameters, std::string_view filters = "") {
+  const TimeRange time_range = parameters.get_time_range();
+  const uint64_t length_ns = static_cast<uint64_t>(time_range.max_ns) - static_cast<uint64_t>(time_range.min_ns) + 1;
+  const int64_t end_ns = time_range.max_ns < INT64_MAX ? time_range.max_ns + 1 : parameters.get_end_ns();
+  return make_bytes_request(parameters, end_ns, Duration(std::clamp<uint64_t>(length_ns, 1, INT64_MAX)), 1, filters);
+}
+
+// Divides the one step of `total` into whole steps, and a shorter one for any remainder.
+std::vector<MetricRequest> divide_bytes_request(const QueryParameters& parameters, const MetricRequest& total,
+                                                std::string_view filters) {
+  const Duration step = parameters.find_duration("step").value_or(std::max<Duration>(total.step / 250, 1s));
+  if (step <= 0s) throw_failure(ErrorCode::kBadRequest, "step must be positive");
+  const Duration remainder = total.step % step;
+  std::vector<MetricRequest> requests;
+  if (total.step >= step) {
+    requests.push_back(make_bytes_request(parameters, total.end_ns - remainder.count(), step, total.step / step, filters));
+  }
+  if (remainder > 0s) requests.push_back(make_bytes_request(parameters, total.end_ns, remainder, 1, filters));
+  return requests;
+}
+
+// Appends the only point of `last` to `result`.
+void append_last_point(MetricResult& result, const MetricResult& last, uint32_t point_index) {
+  std::map<std::string_view, double> values;
+  for (const Series& series : last.series) values[series.key] = series.samples[0].value;
+  for (Series& series : result.series) {
+    if (const auto value = values.extract(series.key)) series.samples.push_back({point_index, value.mapped()});
+  }
+  for (const auto& [key, value] : values) result.series.push_back({std::string(key), {{point_index, value}}});
+  std::ranges::copy(last.coverage.missing_shards, std::back_inserter(result.coverage.missing_shards));
 }
 
 Task<HttpResponse> serve_index_stats(QueryGateway& gateway, HttpRequest request) {
@@ -122,7 +150,7 @@ Task<HttpResponse> serve_index_stats(QueryGateway& gateway, HttpRequest request)
   const LabelCountResult streams = *co_await count_streams(gateway, parameters, parameters.get_query());
   uint64_t line_count = 0;
   for (const LabelCount& stream : streams.counts) line_count += stream.line_count;
-  MetricRequest metric = make_bytes_request(parameters, /*is_instant=*/true);
+  MetricRequest metric = make_total_bytes_request(parameters);
   metric.query = fmt::format("sum({})", metric.query);
   const MetricResult bytes = *co_await gateway.query_metric(metric, parameters.get_read_options());
   const json::object body{
@@ -185,12 +213,21 @@ Task<HttpResponse> serve_volume(QueryGateway& gateway, HttpRequest request) {
   }
   const bool is_instant = !request.path.ends_with("_range");
   const uint32_t limit = parameters.get_limit("limit", kDefaultVolumeLimit);
-  MetricRequest metric = make_bytes_request(parameters, is_instant, filters);
+  std::vector<MetricRequest> metrics = {make_total_bytes_request(parameters, filters)};
+  if (!is_instant) metrics = divide_bytes_request(parameters, metrics[0], filters);
   if (names.empty() && aggregation == "series") names = get_selector_labels(parameters);
-  if (!names.empty()) metric.query = fmt::format("sum by ({}) ({})", fmt::join(names, ","), metric.query);
-  if (aggregation == "series") metric.query = fmt::format("topk({}, {})", limit, metric.query);
-  if (is_instant) metric.query = fmt::format("sort_desc({})", metric.query);
+  for (MetricRequest& metric : metrics) {
+    if (!names.empty()) metric.query = fmt::format("sum by ({}) ({})", fmt::join(names, ","), metric.query);
+    if (aggregation == "series") metric.query = fmt::format("topk({}, {})", limit, metric.query);
+    if (is_instant) metric.query = fmt::format("sort_desc({})", metric.query);
+  }
+  MetricRequest& metric = metrics[0];
   MetricResult result = *co_await gateway.query_metric(metric, parameters.get_read_options());
+  if (metrics.size() > 1) {
+    const MetricResult last = *co_await gateway.query_metric(metrics[1], parameters.get_read_options());
+    append_last_point(result, last, (Duration(metric.end_ns - metric.start_ns) / metric.step) + 1);
+    metric.end_ns = metrics[1].end_ns;
+  }
   if (aggregation == "labels") {
     result.series = *co_await run_sized_work(
         gateway.get_runtime(), SIZE_MAX,

@@ -169,6 +169,20 @@ def test_series_and_volumes_describe_the_pushed_streams(cluster):
     assert get_volumes(aggregateBy="labels")[-1] == ({"zone": ""}, 101)
 
 
+def test_volume_steps_cover_exactly_the_time_range(cluster):
+    start = START + 5000
+    for offset in (-1, 0, 30, 70, 99, 100):
+        push_stream(cluster, {"app": "steps"}, ["x" * 10], first_second=start + offset)
+
+    def get_values(step):
+        return get_json(cluster, "/loki/api/v1/index/volume_range", query='{app="steps"}', start=start, end=start + 100,
+                        step=step)["data"]["result"][0]["values"]
+
+    assert get_values(60) == [[start + 60, "20"], [start + 100, "20"]]
+    assert get_values(50) == [[start + 50, "20"], [start + 100, "20"]]
+    assert get_values(600) == [[start + 100, "40"]]
+
+
 def test_stream_is_found_by_both_of_its_service_labels(cluster):
     cursor = get_json(cluster, "/api/v1/tail", query='{service="billing"}')["next_cursor"]
     workers = [f"worker-{index}" for index in range(10)]  # They hash to all four shard groups.

@@ -45,6 +45,7 @@ EXTRACTS = {
         {{ ++counts[substr($4, 15, 2) + (substr($4, 18) != "00.000000Z") " " substr($4, 12, 2) " " $12] }}
         END {{ for (key in counts) print key, counts[key] }}'""",
     "timeouts": "grep -cF timeout || true",
+    "digits": r"""grep -F 123456 | grep -cE '"message":"([^"\]|\\.)*123456' || true""",
 }
 
 CLICKHOUSE_INDEXES = ["INDEX traces trace_id TYPE bloom_filter(0.001) GRANULARITY 1",
@@ -168,7 +169,12 @@ def make_queries(directory: Path, line_count: int) -> list[Query]:
                                  "time": end_seconds},
                           "SELECT service AS label, count() AS total FROM logs.lines WHERE level = 'error' "
                           "GROUP BY label ORDER BY total DESC LIMIT 10",
-                          {(service, end_seconds): count for service, count in error_counts.most_common(10)})]
+                          {(service, end_seconds): count for service, count in error_counts.most_common(10)}),
+        make_metric_query("Q8", {"query": f'sum(count_over_time({{}} |= "123456" {window}))', "time": end_seconds},
+                          "SELECT '' AS label, count() AS total FROM logs.lines WHERE position(message, '123456') > 0",
+                          {("", end_seconds): int((directory / "digits").read_text())}),
+        make_log_query("Q9", f"{{}} |~ any_field(`\\b{trace_id}\\b`)",
+                       f"(trace_id = '{trace_id}' OR hasToken(message, '{trace_id}'))", end_seconds, [needle])]
 
 
 def get_json(connection: http.client.HTTPConnection, path: str, parameters: Json) -> Json:
