@@ -35,6 +35,8 @@ class CountJob : public ScanJob {
     }
     if (context_.caches->counts.is_enabled() && !lists_label_names()) query_hash_ = hash_query();
     if (query_hash_ && !may_stop_early()) start_from_cache(length_ns);
+    context_.counted_granules.reset();
+    if (window_ && !window_->cached_bucket_map.empty()) context_.counted_granules.emplace();
     if (!is_answer_cached_) list_scopes();
   }
 

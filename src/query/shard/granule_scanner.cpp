@@ -157,7 +157,15 @@ bool GranuleScanner::open_granule(const ScannedPart& part, const GranuleMatch& m
   return !runs_.empty();
 }
 
+bool GranuleScanner::claim_statistics(const ScannedPart& part, const GranuleMatch& match) const {
+  ScanContext& context = slice_.context;
+  if (!context.counted_granules) return true;
+  const std::scoped_lock lock(context.statistics_mutex);
+  return context.counted_granules->emplace(part.logged.id, match.granule->index, match.runs[0].first_row).second;
+}
+
 void GranuleScanner::record_statistics() {
+  if (!claim_statistics(granule_.get_part(), granule_.get_match())) return;
   uint64_t row_count = 0;
   for (const ServiceRun* run : runs_) row_count += run->row_count;
   slice_.statistics.scanned_line_count += row_count;

@@ -23,6 +23,8 @@ class GranuleScanner {
 
   // Uses only the index. Returns false if no run can match. The arguments must outlive the calls that follow.
   bool open_granule(const ScannedPart& part, const GranuleMatch& match, TimeRange time_range);
+  // False if the request's statistics already count the runs of `match`.
+  bool claim_statistics(const ScannedPart& part, const GranuleMatch& match) const;
   // Adds the runs of the open granule to the request's statistics.
   void record_statistics();
 

@@ -128,6 +128,7 @@ bool IndexCounter::count_from_templates(const ScannedPart& part, GranuleGroup gr
     slice_.statistics.matched_line_count += count.row_count;
   }
   for (const GranuleMatch& match : group) {
+    if (!scanner_.claim_statistics(part, match)) continue;
     for (const ServiceRun& run : match.runs) slice_.statistics.scanned_line_count += run.row_count;
   }
   return true;

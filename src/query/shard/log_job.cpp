@@ -32,7 +32,9 @@ class LogJob : public ScanJob {
         scan_(std::move(scan)),
         max_bytes_(scan_.max_bytes == 0 ? kMaxReplyBytes : std::min(scan_.max_bytes, kMaxReplyBytes)),
         plans_(slice, parse_scan_query(scan_)),
-        search_(context_, scan_, known_) {}
+        search_(context_, scan_, known_) {
+    if (known_) context_.counted_granules.emplace();
+  }
 
   bool run_steps(Slice& slice) override {
     const PlanPool::Lease plan = plans_.lease_plan();

@@ -87,6 +87,7 @@ class OpenGranule {
 
   Slice& get_slice() const { return slice_; }
   const ScannedPart& get_part() const { return *part_; }
+  const GranuleMatch& get_match() const { return *match_; }
   const Granule& get_index() const { return *match_->granule; }
   std::span<const ServiceRun> get_runs() const { return match_->runs; }
   RowRange get_rows() const { return rows_; }

@@ -1,6 +1,8 @@
 // A scan of one snapshot, cut into short steps that worker threads run in slices.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <atomic>
 #include <memory>
 #include <mutex>
@@ -54,6 +56,9 @@ struct ScanContext {
   std::set<std::string> aliased_services;
   std::mutex statistics_mutex;
   ScanStatistics statistics;
+  // Set by a job that may scan a granule once on each side of a cached result. It has the granules that `statistics`
+  // counts, by part, index and first row.
+  std::optional<absl::flat_hash_set<std::tuple<PartId, uint32_t, uint32_t>>> counted_granules;
 
   // For work within a step that a query or a row can make long.
   void check_cancellation() const { wintrail::check_cancellation(is_cancelled); }
