@@ -50,9 +50,40 @@ candidates and the filter made six passes over all numbers; its passes now have 
 That budget then let the IP address use only `10` and `1`, which every address has (4,550 ms), so three passes are always
 allowed. For a hex id it added 8% to Q5, until it looked for the id itself instead of its digits.
 
+## From templates to fragments
+
+On the incident mix the cache did nothing. One line in 70 is a stack trace, nearly every trace is a distinct template, and so
+groups exceeded its size limit. A new word then cost 24 ns a line: 2.9 s for all services of one shard-hour, and 138 ms for
+a service drawn by its traffic. At 60 shards those two kinds alone would have taken 55 cores.
+
+Whole templates are also too many for small services, which hold a third of the lines. Words such as methods, paths and user
+agents multiply: one access log statement has 1,250 templates, in every service.
+
+| Option | Verdict |
+|---|---|
+| Keep whole templates, and only the words of traces | Not built. Calculated: 280 KB for each service, so 100 services fit, and a scan of all gains 2.3 times. |
+| Row counts by word | Not built. The smallest (about 20 MB, calculated), but it cannot count a phrase such as `GET /`. |
+| Prove the benchmark's unique second word absent, and reuse the cached count of the first | Rejected. It would win only because the benchmark has six first words. |
+| **Row counts by fragment**, the text between two variables, with one dictionary for each shard | Chosen. It counts any word or phrase that no variable completes. |
+
+Counts of fragments add up only if no row has two that match. So a fragment carries its ordinal in the template, and a hash of the
+bytes after the template's variables, its *family*. Matches at one ordinal, or in different families, are in different rows.
+In the remaining cases a count is exact if the other ordinals match all rows of the family, and otherwise the granule is scanned.
+Fragments without a letter are left out, which by calculation saves half of the counts.
+
+Worker CPU for one shard request on 130M lines, one run each, on a shared VM at a load of about 40:
+
+| Search for a new word | Before | After |
+|---|---|---|
+| Count by service, all services | 2,880 ms | 680 ms |
+| Count in one service, drawn by its traffic | 138 ms | 14 ms |
+| The first two searches of all services after a start, which build the summaries | | 10,400 ms together |
+
 ## What remains
 
-A substring with digits depends on the variables, so summaries only skip the groups that lack its text. It costs 55 to
-100 ns a line, half of it for decoding the numbers. In the busiest service that is about 10 CPU-seconds on each shard,
-which misses the limit of one second on small machines. Bounds on each number column would let a scan skip columns, but
-need a change of format.
+- **The roofline** of a search of all services is the summaries alone: about 130 ms. The rest scans about 16M lines that no summary
+  can count: the small services of the part that the window's start cuts, the skewed lines, whose runs span hours, and the unmerged
+  parts. Counts for each minute would end the first, but were calculated at 135 MB.
+- **A word of a stack trace's frames** scans every granule whose traces have it. Whole templates counted those while traces were few.
+- **Summaries are not stored**, so each replica builds them after a start or a failover, at about twice the cost of a scan.
+- **A substring with digits** depends on the variables, so summaries only skip the groups that lack its text.

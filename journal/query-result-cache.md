@@ -1,0 +1,74 @@
+# Continuing a query from its last result
+
+## Problem
+
+Dashboards and log panels repeat a query over a window that slides. Release 0.1.0 cached counts by part and granule, and a
+refresh still cost 35 to 95% of the first run once 5% of the timestamps were skewed: the window's edge cut every part, which
+changed its key, and every merge discarded what was cached for its sources.
+
+Log queries had no cached result. On a shard-hour of the incident mix, 29 newest lines cost 5.7 to 8 ms. Lines from clocks
+that run ahead are a busy service's newest ones, and they lie in every part of the hour: by calculation, 60 granules are searched and
+10 rendered. A rare filter spreads its lines in the same way.
+
+## Design
+
+A result is cached with the **blocks and times** that it covers. A merge changes neither. A repetition scans newer blocks, and
+the times that the result lacks. `Snapshot::history_id` changes whenever the rows of a block may have.
+
+| | Counts | Newest lines |
+|---|---|---|
+| Holds | Each series in each time bucket | The rendered page, and the time down to which it is complete |
+| Reused | Buckets that lie within one bucket of the new query | Lines in the new range, as the search's first hits |
+| Edge | Buckets are divided ahead, at the bounds that the last shift predicts | Older times are searched only if the page is not full |
+
+## What each change gained
+
+Worker CPU for one shard request, on one shard-hour of the incident mix (3,000 services, 130M lines, under ingest). The host was
+a shared 32-vCPU VM at a load of 40 to 110, and each figure is one run.
+
+| Change | Query | Before | After |
+|---|---|---|---|
+| Cached lines, together with a cheaper `read_row` | Newest lines, back to back | 5.7 ms | 1.2 ms |
+| | Newest errors with a word | 9.9 ms | 2.0 ms |
+| | One customer's lines | 15.6 ms | 1.6 ms |
+| Removing the cache of decoded granules | Both newest kinds at their real rate, as cores at 60 shards | 2.4 | 2.3 |
+
+The first three rows flatter the cache: they ran 15 to 90 times as often as a shard sees them, and the benchmark always asks for
+the same customer. At the real rate the two newest kinds take 1.8 ms a request, against 6.7 ms before.
+
+Not measured by themselves:
+
+- **The last answer is kept**, because merging 3,000 series into the query's buckets was 9% of the mix's CPU, and most
+  repetitions come before the next part does.
+- **Checkpoints.** A long count caches its finished parts after each 100 ms of work. Otherwise a query that is slower than its
+  client's timeout starts from nothing each time, and never answers.
+- **An overtaken request takes a newer snapshot.** Requests do not run in the order of their snapshots. One that found a newer
+  result in the cache could not use it, and counted the whole hour.
+
+## Identical concurrent requests
+
+| Option | Verdict |
+|---|---|
+| Share the reply | Not built. Requests a millisecond apart differ in their snapshots and often in their windows. |
+| A lock for each query, so that repetitions run one after the other | Built, and dropped before it was committed. On a busy machine a cheap request takes 70 ms, and the busiest query arrives 15 times a second, so its queue would grow without bound. |
+| **A request that has used 5 ms waits for an earlier one that is still running, and starts again** | Chosen. Cheap requests never wait. Each repetition wastes 5 ms, and takes over if the first is cancelled. |
+
+## Which caches remain
+
+| Cache | Verdict |
+|---|---|
+| Decoded granules | Removed, as above. |
+| Counts by granule, and the timestamps of a rare level | Kept. A range query whose times are not aligned to its step or to seconds shares no bucket with its last run, and an instant query at arbitrary times must count its edge again. |
+| [Template summaries](query-template-cache.md) | Kept, since a new word has no last result. |
+| Part indexes | Kept. |
+
+## Wrong guesses
+
+- Dropping the cached lines of the last timestamp, in case more share it, left a page one line short, and the search then
+  opened every part again. The search now records whether it skipped a row of that timestamp.
+- `scanned_lines` exceeded a tenant's lines, because a granule is scanned once on each side of the cached times.
+- An overload test used `| logfmt` as its expensive query, which had become cheap.
+
+## What remains
+
+Caches belong to a replica. After a failover or a restart, each query pays its first run again.
