@@ -30,7 +30,7 @@ struct QueryOptions {
   // Of those, the parts of several MiB, whose footers take memory outside the index cache.
   uint64_t max_open_large_part_count = 128;
   // The counts and the newest lines that queries have found, likewise for each replica; 0 turns the cache off.
-  uint64_t count_cache_bytes = uint64_t{40} << 20;
+  uint64_t count_cache_bytes = uint64_t{48} << 20;
   // Row counts by fragment of message template, likewise for each replica; 0 turns the cache off.
   uint64_t template_cache_bytes = uint64_t{64} << 20;
   // Slices of one shard query that may run at a time.

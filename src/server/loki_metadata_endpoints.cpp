@@ -128,7 +128,8 @@ std::vector<MetricRequest> divide_bytes_request(const QueryParameters& parameter
   const Duration remainder = total.step % step;
   std::vector<MetricRequest> requests;
   if (total.step >= step) {
-    requests.push_back(make_bytes_request(parameters, total.end_ns - remainder.count(), step, total.step / step, filters));
+    requests.push_back(
+        make_bytes_request(parameters, total.end_ns - remainder.count(), step, total.step / step, filters));
   }
   if (remainder > 0s) requests.push_back(make_bytes_request(parameters, total.end_ns, remainder, 1, filters));
   return requests;

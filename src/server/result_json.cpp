@@ -24,7 +24,8 @@ void append_labels_json(std::string& output, std::string_view series_key) {
 
 void append_point_time(std::string& output, const MetricRequest& request, const Sample& sample) {
   // The last step of a volume may be shorter than the others.
-  const __int128_t time_ns = std::min<__int128_t>(request.start_ns + (__int128_t{request.step.count()} * sample.point_index), request.end_ns);
+  const __int128_t time_ns =
+      std::min<__int128_t>(request.start_ns + (__int128_t{request.step.count()} * sample.point_index), request.end_ns);
   const auto magnitude = static_cast<uint64_t>(time_ns < 0 ? -time_ns : time_ns);
   fmt::format_to(std::back_inserter(output), "{}{}.{:09}", time_ns < 0 ? "-" : "", magnitude / 1'000'000'000,
                  magnitude % 1'000'000'000);

@@ -99,7 +99,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--data-dir", type=Path, required=True)
     parser.add_argument("--binary", default="build/release/bin/wintrail")
-    parser.add_argument("--count-cache", default="40MiB", help="0 makes every repeat scan again")
+    parser.add_argument("--count-cache", default="48MiB", help="0 makes every repeat scan again")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("queries", nargs="*", metavar="QUERY", help=f"of {', '.join(QUERIES)}; default: all")
     arguments = parser.parse_args()

@@ -194,7 +194,7 @@ class Comparison:
 
     def run_dashboard(self) -> list[list[tuple[float, float]]]:
         runs = []
-        with (self.start_wintrail(self.directory, "--count-cache", "40MiB") as cluster,
+        with (self.start_wintrail(self.directory, "--count-cache", "48MiB") as cluster,
               start_clickhouse(self.directory / "clickhouse") as clickhouse):
             for index in range(1 + REFRESH_COUNT):
                 runs.append([self.measure_query(cluster, clickhouse, query)

@@ -260,7 +260,14 @@ class CountJob : public ScanJob {
     counter.set_scope(scope);
     if (counter.get_index_counter().count_from_histogram(open->part)) return;
     open->matches = counter.get_scanner().find_candidate_granules(open->part, scope.time_range);
-    if (!open->matches.empty()) push_pending({open, open->matches, /*tries_groups=*/true});
+    if (const TimeRanges* times = scope.times.get()) {
+      const auto overlaps = [&](const ServiceRun& run) {
+        return overlaps_ranges(*times, run.min_timestamp_ns, run.max_timestamp_ns);
+      };
+      std::erase_if(open->matches,
+                    [&](const GranuleMatch& match) { return std::ranges::none_of(match.runs, overlaps); });
+    }
+    if (!open->matches.empty()) push_pending({open, open->matches, /*tries_groups=*/!scope.times});
   }
 
   void push_pending(PendingGranules pending) {

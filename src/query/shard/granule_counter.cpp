@@ -27,7 +27,7 @@ GranuleCounter::GranuleCounter(const CountScan& scan, const ScanPlan& plan, Slic
 
 void GranuleCounter::set_scope(const PartScope& scope) {
   blocks_ = scope.blocks.contains(scope.part->part.blocks) ? std::nullopt : std::optional(scope.blocks);
-  writer_.set_time_range(scope.time_range);
+  writer_.set_time_range(scope.time_range, scope.times.get());
   index_counter_.set_block_selection(blocks_.has_value());
 }
 

@@ -27,8 +27,8 @@ struct ScanCaches {
   ScanCaches(const QueryOptions& options, FileSystem& file_system)
       : indexes(options.index_cache_bytes),
         open_parts(indexes, file_system, options.max_open_part_count, options.max_open_large_part_count),
-        lines(options.count_cache_bytes / 8 * 3),
-        counts(options.count_cache_bytes / 8),
+        lines(options.count_cache_bytes / 4),
+        counts(options.count_cache_bytes / 4),
         windows(options.count_cache_bytes / 2),
         templates(options.template_cache_bytes) {}
 

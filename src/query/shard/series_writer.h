@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "query/series_table.h"
-#include "query/shard/scan_job.h"
+#include "query/shard/window_plan.h"
 #include "query/window_buckets.h"
 
 namespace wintrail {
@@ -20,7 +20,12 @@ class SeriesWriter {
   SeriesTable& get_table() const { return table_; }
   // The time range of the rows that are being counted.
   TimeRange get_time_range() const { return time_range_; }
-  void set_time_range(TimeRange time_range) { time_range_ = time_range; }
+  // With `times`, which must outlive the calls that follow, what is added to a bucket outside them is dropped.
+  void set_time_range(TimeRange time_range, const TimeRanges* times) {
+    time_range_ = time_range;
+    times_ = times;
+    check_bucket();
+  }
 
   const WindowBuckets::Bucket& get_bucket() const { return bucket_; }
   void enter_bucket(int64_t timestamp_ns) {
@@ -34,6 +39,7 @@ class SeriesWriter {
       index = std::ranges::upper_bound(bounds_, timestamp_ns) - bounds_.begin() - 1;
     }
     bucket_ = {index, bounds_[index], bounds_[index + 1] - 1};
+    check_bucket();
   }
   // Returns true if all timestamps between the two are in the time range and in one bucket, which it enters.
   bool enter_only_bucket(int64_t min_timestamp_ns, int64_t max_timestamp_ns) {
@@ -95,14 +101,14 @@ class SeriesWriter {
   // These two are for a group whose series has been found.
   void add_count(uint32_t group, uint64_t count) {
     slice_.add_cost(kCellCostNs);
-    table_.add_count(groups_[group].series, {bucket_.index, count});
+    if (is_bucket_counted_) table_.add_count(groups_[group].series, {bucket_.index, count});
     if (!recording_) return;
     recording_->add_count(table_.get_key(groups_[group].series), {0, count});
     if (recording_->get_series_count() > kMaxRecordedSeriesCount) recording_.reset();
   }
   void add_values(uint32_t group, std::span<const double> values, std::span<const int64_t> timestamps) {
     slice_.add_cost(kCellCostNs);
-    table_.add_values(groups_[group].series, bucket_.index, values, timestamps);
+    if (is_bucket_counted_) table_.add_values(groups_[group].series, bucket_.index, values, timestamps);
   }
 
   void start_recording() { recording_.emplace(slice_.context.memory, slice_.context.is_cancelled); }
@@ -112,7 +118,9 @@ class SeriesWriter {
     recording_.reset();
     return counts;
   }
-  void add_recorded_counts(std::string_view counts) { table_.add_encoded_counts(counts, bucket_.index); }
+  void add_recorded_counts(std::string_view counts) {
+    if (is_bucket_counted_) table_.add_encoded_counts(counts, bucket_.index);
+  }
 
  private:
   static constexpr uint64_t kSeriesCostNs = 50;
@@ -124,9 +132,15 @@ class SeriesWriter {
     SeriesTable::SeriesId series = 0;
   };
 
+  void check_bucket() {
+    is_bucket_counted_ = times_ == nullptr || overlaps_ranges(*times_, bucket_.min_ns, bucket_.max_ns);
+  }
+
   WindowBuckets buckets_;
   std::span<const int64_t> bounds_;
   TimeRange time_range_;
+  const TimeRanges* times_ = nullptr;
+  bool is_bucket_counted_ = true;
   Slice& slice_;
   SeriesTable& table_;
   WindowBuckets::Bucket bucket_;

@@ -1,6 +1,7 @@
 #include "query/shard/window_plan.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "query/encoded_counts.h"
 #include "query/window_buckets.h"
@@ -12,7 +13,7 @@ constexpr int64_t kSecondNs = 1'000'000'000;
 // Sums of times below this cannot overflow. It is in the year 2116.
 constexpr int64_t kMaxTimeNs = int64_t{1} << 62;
 constexpr size_t kMaxBucketCount = 25'000;
-// Each gap between reused buckets costs a pass over the granules that it cuts.
+// Up to this many gaps between reused buckets are scanned one by one. More share a pass, which reads whole granules.
 constexpr size_t kMaxGapCount = 4;
 // Buckets are prepared for this many more refreshes.
 constexpr int64_t kPredictedShiftCount = 16;
@@ -21,6 +22,13 @@ constexpr uint64_t kMaxPredictedBytes = uint64_t{256} << 10;
 // A range query that is not aligned to its step gets a bucket for each second once it has been this expensive.
 constexpr int64_t kMinGridCostNs = 2'000'000;
 constexpr uint32_t kMinGridUnalignedCount = 2;
+// If seconds do not fit its bounds or its memory, a range query of this cost gets cells of a fixed length. Each refresh
+// then scans the cells that its bounds cut. They may take a byte for each kCostNsPerCellByte, up to kMaxCellBytes.
+constexpr int64_t kMinCellCostNs = 20'000'000;
+constexpr uint64_t kCostNsPerCellByte = 128;
+constexpr uint64_t kMaxCellBytes = uint64_t{4} << 20;
+constexpr int64_t kMinCellsPerStep = 4;
+constexpr int64_t kMaxCellsPerStep = 64;
 
 bool is_whole_seconds(int64_t time_ns) { return time_ns % kSecondNs == 0; }
 
@@ -43,7 +51,7 @@ class WindowPlanner {
     if (query_bounds_.size() > kMaxBucketCount) return std::nullopt;
     update_history();
     select_reused_buckets();
-    if (find_gaps().size() > kMaxGapCount) is_reused_.clear();
+    if (get_cell_ns() == 0 && find_gaps().size() > kMaxGapCount) is_reused_.clear();
     if (std::ranges::count(is_reused_, true) == 0) is_reused_.clear();
     const bool is_end_cached = !is_reused_.empty() && cached_->bounds.back() >= end_ns_;
     covered_end_ns_ = is_end_cached ? cached_->bounds.back() : end_ns_ + get_lookahead_ns();
@@ -86,6 +94,22 @@ class WindowPlanner {
                            get_length_ns() <= affordable_ns && history.unaligned_count >= kMinGridUnalignedCount &&
                            history.max_cost_ns >= kMinGridCostNs;
     return uses_grid ? kSecondNs : 0;
+  }
+
+  // Returns 0 if the query has no cells. A power of two keeps their bounds when the length changes.
+  int64_t get_cell_ns() const {
+    const WindowHistory& history = plan_.history;
+    if (is_instant() || history.shift_ns == 0 || cached_->bounds.empty() || history.max_cost_ns < kMinCellCostNs ||
+        history.unaligned_count < (is_whole_seconds(history.shift_ns) ? kMinGridUnalignedCount : 1) ||
+        get_unit_ns() > 0) {
+      return 0;
+    }
+    const uint64_t byte_count = std::clamp(history.max_cost_ns / kCostNsPerCellByte, kMaxPredictedBytes, kMaxCellBytes);
+    const uint64_t max_count =
+        std::clamp<uint64_t>(byte_count / (history.bytes_per_bucket + sizeof(int64_t)), 1, kMaxBucketCount);
+    const uint64_t cell_ns =
+        std::bit_ceil(std::max<uint64_t>(get_length_ns() / max_count, scan_.step.count() / kMaxCellsPerStep));
+    return std::cmp_less_equal(cell_ns, scan_.step.count() / kMinCellsPerStep) ? static_cast<int64_t>(cell_ns) : 0;
   }
 
   // Returns the time, at each end of an instant query, that has a bound at every unit.
@@ -162,7 +186,16 @@ class WindowPlanner {
       if (std::ranges::any_of(gaps, [&](TimeRange gap) { return gap.contains(time_ns, time_ns); }))
         bounds.push_back(time_ns);
     };
-    if (const int64_t unit_ns = get_unit_ns(); unit_ns > 0) {
+    if (const int64_t cell_ns = get_cell_ns(); cell_ns > 0) {
+      bounds.erase(std::remove_if(bounds.begin() + std::ssize(query_bounds_) + 1, bounds.end(),
+                                  [&](int64_t time_ns) { return time_ns % cell_ns != 0; }),
+                   bounds.end());
+      for (const TimeRange gap : gaps) {
+        for (int64_t time_ns = gap.min_ns; time_ns <= gap.max_ns; time_ns += cell_ns - (time_ns % cell_ns))
+          bounds.push_back(time_ns);
+        bounds.push_back(gap.max_ns + 1);
+      }
+    } else if (const int64_t unit_ns = get_unit_ns(); unit_ns > 0) {
       // Further on, a bucket is as wide as all before it, and is divided when the window's start reaches it.
       const int64_t dense_ns = is_instant() ? get_predicted_ns() : get_length_ns();
       for (int64_t offset_ns = unit_ns; offset_ns < get_length_ns();
@@ -209,21 +242,28 @@ class WindowPlanner {
     }
   }
 
-  void list_scopes(const std::vector<TimeRange>& gaps) {
+  void list_scopes(const TimeRanges& gaps) {
     const BlockNumber first_new_block = is_reused_.empty() ? BlockNumber(0) : cached_->origin.blocks.last + 1;
+    const TimeRange covered{start_ns_, covered_end_ns_ - 1};
+    const auto gap_times = std::make_shared<const TimeRanges>(gaps);
+    const auto reused_times = std::make_shared<TimeRanges>();
+    int64_t next_ns = start_ns_;
+    for (const TimeRange gap : gaps) reused_times->push_back({std::exchange(next_ns, gap.max_ns + 1), gap.min_ns - 1});
+    reused_times->push_back({next_ns, covered.max_ns});
+    std::erase_if(*reused_times, [](TimeRange range) { return range.min_ns > range.max_ns; });
+    const auto add_scopes = [&](const VisiblePart& visible, const std::shared_ptr<const TimeRanges>& times,
+                                BlockRange blocks) {
+      if (gaps.size() > kMaxGapCount) return add_part_scope(plan_.scopes, {&visible, covered, blocks, times});
+      for (const TimeRange range : *times) add_part_scope(plan_.scopes, {&visible, range, blocks});
+    };
     for (const VisiblePart& visible : snapshot_.parts) {
       if (visible.part.blocks.first >= first_new_block) {
-        add_part_scope(plan_.scopes, {&visible, {start_ns_, covered_end_ns_ - 1}});
+        add_part_scope(plan_.scopes, {&visible, covered});
         continue;
       }
-      for (const TimeRange gap : gaps) add_part_scope(plan_.scopes, {&visible, gap});
-      if (visible.part.blocks.last < first_new_block) continue;
-      const BlockRange new_blocks{first_new_block, kAllBlocks.last};
-      int64_t next_ns = start_ns_;
-      for (const TimeRange gap : gaps) {
-        add_part_scope(plan_.scopes, {&visible, {std::exchange(next_ns, gap.max_ns + 1), gap.min_ns - 1}, new_blocks});
-      }
-      add_part_scope(plan_.scopes, {&visible, {next_ns, covered_end_ns_ - 1}, new_blocks});
+      add_scopes(visible, gap_times, kAllBlocks);
+      if (visible.part.blocks.last >= first_new_block)
+        add_scopes(visible, reused_times, {first_new_block, kAllBlocks.last});
     }
   }
 
@@ -243,7 +283,8 @@ class WindowPlanner {
 void add_part_scope(std::vector<PartScope>& scopes, const PartScope& scope) {
   const PartSummary& summary = scope.part->part.summary;
   const auto overlaps_scope = [&](const auto& rows) {
-    return scope.time_range.overlaps(rows.min_timestamp_ns, rows.max_timestamp_ns);
+    return scope.time_range.overlaps(rows.min_timestamp_ns, rows.max_timestamp_ns) &&
+           (!scope.times || overlaps_ranges(*scope.times, rows.min_timestamp_ns, rows.max_timestamp_ns));
   };
   if (summary.segments.empty() ? overlaps_scope(summary) : std::ranges::any_of(summary.segments, overlaps_scope))
     scopes.push_back(scope);

@@ -10,11 +10,21 @@
 
 namespace wintrail {
 
+// Ascending and disjoint.
+using TimeRanges = std::vector<TimeRange>;
+
+inline bool overlaps_ranges(const TimeRanges& ranges, int64_t min_ns, int64_t max_ns) {
+  const auto next = std::ranges::lower_bound(ranges, min_ns, {}, &TimeRange::max_ns);
+  return next != ranges.end() && next->min_ns <= max_ns;
+}
+
 // The rows of one part to count.
 struct PartScope {
   const VisiblePart* part = nullptr;
   TimeRange time_range;
   BlockRange blocks = kAllBlocks;
+  // If set, only the rows of these times count. Each range is made of whole buckets.
+  std::shared_ptr<const TimeRanges> times;
 };
 
 struct WindowPlan {

@@ -161,6 +161,43 @@ TEST(CheckpointTest, RepetitionsOfACancelledScanContinueIt) {
   EXPECT_EQ(*cells, shard.compute_expected(scan));
 }
 
+// The pipeline is expensive enough to get cells. Its windows never share a bound with an earlier one.
+TEST(WindowCellTest, RangeQueryAtArbitraryTimesScansOnlyTheCellsThatItsStepsCut) {
+  constexpr int64_t kBlockNs = 5 * kSecondNs;
+  constexpr int64_t kRowCount = 100;
+  for (const bool is_distribution : {false, true}) {
+    TestShard shard;
+    SeededRandom random(1);
+    int64_t end_ns = kStartNs;
+    const auto insert_block = [&] {
+      std::vector<TestRow> rows;
+      rows.reserve(kRowCount);
+      for (int64_t index = 0; index < kRowCount; ++index) {
+        const auto delay_ns = static_cast<int64_t>(index == 0 ? random.draw_index(900 * kSecondNs) : 0);
+        rows.push_back({end_ns + (index * kBlockNs / kRowCount) - delay_ns, "api", "info",
+                        fmt::format("n={} v={} {:2000}", random.draw_index(40), index % 5, "")});
+      }
+      shard.insert_rows(std::move(rows));
+      end_ns += kBlockNs;
+    };
+    for (int block = 0; block < 144; ++block) insert_block();
+    CountScan scan{.query = is_distribution ? "{} | logfmt --strict | unwrap v" : "{} | logfmt --strict | v > 0",
+                   .step = 60s,
+                   .range = is_distribution ? 60s : 90s,
+                   .labels = {.names = {"n"}},
+                   .accumulation = is_distribution ? Accumulation::kDistribution : Accumulation::kCount};
+    std::vector<uint64_t> row_counts;
+    for (int refresh = 0; refresh < 14; ++refresh, insert_block()) {
+      if (refresh % 5 == 4) shard.merge_parts(shard.get_part_count() - 4, shard.get_part_count());
+      const int64_t max_ns = end_ns - static_cast<int64_t>(random.draw_index(kBlockNs));
+      scan.time_range = {max_ns - (600 * kSecondNs) - scan.range.count() + 1, max_ns};
+      EXPECT_TRUE(shard.run_scan(scan) == shard.compute_expected(scan)) << "refresh " << refresh;
+      row_counts.push_back(shard.statistics.matched_line_count);
+    }
+    EXPECT_LT(std::ranges::max(std::span(row_counts).subspan(2)), row_counts[0] / 2);
+  }
+}
+
 TEST(WindowLimitTest, SeriesAfterTheWindowDoNotCountAgainstTheLimit) {
   TestShard shard({.max_series_count = 10});
   std::vector<TestRow> rows = {{kStartNs + 1, "inside"}};
