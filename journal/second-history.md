@@ -53,6 +53,9 @@ reuse the position of an entry that was never confirmed, so a tail cursor carrie
   peers for a checkpoint of the new epoch (seed 1,094). It now tries its own log first.
 - A delayed write replaced a shard's evidence with that of an earlier incarnation (2 of 60,000 seeds). That is safe, but the next
   restart with a peer down would have needed an operator. Replicas now record it again after 5 s, 10 s and so on.
+- The independent check rolled the store back to a shorter retention on an idle cluster. No log had changed, so the shards started,
+  and dropped every line. Asking the peers for their maps would not do: the only node that had the new map may be the one that
+  lost its disk. So each shard logs the setting, which makes the rollback visible, and the greater of log and map applies.
 - Once health included the coordinators, the shortest script stayed degraded in 5 of 6 runs. The intact coordinator had committed
   entries that the rolled-back quorum lacked, so its etcd never became ready, and its 5 s marker had not advanced in between.
   A member that does not vote within about 15 s of its start, while the others have a quorum, now rejoins as a learner.

@@ -45,6 +45,7 @@ RestoreSpecification select_backup(const RestoreOptions& options) {
   if (options.retention) {
     if (*options.retention < 1s) throw_failure(ErrorCode::kBadRequest, "--restore-retention must be at least 1s");
     map.retention = options.retention;
+    ++map.retention_version;
   } else if (map.retention) {
     check_retention(manifest, *map.retention);
   } else {

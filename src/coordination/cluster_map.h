@@ -8,6 +8,7 @@
 #include "common/ids.h"
 #include "common/time.h"
 #include "replication/logged_part.h"
+#include "replication/retention_setting.h"
 #include "replication/routing_state.h"
 
 namespace wintrail {
@@ -67,11 +68,15 @@ struct ClusterMap {
   uint32_t initial_shard_count = 0;
   // A copy of those in the log of shard 0. Element N makes routing version N + 1.
   std::vector<RoutingChange> routing_changes;
+  // See RetentionSetting. It grows with each change of `retention` after the first.
+  uint64_t retention_version = 0;
 
   bool operator==(const ClusterMap&) const = default;
   uint32_t get_initial_shard_count() const {
     return initial_shard_count > 0 ? initial_shard_count : static_cast<uint32_t>(shards.size());
   }
+  // Its duration is 0 while there is no retention.
+  RetentionSetting get_retention_setting() const { return {retention_version, retention.value_or(0s)}; }
   RoutingVersion get_routing_version() const { return RoutingVersion(static_cast<uint32_t>(routing_changes.size())); }
 };
 

@@ -119,8 +119,8 @@ Task<Result<bool>> BranchRecovery::serve_append(AppendBlockRequest request) {
     Status status = core_.check_proposal();
     if (status) status = co_await deduplicator_.complete_index();
     if (!status) co_return status.get_error();
-    const std::optional<Duration> retention = core_.context.directory.get_map()->retention;
-    if (retention && core_.log.get_time_bounds().min_time_ns - request.insert_time_ns > retention->count())
+    const Duration retention = core_.get_retention().duration;
+    if (retention > 0s && core_.log.get_time_bounds().min_time_ns - request.insert_time_ns > retention.count())
       co_return true;
 
     std::vector<BlockNumber> blocks;

@@ -6,6 +6,7 @@
 
 #include "replication/logged_part.h"
 #include "replication/retention_policy.h"
+#include "replication/retention_setting.h"
 #include "replication/routing_state.h"
 #include "rpc/network.h"
 
@@ -56,6 +57,7 @@ struct ReplicaStatus {
   // Deleted rows that the target parts still hold.
   uint64_t masked_row_count = 0;
   bool has_pending_deletion = false;
+  RetentionSetting confirmed_retention;
 };
 
 inline bool is_disk_error(const Error& error) {

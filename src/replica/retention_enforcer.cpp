@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMaxStageTime = 10min;
 // The same while a deletion is pending, whose completion waits for such a file.
 constexpr Duration kMaxStageTimeDuringDeletion = 5s;
+constexpr Duration kConfirmationTimeout = 2s;
 
 }  // namespace
 
@@ -22,11 +23,41 @@ Task<> RetentionEnforcer::enforce_retention() {
   while (true) {
     co_await core_.context.tick.wait_for_notification(kNoDeadline);
     observe_future_parts();
-    if (!core_.check_proposal() || (!has_abandoned_stage() && find_expired_parts().empty())) continue;
+    if (!core_.check_proposal() ||
+        (!has_unrecorded_setting() && !has_abandoned_stage() && find_expired_parts().empty()))
+      continue;
     co_await sleep_for(core_.context.runtime, core_.get_proposal_delay());
+    co_await record_setting();
     co_await drop_expired_parts();
     co_await expire_abandoned_stages();
   }
+}
+
+bool RetentionEnforcer::has_unrecorded_setting() const {
+  const RetentionSetting setting = core_.get_retention();
+  return setting.version > 0 &&
+         (setting != confirmed_setting_ || setting != core_.context.directory.get_map()->get_retention_setting());
+}
+
+// Copies the setting to the log, or back to a map that has lost it.
+Task<> RetentionEnforcer::record_setting() {
+  if (!has_unrecorded_setting()) co_return;
+  const RetentionSetting setting = core_.get_retention();
+  if (setting > core_.log.get_state().retention) {
+    co_await quorum_.propose_entry(core_.log.get_state().head,
+                                   {.type = EntryType::kSetRetention, .retention = setting});
+  }
+  if (setting != core_.log.get_state().retention ||
+      !co_await quorum_.confirm_blocks({}, core_.context.get_time() + kConfirmationTimeout)) {
+    co_return;
+  }
+  confirmed_setting_ = setting;
+  if (setting <= core_.context.directory.get_map()->get_retention_setting()) co_return;
+  (void)co_await core_.context.directory.update_map([setting](ClusterMap& map) {
+    if (map.get_retention_setting() >= setting) return;
+    map.retention = setting.duration;
+    map.retention_version = setting.version;
+  });
 }
 
 // Times the parts whose insert time is in the future, for a shard that gets no later part with a correct one.
@@ -42,15 +73,15 @@ void RetentionEnforcer::observe_future_parts() {
 
 std::span<const LoggedPart> RetentionEnforcer::find_expired_parts(std::optional<int64_t> peer_time_ns) const {
   const NodeContext& context = core_.context;
-  const std::optional<Duration> retention = context.directory.get_map()->retention;
-  if (!retention) return {};
+  const Duration retention = core_.get_retention().duration;
+  if (retention == 0s) return {};
   const int64_t own_time_ns = context.runtime.get_unix_time_ns();
   ExpiryEvidence evidence{own_time_ns, peer_time_ns.value_or(own_time_ns)};
   if (observation_.log_generation == core_.log.get_generation() &&
-      context.get_time() - observation_.time >= *retention) {
+      context.get_time() - observation_.time >= retention) {
     evidence.last_aged_block = observation_.last_block;
   }
-  return select_expired_parts(core_.log.get_state().parts, *retention, evidence);
+  return select_expired_parts(core_.log.get_state().parts, retention, evidence);
 }
 
 // Deletion cannot be undone, so it takes the store's retention and two machines' clocks.
@@ -64,12 +95,14 @@ Task<> RetentionEnforcer::drop_expired_parts() {
     if (parts.empty()) continue;
     const BlockRange blocks{parts.front().blocks.first, parts.back().blocks.last};
     const PartTotals totals = sum_parts(parts);
-    if (co_await quorum_.propose_entry(core_.log.get_state().head,
-                                       {.type = EntryType::kDropRange, .part = {.blocks = blocks}})) {
+    const RetentionSetting retention = core_.get_retention();
+    if (co_await quorum_.propose_entry(
+            core_.log.get_state().head,
+            {.type = EntryType::kDropRange, .part = {.blocks = blocks}, .retention = retention})) {
       context.statistics.expired += totals;
       spdlog::info("shard {}: dropped {} lines ({}, blocks {} to {}) older than the retention of {}", core_.shard,
                    totals.row_count, format_byte_count(totals.byte_count), blocks.first, blocks.last,
-                   format_duration(context.get_expected_retention()));
+                   format_duration(retention.duration));
     }
     co_return;
   }

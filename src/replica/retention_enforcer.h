@@ -1,4 +1,4 @@
-// Appends the DropRange entries that expire old parts and abandoned staged files.
+// Keeps the retention in the log, and appends the DropRange entries that expire old parts and abandoned staged files.
 #pragma once
 
 #include <optional>
@@ -11,6 +11,9 @@ class RetentionEnforcer {
  public:
   RetentionEnforcer(ShardCore& core, Quorum& quorum);
 
+  // The last logged setting that this replica has seen two replicas confirm.
+  RetentionSetting get_confirmed_setting() const { return confirmed_setting_; }
+
  private:
   // The blocks up to `last_block` existed at `time`.
   struct BlockObservation {
@@ -20,6 +23,8 @@ class RetentionEnforcer {
   };
 
   Task<> enforce_retention();
+  bool has_unrecorded_setting() const;
+  Task<> record_setting();
   void observe_future_parts();
   std::span<const LoggedPart> find_expired_parts(std::optional<int64_t> peer_time_ns = {}) const;
   Task<> drop_expired_parts();
@@ -29,6 +34,7 @@ class RetentionEnforcer {
   ShardCore& core_;
   Quorum& quorum_;
   BlockObservation observation_;
+  RetentionSetting confirmed_setting_;
   TaskScope tasks_;
 };
 

@@ -46,6 +46,11 @@ struct ShardCore {
     return holders;
   }
 
+  // Nothing expires while its duration is 0.
+  RetentionSetting get_retention() const {
+    return std::max(context.directory.get_map()->get_retention_setting(), log.get_state().retention);
+  }
+
   // Fails unless the replica may propose an entry now.
   Status check_proposal() const {
     if (Status status = log.check_participation(); !status) return status;

@@ -41,6 +41,8 @@ std::string_view get_entry_type_name(EntryType type) {
       return "ConfirmDeletion";
     case EntryType::kCompleteDeletion:
       return "CompleteDeletion";
+    case EntryType::kSetRetention:
+      return "SetRetention";
   }
   return "Unknown";
 }

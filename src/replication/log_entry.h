@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "replication/deletion_log.h"
+#include "replication/retention_setting.h"
 #include "replication/routing_state.h"
 
 namespace wintrail {
@@ -33,6 +34,7 @@ enum class EntryType : uint8_t {
   kCompleteDeletion = 9,
   kRecordRouting = 10,
   kConfirmRouting = 11,
+  kSetRetention = 12,
 };
 
 // Returns a name such as "CreatePart".
@@ -68,6 +70,8 @@ struct LogEntry {
   std::optional<RoutingEntry> routing;
   // Only kMaskRows, kConfirmDeletion and kCompleteDeletion have one.
   std::optional<DeletionStep> deletion;
+  // kSetRetention: the new setting. kDropRange: the one under which its blocks have expired.
+  std::optional<RetentionSetting> retention;
 };
 
 // An entry with its stored form. The hash covers those bytes, so they are passed on unchanged, never encoded again.

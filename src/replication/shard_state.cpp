@@ -43,12 +43,14 @@ bool is_valid_entry(const ShardState& state, const LogEntry& entry) {
     case EntryType::kMergeParts:
       return is_valid_merge(state, entry.part);
     case EntryType::kDropRange:
-      return blocks.first == state.blocks.first &&
+      return blocks.first == state.blocks.first && entry.retention.value_or(state.retention) >= state.retention &&
              (blocks.last + 1 == blocks.first || is_tiled_exactly(find_target_parts(state, blocks), blocks));
     case EntryType::kFenceRouting:
     case EntryType::kRecordRouting:
     case EntryType::kConfirmRouting:
       return is_valid_routing(state.routing, entry);
+    case EntryType::kSetRetention:
+      return entry.retention > state.retention;
     default:
       return false;
   }
@@ -159,6 +161,9 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
     case EntryType::kConfirmDeletion:
     case EntryType::kCompleteDeletion:
       apply_deletion_entry(state, encoded);
+      break;
+    case EntryType::kSetRetention:
+      state.retention = *entry.retention;
       break;
   }
   state.head = encoded.point;

@@ -22,6 +22,7 @@ struct ShardState {
   std::vector<EpochStart> epoch_starts;
   RoutingState routing;
   DeletionLog deletion_log;
+  RetentionSetting retention;
 
   bool operator==(const ShardState&) const = default;
 };

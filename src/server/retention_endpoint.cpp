@@ -13,6 +13,8 @@ namespace json = boost::json;
 
 // Each reply lists all of a shard's parts.
 constexpr size_t kMaxConcurrentShards = 16;
+constexpr Duration kRecordTimeout = 8s;
+constexpr Duration kRecordPollInterval = 250ms;
 
 struct DeletionEstimate {
   PartTotals totals;
@@ -58,6 +60,37 @@ Task<DeletionEstimate> estimate_deletion(NodeEnvironment environment, Duration r
   co_return estimate;
 }
 
+// Yields `shard` unless it has logged and confirmed `setting`, or a later one, by `deadline`.
+Task<std::optional<ShardId>> wait_for_record(NodeEnvironment environment, ShardId shard, RetentionSetting setting,
+                                             TimePoint deadline) {
+  while (environment.runtime.get_time() < deadline) {
+    for (const NodeId node : environment.flow_control.health.rank_replicas(shard, ReplicaUse::kInsert)) {
+      const auto status = co_await call_node(environment.network, node, ReplicaStatusRequest{shard});
+      if (status && status->confirmed_retention >= setting) co_return std::nullopt;
+    }
+    co_await sleep_for(environment.runtime, kRecordPollInterval);
+  }
+  co_return shard;
+}
+
+// Only then does the setting survive a rollback of the store.
+Task<Status> wait_for_records(NodeEnvironment environment) {
+  const std::shared_ptr<const ClusterMap> map = environment.directory.get_map();
+  const TimePoint deadline = environment.runtime.get_time() + kRecordTimeout;
+  TaskGroup<std::optional<ShardId>> waits(environment.runtime);
+  for (ShardId shard; shard.value < map->shards.size(); shard = shard + 1) {
+    waits.spawn_task(wait_for_record(environment, shard, map->get_retention_setting(), deadline));
+  }
+  while (const auto shard = co_await waits.wait_for_result()) {
+    if (!*shard) continue;
+    co_return make_error(ErrorCode::kNotEnoughReplicas,
+                         "the retention is set, but shard {} has not recorded it, and would return to the shorter one "
+                         "if the store were rolled back; repeat the command once that shard accepts inserts",
+                         **shard);
+  }
+  co_return Ok{};
+}
+
 }  // namespace
 
 Task<HttpResponse> set_retention(NodeEnvironment environment, HttpRequest request) {
@@ -78,10 +111,15 @@ Task<HttpResponse> set_retention(NodeEnvironment environment, HttpRequest reques
                       format_duration(retention), estimate.unknown_shard_count > 0 ? "at least " : "",
                       estimate.totals.row_count);
       }
+      if (map.retention == retention && map.retention_version > 0) return;
       map.retention = retention;
+      // The time orders two changes of which a rollback has hidden the first.
+      const int64_t unix_seconds = std::max<int64_t>(environment.runtime.get_unix_time_ns() / 1'000'000'000, 0);
+      map.retention_version = std::max<uint64_t>(map.retention_version + 1, unix_seconds);
     };
     (co_await environment.directory.update_map(edit_map)).throw_if_error();
     co_await collect_cluster_maps(environment);
+    if (!is_shortening(*old_map, retention)) (co_await wait_for_records(environment)).throw_if_error();
   }
   json::object body = {{"applied", !is_dry_run},
                        {"retention_seconds", retention / 1s},

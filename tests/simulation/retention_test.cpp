@@ -41,6 +41,33 @@ TEST_F(Retention, FuturePartExpiresOnAnIdleShardAndIsCounted) {
   EXPECT_EQ(expired_row_count, row_count);
 }
 
+TEST_F(Retention, RollbackOfTheStoreAndOfEveryMapDoesNotReviveAShorterRetention) {
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  cluster->kill_node(kNodeB);
+  const DiskImage old_disk = cluster->get_disk(kNodeA).take_image();
+  const StoreImage old_store = cluster->get_store().get_image();
+  cluster->get_disk(kNodeC).set_fault_hook([](FileOperation /*operation*/, const std::string& path) {
+    return path.find("cluster_map") != std::string::npos ? std::optional(ErrorCode::kDiskFailure) : std::nullopt;
+  });
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) {
+    map.retention = 1h;
+    map.retention_version = 1;
+  })));
+  wait_until([&] { return get_status(kNodeA).confirmed_retention.duration == 1h; });
+  cluster->cut_power(kNodeC);
+  cluster->get_disk(kNodeC).set_fault_hook({});
+  cluster->replace_disk(kNodeA, old_disk);
+  cluster->roll_back_store(old_store);
+  heal_faults();
+  cluster->run_for(1min);
+  EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeB)));
+  cluster->run_for(10s);
+  EXPECT_EQ(count_entries(EntryType::kDropRange), 0);
+  EXPECT_EQ(cluster->get_newest_map().retention, 1h);
+  expect_convergence();
+}
+
 TEST_F(Retention, NodeThatMissedAnExtensionDropsNothing) {
   start_cluster();
   insert_pieces(kNodeA, 1);
