@@ -11,7 +11,6 @@ namespace wintrail {
 namespace {
 
 constexpr uint32_t kMaxNodeCount = 10'000;
-constexpr uint32_t kMaxShardCount = 10'000;
 constexpr const char* kSetHelp =
     "Set a key in a config.toml. NAME is a process, or node or coordinator for all of them. Repeatable";
 
@@ -25,7 +24,7 @@ void set_simple_action(CLI::App& command, std::function<void()> action) {
 template <class Count>
 void add_shard_options(CLI::App& command, Count& shard_count, std::optional<uint32_t>& shards_per_group,
                        uint32_t default_shard_count) {
-  command.add_option("--shards", shard_count, "Number of shards; cannot change later")
+  command.add_option("--shards", shard_count, "Number of shards; `admin add-shards` adds more")
       ->check(CLI::Range(1U, kMaxShardCount))
       ->default_str(std::to_string(default_shard_count));
   command

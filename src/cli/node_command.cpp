@@ -58,6 +58,8 @@ void add_replica_options(CLI::App& command, NodeOptions& options) {
                       "A new cluster's retention; `admin set-retention` changes it later");
   add_size_option(command, "--send-bandwidth", replica.send_bytes_per_second, "Per second, to replicas that catch up");
   add_size_option(command, "--scrub-bandwidth", replica.scrub_bytes_per_second, "Per second, to verify stored parts");
+  add_size_option(command, "--spread-threshold", replica.spread_bytes_per_second,
+                  "Per second and shard, below which no service widens");
   add_size_option(command, "--insert-buffer", replica.insert_buffer_bytes, "Unacknowledged rows in this node's shards");
   add_size_option(command, "--reserved-disk", replica.reserved_disk_bytes, "Free space that parts must leave");
   add_duration_option(command, "--deduplication-time", replica.deduplication_time, "How long retries are recognised")

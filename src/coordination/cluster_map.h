@@ -16,6 +16,8 @@ namespace wintrail {
 // The newest ClusterMap::format_version that this binary reads.
 inline constexpr uint32_t kClusterFormatVersion = 2;
 
+inline constexpr uint32_t kMaxShardCount = 10'000;
+
 enum class NodeState : uint8_t {
   kActive,
   kDraining,  // Receives no new replicas; its replicas move elsewhere.

@@ -37,7 +37,7 @@ ShardRouter::ShardRouter(const ClusterMap& map) {
 
 std::vector<FormerGroup> ShardRouter::list_former_groups_of_service(uint64_t service_hash) const {
   const uint32_t index = select_group_by_hash(service_hash);
-  if (index >= shared_group_count_) return tables_->former_groups[index];
+  if (is_spread(index)) return tables_->former_groups[index];
   return list_ended_groups(tables_->layouts, service_hash, service_hash);
 }
 

@@ -52,6 +52,7 @@ class ShardRouter {
 
   uint32_t get_group_count() const { return static_cast<uint32_t>(tables_->groups.size()); }
   uint32_t get_spread_count() const { return get_group_count() - shared_group_count_; }
+  bool is_spread(uint32_t index) const { return index >= shared_group_count_; }
   const ShardGroup& get_group(uint32_t index) const { return tables_->groups[index]; }
   uint32_t select_group(std::string_view service_key) const {
     return select_group_by_hash(compute_checksum(service_key));

@@ -94,6 +94,7 @@ DecodedBatch decode_batch(InsertRequest& request, const ShardRouter& router, int
   if (context.cursor.has_read_non_finite_number()) key_context += "\xff";
   batch.content_hash = compute_batch_key(key_context, body);
   batch.report = std::move(sink.get_report());
+  batch.sampled_service_hashes = sink.take_sampled_service_hashes();
   if (std::max<uint64_t>(body.size(), sink.get_encoded_bytes()) <= kMaxRetainedBytes) {
     retained_buffers = std::move(buffers);
   }

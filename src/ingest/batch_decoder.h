@@ -12,7 +12,8 @@ struct DecodedBatch {
   bool identifies_retry = false;
   std::vector<DecodedPiece> pieces;  // In group order. They depend only on the request and on the arrival time.
   DecodeReport report;
-  uint64_t body_bytes = 0;  // After decompression.
+  uint64_t body_bytes = 0;                       // After decompression.
+  std::vector<uint64_t> sampled_service_hashes;  // See kTrafficSampleBytes.
 };
 
 // Throws Failure(kBadRequest), or Failure(kTooLarge) if the decompressed body exceeds `max_body_bytes` or the rows

@@ -7,6 +7,7 @@
 #include "ingest/batch_router.h"
 #include "ingest/client_credits.h"
 #include "ingest/decompressor.h"
+#include "ingest/traffic_reporter.h"
 
 namespace wintrail {
 namespace {
@@ -74,7 +75,8 @@ class IngestGateway::Pipeline {
         credits_(runtime_),
         decoder_(runtime_, options.decode, options.max_request_bytes),
         sender_(environment, options.part_interval, options.request_timeout),
-        batch_router_(environment, sender_) {}
+        batch_router_(environment, sender_),
+        traffic_(environment) {}
 
   // A paused upload holds no credit, because its client may be slow. So it polls instead of queueing.
   Task<Status> wait_for_upload_credit(InsertRequest& request, BodyProgress progress) {
@@ -170,6 +172,7 @@ class IngestGateway::Pipeline {
          [&](Duration transit_time) { credits_.redeem_credit(std::move(credit), transit_time); }});
     if (!receipt) co_return receipt.get_error();
     key_lease.mark_acknowledged();
+    traffic_.record_samples(batch->sampled_service_hashes, kTrafficSampleBytes);
     co_return record_success(format, std::move(*batch), std::move(*receipt));
   }
 
@@ -226,6 +229,7 @@ class IngestGateway::Pipeline {
   DecodeQueue decoder_;
   PieceSender sender_;
   BatchRouter batch_router_;
+  TrafficReporter traffic_;
   IngestStatistics statistics_;
 };
 

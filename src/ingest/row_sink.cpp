@@ -29,6 +29,10 @@ void RowSink::start_batch(const ShardRouter& router, const InsertRequest& reques
   arrival_time_ns_ = next_assigned_time_ns_ = arrival_time_ns;
   max_encoded_bytes_ = max_encoded_bytes;
   encoded_bytes_ = path_bytes_ = 0;
+  // A pseudo-random start, so that small batches are sampled in proportion too.
+  bytes_until_sample_ =
+      static_cast<int64_t>((static_cast<uint64_t>(arrival_time_ns) * 0x9e3779b97f4a7c15 >> 32) % kTrafficSampleBytes);
+  sampled_service_hashes_.clear();
   report_ = {};
   evidence_ = {};
   identified_row_count_ = 0;
@@ -112,6 +116,10 @@ template <class RowAdder>
   const uint64_t previous_bytes = group.builder.get_byte_count();
   add_to_builder(group.builder);
   const uint64_t row_bytes = group.builder.get_byte_count() - previous_bytes;
+  for (bytes_until_sample_ -= static_cast<int64_t>(row_bytes); bytes_until_sample_ < 0;
+       bytes_until_sample_ += kTrafficSampleBytes) {
+    sampled_service_hashes_.push_back(service_hash);
+  }
 
   const bool is_leading = service_hash == group.leading_service_hash;
   const auto lead_bytes =

@@ -18,6 +18,9 @@ inline constexpr std::string_view kUnknownService = "unknown_service";
 // A longer name stays a field, because services are the key of each part's index.
 inline constexpr size_t kMaxServiceBytes = 1024;
 
+// The service of one row in this many encoded bytes is sampled.
+inline constexpr int64_t kTrafficSampleBytes = 32 << 10;
+
 inline bool is_valid_service(std::string_view name) { return !name.empty() && name.size() <= kMaxServiceBytes; }
 
 // Whether queries see a field or stream label with this `name` as `service` or `service_name`.
@@ -64,6 +67,7 @@ class RowSink {
   DecodeReport& get_report() { return report_; }
   uint64_t get_encoded_bytes() const { return encoded_bytes_; }
 
+  std::vector<uint64_t> take_sampled_service_hashes() { return std::exchange(sampled_service_hashes_, {}); }
   std::vector<DecodedPiece> finish_pieces();
   // True if nobody would send the same rows twice on purpose. `pieces` is the result of finish_pieces.
   bool has_retry_evidence(const std::vector<DecodedPiece>& pieces);
@@ -115,6 +119,8 @@ class RowSink {
   uint64_t max_encoded_bytes_ = 0;
   uint64_t encoded_bytes_ = 0;
   uint64_t path_bytes_ = 0;
+  int64_t bytes_until_sample_ = 0;
+  std::vector<uint64_t> sampled_service_hashes_;
   DecodeReport report_;
   RetryEvidence evidence_;
   uint64_t identified_row_count_ = 0;

@@ -23,6 +23,8 @@ struct ReplicaOptions {
   // Batch keys are remembered for this many blocks or this long, whichever is longer.
   uint64_t deduplication_blocks = 3600;
   Duration deduplication_time = 1h;
+  // A service is widened only if it puts more than this on each of its shards. 0 widens none.
+  uint64_t spread_bytes_per_second = 2'000'000;
   MergePolicy merge_policy;
   // Peers repeat each merge instead of fetching its result. This saves the network two copies of every merged byte,
   // and is off because it triples the CPU of merges. Turn it on where links between replicas are slow or metered.

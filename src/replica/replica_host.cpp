@@ -4,6 +4,7 @@
 #include "replica/insert_server.h"
 #include "replica/key_lookup_server.h"
 #include "replica/part_scrubber.h"
+#include "replica/spread_controller.h"
 
 namespace wintrail {
 namespace {
@@ -23,7 +24,8 @@ Task<> maintain_heartbeat(NodeContext& context) {
 
 ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, const std::string& data_directory)
     : context_(std::make_shared<NodeContext>(environment, options, data_directory)),
-      registry_(std::make_unique<ReplicaRegistry>(context_)) {
+      registry_(std::make_unique<ReplicaRegistry>(context_)),
+      spread_controller_(std::make_unique<SpreadController>(*context_)) {
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
                        ReadCheckpointRequest, FenceLogRequest, AppendBlockRequest, ChangeRoutingRequest,
                        ReplicaStatusRequest, InsertShardRequest, ReadMaskFileRequest>();
@@ -126,7 +128,12 @@ void ReplicaHost::serve_shard_requests() {
 }
 
 Task<Result<ClusterMap>> ReplicaHost::serve_cluster_map(ClusterMapRequest request) {
-  if (request.map) context_->directory.adopt_map(std::move(*request.map));
+  if (request.map) {
+    const bool is_newer = is_older(*request.map, *context_->directory.get_map());
+    context_->directory.adopt_map(std::move(*request.map));
+    // The sender ignores an empty map, as it would an equal one.
+    if (!is_newer) co_return ClusterMap{};
+  }
   co_return *context_->directory.get_map();
 }
 

@@ -20,6 +20,7 @@ namespace wintrail {
 class BackupSource;
 class InsertServer;
 class ReplicaRegistry;
+class SpreadController;
 struct ClusterMapRequest;
 struct NodeContext;
 struct VerifyDeletionRequest;
@@ -74,6 +75,7 @@ class ReplicaHost {
 
   std::shared_ptr<NodeContext> context_;
   std::unique_ptr<ReplicaRegistry> registry_;
+  std::unique_ptr<SpreadController> spread_controller_;
   std::unique_ptr<InsertServer> insert_server_;
   std::unique_ptr<BackupSource> backup_source_;
   TaskScope tasks_;

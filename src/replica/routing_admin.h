@@ -5,8 +5,6 @@
 
 namespace wintrail {
 
-inline constexpr uint32_t kMaxShardCount = 10'000;
-
 // Makes `change` the successor of routing version `base_version`, and offers the new map to every node. Fails with
 // kConflict if another change is that successor. After any other error, the change may still take effect.
 Task<Status> change_routing(NodeEnvironment environment, RoutingVersion base_version, RoutingChange change);

@@ -43,4 +43,12 @@ struct ChangeRoutingRequest {
   std::optional<RoutingChange> change;
 };
 
+// The encoded rows that a gateway has stored since its last report, by service hash. The values are estimates.
+struct ServiceTrafficRequest {
+  static constexpr MessageType kType = MessageType::kServiceTraffic;
+  using Reply = bool;
+
+  std::map<uint64_t, uint64_t> service_bytes;
+};
+
 }  // namespace wintrail

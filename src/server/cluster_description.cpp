@@ -195,6 +195,7 @@ json::object describe_cluster(const ClusterMap& map, const ClusterReport& report
                        {"rebalancing", map.is_rebalancing},
                        {"routing_version", router.get_version().value},
                        {"routed_shards", router.get_shard_count()},
+                       {"widened_services", router.get_spread_count()},
                        {"shards_per_group", router.get_shards_per_group()}};
   const Health health =
       std::max({add_store(report, body), add_nodes(map, report, body), add_shards(map, report, body)});

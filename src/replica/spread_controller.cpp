@@ -1,0 +1,72 @@
+#include "replica/spread_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/routing_admin.h"
+
+namespace wintrail {
+namespace {
+
+// Each change makes every node read the map, and some batches take a second round trip.
+constexpr Duration kMinChangeInterval = 2s;
+// A service below this share of ReplicaOptions::spread_bytes_per_second starts from zero again, which bounds the table.
+constexpr double kMinTrackedShare = 0.001;
+
+}  // namespace
+
+SpreadController::SpreadController(NodeContext& context) : context_(context) {
+  serve_requests<ServiceTrafficRequest>(context.network, [this](NodeId /*gateway*/, ServiceTrafficRequest request) {
+    return serve_report(std::move(request));
+  });
+  tasks_.spawn_task(widen_services());
+}
+
+Task<Result<bool>> SpreadController::serve_report(ServiceTrafficRequest request) {
+  if (context_.options.spread_bytes_per_second == 0) co_return true;
+  const TimePoint now = context_.get_time();
+  for (const auto& [service_hash, byte_count] : request.service_bytes) {
+    Traffic& traffic = services_[service_hash];
+    for (DecayingSum* const sum : {&traffic.average_bytes, &traffic.recent_bytes, &total_bytes_}) {
+      sum->add_term(now, static_cast<double>(byte_count));
+    }
+  }
+  co_return true;
+}
+
+Task<> SpreadController::widen_services() {
+  while (true) {
+    co_await context_.tick.wait_for_notification(kNoDeadline);
+    if (services_.empty()) continue;
+    const ShardRouter router = context_.get_router();
+    const double total_rate = total_bytes_.get_value(context_.get_time()) / convert_to_seconds(kAverageTime);
+    const RoutingChange change{.spreads = plan_spreads(router, collect_rates(), total_rate,
+                                                       static_cast<double>(context_.options.spread_bytes_per_second))};
+    if (change.spreads.empty()) continue;
+    const Status status = co_await change_routing(context_, router.get_version(), change);
+    if (status) {
+      for (const ServiceSpread& spread : change.spreads) {
+        spdlog::info("the service with hash {:016x} now spreads over shards {} to {}", spread.service_hash,
+                     spread.first_shard, spread.first_shard + spread.shard_count - 1);
+      }
+    } else {
+      spdlog::warn("cannot widen {} busy services: {}", change.spreads.size(), status.get_error().message);
+    }
+    co_await sleep_for(context_.runtime, kMinChangeInterval);
+  }
+}
+
+std::vector<ServiceRate> SpreadController::collect_rates() {
+  const TimePoint now = context_.get_time();
+  const auto min_rate = static_cast<double>(context_.options.spread_bytes_per_second);
+  std::vector<ServiceRate> rates;
+  absl::erase_if(services_, [&](const auto& entry) {
+    const auto& [service_hash, traffic] = entry;
+    const ServiceRate rate{service_hash, traffic.average_bytes.get_value(now) / convert_to_seconds(kAverageTime),
+                           traffic.recent_bytes.get_value(now) / convert_to_seconds(kRecentTime)};
+    if (rate.average_rate > min_rate) rates.push_back(rate);
+    return rate.average_rate < kMinTrackedShare * min_rate;
+  });
+  return rates;
+}
+
+}  // namespace wintrail
