@@ -17,16 +17,17 @@ constexpr Duration kStartTimeout = 30s;
 constexpr Duration kRetryDelay = 200ms;
 
 // Succeeds once this node's map has every change that shard 0 has recorded.
-Task<Status> send_change(NodeEnvironment environment, ChangeRoutingRequest request) {
-  const TimePoint deadline = environment.runtime.get_time() + kChangeTimeout;
+Task<Status> send_change(NodeEnvironment environment, ChangeRoutingRequest request, Duration timeout) {
+  const TimePoint deadline = environment.runtime.get_time() + timeout;
+  const Duration call_timeout = std::min(kCallTimeout, timeout);
   while (true) {
     Result<RoutingVersion> version = Error{};
     for (const NodeId node : environment.flow_control.health.rank_replicas(request.shard, ReplicaUse::kInsert)) {
-      if (!version) version = co_await call_node(environment.network, node, request, {.timeout = kCallTimeout});
+      if (!version) version = co_await call_node(environment.network, node, request, {.timeout = call_timeout});
     }
     if (version)
       co_return co_await environment.directory.wait_for_routing(*version,
-                                                                environment.runtime.get_time() + kCallTimeout);
+                                                                environment.runtime.get_time() + call_timeout);
     if (environment.runtime.get_time() >= deadline) {
       co_return make_error(ErrorCode::kNotEnoughReplicas, "shard 0, which records routing changes, is unavailable: {}",
                            version.get_error().message);
@@ -99,8 +100,10 @@ Status check_growth(const ClusterMap& map, uint32_t shard_count, uint32_t shards
 
 }  // namespace
 
+Task<Status> confirm_routing(NodeEnvironment environment, Duration timeout) { return send_change(environment, {}, timeout); }
+
 Task<Status> change_routing(NodeEnvironment environment, RoutingVersion base_version, RoutingChange change) {
-  const Status status = co_await send_change(environment, {ShardId(0), base_version + 1, change});
+  const Status status = co_await send_change(environment, {ShardId(0), base_version + 1, change}, kChangeTimeout);
   if (!status) co_return status;
   const std::shared_ptr<const ClusterMap> map = environment.directory.get_map();
   if (map->get_routing_version() <= base_version || map->routing_changes[base_version.value] != change) {
@@ -119,7 +122,7 @@ Task<Status> add_shards(NodeEnvironment environment, uint32_t shard_count, std::
   // this incarnation.
   const StoreIncarnation incarnation = directory.get_store_lease().get_incarnation().value_or(StoreIncarnation());
   co_await collect_cluster_maps(environment);
-  status = co_await send_change(environment, {});
+  status = co_await confirm_routing(environment, kChangeTimeout);
   if (status) status = co_await create_shards(environment, shard_count, incarnation);
   if (status) co_await collect_cluster_maps(environment);
   while (status) {

@@ -5,6 +5,10 @@
 
 namespace wintrail {
 
+// Succeeds once this node's map has every routing version that existed at the call. The store alone cannot show that,
+// because it may have been rolled back.
+Task<Status> confirm_routing(NodeEnvironment environment, Duration timeout);
+
 // Makes `change` the successor of routing version `base_version`, and offers the new map to every node. Fails with
 // kConflict if another change is that successor. After any other error, the change may still take effect.
 Task<Status> change_routing(NodeEnvironment environment, RoutingVersion base_version, RoutingChange change);

@@ -13,8 +13,7 @@ namespace {
 // What compiling a regular expression is taken to cost, in the bytes of run_sized_work.
 constexpr size_t kRegexWorkBytes = size_t{1} << 20;
 
-// How long a node looks for a newer map before it refuses a shard that the client names.
-constexpr Duration kUnknownShardTimeout = 300ms;
+constexpr Duration kUnknownShardTimeout = 1s;
 constexpr Duration kRoutingTimeout = 3s;
 
 using ShardResult = std::pair<ShardId, Result<ShardQueryReply>>;
@@ -85,8 +84,11 @@ Task<Status> ScatterGather::route_request(ShardQueryRequest request) {
 
 Task<Status> ScatterGather::add_shard(ShardId shard) {
   if (shard.value >= get_map_()->shards.size()) {
-    (void)co_await context_.wait_for_routing(get_map_()->get_routing_version() + 1,
-                                             context_.runtime.get_time() + kUnknownShardTimeout);
+    // A client drops a cursor that is refused for good, so that takes proof that the map is current.
+    const Status status = co_await context_.confirm_routing(kUnknownShardTimeout);
+    if (!status && shard.value >= get_map_()->shards.size()) {
+      co_return make_error(ErrorCode::kReplicaBehind, "this node cannot tell whether shard {} has been added: {}", shard, status.get_error().message);
+    }
   }
   if (const size_t shard_count = get_map_()->shards.size(); shard.value >= shard_count) {
     co_return make_error(ErrorCode::kBadRequest, "shard {} does not exist; the cluster has {} shards", shard,

@@ -35,6 +35,8 @@ struct QueryContext {
   RouterCache routers;
   // ClusterDirectory::wait_for_routing.
   std::function<Task<Status>(RoutingVersion, TimePoint)> wait_for_routing;
+  // See replica/routing_admin.h.
+  std::function<Task<Status>(Duration)> confirm_routing;
 };
 
 // The error of a query that has run for options.timeout.

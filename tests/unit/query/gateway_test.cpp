@@ -164,6 +164,17 @@ TEST_F(GatewayTest, GatewayWithAnOldMapFindsTheLinesOfNewShards) {
   EXPECT_EQ(cluster.run_query(cluster.get_gateway().query_metric(count, {}))->series[0].samples[0].value, 34);
 }
 
+TEST_F(GatewayTest, UnknownShardIsAClientErrorOnlyOnceTheMapIsKnownToBeCurrent) {
+  cluster.change_routing({.shard_count = 8, .shards_per_group = 2});
+  const ReadOptions added_shard{.min_positions = {{ShardId(7), Position(0)}}};
+  TestNode& gateway_node = cluster.get_node(TestCluster::kNodeCount - 1);
+  gateway_node.refusal = ErrorCode::kNoQuorum;
+  EXPECT_EQ(query_all_lines(cluster, added_shard).get_error().code, ErrorCode::kReplicaBehind);
+  gateway_node.refusal.reset();
+  EXPECT_TRUE(query_all_lines(cluster, added_shard));
+  EXPECT_EQ(query_all_lines(cluster, {.min_positions = {{ShardId(8), Position(0)}}}).get_error().code, ErrorCode::kBadRequest);
+}
+
 TEST_F(GatewayTest, TailContinuesAcrossRoutingChangesAtAnyGateway) {
   TailRequest request{.query = R"({service=~"service-1|service-2"})"};
   request.cursor = cluster.run_query(cluster.get_gateway().tail_logs(request))->cursor;

@@ -42,6 +42,11 @@ TestNode::TestNode(NodeId id, SimulatedRuntime& clock, SimulatedNetwork& simulat
     if (map->get_routing_version() >= version) co_return Ok{};
     co_return Error{ErrorCode::kReplicaBehind, "the store has no such routing version"};
   };
+  context.confirm_routing = [this, &stored_map](Duration /*timeout*/) -> Task<Status> {
+    if (refusal) co_return Error{*refusal, "refused by the test"};
+    map = stored_map;
+    co_return Ok{};
+  };
   file_system.create_directories("parts");
   for (uint32_t shard = 0; shard < map->shards.size(); ++shard) snapshots.push_back({ShardId(shard)});
 }
