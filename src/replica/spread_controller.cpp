@@ -9,6 +9,8 @@ namespace {
 
 // Each change makes every node read the map, and some batches take a second round trip.
 constexpr Duration kMinChangeInterval = 2s;
+// Batches with the service wait for several appends, so a slower store postpones the change.
+constexpr Duration kMaxStoreLatency = 250ms;
 // A service below this share of ReplicaOptions::spread_bytes_per_second starts from zero again, which bounds the table.
 constexpr double kMinTrackedShare = 0.001;
 
@@ -42,6 +44,8 @@ Task<> SpreadController::widen_services() {
     const RoutingChange change{.spreads = plan_spreads(router, collect_rates(), total_rate,
                                                        static_cast<double>(context_.options.spread_bytes_per_second))};
     if (change.spreads.empty()) continue;
+    const TimePoint read_time = context_.get_time();
+    if (!co_await context_.directory.refresh_map() || context_.get_time() - read_time > kMaxStoreLatency) continue;
     const Status status = co_await change_routing(context_, router.get_version(), change);
     if (status) {
       for (const ServiceSpread& spread : change.spreads) {

@@ -33,6 +33,7 @@ LatencySummary summarize_latencies(const std::vector<const ClientGroup*>& groups
 ModeledClusterOptions scale_cluster(const LoadOptions& options) {
   ModeledClusterOptions cluster = options.cluster;
   cluster.costs.scale_costs(options.scale);
+  cluster.spread_bytes_per_second /= options.scale;
   return cluster;
 }
 

@@ -136,6 +136,7 @@ int run_load_simulator(int argument_count, char** arguments) {
   app.add_option("--nodes", options.cluster.node_count);
   app.add_option("--shards", options.cluster.shard_count);
   app.add_option("--shards-per-group", options.cluster.shards_per_group)->check(CLI::PositiveNumber);
+  app.add_option("--spread-threshold", options.cluster.spread_bytes_per_second, "0 keeps the groups fixed");
   app.add_option("--gateways", options.gateway_count, "The nodes that clients connect to")->check(CLI::PositiveNumber);
   app.add_option("--agents", options.agent_count, "Each sends 500 lines a second");
   app.add_option("--batch-factor", options.batch_factor, "Joins this many agents into one")->check(CLI::Range(1, 200));

@@ -18,6 +18,7 @@ struct ModeledClusterOptions {
   uint32_t node_count = 180;  // Node n is on machine n modulo machine_count.
   uint32_t shard_count = 60;
   uint32_t shards_per_group = 6;
+  uint64_t spread_bytes_per_second = ReplicaOptions().spread_bytes_per_second;
   CostModel costs;
 };
 
