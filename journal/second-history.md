@@ -53,6 +53,10 @@ reuse the position of an entry that was never confirmed, so a tail cursor carrie
   peers for a checkpoint of the new epoch (seed 1,094). It now tries its own log first.
 - A delayed write replaced a shard's evidence with that of an earlier incarnation (2 of 60,000 seeds). That is safe, but the next
   restart with a peer down would have needed an operator. Replicas now record it again after 5 s, 10 s and so on.
+- With one disk old and a second machine given up, the third replica's log can name a part that it has not fetched yet. The restored
+  shard was then unreadable, even after the given-up machine returned, if that had merged the part away (2 of 100,000 seeds).
+  `--give-up` now refuses that case. Cutting the log before the part would hide later blocks that the survivors do hold. Replacing
+  the part with an empty one would let the shard serve again, and is not built.
 - The independent check rolled the store back to a shorter retention on an idle cluster. No log had changed, so the shards started,
   and dropped every line. Asking the peers for their maps would not do: the only node that had the new map may be the one that
   lost its disk. So each shard logs the setting, which makes the rollback visible, and the greater of log and map applies.

@@ -152,6 +152,7 @@ class ShardRestore {
     const ReplicaSet nodes = plan.list_missing_nodes();
     check_missing_nodes(nodes);
     if (is_routed()) plan.check_log_count().throw_if_error();
+    if (!nodes.empty()) plan.check_kept_parts().throw_if_error();
   }
 
   StoreEvidence make_evidence() const {

@@ -100,7 +100,9 @@ Status check_growth(const ClusterMap& map, uint32_t shard_count, uint32_t shards
 
 }  // namespace
 
-Task<Status> confirm_routing(NodeEnvironment environment, Duration timeout) { return send_change(environment, {}, timeout); }
+Task<Status> confirm_routing(NodeEnvironment environment, Duration timeout) {
+  return send_change(environment, {}, timeout);
+}
 
 Task<Status> change_routing(NodeEnvironment environment, RoutingVersion base_version, RoutingChange change) {
   const Status status = co_await send_change(environment, {ShardId(0), base_version + 1, change}, kChangeTimeout);

@@ -98,6 +98,16 @@ Status RestorePlan::check_log_count() const {
                     incomplete_voter_count, voters.size());
 }
 
+Status RestorePlan::check_kept_parts() const {
+  // A node of format version 1 reports no parts.
+  const bool are_parts_unknown = std::ranges::any_of(
+      reports_, [](const auto& pair) { return pair.second.checkpoint.epoch != Epoch(0) && pair.second.run_id == 0; });
+  if (are_parts_unknown || are_parts_held(get_kept_chain())) return Ok{};
+  return make_error(ErrorCode::kNotEnoughReplicas,
+                    "the log names a part that only a missing replica can hold; start it, or pass --allow-data-loss, "
+                    "after which queries of this shard fail until that part returns or expires");
+}
+
 std::vector<LoggedPart> RestorePlan::list_key_parts() const {
   std::vector<LoggedPart> parts;
   for (const Branch& branch : list_branches()) {

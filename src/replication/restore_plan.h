@@ -53,6 +53,8 @@ class RestorePlan {
   ReplicaSet list_missing_nodes() const;
   // Fails if so many disks were found empty or damaged that an acknowledged entry may be in no log.
   Status check_log_count() const;
+  // Fails if the kept log names a part that no report holds. Its blocks would be unreadable, and so would the shard.
+  Status check_kept_parts() const;
   // The parts whose batch keys the reports must hold for make_checkpoint to join two branches.
   std::vector<LoggedPart> list_key_parts() const;
   // The kept log, then a StartEpoch entry if `skips_positions`, then the blocks of other branches that can be appended

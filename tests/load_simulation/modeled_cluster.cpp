@@ -56,7 +56,10 @@ void ModeledCluster::start_services(NodeId id, ModeledNode& node) {
   node.flow_control.emplace(id, node.runtime, *node.network, [&node] { return node.directory->get_map(); });
   const NodeEnvironment environment{id,          node.runtime,    node.disk,         *node.network,
                                     *node.store, *node.directory, *node.flow_control};
-  node.replicas.emplace(environment, ReplicaOptions{.scrub_bytes_per_second = 0, .spread_bytes_per_second = options_.spread_bytes_per_second}, kDataDirectory);
+  node.replicas.emplace(
+      environment,
+      ReplicaOptions{.scrub_bytes_per_second = 0, .spread_bytes_per_second = options_.spread_bytes_per_second},
+      kDataDirectory);
   const auto decode = [this, &node](InsertRequest& request, const auto&... arguments) {
     DecodedBatch batch = decode_batch(request, arguments...);
     node.runtime.charge_cpu_time(CostModel::get_byte_cost(options_.costs.decode_ns_per_byte, batch.body_bytes));

@@ -204,6 +204,21 @@ TEST_F(SecondHistory, GivenUpReplicaAppendsItsBlocksOnceWhenItReturns) {
   EXPECT_EQ(cluster->find_process(kNodeA)->host->get_statistics().quarantined_block_count, 0);
 }
 
+TEST_F(SecondHistory, ReplicaWithTheOnlyCopyOfALoggedPartIsNotGivenUp) {
+  start_cluster();
+  old_disk = cluster->get_disk(kNodeB).take_image();
+  old_store = cluster->get_store().get_image();
+  drop_requests(MessageType::kStagePart, kNodeC);
+  drop_requests(MessageType::kFetchPart, kNodeC);
+  insert_pieces(kNodeA, 1);
+  wait_until([&] { return get_status(kNodeC).pending_part_count == 1; });
+  roll_back_machine_b(old_disk);
+  EXPECT_THAT(restore_logs({kNodeA}).get_error().message, HasSubstr("a part that only a missing replica can hold"));
+  heal_faults();
+  EXPECT_TRUE(restore_logs());
+  expect_convergence();
+}
+
 TEST_F(SecondHistory, BlockThatSharesSomeBatchKeysIsQuarantined) {
   start_with_lagging_node();
   const TestPiece retried_piece = cluster->make_piece();

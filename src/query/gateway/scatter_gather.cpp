@@ -87,7 +87,8 @@ Task<Status> ScatterGather::add_shard(ShardId shard) {
     // A client drops a cursor that is refused for good, so that takes proof that the map is current.
     const Status status = co_await context_.confirm_routing(kUnknownShardTimeout);
     if (!status && shard.value >= get_map_()->shards.size()) {
-      co_return make_error(ErrorCode::kReplicaBehind, "this node cannot tell whether shard {} has been added: {}", shard, status.get_error().message);
+      co_return make_error(ErrorCode::kReplicaBehind, "this node cannot tell whether shard {} has been added: {}",
+                           shard, status.get_error().message);
     }
   }
   if (const size_t shard_count = get_map_()->shards.size(); shard.value >= shard_count) {

@@ -168,11 +168,12 @@ TEST_F(GatewayTest, UnknownShardIsAClientErrorOnlyOnceTheMapIsKnownToBeCurrent) 
   cluster.change_routing({.shard_count = 8, .shards_per_group = 2});
   const ReadOptions added_shard{.min_positions = {{ShardId(7), Position(0)}}};
   TestNode& gateway_node = cluster.get_node(TestCluster::kNodeCount - 1);
-  gateway_node.refusal = ErrorCode::kNoQuorum;
+  gateway_node.has_store_quorum = false;
   EXPECT_EQ(query_all_lines(cluster, added_shard).get_error().code, ErrorCode::kReplicaBehind);
-  gateway_node.refusal.reset();
+  gateway_node.has_store_quorum = true;
   EXPECT_TRUE(query_all_lines(cluster, added_shard));
-  EXPECT_EQ(query_all_lines(cluster, {.min_positions = {{ShardId(8), Position(0)}}}).get_error().code, ErrorCode::kBadRequest);
+  EXPECT_EQ(query_all_lines(cluster, {.min_positions = {{ShardId(8), Position(0)}}}).get_error().code,
+            ErrorCode::kBadRequest);
 }
 
 TEST_F(GatewayTest, TailContinuesAcrossRoutingChangesAtAnyGateway) {

@@ -43,7 +43,7 @@ TestNode::TestNode(NodeId id, SimulatedRuntime& clock, SimulatedNetwork& simulat
     co_return Error{ErrorCode::kReplicaBehind, "the store has no such routing version"};
   };
   context.confirm_routing = [this, &stored_map](Duration /*timeout*/) -> Task<Status> {
-    if (refusal) co_return Error{*refusal, "refused by the test"};
+    if (!has_store_quorum) co_return Error{ErrorCode::kNoQuorum, "refused by the test"};
     map = stored_map;
     co_return Ok{};
   };

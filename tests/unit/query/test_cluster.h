@@ -49,6 +49,7 @@ struct TestNode {
   std::vector<Snapshot> snapshots;
   // If set, acquire_snapshot fails with this after its timeout.
   std::optional<ErrorCode> refusal;
+  bool has_store_quorum = true;
   std::vector<PartId> suspect_parts;
   std::unique_ptr<Network> network;
   FlowControl flow_control;
