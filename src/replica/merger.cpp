@@ -85,7 +85,7 @@ std::vector<VisiblePart> Merger::select_sources(Lane lane) const {
     const BlockRange blocks{run.front().blocks.first, run.back().blocks.last};
     uint64_t byte_count = 0;
     for (const LoggedPart& part : run) byte_count += part.summary.byte_count;
-    if ((byte_count <= kSmallMergeBytes && run.size() > 1) != (lane == kSmallLane) ||
+    if (is_small_merge(run.size(), byte_count) != (lane == kSmallLane) ||
         std::ranges::any_of(busy_ranges_, [&](BlockRange busy) { return busy.overlaps(blocks); }) ||
         std::ranges::any_of(run, [&](const LoggedPart& part) { return core_.parts.is_missing(part); })) {
       continue;

@@ -15,7 +15,8 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
   const absl::Cleanup cancel_merge = [&] { *is_cancelled = true; };
   const auto summary = co_await run_work(
-      core.context.runtime, source_bytes <= kSmallMergeBytes ? WorkClass::kSmallMerge : WorkClass::kLargeMerge,
+      core.context.runtime,
+      is_small_merge(sources.size(), source_bytes) ? WorkClass::kSmallMerge : WorkClass::kLargeMerge,
       [&file_system = core.context.file_system, sources, expected, options, writer, is_cancelled, path = core.path,
        required_bytes = 2 * source_bytes + core.context.options.reserved_disk_bytes] {
         // Inserts have priority on a disk that is nearly full.

@@ -6,8 +6,10 @@
 
 namespace wintrail {
 
-// Merges of more input than this run in their own lane.
-inline constexpr uint64_t kSmallMergeBytes = uint64_t{128} << 20;
+// Other merges run in their own lane, at background priority. No part count depends on the rewrite of one source.
+inline bool is_small_merge(size_t source_count, uint64_t source_bytes) {
+  return source_count > 1 && source_bytes <= uint64_t{128} << 20;
+}
 
 struct MergedFile {
   PartSummary summary;

@@ -35,10 +35,12 @@ struct Snapshot {
   // The chain hash at `position`, unless two current replicas are known to have fsynced that entry. Until then a
   // rollback of the store can give the position to another entry.
   std::optional<ChainHash> unconfirmed_hash;
-  // Two snapshots of one replica that have the same id hold the same rows in each block that both cover.
+  // Two snapshots of one replica that have the same id hold the same rows in each block that both cover, except for
+  // the deletions that `mask_horizons` bound.
   uint64_t history_id = 0;
   // A reader with an older routing version may not know every shard that it must ask.
   RoutingVersion fence_version;
+  std::vector<MaskHorizon> mask_horizons;
 };
 
 // The values are part of the wire format.

@@ -86,8 +86,8 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
     if (snapshot->position > core_.log.get_quorum_durable_position()) {
       snapshot->unconfirmed_hash = core_.log.get_chain().find_point(snapshot->position)->hash;
     }
-    snapshot->history_id = core_.start_verifier.get_run_id() + (core_.log.get_generation() * 0x9e3779b97f4a7c15) +
-                           core_.log.get_state().deletion_log.masked_position.value;
+    snapshot->mask_horizons = core_.log.get_state().deletion_log.horizons;
+    snapshot->history_id = core_.start_verifier.get_run_id() + core_.log.get_generation();
     snapshot->fence_version = core_.log.get_state().routing.get_fence_version();
     snapshot_ = std::make_shared<const Snapshot>(std::move(*snapshot));
     snapshot_revision_ = core_.parts.get_revision();

@@ -5,6 +5,8 @@
 namespace wintrail {
 namespace {
 
+constexpr size_t kMaxHorizonCount = 16;
+
 LoggedDeletion& record_request(DeletionLog& log, const DeletionRequest& request, Position position) {
   std::vector<LoggedDeletion>& deletions = log.deletions;
   auto deletion = std::ranges::find(deletions, request.id, [](const auto& other) { return other.request.id; });
@@ -14,6 +16,14 @@ LoggedDeletion& record_request(DeletionLog& log, const DeletionRequest& request,
   }
   deletion->position = log.last_position = position;
   return *deletion;
+}
+
+void add_horizon(std::vector<MaskHorizon>& horizons, MaskHorizon added) {
+  while (!horizons.empty() && horizons.back().max_timestamp_ns <= added.max_timestamp_ns) horizons.pop_back();
+  horizons.push_back(added);
+  if (horizons.size() <= kMaxHorizonCount) return;
+  horizons[0].position = horizons[1].position;
+  horizons.erase(horizons.begin() + 1);
 }
 
 // The highest position up to which every mask has been applied.
@@ -64,18 +74,20 @@ void apply_deletion_entry(ShardState& state, const EncodedEntry& encoded) {
     log.confirmed_position = std::max(log.confirmed_position, step.position);
     return;
   }
-  log.masked_position = position;
+  int64_t max_timestamp_ns = INT64_MIN;
   for (const MaskChange& change : step.changes) {
     LoggedPart& part = state.parts[find_target_parts(state, change.blocks).data() - state.parts.data()];
     part.mask = LoggedMask{entry.part.id, entry.part.summary.checksum, entry.part.summary.byte_count,
                            change.new_row_count, part.mask ? part.mask->first_position : position};
     deletion.row_count += change.new_row_count - change.old_row_count;
+    max_timestamp_ns = std::max(max_timestamp_ns, part.summary.max_timestamp_ns);
   }
+  add_horizon(log.horizons, {position, std::min(max_timestamp_ns, step.request.max_time_ns)});
 }
 
 uint64_t count_deleted_rows(const ShardState& state, BlockRange blocks) {
   uint64_t row_count = 0;
-  if (state.deletion_log.masked_position == Position(0)) return row_count;
+  if (state.deletion_log.horizons.empty()) return row_count;
   for (const LoggedPart& part : find_target_parts(state, blocks)) row_count += part.get_deleted_row_count();
   return row_count;
 }

@@ -52,6 +52,14 @@ struct LoggedDeletion {
   bool operator==(const LoggedDeletion&) const = default;
 };
 
+// No MaskRows entry after the previous horizon's, up to `position`, deleted a row with a later timestamp.
+struct MaskHorizon {
+  Position position;
+  int64_t max_timestamp_ns = 0;
+
+  bool operator==(const MaskHorizon&) const = default;
+};
+
 // A shard keeps this many requests.
 inline constexpr size_t kMaxLoggedDeletionCount = 512;
 
@@ -63,8 +71,9 @@ struct DeletionLog {
   std::vector<LoggedDeletion> deletions;
   // Of the latest MaskRows or ConfirmDeletion entry.
   Position last_position;
-  // Of the latest MaskRows entry.
-  Position masked_position;
+  // By ascending position and descending time. The last is that of the latest MaskRows entry. They let cached results
+  // of recent times outlive the deletion of older lines.
+  std::vector<MaskHorizon> horizons;
   // The highest DeletionStep::position of each type.
   Position confirmed_position;
   Position completed_position;

@@ -2,6 +2,7 @@
 // blocks and the times that the cached result does not cover. See journal/query-result-cache.md.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -11,16 +12,31 @@ namespace wintrail {
 
 // The blocks that a result was computed from.
 struct ResultOrigin {
-  explicit ResultOrigin(const Snapshot& snapshot) : history_id(snapshot.history_id), blocks(snapshot.blocks) {}
+  // The result depends on no row before `start_ns`.
+  ResultOrigin(const Snapshot& snapshot, int64_t start_ns)
+      : history_id(snapshot.history_id),
+        blocks(snapshot.blocks),
+        mask_position(get_mask_position(snapshot)),
+        min_timestamp_ns(start_ns) {}
 
-  // True if `snapshot` has the same rows in these blocks, and no earlier ones.
+  static Position get_mask_position(const Snapshot& snapshot) {
+    return snapshot.mask_horizons.empty() ? Position(0) : snapshot.mask_horizons.back().position;
+  }
+
+  // True if `snapshot` has the same rows in these blocks and times, and no earlier blocks.
   bool is_prefix_of(const Snapshot& snapshot) const {
+    const auto may_have_deleted_rows = [this](const MaskHorizon& horizon) {
+      return horizon.position > mask_position && horizon.max_timestamp_ns >= min_timestamp_ns;
+    };
     return history_id == snapshot.history_id && blocks.first == snapshot.blocks.first &&
-           blocks.last <= snapshot.blocks.last;
+           blocks.last <= snapshot.blocks.last && mask_position <= get_mask_position(snapshot) &&
+           std::ranges::none_of(snapshot.mask_horizons, may_have_deleted_rows);
   }
 
   uint64_t history_id;
   BlockRange blocks;
+  Position mask_position;
+  int64_t min_timestamp_ns;
 };
 
 // How a query has moved and what it has cost, from which its next windows are predicted.

@@ -150,7 +150,7 @@ class CountJob : public ScanJob {
             ? counts
             : renumber_buckets(counts, scan_.accumulation, window_->result_bucket_map, {}, context_.is_cancelled);
     ResultCache<CachedWindow>& cache = context_.caches->windows;
-    CachedWindow window{ResultOrigin(*context_.snapshot), window_->history};
+    CachedWindow window{ResultOrigin(*context_.snapshot, scan_.time_range.min_ns), window_->history};
     window.origin.blocks.last = last_block;
     window.history.max_cost_ns = std::max<int64_t>(window.history.max_cost_ns, cost_ns_);
     const uint64_t result_bucket_count = WindowBuckets(scan_).find_bucket(scan_.time_range.max_ns).index + 1;

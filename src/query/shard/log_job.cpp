@@ -111,7 +111,7 @@ class LogJob : public ScanJob {
     if (result.size() > cache.get_capacity_bytes() / kMinCachedResultCount ||
         std::ranges::any_of(result_.lines, is_numbered))
       return;
-    cache.insert_value(*cache_key_, {ResultOrigin(*context_.snapshot), time_range, result});
+    cache.insert_value(*cache_key_, {ResultOrigin(*context_.snapshot, scan_.time_range.min_ns), time_range, result});
   }
 
   // Lets the next phase render up to `line_count` more lines.
