@@ -255,10 +255,13 @@ bool is_provider_useful() {
 }  // namespace
 
 const char* load_gcm_provider() {
-  static const bool is_loaded = is_provider_useful() &&
-                                OSSL_PROVIDER_add_builtin(nullptr, "wintrail", initialize_provider) == 1 &&
-                                OSSL_PROVIDER_try_load(nullptr, "wintrail", /*retain_fallbacks=*/1) != nullptr;
-  return is_loaded ? "?provider=wintrail" : nullptr;
+  // Never unloaded, because sessions may use it until the process ends. Volatile, so that LeakSanitizer finds the
+  // pointer.
+  static const OSSL_PROVIDER* volatile const kProvider =
+      is_provider_useful() && OSSL_PROVIDER_add_builtin(nullptr, "wintrail", initialize_provider) == 1
+          ? OSSL_PROVIDER_try_load(nullptr, "wintrail", /*retain_fallbacks=*/1)
+          : nullptr;
+  return kProvider != nullptr ? "?provider=wintrail" : nullptr;
 }
 
 }  // namespace wintrail
