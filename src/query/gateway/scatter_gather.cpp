@@ -159,7 +159,8 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
   for (ShardQueryRequest& request : requests) {
     const ShardId shard = request.shard;
     request.rank = rank_;
-    calls.spawn_task(attach_shard(shard, client_.query_shard(std::move(request), options_, requests.size())));
+    calls.spawn_task(attach_shard(shard, client_.query_shard(std::move(request), options_, requests.size(),
+                                                             coverage_.positions.contains(shard))));
   }
   ShardReplies replies;
   while (!calls.empty()) {

@@ -17,6 +17,7 @@ constexpr Duration kSnapshotTimeout = 500ms;
 constexpr Duration kRetryPeriod = 4s;
 constexpr Duration kPartialRetryPeriod = 200ms;
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kContinuationRetryDelay = 500ms;
 // A longer reply would hold up inserts and cheap queries on the connection that they share.
 constexpr uint32_t kMaxInteractiveLineCount = 2048;
 // A longer reply needs link credit, for this many bytes a line.
@@ -68,7 +69,7 @@ bool ShardClient::take_hedge_credit(TimePoint request_time) {
 }
 
 Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request, const ReadOptions& options,
-                                                       size_t shard_count) {
+                                                       size_t shard_count, bool is_continuation) {
   request.timeout = context_.options.timeout;
   request.requirement.timeout = kSnapshotTimeout;
   if (options.is_local) {
@@ -80,7 +81,7 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
     const uint64_t byte_count =
         std::min(scan->limit * kExpectedLineBytes, scan->max_bytes == 0 ? UINT64_MAX : scan->max_bytes);
     if (!co_await context_.flow_control.link.wait_for_untimed_credit(make_query_flow(request.tenant), byte_count) &&
-        !scan->after) {
+        !is_continuation) {
       co_return make_error(ErrorCode::kOverloaded, "this node's link has no room for {} more bytes of results",
                            byte_count);
     }
@@ -98,6 +99,10 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
     const bool is_future_position = options.min_positions.contains(request.shard) &&
                                     std::ranges::count(errors, ErrorCode::kReplicaBehind, &Error::code) >= 2;
     const bool is_overloaded = std::ranges::count(errors, ErrorCode::kOverloaded, &Error::code) > 0;
+    if (is_overloaded && is_continuation) {
+      co_await sleep_for(context_.runtime, kContinuationRetryDelay);  // The query's time limit ends the wait.
+      continue;
+    }
     if (is_future_position || is_overloaded || context_.runtime.get_time() >= retry_deadline) {
       co_return combine_errors(request.shard, errors);
     }

@@ -26,7 +26,9 @@ class ShardClient {
       : context_(context), get_map_(std::move(get_map)), monitor_(context) {}
 
   // Sets the request's id and timeouts. `options` must outlive the call. `shard_count` is that of the query.
-  Task<Result<ShardQueryReply>> query_shard(ShardQueryRequest request, const ReadOptions& options, size_t shard_count);
+  // A continuation outwaits an overload, because its failure would break off a response that has begun.
+  Task<Result<ShardQueryReply>> query_shard(ShardQueryRequest request, const ReadOptions& options, size_t shard_count,
+                                            bool is_continuation);
 
   // Returns once a replica of `shard` has passed `position` or failed, or after `timeout`.
   Task<> wait_for_shard(ShardId shard, Position position, Duration timeout);

@@ -360,6 +360,20 @@ TEST(LimitTest, LargePageTakesSeveralReplies) {
   EXPECT_EQ(cluster.get_node(0).context.statistics.shard_query_count, TestCluster::kShardCount + 11);
 }
 
+TEST(LimitTest, LaterPageOutwaitsAnOverload) {
+  TestCluster cluster;
+  cluster.insert_rows(std::vector<TestRow>(300, {0, "api", "info", std::string(50'000, 'x')}));
+  const std::unique_ptr<LogQuery> query = cluster.get_gateway().start_log_query({.query = "{}", .limit = 5000}, {});
+  ASSERT_TRUE(cluster.run_query(query->read_page()));
+  ASSERT_FALSE(query->is_finished());
+  const auto set_refusal = [&](std::optional<ErrorCode> code) {
+    for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) cluster.get_node(index).refusal = code;
+  };
+  set_refusal(ErrorCode::kOverloaded);
+  cluster.clock.schedule_timer(cluster.clock.get_time() + 10s, [&] { set_refusal(std::nullopt); });
+  EXPECT_TRUE(cluster.run_query(query->read_page()));
+}
+
 TEST(LimitTest, EachLimitIsNamed) {
   const auto run_with = [](const QueryOptions& options, const std::string& query, Duration step = 1s) {
     TestCluster cluster(1, options);
