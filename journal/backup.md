@@ -63,5 +63,19 @@ Three idle nodes with TLS, 24M lines in 0.85 GB, nine full backups on a host wit
 So a node at its default send budget of 100 MB/s spends under a tenth of a core, and a chunk of 1 MiB costs its event loop
 about 0.7 ms. An unchanged cluster's next backup took 0.12 s, and a restore onto four nodes 4.4 s (6.3 s from SeaweedFS).
 
-A first latency comparison on that host said nothing: without any backup, the p99 of newest-lines queries ranged from 63 to
-1,776 ms.
+## Latency
+
+The target was at most 20% more at the p99. It is met for acknowledgements. For queries it is met for nine of twelve kinds when
+the machine has spare cores ([the figures](../docs/backup.md#effect-on-a-running-cluster)), and missed when it has none.
+
+| Machine | p99 of newest lines without a backup | With one |
+|---|---|---|
+| Shared, load average 80 | 63 to 1,776 ms | 187 to 548 ms |
+| 8 cores for the generator, three nodes and the command; it saturated by itself as the data grew | 47, 47, 184 and 1,841 ms | 113, 1,450, 1,919 and 1,772 ms |
+| 32 cores | 17 to 136 ms, median 19.9 | 20 to 30 ms, median 22.8 |
+
+A profile of the nodes shows kernel copies, `memmove` and AES, and no hot spot of ours. Three quarters of the command's time was
+in the kernel, much of it allocating pages of the tmpfs that stood in for a remote disk. The floor for a node is one read, one
+encryption and one send, perhaps half of today's 0.9 s/GB. So the likely cause on 8 cores is the 0.4 core that both need
+together, because [queries start only on idle cores](idle-cores.md); that was not isolated. Not tried: smaller chunks, a lower
+default bandwidth, which could not keep up with 2M lines/s below about 100 MB/s, and a bandwidth that follows the idle cores.
