@@ -56,7 +56,10 @@ but it also had twice the machines and cheaper queries.
 **The guaranteed shares were too small.** I had cut them to 1/32 and 1/64 of the cores, so that six nodes could not claim half of a
 machine. The independent check then ran on a host that compilers at nice 10 kept busy: 1,547 of 2,139 queries failed, where 0.1.0 failed
 none. A node was yielding to programs that it outranks. The shares are now 1/4 and 1/8 of the machine, divided among the nodes that
-the cluster map places on it. A lone node is thus hardly limited, and nice values suffice for it.
+the cluster map places on it.
+
+That ended the refusals, but 299 of 428 scans still timed out on that host, on nodes with `--threads 2` and hence a quarter of a core
+for long queries. The gate solves a problem of several nodes on one machine, so a lone node now has none.
 
 ## Rejected without building
 

@@ -53,12 +53,14 @@ QueryGates::QueryGates(size_t core_count, const std::function<double()>& measure
                        [=] { return measure_load() <= kMaxLongQueryLoad; }) {}
 
 void QueryGates::set_machine_node_count(size_t node_count) {
+  is_machine_shared_ = node_count > 1;
   const double cores_per_node = static_cast<double>(core_count_) / static_cast<double>(std::max<size_t>(1, node_count));
   query_gate_.set_guaranteed_core_count(kQueryCoreShare * cores_per_node);
   long_query_gate_.set_guaranteed_core_count(kLongQueryCoreShare * cores_per_node);
 }
 
 CoreGate* QueryGates::find_gate(WorkClass work_class) {
+  if (!is_machine_shared_) return nullptr;
   if (work_class == WorkClass::kQuery) return &query_gate_;
   return work_class == WorkClass::kLongQuery ? &long_query_gate_ : nullptr;
 }

@@ -4,6 +4,7 @@
 // journal/idle-cores.md.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 
@@ -43,13 +44,14 @@ class QueryGates {
   // `measure_load` is like measure_machine_load.
   QueryGates(size_t core_count, const std::function<double()>& measure_load);
 
-  // The nodes of a machine divide the guaranteed shares. The default is 1.
+  // The nodes of a machine divide the guaranteed shares. For a lone node, the default, nice values suffice.
   void set_machine_node_count(size_t node_count);
   // Returns null for a class that has no gate.
   CoreGate* find_gate(WorkClass work_class);
 
  private:
   const size_t core_count_;
+  std::atomic<bool> is_machine_shared_ = false;
   CoreGate query_gate_;
   CoreGate long_query_gate_;
 };

@@ -62,7 +62,8 @@ TEST(QueryGatesTest, NodesOfAMachineDivideTheShare) {
     }
     return convert_to_seconds(cpu_time) / 100;
   };
-  EXPECT_NEAR(measure_share(1), 2, 0.02);
+  EXPECT_EQ(QueryGates(8, {}).find_gate(WorkClass::kQuery), nullptr);
+  EXPECT_NEAR(measure_share(2), 1, 0.02);
   EXPECT_NEAR(measure_share(4), 0.5, 0.02);
 }
 
