@@ -1,5 +1,6 @@
 // The flags of the client commands.
 #include <CLI/CLI.hpp>
+#include <cstdlib>
 #include <map>
 
 #include "cli/backup_actions.h"
@@ -155,6 +156,17 @@ void register_backup_commands(CLI::App& parent, const SharedConnection& connecti
   set_command_action(verify, [=] { return run_verify_backup(*options); });
 }
 
+// An unset shell variable would otherwise select the default tenant.
+void refuse_empty_tenant(const CLI::App& command, const ConnectionOptions& connection) {
+  const char* const variable = std::getenv("WINTRAIL_TENANT");
+  bool is_named = variable != nullptr && *variable == '\0';
+  for (const CLI::App* level = &command; level != nullptr; level = level->get_parent())
+    is_named |= level->count("--tenant") > 0;
+  if (is_named && connection.tenant.empty()) {
+    throw_failure(ErrorCode::kBadRequest, "--tenant or WINTRAIL_TENANT is empty; the default tenant is named default");
+  }
+}
+
 void register_deletion_commands(CLI::App& parent, const SharedConnection& connection) {
   const auto options = std::make_shared<DeleteCommandOptions>();
   CLI::App& command = add_client_command(parent, connection, "delete", "Delete the lines that match a filter");
@@ -171,7 +183,10 @@ void register_deletion_commands(CLI::App& parent, const SharedConnection& connec
   command.add_flag("--dry-run", options->is_dry_run, "Only count the lines");
   command.add_flag("-y,--yes", options->is_confirmed, "Delete without asking");
   command.add_flag("--wait", options->waits_for_completion, "Return only when no file holds the lines");
-  set_command_action(command, [=] { return run_delete(*connection, *options); });
+  set_command_action(command, [=, &command] {
+    refuse_empty_tenant(command, *connection);
+    return run_delete(*connection, *options);
+  });
 
   const auto prints_json = std::make_shared<bool>();
   CLI::App& list = add_client_command(parent, connection, "deletions", "Show the progress of the tenant's deletions");

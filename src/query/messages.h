@@ -35,6 +35,9 @@ struct LineKey {
   uint64_t ordinal = 0;
   // Likewise, but counts all rows, so that a scan can start after the line without finding those before it. May be 0.
   uint64_t row_number = 0;
+  // Set unless the line is known to be the last of those: the position of its snapshot's latest mask. A later deletion
+  // among them would change what the two numbers mean.
+  std::optional<Position> mask_position;
 };
 
 enum class LineFormat : uint8_t {

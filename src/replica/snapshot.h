@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
@@ -41,6 +42,14 @@ struct Snapshot {
   // A reader with an older routing version may not know every shard that it must ask.
   RoutingVersion fence_version;
   std::vector<MaskHorizon> mask_horizons;
+
+  Position get_mask_position() const { return mask_horizons.empty() ? Position(0) : mask_horizons.back().position; }
+  // True if no deletion tells the rows from `min_timestamp_ns` on apart from those of a snapshot with `mask_position`.
+  bool has_same_masks(Position mask_position, int64_t min_timestamp_ns) const {
+    return mask_position <= get_mask_position() && std::ranges::none_of(mask_horizons, [&](const MaskHorizon& horizon) {
+             return horizon.position > mask_position && horizon.max_timestamp_ns >= min_timestamp_ns;
+           });
+  }
 };
 
 // The values are part of the wire format.

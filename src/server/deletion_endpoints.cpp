@@ -19,8 +19,11 @@ constexpr std::array<std::string_view, 3> kStateNames = {"unacknowledged", "hidd
 
 std::string format_id(const DeletionRequest& request) { return fmt::format("{:016x}", request.id); }
 
-// A parameter that is misspelt or empty would otherwise widen the deletion.
+// A parameter that is misspelt or empty would otherwise widen the deletion, and an empty tenant would redirect it.
 void check_parameters(const HttpRequest& request, std::initializer_list<std::string_view> names) {
+  for (const auto& [name, value] : request.headers) {
+    if (name == "x-scope-orgid" && value.empty()) throw_failure(ErrorCode::kBadRequest, "X-Scope-OrgID is empty");
+  }
   std::set<std::string_view> seen_names;
   for (const auto& [name, value] : request.parameters) {
     if (std::ranges::count(names, name) == 0) {

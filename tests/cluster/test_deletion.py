@@ -235,12 +235,42 @@ def test_backup_with_masks_restores_a_cluster_that_completes_the_deletion(cluste
     assert list_files_with_secret(cluster, directory=tmp_path / "backup") == []
 
 
+@pytest.mark.parametrize("flags", [[], ["--wait"]])
+def test_cursor_continues_exactly_or_is_refused(cluster, flags):
+    def read_page(path, service, cursor, limit):
+        options = {"wait": "5s"} if path == "tail" else {"direction": "forward"}
+        return cluster.send_request("GET", f"/api/v1/{path}", query=f'{{service="{service}"}}', limit=limit,
+                                    **options, **{"cursor": cursor} if cursor else {})
+
+    now_ns = time.time_ns()
+    cursors = {}
+    # The tenth line has no tie, is the last of ten tied lines, or is the middle one of twenty.
+    for service, tie_count in [("distinct", 1), ("aligned", 10), ("tied", 20)]:
+        tail_cursor = cluster.send_request("GET", "/api/v1/tail", query=f'{{service="{service}"}}').parse_json()
+        body = "\n".join(json.dumps({"timestamp": now_ns + index // tie_count, "n": index}) for index in range(20))
+        assert cluster.send_request("POST", "/api/v1/insert", body, service=service).status == 200
+        for path, cursor in [("query", None), ("tail", tail_cursor["next_cursor"])]:
+            cursors[path, service] = read_page(path, service, cursor, 10).parse_json()["next_cursor"]
+    assert "hidden 15 lines" in cluster.run_text_command("admin", "delete", "{} | n < 5", "--yes", *flags).stdout
+    for (path, service), cursor in cursors.items():
+        page = read_page(path, service, cursor, 100)
+        if service == "tied":
+            assert page.status == 400 and b"a deletion may have moved the cursor" in page.body
+        else:
+            assert [line["n"] for line in page.parse_json()["lines"]] == list(range(10, 20))
+
+
 def test_command_shows_the_count_and_asks_first(cluster):
     for answer in ["", "n\n"]:
         declined = cluster.run_text_command("admin", "delete", FILTER, stdin=answer, check=False)
         assert declined.returncode == 2 and "6 lines of any time match" in declined.stdout
     assert cluster.run_text_command("admin", "delete", FILTER, "--end", "1h", "--dry-run").stdout.startswith("0 lines")
     assert cluster.run_text_command("admin", "delete", FILTER, "--since", "", "--yes", check=False).returncode == 2
+    for arguments in [("--tenant", "", "admin", "delete"), ("admin", "delete", "--tenant", "")]:
+        assert b"is empty" in cluster.run_command(*arguments, "{}", "--yes", expected_exit_code=2).stderr
+    cluster.run_command("admin", "delete", "{}", "--yes", expected_exit_code=2, WINTRAIL_TENANT="")
+    for path in [LOKI_PATH, "/api/v1/admin/delete"]:
+        assert cluster.send_request("POST", path, headers={"X-Scope-OrgID": ""}, query="{}", start=0).status == 400
     assert list_deletions(cluster) == []
     result = cluster.run_text_command("admin", "delete", FILTER, "--since", "1h", "--wait", stdin="y\n")
     assert "has hidden 6 lines" in result.stdout and "No file holds them" in result.stdout

@@ -2,7 +2,6 @@
 // blocks and the times that the cached result does not cover. See journal/query-result-cache.md.
 #pragma once
 
-#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -16,21 +15,13 @@ struct ResultOrigin {
   ResultOrigin(const Snapshot& snapshot, int64_t start_ns)
       : history_id(snapshot.history_id),
         blocks(snapshot.blocks),
-        mask_position(get_mask_position(snapshot)),
+        mask_position(snapshot.get_mask_position()),
         min_timestamp_ns(start_ns) {}
-
-  static Position get_mask_position(const Snapshot& snapshot) {
-    return snapshot.mask_horizons.empty() ? Position(0) : snapshot.mask_horizons.back().position;
-  }
 
   // True if `snapshot` has the same rows in these blocks and times, and no earlier blocks.
   bool is_prefix_of(const Snapshot& snapshot) const {
-    const auto may_have_deleted_rows = [this](const MaskHorizon& horizon) {
-      return horizon.position > mask_position && horizon.max_timestamp_ns >= min_timestamp_ns;
-    };
     return history_id == snapshot.history_id && blocks.first == snapshot.blocks.first &&
-           blocks.last <= snapshot.blocks.last && mask_position <= get_mask_position(snapshot) &&
-           std::ranges::none_of(snapshot.mask_horizons, may_have_deleted_rows);
+           blocks.last <= snapshot.blocks.last && snapshot.has_same_masks(mask_position, min_timestamp_ns);
   }
 
   uint64_t history_id;

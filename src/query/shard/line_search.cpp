@@ -23,6 +23,19 @@ size_t count_tied_granules(std::span<const GranuleMatch> matches) {
   return std::ranges::find_if_not(matches, is_tied) - matches.begin();
 }
 
+// A rewrite leaves no trace of which tied rows preceded the cursor, so continuing could skip or repeat lines.
+void check_cursor_after_deletions(const Snapshot& snapshot, const LineKey& cursor) {
+  if (!cursor.mask_position || snapshot.has_same_masks(*cursor.mask_position, cursor.timestamp_ns)) return;
+  const auto visible = std::ranges::lower_bound(snapshot.parts, cursor.block, {},
+                                                [](const VisiblePart& other) { return other.part.blocks.last; });
+  const bool is_part_untouched = visible == snapshot.parts.end() || visible->part.get_deleted_row_count() == 0;
+  if (is_part_untouched && *cursor.mask_position <= snapshot.get_mask_position()) return;
+  throw_failure(
+      ErrorCode::kBadRequest,
+      "a deletion may have moved the cursor among the lines with timestamp {}; repeat the request without the cursor",
+      cursor.timestamp_ns);
+}
+
 }  // namespace
 
 template <class Bounded>
@@ -73,8 +86,9 @@ void LineSearch::start_from_known_lines(const KnownLines& known) {
   std::vector<Hit> hits;
   for (const ResultLine& line : known.lines) {
     if (!covered.contains(line.key.timestamp_ns, line.key.timestamp_ns)) continue;
-    hits.push_back(
-        {.rank = make_rank(line.key.timestamp_ns, line.key.block, UINT64_MAX - hits.size()), .known_line = &line});
+    hits.push_back({.rank = make_rank(line.key.timestamp_ns, line.key.block, UINT64_MAX - hits.size()),
+                    .known_line = &line,
+                    .may_tie_with_next = line.key.mask_position.has_value()});
   }
   keep_best_hits(hits, nullptr);
   for (const VisiblePart& visible : context_.snapshot->parts) {
@@ -99,6 +113,7 @@ bool LineSearch::start_after_cursor() {
   }
   int64_t& first_ns = scan_.is_forward ? scan_.time_range.min_ns : scan_.time_range.max_ns;
   first_ns = orient_value(std::max(orient_value(first_ns), first_time_rank));
+  if (shard == cursor.shard) check_cursor_after_deletions(*context_.snapshot, cursor);
   if (shard != cursor.shard) {
     scan_.after.reset();
   } else if (cursor.row_number == 0) {
@@ -252,6 +267,13 @@ void LineSearch::expand_tied_group(Candidate candidate, GranuleScanner& scanner)
   if (!group.empty()) push_candidate(std::move(candidate));
 }
 
+bool LineSearch::may_tie_with_next(std::span<const int64_t> timestamps, const ServiceRun& run, uint32_t row) const {
+  const uint32_t next_row = scan_.is_forward ? row + 1 : row - 1;
+  // The run may continue in the next granule.
+  if (next_row >= timestamps.size()) return true;
+  return next_row - run.first_row < run.row_count && timestamps[next_row] == timestamps[row];
+}
+
 void LineSearch::search_granule(Candidate candidate, TimeRange time_range, const Rank& worst, GranuleScanner& scanner) {
   const auto granule = std::make_shared<const ScannedGranule>(candidate.granule);
   if (!scanner.open_granule(*granule->part, granule->match, time_range)) return;
@@ -283,7 +305,7 @@ void LineSearch::search_granule(Candidate candidate, TimeRange time_range, const
       if (scanner.get_granule().is_step_over()) {
         next_row = row;
       } else if (scanner.verify_row(row)) {
-        hits.push_back({rank, nullptr, run, row});
+        hits.push_back({rank, nullptr, run, row, nullptr, may_tie_with_next(timestamps, *run, row)});
       }
     }
   }
@@ -340,6 +362,7 @@ FoundLines LineSearch::take_lines() {
       found.may_have_more = true;
       break;
     }
+    key.mask_position = hit.may_tie_with_next ? std::optional(context_.snapshot->get_mask_position()) : std::nullopt;
     found.lines.push_back({key, std::move(hit.granule), hit.row, hit.known_line});
   }
   hits_ = {};

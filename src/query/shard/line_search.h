@@ -86,6 +86,7 @@ class LineSearch {
     const ServiceRun* run = nullptr;
     uint32_t row = 0;
     const ResultLine* known_line = nullptr;
+    bool may_tie_with_next = false;
   };
 
   template <class Integer>
@@ -101,6 +102,7 @@ class LineSearch {
   uint32_t get_last_row(std::span<const ServiceRun> runs) const;
 
   bool start_after_cursor();
+  bool may_tie_with_next(std::span<const int64_t> timestamps, const ServiceRun& run, uint32_t row) const;
   void push_segments(const VisiblePart& visible, Scope scope);
   void start_from_known_lines(const KnownLines& known);
   bool precedes_cursor(const Rank& rank, std::string_view service_key) const;
