@@ -65,15 +65,17 @@ Task<bool> StoreLease::prove_incarnation(StoreIncarnation incarnation) {
 }
 
 Task<> StoreLease::maintain_heartbeat(HeartbeatWriter writer, bool starts_incarnation) {
-  for (;; co_await sleep_for(runtime_, kHeartbeatInterval)) {
-    if (!co_await read_heartbeat()) continue;
+  for (bool has_written = false;; co_await sleep_for(runtime_, kHeartbeatInterval)) {
+    // The last writer's swap serves as its read. Two requests for each renewal would outlast the lease on a slow store.
+    if (!(std::exchange(has_written, false) && is_held()) && !co_await read_heartbeat()) continue;
     if (writer == HeartbeatWriter::kNode && is_written_by_coordinator()) co_return;
     if (is_held()) {
       // The holders that see another one writing only read. A challenge makes the swap fail, so it is repeated.
       while (is_held() && runtime_.get_time() - sequence_time_ >= kHeartbeatInterval) {
         Heartbeat next = *heartbeat_;
         ++next.sequence;
-        if (!co_await swap_heartbeat(next)) co_await sleep_for(runtime_, 10ms);
+        has_written = co_await swap_heartbeat(next);
+        if (!has_written) co_await sleep_for(runtime_, 10ms);
       }
     } else if (starts_incarnation || heartbeat_->incarnation == StoreIncarnation(0) || heartbeat_->writer != writer ||
                read_time_ - sequence_time_ >= kStoreLeaseTime) {
