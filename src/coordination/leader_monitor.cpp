@@ -36,10 +36,11 @@ Task<LeaderMonitor::Roles> LeaderMonitor::read_roles() {
   Roles roles{get_integer(status, "raftTerm"), get_integer(get_object(status, "header"), "member_id")};
   const uint64_t leader_id = get_integer(status, "leader");
   if (leader_id == 0 || get_flag(status, "isLearner")) throw_failure(ErrorCode::kNoQuorum, "this member does not vote");
+  if (leader_id == roles.local_id) co_return roles;
   for (const MemberRecord& member : co_await list_members(http_client_, local_endpoint_)) {
     if (member.id == leader_id) {
       roles.leader = member;
-    } else if (member.id != roles.local_id && leader_id != roles.local_id && !member.is_learner) {
+    } else if (member.id != roles.local_id && !member.is_learner) {
       roles.reference_endpoint = member.client_url;
     }
   }

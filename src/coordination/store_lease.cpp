@@ -9,6 +9,8 @@ namespace {
 
 // Leaves 2.4 s of kStoreLeaseTime for an election, even to a holder that has to take over the writing.
 constexpr Duration kHeartbeatInterval = 300ms;
+// The writer's period includes its request, so after one interval the other holders would compete with it.
+constexpr Duration kTakeoverDelay = 2 * kHeartbeatInterval;
 constexpr Duration kStoreTimeout = 1s;
 constexpr Duration kAcquisitionTimeout = 4 * kHeartbeatInterval;
 constexpr Duration kAcquisitionPollInterval = 50ms;
@@ -67,13 +69,16 @@ Task<bool> StoreLease::prove_incarnation(StoreIncarnation incarnation) {
 Task<> StoreLease::maintain_heartbeat(HeartbeatWriter writer, bool starts_incarnation) {
   for (bool has_written = false;; co_await sleep_for(runtime_, kHeartbeatInterval)) {
     // The last writer's swap serves as its read. Two requests for each renewal would outlast the lease on a slow store.
-    if (!(std::exchange(has_written, false) && is_held()) && !co_await read_heartbeat()) continue;
+    const bool is_writer = std::exchange(has_written, false) && is_held();
+    if (!is_writer && !co_await read_heartbeat()) continue;
     if (writer == HeartbeatWriter::kNode && is_written_by_coordinator()) co_return;
     if (is_held()) {
       // The holders that see another one writing only read. A challenge makes the swap fail, so it is repeated.
-      while (is_held() && runtime_.get_time() - sequence_time_ >= kHeartbeatInterval) {
+      while (is_held() && runtime_.get_time() - sequence_time_ >= (is_writer ? kHeartbeatInterval : kTakeoverDelay)) {
         Heartbeat next = *heartbeat_;
         ++next.sequence;
+        // Otherwise a holder would take another one's equal value for its own, and both would keep writing.
+        next.challenge = runtime_.draw_random();
         has_written = co_await swap_heartbeat(next);
         if (!has_written) co_await sleep_for(runtime_, 10ms);
       }
@@ -81,6 +86,7 @@ Task<> StoreLease::maintain_heartbeat(HeartbeatWriter writer, bool starts_incarn
                read_time_ - sequence_time_ >= kStoreLeaseTime) {
       starts_incarnation = false;
       co_await start_incarnation(writer);
+      has_written = is_held();
     } else {
       co_await prove_incarnation(heartbeat_->incarnation);
     }

@@ -53,6 +53,28 @@ TEST_F(StoreLeaseTest, IncarnationSurvivesTheRestartOfEachWriterInTurn) {
   EXPECT_TRUE(prove_incarnation());
 }
 
+TEST_F(StoreLeaseTest, OnlyOneOfThreeHoldersWrites) {
+  StoreLease second(clock, store);
+  StoreLease third(clock, store);
+  TaskScope holders;
+  for (StoreLease* lease : {&second, &third})
+    holders.spawn_task(lease->maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/false));
+  clock.run_for(2s);
+  // All three try to write when the store returns.
+  interrupt_store(1s);
+  clock.run_for(2s);
+  int write_count = 0;
+  store.set_interceptor([&](NodeId, const Transaction& transaction) {
+    write_count += transaction.puts.empty() ? 0 : 1;
+    return TransactionDelays{};
+  });
+  clock.run_for(30s);
+  store.set_interceptor({});
+  EXPECT_GT(write_count, 50);
+  EXPECT_LE(write_count, 101);
+  EXPECT_TRUE(prove_incarnation());
+}
+
 TEST_F(StoreLeaseTest, OutageOfTheLeaseTimeEndsTheIncarnation) {
   interrupt_store(kStoreLeaseTime);
   EXPECT_FALSE(prove_incarnation());
