@@ -48,6 +48,14 @@ class JsonCursor {
   char peek_character() const { return text_[*token_]; }
   bool is_at_end() const { return token_ == end_token_; }
 
+  // Whether the text from `token_offset` tokens ahead starts with `prefix`, of at most kBodyPadding bytes. The tokens
+  // before that one must exist.
+  bool has_prefix_at(size_t token_offset, std::string_view prefix) const {
+    return std::string_view(text_ + token_[token_offset], prefix.size()) == prefix;
+  }
+  // For tokens that has_prefix_at has matched. Does nothing after an error.
+  void skip_tokens(size_t token_count) { token_ += error_ == JsonError::kNone ? token_count : 0; }
+
   Checkpoint get_checkpoint() const { return token_; }
   // Does nothing after an error.
   void restore_checkpoint(Checkpoint checkpoint) {

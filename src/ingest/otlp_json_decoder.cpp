@@ -127,9 +127,25 @@ class JsonDecoder {
 
   void read_attributes(FieldList& list) {
     cursor_.visit_elements([&] {
-      const auto [key, value] = read_key_value(list.arena);
+      const auto [key, value] =
+          is_at_compact_string_attribute() ? read_compact_string_attribute(list.arena) : read_key_value(list.arena);
       if (cursor_.get_error() == JsonError::kNone) writer_.add_attribute(list, key, value);
     });
+  }
+
+  // Exporters write most attributes as {"key":"...","value":{"stringValue":"..."}}, which needs no loop over members.
+  bool is_at_compact_string_attribute() const {
+    return cursor_.has_prefix_at(0, R"({"key":")") && cursor_.has_prefix_at(4, R"(,"value":{"stringValue":")") &&
+           cursor_.has_prefix_at(11, "}}");
+  }
+
+  std::pair<std::string_view, AnyValue> read_compact_string_attribute(TextArena& arena) {
+    cursor_.skip_tokens(3);
+    const std::string_view key = cursor_.read_string(arena);
+    cursor_.skip_tokens(6);
+    const std::string_view value = cursor_.read_string(arena);
+    cursor_.skip_tokens(2);
+    return {key, {value, FieldType::kString}};
   }
 
   std::pair<std::string_view, AnyValue> read_key_value(TextArena& arena) {

@@ -88,6 +88,24 @@ TEST(OtlpDecoder, ReadsJsonInAnyMemberOrder) {
   EXPECT_EQ(decode_rows(body, BodyFormat::kOtlpJson), kOtlpRows);
 }
 
+TEST(OtlpDecoder, ReadsCompactAttributesLikeSpacedOnes) {
+  const auto make_body = [](std::string_view attribute) {
+    return fmt::format(R"({{"resourceLogs":[{{"scopeLogs":[{{"logRecords":[{{"attributes":[{}]}}]}}]}}]}})", attribute);
+  };
+  const auto decode_attribute = [&](const std::string& attribute) {
+    const auto rows = capture_failure([&] { return decode_rows(make_body(attribute), BodyFormat::kOtlpJson); });
+    return rows ? rows->at(0) : "error";
+  };
+  const std::string attribute = R"({"key":"a\u0062","value":{"stringValue":"c\n"}})";
+  EXPECT_THAT(decode_attribute(attribute), HasSubstr("|ab='c\n'"));
+  for (size_t offset = 1; offset < attribute.size(); ++offset) {
+    for (const char* replacement : {"", " ", "\"", "\\", ",", "}", "x"}) {
+      const std::string mutated = std::string(attribute).replace(offset, 1, replacement);
+      EXPECT_EQ(decode_attribute(mutated), decode_attribute("{ " + mutated.substr(1))) << mutated;
+    }
+  }
+}
+
 TEST(OtlpDecoder, AcceptsEmptyRequestsAndRefusesForeignOnes) {
   EXPECT_THAT(decode_rows("", BodyFormat::kOtlpProtobuf), ElementsAre());
   EXPECT_THAT(decode_rows("{}", BodyFormat::kOtlpJson), ElementsAre());
