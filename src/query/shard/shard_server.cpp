@@ -178,7 +178,8 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Runni
     if (entry.get_cpu_time() >= kCpuTimePerParallelSlice && !std::exchange(is_long, true)) {
       const std::optional<BatchKey> key = make_repetition_key(execution->get_request(), context_.options);
       if (key && leaders_.contains(*key)) co_return co_await wait_for_leader(leaders_[*key], progress, deadline);
-      if ((led_key = key)) leaders_[*key] = std::make_shared<Leader>(context_.runtime, progress);
+      led_key = key;
+      if (key) leaders_[*key] = std::make_shared<Leader>(context_.runtime, progress);
     }
     const uint64_t target_count =
         std::min<uint64_t>(entry.get_cpu_time() / kCpuTimePerParallelSlice, context_.options.max_parallel_slices);

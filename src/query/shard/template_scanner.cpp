@@ -69,6 +69,7 @@ std::optional<std::vector<RunLevelCount>> TemplateScanner::count_group_rows(cons
   if (!summary_ || !summary_->dictionary) return std::nullopt;
   const FragmentSummary& fragments = summary_->fragments;
   std::vector<bool> is_level_accepted;
+  is_level_accepted.reserve(fragments.levels.size());
   for (const std::string& level : fragments.levels) is_level_accepted.push_back(scanner_.accepts_level_name(level));
   std::vector<uint32_t> row_sets;
   for (uint32_t index = 0; const FragmentSummary::RowSet& row_set : fragments.row_sets) {

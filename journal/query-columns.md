@@ -1,0 +1,52 @@
+# Field queries on columns
+
+## Problem
+
+Release 0.1.0 needed 3.7 times ClickHouse's CPU on 33 field queries, in the geometric mean, and 390 times at worst. It decoded every
+shape to read one key, and rendered and parsed every line for `| json`.
+
+## Design
+
+The stages, run a line at a time, define a query's result. A filter, `unwrap` or grouping also gets a form that works on columns,
+which gives each row one of three verdicts: rejected, accepted, or undecided. Undecided rows, such as malformed JSON or a key that
+occurs twice, go through the stages. So the columns need to handle only ordinary rows, and a property test compares both paths.
+
+A value stays at the scope of its column: the granule, a record, a template or a row. A filter on container metadata therefore
+touches no row, and a count by it adds the stored row counts of records.
+
+## What each change gained
+
+CPU milliseconds of `measure_field_queries.py`'s queries, as medians, on a shared 32-vCPU VM at a load of 40 to 130. Runs of one
+build differ by up to 1.5 times there, so smaller differences mean nothing.
+
+| Change | Query | Before | After |
+|---|---|---|---|
+| Format version 2 and columns, together | Equality on a nested field, 3M lines | 1,173 | 17 |
+| | Equality after `json`, 5M lines | 12,470 | 27 |
+| | Top addresses after `json` | 14,236 | 1,944 |
+| Series looked up 64 at a time, with prefetching and a faster hash | Top addresses, 50,000 series | 2,254 | 922 |
+| | Top customers after `logfmt`, 200,000 series | 2,441 | 824 |
+| | Top hosts, 5% skewed | 190 | 143 |
+| The same when tables are merged, and a table stays on its thread | Top addresses; top customers | 922; 824 | 743; 776 |
+| Verdict loops compiled for AVX2 and AVX-512; `unwrap` decodes its column once | Errors by route after `logfmt` | 62 | 44 |
+| | Equality, and p99, after `json` | 17; 120 | No gain |
+| `pattern` adds only the labels that the query reads; all variables are decoded at once if many lines are read | nginx by status | 893 | 866: no gain |
+
+**A wrong guess:** the high-cardinality groupings were expected to be slow because every value is rendered. Four fifths of their
+time was cache misses in the series index, three dependent ones for each lookup.
+
+**A wrong answer** that the model found: Loki's `ip()` passes every line on which a parser has failed, but its column form rejected
+lines without the label. It now leaves them undecided.
+
+## Misses
+
+The target was 3 times ClickHouse's efficiency in the geometric mean, with no query below 1. Five of 45 are below 1 warm, and 21 cold.
+
+| Queries | Ratio | Roofline and cause |
+|---|---|---|
+| Grouping by 50,000 or 200,000 parsed values | 0.65 | A lookup in a table that fits the L2 cache takes about 30 ns a line, against 150. ClickHouse has the value as a column and one table. Here the value is rendered from its numbers, wrapped in a series key, and each of up to 8 threads builds a table, which are then merged. Keys of packed numbers were not tried. |
+| `pattern` and `regexp` on the logs of real programs | 0.40 to 0.65 | ClickHouse decompresses text and splits it. Here a line is first reassembled from its template and variables, which by itself (45% of the time) costs about as much as ClickHouse's whole query. Matching a pattern once for each template would approach the cost of `json` columns, and was not built. |
+| Cold, any query of under 200 ms | From 0.25 | Not profiled. The likely cause: a query reads each granule's column with its own small read, with readahead off, where ClickHouse reads one file sequentially. The figure also includes what three nodes do just after a start. Prefetching a part's sections in one batch was not tried. |
+
+Filters on parsed numbers reach only 1.1 to 2.5 times: 3.5 to 9 ns a line, of which decoding the prefix code takes a quarter, and
+turning digits into numbers up to a third. ClickHouse pays for its typed columns at insert, with 4 to 7 times the CPU.
