@@ -45,6 +45,38 @@ Not measured by themselves:
 - **An overtaken request takes a newer snapshot.** Requests do not run in the order of their snapshots. One that found a newer
   result in the cache could not use it, and counted the whole hour.
 
+## Windows that end now
+
+The benchmark and Grafana align their windows to the step. With windows that end at the present millisecond, the same mix took
+**about 190 cores instead of 15**, because no bucket of a range query is ever the same twice. The counts of single granules
+should have helped, but a busy service's hour has 9,000 granules, percentiles are not cached that way, and neither are more than
+32 series.
+
+An expensive range query now caches cells of a fixed length, and a refresh scans the cells that its bounds cut. One scope for
+each of the 60 gaps would open each part's skewed lines 60 times, so they share one pass, and what falls in a reused bucket is
+dropped. The four range kinds then took 39 cores, against about 120 before (estimated as the total less the other kinds). One run
+of 40 s each, at a load of about 110.
+
+| Still slow at arbitrary times | Median time of a shard request | Cause |
+|---|---|---|
+| A range query | 10 to 300 ms | A granule of any but the busiest services spans several cells, or a whole step |
+| Top errors of all services | 17 ms | The start cuts a run of every small service. Their error timestamps are cached. |
+| Top services by a field, over 5 minutes | 58 ms | The same, with nothing cached for the edge |
+
+The roofline is the matching rows near the bounds, which are few. Reaching it needs their timestamps in the cached result, which
+was not built.
+
+## Refreshes that miss their target
+
+A refresh was to cost a twentieth of the first run, or 2 ms. Of the ten in `measure_field_queries.py`, four do in the
+median, and three in the mean. None of these causes was profiled.
+
+- `topk` of rates (a seventh): each refresh copies, sends and evaluates 3,000 series of 180 points, however few are new. Only a
+  cache of evaluated steps in the gateway would avoid that.
+- Totals over 45 minutes have medians near or below the target, but an occasional refresh costs half a first run: a cached bucket
+  that the window's start reaches is divided by scanning it again.
+- Cheap queries (3 to 5 ms) pay for the 62,500 new lines of each refresh, in inserted parts that have no key index.
+
 ## Identical concurrent requests
 
 | Option | Verdict |
@@ -58,7 +90,7 @@ Not measured by themselves:
 | Cache | Verdict |
 |---|---|
 | Decoded granules | Removed, as above. |
-| Counts by granule, and the timestamps of a rare level | Kept. A range query whose times are not aligned to its step or to seconds shares no bucket with its last run, and an instant query at arbitrary times must count its edge again. |
+| Counts by granule, and the timestamps of a rare level | Kept. They serve a query whose step or length has changed, and the edge of an instant query at arbitrary times. |
 | [Template summaries](query-template-cache.md) | Kept, since a new word has no last result. |
 | Part indexes | Kept. |
 

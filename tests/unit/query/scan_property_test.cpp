@@ -157,8 +157,7 @@ class ScanGenerator {
     if (random.draw_bool(0.2)) row.fields.push_back({"trace_id", draw_id()});
     if (!draw_irregular()) return;
     row.fields.push_back({draw_text({"host", "status", "http.code",
-                                     "http\xff"
-                                     "code",
+                                     "http\377code",
                                      "状態", "地域", "pod", "host_extracted", "__error__"}),
                           draw_status()});
     if (!is_version_1 && random.draw_bool(0.3)) {
