@@ -138,9 +138,10 @@ bool GranuleScanner::open_granule(const ScannedPart& part, const GranuleMatch& m
   are_services_in_index_ = are_in_index(plan_.service_filters, part, match.granule->traits);
   are_levels_in_index_ = are_in_index(plan_.level_filters, part, match.granule->traits);
 
-  accepted_levels_.clear();
-  for (const std::string_view level : match.granule->levels) {
-    accepted_levels_.push_back(!are_levels_in_index_ || accepts_level_name(level) ? 1 : 0);
+  accepted_levels_.assign(match.granule->levels.size(), 1);
+  if (are_levels_in_index_ && !plan_.level_filters.empty()) {
+    std::ranges::transform(match.granule->levels, accepted_levels_.begin(),
+                           [this](std::string_view level) { return decide_level(level); });
   }
   const auto is_accepted = [&](const LevelCount& count) { return accepts_level(count.level_index); };
   runs_.clear();
@@ -179,6 +180,20 @@ void GranuleScanner::record_statistics() {
 
 bool GranuleScanner::accepts_level_name(std::string_view level) const {
   return accepts_value(plan_.level_filters, level);
+}
+
+// Nearly all granules have the same few short levels.
+bool GranuleScanner::decide_level(std::string_view level) {
+  constexpr size_t kMaxDecisionCount = 16;
+  if (level.size() >= sizeof(uint64_t)) return accepts_level_name(level);
+  uint64_t word = level.size();
+  for (const uint8_t byte : level) word = (word << 8) | byte;
+  for (const auto [known_word, is_accepted] : level_decisions_) {
+    if (known_word == word) return is_accepted;
+  }
+  const bool is_accepted = accepts_level_name(level);
+  if (level_decisions_.size() < kMaxDecisionCount) level_decisions_.emplace_back(word, is_accepted);
+  return is_accepted;
 }
 
 bool GranuleScanner::accepts_service(std::string_view service_key) {

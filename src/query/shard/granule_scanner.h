@@ -55,6 +55,7 @@ class GranuleScanner {
   LogLine& read_accepted_line(uint32_t row);
 
  private:
+  bool decide_level(std::string_view level);
   LogLine& load_line(uint32_t row);
   bool verify_message(uint32_t row);
   void select_by_labels_and_time(RowRange range);
@@ -66,6 +67,7 @@ class GranuleScanner {
   OpenGranule granule_{slice_};
   std::vector<RequiredField> required_fields_;
   absl::flat_hash_map<std::string, bool> service_decisions_;
+  std::vector<std::pair<uint64_t, bool>> level_decisions_;  // By the size and bytes of a level.
 
   TimeRange time_range_;
   std::vector<const ServiceRun*> runs_;

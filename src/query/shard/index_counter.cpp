@@ -135,7 +135,7 @@ bool IndexCounter::count_from_templates(const ScannedPart& part, GranuleGroup gr
 }
 
 void IndexCounter::count_open_granule() {
-  writer_.reset_groups(granule_.get_index().levels.size());
+  if (groups_by_level_ || !groups_by_service_) writer_.reset_groups(granule_.get_index().levels.size());
   if (timestamp_cache_hash_ && count_from_accepted_timestamps()) return;
   for (const ServiceRun* run : scanner_.get_runs()) count_run(*run);
 }
@@ -163,8 +163,14 @@ bool IndexCounter::count_open_granule_bytes() {
   return true;
 }
 
-void IndexCounter::enter_run() {
-  if (groups_by_service_) writer_.reset_groups(granule_.get_index().levels.size());
+// Without levels in the series, consecutive granules of one service keep theirs.
+void IndexCounter::enter_run(const ServiceRun& run) {
+  if (!groups_by_service_ ||
+      (!groups_by_level_ && service_generation_ == writer_.get_generation() && service_ == run.service))
+    return;
+  writer_.reset_groups(granule_.get_index().levels.size());
+  service_generation_ = writer_.get_generation();
+  service_ = run.service;
 }
 
 void IndexCounter::add_level_count(const ServiceRun& run, uint32_t level_index, uint64_t row_count) {
@@ -221,7 +227,7 @@ bool IndexCounter::count_from_accepted_timestamps() {
     for (; next_run != run; ++next_run) remaining = remaining.subspan(count_accepted_rows(*next_run));
     const std::span times = remaining.first(count_accepted_rows(*run));
     const auto end = std::ranges::upper_bound(times, range.max_ns);
-    enter_run();
+    enter_run(*run);
     for (auto first = std::ranges::lower_bound(times, range.min_ns); first < end;) {
       writer_.enter_bucket(*first);
       const auto bucket_end = std::upper_bound(first, end, writer_.get_bucket().max_ns);
@@ -232,7 +238,7 @@ bool IndexCounter::count_from_accepted_timestamps() {
 }
 
 void IndexCounter::count_run(const ServiceRun& run) {
-  enter_run();
+  enter_run(run);
   if (writer_.enter_only_bucket(run.min_timestamp_ns, run.max_timestamp_ns)) {
     if (!groups_by_level_) return add_level_count(run, 0, count_accepted_rows(run));
     for (const auto [level, row_count] : run.level_counts) {

@@ -39,7 +39,7 @@ class IndexCounter {
   std::string read_accepted_timestamps();
   void count_run(const ServiceRun& run);
   void count_levels(const ServiceRun& run, RowRange rows);
-  void enter_run();
+  void enter_run(const ServiceRun& run);
   void add_level_count(const ServiceRun& run, uint32_t level_index, uint64_t row_count);
 
   const CountScan& scan_;
@@ -53,6 +53,9 @@ class IndexCounter {
   const bool groups_by_service_ = grouper_.reads_source(LabelSource::kService);
   const bool groups_by_level_ = grouper_.reads_source(LabelSource::kLevel);
   bool selects_blocks_ = false;
+  // The service of the writer's groups, while it has this generation.
+  std::string service_;
+  std::optional<uint32_t> service_generation_;
   std::optional<BatchKey> timestamp_cache_hash_;  // Set if accepted timestamps are cached.
 };
 

@@ -67,12 +67,15 @@ struct ScanContext {
 // One turn on a worker thread. It ends when its estimated cost or its thread's CPU time reaches `length`. A simulation
 // has only the former, and repeats exactly; with cold caches the latter is many times larger.
 struct Slice {
+  static constexpr int64_t kClockReadPeriodNs = 500;
+
   ScanContext& context;
   const Runtime& runtime;
   const Duration length;
   const TimePoint start_time = runtime.get_time();
   const Duration start_cpu_time = runtime.get_thread_cpu_time();
   int64_t remaining_ns = length.count();
+  int64_t remaining_ns_at_clock_read = remaining_ns;
   uint64_t scanned_row_count = 0;  // Of decoded granules, whatever their tenants.
   ScanStatistics statistics;
   // The part to blame if a read fails.
@@ -83,10 +86,12 @@ struct Slice {
 
   void add_cost(uint64_t nanoseconds) { remaining_ns -= static_cast<int64_t>(nanoseconds); }
   Duration get_cpu_time() const { return runtime.get_thread_cpu_time() - start_cpu_time; }
-  bool is_over() const {
-    // Reading the CPU time is a system call, and reading the elapsed time is not.
-    return remaining_ns <= 0 || context.is_cancelled.load(std::memory_order_relaxed) ||
-           (runtime.get_time() - start_time >= length && get_cpu_time() >= length);
+  bool is_over() {
+    if (remaining_ns <= 0 || context.is_cancelled.load(std::memory_order_relaxed)) return true;
+    // A step that uses only the index costs a few clock reads. Reading the CPU time is even a system call.
+    if (remaining_ns_at_clock_read - remaining_ns < kClockReadPeriodNs) return false;
+    remaining_ns_at_clock_read = remaining_ns;
+    return runtime.get_time() - start_time >= length && get_cpu_time() >= length;
   }
 };
 

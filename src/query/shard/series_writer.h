@@ -48,6 +48,8 @@ class SeriesWriter {
     return max_timestamp_ns <= bucket_.max_ns;
   }
 
+  // Changes with each reset_groups.
+  uint32_t get_generation() const { return generation_; }
   // Forgets the series of all groups.
   void reset_groups(size_t group_count) {
     ++generation_;
