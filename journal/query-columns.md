@@ -50,3 +50,17 @@ The target was 3 times ClickHouse's efficiency in the geometric mean, with no qu
 
 Filters on parsed numbers reach only 1.1 to 2.5 times: 3.5 to 9 ns a line, of which decoding the prefix code takes a quarter, and
 turning digits into numbers up to a third. ClickHouse pays for its typed columns at insert, with 4 to 7 times the CPU.
+
+## The reference queries against 0.1.0
+
+They were to get no more than 10% worse. CPU milliseconds on the shard-hour of `measure_queries.py`, without reused results, with both
+builds running at once at a load of 150 to 290. Q1, Q3 and Q7 are medians of five runs, and the others of three.
+
+| | Q1 | Q2, busiest | Q2, median | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.1.0 | 0.55 | 2.68 | 2.55 | 5.33 | 1.74 | 1.69 | 448 | 7.19 | 6,983 |
+| Now | **0.80** | 2.39 | 2.27 | **6.05** | 0.77 | 0.56 | 16 | 6.64 | 2,357 |
+
+Q7 was 35% worse, until a scan stopped reading the clock, testing each level's name and looking up the same service for every
+granule. Q1 and Q3 still miss. Q1's profile has more time in decoding the one granule that it returns, and Q3's in making a key for
+each level of each granule. Neither was changed.
