@@ -61,6 +61,7 @@ def test_metric_queries(cluster):
 @pytest.mark.parametrize("parameters, status, code", [
     ({"query": ""}, 400, "bad_request"),
     ({"query": "{} | unwrap x"}, 400, "bad_request"),
+    ({"query": "{} | distinct x"}, 400, "unsupported"),
     ({"limit": 100_001}, 400, "bad_request"),
     ({"start": "yesterday"}, 400, "bad_request"),
     ({"start": START, "end": START - 1}, 400, "bad_request"),

@@ -2,7 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(wintrail-load-simulator ${sources})
 target_link_libraries(wintrail-load-simulator wintrail_ingest wintrail_query wintrail_test_support ${WINTRAIL_ALLOCATOR})
 
-foreach(scenario burst storm slow-store slow-network bad-machines)
+foreach(scenario steady burst new-agents storm slow-store slow-network bad-machines)
   add_test(NAME load_simulation_${scenario} COMMAND wintrail-load-simulator ${scenario} --scale 8)
 endforeach()
 add_test(NAME load_simulation_burst-and-storm COMMAND wintrail-load-simulator burst-and-storm --scale 8 --gateways 30)

@@ -38,7 +38,7 @@ void run_burst(LoadScenario& scenario) {
 void run_new_agents(LoadScenario& scenario) {
   run_overload(scenario,
                {.client_count = 5 * scenario.get_options().agent_count, .batch_bytes = LoadScenario::kAgentBatchBytes},
-               {});
+               {.min_goodput = 1});
 }
 
 // One service sends 3M lines a second, which is more than its writers' links carry.

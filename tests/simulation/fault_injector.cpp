@@ -341,7 +341,9 @@ Task<> FaultInjector::repair_as_operator() {
       }
     }
     // While the store has kept its data and its quorum, the loss of a machine must need no command but the move.
-    if (needs_restore && (is_store_lost_ || has_given_up_ || find_incarnation() != verified_incarnation_)) {
+    // A round that loses no data must need no command at all, even after an outage of the store.
+    const bool has_lost_evidence = may_lose_machine() && find_incarnation() != verified_incarnation_;
+    if (needs_restore && (is_store_lost_ || has_given_up_ || has_lost_evidence)) {
       RestoreConsent consent;
       if (absent_node_) consent.given_up_nodes = {*absent_node_};
       // Replicas that the loss struck before their first start had ended count as empty. The checker excuses nothing.

@@ -34,7 +34,8 @@ def drain_backlog_of_12000_parts(run: FaultRun) -> None:
     with run.expect_service("the backlog drains"):
         run.run_admin("S1", "merges", "resume")
         run.recorder.expect_at_most("S1", "seconds until under 200 parts remain in each shard", wait_until(
-            lambda: max(shard["part_count"] or 0 for shard in run.cluster.get_status()["shards"]) < 200, 60), 60)
+            lambda: all(shard["part_count"] is not None and shard["part_count"] < 200
+                        for shard in run.cluster.get_status()["shards"]), 60), 60)
 
 
 @register_faults("S2", shard_count=1, node_flags="--part-interval 2ms --log-retention-entries 200 --send-bandwidth 4MB")
