@@ -1,0 +1,51 @@
+# Tests that were replaced after 0.1.0
+
+A fault test may be replaced only by one as strict. A reviewer that wrote none of the changes read the deleted and modified
+tests, checkers and scenarios between `bf096ee` and `15a2138`, and the history of the load simulator. These verdicts are
+model-reviewed, and come from reading unless a run is named.
+
+## Weakened, and restored
+
+| Test | What had changed | Now |
+|---|---|---|
+| Seeded simulator | Its operator ran `restore-log` after any outage of the store, even in a round that lost no data. That would hide a power cut that needs an operator. | It helps only in a round that may lose a disk or the store, or after a give-up. 2,500 seeds pass. |
+| Load simulator, `new-agents` | This was the first `burst`, with a minimum goodput of 1. `4acd27a` gave the name to an easier load of larger batches, and left the old one without that limit and outside CTest. | It has the limit and is in CTest. It reaches 1.29 at `--scale 8`, but **0.92 unscaled, which fails**. |
+| Load simulator, `steady` | It left CTest in the same commit. | It is back, and passes. |
+| `drain_backlog_of_12000_parts` | A shard without a part count was taken for drained. | Every shard must report under 200 parts. Not run. |
+| `test_refusals` of the query endpoint | Its only case of `unsupported` became `bad_request`. | It has both, and passes. |
+
+## Weakened, and not restored
+
+| Test | Change | Consequence |
+|---|---|---|
+| Load simulator, query p99 | `0e48c8f` divides it by half the scale, so the limit of 50 ms is 200 ms at `--scale 8`. | Scaled queries are slower, but by about 2 times, not 4. `bad-machines` passes scaled with 112 ms, and **fails unscaled** with 51 ms while a machine has a delay of 150 ms. The old limit would fail in CTest. |
+| Load simulator, model | In `4acd27a`, a client has at most three requests in flight, and a full link no longer makes heartbeats late. Full queues now drop segments, which is harder. | Overloads are milder than first modelled, although latency still counts from the due time. The old model was not run again. |
+| Gateway's hedge under load | `SaturatedGatewayHedgesOnlyAfterAStall` allowed no hedge for 1 s, and `SlowGatewayHedgesLater` allows none for 400 ms. | The delay now follows measured round trips, so the inputs are not comparable. |
+| Overload unit tests without a successor | A frozen gateway refuses nothing when it resumes; wide queries are refused first; lagging replicas refuse the same queries; a backlogged replica's refusal causes no retries; a stalled upload delays another for a bounded time. | Their mechanisms are deleted. The reviewer found only the broader flood and overload scenarios in their stead. |
+
+## Narrower because the promise changed
+
+| Test | Change | Why it is accepted |
+|---|---|---|
+| Simulated rollback of the store | The store is down for 3 s first. Before, a rollback was instantaneous. | `docs/guarantees.md` states the assumption. The simulator now also rolls back a disk with the store, and restores beside a shortened log, which it used to avoid. |
+| Simulator's operator, `hold_back_repair` | A machine that is lost during an outage of the store needs `--give-up`. The operator may use `--allow-data-loss` for replicas that never started. | The first is in the changelog. The old fault sequence remains as `hold_back_repair_through_store_outage`. The checker excuses no loss for the second. |
+| Simulator's checker | It excuses blocks that only given-up nodes held, and rows that a client tried to delete. | A given-up node that returns must store or quarantine them. Restores and positions have new checks. |
+| Keyless retries | Fewer bodies count as a retry. | Both sides of the new threshold, nine and ten, are tested in each encoding. |
+| Acceptance check of tails | A cursor may be refused after a give-up. | Without one, the check is the old one. |
+| Acceptance check of row counts | With deletions, replicas are compared at equal positions only. | Only the new deletion scenarios delete. |
+| `wintrail-bench` | A refused connection counts as a failed gateway, even if the next probe succeeds. | Nothing was listening. Existing fault scenarios keep the standard load. |
+
+## As strict, or stricter
+
+- **Retention and restores.** `expire_by_cluster_retention` requires that one node's setting deletes nothing, and then the old
+  deletion. The two restores with a node absent require the refusal, and then the old audit under the same faults.
+- **Planted bugs.** All 17 remain, 11 are new, and all apply. Three were rewritten for new code, and the reviewer ran them:
+  `drop-by-one-clock` fails at seed 1, `restore-from-one-log` at 116, and `delete-staged-by-timer` at 149.
+- **Overload mechanisms.** The tests of transfer grants became `LinkCredits` and `InsertTransfer`; of the admission window,
+  `Credits`; of query throttles, `QueryQueueTest` and `TurnQueueTest`; of the handshake queue, `WorkSchedulerTest`; and of store
+  continuity, `StoreLeaseTest`. Those of the lag monitor, spaced refusals and batched connections tested only deleted code.
+- **Limits.** The 300 MB answer that was refused must now arrive complete, within the same memory and latency. A metric query
+  tests the memory refusal instead.
+- **Fault and acceptance scenarios.** Apart from the above, no limit, duration, rate or seed changed. Most edits are renames.
+- **Formats, decoders, LogQL, shippers, fuzzers and the web UI.** Expected values follow changed behaviour and are as exact.
+  Refusals of features that now exist were replaced by checks of their answers and by other refusals.
