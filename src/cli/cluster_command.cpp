@@ -29,7 +29,7 @@ void add_shard_options(CLI::App& command, Count& shard_count, std::optional<uint
       ->default_str(std::to_string(default_shard_count));
   command
       .add_option("--shards-per-group", shards_per_group,
-                  "Shards that one service spreads over; cannot change later (default: 6, and more from 144 shards on)")
+                  "Shards that a service starts with (default: 6, and more from 144 shards on)")
       ->check(CLI::Range(1U, kMaxShardCount));
 }
 
