@@ -153,6 +153,8 @@ Task<> ClusterDirectory::poll_store() {
   tasks_.spawn_task(save_maps());
   while (true) {
     const Status status = co_await refresh_map();
+    // After a wipe of the store, the disk has the only copy, and its read may have failed.
+    if (status && !map_) load_map();
     const bool has_quorum = status || status.get_error().code != ErrorCode::kNoQuorum;
     if (has_quorum != has_quorum_) {
       spdlog::warn("the coordination store {}", has_quorum ? "has a quorum again" : "has no quorum");
@@ -227,7 +229,7 @@ void ClusterDirectory::load_map() {
     adopt_map(std::move(*map));
     if (map_) saved_shard_count_ = map_->shards.size();
   } else if (map.get_error().code != ErrorCode::kNotFound) {
-    spdlog::warn("cannot load the saved cluster map: {}", map.get_error().message);
+    if (!has_read_store_) spdlog::warn("cannot load the saved cluster map: {}", map.get_error().message);
   }
 }
 

@@ -101,6 +101,21 @@ TEST_F(SecondHistory, OldDiskAndWipedStoreWaitForTheThirdReplica) {
   expect_convergence();
 }
 
+TEST_F(SecondHistory, SavedMapIsReadAgainWhileTheStoreHasNone) {
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  cluster->roll_back_store({});
+  for (const NodeId node : cluster->get_nodes()) {
+    MemoryFileSystem& disk = cluster->get_disk(node);
+    disk.set_fault_hook([](FileOperation /*operation*/, const std::string& /*path*/) { return ErrorCode::kDiskFailure; });
+    restart_node(node);
+    disk.set_fault_hook({});
+  }
+  cluster->run_for(10s);
+  EXPECT_TRUE(restore_logs());
+  expect_convergence();
+}
+
 TEST_F(SecondHistory, ReplicaThatAwaitsACheckpointContinuesFromItsOwnRestoredLog) {
   options.replica.log_retention_entries = 8;
   start_with_lagging_node();
