@@ -44,6 +44,12 @@ StoreEvidence parse_evidence(const TransactionResult& result) {
   return values.empty() ? StoreEvidence{} : decode_value<StoreEvidence>(values[0].value);
 }
 
+ShardState make_genesis_state(const ClusterMap& map, ShardId shard, const ReplicaSet& replicas) {
+  // After a rollback, a shard can be added a second time, on other nodes.
+  const bool is_added = shard.value >= map.get_initial_shard_count();
+  return {.head = make_genesis_point(map.cluster_id, shard, is_added ? replicas : ReplicaSet()), .replicas = replicas};
+}
+
 // Runs `transaction` and converts its result with `parse`, which may throw Failure.
 template <class Parse>
 auto execute_and_parse(KeyValueStore& store, Transaction transaction, Parse parse)
@@ -62,32 +68,28 @@ ChainRelation LogSlice::relate_point(ChainPoint point) const {
   return point == oldest_point ? ChainRelation::kContained : ChainRelation::kForked;
 }
 
-ShardState make_genesis_state(const ClusterMap& map, ShardId shard, const ReplicaSet& replicas) {
-  // After a rollback, a shard can be added a second time, on other nodes.
-  const bool is_added = shard.value >= map.get_initial_shard_count();
-  return {.head = make_genesis_point(map.cluster_id, shard, is_added ? replicas : ReplicaSet()), .replicas = replicas};
-}
-
 void LogStore::add_creation(Transaction& transaction, const ClusterMap& map) const {
   transaction.comparisons.push_back({make_key("head"), std::nullopt});
-  add_genesis(transaction, map);
+  add_genesis(transaction, map, Epoch(1));
 }
 
 void LogStore::add_replacement(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const {
-  add_genesis(transaction, map);
+  add_genesis(transaction, map, Epoch(1));
   transaction.puts.push_back({make_key("evidence"), encode_value(StoreEvidence{.incarnation = incarnation})});
   transaction.deletions.push_back({make_entry_key(Position(0)), make_entry_key(kEndPosition)});
 }
 
-Task<Status> LogStore::create_log(const ClusterMap& map) const {
-  Transaction transaction;
-  add_creation(transaction, map);
+Task<Status> LogStore::reset_log(const ClusterMap& map, Epoch epoch, std::optional<StoreHead> expected_head) const {
+  Transaction transaction{
+      .comparisons = {{make_key("head"), expected_head ? std::optional(format_head(*expected_head)) : std::nullopt}},
+      .deletions = {{make_entry_key(Position(0)), make_entry_key(kEndPosition)}}};
+  add_genesis(transaction, map, epoch);
   return execute_and_parse(store_, std::move(transaction), [](const TransactionResult& /*result*/) { return Ok{}; });
 }
 
-void LogStore::add_genesis(Transaction& transaction, const ClusterMap& map) const {
+void LogStore::add_genesis(Transaction& transaction, const ClusterMap& map, Epoch epoch) const {
   const ShardState state = make_genesis_state(map, shard_, map.shards.at(shard_.value).replicas);
-  transaction.puts.push_back({make_key("head"), format_head({Epoch(1), state.head})});
+  transaction.puts.push_back({make_key("head"), format_head({epoch, state.head})});
   transaction.puts.push_back({make_key("genesis"), encode_value(state.replicas)});
 }
 
@@ -100,11 +102,16 @@ Task<Result<LogSlice>> LogStore::read_entries_after(Position position) const {
   return execute_and_parse(store_, {.reads = make_slice_reads(position)}, parse_slice);
 }
 
-Task<Result<std::optional<ReplicaSet>>> LogStore::read_genesis_replicas() const {
-  return execute_and_parse(store_, {.reads = {{make_key("genesis")}}}, [](const TransactionResult& result) {
+Task<Result<std::optional<Checkpoint>>> LogStore::read_genesis(std::shared_ptr<const ClusterMap> map) const {
+  const auto parse_genesis = [map = std::move(map),
+                              shard = shard_](const TransactionResult& result) -> std::optional<Checkpoint> {
     const auto& values = result.reads.at(0);
-    return values.empty() ? std::nullopt : std::optional(decode_value<ReplicaSet>(values[0].value));
-  });
+    if (values.empty()) return std::nullopt;
+    const std::optional<StoreHead> head = parse_head(result.reads.at(1));
+    return Checkpoint{head && head->point.position == Position(0) ? head->epoch : Epoch(1),
+                      make_genesis_state(*map, shard, decode_value<ReplicaSet>(values[0].value))};
+  };
+  return execute_and_parse(store_, {.reads = {{make_key("genesis")}, {make_key("head")}}}, parse_genesis);
 }
 
 Task<Result<StoreEvidence>> LogStore::read_evidence() const {

@@ -43,8 +43,6 @@ struct StoreEvidence {
   std::vector<uint64_t> restored_run_ids;
 };
 
-ShardState make_genesis_state(const ClusterMap& map, ShardId shard, const ReplicaSet& replicas);
-
 class LogStore {
  public:
   LogStore(KeyValueStore& store, ShardId shard) : store_(store), shard_(shard) {}
@@ -53,11 +51,13 @@ class LogStore {
   void add_creation(Transaction& transaction, const ClusterMap& map) const;
   // The same for a shard that `transaction` adds to the map. It replaces the log of one that a rollback removed.
   void add_replacement(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const;
-  Task<Status> create_log(const ClusterMap& map) const;
+  // Replaces the log with an empty one of `epoch`, unless the head differs from `expected_head`.
+  Task<Status> reset_log(const ClusterMap& map, Epoch epoch, std::optional<StoreHead> expected_head) const;
 
   Task<Result<std::optional<StoreHead>>> read_head(Duration max_delay) const;
   Task<Result<LogSlice>> read_entries_after(Position position) const;
-  Task<Result<std::optional<ReplicaSet>>> read_genesis_replicas() const;
+  // The checkpoint at position 0. Its epoch is 1, unless reset_log has written the present head.
+  Task<Result<std::optional<Checkpoint>>> read_genesis(std::shared_ptr<const ClusterMap> map) const;
   // Yields the default value if there is none.
   Task<Result<StoreEvidence>> read_evidence() const;
   Task<Status> record_evidence(StoreIncarnation incarnation) const;
@@ -73,7 +73,7 @@ class LogStore {
                            const StoreEvidence& evidence) const;
 
  private:
-  void add_genesis(Transaction& transaction, const ClusterMap& map) const;
+  void add_genesis(Transaction& transaction, const ClusterMap& map, Epoch epoch) const;
   std::string make_key(std::string_view kind) const;
   std::string make_entry_key(Position position) const;
   std::vector<KeyRange> make_slice_reads(Position position) const;

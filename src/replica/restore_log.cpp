@@ -26,7 +26,8 @@ class ShardRestore {
   Task<ShardRestoreReport> run_restore() {
     // A fence stops the shard until the restore succeeds, so it is set only if the restore is needed and possible.
     co_await collect_reports({shard_});
-    if (!is_routed() && get_highest_epoch() == Epoch(0)) co_return co_await create_missing_log();
+    const auto has_log = [](const auto& pair) { return pair.second.checkpoint.epoch != Epoch(0); };
+    if (!is_routed() && std::ranges::none_of(reports_, has_log)) co_return co_await create_missing_log();
     const RestorePlan preview(reports_);
     const bool is_matching = co_await does_store_match();
     auto head = *co_await store_.read_head(0s);
@@ -61,15 +62,19 @@ class ShardRestore {
 
   Task<ShardRestoreReport> create_missing_log() {
     const auto head = *co_await store_.read_head(0s);
-    if (head) co_return ShardRestoreReport{shard_, false, head->epoch, head->point.position};
+    if (head && head->epoch >= get_highest_epoch() && head->point.position == Position(0)) {
+      co_return ShardRestoreReport{shard_, false, head->epoch};
+    }
+    // An earlier restore may have fenced the replicas, and its source may have lost its log since.
+    const Epoch epoch = std::max({Epoch(1), get_highest_epoch(), head ? head->epoch + 1 : Epoch(0)});
     const std::shared_ptr<const ClusterMap> map = environment_.directory.get_map();
     if (shard_.value >= map->shards.size())
       throw_failure(ErrorCode::kConflict, "the cluster map changed during the restore");
     ReplicaSet missing_nodes = map->shards[shard_.value].replicas;
     std::erase_if(missing_nodes, [this](NodeId node) { return reports_.contains(node); });
     check_missing_nodes(missing_nodes);
-    (co_await store_.create_log(*map)).throw_if_error();
-    co_return ShardRestoreReport{shard_, true, Epoch(1)};
+    (co_await store_.reset_log(*map, epoch, head)).throw_if_error();
+    co_return ShardRestoreReport{shard_, true, epoch};
   }
 
   Task<Ok> collect_report(NodeId node, FenceLogRequest request) {

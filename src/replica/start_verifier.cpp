@@ -189,11 +189,10 @@ Task<Status> StartVerifier::rebuild_log() {
     if (checkpoint && co_await install_checkpoint(std::move(*checkpoint))) co_return Ok{};
   }
   // Until it is first trimmed, the store alone holds the whole log.
-  const auto replicas = co_await store_.read_genesis_replicas();
-  if (!replicas) co_return replicas.get_error();
-  if (!*replicas) co_return follower_.record_store_mismatch("it is missing");
-  co_return co_await install_checkpoint(
-      {Epoch(1), make_genesis_state(*context_.directory.get_map(), shard, **replicas)});
+  const auto genesis = co_await store_.read_genesis(context_.directory.get_map());
+  if (!genesis) co_return genesis.get_error();
+  if (!*genesis) co_return follower_.record_store_mismatch("it is missing");
+  co_return co_await install_checkpoint(**genesis);
 }
 
 Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {

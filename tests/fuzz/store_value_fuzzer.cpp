@@ -11,7 +11,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   store.restore_image({{"head/000000", value}, {"genesis/000000", value}});
   const auto head = runtime.run_task(log.read_head(0s));
   WINTRAIL_CHECK(!head || head->has_value(), "a stored head was read as missing");
-  std::ignore = runtime.run_task(log.read_genesis_replicas());
+  std::ignore = runtime.run_task(log.read_genesis(std::make_shared<const ClusterMap>()));
   store.restore_image({{"head/000000", "1 1 1 1"}, {fmt::format("log/000000/{:020}", 1), value}});
   const auto slice = runtime.run_task(log.read_entries_after(Position(0)));
   WINTRAIL_CHECK(!slice || slice->entries.size() == 1, "a stored entry was skipped");

@@ -1,11 +1,17 @@
 // Retries, queries and faults across routing changes.
 #include <gmock/gmock.h>
 
+#include "coordination/placement.h"
+#include "replica/log_messages.h"
 #include "simulation/routed_client.h"
 #include "simulation/scenario.h"
 
 namespace wintrail {
 namespace {
+
+Task<> store_receipt(Task<Result<BatchReceipt>> insert, std::optional<Result<BatchReceipt>>& receipt) {
+  receipt = co_await insert;
+}
 
 class Routing : public Scenario {
  protected:
@@ -81,9 +87,8 @@ TEST_F(Routing, FirstAttemptThatArrivesAfterTheRetryIsFencedAndRerouted) {
     return is_delayed && message.type == MessageType::kInsertPieces && message.sender == NodeId(4) ? 1200ms : 0ms;
   });
   std::optional<Result<BatchReceipt>> first_receipt;
-  const auto send_first_attempt = [&]() -> Task<> { first_receipt = co_await client->insert_batch(NodeId(4), batch); };
   TaskScope calls;
-  calls.spawn_task(send_first_attempt());
+  calls.spawn_task(store_receipt(client->insert_batch(NodeId(4), batch), first_receipt));
   cluster->run_for(10ms);
   ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeA, services[0], ShardId(0), 2)));
   EXPECT_EQ(insert_batch(kNodeB, batch)->duplicate_row_count, 0);
@@ -145,6 +150,30 @@ TEST_F(Routing, ChangeThatEveryMapHasLostReturnsFromTheLogOfShardZero) {
   cluster->run_for(5s);
   EXPECT_EQ(cluster->get_newest_map().routing_changes, changed_map.routing_changes);
   EXPECT_TRUE(insert_batch(kNodeB, batch));
+  expect_one_copy_of_each(batch);
+}
+
+TEST_F(Routing, RestoreCreatesAnUnroutedShardWhoseReplicasAreFencedButHaveNoLog) {
+  start_with_two_shards();
+  const StoreImage old_store = cluster->get_store().get_image();
+  cluster->intercept_transactions([](NodeId /*node*/, const Transaction& transaction) {
+    const bool reads_genesis = !transaction.reads.empty() && transaction.reads[0].begin.starts_with("genesis/");
+    return TransactionDelays{.request = reads_genesis ? 10s : 0s};
+  });
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) { append_shards(map, 3, {}); })));
+  cluster->run_for(2s);
+  const NodeId replica = cluster->get_newest_map().shards[2].replicas[0];
+  const auto report = cluster->run_call(cluster->run_on_node<LogReport>(kNodeA, [replica](NodeProcess& process) {
+    return call_node(*process.network, replica, FenceLogRequest{ShardId(2), Epoch(2)});
+  }));
+  ASSERT_EQ(report->checkpoint.epoch, Epoch(0));
+  cluster->roll_back_store(old_store);
+  heal_faults();
+  cluster->run_for(15s);
+  EXPECT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA)));
+  ASSERT_TRUE(add_shards(3));
+  const auto batch = client->make_batch(services);
+  EXPECT_TRUE(insert_batch(kNodeA, batch));
   expect_one_copy_of_each(batch);
 }
 

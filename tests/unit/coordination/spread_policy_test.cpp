@@ -46,8 +46,8 @@ TEST(SpreadPolicy, NewGroupContainsTheOldOneAndThePlanSettles) {
 
 TEST(SpreadPolicy, LimitsTheSpreadsOfAChangeAndOfTheMap) {
   ClusterMap map = make_map(8);
-  std::vector<ServiceRate> services;
-  for (uint64_t hash = 0; hash < 2000; ++hash) services.push_back({hash, 5e6 + static_cast<double>(hash)});
+  std::vector<ServiceRate> services(2000);
+  for (uint64_t hash = 0; hash < services.size(); ++hash) services[hash] = {hash, 5e6 + static_cast<double>(hash)};
   while (true) {
     const auto spreads = plan_spreads(ShardRouter(map), services, 0, kMinShardRate);
     if (spreads.empty()) break;

@@ -37,18 +37,18 @@ TestNode::TestNode(NodeId id, SimulatedRuntime& clock, SimulatedNetwork& simulat
       server(context, {std::bind_front(&TestNode::acquire_snapshot, this),
                        [this](ShardId, PartId part) { suspect_parts.push_back(part); }}),
       gateway(context, [this] { return map; }) {
-  context.wait_for_routing = [this, &stored_map](RoutingVersion version, TimePoint /*deadline*/) -> Task<Status> {
-    map = stored_map;
-    if (map->get_routing_version() >= version) co_return Ok{};
-    co_return Error{ErrorCode::kReplicaBehind, "the store has no such routing version"};
+  context.wait_for_routing = [this, &stored_map](RoutingVersion /*version*/, TimePoint /*deadline*/) {
+    return adopt_map(stored_map);
   };
-  context.confirm_routing = [this, &stored_map](Duration /*timeout*/) -> Task<Status> {
-    if (!has_store_quorum) co_return Error{ErrorCode::kNoQuorum, "refused by the test"};
-    map = stored_map;
-    co_return Ok{};
-  };
+  context.confirm_routing = [this, &stored_map](Duration /*timeout*/) { return adopt_map(stored_map); };
   file_system.create_directories("parts");
   for (uint32_t shard = 0; shard < map->shards.size(); ++shard) snapshots.push_back({ShardId(shard)});
+}
+
+Task<Status> TestNode::adopt_map(std::shared_ptr<const ClusterMap> stored_map) {
+  if (!has_store_quorum) co_return Error{ErrorCode::kNoQuorum, "refused by the test"};
+  map = std::move(stored_map);
+  co_return Ok{};
 }
 
 Task<Result<std::shared_ptr<const Snapshot>>> TestNode::acquire_snapshot(ShardId shard, ReadRequirement requirement) {

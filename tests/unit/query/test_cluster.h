@@ -40,6 +40,7 @@ struct TestNode {
   TestNode(NodeId id, SimulatedRuntime& clock, SimulatedNetwork& simulated_network, const QueryOptions& options,
            const std::shared_ptr<const ClusterMap>& stored_map);
 
+  Task<Status> adopt_map(std::shared_ptr<const ClusterMap> stored_map);
   Task<Result<std::shared_ptr<const Snapshot>>> acquire_snapshot(ShardId shard, ReadRequirement requirement);
 
   std::shared_ptr<const ClusterMap> map;
