@@ -16,6 +16,8 @@ constexpr Duration kTickInterval = 1s;
 constexpr Duration kQuorumTimeout = 1800ms;
 constexpr Duration kUpdateTimeout = 5s;
 constexpr Duration kRoutingPollInterval = 50ms;
+// A saved map that stays unreadable for this long is overwritten.
+constexpr Duration kMapReadTimeout = 1min;
 constexpr int kMaxUpdateAttempts = 200;
 constexpr size_t kShardsPerCreation = 30;
 // The map can be tens of kilobytes, so nodes poll a small key that changes with it.
@@ -153,8 +155,6 @@ Task<> ClusterDirectory::poll_store() {
   tasks_.spawn_task(save_maps());
   while (true) {
     const Status status = co_await refresh_map();
-    // After a wipe of the store, the disk has the only copy, and its read may have failed.
-    if (status && !map_) load_map();
     const bool has_quorum = status || status.get_error().code != ErrorCode::kNoQuorum;
     if (has_quorum != has_quorum_) {
       spdlog::warn("the coordination store {}", has_quorum ? "has a quorum again" : "has no quorum");
@@ -225,15 +225,23 @@ void ClusterDirectory::load_map() {
     if (!payload) throw_failure(ErrorCode::kCorrupt, "{}/{} fails its checksum", data_directory_, kMapFileName);
     return decode_map(*payload);
   });
+  has_map_read_error_ = !map && map.get_error().code == ErrorCode::kDiskFailure;
   if (map) {
+    if (map->cluster_id == cluster_id_) saved_shard_count_ = map->shards.size();
     adopt_map(std::move(*map));
-    if (map_) saved_shard_count_ = map_->shards.size();
+    changed_.notify_all();
   } else if (map.get_error().code != ErrorCode::kNotFound) {
-    if (!has_read_store_) spdlog::warn("cannot load the saved cluster map: {}", map.get_error().message);
+    spdlog::warn("cannot load the saved cluster map: {}", map.get_error().message);
   }
 }
 
 Task<> ClusterDirectory::save_maps() {
+  // A saved map that could not be read may be newer than that of a store that was wiped or rolled back.
+  const TimePoint deadline = runtime_.get_time() + kMapReadTimeout;
+  while (has_map_read_error_ && (!map_ || runtime_.get_time() < deadline)) {
+    co_await sleep_for(runtime_, kTickInterval);
+    load_map();
+  }
   std::shared_ptr<const ClusterMap> saved_map;
   while (true) {
     co_await changed_.wait_until(kNoDeadline, [&] { return map_ != saved_map; });

@@ -98,6 +98,7 @@ class ClusterDirectory {
   bool has_quorum_ = true;
   bool is_store_behind_ = false;
   bool has_read_store_ = false;
+  bool has_map_read_error_ = false;
   bool is_format_raise_expected_ = false;
   size_t saved_shard_count_ = 0;
   size_t routing_waiter_count_ = 0;

@@ -107,7 +107,8 @@ TEST_F(SecondHistory, SavedMapIsReadAgainWhileTheStoreHasNone) {
   cluster->roll_back_store({});
   for (const NodeId node : cluster->get_nodes()) {
     MemoryFileSystem& disk = cluster->get_disk(node);
-    disk.set_fault_hook([](FileOperation /*operation*/, const std::string& /*path*/) { return ErrorCode::kDiskFailure; });
+    disk.set_fault_hook(
+        [](FileOperation /*operation*/, const std::string& /*path*/) { return ErrorCode::kDiskFailure; });
     restart_node(node);
     disk.set_fault_hook({});
   }
