@@ -127,7 +127,8 @@ for Loki protobuf and 11 to 16% for Loki JSON.
 Several miss the limit of 10%. A stream's labels are now stored, which doubles a short record in the seal and the merge. A text
 line is the cheapest input, about 360 ns in all, so the 20 ns that find its level weigh much, and so does the message table
 that a third of the `incident` messages get. Lines without timestamps are a nanosecond apart, which takes bits. Storing a label
-that equals the service as a mark would recover much of the first; it was not built.
+that equals the service as a mark would recover much of the first; it was not built. For whole clusters, see
+[ingest-cost.md](ingest-cost.md).
 
 ## What is left
 

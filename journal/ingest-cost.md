@@ -1,0 +1,66 @@
+# Ingest cost against release 0.1.0
+
+## Problem
+
+Ingest CPU and stored bytes may be at most 10% worse than in 0.1.0, on any input. Microbenchmarks of decoding, sealing and
+merging had missed that by up to 18 points ([json-parsing.md](json-parsing.md)). `compare_ingest_builds.py` measures whole
+clusters side by side; its table is in [ingest.md](../docs/ingest.md#against-release-010). **The limit is missed.**
+
+## Wrong guesses
+
+- We expected the cheaper network path to hide the decoders' cost. The nodes did come out within 10% on most inputs, but all
+  processes together were 14 to 32% worse on every input. Most of that is in etcd, which no microbenchmark covers.
+- The first harness had 48 senders for 267 requests a second. They waited for their responses, which triggered early seals
+  and more than doubled the log entries. It now has 450.
+- Lines without timestamps had taken 10.7% more bytes. In clusters it is 3 to 4%. The microbenchmark's arrival times were whole
+  milliseconds, so 0.1.0 stored its gaps in that unit, which real arrival times do not allow.
+
+## The store's fixed cost
+
+Idle clusters of three nodes, by etcd's metrics over 8 s, one run each:
+
+| | Transactions a second | Raft writes a second | CPU of etcd and the coordinators, ms/s |
+|---|---|---|---|
+| 0.1.0 | 4.5 | 0.75 | 39, 43, 46 (three runs) |
+| With the store lease | 22.6 | 7.5 | 81 |
+| One heartbeat writer, one request for each renewal, and no member list on the leader | 14.2, 16.8 | 3.9, 4.2 | 70, 75 |
+
+The holders of the lease took over after one heartbeat interval, but the writer's period is that interval plus its request.
+So all three competed, and a failed swap is a raft write too. They now wait for two intervals. Halving the writes saved less
+CPU than we expected, because on this host any request costs etcd over a millisecond. The end-to-end gain was within the noise.
+
+What remains is 3.3 writes and 6.7 reads a second for the lease, and 5 probes of the leader and of alarms. At 0.04 cores,
+it alone uses up the 10% of any cluster that needs less than 0.4 cores.
+
+| Tried | All processes, NDJSON | |
+|---|---|---|
+| 133,000 lines/s for 12 s, then 15 s idle | 1.20, 1.21, 1.24 | |
+| The same with a heartbeat every 900 ms | 1.13, 1.13, 1.16 | Dropped. The lease would have to be longer to outlast an election, which delays every cold start, and the limit is still missed. |
+| 12 shards, 28 million lines offered at 400,000 lines/s | 1.12; the nodes 1.06 | One run, on a host so overloaded that both builds reached only 280,000 lines/s. Stored bytes 1.08. |
+
+## Nodes
+
+OTLP JSON attributes in the exporters' compact form are now matched by three comparisons. By itself that takes 18 to 19%
+off decoding, which is now 9 to 13% faster than in 0.1.0 (medians of three runs on one shared processor).
+
+Loki JSON, `incident` text and `nested` events stay at or over the limit. The decoders' profiles are flat: level detection, retry
+evidence and stream labels each take about 1% of a node's CPU. The rest is in sealing and merging, which write stream
+labels, column tables and message tables.
+
+## Stored bytes of `incident` lines
+
+A merge of 400,000 lines takes 37.37 B a line against 34.13: 1.4 more for fields, 1.4 for indexes and 0.4 for messages. Of the
+fields, the lists of each key's entries take 1.07, and the directories 0.93. As Loki JSON, whose level label multiplies the
+distinct records, a merge of 1.6 million lines still takes 10.4% more. These choices are open to the writer alone:
+
+| Change | B a line | |
+|---|---|---|
+| Pages of weight 8,192 | 37.35 | |
+| Separate pages from weight 1,024 | 37.38 | |
+| Merged granules of 6,144 rows or more | 37.36 | |
+| Index only values that occur in 8 rows | 37.32 | |
+| zstd from 200 bytes, with matches from 5 bytes below 32 KiB | 37.29 | |
+| zstd for templates from 20, 12 or 0 bytes a row | 37.15, 36.96, 36.79 | Every substring search decompresses them. At 0 it took 41 ns a line against 30, in one run. |
+
+None was kept: they gain 1.6% at most, and that at the cost of queries. Listing rare keys once for several granules would
+need another format.
