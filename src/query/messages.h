@@ -69,6 +69,8 @@ struct LogScan {
   // The first line is returned even if it exceeds max_bytes.
   bool needs_first_line = false;
   logql::Dialect dialect = logql::Dialect::kNative;
+  // `after` is from an earlier round of this request, not from the client's cursor.
+  bool is_continuation = false;
 };
 
 struct LogScanResult {

@@ -42,6 +42,7 @@ struct Snapshot {
   // A reader with an older routing version may not know every shard that it must ask.
   RoutingVersion fence_version;
   std::vector<MaskHorizon> mask_horizons;
+  std::map<uint32_t, Position> tenant_mask_positions;
 
   Position get_mask_position() const { return mask_horizons.empty() ? Position(0) : mask_horizons.back().position; }
   // True if no deletion tells the rows from `min_timestamp_ns` on apart from those of a snapshot with `mask_position`.

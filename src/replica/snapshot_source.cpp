@@ -86,6 +86,7 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
     if (snapshot->position > core_.log.get_quorum_durable_position()) {
       snapshot->unconfirmed_hash = core_.log.get_chain().find_point(snapshot->position)->hash;
     }
+    snapshot->tenant_mask_positions = core_.log.get_state().deletion_log.tenant_mask_positions;
     snapshot->mask_horizons = core_.log.get_state().deletion_log.horizons;
     snapshot->history_id = core_.start_verifier.get_run_id() + core_.log.get_generation();
     snapshot->fence_version = core_.log.get_state().routing.get_fence_version();

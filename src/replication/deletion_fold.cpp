@@ -82,6 +82,7 @@ void apply_deletion_entry(ShardState& state, const EncodedEntry& encoded) {
     deletion.row_count += change.new_row_count - change.old_row_count;
     max_timestamp_ns = std::max(max_timestamp_ns, part.summary.max_timestamp_ns);
   }
+  log.tenant_mask_positions[get_tenant_slot(step.request.tenant)] = position;
   add_horizon(log.horizons, {position, std::min(max_timestamp_ns, step.request.max_time_ns)});
 }
 

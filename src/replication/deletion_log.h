@@ -1,9 +1,11 @@
 // What a shard's log records about deletions. None of it holds a filter or a line. See docs/replication.md.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
+#include "common/checksum.h"
 #include "replication/logged_part.h"
 
 namespace wintrail {
@@ -60,6 +62,9 @@ struct MaskHorizon {
   bool operator==(const MaskHorizon&) const = default;
 };
 
+// Bounds the state that a shard keeps for tenants.
+inline uint32_t get_tenant_slot(std::string_view tenant) { return compute_checksum(tenant) % 1024; }
+
 // A shard keeps this many requests.
 inline constexpr size_t kMaxLoggedDeletionCount = 512;
 
@@ -77,6 +82,8 @@ struct DeletionLog {
   // The highest DeletionStep::position of each type.
   Position confirmed_position;
   Position completed_position;
+  // Of the latest MaskRows entry, by get_tenant_slot.
+  std::map<uint32_t, Position> tenant_mask_positions;
 
   bool operator==(const DeletionLog&) const = default;
 };

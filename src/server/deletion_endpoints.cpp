@@ -86,8 +86,9 @@ Task<HttpResponse> delete_loki_lines(DeletionService& deletions, QueryGateway& g
 
 Task<HttpResponse> list_loki_deletions(DeletionService& deletions, HttpRequest request) {
   const auto to_seconds = [](int64_t time_ns) {
-    return static_cast<double>(time_ns / 1'000'000) / 1e3;
-  };  // NOLINT(bugprone-integer-division)
+    const int64_t time_ms = time_ns / 1'000'000;
+    return static_cast<double>(time_ms) / 1e3;
+  };
   json::array items;
   for (const DeletionReport& report : *co_await deletions.list_deletions(request.tenant)) {
     const DeletionRequest& deletion = report.request;

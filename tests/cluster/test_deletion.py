@@ -251,6 +251,9 @@ def test_cursor_continues_exactly_or_is_refused(cluster, flags):
         assert cluster.send_request("POST", "/api/v1/insert", body, service=service).status == 200
         for path, cursor in [("query", None), ("tail", tail_cursor["next_cursor"])]:
             cursors[path, service] = read_page(path, service, cursor, 10).parse_json()["next_cursor"]
+    cluster.run_command("insert", "--tenant", "other", stdin=b"line")
+    cluster.run_command("admin", "delete", "{}", "--tenant", "other", "--yes")
+    assert all(read_page(*key, cursor, 100).status == 200 for key, cursor in cursors.items())
     assert "hidden 15 lines" in cluster.run_text_command("admin", "delete", "{} | n < 5", "--yes", *flags).stdout
     for (path, service), cursor in cursors.items():
         page = read_page(path, service, cursor, 100)

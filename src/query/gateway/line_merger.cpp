@@ -124,7 +124,10 @@ void LineMerger::add_replies(const std::vector<std::pair<ShardId, ShardQueryRepl
     source.request.requirement = {
         .min_position = reply.position, .allows_stale = true, .min_position_hash = reply.unconfirmed_hash};
     scan.blocks.last = std::min(scan.blocks.last, reply.last_block);
-    if (!result.lines.empty()) scan.after = result.lines.back().key;
+    if (!result.lines.empty()) {
+      scan.after = result.lines.back().key;
+      scan.is_continuation = true;
+    }
     source.is_frontier_pending = result.next_key.has_value();
     // A shard's search costs in proportion to the limit, however few of the lines fit.
     if (source.is_frontier_pending) scan.limit = (result.lines.size() / 2) + 1;

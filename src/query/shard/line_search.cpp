@@ -24,12 +24,20 @@ size_t count_tied_granules(std::span<const GranuleMatch> matches) {
 }
 
 // A rewrite leaves no trace of which tied rows preceded the cursor, so continuing could skip or repeat lines.
-void check_cursor_after_deletions(const Snapshot& snapshot, const LineKey& cursor) {
+void check_cursor_after_deletions(const ScanContext& context, const LogScan& scan) {
+  const Snapshot& snapshot = *context.snapshot;
+  const LineKey& cursor = *scan.after;
   if (!cursor.mask_position || snapshot.has_same_masks(*cursor.mask_position, cursor.timestamp_ns)) return;
   const auto visible = std::ranges::lower_bound(snapshot.parts, cursor.block, {},
                                                 [](const VisiblePart& other) { return other.part.blocks.last; });
   const bool is_part_untouched = visible == snapshot.parts.end() || visible->part.get_deleted_row_count() == 0;
-  if (is_part_untouched && *cursor.mask_position <= snapshot.get_mask_position()) return;
+  const auto tenant = snapshot.tenant_mask_positions.find(get_tenant_slot(context.tenant));
+  const bool is_tenant_untouched =
+      tenant == snapshot.tenant_mask_positions.end() || tenant->second <= *cursor.mask_position;
+  if ((is_part_untouched || is_tenant_untouched) && *cursor.mask_position <= snapshot.get_mask_position()) return;
+  if (scan.is_continuation) {
+    throw_failure(ErrorCode::kDataUnavailable, "lines were deleted while the query read them; repeat the request");
+  }
   throw_failure(
       ErrorCode::kBadRequest,
       "a deletion may have moved the cursor among the lines with timestamp {}; repeat the request without the cursor",
@@ -113,7 +121,7 @@ bool LineSearch::start_after_cursor() {
   }
   int64_t& first_ns = scan_.is_forward ? scan_.time_range.min_ns : scan_.time_range.max_ns;
   first_ns = orient_value(std::max(orient_value(first_ns), first_time_rank));
-  if (shard == cursor.shard) check_cursor_after_deletions(*context_.snapshot, cursor);
+  if (shard == cursor.shard) check_cursor_after_deletions(context_, scan_);
   if (shard != cursor.shard) {
     scan_.after.reset();
   } else if (cursor.row_number == 0) {
