@@ -133,6 +133,7 @@ Task<> WriterClient::run_call(InsertCallId id) {
 Task<Result<InsertPiecesReply>> WriterClient::start_call(InsertCallId id, PieceMessage& message) {
   Runtime& runtime = environment_.runtime;
   InsertPiecesRequest request{id, {}, message.deadline - runtime.get_time(), message.is_resent};
+  request.hold_time = runtime.get_time() - message.start_time;
   CallOptions options{.timeout = request.timeout};
   if (message.offer_flow) {
     request.pieces = message.pieces;

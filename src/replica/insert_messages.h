@@ -88,6 +88,8 @@ struct InsertPiecesRequest {
   // Another replica was tried first and may have used up the part interval, so seal without waiting.
   bool is_resent = false;
   std::optional<RowOffer> offer;
+  // How long the oldest piece has waited for its flush.
+  Duration hold_time{};
 };
 
 // Continues a call whose reply lacked some outcomes.
@@ -122,6 +124,8 @@ struct InsertShardRequest {
   std::vector<InsertPieceRequest> pieces;
   Duration timeout = 5s;
   bool is_resent = false;
+  // How long the oldest piece has waited for its flush and its transfer.
+  Duration age{};
 };
 
 // Gateways of release 0.1.0 send this before a large piece. Any reply lets them continue.

@@ -50,8 +50,11 @@ Task<Result<InsertPiecesReply>> InsertServer::serve_insert(NodeId gateway, Inser
   }
   const auto call = std::make_shared<Call>(std::vector<std::optional<PieceOutcome>>(request.pieces.size()),
                                            Signal(context_.runtime), request.pieces.size());
+  // A busy service's offer is late by design.
+  const bool is_busy = request.offer && request.offer->flow.service_hash != 0;
+  const Duration age = is_busy ? 0s : request.hold_time + (context_.get_time() - start_time);
   for (auto& [shard, pieces] : shards) {
-    InsertShardRequest shard_request{shard, {}, deadline - context_.get_time(), request.is_resent};
+    InsertShardRequest shard_request{shard, {}, deadline - context_.get_time(), request.is_resent, age};
     shard_request.pieces.reserve(pieces.piece_indexes.size());
     for (const size_t index : pieces.piece_indexes) shard_request.pieces.push_back(std::move(request.pieces[index]));
     tasks_.spawn_task(insert_into_shard(call, std::move(shard_request), std::move(pieces)));

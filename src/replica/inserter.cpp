@@ -125,7 +125,8 @@ void Inserter::buffer_pieces(InsertShardRequest request, const std::shared_ptr<S
     if (is_reserved || reserve_bytes(submission->reservations, piece.service_hash, byte_count)) {
       ++submission->unanswered_count;
       buffer_.push_back({std::move(piece.batch), submission, index, piece.fence_version});
-      seal_policy_.record_piece({now, regular_seal_time, byte_count, request.is_resent, piece.is_sender_waiting});
+      seal_policy_.record_piece(
+          {now, regular_seal_time, byte_count, request.is_resent, piece.is_sender_waiting, request.age});
       continue;
     }
     ++context.statistics.refused_piece_count;

@@ -6,6 +6,8 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kMinSealSpacing = 100ms;
+// A piece that would wait this much longer than an interval gets an early seal, well before its writer is overdue.
+constexpr Duration kMaxSealLateness = 250ms;
 // Senders that were answered together come back together; this much silence means that all of them have.
 constexpr Duration kQuietTime = 4ms;
 // With more senders than this, a full interval already gives high throughput.
@@ -67,6 +69,7 @@ void SealPolicy::record_piece(const Arrival& arrival) {
   did_previous_buffer_qualify_ |= was_idle;
   byte_count_ += arrival.byte_count;
   has_resent_piece_ |= arrival.is_resent;
+  has_late_piece_ |= arrival.age + (regular_seal_time_ - arrival.time) > part_interval_ + kMaxSealLateness;
   are_all_senders_waiting_ &= arrival.is_sender_waiting || was_idle;
 }
 
@@ -76,6 +79,7 @@ void SealPolicy::record_seal(TimePoint now) {
   piece_count_ = 0;
   byte_count_ = 0;
   has_resent_piece_ = false;
+  has_late_piece_ = false;
   are_all_senders_waiting_ = true;
 }
 
@@ -89,10 +93,10 @@ TimePoint SealPolicy::get_seal_time(size_t unmerged_part_count, bool has_early_s
   if (unmerged_part_count >= kSlowSealPartCount) return regular_seal_time_ + 2 * part_interval_;
   const TimePoint earliest_time = last_seal_time_ + std::min(kMinSealSpacing, part_interval_);
   const TimePoint regular_time = std::max(regular_seal_time_, earliest_time);
-  if (has_resent_piece_) return earliest_time;
+  const bool may_seal_early = has_early_seal_token && unmerged_part_count < kNoEarlySealPartCount;
+  if (has_resent_piece_ || (has_late_piece_ && may_seal_early)) return earliest_time;
   // The first pieces of a busy shard's buffer may qualify by chance, so the previous buffer must have qualified too.
-  if (has_few_waiting_senders() && did_previous_buffer_qualify_ && unmerged_part_count < kNoEarlySealPartCount &&
-      has_early_seal_token) {
+  if (has_few_waiting_senders() && did_previous_buffer_qualify_ && may_seal_early) {
     return std::min(regular_time, std::max(earliest_time, last_piece_time_ + kQuietTime));
   }
   return regular_time;

@@ -38,7 +38,8 @@ class SealSchedule {
   Duration part_interval_;
 };
 
-// A node's share of the early seals that the whole cluster may make for waiting senders. It is a token bucket.
+// A node's share of the early seals that the whole cluster may make for waiting senders and late pieces. It is a token
+// bucket.
 class EarlySealBudget {
  public:
   bool has_token(TimePoint now) const;
@@ -60,6 +61,7 @@ class SealPolicy {
     uint64_t byte_count = 0;
     bool is_resent = false;
     bool is_sender_waiting = false;
+    Duration age{};
   };
 
   void record_piece(const Arrival& arrival);
@@ -81,6 +83,8 @@ class SealPolicy {
   uint64_t piece_count_ = 0;
   uint64_t byte_count_ = 0;
   bool has_resent_piece_ = false;
+  // A piece has missed the seal that its gateway held it for.
+  bool has_late_piece_ = false;
   bool are_all_senders_waiting_ = true;
   bool did_previous_buffer_qualify_ = true;
 };

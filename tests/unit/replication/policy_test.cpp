@@ -143,6 +143,18 @@ TEST(SealPolicy, WaitingSendersOfABusyShardCauseNoEarlySeal) {
   }
 }
 
+TEST(SealPolicy, PieceThatHasMissedItsSealGetsAnEarlyOneFromTheBudget) {
+  const TimePoint now(1h);
+  SealPolicy policy(1s);
+  policy.record_piece({now, now, 1});
+  policy.record_seal(now);
+  policy.record_piece({.time = now + 10ms, .regular_seal_time = now + 1s, .byte_count = 1, .age = 150ms});
+  EXPECT_EQ(policy.get_seal_time(0, true), now + 1s);
+  policy.record_piece({.time = now + 20ms, .regular_seal_time = now + 1s, .byte_count = 1, .age = 700ms});
+  EXPECT_EQ(policy.get_seal_time(0, true), now + 100ms);
+  EXPECT_EQ(policy.get_seal_time(0, false), now + 1s);
+}
+
 TEST(EarlySealBudget, GivesAllNodesTogetherFifteenSealsASecond) {
   for (const size_t node_count : {1, 3, 60}) {
     EarlySealBudget budget;
