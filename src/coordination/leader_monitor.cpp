@@ -13,20 +13,21 @@ constexpr Duration kLatencyMargin = 50ms;
 constexpr Duration kProbeTimeout = 1s;
 // The other follower is probed only for this long after a late reply of the leader.
 constexpr Duration kComparisonTime = 10s;
-// Otherwise probes are rare, because four a second double the CPU time of an idle store.
-constexpr Duration kIdleProbeInterval = 1s;
+// Otherwise probes are rare, because they are much of an idle store's CPU time.
+constexpr Duration kIdleProbeInterval = 500ms;
+constexpr Duration kSampleInterval = HealthScore::kPeriod / 2;
 
 }  // namespace
 
 Task<> LeaderMonitor::monitor_leader() {
   while (true) {
-    co_await sleep_for(runtime_,
-                       runtime_.get_time() < comparison_end_time_ ? HealthScore::kPeriod : kIdleProbeInterval);
+    co_await sleep_for(runtime_, is_follower_ ? kSampleInterval : 2 * kIdleProbeInterval);
     try {
       co_await check_leader();
     } catch (const Failure& failure) {
       spdlog::debug("cannot check the store's leader: {}", failure.what());
       roles_.reset();
+      is_follower_ = false;
     }
   }
 }
@@ -50,18 +51,22 @@ Task<LeaderMonitor::Roles> LeaderMonitor::read_roles() {
 Task<> LeaderMonitor::check_leader() {
   if (!roles_) roles_ = co_await read_roles();
   const Roles roles = *roles_;
-  if (roles.reference_endpoint.empty()) {
+  is_follower_ = !roles.reference_endpoint.empty();
+  if (!is_follower_) {
     // The leader's role, or another member's, may change.
     roles_.reset();
     co_return;
   }
-  if (std::exchange(scored_leader_id_, roles.leader.id) != roles.leader.id) score_.clear_samples();
-  const bool is_slow = co_await is_leader_slow(roles);
+  if (std::exchange(scored_leader_id_, roles.leader.id) != roles.leader.id) {
+    score_.clear_samples();
+    leader_probe_.task.cancel_tasks();
+    leader_probe_.last_latency = 0s;
+  }
+  const bool is_slow = is_leader_slow(roles);
   const TimePoint now = runtime_.get_time();
   if (!score_.record_sample(now, is_slow) || !is_slow || score_.is_demoted(now)) co_return;
   // The member may have lost its leadership meanwhile.
-  roles_ = co_await read_roles();
-  if (roles_->raft_term != roles.raft_term) co_return;
+  if ((co_await read_roles()).raft_term != roles.raft_term) co_return roles_.reset();
   spdlog::warn("taking over the store's leadership from {}: it answers much more slowly than the others",
                roles.leader.name);
   co_await transfer_leadership(http_client_, roles.leader.client_url, roles.local_id);
@@ -69,28 +74,38 @@ Task<> LeaderMonitor::check_leader() {
   roles_.reset();
 }
 
-// Both probes run at once, so that a pause of this machine delays both.
-Task<bool> LeaderMonitor::is_leader_slow(Roles roles) {
-  const TimePoint start_time = runtime_.get_time();
-  const bool is_compared = start_time < comparison_end_time_;
-  TaskGroup<Ok> reference_probe(runtime_);
-  if (is_compared) reference_probe.spawn_task(yield_ok(probe_reference(roles.reference_endpoint)));
-  if (!is_compared) peak_reference_latency_ = 0s;
-  // A linearizable read passes the leader's raft loop, so it also waits for the leader's disk.
+// A probe that is still running counts, or the slowest leaders would be the last to be noticed.
+bool LeaderMonitor::is_leader_slow(const Roles& roles) {
+  const TimePoint now = runtime_.get_time();
+  const Duration latency = leader_probe_.get_latency(now);
+  const bool has_reference = now < comparison_end_time_;
+  if (latency > kLatencyMargin) comparison_end_time_ = now + kComparisonTime;
+  const bool is_comparing = now < comparison_end_time_;
+  const Duration decayed_peak = peak_reference_latency_ - (peak_reference_latency_ / 32);
+  peak_reference_latency_ = has_reference ? std::max(reference_probe_.get_latency(now), decayed_peak) : 0s;
+  // The probes start together, so that a pause of this machine delays both.
+  if (is_comparing && !reference_probe_.is_running())
+    reference_probe_.task.spawn_task(probe_reference(roles.reference_endpoint));
+  if (!leader_probe_.is_running() && (is_comparing || now >= leader_probe_.start_time + kIdleProbeInterval)) {
+    leader_probe_.task.spawn_task(probe_leader(roles));
+  }
+  return has_reference && HealthScore::is_slow_latency(latency, peak_reference_latency_, kLatencyMargin);
+}
+
+// A linearizable read passes the leader's raft loop, so it also waits for the leader's disk.
+Task<> LeaderMonitor::probe_leader(Roles roles) {
+  leader_probe_.start_time = runtime_.get_time();
   const auto response = co_await call_member(http_client_, roles.leader.client_url, make_quorum_probe(), kProbeTimeout);
-  const Duration latency = runtime_.get_time() - start_time;
-  if (!response || get_integer(get_object(*response, "header"), "raft_term") != roles.raft_term) roles_.reset();
-  if (latency > kLatencyMargin) comparison_end_time_ = runtime_.get_time() + kComparisonTime;
-  co_await reference_probe.wait_for_result();
-  co_return is_compared&& HealthScore::is_slow_latency(latency, peak_reference_latency_, kLatencyMargin);
+  leader_probe_.last_latency = runtime_.get_time() - leader_probe_.start_time;
+  const auto term = capture_failure([&] { return get_integer(get_object(*response, "header"), "raft_term"); });
+  if (!term || *term != roles.raft_term) roles_.reset();
 }
 
 // A follower that is down counts as slow: the leader then needs this member's replies wherever it runs.
 Task<> LeaderMonitor::probe_reference(std::string endpoint) {
-  const TimePoint start_time = runtime_.get_time();
+  reference_probe_.start_time = runtime_.get_time();
   const auto response = co_await call_member(http_client_, std::move(endpoint), {kStatusPath}, kProbeTimeout);
-  const Duration latency = response ? runtime_.get_time() - start_time : kProbeTimeout;
-  peak_reference_latency_ = std::max(latency, peak_reference_latency_ - (peak_reference_latency_ / 16));
+  reference_probe_.last_latency = response ? runtime_.get_time() - reference_probe_.start_time : kProbeTimeout;
 }
 
 }  // namespace wintrail::etcd

@@ -27,10 +27,24 @@ class LeaderMonitor {
     std::string reference_endpoint;
   };
 
+  // One request at a time to one member.
+  struct Probe {
+    bool is_running() const { return task.get_task_count() > 0; }
+    // That of the running request so far, or of the last one if that is more.
+    Duration get_latency(TimePoint now) const { return std::max(last_latency, is_running() ? now - start_time : 0s); }
+
+    TimePoint start_time;
+    Duration last_latency{};
+    TaskScope task;
+  };
+
   // These throw Failure.
   Task<Roles> read_roles();
   Task<> check_leader();
-  Task<bool> is_leader_slow(Roles roles);
+
+  // Also starts the probes that are due.
+  bool is_leader_slow(const Roles& roles);
+  Task<> probe_leader(Roles roles);
   Task<> probe_reference(std::string endpoint);
 
   Runtime& runtime_;
@@ -38,12 +52,15 @@ class LeaderMonitor {
   std::string local_endpoint_;
   // Empty after a sign of an election.
   std::optional<Roles> roles_;
+  bool is_follower_ = false;
   uint64_t scored_leader_id_ = 0;
   TimePoint comparison_end_time_;
   // A decaying maximum, because a lossy link of this machine delays only some of the probes.
   Duration peak_reference_latency_{};
   // Its demotion is the time until this member may take over again.
   HealthScore score_;
+  Probe leader_probe_;
+  Probe reference_probe_;
 };
 
 }  // namespace wintrail::etcd

@@ -71,20 +71,26 @@ TEST_F(LeaderMonitorTest, CostsFewRequestsWhileTheLeaderIsHealthy) {
   request_count = 0;
   runtime.run_for(100s);
   EXPECT_EQ(transfer_count, 0);
-  EXPECT_LE(request_count, 400);
+  EXPECT_LE(request_count, 650);
 }
 
 TEST_F(LeaderMonitorTest, MovesTheLeadershipOffASlowMachineOnce) {
   delays[0] = 150ms;
-  runtime.run_for(3500ms);
+  runtime.run_for(2s);
   EXPECT_NE(leader, 0U);
   runtime.run_for(10min);
   EXPECT_EQ(transfer_count, 1);
 }
 
+TEST_F(LeaderMonitorTest, NoticesAVerySlowLeaderAsSoonAsASlowOne) {
+  delays[0] = 700ms;
+  runtime.run_for(2500ms);
+  EXPECT_NE(leader, 0U);
+}
+
 TEST_F(LeaderMonitorTest, IgnoresOnePause) {
-  delays[0] = 900ms;
-  runtime.run_for(1s);
+  delays[0] = 250ms;
+  runtime.run_for(500ms);
   delays[0] = 0s;
   runtime.run_for(1min);
   EXPECT_EQ(transfer_count, 0);
