@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace wintrail {
+namespace {
+
+// The mix stands for many services, and its transfers are small.
+constexpr uint64_t kMixedTurnsPerRound = 16;
+
+}  // namespace
 
 Task<> FairQueue::wait_for_turn(Flow flow, QueuePosition position, TimePoint deadline,
                                 std::function<bool()> try_acquire) {
@@ -28,7 +34,8 @@ bool FairQueue::serve_next_waiter() {
     for (auto& [service_hash, waiters] : services.entries) {
       if (!waiters.front()->try_acquire()) continue;
       waiters.front()->served.set_value({});
-      services.move_to_back(service_hash);
+      if (service_hash != kMixedServices || ++mixed_turn_count_ % kMixedTurnsPerRound == 0)
+        services.move_to_back(service_hash);
       tenants_.move_to_back(tenant_hash);
       remove_waiter({tenant_hash, service_hash}, waiters.begin());
       return true;

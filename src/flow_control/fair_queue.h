@@ -20,6 +20,9 @@ struct Flow {
   uint64_t get_hash() const { return tenant_hash ^ service_hash; }
 };
 
+// The service hash of the flow that holds all of a tenant's services that are not busy.
+inline constexpr uint64_t kMixedServices = 0;
+
 inline uint64_t hash_tenant(std::string_view tenant) { return tenant.empty() ? 0 : compute_checksum(tenant); }
 
 // All of a tenant's query results together get the share of one service.
@@ -73,6 +76,7 @@ class FairQueue {
   Runtime& runtime_;
   std::function<bool()> has_capacity_;
   RoundRobin<RoundRobin<Waiters>> tenants_;
+  uint64_t mixed_turn_count_ = 0;
 };
 
 }  // namespace wintrail

@@ -77,6 +77,7 @@ void LinkWindow::adjust_window(uint64_t byte_count, bool is_late) {
 
 Task<bool> LinkWindow::wait_for_untimed_credit(Flow flow, uint64_t byte_count, UntimedOptions options) {
   const bool is_guaranteed = options.is_guaranteed;
+  if (options.position == QueuePosition::kBehindFront && !has_capacity()) last_upload_time_ = runtime_.get_time();
   if (!has_capacity() && late_start_time_) upload_rate_.record_throttling(runtime_.get_time());
   if (!has_capacity() && is_guaranteed) co_return true;
   for (const TimePoint deadline = runtime_.get_time() + options.timeout; byte_count > 0;) {
@@ -116,9 +117,15 @@ Task<> LinkWindow::release_untimed_credits() {
       (void)co_await network_.send_request(*peer, MessageType::kPing, {}, {.timeout = kShrinkInterval});
       uint64_t byte_count = 0;
       for (const Credit& credit : credits) byte_count += credit.get_deleter().byte_count;
-      // No delay counts as external here. Clients that connect at once cause one, and uploads would then sustain it.
-      adjust_window(byte_count, get_queueing_delay(runtime_.get_time() - start_time,
-                                                   health_.get_min_round_trip(*peer)) > kTargetDelay);
+      const TimePoint now = runtime_.get_time();
+      const Duration min_round_trip = health_.get_min_round_trip(*peer);
+      // No delay counts as external while uploads wait to start. Clients that connect at once cause one, and uploads
+      // would sustain it.
+      if (now < last_upload_time_ + kCongestionTime) {
+        adjust_window(byte_count, get_queueing_delay(now - start_time, min_round_trip) > kTargetDelay);
+      } else {
+        record_round_trip(byte_count, now - start_time, min_round_trip);
+      }
     }
     credits.clear();
     co_await sleep_until(runtime_, start_time + kMinPingInterval);

@@ -70,6 +70,8 @@ class LinkWindow {
   // Every round trip since then has been late, and the window has not shrunk.
   std::optional<TimePoint> late_start_time_;
   TimePoint congestion_end_time_;
+  // When an upload last had to wait for its start.
+  TimePoint last_upload_time_ = TimePoint::min();
   // Delay that the smallest window did not remove, so these transfers are not its cause.
   Duration external_delay_{};
   GuaranteedRate upload_rate_;

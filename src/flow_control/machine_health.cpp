@@ -10,6 +10,8 @@ namespace {
 // See HealthScore::is_slow_latency.
 constexpr Duration kRoundTripMargin = 25ms;
 constexpr Duration kCommitMargin = 200ms;
+// The sum of this node's recent delays from which it is late.
+constexpr Duration kMaxOwnDelay = 150ms;
 constexpr Duration kRefusalTime = 2s;
 constexpr size_t kRemoteNodeCount = 3;
 
@@ -43,6 +45,15 @@ void MachineHealth::record_missed_reply(NodeId node) {
   machine.has_missed_last_reply = true;
 }
 
+void MachineHealth::record_own_delay(Duration delay) {
+  own_delay_seconds_.add_term(runtime_.get_time(),
+                              convert_to_seconds(std::max<Duration>(delay - kRoundTripMargin, 0s)));
+}
+
+bool MachineHealth::is_this_node_late() const {
+  return own_delay_seconds_.get_value(runtime_.get_time()) > convert_to_seconds(kMaxOwnDelay);
+}
+
 void MachineHealth::record_refusal(ShardId shard, NodeId node, ReplicaUse use) {
   const TimePoint now = runtime_.get_time();
   std::erase_if(refusal_end_times_, [now](const auto& entry) { return entry.second <= now; });
@@ -55,7 +66,7 @@ void MachineHealth::record_writer(ShardId shard, NodeId writer) {
 
 void MachineHealth::record_sample(Machine& machine, bool is_slow) {
   const TimePoint now = runtime_.get_time();
-  if (machine.score.record_sample(now, is_slow) && !is_slowness_widespread(now)) {
+  if (machine.score.record_sample(now, is_slow && !is_this_node_late()) && !is_slowness_widespread(now)) {
     start_demotion(machine, "it answers much more slowly than the others");
   }
   machine.has_missed_last_reply &= is_slow;

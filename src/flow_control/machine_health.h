@@ -15,6 +15,7 @@
 
 #include "coordination/cluster_map.h"
 #include "coordination/health_score.h"
+#include "flow_control/decaying_sum.h"
 #include "rpc/network.h"
 #include "runtime/runtime.h"
 
@@ -36,6 +37,8 @@ class MachineHealth {
   void record_commit_time(NodeId node, Duration commit_time);
   // The node has not answered in time a request that needs no work.
   void record_missed_reply(NodeId node);
+  // One of this node's own timers has fired `delay` late.
+  void record_own_delay(Duration delay);
   // The replica is unable to serve this use, whatever the state of its machine.
   void record_refusal(ShardId shard, NodeId node, ReplicaUse use);
   // Another replica has yielded the shard to `writer`, which now ranks first for inserts unless it fails.
@@ -49,6 +52,8 @@ class MachineHealth {
   // Returns responsive nodes of a few other machines in turn.
   std::optional<NodeId> select_remote_node();
   bool is_demoted(NodeId node) { return get_machine(node).score.is_demoted(runtime_.get_time()); }
+  // While this node is late, it cannot tell whether others are, and counts no sample as slow.
+  bool is_this_node_late() const;
   // Equal for the nodes of one machine.
   size_t get_machine_index(NodeId node);
   bool is_remote(NodeId node) { return get_machine_index(node) != get_machine_index(node_); }
@@ -92,6 +97,7 @@ class MachineHealth {
   std::vector<Machine> machines_;
   std::vector<NodeEntry> nodes_;
   uint64_t remote_selection_count_ = 0;
+  DecayingSum own_delay_seconds_{2s};
   Duration median_queueing_delay_ = 1ms;
   Duration median_commit_time_ = 50ms;
   std::map<std::tuple<ShardId, NodeId, ReplicaUse>, TimePoint> refusal_end_times_;

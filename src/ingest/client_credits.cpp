@@ -35,11 +35,14 @@ size_t ClientCredits::select_size_class(uint64_t byte_count) {
   return std::ranges::lower_bound(kMaxClassBytes, byte_count) - kMaxClassBytes.begin();
 }
 
-bool ClientCredits::has_credit(Flow flow, uint64_t byte_count) const {
-  const TimePoint now = runtime_.get_time();
+bool ClientCredits::has_flow_credit(Flow flow) const {
   const auto account = flow_accounts_.find(flow.get_hash());
-  return (account == flow_accounts_.end() || account->second.has_credit(now, 1)) &&
-         size_classes_[select_size_class(byte_count)].account.has_credit(now, kFreeRequestsPerClass);
+  return account == flow_accounts_.end() || account->second.has_credit(runtime_.get_time(), 1);
+}
+
+bool ClientCredits::has_credit(Flow flow, uint64_t byte_count) const {
+  return has_flow_credit(flow) &&
+         size_classes_[select_size_class(byte_count)].account.has_credit(runtime_.get_time(), kFreeRequestsPerClass);
 }
 
 ClientCredits::Credit ClientCredits::try_acquire_credit(Flow flow, uint64_t byte_count) {

@@ -29,6 +29,7 @@ class ClientCredits {
   explicit ClientCredits(Runtime& runtime);
 
   bool has_credit(Flow flow, uint64_t byte_count) const;
+  bool has_flow_credit(Flow flow) const;
   // Returns null if the request must wait.
   Credit try_acquire_credit(Flow flow, uint64_t byte_count);
   // Yields null at `deadline`. Within a flow the newest request goes first, because its client is the least likely to

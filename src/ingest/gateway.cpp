@@ -17,6 +17,9 @@ constexpr uint64_t kRequestOverheadBytes = 4 << 10;
 // A service with more unanswered rows than this is busy.
 constexpr uint64_t kBusyServiceBytes = 256 << 10;
 
+// How long an upload pauses for the credit of its size class while its own flow has some.
+constexpr Duration kMaxClassPause = 500ms;
+
 // How long a request waits for credit before it is refused. A refused body is uploaded again, often at once, so the
 // wait also bounds what one connection's retries cost.
 Duration get_max_credit_wait(uint64_t upload_bytes) {
@@ -87,7 +90,11 @@ class IngestGateway::Pipeline {
     const TimePoint deadline = start_time + get_max_credit_wait(upload_bytes) - request.credit_wait_time;
     for (Duration max_delay = 10ms; runtime_.get_time() < deadline;
          max_delay = std::min<Duration>(2 * max_delay, 500ms)) {
-      if (credits_.has_credit(flow, byte_count) && has_piece_buffer(request, byte_count)) break;
+      // Queued requests take their class's credit before any poll sees it, so only a body can get its turn there.
+      const bool has_waited = request.credit_wait_time + (runtime_.get_time() - start_time) >= kMaxClassPause;
+      if ((has_waited ? credits_.has_flow_credit(flow) : credits_.has_credit(flow, byte_count)) &&
+          has_piece_buffer(request, byte_count))
+        break;
       const Duration delay(runtime_.draw_random() % max_delay.count());
       co_await sleep_until(runtime_, std::min(deadline, runtime_.get_time() + delay));
     }

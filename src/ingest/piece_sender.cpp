@@ -12,6 +12,8 @@ namespace {
 
 // A piece that has waited this long is sealed at once. After a quicker refusal it joins the next regular part.
 constexpr Duration kMinResendAge = 150ms;
+// A silence that ends this soon after it was noticed was a pause, often of this node's own machine.
+constexpr Duration kSilenceGracePeriod = 80ms;
 constexpr Duration kMinBackoff = 20ms;
 constexpr Duration kMaxBackoff = 200ms;
 // Writers notice a lost quorum at about the same time as the gateway. Their refusals make the outcome certain.
@@ -133,14 +135,19 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     size_t attempt_count = 0;
     bool is_transferred = false;
     bool may_be_stored = false;
+    // A pause may have failed the first attempt, so its writer gets the next one too if it is responsive by then.
+    bool may_return_to_writer = false;
   };
+
+  bool is_last_node_responsive(const Piece& piece) const {
+    return sender_.environment_.network.is_responsive(piece.tried_nodes.back());
+  }
 
   // True if the next attempt repeats work in a way that could feed an overload.
   bool needs_retry_budget(const Piece& piece, bool is_resent) {
     if (piece.attempt_count == 0) return false;
     // The first attempt was refused at once, or its node has failed.
-    if (piece.attempt_count == 1 &&
-        (!is_resent || !sender_.environment_.network.is_responsive(piece.tried_nodes.back()))) {
+    if (piece.attempt_count == 1 && (!is_resent || !is_last_node_responsive(piece))) {
       return false;
     }
     // An outage spends the budget, which must not hold back the refused pieces once the shard works again.
@@ -153,7 +160,9 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
       piece.next_attempt_time = now + kMaxBackoff;
       return;
     }
-    const RankedReplicas replicas = flow_control_.health.rank_replicas(piece.request.shard, ReplicaUse::kInsert);
+    RankedReplicas replicas = flow_control_.health.rank_replicas(piece.request.shard, ReplicaUse::kInsert);
+    if (std::exchange(piece.may_return_to_writer, false) && is_last_node_responsive(piece))
+      replicas = {piece.tried_nodes.back()};
     const auto* node = std::ranges::find_if(
         replicas, [&](NodeId replica) { return std::ranges::count(piece.tried_nodes, replica) == 0; });
     if (node == replicas.end()) {
@@ -165,7 +174,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     if (piece.attempt_count++ > 0) ++sender_.resent_piece_count_;
     ++active_attempt_count_;
     sender_.outbox_.send_piece(piece.request, {*node, deadline_, is_resent || options_.is_resent, options_.tenant_hash},
-                               {shared_from_this(), static_cast<size_t>(&piece - pieces_.data())});
+                               {shared_from_this(), static_cast<size_t>(&piece - pieces_.data()), piece.request.shard});
   }
 
   void record_error(Piece& piece, const Error& error) {
@@ -184,7 +193,12 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     if (error.code == ErrorCode::kOverloaded && !piece.may_be_stored && !final_error_) {
       final_error_ = make_shard_error(piece.request.shard, error);
     }
-    piece.next_attempt_time = runtime_.get_time();
+    const bool was_silent = error.code == ErrorCode::kTimeout && !is_last_node_responsive(piece);
+    // A writer cannot read an offer from a gateway that is paused.
+    const bool was_unread = (error.code == ErrorCode::kTimeout || error.code == ErrorCode::kUnreachable) &&
+                            !error.is_outcome_unknown && flow_control_.health.is_this_node_late();
+    piece.may_return_to_writer = piece.attempt_count == 1 && (was_silent || was_unread);
+    piece.next_attempt_time = runtime_.get_time() + (piece.may_return_to_writer ? kSilenceGracePeriod : 0s);
     const ClusterMap& map = *sender_.environment_.directory.get_map();
     const size_t round = piece.attempt_count / map.shards[piece.request.shard.value].replicas.size();
     if (round == 0) return;

@@ -14,9 +14,9 @@ constexpr Duration kCongestionTime = 2s;
 // How long after the part interval a call is late, and how long until it is overdue.
 constexpr Duration kLateDelay = 250ms;
 constexpr Duration kOverdueDelay = 550ms;
-// An overload would move to the standby with its shards, and one of this node's own link would stay. Either gives a
-// writer more time.
-constexpr Duration kOverloadAllowance = 1s;
+// A handover costs conflicts. So a writer gets this much more time if it still acknowledges the shard, if it is
+// overloaded, which would move to the standby, or if this node is itself late.
+constexpr Duration kDoubtAllowance = 1s;
 constexpr Duration kMonitorPeriod = 100ms;
 
 // From minus half of `period` to plus half.
@@ -162,10 +162,14 @@ Task<Result<InsertPiecesReply>> WriterClient::start_call(InsertCallId id, PieceM
 
 bool WriterClient::report_outcomes(Call& call, const InsertPiecesReply& reply) {
   bool is_complete = true;
+  std::optional<ShardId> last_shard;
   for (size_t index = 0; index < reply.outcomes.size(); ++index) {
-    auto& [observer, piece_index] = call.message.attempts[index];
-    if (observer && reply.outcomes[index])
-      std::exchange(observer, {})->record_outcome(piece_index, *reply.outcomes[index]);
+    auto& [observer, piece_index, shard] = call.message.attempts[index];
+    if (const std::optional<PieceOutcome>& outcome = reply.outcomes[index]; observer && outcome) {
+      if (!outcome->error && std::exchange(last_shard, shard) != shard)
+        success_times_[{call.message.writer, shard}] = environment_.runtime.get_time();
+      std::exchange(observer, {})->record_outcome(piece_index, *outcome);
+    }
     is_complete &= !observer;
   }
   return is_complete;
@@ -177,7 +181,7 @@ void WriterClient::fail_call(Call& call, Error error) {
   call.service_start_time = kNoDeadline;
   error.is_outcome_unknown &= call.is_transferred;
   const PieceOutcome outcome{.error = std::move(error)};
-  for (auto& [observer, piece_index] : call.message.attempts) {
+  for (auto& [observer, piece_index, shard] : call.message.attempts) {
     if (observer) std::exchange(observer, {})->record_outcome(piece_index, outcome);
   }
 }
@@ -213,7 +217,7 @@ void WriterClient::finish_transfer(Call& call, const ReadRowsRequest& request) {
       writer.credit_bytes = std::min(writer.credit_bytes + get_charged_bytes(piece.batch.rows.size()), kMaxCreditBytes);
     }
   }
-  for (const auto& [observer, piece_index] : message.attempts) {
+  for (const auto& [observer, piece_index, shard] : message.attempts) {
     if (observer) observer->record_transfer(piece_index, now - call.send_time - request.wait_time);
   }
 }
@@ -230,9 +234,18 @@ void WriterClient::reduce_credit(const Call& call) {
 
 Task<> WriterClient::monitor_calls() {
   while (!calls_.empty()) {
-    co_await sleep_for(environment_.runtime, kMonitorPeriod);
+    const TimePoint due_time = environment_.runtime.get_time() + kMonitorPeriod;
+    co_await sleep_until(environment_.runtime, due_time);
+    environment_.flow_control.health.record_own_delay(environment_.runtime.get_time() - due_time);
     hand_over_overdue_writers();
   }
+}
+
+bool WriterClient::has_progress_since(const Call& call, TimePoint start_time) const {
+  return std::ranges::all_of(call.message.attempts, [&](const PieceAttempt& attempt) {
+    const auto success = success_times_.find({call.message.writer, attempt.shard});
+    return !attempt.observer || (success != success_times_.end() && success->second > start_time);
+  });
 }
 
 // All of a machine's pieces move at once. Moved one by one, each would make the old writer build its part again.
@@ -242,13 +255,14 @@ void WriterClient::hand_over_overdue_writers() {
   const TimePoint due_start_time = now - part_interval_;
   // Machines seal in turn, so a common cause makes them late in turn too.
   std::erase_if(late_times_, [&](const auto& entry) { return entry.second < due_start_time - kOverdueDelay; });
+  const bool is_this_node_late = environment_.flow_control.link.is_congested() || health.is_this_node_late();
   std::optional<NodeId> overdue_writer;
   for (const auto& [id, call] : calls_) {
     if (call.service_start_time > due_start_time - kLateDelay) continue;
     late_times_[health.get_machine_index(call.message.writer)] = now;
-    const bool is_overloaded =
-        environment_.flow_control.link.is_congested() || now < get_writer(call.message.writer).overload_end_time;
-    const Duration delay = kOverdueDelay + (is_overloaded ? kOverloadAllowance : 0s);
+    const bool is_doubtful = is_this_node_late || now < get_writer(call.message.writer).overload_end_time ||
+                             has_progress_since(call, due_start_time - kOverdueDelay);
+    const Duration delay = kOverdueDelay + (is_doubtful ? kDoubtAllowance : 0s);
     // If the standby is slow too, a third attempt would only add to the load.
     if (call.service_start_time <= due_start_time - delay && !call.message.is_resent) {
       overdue_writer = call.message.writer;

@@ -24,6 +24,7 @@ class AttemptObserver {
 struct PieceAttempt {
   std::shared_ptr<AttemptObserver> observer;
   size_t piece_index = 0;
+  ShardId shard;
 };
 
 struct PieceMessage {
@@ -91,12 +92,14 @@ class WriterClient {
   Task<Result<InsertPiecesReply>> start_call(InsertCallId id, PieceMessage& message);
   void record_arrival(NodeId writer, TimePoint send_time, int64_t arrival_unix_time_ns);
   // Returns false if some outcomes are still absent.
-  static bool report_outcomes(Call& call, const InsertPiecesReply& reply);
+  bool report_outcomes(Call& call, const InsertPiecesReply& reply);
   static void fail_call(Call& call, Error error);
   Task<Result<std::vector<SharedBytes>>> serve_rows(ReadRowsRequest request);
   void finish_transfer(Call& call, const ReadRowsRequest& request);
   void reduce_credit(const Call& call);
   Task<> monitor_calls();
+  // True if every shard that `call` waits for has been acknowledged by that writer since `start_time`.
+  bool has_progress_since(const Call& call, TimePoint start_time) const;
   void hand_over_overdue_writers();
 
   NodeEnvironment environment_;
@@ -109,6 +112,7 @@ class WriterClient {
   InsertCallId last_call_id_;
   // By machine index: when it last had a late call.
   std::map<size_t, TimePoint> late_times_;
+  absl::flat_hash_map<std::pair<NodeId, ShardId>, TimePoint> success_times_;
   uint64_t message_count_ = 0;
   uint64_t offer_count_ = 0;
   TaskScope monitor_;

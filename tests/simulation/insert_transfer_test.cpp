@@ -165,6 +165,20 @@ TEST_F(InsertTransfer, GatewayFlushesByTheClockOfTheWriter) {
   stop_load();
 }
 
+TEST_F(InsertTransfer, GatewayThatKeepsPausingMovesNoShard) {
+  start_cluster();
+  start_load(kNodeD, {}, 20ms);
+  cluster->run_for(3s);
+  for (int index = 0; index < 20; ++index) {
+    cluster->pause_node(kNodeD);
+    cluster->run_for(400ms + (index * 20ms));
+    cluster->resume_node(kNodeD);
+    cluster->run_for(300ms);
+  }
+  stop_load();
+  EXPECT_EQ(get_statistics(kNodeB).sealed_part_count + get_statistics(kNodeC).sealed_part_count, 0);
+}
+
 TEST_F(InsertTransfer, StandbyTakesOverWithoutReadingAPart) {
   start_cluster();
   EXPECT_TRUE(wait_for_insert(start_piece(kNodeD, 8, 0)));
