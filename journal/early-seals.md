@@ -34,3 +34,22 @@ with the error. A shorter first merge gives each shard its own merge phase.
 
 On a quiet machine the p99 at 2M lines/s is now 1.09 to 1.14 s. The phases, the flushes and the staggered merges landed
 together, and were not measured one by one.
+
+## The budget
+
+Behind a default nginx every request has a new connection, so every sender counted as waiting: 597 log entries a second instead of
+61, and 3.6 times the CPU. Early seals now come from a token bucket of 15 a second for the cluster. The interval became 0.9 s, and the
+flushes [became two](node-messages.md).
+
+That budget was then always spent. About 5% of open-loop agents send within 50 ms of a response by chance, and such a piece was often
+the first of its buffer. So the previous buffer must have qualified too, which took the simulated floor from 74 to 66 parts a second.
+
+With 300,000 lines/s from 600 agents on 60 shards, three side-by-side runs on a busy host:
+
+| Clients | Parts a second | Lines per CPU-second |
+|---|---|---|
+| Persistent connections | 66 to 69 | 409,000 to 432,000 |
+| Through nginx, a connection for each request | 67 to 72 | 311,000 to 359,000 |
+
+**That is 20 to 33% more CPU, against a target of 15%.** Parts and messages are equal, so the rest is in the connections. It was not
+profiled; the likely causes are the accept and close, and reading each 125 kB body through a new connection's small TCP window.

@@ -1,5 +1,7 @@
 # Admission and failover at the gateway
 
+Hedged writes and the limits on decoding have changed since; see [byte-credits.md](byte-credits.md) and [machine-health.md](machine-health.md).
+
 ## Problem
 
 Memory must be bounded and shared fairly between services, but a request's services are unknown until it is inflated and

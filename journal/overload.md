@@ -1,5 +1,7 @@
 # Overload
 
+These mechanisms have been replaced by [byte credits](byte-credits.md).
+
 ## Problem
 
 With the CPU saturated, a cluster used 13 cores and acknowledged almost nothing until its clients stopped. Gateways decoded

@@ -1,5 +1,7 @@
 # Transfer grants
 
+These mechanisms have been replaced by [byte credits](byte-credits.md).
+
 ## Problem
 
 On 30 machines, one service's 3M lines/s saturated the links of its writers, and other services waited up to 43 s. That

@@ -1,0 +1,37 @@
+# One message for each node and flush
+
+## Problem
+
+Pieces shared a call only when a gateway had 16 outstanding for a shard. With 180 gateways that never happened, so 2M lines/s took
+40,000 calls a second, and 17.0 cores against 11.0 with 15 gateways.
+
+## Design
+
+A gateway sends one message for all of a node's shards, and gets one reply; slow pieces follow in another. A piece would wait for
+the seal anyway, so it waits at the gateway.
+
+Messages still grow with gateways times writers, up to the number of pieces. The constant is the number of flushes for each seal.
+
+| Flushes, in periods of 45 ms before the seal | Calls a second in the load simulator (`steady --scale 8`, with queries) | p99, maximum |
+|---|--:|---|
+| 1, 2, 4, 8 and 16 | 3,826 | 1.01 s, 1.05 s |
+| 1, and one of 3 to 5 | 2,527 | 1.03 s, 1.17 s |
+
+The first row also predates a fix of [early seals](early-seals.md#the-budget), which saves some of the calls.
+
+- Five flushes made the cost of a wrong clock proportional to the error. A gateway now learns each writer's clock and the delay
+  to it from the replies, in steps of at most half a period, so that a pause does not shift it.
+- One flush was rejected, because a timer that is 25 ms late would cost every piece an interval.
+- Gateways use three phases for the early flush, which carries 85% of the bytes, or they would all fill the writer's link at once.
+- The cost: in a burst the early flush can miss the seal, and the p99 of `burst-and-storm` rose from 1.5 to 1.9 s. Such a piece now gets
+  an early seal from the budget, which gave 1.8 s.
+
+## 600 shards
+
+`steady --scale 20 --machines 100 --nodes 400 --shards 600 --shards-per-group 24 --gateways 100 --agents 40000 --queries 0` holds
+20M lines/s with a p99 of 1.18 s, on 45 modeled cores, with five flushes. The scale hides the square, since a pair of nodes then
+has few pieces. By arithmetic, the full load needs 100 x 400 x 2.2 = 88,000 calls a second instead of 220,000, or 4.4 cores instead of 11.
+A relay between gateways and writers would remove the product, but sends every row through TLS once more. Fewer, larger gateways do
+the same for nothing.
+
+That run first showed no goodput at all. The model's store had taken each transaction, and each resend, as a request of its own.
