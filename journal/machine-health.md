@@ -17,7 +17,7 @@ The price is that one gateway's mistake gives a shard two writers. Mistakes that
 | Mistake | Now |
 |---|---|
 | A gateway with half of its CPU stolen blamed a dozen writers (8.6 s) | No sample counts while its own timers are late. A silence that ends within 80 ms moves nothing. |
-| A gateway with a full link handed over a machine a second, and the resent pieces overloaded etcd | A writer gets 1 s more while the gateway's link is congested |
+| A gateway with a full link handed over a machine a second, and the resent pieces overloaded etcd | A writer gets 0.6 s more while the gateway's link is congested |
 | In a burst, pieces that had missed a seal made healthy writers overdue | The same while the writer still acknowledges that shard, or is overloaded |
 
 The last change cut the conflicts of `burst-and-storm` by a third or more in three of four seeds, but did not shorten its longest acknowledgement.

@@ -16,7 +16,7 @@ constexpr Duration kLateDelay = 250ms;
 constexpr Duration kOverdueDelay = 550ms;
 // A handover costs conflicts. So a writer gets this much more time if it still acknowledges the shard, if it is
 // overloaded, which would move to the standby, or if this node is itself late.
-constexpr Duration kDoubtAllowance = 1s;
+constexpr Duration kDoubtAllowance = 600ms;
 constexpr Duration kMonitorPeriod = 100ms;
 
 // From minus half of `period` to plus half.
