@@ -72,8 +72,9 @@ Flows took equal turns, but an offer of mixed services is a few kilobytes and a 
 service spread over all writers, ordinary offers were refused: the longest acknowledgement of `burst-and-storm --scale 4` was
 9.8 s. With 16 turns for the mix it is 2.3 s. Turns by bytes would be more exact, and were not built.
 
-At `--scale 8`, seeds 1 to 3 give 2.4, 3.8 and 2.4 s, so the limit of 2.5 s has no slack. The busy service gets 2.75M of its 3M
-lines/s. When traced before this change, the slowest batches were in shards with two writers. With 15 gateways instead of 30, their
+At `--scale 8`, with [more flushes on busy links](node-messages.md), seeds 1 to 3 give 2.3, 1.9 and **3.0 s**, so the limit
+of 2.5 s does not always hold. The busy service gets 2.75M of its 3M
+lines/s. With 15 gateways instead of 30, their
 links cannot carry the burst, and the maximum was 19 s.
 
 ## Retries after an outage

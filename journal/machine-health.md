@@ -10,7 +10,7 @@ leader on a slow machine 11.9 s. Inserts and queries ranked replicas separately,
 A period of 250 ms is slow if most of a machine's latencies in it are over three times the median, and three such periods demote
 it. The store's time is left out, because all machines share it. Each node judges for itself: a writer named in the cluster map
 would need the store for every handover, just when the store may be what is slow. In `bad-machines` of the load simulator, a
-frozen machine, 200 busy threads, 150 ms of delay and a sixteenth of the link rate give maxima of 1.4 to 2.1 s.
+frozen machine, 200 busy threads, 150 ms of delay and a sixteenth of the link rate give maxima of 1.1 to 2.3 s.
 
 The price is that one gateway's mistake gives a shard two writers. Mistakes that were found:
 

@@ -24,7 +24,10 @@ The first row also predates a fix of [early seals](early-seals.md#the-budget), w
 - One flush was rejected, because a timer that is 25 ms late would cost every piece an interval.
 - Gateways use three phases for the early flush, which carries 85% of the bytes, or they would all fill the writer's link at once.
 - The cost: in a burst the early flush can miss the seal, and the p99 of `burst-and-storm` rose from 1.5 to 1.9 s. Such a piece now gets
-  an early seal from the budget, which gave 1.8 s.
+  an early seal from the budget, which gave 1.8 s, and 2.0 s once the busy service spread over all writers. The large flushes also
+  filled the links' queues. So while any writer is congested or late, a piece is held for at most four periods. That gave 1.6 s in two
+  seeds of three, and a tenth of the conflicts, for 30% more calls. Two and six periods were about as good.
+- No gain: faster polling for client credit, serving it oldest first, doubling it, and never handing over under overload.
 
 ## 600 shards
 

@@ -7,6 +7,8 @@ namespace {
 constexpr size_t kMaxImmediateCallCount = 3;
 // A writer reserves its buffer for a whole offer.
 constexpr uint64_t kFullOfferBytes = 512 << 10;
+// While writers are congested or late, a piece is held for this many flush periods after the next flush time.
+constexpr int kBusyHoldPeriods = 3;
 
 }  // namespace
 
@@ -77,8 +79,12 @@ Duration PieceOutbox::select_flush_delay(const PieceMessage& message, bool is_se
   if (message.is_resent || may_seal_early) return 0s;
   // An offer holds its clients' credit until it is read.
   if (message.offer_flow) return schedule_.get_flush_delay(environment_.runtime.get_unix_time_ns());
-  return schedule_.get_sparse_flush_delay(client_.predict_arrival_time(message.writer), environment_.node,
-                                          message.writer);
+  const Duration delay =
+      schedule_.get_sparse_flush_delay(client_.predict_arrival_time(message.writer), environment_.node, message.writer);
+  if (!client_.is_cluster_busy(message.start_time)) return delay;
+  // On busy links a large flush is a burst, and may miss the seal after its pieces have waited for most of an interval.
+  return std::min(delay, schedule_.get_flush_delay(environment_.runtime.get_unix_time_ns()) +
+                             (kBusyHoldPeriods * schedule_.get_flush_period()));
 }
 
 void PieceOutbox::flush_message(MessageKey key) {

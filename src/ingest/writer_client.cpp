@@ -229,7 +229,7 @@ void WriterClient::reduce_credit(const Call& call) {
   if (!is_busy_offer(call.message) || now >= writer.congestion_end_time) {
     writer.credit_bytes = std::max(writer.credit_bytes / 2, kMinCreditBytes);
   }
-  writer.congestion_end_time = now + kCongestionTime;
+  writer.congestion_end_time = busy_end_time_ = now + kCongestionTime;
 }
 
 Task<> WriterClient::monitor_calls() {
@@ -259,6 +259,7 @@ void WriterClient::hand_over_overdue_writers() {
   std::optional<NodeId> overdue_writer;
   for (const auto& [id, call] : calls_) {
     if (call.service_start_time > due_start_time - kLateDelay) continue;
+    busy_end_time_ = now + kCongestionTime;
     late_times_[health.get_machine_index(call.message.writer)] = now;
     const bool is_doubtful = is_this_node_late || now < get_writer(call.message.writer).overload_end_time ||
                              has_progress_since(call, due_start_time - kOverdueDelay);

@@ -56,6 +56,8 @@ class WriterClient {
   size_t count_open_calls(NodeId writer) { return get_writer(writer).open_call_count; }
   // What the wall clock of `writer` will show when a message that is sent now arrives, to within a flush period.
   int64_t predict_arrival_time(NodeId writer);
+  // True for a while after any writer was congested or late.
+  bool is_cluster_busy(TimePoint now) const { return now < busy_end_time_; }
   void send_message(PieceMessage message);
 
   uint64_t get_message_count() const { return message_count_; }
@@ -113,6 +115,7 @@ class WriterClient {
   // By machine index: when it last had a late call.
   std::map<size_t, TimePoint> late_times_;
   absl::flat_hash_map<std::pair<NodeId, ShardId>, TimePoint> success_times_;
+  TimePoint busy_end_time_;
   uint64_t message_count_ = 0;
   uint64_t offer_count_ = 0;
   TaskScope monitor_;
