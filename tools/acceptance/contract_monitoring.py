@@ -64,8 +64,8 @@ def raise_alerts(environment: Environment) -> None:
     expect_alerts("StoreNeedsRestore", "ReplicaProblem")
     table = "".join(line for line in read_page("metrics.md").splitlines() if line.startswith("|"))
     for query in re.findall(r"`([^`]+)`", table):
-        # These two list failing disks and old nodes, of which there are none. Their inverses must list the others.
-        inverse = query.replace("_problem == 1", "_problem == 0").replace(" unless ", " and ")
+        # Some queries list problems, of which there are none. Their inverses must list the other series.
+        inverse = query.replace(" == 1", " == 0").replace(" unless ", " and ")
         for text in {query, inverse}:
             recorder.expect_equal("OP26", f"{text} has a result", bool(client.get(
                 _PROMETHEUS_URL, "/api/v1/query", query=text).parse_json()["data"]["result"]), text == inverse)
