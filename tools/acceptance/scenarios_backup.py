@@ -30,7 +30,7 @@ def restore_backup(environment: Environment, flags: str = "") -> LocalCluster:
     return LocalCluster(environment, "", f"--nodes 4 --restore-from {environment.scratch_directory / 'backup'} {flags}")
 
 
-def check_backup(run: FaultRun, process: subprocess.Popen[bytes], start: float) -> None:
+def check_backup(run: FaultRun, start: float, process: subprocess.Popen[bytes]) -> None:
     """The newest backup must hold what was acknowledged before `start`, and retries must complete it exactly."""
     run.recorder.expect_equal("BK1", "exit status of the backup", process.wait(150), 0)
     restored = restore_backup(run.environment)
@@ -73,7 +73,7 @@ def back_up_through_faults(run: FaultRun) -> None:
         time.sleep(1)
         run.cluster.restore_power(index)
         run.cluster.wait_until_healthy()
-    check_backup(run, process, start)
+    check_backup(run, start, process)
 
 
 @register_faults("BK1", shard_count=4, node_flags="--merge-fan-in 3 --scrub-bandwidth 1")
@@ -82,7 +82,7 @@ def back_up_stale_and_damaged_replicas(run: FaultRun) -> None:
     run.cluster.disconnect(0, [1, 2])
     time.sleep(6)
     start = run.recorder.get_time()
-    check_backup(run, start_backup(run.cluster), start)
+    check_backup(run, start, start_backup(run.cluster))
     run.cluster.heal_network()
     run.recover()
     damage_files(run, "node-0", "shards/*/*.part")
@@ -92,7 +92,7 @@ def back_up_stale_and_damaged_replicas(run: FaultRun) -> None:
     run.cluster.start(*COORDINATORS)
     time.sleep(4)
     run.run_admin("P8b", "restore-log")
-    check_backup(run, process, start)
+    check_backup(run, start, process)
 
 
 @register_scenario
@@ -169,4 +169,26 @@ def restore_nodes_late_and_twice(environment: Environment) -> None:
     cluster.start(*nodes)
     cluster.run_client("cluster", "bootstrap", "--config-dir", str(cluster.config_directory))
     cluster.wait_until_healthy("BK2")
+    client.check_all_lines("BK2")
+
+
+@register_scenario
+def restore_backup_past_its_retention(environment: Environment) -> None:
+    """The restore must refuse until it is given a retention, and the new cluster must then keep to that one."""
+    recorder, source = environment.recorder, LocalCluster(environment, "", "--shards 2")
+    client = ModelClient(recorder, source.client, source.urls, "", environment.seed)
+    location = environment.scratch_directory / "backup"
+    for command in [["set-retention", "1h", "--yes"], ["set-retention", "20s", "--yes"], ["backup", str(location)]]:
+        client.insert_batch()
+        recorder.expect_equal("BK2", command[0], source.run_client("admin", *command).returncode, 0)
+    source.run_cluster_command("down")
+    time.sleep(22)
+    result = source.run_client("cluster", "up", "--detach", "--data-dir", f"{location}-refused", "--restore-from",
+                               str(location))
+    recorder.expect_equal("BK2", f"a restore of expired lines: {result.stderr!r}",
+                          [result.returncode != 0, b"--restore-retention" in result.stderr], [True, True])
+    restored = restore_backup(environment, "--restore-retention 30d")
+    client.client, client.urls = restored.client, restored.urls
+    client.insert_batch()
+    time.sleep(30)
     client.check_all_lines("BK2")

@@ -123,4 +123,23 @@ def back_up_during_growth(run: FaultRun) -> None:
         time.sleep(1)
         run.run_admin("OP33", "add-shards", "--total", str(total), "--shards-per-group", "1")
         run.recorder.expect_equal("CHECKER", "exit status of the backup after the growth", process.poll(), None)
-        check_backup(run, process, start)
+        check_backup(run, start, process)
+
+
+def _expect_widened_services(run: FaultRun) -> None:
+    run.recorder.expect_at_least("CHECKER", "widened services", run.cluster.get_status()["widened_services"], 1)
+
+
+@register_faults("OP34", shard_count=12, node_flags=f"{_SHORT_LOG} --spread-threshold 2kB", tenants=TENANTS,
+                 deletion_probability=0.2)
+def widen_services_through_random_faults(run: FaultRun) -> None:
+    inject_random_faults(run)
+    _expect_widened_services(run)
+
+
+@register_faults("OP34 BK1", machine_count=4, shard_count=8, node_flags=f"{_SHORT_LOG} --spread-threshold 2kB",
+                 tenants=TENANTS[:2])
+def widen_services_through_mixed_snapshots(run: FaultRun) -> None:
+    mix_snapshots(run)
+    _expect_widened_services(run)
+    check_backup(run, run.recorder.get_time(), start_backup(run.cluster))
