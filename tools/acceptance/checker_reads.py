@@ -149,14 +149,22 @@ def _check_tail(history: History, verdict: Verdict) -> None:
 
 
 def _list_required_tail_lines(history: History) -> set[tuple[int, int]]:
-    """A tail that was refused must have no gap before its last block of each shard. The next one starts afresh."""
+    """A tail that was refused must have no gap before the lines that it delivered. The next one starts afresh.
+
+    A poll orders several blocks by time, so a line is due once a later time of its own or a later block has come.
+    """
     starts = [0.0] + [event["time"] for event in history.events["tail_start"][1:]]
     required: set[tuple[int, int]] = set()
     for start, end in zip(starts, [*starts[1:], float("inf")]):
-        last_blocks = {line[4]: line[5] for line in sorted(
-            (line for poll in history.events["tail"] if start < poll["time"] < end for line in poll["lines"]),
-            key=lambda line: int(line[5]))}
+        latest_times: dict[tuple[int, int], str] = collections.defaultdict(str)
+        for poll in history.events["tail"]:
+            for _, _, _, timestamp, shard, block, _ in poll["lines"] if start < poll["time"] < end else []:
+                latest_times[shard, block] = max(latest_times[shard, block], timestamp)
+        for shard in {shard for shard, _ in latest_times}:
+            blocks = sorted({block for other, block in [*latest_times, *history.final_blocks] if other == shard})
+            for later, block in zip(blocks[::-1], blocks[-2::-1]):
+                latest_times[shard, block] = max(latest_times[shard, block], latest_times[shard, later])
         required |= {(line[0], line[1]) for line in history.final_lines
-                     if (end == float("inf") or line[5] < last_blocks.get(line[4], 0))
+                     if (end == float("inf") or line[3] < latest_times[line[4], line[5]])
                      and (start == 0 or history.batches[line[0]].first_possible_time > start)}
     return required

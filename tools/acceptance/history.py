@@ -47,3 +47,4 @@ class History:
         self.final_export = next((export for export in self.events["export"] if export["is_final"]), None)
         self.final_lines = self.final_export["lines"] if self.final_export else []
         self.shard_counts = collections.Counter((line[0], line[4]) for line in self.final_lines)
+        self.final_blocks = {(line[4], line[5]) for line in self.final_lines}
