@@ -21,11 +21,11 @@ without the source or its tests. It treated each caveat as a suspect. [promises.
 | `5964d4e` | **Every acknowledged line was deleted.** The store and one disk returned to a snapshot from before the retention was lengthened, and a second node had been down. No log had changed, so the shards started, and two nodes applied the old retention. With inserts after the change, the same faults lost nothing. | `roll_back_retention_of_idle_cluster` | Fixed: the setting is in each shard's log |
 | `8c13006` | **`admin delete --tenant ""` deleted the default tenant's lines,** as did an empty header. | `delete_by_mistake` | Fixed |
 | `8c13006` | A page or tail cursor silently skipped undeleted lines after a deletion. The manual listed this as a limit, for pages only. | `delete_between_pages` | The cursor is refused |
-| `4cbaec9` | That refusal also reached a query without a cursor. | `widen_services_through_random_faults` | @CURSOR@ |
+| `4cbaec9` | That refusal also reached a query without a cursor. | `widen_services_through_random_faults` | Fixed in `84b8b21` |
 | `45cc142` | `index/volume_range` omitted the lines after the last whole step. | `isolate_tenants` | Fixed |
 | `46852e3` | A gateway with an old map answered a valid cursor that named a new shard with a permanent 400. | `add_shards_behind_old_gateway` | Fixed |
-| `46852e3` | 19 of 98 streamed answers were cut off by overload, with no node down. | `overload_of_exports` | @EXPORTS@ |
-| `46852e3` | On a host that other programs saturated, 1,547 of 2,139 queries failed over a backlog of parts. 0.1.0, run beside it, failed none. After `24a4113`, 299 of 428 scans still timed out, at equal node CPU. | `drain_backlog_of_12000_parts` | @BACKLOG@ |
+| `46852e3` | 19 of 98 streamed answers were cut off by overload, with no node down. | `overload_of_exports` | Fixed |
+| `46852e3` | On a host that other programs saturated, 1,547 of 2,139 queries failed over a backlog of parts. 0.1.0, run beside it, failed none. After `24a4113`, 299 of 428 scans still timed out, at equal node CPU. | `drain_backlog_of_12000_parts` | Reduced to 27 timeouts on `4cbaec9` |
 | `5964d4e` | `restore-log` printed a dead node's connection error instead of the refusal that names `--give-up`. | `roll_back_store_beside_lagging_replica` | Fixed |
 | `5964d4e` | A node that a clone had displaced exited again when it was restarted. | `start_clone_of_running_node` | Passed in later runs |
 
@@ -47,8 +47,8 @@ without the source or its tests. It treated each caveat as a suspect. [promises.
   showed gaps that were only the rest of an unfinished poll.
 - `overload_of_small_requests` lost thousands of connections at a host load of 200, and the new TLS code was suspected. 0.1.0
   beside it failed in the same way. The likely cause is that the sender's one event loop misses the 10 s handshake timeout.
-- `use_own_etcd` once had an insert acknowledged a second after etcd reported a full store. It now asserts that the alarm is
-  raised first, and has not failed since. The cause was not established.
+- `use_own_etcd` had an insert acknowledged after etcd reported a full store, and the alarm was thought not to be raised yet.
+  The scenario now asserts the alarm, and the insert is still acknowledged in some runs. The line is stored. The cause is unknown.
 - Suspects that held: keyless equal lines under faults, retries of every protocol across the upgrade, shared long queries,
   tenants before all nodes of a new cluster have started, backups during growth, and masks through rebuilds.
 
