@@ -81,3 +81,9 @@ links cannot carry the burst, and the maximum was 19 s.
 
 A shard with one replica for 1.2 s spent the retry budget, and its pieces then trickled out for another 3 s. A refused piece is
 now free once its shard has acknowledged something. Refunding successful retries was the alternative; it ramps up too slowly.
+
+## Open
+
+`overload_gateway` has refused one 200 kB request of another service, of 14 and of 21, in two runs on a busy host. It passed before uploads
+could be refused ahead of their body. The suspect is a body of one step whose connection carries the storm's service: refusing it early saves
+nothing, since it has arrived. That was not tried.

@@ -37,6 +37,6 @@ The last change cut the conflicts of `burst-and-storm` by a third or more in thr
 - Four probes a second doubled the CPU of an idle store. A healthy leader now gets two from each follower.
 
 `faults.py run bad-machine` starves the leader's machine, which also writes shards. The longest acknowledgement was 2.1 s with
-the first version, 5.0 s with one probe a second, and 2.6 s with the present one, on a host with three to five runnable threads a core.
-So **the limit of 2.5 s was missed in the last run**: a piece that is handed over after 1.45 s still waits for the same slow leader.
+the first version, 5.0 s with one probe a second, and 2.6 and 3.2 s with the present one, on a host with three to five runnable threads a core.
+So **the limit of 2.5 s was missed**. In the first of those, a piece that is handed over after 1.45 s still waits for the same slow leader.
 A partition, a freeze and a power cut took 1.2 to 1.8 s.
