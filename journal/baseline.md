@@ -1,6 +1,6 @@
 # The first figures
 
-The tag `baseline` is commit 0abe5a73f5c4d7d4f62dae61db791c95fdc06ba5, the first on the main branch that runs
+The baseline is commit 0abe5a73f5c4d7d4f62dae61db791c95fdc06ba5, the first on the main branch that runs
 the main job. Later versions are measured against it.
 
 The figures here were taken on a working tree before that commit, and before the encoder's first speed work, on a shared

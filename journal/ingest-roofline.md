@@ -114,11 +114,11 @@ reads the same lines from separate processes.
 
 The second run of the first row and the first of the second used the same servers' binary.
 
-## The result
+## The result of the third round
 
-Commit `0b9ae1e` on the quiet Zen 3: the reference load for 600 s, alternated with 90 s of `baseline`.
+Commit `0b9ae1e` on the quiet Zen 3: the reference load for 600 s, alternated with 90 s of commit 0abe5a7.
 
-| Run | Lines per CPU-second | ns per line | ClickHouse, ns per line | Ratio | Acknowledgement p99; maximum | `baseline`, ns per line |
+| Run | Lines per CPU-second | ns per line | ClickHouse, ns per line | Ratio | Acknowledgement p99; maximum | Commit 0abe5a7, ns per line |
 |---|---|---|---|---|---|---|
 | 1 | 608,780 | 1,643 | 5,419 | 3.30 | 4.69; 21.2 s | 2,149 |
 | 2 | 618,907 | 1,616 | 5,236 | 3.24 | 1.11; 1.28 s | 2,122 |
@@ -127,7 +127,8 @@ Commit `0b9ae1e` on the quiet Zen 3: the reference load for 600 s, alternated wi
 The target of 3 is met and the goal of 6 is not; the cost is 3.4 to 3.6 times the roofline. The first run missed both
 latency limits. Only its summary was kept, so we cannot tell a stall of the host's disk from a fault of ours. Its vCPUs
 waited 9.7 s for the host, against 2.9 and 3.0 s. The largest node held 1.8 to 2.2 GB, against 1.6 to 1.7 before the third
-round.
+round. A line took 21.7 bytes in each replica against ClickHouse's 29.8; the target was 22. Commit 0abe5a7 had ratios of 1.84
+to 2.06, which its shorter runs make incomparable.
 
 Ratios to ClickHouse, three runs each. The two columns ran on different virtual machines, and ClickHouse too was faster on
 the second for the six small clusters, so compare the ratios and not the rates.
@@ -171,6 +172,32 @@ services and 11 of levels and sizes. With TLS, we estimate a byte between nodes 
 | A row table of 8 bytes a row, and packed hex values | About 20 B, or 26 ns before the work of packing. Not built, since nodes would need both layouts during an upgrade. |
 | Split messages into templates at the gateway | Moves the tokenizer and saves no lookup, because the rows of a piece come from different services and share few templates. Not built. |
 
+## The target with TLS
+
+The target became 4 times ClickHouse with TLS on every link. Commit `11d8412` reaches **2.06 to 2.07** in runs of 100 s on the
+quiet Zen 3, alternated with release 0.1.0 ([performance.md](../docs/performance.md)). Nanoseconds per line:
+
+| | Nodes | Coordinators and etcd | ClickHouse |
+|---|---|---|---|
+| TLS, 100 s, `11d8412` | 2,068, 2,052, 2,180 | 82, 84, 93 | 4,443, 4,407, 4,677 |
+| TLS, 100 s, 0.1.0 | 2,285, 2,025, 2,094 | 65, 58, 60 | 5,490, 4,644, 4,758 |
+| Plain, 40 s, `11d8412` | 1,443, 1,443, 1,453 | 76, 75, 79 | 3,457, 3,435, 3,465 |
+| Plain, 40 s, 0.1.0 | 1,280, 1,233, 1,268 | 48, 46, 48 | 3,517, 3,360, 3,442 |
+
+The target allows 1,100 to 1,170 ns. The roofline is 461 ns, plus an estimated 150 to 250 for the cipher on this processor, so
+the cost is about three times the roofline. Plain ingest alone exceeds the allowance, even in a run with few merges: the cause
+is the three passes and the sockets of the next section, and free TLS would not remove it. The stages of a TLS profile, and
+what was tried for TLS, are in [tls-records.md](tls-records.md). That profile's run gave 1.80, in 45 s with `perf` attached.
+
+ClickHouse's cost grows with the length of a run, from 3,450 ns at 40 s to over 5,000 at 600 s. So the ratio of 3.24 to 3.30 above
+cannot be compared with these, nor do the two lengths here give the cost of TLS. No run of 600 s was made with this commit.
+
+**Plain ingest has regressed**: by the medians, a line costs 204 ns or 15% more than in 0.1.0, and the ranges do not overlap.
+About 175 ns are in the nodes, and 29 in the coordinators and etcd. The nodes' share was neither profiled nor bisected. Format
+version 2 and the store lease have known costs ([ingest-cost.md](ingest-cost.md)), but a cluster of four shards showed only 1 to 6% in
+its nodes. The median acknowledgement also came 80 ms earlier, so more frequent seals or flushes are an untested guess. The
+single heartbeat writer came after this commit, and so did more frequent flushes under congestion.
+
 ## What remains
 
 The roofline of 461 ns assumes one pass in one process. The pipeline makes three, and moves each line through the kernel.
@@ -182,3 +209,76 @@ The roofline of 461 ns assumes one pass in one process. The pipeline makes three
   to its writer would save a third of those bytes.
 - **Requests and pieces**, about 180 ns on Zen 5, with no function above 25. It is cache misses on state that waited a second.
 - **Kernel time per request**, about 14 µs for a response on loopback, where the sender also runs the client's TCP input.
+
+## Figures from before release 0.1.0
+
+These are of commit `0b9ae1e`, three runs on the quiet Zen 3, unless a section says otherwise.
+
+### With queries and failures
+
+2M lines/s on 9 nodes for 75 s, with 500 queries a second. A node and a coordinator are killed at 25 s and restarted
+at 40 s; another pair is frozen from 50 to 65 s.
+
+```sh
+tools/compare/measure_ingest.py standard --nodes 9 --duration 75 --query-rate 500 --faults --without-clickhouse \
+    --output-directory results
+tools/compare/plot_timeline.py results/standard.json timeline.svg  # Needs gnuplot.
+```
+
+| | Measured | Limit |
+|---|---|---|
+| Lines and MB per CPU-second, queries included | 270,000 to 346,000; 68 to 86 | |
+| Lines lost or duplicated; wrong or failed queries | 0 | 0 |
+| Acknowledgement p99 | 1.10 to 1.19 s | |
+| Acknowledgement maximum | 1.49 to 1.62 s | 2.5 s |
+| The same for the 0.3% of requests whose own gateway failed | 2.72 to 2.75 s | |
+| Newest-N query, p99 | 17 to 36 ms | 50 ms |
+| One service's substring count, the slowest of its queries, p99 | 33 to 98 ms | 1 s |
+| Cross-service aggregation, p99 | 110 to 227 ms | 1 s |
+| Id lookup, p99 | 34 to 102 ms | 1 s |
+| The 0.1% of queries whose own gateway failed, maximum | 0.91 to 0.93 s | |
+
+The worse end of every range is the first run, whose vCPUs waited 27 s in all for the host, against 1 s in the others. The
+queries saw at most 75 s of data; [scale.md](../docs/scale.md) has a full hour.
+
+The plot is of an earlier run, recorded at commit `d5ff317`, on a Zen 5 machine that also ran fault tests. Its newest-N p99 was
+**72 ms**.
+
+![Throughput, server cores and latency through two failures](../docs/images/faults-timeline.svg)
+
+### Overload
+
+```sh
+tools/compare/measure_overload.py --rate 3e5 --senders 800 --services 6000 --burst-factor 6
+```
+
+These figures date from commit `f2aaa3f`. Three nodes and their coordinators share two cores, and are offered 1.8 million
+lines a second for 30 s. They acknowledge 1.2 to 1.6 million a second after the first five seconds, and clear the backlog
+within 20 s of the burst's end. Nothing is refused or lost, and the slowest batch takes 12 to 15 s.
+
+When other programs take those cores, the cluster keeps acknowledging with a fifth of a core for each node. With 7% of a
+core it acknowledges nothing, at any load, and recovers when they stop; see [overload.md](overload.md).
+
+### A small cluster
+
+`tools/compare/measure_footprint.py --duration 40`: three nodes with one replica each. One run, on a Zen 5 machine that
+also ran other tests.
+
+| | Measured | Target |
+|---|---|---|
+| One insert into an idle cluster, median; maximum of 15 | 14 ms; 17 ms | 50 ms |
+| A lone shipper with one 1 MiB request in flight | 10.1 MiB/s | 8 MiB/s |
+| An idle node | **0.23% of a core**; 0.09 to 0.12% on otherwise idle cores, with one stored line | 0.2% |
+
+The largest node's memory at 33,333 lines/s with queries, in MiB. The targets are 256 MiB, and no growth with stored data.
+
+| | Live | Resident at the end | Resident, sampled peak |
+|---|---|---|---|
+| Default caches | 26.6 | 89 | 105 |
+| The same with ten times the stored data | 22.3 | 99 | 94 |
+| Minimal caches | 6.6 | 51 | 46 |
+| The same with ten times the stored data | **9.6** | 55 | 50 |
+
+Live memory is the least of the samples of `wintrail_memory_live_bytes` in the last quarter of the load. Resident memory also
+includes free pages. With minimal caches, live memory rose by 3 MiB with the tenfold data, and by 4.6 MiB in an earlier run
+([allocator.md](allocator.md)). That was not traced, so these runs do not exclude a slow growth.
