@@ -4,8 +4,8 @@
 #include "common/units.h"
 #include "coordination/placement.h"
 #include "replica/replica_seeder.h"
-#include "replication/restore_plan.h"
-#include "replication/retention_policy.h"
+#include "shard_state/restore_plan.h"
+#include "shard_state/retention_policy.h"
 
 namespace wintrail {
 namespace {

@@ -5,7 +5,7 @@
 #include "backup/repository.h"
 #include "coordination/cluster_map.h"
 #include "disk/file_system.h"
-#include "replication/log_chain.h"
+#include "shard_state/log_chain.h"
 
 namespace wintrail {
 

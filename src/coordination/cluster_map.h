@@ -7,9 +7,9 @@
 
 #include "common/ids.h"
 #include "common/time.h"
-#include "replication/logged_part.h"
-#include "replication/retention_setting.h"
-#include "replication/routing_state.h"
+#include "shard_state/logged_part.h"
+#include "shard_state/retention_setting.h"
+#include "shard_state/routing_state.h"
 
 namespace wintrail {
 

@@ -12,7 +12,7 @@
 
 #include "coordination/cluster_map.h"
 #include "coordination/store_lease.h"
-#include "replication/log_chain.h"
+#include "shard_state/log_chain.h"
 
 namespace wintrail {
 

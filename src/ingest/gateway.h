@@ -11,7 +11,7 @@
 #include "flow_control/node_environment.h"
 #include "http/http.h"
 #include "ingest/decode_queue.h"
-#include "replication/seal_policy.h"
+#include "shard_state/seal_policy.h"
 
 namespace wintrail {
 

@@ -7,7 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "ingest/writer_client.h"
-#include "replication/seal_policy.h"
+#include "shard_state/seal_policy.h"
 
 namespace wintrail {
 

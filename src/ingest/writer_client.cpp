@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "replication/seal_policy.h"
+#include "shard_state/seal_policy.h"
 
 namespace wintrail {
 namespace {

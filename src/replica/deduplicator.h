@@ -8,7 +8,7 @@
 
 #include "replica/part_messages.h"
 #include "replica/shard_core.h"
-#include "replication/key_index.h"
+#include "shard_state/key_index.h"
 
 namespace wintrail {
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "replication/deletion_fold.h"
+#include "shard_state/deletion_fold.h"
 
 namespace wintrail {
 namespace {

@@ -3,8 +3,8 @@
 
 #include "flow_control/fair_queue.h"
 #include "part/part.h"
-#include "replication/routing_state.h"
 #include "rpc/network.h"
+#include "shard_state/routing_state.h"
 
 namespace wintrail {
 

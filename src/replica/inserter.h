@@ -9,7 +9,7 @@
 
 #include "replica/insert_messages.h"
 #include "replica/routing_log.h"
-#include "replication/seal_policy.h"
+#include "shard_state/seal_policy.h"
 
 namespace wintrail {
 

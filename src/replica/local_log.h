@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "disk/file_system.h"
-#include "replication/restore_plan.h"
+#include "shard_state/restore_plan.h"
 
 namespace wintrail {
 

@@ -7,8 +7,8 @@
 
 #include "coordination/cluster_map.h"
 #include "coordination/store_lease.h"
-#include "replication/restore_plan.h"
 #include "rpc/network.h"
+#include "shard_state/restore_plan.h"
 
 namespace wintrail {
 

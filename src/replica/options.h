@@ -3,8 +3,8 @@
 #include <cstdint>
 
 #include "common/time.h"
-#include "replication/merge_policy.h"
-#include "replication/seal_policy.h"
+#include "shard_state/merge_policy.h"
+#include "shard_state/seal_policy.h"
 
 namespace wintrail {
 

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/part_merge.h"
-#include "replication/deletion_fold.h"
-#include "replication/merge_policy.h"
+#include "shard_state/deletion_fold.h"
+#include "shard_state/merge_policy.h"
 
 namespace wintrail {
 namespace {

@@ -13,7 +13,7 @@
 #include "replica/replica_status.h"
 #include "replica/row_selector.h"
 #include "replica/snapshot.h"
-#include "replication/log_entry.h"
+#include "shard_state/log_entry.h"
 
 namespace wintrail {
 

@@ -4,11 +4,11 @@
 #include <string>
 #include <vector>
 
-#include "replication/logged_part.h"
-#include "replication/retention_policy.h"
-#include "replication/retention_setting.h"
-#include "replication/routing_state.h"
 #include "rpc/network.h"
+#include "shard_state/logged_part.h"
+#include "shard_state/retention_policy.h"
+#include "shard_state/retention_setting.h"
+#include "shard_state/routing_state.h"
 
 namespace wintrail {
 

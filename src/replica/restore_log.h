@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "replica/replica_host.h"
-#include "replication/restore_plan.h"
+#include "shard_state/restore_plan.h"
 
 namespace wintrail {
 

@@ -1,8 +1,8 @@
 // The messages by which routing changes keep inserts exactly-once. See docs/routing.md.
 #pragma once
 
-#include "replication/routing_state.h"
 #include "rpc/network.h"
+#include "shard_state/routing_state.h"
 
 namespace wintrail {
 

@@ -1,6 +1,6 @@
 #include "replica/row_masker.h"
 
-#include "replication/deletion_fold.h"
+#include "shard_state/deletion_fold.h"
 
 namespace wintrail {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "replication/deletion_fold.h"
+#include "shard_state/deletion_fold.h"
 
 namespace wintrail {
 namespace {

@@ -8,8 +8,8 @@
 #include "replica/local_log.h"
 #include "replica/log_messages.h"
 #include "replica/node_context.h"
-#include "replication/peer_clocks.h"
-#include "replication/replica_phase.h"
+#include "shard_state/peer_clocks.h"
+#include "shard_state/replica_phase.h"
 
 namespace wintrail {
 

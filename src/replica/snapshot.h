@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/time.h"
-#include "replication/log_entry.h"
+#include "shard_state/log_entry.h"
 
 namespace wintrail {
 

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
-#include "replication/restore_plan.h"
 #include "server/parameters.h"
+#include "shard_state/restore_plan.h"
 
 namespace wintrail {
 namespace {

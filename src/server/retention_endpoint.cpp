@@ -2,9 +2,9 @@
 
 #include "common/units.h"
 #include "replica/restore_log.h"
-#include "replication/retention_policy.h"
 #include "server/parameters.h"
 #include "server/responses.h"
+#include "shard_state/retention_policy.h"
 
 namespace wintrail {
 namespace {

@@ -1,7 +1,7 @@
 // Decodes entries and folds the valid ones. Whatever validate_entry admits must leave an exact cover.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "replication/shard_state.h"
+#include "shard_state/shard_state.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace wintrail;

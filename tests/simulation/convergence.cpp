@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "replica/part_set.h"
-#include "replication/deletion_fold.h"
+#include "shard_state/deletion_fold.h"
 
 namespace wintrail {
 namespace {

@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "replication/log_entry.h"
+#include "shard_state/log_entry.h"
 #include "simulation/test_pieces.h"
 
 namespace wintrail {

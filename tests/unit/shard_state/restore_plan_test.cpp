@@ -1,4 +1,4 @@
-#include "replication/restore_plan.h"
+#include "shard_state/restore_plan.h"
 
 #include <gtest/gtest.h>
 

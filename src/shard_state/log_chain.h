@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "replication/shard_state.h"
+#include "shard_state/shard_state.h"
 
 namespace wintrail {
 

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "common/time.h"
-#include "replication/logged_part.h"
+#include "shard_state/logged_part.h"
 
 namespace wintrail {
 

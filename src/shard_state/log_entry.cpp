@@ -1,4 +1,4 @@
-#include "replication/log_entry.h"
+#include "shard_state/log_entry.h"
 
 #include "common/checksum.h"
 #include "common/encoding.h"

@@ -1,4 +1,4 @@
-#include "replication/deletion_fold.h"
+#include "shard_state/deletion_fold.h"
 
 #include <algorithm>
 

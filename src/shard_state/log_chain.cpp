@@ -1,4 +1,4 @@
-#include "replication/log_chain.h"
+#include "shard_state/log_chain.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "replication/seal_policy.h"
+#include "shard_state/seal_policy.h"
 
 #include <algorithm>
 

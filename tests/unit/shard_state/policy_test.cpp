@@ -3,10 +3,10 @@
 #include <map>
 
 #include "common/checksum.h"
-#include "replication/key_index.h"
-#include "replication/merge_policy.h"
-#include "replication/seal_policy.h"
-#include "replication/shard_state.h"
+#include "shard_state/key_index.h"
+#include "shard_state/merge_policy.h"
+#include "shard_state/seal_policy.h"
+#include "shard_state/shard_state.h"
 
 namespace wintrail {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/result.h"
-#include "replication/log_entry.h"
+#include "shard_state/log_entry.h"
 
 namespace wintrail {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/checksum.h"
-#include "replication/logged_part.h"
+#include "shard_state/logged_part.h"
 
 namespace wintrail {
 

@@ -1,4 +1,4 @@
-#include "replication/retention_policy.h"
+#include "shard_state/retention_policy.h"
 
 namespace wintrail {
 

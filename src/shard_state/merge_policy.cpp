@@ -1,4 +1,4 @@
-#include "replication/merge_policy.h"
+#include "shard_state/merge_policy.h"
 
 #include <algorithm>
 

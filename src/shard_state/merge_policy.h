@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/time.h"
-#include "replication/logged_part.h"
+#include "shard_state/logged_part.h"
 
 namespace wintrail {
 

@@ -5,9 +5,9 @@
 #include <string>
 #include <string_view>
 
-#include "replication/deletion_log.h"
-#include "replication/retention_setting.h"
-#include "replication/routing_state.h"
+#include "shard_state/deletion_log.h"
+#include "shard_state/retention_setting.h"
+#include "shard_state/routing_state.h"
 
 namespace wintrail {
 

@@ -1,9 +1,9 @@
-#include "replication/shard_state.h"
+#include "shard_state/shard_state.h"
 
 #include <algorithm>
 
 #include "common/checksum.h"
-#include "replication/deletion_fold.h"
+#include "shard_state/deletion_fold.h"
 
 namespace wintrail {
 namespace {

@@ -1,4 +1,4 @@
-#include "replication/key_index.h"
+#include "shard_state/key_index.h"
 
 #include <algorithm>
 #include <utility>

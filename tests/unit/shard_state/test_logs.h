@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replication/log_chain.h"
+#include "shard_state/log_chain.h"
 
 namespace wintrail {
 

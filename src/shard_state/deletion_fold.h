@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "replication/shard_state.h"
+#include "shard_state/shard_state.h"
 
 namespace wintrail {
 

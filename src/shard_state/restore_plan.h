@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "replication/log_chain.h"
+#include "shard_state/log_chain.h"
 
 namespace wintrail {
 
