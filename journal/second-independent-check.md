@@ -19,13 +19,14 @@ without the source or its tests. It treated each caveat as a suspect. [promises.
 | Found on | Failure | Scenario | Outcome |
 |---|---|---|---|
 | `5964d4e` | **Every acknowledged line was deleted.** The store and one disk returned to a snapshot from before the retention was lengthened, and a second node had been down. No log had changed, so the shards started, and two nodes applied the old retention. With inserts after the change, the same faults lost nothing. | `roll_back_retention_of_idle_cluster` | Fixed: the setting is in each shard's log |
+| `84b8b21` | **Blocks of a returning given-up machine were appended with some or none of their rows,** always of the tenant that is not `default`, in four of seven runs. Three runs of earlier commits, all with seed 1, had passed. | `return_given_up_machine_with_only_copy` | Open |
 | `8c13006` | **`admin delete --tenant ""` deleted the default tenant's lines,** as did an empty header. | `delete_by_mistake` | Fixed |
 | `8c13006` | A page or tail cursor silently skipped undeleted lines after a deletion. The manual listed this as a limit, for pages only. | `delete_between_pages` | The cursor is refused |
 | `4cbaec9` | That refusal also reached a query without a cursor. | `widen_services_through_random_faults` | Fixed in `84b8b21` |
 | `45cc142` | `index/volume_range` omitted the lines after the last whole step. | `isolate_tenants` | Fixed |
 | `46852e3` | A gateway with an old map answered a valid cursor that named a new shard with a permanent 400. | `add_shards_behind_old_gateway` | Fixed |
 | `46852e3` | 19 of 98 streamed answers were cut off by overload, with no node down. | `overload_of_exports` | Fixed |
-| `46852e3` | On a host that other programs saturated, 1,547 of 2,139 queries failed over a backlog of parts. 0.1.0, run beside it, failed none. After `24a4113`, 299 of 428 scans still timed out, at equal node CPU. | `drain_backlog_of_12000_parts` | Reduced to 27 timeouts on `4cbaec9` |
+| `46852e3` | On a host that other programs saturated, 1,547 of 2,139 queries failed over a backlog of parts. 0.1.0, run beside it, failed none. After `24a4113`, 299 of 428 scans still timed out, at equal node CPU. | `drain_backlog_of_12000_parts` | 27 timeouts on `4cbaec9`, and none on `84b8b21`, on a less busy host |
 | `5964d4e` | `restore-log` printed a dead node's connection error instead of the refusal that names `--give-up`. | `roll_back_store_beside_lagging_replica` | Fixed |
 | `5964d4e` | A node that a clone had displaced exited again when it was restarted. | `start_clone_of_running_node` | Passed in later runs |
 
