@@ -97,7 +97,7 @@ struct GranuleFilter {
   // Results of find_id_tokens, all of which a row must contain. About one granule in 4,000 passes a token by chance.
   std::span<const std::string_view> id_tokens;
   // Applies if there is no `service`. Without a value, all tenants pass.
-  std::optional<std::string_view> tenant = std::string_view();
+  std::optional<std::string_view> tenant;
   std::optional<uint32_t> segment_index;
   // A row must have all of them. Merged parts index every key, and the values of keys that have few.
   std::span<const RequiredField> required_fields;

@@ -216,6 +216,9 @@ TEST(Tenants, HaveTheirOwnRunsAndHistograms) {
     const OpenPart part(built.bytes);
     EXPECT_TRUE(part.reader.load_time_histogram("b")->empty());
     EXPECT_TRUE(part.reader.find_granules({.tenant = "b"}).empty());
+    size_t unfiltered_row_count = 0;
+    for (const GranuleMatch& match : part.reader.find_granules({})) unfiltered_row_count += match.granule->row_count;
+    EXPECT_EQ(unfiltered_row_count, rows.size());
     for (const std::string& tenant : tenants) {
       size_t row_count = 0;
       for (const GranuleMatch& match : part.reader.find_granules({.tenant = tenant})) {
