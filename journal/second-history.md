@@ -57,6 +57,8 @@ reuse the position of an entry that was never confirmed, so a tail cursor carrie
   shard was then unreadable, even after the given-up machine returned, if that had merged the part away (2 of 100,000 seeds).
   `--give-up` now refuses that case. Cutting the log before the part would hide later blocks that the survivors do hold. Replacing
   the part with an empty one would let the shard serve again, and is not built.
+- A recovered block keeps the keys of its deleted batches, so a retry is acknowledged and stores nothing. The simulator's checker
+  found a block's batches only by their rows, and reported a loss (seeds 52,318 and 83,267). It now also reads those keys.
 - The independent check rolled the store back to a shorter retention on an idle cluster. No log had changed, so the shards started,
   and dropped every line. Asking the peers for their maps would not do: the only node that had the new map may be the one that
   lost its disk. So each shard logs the setting, which makes the rollback visible, and the greater of log and map applies.

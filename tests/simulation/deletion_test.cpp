@@ -223,6 +223,10 @@ TEST_F(Deletion, GivenUpReplicaRecoversItsBlocksWithoutTheDeletedRows) {
   heal_faults();
   expect_convergence();
   EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
+
+  // The recovered block keeps the deleted piece's batch key, so a retry does not store its rows again.
+  EXPECT_TRUE(cluster->run_call(cluster->insert_at_writer(kNodeC, secret))->front().is_duplicate);
+  expect_convergence();
 }
 
 TEST_F(Deletion, CompletionWaitsUntilQuarantinedBlocksAreRemoved) {

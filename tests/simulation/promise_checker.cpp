@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "part/part.h"
+#include "support/string_file.h"
+
 namespace wintrail {
 namespace {
 
@@ -146,6 +149,23 @@ void PromiseChecker::check_created_block(ShardId shard, const ModelEntry& added)
     }
     piece.blocks.push_back(&block);
   }
+  record_deleted_keys(block, inventory_.find_written_part(added.entry.part.summary.checksum)->contents);
+}
+
+// A key without rows counts only if a deletion has named the piece, and a block of another fork held its rows.
+void PromiseChecker::record_deleted_keys(ModelBlock& block, std::string_view file_contents) {
+  if (deletable_pieces_.empty()) return;
+  const auto input = make_part_input(SharedBytes(std::string(file_contents)));
+  const std::vector<BlockKeys> keys = read_batch_keys(*input, 0, INT64_MAX);
+  if (keys.empty() || keys.front().keys.size() == block.pieces.size()) return;
+  for (const PieceId id : deletable_pieces_) {
+    PieceRecord& piece = pieces_[id];
+    if (std::ranges::count(keys.front().keys, compute_piece_key(id)) > 0 &&
+        std::ranges::any_of(piece.blocks, [&](const ModelBlock* other) { return !is_predecessor(other, &block); }) &&
+        !std::ranges::binary_search(block.pieces, id)) {
+      piece.key_only_blocks.push_back(&block);
+    }
+  }
 }
 
 void PromiseChecker::check_merged_part(ShardId shard, const ModelEntry& added) {
@@ -253,7 +273,8 @@ std::optional<std::string> PromiseChecker::record_acknowledgement(const TestPiec
                                                                   TimePoint start_time) {
   ShardRecord& record = shards_[piece.shard.value];
   std::string problem = fmt::format("no block at position {} holds it", position);
-  const std::vector<ModelBlock*>& blocks = pieces_[piece.id].blocks;
+  std::vector<ModelBlock*> blocks = pieces_[piece.id].key_only_blocks;
+  std::ranges::copy(pieces_[piece.id].blocks, std::back_inserter(blocks));
   for (const ModelEntry* const entry : record.model.list_entries_at(position)) {
     for (auto candidate = blocks.rbegin(); candidate != blocks.rend(); ++candidate) {
       if (!is_predecessor(*candidate, entry->last_block)) continue;

@@ -87,6 +87,8 @@ class PromiseChecker {
     // Attempts that are running, or ended in any other way than a refusal.
     uint64_t unrefused_attempt_count = 0;
     std::vector<ModelBlock*> blocks;
+    // Recovered blocks that hold the batch key but no rows, because the piece was deleted on the abandoned branch.
+    std::vector<ModelBlock*> key_only_blocks;
     uint64_t attempt_count = 0;
     bool is_stored_twice = false;
   };
@@ -98,6 +100,7 @@ class PromiseChecker {
 
   std::vector<PieceId> read_logged_pieces(const LoggedPart& part) const;
   void check_created_block(ShardId shard, const ModelEntry& added);
+  void record_deleted_keys(ModelBlock& block, std::string_view file_contents);
   void check_merged_part(ShardId shard, const ModelEntry& added);
   void check_dropped_blocks(const ModelEntry& added);
   void check_shown_blocks(ShardId shard);

@@ -40,6 +40,8 @@ std::vector<int64_t> read_timestamps(std::string_view file_contents, const RowMa
 
 }  // namespace
 
+BatchKey compute_piece_key(PieceId id) { return compute_batch_key("", std::to_string(id.value)); }
+
 InsertPieceRequest make_insert_request(const TestPiece& piece) {
   static RowBatchBuilder builder;
   const std::string name = std::to_string(piece.id.value);
@@ -53,7 +55,7 @@ InsertPieceRequest make_insert_request(const TestPiece& piece) {
     builder.add_row({static_cast<int64_t>(piece.id.value * kMaxRowCount + index), piece.service, "info", message});
   }
   return {.shard = piece.shard,
-          .batch = {compute_batch_key("", name), builder.finish()},
+          .batch = {compute_piece_key(piece.id), builder.finish()},
           .service_hash = piece.service_hash,
           .is_sender_waiting = piece.is_sender_waiting};
 }

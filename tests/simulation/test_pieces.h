@@ -21,6 +21,8 @@ struct TestPiece {
   std::string service = "service";
 };
 
+BatchKey compute_piece_key(PieceId id);
+
 // Equal pieces give equal requests, and each id has its own batch key.
 InsertPieceRequest make_insert_request(const TestPiece& piece);
 
