@@ -61,6 +61,7 @@ would break.
 | 588 | The first replica sent the file check to itself, and so recorded its own clock as a peer's. A wrong clock then was two votes of four, batch keys expired, and a retry was stored twice. |
 | 65, 127 | Peers refused to fetch a merge result that a deletion had overtaken, and its proposer waited the full 60 s with the lane blocked. |
 | 838, 1275 | The same for a result whose blocks had expired. That stall was older than deletions, and harmless until the completion waited for the file. A proposer now stops when its entry becomes invalid. |
+| 72055 | A replaced replica was removed while it was still opening. Its queued directory scan then recreated the empty directory, which blocked the completion until that node restarted. The removal now waits for the scan. |
 
 Removing the proof from `restore-log` fails the scripted test, but none of the seeds that ran in 200 s.
 

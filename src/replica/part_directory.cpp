@@ -40,13 +40,15 @@ PartDirectory::PartDirectory(NodeContext& context, std::string path)
       deletions_(context.deletions.get(), [queue = context.deletions](DeletionQueue*) {}) {}
 
 Task<Result<FoundFiles>> PartDirectory::scan_files() {
-  const auto entries =
-      co_await run_work(context_.runtime, WorkClass::kDisk, [&file_system = context_.file_system, path = path_] {
-        file_system.create_independent_directory(path);
-        // A process that was killed may have renamed a file without syncing the directory.
-        file_system.sync_directory(path);
-        return file_system.list_directory(path);
-      });
+  // The work item can outlive the replica. Holding `usage` keeps it from recreating the directory after its removal.
+  const auto entries = co_await run_work(context_.runtime, WorkClass::kDisk,
+                                         [&file_system = context_.file_system, path = path_, usage = deletions_] {
+                                           file_system.create_independent_directory(path);
+                                           // A process that was killed may have renamed a file without syncing the
+                                           // directory.
+                                           file_system.sync_directory(path);
+                                           return file_system.list_directory(path);
+                                         });
   if (!entries) co_return entries.get_error();
   FoundFiles found;
   // Sequence numbers have a fixed width, so the listing gives each id's files from oldest to newest.

@@ -1,6 +1,7 @@
 // Deletions against merges, rebuilds, old disks, restore-log and retries. The DeletionChecker also judges each test.
 #include <gmock/gmock.h>
 
+#include "coordination/placement.h"
 #include "simulation/scenario.h"
 
 namespace wintrail {
@@ -47,6 +48,32 @@ class Deletion : public Scenario {
 
   TestPiece secret;
 };
+
+TEST_F(Deletion, CompletesAfterAFormerReplicaIsRemovedWhileOpening) {
+  options.node_count = 4;
+  start_with_secret();
+  // C saves the map without itself, but keeps its directory until the replicas answer its status requests.
+  cluster->intercept_messages([](const NetworkMessage& message) -> Duration {
+    return message.type == MessageType::kReplicaStatus && message.sender == kNodeC && !message.is_reply ? 1h : 0h;
+  });
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) {
+    if (map.shards[0].retiring_replicas.empty()) start_move(map, {ShardId(0), kNodeC, kNodeD});
+  })));
+  wait_until([&] { return cluster->get_newest_map().shards[0].retiring_replicas.empty(); });
+  cluster->run_for(5s);
+  cluster->kill_node(kNodeC);
+  cluster->intercept_messages([](const NetworkMessage&) -> Duration { return 0s; });
+
+  // Only the directory scan of the reopened replica is still delayed when the removal starts.
+  cluster->set_work_delays(kNodeC, {.disk_delay = 10s});
+  cluster->start_node(kNodeC);
+  wait_until([&] { return static_cast<bool>(cluster->get_replica_status(kNodeC, {})); });
+  cluster->set_work_delays(kNodeC, {});
+  wait_until([&] { return !cluster->get_replica_status(kNodeC, {}); }, 5s);
+  cluster->run_for(15s);
+  delete_piece(kNodeA, secret);
+  expect_completion();
+}
 
 TEST_F(Deletion, RewriteRemovesTheRowsAndKeepsTheBatchKey) {
   start_with_secret();
