@@ -1,7 +1,7 @@
 # What broke with hundreds of nodes
 
 Everything here passed on 3 to 9 nodes. It was found on separate virtual machines, with TLS on every link, in the order
-below. [docs/scale.md](../docs/scale.md) has the hardware and the current figures. Runs on these machines are expensive,
+below. [scale-of-release-0.1.0.md](scale-of-release-0.1.0.md) has the resulting figures. Runs on these machines are expensive,
 so each figure is a single run, and several changes were made between two runs; where one change was not measured by
 itself, that is said.
 

@@ -19,7 +19,7 @@ without the source or its tests. It treated each caveat as a suspect. [promises.
 | Found on | Failure | Scenario | Outcome |
 |---|---|---|---|
 | `5964d4e` | **Every acknowledged line was deleted.** The store and one disk returned to a snapshot from before the retention was lengthened, and a second node had been down. No log had changed, so the shards started, and two nodes applied the old retention. With inserts after the change, the same faults lost nothing. | `roll_back_retention_of_idle_cluster` | Fixed: the setting is in each shard's log |
-| `84b8b21` | **Blocks of a returning given-up machine were appended with some or none of their rows,** always of the tenant that is not `default`, in four of seven runs. Three runs of earlier commits, all with seed 1, had passed. | `return_given_up_machine_with_only_copy` | Open |
+| `84b8b21` | **Blocks of a returning given-up machine were appended with some or none of their rows,** always of the tenant that is not `default`, in four of seven runs. Three runs of earlier commits, all with seed 1, had passed. | `return_given_up_machine_with_only_copy` | `5ce8be4`: an empty granule filter selected only the default tenant. |
 | `8c13006` | **`admin delete --tenant ""` deleted the default tenant's lines,** as did an empty header. | `delete_by_mistake` | Fixed |
 | `8c13006` | A page or tail cursor silently skipped undeleted lines after a deletion. The manual listed this as a limit, for pages only. | `delete_between_pages` | The cursor is refused |
 | `4cbaec9` | That refusal also reached a query without a cursor. | `widen_services_through_random_faults` | Fixed in `84b8b21` |

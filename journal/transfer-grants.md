@@ -79,7 +79,7 @@ Runs of `storm_of_huge_requests` after each step:
 
 ## On the floor
 
-The 4x burst of [scale.md](../docs/scale.md#a-burst), on 30 machines. The first run with grants was dominated by an etcd leader
+The 4x burst of [release 0.1.0](scale-of-release-0.1.0.md#a-burst), on 30 machines. The first run with grants was dominated by an etcd leader
 on a slow machine, but it also showed a fault of the grants. Event loop lag makes a transfer late as a queue does, so on that
 machine the window stayed at its minimum of 128 KiB, and 75 kB pieces of an ordinary busy service were refused. The minimum is
 now 1 MiB. `saturated-links` then gave a p99 of 1.12 s and a maximum of 1.29 s. Judging the delay against a recent minimum was
