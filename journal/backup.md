@@ -79,3 +79,9 @@ in the kernel, much of it allocating pages of the tmpfs that stood in for a remo
 encryption and one send, perhaps half of today's 0.9 s/GB. So the likely cause on 8 cores is the 0.4 core that both need
 together, because [queries start only on idle cores](idle-cores.md); that was not isolated. Not tried: smaller chunks, a lower
 default bandwidth, which could not keep up with 2M lines/s below about 100 MB/s, and a bandwidth that follows the idle cores.
+
+## On separate machines
+
+During 55 s of a backup at 170 MB/s from 180 nodes (`5a25a2a`, 2M lines/s, 500 queries a second), against the 55 s before it, the p99 rose by
+1% for acknowledgements and 12% for the newest lines. It rose by over 20% for four of the twelve query kinds (id lookups 164 to 299 ms, scans of all services 3.1 to
+9.0 s), and fell by over 20% for four. One query failed. With a single pair of windows, that does not separate the backup from noise.

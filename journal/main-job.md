@@ -19,6 +19,7 @@ The simulation and one host had found none of the first two failures. Five minut
   and still failed 2,700 queries, mostly of those shards. With one replica serving a shard, each has three cores; at about 25 ns a line, one
   percentile needs about 1 s of all 18 (estimated), and there are five such kinds. Only summaries that merges write, or spreading a cold scan over all three
   replicas, would remove that. Neither was tried.
+- **Those cold queries still harmed inserts**, which took up to 10.7 s about a minute after the first query, although their rate held. We did not trace that.
 - **Scans of all services**, median 2 s. A shard-hour takes about 0.7 s of one core, the busiest shards hold twice the average, and the scan runs at the
   lowest priority. It starts every 5 s.
 - **Newest-N, p99 63 to 87 ms with a median of 22 ms.** The floor is three round trips, about 6 ms. A query waits for the slowest of six shards, each of
@@ -30,8 +31,8 @@ The simulation and one host had found none of the first two failures. Five minut
 ## Efficiency against 0.1.0: 1.9 times, for a target of 3
 
 At 100 queries a second, 0.1.0 takes 31 cores and we take 16, of which 12.3 are ingest. So free queries would give 2.5 times, and 3 needs cheaper ingest,
-which did not fall. Its profile at `e59805b`: event loops 61% (system calls 22%, decoding 9%), small merges 20%, seals 12%. On one host the same lines cost
-about a third, so most of the rest is these machines' cost for system calls, wake-ups and first touches of memory. The ratio would be higher at a higher query
+which did not fall. Its profile at `e59805b`: event loops 61% (system calls 22%, decoding 9%), small merges 20%, seals 12%. Per byte, one host with six nodes is about 1.6 times as
+efficient, on other lines; system calls, wake-ups and first touches of memory probably explain that. The ratio would be higher at a higher query
 rate, but 0.1.0 already timed out on the busiest service's `| json` queries at 100.
 
 The comparison used the layout of 30 machines, because 0.1.0 has no gateway-only nodes. The old build's audit did not finish within the minute between runs.
