@@ -41,6 +41,8 @@ These were compared on paper; only the last was built.
   is routed yet, and of which no log is left, is now created again in the fenced epoch.
 - A node that could not read its saved map took the older one of a rolled-back store, and overwrote the last copy that had the new shards.
   It now retries the read for a minute before it saves.
+- Seed 23313: a rollback erased an unfinished `add-shards`, a node kept that shard's empty log, and the shard was added again on other
+  nodes. That replica waited for `restore-log`. A log at position 0 whose genesis both the store and the map contradict is now rebuilt.
 - The independent check found that a gateway with an old map answered a cursor that named a new shard with 400, so the client dropped it.
 - `faults.py run growth`, on a host with a load average of 80: each doubling took 0.8 s with a machine killed, no query failed, and the
   longest acknowledgement was 1.34 s.

@@ -18,6 +18,15 @@ Error make_fork_error(ShardId shard, NodeId peer) {
                     shard, peer);
 }
 
+// True if `log` is empty, and the cluster map places its added shard on this node with other replicas than `log` names.
+// A log at position 0 has confirmed no entry, so its replacement loses no acknowledged line.
+bool has_obsolete_genesis(const NodeContext& context, const ShardLog& log) {
+  const ReplicaSet& replicas = context.get_placement(log.get_shard()).replicas;
+  return log.get_position() == Position(0) && !context.directory.is_store_behind() &&
+         log.get_shard().value >= context.directory.get_map()->get_initial_shard_count() &&
+         contains_node(replicas, context.node) && replicas != log.get_state().replicas;
+}
+
 }  // namespace
 
 LogFollower::LogFollower(NodeContext& context, ShardLog& log)
@@ -179,7 +188,9 @@ Status LogFollower::apply_store_slice(const Baseline& baseline, LogSlice slice) 
   if (has_moved && (is_new_epoch || relation == ChainRelation::kTooOld)) {
     return make_error(ErrorCode::kReplicaBehind, "the log of shard {} moved during a read", log_.get_shard());
   }
-  if (relation == ChainRelation::kTooOld || (is_new_epoch && relation != ChainRelation::kContained)) {
+  // A rollback has erased an unfinished add-shards, and the shard has been added again.
+  const bool is_added_again = relation == ChainRelation::kForked && has_obsolete_genesis(context_, log_);
+  if (relation == ChainRelation::kTooOld || (is_new_epoch && relation != ChainRelation::kContained) || is_added_again) {
     log_.mark_lost();
     return make_error(ErrorCode::kReplicaLost, "the store's log of shard {} no longer follows position {}",
                       log_.get_shard(), baseline.head.point.position);

@@ -213,7 +213,9 @@ Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {
                  checkpoint.state.parts.size());
   }
   // Entries may have arrived from peers meanwhile. They may have been confirmed, so the log must never move back.
-  const bool is_known = log_.get_epoch() == checkpoint.epoch && log_.get_position() >= head.position;
+  const bool has_other_genesis = log_.get_position() == Position(0) && log_.get_state().head != head;
+  const bool is_known =
+      log_.get_epoch() == checkpoint.epoch && log_.get_position() >= head.position && !has_other_genesis;
   if (!is_known) log_.replace_chain(std::move(*chain));
   log_.finish_checkpoint();
   co_return Ok{};

@@ -177,6 +177,39 @@ TEST_F(Routing, RestoreCreatesAnUnroutedShardWhoseReplicasAreFencedButHaveNoLog)
   expect_one_copy_of_each(batch);
 }
 
+TEST_F(Routing, ReplicaReplacesItsEmptyLogWhenTheShardIsAddedAgainOnOtherNodes) {
+  start_with_two_shards();
+  const StoreImage old_store = cluster->get_store().get_image();
+  const auto add_unrouted_shard = [this](const ReplicaSet& replicas) {
+    return cluster->run_call(cluster->update_map(kNodeB, [replicas](ClusterMap& map) {
+      append_shards(map, 3, {});
+      map.shards[2].replicas = replicas;
+    }));
+  };
+  // Only node A keeps the log of the first addition, and it is down during the second.
+  for (const NodeId node : {kNodeC, kNodeD, NodeId(4)}) cluster->cut_power(node);
+  cluster->run_for(1s);
+  const DiskImage old_disk = cluster->get_disk(kNodeB).take_image();
+  ASSERT_TRUE(add_unrouted_shard({kNodeA, kNodeB, kNodeC}));
+  cluster->run_for(3s);
+  ASSERT_EQ(get_status(kNodeA, ShardId(2)).epoch, Epoch(1));
+  cluster->cut_power(kNodeA);
+  cluster->replace_disk(kNodeB, old_disk);
+  cluster->roll_back_store(old_store);
+  for (const NodeId node : {kNodeB, kNodeC, kNodeD, NodeId(4)}) cluster->start_node(node);
+  cluster->run_for(10s);
+  ASSERT_TRUE(add_unrouted_shard({kNodeA, kNodeC, kNodeD}));
+  // A second update makes the store's map newer than node A's.
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeB, [](ClusterMap& map) { append_shards(map, 4, {}); })));
+  heal_faults();
+  cluster->run_for(10s);
+  EXPECT_EQ(get_status(kNodeA, ShardId(2)).replicas, (ReplicaSet{kNodeA, kNodeC, kNodeD}));
+  ASSERT_TRUE(add_shards(4));
+  const auto batch = client->make_batch(services);
+  EXPECT_TRUE(insert_batch(kNodeB, batch));
+  expect_one_copy_of_each(batch);
+}
+
 TEST_F(Routing, LookupsEndWithTheDeduplicationWindow) {
   options.replica.deduplication_blocks = 2;
   options.replica.deduplication_time = 2s;
