@@ -49,3 +49,10 @@ model-reviewed, and come from reading unless a run is named.
 - **Fault and acceptance scenarios.** Apart from the above, no limit, duration, rate or seed changed. Most edits are renames.
 - **Formats, decoders, LogQL, shippers, fuzzers and the web UI.** Expected values follow changed behaviour and are as exact.
   Refusals of features that now exist were replaced by checks of their answers and by other refusals.
+
+## After this review
+
+- The simulator's checker accepts a recovered block that holds a deleted batch's key without its rows (`11c03b7`). A second model, which did not write
+  that change, read it: it applies only to pieces that a deletion has named, and whose rows another fork held.
+- `CompletesAfterAFormerReplicaIsRemovedWhileOpening` required a removal before the log was read, which is unsafe. Its replacement requires the replica
+  to stay until then. That change has had no independent reader.

@@ -49,7 +49,7 @@ class Deletion : public Scenario {
   TestPiece secret;
 };
 
-TEST_F(Deletion, CompletesAfterAFormerReplicaIsRemovedWhileOpening) {
+TEST_F(Deletion, CompletesAfterAFormerReplicaThatOpensSlowlyIsRemoved) {
   options.node_count = 4;
   start_with_secret();
   // C saves the map without itself, but keeps its directory until the replicas answer its status requests.
@@ -64,12 +64,14 @@ TEST_F(Deletion, CompletesAfterAFormerReplicaIsRemovedWhileOpening) {
   cluster->kill_node(kNodeC);
   cluster->intercept_messages([](const NetworkMessage&) -> Duration { return 0s; });
 
-  // Only the directory scan of the reopened replica is still delayed when the removal starts.
+  // The reopened replica stays until its log is read, because that may hold an abandoned branch.
   cluster->set_work_delays(kNodeC, {.disk_delay = 10s});
   cluster->start_node(kNodeC);
   wait_until([&] { return static_cast<bool>(cluster->get_replica_status(kNodeC, {})); });
   cluster->set_work_delays(kNodeC, {});
-  wait_until([&] { return !cluster->get_replica_status(kNodeC, {}); }, 5s);
+  cluster->run_for(5s);
+  EXPECT_TRUE(cluster->get_replica_status(kNodeC, {}));
+  wait_until([&] { return !cluster->get_replica_status(kNodeC, {}); }, 15s);
   cluster->run_for(15s);
   delete_piece(kNodeA, secret);
   expect_completion();

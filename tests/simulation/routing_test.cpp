@@ -210,6 +210,19 @@ TEST_F(Routing, ReplicaReplacesItsEmptyLogWhenTheShardIsAddedAgainOnOtherNodes) 
   expect_one_copy_of_each(batch);
 }
 
+TEST_F(Routing, MapThatLacksAShardDeletesNoReplica) {
+  start_with_two_shards();
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeB, [](ClusterMap& map) {
+    append_shards(map, 3, {});
+    map.shards[2].replicas = {kNodeA, kNodeB, kNodeC};
+  })));
+  cluster->run_for(5s);
+  ASSERT_TRUE(cluster->get_replica_status(kNodeA, ShardId(2)));
+  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeB, [](ClusterMap& map) { map.shards.pop_back(); })));
+  cluster->run_for(20s);
+  EXPECT_TRUE(cluster->get_replica_status(kNodeA, ShardId(2)));
+}
+
 TEST_F(Routing, LookupsEndWithTheDeduplicationWindow) {
   options.replica.deduplication_blocks = 2;
   options.replica.deduplication_time = 2s;
