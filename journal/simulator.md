@@ -65,3 +65,9 @@ Seed 11863 reported that a node showed a block without a durable copy. The node 
 parts was damaged, and a power cut 13 s later undid the deletion. The node reopened the leftover directory and took the
 damaged file for a copy; no query had read it. The deletion is now followed by a sync of the parent directory. The seed's
 trace is unchanged up to that restart, and 30,000 seeds pass.
+
+## 100,000 seeds with routing changes and deletions
+
+At `5ce8be4`, four of 100,008 seeds failed: two gaps of the checker for deleted batches, a deletion that never completed, and a replica of a shard
+that was added twice. None lost a line. After those fixes, seeds 1 to 100,000 passed at `f4515b9`. The seeds use only the default tenant, so they missed the
+loss of other tenants' lines in branch recovery, which the [independent check](second-independent-check.md) found.

@@ -15,16 +15,18 @@ ShardId parse_shard_in_path(std::string_view path) {
 }
 
 json::object describe_part(const LoggedPart& part) {
-  return {{"name", format_part_name(part)},
-          {"first_block", part.blocks.first.value},
-          {"last_block", part.blocks.last.value},
-          {"level", part.level},
-          {"rows", part.get_visible_row_count()},
-          {"masked_rows", part.get_masked_row_count()},
-          {"bytes", part.summary.byte_count},
-          {"checksum", fmt::format("{:016x}", part.summary.checksum)},
-          {"min_timestamp", format_rfc3339(part.summary.min_timestamp_ns)},
-          {"max_timestamp", format_rfc3339(part.summary.max_timestamp_ns)}};
+  json::object description{{"name", format_part_name(part)},
+                           {"first_block", part.blocks.first.value},
+                           {"last_block", part.blocks.last.value},
+                           {"level", part.level},
+                           {"rows", part.get_visible_row_count()},
+                           {"bytes", part.summary.byte_count},
+                           {"checksum", fmt::format("{:016x}", part.summary.checksum)},
+                           {"min_timestamp", format_rfc3339(part.summary.min_timestamp_ns)},
+                           {"max_timestamp", format_rfc3339(part.summary.max_timestamp_ns)}};
+  // Absent otherwise, so that nodes of both releases describe a log entry alike during an upgrade.
+  if (part.get_masked_row_count() > 0) description["masked_rows"] = part.get_masked_row_count();
+  return description;
 }
 
 json::object describe_file(const PartFileStatus& file) {
