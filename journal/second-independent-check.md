@@ -54,3 +54,9 @@ without the source or its tests. It treated each caveat as a suspect. [promises.
   tenants before all nodes of a new cluster have started, backups during growth, and masks through rebuilds.
 
 Nothing here ran on separate machines. Power cuts were those of the loop devices.
+
+## The repeat on `5ce8be4`
+
+151 of 155 passed. The branch recovery scenario also passed with seeds 1 to 4. New and open: in `mix_snapshots_on_five_machines`, one coordinator was
+empty and two started from data that gave them no quorum, so `restore-log` answered `no_quorum` for 60 s. We did not find out why those two elected no
+leader, or try emptying one of them. The later commits changed the removal of replicas, and this check has not run on them.
