@@ -35,3 +35,9 @@ than a distorted number, and exempt the others only where the query groups by `_
 
 That change shifted the draws of the columns' random test, which then found two faults that its fixed seeds had missed: `bytes_over_time`
 put all the services of a granule into one step, and counts from the index skipped parser errors. Run its soak after any change to either side.
+
+## Against logcli
+
+48 log queries over eight lines, some of them malformed, returned the same lines from `logcli --stdin` 3.5.8 and from the Loki API at `40f86d2`. They
+covered line filters, every parser, typed label filters, `label_format`, `drop`, `keep` and 20 templates. Labels were compared only through `line_format`,
+and no metric query was included. The script is not part of the repository.
