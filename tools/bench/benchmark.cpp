@@ -41,6 +41,8 @@ BenchmarkOptions complete_options(BenchmarkOptions options) {
     }
   }
   if (options.gateways.urls.empty()) throw_failure(ErrorCode::kBadRequest, "no nodes: give --url or --cluster-dir");
+  if (options.queries.timeout > kMaxQueryTimeout)
+    throw_failure(ErrorCode::kBadRequest, "--query-timeout must be at most 10s");
   if (options.workload.service_prefix.empty()) options.workload.service_prefix = draw_service_prefix();
   options.senders = apply_client_defaults(options.senders);
   options.inserts.is_closed_loop |= options.senders.kind == ClientKind::kShipper;

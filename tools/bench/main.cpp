@@ -128,6 +128,8 @@ void add_schedule_options(CLI::App& command, BenchmarkOptions& options) {
   command.add_option("--query-rate", options.queries.queries_per_second, "Queries per second of all generators");
   add_duration_option(command, "--query-delay", options.queries.delay,
                       "Time from the start of the run to the first query");
+  add_duration_option(command, "--query-timeout", options.queries.timeout,
+                      "When a query is given up and its connection closed; at most 10s");
   command
       .add_option("--query-mix", options.queries.weights,
                   "Weights of newest lines, newest errors, level counts, substring count, top errors, id lookup, "

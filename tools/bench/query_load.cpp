@@ -8,8 +8,7 @@
 namespace wintrail::bench {
 namespace {
 
-// The total stays below the ledger's margin for expiry.
-constexpr RequestTimeouts kQueryTimeouts{.liveness = 750ms, .total = 10s};
+constexpr Duration kLivenessTimeout = 750ms;
 constexpr int kMaxSampleDraws = 20;
 
 Series draw_series(const std::vector<double>& weights, Random& random) {
@@ -72,9 +71,9 @@ std::unique_ptr<CheckedQuery> draw_query(Series series, const Ledger& ledger, Ra
 }
 
 Task<Ok> run_query(LoadContext context, std::unique_ptr<CheckedQuery> query, Series series, size_t gateway,
-                   int64_t due_ns) {
-  const auto [attempt, has_any_gateway_failed] =
-      co_await context.gateways.fetch_with_failover("/api/v1/query", query->get_parameters(), gateway, kQueryTimeouts);
+                   int64_t due_ns, Duration timeout) {
+  const auto [attempt, has_any_gateway_failed] = co_await context.gateways.fetch_with_failover(
+      "/api/v1/query", query->get_parameters(), gateway, {.liveness = kLivenessTimeout, .total = timeout});
   if (attempt.has_status(503)) series = Series::kQueryRefused;
   if (has_any_gateway_failed) series = Series::kQueryGatewayFailed;
   context.recorder.record_latency(series, due_ns, attempt.end_ns);
@@ -100,8 +99,8 @@ Task<> run_query_load(LoadContext context, QueryLoadOptions options) {
   while (co_await wait_until_due(context, std::min(due_ns, scan_due_ns))) {
     const Series series = scan_due_ns < due_ns ? Series::kFullScan : draw_series(options.weights, random);
     if (std::unique_ptr<CheckedQuery> query = draw_query(series, context.ledger, random)) {
-      queries.spawn_task(
-          run_query(context, std::move(query), series, random.draw_bits(), std::min(due_ns, scan_due_ns)));
+      queries.spawn_task(run_query(context, std::move(query), series, random.draw_bits(), std::min(due_ns, scan_due_ns),
+                                   options.timeout));
     }
     // Discards the results of finished queries.
     while (co_await queries.wait_for_result(TimePoint::min())) continue;

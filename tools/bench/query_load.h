@@ -10,11 +10,15 @@ inline constexpr std::array kQuerySeries = {Series::kNewestLines,    Series::kNe
                                             Series::kTopStatuses,    Series::kPercentile};
 inline constexpr std::array kBasicWeights = {55, 15, 18, 8, 1, 3};
 inline constexpr std::array kIncidentWeights = {33, 10, 11, 5, 3, 5, 9, 10, 6, 2, 6};
+// Below the ledger's margin for expiry.
+inline constexpr Duration kMaxQueryTimeout = 10s;
 
 struct QueryLoadOptions {
   double queries_per_second = 0;
   // From the start of the run to the first query.
   Duration delay = 2s;
+  // When a query is given up and its connection closed.
+  Duration timeout = kMaxQueryTimeout;
   // The relative frequency of each of kQuerySeries. Missing ones are 0.
   std::vector<double> weights{kBasicWeights.begin(), kBasicWeights.end()};
   // Between scans of all services, which are sent beside the others; 0 for none.

@@ -68,7 +68,7 @@ def run_flood(arguments: argparse.Namespace, bench_flags: list[str]) -> Json:
                 arguments.flood_duration))
             subprocess.run(cluster.make_bench_command(
                 *workload_flags, "--shape=standard", "--shared-services", "--senders=100", f"--rate={arguments.rate}",
-                f"--query-rate={arguments.query_rate}", f"--query-delay={NORMAL_SECONDS}s",
+                f"--query-rate={arguments.query_rate}", f"--query-delay={NORMAL_SECONDS}s", "--query-timeout=5s",
                 f"--duration={NORMAL_SECONDS + arguments.flood_duration}s", f"--json={report_path}",
                 f"--start-time={start_time}", *bench_flags), stdout=subprocess.DEVNULL)
             print(f"Outcomes of the scans: {dict(scans.result())}", flush=True)
