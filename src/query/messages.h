@@ -193,7 +193,7 @@ struct RequestProgress {
   // The request has its snapshot.
   bool is_scanning = false;
   uint64_t finished_slice_count = 0;
-  // It has mostly waited for a core.
+  // Since it arrived, the node's queries have had only a small part of a core.
   bool is_starved = false;
 };
 

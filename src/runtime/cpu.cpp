@@ -1,16 +1,13 @@
 #include "runtime/cpu.h"
 
-#include <fcntl.h>
 #include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <array>
-#include <charconv>
 #include <ctime>
 #include <fstream>
 #include <thread>
-
-#include "common/file_descriptor.h"
 
 namespace wintrail {
 
@@ -40,17 +37,18 @@ size_t count_usable_cores() {
   return core_count;
 }
 
-double measure_machine_load() {
-  static const FileDescriptor file(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
-  static const auto core_count = static_cast<double>(sysconf(_SC_NPROCESSORS_ONLN));
-  std::array<char, 128> buffer{};
-  const std::string_view text(buffer.data(), std::max<ssize_t>(0, pread(file.get(), buffer.data(), buffer.size(), 0)));
-  // Three averages precede "RUNNABLE/TOTAL".
-  const size_t end = text.find('/');
-  if (end == std::string_view::npos) return 0;
-  int runnable_count = 0;
-  std::from_chars(text.data() + (text.rfind(' ', end) + 1), text.data() + end, runnable_count);
-  return runnable_count / core_count;
+void set_thread_time_slice(Duration time_slice) {
+  // The sched_attr of sched_setattr(2), whose header conflicts with <sched.h> before glibc 2.41.
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice_value;
+    uint32_t priority;
+    uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 || attributes.policy != SCHED_OTHER) return;
+  attributes.runtime_ns = time_slice.count();
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 Duration read_thread_cpu_time() {

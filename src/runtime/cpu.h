@@ -15,8 +15,9 @@ size_t count_usable_cores();
 // The lowest quota, in whole cores, of the version 2 control group `group` and its ancestors under `mount_point`.
 std::optional<size_t> read_core_quota(const std::filesystem::path& mount_point, const std::filesystem::path& group);
 
-// The machine's runnable threads per core at this instant, the caller included. 0 if the kernel does not say.
-double measure_machine_load();
+// Sets the calling thread's time slice; 0 selects the default. Since Linux 6.12, a thread that wakes preempts one with
+// a longer slice, also across control groups. Older kernels ignore it.
+void set_thread_time_slice(Duration time_slice);
 
 Duration read_thread_cpu_time();
 

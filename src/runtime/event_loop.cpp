@@ -20,8 +20,6 @@ namespace {
 // Callbacks that keep posting callbacks yield to the sockets and timers after this many generations.
 constexpr int kMaxGenerationsPerTurn = 16;
 constexpr size_t kMaxEventsPerTurn = 1024;
-// A wait for events that was any shorter has not slept.
-constexpr Duration kMinSleepTime = 30us;
 
 // The loop has spare time until its CPU time is this far ahead of half the elapsed time. So it may use a whole core for
 // twice as long, which covers the requests of one poll period.
@@ -82,11 +80,10 @@ struct EventLoop::State {
         workers(core_count, options.worker_idle_timeout, [this](WorkItem item) { deliver_to_loop(std::move(item)); }) {}
 
   void run_turn() {
-    const bool may_block = posted.empty() && after_turn.empty() && next_turn.empty() && prepare_to_sleep();
-    const TimePoint poll_time = std::chrono::steady_clock::now();
+    const bool may_block =
+        posted.empty() && after_turn.empty() && next_turn.empty() && !has_loop_items && prepare_to_sleep();
     const std::span<epoll_event> ready_events = poller.collect_events(events, may_block);
     const TimePoint now = std::chrono::steady_clock::now();
-    if (may_block && now - poll_time >= kMinSleepTime) busy_start = now;
     take_delivered();
 
     running.swap(next_turn);
@@ -102,6 +99,7 @@ struct EventLoop::State {
     for (size_t count = timers.size(); count > 0 && timers.get_next_deadline() <= now; --count) {
       timers.remove_next_timer()();
     }
+    if (has_loop_items) has_loop_items = workers.run_loop_item();
     for (int generation = 0; generation < kMaxGenerationsPerTurn && !posted.empty(); ++generation) {
       running.swap(posted);
       run_callbacks(running);
@@ -154,7 +152,7 @@ struct EventLoop::State {
   TimerQueue timers;
   TimePoint armed_deadline = kNoDeadline;
 
-  std::optional<TimePoint> busy_start;
+  bool has_loop_items = false;
   TimePoint cpu_sample_time;
   Duration sampled_cpu_time{};
   Duration cpu_debt{};
@@ -180,10 +178,8 @@ EventLoop::EventLoop(EventLoopOptions options) {
 EventLoop::~EventLoop() { join_workers(); }
 
 void EventLoop::run_loop() {
-  state_->busy_start = get_time();
   while (!state_->is_stop_requested.load(std::memory_order_acquire)) state_->run_turn();
   state_->is_stop_requested = false;
-  state_->busy_start.reset();
 }
 
 void EventLoop::stop_loop() {
@@ -240,8 +236,6 @@ TimerId EventLoop::schedule_timer(TimePoint deadline, Callback callback) {
 
 void EventLoop::cancel_timer(TimerId timer) { state_->timers.remove_timer(timer); }
 
-Duration EventLoop::get_busy_time() const { return state_->busy_start ? get_time() - *state_->busy_start : 0s; }
-
 Duration EventLoop::get_thread_cpu_time() const { return read_thread_cpu_time(); }
 
 bool EventLoop::has_spare_time() {
@@ -258,14 +252,13 @@ bool EventLoop::has_spare_time() {
 bool EventLoop::should_offload_transfers() { return state_->core_count >= kMinOffloadCoreCount && !has_spare_time(); }
 
 WorkId EventLoop::submit_work(WorkTag tag, Callback work, Callback on_done) {
+  state_->has_loop_items |= tag.work_class == WorkClass::kQueryStart;
   return state_->workers.submit_item(tag, {std::move(work), std::move(on_done)});
 }
 
 bool EventLoop::cancel_work(WorkId work) { return state_->workers.cancel_item(work); }
 
-void EventLoop::set_machine_node_count(size_t node_count) {
-  state_->workers.get_query_gates().set_machine_node_count(node_count);
-}
+void EventLoop::set_machine_node_count(size_t node_count) { state_->workers.set_machine_node_count(node_count); }
 
 WorkStatistics EventLoop::get_work_statistics() const { return state_->workers.get_statistics(); }
 

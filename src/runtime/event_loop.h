@@ -59,7 +59,7 @@ class EventLoop final : public Runtime {
   // Runs `callback` in the next turn, after its ready sockets.
   void post_to_next_turn(Callback callback);
   WorkStatistics get_work_statistics() const;
-  // See QueryGates.
+  // See get_nice_increment.
   void set_machine_node_count(size_t node_count);
   // True if the loop has no spare time, and the process has enough cores for a worker to be any faster.
   bool should_offload_transfers();
@@ -76,7 +76,6 @@ class EventLoop final : public Runtime {
   WorkId submit_work(WorkTag tag, Callback work, Callback on_done) override;
   bool cancel_work(WorkId work) override;
   bool has_spare_time() override;
-  Duration get_busy_time() const override;
   Duration get_thread_cpu_time() const override;
 
  private:

@@ -25,6 +25,7 @@ enum class WorkClass : uint8_t {
   kDecode,           // Parsing of insert requests.
   kSeal,             // Encoding of inserted parts, and loading of batch keys.
   kDisk,             // Writes and fsyncs that an acknowledgement waits for.
+  kQueryStart,       // Sending a query to its shards. Runs on the event loop, one item in each turn.
   kQuery,            // The first slices of each query.
   kSmallMerge,       // Apart from large merges, so that those cannot let small parts pile up.
   kTransfer,         // File reads and writes of fetches and clones; file deletion; the scrub.
@@ -78,8 +79,6 @@ class Runtime {
   // switches and the cache misses; otherwise they belong on workers.
   virtual bool has_spare_time() { return true; }
 
-  // The time since the event loop last had nothing to do. Always zero in a simulation.
-  virtual Duration get_busy_time() const { return {}; }
   // The CPU time of the calling thread, which may be a worker. Always zero in a simulation.
   virtual Duration get_thread_cpu_time() const { return {}; }
 };

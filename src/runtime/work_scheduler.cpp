@@ -1,6 +1,7 @@
 #include "runtime/work_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstdlib>
 
 namespace wintrail {
@@ -8,6 +9,9 @@ namespace {
 
 // What a flow is charged until an item's CPU time is known, so that it cannot take every free core at once.
 constexpr Duration kAdvanceCharge = 1ms;
+
+// Linux divides a thread's weight by this for each step of its nice value.
+constexpr double kWeightRatio = 1.25;
 
 struct ClassPolicy {
   const char* name;
@@ -37,6 +41,8 @@ ClassPolicy get_policy(WorkClass work_class, size_t core_count = 1) {
       return {"seal", WorkPriority::kInsert, core_count};
     case WorkClass::kDisk:
       return make_blocking_policy("disk", WorkPriority::kInsert, std::max<size_t>(32, 2 * core_count));
+    case WorkClass::kQueryStart:
+      return make_blocking_policy("query-start", WorkPriority::kQuery, /*thread_count=*/0);
     case WorkClass::kQuery:
       // A slice may wait for the disk or overrun its length, and a cheap query must not queue behind it.
       return {"query", WorkPriority::kQuery, std::max<size_t>(4, core_count), 4};
@@ -59,9 +65,17 @@ const char* get_work_class_name(WorkClass work_class) { return get_policy(work_c
 
 WorkPriority get_priority(WorkClass work_class) { return get_policy(work_class).priority; }
 
-int get_nice_increment(WorkPriority priority) { return std::array{0, 5, 12}[static_cast<size_t>(priority)]; }
+int get_nice_increment(WorkPriority priority, size_t machine_node_count) {
+  if (priority == WorkPriority::kInsert) return 0;
+  const double sharing_increment = std::log(std::max<size_t>(machine_node_count, 1)) / std::log(kWeightRatio);
+  // The limit leaves the background priority, whose nice value ends at 19, a third of the query priority's weight.
+  const int query_increment = std::min(5 + static_cast<int>(std::lround(sharing_increment)), 14);
+  return priority == WorkPriority::kQuery ? query_increment : std::min(query_increment + 7, 19);
+}
 
-int get_cpu_weight(WorkPriority priority) { return std::array{1024, 335, 70}[static_cast<size_t>(priority)]; }
+int get_cpu_weight(WorkPriority priority, size_t machine_node_count) {
+  return static_cast<int>(1024 / std::pow(kWeightRatio, get_nice_increment(priority, machine_node_count)));
+}
 
 template <class Change>
 void WorkScheduler::FairQueue::update_flow(uint64_t flow_id, Change change) {
@@ -152,7 +166,16 @@ std::optional<StartedWork> WorkScheduler::start_next_item() {
     if (!best || candidate < *best) best = candidate;
   }
   if (!best) return std::nullopt;
-  return std::move(queued_items_.extract(get_queue(std::get<WorkClass>(*best)).start_next_item()).mapped());
+  return start_item(std::get<WorkClass>(*best));
+}
+
+std::optional<StartedWork> WorkScheduler::start_loop_item() {
+  if (get_queue(WorkClass::kQueryStart).get_statistics().queued_count == 0) return std::nullopt;
+  return start_item(WorkClass::kQueryStart);
+}
+
+StartedWork WorkScheduler::start_item(WorkClass work_class) {
+  return std::move(queued_items_.extract(get_queue(work_class).start_next_item()).mapped());
 }
 
 void WorkScheduler::finish_item(const WorkTag& tag, Duration cpu_time) {

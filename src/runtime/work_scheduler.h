@@ -1,13 +1,15 @@
 // Decides which work runs on a node's cores. It has no threads and no clock, so a simulation runs the same policy. See
 // journal/cpu-scheduler.md.
 //
-// 1. Running work shares a busy core by the fixed weight of its priority. The event loop has the weight of kInsert.
+// 1. Running work shares a busy core by the fixed weight of its priority. The event loop has the weight of kInsert. The
+//    nodes of a machine divide the other weights, so that their queries together weigh as much as one node's.
 // 2. An item starts when work of its own and higher priorities leaves a core free, so it never waits for a lower one.
 //    Every class may run one item regardless, so none starves.
 // 3. The classes of a priority share its cores equally, and the flows of a class share its CPU time equally.
 // 4. The items of a flow start in the order of their ranks.
-//
-// The WorkerPool also holds a started query back while the machine has no idle core. See CoreGate.
+// 5. The event loop starts one query in each of its turns. That keeps the turns short in a flood, so that inserts,
+// which
+//    pass through many turns, stay fast.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -27,8 +29,8 @@ inline constexpr size_t kWorkPriorityCount = 3;
 const char* get_work_class_name(WorkClass work_class);
 WorkPriority get_priority(WorkClass work_class);
 // The kernel applies the weights: each is the one that Linux gives to the nice value.
-int get_nice_increment(WorkPriority priority);
-int get_cpu_weight(WorkPriority priority);
+int get_nice_increment(WorkPriority priority, size_t machine_node_count = 1);
+int get_cpu_weight(WorkPriority priority, size_t machine_node_count = 1);
 
 struct WorkItem {
   Callback work;
@@ -47,8 +49,10 @@ class WorkScheduler {
   WorkId add_item(WorkTag tag, WorkItem item);
   // Returns std::nullopt if the item has started.
   std::optional<WorkItem> remove_item(WorkId id);
-  // Call this after add_item and finish_item, until it returns std::nullopt.
+  // For worker threads. Call this after add_item and finish_item, until it returns std::nullopt.
   std::optional<StartedWork> start_next_item();
+  // For the event loop, once in each turn: the next item of WorkClass::kQueryStart.
+  std::optional<StartedWork> start_loop_item();
   void finish_item(const WorkTag& tag, Duration cpu_time);
 
   WorkStatistics get_statistics() const;
@@ -84,6 +88,7 @@ class WorkScheduler {
   };
 
   bool can_start_item(WorkClass work_class) const;
+  StartedWork start_item(WorkClass work_class);
   FairQueue& get_queue(WorkClass work_class) { return queues_[static_cast<size_t>(work_class)]; }
 
   size_t core_count_;

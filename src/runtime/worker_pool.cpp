@@ -9,6 +9,10 @@
 namespace wintrail {
 namespace {
 
+// See set_thread_time_slice. The event loop preempts every worker, and every other thread a background worker.
+constexpr Duration kEventLoopTimeSlice = 300us;
+constexpr Duration kBackgroundTimeSlice = 20ms;
+
 std::optional<StartedWork> take_front(std::deque<StartedWork>& items) {
   if (items.empty()) return std::nullopt;
   StartedWork started = std::move(items.front());
@@ -22,8 +26,9 @@ WorkerPool::WorkerPool(size_t core_count, Duration idle_timeout, std::function<v
     : idle_timeout_(idle_timeout),
       on_finished_(std::move(on_finished)),
       base_nice_value_(getpriority(PRIO_PROCESS, 0)),
-      gates_(core_count, measure_machine_load),
-      scheduler_(core_count) {}
+      scheduler_(core_count) {
+  set_thread_time_slice(kEventLoopTimeSlice);
+}
 
 WorkId WorkerPool::submit_item(WorkTag tag, WorkItem item) {
   std::unique_lock lock(mutex_);
@@ -38,6 +43,19 @@ bool WorkerPool::cancel_item(WorkId id) {
   const std::optional<WorkItem> item = scheduler_.remove_item(id);
   lock.unlock();  // The item's destructor may submit work.
   return item.has_value();
+}
+
+bool WorkerPool::run_loop_item() {
+  std::unique_lock lock(mutex_);
+  std::optional<StartedWork> started = scheduler_.start_loop_item();
+  lock.unlock();
+  if (!started) return false;
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  std::exchange(started->item.work, nullptr)();
+  if (started->item.on_done) std::exchange(started->item.on_done, nullptr)();
+  lock.lock();
+  scheduler_.finish_item(started->tag, std::chrono::steady_clock::now() - start_time);
+  return true;
 }
 
 void WorkerPool::join_threads() {
@@ -106,8 +124,8 @@ void WorkerPool::start_worker(WorkPriority priority) {
 }
 
 void WorkerPool::run_worker(Worker& worker) {
-  // On Linux this affects only the calling thread.
-  setpriority(PRIO_PROCESS, 0, base_nice_value_ + get_nice_increment(worker.priority));
+  set_thread_time_slice(worker.priority == WorkPriority::kBackground ? kBackgroundTimeSlice : 0s);
+  size_t applied_node_count = 0;
   std::optional<WorkClass> named_class;
   Duration cpu_time = read_thread_cpu_time();
   for (std::optional<StartedWork> started = wait_for_item(worker); started;) {
@@ -115,12 +133,13 @@ void WorkerPool::run_worker(Worker& worker) {
     // Profilers and top show what the thread is doing.
     if (std::exchange(named_class, tag.work_class) != tag.work_class)
       pthread_setname_np(pthread_self(), get_work_class_name(tag.work_class));
-    CoreGate* const gate = gates_.find_gate(tag.work_class);
-    const CoreGate::Admission admission = gate != nullptr ? gate->wait_for_admission() : CoreGate::Admission::kNone;
+    if (const size_t node_count = machine_node_count_; std::exchange(applied_node_count, node_count) != node_count) {
+      // On Linux this affects only the calling thread.
+      setpriority(PRIO_PROCESS, 0, base_nice_value_ + get_nice_increment(worker.priority, node_count));
+    }
     started->item.work();
     on_finished_(std::move(started->item));
     const Duration start_cpu_time = std::exchange(cpu_time, read_thread_cpu_time());
-    if (gate != nullptr) gate->record_cpu_time(admission, cpu_time - start_cpu_time, std::chrono::steady_clock::now());
     std::unique_lock lock(mutex_);
     scheduler_.finish_item(tag, cpu_time - start_cpu_time);
     --get_state(worker.priority).unfinished_item_count;

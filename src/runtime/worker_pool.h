@@ -4,6 +4,7 @@
 // first, so that a light load stays on one warm thread and the others can exit.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -12,7 +13,6 @@
 #include <thread>
 #include <vector>
 
-#include "runtime/core_gate.h"
 #include "runtime/work_scheduler.h"
 
 namespace wintrail {
@@ -30,7 +30,10 @@ class WorkerPool {
   // Waits for the running items and discards the others, including those submitted later.
   void join_threads();
   WorkStatistics get_statistics() const;
-  QueryGates& get_query_gates() { return gates_; }
+  // Runs the next item of WorkClass::kQueryStart and its `on_done`. Returns false if there is none.
+  bool run_loop_item();
+  // See get_nice_increment. A lower count applies only to new threads.
+  void set_machine_node_count(size_t node_count) { machine_node_count_ = node_count; }
 
  private:
   struct Worker {
@@ -60,7 +63,7 @@ class WorkerPool {
   const Duration idle_timeout_;
   const std::function<void(WorkItem)> on_finished_;
   const int base_nice_value_;
-  QueryGates gates_;
+  std::atomic<size_t> machine_node_count_ = 1;
   mutable std::mutex mutex_;
   WorkScheduler scheduler_;
   std::array<PriorityState, kWorkPriorityCount> priorities_;

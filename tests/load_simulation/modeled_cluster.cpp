@@ -42,7 +42,7 @@ ModeledCluster::ModeledCluster(const ModeledClusterOptions& options)
     ModeledMachine& machine = machines_[id.value % options.machine_count];
     // NOLINTNEXTLINE(modernize-make-unique): the runtime cannot be moved into the aggregate.
     ModeledNode& node = *nodes_.emplace_back(new ModeledNode{{clock_, machine, options_.costs}, MemoryFileSystem()});
-    node.runtime.get_query_gates().set_machine_node_count(options.node_count / options.machine_count);
+    node.runtime.get_machine().set_node_count(options.node_count / options.machine_count);
     node.network.emplace(clock_, node.runtime, options_.costs, endpoints_);
     node.store = store_.connect_node(id, node.runtime);
     node.directory.emplace(node.runtime, node.disk, *node.store, map.cluster_id, kDataDirectory).start_polling();

@@ -14,14 +14,19 @@ Duration scale_duration(Duration duration, double factor) { return duration_cast
 
 }  // namespace
 
+void ModeledMachine::set_node_count(size_t node_count) {
+  for (size_t index = 0; index < kWorkPriorityCount; ++index)
+    weights[index] = get_cpu_weight(static_cast<WorkPriority>(index), node_count);
+}
+
 void ModeledMachine::add_threads(WorkPriority priority, int count) {
   running_thread_count += count;
-  running_weight += int64_t{count} * get_cpu_weight(priority);
+  running_weight += int64_t{count} * weights[static_cast<size_t>(priority)];
 }
 
 double ModeledMachine::get_slowdown(WorkPriority priority) const {
   if (running_thread_count <= kCoreCount) return 1;
-  return std::max(1.0, static_cast<double>(running_weight) / (kCoreCount * get_cpu_weight(priority)));
+  return std::max(1.0, static_cast<double>(running_weight) / (kCoreCount * weights[static_cast<size_t>(priority)]));
 }
 
 TimePoint ModeledRuntime::get_time() const { return clock_.get_time() + charged_time_; }
@@ -34,7 +39,6 @@ void ModeledRuntime::post_callback(Callback callback) {
   machine_.add_threads(WorkPriority::kInsert, 1);
   const Duration delay = scale_duration(kKernelTimeSlice, machine_.get_slowdown(WorkPriority::kInsert) - 1);
   clock_.schedule_timer(clock_.get_time() + delay, [this] {
-    wake_up_time_ = clock_.get_time();
     charge_cpu_time(costs_.wake_up_cost);
     run_callbacks();
   });
@@ -75,8 +79,23 @@ void ModeledRuntime::run_callbacks() {
 }
 
 WorkId ModeledRuntime::submit_work(WorkTag tag, Callback work, Callback on_done) {
-  clock_.post_callback([this] { start_work(); });
+  if (tag.work_class != WorkClass::kQueryStart) {
+    clock_.post_callback([this] { start_work(); });
+  } else if (!std::exchange(has_loop_items_, true)) {
+    post_callback([this] { run_loop_item(); });
+  }
   return scheduler_.add_item(tag, {std::move(work), std::move(on_done)});
+}
+
+void ModeledRuntime::run_loop_item() {
+  std::optional<StartedWork> started = scheduler_.start_loop_item();
+  has_loop_items_ = started.has_value();
+  if (!started) return;
+  const Duration earlier_time = charged_time_;
+  started->item.work();
+  started->item.on_done();
+  scheduler_.finish_item(started->tag, charged_time_ - earlier_time);
+  post_callback([this] { run_loop_item(); });
 }
 
 void ModeledRuntime::start_work() {
@@ -99,11 +118,6 @@ Duration ModeledRuntime::take_work_cost(WorkClass work_class) {
 Task<> ModeledRuntime::run_work_item(StartedWork started) {
   const WorkClass work_class = started.tag.work_class;
   const WorkPriority priority = get_priority(work_class);
-  CoreGate* const gate = gates_.find_gate(work_class);
-  auto admission = CoreGate::Admission::kNone;
-  while (gate != nullptr && (admission = gate->try_admission(clock_.get_time())) == CoreGate::Admission::kNone) {
-    co_await sleep_for(clock_, CoreGate::kPollInterval);
-  }
   std::exchange(started.item.work, {})();
   const Duration cost = std::exchange(charged_time_, 0s) + take_work_cost(work_class);
   machine_.add_threads(priority, 1);
@@ -117,7 +131,6 @@ Task<> ModeledRuntime::run_work_item(StartedWork started) {
   machine_.add_threads(priority, -1);
   co_await sleep_for(clock_, work_class == WorkClass::kDisk ? costs_.disk_delay : 0s);
   cpu_time_ += cost;
-  if (gate != nullptr) gate->record_cpu_time(admission, cost, clock_.get_time());
   scheduler_.finish_item(started.tag, cost);
   post_callback(std::move(started.item.on_done));
   clock_.post_callback([this] { start_work(); });

@@ -7,7 +7,6 @@
 #include <deque>
 
 #include "load_simulation/cost_model.h"
-#include "runtime/core_gate.h"
 #include "runtime/work_scheduler.h"
 #include "support/seeded_random.h"
 #include "support/simulated_runtime.h"
@@ -17,11 +16,14 @@ namespace wintrail {
 struct ModeledMachine {
   static constexpr int kCoreCount = 4;
 
+  // Only while no worker thread runs.
+  void set_node_count(size_t node_count);
   // `count` is negative when threads stop running.
   void add_threads(WorkPriority priority, int count);
   // The wall time of a running thread for each unit of its CPU time.
   double get_slowdown(WorkPriority priority) const;
 
+  std::array<int, kWorkPriorityCount> weights{1024};
   int running_thread_count = 0;
   int64_t running_weight = 0;
   bool is_frozen = false;
@@ -45,9 +47,7 @@ class ModeledRuntime : public Runtime {
   void cancel_timer(TimerId timer) override { timers_.extract(timer); }
   WorkId submit_work(WorkTag tag, Callback work, Callback on_done) override;
   bool cancel_work(WorkId work) override { return scheduler_.remove_item(work).has_value(); }
-  QueryGates& get_query_gates() { return gates_; }
   bool has_spare_time() override;
-  Duration get_busy_time() const override { return get_time() - wake_up_time_; }
 
   // Adds to the cost of the callback or work item that is running.
   void charge_cpu_time(Duration cost) { charged_time_ += cost; }
@@ -62,6 +62,8 @@ class ModeledRuntime : public Runtime {
  private:
   void run_callbacks();
   void start_work();
+  // Runs one item, and posts itself behind the callbacks that are ready, which stand for a turn of the event loop.
+  void run_loop_item();
   Duration take_work_cost(WorkClass work_class);
   Task<> run_work_item(StartedWork started);
 
@@ -70,13 +72,11 @@ class ModeledRuntime : public Runtime {
   const CostModel& costs_;
   SeededRandom random_;
   WorkScheduler scheduler_{ModeledMachine::kCoreCount};
-  QueryGates gates_{ModeledMachine::kCoreCount,
-                    [this] { return (machine_.running_thread_count + 1.0) / ModeledMachine::kCoreCount; }};
   std::deque<std::pair<TimePoint, Callback>> ready_;
   absl::flat_hash_map<TimerId, Callback> timers_;
   TimerId last_timer_ = 0;
   bool is_awake_ = false;
-  TimePoint wake_up_time_;
+  bool has_loop_items_ = false;
   Duration charged_time_{};
   Duration cpu_time_{};
   // When the event loop's recent CPU time falls back to half of the elapsed time.

@@ -12,16 +12,17 @@ constexpr Duration kLateProbePollInterval = 10ms;
 
 }  // namespace
 
-ProgressMonitor::Watch::Watch(ProgressMonitor& monitor, NodeId node, uint64_t request_id, Duration hedge_delay,
-                              Signal& changed)
+ProgressMonitor::Watch::Watch(ProgressMonitor& monitor, NodeId node, const ShardQueryRequest& request,
+                              Duration hedge_delay, Signal& changed)
     : node_(monitor.nodes_.try_emplace(node, monitor.context_.runtime).first->second),
-      request_id_(request_id),
+      request_id_(request.request_id),
+      shard_(request.shard),
       hedge_delay_(hedge_delay),
       changed_(changed),
       probe_interval_(hedge_delay),
       progress_time_(monitor.context_.runtime.get_time()),
       probe_time_(progress_time_ + hedge_delay) {
-  node_.watches.emplace(request_id, this);
+  node_.watches.emplace(request_id_, this);
   if (node_.prober.get_task_count() == 0) {
     node_.prober.spawn_task(monitor.run_probes(node, node_));
   } else if (probe_time_ < node_.wake_time) {
@@ -35,16 +36,15 @@ ProgressMonitor::Watch::~Watch() {
 }
 
 void ProgressMonitor::Watch::set_state(State state) {
-  if (std::exchange(state_, state) != state || state == State::kSlow) changed_.notify_all();
+  state_ = state;
+  changed_.notify_all();
 }
 
 void ProgressMonitor::Watch::apply_progress(const RequestProgress& progress, TimePoint now) {
   if (std::exchange(finished_slice_count_, progress.finished_slice_count) != progress.finished_slice_count) {
     progress_time_ = now;
   }
-  is_starved_ = progress.is_starved;
-  set_state(progress.is_scanning && !is_starved_ && now < progress_time_ + kStallTimeout ? State::kScanning
-                                                                                         : State::kSlow);
+  set_state(progress.is_scanning && now < progress_time_ + kStallTimeout ? State::kScanning : State::kSlow);
   probe_interval_ = std::min(4 * probe_interval_, kMaxProbeInterval);
   probe_time_ = now + probe_interval_;
 }
@@ -96,7 +96,10 @@ Task<> ProgressMonitor::probe_node(NodeId node, NodeState& state) {
   // A node of format version 1 reports only the first request. The others stay due.
   for (size_t index = 0; index < std::min(progress.size(), request_ids.size()); ++index) {
     const auto entry = state.watches.find(request_ids[index]);
-    if (entry != state.watches.end()) entry->second->apply_progress(progress[index], runtime.get_time());
+    if (entry == state.watches.end()) continue;
+    if (progress[index].is_starved)
+      context_.flow_control.health.record_refusal(entry->second->shard_, node, ReplicaUse::kQuery);
+    entry->second->apply_progress(progress[index], runtime.get_time());
   }
 }
 

@@ -1,5 +1,5 @@
 // Asks nodes for the progress of overdue shard requests, to tell an expensive request from a replica that is frozen,
-// behind, stuck or short of CPU. For the event loop thread.
+// behind or stuck. Reports unanswered probes and starved replicas to MachineHealth. For the event loop thread.
 //
 // One message asks a node about all its overdue requests, and the more there are, the rarer it is. Otherwise an
 // overload would multiply the messages that the event loops must handle.
@@ -25,14 +25,14 @@ class ProgressMonitor {
   // Monitors one request while it exists. Must not outlive the monitor or `changed`.
   class Watch {
    public:
-    // The request is overdue after `hedge_delay`. `changed` is notified while it is slow, and when that ends.
-    Watch(ProgressMonitor& monitor, NodeId node, uint64_t request_id, Duration hedge_delay, Signal& changed);
+    // The request is overdue after `hedge_delay`. From then on, `changed` is notified of each probe's outcome.
+    Watch(ProgressMonitor& monitor, NodeId node, const ShardQueryRequest& request, Duration hedge_delay,
+          Signal& changed);
     Watch(const Watch&) = delete;
     Watch& operator=(const Watch&) = delete;
     ~Watch();
 
     State get_state() const { return state_; }
-    bool is_starved() const { return is_starved_; }
 
    private:
     friend class ProgressMonitor;
@@ -42,10 +42,10 @@ class ProgressMonitor {
 
     NodeState& node_;
     uint64_t request_id_;
+    ShardId shard_;
     Duration hedge_delay_;
     Signal& changed_;
     State state_ = State::kSent;
-    bool is_starved_ = false;
     Duration probe_interval_;
     TimePoint progress_time_;
     TimePoint probe_time_;

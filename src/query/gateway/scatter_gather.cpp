@@ -150,17 +150,22 @@ bool ScatterGather::may_omit_shard(ShardId shard, const Error& error) const {
 
 Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryRequest> requests) {
   TaskGroup<ShardResult> calls(context_.runtime);
-  // Later rounds do not queue, because refusing one would waste the earlier ones.
+  const auto send_requests = [&] {
+    for (ShardQueryRequest& request : requests) {
+      const ShardId shard = request.shard;
+      request.rank = rank_;
+      calls.spawn_task(attach_shard(shard, client_.query_shard(std::move(request), options_, requests.size(),
+                                                               coverage_.positions.contains(shard))));
+    }
+  };
   if (rank_ == 0) {
     rank_ = draw_query_rank(context_.runtime, requests.size());
-    if (const Status turn = co_await context_.gateway_turns.wait_for_turn(rank_, requests.size()); !turn)
-      co_return turn.get_error();
-  }
-  for (ShardQueryRequest& request : requests) {
-    const ShardId shard = request.shard;
-    request.rank = rank_;
-    calls.spawn_task(attach_shard(shard, client_.query_shard(std::move(request), options_, requests.size(),
-                                                             coverage_.positions.contains(shard))));
+    const std::optional<Status> status = co_await run_cancellable_work(
+        context_.runtime, {WorkClass::kQueryStart, compute_checksum(options_.tenant), rank_},
+        context_.runtime.get_time() + kMaxQueryStartDelay, send_requests);
+    if (!status || !*status) co_return status ? status->get_error() : make_start_delay_error();
+  } else {
+    send_requests();  // Later rounds do not queue, because refusing one would waste the earlier ones.
   }
   ShardReplies replies;
   while (!calls.empty()) {

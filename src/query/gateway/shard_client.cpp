@@ -17,7 +17,6 @@ constexpr Duration kSnapshotTimeout = 500ms;
 constexpr Duration kRetryPeriod = 4s;
 constexpr Duration kPartialRetryPeriod = 200ms;
 constexpr Duration kRetryDelay = 50ms;
-constexpr Duration kContinuationRetryDelay = 500ms;
 // A longer reply would hold up inserts and cheap queries on the connection that they share.
 constexpr uint32_t kMaxInteractiveLineCount = 2048;
 // A longer reply needs link credit, for this many bytes a line.
@@ -45,8 +44,6 @@ bool is_final_error(const Error& error) {
 }
 
 struct ShardClient::Attempt {
-  ProgressMonitor::State get_state() const { return watch->get_state(); }
-
   NodeId node;
   std::unique_ptr<ProgressMonitor::Watch> watch;
   std::optional<Result<ShardQueryReply>> result;
@@ -99,14 +96,12 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
     const bool is_future_position = options.min_positions.contains(request.shard) &&
                                     std::ranges::count(errors, ErrorCode::kReplicaBehind, &Error::code) >= 2;
     const bool is_overloaded = std::ranges::count(errors, ErrorCode::kOverloaded, &Error::code) > 0;
-    if (is_overloaded && is_continuation) {
-      co_await sleep_for(context_.runtime, kContinuationRetryDelay);  // The query's time limit ends the wait.
-      continue;
-    }
-    if (is_future_position || is_overloaded || context_.runtime.get_time() >= retry_deadline) {
-      co_return combine_errors(request.shard, errors);
-    }
-    co_await sleep_for(context_.runtime, kRetryDelay);
+    const bool may_retry = is_overloaded ? is_continuation : context_.runtime.get_time() < retry_deadline;
+    if (is_future_position || !may_retry) co_return combine_errors(request.shard, errors);
+    // The query's time limit ends the retries of a continuation.
+    do {
+      co_await sleep_for(context_.runtime, kRetryDelay);
+    } while (is_overloaded && !context_.flow_control.retries.take_query_retry());
   }
 }
 
@@ -119,18 +114,23 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
   Signal changed(context_.runtime);
   std::list<Attempt> attempts;
   const TimePoint start_time = context_.runtime.get_time();
+  // A scan also counts as slow once its replica has fallen behind the next one.
+  const auto get_state = [&](const Attempt& attempt) {
+    const ProgressMonitor::State state = attempt.watch->get_state();
+    if (state != ProgressMonitor::State::kScanning || attempt.node == replicas.back()) return state;
+    const NodeId next_node = *std::next(std::ranges::find(replicas, attempt.node));
+    const RankedReplicas ranked = health.rank_replicas(request.shard, ReplicaUse::kQuery);
+    return std::ranges::find(ranked, next_node) < std::ranges::find(ranked, attempt.node)
+               ? ProgressMonitor::State::kSlow
+               : state;
+  };
   while (true) {
     for (auto attempt = attempts.begin(); attempt != attempts.end();) {
       if (!attempt->result) {
         ++attempt;
         continue;
       }
-      if (*attempt->result || is_final_error(attempt->result->get_error())) {
-        for (auto overtaken = attempts.begin(); overtaken != attempt; ++overtaken) {
-          if (overtaken->watch->is_starved()) health.record_refusal(request.shard, overtaken->node, ReplicaUse::kQuery);
-        }
-        co_return std::move(attempt->result);
-      }
+      if (*attempt->result || is_final_error(attempt->result->get_error())) co_return std::move(attempt->result);
       const Error& error = attempt->result->get_error();
       errors.push_back(make_error(error.code, "{}: {}", get_map_()->nodes[attempt->node.value].name, error.message));
       ++context_.statistics.failover_count;
@@ -144,14 +144,14 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       attempt = attempts.erase(attempt);
     }
     // Hedges that were sent after a replica that turns out to be scanning would only repeat its work.
-    const auto scanning = std::ranges::find(attempts, ProgressMonitor::State::kScanning, &Attempt::get_state);
+    const auto scanning = std::ranges::find(attempts, ProgressMonitor::State::kScanning, get_state);
     while (scanning != attempts.end() && &attempts.back() != &*scanning) {
       untried.push_front(attempts.back().node);
       attempts.pop_back();
     }
     if (attempts.empty() && untried.empty()) co_return std::nullopt;
     if (!untried.empty() &&
-        std::ranges::count(attempts, ProgressMonitor::State::kSlow, &Attempt::get_state) == std::ssize(attempts) &&
+        std::ranges::count(attempts, ProgressMonitor::State::kSlow, get_state) == std::ssize(attempts) &&
         (attempts.empty() || take_hedge_credit(start_time))) {
       Attempt& attempt = attempts.emplace_back();
       attempt.node = untried.front();
@@ -159,7 +159,7 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       request.request_id = context_.runtime.draw_random();
       request.timeout = context_.options.timeout - (context_.runtime.get_time() - start_time);
       attempt.tasks.spawn_task(call_replica(attempt, request, changed));
-      attempt.watch = std::make_unique<ProgressMonitor::Watch>(monitor_, attempt.node, request.request_id,
+      attempt.watch = std::make_unique<ProgressMonitor::Watch>(monitor_, attempt.node, request,
                                                                get_hedge_delay(attempt.node, min_hedge_delay), changed);
       if (attempt.result) continue;
     }

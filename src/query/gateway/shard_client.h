@@ -1,10 +1,10 @@
 // Gets one answer for a shard from whichever of its replicas can give it. For the event loop thread.
 //
 // A request goes to the best replica of MachineHealth. When it takes longer than a cheap query should, the client asks
-// that replica for its progress. If the replica does not say, has no snapshot yet, has stalled or gets little CPU, the
-// request also goes to the next one. If it is scanning, the query is merely expensive, and is left alone. The
-// RetryBudget pays for hedges, and for asking another replica after a refusal for overload, so that overload cannot
-// multiply itself.
+// that replica for its progress. If the replica does not say, has no snapshot yet, has stalled or has lost its
+// rank, the request also goes to the next one. If it is scanning, the query is merely expensive, and is left alone. The
+// RetryBudget pays for hedges, and for every attempt after a refusal for overload, so that overload cannot multiply
+// itself.
 #pragma once
 
 #include <functional>

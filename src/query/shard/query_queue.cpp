@@ -14,7 +14,7 @@ constexpr Duration kMinSliceLength = 2ms;
 constexpr Duration kMaxSliceLength = 10ms;
 constexpr int kSliceGrowthFactor = 3;
 // Gateways take a request without progress for 2 s to be stuck.
-constexpr Duration kProgressPeriod = 1s;
+constexpr Duration kProgressPeriod = kMaxQueryStartDelay;
 constexpr uint64_t kRanksPerShard = 1 << 20;
 constexpr int kRankBits = 48;
 
@@ -25,6 +25,11 @@ uint64_t hash_request_shape(const ShardQueryRequest& request) {
 }
 
 }  // namespace
+
+Error make_start_delay_error() {
+  return make_error(ErrorCode::kOverloaded, "the node is short of CPU: the query cannot start within {}",
+                    format_duration(kMaxQueryStartDelay));
+}
 
 uint64_t draw_query_rank(Runtime& runtime, size_t shard_count) {
   return (runtime.draw_random() % kRanksPerShard + 1) * shard_count;
@@ -44,10 +49,14 @@ QueryQueue::Entry::~Entry() {
 }
 
 WorkTag QueryQueue::Entry::select_tag() const {
-  const Duration predicted = queue_.history_.predict_cpu_time(shape_, queue_.runtime_.get_time());
+  const TimePoint now = queue_.runtime_.get_time();
+  const Duration predicted = queue_.history_.predict_cpu_time(shape_, now);
   const Duration cost = std::max(cpu_time_, predicted);
   if (cost < kShortQueryCpuTime) {
-    const uint64_t level = std::bit_width(static_cast<uint64_t>(2 * cost / kMinSliceLength));
+    // Within a shape of known cost, requests that have begun go first. Otherwise none would finish in a flood.
+    const bool is_known = queue_.history_.has_answers(shape_, now);
+    const uint64_t level = std::bit_width(static_cast<uint64_t>(2 * (is_known ? predicted : cost) / kMinSliceLength)) +
+                           (is_known && cpu_time_ == 0s ? 1 : 0);
     return {WorkClass::kQuery, tenant_hash_, (level << kRankBits) + rank_};
   }
   // A request of an expensive shape may concern a quiet service, so first slices do not queue behind the long ones.
@@ -56,12 +65,6 @@ WorkTag QueryQueue::Entry::select_tag() const {
   // long requests of cheap shapes, as after a cache miss, have flows of their own.
   const uint64_t level = (std::bit_width(static_cast<uint64_t>(cost / kShortQueryCpuTime)) - 1) / 3;
   return {WorkClass::kLongQuery, tenant_hash_ + (2 * level) + (predicted < kShortQueryCpuTime ? 1 : 0), rank_};
-}
-
-bool QueryQueue::Entry::is_expected_to_be_cheap() const {
-  const TimePoint now = queue_.runtime_.get_time();
-  return std::max(cpu_time_, queue_.history_.predict_cpu_time(shape_, now)) < kShortQueryCpuTime &&
-         (cpu_time_ == 0s || queue_.history_.has_answers(shape_, now));
 }
 
 Status QueryQueue::Entry::park_query() {
@@ -90,9 +93,7 @@ Task<Status> QueryQueue::Entry::run_slice(SliceFunction function) {
   const Duration length = std::clamp(kSliceGrowthFactor * cpu_time_, kMinSliceLength, kMaxSliceLength);
   const WorkTag tag = select_tag();
   if (const Status status = is_parked_ ? check_deadline() : Ok{}; !status) co_return status;
-  const size_t cheap_count = is_expected_to_be_cheap() ? 1 : 0;
-  queue_.cheap_slice_count_ += cheap_count;
-  const absl::Cleanup end_slice = [this, cheap_count] { queue_.cheap_slice_count_ -= cheap_count; };
+  const bool is_cheap_start = cpu_time_ == 0s && tag.work_class == WorkClass::kQuery;
   for (const TimePoint parking_time = runtime.get_time() + kParkingDelay;;) {
     const uint64_t finished_count = queue_.finished_slice_counts_[tag.work_class];
     const std::optional<Result<Duration>> cpu_time = co_await run_cancellable_work(
@@ -105,11 +106,14 @@ Task<Status> QueryQueue::Entry::run_slice(SliceFunction function) {
       if (cpu_time_ > 0s || tag.work_class == WorkClass::kQuery)
         queue_.history_.record_slice(shape_, runtime.get_time(), cost, cpu_time_ + cost);
       cpu_time_ += cost;
+      queue_.cpu_time_ += cost;
       ++queue_.finished_slice_counts_[tag.work_class];
       ++progress_count_;
       co_return Ok{};
     }
-    if (finished_count != queue_.finished_slice_counts_[tag.work_class]) ++progress_count_;
+    const uint64_t overtaking_count = queue_.finished_slice_counts_[tag.work_class] - finished_count;
+    if (is_cheap_start && overtaking_count >= kMaxOvertakingSliceCount) co_return make_start_delay_error();
+    if (overtaking_count > 0) ++progress_count_;
     if (const Status status = check_deadline(); !status) co_return status;
     if (runtime.get_time() < parking_time) continue;
     if (const Status status = park_query(); !status) co_return status;

@@ -12,10 +12,14 @@
 
 #include "query/messages.h"
 #include "query/shard/cost_history.h"
-#include "query/turn_queue.h"
 #include "runtime/async.h"
 
 namespace wintrail {
+
+// How long a query waits for its start on an overloaded gateway or replica.
+inline constexpr Duration kMaxQueryStartDelay = 1s;
+
+Error make_start_delay_error();
 
 class QueryQueue {
  public:
@@ -25,10 +29,8 @@ class QueryQueue {
   // the memory and the gateway slots that a flood can hold.
   static constexpr Duration kParkingDelay = 2s;
   static constexpr size_t kMaxParkedQueryCount = 256;
-
-  // New requests wait while this many slices of cheap shapes are unfinished. They would overtake those, and in a flood
-  // of cheap queries none would finish.
-  static constexpr size_t kMaxCheapSliceCount = 32;
+  // A cheap request is refused after kMaxQueryStartDelay if this many slices have finished instead of its first.
+  static constexpr uint64_t kMaxOvertakingSliceCount = 32;
 
   // Runs on a worker thread for about `length`, and returns the CPU time that it took.
   using SliceFunction = std::function<Duration(Duration length)>;
@@ -49,7 +51,6 @@ class QueryQueue {
 
    private:
     WorkTag select_tag() const;
-    bool is_expected_to_be_cheap() const;
     Status check_deadline() const;
     Status park_query();
 
@@ -65,8 +66,8 @@ class QueryQueue {
 
   explicit QueryQueue(Runtime& runtime) : runtime_(runtime) {}
 
-  // Precedes any work for a request.
-  Task<Status> admit_request(uint64_t rank) { return turns_.wait_for_turn(rank); }
+  // Of all slices so far.
+  Duration get_cpu_time() const { return cpu_time_; }
   size_t get_parked_query_count() const { return parked_request_counts_.size(); }
 
  private:
@@ -75,8 +76,7 @@ class QueryQueue {
   // By rank, which identifies a query.
   absl::flat_hash_map<uint64_t, size_t> parked_request_counts_;
   absl::flat_hash_map<WorkClass, uint64_t> finished_slice_counts_;
-  size_t cheap_slice_count_ = 0;
-  TurnQueue turns_{runtime_, [this] { return cheap_slice_count_ >= kMaxCheapSliceCount; }};
+  Duration cpu_time_{};
 };
 
 // Returns ShardQueryRequest::rank. Under overload, a query's chance to run is inversely proportional to `shard_count`.

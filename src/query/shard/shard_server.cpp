@@ -9,8 +9,8 @@ namespace {
 // Parallelism grows with the work done, so a query that is about to end does not wake many threads.
 constexpr Duration kCpuTimePerParallelSlice = 5ms;
 constexpr Duration kIdlePartTimeout = 2s;
-// A request is starved once it is this old, and this many times older than its CPU time. Another replica has colder
-// caches, so it is faster only if this one is far slower than an idle core.
+// The node is starved once a request is this old, and this many times older than the CPU time that all queries have had
+// since. Another replica has colder caches, so it is faster only if this one is far slower than an idle core.
 constexpr Duration kMinStarvationTime = 400ms;
 constexpr int kStarvationRatio = 5;
 constexpr size_t kMaxRunningRequestCount = 65'536;
@@ -103,7 +103,7 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
   }
   const TimePoint start = context_.runtime.get_time();
   const TimePoint deadline = start + request.timeout;
-  RunningRequest progress{.start_time = start};
+  RunningRequest progress{.start_time = start, .earlier_cpu_time = queue_.get_cpu_time()};
   // The network may deliver a request twice.
   const bool is_first_copy = running_requests_.emplace(request.request_id, &progress).second;
   const absl::Cleanup unregister = [this, is_first_copy, id = request.request_id] {
@@ -111,7 +111,6 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
   };
   ++context_.statistics.shard_query_count;
 
-  if (const Status turn = co_await queue_.admit_request(request.rank); !turn) co_return turn.get_error();
   for (bool is_restart = false;; is_restart = true) {
     const auto snapshot = co_await source_.acquire_snapshot(request.shard, request.requirement);
     if (!snapshot) co_return snapshot.get_error();
@@ -138,7 +137,8 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
 Task<Error> ShardServer::wait_for_leader(std::shared_ptr<Leader> leader, RunningRequest& progress, TimePoint deadline) {
   progress.awaited = leader;
   if (!co_await leader->finished.wait_for_notification(deadline)) co_return make_time_limit_error(context_.options);
-  progress = {.start_time = context_.runtime.get_time(), .is_scanning = true};
+  progress = {
+      .start_time = context_.runtime.get_time(), .is_scanning = true, .earlier_cpu_time = queue_.get_cpu_time()};
   co_return make_error(kRestartCode, "an identical request has ended");
 }
 
@@ -165,7 +165,6 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Runni
     if (!result) co_return make_time_limit_error(context_.options);
     const SliceOutcome& outcome = *result;
     --running_count;
-    progress.cpu_time = entry.get_cpu_time();
     context_.statistics.scanned_row_count += outcome.scanned_row_count;
     if (outcome.error && outcome.last_part && indicates_damage(outcome.error->code)) {
       source_.report_suspect_part(execution->context.snapshot->shard, *outcome.last_part);
@@ -221,8 +220,9 @@ Task<Result<ShardProgressReply>> ShardServer::serve_progress(ShardProgressReques
     const Leader* const leader = entry->second->awaited.get();
     const RunningRequest& running = leader != nullptr && leader->request != nullptr ? *leader->request : *entry->second;
     const Duration age = context_.runtime.get_time() - running.start_time;
+    const Duration cpu_time = queue_.get_cpu_time() - running.earlier_cpu_time;
     return RequestProgress{running.is_scanning, running.finished_slice_count,
-                           age >= kMinStarvationTime && running.cpu_time * kStarvationRatio < age};
+                           running.is_scanning && age >= kMinStarvationTime && cpu_time * kStarvationRatio < age};
   };
   const RequestProgress first = find_progress(request.request_id);
   ShardProgressReply reply{first.is_scanning, first.finished_slice_count, {first}};

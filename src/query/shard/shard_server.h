@@ -10,7 +10,6 @@
 #include "flow_control/flow_control.h"
 #include "query/shard/query_queue.h"
 #include "query/shard/scan_job.h"
-#include "query/turn_queue.h"
 #include "runtime/async.h"
 
 namespace wintrail {
@@ -31,7 +30,6 @@ struct QueryContext {
   QueryOptions options;
   QueryStatistics statistics;
   QueryMemory::NodeTotal memory_total = std::make_shared<std::atomic<uint64_t>>(0);
-  TurnQueue gateway_turns{runtime};
   RouterCache routers;
   // ClusterDirectory::wait_for_routing.
   std::function<Task<Status>(RoutingVersion, TimePoint)> wait_for_routing;
@@ -57,7 +55,7 @@ class ShardServer {
     TimePoint start_time;
     bool is_scanning = false;
     uint64_t finished_slice_count = 0;
-    Duration cpu_time{};
+    Duration earlier_cpu_time{};            // QueryQueue::get_cpu_time at start_time.
     std::shared_ptr<const Leader> awaited;  // Its progress counts as that of this request.
   };
   // A long request. Its repetitions wait for it, and then start again from what it has cached.

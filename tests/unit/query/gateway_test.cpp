@@ -374,6 +374,24 @@ TEST(LimitTest, LaterPageOutwaitsAnOverload) {
   EXPECT_TRUE(cluster.run_query(query->read_page()));
 }
 
+TEST(LimitTest, LaterPagesRetryWithinTheBudget) {
+  constexpr uint64_t kQueryCount = 20;
+  TestCluster cluster(1, {.page_bytes = 100'000});
+  cluster.insert_rows(std::vector<TestRow>(300, {0, "api", "info", std::string(5'000, 'x')}));
+  std::vector<std::unique_ptr<LogQuery>> queries;
+  while (queries.size() < kQueryCount) {
+    queries.push_back(cluster.get_gateway().start_log_query({.query = "{}", .limit = 500}, {}));
+    ASSERT_TRUE(cluster.run_query(queries.back()->read_page()));
+  }
+  for (const uint32_t index : {0, 1, 2}) cluster.get_node(index).refusal = ErrorCode::kOverloaded;
+  TaskGroup<Result<std::vector<ResultLine>>> pages(cluster.clock);
+  for (const auto& query : queries) pages.spawn_task(query->read_page());
+  cluster.clock.run_for(20s);
+  // The budget allows 80 retries and a tenth of the first attempts at once, and as many every 10 s.
+  EXPECT_THAT(cluster.get_gateway_statistics().failover_count,
+              testing::AllOf(testing::Gt(kQueryCount), testing::Lt(300)));
+}
+
 TEST(LimitTest, EachLimitIsNamed) {
   const auto run_with = [](const QueryOptions& options, const std::string& query, Duration step = 1s) {
     TestCluster cluster(1, options);

@@ -60,7 +60,6 @@ class QueryQueueTest : public testing::Test {
     const TimePoint start = runtime.get_time();
     const ShardQueryRequest request{
         .log_scan = LogScan{.query = kind.make_query()}, .rank = draw_query_rank(runtime, 1), .tenant = tenant};
-    if (!co_await queue.admit_request(request.rank)) co_return kind.refusal_times.push_back(runtime.get_time() - start);
     QueryQueue::Entry entry(queue, request, start + 30s, progress_counts.emplace_back());
     while (entry.get_cpu_time() < cost) {
       const Duration remaining = cost - entry.get_cpu_time();
@@ -137,7 +136,7 @@ TEST_F(QueryQueueTest, AFloodOfCheapQueriesKeepsItsGoodputAndIsRefusedInTime) {
     runtime.run_for(10ms);
   }
   EXPECT_GT(cheap.answer_times.size(), 900);
-  EXPECT_LE(std::ranges::max(cheap.refusal_times), TurnQueue::kMaxWait);
+  EXPECT_LE(std::ranges::max(cheap.refusal_times), kMaxQueryStartDelay);
 }
 
 TEST_F(QueryQueueTest, OneTenantsScansCannotStarveAnotherTenant) {

@@ -87,6 +87,14 @@ TEST(WorkSchedulerTest, AStreamOfNewFlowsDoesNotStarveAnOldOne) {
   EXPECT_GE(old_flow_count, 140);
 }
 
+TEST(WorkSchedulerTest, LowerPrioritiesOfAMachinesNodesTogetherWeighAsMuchAsOneNodes) {
+  for (const size_t node_count : {2, 3, 6}) {
+    EXPECT_EQ(get_cpu_weight(WorkPriority::kInsert, node_count), 1024);
+    EXPECT_NEAR(node_count * get_cpu_weight(WorkPriority::kQuery, node_count), 335, 35);
+  }
+  EXPECT_GE(get_cpu_weight(WorkPriority::kQuery, 100), 3 * get_cpu_weight(WorkPriority::kBackground, 100));
+}
+
 TEST(WorkSchedulerTest, OnlyAQueuedItemCanBeRemoved) {
   WorkScheduler scheduler(1);
   const WorkId first = scheduler.add_item(WorkClass::kSeal, {});
