@@ -27,10 +27,9 @@ void add_shard_options(CLI::App& command, Count& shard_count, std::optional<uint
   command.add_option("--shards", shard_count, "Number of shards; `admin add-shards` adds more")
       ->check(CLI::Range(1U, kMaxShardCount))
       ->default_str(std::to_string(default_shard_count));
-  command
-      .add_option("--shards-per-group", shards_per_group,
-                  "Shards that a service starts with (default: 6, and more from 144 shards on)")
-      ->check(CLI::Range(1U, kMaxShardCount));
+  command.add_option("--shards-per-group", shards_per_group, "Shards that a service starts with")
+      ->check(CLI::Range(1U, kMaxShardCount))
+      ->default_str(std::to_string(kDefaultShardsPerGroup));
 }
 
 void add_restore_options(CLI::App& command, RestoreOptions& options) {

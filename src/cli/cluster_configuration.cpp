@@ -5,7 +5,6 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
-#include <cmath>
 #include <filesystem>
 #include <sstream>
 
@@ -79,11 +78,6 @@ std::string find_flag_value(const std::vector<std::string>& flags, const std::st
 }
 
 }  // namespace
-
-uint32_t select_shards_per_group(uint32_t shard_count) {
-  const uint32_t step = ClusterMap().shards_per_group;
-  return step * std::max(1U, static_cast<uint32_t>(std::sqrt(shard_count)) / step);
-}
 
 bool ClusterConfiguration::is_present(const std::string& directory) { return fs::exists(directory + "/cluster.toml"); }
 

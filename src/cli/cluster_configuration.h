@@ -19,14 +19,14 @@
 
 namespace wintrail {
 
-// A mixed batch makes one piece for each group, and a query asks each shard of one group. The square root of
-// `shard_count` balances the two; it is rounded down to a multiple of the smallest default.
-uint32_t select_shards_per_group(uint32_t shard_count);
+// A query asks each shard of one group, and a mixed batch makes a piece for each group. See
+// journal/shard-group-size.md.
+inline constexpr uint32_t kDefaultShardsPerGroup = 2;
 
 struct ClusterSettings {
   std::string cluster_id;  // Hexadecimal.
   uint32_t shard_count = 0;
-  uint32_t shards_per_group = ClusterMap().shards_per_group;
+  uint32_t shards_per_group = kDefaultShardsPerGroup;
   bool is_secured = true;
   bool is_bootstrapped = false;
   // A process's data directory is `data_root`/<name>.

@@ -148,10 +148,9 @@ void initialize_deployment(const DeploymentOptions& options) {
   }
   const std::vector<std::string> coordinator_hosts =
       options.store_endpoints.empty() ? select_coordinator_hosts(options, machines) : std::vector<std::string>();
-  ClusterSettings settings{
-      .shard_count = options.shard_count,
-      .shards_per_group = options.shards_per_group.value_or(select_shards_per_group(options.shard_count)),
-      .data_root = std::filesystem::absolute(options.data_root)};
+  ClusterSettings settings{.shard_count = options.shard_count,
+                           .shards_per_group = options.shards_per_group.value_or(kDefaultShardsPerGroup),
+                           .data_root = std::filesystem::absolute(options.data_root)};
   if (!options.store_endpoints.empty()) {
     settings.node_defaults["store_endpoints"] = fmt::format("{}", fmt::join(options.store_endpoints, ","));
   }

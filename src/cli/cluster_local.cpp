@@ -90,7 +90,7 @@ ClusterConfiguration create_configuration(const std::string& directory, const Lo
   }
   const uint32_t shard_count = options.shard_count.value_or(kDefaultShardCount);
   ClusterSettings settings{.shard_count = shard_count,
-                           .shards_per_group = options.shards_per_group.value_or(select_shards_per_group(shard_count)),
+                           .shards_per_group = options.shards_per_group.value_or(kDefaultShardsPerGroup),
                            .is_secured = options.is_secured,
                            .data_root = "../.."};
   const auto restore = select_restore(options.restore, settings);

@@ -15,6 +15,11 @@ uint64_t count_rows(const std::vector<DecodedPiece>& pieces) {
                                std::mem_fn(&DecodedPiece::row_count));
 }
 
+KeyLookup make_lookup(const RoutedBatch& batch, const FormerGroup& former) {
+  const ShardId shard = former.group.select_shard(batch.key);
+  return {shard, former.group.make_piece_key(batch.key), former.end_version, batch.router.get_fence_version(shard)};
+}
+
 void add_position(BatchReceipt& receipt, ShardId shard, Position position) {
   Position& highest = receipt.positions[shard];
   highest = std::max(highest, position);
@@ -63,7 +68,7 @@ std::vector<FormerGroup> BatchRouter::list_groups_to_check(const RoutedBatch& ba
   std::vector<FormerGroup> groups;
   for (const DecodedPiece& piece : batch.pieces) {
     for (const FormerGroup& former : batch.router.get_former_groups(piece.group)) {
-      if (key_finder_.may_hold_keys(former.group.select_shard(batch.key), former.end_version)) groups.push_back(former);
+      if (key_finder_.may_hold_key(make_lookup(batch, former))) groups.push_back(former);
     }
   }
   std::ranges::sort(groups, {}, [](const FormerGroup& former) {
@@ -77,10 +82,7 @@ Task<Status> BatchRouter::remove_stored_rows(RoutedBatch& batch, std::vector<For
                                              TimePoint deadline) {
   std::vector<KeyLookup> lookups;
   lookups.reserve(groups.size());
-  for (const auto& [group, end_version] : groups) {
-    const ShardId shard = group.select_shard(batch.key);
-    lookups.push_back({shard, group.make_piece_key(batch.key), end_version, batch.router.get_fence_version(shard)});
-  }
+  for (const FormerGroup& former : groups) lookups.push_back(make_lookup(batch, former));
   const auto positions = co_await key_finder_.find_keys(lookups, deadline);
   if (!positions) co_return positions.get_error();
   std::vector<FormerGroup> stored_groups;

@@ -172,6 +172,7 @@ class IngestGateway::Pipeline {
     const BatchKey key = key_lease.get_key();
     FairBudget::Reservation reservation = reserve_pieces(*batch, key, sender_service_hash.get());
     if (!reservation) co_return make_overload_error("decoded lines");
+    traffic_.record_samples(batch->sampled_service_hashes, kTrafficSampleBytes);
     auto receipt = co_await batch_router_.send_batch(
         {std::move(router), key, std::move(batch->pieces), is_sender_waiting,
          [this](const DecodedPiece& piece) { return classify_piece(piece); }},
@@ -179,7 +180,6 @@ class IngestGateway::Pipeline {
          [&](Duration transit_time) { credits_.redeem_credit(std::move(credit), transit_time); }});
     if (!receipt) co_return receipt.get_error();
     key_lease.mark_acknowledged();
-    traffic_.record_samples(batch->sampled_service_hashes, kTrafficSampleBytes);
     co_return record_success(format, std::move(*batch), std::move(*receipt));
   }
 

@@ -5,8 +5,19 @@ namespace {
 
 constexpr Duration kFlushDelay = 10ms;
 constexpr Duration kRetryDelay = 100ms;
+// So that a gateway with few batches fetches no filters, and a failed fetch is not repeated at once.
+constexpr uint32_t kLookupsPerFilterRequest = 8;
+constexpr uint64_t kMaxFilterBytes = 64 << 20;
 
 }  // namespace
+
+bool KeyFinder::may_hold_key(const KeyLookup& lookup) const {
+  if (lookup.shard.value >= shards_.size()) return true;
+  const ShardKeys& keys = shards_[lookup.shard.value];
+  if (keys.expired_version >= lookup.end_version) return false;
+  return keys.filter_version < lookup.end_version || keys.filter.may_contain_key(lookup.key) ||
+         keys.filter_epoch != environment_.directory.get_map()->epoch;
+}
 
 Task<Result<std::vector<std::optional<Position>>>> KeyFinder::find_keys(std::vector<KeyLookup> lookups,
                                                                         TimePoint deadline) {
@@ -30,9 +41,7 @@ Task<Status> KeyFinder::store_position(KeyLookup lookup, TimePoint deadline, std
     for (const NodeId node : environment_.flow_control.health.rank_replicas(lookup.shard, ReplicaUse::kInsert)) {
       const std::optional<KeyLookupResult> result = co_await queue_lookup(node, lookup).wait_until(deadline);
       if (result && !result->error) {
-        expired_versions_.resize(std::max<size_t>(expired_versions_.size(), lookup.shard.value + 1));
-        RoutingVersion& expired_version = expired_versions_[lookup.shard.value];
-        expired_version = std::max(expired_version, result->expired_version);
+        record_result(node, lookup, *result);
         position = result->position;
         co_return Ok{};
       }
@@ -46,6 +55,33 @@ Task<Status> KeyFinder::store_position(KeyLookup lookup, TimePoint deadline, std
     co_await sleep_for(runtime, kRetryDelay);
   }
   co_return make_error(ErrorCode::kNoQuorum, "the coordination store has no quorum, so inserts are refused");
+}
+
+void KeyFinder::record_result(NodeId node, const KeyLookup& lookup, const KeyLookupResult& result) {
+  shards_.resize(std::max<size_t>(shards_.size(), lookup.shard.value + 1));
+  ShardKeys& keys = shards_[lookup.shard.value];
+  keys.expired_version = std::max(keys.expired_version, result.expired_version);
+  if (keys.expired_version >= keys.filter_version) replace_filter(keys, {});
+  if (std::max(keys.expired_version, keys.requested_version) >= lookup.end_version) return;
+  if (++keys.lookup_count % kLookupsPerFilterRequest != 0 || filter_bytes_ >= kMaxFilterBytes) return;
+  keys.requested_version = lookup.fence_version;
+  tasks_.spawn_task(read_filter(node, {lookup.shard, lookup.fence_version}));
+}
+
+Task<> KeyFinder::read_filter(NodeId node, ReadKeyFilterRequest request) {
+  const Epoch epoch = environment_.directory.get_map()->epoch;
+  Result<KeyFilter> filter = co_await call_node(environment_.network, node, request);
+  ShardKeys& keys = shards_[request.shard.value];
+  if (!filter) keys.requested_version = keys.filter_version;
+  if (!filter || filter->bits.empty() || request.fence_version < keys.filter_version) co_return;
+  keys.filter_version = request.fence_version;
+  keys.filter_epoch = epoch;
+  replace_filter(keys, std::move(*filter));
+}
+
+void KeyFinder::replace_filter(ShardKeys& keys, KeyFilter filter) {
+  filter_bytes_ += filter.bits.size() - keys.filter.bits.size();
+  std::swap(keys.filter.bits, filter.bits);
 }
 
 Future<KeyLookupResult> KeyFinder::queue_lookup(NodeId node, const KeyLookup& lookup) {

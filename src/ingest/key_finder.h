@@ -1,4 +1,5 @@
 // Asks shards which pieces they stored under an earlier routing. Lookups for one node share a message.
+// The keys before a fence are final, so a shard with few of them sends a filter once, which saves most lookups.
 // For the event loop thread.
 #pragma once
 
@@ -13,10 +14,9 @@ class KeyFinder {
  public:
   explicit KeyFinder(NodeEnvironment environment) : environment_(environment) {}
 
-  // False once `shard` has reported that its keys from before `end_version` have left the deduplication window.
-  bool may_hold_keys(ShardId shard, RoutingVersion end_version) const {
-    return shard.value >= expired_versions_.size() || expired_versions_[shard.value] < end_version;
-  }
+  // False once the shard has reported that its keys from before lookup.end_version have left the deduplication window,
+  // or if its filter excludes the key.
+  bool may_hold_key(const KeyLookup& lookup) const;
   // Yields KeyLookupResult::position for each of `lookups`.
   Task<Result<std::vector<std::optional<Position>>>> find_keys(std::vector<KeyLookup> lookups, TimePoint deadline);
 
@@ -28,6 +28,20 @@ class KeyFinder {
     std::vector<Future<KeyLookupResult>> results;
   };
 
+  struct ShardKeys {
+    RoutingVersion expired_version;
+    // `filter` holds the keys from before this version, unless restore-log has started another epoch.
+    RoutingVersion filter_version;
+    Epoch filter_epoch;
+    KeyFilter filter;
+    // Of the last ReadKeyFilterRequest, unless it failed.
+    RoutingVersion requested_version;
+    uint32_t lookup_count = 0;
+  };
+
+  void record_result(NodeId node, const KeyLookup& lookup, const KeyLookupResult& result);
+  Task<> read_filter(NodeId node, ReadKeyFilterRequest request);
+  void replace_filter(ShardKeys& keys, KeyFilter filter);
   Future<KeyLookupResult> queue_lookup(NodeId node, const KeyLookup& lookup);
   Task<> send_message(NodeId node);
   Task<Status> store_position(KeyLookup lookup, TimePoint deadline, std::optional<Position>& position);
@@ -35,7 +49,8 @@ class KeyFinder {
   NodeEnvironment environment_;
   std::map<NodeId, Message> queued_messages_;
   // Indexed by ShardId.
-  std::vector<RoutingVersion> expired_versions_;
+  std::vector<ShardKeys> shards_;
+  uint64_t filter_bytes_ = 0;
   uint64_t lookup_count_ = 0;
   TaskScope tasks_;
 };

@@ -1,4 +1,4 @@
-// Tells the SpreadController once a second how many bytes this gateway has stored for each service.
+// Tells the SpreadController once a second how many bytes this gateway has sent for each service.
 // For the event loop thread.
 #pragma once
 

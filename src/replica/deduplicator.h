@@ -25,6 +25,7 @@ class Deduplicator {
   // For these, the index must be complete.
   std::optional<BlockNumber> find_block(const BatchKey& key) const;
   BlockNumber get_first_indexed_block() const;
+  KeyFilter build_filter(size_t max_key_count) const { return index_->keys.build_filter(max_key_count); }
   bool covers_blocks_after(BlockNumber block) const { return get_first_indexed_block() <= block + 1; }
   // Avoids reading back the keys of a block that this replica has just appended.
   void add_own_block(BlockNumber block, int64_t insert_time_ns, std::span<const BatchKey> keys);

@@ -89,6 +89,10 @@ Task<Result<RoutingVersion>> Replica::serve_request(NodeId /*sender*/, ChangeRou
   return routing_log_.serve_change(std::move(request));
 }
 
+Task<Result<KeyFilter>> Replica::serve_request(NodeId /*sender*/, ReadKeyFilterRequest request) {
+  return routing_log_.read_key_filter(request.fence_version);
+}
+
 Task<Result<ReplicaStatus>> Replica::serve_request(NodeId /*sender*/, ReplicaStatusRequest request) {
   co_return get_status(request.detail);
 }

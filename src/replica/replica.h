@@ -30,6 +30,7 @@ class Replica {
   Task<Result<LogReport>> serve_request(NodeId sender, FenceLogRequest request);
   Task<Result<bool>> serve_request(NodeId sender, AppendBlockRequest request);
   Task<Result<RoutingVersion>> serve_request(NodeId sender, ChangeRoutingRequest request);
+  Task<Result<KeyFilter>> serve_request(NodeId sender, ReadKeyFilterRequest request);
   Task<Result<ReplicaStatus>> serve_request(NodeId sender, ReplicaStatusRequest request);
   Task<Result<std::vector<PieceOutcome>>> serve_request(NodeId sender, InsertShardRequest request);
   Task<Result<SharedBytes>> serve_request(NodeId sender, ReadMaskFileRequest request);

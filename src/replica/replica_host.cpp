@@ -28,7 +28,7 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
       spread_controller_(std::make_unique<SpreadController>(*context_)) {
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
                        ReadCheckpointRequest, FenceLogRequest, AppendBlockRequest, ChangeRoutingRequest,
-                       ReplicaStatusRequest, InsertShardRequest, ReadMaskFileRequest>();
+                       ReadKeyFilterRequest, ReplicaStatusRequest, InsertShardRequest, ReadMaskFileRequest>();
   serve_requests<VerifyDeletionRequest>(context_->network, std::bind_front(&ReplicaHost::serve_verify_deletion, this));
   insert_server_ =
       std::make_unique<InsertServer>(*context_, [this](ShardId shard) -> Result<std::shared_ptr<Inserter>> {

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kLookupTimeout = 1500ms;
 constexpr Duration kChangeTimeout = 4s;
 constexpr Duration kRetryDelay = 20ms;
+// The filter then has 384 KiB, and takes the event loop a few milliseconds.
+constexpr size_t kMaxFilterKeyCount = 256 << 10;
 
 std::pair<Epoch, uint64_t> get_history(const ShardLog& log) { return {log.get_epoch(), log.get_generation()}; }
 
@@ -31,10 +33,8 @@ Task<Status> RoutingLog::append_fence(RoutingVersion version, TimePoint deadline
 Task<Result<std::vector<KeyLookupResult>>> RoutingLog::find_keys(std::vector<KeyLookup> lookups) {
   const TimePoint deadline = core_.context.get_time() + kLookupTimeout;
   const RoutingVersion version = std::ranges::max(lookups, {}, &KeyLookup::fence_version).fence_version;
-  while (!is_confirmed({version}) || !deduplicator_.is_complete()) {
-    const Status status =
-        co_await (is_confirmed({version}) ? deduplicator_.complete_index() : confirm_fence(version, deadline));
-    if (!status) co_return status.get_error();
+  while (!has_final_keys(version)) {
+    if (const Status status = co_await finalize_keys(version, deadline); !status) co_return status.get_error();
   }
   std::vector<KeyLookupResult> results(lookups.size(), {.expired_version = find_expired_version()});
   std::set<BlockNumber> found_blocks;
@@ -54,6 +54,16 @@ Task<Result<std::vector<KeyLookupResult>>> RoutingLog::find_keys(std::vector<Key
   }
   if (history == get_history(core_.log)) co_return results;
   co_return make_error(ErrorCode::kReplicaBehind, "the log of shard {} was replaced during a key lookup", core_.shard);
+}
+
+Task<Result<KeyFilter>> RoutingLog::read_key_filter(RoutingVersion fence_version) {
+  const TimePoint deadline = core_.context.get_time() + kLookupTimeout;
+  while (!has_final_keys(fence_version)) {
+    if (const Status status = co_await finalize_keys(fence_version, deadline); !status) co_return status.get_error();
+  }
+  const std::pair source(confirmed_progress_.fence_version, confirmed_history_);
+  if (std::exchange(filter_source_, source) != source) key_filter_ = deduplicator_.build_filter(kMaxFilterKeyCount);
+  co_return key_filter_;
 }
 
 Task<Result<RoutingVersion>> RoutingLog::serve_change(ChangeRoutingRequest request) {
@@ -146,6 +156,10 @@ Task<Status> RoutingLog::confirm_fence(RoutingVersion version, TimePoint deadlin
   if (const Status status = co_await append_fence(version, deadline); !status) co_return status;
   if (const Status status = core_.log.check_participation(); !status) co_return status;
   co_return co_await confirm_progress({version}, deadline);
+}
+
+Task<Status> RoutingLog::finalize_keys(RoutingVersion version, TimePoint deadline) {
+  return is_confirmed({version}) ? deduplicator_.complete_index() : confirm_fence(version, deadline);
 }
 
 RoutingVersion RoutingLog::find_expired_version() const {

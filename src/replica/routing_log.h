@@ -16,6 +16,7 @@ class RoutingLog {
   Task<Status> append_fence(RoutingVersion version, TimePoint deadline);
   // All of `lookups` are for this shard.
   Task<Result<std::vector<KeyLookupResult>>> find_keys(std::vector<KeyLookup> lookups);
+  Task<Result<KeyFilter>> read_key_filter(RoutingVersion fence_version);
   Task<Result<RoutingVersion>> serve_change(ChangeRoutingRequest request);
 
  private:
@@ -27,6 +28,10 @@ class RoutingLog {
   Task<Status> confirm_progress(RoutingProgress progress, TimePoint deadline);
   bool is_confirmed(RoutingProgress progress) const;
   Task<Status> confirm_fence(RoutingVersion version, TimePoint deadline);
+  // True if the key index holds every key that the shard will ever have from before the fence `version`.
+  bool has_final_keys(RoutingVersion version) const { return is_confirmed({version}) && deduplicator_.is_complete(); }
+  // Takes the next step towards has_final_keys.
+  Task<Status> finalize_keys(RoutingVersion version, TimePoint deadline);
   RoutingVersion find_expired_version() const;
   Task<Status> publish_changes(TimePoint deadline);
 
@@ -37,6 +42,9 @@ class RoutingLog {
   Semaphore confirmation_lock_;
   RoutingProgress confirmed_progress_;
   std::pair<Epoch, uint64_t> confirmed_history_;
+  // Every gateway asks for the same one. It is valid for the fence and history of `filter_source_`.
+  KeyFilter key_filter_;
+  std::pair<RoutingVersion, std::pair<Epoch, uint64_t>> filter_source_;
   TaskScope tasks_;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "rpc/network.h"
+#include "shard_state/key_filter.h"
 #include "shard_state/routing_state.h"
 
 namespace wintrail {
@@ -32,6 +33,16 @@ struct FindKeysRequest {
   std::vector<KeyLookup> lookups;
 };
 
+// The reply holds every key that `shard` stored before its fence `fence_version`, and maybe later ones. It has no bits
+// if the shard has too many keys.
+struct ReadKeyFilterRequest {
+  static constexpr MessageType kType = MessageType::kReadKeyFilter;
+  using Reply = KeyFilter;
+
+  ShardId shard;
+  RoutingVersion fence_version;
+};
+
 // Records `change` in the log of shard 0, unless `version` is taken, and then copies every recorded change to the
 // cluster map. The reply is the last version, which is at least that of any map at the time of the request.
 struct ChangeRoutingRequest {
@@ -43,7 +54,7 @@ struct ChangeRoutingRequest {
   std::optional<RoutingChange> change;
 };
 
-// The encoded rows that a gateway has stored since its last report, by service hash. The values are estimates.
+// The encoded rows that a gateway has sent since its last report, by service hash. The values are estimates.
 struct ServiceTrafficRequest {
   static constexpr MessageType kType = MessageType::kServiceTraffic;
   using Reply = bool;

@@ -12,7 +12,7 @@ constexpr Duration kMinChangeInterval = 2s;
 // Batches with the service wait for several appends, so a slower store postpones the change.
 constexpr Duration kMaxStoreLatency = 250ms;
 // A service below this share of ReplicaOptions::spread_bytes_per_second starts from zero again, which bounds the table.
-constexpr double kMinTrackedShare = 0.001;
+constexpr double kMinTrackedShare = 0.0001;
 
 }  // namespace
 
@@ -28,7 +28,7 @@ Task<Result<bool>> SpreadController::serve_report(ServiceTrafficRequest request)
   const TimePoint now = context_.get_time();
   for (const auto& [service_hash, byte_count] : request.service_bytes) {
     Traffic& traffic = services_[service_hash];
-    for (DecayingSum* const sum : {&traffic.average_bytes, &traffic.recent_bytes, &total_bytes_}) {
+    for (DecayingSum* const sum : {&traffic.average_bytes, &traffic.recent_bytes}) {
       sum->add_term(now, static_cast<double>(byte_count));
     }
   }
@@ -40,8 +40,7 @@ Task<> SpreadController::widen_services() {
     co_await context_.tick.wait_for_notification(kNoDeadline);
     if (services_.empty()) continue;
     const ShardRouter router = context_.get_router();
-    const double total_rate = total_bytes_.get_value(context_.get_time()) / convert_to_seconds(kAverageTime);
-    const RoutingChange change{.spreads = plan_spreads(router, collect_rates(), total_rate,
+    const RoutingChange change{.spreads = plan_spreads(router, collect_rates(),
                                                        static_cast<double>(context_.options.spread_bytes_per_second))};
     if (change.spreads.empty()) continue;
     const TimePoint read_time = context_.get_time();
@@ -55,7 +54,9 @@ Task<> SpreadController::widen_services() {
     } else {
       spdlog::warn("cannot widen {} busy services: {}", change.spreads.size(), status.get_error().message);
     }
-    co_await sleep_for(context_.runtime, kMinChangeInterval);
+    // A full change leaves services that are just as urgent.
+    if (!status || change.spreads.size() < RoutingChange::kMaxSpreadCount)
+      co_await sleep_for(context_.runtime, kMinChangeInterval);
   }
 }
 
@@ -67,7 +68,7 @@ std::vector<ServiceRate> SpreadController::collect_rates() {
     const auto& [service_hash, traffic] = entry;
     const ServiceRate rate{service_hash, traffic.average_bytes.get_value(now) / convert_to_seconds(kAverageTime),
                            traffic.recent_bytes.get_value(now) / convert_to_seconds(kRecentTime)};
-    if (rate.average_rate > min_rate) rates.push_back(rate);
+    rates.push_back(rate);
     return rate.average_rate < kMinTrackedShare * min_rate;
   });
   return rates;

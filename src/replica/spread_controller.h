@@ -31,7 +31,6 @@ class SpreadController {
 
   NodeContext& context_;
   absl::flat_hash_map<uint64_t, Traffic> services_;
-  DecayingSum total_bytes_{kAverageTime};
   TaskScope tasks_;
 };
 

@@ -56,6 +56,17 @@ std::optional<BlockNumber> KeyIndex::find_block(const BatchKey& key) const {
   return block >= std::max(first_kept_block_, BlockNumber(1)) ? std::optional(block) : std::nullopt;
 }
 
+KeyFilter KeyIndex::build_filter(size_t max_key_count) const {
+  size_t key_count = 0;
+  for (const Table& table : tables_) key_count += table.entries.size();
+  if (key_count > max_key_count) return {};
+  KeyFilter filter = KeyFilter::make_empty_filter(key_count);
+  for (const Table& table : tables_) {
+    for (const Entry& entry : table.entries) filter.add_key({entry.high, entry.middle});
+  }
+  return filter;
+}
+
 uint64_t KeyIndex::count_bytes() const {
   uint64_t byte_count = sizeof *this;
   for (const Table& table : tables_) byte_count += table.entries.capacity() * sizeof(Entry);

@@ -223,6 +223,31 @@ TEST_F(Routing, MapThatLacksAShardDeletesNoReplica) {
   EXPECT_TRUE(cluster->get_replica_status(kNodeA, ShardId(2)));
 }
 
+TEST_F(Routing, FilterSavesTheLookupsOfNewBatchesAndPassesRetries) {
+  start_with_two_shards();
+  std::vector<TestPiece> pieces;
+  std::vector<std::vector<TestPiece>> batches;
+  const auto insert_new_batches = [&] {
+    for (int index = 0; index < 10; ++index) {
+      ASSERT_TRUE(insert_batch(kNodeA, batches.emplace_back(client->make_batch(services))));
+      std::ranges::copy(batches.back(), std::back_inserter(pieces));
+    }
+  };
+  const BatchRouter& router = *cluster->find_process(kNodeA)->batch_router;
+  insert_new_batches();
+  // The filters of the first change do not hold the keys between the two.
+  for (const uint32_t shard_count : {3, 4}) {
+    ASSERT_TRUE(add_shards(shard_count));
+    EXPECT_EQ(insert_batch(kNodeA, batches.back())->duplicate_row_count, 24);
+    insert_new_batches();
+    const uint64_t lookup_count = router.get_key_lookup_count();
+    insert_new_batches();
+    EXPECT_LE(router.get_key_lookup_count(), lookup_count + 2);
+    for (const auto& batch : batches) EXPECT_EQ(insert_batch(kNodeA, batch)->duplicate_row_count, 24);
+  }
+  expect_one_copy_of_each(pieces);
+}
+
 TEST_F(Routing, LookupsEndWithTheDeduplicationWindow) {
   options.replica.deduplication_blocks = 2;
   options.replica.deduplication_time = 2s;
