@@ -8,7 +8,8 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
-from cluster import Json, get_cpu_seconds
+from cluster import Json
+from harness.processes import get_cpu_seconds
 
 CHDB_PACKAGE = "chdb@3.4.0"
 DEFAULT_PACKAGE_DIRECTORY = Path(__file__).resolve().parents[2] / "build/chdb"

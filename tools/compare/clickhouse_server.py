@@ -3,7 +3,6 @@
 A Buffer table collects the rows for a second, as asynchronous inserts do in later versions. It answers from memory.
 """
 
-import http.client
 import subprocess
 import time
 from collections.abc import Iterable, Iterator, Sequence
@@ -13,7 +12,9 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 from clickhouse import LOW_CARDINALITY_COLUMNS, STRING_COLUMNS, describe_load
-from cluster import Json, get_cpu_seconds
+from cluster import Json
+from harness import HttpClient
+from harness.processes import get_cpu_seconds
 
 CONFIG = """<yandex><path>{directory}/</path><listen_host>127.0.0.1</listen_host><http_port>{port}</http_port>
 <logger><level>warning</level><console>1</console></logger><mark_cache_size>5368709120</mark_cache_size>
@@ -34,14 +35,10 @@ class ClickHouseServer:
     def execute_statement(self, statement: str, bodies: Sequence[bytes] = (b"",)) -> str:
         """Send one request for each body on one connection, and return the last response."""
         path = "/?" + urlencode({"query": statement})
-        with closing(http.client.HTTPConnection("127.0.0.1", self.port)) as connection:
+        with closing(HttpClient()) as client:
             for body in bodies:
-                connection.request("POST", path, body)
-                response = connection.getresponse()
-                output = response.read().decode()
-                if response.status != 200:
-                    raise RuntimeError(f"ClickHouse failed on {statement!r}: {output}")
-        return output.strip()
+                response = client.post(f"http://127.0.0.1:{self.port}", path, body).require_success()
+        return response.body.decode().strip()
 
     def wait_until_ready(self) -> None:
         deadline = time.monotonic() + START_TIMEOUT_SECONDS

@@ -1,16 +1,14 @@
 """Compares the server CPU and the stored bytes of two builds, whose clusters receive each request at the same time."""
 
 import argparse
-import http.client
-import json
 import time
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
-from urllib.parse import urlsplit
 
-from cluster import Cluster, Json, add_cluster_arguments, get_precise_cpu_seconds, make_scratch_directory, start_cluster
+from cluster import Cluster, Json, add_cluster_arguments, make_scratch_directory, start_cluster
+from harness import HttpClient
+from harness.processes import get_precise_cpu_seconds
 from ingest_protocols import PROTOCOLS
 
 ENDPOINTS = PROTOCOLS | {"text": ("/api/v1/insert", "text/plain")}
@@ -23,27 +21,22 @@ SETTLE_SECONDS = 15
 
 def send_bodies(url: str, schedule: list[tuple[float, Path]]) -> None:
     """Sends no Idempotency-Key, so that the gateway also searches each body for retry evidence."""
-    with closing(http.client.HTTPConnection(urlsplit(url).netloc)) as connection:
+    with closing(HttpClient()) as client:
         for due_time, body_path in schedule:
             path, content_type = ENDPOINTS[body_path.parent.name]
             body = body_path.read_bytes()
             time.sleep(max(0.0, due_time - time.monotonic()))
-            connection.request("POST", path, body, {"Content-Type": content_type})
-            response = connection.getresponse()
-            response_body = response.read()
-            if response.status >= 300:
-                raise RuntimeError(f"{path} answered {response.status}: {response_body!r}")
+            client.post(url, path, body, {"Content-Type": content_type}).require_success()
 
 
 def get_shard_totals(cluster: Cluster) -> Json:
-    with urllib.request.urlopen(cluster.get_processes(role="node")[0]["url"] + "/api/v1/status") as response:
-        shards = json.load(response)["shards"]
+    shards = HttpClient().get_status(cluster.list_urls())["shards"]
     return {name: sum(shard[name] for shard in shards) for name in ("rows", "bytes", "part_count", "log_position")}
 
 
 def sample_cpu_seconds(cluster: Cluster) -> dict[str, float]:
     return {"all": get_precise_cpu_seconds(cluster.get_all_pids()),
-            "nodes": get_precise_cpu_seconds(cluster.get_node_pids())}
+            "nodes": get_precise_cpu_seconds(cluster.list_node_pids())}
 
 
 def measure_clusters(clusters: list[Cluster], body_paths: list[Path], request_rate: float) -> list[Json]:
@@ -51,7 +44,7 @@ def measure_clusters(clusters: list[Cluster], body_paths: list[Path], request_ra
     start_seconds = list(map(sample_cpu_seconds, clusters))
     start_time = time.monotonic()
     schedule = [(start_time + index / request_rate, path) for index, path in enumerate(body_paths)]
-    url_lists = [[node["url"] for node in cluster.get_processes(role="node")] for cluster in clusters]
+    url_lists = [cluster.list_urls() for cluster in clusters]
     with ThreadPoolExecutor(SENDER_COUNT * len(clusters)) as executor:
         senders = [executor.submit(send_bodies, urls[index % len(urls)], schedule[index::SENDER_COUNT])
                    for index in range(SENDER_COUNT) for urls in url_lists]

@@ -1,16 +1,16 @@
 """Compares the server CPU per line of the ingest protocols, on the same lines, through a local cluster."""
 
 import argparse
-import http.client
 import statistics
 import subprocess
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from urllib.parse import urlsplit
 
-from cluster import Cluster, add_cluster_arguments, get_cpu_seconds, make_scratch_directory, start_cluster
+from cluster import Cluster, add_cluster_arguments, make_scratch_directory, start_cluster
+from harness import HttpClient
+from harness.processes import get_cpu_seconds
 
 # The path and the content type of each directory of bodies that ingest_decode writes.
 PROTOCOLS = {
@@ -26,19 +26,16 @@ SENDER_PERIOD_SECONDS = 2
 
 def send_bodies(url: str, protocol: str, bodies: list[bytes], start_time: float) -> None:
     path, content_type = PROTOCOLS[protocol]
-    connection = http.client.HTTPConnection(urlsplit(url).netloc)
+    client = HttpClient()
     for index, body in enumerate(bodies):
         time.sleep(max(0.0, start_time + index * SENDER_PERIOD_SECONDS - time.monotonic()))
-        connection.request("POST", path, body, {"Content-Type": content_type, "Idempotency-Key": uuid.uuid4().hex})
-        response = connection.getresponse()
-        response_body = response.read()
-        if response.status >= 300:
-            raise RuntimeError(f"{path} answered {response.status}: {response_body!r}")
+        headers = {"Content-Type": content_type, "Idempotency-Key": uuid.uuid4().hex}
+        client.post(url, path, body, headers).require_success()
 
 
 def measure_cpu_seconds(cluster: Cluster, protocol: str, bodies: list[bytes], repeat_count: int) -> float:
     """Send each body `repeat_count` times on its own connection, and return the CPU time of all server processes."""
-    urls = [node["url"] for node in cluster.get_processes(role="node")]
+    urls = cluster.list_urls()
     pids = cluster.get_all_pids()
     start_cpu_seconds = sum(map(get_cpu_seconds, pids))
     start_time = time.monotonic()

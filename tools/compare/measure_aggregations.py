@@ -5,16 +5,16 @@ The first run loads --data-dir with an hour of lines, and later runs reuse it, a
 """
 
 import argparse
-import json
 import multiprocessing
 import random
 import statistics
-import subprocess
 import time
-import urllib.error
 import urllib.parse
-import urllib.request
 from pathlib import Path
+
+from cluster import Cluster
+from harness import HttpClient, Response
+from harness.processes import get_precise_cpu_seconds
 
 URL = "http://127.0.0.1:3100"
 START_SECONDS = 1_700_000_040
@@ -37,10 +37,9 @@ QUERIES = {
 }
 
 
-def send_request(path: str, tenant: str, body: bytes) -> bytes:
-    request = urllib.request.Request(URL + path, body, {"X-Scope-OrgID": tenant})
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
-        return bytes(response.read())
+def send_request(path: str, tenant: str, body: bytes) -> Response:
+    headers = {"X-Scope-OrgID": tenant, "Content-Type": "application/x-www-form-urlencoded"}
+    return HttpClient().post(URL, path, body, headers)
 
 
 def insert_tick(tick: int) -> None:
@@ -61,35 +60,28 @@ def insert_tick(tick: int) -> None:
         interval_ms = 1000 * TICK_SECONDS / len(members)
         body = "".join(f'{{"timestamp":{first_ms + int(index * interval_ms)},"message":"m",{member}}}\n'
                        for index, member in enumerate(members))
-        send_request("/api/v1/insert", tenant, body.encode())
-
-
-def read_cpu_seconds(data_directory: Path) -> float:
-    processes = json.loads((data_directory / "cluster.json").read_text())["processes"]
-    # A process's CPU clock has the id that clock_getcpuclockid(3) computes.
-    return sum(time.clock_gettime((~process["pid"] << 3) | 2) for process in processes if process["role"] == "node")
+        send_request("/api/v1/insert", tenant, body.encode()).require_success()
 
 
 def read_loopback_bytes() -> int:
     return next(int(line.split()[1]) for line in Path("/proc/net/dev").read_text().splitlines() if "lo:" in line)
 
 
-def measure_query(name: str, data_directory: Path, repeat_count: int) -> str:
+def measure_query(name: str, pids: list[int], repeat_count: int) -> str:
     tenant, query, step = QUERIES[name]
     end = START_SECONDS + TICK_COUNT * TICK_SECONDS
     times = {"start": START_SECONDS, "end": end, "step": step} if step else {"time": end}
     wall_seconds, cpu_seconds = [], []
     start_bytes = read_loopback_bytes()
     for _ in range(repeat_count + 1):
-        start_cpu, start_time = read_cpu_seconds(data_directory), time.monotonic()
-        try:
-            body = send_request("/api/v1/query", tenant, urllib.parse.urlencode({"query": query, **times}).encode())
-        except urllib.error.HTTPError as error:
-            return f"{name:22} {error.code} {error.read().decode()[:110]}"
+        start_cpu, start_time = get_precise_cpu_seconds(pids), time.monotonic()
+        response = send_request("/api/v1/query", tenant, urllib.parse.urlencode({"query": query, **times}).encode())
+        if not response.is_ok:
+            return f"{name:22} {response.status} {response.body.decode()[:110]}"
         wall_seconds.append(time.monotonic() - start_time)
-        cpu_seconds.append(read_cpu_seconds(data_directory) - start_cpu)
+        cpu_seconds.append(get_precise_cpu_seconds(pids) - start_cpu)
     megabytes = (read_loopback_bytes() - start_bytes) / len(wall_seconds) / 1e6
-    total = sum(value for series in json.loads(body)["series"] for _, value in series["values"])
+    total = sum(value for series in response.parse_json()["series"] for _, value in series["values"])
     return (f"{name:22} first {wall_seconds[0]:.3f} s, {cpu_seconds[0]:.3f} CPU s; then "
             f"{statistics.median(wall_seconds[1:]):.3f} s (worst {max(wall_seconds[1:]):.3f}), "
             f"{statistics.median(cpu_seconds[1:]):.3f} CPU s; {megabytes:.2f} MB sent; sum {total:.3f}")
@@ -98,24 +90,20 @@ def measure_query(name: str, data_directory: Path, repeat_count: int) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--data-dir", type=Path, required=True)
-    parser.add_argument("--binary", default="build/release/bin/wintrail")
+    parser.add_argument("--binary", type=Path, default="build/release/bin/wintrail")
     parser.add_argument("--count-cache", default="48MiB", help="0 makes every repeat scan again")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("queries", nargs="*", metavar="QUERY", help=f"of {', '.join(QUERIES)}; default: all")
     arguments = parser.parse_args()
     is_loaded = arguments.data_dir.exists()
-    cluster_command = [arguments.binary, "cluster"]
-    subprocess.run([*cluster_command, "up", "--data-dir", arguments.data_dir, "--shards", "12", "--detach", "--",
-                    "--count-cache", arguments.count_cache], check=True, stdout=subprocess.DEVNULL)
-    try:
+    cluster = Cluster(arguments.binary, arguments.data_dir)
+    with cluster.run_all("--shards", 12, "--", "--count-cache", arguments.count_cache):
         if not is_loaded:
             with multiprocessing.Pool(5) as pool:
                 pool.map(insert_tick, range(TICK_COUNT), chunksize=1)
             time.sleep(30)  # For merges.
         for name in arguments.queries or QUERIES:
-            print(measure_query(name, arguments.data_dir, arguments.repeats), flush=True)
-    finally:
-        subprocess.run([*cluster_command, "down", "--data-dir", arguments.data_dir], stdout=subprocess.DEVNULL)
+            print(measure_query(name, cluster.list_node_pids(), arguments.repeats), flush=True)
 
 
 if __name__ == "__main__":

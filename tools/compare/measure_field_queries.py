@@ -17,11 +17,12 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from clickhouse import QUERY_SETTINGS, ClickHouse, start_clickhouse
-from cluster import (Cluster, Json, add_cluster_arguments, evict_files, get_precise_cpu_seconds, make_scratch_directory,
-                     start_cluster)
+from cluster import Cluster, Json, add_cluster_arguments, evict_files, make_scratch_directory, start_cluster
 from field_inputs import END_SECONDS, SEGMENT_COUNT, SEGMENT_SECONDS
 from field_queries import Dataset, Query, make_dashboard_queries, make_datasets
-from measure_queries import get_json, open_connection, summarize_lines, wait_until_idle
+from harness import HttpClient
+from harness.processes import get_precise_cpu_seconds
+from measure_queries import get_json, summarize_lines, wait_until_idle
 
 RUN_COUNT = 3
 REFRESH_COUNT = 24
@@ -84,8 +85,7 @@ class Comparison:
         return (self.dataset.generate_segment(index, self.segment_line_count) for index in indexes)
 
     def insert_into_wintrail(self, cluster: Cluster, indexes: range) -> None:
-        command = [cluster.bin_directory / "wintrail", "insert", "--quiet", "--url",
-                   cluster.get_processes(role="node")[0]["url"]]
+        command = [str(cluster.binary), "insert", "--quiet", "--url", cluster.list_urls()[0]]
         with subprocess.Popen(command, stdin=subprocess.PIPE, pipesize=1 << 20) as client:
             assert client.stdin
             start_time = time.monotonic()
@@ -105,8 +105,8 @@ class Comparison:
         with self.start_wintrail(self.directory) as cluster:
             self.insert_into_wintrail(cluster, range(SEGMENT_COUNT))
             wait_until_idle(cluster)
-            return self.describe_parts(get_json(open_connection(cluster), "/api/v1/shards/0", {})["parts"],
-                                       get_precise_cpu_seconds(cluster.get_node_pids()))
+            return self.describe_parts(get_json(HttpClient(), cluster.list_urls()[0], "/api/v1/shards/0")["parts"],
+                                       get_precise_cpu_seconds(cluster.list_node_pids()))
 
     def load_clickhouse(self) -> str:
         with start_clickhouse(self.directory / "clickhouse") as clickhouse:
@@ -135,10 +135,10 @@ class Comparison:
 
     def measure_query(self, cluster: Cluster, clickhouse: ClickHouse, query: Query) -> tuple[float, float]:
         """Run `query` on each system, compare the answers, and return both CPU times in ms."""
-        connection, pids = open_connection(cluster), cluster.get_node_pids()
-        connection.connect()
+        client, url, pids = HttpClient(), cluster.list_urls()[0], cluster.list_node_pids()
+        client.connect(url)
         wintrail_seconds = -get_precise_cpu_seconds(pids)
-        answer = get_json(connection, "/api/v1/query", query.parameters)
+        answer = get_json(client, url, "/api/v1/query", **query.parameters)
         wintrail_seconds += get_precise_cpu_seconds(pids)
         clickhouse_seconds = -get_precise_cpu_seconds([clickhouse.process.pid])
         rows = clickhouse.select_rows(f"{query.sql} SETTINGS {QUERY_SETTINGS}")

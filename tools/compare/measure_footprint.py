@@ -6,11 +6,11 @@ import json
 import statistics
 import subprocess
 import time
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Cluster, Json, add_cluster_arguments, get_cpu_seconds, get_resident_bytes
-from cluster import make_scratch_directory, start_cluster
+from cluster import Cluster, Json, add_cluster_arguments, make_scratch_directory, start_cluster
+from harness import HttpClient
+from harness.processes import get_cpu_seconds, get_resident_bytes
 
 MEBIBYTE = 1 << 20
 # A shard merges its newest parts ten seconds after the last insert.
@@ -32,12 +32,8 @@ def run_load(cluster: Cluster, *flags: object) -> Json:
     return figures
 
 
-def get_node_pids(cluster: Cluster) -> list[int]:
-    return [process["pid"] for process in cluster.get_processes(role="node")]
-
-
 def measure_idle_cpu(cluster: Cluster, seconds: int) -> None:
-    before = {pid: get_cpu_seconds(pid) for pid in get_node_pids(cluster)}
+    before = {pid: get_cpu_seconds(pid) for pid in cluster.list_node_pids()}
     time.sleep(seconds)
     busiest = max(get_cpu_seconds(pid) - cpu_seconds for pid, cpu_seconds in before.items())
     print(f"idle node: {100 * busiest / seconds:.2f}% of a core")
@@ -45,34 +41,28 @@ def measure_idle_cpu(cluster: Cluster, seconds: int) -> None:
 
 def measure_lone_inserts(cluster: Cluster) -> None:
     latencies_ms = []
-    for node in cluster.get_processes(role="node") * 5:
+    for url in cluster.list_urls() * 5:
         time.sleep(1.5)
         start = time.monotonic()
-        with urllib.request.urlopen(f"{node['url']}/api/v1/insert", b'{"service": "probe", "message": "hello"}'):
-            latencies_ms.append(1000 * (time.monotonic() - start))
+        HttpClient().post(url, "/api/v1/insert", b'{"service": "probe", "message": "hello"}').require_success()
+        latencies_ms.append(1000 * (time.monotonic() - start))
     print(f"one insert into an idle cluster: median {statistics.median(latencies_ms):.1f} ms, "
           f"maximum {max(latencies_ms):.1f} ms")
 
 
-def read_live_bytes(node_url: str) -> int:
-    with urllib.request.urlopen(f"{node_url}/metrics") as response:
-        lines = response.read().decode().splitlines()
-    return next(int(float(line.split()[-1])) for line in lines if line.startswith("wintrail_memory_live_bytes"))
-
-
 def measure_under_load(cluster: Cluster, seconds: int) -> str:
     """A node's live memory is the least of its samples in the load's last quarter, which omits work in progress."""
-    urls = [node["url"] for node in cluster.get_processes(role="node")]
-    samples: dict[str, list[int]] = {url: [] for url in urls}
+    urls = cluster.list_urls()
+    samples: dict[str, list[float]] = {url: [] for url in urls}
     with ThreadPoolExecutor() as executor:
         load = executor.submit(run_load, cluster, *SHARD_LOAD, "--duration", f"{seconds}s")
         time.sleep(0.75 * seconds)
         for _ in range(LIVE_SAMPLE_COUNT):
             time.sleep(0.25 * seconds / LIVE_SAMPLE_COUNT)
             for url in urls:
-                samples[url].append(read_live_bytes(url))
+                samples[url].append(HttpClient().get_metrics(url)["wintrail_memory_live_bytes"])
         peak_bytes = load.result()["max_node_resident_bytes"]
-    final_bytes = max(map(get_resident_bytes, get_node_pids(cluster)))
+    final_bytes = max(map(get_resident_bytes, cluster.list_node_pids()))
     live_bytes = max(min(values) for values in samples.values())
     return (f"live {live_bytes / MEBIBYTE:.1f} MiB; resident {final_bytes / MEBIBYTE:.0f} MiB at the end, "
             f"peak {peak_bytes / MEBIBYTE:.0f} MiB")

@@ -135,15 +135,15 @@ class Comparison:
 
     def inject_faults(self, cluster: Cluster) -> None:
         """Kill one machine after a third of the run and freeze another after two thirds, coordinators included."""
-        killed, frozen = (process["machine"] for process in cluster.get_processes(role="coordinator")[:2])
+        killed, frozen = (process["machine"] for process in cluster.list_processes("coordinator")[:2])
         sleep_until(self.start_time + self.arguments.duration / 3)
-        cluster.signal_machine(killed, signal.SIGKILL)
+        cluster.send_signal(signal.SIGKILL, *cluster.list_names(killed))
         time.sleep(FAULT_SECONDS)
-        cluster.start_machine(killed)
+        cluster.start_processes(*cluster.list_names(killed))
         sleep_until(self.start_time + self.arguments.duration * 2 / 3)
-        cluster.signal_machine(frozen, signal.SIGSTOP)
+        cluster.send_signal(signal.SIGSTOP, *cluster.list_names(frozen))
         time.sleep(FAULT_SECONDS)
-        cluster.signal_machine(frozen, signal.SIGCONT)
+        cluster.send_signal(signal.SIGCONT, *cluster.list_names(frozen))
 
 
 def format_summary(name: str, results: Json) -> str:

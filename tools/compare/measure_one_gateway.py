@@ -8,13 +8,12 @@ import argparse
 import json
 import os
 import re
-import ssl
 import subprocess
 import sys
 import time
-import urllib.request
 
 from cluster import Cluster, Json, add_cluster_arguments, make_scratch_directory, start_cluster
+from harness import HttpClient
 
 # The senders open their connections meanwhile.
 CONNECT_SECONDS = 8
@@ -33,12 +32,9 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
 
 def read_cpu_seconds(cluster: Cluster, url: str) -> dict[str, float]:
     """Return the CPU time of the node's event loop, and of each class of its work."""
-    config = cluster.directory / "config"
-    token = (config / "admin.token").read_text().strip()
-    request = urllib.request.Request(f"{url}/metrics", headers={"Authorization": f"Bearer {token}"})
-    with urllib.request.urlopen(request, context=ssl.create_default_context(cafile=config / "ca.pem")) as response:
-        samples = re.findall(r'^wintrail_(?:event_loop|work)_cpu_seconds_total(?:{class="(.*)"})? (.*)$',
-                             response.read().decode(), re.MULTILINE)
+    response = HttpClient(cluster.make_tls_context(), cluster.read_token("admin")).get(url, "/metrics")
+    samples = re.findall(r'^wintrail_(?:event_loop|work)_cpu_seconds_total(?:{class="(.*)"})? (.*)$',
+                         response.require_success().body.decode(), re.MULTILINE)
     return {work_class or "event loop": float(value) for work_class, value in samples}
 
 
@@ -50,7 +46,7 @@ def run_load(arguments: argparse.Namespace, bench_flags: list[str]) -> tuple[Jso
         os.sched_setaffinity(0, cores[-arguments.cores:])
         with start_cluster(directory / "cluster", arguments.bin_directory, flags) as cluster:
             os.sched_setaffinity(0, cores[:-arguments.cores])
-            url = cluster.get_processes(role="node")[0]["url"]
+            url = cluster.list_urls()[0]
             start_time = int(time.time()) + CONNECT_SECONDS
             command = cluster.make_bench_command(
                 f"--url={url}", "--shape=standard", f"--rate={arguments.rate}", "--query-rate=0", "--threads=10",

@@ -8,7 +8,6 @@ lines, with its indexes on trace ids and on the words of messages, and runs each
 import argparse
 import collections
 import contextlib
-import http.client
 import itertools
 import json
 import os
@@ -17,16 +16,16 @@ import shlex
 import statistics
 import subprocess
 import time
-import urllib.parse
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from clickhouse import QUERY_SETTINGS, ClickHouse, start_clickhouse
-from cluster import (DEFAULT_BIN_DIRECTORY, Cluster, Json, add_cluster_arguments, get_precise_cpu_seconds,
-                     make_scratch_directory, start_cluster)
+from cluster import DEFAULT_BIN_DIRECTORY, Cluster, Json, add_cluster_arguments, make_scratch_directory, start_cluster
+from harness import HttpClient
+from harness.processes import get_precise_cpu_seconds
 
 T = TypeVar("T")
 
@@ -81,10 +80,10 @@ def run_on_lines(generator: Path | None, line_count: int, script: str, output_pa
 
 
 def load_lines(cluster: Cluster, generator: Path | None, line_count: int, directory: Path) -> None:
-    url = cluster.get_processes(role="node")[0]["url"]
+    url = cluster.list_urls()[0]
     scripts = {directory / name: script for name, script in EXTRACTS.items()}
     scripts[cluster.directory / "insert.json"] = shlex.join(
-        [str(cluster.bin_directory / "wintrail"), "insert", "--json", "--url", url])
+        [str(cluster.binary), "insert", "--json", "--url", url])
     with ThreadPoolExecutor(len(scripts)) as pool:
         list(pool.map(lambda path: run_on_lines(generator, line_count, scripts[path], path), scripts))
 
@@ -177,22 +176,13 @@ def make_queries(directory: Path, line_count: int) -> list[Query]:
                        f"(trace_id = '{trace_id}' OR hasToken(message, '{trace_id}'))", end_seconds, [needle])]
 
 
-def get_json(connection: http.client.HTTPConnection, path: str, parameters: Json) -> Json:
-    connection.request("GET", f"{path}?{urllib.parse.urlencode(parameters)}")
-    response = connection.getresponse()
-    answer: Json = json.loads(response.read())
-    if response.status != 200:
-        raise SystemExit(f"{path} {parameters} answered {response.status}: {answer}")
-    return answer
-
-
-def open_connection(cluster: Cluster) -> http.client.HTTPConnection:
-    return http.client.HTTPConnection(urllib.parse.urlsplit(cluster.get_processes(role="node")[0]["url"]).netloc)
+def get_json(client: HttpClient, url: str, path: str, **parameters: Any) -> Json:
+    return dict(client.get(url, path, **parameters).require_success().parse_json())
 
 
 def wait_until_idle(cluster: Cluster, period_seconds: float = 12) -> None:
     """Return after a period without a merge. The default period exceeds the merge policy's idle time."""
-    pids = cluster.get_node_pids()
+    pids = cluster.list_node_pids()
     while True:
         cpu_seconds = get_precise_cpu_seconds(pids)
         time.sleep(period_seconds)
@@ -219,9 +209,9 @@ def check_summary(name: str, actual: object, expected: object) -> None:
 
 
 def measure_query(cluster: Cluster, query: Query, min_seconds: float) -> tuple[float, float]:
-    connection = open_connection(cluster)
-    return measure_calls(cluster.get_node_pids(),
-                         lambda: get_json(connection, "/api/v1/query", query.parameters),
+    client, url = HttpClient(), cluster.list_urls()[0]
+    return measure_calls(cluster.list_node_pids(),
+                         lambda: get_json(client, url, "/api/v1/query", **query.parameters),
                          lambda answer: check_summary(query.name, query.summarize_answer(answer), query.expected),
                          min_seconds)
 
@@ -280,7 +270,7 @@ def main() -> None:
             load_clickhouse(clickhouse, arguments.generator, arguments.lines)
         if not is_loaded:
             wait_until_idle(cluster)
-        parts = get_json(open_connection(cluster), "/api/v1/shards/0", {})["parts"]
+        parts = get_json(HttpClient(), cluster.list_urls()[0], "/api/v1/shards/0")["parts"]
         print(f"{arguments.lines} lines in {len(parts)} parts of {sum(part['bytes'] for part in parts)} bytes\n")
         runs = ["Warm"] + ["Cold"] * (arguments.cold_runs > 0) + ["ClickHouse"] * arguments.clickhouse
         print("| Query |" + "".join(f" {run} CPU, ms | {run} latency, ms |" for run in runs))

@@ -43,9 +43,9 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
 
 def insert_history(cluster: Cluster, line_count: int, workload_flags: list[str]) -> None:
     command = [str(BENCH), "generate", f"--lines={line_count}", f"--rate={line_count / HISTORY_SECONDS}"]
-    url = cluster.get_processes(role="node")[0]["url"]
+    url = cluster.list_urls()[0]
     with subprocess.Popen(command + workload_flags, stdout=subprocess.PIPE) as generator:
-        subprocess.run([str(cluster.bin_directory / "wintrail"), "insert", "--quiet", "--concurrency=48", "--url", url,
+        subprocess.run([str(cluster.binary), "insert", "--quiet", "--concurrency=48", "--url", url,
                         *cluster.get_credential_flags()], stdin=generator.stdout, check=True)
 
 
@@ -61,10 +61,9 @@ def run_flood(arguments: argparse.Namespace, bench_flags: list[str]) -> Json:
             cluster.drop_caches()
             os.sched_setaffinity(0, cores[:-arguments.cores])
             start_time = int(time.time()) + CONNECT_SECONDS
-            config = directory / "cluster/config"
             scans = executor.submit(run_scan_load, ScanLoad(
-                [node["url"] for node in cluster.get_processes(role="node")], str(config / "ca.pem"),
-                (config / "query.token").read_text().strip(), arguments.scan_rate, start_time + NORMAL_SECONDS,
+                cluster.list_urls(), str(cluster.config_directory / "ca.pem"), cluster.read_token("query"),
+                arguments.scan_rate, start_time + NORMAL_SECONDS,
                 arguments.flood_duration))
             subprocess.run(cluster.make_bench_command(
                 *workload_flags, "--shape=standard", "--shared-services", "--senders=100", f"--rate={arguments.rate}",

@@ -10,6 +10,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from harness import make_tls_context  # noqa: E402
+
 TIMEOUT_SECONDS = 3
 # Method, path and the right that the request needs.
 CLIENT_REQUESTS = [("POST", "/api/v1/insert", "insert"), ("POST", "/loki/api/v1/push", "insert"),
@@ -24,13 +27,6 @@ class Check:
     description: str
     outcome: str
     has_passed: bool
-
-
-def make_tls_context(config_directory: Path, certificate_directory: Path | None) -> ssl.SSLContext:
-    context = ssl.create_default_context(cafile=config_directory / "ca.pem")
-    if certificate_directory:
-        context.load_cert_chain(certificate_directory / "certificate.pem", certificate_directory / "key.pem")
-    return context
 
 
 def send_request(address: str, context: ssl.SSLContext | None, request: str) -> str:
@@ -62,7 +58,7 @@ def read_secret(config_directory: Path, right: str) -> str:
 
 
 def check_client_port(address: str, config_directory: Path, foreign_directory: Path) -> Iterator[Check]:
-    context = make_tls_context(config_directory, None)
+    context = make_tls_context(config_directory / "ca.pem")
     outcome = send_request(address, None, format_request(address, "GET", "/api/v1/status"))
     yield Check("no TLS", outcome, outcome in ("closed", "400"))
     for method, path, right in CLIENT_REQUESTS:
@@ -86,7 +82,8 @@ def check_mutual_tls_port(address: str, speaks_http: bool, config_directory: Pat
                                        ("another cluster's certificate", foreign_directory / "node-0", "closed"),
                                        ("a node's certificate", config_directory / "node-0",
                                         "200" if speaks_http else "open")]:
-        outcome = send_request(address, make_tls_context(config_directory, directory), request if speaks_http else "")
+        context = make_tls_context(config_directory / "ca.pem", directory)
+        outcome = send_request(address, context, request if speaks_http else "")
         yield Check(label, outcome, outcome == expected)
 
 

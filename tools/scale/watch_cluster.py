@@ -7,42 +7,23 @@ identical part sets at one position (status 0), or when --timeout has passed (st
 
 import argparse
 import json
-import ssl
 import sys
 import time
-import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
-Json = dict[str, Any]
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from harness import HttpClient, Json, make_tls_context  # noqa: E402
 
 
-class ClusterClient:
-    def __init__(self, config_directory: Path, urls: list[str]) -> None:
-        self.urls = urls
-        self.tls_context = ssl.create_default_context(cafile=config_directory / "ca.pem")
-        self.headers = {"Authorization": "Bearer " + (config_directory / "query.token").read_text().strip()}
-
-    def fetch_json(self, url: str) -> Json | None:
-        try:
-            request = urllib.request.Request(url, headers=self.headers)
-            with urllib.request.urlopen(request, timeout=3, context=self.tls_context) as response:
-                body: Json = json.load(response)
-                return body
-        except (OSError, ValueError):
-            return None
-
-    def fetch_status(self) -> Json | None:
-        return next(filter(None, (self.fetch_json(url + "/api/v1/status") for url in self.urls)), None)
-
-    def check_part_sets(self, status: Json, shard: Json) -> bool:
-        urls = [node["url"] for node in status["nodes"] if node["name"] in shard["placement"]]
-        replicas = [self.fetch_json(f"{url}/api/v1/shards/{shard['shard']}") or {} for url in urls]
-        return all(replica.get("state") == "active" and replica["pending_parts"] == 0
-                   and (replica["position"], replica["parts"]) == (replicas[0]["position"], replicas[0]["parts"])
-                   for replica in replicas)
+def check_part_sets(client: HttpClient, status: Json, shard: Json) -> bool:
+    urls = [node["url"] for node in status["nodes"] if node["name"] in shard["placement"]]
+    responses = [client.get(url, f"/api/v1/shards/{shard['shard']}") for url in urls]
+    replicas = [response.parse_json() if response.is_ok else {} for response in responses]
+    return all(replica.get("state") == "active" and replica["pending_parts"] == 0
+               and (replica["position"], replica["parts"]) == (replicas[0]["position"], replicas[0]["parts"])
+               for replica in replicas)
 
 
 def summarize_status(status: Json) -> Json:
@@ -69,12 +50,13 @@ def main() -> int:
     parser.add_argument("--timeout", type=float, default=float("inf"), help="in seconds")
     parser.add_argument("--report-interval", type=float, default=30, help="in seconds")
     arguments = parser.parse_args()
-    client = ClusterClient(arguments.config_directory, arguments.urls.split(","))
+    token = (arguments.config_directory / "query.token").read_text().strip()
+    client = HttpClient(make_tls_context(arguments.config_directory / "ca.pem"), token, timeout=3)
     start_time = time.time()
     last_report_time, last_health = 0.0, None
     converged_shards: set[int] = set()
     while time.time() - start_time < arguments.timeout:
-        status = client.fetch_status()
+        status = client.get_status(arguments.urls.split(","))
         summary = summarize_status(status) if status else {"health": "unreachable"}
         health = [summary.get(key) for key in ("health", "unreachable_nodes", "replica_states", "moves")]
         if health != last_health or time.time() - last_report_time >= arguments.report_interval:
@@ -83,7 +65,7 @@ def main() -> int:
         if arguments.until_converged and status and status["health"] == "healthy" and not summary["moves"]:
             shards = [shard for shard in status["shards"] if shard["shard"] not in converged_shards]
             with ThreadPoolExecutor(8) as pool:
-                results = pool.map(client.check_part_sets, [status] * len(shards), shards)
+                results = pool.map(lambda shard: check_part_sets(client, status, shard), shards)
             converged_shards.update(shard["shard"] for shard, is_converged in zip(shards, results) if is_converged)
             if len(converged_shards) == len(status["shards"]):
                 end_time = time.time()
