@@ -197,7 +197,7 @@ def test_rsyslog_retries_until_its_token_is_loaded(tmp_path, bulk_mode):
         wait_until(has_refused_request, "rsyslog's token is refused")
         token_file = config_directory / "node-0/tokens.toml"
         token_file.write_text(token_file.read_text().replace(tokens["insert"], RSYSLOG_TOKEN))
-        cluster.send_signal("node-0", signal.SIGHUP)
+        cluster.send_signal(signal.SIGHUP, "node-0")
         wait_until(lambda: "line 4" in list_messages(), "the last line is stored")
         assert list_messages() == [f"line {index}" for index in range(5)]
 

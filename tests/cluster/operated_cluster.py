@@ -3,23 +3,21 @@
 import json
 import signal
 import subprocess
-import urllib.request
 from contextlib import contextmanager
 
-from local_cluster import TIMEOUT_SECONDS, WINTRAIL, LocalCluster, wait_until
+from local_cluster import TIMEOUT_SECONDS, WINTRAIL, DrivenCluster, LocalCluster, send_request, wait_until
 
 COORDINATORS = ["coordinator-0", "coordinator-1", "coordinator-2"]
 NODES = ["node-0", "node-1", "node-2"]
 
 
 def call_etcd(url, path, body=None):
-    with urllib.request.urlopen(url + path, json.dumps(body or {}).encode(), timeout=2) as response:
-        return json.load(response)
+    return send_request("POST", url, path, json.dumps(body or {}).encode(), timeout=2).require_success().parse_json()
 
 
-class OperatedCluster(LocalCluster):
-    def __init__(self, directory, base_port, options=(), node_flags=()):
-        super().__init__(directory, base_port, options, node_flags)
+class Operations(DrivenCluster):
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
         self.messages = []
 
     def wait_until_settled(self, is_expected=lambda status: True):
@@ -62,3 +60,7 @@ class OperatedCluster(LocalCluster):
                 assert load.returncode == 0, output
             finally:
                 load.kill()
+
+
+class OperatedCluster(Operations, LocalCluster):
+    pass

@@ -330,7 +330,7 @@ def test_restore_on_real_machines_and_backup_of_a_secured_cluster(cluster, tmp_p
         assert "in use" in restore_node("node-0", check=False).stderr
 
         run_failing_command(deployment, "admin", "backup", tmp_path / "second", exit_code=4,
-                            WINTRAIL_TOKEN=deployment.read_secret("query"))
+                            WINTRAIL_TOKEN=deployment.read_token("query"))
         assert back_up(deployment, tmp_path / "second")["lines"] == back_up(cluster, tmp_path / "backup")["lines"]
 
 

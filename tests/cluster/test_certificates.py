@@ -1,6 +1,5 @@
 """Renewal, expiry metrics and other authorities, as docs/operations.md describes them."""
 
-import http.client
 import os
 import re
 import signal
@@ -12,6 +11,7 @@ import tomllib
 
 import pytest
 
+from harness import make_tls_context
 from local_cluster import LocalCluster, make_lines, wait_until
 
 NODES = ["node-0", "node-1", "node-2"]
@@ -42,9 +42,7 @@ def read_expiry_metrics(cluster):
 
 def make_context(cluster):
     directory = cluster.directory / "config/node-1"
-    context = ssl.create_default_context(cafile=directory / "ca.pem")
-    context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
-    return context
+    return make_tls_context(directory / "ca.pem", directory)
 
 
 def connect_tls(cluster, name, address_key, context=None, session=None):
@@ -162,8 +160,7 @@ def test_cluster_up_with_an_intermediate_authority_and_a_foreign_client_certific
     with LocalCluster(tmp_path / "cluster", 8580, options, node_flags) as cluster:
         context = ssl.create_default_context(cafile=public_root[0])
         context.check_hostname = False
-        address = cluster.list_urls()[0].removeprefix("https://")
-        cluster.open_connection = lambda name: http.client.HTTPSConnection(address, timeout=30, context=context)
+        cluster.make_tls_context = lambda: context
         assert send_admin_request(cluster, "POST", "/api/v1/insert", make_lines("foreign", 3)).status == 200
         day_counts = {name: count_days_until(expiry) for name, expiry in read_expiry_metrics(cluster).items()}
         assert day_counts == {"client": 30, "peer": 10, "store": 10}

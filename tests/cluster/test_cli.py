@@ -109,11 +109,11 @@ def test_slow_pipe_is_stored_before_it_ends_and_tail_follows_across_a_node_failu
 
 
 def test_frozen_first_node_fails_over_without_duplicates(cluster):
-    cluster.send_signal("node-0", signal.SIGSTOP)
+    cluster.send_signal(signal.SIGSTOP, "node-0")
     try:
         cluster.run_command("insert", stdin=make_lines("frozen", 100))
     finally:
-        cluster.send_signal("node-0", signal.SIGCONT)
+        cluster.send_signal(signal.SIGCONT, "node-0")
     cluster.wait_until_healthy()
     assert list_indexes(cluster.export_lines("frozen")) == list(range(100))
 

@@ -3,13 +3,11 @@
 import os
 import shutil
 import socket
-import urllib.error
-import urllib.request
 
 import pytest
 
 from deployed_cluster import HOSTS, make_deployment, run_deployment
-from local_cluster import WINTRAIL, wait_until
+from local_cluster import WINTRAIL, send_request, wait_until
 from operated_cluster import COORDINATORS, NODES, call_etcd
 
 
@@ -69,26 +67,25 @@ def test_coordinator_without_a_store_refuses_them_too(tmp_path, foreign_credenti
 ])
 def test_client_port_needs_a_token_with_the_right(deployment, path, body, allowed_tokens):
     def get_http_status(url, secret):
-        request = urllib.request.Request(url + path, body, {"Authorization": f"Bearer {secret}"} if secret else {})
-        try:
-            return urllib.request.urlopen(request, timeout=30, context=deployment.make_tls_context()).status
-        except urllib.error.HTTPError as error:
-            return error.code
+        headers = {"Content-Type": "application/x-www-form-urlencoded"} if body is not None else {}
+        headers |= {"Authorization": f"Bearer {secret}"} if secret else {}
+        method = "GET" if body is None else "POST"
+        return send_request(method, url, path, body, headers, deployment.make_tls_context(), timeout=30).status
 
     url = deployment.list_urls()[0]
     assert get_http_status(url, None) == 401
     assert get_http_status(url, "0" * 48) == 401
     for name in ["insert", "query", "admin"]:
-        assert get_http_status(url, deployment.read_secret(name)) == (200 if name in allowed_tokens else 403)
+        assert get_http_status(url, deployment.read_token(name)) == (200 if name in allowed_tokens else 403)
     with pytest.raises(OSError):
-        urllib.request.urlopen(url.replace("https", "http") + path, body, timeout=30)
+        get_http_status(url.replace("https", "http"), None)
 
 
 def test_secrets_stay_in_private_files(deployment):
     deployment.check_lines()
     visible_text = "".join(path.read_text() for path in deployment.directory.glob("*.log"))
     visible_text += "".join(path.read_text() for path in deployment.config_directory.glob("*/config.toml"))
-    assert not any(deployment.read_secret(name) in visible_text for name in ["insert", "query", "admin"])
+    assert not any(deployment.read_token(name) in visible_text for name in ["insert", "query", "admin"])
     assert all(path.stat().st_mode & 0o077 == 0 for path in deployment.config_directory.rglob("*"))
     assert not list(deployment.config_directory.glob("*/ca-key.pem"))
 

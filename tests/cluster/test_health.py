@@ -3,10 +3,10 @@
 import base64
 import os
 import signal
-import urllib.error
 
 import pytest
 
+from harness import HttpStatusError
 from local_cluster import wait_until
 from operated_cluster import COORDINATORS, OperatedCluster, call_etcd
 
@@ -54,7 +54,7 @@ def test_space_alarm_is_named_and_cleared(tmp_path):
             os.kill(cluster.get_process(name)["pid"], signal.SIGSTOP)
         try:
             value = base64.b64encode(bytes(500_000)).decode()
-            with pytest.raises(urllib.error.HTTPError):
+            with pytest.raises(HttpStatusError):
                 wait_until(lambda: not call_etcd(url, "/v3/kv/put", {"key": "eA==", "value": value}), "etcd is full")
             response = send_insert(cluster)
             assert response.get_error_code() == "disk_full" and b"NOSPACE" in response.body
@@ -63,7 +63,7 @@ def test_space_alarm_is_named_and_cleared(tmp_path):
             assert cluster.read_metric("wintrail_store_refuses_writes") == 1
         finally:
             for name in COORDINATORS:
-                cluster.send_signal(name, signal.SIGCONT)
+                cluster.send_signal(signal.SIGCONT, name)
         wait_for_status(cluster, lambda status: status["health"] == "healthy" and all(
             coordinator["database_bytes"] < 4_000_000 for coordinator in status["coordinators"]))
         cluster.insert_lines(2)

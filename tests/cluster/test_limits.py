@@ -9,9 +9,9 @@ import socket
 import subprocess
 import threading
 import time
-from pathlib import Path
 
 import pytest
+from harness.processes import get_resident_bytes
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, make_lines, wait_until
 
 MEBIBYTE = 1 << 20
@@ -20,11 +20,6 @@ NODE_FLAGS = ["--receive-buffer", "256MiB", "--gateway-buffer", "256MiB", "--ins
               "--query-memory", "16MiB", "--total-query-memory", "64MiB", "--max-series", "1000", "--threads", "4",
               "--header-timeout", "2s", "--body-timeout", "2s", "--max-connections", "200"]
 WIDE_LINE_COUNT = 100_000
-
-
-def read_peak_memory(process):
-    status = Path(f"/proc/{process['pid']}/status").read_text()
-    return int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) * 1024
 
 
 @pytest.fixture(scope="module")
@@ -58,7 +53,7 @@ def check_ingest_and_memory(cluster, request):
         is_finished.set()
         line_count = sender.result()
     assert [line["index"] for line in cluster.export_lines(service)] == list(range(line_count))
-    assert max(map(read_peak_memory, cluster.list_processes("node"))) < MEMORY_CAP_BYTES
+    assert max(get_resident_bytes(pid, is_peak=True) for pid in cluster.list_node_pids()) < MEMORY_CAP_BYTES
 
 
 def send_concurrently(count, send_request):

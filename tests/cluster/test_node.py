@@ -160,7 +160,7 @@ def test_secured_cluster_checks_tokens_and_reloads_them(tmp_path):
 
         token_file = config / "node-0/tokens.toml"
         token_file.write_text(token_file.read_text().replace(tokens["query"], "another-secret-0123456789"))
-        cluster.send_signal("node-0", signal.SIGHUP)
+        cluster.send_signal(signal.SIGHUP, "node-0")
         wait_until(lambda: cluster.send_request("GET", "/metrics", headers=basic).status == 401, "the token is revoked")
     logs = "".join(path.read_text() for path in (tmp_path / "logs").iterdir())
     assert logs and not any(secret in logs for secret in tokens.values())

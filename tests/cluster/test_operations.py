@@ -155,7 +155,7 @@ def test_cluster_json_describes_process_groups_and_down_ends_them(tmp_path):
         assert cluster.list_processes() == processes
         assert "cannot change" in cluster.run_cluster_command("up", "--shards", 5, check=False).stderr
         assert "no process named" in cluster.run_cluster_command("start", "node-9", check=False).stderr
-        cluster.send_signal("node-1", signal.SIGSTOP)
+        cluster.send_signal(signal.SIGSTOP, "node-1")
     assert not any(map(is_group_alive, processes))
 
 

@@ -6,10 +6,10 @@ import sys
 from pathlib import Path
 
 import pytest
-from fault_tools_path import ROOT
 
 from fault_testing.machines import find_missing_support
 
+ROOT = Path(__file__).resolve().parents[2]
 BINARY_DIRECTORY = Path(os.environ.get("WINTRAIL_BIN_DIR", ROOT / "build/release/bin"))
 
 

@@ -1,6 +1,5 @@
 """Plants contradictions between the reported health and the results of requests."""
 
-import fault_tools_path  # noqa: F401
 import pytest
 from fault_testing.health_checks import HealthCheck
 from fault_testing.history import HealthSample, Insert, Read

@@ -3,7 +3,6 @@
 from contextlib import closing
 from dataclasses import replace
 
-import fault_tools_path  # noqa: F401
 import pytest
 from fault_testing.checker import check_history
 from fault_testing.history import (Body, Convergence, CopyProbe, Fault, Header, HistoryWriter, Insert, LogEntries, Part,

@@ -1,10 +1,5 @@
-import sys
-from pathlib import Path
-
 import pytest
 
-# For local_cluster, when only this directory is run.
-sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
 pytest.register_assert_rewrite("browser")
 
 

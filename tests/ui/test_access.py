@@ -22,7 +22,7 @@ def cluster(tmp_path_factory):
         for path in cluster.directory.glob("config/**/tokens.toml"):
             path.write_text(f'{path.read_text()}\n[[tokens]]\nsecret = "{BOUND_TOKEN}"\nrights = ["query"]\n'
                             'tenants = ["team-a", "team-b"]\n')
-        cluster.send_signal("node-0", signal.SIGHUP)
+        cluster.send_signal(signal.SIGHUP, "node-0")
         headers = {"Authorization": f"Bearer {BOUND_TOKEN}"}
         wait_until(lambda: cluster.send_request("GET", "/api/v1/status", headers=headers).status == 403,
                    "the bound token is loaded")

@@ -45,7 +45,7 @@ def test_cluster_page_updates_and_keeps_the_selection_and_the_scroll_position(cl
 def test_cluster_page_of_a_frozen_node_turns_grey_before_the_request_times_out(cluster, browser):
     browser.open_page(cluster.get_process("node-0")["url"], CLUSTER_PAGE)
     browser.wait_for_texts("#verdict", ["healthy"])
-    cluster.send_signal("node-0", signal.SIGSTOP)
+    cluster.send_signal(signal.SIGSTOP, "node-0")
     browser.wait_for_substring("#notice", "did not answer within 3 s")
     browser.find_element("#cluster-page.stale")
     browser.run_script("document.querySelector('#notice a').focus()")

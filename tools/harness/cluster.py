@@ -48,7 +48,7 @@ class Cluster(ABC):
             os.killpg(self.get_process(name)["pid"], signal_number)
 
     def is_secure(self) -> bool:
-        return self.list_urls()[0].startswith("https:")
+        return bool(self.list_processes("node")[0]["url"].startswith("https:"))
 
     def read_token(self, right: str) -> str:
         return (self.config_directory / f"{right}.token").read_text().strip()
