@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from fault_testing.machines import find_missing_support
+from harness.namespaces import find_missing_support
 
 ROOT = Path(__file__).resolve().parents[2]
 BINARY_DIRECTORY = Path(os.environ.get("WINTRAIL_BIN_DIR", ROOT / "build/release/bin"))

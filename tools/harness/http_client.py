@@ -73,8 +73,8 @@ class Response:
         return {pair.split(":")[0]: int(pair.split(":")[1]) for pair in header.split(",") if pair}
 
 
-def make_tls_context(ca_file: Path | str, credentials_directory: Path | None = None) -> ssl.SSLContext:
-    """`credentials_directory` is a process's configuration directory, which supplies the client certificate."""
+def make_tls_context(ca_file: Path | str | None, credentials_directory: Path | None = None) -> ssl.SSLContext:
+    """Without `ca_file` it trusts the system's authorities. `credentials_directory` has a client certificate."""
     context = ssl.create_default_context(cafile=ca_file)
     if credentials_directory:
         context.load_cert_chain(credentials_directory / "certificate.pem", credentials_directory / "key.pem")

@@ -6,12 +6,13 @@ import time
 from contextlib import AbstractContextManager, contextmanager
 from typing import Callable, Iterator
 
+from harness import ScenarioError
+
 from .cluster import Process
 from .experiment import Experiment, Layout, Scenario
 from .failover_scenario import ACKNOWLEDGEMENT_LIMIT_MILLISECONDS
 from .injector import join_names
 from .recorder import RecorderOptions
-from .system import ScenarioError
 
 LOAD_FLAGS = "--rate 20000 --senders 200 --services 1000 --query-rate 30 --query-delay 0s"
 # Shorter than an election timeout and than the silence after which a node counts as failed.

@@ -1,19 +1,16 @@
-"""Starts a real cluster and signals its processes."""
+"""Tracks which processes of a cluster are meant to run, and reads the cluster's state."""
 
-import json
 import os
 import re
 import signal
-import subprocess
-import tomllib
-from abc import ABC, abstractmethod
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Iterable
 
-from .http_client import HttpClient
-from .machines import Machine
-from .system import is_group_running, read_process_status, run_command, wait_until
+from harness import HttpClient, LoopbackCluster, SimulatedCluster, wait_until
+from harness.processes import get_resident_bytes, is_group_running, read_process_status
+
+from .responses import DEFAULT_TIMEOUT_SECONDS
 
 START_TIMEOUT_SECONDS = 120
 SANITIZER_REPORT_PATTERN = re.compile(r"(?:ERROR|WARNING|FATAL): \w+Sanitizer.*|runtime error: .*")
@@ -28,24 +25,34 @@ class Process:
     pid: int | None = None  # None while it is meant to be stopped. It leads the process group.
 
 
-class Cluster(ABC):
-    def __init__(self, binary_directory: Path, directory: Path) -> None:
-        self.wintrail = binary_directory / "wintrail"
-        self.directory = directory
-        self.client = self.store_client = HttpClient()
-        self.credential_flags: list[str] = []
+class Cluster:
+    def __init__(self, launcher: LoopbackCluster | SimulatedCluster) -> None:
+        """The launcher has started every process."""
+        self.launcher = launcher
+        self.directory = launcher.directory
         self.nodes: list[Process] = []
         self.coordinators: list[Process] = []
-        self.machines: dict[str, Machine] = {}
         self.unexpected_exits: list[str] = []
+        self.add_new_processes()
+        machines = launcher.machines if isinstance(launcher, SimulatedCluster) else []
+        self.machines = {machine.name: machine for machine in machines}
+        # These clients never resend, so every request appears in the history.
+        self.client = self.store_client = HttpClient(timeout=DEFAULT_TIMEOUT_SECONDS)
+        if launcher.is_secure():
+            self.client = HttpClient(launcher.make_tls_context(), launcher.read_token("admin"), DEFAULT_TIMEOUT_SECONDS)
+            self.store_client = HttpClient(launcher.make_tls_context(launcher.config_directory / "node-0"),
+                                           timeout=DEFAULT_TIMEOUT_SECONDS)
 
     @property
     def urls(self) -> list[str]:
         return [node.url for node in self.nodes]
 
-    @abstractmethod
-    def _launch_process(self, process: Process) -> int:
-        """Returns the pid."""
+    def add_new_processes(self) -> None:
+        known_names = {process.name for process in self.get_processes()}
+        for entry in self.launcher.list_processes():
+            process = Process(entry["name"], entry["machine"], entry["url"], Path(entry["data_dir"]), entry["pid"])
+            if process.name not in known_names:
+                (self.nodes if entry["role"] == "node" else self.coordinators).append(process)
 
     def get_processes(self, machine: str | None = None) -> list[Process]:
         return [process for process in self.coordinators + self.nodes if machine in (None, process.machine)]
@@ -56,7 +63,8 @@ class Cluster(ABC):
     def start_processes(self, processes: Iterable[Process]) -> None:
         for process in processes:
             if process.pid is None:
-                process.pid = self._launch_process(process)
+                self.launcher.start_processes(process.name)
+                process.pid = self.launcher.get_process(process.name)["pid"]
 
     def send_signal(self, processes: Iterable[Process], signal_number: int) -> None:
         for process in processes:
@@ -78,16 +86,15 @@ class Cluster(ABC):
 
     def run_admin_command(self, *arguments: str) -> None:
         urls = ",".join(node.url for node in self.nodes if node.pid is not None)
-        run_command(self.wintrail, "admin", *arguments, "--url", urls, *self.credential_flags)
+        self.launcher.run_text_command("admin", *arguments, "--url", urls, *self.launcher.get_credential_flags())
 
     def get_status(self) -> dict[str, Any]:
         """Empty if no node answers."""
-        responses = (self.client.get(node.url, "/api/v1/status") for node in self.nodes if node.pid is not None)
-        return next((response.body for response in responses if response.is_ok), {})
+        return self.client.get_status(node.url for node in self.nodes if node.pid is not None)
 
     def get_store_status(self, coordinator: Process) -> dict[str, Any]:
         response = self.store_client.post(coordinator.url, "/v3/maintenance/status", b"{}", timeout=3)
-        return dict(response.body) if response.is_ok else {}
+        return dict(response.parse_json()) if response.is_ok else {}
 
     def find_store_leader(self) -> Process | None:
         statuses = ((coordinator, self.get_store_status(coordinator)) for coordinator in self.coordinators)
@@ -104,8 +111,7 @@ class Cluster(ABC):
 
     def read_peak_memory(self) -> int:
         """The most bytes that any running node has had resident since it started."""
-        statuses = "".join(Path(f"/proc/{node.pid}/status").read_text() for node in self.nodes if node.pid is not None)
-        return 1024 * max(map(int, re.findall(r"VmHWM:\s+(\d+) kB", statuses)), default=0)
+        return max((get_resident_bytes(node.pid, is_peak=True) for node in self.nodes if node.pid), default=0)
 
     def find_process_failures(self) -> list[str]:
         failures = [f"{name} exited by itself" for name in self.unexpected_exits]
@@ -113,74 +119,3 @@ class Cluster(ABC):
             reports = set(SANITIZER_REPORT_PATTERN.findall(path.read_text(errors="replace")))
             failures += [f"{path}: {report}" for report in sorted(reports)]
         return failures
-
-
-class LoopbackCluster(Cluster):
-    """`wintrail cluster up`."""
-
-    def __init__(self, binary_directory: Path, directory: Path, base_port: int, node_count: int, shard_count: int,
-                 node_flags: list[str], machine_count: int) -> None:
-        super().__init__(binary_directory, directory)
-        self._node_flags = ["--", *node_flags] if node_flags else []
-        self._start_cluster("--nodes", node_count, "--shards", shard_count, "--machines", machine_count, "--base-port",
-                            base_port)
-
-    def add_nodes(self, count: int) -> list[Process]:
-        """Each is a machine of its own. Every process must be running."""
-        self._start_cluster("--nodes", len(self.nodes) + count)
-        return self.nodes[-count:]
-
-    def _start_cluster(self, *flags: str | int) -> None:
-        run_command(self.wintrail, "cluster", "up", "--data-dir", self.directory, "--detach", *flags, *self._node_flags)
-        known_names = {process.name for process in self.get_processes()}
-        for entry in self._read_process_list():
-            process = Process(entry["name"], entry["machine"], entry["url"], Path(entry["data_dir"]), entry["pid"])
-            if process.name not in known_names:
-                (self.nodes if entry["role"] == "node" else self.coordinators).append(process)
-
-    def _read_process_list(self) -> list[dict[str, Any]]:
-        return list(json.loads((self.directory / "cluster.json").read_text())["processes"])
-
-    def _launch_process(self, process: Process) -> int:
-        run_command(self.wintrail, "cluster", "start", "--data-dir", self.directory, process.name)
-        return int(next(entry["pid"] for entry in self._read_process_list() if entry["name"] == process.name))
-
-
-class NamespaceCluster(Cluster):
-    """The documented deployment, with TLS and tokens, on simulated machines. Needs enter_private_namespaces."""
-
-    def __init__(self, binary_directory: Path, directory: Path, node_count: int, shard_count: int,
-                 node_flags: list[str], link_megabits: int, shards_per_group: int) -> None:
-        super().__init__(binary_directory, directory)
-        (directory / "logs").mkdir(parents=True)
-        machines = [Machine(index, directory, link_megabits) for index in range(node_count)]
-        self.machines = {machine.name: machine for machine in machines}
-        self._node_flags = node_flags
-        self._children: list[subprocess.Popen[bytes]] = []
-        self._config_directory = config = directory / "config"
-        run_command(self.wintrail, "cluster", "init", "--config-dir", config, "--shards", shard_count, "--hosts",
-                    ",".join(machine.address for machine in machines),
-                    *(["--shards-per-group", shards_per_group] if shards_per_group else []))
-        for path in sorted(config.glob("*/config.toml")):
-            name, url = path.parent.name, tomllib.loads(path.read_text())["advertise_url"]
-            machine = next(machine for machine in machines if f"//{machine.address}:" in url)
-            process = Process(name, machine.name, url, machine.disk_directory / name)
-            (self.nodes if name.startswith("node") else self.coordinators).append(process)
-        ca_file, token_file = str(config / "ca.pem"), config / "admin.token"
-        self.credential_flags = ["--ca-file", ca_file, "--token-file", str(token_file)]
-        self.client = HttpClient(token_file.read_text().strip(), ca_file)
-        node_config = tomllib.loads((config / "node-0/config.toml").read_text())
-        self.store_client = HttpClient("", ca_file, (config / "node-0" / node_config["tls_cert_file"],
-                                                     config / "node-0" / node_config["tls_key_file"]))
-        self.start_processes(self.get_processes())
-        run_command(self.wintrail, "cluster", "bootstrap", "--config-dir", config)
-
-    def _launch_process(self, process: Process) -> int:
-        role, flags = ("node", self._node_flags) if process in self.nodes else ("coordinator", [])
-        command = [*self.machines[process.machine].command_prefix, str(self.wintrail), role, "--config",
-                   str(self._config_directory / process.name / "config.toml"), "--data-dir",
-                   str(process.data_directory)]
-        with (self.directory / "logs" / f"{process.name}.log").open("a") as log:
-            self._children.append(subprocess.Popen(command + flags, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                                   start_new_session=True))
-        return self._children[-1].pid

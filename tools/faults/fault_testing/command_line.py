@@ -7,6 +7,9 @@ import threading
 from contextlib import closing
 from pathlib import Path
 
+from harness import HttpClient, ScenarioError, make_tls_context
+from harness.namespaces import create_network, enter_private_namespaces
+
 from .bad_machine_scenario import BAD_MACHINE
 from .checker import CONVERGENCE_LIMIT_SECONDS, check_history
 from .experiment import Settings, run_scenario
@@ -14,17 +17,15 @@ from .failover_scenario import FAILOVER
 from .growth_scenario import GROWTH
 from .health_scenario import OUTAGES
 from .history import FAULT_EFFECTS, Fault, HistoryWriter, read_records
-from .http_client import HttpClient
 from .key_index_scenario import KEY_INDEX
 from .large_cluster_scenarios import FLOOR, MANY_NODES
 from .limits_scenario import LIMITS
-from .machines import enter_private_namespaces
 from .overload_scenario import OVERLOAD, SATURATED_LINKS
 from .random_faults import RANDOM_FAULTS
 from .recorder import Recorder, RecorderOptions
 from .recovery_scenarios import OPERATIONS, RESTORE
+from .responses import DEFAULT_TIMEOUT_SECONDS
 from .scale_scenarios import LONG_ABSENCE, MERGE_BACKLOG, MERGE_DURING_FETCH
-from .system import ScenarioError
 from .upgrade_scenario import UPGRADE
 from .upload_flood_scenario import UPLOAD_FLOOD
 
@@ -41,7 +42,7 @@ def run_record(arguments: argparse.Namespace) -> int:
         signal.signal(signal_number, lambda *_: stop_event.set())
     token = arguments.token_file.read_text().strip() if arguments.token_file else os.environ.get("WINTRAIL_TOKEN", "")
     options = RecorderOptions(arguments.writers, arguments.readers, arguments.think_time, seed=arguments.seed)
-    client = HttpClient(token, arguments.ca_file)
+    client = HttpClient(make_tls_context(arguments.ca_file), token, DEFAULT_TIMEOUT_SECONDS)
     with closing(Recorder(arguments.url.split(","), arguments.output, options, client)) as recorder:
         recorder.start_clients()
         stop_event.wait(arguments.duration)
@@ -72,6 +73,7 @@ def run_named_scenario(arguments: argparse.Namespace) -> int:
     layout = scenario.get_layout(settings)
     if layout.has_machines or layout.packed_machine_count:
         enter_private_namespaces()
+        create_network()
     settings.output_directory.mkdir(parents=True)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     return 0 if run_scenario(scenario, settings) else 1

@@ -12,12 +12,17 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, Callable, Iterator
 
+from harness import LoopbackCluster, Machine, ScenarioError, SimulatedCluster
+
 from .checker import CONVERGENCE_LIMIT_SECONDS, check_history
-from .cluster import Cluster, LoopbackCluster, NamespaceCluster
+from .cluster import Cluster
 from .history import read_records
 from .injector import Injector
 from .recorder import Recorder, RecorderOptions
-from .system import ScenarioError
+
+LINK_DELAY_MILLISECONDS = 1  # A packet between two machines crosses two links.
+LOSS_PERCENT = 1
+LINK_QUEUE_MILLISECONDS = 100
 
 
 @dataclass
@@ -39,7 +44,7 @@ class Layout:
     has_machines: bool = False
     recorder_options: RecorderOptions | None = None
     packed_machine_count: int = 0  # If set, the nodes share this many machines on a private loopback network.
-    link_megabits: int = 0  # See Machine.
+    link_megabits: int = 0  # If set, each machine's link has this rate, instead of delay and random loss.
     shards_per_group: int = 0  # For simulated machines. 0 selects the default.
     starts_with_old_release: bool = False
 
@@ -75,7 +80,7 @@ class Experiment:
         report_path = self.settings.output_directory / f"{name}.json"
         command = [str(self.settings.binary_directory / "wintrail-bench"), "run", "--shape", shape,
                    "--duration", "24h", "--json", str(report_path), "--url", ",".join(urls or self.cluster.urls),
-                   *self.cluster.credential_flags]
+                   *self.cluster.launcher.get_credential_flags()]
         report: dict[str, Any] = {}
         with report_path.with_suffix(".log").open("w") as log:
             with subprocess.Popen(command + flags.split(), stdout=log, stderr=log) as benchmark:
@@ -96,16 +101,35 @@ class Scenario:
     run: Callable[[Experiment], None]
 
 
+def _start_on_machines(binary: Path, directory: Path, layout: Layout) -> SimulatedCluster:
+    launcher = SimulatedCluster(binary, directory, directory / "logs")
+    launcher.log_directory.mkdir(parents=True)
+    launcher.node_flags = layout.node_flags.split()
+    for index in range(layout.node_count):
+        machine = Machine(index, directory, disk_gibibytes=4, mount_options="loop,discard,noinit_itable")
+        if layout.link_megabits:
+            machine.limit_link(f"{layout.link_megabits}mbit", LINK_QUEUE_MILLISECONDS)
+        else:
+            machine.degrade_link(LINK_DELAY_MILLISECONDS, LOSS_PERCENT)
+        launcher.machines.append(machine)
+    launcher.initialize("--shards", layout.shard_count,
+                        *(["--shards-per-group", layout.shards_per_group] if layout.shards_per_group else []))
+    launcher.start_processes(*(process["name"] for process in launcher.list_processes()))
+    launcher.run_cluster_command("bootstrap")
+    return launcher
+
+
 def _start_cluster(settings: Settings, layout: Layout) -> Cluster:
-    directory, flags = settings.output_directory / "cluster", layout.node_flags.split()
+    directory = settings.output_directory / "cluster"
     binary_directory = settings.old_binary_directory if layout.starts_with_old_release else settings.binary_directory
     if binary_directory is None:
         raise ScenarioError("this scenario needs --old-bin-dir")
     if layout.has_machines:
-        return NamespaceCluster(binary_directory, directory, layout.node_count, layout.shard_count, flags,
-                                layout.link_megabits, layout.shards_per_group)
-    return LoopbackCluster(binary_directory, directory, settings.base_port, layout.node_count,
-                           layout.shard_count, flags, layout.packed_machine_count or layout.node_count)
+        return Cluster(_start_on_machines(binary_directory / "wintrail", directory, layout))
+    launcher = LoopbackCluster(binary_directory / "wintrail", directory)
+    launcher.start_all("--nodes", layout.node_count, "--shards", layout.shard_count, "--base-port", settings.base_port,
+                       "--machines", layout.packed_machine_count or layout.node_count, "--", *layout.node_flags.split())
+    return Cluster(launcher)
 
 
 def _run_under_recorder(scenario: Scenario, experiment: Experiment) -> None:

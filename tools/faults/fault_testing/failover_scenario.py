@@ -5,11 +5,12 @@ import os
 import signal
 import time
 
+from harness import ScenarioError
+
 from .cluster import Process
 from .experiment import Experiment, Layout, Scenario
 from .history import get_time
 from .recorder import RecorderOptions
-from .system import ScenarioError
 
 ACKNOWLEDGEMENT_LIMIT_MILLISECONDS = 2500
 LOAD_FLAGS = "--rate 2000 --senders 100 --services 100 --query-rate 30 --query-delay 0s"
@@ -47,7 +48,7 @@ def _run_trial(experiment: Experiment, target: str, signal_number: signal.Signal
             cluster.wait_for_exit(victims)
         with injector.stop_processes(victims) if is_kill else injector.freeze_processes(victims):
             time.sleep(0.2)
-            files = cluster.client.get(witness.url, "/api/v1/shards/0", {"files": "true"}).body["files"]
+            files = cluster.client.get(witness.url, "/api/v1/shards/0", files="true").parse_json()["files"]
             time.sleep(4)
         experiment.measure_convergence()
         cluster.wait_until_healthy()

@@ -3,18 +3,23 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from .cluster import LoopbackCluster
+from harness import LoopbackCluster, ScenarioError
+
 from .experiment import Experiment, Layout, Scenario
 from .history import Read, read_records
-from .system import ScenarioError
 
 LOAD_FLAGS = "--senders 200 --services 600 --query-rate 50 --faults"
 MAX_KILL_DELAY_SECONDS = 0.6
 
 
-def _double_cluster(experiment: Experiment, cluster: LoopbackCluster, kills_store_leader: bool) -> None:
+def _double_cluster(experiment: Experiment, kills_store_leader: bool) -> None:
+    cluster, old_node_count = experiment.cluster, len(experiment.cluster.nodes)
+    if not isinstance(cluster.launcher, LoopbackCluster):
+        raise ScenarioError("only a loopback cluster can add nodes")
     shard_count = 2 * len(cluster.get_status()["shards"])
-    new_nodes = cluster.add_nodes(len(cluster.nodes))
+    cluster.launcher.start_all("--nodes", 2 * old_node_count)  # Each new node is a machine of its own.
+    cluster.add_new_processes()
+    new_nodes = cluster.nodes[old_node_count:]
     experiment.recorder.add_urls([node.url for node in new_nodes])
     leader = cluster.find_store_leader()
     machine = (leader if kills_store_leader and leader else experiment.generator.choice(new_nodes)).machine
@@ -45,14 +50,11 @@ def _count_failed_reads(experiment: Experiment) -> int:
 
 
 def run_growth(experiment: Experiment) -> None:
-    cluster = experiment.cluster
-    if not isinstance(cluster, LoopbackCluster):
-        raise ScenarioError("only a loopback cluster can add nodes")
     rate = 10_000 if experiment.settings.is_short else 100_000
     with experiment.run_benchmark("load", f"--rate {rate} {LOAD_FLAGS}") as report:
         time.sleep(5)
-        _double_cluster(experiment, cluster, kills_store_leader=True)
-        _double_cluster(experiment, cluster, kills_store_leader=False)
+        _double_cluster(experiment, kills_store_leader=True)
+        _double_cluster(experiment, kills_store_leader=False)
     experiment.recorder.stop_clients()
     experiment.figures["counters"] = report["counters"]
     experiment.expect_at_most("insert_max_ms", report["latencies"]["insert"]["max_ms"], 2500, is_speed=True)

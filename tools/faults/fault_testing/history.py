@@ -14,11 +14,11 @@ FORMAT_VERSION = 1
 NANOSECONDS_PER_SECOND = 10**9
 Positions = dict[str, int]
 
-_CLOCK_OFFSET = time.time() - time.monotonic()
+CLOCK_OFFSET = time.time() - time.monotonic()
 
 
 def get_time() -> float:
-    return _CLOCK_OFFSET + time.monotonic()
+    return CLOCK_OFFSET + time.monotonic()
 
 
 class SentLine(NamedTuple):

@@ -1,6 +1,5 @@
 """Faults as context managers: each holds while its block runs, is then undone, and is recorded in the history."""
 
-import errno
 import os
 import random
 import shutil
@@ -10,9 +9,10 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Iterator
 
+from harness import ScenarioError, run_command, wait_until
+
 from .cluster import START_TIMEOUT_SECONDS, Cluster, Process
 from .history import Fault, HistoryWriter, get_time
-from .system import ScenarioError, run_command, wait_until
 
 PORTS = {"all": "", "peer": "3200", "store": "3379", "raft": "3380"}
 
@@ -109,19 +109,10 @@ class Injector:
 
     @contextmanager
     def fill_disk(self, machine: str) -> Iterator[None]:
-        filler = self._cluster.machines[machine].disk_directory / "filler"
         with self.record_fault(f"full disk of {machine}"):
-            with filler.open("wb") as file:
-                increment = 1 << 30
-                while increment >= 4096:
-                    try:
-                        os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, increment)
-                    except OSError as error:
-                        if error.errno != errno.ENOSPC:
-                            raise
-                        increment //= 8
+            self._cluster.machines[machine].fill_disk()
             yield
-            filler.unlink()
+            self._cluster.machines[machine].free_disk()
 
     @contextmanager
     def cut_power(self, machines: list[str]) -> Iterator[None]:
@@ -131,11 +122,10 @@ class Injector:
         with self.record_fault(f"power cut of {','.join(machines)}", *effects, processes=processes):
             self._cluster.send_signal(processes, signal.SIGKILL)
             for machine in machines:
-                self._cluster.machines[machine].discard_unsynced_writes()
+                self._cluster.machines[machine].fail_disk()
             self._cluster.wait_for_exit(processes)
             for machine in machines:
-                self._cluster.machines[machine].unmount_disk()
-                self._cluster.machines[machine].mount_disk()
+                self._cluster.machines[machine].remount_disk()
             yield
             self._cluster.start_processes(processes)
 
@@ -150,7 +140,7 @@ class Injector:
                 addresses = ",".join(self._cluster.machines[source].address for source in sources)
                 for destination in destinations:
                     for port_match in port_matches:
-                        stack.enter_context(self._cluster.machines[destination].drop_packets(
+                        stack.enter_context(self._cluster.machines[destination].drop_incoming_packets(
                             f"ip saddr {{ {addresses} }} {port_match}"))
             yield
 

@@ -2,10 +2,11 @@
 
 import time
 
+from harness import wait_until
+
 from .experiment import Experiment, Layout, Scenario
 from .failover_scenario import ACKNOWLEDGEMENT_LIMIT_MILLISECONDS
 from .recorder import RecorderOptions
-from .system import wait_until
 
 # Three times what a shard gets from an hour of 60,000 requests a second over 60 shards.
 KEY_COUNT = 11_000_000

@@ -7,9 +7,10 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Iterator
 
+from harness import ScenarioError, run_command
+
 from .cluster import Cluster
 from .experiment import Experiment, Layout, Scenario
-from .system import ScenarioError, run_command
 
 DELAY_MICROSECONDS = 1000  # In each direction.
 LOSS_PERCENT = 0.5
@@ -35,7 +36,7 @@ def _delay_internal_traffic(experiment: Experiment) -> Iterator[None]:
     node_count = len(experiment.cluster.nodes)
     first_port = experiment.settings.base_port + node_count
     ports = f"{first_port}-{first_port + node_count + 5}"
-    run_command("ip", "-batch", "-", input_text="tuntap add delay mode tun multi_queue\n"
+    run_command("ip", "-batch", "-", stdin="tuntap add delay mode tun multi_queue\n"
                 "link set delay up mtu 65000 txqueuelen 20000\n")
     for setting, value in [("delay/route_localnet", 1), ("delay/accept_local", 1), ("delay/rp_filter", 0),
                            ("all/rp_filter", 0)]:
@@ -46,7 +47,7 @@ def _delay_internal_traffic(experiment: Experiment) -> Iterator[None]:
     with subprocess.Popen(list(map(str, command)), start_new_session=True) as forwarder:
         _raise_priority(forwarder.pid)
         # `iif lo` matches what this host sends, but not what returns from the device.
-        run_command("ip", "-batch", "-", input_text="\n".join([
+        run_command("ip", "-batch", "-", stdin="\n".join([
             "route add default dev delay src 127.0.0.1 table 100", "rule add priority 100 table local",
             *(f"rule add priority 10 iif lo ipproto tcp {side} {ports} table 100" for side in ("sport", "dport")),
             "rule delete priority 0", ""]))

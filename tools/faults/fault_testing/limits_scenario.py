@@ -9,11 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Callable
 
+from harness import Response
+
 from .cluster import Cluster
 from .experiment import Experiment, Layout, Scenario
 from .history import get_time
-from .http_client import Response
-from .system import get_percentile
+from .responses import get_percentile
 
 MEBIBYTE = 1 << 20
 MEMORY_CAP_BYTES = 4096 * MEBIBYTE  # The documented sum of the default buffers, and 0.4 GiB of working memory.
@@ -50,17 +51,17 @@ def _make_bad_inserts(cluster: Cluster) -> dict[str, BadRequest]:
 
 def _query_large_answer(cluster: Cluster, url: str) -> Response:
     """The answer exceeds a query's memory limit, so the node must stream it. An incomplete one gets the status 0."""
-    response = cluster.client.get(url, "/api/v1/query", {"query": '{service="wide"}', "limit": LARGE_ANSWER_LINE_COUNT},
-                                  REQUEST_TIMEOUT_SECONDS)
-    if response.is_ok and len({line["index"] for line in response.body["lines"]}) != LARGE_ANSWER_LINE_COUNT:
-        response.request.status = 0
+    response = cluster.client.get(url, "/api/v1/query", REQUEST_TIMEOUT_SECONDS, query='{service="wide"}',
+                                  limit=LARGE_ANSWER_LINE_COUNT)
+    if response.is_ok and len({line["index"] for line in response.parse_json()["lines"]}) != LARGE_ANSWER_LINE_COUNT:
+        response.status = 0
     return response
 
 
 def _make_bad_queries(cluster: Cluster) -> dict[str, BadRequest]:
     def make_query(query: str, **parameters: object) -> BadRequest:
-        return BadRequest(lambda url: cluster.client.get(url, "/api/v1/query", {"query": query} | parameters,
-                                                         REQUEST_TIMEOUT_SECONDS), 400)
+        return BadRequest(lambda url: cluster.client.get(url, "/api/v1/query", REQUEST_TIMEOUT_SECONDS, query=query,
+                                                         **parameters), 400)
 
     return {
         "too many series": make_query('sum by (index) (count_over_time({service="wide"}[1h]))'),
@@ -77,7 +78,7 @@ def _insert_wide_service(experiment: Experiment) -> None:
                  for index in range(first_index, first_index + WIDE_BATCH_LINE_COUNT))
         response = experiment.cluster.client.post(experiment.cluster.urls[0], "/api/v1/insert",
                                                   "\n".join(lines).encode(), timeout=REQUEST_TIMEOUT_SECONDS)
-        experiment.expect(response.is_ok, f"the insert of the wide service failed: {response.request}")
+        experiment.expect(response.is_ok, f"the insert of the wide service failed: {response}")
 
     with ThreadPoolExecutor(3) as executor:
         list(executor.map(insert_batch, range(0, 250_000, WIDE_BATCH_LINE_COUNT)))
@@ -85,7 +86,7 @@ def _insert_wide_service(experiment: Experiment) -> None:
 
 def _repeat_request(request: BadRequest, url: str, end_time: float) -> None:
     while get_time() < end_time:
-        result = request.send_request(url).request
+        result = request.send_request(url)
         request.results.append((result.status, result.end_time - result.start_time))
         time.sleep(0.5)
 
@@ -106,8 +107,8 @@ def run_limits(experiment: Experiment) -> None:
         experiment.figures[name] = {"statuses": statuses, "median_seconds": get_percentile(durations, 0.5),
                                     "max_seconds": get_percentile(durations, 1)}
         experiment.expect(statuses.keys() <= {request.expected_status, 503}, f"{name}: unexpected statuses {statuses}")
-    answer = cluster.client.get(cluster.urls[0], "/api/v1/query", {"query": '{service="refused"}'})
-    experiment.expect(answer.is_ok and not answer.body["lines"], f"refused lines are stored: {answer}")
+    answer = cluster.client.get(cluster.urls[0], "/api/v1/query", query='{service="refused"}')
+    experiment.expect(answer.is_ok and not answer.parse_json()["lines"], f"refused lines are stored: {answer}")
     experiment.figures |= {"latencies": report["latencies"], "counters": report["counters"]}
     experiment.expect_at_most("peak_resident_bytes", cluster.read_peak_memory(), MEMORY_CAP_BYTES)
     experiment.expect_at_most("insert_p99_ms", report["latencies"]["insert"]["p99_ms"], 1200, is_speed=True)

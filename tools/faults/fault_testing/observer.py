@@ -5,8 +5,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from .history import Convergence, HealthSample, HistoryWriter, LogEntries, Part, Replica, get_time
-from .http_client import HttpClient
+from harness import HttpClient
+
+from .history import CLOCK_OFFSET, Convergence, HealthSample, HistoryWriter, LogEntries, Part, Replica, get_time
 
 REPLICA_COUNT = 3
 OBSERVATION_TIMEOUT_SECONDS = 3.0
@@ -39,14 +40,14 @@ class Observer:
     def refresh_placement(self) -> bool:
         for url in self._urls:
             response = self._client.get(url, "/api/v1/status")
-            if response.is_ok and response.body["shards"]:
-                node_urls = {node["name"]: node["url"] for node in response.body["nodes"]}
+            if response.is_ok and response.parse_json()["shards"]:
+                node_urls = {node["name"]: node["url"] for node in response.parse_json()["nodes"]}
                 # The recorder contacts only the URLs that it was given. A proxy hides which node is behind one.
                 are_direct = set(self._urls) <= set(node_urls.values())
                 self._replica_urls = {
                     str(shard["shard"]): [url for url in self._urls if not are_direct or url in (
                         node_urls[name] for name in shard["placement"])] or self._urls
-                    for shard in response.body["shards"]}
+                    for shard in response.parse_json()["shards"]}
                 return True
         return False
 
@@ -58,11 +59,11 @@ class Observer:
         response = self._client.get(url, f"/api/v1/shards/{shard}", timeout=OBSERVATION_TIMEOUT_SECONDS)
         if not response.is_ok:
             return None
-        body = response.body
+        body = response.parse_json()
         parts = [Part(part["first_block"], part["last_block"], part["level"], part["rows"], part["checksum"])
                  for part in body["parts"]]
-        return Replica(url, response.request.end_time, shard, body["state"], body["position"], body["log_position"],
-                       body["first_block"], body["last_block"], parts)
+        return Replica(url, CLOCK_OFFSET + response.end_time, shard, body["state"], body["position"],
+                       body["log_position"], body["first_block"], body["last_block"], parts)
 
     def get_replicas(self, shard: str) -> list[Replica]:
         replicas = self._executor.map(lambda url: self.get_replica(url, shard), self.get_replica_urls(shard))
@@ -73,21 +74,22 @@ class Observer:
         if not response.is_ok:
             return
         with self._lock:
-            entries = [entry for entry in response.body["entries"]
+            entries = [entry for entry in response.parse_json()["entries"]
                        if self._recorded_entries.get((shard, entry["position"])) != entry]
             self._recorded_entries.update({(shard, entry["position"]): entry for entry in entries})
             if entries:
-                self._writer.write_record(LogEntries(url, response.request.end_time, shard, entries))
+                self._writer.write_record(LogEntries(url, CLOCK_OFFSET + response.end_time, shard, entries))
 
     def record_health(self, url: str) -> None:
         response = self._client.get(url, "/api/v1/status", timeout=OBSERVATION_TIMEOUT_SECONDS)
         if not response.is_ok:
             return
-        nodes, shards = response.body["nodes"], response.body["shards"]
+        nodes, shards = response.parse_json()["nodes"], response.parse_json()["shards"]
         # Any node may be behind a proxy.
         gateways = [node for node in nodes if node["url"] == url] or nodes
         self._writer.write_record(HealthSample(
-            url, response.request.end_time, response.body["health"], all(node.get("store_quorum") for node in gateways),
+            url, CLOCK_OFFSET + response.end_time, response.parse_json()["health"],
+            all(node.get("store_quorum") for node in gateways),
             [str(shard["shard"]) for shard in shards if not shard["accepts_inserts"]],
             [str(shard["shard"]) for shard in shards if not shard["serves_queries"]]))
 

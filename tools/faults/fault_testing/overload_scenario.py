@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .experiment import Experiment, Layout, Scenario, Settings
 from .history import Storm, get_time
+from .responses import describe_request, parse_refusal
 
 STORM_CLIENT_COUNT = 128
 STORM_LINE_COUNT = 4000
@@ -35,8 +36,8 @@ def run_overload(experiment: Experiment) -> None:
         while get_time() < end_time:
             response = cluster.client.post(cluster.urls[client_index % len(cluster.urls)], "/api/v1/insert", body,
                                            {"Idempotency-Key": f"storm-{client_index}-{len(results)}"}, timeout=60)
-            outcome = "acknowledged" if response.is_ok else (response.body or {}).get("outcome", "unknown")
-            results.append((f"{response.request.status} {response.request.error_code}", outcome))
+            outcome = "acknowledged" if response.is_ok else parse_refusal(response).get("outcome", "unknown")
+            results.append((f"{response.status} {describe_request(response).error_code}", outcome))
             time.sleep(0.1)
         return results
 
@@ -44,8 +45,8 @@ def run_overload(experiment: Experiment) -> None:
         results = [result for results in executor.map(send_batches, range(STORM_CLIENT_COUNT)) for result in results]
     outcomes = Counter(outcome for _, outcome in results)
     answer = cluster.client.get(cluster.urls[0], "/api/v1/query",
-                                {"query": 'sum(count_over_time({service="storm"}[1h]))'}, timeout=60)
-    stored_line_count = sum(series["values"][0][1] for series in answer.body["series"])
+                                query='sum(count_over_time({service="storm"}[1h]))', timeout=60)
+    stored_line_count = sum(series["values"][0][1] for series in answer.parse_json()["series"])
     storm = Storm(start_time, end_time, dict(Counter(status for status, _ in results)),
                   outcomes["acknowledged"] * STORM_LINE_COUNT, outcomes["unknown"] * STORM_LINE_COUNT,
                   stored_line_count, cluster.read_peak_memory(), MEMORY_LIMIT_BYTES)

@@ -6,11 +6,12 @@ from collections import Counter
 from contextlib import ExitStack, contextmanager
 from typing import Callable, ContextManager, Iterator
 
+from harness import wait_until
+
 from .cluster import Process
-from .experiment import Experiment, Layout, Scenario, Settings
+from .experiment import LINK_DELAY_MILLISECONDS, Experiment, Layout, Scenario, Settings
 from .history import get_time
-from .machines import LINK_DELAY_MILLISECONDS
-from .system import get_percentile, wait_until
+from .responses import get_percentile
 
 REBUILD_TIMEOUT_SECONDS = 600
 PING_COUNT = 1000

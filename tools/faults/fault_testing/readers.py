@@ -3,26 +3,28 @@
 import random
 import time
 from dataclasses import replace
-from typing import Callable
+from typing import Any, Callable
+
+from harness import HttpClient, Response
 
 from .bodies import summarize_line
 from .history import NANOSECONDS_PER_SECOND, Read, get_time
-from .http_client import HttpClient, Response
+from .responses import describe_request
 
 TAIL_LIMIT = 50
 SECONDS_PER_DAY = 86400
 
 
 def _add_response(read: Read, response: Response) -> Read:
-    read = replace(read, **vars(response.request) | {"start_time": read.start_time})
+    read = replace(read, **vars(describe_request(response)) | {"start_time": read.start_time})
     if response.is_ok:
-        read.page_positions = read.page_positions + [response.body.get("positions", {})]
-        read.lines += map(summarize_line, response.body.get("lines", []))
+        read.page_positions = read.page_positions + [response.parse_json().get("positions", {})]
+        read.lines += map(summarize_line, response.parse_json().get("lines", []))
     return read
 
 
-def _get_parameters(read: Read, query: str) -> dict[str, object]:
-    parameters: dict[str, object] = {"query": query}
+def _get_parameters(read: Read, query: str) -> dict[str, Any]:
+    parameters: dict[str, Any] = {"query": query}
     if read.local_shard is not None:
         parameters |= {"local": "true", "shard": read.local_shard}
     if read.allows_stale:
@@ -33,23 +35,23 @@ def _get_parameters(read: Read, query: str) -> dict[str, object]:
 
 
 def read_lines(client: HttpClient, read: Read, page_size: int, choose_url: Callable[[], str]) -> Read:
-    parameters = _get_parameters(read, f'{{service="{read.service}"}}') | {
+    parameters: dict[str, Any] = _get_parameters(read, f'{{service="{read.service}"}}') | {
         "start": read.range_start, "end": read.range_end, "limit": page_size, "provenance": "true",
         "direction": "forward" if read.is_forward else "backward"}
     while True:
-        response = client.get(choose_url(), "/api/v1/query", parameters)
+        response = client.get(choose_url(), "/api/v1/query", **parameters)
         read = _add_response(read, response)
-        if not response.is_ok or response.body["next_cursor"] is None:
+        if not response.is_ok or response.parse_json()["next_cursor"] is None:
             return read
-        parameters["cursor"] = response.body["next_cursor"]
+        parameters["cursor"] = response.parse_json()["next_cursor"]
 
 
 def _read_metric(client: HttpClient, read: Read, query: str, evaluation_time: int) -> Read:
-    response = client.get(read.url, "/api/v1/query", _get_parameters(read, query) | {"time": evaluation_time})
+    response = client.get(read.url, "/api/v1/query", time=evaluation_time, **_get_parameters(read, query))
     read = _add_response(read, response)
     if response.is_ok:
         read.counts = {series["labels"].get("body_id", ""): series["values"][0][1]
-                       for series in response.body["series"]}
+                       for series in response.parse_json()["series"]}
     return read
 
 
@@ -69,15 +71,15 @@ def read_row_count(client: HttpClient, read: Read) -> Read:
 def read_tail(client: HttpClient, service: str, urls: list[str], duration: float, generator: random.Random) -> Read:
     """Sends each poll to a random node, for `duration` and then until a poll has drained the backlog."""
     read = Read("", get_time(), 0, kind="tail", service=service, allows_stale=True)
-    parameters: dict[str, object] = {"query": f'{{service="{service}"}}', "provenance": "true", "limit": TAIL_LIMIT,
-                                     "wait": "1s"}
+    parameters: dict[str, Any] = {"query": f'{{service="{service}"}}', "provenance": "true", "limit": TAIL_LIMIT,
+                                  "wait": "1s"}
     while True:
-        response = client.get(generator.choice(urls), "/api/v1/tail", parameters)
+        response = client.get(generator.choice(urls), "/api/v1/tail", **parameters)
         read = _add_response(read, response)
         elapsed_time = get_time() - read.start_time
         if response.is_ok:
-            parameters["cursor"] = response.body["next_cursor"]
-            if elapsed_time > duration and len(response.body["lines"]) < TAIL_LIMIT:
+            parameters["cursor"] = response.parse_json()["next_cursor"]
+            if elapsed_time > duration and len(response.parse_json()["lines"]) < TAIL_LIMIT:
                 return read
         elif elapsed_time > 3 * duration:
             return read

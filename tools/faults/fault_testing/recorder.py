@@ -12,12 +12,14 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Callable
 
+from harness import HttpClient
+
 from . import readers
 from .bodies import MAX_LATENESS_SECONDS, generate_body
 from .history import (FORMAT_VERSION, NANOSECONDS_PER_SECOND, CopyProbe, Header, HistoryWriter, Insert, Positions, Read,
                       get_time)
-from .http_client import DEFAULT_TIMEOUT_SECONDS, HttpClient
 from .observer import Observer
+from .responses import DEFAULT_TIMEOUT_SECONDS, describe_request, parse_refusal
 
 SERVICE_COUNT = 6
 RETRY_PERIOD_SECONDS = 60
@@ -193,14 +195,15 @@ class Recorder:
         # A short timeout abandons a request that is in progress, and races it against its retry.
         timeout = generator.choices([DEFAULT_TIMEOUT_SECONDS, 1.5, generator.uniform(0.002, 0.3)], [5, 4, 1])[0]
         response = self._client.post(generator.choice(self._urls), "/api/v1/insert", content, headers, timeout)
-        insert = Insert(**vars(response.request), body_id=batch.body_id, key=batch.key)
+        insert = Insert(**vars(describe_request(response)), body_id=batch.body_id, key=batch.key)
         if response.is_ok:
-            insert.accepted_count, insert.deduplicated_count = response.body["accepted"], response.body["deduplicated"]
-            insert.positions = response.body["positions"]
-        elif isinstance(response.body, dict):
-            insert.outcome = response.body.get("outcome", "")
+            answer = response.parse_json()
+            insert.accepted_count, insert.deduplicated_count = answer["accepted"], answer["deduplicated"]
+            insert.positions = answer["positions"]
         elif insert.status == 0:
             insert.outcome = "unknown" if response.was_sent else "refused"
+        else:
+            insert.outcome = parse_refusal(response).get("outcome", "")
         self.writer.write_record(insert)
         return insert
 

@@ -3,9 +3,10 @@
 import signal
 import time
 
+from harness import wait_until
+
 from .cluster import Process
 from .experiment import Experiment, Layout, Scenario
-from .system import wait_until
 
 LOAD_FLAGS = "--rate 10000 --senders 100 --services 300 --query-rate 20 --faults"
 OUTAGE_SECONDS = 4
@@ -14,7 +15,7 @@ TIMEOUT_SECONDS = 120
 
 def _expect_queries_work(experiment: Experiment, description: str) -> None:
     for url in experiment.cluster.urls:
-        wait_until(lambda: experiment.cluster.client.get(url, "/api/v1/query", {"query": "{}"}).is_ok, TIMEOUT_SECONDS,
+        wait_until(lambda: experiment.cluster.client.get(url, "/api/v1/query", query="{}").is_ok, TIMEOUT_SECONDS,
                    f"{url} answers queries {description}")
 
 

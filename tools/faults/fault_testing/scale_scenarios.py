@@ -9,13 +9,14 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any, Callable, ContextManager
 
+from harness import wait_until
+from harness.namespaces import CLIENT_ADDRESS
+
 from .cluster import Cluster, Process
 from .experiment import Experiment, Layout, Scenario, Settings
 from .history import get_time
 from .injector import PORTS
-from .machines import CLIENT_ADDRESS
 from .recorder import RecorderOptions
-from .system import wait_until
 
 NORMAL_PARTS_PER_SHARD = 100  # Two levels of the default merge fan-in of 48.
 BACKLOG_LOG_RETENTION = 200  # With the default of 1,000, the log of a shard would never be trimmed in S1.
@@ -29,8 +30,8 @@ def _measure_store(cluster: Cluster) -> dict[str, int]:
     request = json.dumps({"key": everything, "range_end": everything, "count_only": True}).encode()
     response = cluster.store_client.post(cluster.coordinators[0].url, "/v3/kv/range", request)
     status = cluster.get_store_status(cluster.coordinators[0])
-    return {"key_count": int(response.body["count"]), "file_bytes": int(status["dbSize"]),
-            "log_length": len(cluster.client.get(cluster.urls[0], "/api/v1/shards/0/log").body["entries"])}
+    return {"key_count": int(response.parse_json()["count"]), "file_bytes": int(status["dbSize"]),
+            "log_length": len(cluster.client.get(cluster.urls[0], "/api/v1/shards/0/log").parse_json()["entries"])}
 
 
 def run_merge_backlog(experiment: Experiment) -> None:
@@ -283,7 +284,7 @@ def run_merge_during_fetch(experiment: Experiment) -> None:
             _wait_for_new_parts(cluster, 150, 10)
         before = _take_snapshot(cluster)
         # A low --send-bandwidth would slow the merge too, because its result is sent within the same budget.
-        throttle.enter_context(cluster.machines[lagging.machine].drop_packets(
+        throttle.enter_context(cluster.machines[lagging.machine].drop_incoming_packets(
             f"ip saddr != {CLIENT_ADDRESS} tcp sport {PORTS['peer']} limit rate over 400 kbytes/second"))
     first = _watch_transfer(cluster, senders, lambda total: total > 0.3 * before.byte_count)
     files = [path for sender in senders for path in sender.data_directory.rglob("*.part")]

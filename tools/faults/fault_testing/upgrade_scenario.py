@@ -3,9 +3,10 @@
 import signal
 import time
 
+from harness import wait_until
+
 from .experiment import Experiment, Layout, Scenario
 from .recorder import RecorderOptions
-from .system import wait_until
 
 # The weights leave out percentiles, which release 0.1 cannot compute.
 LOAD_FLAGS = "--rate 20000 --senders 100 --services 300 --query-rate 50 --query-mix 33,10,11,5,3,5,9,10,6,2 --faults"
@@ -16,7 +17,7 @@ TIMEOUT_SECONDS = 120
 
 def run_upgrade(experiment: Experiment) -> None:
     cluster = experiment.cluster
-    cluster.wintrail = experiment.settings.binary_directory / "wintrail"
+    cluster.launcher.binary = experiment.settings.binary_directory / "wintrail"
     with experiment.run_benchmark("load", LOAD_FLAGS, shape="incident") as report:
         for machine in cluster.machines:
             time.sleep(STEP_SECONDS)
