@@ -7,8 +7,9 @@ import signal
 import subprocess
 import time
 
+from harness import poll_until
+
 from .batches import encode_lines
-from .client import wait_until
 from .local_cluster import LocalCluster
 from .scenario import Environment, register_scenario
 
@@ -27,24 +28,24 @@ def _check_commands_through_failures(cluster: LocalCluster) -> None:
         insert.stdin.flush()
         name = f"node-{step // 50}"
         if step % 50 == 10:
-            os.killpg(cluster.find_process(name)["pid"], signal.SIGSTOP)
+            cluster.send_signal(signal.SIGSTOP, name)
         if step % 50 == 40:
-            os.killpg(cluster.find_process(name)["pid"], signal.SIGKILL)
-            os.waitpid(cluster.find_process(name)["pid"], 0)
-            shutil.rmtree(cluster.find_process(name)["data_dir"])
+            cluster.send_signal(signal.SIGKILL, name)
+            os.waitpid(cluster.get_process(name)["pid"], 0)
+            shutil.rmtree(cluster.get_process(name)["data_dir"])
             cluster.run_cluster_command("start", name)
             cluster.expect_at_most("DEP2", "seconds until an emptied node is healthy",
-                                   wait_until(lambda: cluster.run_client("status").returncode == 0, 60), 60)
+                                   poll_until(lambda: cluster.run_client("status").returncode == 0, 60), 60)
         time.sleep(0.1)
     insert.stdin.close()
     cluster.expect_equal("CLI1", "exit code of insert", insert.wait(150), 0)
-    wait_until(lambda: tail_path.read_bytes().count(b"\n") >= 150000, 30)
+    poll_until(lambda: tail_path.read_bytes().count(b"\n") >= 150000, 30)
     tail.terminate()
     export = subprocess.Popen([cluster.binary, "query", '{service="pipe"}', "--all"], stdout=subprocess.PIPE,
                               env=environment)
     assert export.stdout
     exported = export.stdout.readline()
-    os.killpg(cluster.find_process("node-0")["pid"], signal.SIGKILL)
+    cluster.send_signal(signal.SIGKILL, "node-0")
     for promise, output in [("CLI2", exported + export.stdout.read()), ("CLI3", tail_path.read_bytes())]:
         indexes = [json.loads(line)["index"] for line in output.splitlines()]
         cluster.expect_equal(promise, "lines, and distinct lines", [len(indexes), len(set(indexes))], [150000] * 2)

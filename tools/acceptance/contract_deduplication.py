@@ -3,8 +3,9 @@
 import shutil
 import time
 
+from harness import poll_until
+
 from .batches import encode_lines, format_timestamp
-from .client import wait_until
 from .local_cluster import LocalCluster
 from .scenario import Environment, register_on_request
 
@@ -38,10 +39,10 @@ class _Probe:
 
 def _rebuild_node(cluster: LocalCluster, name: str) -> None:
     cluster.run_cluster_command("stop", name)
-    shutil.rmtree(cluster.find_process(name)["data_dir"])
+    shutil.rmtree(cluster.get_process(name)["data_dir"])
     cluster.run_cluster_command("start", name)
     cluster.expect_at_most("OP18", f"seconds until {name} is rebuilt",
-                           wait_until(lambda: cluster.run_client("status").returncode == 0, 60), 60)
+                           poll_until(lambda: cluster.run_client("status").returncode == 0, 60), 60)
 
 
 @register_on_request

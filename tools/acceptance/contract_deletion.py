@@ -5,8 +5,9 @@ import shutil
 import time
 from typing import Any
 
+from harness import poll_until
+
 from .batches import encode_lines
-from .client import wait_until
 from .contract_tenants import READS, read_path
 from .local_cluster import LocalCluster
 from .scenario import Environment, register_scenario
@@ -58,7 +59,7 @@ def delete_from_every_endpoint(environment: Environment) -> None:
     cluster.expect_equal("DEL1", f"admin delete: {result.stderr!r}", result.returncode, 0)
     check_endpoints("while it is hidden")
     cluster.run_client("admin", "merges", "resume")
-    cluster.expect_at_most("DEL2", "seconds until the completion", wait_until(lambda: all(
+    cluster.expect_at_most("DEL2", "seconds until the completion", poll_until(lambda: all(
         deletion["state"] == "complete" for deletion in cluster.client.get(
             cluster.urls[0], "/api/v1/admin/deletions").parse_json()["deletions"]), 120), 120)
     cluster.expect_equal("DEL2", "files with a deleted line", _count_secrets_in_files(cluster), 0)

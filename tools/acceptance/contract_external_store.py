@@ -5,9 +5,10 @@ import subprocess
 import time
 from pathlib import Path
 
-from .client import Client, Response, wait_until
+from harness import Machine, Response, poll_until, run_command
+from harness.namespaces import create_network
+
 from .deployment import Deployment
-from .machine import Machine, create_bridge, run_command
 from .scenario import Environment, register_scenario
 
 
@@ -45,21 +46,20 @@ class _ExternalStore:
 def _create_cluster(environment: Environment) -> tuple[Deployment, _ExternalStore]:
     cluster = Deployment(environment.binary, environment.scratch_directory, environment.log_directory,
                          environment.recorder)
-    create_bridge()
+    create_network()
     cluster.machines = [Machine(index, cluster.directory) for index in range(3)]
     cluster.urls += [cluster.get_url(index) for index in range(3)]
     cluster.node_flags = ["--threads", "2"]
     store = _ExternalStore(cluster.machines, cluster.directory, environment.log_directory)
     settings = {"prefix": "/logs/", "tls_ca_file": store.ca_file, "tls_cert_file": store.certificate_file,
                 "tls_key_file": store.key_file}
-    run_command(cluster.binary, "cluster", "init", "--config-dir", cluster.config_directory, "--shards", 2, "--hosts",
-                ",".join(machine.address for machine in cluster.machines), "--store-endpoints", store.endpoints,
-                *(f"--set=node.store_{name}={value}" for name, value in settings.items()))
-    cluster.client = Client(cluster.config_directory / "ca.pem", cluster.read_token("admin"))
+    cluster.initialize("--shards", 2, "--store-endpoints", store.endpoints,
+                       *(f"--set=node.store_{name}={value}" for name, value in settings.items()))
+    cluster.client = cluster.create_client()
     cluster.start("node-0", "node-1", "node-2")
-    run_command(cluster.binary, "cluster", "bootstrap", "--config-dir", cluster.config_directory)
+    cluster.run_cluster_command("bootstrap")
     environment.recorder.expect_at_most("OP24", "seconds until the cluster is healthy",
-                                        wait_until(lambda: cluster.get_status().get("health") == "healthy", 60), 60)
+                                        poll_until(lambda: cluster.get_status().get("health") == "healthy", 60), 60)
     return cluster, store
 
 
@@ -77,17 +77,17 @@ def use_own_etcd(environment: Environment) -> None:
     def expect_insert(key: str) -> None:
         keys.append(key)
         recorder.expect_at_most("OP24", f"seconds to insert {key}",
-                                wait_until(lambda: insert_line(key).status == 200, 10), 10)
+                                poll_until(lambda: insert_line(key).status == 200, 10), 10)
 
     for index in range(3):
         store.members[index].kill()
         store.members[index].wait()
         expect_insert(f"without-member-{index}")
         store.members[index] = store.start_member(index)
-        wait_until(lambda: store.run_etcdctl("endpoint", "health").returncode == 0, 30)
+        poll_until(lambda: store.run_etcdctl("endpoint", "health").returncode == 0, 30)
     recorder.expect_equal("OP24", "prefixes of the keys", sorted({
         key[:6] for key in store.run_etcdctl("get", "--prefix", "", "--keys-only").stdout.split()}), ["/logs/"])
-    wait_until(lambda: "space exceeded" in store.run_etcdctl("put", "filler", stdin="x" * 10**6).stderr, 30)
+    poll_until(lambda: "space exceeded" in store.run_etcdctl("put", "filler", stdin="x" * 10**6).stderr, 30)
     time.sleep(1)
     recorder.expect_equal("CHECKER", "the alarm", "NOSPACE" in store.run_etcdctl("alarm", "list").stdout, True)
     response = insert_line("after-the-alarm")

@@ -11,10 +11,10 @@ from typing import Callable
 
 import xxhash
 
-from .client import wait_until
+from harness import poll_until, run_command
+
 from .contract_protocols import encode_varint
 from .local_cluster import LocalCluster
-from .machine import run_command
 from .scenario import Environment, register_scenario
 
 _NODES = ["node-0", "node-1", "node-2"]
@@ -87,7 +87,7 @@ def _refuse_files(environment: Environment, pattern: str, set_version: Callable[
             path.write_bytes(content)
     cluster.run_cluster_command("up", "--detach")
     cluster.expect_at_most("OP19", "seconds until the lines are back",
-                           wait_until(lambda: len(cluster.read_lines("{}")) == _LINE_COUNT, 30), 30)
+                           poll_until(lambda: len(cluster.read_lines("{}")) == _LINE_COUNT, 30), 30)
 
 
 @register_scenario
@@ -133,7 +133,7 @@ def _send_hello(config: Path, version: int) -> tuple[int, bytes]:
 def refuse_newer_peer_and_store(environment: Environment) -> None:
     cluster = LocalCluster(environment, "", "--shards 1")
     config = cluster.directory / "config/node-0/config.toml"
-    wait_until(lambda: cluster.get_status()["format_version"] == _FORMAT_VERSION, 10)
+    poll_until(lambda: cluster.get_status()["format_version"] == _FORMAT_VERSION, 10)
     cluster.expect_equal("CHECKER", "the answer to a current Hello", _send_hello(config, _FORMAT_VERSION)[0], _WELCOME)
     for version in [_FORMAT_VERSION - 1, _FORMAT_VERSION + 1]:
         kind, payload = _send_hello(config, version)

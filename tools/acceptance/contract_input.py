@@ -9,8 +9,9 @@ import time
 import zlib
 from typing import Any
 
+from harness import poll_until
+
 from .batches import encode_lines, format_timestamp
-from .client import wait_until
 from .local_cluster import ALL_TIME, LocalCluster
 from .scenario import Environment, register_scenario
 
@@ -175,7 +176,7 @@ def _check_random_lines(cluster: LocalCluster, generator: random.Random) -> None
         cluster.expect_equal("IN1", f"{stage} random lines", [len(stored), len(different), different[:1]],
                              [len(texts), 0, []])
         cluster.post("/api/v1/admin/merges/resume", b"")
-        cluster.expect_at_most("IN1", "seconds until a merge", wait_until(lambda: any(
+        cluster.expect_at_most("IN1", "seconds until a merge", poll_until(lambda: any(
             part["level"] for part in cluster.client.get(cluster.urls[0], "/api/v1/shards/0").parse_json()["parts"]),
             30), 30)
         time.sleep(3)

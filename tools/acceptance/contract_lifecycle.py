@@ -6,11 +6,11 @@ import signal
 import subprocess
 import time
 
+from harness import Machine, poll_until
+
 from .batches import create_bulk_body
-from .client import wait_until
 from .deployment import COORDINATORS
 from .local_cluster import LocalCluster
-from .machine import Machine, run_command
 from .scenario import Environment, register_scenario
 
 
@@ -31,7 +31,7 @@ def read_configuration(environment: Environment) -> None:
                                   ('max_request_size = "1kb"', "--max-request-size 4096", 4096)]:
         path.write_text("\ufeff" + f"{setting}\n{original}".replace("\n", "\r\n"))
         with subprocess.Popen([*command, *flags.split()], stderr=subprocess.DEVNULL) as process:
-            wait_until(lambda: cluster.client.get(cluster.urls[0], "/ready").status == 200, 10)
+            poll_until(lambda: cluster.client.get(cluster.urls[0], "/ready").status == 200, 10)
             cluster.expect_equal("CFG1", f"{setting} with {flags}, in a file with a byte-order mark and CRLF",
                                  [cluster.insert(b"x" * size).status for size in [limit, limit + 1]], [200, 413])
             process.terminate()
@@ -54,7 +54,7 @@ def finish_requests_at_shutdown(environment: Environment) -> None:
     cluster = LocalCluster(environment, "--shutdown-delay 4s")
     with cluster.open_socket() as connection:
         connection.sendall(b"POST /api/v1/insert HTTP/1.1\r\nHost: localhost\r\nContent-Length: 5\r\n\r\nli")
-        os.kill(cluster.find_process("node-0")["pid"], signal.SIGTERM)
+        os.kill(cluster.get_process("node-0")["pid"], signal.SIGTERM)
         time.sleep(0.5)
         cluster.expect_equal("OP28", "/ready, a query and an insert during --shutdown-delay", [
             cluster.client.get(cluster.urls[0], "/ready").status,
@@ -73,7 +73,7 @@ def report_isolation_in_readiness(environment: Environment) -> None:
     for number, status, seconds in [(signal.SIGSTOP, 503, 15), (signal.SIGCONT, 200, 20)]:
         cluster.send_signal(number, *others)
         cluster.expect_at_most("OP28", f"seconds until /ready is {status} after {number.name} of all other processes",
-                               wait_until(lambda: cluster.insert(b"line\n") and cluster.client.get(
+                               poll_until(lambda: cluster.insert(b"line\n") and cluster.client.get(
                                    cluster.urls[0], "/ready").status == status, seconds), seconds)
 
 
@@ -86,7 +86,7 @@ def change_node_address(environment: Environment) -> None:
     config = cluster.config_directory / "node-2/config.toml"
     config.write_text("".join(line if line.startswith("store_endpoints") else line.replace(
         cluster.machines[2].address, machine.address) for line in config.read_text().splitlines(keepends=True)))
-    run_command(cluster.binary, "cluster", "refresh-credentials", "--config-dir", cluster.config_directory)
+    cluster.run_cluster_command("refresh-credentials")
     cluster.moved_machines["node-2"] = machine
     shutil.move(old_directory, cluster.get_data_directory("node-2"))
     cluster.start("node-2")

@@ -2,15 +2,15 @@
 
 import gzip
 import json
-import re
 import socket
 import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
+
+from harness import Response
+from harness.processes import get_resident_bytes
 
 from .batches import create_bulk_body, encode_lines
-from .client import Response
 from .local_cluster import LocalCluster
 from .scenario import Environment, register_scenario
 
@@ -19,8 +19,7 @@ _MIB = 2**20
 
 def _get_peak_memory(cluster: LocalCluster, name: str) -> float:
     """Returns the peak resident size in MiB."""
-    status = Path(f"/proc/{cluster.find_process(name)['pid']}/status").read_text()
-    return int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) / 1024
+    return get_resident_bytes(cluster.get_process(name)["pid"], is_peak=True) / 2**20
 
 
 def _check_insert_limits(cluster: LocalCluster) -> None:

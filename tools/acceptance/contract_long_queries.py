@@ -7,6 +7,8 @@ import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
+from harness import HttpClient
+
 from .batches import encode_lines
 from .local_cluster import ALL_TIME, LocalCluster
 from .scenario import Environment, register_scenario
@@ -65,7 +67,7 @@ def stream_answer_through_faults(environment: Environment) -> None:
     expected, complete_count = list(range(_BATCH_COUNT * _BATCH_LINE_COUNT)), 0
     for direction, victims in [("forward", list[str]()), ("backward", ["node-1"]), ("forward", ["node-2"]),
                                ("backward", ["node-1", "node-2"])]:
-        connection = http.client.HTTPConnection(urllib.parse.urlsplit(cluster.urls[0]).netloc, timeout=40)
+        connection = HttpClient(timeout=40).create_connection(cluster.urls[0])
         connection.request("GET", "/api/v1/query?" + urllib.parse.urlencode(
             {"query": "{}", "limit": 100000, "direction": direction, **ALL_TIME}))
         response = connection.getresponse()

@@ -5,8 +5,9 @@ import json
 import random
 import time
 
+from harness import poll_until
+
 from .batches import encode_lines, format_timestamp
-from .client import wait_until
 from .local_cluster import LocalCluster
 from .scenario import Environment, register_scenario
 
@@ -90,6 +91,6 @@ def read_structured_messages(environment: Environment) -> None:
         cluster.expect_equal("IN8", f"an insert: {response.body[:200]!r}", response.status in (200, 204), True)
     _check_messages(cluster, generator, messages, "before merges")
     cluster.post("/api/v1/admin/merges/resume", b"")
-    cluster.expect_at_most("CHECKER", "seconds until the parts are merged", wait_until(
+    cluster.expect_at_most("CHECKER", "seconds until the parts are merged", poll_until(
         lambda: (cluster.get_status()["shards"][0]["part_count"] or 99) < 9, 60), 60)
     _check_messages(cluster, generator, messages, "after merges")

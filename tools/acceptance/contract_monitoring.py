@@ -5,7 +5,9 @@ import shutil
 import subprocess
 import time
 
-from .client import Client, wait_until
+from harness import poll_until
+
+from .client import Client
 from .deployment import COORDINATORS
 from .manual import REPOSITORY, read_code_block, read_page
 from .scenario import Environment, register_scenario
@@ -42,7 +44,7 @@ def raise_alerts(environment: Environment) -> None:
 
     def expect_alerts(*names: str) -> None:
         expected = {f"Wintrail{name}" for name in names}
-        wait_until(lambda: cluster.client.send("POST", cluster.urls[0], "/api/v1/insert", b"line\n")
+        poll_until(lambda: cluster.client.send("POST", cluster.urls[0], "/api/v1/insert", b"line\n")
                    and expected <= _list_alerts(client), 90)
         recorder.expect_equal("OP26", f"missing among {names}", sorted(expected - _list_alerts(client)), [])
 

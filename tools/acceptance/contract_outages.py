@@ -3,8 +3,9 @@
 import signal
 import time
 
+from harness import poll_until
+
 from .batches import create_bulk_body, encode_lines
-from .client import wait_until
 from .local_cluster import ALL_TIME, LocalCluster
 from .scenario import Environment, register_scenario
 
@@ -44,7 +45,7 @@ def damage_every_copy(environment: Environment) -> None:
     path.write_bytes(content)
     cluster.run_cluster_command("start", name)
     cluster.expect_at_most("OP16", "seconds until a returned copy is served",
-                           wait_until(lambda: len(cluster.read_service("damaged")) == 1000, 60), 60)
+                           poll_until(lambda: len(cluster.read_service("damaged")) == 1000, 60), 60)
 
 
 @register_scenario

@@ -11,8 +11,9 @@ import random
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
+from harness import run_command
+
 from .deployment import Deployment
-from .machine import run_command
 from .record import Recorder
 from .scenario import Environment, register_exclusive
 from .overload import QUERY_LIMIT, OVERLOAD_SECONDS, Overload, create_body, send_overload, send_overload_through_pool

@@ -6,8 +6,9 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from .client import wait_until
-from .machine import Machine, create_bridge, run_command
+from harness import Machine, poll_until, run_command
+from harness.namespaces import create_network
+
 from .scenario import Environment, register_scenario
 
 
@@ -44,7 +45,7 @@ def install_package(environment: Environment) -> None:
     """Expects the package where `make deb` puts it: in `package`, beside the binary's directory."""
     recorder, production = environment.recorder, environment.scratch_directory / "production"
     package = max((environment.binary.parents[1] / "package").glob("wintrail_*.deb"))
-    create_bridge()
+    create_network()
     machines = [Machine(index, environment.scratch_directory) for index in range(3)]
     _make_system_private(environment.scratch_directory)
     run_command("dpkg", "--install", package)
@@ -59,7 +60,7 @@ def install_package(environment: Environment) -> None:
     run_command(binary, "cluster", "bootstrap", "--config-dir", production)
     flags = ["--url", ",".join(f"https://{machine.address}:3100" for machine in machines), "--ca-file",
              str(production / "ca.pem"), "--token-file", str(production / "admin.token")]
-    recorder.expect_at_most("OP25", "seconds until the cluster is healthy", wait_until(
+    recorder.expect_at_most("OP25", "seconds until the cluster is healthy", poll_until(
         lambda: subprocess.run([binary, "status", *flags], capture_output=True).returncode == 0, 30), 30)
     run_command(binary, "insert", *flags, stdin='{"service": "demo", "message": "hello"}\n')
     recorder.expect_equal("OP25", "the manual's query",

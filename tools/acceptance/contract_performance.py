@@ -11,7 +11,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .client import wait_until
+from harness import poll_until
+
 from .local_cluster import LocalCluster
 from .scenario import Environment, register_exclusive
 
@@ -50,9 +51,9 @@ def _measure_idle_memory(cluster: LocalCluster) -> tuple[float, float]:
     """
     cluster.run_client("admin", "merges", "pause")
     _restart_nodes(cluster, _NO_CACHE_FLAGS)
-    wait_until(lambda: cluster.query("{}").status == 200, 30)
+    poll_until(lambda: cluster.query("{}").status == 200, 30)
     time.sleep(10)
-    statuses = [Path(f"/proc/{cluster.find_process(name)['pid']}/status").read_text() for name in _NODES]
+    statuses = [Path(f"/proc/{cluster.get_process(name)['pid']}/status").read_text() for name in _NODES]
     return (max(int(re.findall(r"RssAnon:\s*(\d+)", status)[0]) for status in statuses) / 2**10,
             max(node["stored_bytes"] for node in cluster.get_status()["nodes"]) / 2**20)
 

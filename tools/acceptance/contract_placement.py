@@ -4,10 +4,10 @@ import re
 import signal
 import time
 
+from harness import poll_until, run_command
+
 from .batches import encode_lines
-from .client import wait_until
 from .local_cluster import LocalCluster
-from .machine import run_command
 from .scenario import Environment, register_scenario
 
 _REPAIR_SECONDS = 6
@@ -25,14 +25,14 @@ def _check_sites(environment: Environment, site_count: int) -> None:
     cluster.insert(_BODY)
 
     def check_placement(subject: str) -> None:
-        wait_until(lambda: not any(shard["retiring"] for shard in cluster.get_status()["shards"])
+        poll_until(lambda: not any(shard["retiring"] for shard in cluster.get_status()["shards"])
                    and not cluster.get_status()["rebalancing"], 60)
         cluster.expect_equal("OP20", f"sites of each shard {subject}", [
             len({sites[name] for name in placement}) for placement in _get_placements(cluster)], [site_count] * 12)
 
     check_placement("at the start")
     cluster.send_signal(signal.SIGKILL, "node-1")
-    cluster.expect_at_most("OP20", "seconds until the replicas of node-1 have moved", wait_until(
+    cluster.expect_at_most("OP20", "seconds until the replicas of node-1 have moved", poll_until(
         lambda: not any("node-1" in placement for placement in _get_placements(cluster)), 60), 60)
     check_placement("after self-repair")
     cluster.run_cluster_command("start", "node-1")
@@ -76,7 +76,7 @@ def _hold_back_repair(environment: Environment, is_verified_after_outage: bool) 
     expect_no_move("without a store quorum", 3 * _REPAIR_SECONDS)
     if is_verified_after_outage:
         cluster.run_cluster_command("up", "--detach")
-        wait_until(lambda: cluster.run_client("status").returncode == 0, 60)
+        poll_until(lambda: cluster.run_client("status").returncode == 0, 60)
         time.sleep(5)
         cluster.send_signal(signal.SIGKILL, min(pair))
     cluster.send_signal(signal.SIGKILL, max(pair), third)
@@ -85,23 +85,23 @@ def _hold_back_repair(environment: Environment, is_verified_after_outage: bool) 
     expect_no_move("with three of eight nodes unreachable", 3 * _REPAIR_SECONDS)
     cluster.run_cluster_command("start", third)
     expect_no_move("just after that outage", _REPAIR_SECONDS / 2)
-    cluster.expect_at_most("OP21", "seconds until each shard with one absent replica has moved it", wait_until(
+    cluster.expect_at_most("OP21", "seconds until each shard with one absent replica has moved it", poll_until(
         lambda: all(len(pair & set(placement)) != 1 for placement in _get_placements(cluster)), 90), 90)
     cluster.expect_equal("OP21", "shards with two absent replicas", [
         after for before, after in zip(initial, _get_placements(cluster)) if pair <= set(before)],
         [before for before in initial if pair <= set(before)])
     cluster.run_cluster_command("start", min(pair))
-    cluster.expect_at_most("OP21", "seconds until those move too, once one of the two is back", wait_until(
+    cluster.expect_at_most("OP21", "seconds until those move too, once one of the two is back", poll_until(
         lambda: not any(max(pair) in placement for placement in _get_placements(cluster)), 90), 90)
     if not is_verified_after_outage:
         time.sleep(5)
         status = cluster.run_client("status", "--all").stdout.decode()
-        machine = cluster.find_process(max(pair))["machine"]
+        machine = cluster.get_process(max(pair))["machine"]
         cluster.expect_equal("OP21", f"status names the machine to give up: {status}",
                              f"--give-up {machine}" in status, True)
         result = cluster.run_client("admin", "restore-log", "--give-up", machine)
         cluster.expect_equal("OP21", f"restore-log: {result.stderr!r}", result.returncode, 0)
-        cluster.expect_at_most("OP21", "seconds until every shard is healthy", wait_until(
+        cluster.expect_at_most("OP21", "seconds until every shard is healthy", poll_until(
             lambda: all(shard["health"] == "healthy" for shard in cluster.get_status()["shards"]), 60), 60)
     cluster.expect_equal("OP21", "lines at the end", cluster.count_lines("{}"), 100)
 

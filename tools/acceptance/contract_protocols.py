@@ -4,8 +4,9 @@ import json
 import struct
 import time
 
+from harness import Response
+
 from .batches import encode_lines, format_timestamp
-from .client import Response
 from .local_cluster import LocalCluster
 from .scenario import Environment, register_scenario
 

@@ -5,8 +5,9 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from harness import poll_until
+
 from .batches import create_bulk_body
-from .client import wait_until
 from .local_cluster import LocalCluster
 from .scenario import Environment, register_scenario
 
@@ -23,7 +24,7 @@ def _create_cluster(environment: Environment, node_flags: str, batch_count: int)
 
 def _expect_small_query(cluster: LocalCluster) -> None:
     cluster.expect_at_most("L4", "seconds until a small query passes again",
-                           wait_until(lambda: cluster.query("{}", limit=5).status == 200, 5), 5)
+                           poll_until(lambda: cluster.query("{}", limit=5).status == 200, 5), 5)
 
 
 def _expect_overload(cluster: LocalCluster, subject: str, query: str, limit: int) -> None:

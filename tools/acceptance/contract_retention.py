@@ -4,8 +4,9 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from harness import poll_until
+
 from .batches import encode_lines
-from .client import wait_until
 from .local_cluster import LocalCluster
 from .scenario import Environment, register_scenario
 
@@ -18,7 +19,7 @@ def _list_part_files(cluster: LocalCluster) -> list[str]:
 
 
 def _expect_deletion(cluster: LocalCluster) -> None:
-    wait_until(lambda: not cluster.read_lines("{}") and not _list_part_files(cluster), _DELETION_SECONDS)
+    poll_until(lambda: not cluster.read_lines("{}") and not _list_part_files(cluster), _DELETION_SECONDS)
     cluster.expect_equal("OP13", f"lines and files after {_DELETION_SECONDS} s without an insert",
                          [cluster.read_lines("{}"), _list_part_files(cluster)], [[], []])
     cluster.insert(b"new\n")

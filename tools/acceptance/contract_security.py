@@ -6,10 +6,12 @@ import signal
 import socket
 import subprocess
 
-from .client import Client, wait_until
+from harness import poll_until
+from harness.namespaces import SECOND_CLIENT_ADDRESS, create_network
+
+from .client import Client
 from .deployment import Deployment
 from .local_cluster import LocalCluster
-from .machine import SECOND_CLIENT_ADDRESS, create_bridge
 from .record import Recorder
 from .scenario import Environment, register_scenario
 
@@ -37,7 +39,7 @@ def _check_rights(cluster: Deployment, recorder: Recorder) -> None:
         for endpoint in endpoints:
             recorder.expect_equal("SEC1", endpoint, [get_status(endpoint, authorization) for authorization in [
                 None, "Bearer ", f"Bearer {token[:-1]}", f"Bearer {token}x", f"Bearer {other}"]], [401] * 4 + [403])
-    wait_until(lambda: get_status("GET /ready", None) == 200, 15)  # The documented time for TLS connections to peers.
+    poll_until(lambda: get_status("GET /ready", None) == 200, 15)  # The documented time for TLS connections to peers.
     basic = "Basic " + base64.b64encode(f"user:{cluster.read_token('query')}".encode()).decode()
     recorder.expect_equal("SEC1", "basic authentication, then from another origin", [
         get_status("GET /metrics", basic), get_status("GET /metrics", basic, Origin="https://other.example") // 100,
@@ -47,7 +49,7 @@ def _check_rights(cluster: Deployment, recorder: Recorder) -> None:
     old_token, tokens_file = cluster.read_token("query"), cluster.config_directory / "node-0/tokens.toml"
     tokens_file.write_text(tokens_file.read_text().replace(old_token, "n" * 32))
     cluster.processes["node-0"].send_signal(signal.SIGHUP)
-    wait_until(lambda: get_status("GET /metrics", "Bearer " + "n" * 32) == 200, 5)
+    poll_until(lambda: get_status("GET /metrics", "Bearer " + "n" * 32) == 200, 5)
     recorder.expect_equal("SEC4", "the new and the old token after SIGHUP", [
         get_status("GET /metrics", f"Bearer {token}") for token in ["n" * 32, old_token]], [200, 401])
 
@@ -80,10 +82,10 @@ def refuse_unsafe_starts(environment: Environment) -> None:
     for promise, name, flags in [
             ("SEC3", "node-0", ["--listen", "0.0.0.0:3100"]), ("SEC3", "node-0", ["--peer-listen", "0.0.0.0:3103"]),
             ("SEC3", "coordinator-0", ["--listen", "0.0.0.0:3106"]),
-            ("OP14", "node-0", ["--data-dir", cluster.find_process("node-1")["data_dir"]]),
+            ("OP14", "node-0", ["--data-dir", cluster.get_process("node-1")["data_dir"]]),
             ("OP14", "node-0", ["--cluster-id", "1" * 16]),
             ("OP14", "node-2", ["--listen", "127.0.0.1:3150", "--peer-listen", "127.0.0.1:3151"])]:
-        process = cluster.find_process(name)
+        process = cluster.get_process(name)
         exit_code = subprocess.run(["timeout", "5", cluster.binary, process["role"], "--config", process["config_file"],
                                     *flags], capture_output=True).returncode
         cluster.expect_equal(promise, f"{name} {flags} exits with {exit_code}", exit_code in (1, 2), True)
@@ -91,7 +93,7 @@ def refuse_unsafe_starts(environment: Environment) -> None:
 
 @register_scenario
 def withhold_token_without_tls(environment: Environment) -> None:
-    create_bridge()
+    create_network()
     with socket.create_server((SECOND_CLIENT_ADDRESS, 3100)) as server:
         result = subprocess.run([environment.binary, "query", "{}", "--url", f"http://{SECOND_CLIENT_ADDRESS}:3100"],
                                 env={"WINTRAIL_TOKEN": "s" * 32}, capture_output=True, text=True, timeout=150)

@@ -9,7 +9,8 @@ from typing import Any
 import elasticsearch
 import elasticsearch.helpers
 
-from .client import wait_until
+from harness import poll_until
+
 from .deployment import Deployment
 from .manual import read_code_block
 from .scenario import Environment, register_scenario
@@ -30,7 +31,7 @@ def _start_rsyslog(cluster: Deployment) -> socket.socket:
                       + read_code_block("shippers/rsyslog.md", "omelasticsearch").replace(
                           'server="127.0.0.1"', f'server="{cluster.machines[0].address}" {credentials}'))
     subprocess.Popen(["rsyslogd", "-n", "-f", config, "-i", "NONE"], stderr=subprocess.DEVNULL)
-    wait_until(socket_path.exists, 10)
+    poll_until(socket_path.exists, 10)
     connection = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
     connection.connect(str(socket_path))
     return connection
@@ -57,7 +58,7 @@ def ship_with_rsyslog(environment: Environment) -> None:
             return collections.Counter(line["message"].strip() for line in _read_lines(cluster, service)
                                        if line["level"] == "error" and line["host"])
 
-        wait_until(lambda: not expected - count_messages(), 90)
+        poll_until(lambda: not expected - count_messages(), 90)
         recorder.expect_equal("PR5", f"lines of rsyslog lost with {names} down", list(expected - count_messages()), [])
         if not names or names == ["node-2"]:  # The manual allows duplicates after a lost response.
             recorder.expect_equal("PR5", f"lines stored twice with {names} down", list(count_messages() - expected), [])

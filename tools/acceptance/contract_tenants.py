@@ -5,10 +5,11 @@ import signal
 import time
 import urllib.parse
 
+from harness import Response, poll_until
+
 from .batches import encode_lines
-from .client import Client, Response, wait_until
+from .client import Client
 from .deployment import Deployment
-from .machine import run_command
 from .scenario import Environment, register_scenario
 
 # Each is a prefix, a case variant or a special path segment in relation to another.
@@ -76,7 +77,7 @@ def isolate_tenants(environment: Environment) -> None:
     with (cluster.config_directory / "tokens.toml").open("a") as tokens:
         tokens.write(f'\n[[tokens]]\nname = "t"\nsecret = "{secret}"\nrights = ["insert", "query", "admin"]\n'
                      f'tenants = {json.dumps(["ab", "a"])}\n')
-    run_command(cluster.binary, "cluster", "refresh-credentials", "--config-dir", cluster.config_directory)
+    cluster.run_cluster_command("refresh-credentials")
     cluster.send_signal(signal.SIGHUP, "node-0")
     time.sleep(2)
     client = Client(cluster.config_directory / "ca.pem", secret)
@@ -100,7 +101,7 @@ def isolate_tenants_before_all_nodes_start(environment: Environment) -> None:
                          environment.recorder)
     cluster.configure(4, "", "--shards", 1)
     cluster.start(*cluster.get_names(0, 1, 2))
-    cluster.bootstrap()
+    cluster.run_cluster_command("bootstrap")
     time.sleep(5)
     response = cluster.client.send("POST", cluster.urls[0], "/api/v1/insert", b"mark\n", {"X-Scope-OrgID": "a"})
     environment.recorder.add("measurement", text=f"the insert: {response.status} {response.body[:200]!r}")
@@ -110,5 +111,5 @@ def isolate_tenants_before_all_nodes_start(environment: Environment) -> None:
             if b"mark" in read_path(cluster.client, cluster.urls[1], tenant, "/api/v1/query", {"query": "{}"}).body],
             ["a"] * (response.status == 200))
         cluster.start("node-3")
-        wait_until(lambda: cluster.get_status()["format_version"] == 2, 30)
+        poll_until(lambda: cluster.get_status()["format_version"] == 2, 30)
         time.sleep(3)

@@ -10,8 +10,9 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.keys import Keys
 
+from harness import poll_until
+
 from .batches import encode_lines, format_timestamp
-from .client import wait_until
 from .local_cluster import LocalCluster
 from .scenario import Environment, register_scenario
 
@@ -44,7 +45,7 @@ class _Browser:
             text = self.get_text().lower()
             return [part for part in [*present, *absent] if (part.lower() in text) != (part in present)]
 
-        wait_until(lambda: not list_mismatches(), 20)
+        poll_until(lambda: not list_mismatches(), 20)
         self._recorder.expect_equal("UI1", f"{subject} at {self.driver.current_url}: {self.get_text()[:500]!r}",
                                     list_mismatches(), [])
 

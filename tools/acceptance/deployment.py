@@ -1,55 +1,41 @@
-"""A secured cluster on test machines, set up as docs/deployment.md says, and the faults of its processes."""
+"""The faults of a secured cluster on simulated machines, each of which is noted in the record."""
 
 import json
-import os
 import shutil
 import signal
 import subprocess
 import time
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any
 
-from .client import Client, wait_until
-from .machine import Machine, create_bridge, run_command
+from harness import Machine, SimulatedCluster, poll_until, run_command
+from harness.namespaces import create_network
+
+from .client import Client
 from .record import Recorder
 
 COORDINATORS = [f"coordinator-{index}" for index in range(3)]
 
 
-class Deployment:
-    """Machine i runs node-i, and coordinator-i if i < 3. Both keep their data on the machine's one disk."""
-
+class Deployment(SimulatedCluster):
     def __init__(self, binary: Path, directory: Path, log_directory: Path, recorder: Recorder) -> None:
-        self.binary = binary
-        self.directory = directory
-        self.config_directory = directory / "config"
-        self.machines: list[Machine] = []
+        super().__init__(binary, directory, log_directory)
         self.urls: list[str] = []
-        self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.node_flags: list[str] = []
-        self.environments: dict[str, dict[str, str]] = {}
-        self.binaries: dict[str, Path] = {}
-        self.moved_machines: dict[str, Machine] = {}
-        self._log_directory = log_directory
         self._recorder = recorder
 
     def create(self, machine_count: int, shard_count: int, node_flags: str) -> None:
         self.configure(machine_count, node_flags, "--shards", shard_count, "--shards-per-group", 2)
         self.start(*self.get_names(*range(machine_count)))
-        self.bootstrap()
+        self.run_cluster_command("bootstrap")
         self.wait_until_healthy("DEP1")
 
     def configure(self, machine_count: int, node_flags: str, *init_flags: object) -> None:
-        create_bridge()
+        create_network()
         self.node_flags = ["--threads", "2", *node_flags.split()]
         self.machines = [Machine(index, self.directory) for index in range(machine_count)]
         self.urls += [self.get_url(index) for index in range(machine_count)]
-        run_command(self.binary, "cluster", "init", "--config-dir", self.config_directory, *init_flags,
-                    "--hosts", ",".join(machine.address for machine in self.machines))
+        self.initialize(*init_flags)
         self.client = self.create_client()
-
-    def bootstrap(self) -> None:
-        run_command(self.binary, "cluster", "bootstrap", "--config-dir", self.config_directory)
 
     def create_client(self) -> Client:
         return Client(self.config_directory / "ca.pem", self.read_token("admin"))
@@ -57,15 +43,11 @@ class Deployment:
     def add_machine(self) -> int:
         index = len(self.machines)
         self.machines.append(Machine(index, self.directory))
-        run_command(self.binary, "cluster", "add-node", "--config-dir", self.config_directory, "--hosts",
-                    self.machines[index].address)
+        self.run_cluster_command("add-node", "--hosts", self.machines[index].address)
         self.start(f"node-{index}")
-        wait_until(lambda: self.client.get(self.get_url(index), "/ready").status == 200, 30)
+        poll_until(lambda: self.client.get(self.get_url(index), "/ready").status == 200, 30)
         self.urls.append(self.get_url(index))
         return index
-
-    def read_token(self, right: str) -> str:
-        return (self.config_directory / f"{right}.token").read_text().strip()
 
     def get_url(self, index: int) -> str:
         return f"https://{self.machines[index].address}:3100"
@@ -73,44 +55,23 @@ class Deployment:
     def get_names(self, *indexes: int) -> list[str]:
         return [name for index in indexes for name in [*COORDINATORS[index:index + 1], f"node-{index}"]]
 
-    def get_machine(self, name: str) -> Machine:
-        return self.moved_machines.get(name) or self.machines[int(name.split("-")[1])]
-
-    def get_data_directory(self, name: str) -> Path:
-        return self.get_machine(name).disk / name
-
     def note_action(self, action: str, subject: object) -> None:
         self._recorder.add("action", action=action, subject=subject)
-
-    def open_log(self, name: str) -> BinaryIO:
-        return (self._log_directory / f"{name}.log").open("ab")
 
     def start(self, *names: str) -> None:
         """Starts those of `names` that are not running."""
         for name in names:
-            if name in self.processes and self.processes[name].poll() is None:
-                continue
-            self.note_action("start", name)
-            role = name.split("-")[0]
-            with self.open_log(name) as log:
-                self.processes[name] = subprocess.Popen(
-                    [*self.get_machine(name).command_prefix, self.binaries.get(name, self.binary), role, "--config",
-                     self.config_directory / name / "config.toml", "--data-dir", self.get_data_directory(name),
-                     *(self.node_flags if role == "node" else [])], stdout=log, stderr=log, start_new_session=True,
-                    env={**os.environ, **self.environments.get(name, {})})
+            if not self.is_running(name):
+                self.note_action("start", name)
+                self.start_processes(name)
 
-    def send_signal(self, number: signal.Signals, *names: str) -> None:
-        self.note_action(number.name, names)
-        for name in names:
-            if name in self.processes and self.processes[name].poll() is None:
-                os.killpg(self.processes[name].pid, number)
+    def send_signal(self, signal_number: int, *names: str) -> None:
+        self.note_action(signal.Signals(signal_number).name, names)
+        super().send_signal(signal_number, *names)
 
     def kill(self, *names: str) -> None:
         self.record_crashes()
-        self.send_signal(signal.SIGKILL, *names)
-        for process in [self.processes.pop(name) for name in names if name in self.processes]:
-            process.wait()
-            wait_until(lambda: not _is_group_alive(process.pid), 10)
+        self.kill_processes(*names)
 
     def terminate(self, name: str) -> int:
         self.note_action("SIGTERM", name)
@@ -191,21 +152,16 @@ class Deployment:
         return result
 
     def get_client_environment(self) -> dict[str, str]:
-        return {"WINTRAIL_URL": ",".join(self.urls), "WINTRAIL_TOKEN": self.read_token("admin"),
-                "WINTRAIL_CA_FILE": str(self.config_directory / "ca.pem")}
+        return {"WINTRAIL_URL": ",".join(self.urls), **self.get_credential_variables()}
 
     def get_status(self) -> dict[str, Any]:
-        for index in range(len(self.machines)):
-            if f"node-{index}" in self.processes:
-                response = self.client.get(self.get_url(index), "/api/v1/status", timeout=2)
-                if response.status == 200:
-                    return dict(response.parse_json())
-        return {}
+        indexes = (index for index in range(len(self.machines)) if f"node-{index}" in self.processes)
+        return self.client.get_status(map(self.get_url, indexes), timeout=2)
 
     def get_metric(self, index: int, prefix: str) -> float:
         """Returns the sum of the node's series whose name and labels start with `prefix`."""
-        text = self.client.get(self.get_url(index), "/metrics").body.decode()
-        return sum(float(line.rsplit(" ", 1)[1]) for line in text.splitlines() if line.startswith(prefix))
+        samples = self.client.get_metrics(self.get_url(index))
+        return sum(value for series, value in samples.items() if series.startswith(prefix))
 
     def get_store_members(self) -> list[dict[str, Any]]:
         """Returns etcd's status of each member that answers, with its machine's `index`."""
@@ -237,21 +193,7 @@ class Deployment:
             return self.get_status().get("health") == "healthy" and sum(
                 1 for member in self.get_store_members() if member.get("leader") and not member.get("isLearner")) == 3
 
-        seconds = wait_until(is_healthy, 60)
+        seconds = poll_until(is_healthy, 60)
         self._recorder.expect_at_most(promise, "seconds until the cluster is healthy", seconds, 60)
         if seconds > 60:
             raise RuntimeError(f"not healthy after 60 s: {self.run_client('status').stdout} {self.get_store_members()}")
-
-
-def _is_group_alive(group_id: int) -> bool:
-    """Reaps the group's orphans, which this process inherits as the first of its process namespace."""
-    try:
-        while os.waitpid(-group_id, 0):
-            pass
-    except ChildProcessError:
-        pass
-    try:
-        os.killpg(group_id, 0)
-    except ProcessLookupError:
-        return False
-    return True

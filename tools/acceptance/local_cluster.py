@@ -1,44 +1,29 @@
 """A cluster from `wintrail cluster up` on loopback, with shortcuts for the checks of single requests."""
 
 import json
-import os
-import signal
 import socket
 import subprocess
 import urllib.parse
 from typing import Any, Mapping
 
-from .client import Client, Response
-from .machine import run_command
+from harness import LoopbackCluster, Response
+
+from .client import Client
 from .scenario import Environment
 
 ALL_TIME = {"start": "1971-01-01T00:00:00Z", "end": "2200-01-01T00:00:00Z"}
 
 
-class LocalCluster:
+class LocalCluster(LoopbackCluster):
     def __init__(self, environment: Environment, node_flags: str = "", cluster_flags: str = "") -> None:
-        self.binary = environment.binary
-        self.directory = environment.scratch_directory / "cluster"
+        super().__init__(environment.binary, environment.scratch_directory / "cluster")
         self.client = Client()
         self.expect_equal = environment.recorder.expect_equal
         self.expect_at_most = environment.recorder.expect_at_most
         self.expect_at_least = environment.recorder.expect_at_least
         node_flags += "" if "--threads" in node_flags else " --threads 2"
-        self.run_cluster_command("up", "--detach", *cluster_flags.split(), "--", *node_flags.split())
-        self.urls = [process["url"] for process in self.list_processes() if process["role"] == "node"]
-
-    def run_cluster_command(self, command: str, *arguments: str) -> None:
-        run_command(self.binary, "cluster", command, "--data-dir", self.directory, *arguments)
-
-    def list_processes(self) -> list[dict[str, Any]]:
-        return list(json.loads((self.directory / "cluster.json").read_text())["processes"])
-
-    def find_process(self, name: str) -> dict[str, Any]:
-        return next(process for process in self.list_processes() if process["name"] == name)
-
-    def send_signal(self, number: signal.Signals, *names: str) -> None:
-        for name in names:
-            os.killpg(self.find_process(name)["pid"], number)
+        self.start_all(*cluster_flags.split(), "--", *node_flags.split())
+        self.urls = self.list_urls()
 
     def get_status(self, node: int = 0) -> dict[str, Any]:
         return dict(self.client.get(self.urls[node], "/api/v1/status").parse_json())

@@ -8,8 +8,10 @@ import urllib.parse
 from contextlib import contextmanager
 from typing import Any, Iterator
 
+from harness import Response, poll_until
+
 from .batches import format_timestamp
-from .client import Client, Response, wait_until
+from .client import Client
 from .model_lines import SECOND, ModelLine, create_line, encode_loki_body, encode_native_body
 from .model_queries import ModelQuery, create_queries
 from .record import Recorder
@@ -95,7 +97,7 @@ class ModelClient:
             return [deletion for deletion in self._get_json("/api/v1/admin/deletions")["deletions"]
                     if deletion["state"] == "hidden"]
 
-        wait_until(lambda: not list_pending(), _COMPLETION_SECONDS)
+        poll_until(lambda: not list_pending(), _COMPLETION_SECONDS)
         self._recorder.expect_equal("DEL2", f"incomplete deletions after {_COMPLETION_SECONDS} s", list_pending(), [])
 
     def _export_lines(self) -> list[dict[str, Any]]:

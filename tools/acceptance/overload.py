@@ -12,9 +12,11 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from harness import Response
+from harness.namespaces import SECOND_CLIENT_ADDRESS
+
 from .batches import encode_lines
-from .client import Client, Response
-from .machine import SECOND_CLIENT_ADDRESS
+from .client import Client
 
 OVERLOAD_SECONDS = 30
 QUERY_LIMIT = 20000

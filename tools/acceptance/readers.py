@@ -4,8 +4,10 @@ import random
 import time
 from typing import Any
 
+from harness import Response
+
 from .batches import SERVICES, Line, compute_digest
-from .client import Client, Response
+from .client import Client
 from .record import Recorder
 from .writers import Writers
 

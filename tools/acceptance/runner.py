@@ -8,8 +8,10 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from harness import run_command
+from harness.namespaces import UNSHARE_COMMAND
+
 from .checker import check_record
-from .machine import run_command
 from .record import Recorder, load_record
 from .scenario import EXCLUSIVE_NAMES, SCENARIOS, Environment
 from .verdict import Verdict
@@ -39,8 +41,7 @@ def run_scenarios(names: list[str], binary: Path, output_directory: Path, seed: 
         directory.mkdir(parents=True, exist_ok=True)
         for path in [*directory.glob("*.log"), directory / RECORD_NAME]:
             path.unlink(missing_ok=True)
-        subprocess.run(["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc",
-                        sys.executable, "-m", __package__, "isolated", name, "--binary", binary,
+        subprocess.run([*UNSHARE_COMMAND, sys.executable, "-m", __package__, "isolated", name, "--binary", binary,
                         "--output-directory", directory, "--seed", str(seed),
                         *([f"--previous-binary={previous_binary}"] if previous_binary else [])],
                        stdin=subprocess.DEVNULL)

@@ -3,7 +3,8 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from .client import wait_until
+from harness import poll_until
+
 from .scenario import FaultRun, register_faults
 
 
@@ -33,7 +34,7 @@ def drain_backlog_of_12000_parts(run: FaultRun) -> None:
         0, "get", "--prefix", "/wintrail/log/", "--keys-only")["count"], 2 * 6 * 200)
     with run.expect_service("the backlog drains"):
         run.run_admin("S1", "merges", "resume")
-        run.recorder.expect_at_most("S1", "seconds until under 200 parts remain in each shard", wait_until(
+        run.recorder.expect_at_most("S1", "seconds until under 200 parts remain in each shard", poll_until(
             lambda: all(shard["part_count"] is not None and shard["part_count"] < 200
                         for shard in run.cluster.get_status()["shards"]), 60), 60)
 
@@ -49,7 +50,7 @@ def clone_5000_parts_from_one_peer(run: FaultRun) -> None:
     with run.expect_service("a clone from a single peer", 1, 2):
         cluster.kill("node-1")
         sent_before, start = cluster.get_metric(0, series), time.monotonic()
-        seconds = wait_until(
+        seconds = poll_until(
             lambda: b'"state":"active"' in cluster.client.get(cluster.get_url(2), "/api/v1/shards/0").body, 90)
         run.recorder.expect_at_most("S2", "bytes sent for the clone, against the budget with a burst of 1 s",
                                     cluster.get_metric(0, series) - sent_before, 4e6 * (time.monotonic() - start + 1))

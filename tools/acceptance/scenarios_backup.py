@@ -150,7 +150,7 @@ def restore_nodes_late_and_twice(environment: Environment) -> None:
         return cluster.run_client("cluster", "restore-node", "--config", str(config)).returncode
 
     cluster.start(*COORDINATORS, *nodes)
-    cluster.bootstrap()
+    cluster.run_cluster_command("bootstrap")
     time.sleep(8)
     recorder.expect_equal("BK2", "a query and an insert before any node is restored", [
         cluster.client.get(cluster.urls[0], "/api/v1/query", query="{}").status,

@@ -4,9 +4,10 @@ import struct
 import time
 from pathlib import Path
 
+from harness import run_command
+
 from .batches import format_timestamp
 from .local_cluster import LocalCluster
-from .machine import run_command
 from .scenario import Environment, FaultRun, register_faults, register_scenario
 
 _DAY_SECONDS = 86400

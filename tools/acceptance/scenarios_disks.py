@@ -5,7 +5,8 @@ import signal
 import time
 from pathlib import Path
 
-from .client import wait_until
+from harness import poll_until
+
 from .scenario import FaultRun, register_faults
 
 
@@ -163,7 +164,7 @@ def corrupt_two_copies(run: FaultRun) -> None:
                 path.name.split("-")[0] + "*.part")) for path, content in originals.items())
 
         run.recorder.expect_at_most("OP3", "seconds until every damaged file is replaced",
-                                    wait_until(is_repaired, 120), 120)
+                                    poll_until(is_repaired, 120), 120)
     run.cluster.erase_data("node-2")
     run.cluster.start("node-2")
 

@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import Iterator
 
-from .client import wait_until
+from harness import poll_until
+
 from .deployment import COORDINATORS
 from .scenario import TENANTS, FaultRun, register_faults
 from .scenarios_backup import check_backup, start_backup
@@ -27,7 +28,7 @@ def _request_shards(run: FaultRun, index: int, total: int, group_size: int, time
 
 def _complete_growth(run: FaultRun, total: int) -> None:
     run.run_admin("OP33", "add-shards", "--total", str(total))
-    run.recorder.expect_at_most("OP33", f"seconds until {total} shards are routed", wait_until(
+    run.recorder.expect_at_most("OP33", f"seconds until {total} shards are routed", poll_until(
         lambda: run.cluster.get_status().get("routed_shards") == total, 30), 30)
     run.recover()
 

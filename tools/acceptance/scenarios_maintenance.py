@@ -5,9 +5,10 @@ import signal
 import subprocess
 import time
 
-from .client import Client, wait_until
+from harness import poll_until, run_command
+
+from .client import Client
 from .deployment import COORDINATORS, Deployment
-from .machine import run_command
 from .scenario import Environment, FaultRun, register_faults, register_scenario
 
 
@@ -40,8 +41,7 @@ def replace_coordinator(run: FaultRun) -> None:
     with run.expect_service("a coordinator moves"):
         cluster.kill(name)
         time.sleep(3)
-        run_command(cluster.binary, "cluster", "replace-coordinator", "--config-dir", cluster.config_directory, name,
-                    "--host", cluster.machines[3].address)
+        cluster.run_cluster_command("replace-coordinator", name, "--host", cluster.machines[3].address)
         cluster.moved_machines[name] = cluster.machines[3]
         cluster.start(name)
         cluster.wait_until_healthy("OP22")
@@ -60,7 +60,7 @@ def replace_coordinator(run: FaultRun) -> None:
 
 
 def _refresh_credentials(cluster: Deployment) -> None:
-    run_command(cluster.binary, "cluster", "refresh-credentials", "--config-dir", cluster.config_directory)
+    cluster.run_cluster_command("refresh-credentials")
 
 
 @register_faults("OP23")
@@ -95,9 +95,9 @@ def replace_certificate_authority(environment: Environment) -> None:
     _refresh_credentials(cluster)
     cluster.kill(*cluster.get_names(0, 1, 2))
     cluster.start(*cluster.get_names(0, 1, 2))
-    cluster.client = Client(cluster.config_directory / "ca.pem", cluster.read_token("admin"))
+    cluster.client = cluster.create_client()
     cluster.wait_until_healthy("OP23")
-    recorder.expect_at_most("OP23", "seconds until the line is read", wait_until(
+    recorder.expect_at_most("OP23", "seconds until the line is read", poll_until(
         lambda: cluster.run_client("query", "{}", "--output", "raw").stdout == "line\n", 10), 10)
     recorder.expect_equal("OP23", "the store accepts the new key and the leaked one", [subprocess.run(
         ["curl", "--silent", "--fail", "--noproxy", "*", "--cacert", cluster.config_directory / "ca.pem", "--cert",

@@ -4,9 +4,9 @@ import shutil
 import subprocess
 import time
 
-from .client import wait_until
+from harness import Machine, poll_until
+
 from .deployment import COORDINATORS
-from .machine import Machine, run_command
 from .scenario import Environment, FaultRun, register_faults, register_scenario
 
 
@@ -17,10 +17,10 @@ def _run_second_instance(run: FaultRun, has_disk_copy: bool) -> None:
     original = config.read_text()
     config.write_text("".join(line if line.startswith("store_endpoints") else line.replace(
         cluster.machines[0].address, machine.address) for line in original.splitlines(keepends=True)))
-    run_command(cluster.binary, "cluster", "refresh-credentials", "--config-dir", cluster.config_directory)
+    cluster.run_cluster_command("refresh-credentials")
     second_config = shutil.copytree(config.parent, cluster.directory / "second-config") / "config.toml"
     config.write_text(original)
-    run_command(cluster.binary, "cluster", "refresh-credentials", "--config-dir", cluster.config_directory)
+    cluster.run_cluster_command("refresh-credentials")
     if has_disk_copy:
         cluster.save_data("node-0")
         shutil.copytree(cluster.directory / "saved-node-0", machine.disk / "node-0")
@@ -111,7 +111,7 @@ def roll_back_to_short_retention(environment: Environment) -> None:
     """The store, a lagging node and an old disk all hold a retention that the operator has since lengthened."""
     cluster, recorder = environment.create_deployment(3, 2, "--retention 10s"), environment.recorder
     client, = environment.create_model_clients(cluster, [""])
-    wait_until(lambda: cluster.get_status().get("retention_seconds") == 10, 30)
+    poll_until(lambda: cluster.get_status().get("retention_seconds") == 10, 30)
     cluster.save_data(*COORDINATORS, "node-0")
     cluster.kill("node-1")
     recorder.expect_equal("OP13", "set-retention", cluster.run_client("admin", "set-retention", "30d").returncode, 0)
@@ -133,7 +133,7 @@ def roll_back_retention_of_idle_cluster(environment: Environment) -> None:
     """No log changes between the snapshot and the rollback, so only the cluster map shows the rollback."""
     cluster, recorder = environment.create_deployment(3, 2, "--retention 40s"), environment.recorder
     client, = environment.create_model_clients(cluster, [""])
-    wait_until(lambda: cluster.get_status().get("retention_seconds") == 40, 30)
+    poll_until(lambda: cluster.get_status().get("retention_seconds") == 40, 30)
     for _ in range(5):
         client.insert_batch()
     time.sleep(2)

@@ -2,7 +2,8 @@
 
 import time
 
-from .client import wait_until
+from harness import poll_until
+
 from .scenario import FaultRun, register_faults
 
 
@@ -13,7 +14,7 @@ def _wait_for_replica_count(run: FaultRun, promise: str, name: str, minimum: int
             minimum <= sum(name in shard["placement"] for shard in status["shards"]) <= maximum)
 
     run.recorder.expect_at_most(promise, f"seconds until {name} has {minimum} to {maximum} replicas",
-                                wait_until(has_replica_count, 90), 90)
+                                poll_until(has_replica_count, 90), 90)
 
 
 @register_faults("OP8 OP9", machine_count=4, node_flags="--merge-fan-in 6 --log-retention-entries 30")
@@ -21,7 +22,7 @@ def drain_and_rebalance(run: FaultRun) -> None:
     with run.expect_service("drain and rebalance"):
         run.run_admin("OP8", "drain", "node-3")
         _wait_for_replica_count(run, "OP8", "node-3", 0, 0)
-        run.recorder.expect_at_most("OP8", "seconds until the drained node has deleted its parts", wait_until(
+        run.recorder.expect_at_most("OP8", "seconds until the drained node has deleted its parts", poll_until(
             lambda: not list(run.cluster.get_data_directory("node-3").rglob("*.part")), 60), 60)
         run.run_admin("OP8", "undrain", "node-3")
         run.cluster.add_machine()
@@ -38,7 +39,7 @@ def drain_and_rebalance(run: FaultRun) -> None:
     run.run_admin("OP8", "remove-node", "node-4")
     process = run.cluster.processes.pop("node-4")
     run.recorder.expect_at_most("OP8", "seconds until the removed node exits",
-                                wait_until(lambda: process.poll() is not None, 30), 30)
+                                poll_until(lambda: process.poll() is not None, 30), 30)
     run.run_admin("OP12", "remove-node", "node-4")
 
 

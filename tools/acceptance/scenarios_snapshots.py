@@ -6,7 +6,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from .client import wait_until
+from harness import poll_until
+
 from .deployment import COORDINATORS
 from .scenario import FaultRun, register_faults
 
@@ -122,7 +123,7 @@ def mix_snapshots(run: FaultRun) -> None:
                 request_restore(run, generator.choice(indexes))
         time.sleep(4)
         run.recorder.expect_at_most("P8c", "seconds until restore-log succeeds",
-                                    wait_until(lambda: request_restore(run, 0) == 200, 60), 60)
+                                    poll_until(lambda: request_restore(run, 0) == 200, 60), 60)
         run.recover()
 
 
@@ -144,7 +145,7 @@ def move_replicas_through_mixed_snapshots(run: FaultRun) -> None:
         while not is_stopping.is_set():
             node = f"node-{generator.randrange(5)}"
             for command in [f"drain?node={node}", f"undrain?node={node}", "rebalance"]:
-                wait_until(lambda: run.cluster.create_client().send(
+                poll_until(lambda: run.cluster.create_client().send(
                     "POST", generator.choice(run.cluster.urls), f"/api/v1/admin/{command}").status not in (0, 503), 60)
                 is_stopping.wait(generator.uniform(1, 5))
 
@@ -155,5 +156,5 @@ def move_replicas_through_mixed_snapshots(run: FaultRun) -> None:
         finally:
             is_stopping.set()
     future.result()
-    wait_until(lambda: run.cluster.get_status().get("rebalancing") is False, 60)
+    poll_until(lambda: run.cluster.get_status().get("rebalancing") is False, 60)
     run.recover()

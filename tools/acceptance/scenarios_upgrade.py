@@ -3,8 +3,9 @@
 import json
 import time
 
+from harness import poll_until
+
 from .batches import encode_lines, format_timestamp
-from .client import wait_until
 from .deployment import COORDINATORS, Deployment
 from .scenario import Environment, FaultRun, FaultScript, register_on_request, run_faults
 from .scenarios_backup import restore_backup, start_backup
@@ -31,7 +32,7 @@ def _upgrade_machine(cluster: Deployment, index: int) -> None:
 
 
 def _wait_for_format_version(cluster: Deployment, environment: Environment) -> None:
-    environment.recorder.expect_at_most("OP30", "seconds until the format version is 2", wait_until(
+    environment.recorder.expect_at_most("OP30", "seconds until the format version is 2", poll_until(
         lambda: cluster.get_status().get("format_version") == 2, 60), 60)
 
 
@@ -165,7 +166,7 @@ def upgrade_between_retries(environment: Environment) -> None:
             client = cluster.create_client()
             for name, (target, body) in requests.items():
                 headers = {"Content-Type": "application/json", **({"Idempotency-Key": name} if "keyed" in name else {})}
-                environment.recorder.expect_at_most("OP30", f"seconds to store {name}", wait_until(lambda: client.send(
+                environment.recorder.expect_at_most("OP30", f"seconds to store {name}", poll_until(lambda: client.send(
                     "POST", cluster.urls[index], target, body, headers).status in (200, 204), 20), 20)
         words = [line["message"].split()[0] for line in client.get(
             cluster.urls[0], "/api/v1/query", query="{}", limit=100000).parse_json()["lines"]]

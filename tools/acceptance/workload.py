@@ -7,8 +7,10 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Callable
 
+from harness import poll_until
+
 from .batches import SERVICES
-from .client import Client, wait_until
+from .client import Client
 from .readers import Readers
 from .record import Recorder
 from .writers import Writers
@@ -40,7 +42,7 @@ class Workload:
         return {}
 
     def start(self, insert_rate: float = 30) -> None:
-        wait_until(lambda: self.readers.poll_tail(self._generator) is not None, 30)
+        poll_until(lambda: self.readers.poll_tail(self._generator) is not None, 30)
         self._start_loop(self.writers.write_batch, insert_rate, is_open_loop=True)
         self._start_loop(self.readers.read_random, 25, is_open_loop=True)
         self._start_loop(self.readers.describe_replica, 15, is_open_loop=True)
@@ -74,10 +76,10 @@ class Workload:
     def stop_and_audit(self) -> None:
         """Call at the moment when the last fault has been undone."""
         start = time.monotonic()
-        wait_until(lambda: self.get_status().get("health") == "healthy", 30)
+        poll_until(lambda: self.get_status().get("health") == "healthy", 30)
         time.sleep(2)
         self.stop(20)
-        has_converged = wait_until(self._has_converged, CONVERGENCE_SECONDS) != float("inf")
+        has_converged = poll_until(self._has_converged, CONVERGENCE_SECONDS) != float("inf")
         self._recorder.add("convergence", seconds=time.monotonic() - start, status=None if has_converged
                            else self.get_status(), replicas=self._last_part_sets)
         self.writers.resolve_uncertain_batches(self._generator)
