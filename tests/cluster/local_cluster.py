@@ -85,7 +85,7 @@ class DrivenCluster(Cluster):
     def read_metric(self, metric_name, name="node-0"):
         """Returns the sum over all labels."""
         samples = self.send_request("GET", "/metrics", name=name).parse_metrics()
-        return sum(value for series, value in samples.items() if series.partition("{")[0] == metric_name)
+        return sum(value for series, value in samples.items() if metric_name in (series, series.partition("{")[0]))
 
 
 class LocalCluster(DrivenCluster, LoopbackCluster):
