@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 
 #include <CLI/CLI.hpp>
+#include <filesystem>
+#include <fstream>
 #include <iostream>
 #include <random>
 
@@ -13,6 +15,9 @@
 #include "part/part.h"
 #include "support/string_file.h"
 
+// As in a node. Otherwise page faults of freed and reused memory take a tenth of each stage.
+extern "C" const char* const malloc_conf = "oversize_threshold:0,dirty_decay_ms:-1,thp:always";
+
 namespace wintrail {
 namespace {
 
@@ -21,6 +26,7 @@ struct Options {
   size_t piece_rows = 50;
   std::vector<size_t> fan_ins = {24, 24};
   uint64_t group_count = 1;
+  std::filesystem::path body_directory;
   std::string substring = "timeout";
   std::vector<std::string> columns;
   std::vector<uint32_t> read_row_counts = {1, 10, 100, 8192};
@@ -47,7 +53,9 @@ class ShardBenchmark {
       : options_(options),
         senders_(std::max<size_t>(1, options.block_rows / options.piece_rows)),
         levels_(options.fan_ins.size() + 1),
-        stages_(levels_.size()) {}
+        stages_(levels_.size()) {
+    request_.format_version = options.format_version;
+  }
 
   // Senders take lines at random and flush in turn, so a piece spans one block interval and blocks overlap in time.
   void add_line(std::string_view line) {
@@ -56,6 +64,24 @@ class ShardBenchmark {
     if (++line_count_ % options_.piece_rows != 0) return;
     flush_sender(next_sender_++);
     if (next_sender_ == senders_.size()) seal_block();
+  }
+
+  // Adds the request bodies that ingest_decode wrote to `directory`, which is named after their protocol.
+  void add_bodies(const std::filesystem::path& directory) {
+    const auto* const name = std::ranges::find(kBodyFormatNames, directory.filename());
+    WINTRAIL_CHECK(name != kBodyFormatNames.end(), "{} is not named after a protocol", directory.string());
+    request_.format = static_cast<BodyFormat>(name - kBodyFormatNames.begin());
+    uint64_t block_row_count = 0;
+    for (size_t index = 0; std::ifstream file{directory / std::to_string(index)}; ++index) {
+      request_.body.assign(std::istreambuf_iterator(file), {});
+      input_byte_count_ += static_cast<double>(request_.body.size());
+      const uint64_t row_count = decode_request(index);
+      line_count_ += static_cast<int64_t>(row_count);
+      block_row_count += row_count;
+      if (block_row_count < options_.block_rows) continue;
+      seal_block();
+      block_row_count = 0;
+    }
   }
 
   void finish() {
@@ -88,12 +114,18 @@ class ShardBenchmark {
     if (senders_[sender].empty()) return;
     request_.body.assign(senders_[sender]);
     senders_[sender].clear();
+    decode_request(sender);
+  }
+
+  // Returns the number of rows in request_.
+  uint64_t decode_request(size_t sender) {
     DecodedBatch batch;
     decoding_.cpu_ns += measure_cpu_ns([&] { batch = decode_batch(request_, router_, line_count_ * 1000, 1 << 30); });
     for (const DecodedPiece& piece : batch.pieces) {
       pieces_.push_back({{static_cast<uint32_t>(sender), 1, static_cast<uint32_t>(line_count_)}, piece.rows});
       decoding_.byte_count += static_cast<double>(piece.rows.size());
     }
+    return batch.report.line_count;
   }
 
   void seal_block() {
@@ -310,6 +342,8 @@ int main(int argument_count, char** arguments) {
   app.add_option("--fan-in", options.fan_ins, "Sources of a merge, for each level");
   app.add_option("--groups", options.group_count, "Keep the services of one of this many groups")
       ->check(CLI::PositiveNumber);
+  app.add_option("--bodies", options.body_directory, "Read the request bodies of ingest_decode instead of lines")
+      ->check(CLI::ExistingDirectory);
   app.add_option("--substring", options.substring, "Text to search for");
   app.add_option("--column", options.columns, "Keys to scan, each as [json:|logfmt:]NAME=VALUE");
   app.add_option("--read-rows", options.read_row_counts, "Numbers of consecutive rows to read from each granule");
@@ -322,7 +356,8 @@ int main(int argument_count, char** arguments) {
 
   std::ios::sync_with_stdio(false);
   wintrail::ShardBenchmark benchmark(options);
-  for (std::string line; std::getline(std::cin, line);) {
+  if (!options.body_directory.empty()) benchmark.add_bodies(options.body_directory);
+  for (std::string line; options.body_directory.empty() && std::getline(std::cin, line);) {
     if (wintrail::is_in_first_group(line, options.group_count)) benchmark.add_line(line);
   }
   benchmark.finish();
