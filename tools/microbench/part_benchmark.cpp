@@ -104,6 +104,7 @@ class ShardBenchmark {
       print_stage(level == 0 ? "build_part" : fmt::format("merge {}", level), stages_[level]);
     }
     fmt::print("total      {:8.1f} ns/line {:8.2f} ns/B\n", total_ns / line_count, total_ns / input_byte_count_);
+    fmt::print("checksum of all parts {:016x}\n", checksum_sum_);
   }
 
   const std::vector<BuiltPart>& get_final_parts() const { return levels_.back(); }
@@ -139,6 +140,7 @@ class ShardBenchmark {
 
   void add_part(size_t level, BuiltPart part) {
     stages_[level].byte_count += static_cast<double>(part.bytes.size());
+    checksum_sum_ += part.summary.checksum;
     levels_[level].push_back(std::move(part));
     if (level + 1 < levels_.size() && levels_[level].size() == options_.fan_ins[level]) merge_level(level);
   }
@@ -169,6 +171,7 @@ class ShardBenchmark {
   BuiltPart inserted_part_;
   Stage decoding_;
   std::vector<Stage> stages_;
+  uint64_t checksum_sum_ = 0;
   int64_t line_count_ = 0;
   double input_byte_count_ = 0;
 };

@@ -22,16 +22,9 @@ void DictionaryColumn::resolve_queue() {
   mark_resolved();
 }
 
-WINTRAIL_KERNEL void DictionaryColumn::intern_texts(const StringList& texts) {
-  const auto get_text = [bytes = texts.bytes.data(), offsets = texts.offsets.data()](size_t index) {
-    return TaggedText{{bytes + offsets[index], offsets[index + 1] - offsets[index]}};
-  };
-  dictionary_.intern_all(texts.size(), get_text, indexes_.extend(texts.size()));
-}
-
 void DictionaryColumn::add_texts(const StringList& texts) {
   resolve_queue();
-  run_kernel<&DictionaryColumn::intern_texts>(this, texts);
+  dictionary_.intern_strings(texts, indexes_.extend(texts.size()));
   mark_resolved();
 }
 

@@ -73,7 +73,6 @@ class DictionaryColumn {
   };
 
   WINTRAIL_KERNEL void intern_queue();
-  WINTRAIL_KERNEL void intern_texts(const StringList& texts);
   void mark_resolved();
 
   StringDictionary dictionary_;

@@ -27,6 +27,12 @@ struct ValueRange {
   uint32_t min_value_count = 0;
 };
 
+WINTRAIL_KERNEL uint32_t count_equal_values(std::span<const uint32_t> values, uint32_t expected_value) {
+  uint32_t count = 0;
+  for (const uint32_t value : values) count += static_cast<uint32_t>(value == expected_value);
+  return count;
+}
+
 WINTRAIL_KERNEL ValueRange measure_range(std::span<const uint32_t> values) {
   uint32_t min_value = UINT32_MAX;
   uint32_t max_value = 0;
@@ -34,9 +40,7 @@ WINTRAIL_KERNEL ValueRange measure_range(std::span<const uint32_t> values) {
     min_value = value < min_value ? value : min_value;
     max_value = value > max_value ? value : max_value;
   }
-  uint32_t min_value_count = 0;
-  for (const uint32_t value : values) min_value_count += static_cast<uint32_t>(value == min_value);
-  return {min_value, max_value, min_value_count};
+  return {min_value, max_value, count_equal_values(values, min_value)};
 }
 
 size_t count_packed_bytes(size_t value_count, uint32_t bit_width) { return ((value_count * bit_width) + 7) / 8; }
@@ -80,11 +84,11 @@ WINTRAIL_KERNEL void unpack_bits(const char* bytes, uint32_t min_value, uint32_t
   }
 }
 
-void write_sparse_values(ByteBuffer& output, std::span<const uint32_t> values, uint32_t min_value, Effort effort) {
+void write_sparse_values(ByteBuffer& output, std::span<const uint32_t> values, uint32_t usual_value, Effort effort) {
   Buffer<uint32_t> gaps;
   Buffer<uint32_t> exceptions;
   for (size_t index = 0, next_index = 0; index < values.size(); ++index) {
-    if (values[index] == min_value) continue;
+    if (values[index] == usual_value) continue;
     gaps.push_back(index - std::exchange(next_index, index + 1));
     exceptions.push_back(values[index]);
   }
@@ -93,13 +97,13 @@ void write_sparse_values(ByteBuffer& output, std::span<const uint32_t> values, u
   write_integers(output, exceptions, effort);
 }
 
-void read_sparse_values(ByteReader& input, uint32_t min_value, size_t count, std::span<uint32_t> values) {
+void read_sparse_values(ByteReader& input, uint32_t usual_value, size_t count, std::span<uint32_t> values) {
   const size_t exception_count = input.read_bounded_varint(count / kSparseRatio);
   Buffer<uint32_t> gaps(std::min(exception_count, values.size()));
   Buffer<uint32_t> exceptions(gaps.size());
   read_leading_integers(input, exception_count, gaps);
   read_leading_integers(input, exception_count, exceptions);
-  std::ranges::fill(values, min_value);
+  std::ranges::fill(values, usual_value);
   for (size_t exception = 0, index = 0; exception < gaps.size(); ++exception, ++index) {
     index += gaps[exception];
     if (index >= values.size()) return check_format(index < count, "a sparse value passes the end of its column");
@@ -296,6 +300,16 @@ uint32_t read_dictionary_indexes(ByteReader& input, std::span<uint32_t> indexes,
 
 void convert_indexes_to_ranks(std::span<uint32_t> values) {
   if (!values.empty()) encode_dictionary_indexes(values.subspan(1), {}, values.data() + 1);
+}
+
+void write_ranks(ByteBuffer& output, std::span<const uint32_t> ranks) {
+  constexpr uint32_t kNewestRank = 1;
+  const size_t exception_count = ranks.size() - run_kernel<count_equal_values>(ranks, kNewestRank);
+  if (ranks.size() < kMinCodedValueCount || exception_count == 0 || exception_count > ranks.size() / kSparseRatio)
+    return write_integers(output, ranks, Effort::kHigh);
+  write_varint(output, kNewestRank);
+  write_fixed(output, kSparseTag);
+  write_sparse_values(output, ranks, kNewestRank, Effort::kHigh);
 }
 
 uint32_t convert_ranks_to_indexes(std::span<uint32_t> values) {

@@ -30,6 +30,8 @@ uint32_t read_dictionary_indexes(ByteReader& input, std::span<uint32_t> indexes,
 
 // Convert in place, without groups. The first element of non-empty `values` is 0 in both forms.
 void convert_indexes_to_ranks(std::span<uint32_t> values);
+// write_integers with high effort, for ranks, which in many columns nearly all refer to the newest entry.
+void write_ranks(ByteBuffer& output, std::span<const uint32_t> ranks);
 // Returns the size of the dictionary.
 uint32_t convert_ranks_to_indexes(std::span<uint32_t> values);
 

@@ -25,6 +25,12 @@ class PackedArray {
     bytes_ = input.read_bytes(((size * bit_width_) + 7) / 8);
   }
 
+  // Refers to padded `values`.
+  explicit PackedArray(std::span<const uint32_t> values)
+      : bytes_(reinterpret_cast<const char*>(values.data()), values.size_bytes()),
+        size_(values.size()),
+        bit_width_(32) {}
+
   size_t size() const { return size_; }
   uint32_t operator[](size_t index) const {
     return load_bits(bytes_.begin(), index * bit_width_) & make_low_mask(bit_width_);

@@ -9,6 +9,13 @@ namespace {
 
 constexpr size_t kMinSlotCount = 32;
 
+WINTRAIL_KERNEL void intern_list(StringDictionary& dictionary, const StringList& texts, uint32_t* indexes) {
+  const auto get_text = [bytes = texts.bytes.data(), offsets = texts.offsets.data()](size_t index) {
+    return TaggedText{{bytes + offsets[index], offsets[index + 1] - offsets[index]}};
+  };
+  dictionary.intern_all(texts.size(), get_text, indexes);
+}
+
 }  // namespace
 
 const uint32_t* get_hash_seeds() {
@@ -19,6 +26,10 @@ const uint32_t* get_hash_seeds() {
     return values;
   }();
   return seeds.data();
+}
+
+void StringDictionary::intern_strings(const StringList& texts, uint32_t* indexes) {
+  run_kernel<intern_list>(*this, texts, indexes);
 }
 
 void StringDictionary::clear(size_t expected_size) {

@@ -102,6 +102,9 @@ class StringDictionary {
     }
   }
 
+  // intern_all for untagged `texts`.
+  void intern_strings(const StringList& texts, uint32_t* indexes);
+
   // The NH hash: a sum of products of 32-bit words, which takes a few vector instructions for each 64 bytes.
   [[gnu::always_inline]] uint32_t compute_hash(TaggedText item) const {
     using Words = uint32_t __attribute__((ext_vector_type(16)));

@@ -56,23 +56,24 @@ class PooledContext {
 
 // Dictionaries have few short repetitions worth coding, and a small hash table stays in the cache. On large ones the
 // double hash table costs no more, and gives fewer sequences to decode. See journal/part-encoding.md.
-void configure_zstd(ZSTD_CCtx* context, size_t byte_count) {
+void configure_zstd(ZSTD_CCtx* context, size_t byte_count, Effort effort) {
+  const bool is_highest = effort == Effort::kHighest;
   ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, 1);
-  ZSTD_CCtx_setParameter(context, ZSTD_c_minMatch, 7);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_minMatch, is_highest ? 6 : 7);
   ZSTD_CCtx_setParameter(context, ZSTD_c_windowLog, 20);
-  ZSTD_CCtx_setParameter(context, ZSTD_c_hashLog, byte_count > (128 << 10) ? 15 : 12);
-  ZSTD_CCtx_setParameter(context, ZSTD_c_strategy, byte_count > (384 << 10) ? ZSTD_dfast : ZSTD_fast);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_hashLog, byte_count > (128 << 10) ? 15 : is_highest ? 14 : 12);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_strategy, is_highest || byte_count > (384 << 10) ? ZSTD_dfast : ZSTD_fast);
 }
 
 // Returns the size written to `output`, or 0 on failure.
-size_t compress_bytes(std::string_view bytes, Compression compression, ByteBuffer& output) {
-  if (compression == Compression::kLz4) {
+size_t compress_bytes(std::string_view bytes, Effort effort, ByteBuffer& output) {
+  if (effort == Effort::kLow) {
     output.resize(LZ4_compressBound(bytes.size()));
     return LZ4_compress_default(bytes.data(), output.data(), bytes.size(), output.size());
   }
   output.resize(ZSTD_compressBound(bytes.size()));
   const PooledContext<ZSTD_CCtx, ZSTD_createCCtx, ZSTD_freeCCtx> context;
-  configure_zstd(context.get(), bytes.size());
+  configure_zstd(context.get(), bytes.size(), effort);
   const size_t size = ZSTD_compress2(context.get(), output.data(), output.size(), bytes.data(), bytes.size());
   if (ZSTD_isError(size) != 0) throw_failure(ErrorCode::kInternal, "zstd failed: {}", ZSTD_getErrorName(size));
   return size;
@@ -134,13 +135,13 @@ WINTRAIL_KERNEL size_t scan_for_substring(std::string_view text, std::string_vie
   return std::string_view::npos;
 }
 
-// Returns whether `compression` shrinks `bytes`, and writes nothing otherwise.
-bool try_write_compressed(ByteBuffer& output, std::string_view bytes, Compression compression) {
+// Returns whether compression shrinks `bytes`, and writes nothing otherwise.
+bool try_write_compressed(ByteBuffer& output, std::string_view bytes, Effort effort) {
   if (bytes.size() < kMinCompressedBytes) return false;
   ByteBuffer compressed;
-  const size_t size = compress_bytes(bytes, compression, compressed);
+  const size_t size = compress_bytes(bytes, effort, compressed);
   if (size == 0 || size >= bytes.size() - (bytes.size() / 16)) return false;
-  write_fixed(output, compression);
+  write_fixed(output, effort == Effort::kLow ? Compression::kLz4 : Compression::kZstd);
   write_text(output, {compressed.data(), size});
   return true;
 }
@@ -151,11 +152,11 @@ void write_bytes(ByteBuffer& output, std::string_view bytes, Effort effort, Alph
     throw_failure(ErrorCode::kTooLarge, "a column of {} bytes exceeds the limit of {}", bytes.size(), kMaxTextBytes);
   }
   write_varint(output, bytes.size());
-  const bool uses_zstd = effort == Effort::kHigh && bytes.size() >= kMinZstdBytes;
+  const bool uses_zstd = effort != Effort::kLow && bytes.size() >= kMinZstdBytes;
   ByteBuffer probe;
   if (alphabet == Alphabet::kNumeric ||
-      (uses_zstd && alphabet == Alphabet::kHex && !try_write_compressed(probe, bytes, Compression::kLz4)) ||
-      !try_write_compressed(output, bytes, uses_zstd ? Compression::kZstd : Compression::kLz4)) {
+      (uses_zstd && alphabet == Alphabet::kHex && !try_write_compressed(probe, bytes, Effort::kLow)) ||
+      !try_write_compressed(output, bytes, uses_zstd ? effort : Effort::kLow)) {
     write_fixed(output, Compression::kNone);
     output.append(bytes);
   }

@@ -1,7 +1,7 @@
 #include "part/file/id_segment.h"
 
 #include "part/codec/integer_codec.h"
-#include "part/codec/prefix_code.h"
+#include "part/codec/packed_array.h"
 #include "part/codec/radix_sort.h"
 #include "part/granule/id_hash.h"
 
@@ -9,6 +9,7 @@ namespace wintrail::columnar {
 namespace {
 
 constexpr unsigned kFullPageBits = 10;
+constexpr unsigned kListsFlag = 64;
 constexpr unsigned kVersionOneHashBits = 24;
 constexpr unsigned kVersionOneGranuleBits = 32 - kVersionOneHashBits;
 constexpr unsigned kVersionOneHashShift = kIdHashBits - kVersionOneHashBits;
@@ -91,17 +92,19 @@ WINTRAIL_KERNEL Buffer<uint32_t> divide_into_pages(const IdEntries& unsorted, Ke
 
 class PageWriter {
  public:
-  explicit PageWriter(KeyLayout layout) : layout_(layout) {}
+  PageWriter(KeyLayout layout, Effort effort) : layout_(layout), effort_(effort) {}
 
   WINTRAIL_KERNEL void write_page(ByteBuffer& output, std::span<const uint32_t> unsorted) {
     const unsigned low_bits = std::bit_width((layout_.get_key_limit() / (unsorted.size() + 1)) | 1) - 1;
     offsets_.resize(std::bit_ceil(layout_.count_slots(low_bits)));
     sorted_.resize(unsorted.size());
     sort_by_digit(unsorted, [](uint32_t key) { return key; }, low_bits, offsets_, sorted_.data());
-    const std::span<const uint32_t> keys(sorted_.begin(), std::unique(sorted_.begin(), sorted_.end()));
+    sorted_.set_end(std::unique(sorted_.begin(), sorted_.end()));
+    if (effort_ == Effort::kHigh) extract_lists(low_bits);
+    const std::span<const uint32_t> keys = sorted_;
 
     write_varint(output, keys.size());
-    write_varint(output, low_bits);
+    write_varint(output, low_bits + (list_hashes_.empty() ? 0 : kListsFlag));
     const size_t slot_byte_count = layout_.count_slot_bytes(keys.size(), low_bits);
     char* const slot_bytes = output.extend(slot_byte_count + (((keys.size() * low_bits) + 7) / 8));
     std::memset(slot_bytes, 0, slot_byte_count);
@@ -116,20 +119,70 @@ class PageWriter {
       store_unaligned(slot_bytes + (sizeof word * word_index), word);
       low_writer.write_bits(keys[index] & low_mask, low_bits);
     }
+    if (list_hashes_.empty()) return;
+    write_varint(output, list_hashes_.size());
+    write_packed_array(output, list_hashes_);
+    write_packed_array(output, list_sizes_);
+    write_integers(output, list_gaps_, effort_);
   }
 
  private:
+  // Under 2% of the slots have this many keys by chance.
+  static constexpr ptrdiff_t kMinCrowdedSlotSize = 4;
+  static constexpr ptrdiff_t kMinListSize = 3;
+
+  // Moves the keys of recurring hashes from sorted_ to lists. A hash that spans two slots may get two lists.
+  [[gnu::always_inline]] void extract_lists(unsigned low_bits) {
+    for (Buffer<uint32_t>* column : {&list_hashes_, &list_sizes_, &list_gaps_}) column->clear();
+    uint32_t* output = sorted_.begin();
+    uint32_t* const end = sorted_.end();
+    for (uint32_t* key = sorted_.begin(); key != end;) {
+      const auto is_in_slot = [&](uint32_t other) { return uint64_t{other ^ *key} >> low_bits == 0; };
+      if (end - key < kMinCrowdedSlotSize || !is_in_slot(key[kMinCrowdedSlotSize - 1])) [[likely]] {
+        *output++ = *key++;
+        continue;
+      }
+      uint32_t* const slot_end = std::find_if_not(key + kMinCrowdedSlotSize, end, is_in_slot);
+      output = extract_slot_lists(std::exchange(key, slot_end), slot_end, output);
+    }
+    sorted_.set_end(output);
+  }
+
+  // Copies the other keys to `output`, and returns their end.
+  uint32_t* extract_slot_lists(uint32_t* key, uint32_t* end, uint32_t* output) {
+    if (!std::is_sorted(key, end)) std::sort(key, end);
+    while (key != end) {
+      const uint32_t hash = *key / layout_.granule_count;
+      const uint32_t first_key = layout_.compute_first_key(hash);
+      uint32_t* const hash_end =
+          std::find_if(key, end, [&](uint32_t other) { return other - first_key >= layout_.granule_count; });
+      if (hash_end - key < kMinListSize) {
+        while (key != hash_end) *output++ = *key++;
+        continue;
+      }
+      list_hashes_.push_back(hash);
+      list_sizes_.push_back(hash_end - key);
+      for (uint32_t previous = first_key; key != hash_end; ++key)
+        list_gaps_.push_back(*key - std::exchange(previous, *key));
+    }
+    return output;
+  }
+
   KeyLayout layout_;
+  Effort effort_;
+  Buffer<uint32_t> list_hashes_;
+  Buffer<uint32_t> list_sizes_;
+  Buffer<uint32_t> list_gaps_;
   Buffer<uint32_t> offsets_;
   Buffer<uint32_t> sorted_;
 };
 
-void write_pages(SectionWriter& output, const IdEntries& unsorted, IdSegment& segment) {
+void write_pages(SectionWriter& output, const IdEntries& unsorted, Effort effort, IdSegment& segment) {
   const size_t page_count = std::max(std::bit_ceil((unsorted.size() >> kFullPageBits) + 1),
                                      std::bit_ceil(segment.granules.size()) >> (32 - kIdHashBits));
   const KeyLayout layout(page_count, segment.granules.size());
   const Buffer<uint32_t> keys(unsorted.size());
-  PageWriter writer(layout);
+  PageWriter writer(layout, effort);
   for (uint32_t start = 0; const uint32_t end : run_kernel<divide_into_pages>(unsorted, layout, keys.data())) {
     run_kernel<&PageWriter::write_page>(&writer, output.get_buffer(), keys.get_span(start, end - start));
     segment.page_bounds.push_back(output.end_section().byte_count);
@@ -140,14 +193,51 @@ void write_pages(SectionWriter& output, const IdEntries& unsorted, IdSegment& se
 class PageView {
  public:
   PageView(ByteReader input, KeyLayout layout)
-      : entry_count_(input.read_bounded_varint(8 * input.get_remaining_bytes().size())),
-        low_bits_(input.read_bounded_varint(32)),
-        slot_bytes_(input.read_bytes(layout.count_slot_bytes(entry_count_, low_bits_))),
-        low_bytes_(input.read_bytes(((entry_count_ * low_bits_) + 7) / 8)) {}
+      : granule_count_(layout.granule_count),
+        entry_count_(input.read_bounded_varint(8 * input.get_remaining_bytes().size())) {
+    const unsigned header = input.read_bounded_varint(kListsFlag + 32);
+    low_bits_ = header % kListsFlag;
+    check_format(low_bits_ <= 32, "an id page has too many low bits");
+    slot_bytes_ = input.read_bytes(layout.count_slot_bytes(entry_count_, low_bits_));
+    low_bytes_ = input.read_bytes(((entry_count_ * low_bits_) + 7) / 8);
+    if (header < kListsFlag) return;
+    const size_t list_count = input.read_bounded_varint(input.get_remaining_bytes().size() * 8);
+    list_hashes_ = {input, list_count};
+    list_sizes_ = {input, list_count};
+    gap_input_ = input;
+  }
 
-  // Calls visit(key - first_key) for each key from `first_key` to before `end_key`.
+  // Calls visit(key - first_key) for each key from `first_key` to before `end_key`, which are those of whole hashes.
   template <class Visit>
   [[gnu::always_inline]] void visit_keys(uint64_t first_key, uint64_t end_key, Visit visit) const {
+    visit_entries(first_key, end_key, visit);
+    Buffer<uint32_t> gaps;
+    for (size_t list = 0, first_gap = 0; list < list_hashes_.size(); first_gap += list_sizes_[list++]) {
+      const uint64_t list_key = uint64_t{list_hashes_[list]} * granule_count_;
+      if (list_key < first_key || list_key >= end_key) continue;
+      if (gaps.empty()) gaps = read_list_gaps();
+      for (uint64_t granule = 0; const uint32_t gap : gaps.get_span(first_gap, list_sizes_[list])) {
+        granule += gap;
+        check_format(granule < granule_count_, "an id list refers to no granule");
+        visit(static_cast<uint32_t>(list_key + granule - first_key));
+      }
+    }
+  }
+
+ private:
+  Buffer<uint32_t> read_list_gaps() const {
+    constexpr size_t kMaxGapCount = size_t{1} << 24;
+    size_t gap_count = 0;
+    for (size_t list = 0; list < list_sizes_.size(); ++list) gap_count += list_sizes_[list];
+    check_format(gap_count >= list_sizes_.size() && gap_count <= kMaxGapCount, "id lists have impossible sizes");
+    Buffer<uint32_t> gaps(gap_count);
+    ByteReader input = gap_input_;
+    read_integers(input, gaps);
+    return gaps;
+  }
+
+  template <class Visit>
+  [[gnu::always_inline]] void visit_entries(uint64_t first_key, uint64_t end_key, Visit visit) const {
     size_t index = 0;
     for (size_t position = 0; position < 8 * slot_bytes_.size(); position += 64) {
       auto word = load_unaligned<uint64_t>(&slot_bytes_[position / 8]);
@@ -166,11 +256,14 @@ class PageView {
     }
   }
 
- private:
+  uint32_t granule_count_;
   size_t entry_count_;
-  unsigned low_bits_;
+  unsigned low_bits_ = 0;
   std::string_view slot_bytes_;
   std::string_view low_bytes_;
+  PackedArray list_hashes_;
+  PackedArray list_sizes_;
+  ByteReader gap_input_;
 };
 
 WINTRAIL_KERNEL void find_page_hash(const PageView& page, KeyLayout layout, uint32_t hash,
@@ -193,7 +286,7 @@ void write_id_segment(SectionWriter& output, const IdEntries& entries, uint32_t 
                       IdSegment& segment) {
   segment.offset = output.get_offset();
   format_version == 1 ? write_version_one_pages(output, entries, effort, segment)
-                      : write_pages(output, entries, segment);
+                      : write_pages(output, entries, effort, segment);
 }
 
 // Also sets keys_ in format version 1.

@@ -5,9 +5,12 @@
 // times the granule count, plus its granule's index. A page holds its keys in the Elias-Fano code: their high bits
 // select a slot, which has at most one entry on average, so a lookup decodes no other entries.
 //
-//   page   the entry count; the number of low bits
+//   page   the entry count; the number of low bits, plus 64 if lists follow
 //          for each slot, a set bit for each of its entries and then a clear bit, in whole 64-bit words
 //          the low bits of each key, in any order within a slot
+//   lists  their count; packed arrays of their hashes and sizes; an integer column of the gaps between their granules
+//
+// A hash that many granules have, such as a key's, is stored once with a list of them, instead of as entries.
 //
 // In format version 1, a key has the top 24 bits of its hash, and a page holds the entry count, the first key, and an
 // integer column of the gaps between keys.

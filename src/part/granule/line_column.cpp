@@ -121,11 +121,11 @@ void LineEncoder::copy_row(size_t row, const LineDecoder& source, uint32_t sourc
   set_line_count(row, indexes.size());
 }
 
-void LineEncoder::write_dictionary(ByteBuffer& output, Effort effort) const {
+void LineEncoder::write_dictionary(ByteBuffer& output, Effort effort, Effort text_effort) const {
   write_count(output, indexes_.size());
   if (indexes_.empty()) return;
   write_lengths(output, dictionary_.get_strings(), effort);
-  write_compressed_words(output, dictionary_.get_strings().bytes.get_view(), effort);
+  write_compressed_words(output, dictionary_.get_strings().bytes.get_view(), text_effort);
 }
 
 // Lines that recur together have consecutive indexes, so differences are worth coding even in an inserted part.

@@ -81,12 +81,17 @@ void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_
   const StringList& templates = templates_.get_dictionary().get_strings();
   const bool are_many = templates.bytes.size() >= kMinZstdBytesPerRow * templates_.size();
   if (has_table_) write_varint(output, static_cast<uint64_t>(are_many));
-  if (has_table_ && are_many) {
-    write_strings(output, table_.list_tails(), effort);
-  } else {
-    write_strings(output, templates, are_many ? effort : Effort::kLow);
-  }
-  lines_.write_dictionary(output, effort);
+  const StringList tails = has_table_ && are_many ? table_.list_tails() : StringList();
+  const StringList& stored = has_table_ && are_many ? tails : templates;
+  // A search that decompresses as many bytes of lines gains as much from their higher effort as it loses here.
+  const bool has_many_lines = format_version_ > 1 && 2 * lines_.get_dictionary().bytes.size() >= stored.bytes.size();
+  const Effort template_effort = are_many || has_many_lines ? effort : Effort::kLow;
+  const auto select_text_effort = [&](Effort base_effort) {
+    return base_effort == Effort::kHigh && has_many_lines ? Effort::kHighest : base_effort;
+  };
+  write_lengths(output, stored, template_effort);
+  write_compressed(output, stored.bytes.get_view(), select_text_effort(template_effort));
+  lines_.write_dictionary(output, effort, select_text_effort(effort));
   if (!has_table_) write_dictionary_indexes(output, templates_.get_indexes(), run_sizes, effort);
   lines_.write_indexes(output, templates_.size());
 }

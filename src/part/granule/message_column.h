@@ -43,7 +43,7 @@ struct MessageDecoder {
 
 class MessageEncoder {
  public:
-  explicit MessageEncoder(uint32_t format_version) : splitter_(format_version) {}
+  explicit MessageEncoder(uint32_t format_version) : format_version_(format_version), splitter_(format_version) {}
 
   // The handles of the dictionary entries of one source granule; see DictionaryColumn.
   struct SourceMap {
@@ -127,6 +127,7 @@ class MessageEncoder {
     return message_template.has_text_ids() && message_template.has_variables();
   }
 
+  uint32_t format_version_;
   DictionaryColumn templates_;
   Buffer<uint32_t> numbers_;
   StringList hex_values_;

@@ -5,24 +5,32 @@
 #include "part/codec/integer_codec.h"
 
 namespace wintrail::columnar {
+namespace {
+
+ValueEncoding parse_encoding(uint32_t stored) {
+  stored &= ~kWideEntriesFlag;
+  check_format(stored <= static_cast<uint32_t>(ValueEncoding::kHexRanks), "a column has an unknown encoding");
+  return static_cast<ValueEncoding>(stored);
+}
+
+}  // namespace
 
 std::optional<NumberRange> ColumnPage::read_number_range(ByteReader input) {
   uint32_t encoding = 0;
   read_integers(input, {&encoding, 1});
-  check_format(encoding <= static_cast<uint32_t>(ValueEncoding::kHexRanks), "a column has an unknown encoding");
-  if (!has_decimals(static_cast<ValueEncoding>(encoding))) return std::nullopt;
+  if (!has_decimals(parse_encoding(encoding))) return std::nullopt;
   return input.read_fixed<NumberRange>();
 }
 
-void ColumnPage::read_page(ByteReader input, size_t column_count) {
+void ColumnPage::read_page(ByteReader input, size_t column_count, size_t entry_count,
+                           const std::function<std::span<const uint32_t>()>& read_wide_entries) {
+  entry_count_ = entry_count;
   const Buffer<uint32_t> encodings(column_count);
   read_integers(input, encodings);
   columns_.resize(column_count);
-  for (size_t column = 0; column < column_count; ++column) {
-    check_format(encodings[column] <= static_cast<uint32_t>(ValueEncoding::kHexRanks),
-                 "a column has an unknown encoding");
-    columns_[column] = {static_cast<ValueEncoding>(encodings[column])};
-  }
+  for (size_t column = 0; column < column_count; ++column)
+    columns_[column] = {parse_encoding(encodings[column]), (encodings[column] & kWideEntriesFlag) != 0};
+  if (std::ranges::any_of(columns_, &Layout::is_wide)) wide_entries_ = read_wide_entries();
   if (column_count == 1 && has_decimals(columns_[0].encoding)) input.read_fixed<NumberRange>();
   read_runs(input);
   read_value_indexes(input);
@@ -94,17 +102,33 @@ void ColumnPage::read_values(ByteReader& input) {
     decimal_text_.clear();
   }
   for (size_t alphabet = 0; alphabet < kAlphabetCount; ++alphabet) {
-    if (stored_counts[alphabet] == 0) continue;
-    read_strings(input, stored_counts[alphabet], texts_[alphabet], static_cast<Alphabet>(alphabet));
-    check_format(texts_[alphabet].size() == stored_counts[alphabet], "a column lacks values");
+    if (stored_counts[alphabet] > 0) read_texts(input, static_cast<Alphabet>(alphabet), stored_counts[alphabet]);
   }
 }
 
-std::span<const uint32_t> ColumnPage::list_entries(size_t column, size_t entry_count) {
+void ColumnPage::read_texts(ByteReader& input, Alphabet alphabet, size_t count) {
+  StringList& texts = texts_[static_cast<size_t>(alphabet)];
+  read_strings(input, count, texts, alphabet);
+  if (texts.size() == count) return;
+  const Buffer<uint32_t> indexes(count);
+  read_integers(input, indexes);
+  check_format(find_max_value(indexes) < texts.size(), "a column lacks values");
+  uint64_t byte_count = 0;
+  for (const uint32_t index : indexes) byte_count += texts[index].size();
+  check_format(byte_count <= kMaxTextBytes, "a page's values are too large");
+  const StringList distinct_texts = std::exchange(texts, {});
+  texts.bytes.reserve_tail(byte_count);
+  run_kernel<gather_strings>(distinct_texts, indexes, texts);
+}
+
+std::span<const uint32_t> ColumnPage::list_entries(size_t column) {
   Layout& layout = columns_[column];
-  uint32_t* output = &entries_[layout.first_cell];
+  const std::span<uint32_t> entries = entries_.get_span(layout.first_cell, layout.cell_count);
+  if (layout.has_entries) return entries;
+  const size_t entry_count = layout.is_wide ? wide_entries_.size() : entry_count_;
+  uint32_t* output = entries.data();
   uint64_t entry = 0;
-  for (size_t run = layout.first_run; run < layout.first_run + layout.run_count && !layout.has_entries; ++run) {
+  for (size_t run = layout.first_run; run < layout.first_run + layout.run_count; ++run) {
     const uint32_t length = run_lengths_[run];
     entry += run_gaps_[run];
     check_format(length > 0 && entry + length <= entry_count, "a column refers to no entry");
@@ -112,8 +136,10 @@ std::span<const uint32_t> ColumnPage::list_entries(size_t column, size_t entry_c
     output += length;
     entry += length - 1;
   }
+  if (layout.is_wide)
+    std::ranges::transform(entries, entries.begin(), [&](uint32_t index) { return wide_entries_[index]; });
   layout.has_entries = true;
-  return entries_.get_span(layout.first_cell, layout.cell_count);
+  return entries;
 }
 
 std::span<const std::string_view> ColumnPage::list_values(size_t column) {
@@ -137,14 +163,13 @@ std::span<const std::string_view> ColumnPage::list_values(size_t column) {
   return values;
 }
 
-std::string_view ColumnPage::find_value(size_t column, size_t entry_count, uint32_t entry, uint32_t rank,
-                                        DecimalText& text) {
+std::string_view ColumnPage::find_value(size_t column, uint32_t entry, uint32_t rank, DecimalText& text) {
   const Layout& layout = columns_[column];
   size_t cell = rank;
-  if (layout.run_count == 1) {
+  if (layout.run_count == 1 && !layout.is_wide) {
     cell += entry - run_gaps_[layout.first_run];
   } else {
-    const std::span<const uint32_t> entries = list_entries(column, entry_count);
+    const std::span<const uint32_t> entries = list_entries(column);
     cell += std::ranges::lower_bound(entries, entry) - entries.begin();
   }
   check_format(cell < layout.cell_count && layout.value_count > 0, "a column lacks a record's value");

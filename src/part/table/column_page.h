@@ -1,15 +1,18 @@
 // One section of a column table: a large column, or consecutive small ones. Its columns share these integer columns
 // and string lists, in this order:
 //
-// 1. Each column's ValueEncoding. If the page is one column of decimals, its minimum and maximum follow, as doubles.
+// 1. Each column's ValueEncoding, plus kWideEntriesFlag if it numbers its entries among the table's wide ones. If the
+//    page is one column of decimals, its minimum and maximum follow, as doubles.
 // 2. The entries, as runs of consecutive ones: each column's run count, and each run's gap and length.
 // 3. The value indexes, as ranks (integer_codec.h).
 // 4. The decimals: the low and high halves of their mantissas, and their formats.
-// 5. The other values, in a list for each alphabet.
+// 5. The other values, in a list for each alphabet. If columns share many, it has the distinct ones, and indexes
+// follow.
 // 6. Each column's payload, which is the variables of a message's key.
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 
 #include "part/codec/decimal.h"
@@ -28,6 +31,8 @@ enum class ValueEncoding : uint8_t {
   kUnindexedDecimals,  // One for each cell, because few repeat.
   kHexRanks,
 };
+
+inline constexpr uint32_t kWideEntriesFlag = 8;
 
 inline bool has_decimals(ValueEncoding encoding) {
   return encoding == ValueEncoding::kDecimals || encoding == ValueEncoding::kUnindexedDecimals;
@@ -52,20 +57,25 @@ using DecimalText = std::array<char, kMaxDecimalTextBytes + kPaddingBytes>;
 class ColumnPageWriter {
  public:
   // `kinds` and `payloads` have an element for each column, unless `payloads` is empty. All must outlive the writer.
-  ColumnPageWriter(const TableColumns& columns, std::span<const uint32_t> kinds, const StringList& payloads)
-      : columns_(columns), kinds_(kinds), payloads_(payloads) {}
+  ColumnPageWriter(const TableColumns& columns, std::span<const uint32_t> kinds, const StringList& payloads,
+                   std::span<const uint32_t> wide_entries, size_t entry_count);
 
   void write_page(ByteBuffer& output, std::span<const uint32_t> keys);
 
  private:
   void add_entries(std::span<const Cell> cells);
+  bool try_add_wide_entries(std::span<const Cell> cells);
   WINTRAIL_KERNEL bool parse_decimals(uint32_t key);
   ValueEncoding add_values(uint32_t key);
+  void write_texts(ByteBuffer& output, Alphabet alphabet, bool may_repeat);
   void write_number_range(ByteBuffer& output) const;
 
   const TableColumns& columns_;
   std::span<const uint32_t> kinds_;
   const StringList& payloads_;
+  size_t wide_entry_count_;
+  // For each entry, its index among the wide ones, or UINT32_MAX. Empty if none is wide.
+  Buffer<uint32_t> wide_indexes_;
 
   Buffer<uint32_t> encodings_;
   Buffer<uint32_t> run_counts_;
@@ -74,6 +84,7 @@ class ColumnPageWriter {
   Buffer<uint32_t> ranks_;
   DecimalList decimals_;
   std::array<StringList, kAlphabetCount> texts_;
+  StringDictionary distinct_texts_;
   // The distinct values of the last column.
   Buffer<Decimal> parsed_decimals_;
 };
@@ -84,16 +95,18 @@ class ColumnPage {
   // Reads only the start of a page of one column.
   static std::optional<NumberRange> read_number_range(ByteReader input);
 
-  void read_page(ByteReader input, size_t column_count);
+  // `read_wide_entries` is called only if a column needs them, and its result must outlive the calls that follow.
+  void read_page(ByteReader input, size_t column_count, size_t entry_count,
+                 const std::function<std::span<const uint32_t>()>& read_wide_entries);
 
   // Throws Failure(kCorrupt) unless all are less than `entry_count`.
-  std::span<const uint32_t> list_entries(size_t column, size_t entry_count);
+  std::span<const uint32_t> list_entries(size_t column);
   std::span<const uint32_t> get_value_indexes(size_t column) const {
     return value_indexes_.get_span(columns_[column].first_cell, columns_[column].cell_count);
   }
   std::span<const std::string_view> list_values(size_t column);
   // Returns the padded value of the occurrence `rank` of the key in `entry`. A decimal is written to `text`.
-  std::string_view find_value(size_t column, size_t entry_count, uint32_t entry, uint32_t rank, DecimalText& text);
+  std::string_view find_value(size_t column, uint32_t entry, uint32_t rank, DecimalText& text);
   // Sets `numbers` to the values. Returns false unless all are decimals that convert_to_double accepts.
   bool list_numbers(size_t column, Buffer<double>& numbers) const;
   std::string_view get_payload(size_t column) const { return columns_[column].payload; }
@@ -101,6 +114,7 @@ class ColumnPage {
  private:
   struct Layout {
     ValueEncoding encoding;
+    bool is_wide;
     bool has_entries;  // In entries_.
     bool has_values;   // In values_.
     uint32_t first_run;
@@ -116,7 +130,10 @@ class ColumnPage {
   void read_runs(ByteReader& input);
   void read_value_indexes(ByteReader& input);
   void read_values(ByteReader& input);
+  void read_texts(ByteReader& input, Alphabet alphabet, size_t count);
 
+  size_t entry_count_ = 0;
+  std::span<const uint32_t> wide_entries_;
   Buffer<Layout> columns_;
   Buffer<uint32_t> run_gaps_;
   Buffer<uint32_t> run_lengths_;

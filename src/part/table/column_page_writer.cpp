@@ -7,6 +7,29 @@
 
 namespace wintrail::columnar {
 
+ColumnPageWriter::ColumnPageWriter(const TableColumns& columns, std::span<const uint32_t> kinds,
+                                   const StringList& payloads, std::span<const uint32_t> wide_entries,
+                                   size_t entry_count)
+    : columns_(columns), kinds_(kinds), payloads_(payloads), wide_entry_count_(wide_entries.size()) {
+  if (!wide_entries.empty()) wide_indexes_.assign(entry_count, UINT32_MAX);
+  for (size_t index = 0; index < wide_entries.size(); ++index) wide_indexes_[wide_entries[index]] = index;
+}
+
+// Such a column is sparse even among the wide entries, so each cell is a run, and the lengths take no space.
+bool ColumnPageWriter::try_add_wide_entries(std::span<const Cell> cells) {
+  if (cells.empty() || cells.size() > wide_entry_count_) return false;
+  uint32_t* gap = run_gaps_.reserve_tail(cells.size());
+  for (uint32_t previous = 0; const Cell& cell : cells) {
+    const uint32_t index = wide_indexes_[cell.entry];
+    if (index == UINT32_MAX) return false;
+    *gap++ = index - std::exchange(previous, index);
+  }
+  run_gaps_.set_end(gap);
+  std::fill_n(run_lengths_.extend(cells.size()), cells.size(), 1);
+  run_counts_.push_back(cells.size());
+  return true;
+}
+
 // A gap is the distance from the last entry of the previous run, or from 0. So only a first or repeated entry has 0.
 void ColumnPageWriter::add_entries(std::span<const Cell> cells) {
   if (cells.empty()) return run_counts_.push_back(0);
@@ -82,28 +105,45 @@ void ColumnPageWriter::write_number_range(ByteBuffer& output) const {
   write_fixed(output, range);
 }
 
+void ColumnPageWriter::write_texts(ByteBuffer& output, Alphabet alphabet, bool may_repeat) {
+  constexpr size_t kMinInternedCount = 32;
+  const StringList& texts = texts_[static_cast<size_t>(alphabet)];
+  if (may_repeat && texts.size() >= kMinInternedCount) {
+    const Buffer<uint32_t> indexes(texts.size());
+    distinct_texts_.clear(texts.size());
+    distinct_texts_.intern_strings(texts, indexes.data());
+    if (4 * distinct_texts_.size() <= 3 * texts.size()) {
+      write_strings(output, distinct_texts_.get_strings(), Effort::kHigh, alphabet);
+      return write_integers(output, indexes, Effort::kHigh);
+    }
+  }
+  write_strings(output, texts, Effort::kHigh, alphabet);
+}
+
 void ColumnPageWriter::write_page(ByteBuffer& output, std::span<const uint32_t> keys) {
   for (Buffer<uint32_t>* column : {&encodings_, &run_counts_, &run_gaps_, &run_lengths_, &ranks_}) column->clear();
   decimals_.resize(0);
   for (StringList& texts : texts_) texts.clear();
   size_t cell_count = 0;
+  ValueEncoding encoding{};
   for (const uint32_t key : keys) {
-    add_entries(columns_.get_cells(key));
-    encodings_.push_back(static_cast<uint32_t>(add_values(key)));
+    const bool is_wide = try_add_wide_entries(columns_.get_cells(key));
+    if (!is_wide) add_entries(columns_.get_cells(key));
+    encoding = add_values(key);
+    encodings_.push_back(static_cast<uint32_t>(encoding) + (is_wide ? kWideEntriesFlag : 0));
     cell_count += columns_.get_cells(key).size();
   }
   write_integers(output, encodings_, Effort::kHigh);
-  if (keys.size() == 1 && has_decimals(static_cast<ValueEncoding>(encodings_[0]))) write_number_range(output);
+  if (keys.size() == 1 && has_decimals(encoding)) write_number_range(output);
   write_count(output, cell_count);
-  for (const Buffer<uint32_t>* column : {&run_counts_, &run_gaps_, &run_lengths_, &ranks_}) {
+  for (const Buffer<uint32_t>* column : {&run_counts_, &run_gaps_, &run_lengths_})
     write_integers(output, *column, Effort::kHigh);
-  }
+  write_ranks(output, ranks_);
   if (decimals_.size() > 0) write_series(output, decimals_.low_halves, Effort::kHigh);
   write_integers(output, decimals_.high_halves, Effort::kHigh);
   write_integers(output, decimals_.formats, Effort::kHigh);
   for (size_t alphabet = 0; alphabet < kAlphabetCount; ++alphabet) {
-    if (texts_[alphabet].size() > 0)
-      write_strings(output, texts_[alphabet], Effort::kHigh, static_cast<Alphabet>(alphabet));
+    if (texts_[alphabet].size() > 0) write_texts(output, static_cast<Alphabet>(alphabet), keys.size() > 1);
   }
   if (payloads_.size() == 0) return;
   for (const uint32_t key : keys) write_text(output, payloads_[key]);

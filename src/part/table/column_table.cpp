@@ -26,6 +26,27 @@ Buffer<uint32_t> divide_into_pages(const TableContent& content) {
   return page_ends;
 }
 
+// Returns the entries with over twice the mean number of cells, if the table has many keys.
+Buffer<uint32_t> find_wide_entries(const TableColumns& columns, size_t entry_count) {
+  constexpr size_t kMinKeyCount = 128;
+  Buffer<uint32_t> entries;
+  if (columns.size() < kMinKeyCount) return entries;
+  const Buffer<uint32_t> cell_counts(entry_count, 0);
+  for (const Cell& cell : columns.cells) ++cell_counts[cell.entry];
+  for (size_t entry = 0; entry < entry_count; ++entry) {
+    if (cell_counts[entry] * entry_count > 2 * columns.cells.size()) entries.push_back(entry);
+  }
+  return entries;
+}
+
+void write_wide_entries(ByteBuffer& output, std::span<const uint32_t> entries) {
+  if (entries.empty()) return;
+  const Buffer<uint32_t> gaps(entries.size());
+  std::adjacent_difference(entries.begin(), entries.end(), gaps.begin());
+  write_varint(output, gaps.size());
+  write_integers(output, gaps, Effort::kHigh);
+}
+
 }  // namespace
 
 void write_column_table(ByteBuffer& output, const TableContent& content, const std::function<void()>& end_section) {
@@ -35,8 +56,11 @@ void write_column_table(ByteBuffer& output, const TableContent& content, const s
   write_packed_array(output, page_ends);
   write_integers(output, content.entry_row_counts, Effort::kHigh);
   write_integers(output, content.entry_tags, Effort::kHigh);
+  const Buffer<uint32_t> wide_entries = find_wide_entries(content.columns, content.entry_row_counts.size());
+  write_wide_entries(output, wide_entries);
   end_section();
-  ColumnPageWriter writer(content.columns, content.keys.kinds, content.payloads);
+  ColumnPageWriter writer(content.columns, content.keys.kinds, content.payloads, wide_entries,
+                          content.entry_row_counts.size());
   for (size_t first_key = 0; const uint32_t end_key : page_ends) {
     writer.write_page(output, content.key_order.subspan(first_key, end_key - first_key));
     end_section();
@@ -54,7 +78,7 @@ void ColumnTable::open_table(GranuleSections& sections, size_t first_section, si
   keys_.read_directory(input);
   page_ends_ = {input, end_section - first_page_section_};
   entry_input_ = input;
-  has_entry_row_counts_ = has_entry_tags_ = false;
+  has_entry_row_counts_ = has_entry_tags_ = has_wide_entries_ = false;
   pages_.assign(page_ends_.size(), nullptr);
   used_page_count_ = 0;
   last_range_ = {};
@@ -67,19 +91,32 @@ std::span<const uint32_t> ColumnTable::read_entry_row_counts() {
   read_integers(input, entry_row_counts_);
   check_format(std::accumulate(entry_row_counts_.begin(), entry_row_counts_.end(), uint64_t{0}) == row_count_,
                "the row counts of entries disagree with their granule");
-  entry_input_ = input;
   has_entry_row_counts_ = true;
   return entry_row_counts_;
 }
 
 std::span<const uint32_t> ColumnTable::read_entry_tags() {
   if (has_entry_tags_) return entry_tags_;
-  read_entry_row_counts();
   ByteReader input = entry_input_;
+  read_leading_integers(input, entry_count_, {});
   entry_tags_.resize(entry_count_);
   read_integers(input, entry_tags_);
   has_entry_tags_ = true;
   return entry_tags_;
+}
+
+std::span<const uint32_t> ColumnTable::read_wide_entries() {
+  if (has_wide_entries_) return wide_entries_;
+  ByteReader input = entry_input_;
+  read_leading_integers(input, entry_count_, {});
+  read_leading_integers(input, entry_count_, {});
+  wide_entries_.resize(input.read_bounded_varint(entry_count_));
+  read_integers(input, wide_entries_);
+  uint64_t total = 0;
+  for (uint32_t& entry : wide_entries_) entry = total += entry;
+  check_format(total < entry_count_, "a wide entry is not in its table");
+  has_wide_entries_ = true;
+  return wide_entries_;
 }
 
 ColumnTable::PageRange ColumnTable::find_page(uint32_t key) const {
@@ -97,7 +134,8 @@ ColumnTable::PageColumn ColumnTable::load_column(uint32_t key) {
   if (page == nullptr) {
     if (used_page_count_ == page_storage_.size()) page_storage_.emplace_back();
     page_storage_[used_page_count_].read_page(sections_->load_section(first_page_section_ + last_range_.page),
-                                              last_range_.key_count);
+                                              last_range_.key_count, entry_count_,
+                                              [this] { return read_wide_entries(); });
     page = &page_storage_[used_page_count_++];
   }
   return {*page, key - last_range_.first_key};
@@ -105,7 +143,7 @@ ColumnTable::PageColumn ColumnTable::load_column(uint32_t key) {
 
 std::span<const uint32_t> ColumnTable::read_entries(uint32_t key) {
   const auto [page, column] = load_column(key);
-  return page.list_entries(column, entry_count_);
+  return page.list_entries(column);
 }
 
 std::span<const uint32_t> ColumnTable::read_value_indexes(uint32_t key) {
@@ -128,7 +166,7 @@ ColumnValues ColumnTable::read_column(uint32_t key) {
 
 std::string_view ColumnTable::read_value(uint32_t key, uint32_t entry, uint32_t rank, DecimalText& text) {
   const auto [page, column] = load_column(key);
-  return page.find_value(column, entry_count_, entry, rank, text);
+  return page.find_value(column, entry, rank, text);
 }
 
 bool ColumnTable::read_numbers(uint32_t key, Buffer<double>& numbers) {

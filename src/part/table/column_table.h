@@ -1,5 +1,6 @@
 // Writes and reads a column table (table_columns.h). Its first section holds the number of entries, the key directory,
-// the end of each page among the keys, and for each entry its row count and a tag.
+// the end of each page among the keys, and for each entry its row count and a tag. The wide entries may follow, as a
+// count and gaps. They have most of the rare keys, whose columns take fewer bits to select among them alone.
 #pragma once
 
 #include <deque>
@@ -63,6 +64,7 @@ class ColumnTable {
     size_t column;
   };
 
+  std::span<const uint32_t> read_wide_entries();
   PageRange find_page(uint32_t key) const;
   PageColumn load_column(uint32_t key);
 
@@ -72,12 +74,14 @@ class ColumnTable {
   size_t entry_count_ = 0;
   KeyDirectory keys_;
   PackedArray page_ends_;
-  // At the first of the next two that has not been read.
+  // At the first of the next three.
   ByteReader entry_input_;
   Buffer<uint32_t> entry_row_counts_;
   Buffer<uint32_t> entry_tags_;
+  Buffer<uint32_t> wide_entries_;
   bool has_entry_row_counts_ = false;
   bool has_entry_tags_ = false;
+  bool has_wide_entries_ = false;
 
   // For each page, null until it is decoded. The first used_page_count_ of `page_storage_` are in use.
   std::vector<ColumnPage*> pages_;

@@ -10,6 +10,19 @@ wintrail::NameCode wintrail::compute_name_code(std::string_view name) {
 namespace wintrail::columnar {
 namespace {
 
+// The values are part of the format.
+enum class NameEncoding : uint8_t { kVerbatim, kCompressed, kCoded };
+
+// Every lookup decodes the names, so they are compressed only if they are many beside the table's cells. Where keys
+// hardly share names, decompressing them takes far longer than decoding the arrays too.
+NameEncoding select_name_encoding(const StringList& names, size_t key_count, size_t cell_count) {
+  constexpr size_t kMinCompressedNameBytes = 768;
+  constexpr size_t kCellsPerUncompressedByte = 4;
+  if (names.bytes.size() < std::max(kMinCompressedNameBytes, cell_count / kCellsPerUncompressedByte))
+    return NameEncoding::kVerbatim;
+  return 8 * names.size() >= 7 * key_count ? NameEncoding::kCoded : NameEncoding::kCompressed;
+}
+
 WINTRAIL_KERNEL void intern_names(std::span<const std::string_view> names, StringDictionary& dictionary,
                                   uint32_t* indexes) {
   dictionary.intern_all(names.size(), [&](size_t index) { return TaggedText{names[index]}; }, indexes);
@@ -33,8 +46,6 @@ Buffer<uint32_t> sort_table_keys(const TableKeys& keys) {
 
 void write_key_directory(ByteBuffer& output, const TableKeys& keys, std::span<const uint32_t> order,
                          size_t cell_count) {
-  constexpr size_t kMinCompressedNameBytes = 768;
-  constexpr size_t kCellsPerUncompressedByte = 4;
   const Buffer<std::string_view> texts(2 * order.size());
   const Buffer<uint32_t> kinds(order.size());
   for (size_t index = 0; index < order.size(); ++index) {
@@ -48,33 +59,57 @@ void write_key_directory(ByteBuffer& output, const TableKeys& keys, std::span<co
   const StringList& names = dictionary.get_strings();
   write_varint(output, order.size());
   write_varint(output, names.size());
-  const bool is_compressed =
-      names.bytes.size() >= std::max(kMinCompressedNameBytes, cell_count / kCellsPerUncompressedByte);
-  write_varint(output, static_cast<uint64_t>(is_compressed));
-  if (is_compressed) {
-    write_compressed(output, names.bytes.get_view(), Effort::kHigh);
-  } else {
+  const NameEncoding encoding = select_name_encoding(names, order.size(), cell_count);
+  write_fixed(output, encoding);
+  if (encoding == NameEncoding::kVerbatim) {
     write_text(output, names.bytes.get_view());
+  } else {
+    write_compressed(output, names.bytes.get_view(), Effort::kHighest);
   }
-  write_packed_array(output, names.offsets.get_span(1, names.size()));
-  write_packed_array(output, indexes.get_span(0, order.size()));
-  write_packed_array(output, indexes.get_span(order.size(), order.size()));
+  if (encoding == NameEncoding::kCoded) {
+    write_lengths(output, names, Effort::kHigh);
+    convert_indexes_to_ranks(indexes);
+    write_ranks(output, indexes.get_span(0, order.size()));
+    write_ranks(output, indexes.get_span(order.size(), order.size()));
+  } else {
+    write_packed_array(output, names.offsets.get_span(1, names.size()));
+    write_packed_array(output, indexes.get_span(0, order.size()));
+    write_packed_array(output, indexes.get_span(order.size(), order.size()));
+  }
   write_packed_array(output, kinds);
 }
 
 void KeyDirectory::read_directory(ByteReader& input) {
   const size_t key_count = input.read_bounded_varint(kMaxTextBytes);
   const size_t name_count = input.read_bounded_varint(2 * key_count);
-  if (input.read_bounded_varint(1) != 0) {
-    read_compressed(input, decompressed_names_);
-    names_ = decompressed_names_.get_view();
-  } else {
+  const auto encoding = static_cast<NameEncoding>(input.read_bounded_varint(uint8_t(NameEncoding::kCoded)));
+  if (encoding == NameEncoding::kVerbatim) {
     names_ = input.read_text();
+  } else {
+    read_compressed(input, decoded_names_.bytes);
+    names_ = decoded_names_.bytes.get_view();
   }
-  name_ends_ = {input, name_count};
-  parents_ = {input, key_count};
-  leaves_ = {input, key_count};
+  if (encoding == NameEncoding::kCoded) {
+    read_coded_arrays(input, name_count, key_count);
+  } else {
+    name_ends_ = {input, name_count};
+    parents_ = {input, key_count};
+    leaves_ = {input, key_count};
+  }
   kinds_ = {input, key_count};
+}
+
+void KeyDirectory::read_coded_arrays(ByteReader& input, size_t name_count, size_t key_count) {
+  // The packed kinds follow.
+  check_format(key_count <= 8 * input.get_remaining_bytes().size(), "a directory lacks keys");
+  read_lengths(input, name_count, decoded_names_);
+  decoded_indexes_.resize(2 * key_count);
+  read_integers(input, decoded_indexes_.get_span(0, key_count));
+  read_integers(input, decoded_indexes_.get_span(key_count, key_count));
+  convert_ranks_to_indexes(decoded_indexes_);
+  name_ends_ = PackedArray(decoded_names_.offsets.get_span(1, decoded_names_.size()));
+  parents_ = PackedArray(decoded_indexes_.get_span(0, key_count));
+  leaves_ = PackedArray(decoded_indexes_.get_span(key_count, key_count));
 }
 
 std::string_view KeyDirectory::get_name(uint32_t index) const {

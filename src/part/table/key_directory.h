@@ -1,7 +1,9 @@
 // The keys of a column table, sorted by NameCode, and laid out for a binary search that decodes only what it visits:
 //
-//   the number of keys, and of names; the names' bytes, compressed only if they are many beside the table's cells
+//   the number of keys, and of names; the NameEncoding; the names' bytes
 //   packed arrays: each name's end; each key's parent and leaf, as indexes into the names; each key's kind
+//
+// With NameEncoding::kCoded, integer columns of the names' lengths and of the indexes' ranks replace the first three.
 #pragma once
 
 #include <cstdint>
@@ -42,9 +44,11 @@ class KeyDirectory {
   void list_keys(std::span<const uint32_t> order, KeyList& list) const;
 
  private:
+  void read_coded_arrays(ByteReader& input, size_t name_count, size_t key_count);
   std::string_view get_name(uint32_t index) const;
 
-  ByteBuffer decompressed_names_;
+  StringList decoded_names_;
+  Buffer<uint32_t> decoded_indexes_;
   std::string_view names_;
   PackedArray name_ends_;
   PackedArray parents_;

@@ -186,6 +186,31 @@ TEST(FieldIndex, FindsTheGranulesWithAKeyOrValue) {
   EXPECT_EQ(find_granules({{compute_name_code("http_size"), "1.5"}}).size(), 8) << "its values are too many to index";
 }
 
+// The keys of the few wide rows share values but no names, and a host stays the same for many records.
+TEST(FieldColumns, HoldTheRareKeysOfWideRows) {
+  for (uint64_t seed = 1; seed <= 6 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    SeededRandom random(seed);
+    Rows rows;
+    for (int64_t index = 0; index < 1200; ++index) {
+      OwnedRow& row = rows.emplace_back(OwnedRow{index, "api", "info", "event"});
+      row.fields = {{"host", fmt::format("host-{}", index / 100)}, {"size", std::to_string(random.draw_index(900))}};
+      for (size_t count = random.draw_bool(0.04) ? random.draw_index(60) : 0; count > 0; --count) {
+        row.fields.push_back({fmt::format("attribute_{}", random.draw_index(150 * seed)),
+                              random.draw_element<std::string>({"true", "false", "", "europe-west"})});
+      }
+    }
+    OpenPart part(merge_in_memory(std::vector{build_merged_part(rows)}).bytes);
+    const std::vector<GranuleMatch> matches = part.reader.find_granules({});
+    ASSERT_EQ(matches.size(), 1);
+    for (const auto check_granule : {check_field_columns, check_random_rows, check_field_search}) {
+      part.granule_reader.open_granule(part.reader, matches[0].granule);
+      check_granule(part.granule_reader, rows, random);
+    }
+    EXPECT_TRUE(part.read_all_rows() == rows);
+  }
+}
+
 TEST(FieldColumns, HaveNumberRangesAndTraits) {
   OpenPart part(build_merged_part(make_service_rows()).bytes);
   part.visit_granules({}, [&](const GranuleMatch& match) {

@@ -86,5 +86,28 @@ TEST(IdIndex, FindsTokensOfAnyFrequencyAndKeepsThoseOfCopiedGranules) {
   }
 }
 
+TEST(IdIndex, StoresARecurringTokenInAFewBitsForEachGranule) {
+  constexpr uint32_t kGranuleCount = 200;
+  constexpr size_t kTokenCount = 300;
+  SeededRandom random(1);
+  TokenGranules expected;
+  size_t entry_count = 0;
+  const IndexFile file = write_index(2, [&](IdIndexWriter& writer) {
+    for (uint32_t granule = 0; granule < kGranuleCount; ++granule) {
+      std::vector<uint32_t> hashes;
+      for (size_t index = 0; index < kTokenCount; ++index) {
+        if (!random.draw_bool(0.3)) continue;
+        const std::string token = fmt::format("token_{:06}", index);
+        expected[token].insert(granule);
+        hashes.push_back(hash_id_token(token));
+      }
+      entry_count += hashes.size();
+      writer.add_granule(granule, hashes);
+    }
+  });
+  check_index(file, expected);
+  EXPECT_LT(8 * file.input->get_size(), 6 * entry_count);
+}
+
 }  // namespace
 }  // namespace wintrail::columnar
