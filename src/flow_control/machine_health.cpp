@@ -105,7 +105,7 @@ size_t MachineHealth::count_demoted_machines() const {
       machines_, [now = runtime_.get_time()](const Machine& machine) { return machine.score.is_demoted(now); });
 }
 
-RankedReplicas MachineHealth::rank_replicas(ShardId shard, ReplicaUse use) {
+RankedReplicas MachineHealth::rank_replicas(ShardId shard, ReplicaUse use, bool is_urgent) {
   const std::shared_ptr<const ClusterMap> map = get_map_();
   const ShardPlacement& placement = get_placement(*map, shard);
   RankedReplicas replicas(placement.replicas.begin(), placement.replicas.end());
@@ -122,8 +122,9 @@ RankedReplicas MachineHealth::rank_replicas(ShardId shard, ReplicaUse use) {
                          (is_query && !placement.retiring_replicas.empty() && node == placement.incoming_replica);
     const Machine& machine = get_machine(node);
     const bool is_slow = machine.score.is_demoted(now) || machine.recovery_end_time > now;
-    // A query has no time to wait for the score, and is cheap to move.
-    const bool may_be_frozen = is_query && machine.has_missed_last_reply && machine.score.has_recent_sample(now);
+    // An urgent query has no time to wait for the score, and is cheap to move.
+    const bool may_be_frozen =
+        is_query && is_urgent && machine.has_missed_last_reply && machine.score.has_recent_sample(now);
     const bool is_designated =
         designation != designations_.end() && designation->second.writer == node &&
         designation->second.start_time > std::max(machine.overdue_time, now - HealthScore::kMinDemotionTime);

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kProbeHedgeDelay = 10ms;
 // A probe gets this long even if the read would not wait for missing parts at all.
 constexpr Duration kMinProbeTimeout = 1500ms;
+// With one, most queries of several shards would wait for a probe that started too early for them.
+constexpr int kMaxConcurrentProbeCount = 2;
 constexpr Duration kTailConfirmationTimeout = 200ms;
 
 // Of two failed probes, the error with the higher severity is reported.
@@ -18,7 +20,7 @@ int get_severity(const Error& error) {
 }  // namespace
 
 SnapshotSource::SnapshotSource(ShardCore& core) : core_(core), probes_changed_(core.context.runtime) {
-  tasks_.spawn_task(run_probes());
+  for (int index = 0; index < kMaxConcurrentProbeCount; ++index) tasks_.spawn_task(run_probes());
 }
 
 Task<Result<std::shared_ptr<const Snapshot>>> SnapshotSource::acquire_snapshot(ReadRequirement requirement) {
@@ -165,9 +167,11 @@ Task<Status> SnapshotSource::wait_for_probe(TimePoint deadline) {
 Task<> SnapshotSource::run_probes() {
   while (true) {
     co_await probes_changed_.wait_until(kNoDeadline, [this] { return requested_probe_count_ > started_probe_count_; });
-    ++started_probe_count_;
-    probe_status_ = co_await probe_log();
-    finished_probe_count_ = started_probe_count_;
+    const uint64_t probe_number = ++started_probe_count_;
+    Status status = co_await probe_log();
+    if (probe_number < finished_probe_count_) continue;
+    probe_status_ = std::move(status);
+    finished_probe_count_ = probe_number;
     probes_changed_.notify_all();
   }
 }

@@ -51,8 +51,8 @@ struct ShardClient::Attempt {
 };
 
 // A cheap query takes one round trip to the replica, and the replica's freshness check another.
-Duration ShardClient::get_hedge_delay(NodeId node, Duration min_delay) {
-  return min_delay +
+Duration ShardClient::get_hedge_delay(NodeId node, bool is_urgent) {
+  return (is_urgent ? kMinHedgeDelay : kMinRelaxedHedgeDelay) +
          std::min(2 * context_.flow_control.health.get_expected_round_trip(node), ProgressMonitor::kMaxProbeInterval);
 }
 
@@ -86,12 +86,11 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
   context_.flow_control.retries.record_first_attempts(1);
   const bool is_urgent =
       request.count_scans.empty() && !is_bulk_request(request) && shard_count <= kMaxUrgentShardCount;
-  const Duration min_hedge_delay = is_urgent ? kMinHedgeDelay : kMinRelaxedHedgeDelay;
   const TimePoint retry_deadline =
       context_.runtime.get_time() + (options.allows_partial ? kPartialRetryPeriod : kRetryPeriod);
   while (true) {
     std::vector<Error> errors;
-    if (auto result = co_await race_replicas(request, min_hedge_delay, errors)) co_return std::move(*result);
+    if (auto result = co_await race_replicas(request, is_urgent, errors)) co_return std::move(*result);
     // Any two replicas include one that has each acknowledged position, so two refusals mean that it is in the future.
     const bool is_future_position = options.min_positions.contains(request.shard) &&
                                     std::ranges::count(errors, ErrorCode::kReplicaBehind, &Error::code) >= 2;
@@ -105,11 +104,10 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
   }
 }
 
-Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQueryRequest& request,
-                                                                        Duration min_hedge_delay,
+Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQueryRequest& request, bool is_urgent,
                                                                         std::vector<Error>& errors) {
   MachineHealth& health = context_.flow_control.health;
-  const RankedReplicas replicas = health.rank_replicas(request.shard, ReplicaUse::kQuery);
+  const RankedReplicas replicas = health.rank_replicas(request.shard, ReplicaUse::kQuery, is_urgent);
   std::deque<NodeId> untried(replicas.begin(), replicas.end());
   Signal changed(context_.runtime);
   std::list<Attempt> attempts;
@@ -119,7 +117,7 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
     const ProgressMonitor::State state = attempt.watch->get_state();
     if (state != ProgressMonitor::State::kScanning || attempt.node == replicas.back()) return state;
     const NodeId next_node = *std::next(std::ranges::find(replicas, attempt.node));
-    const RankedReplicas ranked = health.rank_replicas(request.shard, ReplicaUse::kQuery);
+    const RankedReplicas ranked = health.rank_replicas(request.shard, ReplicaUse::kQuery, /*is_urgent=*/false);
     return std::ranges::find(ranked, next_node) < std::ranges::find(ranked, attempt.node)
                ? ProgressMonitor::State::kSlow
                : state;
@@ -160,7 +158,7 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
       request.timeout = context_.options.timeout - (context_.runtime.get_time() - start_time);
       attempt.tasks.spawn_task(call_replica(attempt, request, changed));
       attempt.watch = std::make_unique<ProgressMonitor::Watch>(monitor_, attempt.node, request,
-                                                               get_hedge_delay(attempt.node, min_hedge_delay), changed);
+                                                               get_hedge_delay(attempt.node, is_urgent), changed);
       if (attempt.result) continue;
     }
     co_await changed.wait_for_notification(kNoDeadline);

@@ -36,11 +36,11 @@ class ShardClient {
  private:
   struct Attempt;
 
-  Duration get_hedge_delay(NodeId node, Duration min_delay);
+  Duration get_hedge_delay(NodeId node, bool is_urgent);
   // Returns false if the request must wait for its earlier attempts.
   bool take_hedge_credit(TimePoint request_time);
   // Tries each replica once. Yields the first answer, or nothing after adding each replica's error to `errors`.
-  Task<std::optional<Result<ShardQueryReply>>> race_replicas(ShardQueryRequest& request, Duration min_hedge_delay,
+  Task<std::optional<Result<ShardQueryReply>>> race_replicas(ShardQueryRequest& request, bool is_urgent,
                                                              std::vector<Error>& errors);
   Task<> call_replica(Attempt& attempt, const ShardQueryRequest& request, Signal& changed);
 

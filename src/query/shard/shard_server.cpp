@@ -111,39 +111,56 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
   };
   ++context_.statistics.shard_query_count;
 
-  for (bool is_restart = false;; is_restart = true) {
-    const auto snapshot = co_await source_.acquire_snapshot(request.shard, request.requirement);
+  for (bool may_restart = true;; may_restart = false) {
+    // The freshness check takes a round trip, and nearly always confirms the present snapshot. So its scan starts now.
+    TaskGroup<Result<std::shared_ptr<const Snapshot>>> freshness_check(context_.runtime);
+    freshness_check.spawn_task(source_.acquire_snapshot(request.shard, request.requirement));
+    const auto present = co_await source_.acquire_snapshot(request.shard, {.allows_stale = true, .timeout = 0s});
+    std::optional<TaskGroup<Result<ShardQueryReply>>> scan(context_.runtime);
+    if (present && (*present)->position >= request.requirement.min_position)
+      scan->spawn_task(scan_snapshot(*present, request, progress, deadline, may_restart));
+    const auto snapshot = *co_await freshness_check.wait_for_result();
     if (!snapshot) co_return snapshot.get_error();
     progress.is_scanning = true;
-    if (idle_part_closer_.get_task_count() == 0) idle_part_closer_.spawn_task(close_idle_parts());
-    const auto execution = std::make_shared<Execution>(context_, caches_, *snapshot, request);
-    execution->context.may_restart = !is_restart;
-    const absl::Cleanup stop_workers = [&execution] { execution->context.is_cancelled = true; };
-    if (const Status status = co_await run_slices(execution, progress, deadline); !status) {
-      if (status.get_error().code == kRestartCode) continue;
-      co_return status.get_error();
-    }
-    co_return ShardQueryReply{(*snapshot)->position,
-                              (*snapshot)->blocks.last,
-                              context_.runtime.get_time() - start,
-                              std::move(execution->results),
-                              execution->context.statistics,
-                              {execution->context.aliased_services.begin(), execution->context.aliased_services.end()},
-                              (*snapshot)->unconfirmed_hash,
-                              (*snapshot)->fence_version};
+    if (scan->empty() || *snapshot != *present)
+      scan.emplace(context_.runtime).spawn_task(scan_snapshot(*snapshot, request, progress, deadline, may_restart));
+    Result<ShardQueryReply> reply = *co_await scan->wait_for_result();
+    if (reply) reply->service_time = context_.runtime.get_time() - start;
+    if (reply || reply.get_error().code != kRestartCode) co_return reply;
   }
+}
+
+Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const Snapshot> snapshot,
+                                                         const ShardQueryRequest& request, RunningRequest& progress,
+                                                         TimePoint deadline, bool may_restart) {
+  if (idle_part_closer_.get_task_count() == 0) idle_part_closer_.spawn_task(close_idle_parts());
+  const auto execution = std::make_shared<Execution>(context_, caches_, snapshot, request);
+  execution->context.may_restart = may_restart;
+  const absl::Cleanup stop_workers = [&execution] { execution->context.is_cancelled = true; };
+  if (const Status status = co_await run_slices(execution, progress, deadline); !status) co_return status.get_error();
+  const auto& aliased_services = execution->context.aliased_services;
+  co_return ShardQueryReply{.position = snapshot->position,
+                            .last_block = snapshot->blocks.last,
+                            .results = std::move(execution->results),
+                            .statistics = execution->context.statistics,
+                            .aliased_services = {aliased_services.begin(), aliased_services.end()},
+                            .unconfirmed_hash = snapshot->unconfirmed_hash,
+                            .fence_version = snapshot->fence_version};
 }
 
 Task<Error> ShardServer::wait_for_leader(std::shared_ptr<Leader> leader, RunningRequest& progress, TimePoint deadline) {
   progress.awaited = leader;
+  const absl::Cleanup stop_waiting = [&progress] { progress.awaited.reset(); };
   if (!co_await leader->finished.wait_for_notification(deadline)) co_return make_time_limit_error(context_.options);
-  progress = {
-      .start_time = context_.runtime.get_time(), .is_scanning = true, .earlier_cpu_time = queue_.get_cpu_time()};
   co_return make_error(kRestartCode, "an identical request has ended");
 }
 
 Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, RunningRequest& progress,
                                      TimePoint deadline) {
+  if (!leaders_.empty()) {
+    const std::optional<BatchKey> key = make_repetition_key(execution->get_request(), context_.options);
+    if (key && leaders_.contains(*key)) co_return co_await wait_for_leader(leaders_[*key], progress, deadline);
+  }
   QueryQueue::Entry entry(queue_, execution->get_request(), deadline, progress.finished_slice_count);
   TaskGroup<SliceOutcome> slices(context_.runtime);
   uint64_t running_count = 0;
@@ -173,7 +190,7 @@ Task<Status> ShardServer::run_slices(std::shared_ptr<Execution> execution, Runni
     }
     if (outcome.error) co_return *outcome.error;
     if (!outcome.has_more_steps) continue;
-    // No other slice is running yet. A short request never waits, because that would cost more than its work.
+    // No other slice is running yet. A short request never leads, because a wait would cost more than its work.
     if (entry.get_cpu_time() >= kCpuTimePerParallelSlice && !std::exchange(is_long, true)) {
       const std::optional<BatchKey> key = make_repetition_key(execution->get_request(), context_.options);
       if (key && leaders_.contains(*key)) co_return co_await wait_for_leader(leaders_[*key], progress, deadline);

@@ -69,6 +69,10 @@ class ShardServer {
   Task<Result<ShardQueryReply>> serve_query(ShardQueryRequest request);
   Task<Result<ShardProgressReply>> serve_progress(ShardProgressRequest request);
   Task<Result<Position>> serve_tail(ShardTailRequest request);
+  // Yields kRestartCode if the request needs a newer snapshot.
+  Task<Result<ShardQueryReply>> scan_snapshot(std::shared_ptr<const Snapshot> snapshot,
+                                              const ShardQueryRequest& request, RunningRequest& progress,
+                                              TimePoint deadline, bool may_restart);
   Task<Status> run_slices(std::shared_ptr<Execution> execution, RunningRequest& progress, TimePoint deadline);
   // Yields kRestartCode, or the error of the time limit.
   Task<Error> wait_for_leader(std::shared_ptr<Leader> leader, RunningRequest& progress, TimePoint deadline);

@@ -58,6 +58,30 @@ TEST_F(GatewayTest, FrozenReplicaCostsLessThan50Milliseconds) {
   EXPECT_EQ(cluster.get_gateway_statistics().hedged_request_count, hedge_count);
 }
 
+TEST_F(GatewayTest, ScanRunsDuringTheFreshnessCheckAndIsRepeatedIfThatFindsMoreLines) {
+  TestNode& node = cluster.get_node(0);
+  node.probe_delay = 1s;
+  TaskGroup<Result<LogResult>> client(cluster.clock);
+  for (const size_t added_count : {0, 1}) {
+    node.runtime.set_work_delays({.max_delay = 100ms});
+    const uint64_t row_count = node.context.statistics.scanned_row_count;
+    start_time = cluster.clock.get_time();
+    client.spawn_task(node.gateway.query_logs({.query = fmt::format("{{}} != `y{}`", added_count), .limit = 1000},
+                                              {.is_local = true}));
+    cluster.clock.run_for(900ms);
+    EXPECT_GT(node.context.statistics.scanned_row_count, row_count);
+    if (added_count > 0) cluster.insert_rows({{1, "service-1", "info", "text"}});
+    EXPECT_EQ(cluster.clock.run_task(client.wait_for_result()).value()->lines.size(), 96 + added_count);
+    EXPECT_EQ(get_elapsed_time() < 1005ms, added_count == 0);
+  }
+}
+
+TEST_F(GatewayTest, CountStaysWithItsCachedResultAfterOneMissedReply) {
+  cluster.get_node(2).flow_control.health.record_missed_reply(NodeId(0));
+  ASSERT_TRUE(cluster.run_query(cluster.get_gateway().query_metric({"sum(count_over_time({}[1s]))", 1, 1}, {})));
+  EXPECT_EQ(cluster.get_node(0).context.statistics.shard_query_count, TestCluster::kShardCount);
+}
+
 TEST_F(GatewayTest, RebuildingNodeIsAskedLastForAWhile) {
   cluster.get_node(0).refusal = ErrorCode::kReplicaLost;
   EXPECT_EQ(query_all_lines(cluster)->lines.size(), 96);

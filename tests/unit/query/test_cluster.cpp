@@ -53,11 +53,18 @@ Task<Status> TestNode::adopt_map(std::shared_ptr<const ClusterMap> stored_map) {
 
 Task<Result<std::shared_ptr<const Snapshot>>> TestNode::acquire_snapshot(ShardId shard, ReadRequirement requirement) {
   if (refusal == ErrorCode::kReplicaLost) co_return Error{*refusal, "refused by the test"};
+  if (!requirement.allows_stale && probe_delay > 0s) co_await sleep_for(runtime, probe_delay);
   const auto is_ready = [&] { return !refusal && snapshots[shard.value].position >= requirement.min_position; };
   if (!co_await changed.wait_until(runtime.get_time() + requirement.timeout, is_ready)) {
     co_return Error{refusal.value_or(ErrorCode::kReplicaBehind), "refused by the test"};
   }
-  co_return std::make_shared<const Snapshot>(snapshots[shard.value]);
+  // Like a replica, returns one object for as long as nothing changes.
+  const Snapshot& snapshot = snapshots[shard.value];
+  const std::shared_ptr<const Snapshot> last = last_snapshots[shard].lock();
+  if (last && last->position == snapshot.position && last->fence_version == snapshot.fence_version) co_return last;
+  const auto copy = std::make_shared<const Snapshot>(snapshot);
+  last_snapshots[shard] = copy;
+  co_return copy;
 }
 
 TestCluster::TestCluster(uint64_t seed, const QueryOptions& options) : clock(seed), random(seed), map_(make_map()) {

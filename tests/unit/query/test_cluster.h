@@ -2,6 +2,7 @@
 // parts by itself, so a failover also changes how the blocks are grouped.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -48,8 +49,11 @@ struct TestNode {
   MemoryFileSystem file_system;
   Signal changed{runtime};
   std::vector<Snapshot> snapshots;
+  std::map<ShardId, std::weak_ptr<const Snapshot>> last_snapshots;
   // If set, acquire_snapshot fails with this after its timeout.
   std::optional<ErrorCode> refusal;
+  // Of the freshness check.
+  Duration probe_delay{};
   bool has_store_quorum = true;
   std::vector<PartId> suspect_parts;
   std::unique_ptr<Network> network;
