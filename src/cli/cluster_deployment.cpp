@@ -225,7 +225,7 @@ void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration) {
   ClusterMap map = make_initial_map(configuration);
   const std::unique_ptr<HttpClient> http_client = make_store_client(loop, configuration);
   const std::vector<std::string> endpoints = configuration.list_store_endpoints();
-  loop.run_task(ensure_store_exists(loop, *http_client, endpoints, EmptyMemberRule::kAll)).throw_if_error();
+  loop.run_task(ensure_store_exists(loop, *http_client, endpoints, FormationRule::kBootstrap)).throw_if_error();
   EtcdStore store(loop, *http_client,
                   {endpoints, configuration.read_process(settings.node_names.front()).store_prefix});
   if (const auto restore = read_recorded_restore(configuration.get_directory())) {

@@ -4,17 +4,12 @@
 
 #include <boost/json/value.hpp>
 
-#include "runtime/async.h"
-
 namespace wintrail::etcd {
 namespace {
 
 constexpr std::string_view kAlarmPath = "/v3/maintenance/alarm";
-constexpr Duration kPollInterval = 2s;
 constexpr Duration kCallTimeout = 5s;
 constexpr Duration kReclaimTimeout = 5min;
-// Each supervisor clears its own member's alarm. After this long, that member is taken to be down or removed.
-constexpr Duration kForeignAlarmTimeout = 8s;
 
 // These coroutines throw Failure.
 
@@ -55,26 +50,12 @@ std::set<std::string> list_alarm_names(const boost::json::object& status) {
   return names;
 }
 
-Task<> clear_space_alarms(Runtime& runtime, HttpClient& http_client, std::string local_endpoint) {
-  TimePoint alarm_time = kNoDeadline;
-  while (true) {
-    co_await sleep_for(runtime, kPollInterval);
-    const auto status = co_await call_member(http_client, local_endpoint, {kStatusPath}, kCallTimeout);
-    try {
-      if (!status || get_integer(*status, "leader") == 0 || !list_alarm_names(*status).contains(kSpaceAlarm)) {
-        alarm_time = kNoDeadline;
-        continue;
-      }
-      alarm_time = std::min(alarm_time, runtime.get_time());
-      const boost::json::object& header = get_object(*status, "header");
-      co_await reclaim_space(http_client, local_endpoint, get_integer(header, "revision"));
-      const bool is_overdue = runtime.get_time() - alarm_time >= kForeignAlarmTimeout;
-      co_await deactivate_alarms(http_client, local_endpoint,
-                                 is_overdue ? std::nullopt : std::optional(get_integer(header, "member_id")));
-    } catch (const Failure& failure) {
-      spdlog::warn("cannot clear the store's {} alarm yet: {}", kSpaceAlarm, failure.what());
-    }
-  }
+Task<> clear_space_alarm(HttpClient& http_client, std::string local_endpoint, boost::json::object status,
+                         bool clears_all_members) {
+  const boost::json::object& header = get_object(status, "header");
+  co_await reclaim_space(http_client, local_endpoint, get_integer(header, "revision"));
+  co_await deactivate_alarms(http_client, local_endpoint,
+                             clears_all_members ? std::nullopt : std::optional(get_integer(header, "member_id")));
 }
 
 }  // namespace wintrail::etcd

@@ -5,7 +5,6 @@
 #include <string>
 
 #include "coordination/etcd_protocol.h"
-#include "runtime/runtime.h"
 
 namespace wintrail::etcd {
 
@@ -14,8 +13,9 @@ inline constexpr const char* kSpaceAlarm = "NOSPACE";
 // The alarms of all members, from one member's response to kStatusPath. Throws Failure(kCorrupt).
 std::set<std::string> list_alarm_names(const boost::json::object& status);
 
-// Runs until it is cancelled. Whenever a NOSPACE alarm is raised, it discards the store's history, shrinks the database
-// file of the member at `local_endpoint`, and clears the alarm.
-Task<> clear_space_alarms(Runtime& runtime, HttpClient& http_client, std::string local_endpoint);
+// Discards the store's history, shrinks the database file of the member at `local_endpoint`, and clears its NOSPACE
+// alarm. `status` is its response to kStatusPath. Throws Failure.
+Task<> clear_space_alarm(HttpClient& http_client, std::string local_endpoint, boost::json::object status,
+                         bool clears_all_members);
 
 }  // namespace wintrail::etcd

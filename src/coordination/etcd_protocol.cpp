@@ -160,6 +160,8 @@ const boost::json::object& require_object(const boost::json::value& value) {
 
 Call make_quorum_probe() { return {kRangePath, R"({"key":"AA==","count_only":true})"}; }
 
+Call make_commit_probe() { return {"/v3/kv/deleterange", R"({"key":"AQ==","range_end":"AQ=="})", true}; }
+
 bool has_writes(const Transaction& transaction) { return !transaction.puts.empty() || !transaction.deletions.empty(); }
 
 bool TransactionBatch::try_add_transaction(const Transaction& transaction) {
@@ -233,7 +235,11 @@ Call TransactionBatch::encode_request() const {
     // Not nested, because etcd logs any request that has a nested transaction.
     for (const KeyRange& range : transaction->reads) operations.push_back(encode_read(range));
   }
-  return {kTransactionPath, fmt::format(R"({{"success":[{}]}})", fmt::join(operations, ",")), true};
+  // etcd's NOSPACE alarm refuses only a request with a put at its top level, in either branch. This one never runs.
+  const bool has_puts = std::ranges::any_of(transactions_, [](const auto* nested) { return !nested->puts.empty(); });
+  const std::string failure =
+      has_puts ? fmt::format(R"(,"failure":[{{"request_put":{{"key":"{}"}}}}])", encode_key("unused")) : "";
+  return {kTransactionPath, fmt::format(R"({{"success":[{}]{}}})", fmt::join(operations, ","), failure), true};
 }
 
 std::vector<KeyValue> TransactionBatch::decode_range(const boost::json::value& operation) const {
@@ -272,6 +278,14 @@ std::vector<TransactionResult> TransactionBatch::decode_response(const boost::js
     while (result.reads.size() < transaction->reads.size()) result.reads.push_back(decode_range(*operation++));
   }
   return results;
+}
+
+Task<Result<TransactionResult>> execute_on_member(HttpClient& http_client, std::string endpoint, std::string key_prefix,
+                                                  Transaction transaction, Duration timeout) {
+  TransactionBatch batch(std::move(key_prefix));
+  batch.try_add_transaction(transaction);
+  const auto response = co_await call_member(http_client, std::move(endpoint), batch.encode_request(), timeout);
+  co_return capture_failure([&] { return batch.decode_response(*response).front(); });
 }
 
 }  // namespace wintrail::etcd

@@ -40,6 +40,9 @@ const boost::json::object& require_object(const boost::json::value& value);
 
 // A linearizable read that returns no data: it succeeds only on a member that is part of a quorum.
 Call make_quorum_probe();
+// The deletion of an empty range: it succeeds only on a member that applies new entries, even under an alarm. A member
+// whose log has diverged from the leader's still serves reads, and still counts towards their quorum.
+Call make_commit_probe();
 
 bool has_writes(const Transaction& transaction);
 
@@ -69,5 +72,9 @@ class TransactionBatch {
   size_t read_count_ = 0;
   size_t max_operation_count_ = 0;
 };
+
+// Sends `transaction` once, to one member.
+Task<Result<TransactionResult>> execute_on_member(HttpClient& http_client, std::string endpoint, std::string key_prefix,
+                                                  Transaction transaction, Duration timeout);
 
 }  // namespace wintrail::etcd

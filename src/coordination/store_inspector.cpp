@@ -103,10 +103,9 @@ Task<> StoreInspector::identify_members(std::string endpoint, StoreHealth& healt
 
 // The comparison fails, so nothing is written. etcd checks its quota and the client's rights before it compares.
 Task<std::string> StoreInspector::probe_write(std::string endpoint) {
-  const Transaction transaction{.comparisons = {{"probe", "never stored"}}, .puts = {{"probe", ""}}};
-  etcd::TransactionBatch batch(options_.key_prefix);
-  batch.try_add_transaction(transaction);
-  const auto response = co_await etcd::call_member(http_client_, endpoint, batch.encode_request(), kCallTimeout);
+  const auto response = co_await etcd::execute_on_member(
+      http_client_, std::move(endpoint), options_.key_prefix,
+      {.comparisons = {{"probe", "never stored"}}, .puts = {{"probe", ""}}}, kCallTimeout);
   co_return !response && etcd::is_permanent_error(response.get_error()) ? response.get_error().message : "";
 }
 

@@ -1,5 +1,5 @@
-// Forming a new, empty store. A supervisor never does so by itself: while its data directory is empty it listens on
-// its member's client address, and waits for one of the two explicit commands, bootstrap and restore-log.
+// Forming a new, empty store. A supervisor never does so by itself: while its data directory is empty, or its store has
+// stalled, it listens on its member's client address for one of the two explicit commands, bootstrap and restore-log.
 #pragma once
 
 #include <optional>
@@ -14,20 +14,28 @@ namespace wintrail {
 
 // GET yields {"cluster_id", "name", "peer_url"}. POST takes {"cluster_id", "token", "members": ["name=peer_url"]}.
 inline constexpr std::string_view kEmptyMemberPath = "/wintrail/v1/empty-member";
+// The same for a member that has data. Both methods also keep it from starting etcd for some seconds.
+inline constexpr std::string_view kStalledMemberPath = "/wintrail/v1/stalled-member";
 
-enum class EmptyMemberRule : uint8_t {
-  kAll,
-  // The other members can never reach a quorum again. They join the new store when they see it.
-  kMajority,
+// A store has stalled if all of its members run for this long and commit nothing. Their disks may hold diverged logs or
+// different memberships, which raft cannot reconcile. Each supervisor then pauses its member for a few seconds.
+inline constexpr Duration kStalledStoreTimeout = 10s;
+
+enum class FormationRule : uint8_t {
+  // All members are empty.
+  kBootstrap,
+  // Or each member is empty or stalled. Or a majority is empty: the others can never reach a quorum again, and join the
+  // new store when they see it.
+  kRestore,
 };
 
-// Succeeds at once if the store at `endpoints` has a quorum. Otherwise, if enough endpoints are supervisors that wait
-// with an empty data directory, it tells them to form an empty store and waits for its quorum. In any other case it
-// yields kNoQuorum after some seconds, with each member's state in the message. Safe to repeat.
+// Succeeds at once if the store at `endpoints` has a quorum. Otherwise, if the supervisors that wait satisfy `rule`, it
+// tells them to form an empty store and waits for its quorum. In any other case it yields kNoQuorum after some seconds,
+// with each member's state in the message. Safe to repeat.
 Task<Status> ensure_store_exists(Runtime& runtime, HttpClient& http_client, std::vector<std::string> endpoints,
-                                 EmptyMemberRule rule = EmptyMemberRule::kMajority);
+                                 FormationRule rule = FormationRule::kRestore);
 
-// Yields an endpoint whose member is part of a quorum. Keeps trying for `retry_time`, unless a majority of the
+// Yields an endpoint whose member has just applied a write. Keeps trying for `retry_time`, unless a majority of the
 // endpoints refuses connections.
 Task<std::optional<std::string>> find_quorum_member(Runtime& runtime, HttpClient& http_client,
                                                     std::vector<std::string> endpoints, Duration retry_time = 0s);

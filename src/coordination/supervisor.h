@@ -6,7 +6,8 @@
 //   suspect   rejoin                                         start unchecked
 //
 // A disk is suspect if etcd keeps exiting on it, if its marker is unreadable, or if its member answers differently
-// from the others. It is erased only after a quorum has removed its member.
+// from the others. It is erased only after a quorum has removed its member, or by restore-log once the store has
+// stalled.
 #pragma once
 
 #include <memory>
@@ -41,7 +42,26 @@ struct SupervisorOptions {
   std::string make_url(std::string_view address) const {
     return fmt::format("{}://{}", uses_tls() ? "https" : "http", address);
   }
+  // Where this machine reaches a port of the member.
+  std::string make_local_url(std::string_view bound_address) const;
   std::string get_peer_url() const { return make_url(advertised_peer_address); }
+};
+
+// Logs the member's state when it changes.
+class StateReporter {
+ public:
+  explicit StateReporter(std::string name) : name_(std::move(name)) {}
+
+  template <class... Arguments>
+  void report_state(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    log_change(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+ private:
+  void log_change(std::string state);
+
+  std::string name_;
+  std::string last_state_;
 };
 
 // Supervises the member until SIGTERM or SIGINT. Throws Failure if the options or the data directory cannot be used.

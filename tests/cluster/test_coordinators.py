@@ -161,6 +161,97 @@ def test_three_old_copies_start_and_restore_log_recovers_the_lines(cluster):
     cluster.run_text_command("admin", "restore-log")
 
 
+def restore_log(cluster):
+    wait_until(lambda: cluster.run_text_command("admin", "restore-log", check=False).returncode == 0,
+               "restore-log ends")
+
+
+def extend_raft_log(cluster, name, entry_count):
+    def commit_entry():
+        try:
+            return call_etcd(cluster.get_process(name)["url"], "/v3/kv/put", {"key": "eA=="})
+        except OSError:
+            return None
+    for _ in range(entry_count):
+        wait_until(commit_entry, f"{name} commits an entry")
+
+
+def diverge_first_member(cluster):
+    """Leaves coordinator-0 frozen, with committed entries that the running quorum of the others has overwritten."""
+    first, *others = COORDINATORS
+    for name in others:
+        copy_disk(cluster, name)
+    extend_raft_log(cluster, first, 20)
+    cluster.send_signal(first, signal.SIGSTOP)
+    cluster.kill_processes(*others)
+    for name in others:
+        restore_disk(cluster, name)
+    # Each restart raises the term, so that coordinator-0 cannot take the new entries for its own, or win an election.
+    for _ in range(2):
+        cluster.run_cluster_command("stop", *others)
+        cluster.run_cluster_command("start", *others)
+        extend_raft_log(cluster, others[0], 50)
+
+
+def test_running_member_with_a_diverged_log_rejoins(cluster):
+    old_ids = get_voter_ids(cluster)
+    diverge_first_member(cluster)
+    cluster.send_signal("coordinator-0", signal.SIGCONT)
+    wait_until(lambda: "discarding the disk" in cluster.read_log("coordinator-0"), "the divergence is found")
+    wait_for_new_member(cluster, "coordinator-0", old_ids)
+    restore_log(cluster)
+
+
+def test_restore_log_replaces_two_diverged_members_and_an_empty_one(cluster):
+    diverge_first_member(cluster)
+    cluster.kill_processes(*COORDINATORS)
+    cluster.erase_disks("coordinator-2")
+    cluster.run_cluster_command("start", *COORDINATORS)
+    cluster.run_text_command("admin", "restore-log")
+    assert cluster.get_status()["epoch"] == 2
+
+
+@pytest.mark.parametrize("third_disk", ["damaged", "empty"])
+def test_restore_log_replaces_a_store_with_one_intact_member(cluster, third_disk):
+    cluster.kill_processes(VICTIM, "coordinator-2")
+    DISK_FAULTS["damaged log"](cluster)
+    if third_disk == "damaged":
+        overwrite_files(cluster.directory / "coordinator-2", "etcd/member/wal/*.wal")
+    else:
+        cluster.erase_disks("coordinator-2")
+    cluster.run_cluster_command("start", VICTIM, "coordinator-2")
+    restore_log(cluster)
+    assert cluster.get_status()["epoch"] == 2
+
+
+def test_restore_log_replaces_no_data_while_a_member_is_absent(cluster):
+    old_ids = get_voter_ids(cluster)
+    cluster.kill_processes(VICTIM, "coordinator-2")
+    cluster.erase_disks(VICTIM)
+    cluster.run_cluster_command("start", VICTIM)
+    assert cluster.send_request("POST", "/api/v1/admin/restore-log").get_error_code() == "no_quorum"
+    cluster.run_cluster_command("start", "coordinator-2")
+    wait_for_new_member(cluster, VICTIM, old_ids)
+    assert get_voter_ids(cluster)["coordinator-0"] == old_ids["coordinator-0"]
+
+
+# The other tests have one empty or old disk, and two or three empty or three old ones.
+@pytest.mark.parametrize("disks", ["old old empty", "old old current", "old empty current", "empty old empty"])
+def test_store_returns_from_mixed_disks(cluster, disks):
+    old_names, empty_names = ([name for name, disk in zip(COORDINATORS, disks.split()) if disk == kind]
+                              for kind in ["old", "empty"])
+    for name in old_names:
+        copy_disk(cluster, name)
+        cluster.insert_lines(2)
+    cluster.kill_processes(*COORDINATORS)
+    cluster.erase_disks(*empty_names)
+    for name in old_names:
+        restore_disk(cluster, name)
+    cluster.run_cluster_command("start", *COORDINATORS)
+    restore_log(cluster)
+    cluster.wait_until_healthy()
+
+
 def test_coordinator_refuses_unsafe_settings_and_keeps_its_disk(cluster):
     old_ids = get_voter_ids(cluster)
     cluster.run_cluster_command("stop", VICTIM)
@@ -218,7 +309,6 @@ def test_machine_with_an_old_disk_and_a_lagging_one_start_no_second_history(clus
         cluster.run_text_command("admin", "restore-log", "--give-up", machine)
         cluster.insert_lines(2)
     cluster.run_cluster_command("start", *get_machine(0))
-    wait_until(lambda: cluster.run_text_command("admin", "restore-log", check=False).returncode == 0,
-               "restore-log ends")
+    restore_log(cluster)
     cluster.wait_until_settled(lambda status: sum(shard["rows"] for shard in status["shards"]) == len(cluster.messages))
     cluster.wait_until_healthy()

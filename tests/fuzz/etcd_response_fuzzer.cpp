@@ -2,7 +2,7 @@
 #include <boost/json/value.hpp>
 
 #include "coordination/etcd_protocol.h"
-#include "coordination/member_marker.h"
+#include "coordination/member_disk.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace wintrail;

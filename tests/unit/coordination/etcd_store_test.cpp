@@ -141,6 +141,29 @@ TEST_F(RealEtcd, KeepsReadsOffTheRaftLog) {
   EXPECT_LT(store->get_statistics().request_count, 20U);
 }
 
+TEST_F(RealEtcd, RefusesSharedRequestsUnderTheSpaceAlarm) {
+  execute_concurrently({{.puts = {{"a", "1"}}}, {.puts = {{"b", "1"}}}});
+  const etcd::Call activation{"/v3/maintenance/alarm", R"({"action":"ACTIVATE","memberID":"1","alarm":"NOSPACE"})"};
+  ASSERT_TRUE(loop.run_task(etcd::call_member(*http_client, endpoint, activation, kTimeout)));
+  TaskGroup<Result<TransactionResult>> writes(loop);
+  for (const char* key : {"c", "d", "e"})
+    writes.spawn_task(store->execute_transaction({.puts = {{key, "1"}}, .max_delay = 50ms}, kTimeout));
+  while (const auto result = loop.run_task(writes.wait_for_result())) {
+    ASSERT_FALSE(*result);
+    EXPECT_EQ(result->get_error().code, ErrorCode::kDiskFull);
+  }
+  EXPECT_EQ(describe_result(execute_concurrently({{.reads = {{"", "\xff"}}}})[0]), "not applied | a=1 b=1");
+}
+
+TEST_F(RealEtcd, CommitProbeEntersTheRaftLogAndDeletesNothing) {
+  EtcdStore unprefixed_store(loop, *http_client, {{endpoint}, ""});
+  ASSERT_TRUE(loop.run_task(unprefixed_store.execute_transaction({.puts = {{"\1", "1"}, {"x", "1"}}}, kTimeout)));
+  const uint64_t raft_index = get_raft_index();
+  const auto response = *loop.run_task(etcd::call_member(*http_client, endpoint, etcd::make_commit_probe(), kTimeout));
+  EXPECT_EQ(etcd::get_integer(response, "deleted"), 0U);
+  EXPECT_GT(get_raft_index(), raft_index);
+}
+
 TEST_F(RealEtcd, SeparatesKeyPrefixes) {
   execute_concurrently({{.puts = {{"x", "1"}}}});
   EtcdStore other_store(loop, *http_client, {{endpoint}, "/other/"});

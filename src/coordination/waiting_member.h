@@ -1,5 +1,6 @@
-// What a supervisor serves on its member's client address while its data directory is empty: the other side of
-// store_recovery.h. Requests meant for etcd are refused at once, so that clients move on to another member.
+// What a supervisor serves on its member's client address while it has an empty disk, or one on which the store has
+// failed: the other side of store_recovery.h. Requests meant for etcd are refused at once, so that clients move on to
+// another member.
 #pragma once
 
 #include <optional>
@@ -10,10 +11,13 @@
 
 namespace wintrail {
 
-class EmptyMemberServer {
+class WaitingMemberServer {
  public:
   // `options` must outlive the server.
-  EmptyMemberServer(EventLoop& loop, const SupervisorOptions& options);
+  WaitingMemberServer(EventLoop& loop, const SupervisorOptions& options, bool has_data);
+
+  // Until then restore-log waits for the other members, and needs this one to stay available.
+  TimePoint get_reservation_end_time() const { return reservation_end_time_; }
 
   // Yields the store that this member was told to form, or std::nullopt at `deadline`. After the former, the address
   // is free again.
@@ -25,6 +29,8 @@ class EmptyMemberServer {
 
   Runtime& runtime_;
   const SupervisorOptions& options_;
+  bool has_data_;
+  TimePoint reservation_end_time_;
   std::optional<InitialCluster> formation_;
   Signal accepted_;
   std::unique_ptr<HttpServer> server_;

@@ -1,4 +1,4 @@
-#include "coordination/empty_member.h"
+#include "coordination/waiting_member.h"
 
 #include <algorithm>
 #include <boost/json/serialize.hpp>
@@ -11,6 +11,8 @@ namespace wintrail {
 namespace {
 
 constexpr int kGrpcUnavailable = 14;
+// Longer than the time between two of restore-log's requests.
+constexpr Duration kReservationTime = 5s;
 
 HttpResponse make_object_response(const boost::json::object& object, int status = 200) {
   return {.status = status, .headers = {{"Content-Type", "application/json"}}, .body = boost::json::serialize(object)};
@@ -22,17 +24,17 @@ HttpResponse make_gateway_error(const HttpRequest& /*request*/, const Error& err
 
 }  // namespace
 
-EmptyMemberServer::EmptyMemberServer(EventLoop& loop, const SupervisorOptions& options)
-    : runtime_(loop), options_(options), accepted_(loop) {
+WaitingMemberServer::WaitingMemberServer(EventLoop& loop, const SupervisorOptions& options, bool has_data)
+    : runtime_(loop), options_(options), has_data_(has_data), accepted_(loop) {
   TlsOptions tls = options.tls;
   tls.requires_client_certificate = true;
   server_ = make_http_server(loop, {.listen_address = options.listen_address,
                                     .tls = options.uses_tls() ? make_server_tls_context(tls) : nullptr,
-                                    .handle_request = std::bind_front(&EmptyMemberServer::handle_request, this),
+                                    .handle_request = std::bind_front(&WaitingMemberServer::handle_request, this),
                                     .make_error_response = make_gateway_error});
 }
 
-Task<std::optional<InitialCluster>> EmptyMemberServer::wait_for_formation(TimePoint deadline) {
+Task<std::optional<InitialCluster>> WaitingMemberServer::wait_for_formation(TimePoint deadline) {
   if (co_await accepted_.wait_until(deadline, [this] { return formation_.has_value(); })) {
     co_await server_->stop_gracefully(runtime_.get_time() + 200ms);
     server_.reset();
@@ -40,12 +42,14 @@ Task<std::optional<InitialCluster>> EmptyMemberServer::wait_for_formation(TimePo
   co_return formation_;
 }
 
-Task<HttpResponse> EmptyMemberServer::handle_request(HttpRequest request) {
+Task<HttpResponse> WaitingMemberServer::handle_request(HttpRequest request) {
   if (request.find_header("origin")) throw_failure(ErrorCode::kForbidden, "requests from web pages are refused");
-  if (request.path != kEmptyMemberPath || formation_) {
-    throw_failure(ErrorCode::kNoQuorum, "{} has an empty data directory and {}", options_.name,
+  if (request.path != (has_data_ ? kStalledMemberPath : kEmptyMemberPath) || formation_) {
+    throw_failure(ErrorCode::kNoQuorum, "{} has {} and {}", options_.name,
+                  has_data_ ? "stopped its member" : "an empty data directory",
                   formation_ ? "is forming a store" : "waits for a quorum, or for `wintrail admin restore-log`");
   }
+  reservation_end_time_ = runtime_.get_time() + kReservationTime;
   if (request.method == "POST") {
     formation_ = parse_formation(std::move(request.body));
     accepted_.notify_all();
@@ -55,7 +59,7 @@ Task<HttpResponse> EmptyMemberServer::handle_request(HttpRequest request) {
                                   {"peer_url", options_.get_peer_url()}});
 }
 
-InitialCluster EmptyMemberServer::parse_formation(std::string body) const {
+InitialCluster WaitingMemberServer::parse_formation(std::string body) const {
   const boost::json::object request = etcd::parse_response({.body = std::move(body)});
   InitialCluster cluster{.formation_token = etcd::get_text(request, "token")};
   for (const boost::json::value& member : etcd::get_array(request, "members")) {
@@ -68,6 +72,10 @@ InitialCluster EmptyMemberServer::parse_formation(std::string body) const {
       std::ranges::count(cluster.members, fmt::format("{}={}", options_.name, options_.get_peer_url())) != 1) {
     throw_failure(ErrorCode::kBadRequest, "a new store needs a token and a majority of the {} members, {} among them",
                   options_.endpoints.size(), options_.name);
+  }
+  if (has_data_ && cluster.members.size() < options_.endpoints.size()) {
+    throw_failure(ErrorCode::kBadRequest, "{} has data, which only a store of all {} members may replace",
+                  options_.name, options_.endpoints.size());
   }
   return cluster;
 }
