@@ -39,7 +39,7 @@ void PartWriter::end_granule() {
   if (counts_rows_) histogram_.add_granule(granule, encoder_.get_timestamps(), encoder_.get_level_indexes());
   id_hashes_.clear();
   encoder_.collect_ids(id_hashes_);
-  id_index_.add_granule(granule_index, id_hashes_);
+  id_index_.add_granule(granule_index, id_hashes_, is_copyable);
   encoder_.clear();
   is_run_open_ = false;
 }

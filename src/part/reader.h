@@ -94,7 +94,8 @@ struct GranuleFilter {
   // Both inclusive.
   int64_t min_timestamp_ns = std::numeric_limits<int64_t>::min();
   int64_t max_timestamp_ns = std::numeric_limits<int64_t>::max();
-  // Results of find_id_tokens, all of which a row must contain. About one granule in 4,000 passes a token by chance.
+  // Results of find_id_tokens, all of which a row must contain. About one granule in 4,000 passes a token by chance,
+  // and in a small part up to one lookup in 64.
   std::span<const std::string_view> id_tokens;
   // Applies if there is no `service`. Without a value, all tenants pass.
   std::optional<std::string_view> tenant;

@@ -325,6 +325,12 @@ void print_read_report(const BuiltPart& part, const Options& options) {
              match_count / kLookupCount);
 }
 
+// In a virtual machine, the first touch of a huge page can cost more than sealing a block.
+void touch_heap() {
+  const columnar::ByteBuffer bytes(size_t{384} << 20, 1);
+  asm volatile("" : : "r"(bytes.data()) : "memory");
+}
+
 // Whether the line's service hashes to the first of `group_count` shard groups.
 bool is_in_first_group(std::string_view line, uint64_t group_count) {
   constexpr std::string_view kKey = R"("service":")";
@@ -358,6 +364,7 @@ int main(int argument_count, char** arguments) {
   CLI11_PARSE(app, argument_count, arguments);
 
   std::ios::sync_with_stdio(false);
+  wintrail::touch_heap();
   wintrail::ShardBenchmark benchmark(options);
   if (!options.body_directory.empty()) benchmark.add_bodies(options.body_directory);
   for (std::string line; options.body_directory.empty() && std::getline(std::cin, line);) {

@@ -21,6 +21,13 @@ WINTRAIL_KERNEL uint32_t* copy_new_hashes(std::span<const uint32_t> hashes, Buff
   return output;
 }
 
+// With the remaining bits, a lookup passes a wrong granule in under one part of 64.
+unsigned count_needless_hash_bits(size_t entry_count) {
+  constexpr unsigned kMarginBits = 6;
+  constexpr unsigned kMinHashBits = 20;
+  return kIdHashBits - std::clamp<unsigned>(std::bit_width(entry_count) + kMarginBits, kMinHashBits, kIdHashBits);
+}
+
 // Ascending indexes into the granules of a segment.
 using GranuleSet = std::vector<uint16_t>;
 
@@ -51,7 +58,7 @@ void IdIndexWriter::make_room(size_t granule_count, size_t entry_count) {
     write_segment();
 }
 
-void IdIndexWriter::add_granule(uint32_t granule, std::span<const uint32_t> hashes) {
+void IdIndexWriter::add_granule(uint32_t granule, std::span<const uint32_t> hashes, bool is_copyable) {
   if (hashes.empty()) return;
   make_room(1, hashes.size());
   uint32_t* const first = entries_.hashes.reserve_tail(hashes.size());
@@ -61,6 +68,7 @@ void IdIndexWriter::add_granule(uint32_t granule, std::span<const uint32_t> hash
   entries_.hashes.set_end(end);
   std::fill_n(entries_.granule_indexes.extend(end - first), end - first, granules_.size());
   granules_.push_back(granule);
+  are_copyable_.push_back(is_copyable);
 }
 
 void IdIndexWriter::copy_segment(const PartInput& file, const IdSegment& segment,
@@ -77,6 +85,7 @@ void IdIndexWriter::copy_segment(const PartInput& file, const IdSegment& segment
     new_indexes.push_back(granule == kDroppedGranule ? kDroppedGranule : granules_.size());
     if (granule != kDroppedGranule) granules_.push_back(granule);
   }
+  are_copyable_.resize(granules_.size(), true);
   IdSegmentReader reader(file, format_version_);
   IdEntries page_entries;
   for (size_t page = 0; page < segment.page_bounds.size(); ++page) {
@@ -95,15 +104,41 @@ void IdIndexWriter::copy_segment(const PartInput& file, const IdSegment& segment
   }
 }
 
-void IdIndexWriter::write_segment() {
+void IdIndexWriter::write_segment(unsigned dropped_bits) {
   if (granules_.empty()) return;
-  write_id_segment(output_, entries_, format_version_, effort_,
+  write_id_segment(output_, entries_, format_version_, effort_, dropped_bits,
                    segments_.emplace_back(IdSegment{std::exchange(granules_, {})}));
+  are_copyable_.clear();
   entries_.hashes.clear();
   entries_.granule_indexes.clear();
 }
 
+// Copyable granules keep whole hashes, in a second segment, because a merge moves their entries to a larger part.
+void IdIndexWriter::write_small_index() {
+  const unsigned dropped_bits = count_needless_hash_bits(entries_.size());
+  if (dropped_bits == 0) return;
+  if (std::ranges::count(are_copyable_, true) == 0) return write_segment(dropped_bits);
+  if (dropped_bits < 2 || 2 * std::ranges::count(are_copyable_, true) > std::ssize(granules_)) return;
+  const std::vector<uint32_t> granules = std::exchange(granules_, {});
+  const std::vector<bool> are_copyable = std::exchange(are_copyable_, {});
+  const IdEntries entries = std::exchange(entries_, {});
+  for (const bool is_copyable : {false, true}) {
+    const Buffer<uint16_t> new_indexes(granules.size());
+    for (size_t index = 0; index < granules.size(); ++index) {
+      new_indexes[index] = granules_.size();
+      if (are_copyable[index] == is_copyable) granules_.push_back(granules[index]);
+    }
+    for (size_t index = 0; index < entries.size(); ++index) {
+      if (are_copyable[entries.granule_indexes[index]] != is_copyable) continue;
+      entries_.hashes.push_back(entries.hashes[index]);
+      entries_.granule_indexes.push_back(new_indexes[entries.granule_indexes[index]]);
+    }
+    write_segment(is_copyable ? 0 : dropped_bits);
+  }
+}
+
 std::vector<IdSegment> IdIndexWriter::finish() {
+  if (format_version_ > 1 && segments_.empty()) write_small_index();
   write_segment();
   return std::move(segments_);
 }

@@ -1,7 +1,8 @@
 // Maps the hashes of id tokens, and those of field_index.h, to granules.
 //
 // The index is a list of segments (id_segment.h), each for some granules. They bound a writer's memory, and a merge
-// moves the entries of copied granules without decoding those granules.
+// moves the entries of copied granules without decoding those granules. A small part stores shorter hashes for its
+// other granules.
 #pragma once
 
 #include <cstdint>
@@ -21,8 +22,8 @@ class IdIndexWriter {
   IdIndexWriter(SectionWriter& output, Effort effort, uint32_t format_version)
       : output_(output), effort_(effort), format_version_(format_version) {}
 
-  // `hashes` may repeat.
-  void add_granule(uint32_t granule, std::span<const uint32_t> hashes);
+  // `hashes` may repeat. copy_segment can move only the entries of a granule that `is_copyable`.
+  void add_granule(uint32_t granule, std::span<const uint32_t> hashes, bool is_copyable);
   // Adds the entries of another part. `granule_map` has, for each of its granules, the index here or kDroppedGranule.
   // Unless the part has the same format version, all must be dropped.
   void copy_segment(const PartInput& file, const IdSegment& segment, std::span<const uint32_t> granule_map);
@@ -31,13 +32,16 @@ class IdIndexWriter {
  private:
   // Writes the current segment unless it has room for so many more.
   void make_room(size_t granule_count, size_t entry_count);
-  void write_segment();
+  void write_segment(unsigned dropped_bits = 0);
+  void write_small_index();
 
   SectionWriter& output_;
   Effort effort_;
   uint32_t format_version_;
   std::vector<IdSegment> segments_;
   std::vector<uint32_t> granules_;
+  // For each of granules_.
+  std::vector<bool> are_copyable_;
   IdEntries entries_;
   Buffer<uint32_t> recent_hashes_;
 };

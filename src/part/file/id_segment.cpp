@@ -10,6 +10,7 @@ namespace {
 
 constexpr unsigned kFullPageBits = 10;
 constexpr unsigned kListsFlag = 64;
+constexpr unsigned kDroppedBitsUnit = 128;
 constexpr unsigned kVersionOneHashBits = 24;
 constexpr unsigned kVersionOneGranuleBits = 32 - kVersionOneHashBits;
 constexpr unsigned kVersionOneHashShift = kIdHashBits - kVersionOneHashBits;
@@ -59,34 +60,41 @@ void read_version_one_page(ByteReader input, Buffer<uint32_t>& keys) {
 }
 
 struct KeyLayout {
-  KeyLayout(size_t page_count, size_t segment_granule_count)
-      : hash_bits(kIdHashBits - std::countr_zero(page_count)), granule_count(segment_granule_count) {
-    check_format(std::has_single_bit(page_count) && page_count <= 1U << kIdHashBits && get_key_limit() <= 1ULL << 32,
+  KeyLayout(size_t page_count, size_t segment_granule_count, unsigned dropped_bit_count)
+      : page_shift(kIdHashBits - std::countr_zero(page_count)),
+        dropped_bits(dropped_bit_count),
+        granule_count(segment_granule_count) {
+    check_format(std::has_single_bit(page_count) && page_count <= 1U << kIdHashBits && dropped_bits < page_shift &&
+                     get_key_limit() <= 1ULL << 32,
                  "an id segment has an impossible page count");
   }
 
-  uint64_t get_key_limit() const { return uint64_t{granule_count} << hash_bits; }
-  uint32_t compute_first_key(uint32_t hash) const { return (hash & ((1U << hash_bits) - 1)) * granule_count; }
+  uint64_t get_key_limit() const { return uint64_t{granule_count} << (page_shift - dropped_bits); }
+  // The lowest bit stays, because hash_field_key has a flag there.
+  uint32_t compute_first_key(uint32_t hash) const {
+    return ((((hash & ((1U << page_shift) - 1)) >> dropped_bits) & ~1U) | (hash & 1)) * granule_count;
+  }
   size_t count_slots(unsigned low_bits) const { return ((get_key_limit() - 1) >> low_bits) + 1; }
   size_t count_slot_bytes(size_t entry_count, unsigned low_bits) const {
     return sizeof(uint64_t) * ((entry_count + count_slots(low_bits) + 63) / 64);
   }
 
-  unsigned hash_bits;  // Within a page.
+  unsigned page_shift;  // Of a hash, to give its page.
+  unsigned dropped_bits;
   uint32_t granule_count;
 };
 
 // Sets `keys`, whose order within a page is that of `unsorted`, and returns the end of each page.
 WINTRAIL_KERNEL Buffer<uint32_t> divide_into_pages(const IdEntries& unsorted, KeyLayout layout,
                                                    uint32_t* __restrict keys) {
-  Buffer<uint32_t> offsets(size_t{1} << (kIdHashBits - layout.hash_bits), 0);
+  Buffer<uint32_t> offsets(size_t{1} << (kIdHashBits - layout.page_shift), 0);
   uint32_t* __restrict const cursors = offsets.data();
 #pragma unroll 4
-  for (const uint32_t hash : unsorted.hashes) ++cursors[hash >> layout.hash_bits];
+  for (const uint32_t hash : unsorted.hashes) ++cursors[hash >> layout.page_shift];
   convert_counts_to_offsets(offsets);
 #pragma unroll 4
   for (const uint16_t* granule_index = unsorted.granule_indexes.data(); const uint32_t hash : unsorted.hashes)
-    keys[cursors[hash >> layout.hash_bits]++] = layout.compute_first_key(hash) + *granule_index++;
+    keys[cursors[hash >> layout.page_shift]++] = layout.compute_first_key(hash) + *granule_index++;
   return offsets;
 }
 
@@ -104,7 +112,8 @@ class PageWriter {
     const std::span<const uint32_t> keys = sorted_;
 
     write_varint(output, keys.size());
-    write_varint(output, low_bits + (list_hashes_.empty() ? 0 : kListsFlag));
+    write_varint(output,
+                 low_bits + (list_hashes_.empty() ? 0 : kListsFlag) + (layout_.dropped_bits * kDroppedBitsUnit));
     const size_t slot_byte_count = layout_.count_slot_bytes(keys.size(), low_bits);
     char* const slot_bytes = output.extend(slot_byte_count + (((keys.size() * low_bits) + 7) / 8));
     std::memset(slot_bytes, 0, slot_byte_count);
@@ -153,7 +162,7 @@ class PageWriter {
     if (!std::is_sorted(key, end)) std::sort(key, end);
     while (key != end) {
       const uint32_t hash = *key / layout_.granule_count;
-      const uint32_t first_key = layout_.compute_first_key(hash);
+      const uint32_t first_key = hash * layout_.granule_count;
       uint32_t* const hash_end =
           std::find_if(key, end, [&](uint32_t other) { return other - first_key >= layout_.granule_count; });
       if (hash_end - key < kMinListSize) {
@@ -177,10 +186,11 @@ class PageWriter {
   Buffer<uint32_t> sorted_;
 };
 
-void write_pages(SectionWriter& output, const IdEntries& unsorted, Effort effort, IdSegment& segment) {
+void write_pages(SectionWriter& output, const IdEntries& unsorted, Effort effort, unsigned dropped_bits,
+                 IdSegment& segment) {
   const size_t page_count = std::max(std::bit_ceil((unsorted.size() >> kFullPageBits) + 1),
                                      std::bit_ceil(segment.granules.size()) >> (32 - kIdHashBits));
-  const KeyLayout layout(page_count, segment.granules.size());
+  const KeyLayout layout(page_count, segment.granules.size(), dropped_bits);
   const Buffer<uint32_t> keys(unsorted.size());
   PageWriter writer(layout, effort);
   for (uint32_t start = 0; const uint32_t end : run_kernel<divide_into_pages>(unsorted, layout, keys.data())) {
@@ -192,20 +202,22 @@ void write_pages(SectionWriter& output, const IdEntries& unsorted, Effort effort
 
 class PageView {
  public:
-  PageView(ByteReader input, KeyLayout layout)
-      : granule_count_(layout.granule_count),
-        entry_count_(input.read_bounded_varint(8 * input.get_remaining_bytes().size())) {
-    const unsigned header = input.read_bounded_varint(kListsFlag + 32);
-    low_bits_ = header % kListsFlag;
+  PageView(ByteReader input, const IdSegment& segment)
+      : entry_count_(input.read_bounded_varint(8 * input.get_remaining_bytes().size())),
+        header_(input.read_bounded_varint(UINT32_MAX)),
+        low_bits_(header_ % kListsFlag),
+        layout_(segment.page_bounds.size(), segment.granules.size(), header_ / kDroppedBitsUnit) {
     check_format(low_bits_ <= 32, "an id page has too many low bits");
-    slot_bytes_ = input.read_bytes(layout.count_slot_bytes(entry_count_, low_bits_));
+    slot_bytes_ = input.read_bytes(layout_.count_slot_bytes(entry_count_, low_bits_));
     low_bytes_ = input.read_bytes(((entry_count_ * low_bits_) + 7) / 8);
-    if (header < kListsFlag) return;
+    if ((header_ & kListsFlag) == 0) return;
     const size_t list_count = input.read_bounded_varint(input.get_remaining_bytes().size() * 8);
     list_hashes_ = {input, list_count};
     list_sizes_ = {input, list_count};
     gap_input_ = input;
   }
+
+  KeyLayout get_layout() const { return layout_; }
 
   // Calls visit(key - first_key) for each key from `first_key` to before `end_key`, which are those of whole hashes.
   template <class Visit>
@@ -213,12 +225,12 @@ class PageView {
     visit_entries(first_key, end_key, visit);
     Buffer<uint32_t> gaps;
     for (size_t list = 0, first_gap = 0; list < list_hashes_.size(); first_gap += list_sizes_[list++]) {
-      const uint64_t list_key = uint64_t{list_hashes_[list]} * granule_count_;
+      const uint64_t list_key = uint64_t{list_hashes_[list]} * layout_.granule_count;
       if (list_key < first_key || list_key >= end_key) continue;
       if (gaps.empty()) gaps = read_list_gaps();
       for (uint64_t granule = 0; const uint32_t gap : gaps.get_span(first_gap, list_sizes_[list])) {
         granule += gap;
-        check_format(granule < granule_count_, "an id list refers to no granule");
+        check_format(granule < layout_.granule_count, "an id list refers to no granule");
         visit(static_cast<uint32_t>(list_key + granule - first_key));
       }
     }
@@ -256,9 +268,10 @@ class PageView {
     }
   }
 
-  uint32_t granule_count_;
   size_t entry_count_;
-  unsigned low_bits_ = 0;
+  unsigned header_;
+  unsigned low_bits_;
+  KeyLayout layout_;
   std::string_view slot_bytes_;
   std::string_view low_bytes_;
   PackedArray list_hashes_;
@@ -266,14 +279,16 @@ class PageView {
   ByteReader gap_input_;
 };
 
-WINTRAIL_KERNEL void find_page_hash(const PageView& page, KeyLayout layout, uint32_t hash,
-                                    std::vector<uint16_t>& indexes) {
+WINTRAIL_KERNEL void find_page_hash(const PageView& page, uint32_t hash, std::vector<uint16_t>& indexes) {
+  const KeyLayout layout = page.get_layout();
   const uint64_t first_key = layout.compute_first_key(hash);
   page.visit_keys(first_key, first_key + layout.granule_count, [&](uint32_t index) { indexes.push_back(index); });
 }
 
-WINTRAIL_KERNEL void list_page_entries(const PageView& page, KeyLayout layout, uint32_t first_hash,
-                                       IdEntries& entries) {
+WINTRAIL_KERNEL void list_page_entries(const PageView& page, uint32_t page_index, IdEntries& entries) {
+  const KeyLayout layout = page.get_layout();
+  check_format(layout.dropped_bits == 0, "a copyable granule has shortened id hashes");
+  const uint32_t first_hash = page_index << layout.page_shift;
   page.visit_keys(0, layout.get_key_limit(), [&](uint32_t key) __attribute__((always_inline)) {
     entries.hashes.push_back(first_hash + (key / layout.granule_count));
     entries.granule_indexes.push_back(key % layout.granule_count);
@@ -283,10 +298,10 @@ WINTRAIL_KERNEL void list_page_entries(const PageView& page, KeyLayout layout, u
 }  // namespace
 
 void write_id_segment(SectionWriter& output, const IdEntries& entries, uint32_t format_version, Effort effort,
-                      IdSegment& segment) {
+                      unsigned dropped_bits, IdSegment& segment) {
   segment.offset = output.get_offset();
   format_version == 1 ? write_version_one_pages(output, entries, effort, segment)
-                      : write_pages(output, entries, effort, segment);
+                      : write_pages(output, entries, effort, dropped_bits, segment);
 }
 
 // Also sets keys_ in format version 1.
@@ -309,8 +324,8 @@ std::vector<uint16_t> IdSegmentReader::find_hash(const IdSegment& segment, uint3
       indexes.push_back(*key - first_key);
     }
   } else {
-    const KeyLayout layout(segment.page_bounds.size(), segment.granules.size());
-    run_kernel<find_page_hash>(PageView(load_page(segment, hash >> layout.hash_bits), layout), layout, hash, indexes);
+    const size_t page = (uint64_t{hash} * segment.page_bounds.size()) >> kIdHashBits;
+    run_kernel<find_page_hash>(PageView(load_page(segment, page), segment), hash, indexes);
   }
   std::ranges::sort(indexes);
   indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
@@ -327,8 +342,7 @@ void IdSegmentReader::read_page(const IdSegment& segment, size_t page, IdEntries
       entries.granule_indexes.push_back(key % granule_count);
     }
   } else {
-    const KeyLayout layout(segment.page_bounds.size(), segment.granules.size());
-    run_kernel<list_page_entries>(PageView(input, layout), layout, page << layout.hash_bits, entries);
+    run_kernel<list_page_entries>(PageView(input, segment), page, entries);
   }
 }
 

@@ -5,7 +5,7 @@
 // times the granule count, plus its granule's index. A page holds its keys in the Elias-Fano code: their high bits
 // select a slot, which has at most one entry on average, so a lookup decodes no other entries.
 //
-//   page   the entry count; the number of low bits, plus 64 if lists follow
+//   page   the entry count; the number of low bits, plus 64 if lists follow, plus 128 for each bit that hashes lack
 //          for each slot, a set bit for each of its entries and then a clear bit, in whole 64-bit words
 //          the low bits of each key, in any order within a slot
 //   lists  their count; packed arrays of their hashes and sizes; an integer column of the gaps between their granules
@@ -43,9 +43,10 @@ struct IdEntries {
   Buffer<uint16_t> granule_indexes;
 };
 
-// Writes the pages of `segment`, which has its granules, and sets the rest of it. Entries may repeat.
+// Writes the pages of `segment`, which has its granules, and sets the rest of it. Entries may repeat. Hashes lose
+// `dropped_bits`, so read_page cannot return them unless that is 0.
 void write_id_segment(SectionWriter& output, const IdEntries& entries, uint32_t format_version, Effort effort,
-                      IdSegment& segment);
+                      unsigned dropped_bits, IdSegment& segment);
 
 // Keeps its last page.
 class IdSegmentReader {

@@ -45,7 +45,7 @@ void check_index(const IndexFile& file, const TokenGranules& expected) {
     ASSERT_TRUE(std::ranges::includes(granules, expected_granules)) << token;
     false_positive_count += static_cast<size_t>(granules.size() > expected_granules.size());
   }
-  EXPECT_LE(false_positive_count, 2 + (expected.size() / 100));
+  EXPECT_LE(false_positive_count, 2 + (expected.size() / 50));
 }
 
 TEST(IdIndex, FindsTokensOfAnyFrequencyAndKeepsThoseOfCopiedGranules) {
@@ -56,6 +56,8 @@ TEST(IdIndex, FindsTokensOfAnyFrequencyAndKeepsThoseOfCopiedGranules) {
     const auto granule_count = std::array<uint32_t, 6>{1, 2, 17, 300, 4096, 9000}[(seed / 2) % 6];
     const size_t max_token_count = std::max<size_t>(2, (seed <= 12 ? 10 : 20'000) / granule_count);
     const auto vocabulary_size = random.draw_element<size_t>({3, 500, 1'000'000});
+    const auto copyable_probability = random.draw_element<double>({0, 0.3, 1, 1});
+    std::vector<bool> is_copyable(granule_count);
     TokenGranules expected;
     const IndexFile source = write_index(version, [&](IdIndexWriter& writer) {
       for (uint32_t granule = 0; granule < granule_count; ++granule) {
@@ -65,14 +67,15 @@ TEST(IdIndex, FindsTokensOfAnyFrequencyAndKeepsThoseOfCopiedGranules) {
           expected[token].insert(granule);
           hash = hash_id_token(token);
         }
-        writer.add_granule(granule, hashes);
+        is_copyable[granule] = random.draw_bool(copyable_probability);
+        writer.add_granule(granule, hashes, is_copyable[granule]);
       }
     });
     check_index(source, expected);
 
     std::vector<uint32_t> granule_map(granule_count);
     for (uint32_t granule = 0; granule < granule_count; ++granule)
-      granule_map[granule] = random.draw_bool(0.3) ? kDroppedGranule : 2 * granule;
+      granule_map[granule] = !is_copyable[granule] || random.draw_bool(0.3) ? kDroppedGranule : 2 * granule;
     for (auto& [token, granules] : expected) {
       for (const uint32_t granule : std::exchange(granules, {})) {
         if (granule_map[granule] != kDroppedGranule) granules.insert(granule_map[granule]);
@@ -102,7 +105,7 @@ TEST(IdIndex, StoresARecurringTokenInAFewBitsForEachGranule) {
         hashes.push_back(hash_id_token(token));
       }
       entry_count += hashes.size();
-      writer.add_granule(granule, hashes);
+      writer.add_granule(granule, hashes, false);
     }
   });
   check_index(file, expected);
