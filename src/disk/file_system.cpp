@@ -2,6 +2,12 @@
 
 namespace wintrail {
 
+SharedBytes ReadableFile::read_range(uint64_t offset, size_t byte_count) const {
+  const auto buffer = std::make_shared_for_overwrite<char[]>(byte_count);
+  read_bytes(offset, {buffer.get(), byte_count});
+  return {buffer, {buffer.get(), byte_count}};
+}
+
 std::string read_whole_file(FileSystem& file_system, const std::string& path) {
   const auto file = file_system.open_file(path);
   std::string contents(file->get_size(), '\0');

@@ -11,6 +11,8 @@
 #include <string_view>
 #include <vector>
 
+#include "common/bytes.h"
+
 namespace wintrail {
 
 // Thread-safe.
@@ -20,6 +22,8 @@ class ReadableFile {
   virtual uint64_t get_size() const = 0;
   // Fills `buffer` completely; throws Failure(kCorrupt) if the file ends first.
   virtual void read_bytes(uint64_t offset, std::span<char> buffer) const = 0;
+  // The same, into a new buffer.
+  virtual SharedBytes read_range(uint64_t offset, size_t byte_count) const;
   // A hint that reads are scattered, so that each should fetch only its own bytes from the disk.
   virtual void disable_readahead() const {}
 };
@@ -50,6 +54,8 @@ class FileSystem {
   virtual ~FileSystem() = default;
 
   virtual std::unique_ptr<ReadableFile> open_file(const std::string& path) = 0;
+  // For one large, mostly sequential pass. May bypass the page cache.
+  virtual std::unique_ptr<ReadableFile> open_bulk_file(const std::string& path) { return open_file(path); }
   // Replaces any file at `path`.
   virtual std::unique_ptr<WritableFile> create_file(const std::string& path, WriteMode mode) = 0;
   // Atomically replaces any file at `new_path`. Both paths are in one directory.

@@ -7,8 +7,10 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <filesystem>
+#include <mutex>
 
 #include "common/result.h"
 
@@ -23,6 +25,8 @@ constexpr size_t kBlockBytes = 4096;
 constexpr size_t kDirectBufferBytes = size_t{2} << 20;
 // Below this size a buffered write costs no more, and leaves the bytes in the page cache.
 constexpr size_t kMinDirectWriteBytes = size_t{256} << 10;
+// What a direct read fetches for a smaller request. A merge holds two for each source.
+constexpr size_t kReadWindowBytes = size_t{512} << 10;
 
 [[noreturn]] void throw_file_error(std::string_view operation, const std::string& path, int error_number = errno) {
   ErrorCode code = ErrorCode::kDiskFailure;
@@ -49,13 +53,15 @@ class OpenFile {
 
   void disable_readahead() const { posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM); }
 
-  void read_bytes(uint64_t offset, std::span<char> buffer) const {
-    while (!buffer.empty()) {
+  // The file may end within the last `optional_bytes` of `buffer`.
+  void read_bytes(uint64_t offset, std::span<char> buffer, size_t optional_bytes = 0) const {
+    while (buffer.size() > optional_bytes) {
       const ssize_t count = TEMP_FAILURE_RETRY(pread(file_.get(), buffer.data(), buffer.size(), offset));
+      if (count < 0 && fall_back_from_direct()) continue;
       if (count < 0) throw_file_error("read", path_);
       if (count == 0) {
         throw_failure(ErrorCode::kCorrupt, "{} has no data at offset {}; expected {} more bytes", path_, offset,
-                      buffer.size());
+                      buffer.size() - optional_bytes);
       }
       offset += count;
       buffer = buffer.subspan(count);
@@ -65,8 +71,7 @@ class OpenFile {
   void write_bytes(uint64_t offset, std::string_view bytes) {
     while (!bytes.empty()) {
       const ssize_t count = TEMP_FAILURE_RETRY(pwrite(file_.get(), bytes.data(), bytes.size(), offset));
-      // Some file systems accept O_DIRECT but need a larger alignment.
-      if (count < 0 && errno == EINVAL && is_direct_ && set_direct(false)) continue;
+      if (count < 0 && fall_back_from_direct()) continue;
       if (count < 0) throw_file_error("write", path_);
       offset += count;
       bytes.remove_prefix(count);
@@ -74,7 +79,7 @@ class OpenFile {
   }
 
   // Returns false if the file system does not support the mode.
-  bool set_direct(bool is_direct) {
+  bool set_direct(bool is_direct) const {
     if (is_direct != is_direct_ && fcntl(file_.get(), F_SETFL, is_direct ? O_DIRECT : 0) != 0) return false;
     is_direct_ = is_direct;
     return true;
@@ -85,20 +90,81 @@ class OpenFile {
   }
 
  private:
+  // Some file systems accept O_DIRECT but need a larger alignment.
+  bool fall_back_from_direct() const { return errno == EINVAL && is_direct_ && set_direct(false); }
+
   std::string path_;
   FileDescriptor file_;
-  bool is_direct_ = false;
+  mutable bool is_direct_ = false;
 };
 
 class PosixReadableFile final : public ReadableFile {
  public:
-  explicit PosixReadableFile(const std::string& path) : file_(path, O_RDONLY) {}
+  explicit PosixReadableFile(OpenFile file) : file_(std::move(file)) {}
   uint64_t get_size() const override { return file_.get_size(); }
   void read_bytes(uint64_t offset, std::span<char> buffer) const override { file_.read_bytes(offset, buffer); }
   void disable_readahead() const override { file_.disable_readahead(); }
 
  private:
   OpenFile file_;
+};
+
+// Reads with O_DIRECT. The page cache would need a new page, and a copy, for bytes that are read once.
+class DirectReadableFile final : public ReadableFile {
+ public:
+  DirectReadableFile(OpenFile file, uint64_t size) : file_(std::move(file)), size_(size) {}
+  uint64_t get_size() const override { return size_; }
+
+  SharedBytes read_range(uint64_t offset, size_t byte_count) const override {
+    const std::scoped_lock lock(mutex_);
+    return read_blocks(offset, byte_count);
+  }
+
+  void read_bytes(uint64_t offset, std::span<char> buffer) const override {
+    const std::scoped_lock lock(mutex_);
+    while (!buffer.empty()) {
+      const size_t count = load_window(offset).copy(buffer.data(), buffer.size());
+      offset += count;
+      buffer = buffer.subspan(count);
+    }
+  }
+
+ private:
+  struct Window {
+    bool contains(uint64_t position) const { return position >= offset && position - offset < bytes.size(); }
+
+    uint64_t offset = 0;
+    SharedBytes bytes;
+  };
+
+  SharedBytes read_blocks(uint64_t offset, size_t byte_count) const {
+    const size_t head_bytes = offset % kBlockBytes;
+    const size_t tail_bytes = (0 - (offset + byte_count)) % kBlockBytes;
+    const size_t size = head_bytes + byte_count + tail_bytes;
+    const auto buffer = std::make_shared_for_overwrite<char[]>(size + kBlockBytes);
+    char* const start = buffer.get() + ((0 - reinterpret_cast<uintptr_t>(buffer.get())) % kBlockBytes);
+    file_.read_bytes(offset - head_bytes, {start, size}, tail_bytes);
+    return {buffer, {start + head_bytes, byte_count}};
+  }
+
+  // Returns at least one byte from `offset` on.
+  std::string_view load_window(uint64_t offset) const {
+    auto& [newest, oldest] = windows_;
+    if (!newest.contains(offset)) std::swap(newest, oldest);
+    if (!newest.contains(offset)) {
+      // A read past the end fails in read_blocks.
+      const uint64_t start = offset < size_ ? offset - (offset % kReadWindowBytes) : offset;
+      newest = {};
+      newest = {start, read_blocks(start, offset < size_ ? std::min<uint64_t>(kReadWindowBytes, size_ - start) : 1)};
+    }
+    return newest.bytes.get_view().substr(offset - newest.offset);
+  }
+
+  mutable std::mutex mutex_;
+  OpenFile file_;
+  const uint64_t size_;
+  // Two, so that reading a part's index does not evict its granules.
+  mutable std::array<Window, 2> windows_;
 };
 
 class BufferedFile final : public WritableFile {
@@ -177,7 +243,16 @@ std::unique_ptr<WritableFile> make_writable_file(OpenFile file, WriteMode mode) 
 class PosixFileSystem final : public FileSystem {
  public:
   std::unique_ptr<ReadableFile> open_file(const std::string& path) override {
-    return std::make_unique<PosixReadableFile>(path);
+    return std::make_unique<PosixReadableFile>(OpenFile(path, O_RDONLY));
+  }
+
+  std::unique_ptr<ReadableFile> open_bulk_file(const std::string& path) override {
+    OpenFile file(path, O_RDONLY);
+    // A smaller file was written through the page cache.
+    if (const uint64_t size = file.get_size(); size >= kMinDirectWriteBytes && file.set_direct(true)) {
+      return std::make_unique<DirectReadableFile>(std::move(file), size);
+    }
+    return std::make_unique<PosixReadableFile>(std::move(file));
   }
 
   std::unique_ptr<WritableFile> create_file(const std::string& path, WriteMode mode) override {

@@ -7,7 +7,7 @@
 namespace wintrail {
 namespace {
 
-constexpr uint64_t kReadBufferBytes = uint64_t{256} << 10;
+constexpr uint64_t kReadBufferBytes = uint64_t{1} << 20;
 constexpr uint64_t kFreeSpaceCheckBytes = uint64_t{4} << 20;
 
 std::string get_parent_directory(const std::string& path) { return path.substr(0, path.rfind('/')); }
@@ -86,11 +86,8 @@ void PartFileWriter::set_kept(bool is_kept) {
 
 void read_file_range(const ReadableFile& file, uint64_t begin, uint64_t end,
                      const std::function<void(std::string_view)>& consume) {
-  std::string buffer;
-  for (uint64_t offset = begin; offset < end; offset += buffer.size()) {
-    buffer.resize(std::min(kReadBufferBytes, end - offset));
-    file.read_bytes(offset, buffer);
-    consume(buffer);
+  for (uint64_t offset = begin; offset < end; offset += kReadBufferBytes) {
+    consume(file.read_range(offset, std::min(kReadBufferBytes, end - offset)).get_view());
   }
 }
 

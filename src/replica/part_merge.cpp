@@ -18,6 +18,7 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
       core.context.runtime,
       is_small_merge(sources.size(), source_bytes) ? WorkClass::kSmallMerge : WorkClass::kLargeMerge,
       [&file_system = core.context.file_system, sources, expected, options, writer, is_cancelled, path = core.path,
+       are_sources_cached = core.directory.select_insert_mode() == WriteMode::kCached,
        required_bytes = 2 * source_bytes + core.context.options.reserved_disk_bytes] {
         // Inserts have priority on a disk that is nearly full.
         if (file_system.get_free_bytes(path) < required_bytes) {
@@ -25,7 +26,12 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
         }
         std::vector<std::unique_ptr<PartInput>> files;
         files.reserve(sources.size());
-        for (const VisiblePart& source : sources) files.push_back(source.make_input(file_system));
+        for (const VisiblePart& source : sources) {
+          const bool is_cached = are_sources_cached && source.part.level == 0;
+          files.push_back(std::make_unique<PartInput>(source.part.summary.salt, [&, is_cached] {
+            return is_cached ? file_system.open_file(source.file->path) : file_system.open_bulk_file(source.file->path);
+          }));
+        }
         const PartSummary merged = merge_parts(files, *writer, *is_cancelled, options);
         // A start adopts files by name and size, so other bytes must never get the logged part's name.
         if (expected && merged != *expected)

@@ -39,9 +39,7 @@ Task<Result<FetchPartReply>> PartSender::serve_fetch(NodeId sender, FetchPartReq
   }
   auto bytes = co_await run_work(context.runtime, WorkClass::kTransfer,
                                  [&file_system = context.file_system, file, offset = request.offset, byte_count] {
-                                   const auto buffer = std::make_shared_for_overwrite<char[]>(byte_count);
-                                   file_system.open_file(file->path)->read_bytes(offset, {buffer.get(), byte_count});
-                                   return SharedBytes(buffer, {buffer.get(), byte_count});
+                                   return file_system.open_bulk_file(file->path)->read_range(offset, byte_count);
                                  });
   if (!bytes) {
     core_.verifier.report_suspect_part(part.id);

@@ -27,12 +27,14 @@ Task<> PartVerifier::verify_held_part(PartId id, ReadPacer pacer) {
 Task<Status> PartVerifier::verify_file(VisiblePart part, ReadPacer pacer) {
   const PartSummary& summary = part.part.summary;
   const auto checksum = std::make_shared<StreamingChecksum>();
+  // A scrub checks the disk. A suspect part is read as the reader that failed has read it.
+  const bool is_scrub = pacer != nullptr;
   for (uint64_t begin = 0; begin < summary.byte_count; begin += kVerifiedChunkBytes) {
     const uint64_t end = std::min(begin + kVerifiedChunkBytes, summary.byte_count);
     if (pacer) co_await pacer(end - begin);
     const Status status = co_await run_work(
-        context_.runtime, WorkClass::kTransfer, [&file_system = context_.file_system, part, begin, end, checksum] {
-          const auto file = file_system.open_file(part.file->path);
+        context_.runtime, WorkClass::kTransfer, [&file_system = context_.file_system, part, begin, end, checksum, is_scrub] {
+          const auto file = is_scrub ? file_system.open_bulk_file(part.file->path) : file_system.open_file(part.file->path);
           if (file->get_size() != part.part.summary.byte_count) {
             throw_failure(ErrorCode::kCorrupt, "{} has {} bytes; expected {}", part.file->path, file->get_size(),
                           part.part.summary.byte_count);

@@ -32,6 +32,29 @@ TEST_F(PosixFileSystemTest, RandomAppendsAndSyncsKeepTheExactContents) {
   }
 }
 
+TEST_F(PosixFileSystemTest, BulkReadsReturnTheBytesOfAnyRangeAndFailPastTheEnd) {
+  std::mt19937_64 engine(7);
+  for (const size_t file_size : {size_t{100}, size_t{1} << 20, (size_t{3} << 20) + 5}) {
+    const std::string contents = make_random_bytes(file_size);
+    replace_file(*files, directory.get_path(), "file", contents);
+    const auto file = files->open_bulk_file(path);
+    ASSERT_EQ(file->get_size(), file_size);
+    for (int step = 0; step < 100; ++step) {
+      const size_t size = std::min<size_t>(engine() % (size_t{2} << (engine() % 22)), file_size);
+      const size_t offset = step % 4 == 0 ? file_size - size : engine() % (file_size - size + 1);
+      std::string buffer(size, '\0');
+      file->read_bytes(offset, buffer);
+      ASSERT_TRUE(buffer == contents.substr(offset, size)) << size << " bytes at " << offset;
+      ASSERT_TRUE(file->read_range(offset, size).get_view() == buffer) << size << " bytes at " << offset;
+    }
+    for (const size_t offset : {file_size - 1, file_size, file_size + 5000}) {
+      std::string buffer(2, '\0');
+      EXPECT_EQ(capture_failure([&] { file->read_bytes(offset, buffer); }).get_error().code, ErrorCode::kCorrupt);
+      EXPECT_EQ(capture_failure([&] { file->read_range(offset, 2); }).get_error().code, ErrorCode::kCorrupt);
+    }
+  }
+}
+
 TEST_F(PosixFileSystemTest, AnOpenReaderKeepsTheReplacedFile) {
   replace_file(*files, directory.get_path(), "file", "old");
   const auto reader = files->open_file(path);
