@@ -24,8 +24,8 @@ LinkWindow::LinkWindow(Runtime& runtime, Network& network, MachineHealth& health
     : runtime_(runtime), network_(network), health_(health), window_bytes_(kMaxChunkBytes), queue_(runtime, [this] {
         return has_capacity();
       }) {
-  network.set_handler(MessageType::kPing, [](NodeId /*sender*/, SharedBytes /*request*/) -> Task<Result<SharedBytes>> {
-    co_return SharedBytes();
+  network.set_handler(MessageType::kPing, [](NodeId /*sender*/, SharedBytes /*request*/) -> Task<Result<ByteSegments>> {
+    co_return ByteSegments();
   });
 }
 

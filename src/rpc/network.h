@@ -67,10 +67,15 @@ struct CallOptions {
   Duration reply_delay = 0s;
 };
 
+inline Result<SharedBytes> join_reply(const Result<ByteSegments>& reply) {
+  if (!reply) return reply.get_error();
+  return join_segments(*reply);
+}
+
 // For the event loop thread.
 class Network {
  public:
-  using Handler = std::function<Task<Result<SharedBytes>>(NodeId sender, SharedBytes request)>;
+  using Handler = std::function<Task<Result<ByteSegments>>(NodeId sender, SharedBytes request)>;
 
   virtual ~Network() = default;
 
@@ -109,10 +114,10 @@ Task<Result<typename Request::Reply>> call_node(Network& network, NodeId node, c
 }
 
 template <class Reply>
-Task<Result<SharedBytes>> encode_reply(Task<Result<Reply>> handler) {
+Task<Result<ByteSegments>> encode_reply(Task<Result<Reply>> handler) {
   const Result<Reply> reply = co_await handler;
   if (!reply) co_return reply.get_error();
-  co_return SharedBytes(encode_value(*reply));
+  co_return encode_segments(*reply);
 }
 
 // `handler` is called as handler(NodeId sender, Request request) and returns Task<Result<Request::Reply>>.

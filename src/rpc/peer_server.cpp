@@ -43,20 +43,22 @@ class PeerServer::Connection final : public FrameConnection {
     }
   }
 
-  void finish_call(uint64_t call_id, Result<SharedBytes> result) {
+  void finish_call(uint64_t call_id, Result<ByteSegments> result) {
     const auto call = running_calls_.find(call_id);
     if (call == running_calls_.end()) return;
     if (call->second.cancelled) call->second.cancelled->set_value({});
     running_calls_.erase(call);
-    if (result && result->size() > get_context().options.max_message_bytes) {
-      Error error = get_context().make_too_large_error(result->size());
+    const size_t byte_count = result ? count_bytes(*result) : 0;
+    if (byte_count > get_context().options.max_message_bytes) {
+      Error error = get_context().make_too_large_error(byte_count);
       error.is_outcome_unknown = true;
       result = std::move(error);
-    } else if (result && result->size() > kMaxControlPayloadBytes && is_queue_full()) {
+    } else if (byte_count > kMaxControlPayloadBytes && is_queue_full()) {
       result = Error{ErrorCode::kOverloaded, "the reply queue holds max_queued_bytes", /*is_outcome_unknown=*/true};
     }
-    send_frame(result ? Frame{FrameKind::kReply, call_id, std::move(*result)}
-                      : make_error_frame(call_id, result.get_error()));
+    if (!result) return send_frame(make_error_frame(call_id, result.get_error()));
+    queue_segments({FrameKind::kReply, call_id}, std::move(*result));
+    silence_start_ = get_context().loop.get_time();
   }
 
  private:
@@ -168,7 +170,7 @@ Task<> PeerServer::run_connection(Socket socket) {
   co_await connection->run_connection();
 }
 
-Task<Result<SharedBytes>> PeerServer::run_handler(NodeId sender, MessageType type, SharedBytes request) {
+Task<Result<ByteSegments>> PeerServer::run_handler(NodeId sender, MessageType type, SharedBytes request) {
   const std::shared_ptr<Network::Handler> handler = handlers_[static_cast<size_t>(type)];
   if (!handler) {
     co_return make_error(listener_ ? ErrorCode::kUnsupported : ErrorCode::kUnreachable,
@@ -176,7 +178,7 @@ Task<Result<SharedBytes>> PeerServer::run_handler(NodeId sender, MessageType typ
   }
   try {
     // A separate statement, so that the argument does not keep the request's buffer while the handler runs.
-    Task<Result<SharedBytes>> task = (*handler)(sender, std::move(request));
+    Task<Result<ByteSegments>> task = (*handler)(sender, std::move(request));
     co_return co_await task;
   } catch (const Failure& failure) {
     co_return failure.get_error();
@@ -184,14 +186,14 @@ Task<Result<SharedBytes>> PeerServer::run_handler(NodeId sender, MessageType typ
 }
 
 Task<> PeerServer::serve_remote_call(std::weak_ptr<Connection> connection, NodeId sender, Frame frame) {
-  Result<SharedBytes> result = co_await run_handler(sender, frame.type, std::move(frame.payload));
+  Result<ByteSegments> result = co_await run_handler(sender, frame.type, std::move(frame.payload));
   if (const auto open_connection = connection.lock()) open_connection->finish_call(frame.call_id, std::move(result));
 }
 
 Task<> PeerServer::serve_local_call(MessageType type, SharedBytes request, Future<Result<SharedBytes>> reply) {
   // As for a remote call, the handler does not run inside its caller.
   co_await yield_to_sockets(context_.loop);
-  reply.set_value(co_await run_handler(context_.options.node, type, std::move(request)));
+  reply.set_value(join_reply(co_await run_handler(context_.options.node, type, std::move(request))));
 }
 
 Task<> PeerServer::run_until_cancelled(Task<> task, Future<Ok> cancelled) {

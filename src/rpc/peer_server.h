@@ -21,7 +21,7 @@ class PeerServer {
   class Connection;
 
   Task<> run_connection(Socket socket);
-  Task<Result<SharedBytes>> run_handler(NodeId sender, MessageType type, SharedBytes request);
+  Task<Result<ByteSegments>> run_handler(NodeId sender, MessageType type, SharedBytes request);
   Task<> serve_remote_call(std::weak_ptr<Connection> connection, NodeId sender, Frame frame);
   Task<> serve_local_call(MessageType type, SharedBytes request, Future<Result<SharedBytes>> reply);
   // Runs `task` until it ends or `cancelled` is set.

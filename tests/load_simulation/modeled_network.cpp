@@ -95,7 +95,7 @@ Task<> ModeledNetwork::run_call(ModeledNetwork& callee, MessageType type, Shared
   Result<SharedBytes> result = Error{ErrorCode::kUnsupported, "no handler for the message type"};
   try {
     const auto handler = callee.handlers_.find(type);
-    if (handler != callee.handlers_.end()) result = co_await handler->second(node_, std::move(request));
+    if (handler != callee.handlers_.end()) result = join_reply(co_await handler->second(node_, std::move(request)));
   } catch (const Failure& failure) {
     result = failure.get_error();
   }

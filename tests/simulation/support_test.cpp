@@ -61,7 +61,7 @@ TEST(NodeRuntime, HaltedProcessRunsItsCallbacksInOrderAfterResuming) {
   EXPECT_THAT(order, ElementsAre(0, 1, 2));
 }
 
-Task<Result<SharedBytes>> echo_request(NodeId /*sender*/, SharedBytes request) { co_return request; }
+Task<Result<ByteSegments>> echo_request(NodeId /*sender*/, SharedBytes request) { co_return ByteSegments{request}; }
 
 TEST(SimulatedNetwork, DistinguishesUnreachableFromUnknown) {
   SimulatedRuntime clock;

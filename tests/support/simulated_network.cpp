@@ -107,7 +107,7 @@ class SimulatedNetwork::Endpoint : public Network {
     Result<SharedBytes> reply = Error{ErrorCode::kUnsupported, "no handler for the message type"};
     try {
       const auto handler = handlers_.find(request.type);
-      if (handler != handlers_.end()) reply = co_await handler->second(request.sender, request.bytes);
+      if (handler != handlers_.end()) reply = join_reply(co_await handler->second(request.sender, request.bytes));
     } catch (const Failure& failure) {
       reply = failure.get_error();
     }

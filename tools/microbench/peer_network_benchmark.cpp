@@ -51,10 +51,10 @@ class BenchmarkNode {
   std::atomic<size_t> error_count = 0;
 
  private:
-  Task<Result<SharedBytes>> hold_request(SharedBytes request) {
+  Task<Result<ByteSegments>> hold_request(SharedBytes request) {
     WINTRAIL_CHECK(request.size() == options_.request_bytes, "received {} bytes", request.size());
     if (options_.reply_interval_ms > 0) co_await released_.wait_for_notification(kNoDeadline);
-    co_return SharedBytes(std::string(8, 'r'));
+    co_return ByteSegments{SharedBytes(std::string(8, 'r'))};
   }
 
   template <class Function>

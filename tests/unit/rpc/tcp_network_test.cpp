@@ -41,17 +41,17 @@ class TcpNetworkTest : public testing::TestWithParam<Transport> {
     server = start_node(kServer, loop);
   }
 
-  Task<Result<SharedBytes>> echo_request(NodeId sender, SharedBytes request) {
+  Task<Result<ByteSegments>> echo_request(NodeId sender, SharedBytes request) {
     last_sender = sender;
     if (request.get_view() == "throw") throw_failure(ErrorCode::kReplicaBehind, "thrown");
     if (request.get_view() == "unknown") co_return Error{ErrorCode::kNoQuorum, "returned", true};
-    co_return request;
+    co_return ByteSegments{request};
   }
-  Task<Result<SharedBytes>> wait_for_release(SharedBytes request) {
+  Task<Result<ByteSegments>> wait_for_release(SharedBytes request) {
     ++waiting_count;
     const absl::Cleanup leave = [this] { --waiting_count; };
     co_await released.wait_for_notification(kNoDeadline);
-    co_return request;
+    co_return ByteSegments{request};
   }
 
   Task<Result<SharedBytes>> start_call(MessageType type, std::string request = "", CallOptions call = {kTestTimeout}) {
