@@ -128,7 +128,9 @@ Task<> FrameConnection::run_ticks() {
   }
 }
 
-void FrameConnection::complete_handshake() {
+void FrameConnection::complete_handshake(PeerWelcome welcome) {
+  omits_checksums_ = welcome.omits_checksums;
+  if (omits_checksums_) parser_.ignore_payload_checksums();
   is_established_ = true;
   parser_.set_max_payload_bytes(std::max(context_.options.max_message_bytes, kMaxControlPayloadBytes));
   if (!queue_.empty()) schedule_flush();
@@ -196,7 +198,7 @@ Task<> FrameConnection::flush_when_writable() {
 }
 
 FrameConnection::QueueWrite FrameConnection::prepare_write() {
-  QueueWrite write{.front_offset = front_offset_};
+  QueueWrite write{.front_offset = front_offset_, .omits_checksums = omits_checksums_};
   size_t range_count = 0;
   size_t byte_count = 0;
   for (QueuedFrame& frame : queue_) {
@@ -217,7 +219,7 @@ void FrameConnection::QueueWrite::run_write(Stream& stream) {
     offered_bytes += ranges.emplace_back(range.substr(sent_bytes)).size();
   };
   for (QueuedFrame* queued : frames) {
-    if (!queued->header) queued->header = encode_frame_header(queued->frame, queued->payload);
+    if (!queued->header) queued->header = encode_frame_header(queued->frame, queued->payload, omits_checksums);
     offer_range({queued->header->data(), kFrameHeaderBytes});
     for (const SharedBytes& segment : queued->payload) offer_range(segment.get_view());
   }

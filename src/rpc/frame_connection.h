@@ -56,7 +56,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
 
   void notify_busy() { became_busy_.notify_all(); }
   // Enables output, and lifts the payload limit.
-  void complete_handshake();
+  void complete_handshake(PeerWelcome welcome);
   // Only before the handshake has completed, when nothing has been written.
   void drop_queued_frames();
   bool has_partial_input() const { return parser_.has_partial_frame(); }
@@ -92,6 +92,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
 
     absl::InlinedVector<QueuedFrame*, 8> frames;
     size_t front_offset = 0;
+    bool omits_checksums = false;
     size_t offered_bytes = 0;
     std::optional<size_t> written_bytes;
   };
@@ -115,6 +116,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   std::unique_ptr<Stream> stream_;
   FrameParser parser_;
   bool is_established_ = false;
+  bool omits_checksums_ = false;
   bool is_closed_ = false;
 
   std::deque<QueuedFrame> queue_;

@@ -75,8 +75,9 @@ class PeerClient::Connection final : public FrameConnection {
     has_tls_session_ = peer_.tls_ != nullptr;
     if (peer_.tls_) co_await stream->connect_tls(*peer_.tls_, host_and_port.host, kNoDeadline);
     silent_tick_count_ = 0;
-    const PeerHello hello{options.get_required_version(), options.cluster,     options.node, peer_.node_,
-                          /*is_batched=*/false,           kPeerProtocolVersion};
+    PeerHello hello{options.get_required_version(), options.cluster, options.node, peer_.node_};
+    hello.max_version = kPeerProtocolVersion;
+    hello.omits_checksums = has_tls_session_ && hello.version > 1;
     write_handshake_frame(*stream, {FrameKind::kHello, 0, SharedBytes(encode_value(hello))});
     co_return stream;
   }
@@ -101,7 +102,7 @@ class PeerClient::Connection final : public FrameConnection {
     if (frame.kind != FrameKind::kWelcome) {
       throw_failure(ErrorCode::kCorrupt, "expected a welcome frame, but received kind {}", int(frame.kind));
     }
-    complete_handshake();
+    complete_handshake(frame.payload.empty() ? PeerWelcome{} : decode_value<PeerWelcome>(frame.payload));
     peer_.mark_responsive();
   }
 

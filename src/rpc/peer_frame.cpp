@@ -48,13 +48,13 @@ size_t move_prefix(std::string_view& input, std::span<char> output) {
 
 }  // namespace
 
-EncodedFrameHeader encode_frame_header(const Frame& frame, const ByteSegments& payload) {
+EncodedFrameHeader encode_frame_header(const Frame& frame, const ByteSegments& payload, bool omits_checksum) {
   FrameHeader header{.payload_size = static_cast<uint32_t>(count_bytes(payload)),
                      .kind = frame.kind,
                      .type = frame.type,
                      .reply_delay_ms = frame.reply_delay.count(),
                      .call_id = frame.call_id,
-                     .payload_checksum = compute_payload_checksum(payload)};
+                     .payload_checksum = omits_checksum ? 0 : compute_payload_checksum(payload)};
   header.header_checksum = compute_header_checksum(header);
   return std::bit_cast<EncodedFrameHeader>(header);
 }
@@ -88,7 +88,7 @@ void FrameParser::commit_payload_bytes(size_t byte_count) {
 }
 
 void FrameParser::start_payload() {
-  is_payload_verified_ = false;
+  is_payload_verified_ = !verifies_payloads_;
   const auto header = std::bit_cast<FrameHeader>(header_);
   if (compute_header_checksum(header) != header.header_checksum) {
     throw_failure(ErrorCode::kCorrupt,

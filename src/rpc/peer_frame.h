@@ -36,6 +36,13 @@ struct PeerHello {
   // Ignored. Release 0.1.0 sets it for a connection whose calls tolerate a delay.
   bool is_batched = false;
   uint32_t max_version = 1;  // The newest that the caller speaks.
+  // Proposes that the frames after kWelcome have no payload checksum, because TLS protects them.
+  bool omits_checksums = false;
+};
+
+// The payload of kWelcome, unless that is empty.
+struct PeerWelcome {
+  bool omits_checksums = false;
 };
 
 struct Frame {
@@ -50,7 +57,7 @@ struct Frame {
 using EncodedFrameHeader = std::array<char, kFrameHeaderBytes>;
 
 // `payload` replaces frame.payload.
-EncodedFrameHeader encode_frame_header(const Frame& frame, const ByteSegments& payload);
+EncodedFrameHeader encode_frame_header(const Frame& frame, const ByteSegments& payload, bool omits_checksum = false);
 inline EncodedFrameHeader encode_frame_header(const Frame& frame) {
   return encode_frame_header(frame, {frame.payload});
 }
@@ -62,6 +69,7 @@ Frame make_error_frame(uint64_t call_id, Error error);
 class FrameParser {
  public:
   void set_max_payload_bytes(size_t byte_count) { max_payload_bytes_ = byte_count; }
+  void ignore_payload_checksums() { verifies_payloads_ = false; }
 
   // Consumes `input` until it is empty or a frame is complete.
   std::optional<Frame> parse_frame(std::string_view& input);
@@ -81,6 +89,7 @@ class FrameParser {
   size_t header_size_ = 0;
   SharedBytes payload_;
   std::span<char> missing_payload_;
+  bool verifies_payloads_ = true;
   bool is_payload_verified_ = false;
 };
 

@@ -93,8 +93,9 @@ class PeerServer::Connection final : public FrameConnection {
       write_handshake_frame(get_stream(), make_error_frame(0, *refusal));
       throw Failure(*refusal);
     }
-    complete_handshake();
-    send_frame({FrameKind::kWelcome});
+    const PeerWelcome welcome{.omits_checksums = hello.omits_checksums && server_.tls_ != nullptr};
+    write_handshake_frame(get_stream(), {FrameKind::kWelcome, 0, SharedBytes(hello.version > 1 ? encode_value(welcome) : "")});
+    complete_handshake(welcome);
     sender_ = hello.sender;
     server_.on_frame_(hello.sender, FrameKind::kHello);
   }

@@ -37,6 +37,7 @@ void check_frames(FuzzedDataProvider& input) {
   for (const Frame& frame : frames) {
     stream.append(encode_frame_header(frame).data(), kFrameHeaderBytes).append(frame.payload.get_view());
     std::ignore = capture_failure([&] { decode_value<PeerHello>(frame.payload); });
+    std::ignore = capture_failure([&] { decode_value<PeerWelcome>(frame.payload); });
     std::ignore = capture_failure([&] { decode_value<Error>(frame.payload); });
   }
   const char flipped_bits = stream.empty() || input.ConsumeBool() ? '\0' : input.ConsumeIntegral<char>();

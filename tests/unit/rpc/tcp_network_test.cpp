@@ -107,6 +107,19 @@ TEST_P(TcpNetworkTest, SendsMoreSegmentsThanOneWriteTakes) {
   }
 }
 
+TEST_P(TcpNetworkTest, EchoesLargePayloadsAtEachProtocolVersion) {
+  for (uint32_t version = 1; version <= kPeerProtocolVersion; ++version) {
+    options.get_required_version = [version] { return version; };
+    client.reset();
+    server.reset();
+    start_nodes();
+    for (const size_t size : {0, 100, 70'000, 3'000'000}) {
+      const std::string payload = make_random_bytes(size);
+      ASSERT_TRUE(call_echo(payload)->get_view() == payload) << size << " bytes at version " << version;
+    }
+  }
+}
+
 TEST_P(TcpNetworkTest, MultiplexesCallsOfEverySize) {
   start_nodes();
   RunningTask first(loop, start_call(kWait, "first"));
@@ -326,6 +339,18 @@ TEST_P(TcpNetworkTest, ChecksTheHandshakeAndSendsHeartbeatsDuringAnUpload) {
   uploading.send_bytes(encode_hello(kPeerProtocolVersion) + request.substr(0, request.size() - 1));
   const std::string heartbeat = encode_frame({FrameKind::kHeartbeat});
   EXPECT_THAT(uploading.read_until(heartbeat), HasSubstr(heartbeat));
+  EXPECT_FALSE(last_sender);
+}
+
+TEST_P(TcpNetworkTest, KeepsPayloadChecksumsWithoutTls) {
+  options.tls.reset();
+  start_nodes();
+  const PeerHello hello{.version = 2, .cluster = options.cluster, .sender = kClient, .target = kServer, .max_version = 2, .omits_checksums = true};
+  std::string request = encode_frame({FrameKind::kRequest, 1, SharedBytes("payload"), kEcho});
+  request.back() ^= 1;
+  RawClient caller(loop, server->get_port());
+  caller.send_bytes(encode_frame({FrameKind::kHello, 0, SharedBytes(encode_value(hello))}) + request);
+  EXPECT_EQ(caller.read_until_closed(), encode_frame({FrameKind::kWelcome, 0, SharedBytes(encode_value(PeerWelcome{}))}));
   EXPECT_FALSE(last_sender);
 }
 
