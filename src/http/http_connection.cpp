@@ -14,6 +14,8 @@ constexpr Duration kLingerTimeout = 2s;
 constexpr size_t kMinLingerBytesPerSecond = size_t{64} << 10;
 // Smaller than an upload's step, so that refused bodies get the smaller share of a full link.
 constexpr size_t kDiscardStepBytes = size_t{32} << 10;
+// A body that arrives faster than kReadBytes in this time is read in large pieces.
+constexpr Duration kMaxBodyCollectionTime = 100ms;
 
 [[noreturn]] void throw_timeout(std::string_view section) {
   throw_failure(ErrorCode::kTimeout, "timeout while receiving the HTTP {}", section);
@@ -32,9 +34,9 @@ std::optional<size_t> append_available(Stream& stream, std::string& buffer, size
 }
 
 // Polling would limit an upload to one receive window per period.
-Socket::Awaiter wait_for_body_bytes(const Stream& stream, TimePoint deadline) {
+Socket::Awaiter wait_for_body_bytes(const Stream& stream, TimePoint deadline, size_t expected_bytes = 0) {
   stream.set_poller(nullptr);
-  return stream.wait_until_readable(deadline);
+  return stream.wait_until_readable(deadline, expected_bytes);
 }
 
 }  // namespace
@@ -127,8 +129,14 @@ Task<> HttpConnection::read_sized_body(HttpParser& parser, size_t target_bytes, 
     count = max_bytes > 0 ? append_available(*stream_, message.body, max_bytes) : 0;
   };
   // The first read does not wait: the body usually arrived with the header.
-  for (bool is_first = true; message.body.size() < target_bytes; is_first = false) {
-    if (!is_first && !co_await wait_for_body_bytes(*stream_, deadline.time)) throw_timeout("body");
+  for (bool is_first = true, is_fast = true; message.body.size() < target_bytes; is_first = false) {
+    bool has_arrived = true;
+    if (!is_first && is_fast) {
+      const TimePoint read_time = std::min(deadline.time, stream_->get_loop().get_time() + kMaxBodyCollectionTime);
+      has_arrived = co_await wait_for_body_bytes(*stream_, read_time, target_bytes - message.body.size());
+    } else if (!is_first && !co_await wait_for_body_bytes(*stream_, deadline.time)) {
+      throw_timeout("body");
+    }
     if (stream_->should_use_worker(target_bytes - message.body.size())) {
       co_await stream_->run_on_worker(read_input);
     } else {
@@ -136,6 +144,7 @@ Task<> HttpConnection::read_sized_body(HttpParser& parser, size_t target_bytes, 
     }
     if (!count) throw_closed(*stream_);
     deadline.record_progress(stream_->get_loop(), *count);
+    is_fast = is_fast && (has_arrived || *count >= kReadBytes);
   }
   message.is_done = message.body.size() == size;
   // A fast sender must not delay other connections.

@@ -167,6 +167,7 @@ struct Socket::State final : Poller::Watcher, std::enable_shared_from_this<State
   BatchPoller* batch_poller = nullptr;  // For the next wait.
   Poller* poller = nullptr;
   uint32_t interest = 0;
+  size_t read_threshold = 1;
   std::array<std::coroutine_handle<>, 2> waiters{};
 };
 
@@ -207,6 +208,11 @@ std::string Socket::get_remote_host() const {
 }
 
 void Socket::set_poller(BatchPoller* poller) const { state_->batch_poller = poller; }
+
+void Socket::set_read_threshold(size_t byte_count) const {
+  if (std::exchange(state_->read_threshold, byte_count) == byte_count) return;
+  set_option(state_->file, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(byte_count));
+}
 
 void Socket::interrupt_wait(Direction direction) const {
   state_->loop.post_callback([state = state_, direction] { state->resume_waiter(direction); });

@@ -64,6 +64,8 @@ class Socket {
   // The IP address of the other side, or an empty string if the connection has broken.
   std::string get_remote_host() const;
   Awaiter wait_until_ready(Direction direction, TimePoint deadline) const { return {state_, direction, deadline}; }
+  // From now on, only this many received bytes, or the end of the input, end a wait to read.
+  void set_read_threshold(size_t byte_count) const;
   // Ends the wait that is in progress when the next posted callbacks run, if any.
   void interrupt_wait(Direction direction) const;
   // Lets `poller` report input from the next wait on, or the reactor if it is null. A wait to write also returns to the

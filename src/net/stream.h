@@ -49,7 +49,9 @@ class Stream {
   Task<> run_on_worker(std::function<void()> transfer);
 
   // Always suspends, so that a fast sender cannot monopolise the event loop.
-  Socket::Awaiter wait_until_readable(TimePoint deadline) const;
+  // If many `expected_bytes` are certain to follow, the wait lasts until most have arrived, instead of ending for each
+  // packet. The caller must then read from time to time anyway, if it needs to notice a slow sender's progress.
+  Socket::Awaiter wait_until_readable(TimePoint deadline, size_t expected_bytes = 0) const;
   Socket::Awaiter wait_until_writable(TimePoint deadline) const;
   void interrupt_read_wait() const { socket_.interrupt_wait(Socket::kRead); }
   void set_poller(BatchPoller* poller) const { socket_.set_poller(poller); }

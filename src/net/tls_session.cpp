@@ -11,9 +11,9 @@
 namespace wintrail {
 namespace {
 
-constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+static_assert(kTlsRecordBytes == SSL3_RT_MAX_PLAIN_LENGTH);
 // With the header and tag of an AEAD.
-constexpr size_t kUsualEncryptedRecordBytes = kRecordBytes + 32;
+constexpr size_t kUsualEncryptedRecordBytes = kTlsRecordBytes + 32;
 // Half of a small level 2 cache.
 constexpr size_t kBatchBytes = 16 * kUsualEncryptedRecordBytes;
 
@@ -175,7 +175,8 @@ std::optional<size_t> TlsSession::read_available(std::span<char> buffer) {
   size_t size = 0;
   while (!is_input_closed_ && size < buffer.size() && (!is_socket_drained_ || has_buffered_input())) {
     // Little more than the buffer takes, because the rest would have to be saved.
-    read_ahead_bytes_ = std::min(((buffer.size() - size) / kRecordBytes + 1) * kUsualEncryptedRecordBytes, kBatchBytes);
+    read_ahead_bytes_ =
+        std::min(((buffer.size() - size) / kTlsRecordBytes + 1) * kUsualEncryptedRecordBytes, kBatchBytes);
     size_t count = 0;
     if (SSL_read_ex(session_.get(), buffer.data() + size, buffer.size() - size, &count) != 1) {
       is_input_closed_ = !classify_error(0);
@@ -189,10 +190,10 @@ std::optional<size_t> TlsSession::read_available(std::span<char> buffer) {
 }
 
 std::string_view TlsSession::encrypt_records(std::span<const std::string_view> ranges, size_t offset) {
-  std::array<char, kRecordBytes> buffer;
+  std::array<char, kTlsRecordBytes> buffer;
   clear_error_queue();
   collected_bytes_ = 0;
-  while (!ranges.empty() && *collected_bytes_ + kRecordBytes <= kBatchBytes) {
+  while (!ranges.empty() && *collected_bytes_ + kTlsRecordBytes <= kBatchBytes) {
     const std::string_view record = gather_record(ranges, offset, buffer);
     const size_t start = *collected_bytes_;
     size_t count = 0;

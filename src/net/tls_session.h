@@ -20,6 +20,9 @@ namespace wintrail {
 
 inline constexpr std::string_view kClosedByPeer = "the connection was closed by the other side";
 
+// The most plain bytes in a record.
+inline constexpr size_t kTlsRecordBytes = 16 << 10;
+
 // Drops the ranges that `byte_count` covers, and returns the rest of the count.
 template <class Range>
 size_t drop_covered_ranges(std::span<Range>& ranges, size_t byte_count) {

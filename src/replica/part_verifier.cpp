@@ -33,8 +33,10 @@ Task<Status> PartVerifier::verify_file(VisiblePart part, ReadPacer pacer) {
     const uint64_t end = std::min(begin + kVerifiedChunkBytes, summary.byte_count);
     if (pacer) co_await pacer(end - begin);
     const Status status = co_await run_work(
-        context_.runtime, WorkClass::kTransfer, [&file_system = context_.file_system, part, begin, end, checksum, is_scrub] {
-          const auto file = is_scrub ? file_system.open_bulk_file(part.file->path) : file_system.open_file(part.file->path);
+        context_.runtime, WorkClass::kTransfer,
+        [&file_system = context_.file_system, part, begin, end, checksum, is_scrub] {
+          const auto file =
+              is_scrub ? file_system.open_bulk_file(part.file->path) : file_system.open_file(part.file->path);
           if (file->get_size() != part.part.summary.byte_count) {
             throw_failure(ErrorCode::kCorrupt, "{} has {} bytes; expected {}", part.file->path, file->get_size(),
                           part.part.summary.byte_count);

@@ -74,7 +74,7 @@ Task<> FrameConnection::close_after(Task<> task) {
 Task<> FrameConnection::read_frames() {
   stream_ = co_await open_stream();
   while (!is_closed_) {
-    co_await stream_->wait_until_readable(kNoDeadline);
+    co_await stream_->wait_until_readable(kNoDeadline, parser_.get_missing_payload().size());
     if (is_stream_lent_) co_await wait_for_stream();
     if (is_closed_) co_return;
     const std::span<char> missing = parser_.get_missing_payload();
@@ -124,7 +124,10 @@ Task<> FrameConnection::run_ticks() {
       co_return close_connection("idle");
     }
     co_await sleep_for(context_.loop, get_time_to_next_tick(context_));
-    if (!is_closed_ && is_busy()) handle_tick();
+    if (is_closed_ || !is_busy()) continue;
+    // A payload that arrives slowly is not silence.
+    if (!parser_.get_missing_payload().empty()) stream_->interrupt_read_wait();
+    handle_tick();
   }
 }
 

@@ -94,7 +94,8 @@ class PeerServer::Connection final : public FrameConnection {
       throw Failure(*refusal);
     }
     const PeerWelcome welcome{.omits_checksums = hello.omits_checksums && server_.tls_ != nullptr};
-    write_handshake_frame(get_stream(), {FrameKind::kWelcome, 0, SharedBytes(hello.version > 1 ? encode_value(welcome) : "")});
+    write_handshake_frame(get_stream(),
+                          {FrameKind::kWelcome, 0, SharedBytes(hello.version > 1 ? encode_value(welcome) : "")});
     complete_handshake(welcome);
     sender_ = hello.sender;
     server_.on_frame_(hello.sender, FrameKind::kHello);

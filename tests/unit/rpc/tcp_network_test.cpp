@@ -345,12 +345,18 @@ TEST_P(TcpNetworkTest, ChecksTheHandshakeAndSendsHeartbeatsDuringAnUpload) {
 TEST_P(TcpNetworkTest, KeepsPayloadChecksumsWithoutTls) {
   options.tls.reset();
   start_nodes();
-  const PeerHello hello{.version = 2, .cluster = options.cluster, .sender = kClient, .target = kServer, .max_version = 2, .omits_checksums = true};
+  const PeerHello hello{.version = 2,
+                        .cluster = options.cluster,
+                        .sender = kClient,
+                        .target = kServer,
+                        .max_version = 2,
+                        .omits_checksums = true};
   std::string request = encode_frame({FrameKind::kRequest, 1, SharedBytes("payload"), kEcho});
   request.back() ^= 1;
   RawClient caller(loop, server->get_port());
   caller.send_bytes(encode_frame({FrameKind::kHello, 0, SharedBytes(encode_value(hello))}) + request);
-  EXPECT_EQ(caller.read_until_closed(), encode_frame({FrameKind::kWelcome, 0, SharedBytes(encode_value(PeerWelcome{}))}));
+  EXPECT_EQ(caller.read_until_closed(),
+            encode_frame({FrameKind::kWelcome, 0, SharedBytes(encode_value(PeerWelcome{}))}));
   EXPECT_FALSE(last_sender);
 }
 
