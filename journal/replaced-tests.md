@@ -55,4 +55,19 @@ model-reviewed, and come from reading unless a run is named.
 - The simulator's checker accepts a recovered block that holds a deleted batch's key without its rows (`11c03b7`). A second model, which did not write
   that change, read it: it applies only to pieces that a deletion has named, and whose rows another fork held.
 - `CompletesAfterAFormerReplicaIsRemovedWhileOpening` required a removal before the log was read, which is unsafe. Its replacement requires the replica
-  to stay until then. That change has had no independent reader.
+  to stay until then.
+  A model that did not write that change (`f4515b9`) read it and ran both tests against mutations. **The replacement is justified, but was
+  weaker in two ways.**
+
+  | Code | Old test | New test |
+  |---|---|---|
+  | As committed | Cannot pass: it requires the unsafe removal | Passes |
+  | Without the guard against removing an unopened replica | Passes | **Fails** |
+  | Without that guard, and with a directory scan that does not hold `usage` (the bug of `7d164a5`) | **Fails** | **Fails** |
+  | With the guard, and with a scan that does not hold `usage` | Not run | Passes, as do all 12 deletion tests |
+
+  - The old test allowed 5 s for the removal. The new one allowed 10 s after the delayed scan. It allows 5 s again, and passes.
+  - No deletion test now fails if only `usage` is dropped, because the guard closes the same race. By reading, the race remains for a log
+    whose replay fails: its epoch is then known, so the guard lets it go while the next attempt scans. That case has no test.
+
+  The faults and the final checks, that the deletion completes and the replicas converge, are unchanged.

@@ -71,7 +71,7 @@ TEST_F(Deletion, CompletesAfterAFormerReplicaThatOpensSlowlyIsRemoved) {
   cluster->set_work_delays(kNodeC, {});
   cluster->run_for(5s);
   EXPECT_TRUE(cluster->get_replica_status(kNodeC, {}));
-  wait_until([&] { return !cluster->get_replica_status(kNodeC, {}); }, 15s);
+  wait_until([&] { return !cluster->get_replica_status(kNodeC, {}); }, 10s);
   cluster->run_for(15s);
   delete_piece(kNodeA, secret);
   expect_completion();
