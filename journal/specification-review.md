@@ -74,5 +74,5 @@ it only in a second run on a kept corpus, so a single run of a minute proves lit
 | `NaN`, a trailing comma or a comment makes a JSON line a message, with a warning | Nothing is lost, and the line is not JSON. |
 | A false template condition prints as empty text | Template values are all text. The query page lists it. |
 | etcd's `NOSPACE` alarm is not cleared automatically | The supervised quota is 8 GiB with compaction every minute, and 600 shards keep 600,000 small entries. The deployment page covers an external etcd. |
-| The tests, `tools/compare` and `tools/faults` each have a class that runs `wintrail cluster` and reads `cluster.json` | They share about ten lines. Their jobs differ (assertions, CPU accounting, simulated machines), and a common module would need a search path in each. |
+| The tests, `tools/compare` and `tools/faults` each have a class that runs `wintrail cluster` and reads `cluster.json` | They share about ten lines. Their jobs differ (assertions, CPU accounting, simulated machines), and a common module would need a search path in each. They were merged later; see [shared-harness.md](shared-harness.md). |
 | A 401 or an early 503 on the OTLP path has the native JSON body, not a `google.rpc.Status` | Exporters decide by the HTTP status. |

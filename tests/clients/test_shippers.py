@@ -191,7 +191,7 @@ def test_rsyslog_retries_until_its_token_is_loaded(tmp_path, bulk_mode):
 
     with (LocalCluster(tmp_path / "cluster", TOKEN_CLUSTER_BASE_PORT, ["--secure", "--shards", "1"]) as cluster,
           run_rsyslog(get_node_port(cluster), tmp_path, bulk_mode, config_directory / "ca.pem")):
-        tokens = {right: (config_directory / f"{right}.token").read_text().strip() for right in ("insert", "query")}
+        tokens = {right: cluster.read_token(right) for right in ("insert", "query")}
         cluster.environment |= {"WINTRAIL_TOKEN": tokens["query"], "WINTRAIL_CA_FILE": str(config_directory / "ca.pem")}
         send_syslog_lines("token", 5)
         wait_until(has_refused_request, "rsyslog's token is refused")

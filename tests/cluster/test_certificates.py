@@ -26,8 +26,7 @@ def cluster(tmp_path_factory):
 
 
 def send_admin_request(cluster, method, path, body=None, name="node-0"):
-    secret = (cluster.directory / "config/admin.token").read_text().strip()
-    return cluster.send_request(method, path, body, {"Authorization": f"Bearer {secret}"}, name)
+    return cluster.send_request(method, path, body, {"Authorization": "Bearer " + cluster.read_token("admin")}, name)
 
 
 def reload_process(cluster, name):
@@ -41,7 +40,7 @@ def read_expiry_metrics(cluster):
 
 
 def make_context(cluster):
-    directory = cluster.directory / "config/node-1"
+    directory = cluster.config_directory / "node-1"
     return make_tls_context(directory / "ca.pem", directory)
 
 

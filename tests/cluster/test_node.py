@@ -33,7 +33,7 @@ def test_shard_endpoints_describe_the_same_part(cluster):
 def test_metrics_pass_promtool_and_cover_the_alert_rules(tmp_path):
     # Only a secured cluster has certificates to report.
     with LocalCluster(tmp_path, 10220, ["--shards", "2", "--secure"]) as cluster:
-        headers = {"Authorization": "Bearer " + (tmp_path / "config/admin.token").read_text().strip()}
+        headers = {"Authorization": "Bearer " + cluster.read_token("admin")}
         cluster.send_request("POST", "/api/v1/insert", b"not gzip", headers | {"Content-Encoding": "gzip"})
         metrics = cluster.send_request("GET", "/metrics", None, headers).body
     subprocess.run(["promtool", "check", "metrics"], input=metrics, check=True)
@@ -142,7 +142,7 @@ def test_rolling_restart_fails_no_insert(cluster):
 def test_secured_cluster_checks_tokens_and_reloads_them(tmp_path):
     with LocalCluster(tmp_path, 10250, ["--secure", "--shards", "1"]) as cluster:
         config = tmp_path / "config"
-        tokens = {right: (config / f"{right}.token").read_text().strip() for right in ("insert", "query", "admin")}
+        tokens = {right: cluster.read_token(right) for right in ("insert", "query", "admin")}
         cluster.run_command("status", expected_exit_code=3)  # The certificate is not trusted.
         cluster.environment["WINTRAIL_CA_FILE"] = str(config / "ca.pem")
         cluster.run_command("insert", stdin=b"text\n", expected_exit_code=4)

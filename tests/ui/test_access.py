@@ -11,10 +11,6 @@ BASE_PORT = 20600
 BOUND_TOKEN = "token-of-two-tenants"
 
 
-def read_token(cluster, right):
-    return (cluster.directory / f"config/{right}.token").read_text().strip()
-
-
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with LocalCluster(tmp_path_factory.mktemp("access"), BASE_PORT, ["--secure", "--shards", "1"],
@@ -28,7 +24,7 @@ def cluster(tmp_path_factory):
                    "the bound token is loaded")
         for tenant in ("default", "team-a", "team-b"):
             insert_lines(cluster, [{"message": f"line of {tenant}"}], "--tenant", tenant, "--ca-file",
-                         cluster.directory / "config/ca.pem", WINTRAIL_TOKEN=read_token(cluster, "insert"))
+                         cluster.directory / "config/ca.pem", WINTRAIL_TOKEN=cluster.read_token("insert"))
         yield cluster
 
 
@@ -39,10 +35,10 @@ def remove_token(browser):
 
 
 def test_token_dialog_explains_a_refusal_and_returns_after_a_sign_out(cluster, open_search, browser):
-    token = read_token(cluster, "query")
+    token = cluster.read_token("query")
     open_search()
     for refused_token, expected_problem in [("wrong", "does not know this token"),
-                                            (read_token(cluster, "insert"), "lacks the query right")]:
+                                            (cluster.read_token("insert"), "lacks the query right")]:
         browser.replace_text("#token", refused_token, Keys.ENTER)
         browser.wait_for_substring("#token-problem", expected_problem)
         assert "Authorization" not in browser.get_texts("#token-problem")[0]
@@ -64,7 +60,7 @@ def test_token_dialog_explains_a_refusal_and_returns_after_a_sign_out(cluster, o
 
 def test_the_tenant_stays_in_links_and_in_the_history(cluster, open_search, browser):
     open_search()
-    browser.replace_text("#token", read_token(cluster, "query"), Keys.ENTER)
+    browser.replace_text("#token", cluster.read_token("query"), Keys.ENTER)
     browser.wait_for_texts(MESSAGES, ["line of default"])
     browser.replace_text("#tenant", "team-b", Keys.ENTER)
     browser.wait_for_texts(MESSAGES, ["line of team-b"])

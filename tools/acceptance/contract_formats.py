@@ -4,7 +4,6 @@ import functools
 import re
 import socket
 import struct
-import subprocess
 import time
 from pathlib import Path
 from typing import Callable
@@ -45,10 +44,6 @@ def _set_footer_version(content: bytes, version: int) -> bytes:
     return content[:start] + payload + _compute_checksum(payload, start + salt) + content[-_TRAILER_SIZE:]
 
 
-def _try_start(cluster: LocalCluster, name: str) -> None:
-    subprocess.run([cluster.binary, "cluster", "start", "--data-dir", cluster.directory, name], capture_output=True)
-
-
 def _read_logs(cluster: LocalCluster) -> str:
     return "".join(path.read_text() for path in sorted(cluster.directory.glob("logs/node-0*")))
 
@@ -71,7 +66,7 @@ def _refuse_files(environment: Environment, pattern: str, set_version: Callable[
         cluster.run_cluster_command("down")
     log_size = len(_read_logs(cluster))
     for name in _NODES:
-        _try_start(cluster, name)
+        cluster.run_cluster_command("start", name, check=False)
     time.sleep(5)
     response = cluster.query("{}")
     cluster.expect_equal("OP19", f"a query over a newer {pattern} is refused: {response.body[:300]!r}",
