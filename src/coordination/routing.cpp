@@ -41,18 +41,6 @@ std::vector<FormerGroup> ShardRouter::list_former_groups_of_service(uint64_t ser
   return list_ended_groups(tables_->layouts, service_hash, service_hash);
 }
 
-std::vector<ShardId> ShardRouter::list_service_shards(uint64_t service_hash) const {
-  std::vector<ShardId> shards;
-  const auto add_shards = [&shards](const ShardGroup& group) {
-    for (uint32_t index = 0; index < group.shard_count; ++index) shards.push_back(group.first_shard + index);
-  };
-  add_shards(get_group(select_group_by_hash(service_hash)));
-  for (const FormerGroup& former : list_former_groups_of_service(service_hash)) add_shards(former.group);
-  std::ranges::sort(shards);
-  shards.erase(std::ranges::unique(shards).begin(), shards.end());
-  return shards;
-}
-
 std::vector<FormerGroup> ShardRouter::list_ended_groups(const std::vector<Layout>& layouts, uint64_t min_hash,
                                                         uint64_t max_hash) {
   std::vector<FormerGroup> groups;

@@ -52,6 +52,8 @@ class ShardRouter {
 
   uint32_t get_group_count() const { return static_cast<uint32_t>(tables_->groups.size()); }
   uint32_t get_spread_count() const { return get_group_count() - shared_group_count_; }
+  // The group index of each service that has its own.
+  const absl::flat_hash_map<uint64_t, uint32_t>& get_spread_indexes() const { return tables_->spread_indexes; }
   bool is_spread(uint32_t index) const { return index >= shared_group_count_; }
   const ShardGroup& get_group(uint32_t index) const { return tables_->groups[index]; }
   uint32_t select_group(std::string_view service_key) const {
@@ -68,8 +70,6 @@ class ShardRouter {
   // Every group that any service of group `index` has been in.
   std::span<const FormerGroup> get_former_groups(uint32_t index) const { return tables_->former_groups[index]; }
   std::vector<FormerGroup> list_former_groups_of_service(uint64_t service_hash) const;
-  // The shards that may hold lines of the service, in ascending order.
-  std::vector<ShardId> list_service_shards(uint64_t service_hash) const;
 
  private:
   // The groups that services without a spread share. The last one takes the remainder of the shards too.

@@ -10,8 +10,6 @@ namespace {
 // In multiples of the mean shard's load. The gap between the two keeps a new group from being changed again.
 constexpr double kMaxLoad = 1.3;
 constexpr double kTargetLoad = 1.15;
-// Moving a service that puts less on each of its shards gains too little for its extra piece in each batch.
-constexpr double kMinServiceLoad = 0.2;
 
 // The recent rate of a surge is still rising, and the service's present shards limit it.
 double estimate_rate(double average_rate, double recent_rate) {

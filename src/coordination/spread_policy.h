@@ -7,6 +7,9 @@ namespace wintrail {
 
 // Each one adds a piece to the batches that hold its service, and stays in the cluster map.
 inline constexpr uint32_t kMaxSpreadServiceCount = 1024;
+// Moving a service that puts less than this share of the mean load on each of its shards gains too little for its extra
+// piece in each batch.
+inline constexpr double kMinServiceLoad = 0.2;
 
 // In bytes of encoded rows per second.
 struct ServiceRate {

@@ -170,6 +170,7 @@ struct ShardQueryReply {
   std::vector<std::string> aliased_services;
   std::optional<ChainHash> unconfirmed_hash;  // See Snapshot.
   RoutingVersion fence_version;               // See Snapshot.
+  std::vector<FenceHorizon> fence_horizons;
 };
 
 // All scans of one request read one snapshot. A request without a scan only reports the position.

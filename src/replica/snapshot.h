@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/time.h"
+#include "shard_state/fence_horizon.h"
 #include "shard_state/log_entry.h"
 
 namespace wintrail {
@@ -43,6 +44,8 @@ struct Snapshot {
   RoutingVersion fence_version;
   std::vector<MaskHorizon> mask_horizons;
   std::map<uint32_t, Position> tenant_mask_positions;
+  // Empty unless two replicas have confirmed the log's head.
+  std::vector<FenceHorizon> fence_horizons;
 
   Position get_mask_position() const { return mask_horizons.empty() ? Position(0) : mask_horizons.back().position; }
   // True if no deletion tells the rows from `min_timestamp_ns` on apart from those of a snapshot with `mask_position`.

@@ -87,6 +87,8 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
     if (const Status status = core_.masks.attach_current_masks(snapshot->parts); !status) return status.get_error();
     if (snapshot->position > core_.log.get_quorum_durable_position()) {
       snapshot->unconfirmed_hash = core_.log.get_chain().find_point(snapshot->position)->hash;
+    } else if (snapshot->position == core_.log.get_position()) {
+      snapshot->fence_horizons = list_fence_horizons(core_.log.get_state());
     }
     snapshot->tenant_mask_positions = core_.log.get_state().deletion_log.tenant_mask_positions;
     snapshot->mask_horizons = core_.log.get_state().deletion_log.horizons;

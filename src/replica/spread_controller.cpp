@@ -20,7 +20,7 @@ SpreadController::SpreadController(NodeContext& context) : context_(context) {
   serve_requests<ServiceTrafficRequest>(context.network, [this](NodeId /*gateway*/, ServiceTrafficRequest request) {
     return serve_report(std::move(request));
   });
-  tasks_.spawn_task(widen_services());
+  tasks_.spawn_task(adjust_spreads());
 }
 
 Task<Result<bool>> SpreadController::serve_report(ServiceTrafficRequest request) {
@@ -35,13 +35,15 @@ Task<Result<bool>> SpreadController::serve_report(ServiceTrafficRequest request)
   co_return true;
 }
 
-Task<> SpreadController::widen_services() {
+Task<> SpreadController::adjust_spreads() {
   while (true) {
     co_await context_.tick.wait_for_notification(kNoDeadline);
     if (services_.empty()) continue;
     const ShardRouter router = context_.get_router();
-    const RoutingChange change{.spreads = plan_spreads(router, collect_rates(),
-                                                       static_cast<double>(context_.options.spread_bytes_per_second))};
+    const std::vector<ServiceRate> rates = collect_rates();
+    const auto min_shard_rate = static_cast<double>(context_.options.spread_bytes_per_second);
+    RoutingChange change{.spreads = narrowing_.plan_spreads(context_.get_time(), router, rates, min_shard_rate)};
+    if (change.spreads.empty()) change.spreads = plan_spreads(router, rates, min_shard_rate);
     if (change.spreads.empty()) continue;
     const TimePoint read_time = context_.get_time();
     if (!co_await context_.directory.refresh_map() || context_.get_time() - read_time > kMaxStoreLatency) continue;
@@ -52,7 +54,7 @@ Task<> SpreadController::widen_services() {
                      spread.first_shard, spread.first_shard + spread.shard_count - 1);
       }
     } else {
-      spdlog::warn("cannot widen {} busy services: {}", change.spreads.size(), status.get_error().message);
+      spdlog::warn("cannot change the groups of {} services: {}", change.spreads.size(), status.get_error().message);
     }
     // A full change leaves services that are just as urgent.
     if (!status || change.spreads.size() < RoutingChange::kMaxSpreadCount)

@@ -1,10 +1,10 @@
-// Sums the gateways' traffic reports, and widens the services that are too busy for their groups. Every node has one,
+// Sums the gateways' traffic reports, and widens or narrows the services' groups accordingly. Every node has one,
 // and the gateways report to the first responsive replica of shard 0. See docs/routing.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include "coordination/spread_policy.h"
+#include "coordination/narrowing_policy.h"
 #include "flow_control/decaying_sum.h"
 #include "replica/node_context.h"
 #include "replica/routing_messages.h"
@@ -25,12 +25,13 @@ class SpreadController {
   };
 
   Task<Result<bool>> serve_report(ServiceTrafficRequest request);
-  Task<> widen_services();
+  Task<> adjust_spreads();
   // Also forgets the services that have become quiet.
   std::vector<ServiceRate> collect_rates();
 
   NodeContext& context_;
   absl::flat_hash_map<uint64_t, Traffic> services_;
+  NarrowingPolicy narrowing_;
   TaskScope tasks_;
 };
 

@@ -62,7 +62,7 @@ void RoutedClient::check_acknowledgement(TestPiece piece, const Positions& posit
     piece.shard = block->shard;
     const auto shard_problem = checker_.record_acknowledgement(piece, position->second, start_time);
     if (!shard_problem) {
-      acknowledged_shards_[piece.service].insert(block->shard);
+      acknowledged_blocks_[piece.service].emplace_back(piece.id, block);
       return;
     }
     problem = *shard_problem;
@@ -71,27 +71,37 @@ void RoutedClient::check_acknowledgement(TestPiece piece, const Positions& posit
   if (!is_too_old) checker_.report_violation("P1: routed piece {} is acknowledged, but {}", piece.id, problem);
 }
 
-Task<Status> RoutedClient::read_service(NodeId gateway, std::string service, size_t replica_index) {
-  const std::set<ShardId> expected_shards = acknowledged_shards_[service];
+Task<Result<size_t>> RoutedClient::read_service(NodeId gateway, std::string service, size_t replica_index,
+                                                PieceId first_piece) {
+  const auto acknowledged_blocks = acknowledged_blocks_[service];
   std::set<ShardId> read_shards;
   for (RoutingVersion version;;) {
     const auto map = co_await cluster_.run_on_node<ClusterMap>(gateway, std::bind_front(wait_for_map, version));
     if (!map) co_return map.get_error();
-    for (const ShardId shard : ShardRouter(*map).list_service_shards(compute_checksum(service))) {
+    const ShardRouter router(*map);
+    const auto shards = locator_.list_shards(router, compute_checksum(service), get_first_timestamp(first_piece));
+    if (shards != ServiceLocator().list_shards(router, compute_checksum(service), 0))
+      cluster_.count_event("former shard skipped");
+    for (const ShardId shard : shards) {
       if (!read_shards.insert(shard).second) continue;
       const ReplicaSet& replicas = map->shards[shard.value].replicas;
       const SnapshotResult snapshot = co_await cluster_.read_shard(replicas[replica_index % replicas.size()], shard);
       if (!snapshot) co_return snapshot.get_error();
       version = std::max(version, (*snapshot)->fence_version);
+      locator_.record_horizons(shard, (*snapshot)->fence_horizons);
     }
     if (version <= map->get_routing_version()) break;
     cluster_.count_event("routed read with an old map");
+  }
+  std::set<ShardId> expected_shards;
+  for (const auto& [piece, block] : acknowledged_blocks) {
+    if (piece >= first_piece && !block->is_dropped) expected_shards.insert(block->shard);
   }
   if (!std::ranges::includes(read_shards, expected_shards)) {
     checker_.report_violation("P7: node {} reads {} from shards [{}], but it was acknowledged on [{}]", gateway,
                               service, fmt::join(read_shards, " "), fmt::join(expected_shards, " "));
   }
-  co_return Ok{};
+  co_return read_shards.size();
 }
 
 void RoutedClient::check_duplicates() {

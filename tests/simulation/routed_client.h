@@ -1,6 +1,7 @@
 // Clients that name services instead of shards, as real ones do. They check the promises across routing changes.
 #pragma once
 
+#include "coordination/service_locator.h"
 #include "simulation/checked_cluster.h"
 
 namespace wintrail {
@@ -14,8 +15,10 @@ class RoutedClient {
   // One attempt through the BatchRouter of `gateway`, with whatever map that node has.
   Task<Result<BatchReceipt>> insert_batch(NodeId gateway, std::vector<TestPiece> pieces);
   // Selects shards as the query gateway does, and reads each on the replica that `replica_index` selects.
-  // P7: those shards must include each one on which a piece of `service` was acknowledged.
-  Task<Status> read_service(NodeId gateway, std::string service, size_t replica_index = 0);
+  // P7: those shards must include each one on which a piece of `service` from `first_piece` on was acknowledged, and
+  // has not expired. Yields their number.
+  Task<Result<size_t>> read_service(NodeId gateway, std::string service, size_t replica_index = 0,
+                                    PieceId first_piece = {});
   // P6: no piece is on two shards, unless the first copy had left its deduplication window. Call this after
   // convergence.
   void check_duplicates();
@@ -27,7 +30,9 @@ class RoutedClient {
   CheckedCluster& cluster_;
   PromiseChecker& checker_;
   std::vector<PieceId> piece_ids_;
-  std::map<std::string, std::set<ShardId>> acknowledged_shards_;
+  std::map<std::string, std::vector<std::pair<PieceId, const ModelBlock*>>> acknowledged_blocks_;
+  // Shared by all gateways, so that a wrong horizon has the most effect.
+  ServiceLocator locator_;
 };
 
 Task<Status> add_shards_on_node(CheckedCluster& cluster, NodeId node, uint32_t shard_count,

@@ -248,6 +248,26 @@ TEST_F(Routing, FilterSavesTheLookupsOfNewBatchesAndPassesRetries) {
   expect_one_copy_of_each(pieces);
 }
 
+TEST_F(Routing, ReadsSkipFormerShardsForLaterTimesAndAfterRetention) {
+  options.replica.retention = 60s;
+  start_with_two_shards();
+  ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeA, services[0], ShardId(0), 1)));
+  ASSERT_TRUE(insert_batch(kNodeA, client->make_batch(services)));
+  ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeA, services[0], ShardId(1), 1)));
+  const auto new_batch = client->make_batch({services[0]});
+  ASSERT_TRUE(insert_batch(kNodeA, new_batch));
+  // The first read learns the horizons.
+  const auto count_read_shards = [&](PieceId first_piece) {
+    cluster->run_for(3s);
+    EXPECT_TRUE(cluster->run_call(client->read_service(kNodeB, services[0], 0, first_piece)));
+    return *cluster->run_call(client->read_service(kNodeB, services[0], 0, first_piece));
+  };
+  EXPECT_EQ(count_read_shards(new_batch[0].id), 1);
+  EXPECT_EQ(count_read_shards({}), 2);
+  cluster->run_for(3min);
+  EXPECT_EQ(count_read_shards({}), 1);
+}
+
 TEST_F(Routing, LookupsEndWithTheDeduplicationWindow) {
   options.replica.deduplication_blocks = 2;
   options.replica.deduplication_time = 2s;

@@ -207,7 +207,9 @@ class SeededRun {
     }
     const NodeId node = draw_node();
     const size_t replica_index = random_.draw_index(3);
-    (void)co_await routed_client_.read_service(node, random_.draw_element(pieces).service, replica_index);
+    const TestPiece& piece = random_.draw_element(pieces);
+    (void)co_await routed_client_.read_service(node, piece.service, replica_index,
+                                               replica_index == 0 ? PieceId() : piece.id);
   }
 
   Task<> generate_deletions() {

@@ -94,4 +94,6 @@ Task<Result<InsertPieceReply>> insert_one_piece(ReplicaHost& host, InsertPieceRe
   co_return outcome.reply;
 }
 
+int64_t get_first_timestamp(PieceId id) { return static_cast<int64_t>(id.value * kMaxRowCount); }
+
 }  // namespace wintrail

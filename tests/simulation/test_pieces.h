@@ -34,4 +34,7 @@ void add_piece_rows(RowMask& mask, std::unique_ptr<PartInput> input, const std::
 
 Task<Result<InsertPieceReply>> insert_one_piece(ReplicaHost& host, InsertPieceRequest piece);
 
+// Later pieces have later timestamps.
+int64_t get_first_timestamp(PieceId id);
+
 }  // namespace wintrail

@@ -33,6 +33,12 @@ std::optional<std::vector<std::string>> find_services(const std::vector<std::str
   return services;
 }
 
+int64_t find_min_timestamp(const ShardQueryRequest& request) {
+  int64_t min_ns = request.log_scan ? request.log_scan->time_range.min_ns : INT64_MAX;
+  for (const CountScan& scan : request.count_scans) min_ns = std::min(min_ns, scan.time_range.min_ns);
+  return min_ns;
+}
+
 size_t count_reply_bytes(const ShardQueryReply& reply) {
   return std::transform_reduce(reply.results.begin(), reply.results.end(), size_t{0}, std::plus(),
                                [](const SharedBytes& result) { return result.size(); });
@@ -57,9 +63,11 @@ ScatterGather::ScatterGather(QueryContext& context, ShardClient& client, Cluster
 
 void ScatterGather::restart_time_limit() { deadline_ = context_.runtime.get_time() + context_.options.timeout; }
 
-Task<Status> ScatterGather::route_request(ShardQueryRequest request) {
+Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tail) {
   request_ = std::move(request);
   request_.tenant = options_.tenant;
+  // A tail would later read a shard that its cursor does not name from the first block.
+  min_timestamp_ns_ = is_tail ? INT64_MIN : find_min_timestamp(request_);
   std::vector<std::string> queries;
   if (request_.log_scan) queries.push_back(request_.log_scan->query);
   for (const CountScan& scan : request_.count_scans) queries.push_back(scan.query);
@@ -115,7 +123,8 @@ void ScatterGather::select_service_shards() {
     return;
   }
   for (const uint64_t service_hash : *service_hashes_) {
-    for (const ShardId shard : router_.list_service_shards(service_hash)) select_shard(shard);
+    for (const ShardId shard : context_.locator.list_shards(router_, service_hash, min_timestamp_ns_))
+      select_shard(shard);
   }
 }
 
@@ -181,6 +190,7 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     if (!charge) co_return charge.get_error();
     const bool is_first_reply = coverage_.positions.emplace(shard, reply->position).second;
     coverage_.statistics += reply->statistics;
+    context_.locator.record_horizons(shard, reply->fence_horizons);
     snapshot_ends_.try_emplace(shard, shard, reply->position, reply->last_block + 1, reply->last_block,
                                reply->unconfirmed_hash);
     if (!reply->aliased_services.empty() && service_hashes_) {

@@ -20,7 +20,7 @@ class ScatterGather {
   ScatterGather(QueryContext& context, ShardClient& client, ClusterMapSource get_map, ReadOptions options);
 
   // Compiles the queries of `request`, which checks them, and selects the shards that can hold their lines.
-  Task<Status> route_request(ShardQueryRequest request);
+  Task<Status> route_request(ShardQueryRequest request, bool is_tail = false);
   // Also selects `shard`, unless the options name one shard.
   Task<Status> add_shard(ShardId shard);
   // Returns a copy of the request for each selected shard that has had none. Replies may select more shards.
@@ -58,6 +58,7 @@ class ScatterGather {
   ShardQueryRequest request_;
   // std::nullopt stands for all services.
   std::optional<std::set<uint64_t>> service_hashes_;
+  int64_t min_timestamp_ns_ = INT64_MIN;
   // Changes only for a fence, so that no shard joins a log query after its first page.
   ShardRouter router_;
   std::set<ShardId> selected_shards_;

@@ -42,7 +42,8 @@ Task<Result<TailResult>> TailReader::read_history(TailRequest request) {
                      .format = request.format,
                      .dialect = request.dialect};
   ScatterGather shards(context_, client_, get_map_, {.tenant = request.tenant});
-  if (const Status status = co_await shards.route_request({.log_scan = scan}); !status) co_return status.get_error();
+  if (const Status status = co_await shards.route_request({.log_scan = scan}, /*is_tail=*/true); !status)
+    co_return status.get_error();
   LogReader reader(std::move(shards), scan, context_.options.max_query_memory_bytes / 4,
                    [](ShardQueryRequest& shard_request) { shard_request.requirement.purpose = ReadPurpose::kTail; });
   Result<std::vector<ResultLine>> lines = co_await reader.read_page();
@@ -61,7 +62,7 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
                      .format = request.format,
                      .dialect = request.dialect};
   ScatterGather shards(context_, client_, get_map_, {.tenant = request.tenant});
-  Status status = co_await shards.route_request({.log_scan = scan});
+  Status status = co_await shards.route_request({.log_scan = scan}, /*is_tail=*/true);
   for (const TailCursor::Shard& shard : cursor.shards) {
     if (status) status = co_await shards.add_shard(shard.shard);
   }

@@ -145,7 +145,8 @@ Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const S
                             .statistics = execution->context.statistics,
                             .aliased_services = {aliased_services.begin(), aliased_services.end()},
                             .unconfirmed_hash = snapshot->unconfirmed_hash,
-                            .fence_version = snapshot->fence_version};
+                            .fence_version = snapshot->fence_version,
+                            .fence_horizons = snapshot->fence_horizons};
 }
 
 Task<Error> ShardServer::wait_for_leader(std::shared_ptr<Leader> leader, RunningRequest& progress, TimePoint deadline) {

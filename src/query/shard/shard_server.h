@@ -6,7 +6,7 @@
 #include <functional>
 #include <memory>
 
-#include "coordination/routing.h"
+#include "coordination/service_locator.h"
 #include "flow_control/flow_control.h"
 #include "query/shard/query_queue.h"
 #include "query/shard/scan_job.h"
@@ -35,6 +35,7 @@ struct QueryContext {
   std::function<Task<Status>(RoutingVersion, TimePoint)> wait_for_routing;
   // See replica/routing_admin.h.
   std::function<Task<Status>(Duration)> confirm_routing;
+  ServiceLocator locator;
 };
 
 // The error of a query that has run for options.timeout.

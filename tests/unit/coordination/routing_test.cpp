@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "coordination/service_locator.h"
+
 namespace wintrail {
 namespace {
 
@@ -56,7 +58,8 @@ TEST(ShardRouter, KnowsEveryGroupThatAServiceHasLeftAndFencesItsShards) {
           EXPECT_EQ(std::ranges::count(router.get_former_groups(router.select_group_by_hash(hash)), former), 1);
           EXPECT_NE(former.group.key_mask, find_group(router, hash).key_mask);
         }
-        EXPECT_TRUE(std::ranges::includes(router.list_service_shards(hash), old_router.list_service_shards(hash)));
+        EXPECT_TRUE(std::ranges::includes(ServiceLocator().list_shards(router, hash, 0),
+                                          ServiceLocator().list_shards(old_router, hash, 0)));
       }
     }
   }

@@ -4,6 +4,9 @@
 
 #include <random>
 
+#include "coordination/narrowing_policy.h"
+#include "coordination/service_locator.h"
+
 namespace wintrail {
 namespace {
 
@@ -81,8 +84,8 @@ TEST(SpreadPolicy, BalancesZipfTrafficInFewChangesAndKeepsQueriesNarrow) {
         }
       }
       EXPECT_LT(std::ranges::max(shard_rates), 1.65 * 10e6);
-      EXPECT_LT(router.list_service_shards(services.front().service_hash).size(), 0.3 * shard_count);
-      EXPECT_EQ(router.list_service_shards(services.back().service_hash).size(), 2);
+      EXPECT_LT(ServiceLocator().list_shards(router, services.front().service_hash, 0).size(), 0.3 * shard_count);
+      EXPECT_EQ(ServiceLocator().list_shards(router, services.back().service_hash, 0).size(), 2);
     }
   }
 }
@@ -105,10 +108,52 @@ TEST(SpreadPolicy, OwnGroupGrowsInPlaceAndThePlanSettles) {
       service.average_rate += static_cast<double>(random() % 40'000'000);
       EXPECT_LE(apply_plans(map, {service}), 1);
       const ShardRouter router(map);
-      EXPECT_LE(router.list_service_shards(service.service_hash).size(),
+      EXPECT_LE(ServiceLocator().list_shards(router, service.service_hash, 0).size(),
                 get_group(router, service).shard_count + shared_width);
     }
   }
+}
+
+// Applies the narrowings of `duration`, with the traffic of get_services(time).
+template <class TrafficSource>
+void run_narrowing(ClusterMap& map, Duration duration, Duration call_interval, TrafficSource get_services) {
+  NarrowingPolicy policy;
+  RouterCache routers;
+  for (Duration time = 0s; time < duration; time += call_interval) {
+    const std::vector<ServiceRate> services = get_services(time);
+    const auto spreads = policy.plan_spreads(TimePoint() + time, routers.get_router(map), services, kMinShardRate);
+    if (!spreads.empty()) map.routing_changes.push_back({.spreads = spreads});
+  }
+}
+
+TEST(NarrowingPolicy, NarrowsQuietServicesButNotOneWithADailyPeak) {
+  ClusterMap map = make_map(60);
+  for (uint64_t hash = 0; hash < 50; ++hash) map.routing_changes.push_back({.spreads = {{hash, ShardId(0), 40}}});
+  const auto get_services = [](Duration time) {
+    return std::vector<ServiceRate>{{0, time % 24h < 5min ? 80e6 : 1e3}, {1, 7.5e6}};
+  };
+  const ClusterMap wide_map = map;
+  run_narrowing(map, 24h, 1min, get_services);
+  run_narrowing(map, 80h, 2min, get_services);
+  EXPECT_EQ(map, wide_map);
+  run_narrowing(map, 80h, 1min, get_services);
+  EXPECT_EQ(map.routing_changes.size(), 52);
+  const ShardRouter router(map);
+  for (uint64_t hash = 0; hash < 50; ++hash) {
+    EXPECT_EQ(get_group(router, {hash}).shard_count, hash == 0 ? 40 : (hash == 1 ? 8 : 2));
+    EXPECT_EQ(ServiceLocator().list_shards(router, hash, 0).size(), 40);
+  }
+  EXPECT_EQ(apply_plans(map, get_services(1h)), 0);
+}
+
+TEST(NarrowingPolicy, LeavesBalancedGroupsAlone) {
+  ClusterMap map = make_map(60);
+  std::vector<ServiceRate> services = make_zipf_services(60, 1);
+  services.resize(1000);
+  apply_plans(map, services);
+  const ClusterMap balanced_map = map;
+  run_narrowing(map, 26h, 1min, [&](Duration /*time*/) { return services; });
+  EXPECT_EQ(map, balanced_map);
 }
 
 TEST(SpreadPolicy, LimitsTheSpreadsOfTheMap) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "part/service_alias.h"
 #include "query/series_key.h"
 #include "unit/query/test_cluster.h"
 
@@ -186,6 +187,41 @@ TEST_F(GatewayTest, GatewayWithAnOldMapFindsTheLinesOfNewShards) {
   cluster.change_routing({.spreads = {{compute_checksum("service-1"), ShardId(4), 8}}});
   insert_lines(cluster, 10, 16);
   EXPECT_EQ(cluster.run_query(cluster.get_gateway().query_metric(count, {}))->series[0].samples[0].value, 34);
+}
+
+TEST_F(GatewayTest, QueryButNoTailSkipsFormerShardsWhoseLinesPrecedeItsRange) {
+  const uint64_t service_hash = compute_checksum("moved");
+  cluster.change_routing({.spreads = {{service_hash, ShardId(0), 4}}});
+  for (int index = 0; index < 20; ++index) cluster.insert_rows({{5000, "moved", "", "old"}});
+  cluster.change_routing({.spreads = {{service_hash, ShardId(1), 1}}});
+  cluster.insert_rows({{6000, "moved", "", "new"}});
+  const auto count_lines_and_shards = [&](int64_t min_ns) {
+    const LogScan scan{.query = R"({service="moved"})", .time_range = {.min_ns = min_ns}, .limit = 100};
+    const LogResult result = *cluster.run_query(cluster.get_gateway().query_logs(scan, {}));
+    return std::pair(result.lines.size(), result.coverage.positions.size());
+  };
+  EXPECT_THAT(count_lines_and_shards(5001), testing::Pair(1, 4));
+  EXPECT_THAT(count_lines_and_shards(5001), testing::Pair(1, 1));
+  EXPECT_THAT(count_lines_and_shards(5000), testing::Pair(21, 4));
+
+  TailRequest request{.query = R"({service="moved"})", .history_limit = 100, .history_start_ns = 5001};
+  request.cursor = cluster.run_query(cluster.get_gateway().tail_logs(request))->cursor;
+  EXPECT_TRUE(cluster.run_query(cluster.get_gateway().tail_logs(request))->lines.empty());
+}
+
+TEST_F(GatewayTest, FormerShardWithAnAliasRowIsAskedForAnyRange) {
+  cluster.change_routing(
+      {.spreads = {{compute_checksum("alias"), ShardId(0), 1}, {compute_checksum("stored"), ShardId(3), 1}}});
+  const std::string alias_key = make_alias_key("", "alias", "stored");
+  cluster.insert_rows({{9000, "stored", "", "m", {{"service", "alias"}}},
+                       {.timestamp_ns = kAliasTimestampNs, .service = alias_key, .routing_key = "alias"},
+                       {.timestamp_ns = kAliasTimestampNs, .service = alias_key, .routing_key = "stored"}});
+  cluster.change_routing({.spreads = {{compute_checksum("alias"), ShardId(1), 1}}});
+  const LogScan scan{
+      .query = R"({service="alias"})", .time_range = {.min_ns = 8000}, .limit = 100, .dialect = logql::Dialect::kLoki};
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_TRUE(cluster.run_query(cluster.get_gateway().query_logs(scan, {}))->coverage.positions.contains(ShardId(3)));
+  }
 }
 
 TEST_F(GatewayTest, UnknownShardIsAClientErrorOnlyOnceTheMapIsKnownToBeCurrent) {

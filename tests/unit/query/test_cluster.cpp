@@ -2,6 +2,7 @@
 
 #include "coordination/routing.h"
 #include "part/row_batch.h"
+#include "shard_state/shard_state.h"
 
 namespace wintrail {
 namespace {
@@ -62,9 +63,13 @@ Task<Result<std::shared_ptr<const Snapshot>>> TestNode::acquire_snapshot(ShardId
   const Snapshot& snapshot = snapshots[shard.value];
   const std::shared_ptr<const Snapshot> last = last_snapshots[shard].lock();
   if (last && last->position == snapshot.position && last->fence_version == snapshot.fence_version) co_return last;
-  const auto copy = std::make_shared<const Snapshot>(snapshot);
+  const auto copy = std::make_shared<Snapshot>(snapshot);
+  ShardState state{.blocks = snapshot.blocks,
+                   .routing = {.fences = fences[shard], .confirmed = {snapshot.fence_version}}};
+  for (const VisiblePart& part : snapshot.parts) state.parts.push_back(part.part);
+  copy->fence_horizons = list_fence_horizons(state);
   last_snapshots[shard] = copy;
-  co_return copy;
+  co_return std::shared_ptr<const Snapshot>(copy);
 }
 
 TestCluster::TestCluster(uint64_t seed, const QueryOptions& options) : clock(seed), random(seed), map_(make_map()) {
@@ -107,7 +112,12 @@ void TestCluster::change_routing(const RoutingChange& change) {
   const ShardRouter router(*map_);
   for (const auto& node : nodes_) {
     while (node->snapshots.size() < map_->shards.size()) node->snapshots.push_back({ShardId(node->snapshots.size())});
-    for (Snapshot& snapshot : node->snapshots) snapshot.fence_version = router.get_fence_version(snapshot.shard);
+    for (Snapshot& snapshot : node->snapshots) {
+      const RoutingVersion version = router.get_fence_version(snapshot.shard);
+      if (std::exchange(snapshot.fence_version, version) != version) {
+        node->fences[snapshot.shard].push_back({version, snapshot.blocks.last});
+      }
+    }
   }
 }
 

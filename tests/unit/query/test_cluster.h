@@ -50,6 +50,7 @@ struct TestNode {
   Signal changed{runtime};
   std::vector<Snapshot> snapshots;
   std::map<ShardId, std::weak_ptr<const Snapshot>> last_snapshots;
+  std::map<ShardId, RoutingFences> fences;
   // If set, acquire_snapshot fails with this after its timeout.
   std::optional<ErrorCode> refusal;
   // Of the freshness check.

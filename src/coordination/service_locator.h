@@ -1,0 +1,25 @@
+// Selects the shards that a query for a service must ask: its group, and those of its former groups that may still hold
+// lines in the query's time range. It learns that from the shards' replies. See docs/routing.md.
+#pragma once
+
+#include <map>
+
+#include "coordination/routing.h"
+#include "shard_state/fence_horizon.h"
+
+namespace wintrail {
+
+class ServiceLocator {
+ public:
+  void record_horizons(ShardId shard, std::span<const FenceHorizon> horizons);
+  // In ascending order. With the same arguments, a later call never returns further shards.
+  std::vector<ShardId> list_shards(const ShardRouter& router, uint64_t service_hash, int64_t min_timestamp_ns) const;
+
+ private:
+  bool may_hold_lines(ShardId shard, RoutingVersion end_version, int64_t min_timestamp_ns) const;
+
+  // FenceHorizon::max_timestamp_ns by FenceHorizon::version.
+  std::map<std::pair<ShardId, RoutingVersion>, std::optional<int64_t>> horizons_;
+};
+
+}  // namespace wintrail
