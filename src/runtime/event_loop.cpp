@@ -80,8 +80,7 @@ struct EventLoop::State {
         workers(core_count, options.worker_idle_timeout, [this](WorkItem item) { deliver_to_loop(std::move(item)); }) {}
 
   void run_turn() {
-    const bool may_block =
-        posted.empty() && after_turn.empty() && next_turn.empty() && !has_loop_items && prepare_to_sleep();
+    const bool may_block = posted.empty() && after_turn.empty() && next_turn.empty() && prepare_to_sleep();
     const std::span<epoll_event> ready_events = poller.collect_events(events, may_block);
     const TimePoint now = std::chrono::steady_clock::now();
     take_delivered();
@@ -99,7 +98,6 @@ struct EventLoop::State {
     for (size_t count = timers.size(); count > 0 && timers.get_next_deadline() <= now; --count) {
       timers.remove_next_timer()();
     }
-    if (has_loop_items) has_loop_items = workers.run_loop_item();
     for (int generation = 0; generation < kMaxGenerationsPerTurn && !posted.empty(); ++generation) {
       running.swap(posted);
       run_callbacks(running);
@@ -152,7 +150,6 @@ struct EventLoop::State {
   TimerQueue timers;
   TimePoint armed_deadline = kNoDeadline;
 
-  bool has_loop_items = false;
   TimePoint cpu_sample_time;
   Duration sampled_cpu_time{};
   Duration cpu_debt{};
@@ -252,7 +249,6 @@ bool EventLoop::has_spare_time() {
 bool EventLoop::should_offload_transfers() { return state_->core_count >= kMinOffloadCoreCount && !has_spare_time(); }
 
 WorkId EventLoop::submit_work(WorkTag tag, Callback work, Callback on_done) {
-  state_->has_loop_items |= tag.work_class == WorkClass::kQueryStart;
   return state_->workers.submit_item(tag, {std::move(work), std::move(on_done)});
 }
 

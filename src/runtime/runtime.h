@@ -25,7 +25,6 @@ enum class WorkClass : uint8_t {
   kDecode,           // Parsing of insert requests.
   kSeal,             // Encoding of inserted parts, and loading of batch keys.
   kDisk,             // Writes and fsyncs that an acknowledgement waits for.
-  kQueryStart,       // Sending a query to its shards. Runs on the event loop, one item in each turn.
   kQuery,            // The first slices of each query.
   kSmallMerge,       // Apart from large merges, so that those cannot let small parts pile up.
   kTransfer,         // File reads and writes of fetches and clones; file deletion; the scrub.

@@ -41,8 +41,6 @@ ClassPolicy get_policy(WorkClass work_class, size_t core_count = 1) {
       return {"seal", WorkPriority::kInsert, core_count};
     case WorkClass::kDisk:
       return make_blocking_policy("disk", WorkPriority::kInsert, std::max<size_t>(32, 2 * core_count));
-    case WorkClass::kQueryStart:
-      return make_blocking_policy("query-start", WorkPriority::kQuery, /*thread_count=*/0);
     case WorkClass::kQuery:
       // A slice may wait for the disk or overrun its length, and a cheap query must not queue behind it.
       return {"query", WorkPriority::kQuery, std::max<size_t>(4, core_count), 4};
@@ -166,16 +164,7 @@ std::optional<StartedWork> WorkScheduler::start_next_item() {
     if (!best || candidate < *best) best = candidate;
   }
   if (!best) return std::nullopt;
-  return start_item(std::get<WorkClass>(*best));
-}
-
-std::optional<StartedWork> WorkScheduler::start_loop_item() {
-  if (get_queue(WorkClass::kQueryStart).get_statistics().queued_count == 0) return std::nullopt;
-  return start_item(WorkClass::kQueryStart);
-}
-
-StartedWork WorkScheduler::start_item(WorkClass work_class) {
-  return std::move(queued_items_.extract(get_queue(work_class).start_next_item()).mapped());
+  return std::move(queued_items_.extract(get_queue(std::get<WorkClass>(*best)).start_next_item()).mapped());
 }
 
 void WorkScheduler::finish_item(const WorkTag& tag, Duration cpu_time) {

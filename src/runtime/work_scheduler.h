@@ -7,9 +7,6 @@
 //    Every class may run one item regardless, so none starves.
 // 3. The classes of a priority share its cores equally, and the flows of a class share its CPU time equally.
 // 4. The items of a flow start in the order of their ranks.
-// 5. The event loop starts one query in each of its turns. That keeps the turns short in a flood, so that inserts,
-// which
-//    pass through many turns, stay fast.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -49,10 +46,8 @@ class WorkScheduler {
   WorkId add_item(WorkTag tag, WorkItem item);
   // Returns std::nullopt if the item has started.
   std::optional<WorkItem> remove_item(WorkId id);
-  // For worker threads. Call this after add_item and finish_item, until it returns std::nullopt.
+  // Call this after add_item and finish_item, until it returns std::nullopt.
   std::optional<StartedWork> start_next_item();
-  // For the event loop, once in each turn: the next item of WorkClass::kQueryStart.
-  std::optional<StartedWork> start_loop_item();
   void finish_item(const WorkTag& tag, Duration cpu_time);
 
   WorkStatistics get_statistics() const;
@@ -88,7 +83,6 @@ class WorkScheduler {
   };
 
   bool can_start_item(WorkClass work_class) const;
-  StartedWork start_item(WorkClass work_class);
   FairQueue& get_queue(WorkClass work_class) { return queues_[static_cast<size_t>(work_class)]; }
 
   size_t core_count_;

@@ -45,19 +45,6 @@ bool WorkerPool::cancel_item(WorkId id) {
   return item.has_value();
 }
 
-bool WorkerPool::run_loop_item() {
-  std::unique_lock lock(mutex_);
-  std::optional<StartedWork> started = scheduler_.start_loop_item();
-  lock.unlock();
-  if (!started) return false;
-  const TimePoint start_time = std::chrono::steady_clock::now();
-  std::exchange(started->item.work, nullptr)();
-  if (started->item.on_done) std::exchange(started->item.on_done, nullptr)();
-  lock.lock();
-  scheduler_.finish_item(started->tag, std::chrono::steady_clock::now() - start_time);
-  return true;
-}
-
 void WorkerPool::join_threads() {
   {
     const std::lock_guard lock(mutex_);

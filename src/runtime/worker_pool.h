@@ -30,8 +30,6 @@ class WorkerPool {
   // Waits for the running items and discards the others, including those submitted later.
   void join_threads();
   WorkStatistics get_statistics() const;
-  // Runs the next item of WorkClass::kQueryStart and its `on_done`. Returns false if there is none.
-  bool run_loop_item();
   // See get_nice_increment. A lower count applies only to new threads.
   void set_machine_node_count(size_t node_count) { machine_node_count_ = node_count; }
 

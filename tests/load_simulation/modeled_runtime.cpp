@@ -79,23 +79,8 @@ void ModeledRuntime::run_callbacks() {
 }
 
 WorkId ModeledRuntime::submit_work(WorkTag tag, Callback work, Callback on_done) {
-  if (tag.work_class != WorkClass::kQueryStart) {
-    clock_.post_callback([this] { start_work(); });
-  } else if (!std::exchange(has_loop_items_, true)) {
-    post_callback([this] { run_loop_item(); });
-  }
+  clock_.post_callback([this] { start_work(); });
   return scheduler_.add_item(tag, {std::move(work), std::move(on_done)});
-}
-
-void ModeledRuntime::run_loop_item() {
-  std::optional<StartedWork> started = scheduler_.start_loop_item();
-  has_loop_items_ = started.has_value();
-  if (!started) return;
-  const Duration earlier_time = charged_time_;
-  started->item.work();
-  started->item.on_done();
-  scheduler_.finish_item(started->tag, charged_time_ - earlier_time);
-  post_callback([this] { run_loop_item(); });
 }
 
 void ModeledRuntime::start_work() {

@@ -62,8 +62,6 @@ class ModeledRuntime : public Runtime {
  private:
   void run_callbacks();
   void start_work();
-  // Runs one item, and posts itself behind the callbacks that are ready, which stand for a turn of the event loop.
-  void run_loop_item();
   Duration take_work_cost(WorkClass work_class);
   Task<> run_work_item(StartedWork started);
 
@@ -76,7 +74,6 @@ class ModeledRuntime : public Runtime {
   absl::flat_hash_map<TimerId, Callback> timers_;
   TimerId last_timer_ = 0;
   bool is_awake_ = false;
-  bool has_loop_items_ = false;
   Duration charged_time_{};
   Duration cpu_time_{};
   // When the event loop's recent CPU time falls back to half of the elapsed time.

@@ -42,12 +42,6 @@ Duration NodeRuntime::draw_work_delay() {
 
 WorkId NodeRuntime::submit_work(WorkTag tag, Callback work, Callback on_done) {
   const WorkClass work_class = tag.work_class;
-  if (work_class == WorkClass::kQueryStart) {
-    return schedule_timer(get_time(), [work = std::move(work), on_done = std::move(on_done)]() mutable {
-      work();
-      on_done();
-    });
-  }
   const bool uses_disk = work_class == WorkClass::kDisk || work_class == WorkClass::kTransfer;
   return schedule_timer(get_time() + draw_work_delay() + (uses_disk ? delays_.disk_delay : 0s) +
                             (work_class == WorkClass::kLongQuery ? delays_.long_query_delay : 0s),

@@ -158,28 +158,24 @@ bool ScatterGather::may_omit_shard(ShardId shard, const Error& error) const {
 }
 
 Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryRequest> requests) {
-  TaskGroup<ShardResult> calls(context_.runtime);
-  const auto send_requests = [&] {
-    for (ShardQueryRequest& request : requests) {
-      const ShardId shard = request.shard;
-      request.rank = rank_;
-      calls.spawn_task(attach_shard(shard, client_.query_shard(std::move(request), options_, requests.size(),
-                                                               coverage_.positions.contains(shard))));
-    }
-  };
+  QueryCredits::Holder credits(context_.credits, compute_checksum(options_.tenant), hash_request_shape(request_));
+  // Later rounds do not queue, because refusing one would waste the earlier ones.
   if (rank_ == 0) {
     rank_ = draw_query_rank(context_.runtime, requests.size());
-    const std::optional<Status> status = co_await run_cancellable_work(
-        context_.runtime, {WorkClass::kQueryStart, compute_checksum(options_.tenant), rank_},
-        context_.runtime.get_time() + kMaxQueryStartDelay, send_requests);
-    if (!status || !*status) co_return status ? status->get_error() : make_start_delay_error();
-  } else {
-    send_requests();  // Later rounds do not queue, because refusing one would waste the earlier ones.
+    if (const Status status = co_await credits.acquire_credits(requests.size()); !status) co_return status.get_error();
+  }
+  TaskGroup<ShardResult> calls(context_.runtime);
+  for (ShardQueryRequest& request : requests) {
+    const ShardId shard = request.shard;
+    request.rank = rank_;
+    calls.spawn_task(attach_shard(shard, client_.query_shard(std::move(request), options_, requests.size(),
+                                                             coverage_.positions.contains(shard))));
   }
   ShardReplies replies;
   while (!calls.empty()) {
     std::optional<ShardResult> result = co_await calls.wait_for_result(deadline_);
     if (!result) co_return make_time_limit_error(context_.options);
+    credits.release_credits(1);
     auto& [shard, reply] = *result;
     if (!reply) {
       if (!may_omit_shard(shard, reply.get_error())) co_return reply.get_error();

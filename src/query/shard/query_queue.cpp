@@ -14,21 +14,16 @@ constexpr Duration kMinSliceLength = 2ms;
 constexpr Duration kMaxSliceLength = 10ms;
 constexpr int kSliceGrowthFactor = 3;
 // Gateways take a request without progress for 2 s to be stuck.
-constexpr Duration kProgressPeriod = kMaxQueryStartDelay;
+constexpr Duration kProgressPeriod = QueryQueue::kMaxStartDelay;
 constexpr uint64_t kRanksPerShard = 1 << 20;
 constexpr int kRankBits = 48;
+
+}  // namespace
 
 uint64_t hash_request_shape(const ShardQueryRequest& request) {
   uint64_t hash = request.log_scan ? hash_query_shape(request.log_scan->query) : 0;
   for (const CountScan& scan : request.count_scans) hash += hash_query_shape(scan.query) + 1;
   return hash;
-}
-
-}  // namespace
-
-Error make_start_delay_error() {
-  return make_error(ErrorCode::kOverloaded, "the node is short of CPU: the query cannot start within {}",
-                    format_duration(kMaxQueryStartDelay));
 }
 
 uint64_t draw_query_rank(Runtime& runtime, size_t shard_count) {
@@ -112,7 +107,10 @@ Task<Status> QueryQueue::Entry::run_slice(SliceFunction function) {
       co_return Ok{};
     }
     const uint64_t overtaking_count = queue_.finished_slice_counts_[tag.work_class] - finished_count;
-    if (is_cheap_start && overtaking_count >= kMaxOvertakingSliceCount) co_return make_start_delay_error();
+    if (is_cheap_start && overtaking_count >= kMaxOvertakingSliceCount) {
+      co_return make_error(ErrorCode::kOverloaded, "the node is short of CPU: the query cannot start within {}",
+                           format_duration(kMaxStartDelay));
+    }
     if (overtaking_count > 0) ++progress_count_;
     if (const Status status = check_deadline(); !status) co_return status;
     if (runtime.get_time() < parking_time) continue;

@@ -16,11 +16,6 @@
 
 namespace wintrail {
 
-// How long a query waits for its start on an overloaded gateway or replica.
-inline constexpr Duration kMaxQueryStartDelay = 1s;
-
-Error make_start_delay_error();
-
 class QueryQueue {
  public:
   // A request runs as WorkClass::kLongQuery from this cost on.
@@ -29,7 +24,8 @@ class QueryQueue {
   // the memory and the gateway slots that a flood can hold.
   static constexpr Duration kParkingDelay = 2s;
   static constexpr size_t kMaxParkedQueryCount = 256;
-  // A cheap request is refused after kMaxQueryStartDelay if this many slices have finished instead of its first.
+  // A cheap request is refused after kMaxStartDelay if this many slices have finished instead of its first.
+  static constexpr Duration kMaxStartDelay = 1s;
   static constexpr uint64_t kMaxOvertakingSliceCount = 32;
 
   // Runs on a worker thread for about `length`, and returns the CPU time that it took.
@@ -78,6 +74,9 @@ class QueryQueue {
   absl::flat_hash_map<WorkClass, uint64_t> finished_slice_counts_;
   Duration cpu_time_{};
 };
+
+// The hash_query_shape of all scans of `request`.
+uint64_t hash_request_shape(const ShardQueryRequest& request);
 
 // Returns ShardQueryRequest::rank. Under overload, a query's chance to run is inversely proportional to `shard_count`.
 uint64_t draw_query_rank(Runtime& runtime, size_t shard_count);

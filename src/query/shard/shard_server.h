@@ -8,6 +8,7 @@
 
 #include "coordination/service_locator.h"
 #include "flow_control/flow_control.h"
+#include "query/gateway/query_credits.h"
 #include "query/shard/query_queue.h"
 #include "query/shard/scan_job.h"
 #include "runtime/async.h"
@@ -30,6 +31,7 @@ struct QueryContext {
   QueryOptions options;
   QueryStatistics statistics;
   QueryMemory::NodeTotal memory_total = std::make_shared<std::atomic<uint64_t>>(0);
+  QueryCredits credits{runtime};
   RouterCache routers;
   // ClusterDirectory::wait_for_routing.
   std::function<Task<Status>(RoutingVersion, TimePoint)> wait_for_routing;

@@ -136,7 +136,7 @@ TEST_F(QueryQueueTest, AFloodOfCheapQueriesKeepsItsGoodputAndIsRefusedInTime) {
     runtime.run_for(10ms);
   }
   EXPECT_GT(cheap.answer_times.size(), 900);
-  EXPECT_LE(std::ranges::max(cheap.refusal_times), kMaxQueryStartDelay);
+  EXPECT_LE(std::ranges::max(cheap.refusal_times), QueryQueue::kMaxStartDelay);
 }
 
 TEST_F(QueryQueueTest, OneTenantsScansCannotStarveAnotherTenant) {

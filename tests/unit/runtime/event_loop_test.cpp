@@ -99,21 +99,6 @@ TEST(EventLoopTest, BackgroundWorkHasALowerPriority) {
   EXPECT_EQ(*loop.run_task(run_work(loop, WorkClass::kSeal, get_nice_value)), loop_nice_value);
 }
 
-TEST(EventLoopTest, StartsOneQueryInEachTurnInTheOrderOfTheRanks) {
-  EventLoop loop;
-  std::vector<int> order;
-  const auto submit_start = [&](int rank) {
-    return loop.submit_work(
-        {WorkClass::kQueryStart, 0, static_cast<uint64_t>(rank)},
-        [&, rank] { order.push_back(rank), loop.post_after_turn([&] { order.push_back(0); }); },
-        [&, rank] { rank == 4 ? loop.stop_loop() : void(); });
-  };
-  for (const int rank : {4, 1, 3}) submit_start(rank);
-  EXPECT_TRUE(loop.cancel_work(submit_start(2)));
-  loop.run_loop();
-  EXPECT_THAT(order, testing::ElementsAre(1, 0, 3, 0, 4, 0));
-}
-
 TEST(EventLoopTest, IdleWorkersExitAndAreReplaced) {
   EventLoop loop({.thread_count = 1, .worker_idle_timeout = 5ms});
   for (int round = 0; round < 3; ++round) {

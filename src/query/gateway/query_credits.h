@@ -1,0 +1,78 @@
+// Limits how many queries enter a gateway. For the event loop thread.
+//
+// A shard request costs the event loop and the link, which no thread priority protects. So it holds one credit until
+// its reply, and queries start more slowly as soon as those delay the replies. A request that takes long is waiting for
+// a replica's CPU, and returns its credit early. See journal/query-credits.md.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "runtime/async.h"
+
+namespace wintrail {
+
+class QueryCredits {
+ public:
+  static constexpr size_t kCreditCount = 256;
+  static constexpr Duration kMaxHoldTime = 50ms;
+  static constexpr Duration kMaxWaitTime = 3s;
+  // Beyond this many waiters, shapes that have a backlog are refused at once. A client opens another connection for
+  // each query that is due while its others wait, and the handshakes would cost more than the queries.
+  static constexpr size_t kMaxWaiterCount = 512;
+
+  // The credits of one query. Must not outlive the QueryCredits.
+  class Holder {
+   public:
+    // `shape` is a hash_query_shape.
+    Holder(QueryCredits& credits, uint64_t tenant_hash, uint64_t shape)
+        : credits_(credits), tenant_hash_(tenant_hash), shape_(shape), granted_(credits.runtime_) {}
+    Holder(const Holder&) = delete;
+    Holder& operator=(const Holder&) = delete;
+    ~Holder();
+
+    // Call this once. The tenant that holds the fewest credits goes first, and likewise among its shapes, so a flood of
+    // one kind of query does not delay the others. Yields kOverloaded.
+    Task<Status> acquire_credits(size_t request_count);
+    // Releases no more than it holds.
+    void release_credits(size_t credit_count);
+
+   private:
+    friend class QueryCredits;
+
+    QueryCredits& credits_;
+    const uint64_t tenant_hash_;
+    const uint64_t shape_;
+    size_t requested_count_ = 0;
+    size_t held_count_ = 0;
+    TimePoint arrival_time_;
+    std::optional<std::list<Holder*>::iterator> queue_entry_;
+    std::optional<TimerId> expiry_timer_;
+    Future<Ok> granted_;
+  };
+
+  explicit QueryCredits(Runtime& runtime) : runtime_(runtime) {}
+
+ private:
+  struct Shape {
+    size_t held_count = 0;
+    std::list<Holder*> waiters;
+  };
+  struct Tenant {
+    size_t held_count = 0;
+    std::map<uint64_t, Shape> shapes;  // Those that hold credits or wait.
+  };
+
+  bool has_backlog(const Holder& holder) const;
+  Holder& select_waiter() const;
+  void serve_waiters();
+  // Sets whether `holder` waits, and how many credits it holds.
+  void update_holder(Holder& holder, bool is_waiting, size_t held_count);
+
+  Runtime& runtime_;
+  size_t held_count_ = 0;
+  size_t waiter_count_ = 0;
+  std::map<uint64_t, Tenant> tenants_;  // Those that hold credits or wait.
+};
+
+}  // namespace wintrail
