@@ -26,6 +26,13 @@ class ReadableFile {
   virtual SharedBytes read_range(uint64_t offset, size_t byte_count) const;
   // A hint that reads are scattered, so that each should fetch only its own bytes from the disk.
   virtual void disable_readahead() const {}
+  // Like read_bytes, but may return false instead of waiting for the disk. `buffer` is then unspecified.
+  virtual bool read_cached_bytes(uint64_t offset, std::span<char> buffer) const {
+    read_bytes(offset, buffer);
+    return true;
+  }
+  // A hint that starts reading the range from the disk, without waiting for it.
+  virtual void prefetch_bytes(uint64_t /*offset*/, uint64_t /*byte_count*/) const {}
 };
 
 // For one thread at a time. Bytes appended after the last sync_data may be lost when the object is destroyed.

@@ -5,9 +5,11 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstring>
 #include <filesystem>
 #include <mutex>
@@ -51,7 +53,7 @@ class OpenFile {
     return status.st_size;
   }
 
-  void disable_readahead() const { posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM); }
+  int get_descriptor() const { return file_.get(); }
 
   // The file may end within the last `optional_bytes` of `buffer`.
   void read_bytes(uint64_t offset, std::span<char> buffer, size_t optional_bytes = 0) const {
@@ -103,10 +105,25 @@ class PosixReadableFile final : public ReadableFile {
   explicit PosixReadableFile(OpenFile file) : file_(std::move(file)) {}
   uint64_t get_size() const override { return file_.get_size(); }
   void read_bytes(uint64_t offset, std::span<char> buffer) const override { file_.read_bytes(offset, buffer); }
-  void disable_readahead() const override { file_.disable_readahead(); }
+  void disable_readahead() const override { posix_fadvise(file_.get_descriptor(), 0, 0, POSIX_FADV_RANDOM); }
+
+  bool read_cached_bytes(uint64_t offset, std::span<char> buffer) const override {
+    if (supports_nowait_) {
+      const iovec vector{buffer.data(), buffer.size()};
+      const ssize_t count = preadv2(file_.get_descriptor(), &vector, 1, offset, RWF_NOWAIT);
+      if (count >= 0 || errno != EOPNOTSUPP) return count == std::ssize(buffer);
+      supports_nowait_ = false;
+    }
+    return ReadableFile::read_cached_bytes(offset, buffer);
+  }
+
+  void prefetch_bytes(uint64_t offset, uint64_t byte_count) const override {
+    posix_fadvise(file_.get_descriptor(), offset, byte_count, POSIX_FADV_WILLNEED);
+  }
 
  private:
   OpenFile file_;
+  mutable std::atomic<bool> supports_nowait_ = true;  // False on tmpfs, for example.
 };
 
 // Reads with O_DIRECT. The page cache would need a new page, and a copy, for bytes that are read once.

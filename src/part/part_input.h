@@ -24,6 +24,12 @@ class PartInput final : public ReadableFile {
     return size_;
   }
   void read_bytes(uint64_t offset, std::span<char> buffer) const override { get_file().read_bytes(offset, buffer); }
+  bool read_cached_bytes(uint64_t offset, std::span<char> buffer) const override {
+    return get_file().read_cached_bytes(offset, buffer);
+  }
+  void prefetch_bytes(uint64_t offset, uint64_t byte_count) const override {
+    get_file().prefetch_bytes(offset, byte_count);
+  }
 
  private:
   const ReadableFile& get_file() const {

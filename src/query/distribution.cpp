@@ -6,6 +6,7 @@
 #include <array>
 
 #include "part/codec/byte_stream.h"
+#include "part/codec/simd.h"
 #include "query/sort_key.h"
 
 namespace wintrail {
@@ -43,6 +44,21 @@ size_t find_exponent(uint64_t key, size_t exponent) {
   return exponent;
 }
 
+// The slot of an integer below `other_slot` is its value. Returns the end of those slots.
+WINTRAIL_KERNEL uint32_t assign_histogram_slots(std::span<const double> values, uint32_t other_slot,
+                                                uint32_t* __restrict slots) {
+  uint32_t end = 0;
+  for (size_t index = 0; index < values.size(); ++index) {
+    const auto slot = static_cast<uint32_t>(round_to_integer(values[index]));
+    // Bits are compared, because -0 is another value than 0.
+    const bool is_exact = std::bit_cast<uint64_t>(static_cast<double>(static_cast<int32_t>(slot))) ==
+                          std::bit_cast<uint64_t>(values[index]);
+    slots[index] = is_exact ? std::min(slot, other_slot) : other_slot;
+    end = std::max(end, slots[index] == other_slot ? 0 : slot + 1);
+  }
+  return end;
+}
+
 Distribution count_keys(std::vector<uint64_t>& keys) {
   thread_local const hwy::Sorter sort_keys;
   sort_keys(keys.data(), keys.size(), hwy::SortAscending());
@@ -58,23 +74,27 @@ Distribution count_keys(std::vector<uint64_t>& keys) {
 }  // namespace
 
 Distribution count_values(std::span<const double> values) {
-  std::vector<uint32_t> histogram(std::min(kMaxHistogramSize, kMaxHistogramSlotsPerSample * values.size()));
-  const std::span slots(histogram);
+  const uint32_t other_slot = std::min(kMaxHistogramSize, kMaxHistogramSlotsPerSample * values.size());
+  const columnar::Buffer<uint32_t> slots(values.size());
+  const uint32_t slot_count = columnar::run_kernel<assign_histogram_slots>(values, other_slot, slots.data());
+  const columnar::Buffer<uint32_t> histogram(slot_count, 0);
   std::vector<uint64_t> other_keys;
-  for (const double value : values) {
-    const int64_t integer = round_to_integer(value);
-    // Bits are compared, because -0 is another value than 0.
-    if (static_cast<uint64_t>(integer) < slots.size() &&
-        std::bit_cast<uint64_t>(static_cast<double>(integer)) == std::bit_cast<uint64_t>(value)) {
-      ++slots[integer];
+  for (uint32_t* const counts = histogram.data(); const uint32_t& slot : slots) {
+    if (slot < other_slot) {
+      ++counts[slot];
     } else {
-      other_keys.push_back(make_sort_key(value));
+      other_keys.push_back(make_sort_key(values[&slot - slots.data()]));
     }
   }
-  Distribution integers;
-  for (size_t integer = 0; integer < slots.size() && other_keys.size() < values.size(); ++integer) {
-    if (slots[integer] != 0) integers.emplace_back(make_sort_key(static_cast<double>(integer)), slots[integer]);
+  // Whether a slot is used is unpredictable, so this has no branch.
+  uint32_t* used_end = slots.data();
+  for (uint32_t slot = 0; slot < slot_count; ++slot) {
+    *used_end = slot;
+    used_end += histogram[slot] != 0 ? 1 : 0;
   }
+  Distribution integers(used_end - slots.data());
+  std::transform(slots.data(), used_end, integers.begin(),
+                 [&](uint32_t slot) { return ValueCount{make_sort_key(slot), histogram[slot]}; });
   if (other_keys.empty()) return integers;
   if (integers.empty()) return count_keys(other_keys);
   return merge_distributions(integers, count_keys(other_keys), kNeverCancelled);

@@ -54,6 +54,7 @@ IndexPage::IndexPage(const PartInput& file, const Footer& footer, size_t page_in
   for (size_t index = 0; index < granules_.size(); ++index) {
     granules_[index].index = entry.first_granule + index;
     granules_[index].segment_index = segment - footer.segments.begin();
+    locations_[index].page_locations = locations_;
     read_granule(input, granules_[index], locations_[index]);
   }
 }

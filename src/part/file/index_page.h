@@ -24,6 +24,8 @@ struct GranuleLocation {
   bool has_field_table = false;
   // The end of the field sections, after which a message table may follow.
   uint32_t message_table_section = 0;
+  // The locations of all granules of the index page, including this one. Empty while the granule is being written.
+  std::span<const GranuleLocation> page_locations;
 
   bool has_message_table() const { return message_table_section < section_sizes.size(); }
 };

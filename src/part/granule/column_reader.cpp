@@ -142,7 +142,7 @@ PatternColumn* ColumnReader::read_patterns(const ColumnKey& key, KeyState& state
   return state.has_patterns ? &state.patterns : nullptr;
 }
 
-std::span<const uint32_t> ColumnReader::read_variables(KeyState& state) {
+PatternColumn& ColumnReader::read_variables(KeyState& state) {
   if (!state.has_variables) {
     const VariableLayout& layout = state.patterns.get_layout();
     if (ColumnTable* table = decoder_->open_message_table()) {
@@ -152,7 +152,7 @@ std::span<const uint32_t> ColumnReader::read_variables(KeyState& state) {
     }
     state.has_variables = true;
   }
-  return state.patterns.is_uniform() ? std::span<const uint32_t>() : decoder_->read_row_templates();
+  return state.patterns;
 }
 
 std::optional<Column> ColumnReader::read_column(const ColumnKey& key) {
@@ -161,7 +161,7 @@ std::optional<Column> ColumnReader::read_column(const ColumnKey& key) {
   if (state.is_field) return state.column = read_field_column(key, state);
   PatternColumn* const patterns = read_patterns(key, state);
   if (patterns == nullptr) return std::nullopt;
-  if (has_variables(patterns)) return state.column = patterns->render_values(read_variables(state));
+  if (has_variables(patterns)) return state.column = read_variables(state).render_values(make_row_template_reader());
   state.values.assign(1, {});
   for (const VariableLayout::Pattern& pattern : patterns->get_layout().get_patterns())
     state.values.push_back(pattern.text);
@@ -170,7 +170,8 @@ std::optional<Column> ColumnReader::read_column(const ColumnKey& key) {
 
 std::optional<MatchColumn> ColumnReader::match_column(const ColumnKey& key, std::string_view value) {
   KeyState& state = find_state(key);
-  if (has_variables(read_patterns(key, state))) return state.patterns.match_value(value, read_variables(state));
+  if (has_variables(read_patterns(key, state)))
+    return read_variables(state).match_value(value, make_row_template_reader());
   if (value.size() < kMinHexFieldLength && is_hex_field(key)) {
     FieldDecoder& fields = decoder_->get_fields();
     const std::span<const uint32_t> records = fields.read_column(key.index).entries;
@@ -198,7 +199,7 @@ std::optional<NumberColumn> ColumnReader::read_number_column(const ColumnKey& ke
   ColumnTable* const table = open_table(kind);
   if (table == nullptr || !table->read_numbers(key.index, value_numbers_)) {
     if (!has_variables(read_patterns(key, state))) return std::nullopt;
-    return state.patterns.convert_numbers(read_variables(state));
+    return read_variables(state).convert_numbers(make_row_template_reader());
   }
   const std::span<const uint32_t> entries = table->read_entries(key.index);
   if (run_kernel<has_repeated_entry>(entries)) return std::nullopt;

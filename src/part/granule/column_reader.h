@@ -49,8 +49,11 @@ class ColumnReader {
   std::optional<Column> read_field_column(const ColumnKey& key, KeyState& state);
   // Returns null unless `key` is a message's, and its column can be read.
   PatternColumn* read_patterns(const ColumnKey& key, KeyState& state);
-  // Returns what the methods of `state.patterns` need as row_templates.
-  std::span<const uint32_t> read_variables(KeyState& state);
+  // Returns `state.patterns`, with their variables.
+  PatternColumn& read_variables(KeyState& state);
+  auto make_row_template_reader() const {
+    return [decoder = decoder_] { return decoder->read_row_templates(); };
+  }
 
   GranuleDecoder* decoder_ = nullptr;
   Buffer<ColumnKey> keys_;

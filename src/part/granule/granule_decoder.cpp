@@ -3,11 +3,51 @@
 #include "part/codec/integer_codec.h"
 
 namespace wintrail::columnar {
+namespace {
+
+struct TimeGaps {
+  const uint32_t* low_halves;
+  const uint32_t* high_halves;
+  uint64_t unit_ns;
+};
+
+// Sets the timestamps after the first. Returns false unless they ascend to run.max_timestamp_ns.
+WINTRAIL_KERNEL bool sum_gaps(TimeGaps gaps, const ServiceRun& run, int64_t* timestamps) {
+  using Halves = uint32_t __attribute__((ext_vector_type(8)));
+  using Words = uint64_t __attribute__((ext_vector_type(8)));
+  const size_t count = run.row_count - 1;
+  const auto first_ns = static_cast<uint64_t>(*timestamps++ = run.min_timestamp_ns);
+  // The halves are also summed separately, which cannot overflow.
+  uint64_t low_total = 0;
+  uint64_t high_total = 0;
+  for (size_t index = 0; index < count; ++index) {
+    low_total += gaps.low_halves[index];
+    high_total += gaps.high_halves[index];
+  }
+  Words total = 0;
+  // The last vector passes the end of the run, into the next one or the padding.
+  for (size_t index = 0; index < count; index += 8) {
+    Halves low;
+    Halves high;
+    std::memcpy(&low, gaps.low_halves + index, sizeof low);
+    std::memcpy(&high, gaps.high_halves + index, sizeof high);
+    Words sums = (__builtin_convertvector(high, Words) << 32) | __builtin_convertvector(low, Words);
+    sums += __builtin_shufflevector(Words(0), sums, 0, 8, 9, 10, 11, 12, 13, 14);
+    sums += __builtin_shufflevector(Words(0), sums, 0, 0, 8, 9, 10, 11, 12, 13);
+    sums += __builtin_shufflevector(Words(0), sums, 0, 0, 0, 0, 8, 9, 10, 11);
+    const Words times_ns = first_ns + ((total + sums) * gaps.unit_ns);
+    total += __builtin_shufflevector(sums, sums, 7, 7, 7, 7, 7, 7, 7, 7);
+    std::memcpy(timestamps + index, &times_ns, sizeof times_ns);
+  }
+  return run.min_timestamp_ns + (((__int128{high_total} << 32) + low_total) * gaps.unit_ns) == run.max_timestamp_ns;
+}
+
+}  // namespace
 
 void GranuleDecoder::open_granule(const PartInput& file, const Granule& granule) {
   granule_ = &granule;
   finished_steps_ = 0;
-  sections_.open_granule(file, *granule.location);
+  sections_.open_granule(file, granule);
   fields_.open_granule(sections_, granule);
 }
 
@@ -26,19 +66,11 @@ std::span<const int64_t> GranuleDecoder::read_timestamps() {
     read_integers(input, low_halves);
     read_integers(input, high_halves);
     timestamps_.resize(granule_->row_count);
-    const uint64_t unit_ns = granule_->location->time_unit_ns;
-    size_t gap_index = 0;
+    TimeGaps gaps{low_halves.data(), high_halves.data(), granule_->location->time_unit_ns};
     for (const ServiceRun& run : granule_->runs) {
-      int64_t previous_ns = timestamps_[run.first_row] = run.min_timestamp_ns;
-      bool is_sorted = true;
-      for (int64_t& timestamp_ns : timestamps_.get_span(run.first_row + 1, run.row_count - 1)) {
-        const uint64_t gap = (uint64_t{high_halves[gap_index]} << 32) | low_halves[gap_index];
-        const auto next_ns = static_cast<int64_t>(static_cast<uint64_t>(previous_ns) + (gap * unit_ns));
-        is_sorted &= next_ns >= previous_ns;
-        timestamp_ns = previous_ns = next_ns;
-        ++gap_index;
-      }
-      check_format(is_sorted && previous_ns == run.max_timestamp_ns, "timestamps disagree with the index");
+      check_format(run_kernel<sum_gaps>(gaps, run, &timestamps_[run.first_row]), "timestamps disagree with the index");
+      gaps.low_halves += run.row_count - 1;
+      gaps.high_halves += run.row_count - 1;
     }
   });
   return timestamps_;

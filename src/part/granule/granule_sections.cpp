@@ -1,14 +1,10 @@
 #include "part/granule/granule_sections.h"
 
 namespace wintrail::columnar {
-namespace {
 
-// Reading this much costs less than a second system call.
-constexpr size_t kReadAheadBytes = 8 << 10;
-
-}  // namespace
-
-void GranuleSections::open_granule(const PartInput& file, const GranuleLocation& location) {
+void GranuleSections::open_granule(const PartInput& file, const Granule& granule) {
+  const GranuleLocation& location = *granule.location;
+  prefetcher_.open_granule(file, granule);
   file_ = &file;
   offset_ = location.offset;
   sections_.resize(location.section_sizes.size() + 1);
@@ -20,6 +16,7 @@ void GranuleSections::open_granule(const PartInput& file, const GranuleLocation&
 }
 
 void GranuleSections::read_sections(size_t first_index, size_t end_index) {
+  const size_t needed_index = first_index;
   if (bytes_.empty()) {
     check_range(*file_, {offset_, sections_.back().offset});
     bytes_.resize(sections_.back().offset);
@@ -34,7 +31,8 @@ void GranuleSections::read_sections(size_t first_index, size_t end_index) {
          (index < end_index || sections_[index + 1].offset - start <= kReadAheadBytes)) {
     ++index;
   }
-  file_->read_bytes(offset_ + start, bytes_.get_span(start, sections_[index].offset - start));
+  prefetcher_.read_section(std::max(first_index, needed_index), offset_ + start,
+                           bytes_.get_span(start, sections_[index].offset - start));
   for (Section& section : sections_.get_span(first_index, index - first_index)) section.is_read = true;
 }
 
@@ -42,12 +40,17 @@ ByteReader GranuleSections::load_section(size_t index) {
   Section& section = sections_[index];
   if (!section.is_read) read_sections(index, index + 1);
   const std::string_view bytes = bytes_.get_view().substr(section.offset, sections_[index + 1].offset - section.offset);
-  if (!section.is_verified) verify_section(*file_, offset_ + section.offset, bytes);
+  if (!section.is_verified) {
+    verify_section(*file_, offset_ + section.offset, bytes);
+    prefetcher_.record_use(index);
+  }
   section.is_verified = true;
   return ByteReader(bytes.substr(0, bytes.size() - sizeof(uint64_t)));
 }
 
 std::string_view GranuleSections::load_all_sections() {
+  // Whole granules are left to the kernel's readahead.
+  prefetcher_.clear_prediction();
   read_sections(0, size());
   for (size_t index = 0; index < size(); ++index) load_section(index);
   return bytes_.get_view();

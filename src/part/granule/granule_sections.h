@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "part/file/index_page.h"
+#include "part/granule/section_prefetcher.h"
 
 namespace wintrail::columnar {
 
@@ -10,7 +10,7 @@ namespace wintrail::columnar {
 class GranuleSections {
  public:
   // Both arguments must outlive the calls that follow.
-  void open_granule(const PartInput& file, const GranuleLocation& location);
+  void open_granule(const PartInput& file, const Granule& granule);
 
   size_t size() const { return sections_.size() - 1; }
   // Reads these sections with one system call. load_section verifies them.
@@ -33,6 +33,7 @@ class GranuleSections {
   // The last element only marks the end.
   Buffer<Section> sections_;
   ByteBuffer bytes_;
+  SectionPrefetcher prefetcher_;
 };
 
 }  // namespace wintrail::columnar

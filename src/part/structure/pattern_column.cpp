@@ -27,6 +27,14 @@ constexpr auto kNumberByte = static_cast<char>(kNumberPlaceholder);
   return {min_number, max_number};
 }
 
+// Returns the least number with as many digits as `number`.
+[[gnu::always_inline]] inline int32_t find_least_number(uint32_t number) {
+  int32_t least = 1;
+#pragma unroll
+  for (const uint32_t min_number : kMinNumbers) least = number >= min_number ? static_cast<int32_t>(min_number) : least;
+  return least;
+}
+
 // Whether each number of a pattern's values is a whole run of digits, and there is no other variable.
 bool has_only_separate_numbers(std::string_view pattern) {
   const auto is_digit = [](char byte) { return absl::ascii_isdigit(byte) || byte == kNumberByte; };
@@ -68,36 +76,57 @@ bool PatternColumn::open_column(const ColumnValues& column, std::span<const uint
   return rendered_byte_count <= kMaxRenderedBytes;
 }
 
-// Calls evaluate(pattern, outputs), which sets one output for each use, or only one if the pattern has no variables,
-// and gives each row its output. Returns false as soon as `evaluate` does.
+// Calls evaluate(pattern, outputs), which sets one output for each use, or only one if the pattern has no variables.
+// Returns false as soon as `evaluate` does. Unless is_uniform_, `outputs` starts with that of the rows without the key.
 template <class T, class Evaluate>
-bool PatternColumn::evaluate_rows(std::span<const uint32_t> row_templates, T absent, Buffer<T>& results,
-                                  Evaluate evaluate) const {
-  const std::span<const Pattern> patterns = layout_.get_patterns();
-  if (is_uniform_) {
-    results.resize(patterns[0].use_count);
-    return evaluate(patterns[0], results.data());
-  }
+bool PatternColumn::evaluate_uses(T absent, Buffer<T>& outputs, Evaluate evaluate) const {
+  outputs.assign(is_uniform_ ? 0 : 1, absent);
+  return std::ranges::all_of(layout_.get_patterns(), [&](const Pattern& pattern) {
+    return evaluate(pattern, outputs.extend(pattern.has_variables() || is_uniform_ ? pattern.use_count : 1));
+  });
+}
+
+// Turns the result of evaluate_uses into one for each row.
+template <class T>
+void PatternColumn::spread_to_rows(RowTemplateReader read_row_templates, Buffer<T>& results) const {
+  if (is_uniform_) return;
   struct Cursor {
     uint32_t position;
     uint32_t step;
   };
-  Buffer<Cursor> cursors(1, {});
-  Buffer<T> outputs(1, absent);
-  for (const Pattern& pattern : patterns) {
-    cursors.push_back({static_cast<uint32_t>(outputs.size()), pattern.has_variables() ? 1U : 0U});
-    if (!evaluate(pattern, outputs.extend(pattern.has_variables() ? pattern.use_count : 1))) return false;
-  }
-  results.resize(row_templates.size());
-  const uint32_t* const template_patterns = template_patterns_.data();
+  const std::span<const uint32_t> row_templates = read_row_templates();
+  const Buffer<T> output_storage = std::exchange(results, Buffer<T>(row_templates.size()));
+  const T* const outputs = output_storage.data();
   // Only row counts that disagree with the rows could pass it.
-  const uint32_t last_position = outputs.size() - 1;
-#pragma unroll 4
-  for (T* result = results.data(); const uint32_t index : row_templates) {
-    Cursor& cursor = cursors[template_patterns[index]];
-    *result++ = outputs[std::min(std::exchange(cursor.position, cursor.position + cursor.step), last_position)];
+  const uint32_t last_position = output_storage.size() - 1;
+  Buffer<Cursor> cursors(1, {});
+  uint32_t varying_count = 0;
+  uint32_t varying_position = 0;
+  for (uint32_t position = 1; const Pattern& pattern : layout_.get_patterns()) {
+    cursors.push_back({position, pattern.has_variables() ? 1U : 0U});
+    varying_count += cursors.back().step;
+    varying_position = pattern.has_variables() ? position : varying_position;
+    position += pattern.has_variables() ? pattern.use_count : 1;
   }
-  return true;
+  if (varying_count > 1) {
+    const uint32_t* const template_patterns = template_patterns_.data();
+    for (T* result = results.data(); const uint32_t index : row_templates) {
+      Cursor& cursor = cursors[template_patterns[index]];
+      *result++ = outputs[std::min(std::exchange(cursor.position, cursor.position + cursor.step), last_position)];
+    }
+    return;
+  }
+  // A single cursor stays in a register, where an increment need not wait for the store of the previous one.
+  const Buffer<Cursor> template_cursors(template_patterns_.size());
+  std::ranges::transform(template_patterns_, template_cursors.begin(), [&](uint32_t pattern) {
+    return cursors[pattern].step == 0 ? cursors[pattern] : Cursor{0, UINT32_MAX};
+  });
+  const Cursor* const masks = template_cursors.data();
+  for (T* result = results.data(); const uint32_t index : row_templates) {
+    const auto [position, mask] = masks[index];
+    *result++ = outputs[std::min(position | (varying_position & mask), last_position)];
+    varying_position -= mask;
+  }
 }
 
 // Numbers the distinct values of a pattern in order of first use. Returns false if its variables exceed 64 bits.
@@ -208,13 +237,13 @@ StringList PatternColumn::render_all_uses(const Pattern& pattern) const {
   return texts;
 }
 
-Column PatternColumn::render_values(std::span<const uint32_t> row_templates) {
+Column PatternColumn::render_values(RowTemplateReader read_row_templates) {
   if (!values_.empty()) return {EntryKind::kRow, codes_, values_};
   texts_.clear();
   texts_.offsets.push_back(0);
   Buffer<uint32_t> first_uses;
   ValueInterner interner;
-  evaluate_rows(row_templates, kAbsentCode, codes_, [&](const Pattern& pattern, uint32_t* codes) {
+  evaluate_uses(kAbsentCode, codes_, [&](const Pattern& pattern, uint32_t* codes) {
     const uint32_t first_code = texts_.size();
     if (!pattern.has_variables()) {
       *codes = first_code;
@@ -234,6 +263,7 @@ Column PatternColumn::render_values(std::span<const uint32_t> row_templates) {
     for (uint32_t& code : std::span(codes, pattern.use_count)) code += first_code;
     return true;
   });
+  spread_to_rows(read_row_templates, codes_);
   values_.resize(texts_.size());
   for (size_t index = 0; index < texts_.size(); ++index) values_[index] = texts_[index];
   return {EntryKind::kRow, codes_, values_};
@@ -261,11 +291,11 @@ WINTRAIL_KERNEL bool PatternColumn::match_numbers(const Pattern& pattern, std::s
   return value.empty();
 }
 
-MatchColumn PatternColumn::match_value(std::string_view value, std::span<const uint32_t> row_templates) {
+MatchColumn PatternColumn::match_value(std::string_view value, RowTemplateReader read_row_templates) {
   const auto match_text = [&](std::string_view text) {
     return text == value ? ValueMatch::kEqual : ValueMatch::kDifferent;
   };
-  evaluate_rows(row_templates, ValueMatch::kAbsent, matches_, [&](const Pattern& pattern, ValueMatch* matches) {
+  evaluate_uses(ValueMatch::kAbsent, matches_, [&](const Pattern& pattern, ValueMatch* matches) {
     if (!pattern.has_variables()) {
       *matches = match_text(pattern.text);
     } else if (has_only_separate_numbers(pattern.text)) {
@@ -279,7 +309,14 @@ MatchColumn PatternColumn::match_value(std::string_view value, std::span<const u
     }
     return true;
   });
-  return {EntryKind::kRow, matches_};
+  if (std::memchr(matches_.data(), static_cast<int>(ValueMatch::kEqual), matches_.size()) != nullptr) {
+    spread_to_rows(read_row_templates, matches_);
+    return {EntryKind::kRow, matches_};
+  }
+  matches_.resize(template_patterns_.size());
+  std::ranges::transform(template_patterns_, matches_.begin(),
+                         [](uint32_t pattern) { return pattern == 0 ? ValueMatch::kAbsent : ValueMatch::kDifferent; });
+  return {EntryKind::kTemplate, matches_};
 }
 
 // Sets `uses` to those whose value may contain `digits`, in any order.
@@ -307,13 +344,13 @@ WINTRAIL_KERNEL void PatternColumn::select_uses(const Pattern& pattern, std::str
   }
 }
 
-void PatternColumn::mark_substring_rows(const PatternSearch& search, std::span<const uint32_t> row_templates,
+void PatternColumn::mark_substring_rows(const PatternSearch& search, RowTemplateReader read_row_templates,
                                         std::span<uint8_t> row_matches) const {
   Buffer<uint32_t> uses;
   StringList texts;
   ByteBuffer folded;
   Buffer<uint8_t> key_matches;
-  evaluate_rows(row_templates, uint8_t{0}, key_matches, [&](const Pattern& pattern, uint8_t* matches) {
+  evaluate_uses(uint8_t{0}, key_matches, [&](const Pattern& pattern, uint8_t* matches) {
     std::fill_n(matches, pattern.has_variables() ? pattern.use_count : 1, 0);
     if (search.pattern_matches[&pattern - layout_.get_patterns().data()] != TemplateMatch::kDependsOnVariables)
       return true;
@@ -330,6 +367,8 @@ void PatternColumn::mark_substring_rows(const PatternSearch& search, std::span<c
     }
     return true;
   });
+  if (std::memchr(key_matches.data(), 1, key_matches.size()) == nullptr) return;
+  spread_to_rows(read_row_templates, key_matches);
   std::ranges::transform(key_matches, row_matches, row_matches.begin(), std::bit_or());
 }
 
@@ -344,17 +383,18 @@ WINTRAIL_KERNEL bool PatternColumn::convert_uses(const Pattern& pattern, double*
       text.back() == '.') {
     return false;
   }
+  if (pattern.text.size() == 1) {
+    std::ranges::transform(get_slot_numbers(pattern, 0), numbers,
+                           [](uint32_t digits) { return static_cast<int32_t>(digits - find_least_number(digits)); });
+    return true;
+  }
   const Buffer<double> divisor_storage(pattern.use_count, is_negative ? -1 : 1);
   double* __restrict const divisors = divisor_storage.data();
   std::fill_n(numbers, pattern.use_count, 0);
   for (size_t slot = 0; slot < pattern.number_count; ++slot) {
     const std::span<const uint32_t> digits = get_slot_numbers(pattern, slot);
     for (size_t use = 0; use < digits.size(); ++use) {
-      // The least number with as many digits.
-      int32_t base = 1;
-#pragma unroll
-      for (const uint32_t min_number : kMinNumbers)
-        base = digits[use] >= min_number ? static_cast<int32_t>(min_number) : base;
+      const int32_t base = find_least_number(digits[use]);
       const double power = (9 * base) + 1;
       numbers[use] = (numbers[use] * power) + static_cast<int32_t>(digits[use] - base);
       divisors[use] *= slot < integer_slot_count ? 1 : power;
@@ -369,7 +409,7 @@ WINTRAIL_KERNEL bool PatternColumn::convert_uses(const Pattern& pattern, double*
   return inexact_count == 0;
 }
 
-std::optional<NumberColumn> PatternColumn::convert_numbers(std::span<const uint32_t> row_templates) {
+std::optional<NumberColumn> PatternColumn::convert_numbers(RowTemplateReader read_row_templates) {
   const auto convert_pattern = [&](const Pattern& pattern, double* numbers) {
     if (pattern.has_variables()) return run_kernel<&PatternColumn::convert_uses>(this, pattern, numbers);
     const std::optional<Decimal> decimal = parse_decimal(pattern.text);
@@ -377,8 +417,8 @@ std::optional<NumberColumn> PatternColumn::convert_numbers(std::span<const uint3
     *numbers = number.value_or(0);
     return number.has_value();
   };
-  if (!evaluate_rows(row_templates, std::numeric_limits<double>::quiet_NaN(), numbers_, convert_pattern))
-    return std::nullopt;
+  if (!evaluate_uses(std::numeric_limits<double>::quiet_NaN(), numbers_, convert_pattern)) return std::nullopt;
+  spread_to_rows(read_row_templates, numbers_);
   return NumberColumn{EntryKind::kRow, numbers_};
 }
 

@@ -1,6 +1,8 @@
 // Evaluates one key of a granule's structured messages from its patterns and variables, without rendering a message.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 
 #include "part/column.h"
@@ -16,6 +18,9 @@ struct PatternSearch {
   std::span<const TemplateMatch> pattern_matches;
 };
 
+// Returns each row's template. It is called only if the result depends on them.
+using RowTemplateReader = absl::FunctionRef<std::span<const uint32_t>()>;
+
 // Results are valid until the next open_column.
 class PatternColumn {
  public:
@@ -28,15 +33,13 @@ class PatternColumn {
   std::span<const uint32_t> get_template_patterns() const { return template_patterns_; }
   // The caller sets these in the order of the layout, before the last four methods.
   Variables& get_variables() { return variables_; }
-  // If so, every row has the same pattern, and `row_templates` below may be empty.
-  bool is_uniform() const { return is_uniform_; }
 
-  Column render_values(std::span<const uint32_t> row_templates);
+  Column render_values(RowTemplateReader read_row_templates);
   // Valid until the next call.
-  MatchColumn match_value(std::string_view value, std::span<const uint32_t> row_templates);
-  std::optional<NumberColumn> convert_numbers(std::span<const uint32_t> row_templates);
+  MatchColumn match_value(std::string_view value, RowTemplateReader read_row_templates);
+  std::optional<NumberColumn> convert_numbers(RowTemplateReader read_row_templates);
   // Sets `row_matches` to 1 for the rows whose pattern is kDependsOnVariables, and whose value has the substring.
-  void mark_substring_rows(const PatternSearch& search, std::span<const uint32_t> row_templates,
+  void mark_substring_rows(const PatternSearch& search, RowTemplateReader read_row_templates,
                            std::span<uint8_t> row_matches) const;
 
  private:
@@ -46,7 +49,9 @@ class PatternColumn {
     return variables_.numbers.get_span(layout_.get_slot_offset(pattern.first_slot + slot), pattern.use_count);
   }
   template <class T, class Evaluate>
-  bool evaluate_rows(std::span<const uint32_t> row_templates, T absent, Buffer<T>& results, Evaluate evaluate) const;
+  bool evaluate_uses(T absent, Buffer<T>& outputs, Evaluate evaluate) const;
+  template <class T>
+  void spread_to_rows(RowTemplateReader read_row_templates, Buffer<T>& results) const;
   WINTRAIL_KERNEL bool group_equal_uses(const Pattern& pattern, uint32_t* codes, Buffer<uint32_t>& first_uses) const;
   WINTRAIL_KERNEL void render_uses(const Pattern& pattern, std::span<const uint32_t> uses, StringList& texts) const;
   StringList render_all_uses(const Pattern& pattern) const;
@@ -56,7 +61,7 @@ class PatternColumn {
 
   VariableLayout layout_;
   Buffer<uint32_t> template_patterns_;
-  bool is_uniform_ = false;
+  bool is_uniform_ = false;  // Every row has the same pattern.
   Variables variables_;
 
   Buffer<uint32_t> codes_;

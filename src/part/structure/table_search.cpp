@@ -71,9 +71,8 @@ bool TableSearch::match_key(GranuleDecoder& decoder, uint32_t key, std::span<con
   if (std::ranges::count(matches, TemplateMatch::kDependsOnVariables) == 0) return true;
   if (!column_.open_column(column, table.read_entry_row_counts())) return false;
   column_.get_layout().read_variables(ByteReader(payload), column_.get_variables());
-  column_.mark_substring_rows({substring_, ignores_ascii_case_, matches},
-                              column_.is_uniform() ? std::span<const uint32_t>() : decoder.read_row_templates(),
-                              row_matches_);
+  column_.mark_substring_rows(
+      {substring_, ignores_ascii_case_, matches}, [&] { return decoder.read_row_templates(); }, row_matches_);
   return true;
 }
 

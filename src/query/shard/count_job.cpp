@@ -23,6 +23,9 @@ constexpr uint64_t kEncodedCountBytes = 3;
 // After this much work, the counts of the finished parts are cached, so that the repetition of a query that was
 // cancelled or timed out continues from them.
 constexpr int64_t kCheckpointCostNs = 100'000'000;
+// A slice takes consecutive granules, which share their buckets and their prefetching, but leaves most to the others.
+constexpr size_t kMaxClaimedGranuleCount = 128;
+constexpr size_t kClaimsPerScope = 4;
 
 class CountJob : public ScanJob {
  public:
@@ -180,9 +183,10 @@ class CountJob : public ScanJob {
     const PlanPool::Lease plan = plans_.lease_plan();
     SeriesWriter writer(scan_, window_ ? std::span(window_->bounds) : std::span<int64_t>(), slice, *table);
     GranuleCounter counter(scan_, *plan, slice, writer, fragment_filter_, query_hash_);
-    std::shared_ptr<const OpenScope> open;  // The counter refers to it between steps.
+    PendingGranules claimed;  // The counter refers to its scope between steps.
     bool has_more = true;
-    while (has_more && !slice.is_over()) has_more = run_step(counter, table->get_series_count(), open);
+    while (has_more && !slice.is_over()) has_more = run_step(counter, table->get_series_count(), claimed);
+    if (!claimed.matches.empty()) push_pending(claimed);
     cost_ns_ += initial_remaining_ns - slice.remaining_ns;
 
     const std::scoped_lock lock(table_mutex_);
@@ -220,7 +224,25 @@ class CountJob : public ScanJob {
            (window_->cached_bucket_map.empty() || next.part.blocks.first > cached_->origin.blocks.last);
   }
 
-  bool run_step(GranuleCounter& counter, uint64_t slice_series_count, std::shared_ptr<const OpenScope>& open) {
+  // `claimed` has the granules that the slice has taken from pending_ and not counted yet.
+  bool run_step(GranuleCounter& counter, uint64_t slice_series_count, PendingGranules& claimed) {
+    if (claimed.matches.empty()) return claim_granules(counter, slice_series_count, claimed);
+    const OpenScope& open = *claimed.open;
+    const GranuleGroup group =
+        claimed.tries_groups ? counter.get_index_counter().find_first_group(claimed.matches) : claimed.matches.first(1);
+    claimed.matches = claimed.matches.subspan(group.size());
+    counter.set_scope(open.scope);
+    if (claimed.tries_groups && counter.get_index_counter().count_from_templates(open.part, group)) return true;
+    if (group.size() > 1) {
+      push_pending({claimed.open, group});
+    } else if (const auto next_row = counter.count_granule(open.part, group.front(), claimed.first_row)) {
+      push_pending({claimed.open, group, /*tries_groups=*/false, *next_row});
+    }
+    return true;
+  }
+
+  // Sets `claimed`, or opens the next scope. Returns false if the phase has no step left.
+  bool claim_granules(GranuleCounter& counter, uint64_t slice_series_count, PendingGranules& claimed) {
     std::unique_lock lock(queue_mutex_);
     if (needs_restart_ || (pending_.empty() && scopes_.empty())) return false;
     is_truncated_ = is_truncated_ || has_enough(slice_series_count);
@@ -235,23 +257,19 @@ class CountJob : public ScanJob {
       return true;
     }
     PendingGranules& pending = pending_.back();
-    const GranuleGroup group =
-        pending.tries_groups ? counter.get_index_counter().find_first_group(pending.matches) : pending.matches.first(1);
-    if (open != pending.open) open = pending.open;
-    const uint32_t first_row = pending.first_row;
-    const bool tries_groups = pending.tries_groups;
-    pending.matches = pending.matches.subspan(group.size());
+    const size_t min_count =
+        may_stop_early() ? 1 : std::clamp<size_t>(pending.matches.size() / kClaimsPerScope, 1, kMaxClaimedGranuleCount);
+    size_t count = 0;
+    while (count < min_count) {
+      count += pending.tries_groups
+                   ? counter.get_index_counter().find_first_group(pending.matches.subspan(count)).size()
+                   : 1;
+    }
+    claimed = pending;
+    claimed.matches = pending.matches.first(count);
+    pending.matches = pending.matches.subspan(count);
     if (pending.matches.empty()) pending_.pop_back();
     ++granule_count_;
-    lock.unlock();
-
-    counter.set_scope(open->scope);
-    if (tries_groups && counter.get_index_counter().count_from_templates(open->part, group)) return true;
-    if (group.size() > 1) {
-      push_pending({open, group});
-    } else if (const std::optional<uint32_t> next_row = counter.count_granule(open->part, group.front(), first_row)) {
-      push_pending({open, group, /*tries_groups=*/false, *next_row});
-    }
     return true;
   }
 

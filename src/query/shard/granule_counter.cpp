@@ -202,8 +202,8 @@ void GranuleCounter::count_line(LogLine& line) {
 
 void GranuleCounter::count_selected_rows(const RowList& rows) {
   const EntryValues<uint32_t> entry_groups = grouper_.assign_groups(rows);
-  const uint32_t* groups = entry_groups.scope ? granule_.expand_entries(entry_groups, EntryKind::kRow).data() : nullptr;
-  if (plan_.sample) samples_ = granule_.expand_entries(read_samples(granule_, *plan_.sample), EntryKind::kRow);
+  const uint32_t* groups = entry_groups.scope ? granule_.expand_to_rows(entry_groups, rows).data() : nullptr;
+  if (plan_.sample) samples_ = granule_.expand_to_rows(read_samples(granule_, *plan_.sample), rows);
   reset_groups();
   auto first = rows.begin();
   for (const ServiceRun* run : scanner_.get_runs()) {
@@ -253,12 +253,19 @@ void GranuleCounter::add_group_samples(const ServiceRun& run, std::span<const ui
   const int64_t* timestamps = needs_timestamps(scan_.accumulation) ? granule_.read_timestamps().data() : nullptr;
   grouped_samples_.resize(std::max(grouped_samples_.size(), rows.size()));
   grouped_timestamps_.resize(grouped_samples_.size());
-  for (uint32_t next_offset = 0; const uint32_t row : rows) {
-    const uint32_t offset = groups == nullptr ? next_offset++ : group_sizes_[groups[row]]++;
-    grouped_samples_[offset] = samples_[row];
-    if (timestamps != nullptr) grouped_timestamps_[offset] = timestamps[row];
+  const auto copy_rows = [&, samples = samples_.data(), output = grouped_samples_.data()](auto take_offset) {
+    for (const uint32_t row : rows) {
+      const uint32_t offset = take_offset(row);
+      output[offset] = samples[row];
+      if (timestamps != nullptr) grouped_timestamps_[offset] = timestamps[row];
+    }
+  };
+  if (groups == nullptr) {
+    copy_rows([offset = 0U](uint32_t) mutable { return offset++; });
+    group_sizes_[0] = rows.size();
+  } else {
+    copy_rows([groups, offsets = group_sizes_.data()](uint32_t row) { return offsets[groups[row]]++; });
   }
-  if (groups == nullptr) group_sizes_[0] = rows.size();
   uint32_t offset = 0;
   visit_pending_groups(run, EntryKind::kRow, [&](uint32_t group) {
     const uint32_t size = std::exchange(group_sizes_[group], 0) - offset;

@@ -1,5 +1,7 @@
 #include "query/shard/granule_scanner.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cstring>
 #include <numeric>
@@ -12,6 +14,8 @@ namespace {
 // Beyond this many index lookups in a part, listing all its services is cheaper.
 constexpr size_t kMaxLookupCount = 128;
 
+// With this many candidates among 64 rows, they are listed by ranges.
+constexpr int kMinDenseCandidateCount = 56;
 // Rough costs, which only decide where slices end.
 constexpr uint64_t kLookupCostNs = 3000;
 constexpr uint64_t kRunCostNs = 20;
@@ -36,23 +40,41 @@ void add_rows(RowList& rows, std::span<const uint32_t> added) {
   rows = std::move(united);
 }
 
-// Writes the rows of `range` that are not rejected, and returns the end of them.
-WINTRAIL_KERNEL uint32_t* list_candidate_rows(const Verdict* verdicts, RowRange range, uint32_t* output) {
+// What rejects rows. Each array is by row, and padded.
+struct RowConditions {
+  const Verdict* verdicts = nullptr;  // Null if none is kRejected.
+  const uint8_t* levels = nullptr;    // Null if all are accepted.
+  std::span<const uint8_t> accepted_levels;
+};
+
+// Writes the rows of `range` that are not rejected, and returns the end of them. `output` is padded by a window.
+WINTRAIL_KERNEL uint32_t* list_candidate_rows(RowConditions conditions, RowRange range, uint32_t* output) {
   using columnar::TextWindow;
-  uint32_t row = range.first;
-  for (; row + TextWindow::kSize <= range.end; row += TextWindow::kSize) {
-    const TextWindow window(reinterpret_cast<const char*>(&verdicts[row]));
-    uint64_t candidates = ~window.match_byte(static_cast<uint8_t>(Verdict::kRejected));
-    if (candidates == UINT64_MAX) {
-      std::iota(output, output + TextWindow::kSize, row);
-      output += TextWindow::kSize;
+  for (uint32_t row = range.first; row < range.end; row += TextWindow::kSize) {
+    uint64_t candidates = columnar::make_low_mask(range.end - row);
+    if (conditions.verdicts != nullptr) {
+      const TextWindow window(reinterpret_cast<const char*>(&conditions.verdicts[row]));
+      candidates &= ~window.match_byte(static_cast<uint8_t>(Verdict::kRejected));
+    }
+    if (conditions.levels != nullptr) {
+      const TextWindow window(reinterpret_cast<const char*>(&conditions.levels[row]));
+      uint64_t accepted = 0;
+      for (const uint8_t level : conditions.accepted_levels) accepted |= window.match_byte(level);
+      candidates &= accepted;
+    }
+    if (std::popcount(candidates) < kMinDenseCandidateCount) {
+      for (; candidates != 0; candidates &= candidates - 1) *output++ = row + std::countr_zero(candidates);
       continue;
     }
-    for (; candidates != 0; candidates &= candidates - 1) *output++ = row + std::countr_zero(candidates);
-  }
-  for (; row < range.end; ++row) {
-    *output = row;
-    output += verdicts[row] != Verdict::kRejected ? 1 : 0;
+    for (uint32_t first = row; candidates != 0;) {
+      const int skipped_count = std::countr_zero(candidates);
+      const int count = std::countr_one(candidates >>= skipped_count);
+      first += skipped_count;
+      for (uint32_t index = 0; index < TextWindow::kSize; ++index) output[index] = first + index;
+      output += count;
+      first += count;
+      candidates = candidates >> (count - 1) >> 1;
+    }
   }
   return output;
 }
@@ -183,17 +205,20 @@ bool GranuleScanner::accepts_level_name(std::string_view level) const {
 }
 
 // Nearly all granules have the same few short levels.
+std::optional<uint32_t> GranuleScanner::find_level_number(std::string_view level) {
+  if (level.size() >= sizeof(uint64_t)) return std::nullopt;
+  const uint64_t bytes = columnar::load_unaligned<uint64_t>(level.begin()) & columnar::make_low_mask(8 * level.size());
+  const uint64_t word = (bytes << 8) | level.size();
+  const auto known = std::ranges::find(known_levels_, word, &KnownLevel::word);
+  if (known != known_levels_.end()) return known - known_levels_.begin();
+  if (known_levels_.size() == kMaxLevelNumberCount) return std::nullopt;
+  known_levels_.push_back({word, accepts_level_name(level)});
+  return known_levels_.size() - 1;
+}
+
 bool GranuleScanner::decide_level(std::string_view level) {
-  constexpr size_t kMaxDecisionCount = 16;
-  if (level.size() >= sizeof(uint64_t)) return accepts_level_name(level);
-  uint64_t word = level.size();
-  for (const uint8_t byte : level) word = (word << 8) | byte;
-  for (const auto [known_word, is_accepted] : level_decisions_) {
-    if (known_word == word) return is_accepted;
-  }
-  const bool is_accepted = accepts_level_name(level);
-  if (level_decisions_.size() < kMaxDecisionCount) level_decisions_.emplace_back(word, is_accepted);
-  return is_accepted;
+  const std::optional<uint32_t> number = find_level_number(level);
+  return number ? known_levels_[*number].is_accepted : accepts_level_name(level);
 }
 
 bool GranuleScanner::accepts_service(std::string_view service_key) {
@@ -234,10 +259,6 @@ RowList& GranuleScanner::select_rows(RowRange range, BlockRange blocks) {
   if (const RowMask* const mask = granule_.get_part().mask) {
     intersect_rows(rows_, mask->list_rows(granule_.get_index().index), /*keeps_members=*/false);
   }
-  if (!rows_.empty() && !accepts_all_levels()) {
-    keep_rows(rows_, [levels = granule_.get_reader().read_level_indexes().data(),
-                      accepted = accepted_levels_.data()](uint32_t row) { return accepted[levels[row]] != 0; });
-  }
   if (!blocks.contains(granule_.get_part().logged.blocks)) {
     keep_rows(rows_, [&](uint32_t row) {
       const BlockNumber block = granule_.read_block(row);
@@ -252,18 +273,24 @@ void GranuleScanner::select_by_labels_and_time(RowRange range) {
   rows_.clear();
   const Verdicts verdicts = evaluate_label_filters();
   if (is_uniformly(verdicts, Verdict::kRejected)) return;
-  const Verdict* row_verdicts = granule_.expand_entries(verdicts, EntryKind::kRow).data();
-  uint32_t* const first = granule_.allocate_array<uint32_t>(granule_.get_rows().size() + 1).data();
+  RowConditions conditions;
+  if (verdicts.scope) conditions.verdicts = granule_.expand_entries(verdicts, EntryKind::kRow).data();
+  absl::InlinedVector<uint8_t, 8> levels;
+  if (!accepts_all_levels()) {
+    for (size_t level = 0; level < accepted_levels_.size(); ++level) {
+      if (accepts_level(level)) levels.push_back(level);
+    }
+    conditions.levels = granule_.get_reader().read_level_indexes().data();
+    conditions.accepted_levels = levels;
+  }
+  uint32_t* const first =
+      granule_.allocate_array<uint32_t>(granule_.get_rows().size() + columnar::TextWindow::kSize).data();
   uint32_t* end = first;
   for (const ServiceRun* run : runs_) {
     const RowRange rows{std::max(run->first_row, range.first), std::min(run->first_row + run->row_count, range.end)};
     if (rows.first >= rows.end) continue;
     uint32_t* const run_first = end;
-    if (verdicts.scope) {
-      end = columnar::run_kernel<list_candidate_rows>(row_verdicts, rows, end);
-    } else {
-      std::iota(run_first, end += rows.size(), rows.first);
-    }
+    end = columnar::run_kernel<list_candidate_rows>(conditions, rows, end);
     if (end == run_first || time_range_.contains(run->min_timestamp_ns, run->max_timestamp_ns)) continue;
     const RowRange timely_rows = find_rows_in_time_range(*run);
     const uint32_t* timely_first = std::lower_bound(run_first, end, timely_rows.first);
@@ -275,7 +302,8 @@ void GranuleScanner::select_by_labels_and_time(RowRange range) {
   if (std::memchr(&verdicts.values[entries.first], static_cast<int>(Verdict::kUndecided), entries.size()) == nullptr)
     return;
   for (const uint32_t row : rows_) {
-    if (row_verdicts[row] == Verdict::kUndecided) require_check({&row, 1}, RowCheck::kAllStages);
+    if (!verdicts.scope || conditions.verdicts[row] == Verdict::kUndecided)
+      require_check({&row, 1}, RowCheck::kAllStages);
   }
 }
 

@@ -13,6 +13,8 @@ enum class RowCheck : uint8_t { kNone, kMessage, kAllStages };
 // Lives for one slice, on one thread, which has one at a time. Results are valid until the next open_granule.
 class GranuleScanner {
  public:
+  static constexpr uint32_t kMaxLevelNumberCount = 16;
+
   GranuleScanner(const ScanPlan& plan, Slice& slice);
 
   const ScanPlan& get_plan() const { return plan_; }
@@ -34,6 +36,8 @@ class GranuleScanner {
   bool are_filters_in_index(const ScannedPart& part, const RowTraits& traits) const;
   bool accepts_service(std::string_view service_key);
   bool accepts_level_name(std::string_view level) const;
+  // Numbers the first few short levels of any granules. `level` must be an element of Granule::levels.
+  std::optional<uint32_t> find_level_number(std::string_view level);
   bool accepts_level(uint32_t level_index) const { return accepted_levels_[level_index] != 0; }
   bool accepts_all_levels() const { return std::ranges::find(accepted_levels_, 0) == accepted_levels_.end(); }
 
@@ -55,6 +59,11 @@ class GranuleScanner {
   LogLine& read_accepted_line(uint32_t row);
 
  private:
+  struct KnownLevel {
+    uint64_t word;  // The bytes and the size.
+    bool is_accepted;
+  };
+
   bool decide_level(std::string_view level);
   LogLine& load_line(uint32_t row);
   bool verify_message(uint32_t row);
@@ -67,7 +76,7 @@ class GranuleScanner {
   OpenGranule granule_{slice_};
   std::vector<RequiredField> required_fields_;
   absl::flat_hash_map<std::string, bool> service_decisions_;
-  std::vector<std::pair<uint64_t, bool>> level_decisions_;  // By the size and bytes of a level.
+  std::vector<KnownLevel> known_levels_;
 
   TimeRange time_range_;
   std::vector<const ServiceRun*> runs_;

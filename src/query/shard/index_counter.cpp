@@ -135,7 +135,6 @@ bool IndexCounter::count_from_templates(const ScannedPart& part, GranuleGroup gr
 }
 
 void IndexCounter::count_open_granule() {
-  if (groups_by_level_ || !groups_by_service_) writer_.reset_groups(granule_.get_index().levels.size());
   if (timestamp_cache_hash_ && count_from_accepted_timestamps()) return;
   for (const ServiceRun* run : scanner_.get_runs()) count_run(*run);
 }
@@ -163,22 +162,21 @@ bool IndexCounter::count_open_granule_bytes() {
   return true;
 }
 
-// Without levels in the series, consecutive granules of one service keep theirs.
+// Consecutive granules of one service keep their series. A group is the number of a level, or the one after those.
 void IndexCounter::enter_run(const ServiceRun& run) {
-  if (!groups_by_service_ ||
-      (!groups_by_level_ && service_generation_ == writer_.get_generation() && service_ == run.service))
-    return;
-  writer_.reset_groups(granule_.get_index().levels.size());
+  if (service_generation_ == writer_.get_generation() && (!groups_by_service_ || service_ == run.service)) return;
+  writer_.reset_groups(GranuleScanner::kMaxLevelNumberCount + 1);
   service_generation_ = writer_.get_generation();
-  service_ = run.service;
+  if (groups_by_service_) service_ = run.service;
 }
 
 void IndexCounter::add_level_count(const ServiceRun& run, uint32_t level_index, uint64_t row_count) {
   if (row_count == 0) return;
-  const auto make_key = [&]() -> auto& {
-    return grouper_.make_index_key(run.service, granule_.get_index().levels[level_index]);
-  };
-  writer_.add_count(groups_by_level_ ? level_index : 0, make_key, row_count);
+  const std::string_view level = granule_.get_index().levels[level_index];
+  const uint32_t group =
+      groups_by_level_ ? scanner_.find_level_number(level).value_or(GranuleScanner::kMaxLevelNumberCount) : 0;
+  if (group == GranuleScanner::kMaxLevelNumberCount) writer_.reset_group(group);
+  writer_.add_count(group, [&]() -> auto& { return grouper_.make_index_key(run.service, level); }, row_count);
   slice_.statistics.matched_line_count += row_count;
 }
 

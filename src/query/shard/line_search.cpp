@@ -190,8 +190,9 @@ bool LineSearch::run_step(GranuleScanner& scanner, TemplateScanner& templates) {
     case Candidate::Kind::kSegment:
       expand_segment(candidate, time_range, scanner, templates);
       break;
+    case Candidate::Kind::kGroup:
     case Candidate::Kind::kTemplateGroup:
-      expand_template_group(std::move(candidate), templates);
+      expand_group(std::move(candidate), templates);
       break;
     case Candidate::Kind::kTiedGroup:
       expand_tied_group(std::move(candidate), scanner);
@@ -219,16 +220,18 @@ void LineSearch::expand_segment(const Candidate& candidate, TimeRange time_range
   for (std::span remaining(matches); !remaining.empty();) {
     const size_t tied_count = count_tied_granules(remaining);
     const bool is_tied = tied_count > 1;
-    const std::span group = remaining.first(is_tied ? tied_count : templates.find_first_group(remaining).size());
+    const std::span group = remaining.first(is_tied ? tied_count : count_group_granules(remaining));
     remaining = remaining.subspan(group.size());
-    if (!is_tied && (group.size() == 1 || !templates.accepts_group(*part, group, time_range))) {
+    if (group.size() == 1) {
       push_granules(part, group, candidate.scope);
       continue;
     }
     const Rank rank =
         get_best_rank((scan_.is_forward ? group.front() : group.back()).runs[0], visible.part, time_range);
     if (is_tied && scan_.is_forward) std::ranges::reverse(group);
-    push_candidate({is_tied ? Candidate::Kind::kTiedGroup : Candidate::Kind::kTemplateGroup,
+    push_candidate({is_tied                                             ? Candidate::Kind::kTiedGroup
+                    : templates.accepts_group(*part, group, time_range) ? Candidate::Kind::kTemplateGroup
+                                                                        : Candidate::Kind::kGroup,
                     rank,
                     candidate.scope,
                     nullptr,
@@ -244,8 +247,10 @@ bool LineSearch::is_ruled_out(const ScannedPart& part, GranuleGroup group, Templ
   return counts && counts->empty();
 }
 
-void LineSearch::expand_template_group(Candidate candidate, TemplateScanner& templates) {
-  if (is_ruled_out(*candidate.granule.part, candidate.group, templates)) return;
+void LineSearch::expand_group(Candidate candidate, TemplateScanner& templates) {
+  if (candidate.kind == Candidate::Kind::kTemplateGroup &&
+      is_ruled_out(*candidate.granule.part, candidate.group, templates))
+    return;
   const std::scoped_lock lock(mutex_);
   push_granules(candidate.granule.part, candidate.group, candidate.scope);
 }

@@ -65,8 +65,9 @@ class LineSearch {
   struct Candidate {
     enum class Kind : uint8_t {
       kSegment,
-      kTemplateGroup,
-      kTiedGroup,  // Runs that all have one service and one timestamp. The first in the scan's direction is last.
+      kGroup,          // See count_group_granules. Most are never opened, so their granules stay out of the heap.
+      kTemplateGroup,  // A group that a summary may rule out.
+      kTiedGroup,      // Runs that all have one service and one timestamp. The first in the scan's direction is last.
       kGranule,
     };
 
@@ -116,7 +117,7 @@ class LineSearch {
   void expand_segment(const Candidate& candidate, TimeRange time_range, GranuleScanner& scanner,
                       const TemplateScanner& templates);
   bool is_ruled_out(const ScannedPart& part, GranuleGroup group, TemplateScanner& templates) const;
-  void expand_template_group(Candidate candidate, TemplateScanner& templates);
+  void expand_group(Candidate candidate, TemplateScanner& templates);
   void expand_tied_group(Candidate candidate, GranuleScanner& scanner);
   void search_granule(Candidate candidate, TimeRange time_range, const Rank& worst, GranuleScanner& scanner);
   void keep_best_hits(std::vector<Hit>& hits, const std::shared_ptr<const ScannedGranule>& granule);

@@ -104,9 +104,11 @@ class OpenGranule {
   // True once reading rows has taken so long that the rest of the granule belongs in another step.
   bool is_step_over();
 
+  // The result is padded.
   template <class Value>
   std::span<Value> allocate_array(size_t size) {
-    return {static_cast<Value*>(arena_.allocate((size + 1) * sizeof(Value), alignof(Value))), size};
+    return {static_cast<Value*>(arena_.allocate((size * sizeof(Value)) + columnar::kPaddingBytes, alignof(Value))),
+            size};
   }
 
   // Returns the entries of `entries` that are defined.
@@ -137,6 +139,17 @@ class OpenGranule {
     const std::span expanded = allocate_array<Value>(
         scope == EntryKind::kRow ? get_index().row_count : get_reader().read_entry_row_counts(*scope).size());
     std::ranges::fill(expanded, entries.values[0]);
+    return expanded;
+  }
+
+  // Like expand_entries to kRow, but only the values of `rows` are defined.
+  template <class Value>
+  std::span<const Value> expand_to_rows(EntryValues<Value> entries, std::span<const uint32_t> rows) {
+    if (!entries.scope || entries.scope == EntryKind::kRow || 2 * rows.size() > rows_.size())
+      return expand_entries(entries, EntryKind::kRow);
+    const std::span expanded = allocate_array<Value>(get_index().row_count);
+    const uint32_t* const row_entries = get_reader().read_row_entries(*entries.scope).data();
+    for (const uint32_t row : rows) expanded[row] = entries.values[row_entries[row]];
     return expanded;
   }
 

@@ -56,6 +56,8 @@ class SeriesWriter {
     if (groups_.size() < group_count) groups_.resize(group_count);
   }
 
+  void reset_group(uint32_t group) { groups_[group].generation = generation_ - 1; }
+
   // make_key() returns the key of the group's series.
   template <class MakeKey>
   void find_series(uint32_t group, MakeKey make_key) {

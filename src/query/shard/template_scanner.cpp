@@ -19,9 +19,9 @@ bool TemplateScanner::is_useful() const {
          scanner_.get_plan().id_token_sets.empty();
 }
 
-GranuleGroup TemplateScanner::find_first_group(std::span<const GranuleMatch> matches) const {
+size_t count_group_granules(std::span<const GranuleMatch> matches) {
   const Granule& first = *matches.front().granule;
-  if (first.runs.size() > 1 || !is_useful()) return matches.first(1);
+  if (first.runs.size() > 1) return 1;
   const size_t max_count =
       std::min<size_t>(matches.size(), kMaxGroupGranuleCount - (first.index % kMaxGroupGranuleCount));
   size_t count = 1;
@@ -31,7 +31,7 @@ GranuleGroup TemplateScanner::find_first_group(std::span<const GranuleMatch> mat
         next.runs[0].service != first.runs[0].service)
       break;
   }
-  return matches.first(count);
+  return count;
 }
 
 bool TemplateScanner::accepts_group(const ScannedPart& part, GranuleGroup group, TimeRange time_range) const {

@@ -14,6 +14,10 @@ namespace wintrail {
 // One granule, or consecutive ones of a part that hold only one service.
 using GranuleGroup = std::span<const GranuleMatch>;
 
+// Returns the size of the group that non-empty `matches` start with. The bounds of a group are the same for every query
+// that includes all of it.
+size_t count_group_granules(std::span<const GranuleMatch> matches);
+
 struct RunLevelCount {
   const ServiceRun* run = nullptr;  // Of the group's first granule.
   std::string_view level;
@@ -26,9 +30,10 @@ class TemplateScanner {
   TemplateScanner(GranuleScanner& scanner, FragmentFilter& filter, Slice& slice)
       : scanner_(scanner), filter_(filter), slice_(slice) {}
 
-  // Returns the group that non-empty `matches` start with. The bounds of a group are the same for every query that
-  // includes all of it.
-  GranuleGroup find_first_group(std::span<const GranuleMatch> matches) const;
+  // Returns the group that non-empty `matches` start with, or only their first if summaries are of no use.
+  GranuleGroup find_first_group(std::span<const GranuleMatch> matches) const {
+    return matches.first(is_useful() ? count_group_granules(matches) : 1);
+  }
   // False if the plan has no use for a summary, or if `time_range` may have cut the group.
   bool accepts_group(const ScannedPart& part, GranuleGroup group, TimeRange time_range) const;
   // For an accepted group: the non-zero counts of the rows that pass the filters, in the runs that overlap
