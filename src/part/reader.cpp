@@ -202,10 +202,12 @@ std::span<const uint8_t> GranuleReader::read_level_indexes() { return state_->de
 std::span<const uint32_t> GranuleReader::read_block_indexes() { return state_->decoder.read_block_indexes(); }
 
 std::span<const uint32_t> GranuleReader::find_message_rows(std::string_view substring, uint32_t first_row,
-                                                           uint32_t end_row, bool ignores_ascii_case) {
+                                                           uint32_t end_row, bool ignores_ascii_case,
+                                                           bool is_absent_from_lines) {
   WINTRAIL_CHECK(first_row <= end_row && end_row <= state_->granule->row_count, "rows {} to {} are out of range",
                  first_row, end_row);
-  return state_->search.find_message_rows(state_->decoder, substring, first_row, end_row, ignores_ascii_case);
+  return state_->search.find_message_rows(state_->decoder, substring, first_row, end_row, ignores_ascii_case,
+                                          is_absent_from_lines);
 }
 
 std::span<const uint32_t> GranuleReader::find_empty_message_rows() {

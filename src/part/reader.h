@@ -168,9 +168,10 @@ class GranuleReader {
 
   // Returns, in ascending order, the rows in [first_row, end_row) whose message contains the bytes of `substring`.
   // Far cheaper than read_message on each row, above all if `substring` has no digit. Valid until the next call.
-  // With `ignores_ascii_case`, `substring` must have no upper-case ASCII letter.
+  // With `ignores_ascii_case`, `substring` must have no upper-case ASCII letter. `is_absent_from_lines` asserts that
+  // the further lines of long messages lack it, which saves decoding them.
   std::span<const uint32_t> find_message_rows(std::string_view substring, uint32_t first_row, uint32_t end_row,
-                                              bool ignores_ascii_case = false);
+                                              bool ignores_ascii_case = false, bool is_absent_from_lines = false);
   // Returns, in ascending order, at least the rows whose message is empty. Valid until the next search.
   std::span<const uint32_t> find_empty_message_rows();
   // Decodes the variables of all messages, which is cheaper than doing so as needed if many rows will be read.

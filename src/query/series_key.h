@@ -5,6 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "part/codec/simd.h"
+
 namespace wintrail {
 
 // Starts the key of the lines whose error fails a query. The error's description follows.
@@ -17,6 +19,14 @@ inline void append_possibly_empty_label(std::string& key, std::string_view name,
 
 inline void append_key_label(std::string& key, std::string_view name, std::string_view value) {
   if (!value.empty()) append_possibly_empty_label(key, name, value);
+}
+
+// The same without a call, for a key for each row.
+inline void append_key_label(columnar::ByteBuffer& key, std::string_view name, std::string_view value) {
+  if (value.empty()) return;
+  char* end = columnar::copy_to_padded(key.extend(name.size() + value.size() + 2), name);
+  *end++ = '=';
+  *columnar::copy_to_padded(end, value) = '\xff';
 }
 
 // Calls visit(name, value) for each label.

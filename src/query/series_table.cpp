@@ -18,28 +18,33 @@ constexpr size_t kShortLogBytes = 8;
 
 }  // namespace
 
-void SeriesTable::find_series(std::span<const std::string_view> keys, std::span<SeriesId> series) {
-  std::array<uint32_t, kMaxBatchSize> hashes;
-  contents_.keys.prefetch_keys(keys, std::span(hashes).first(keys.size()));
-  for (size_t index = 0; index < keys.size(); ++index) {
-    series[index] = add_state(contents_.keys.insert_key(keys[index], hashes[index]), keys[index]);
-    __builtin_prefetch(&contents_.series[series[index]]);
-  }
+SeriesTable::SeriesId SeriesTable::find_series(std::string_view key) {
+  const SeriesId first = get_series_count();
+  const SeriesId series = contents_.series.insert_key(key);
+  if (series == first) finish_new_series(first);
+  return series;
 }
 
-SeriesTable::SeriesId SeriesTable::add_state(SeriesId series, std::string_view key) {
-  if (series < contents_.series.size()) return series;
-  contents_.series.emplace_back();
-  uint64_t byte_count = SeriesIndex::kBytesPerKey + sizeof(SeriesState) + key.size();
-  if (accumulation_ == Accumulation::kDistribution) {
-    contents_.open_values.emplace_back();
-    byte_count += sizeof(std::vector<double>);
-  } else if (accumulation_ != Accumulation::kCount && accumulation_ != Accumulation::kSequence) {
-    contents_.open_summaries.emplace_back();
-    byte_count += sizeof(SampleSummary);
+void SeriesTable::find_series(std::span<const std::string_view> keys, std::span<SeriesId> series) {
+  static_assert(kMaxBatchSize <= SeriesMap<SeriesState>::kMaxBatchSize);
+  const SeriesId first = get_series_count();
+  contents_.series.insert_keys(keys, series);
+  if (get_series_count() > first) finish_new_series(first);
+}
+
+void SeriesTable::finish_new_series(SeriesId first) {
+  uint64_t byte_count = 0;
+  for (SeriesId series = first; series < get_series_count(); ++series) {
+    byte_count += SeriesMap<SeriesState>::get_entry_byte_count(get_key(series));
+    if (accumulation_ == Accumulation::kDistribution) {
+      contents_.open_values.emplace_back();
+      byte_count += sizeof(std::vector<double>);
+    } else if (accumulation_ != Accumulation::kCount && accumulation_ != Accumulation::kSequence) {
+      contents_.open_summaries.emplace_back();
+      byte_count += sizeof(SampleSummary);
+    }
   }
   contents_.charge.add_bytes(byte_count);
-  return series;
 }
 
 void SeriesTable::add_values(SeriesId series, uint64_t bucket, std::span<const double> values,

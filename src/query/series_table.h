@@ -8,7 +8,7 @@
 #include "query/bucket_log.h"
 #include "query/memory_charge.h"
 #include "query/sample_payload.h"
-#include "query/series_index.h"
+#include "query/series_map.h"
 
 namespace wintrail {
 
@@ -27,7 +27,7 @@ class SeriesTable {
   SeriesTable(const SeriesTable&) = delete;
 
   // Adds the series if it is new. A series that gets no bucket is left out of the encoding.
-  SeriesId find_series(std::string_view key) { return add_state(contents_.keys.insert_key(key), key); }
+  SeriesId find_series(std::string_view key);
   // The same for a batch of up to kMaxBatchSize keys, which is several times faster in a large table.
   void find_series(std::span<const std::string_view> keys, std::span<SeriesId> series);
   // For kCount.
@@ -49,8 +49,8 @@ class SeriesTable {
 
   size_t get_series_count() const { return contents_.series.size(); }
   uint64_t get_byte_count() const { return contents_.charge.get_byte_count(); }
-  bool contains_series(std::string_view key) const { return contents_.keys.find_key(key).has_value(); }
-  std::string_view get_key(SeriesId series) const { return contents_.keys.get_key(series); }
+  bool contains_series(std::string_view key) const { return contents_.series.contains_key(key); }
+  std::string_view get_key(SeriesId series) const { return contents_.series.get_key(series); }
   void clear();
 
  private:
@@ -65,15 +65,14 @@ class SeriesTable {
 
   struct Contents {
     MemoryCharge charge;
-    SeriesIndex keys;
-    std::vector<SeriesState> series;
+    SeriesMap<SeriesState> series;
     // The samples of each series' open bucket: for kDistribution, and for the accumulations of a SampleSummary.
     std::vector<std::vector<double>> open_values;
     std::vector<SampleSummary> open_summaries;
   };
 
-  // Returns `series`, which gets a state if it is new.
-  SeriesId add_state(SeriesId series, std::string_view key);
+  // Completes and charges the series from `first` on, which are new.
+  void finish_new_series(SeriesId first);
   void open_bucket(SeriesId series, uint64_t bucket) {
     if (contents_.series[series].open_bucket == bucket) return;
     close_bucket(series);

@@ -175,44 +175,55 @@ struct CodedBits {
   const SymbolEntry* table;
   uint64_t table_mask;
 
-  // kGroupSize values must fit 57 bits.
-  template <size_t kGroupSize>
-  [[gnu::always_inline]] void decode_group(uint64_t& bit_offset, uint32_t* values) const {
-    check_format(bit_offset <= bit_count, "a prefix code passes the end of its column");
+  // kGroupSize values must fit 57 bits, and `bit_offset` must not exceed bit_count.
+  template <size_t kGroupSize, bool kHasExtraBits>
+  [[gnu::always_inline]] void decode_unchecked(uint64_t& bit_offset, uint32_t* values) const {
     uint64_t bits = load_bits(bytes.begin(), bit_offset);
 #pragma unroll
     for (size_t index = 0; index < kGroupSize; ++index) {
       const SymbolEntry& entry = table[bits & table_mask];
       const uint64_t length = entry.total_length;
-      values[index] = entry.base + ((bits & ((uint64_t{1} << length) - 1)) >> entry.code_length);
+      values[index] = entry.base + (kHasExtraBits ? (bits & ((uint64_t{1} << length) - 1)) >> entry.code_length : 0);
       bits >>= length;
       bit_offset += length;
     }
+  }
+
+  template <size_t kGroupSize>
+  [[gnu::always_inline]] void decode_group(uint64_t& bit_offset, uint32_t* values) const {
+    check_format(bit_offset <= bit_count, "a prefix code passes the end of its column");
+    decode_unchecked<kGroupSize, true>(bit_offset, values);
   }
 };
 
 size_t get_lane_size(size_t value_count) { return value_count < kMinLanedValueCount ? 0 : value_count / kLaneCount; }
 
-template <size_t kGroupSize>
+template <size_t kGroupSize, bool kHasExtraBits>
 WINTRAIL_KERNEL void decode_lanes(const CodedBits& shared_bits, const uint64_t* lane_offsets,
                                   std::span<uint32_t> values) {
+  // So many groups of any lane stay within the padding, even if they start at the end.
+  constexpr size_t kUncheckedGroupCount = 7;
   const CodedBits bits = shared_bits;
   std::array<uint64_t, kLaneCount> offsets;
   std::copy_n(lane_offsets, kLaneCount, offsets.begin());
   const size_t lane_size = get_lane_size(values.size());
-  size_t index = 0;
-  for (; index + kGroupSize <= lane_size; index += kGroupSize) {
+  uint32_t* output = values.data();
+  for (size_t remaining_count = lane_size / kGroupSize; remaining_count > 0;) {
+    check_format(std::max({offsets[0], offsets[1], offsets[2], offsets[3]}) <= bits.bit_count,
+                 "a prefix code passes the end of its column");
+    const size_t count = std::min(remaining_count, kUncheckedGroupCount);
+    remaining_count -= count;
+#pragma nounroll
+    for (const uint32_t* const end = output + (count * kGroupSize); output != end; output += kGroupSize) {
 #pragma unroll
-    for (size_t lane = 0; lane < kLaneCount; ++lane) {
-      bits.decode_group<kGroupSize>(offsets[lane], &values[(lane * lane_size) + index]);
+      for (size_t lane = 0; lane < kLaneCount; ++lane)
+        bits.decode_unchecked<kGroupSize, kHasExtraBits>(offsets[lane], output + (lane * lane_size));
     }
   }
 #pragma unroll
   for (size_t lane = 0; lane < kLaneCount; ++lane) {
-    const size_t end = lane + 1 < kLaneCount ? (lane + 1) * lane_size : values.size();
-    size_t rest = (lane * lane_size) + index;
-    for (; rest + kGroupSize <= end; rest += kGroupSize) bits.decode_group<kGroupSize>(offsets[lane], &values[rest]);
-    for (; rest < end; ++rest) bits.decode_group<1>(offsets[lane], &values[rest]);
+    uint32_t* const end = values.data() + (lane + 1 < kLaneCount ? (lane + 1) * lane_size : values.size());
+    for (uint32_t* rest = output + (lane * lane_size); rest < end; ++rest) bits.decode_group<1>(offsets[lane], rest);
   }
 }
 
@@ -272,6 +283,7 @@ WINTRAIL_KERNEL void build_decode_table(std::string_view packed_lengths, uint32_
 template <class Function>
 void select_group_size(uint32_t max_value_bits, Function function) {
   if (max_value_bits <= 14) return function(std::integral_constant<size_t, 4>());
+  if (max_value_bits <= 18) return function(std::integral_constant<size_t, 3>());
   if (max_value_bits <= 28) return function(std::integral_constant<size_t, 2>());
   function(std::integral_constant<size_t, 1>());
 }
@@ -338,13 +350,20 @@ void read_prefix_coded_values(ByteReader& input, uint32_t min_value, size_t coun
   DecodeTable table;
   run_kernel<build_decode_table>(packed_lengths, symbol_count, min_value, mantissa_bits, table);
   const CodedBits bits{bytes, bit_count, table.entries.data(), table.size - 1};
-  select_group_size(table.max_value_bits, [&](auto group_size) {
-    if (lane_size == 0 || values.size() <= lane_size) return run_kernel<decode_first_lane<group_size()>>(bits, values);
-    if (values.size() == count) return run_kernel<decode_lanes<group_size()>>(bits, lane_offsets.data(), values);
-    const Buffer<uint32_t> all_values(count);
-    run_kernel<decode_lanes<group_size()>>(bits, lane_offsets.data(), all_values);
-    std::copy_n(all_values.begin(), values.size(), values.begin());
-  });
+  if (lane_size == 0 || values.size() <= lane_size) {
+    return select_group_size(table.max_value_bits,
+                             [&](auto group_size) { run_kernel<decode_first_lane<group_size()>>(bits, values); });
+  }
+  const Buffer<uint32_t> storage = values.size() == count ? Buffer<uint32_t>() : Buffer<uint32_t>(count);
+  const std::span<uint32_t> all_values = values.size() == count ? values : storage;
+  if (symbol_count <= 2U << mantissa_bits) {
+    run_kernel<decode_lanes<57 / kMaxCodeLength, false>>(bits, lane_offsets.data(), all_values);
+  } else {
+    select_group_size(table.max_value_bits, [&](auto group_size) {
+      run_kernel<decode_lanes<group_size(), true>>(bits, lane_offsets.data(), all_values);
+    });
+  }
+  if (values.size() != count) std::copy_n(storage.begin(), values.size(), values.begin());
 }
 
 }  // namespace wintrail::columnar

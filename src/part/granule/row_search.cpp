@@ -9,7 +9,8 @@
 namespace wintrail::columnar {
 
 std::span<const uint32_t> RowSearch::find_message_rows(GranuleDecoder& decoder, std::string_view substring,
-                                                       uint32_t first_row, uint32_t end_row, bool ignores_ascii_case) {
+                                                       uint32_t first_row, uint32_t end_row, bool ignores_ascii_case,
+                                                       bool is_absent_from_lines) {
   Buffer<uint32_t>& rows = rows_;
   rows.resize(end_row - first_row);
   if (substring.empty()) {
@@ -21,8 +22,10 @@ std::span<const uint32_t> RowSearch::find_message_rows(GranuleDecoder& decoder, 
       match_templates(decoder.read_templates().templates, substring, ignores_ascii_case, [&](std::string_view text) {
         return find_substring(decoder.read_hex_text().get_view(), text, 0) != std::string_view::npos;
       });
-  const LineDecoder& lines = decoder.read_line_dictionary();
-  const Buffer<TemplateMatch> line_matches = match_lines(lines.get_dictionary(), substring, ignores_ascii_case);
+  const Buffer<TemplateMatch> line_matches =
+      is_absent_from_lines
+          ? Buffer<TemplateMatch>()
+          : match_lines(decoder.read_line_dictionary().get_dictionary(), substring, ignores_ascii_case);
   const auto has_candidate = [](const Buffer<TemplateMatch>& entries) {
     return std::ranges::count(entries, TemplateMatch::kNever) != std::ssize(entries);
   };
@@ -34,7 +37,7 @@ std::span<const uint32_t> RowSearch::find_message_rows(GranuleDecoder& decoder, 
           : match_rows_by_digits(decoder.open_message_cursor(), matches, substring,
                                  find_hex_run(substring, ignores_ascii_case));
   if (has_candidate_line) {
-    decoder.read_lines();
+    const LineDecoder& lines = decoder.read_lines();
     for (uint32_t row = first_row; row < end_row; ++row) {
       for (const uint32_t line : lines.get_row_lines(row))
         row_matches[row] = std::max(row_matches[row], line_matches[line]);

@@ -14,7 +14,7 @@ namespace wintrail::columnar {
 class RowSearch {
  public:
   std::span<const uint32_t> find_message_rows(GranuleDecoder& decoder, std::string_view substring, uint32_t first_row,
-                                              uint32_t end_row, bool ignores_ascii_case);
+                                              uint32_t end_row, bool ignores_ascii_case, bool is_absent_from_lines);
   std::span<const uint32_t> find_empty_message_rows(GranuleDecoder& decoder);
 
  private:

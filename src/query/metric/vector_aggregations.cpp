@@ -10,7 +10,7 @@
 #include "query/metric/window_aggregator.h"
 #include "query/pipeline/predicates.h"
 #include "query/pipeline/regex_replacement.h"
-#include "query/series_index.h"
+#include "query/series_map.h"
 #include "query/sort_key.h"
 
 namespace wintrail {
@@ -56,26 +56,25 @@ class GroupStates {
   // Calls visit(key, points) for each group.
   template <class Visitor>
   void visit_groups(Visitor visit) {
-    for (uint32_t group = 0; group < keys_.size(); ++group) {
+    for (uint32_t group = 0; group < points_.size(); ++group) {
       context_.check_cancellation();
-      visit(keys_.get_key(group), points_[group]);
+      visit(points_.get_key(group), points_[group]);
     }
   }
 
  private:
   std::vector<Point>& find_group(std::string_view key) {
     project_key(key, grouping_, context_.dialect, key_);
-    const uint32_t group = keys_.insert_key(key_);
-    if (group < points_.size()) return points_[group];
-    charge_.add_bytes(SeriesIndex::kBytesPerKey + key_.size() + sizeof(std::vector<Point>));
-    return points_.emplace_back();
+    const uint32_t old_count = points_.size();
+    const uint32_t group = points_.insert_key(key_);
+    if (group == old_count) charge_.add_bytes(points_.get_entry_byte_count(key_));
+    return points_[group];
   }
 
   logql::Grouping grouping_;
   const EvaluationContext& context_;
   MemoryCharge charge_;
-  SeriesIndex keys_;
-  std::vector<std::vector<Point>> points_;  // By group, and sorted.
+  SeriesMap<std::vector<Point>> points_;  // By group, and sorted.
   std::string key_;
   std::vector<Point> new_points_;
 };

@@ -13,7 +13,7 @@ namespace wintrail {
 
 inline constexpr std::string_view kJsonError = "JSONParserErr";
 
-// Changes a line, and returns false to discard it. Threads may share one.
+// Changes a line, and returns false to discard it. For one thread at a time.
 using LineStage = std::function<bool(LogLine&)>;
 
 // What the parsers of a query must extract.

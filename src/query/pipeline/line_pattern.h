@@ -19,6 +19,9 @@ class LinePattern {
 
   const std::vector<Capture>& get_captures() const { return captures_; }
 
+  // Drops the captures after the first `count`, which match as before.
+  void keep_captures(size_t count) { captures_.resize(count); }
+
   // Calls visit(capture, value) for each capture until a literal is missing; the capture before that literal takes
   // the rest of the text. Returns true if the whole pattern matched the whole text, with no empty capture.
   template <class Visitor>

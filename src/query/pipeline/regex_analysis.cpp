@@ -1,6 +1,7 @@
 #include "query/pipeline/regex_analysis.h"
 
 #include <absl/strings/ascii.h>
+#include <re2/re2.h>
 
 #include <utility>
 
@@ -152,6 +153,29 @@ std::vector<RegexBranch> analyze_regex(std::string_view expression) {
     expression = expression.substr(1, expression.size() - 2);
   }
   return RegexAnalyzer(expression, ignores_case).analyze_branches();
+}
+
+bool are_digits_interchangeable(std::string_view expression) {
+  // A group's name, and a repetition count. RE2 takes any other text in braces literally.
+  static const re2::LazyRE2 kSyntax = {R"(\(\?P?<\w+>|\{(?:0|[1-9]\d{0,3})(?:,(?:0|[1-9]\d{0,3})?)?\})"};
+  for (size_t offset = 0, class_end = 0; offset < expression.size();) {
+    const std::string_view rest = expression.substr(offset);
+    re2::StringPiece after_syntax(rest.data(), rest.size());
+    if (rest.starts_with("\\x") || rest.starts_with("\\Q")) return false;
+    if (rest[0] == '\\') {
+      if (rest.size() < 2 || absl::ascii_isdigit(rest[1])) return false;
+      offset += 2;
+    } else if (offset < class_end && rest.starts_with("0-9") && expression[offset - 1] != '-') {
+      offset += 3;
+    } else if (offset >= class_end && RE2::Consume(&after_syntax, *kSyntax)) {
+      offset = expression.size() - after_syntax.size();
+    } else {
+      if (offset >= class_end && rest[0] == '[') class_end = skip_class(expression, offset);
+      if (class_end == kNotFound || absl::ascii_isdigit(rest[0])) return false;
+      ++offset;
+    }
+  }
+  return true;
 }
 
 std::vector<std::string> find_required_id_tokens(const RequiredLiteral& literal) {

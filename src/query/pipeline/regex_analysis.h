@@ -26,6 +26,9 @@ struct RegexBranch {
 // Returns the top-level alternatives of `expression`, which RE2 has accepted, or none if nothing is known.
 std::vector<RegexBranch> analyze_regex(std::string_view expression);
 
+// True if replacing a digit of a text by another cannot change where `expression`, which RE2 has accepted, matches.
+bool are_digits_interchangeable(std::string_view expression);
+
 // Returns the id tokens that any text containing `literal` is indexed under.
 std::vector<std::string> find_required_id_tokens(const RequiredLiteral& literal);
 

@@ -7,6 +7,7 @@
 
 #include "common/result.h"
 #include "query/logql/literals.h"
+#include "query/pipeline/capture_matcher.h"
 #include "query/template/line_template.h"
 
 namespace wintrail {
@@ -65,20 +66,16 @@ struct StageCompiler {
       names.push_back(logql::sanitize_label_name(name));
     }
     check_capture_names(names, fmt::format("regexp `{}`", stage.expression), "(?P<name>.*)");
-    return
-        [regex = std::move(regex), group_indexes = std::move(group_indexes), names = std::move(names)](LogLine& line) {
-          line.begin_parsing();
-          absl::InlinedVector<re2::StringPiece, 16> groups(group_indexes.back() + 1);
-          const std::string_view message = line.get_message();
-          if (regex->Match({message.data(), message.size()}, 0, message.size(), RE2::UNANCHORED, groups.data(),
-                           static_cast<int>(groups.size()))) {
-            for (size_t index = 0; index < names.size(); ++index) {
-              const re2::StringPiece group = groups[group_indexes[index]];
-              line.add_parsed_label(names[index], {group.data(), group.size()});
-            }
-          }
-          return true;
-        };
+    return [matcher = CaptureMatcher(std::move(regex), group_indexes.back() + 1), group_indexes,
+            names = std::move(names)](LogLine& line) mutable {
+      line.begin_parsing();
+      const std::span<const re2::StringPiece> groups = matcher.find_groups(line.get_message());
+      for (size_t index = 0; index < names.size() && !groups.empty(); ++index) {
+        const re2::StringPiece group = groups[group_indexes[index]];
+        line.add_parsed_label(names[index], {group.data(), group.size()});
+      }
+      return true;
+    };
   }
 
   LineStage operator()(const logql::PatternStage& stage) const {
@@ -92,6 +89,8 @@ struct StageCompiler {
     for (const LinePattern::Capture& capture : pattern.get_captures()) {
       is_needed.push_back(capture.name != "_" && hints.may_read_label(capture.name) ? 1 : 0);
     }
+    while (!is_needed.empty() && is_needed.back() == 0) is_needed.pop_back();
+    pattern.keep_captures(is_needed.size());
     return [pattern = std::move(pattern), is_needed = std::move(is_needed)](LogLine& line) {
       line.begin_parsing();
       if (line.get_message().empty()) return true;

@@ -97,6 +97,7 @@ class CountJob : public ScanJob {
     std::span<const GranuleMatch> matches;
     bool tries_groups = false;
     uint32_t first_row = 0;
+    SearchHints hints;
   };
 
   bool lists_label_names() const { return scan_.labels.mode == LabelSelection::Mode::kLabelNames; }
@@ -232,11 +233,12 @@ class CountJob : public ScanJob {
         claimed.tries_groups ? counter.get_index_counter().find_first_group(claimed.matches) : claimed.matches.first(1);
     claimed.matches = claimed.matches.subspan(group.size());
     counter.set_scope(open.scope);
-    if (claimed.tries_groups && counter.get_index_counter().count_from_templates(open.part, group)) return true;
+    SearchHints hints = claimed.hints;
+    if (claimed.tries_groups && counter.get_index_counter().count_from_templates(open.part, group, hints)) return true;
     if (group.size() > 1) {
-      push_pending({claimed.open, group});
-    } else if (const auto next_row = counter.count_granule(open.part, group.front(), claimed.first_row)) {
-      push_pending({claimed.open, group, /*tries_groups=*/false, *next_row});
+      push_pending({claimed.open, group, /*tries_groups=*/false, 0, hints});
+    } else if (const auto next_row = counter.count_granule(open.part, group.front(), claimed.first_row, hints)) {
+      push_pending({claimed.open, group, /*tries_groups=*/false, *next_row, hints});
     }
     return true;
   }

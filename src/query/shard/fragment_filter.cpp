@@ -25,7 +25,8 @@ FragmentFilter::FragmentFilter(std::span<const MessagePredicate> filters) {
       continue;
     }
     if (filter.is_negated()) negated_bits_ |= 1 << filters_.size();
-    filters_.push_back({filter.get_substrings(), filter.is_substring_search()});
+    const auto index = &filter - filters.data();
+    filters_.push_back({filter.get_substrings(), filter.is_substring_search(), index < 32 ? 1U << index : 0});
   }
 }
 
@@ -74,6 +75,15 @@ void FragmentFilter::visit_matches(const FragmentDictionary& dictionary, KnownMa
     if (mask != kKnownBit) visit(new_indexes[index], mask);
     ++index;
   }
+}
+
+// Returns the hint bits of the filters that `mask` has no bit of.
+uint32_t FragmentFilter::find_absent_filters(Mask mask) const {
+  uint32_t bits = 0;
+  for (size_t index = 0; index < filters_.size(); ++index) {
+    if ((((mask | (mask >> kMaxFilterCount)) >> index) & 1) == 0) bits |= filters_[index].hint_bit;
+  }
+  return bits;
 }
 
 // Whether a row passes, if `mask` is the union of its entries' masks.
@@ -144,7 +154,8 @@ std::optional<uint32_t> FragmentFilter::count_set_rows(const FragmentDictionary&
 }
 
 std::optional<std::vector<uint32_t>> FragmentFilter::count_rows(const TemplateCache::Summary& summary,
-                                                                std::span<const uint32_t> row_sets) {
+                                                                std::span<const uint32_t> row_sets,
+                                                                SearchHints& hints) {
   const FragmentDictionary& dictionary = summary.dictionary->entries;
   const FragmentSummary& fragments = summary.fragments;
   KnownMasks& known = find_known_masks(summary.dictionary);
@@ -152,7 +163,8 @@ std::optional<std::vector<uint32_t>> FragmentFilter::count_rows(const TemplateCa
   visit_matches(
       dictionary, known, fragments.line_words.size(), [&](size_t index) { return fragments.line_words[index]; },
       [&](size_t, Mask mask) { line_mask |= mask; });
-  std::vector<uint32_t> row_counts;
+  Mask any_mask = line_mask;
+  std::optional<std::vector<uint32_t>> row_counts(std::in_place);
   std::vector<FragmentCount> matched_counts;
   std::vector<MatchedCount> matches;
   for (const uint32_t set_index : row_sets) {
@@ -164,17 +176,19 @@ std::optional<std::vector<uint32_t>> FragmentFilter::count_rows(const TemplateCa
     visit_matches(
         dictionary, known, counts.size(), [&](size_t index) -> uint32_t { return counts[index].entry; },
         [&](size_t index, Mask mask) {
+          any_mask |= mask;
           matched_counts.push_back(counts[index]);
           matches.push_back({{}, mask, counts[index].row_count});
         });
+    if (!row_counts) continue;
     if (!matches.empty()) {
       for (size_t index = 0; const FragmentPosition position : dictionary.get_positions(matched_counts))
         matches[index++].position = position;
     }
     const std::optional<uint32_t> row_count = count_set_rows(dictionary, counts, row_set.row_count, line_mask, matches);
-    if (!row_count) return std::nullopt;
-    row_counts.push_back(*row_count);
+    row_count ? row_counts->push_back(*row_count) : row_counts.reset();
   }
+  hints = {find_absent_filters(any_mask), find_absent_filters(line_mask)};
   return row_counts;
 }
 

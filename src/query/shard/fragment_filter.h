@@ -12,6 +12,12 @@
 
 namespace wintrail {
 
+// What a summary proves about the rows that it does not decide. Bit i is for the plan's line filter i.
+struct SearchHints {
+  uint32_t absent_filters = 0;             // No message has one of its substrings.
+  uint32_t filters_absent_from_lines = 0;  // No further line of a message does.
+};
+
 class FragmentFilter {
  public:
   // For each filter, a bit that is set if an entry has its text, and one if it may have.
@@ -22,14 +28,15 @@ class FragmentFilter {
   // False if summaries decide none of the filters.
   bool is_useful() const { return !filters_.empty(); }
   // Returns how many rows of each of `row_sets`, which are indexes into the summary's, pass the filters, or
-  // std::nullopt if the fragments do not decide that. The summary must have a dictionary.
+  // std::nullopt if the fragments do not decide that. Sets `hints` for those rows. The summary must have a dictionary.
   std::optional<std::vector<uint32_t>> count_rows(const TemplateCache::Summary& summary,
-                                                  std::span<const uint32_t> row_sets);
+                                                  std::span<const uint32_t> row_sets, SearchHints& hints);
 
  private:
   struct Filter {
     std::vector<RequiredLiteral> substrings;
     bool is_substring_search = true;
+    uint32_t hint_bit = 0;
   };
   struct MatchedCount {
     FragmentPosition position;
@@ -45,6 +52,7 @@ class FragmentFilter {
   template <class GetEntry, class Visit>
   void visit_matches(const FragmentDictionary& dictionary, KnownMasks& known, size_t count, GetEntry get_entry,
                      Visit visit) const;
+  uint32_t find_absent_filters(Mask mask) const;
   TemplateMatch evaluate_mask(Mask mask) const;
   std::optional<uint32_t> count_set_rows(const FragmentDictionary& dictionary, std::span<const FragmentCount> counts,
                                          uint32_t row_count, Mask line_mask, std::span<MatchedCount> matches) const;

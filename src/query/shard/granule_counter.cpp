@@ -12,6 +12,7 @@ using Mode = LabelSelection::Mode;
 constexpr uint64_t kCacheHitCostNs = 300;
 constexpr uint64_t kGroupedRowCostNs = 2;
 constexpr uint64_t kSampleCostNs = 10;
+constexpr size_t kMaxPendingKeyBytes = 64 << 10;
 
 }  // namespace
 
@@ -32,8 +33,8 @@ void GranuleCounter::set_scope(const PartScope& scope) {
 }
 
 std::optional<uint32_t> GranuleCounter::count_granule(const ScannedPart& part, const GranuleMatch& match,
-                                                      uint32_t first_row) {
-  if (!scanner_.open_granule(part, match, writer_.get_time_range())) return std::nullopt;
+                                                      uint32_t first_row, SearchHints hints) {
+  if (!scanner_.open_granule(part, match, writer_.get_time_range(), hints)) return std::nullopt;
   const Granule& index = *match.granule;
   // A selection of blocks rules out every shortcut, until the next set_scope.
   if (part.has_masked_rows(index)) {
@@ -50,6 +51,7 @@ std::optional<uint32_t> GranuleCounter::count_granule(const ScannedPart& part, c
                                 is_one_run ? match.runs[0].max_timestamp_ns : index.max_timestamp_ns);
   const std::optional<uint32_t> next_row = uses_cache ? count_through_cache(first_row) : count_decoded_rows(first_row);
   if (first_row == 0) scanner_.record_statistics();
+  if (next_row) granule_.keep_decoded_columns();
   return next_row;
 }
 
@@ -123,7 +125,7 @@ template <class Visit>
 void GranuleCounter::visit_pending_groups(const ServiceRun& run, EntryScope scope, Visit visit) {
   writer_.visit_groups(
       std::span<const PendingGroup>(pending_groups_),
-      [&](std::string& keys, PendingGroup pending) {
+      [&](columnar::ByteBuffer& keys, PendingGroup pending) {
         grouper_.append_group_key(keys, run, scope, pending.first_entry);
       },
       [&](PendingGroup pending) { visit(pending.group); });
@@ -181,23 +183,42 @@ std::optional<uint32_t> GranuleCounter::read_single_rows(RowList& rows) {
     if (LogLine* line = scanner_.read_matching_line(row)) count_line(*line);
     return false;
   });
+  count_pending_lines();
   return next_row;
 }
 
 void GranuleCounter::count_line(LogLine& line) {
   ++slice_.statistics.matched_line_count;
   if (scan_.labels.mode == Mode::kLabelNames) return label_lister_.add_line_names(line);
-  const std::string& key = key_builder_.make_key(line);
-  const int64_t timestamp_ns = line.get_timestamp_ns();
-  writer_.enter_bucket(timestamp_ns);
-  writer_.reset_groups(1);
-  writer_.find_series(0, [&]() -> auto& { return key; });
-  if (scan_.accumulation == Accumulation::kCount) {
-    writer_.add_count(0, scan_.counts_bytes ? line.get_message().size() : 1);
-  } else {
-    const double sample = line.get_sample();
-    writer_.add_values(0, {&sample, 1}, {&timestamp_ns, 1});
-  }
+  const size_t key_offset = line_keys_.size();
+  line_keys_.append(key_builder_.make_key(line));
+  const double sample = scan_.accumulation != Accumulation::kCount ? line.get_sample()
+                        : scan_.counts_bytes                       ? static_cast<double>(line.get_message().size())
+                                                                   : 1;
+  pending_lines_.push_back({static_cast<uint32_t>(pending_lines_.size()), key_offset, line_keys_.size() - key_offset,
+                            line.get_timestamp_ns(), sample});
+  if (pending_lines_.size() == SeriesTable::kMaxBatchSize || line_keys_.size() > kMaxPendingKeyBytes)
+    count_pending_lines();
+}
+
+void GranuleCounter::count_pending_lines() {
+  if (pending_lines_.empty()) return;
+  writer_.reset_groups(pending_lines_.size());
+  writer_.visit_groups(
+      std::span<const PendingLine>(pending_lines_),
+      [&](columnar::ByteBuffer& keys, const PendingLine& line) {
+        keys.append(line_keys_.get_span(line.key_offset, line.key_size));
+      },
+      [&](const PendingLine& line) {
+        writer_.enter_bucket(line.timestamp_ns);
+        if (scan_.accumulation == Accumulation::kCount) {
+          writer_.add_count(line.group, static_cast<uint64_t>(line.sample));
+        } else {
+          writer_.add_values(line.group, {&line.sample, 1}, {&line.timestamp_ns, 1});
+        }
+      });
+  pending_lines_.clear();
+  line_keys_.clear();
 }
 
 void GranuleCounter::count_selected_rows(const RowList& rows) {

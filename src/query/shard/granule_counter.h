@@ -22,12 +22,22 @@ class GranuleCounter {
   // Applies to the calls that follow, also those of the index counter.
   void set_scope(const PartScope& scope);
   // Counts from `first_row` on. If that takes too long for one step, returns the row to continue at.
-  std::optional<uint32_t> count_granule(const ScannedPart& part, const GranuleMatch& match, uint32_t first_row);
+  std::optional<uint32_t> count_granule(const ScannedPart& part, const GranuleMatch& match, uint32_t first_row,
+                                        SearchHints hints);
 
  private:
   struct PendingGroup {
     uint32_t group = 0;
     uint32_t first_entry = 0;
+  };
+
+  // A line that has passed the stages. Its series is looked up with those of the next ones.
+  struct PendingLine {
+    uint32_t group = 0;
+    size_t key_offset = 0;  // In line_keys_.
+    size_t key_size = 0;
+    int64_t timestamp_ns = 0;
+    double sample = 0;  // For kCount, what the line adds.
   };
 
   // These three return the row to continue at.
@@ -43,6 +53,7 @@ class GranuleCounter {
   void add_group_counts(const ServiceRun& run, EntryScope scope);
   bool count_entries(Verdicts verdicts, EntryScope group_scope);
   void count_line(LogLine& line);
+  void count_pending_lines();
   void count_selected_rows(const RowList& rows);
   // For rows of one run and one bucket. `groups` is by row, or null if there is only one.
   void count_bucket_rows(const ServiceRun& run, std::span<const uint32_t> rows, const uint32_t* groups);
@@ -65,6 +76,8 @@ class GranuleCounter {
   std::span<const double> samples_;
   std::vector<uint32_t> group_sizes_;  // By group. All are 0 between buckets.
   std::vector<PendingGroup> pending_groups_;
+  std::vector<PendingLine> pending_lines_;
+  columnar::ByteBuffer line_keys_;
   std::vector<double> grouped_samples_;
   std::vector<int64_t> grouped_timestamps_;
 };

@@ -152,7 +152,9 @@ bool GranuleScanner::are_filters_in_index(const ScannedPart& part, const RowTrai
   return are_in_index(plan_.service_filters, part, traits) && are_in_index(plan_.level_filters, part, traits);
 }
 
-bool GranuleScanner::open_granule(const ScannedPart& part, const GranuleMatch& match, TimeRange time_range) {
+bool GranuleScanner::open_granule(const ScannedPart& part, const GranuleMatch& match, TimeRange time_range,
+                                  SearchHints hints) {
+  hints_ = hints;
   time_range_ = time_range;
   verdicts_.reset();
   row_checks_.clear();
@@ -314,12 +316,17 @@ void GranuleScanner::require_check(std::span<const uint32_t> rows, RowCheck chec
 
 RowList GranuleScanner::find_substring_rows(const MessagePredicate& predicate) {
   if (predicate.get_substrings().empty()) return rows_;
+  const auto is_hinted = [index = &predicate - plan_.message_filters.data()](uint32_t bits) {
+    return index < 32 && ((bits >> index) & 1) != 0;
+  };
+  if (is_hinted(hints_.absent_filters)) return {};
   GranuleReader& reader = granule_.get_reader();
   const RowRange span{rows_.front(), rows_.back() + 1};
   RowList found;
   for (const RequiredLiteral& substring : predicate.get_substrings()) {
     slice_.context.check_cancellation();
-    add_rows(found, reader.find_message_rows(substring.text, span.first, span.end, substring.ignores_case));
+    add_rows(found, reader.find_message_rows(substring.text, span.first, span.end, substring.ignores_case,
+                                             is_hinted(hints_.filters_absent_from_lines)));
     if (predicate.searches_fields()) add_rows(found, reader.find_field_rows(substring.text, substring.ignores_case));
     slice_.add_cost(kSearchRowCostNs * span.size());
   }

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "query/shard/column_filter.h"
+#include "query/shard/fragment_filter.h"
 
 namespace wintrail {
 
@@ -24,7 +25,7 @@ class GranuleScanner {
                                                     std::optional<uint32_t> segment_index = std::nullopt);
 
   // Uses only the index. Returns false if no run can match. The arguments must outlive the calls that follow.
-  bool open_granule(const ScannedPart& part, const GranuleMatch& match, TimeRange time_range);
+  bool open_granule(const ScannedPart& part, const GranuleMatch& match, TimeRange time_range, SearchHints hints = {});
   // False if the request's statistics already count the runs of `match`.
   bool claim_statistics(const ScannedPart& part, const GranuleMatch& match) const;
   // Adds the runs of the open granule to the request's statistics.
@@ -79,6 +80,7 @@ class GranuleScanner {
   std::vector<KnownLevel> known_levels_;
 
   TimeRange time_range_;
+  SearchHints hints_;
   std::vector<const ServiceRun*> runs_;
   std::vector<uint8_t> accepted_levels_;
   bool are_services_in_index_ = true;

@@ -106,9 +106,9 @@ bool IndexCounter::count_from_histogram(const ScannedPart& part) {
   return true;
 }
 
-bool IndexCounter::count_from_templates(const ScannedPart& part, GranuleGroup group) {
+bool IndexCounter::count_from_templates(const ScannedPart& part, GranuleGroup group, SearchHints& hints) {
   if (selects_blocks_ || !templates_.accepts_group(part, group, writer_.get_time_range())) return false;
-  const auto counts = templates_.count_group_rows(part, group, writer_.get_time_range());
+  const auto counts = templates_.count_group_rows(part, group, writer_.get_time_range(), hints);
   if (!counts) return false;
   const auto is_in_index = [&](const GranuleMatch& match) { return is_count_in_index(part, match.granule->traits); };
   const auto enter_only_bucket = [&](const RunLevelCount& count) {

@@ -19,7 +19,7 @@ class IndexCounter {
 
   // Each of these two counts all of its rows and returns true, or counts nothing if it cannot decide the result.
   bool count_from_histogram(const ScannedPart& part);
-  bool count_from_templates(const ScannedPart& part, GranuleGroup group);
+  bool count_from_templates(const ScannedPart& part, GranuleGroup group, SearchHints& hints);
   GranuleGroup find_first_group(std::span<const GranuleMatch> matches) const {
     return templates_.find_first_group(matches);
   }

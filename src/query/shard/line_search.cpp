@@ -198,7 +198,7 @@ bool LineSearch::run_step(GranuleScanner& scanner, TemplateScanner& templates) {
       expand_tied_group(std::move(candidate), scanner);
       break;
     case Candidate::Kind::kGranule:
-      if (is_ruled_out(*candidate.granule.part, {&candidate.granule.match, 1}, templates)) break;
+      if (is_ruled_out(candidate, {&candidate.granule.match, 1}, templates)) break;
       search_granule(std::move(candidate), time_range, worst, scanner);
   }
   return true;
@@ -240,17 +240,16 @@ void LineSearch::expand_segment(const Candidate& candidate, TimeRange time_range
   }
 }
 
-bool LineSearch::is_ruled_out(const ScannedPart& part, GranuleGroup group, TemplateScanner& templates) const {
+bool LineSearch::is_ruled_out(Candidate& candidate, GranuleGroup group, TemplateScanner& templates) const {
+  const ScannedPart& part = *candidate.granule.part;
   if (failed_granule_count_ < kMinFailedGranuleCount || !templates.accepts_group(part, group, scan_.time_range))
     return false;
-  const auto counts = templates.count_group_rows(part, group, scan_.time_range);
+  const auto counts = templates.count_group_rows(part, group, scan_.time_range, candidate.hints);
   return counts && counts->empty();
 }
 
 void LineSearch::expand_group(Candidate candidate, TemplateScanner& templates) {
-  if (candidate.kind == Candidate::Kind::kTemplateGroup &&
-      is_ruled_out(*candidate.granule.part, candidate.group, templates))
-    return;
+  if (candidate.kind == Candidate::Kind::kTemplateGroup && is_ruled_out(candidate, candidate.group, templates)) return;
   const std::scoped_lock lock(mutex_);
   push_granules(candidate.granule.part, candidate.group, candidate.scope);
 }
@@ -289,7 +288,7 @@ bool LineSearch::may_tie_with_next(std::span<const int64_t> timestamps, const Se
 
 void LineSearch::search_granule(Candidate candidate, TimeRange time_range, const Rank& worst, GranuleScanner& scanner) {
   const auto granule = std::make_shared<const ScannedGranule>(candidate.granule);
-  if (!scanner.open_granule(*granule->part, granule->match, time_range)) return;
+  if (!scanner.open_granule(*granule->part, granule->match, time_range, candidate.hints)) return;
   const RowList& rows = scanner.select_rows(candidate.remaining_rows, candidate.scope.blocks);
   if (candidate.remaining_rows.size() == kAllRows.size()) scanner.record_statistics();
   failed_granule_count_ += rows.empty() ? 1 : 0;

@@ -79,6 +79,7 @@ class LineSearch {
     std::vector<GranuleMatch> group;
     RowRange remaining_rows = kAllRows;
     uint32_t segment_index = 0;
+    SearchHints hints;
   };
 
   struct Hit {
@@ -116,7 +117,8 @@ class LineSearch {
 
   void expand_segment(const Candidate& candidate, TimeRange time_range, GranuleScanner& scanner,
                       const TemplateScanner& templates);
-  bool is_ruled_out(const ScannedPart& part, GranuleGroup group, TemplateScanner& templates) const;
+  // Otherwise it may set the candidate's hints.
+  bool is_ruled_out(Candidate& candidate, GranuleGroup group, TemplateScanner& templates) const;
   void expand_group(Candidate candidate, TemplateScanner& templates);
   void expand_tied_group(Candidate candidate, GranuleScanner& scanner);
   void search_granule(Candidate candidate, TimeRange time_range, const Rank& worst, GranuleScanner& scanner);

@@ -210,7 +210,8 @@ EntryValues<uint32_t> SeriesGrouper::assign_groups(const RowList& rows) {
   return groups;
 }
 
-void SeriesGrouper::append_group_key(std::string& key, const ServiceRun& run, EntryScope scope, uint32_t entry) {
+void SeriesGrouper::append_group_key(columnar::ByteBuffer& key, const ServiceRun& run, EntryScope scope,
+                                     uint32_t entry) {
   if (!uses_labels_) {
     key.append(key_builder_.make_key(scanner_.read_accepted_line(entry)));
     return;

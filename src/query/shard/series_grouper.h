@@ -34,7 +34,7 @@ class SeriesGrouper {
   uint32_t get_group_count() const { return group_count_; }
   // True if append_group_key takes a row and not an entry.
   bool needs_representative_row() const { return !uses_labels_; }
-  void append_group_key(std::string& key, const ServiceRun& run, EntryScope scope, uint32_t entry);
+  void append_group_key(columnar::ByteBuffer& key, const ServiceRun& run, EntryScope scope, uint32_t entry);
 
  private:
   bool is_stage_needed(const PlannedStage& stage) const;

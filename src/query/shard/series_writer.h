@@ -83,13 +83,11 @@ class SeriesWriter {
         key_ends[count] = keys_.size();
         new_groups[count++] = item.group;
       }
-      key_views_.clear();
-      for (size_t start = 0; const size_t end : std::span(key_ends).first(count)) {
-        key_views_.emplace_back(keys_.data() + start, end - start);
-        start = end;
-      }
+      std::array<std::string_view, kBatchSize> keys;
+      for (size_t index = 0, start = 0; index < count; start = key_ends[index++])
+        keys[index] = {keys_.data() + start, key_ends[index] - start};
       std::array<SeriesTable::SeriesId, kBatchSize> series;
-      table_.find_series(key_views_, series);
+      table_.find_series(std::span(keys).first(count), series);
       for (size_t index = 0; index < count; ++index) groups_[new_groups[index]] = {generation_, series[index]};
       slice_.add_cost(kSeriesCostNs * count);
       std::ranges::for_each(batch, visit);
@@ -106,9 +104,7 @@ class SeriesWriter {
   void add_count(uint32_t group, uint64_t count) {
     slice_.add_cost(kCellCostNs);
     if (is_bucket_counted_) table_.add_count(groups_[group].series, {bucket_.index, count});
-    if (!recording_) return;
-    recording_->add_count(table_.get_key(groups_[group].series), {0, count});
-    if (recording_->get_series_count() > kMaxRecordedSeriesCount) recording_.reset();
+    if (recording_) record_count(groups_[group].series, count);
   }
   void add_values(uint32_t group, std::span<const double> values, std::span<const int64_t> timestamps) {
     slice_.add_cost(kCellCostNs);
@@ -136,6 +132,11 @@ class SeriesWriter {
     SeriesTable::SeriesId series = 0;
   };
 
+  [[gnu::noinline]] void record_count(SeriesTable::SeriesId series, uint64_t count) {
+    recording_->add_count(table_.get_key(series), {0, count});
+    if (recording_->get_series_count() > kMaxRecordedSeriesCount) recording_.reset();
+  }
+
   void check_bucket() {
     is_bucket_counted_ = times_ == nullptr || overlaps_ranges(*times_, bucket_.min_ns, bucket_.max_ns);
   }
@@ -150,8 +151,7 @@ class SeriesWriter {
   WindowBuckets::Bucket bucket_;
   uint32_t generation_ = 0;
   std::vector<KnownSeries> groups_;
-  std::string keys_;
-  std::vector<std::string_view> key_views_;
+  columnar::ByteBuffer keys_;
   std::optional<SeriesTable> recording_;
 };
 

@@ -43,7 +43,7 @@ bool TemplateScanner::accepts_group(const ScannedPart& part, GranuleGroup group,
 }
 
 std::optional<std::vector<RunLevelCount>> TemplateScanner::count_group_rows(const ScannedPart& part, GranuleGroup group,
-                                                                            TimeRange time_range) {
+                                                                            TimeRange time_range, SearchHints& hints) {
   const Granule& first = *group.front().granule;
   TemplateCache::Group key{slice_.context.snapshot->shard, part.logged.id, first.index,
                            static_cast<uint32_t>(group.size())};
@@ -78,7 +78,7 @@ std::optional<std::vector<RunLevelCount>> TemplateScanner::count_group_rows(cons
   }
   slice_.add_cost(kSummaryCostNs +
                   (kFragmentCostNs * fragments.counts.size() * row_sets.size() / fragments.row_sets.size()));
-  const std::optional<std::vector<uint32_t>> row_counts = filter_.count_rows(*summary_, row_sets);
+  const std::optional<std::vector<uint32_t>> row_counts = filter_.count_rows(*summary_, row_sets, hints);
   if (!row_counts) return std::nullopt;
   for (size_t index = 0; index < row_sets.size(); ++index) {
     const FragmentSummary::RowSet& row_set = fragments.row_sets[row_sets[index]];

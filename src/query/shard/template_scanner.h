@@ -37,9 +37,9 @@ class TemplateScanner {
   // False if the plan has no use for a summary, or if `time_range` may have cut the group.
   bool accepts_group(const ScannedPart& part, GranuleGroup group, TimeRange time_range) const;
   // For an accepted group: the non-zero counts of the rows that pass the filters, in the runs that overlap
-  // `time_range`, or std::nullopt if no summary decides that. Valid until the next call.
+  // `time_range`, or std::nullopt if no summary decides that. Valid until the next call. A summary also sets `hints`.
   std::optional<std::vector<RunLevelCount>> count_group_rows(const ScannedPart& part, GranuleGroup group,
-                                                             TimeRange time_range);
+                                                             TimeRange time_range, SearchHints& hints);
 
  private:
   bool is_useful() const;
