@@ -118,7 +118,7 @@ class SortedRows {
   // Calls visit(service, entries, whether they are interleaved) for each service of a time segment, in order.
   template <class Visit>
   void visit_services(size_t segment_index, Visit visit) const {
-    for (const auto& [service, first_row, row_count] : segment_groups_[segment_index]) {
+    for (const auto& [service, first_row, row_count, sort_key] : segment_groups_[segment_index]) {
       visit(services_.get_strings()[service], entries_.get_span(first_row, row_count),
             has_interleaved_batches(order_.get_span(first_row, row_count)));
     }
@@ -129,6 +129,7 @@ class SortedRows {
     uint32_t service;
     uint32_t first_row;
     uint32_t row_count;
+    uint64_t sort_key;
   };
   struct Origin {
     uint32_t service;
@@ -196,14 +197,27 @@ class SortedRows {
     for (size_t index = 0; index < keys.size(); ++index)
       ++cursors[row_services[index] = origins_[keys[index].row].service];
     for (uint32_t service = 0; service < services_.size(); ++service) {
-      if (cursors[service] > 0) groups.push_back({service, 0, cursors[service]});
+      if (cursors[service] > 0) groups.push_back({service, 0, cursors[service], 0});
     }
-    std::ranges::sort(groups, is_padded_text_less,
-                      [&](const ServiceGroup& group) { return services_.get_strings()[group.service]; });
+    sort_groups(groups);
     for (uint32_t row = order_.size(); ServiceGroup & group : groups)
       cursors[group.service] = group.first_row = std::exchange(row, row + group.row_count);
     order_.extend(keys.size());
     for (size_t index = 0; index < keys.size(); ++index) order_[cursors[row_services[index]]++] = keys[index].row;
+  }
+
+  // Sorts by the 8 bytes after those that all services share, and compares texts only where these are equal.
+  void sort_groups(Buffer<ServiceGroup>& groups) const {
+    const auto get_service = [&](const ServiceGroup& group) { return services_.get_strings()[group.service]; };
+    std::string_view prefix = get_service(groups[0]);
+    for (const ServiceGroup& group : groups) prefix = {prefix.begin(), std::ranges::mismatch(prefix, get_service(group)).in1};
+    for (ServiceGroup& group : groups) group.sort_key = load_sort_key(get_service(group), prefix.size());
+    radix_sort(groups, 64, [](const ServiceGroup& group) { return group.sort_key; });
+    for (ServiceGroup* first = groups.begin(); first != groups.end();) {
+      ServiceGroup* const end = std::find_if(first + 1, groups.end(), [&](const ServiceGroup& group) { return group.sort_key != first->sort_key; });
+      if (end - first > 1) std::ranges::sort(first, end, is_padded_text_less, get_service);
+      first = end;
+    }
   }
 
   // Whether the middle rows of a service alternate between batches. It then has several senders, whose batches in

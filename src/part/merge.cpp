@@ -1,6 +1,5 @@
 #include <algorithm>
 #include <deque>
-#include <queue>
 
 #include "common/encoding.h"
 #include "common/result.h"
@@ -21,12 +20,6 @@ constexpr int64_t kKeyWindowNs = kKeyWindowTime.count();
 // The rows of one service that are due, in output order.
 class DueRows {
  public:
-  struct Entry {
-    int64_t timestamp_ns;
-    uint32_t source_index;
-    uint32_t row;
-  };
-
   void clear() {
     entries_.resize(0);
     move_budget_ = kMovesPerRow;
@@ -36,18 +29,20 @@ class DueRows {
   // the back. If that moves too many rows, the rest are only appended, and sort_entries orders them.
   void add_rows(uint32_t source_index, uint32_t first_row, std::span<const int64_t> timestamps) {
     size_t count = timestamps.size();
-    const Entry* const old_end = entries_.extend(count);
+    const DueRow* const old_end = entries_.extend(count);
     const auto make_entry = [&](size_t index) {
-      return Entry{timestamps[index], source_index, static_cast<uint32_t>(first_row + index)};
+      return DueRow{timestamps[index], (uint64_t{source_index} << 32) + first_row + index};
     };
-    Entry* const begin = entries_.begin();
-    Entry* old = begin + (old_end - begin);
+    DueRow* const begin = entries_.begin();
+    DueRow* old = begin + (old_end - begin);
     if (move_budget_ >= 0) {
       while (count > 0 && old != begin) {
         // Written without a branch, because the interleaving is random.
-        const Entry candidates[] = {make_entry(count - 1), old[-1]};
-        const auto takes_old = static_cast<size_t>(old[-1].timestamp_ns > timestamps[count - 1]);
-        old[count - 1] = candidates[takes_old];
+        const int64_t timestamp_ns = timestamps[count - 1];
+        const auto takes_old = static_cast<size_t>(old[-1].timestamp_ns > timestamp_ns);
+        const uint64_t position = make_entry(count - 1).position;
+        old[count - 1] = {std::max(old[-1].timestamp_ns, timestamp_ns),
+                          position ^ ((position ^ old[-1].position) & (0 - takes_old))};
         old -= takes_old;
         count -= 1 - takes_old;
       }
@@ -56,10 +51,10 @@ class DueRows {
     for (size_t index = 0; index < count; ++index) old[index] = make_entry(index);
   }
 
-  std::span<Entry> sort_entries() {
+  std::span<DueRow> sort_entries() {
     if (move_budget_ >= 0) return entries_;
-    const auto [first, last] = std::ranges::minmax(entries_, {}, &Entry::timestamp_ns);
-    const auto get_offset = [&](const Entry& entry) {
+    const auto [first, last] = std::ranges::minmax(entries_, {}, &DueRow::timestamp_ns);
+    const auto get_offset = [&](const DueRow& entry) {
       return subtract_timestamps(entry.timestamp_ns, first.timestamp_ns);
     };
     radix_sort(entries_, std::bit_width(get_offset(last)), get_offset);
@@ -69,7 +64,7 @@ class DueRows {
  private:
   static constexpr ptrdiff_t kMovesPerRow = 8;
 
-  Buffer<Entry> entries_;
+  Buffer<DueRow> entries_;
   ptrdiff_t move_budget_ = 0;
 };
 
@@ -131,42 +126,53 @@ class Merger {
   }
 
  private:
-  struct HasLaterService {
-    bool operator()(const MergeSource* left, const MergeSource* right) const {
-      return is_padded_text_less(right->get_service(), left->get_service());
-    }
-  };
-
   void check_cancellation() const {
     if (is_cancelled_.load(std::memory_order_relaxed)) throw_failure(ErrorCode::kCancelled, "the merge was cancelled");
   }
 
-  void merge_segment(const MergedSegment& segment) {
+  void merge_segment(MergedSegment segment) {
+    std::ranges::sort(segment.sources, {},
+                      [](const SourceSegment& source) { return std::pair(source.source_index, source.segment_index); });
     std::deque<MergeSource> sources;
-    for (const SourceSegment& source : segment.sources) {
-      waiting_sources_.push(&sources.emplace_back(parts_[source.source_index], source.segment_index, format_version_));
-    }
-    while (!waiting_sources_.empty()) merge_next_service();
+    for (const SourceSegment& source : segment.sources)
+      open_sources_.push_back(&sources.emplace_back(parts_[source.source_index], source.segment_index, format_version_));
+    
+    while (select_active_sources()) merge_service();
     writer_.end_segment(segment.is_outlying);
   }
 
-  void merge_next_service() {
-    service_.clear();
-    service_.append(waiting_sources_.top()->get_service());
-    writer_.begin_service(service_.get_view(), false);
-    for (; !waiting_sources_.empty() && waiting_sources_.top()->get_service() == service_.get_view();
-         waiting_sources_.pop()) {
-      active_sources_.push_back(waiting_sources_.top());
+  // Most sources have each service, so a scan takes fewer comparisons than a heap. Returns false if none has rows left.
+  bool select_active_sources() {
+    std::erase_if(open_sources_, std::mem_fn(&MergeSource::is_exhausted));
+    if (open_sources_.empty()) return false;
+    __uint128_t min_prefix = open_sources_[0]->get_service_prefix();
+    for (const MergeSource* source : open_sources_) min_prefix = std::min(min_prefix, source->get_service_prefix());
+    active_sources_.resize(open_sources_.size());
+    size_t count = 0;
+    for (MergeSource* source : open_sources_) {
+      active_sources_[count] = source;
+      count += static_cast<size_t>(source->get_service_prefix() == min_prefix);
     }
-    std::ranges::sort(active_sources_, {}, &MergeSource::get_block_index_offset);
+    active_sources_.resize(count);
+    std::string_view service = active_sources_[0]->get_service();
+    const auto has_other_service = [&](const MergeSource* source) {
+      return !are_padded_texts_equal(source->get_service(), service);
+    };
+    if (std::ranges::any_of(active_sources_, has_other_service)) {
+      service = std::ranges::min(active_sources_, is_padded_text_less, &MergeSource::get_service)->get_service();
+      std::erase_if(active_sources_, has_other_service);
+    }
+    return true;
+  }
+
+  void merge_service() {
+    service_.clear();
+    service_.append(active_sources_[0]->get_service());
+    writer_.begin_service(service_.get_view(), false);
     while (!active_sources_.empty()) {
       check_cancellation();
       if (!copy_first_granule()) repack_due_rows();
-      std::erase_if(active_sources_, [&](MergeSource* source) {
-        if (source->advance_cursor(writer_)) return false;
-        if (!source->is_exhausted()) waiting_sources_.push(source);
-        return true;
-      });
+      std::erase_if(active_sources_, [&](MergeSource* source) { return !source->advance_cursor(writer_); });
     }
   }
 
@@ -198,31 +204,34 @@ class Merger {
       }
     }
     due_rows_.clear();
+    size_t max_row_weight = 0;
     for (uint32_t index = 0; index < active_sources_.size(); ++index) {
       MergeSource& source = *active_sources_[index];
       if (source.get_next_key() >= end_key) continue;
       const uint32_t first_row = source.get_row();
       due_rows_.add_rows(index, first_row, source.take_rows(end_key));
+      max_row_weight = std::max(max_row_weight, source.get_max_row_weight());
     }
-    std::span<DueRows::Entry> entries = due_rows_.sort_entries();
+    std::span<DueRow> entries = due_rows_.sort_entries();
     if (std::ranges::any_of(active_sources_, &MergeSource::has_omitted_rows)) {
-      entries = {entries.begin(), std::ranges::remove_if(entries, [&](const DueRows::Entry& entry) {
-                                    return active_sources_[entry.source_index]->omit_row(entry.row,
+      entries = {entries.begin(), std::ranges::remove_if(entries, [&](const DueRow& entry) {
+                                    return active_sources_[entry.get_source_index()]->omit_row(entry.get_row(),
                                                                                          writer_.get_histogram());
                                   }).begin()};
     }
-    run_kernel<&Merger::copy_rows>(this, entries);
+    copy_rows(entries, max_row_weight);
   }
 
-  WINTRAIL_KERNEL void copy_rows(std::span<const DueRows::Entry> entries) {
-    MergeSource* const* sources = active_sources_.data();
-    for (const DueRows::Entry& entry : entries) {
+  void copy_rows(std::span<const DueRow> rows, size_t max_row_weight) {
+    while (!rows.empty()) {
       GranuleEncoder& encoder = writer_.begin_row();
-      if (encoder.get_row_count() == 0) [[unlikely]] {
+      if (encoder.get_row_count() == 0) {
         check_cancellation();
         encoder.limit_epoch();
       }
-      sources[entry.source_index]->copy_row(entry.row, entry.timestamp_ns, writer_.get_granule_count(), encoder);
+      const size_t count = std::min({rows.size(), MergeSource::kMaxCopiedRows, encoder.count_fitting_rows(max_row_weight)});
+      MergeSource::copy_rows(rows.first(count), active_sources_.data(), writer_.get_granule_count(), encoder);
+      rows = rows.subspan(count);
     }
   }
 
@@ -246,8 +255,8 @@ class Merger {
   uint32_t format_version_;
   PartWriter writer_;
   const std::atomic<bool>& is_cancelled_;
-  // Sources whose next row has a later service than service_.
-  std::priority_queue<MergeSource*, std::vector<MergeSource*>, HasLaterService> waiting_sources_;
+  // Those of the current segment, in block order.
+  std::vector<MergeSource*> open_sources_;
   // Sources whose next row has service_, in block order.
   std::vector<MergeSource*> active_sources_;
   ByteBuffer service_;

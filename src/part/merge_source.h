@@ -19,6 +19,14 @@ struct RowKey {
   auto operator<=>(const RowKey&) const = default;
 };
 
+struct DueRow {
+  uint32_t get_source_index() const { return position >> 32; }
+  uint32_t get_row() const { return position; }
+
+  int64_t timestamp_ns;
+  uint64_t position;  // One word, so that it is selected without a branch.
+};
+
 // One source of a merge.
 struct SourcePart {
   const PartInput& file;
@@ -36,11 +44,15 @@ class MergeSource {
  public:
   MergeSource(SourcePart& part, size_t segment_index, uint32_t result_format_version);
 
+  static constexpr size_t kMaxCopiedRows = 256;
+
   uint32_t get_block_index_offset() const { return block_index_offset_; }
 
   bool is_exhausted() const { return granule_ == nullptr; }
   // Of the next row. The service is padded, and valid until advance_cursor.
   std::string_view get_service() const { return run_->service; }
+  // Its first 16 bytes, in an integer that orders like them.
+  __uint128_t get_service_prefix() const { return service_prefix_; }
   RowKey get_next_key() const { return {timestamp_ns_, block_index_offset_}; }
   uint32_t get_row() const { return row_; }
   // Of the current run's last row.
@@ -51,28 +63,16 @@ class MergeSource {
 
   // Each consumes rows of the current run, and advance_cursor must follow.
   void copy_granule(PartWriter& writer);
-  // Takes the rows before `end_key`, which the next row is, for copy_row. Returns their timestamps.
+  // Takes the rows before `end_key`, which the next row is, for copy_rows. Returns their timestamps.
   std::span<const int64_t> take_rows(RowKey end_key);
   // Returns whether the next row has the same service.
   bool advance_cursor(PartWriter& writer);
 
-  // Adds a row that was taken to `encoder`, whose granule will have the index `output_granule`.
-  [[gnu::always_inline]] void copy_row(uint32_t row, int64_t timestamp_ns, uint32_t output_granule,
-                                       GranuleEncoder& encoder) {
-    if (decoded_.mapped_granule != output_granule) [[unlikely]] {
-      reset_maps(output_granule, encoder);
-    }
-    if (row % kPrefetchInterval == 0) [[unlikely]] {
-      prefetch_rows(row);
-    }
-    uint32_t& level_index = decoded_.level_map[decoded_.level_indexes[row]];
-    if (level_index == kUnmappedIndex) [[unlikely]] {
-      level_index = encoder.intern_level(granule_->levels[decoded_.level_indexes[row]]);
-    }
-    encoder.add_row_key(timestamp_ns, decoded_.block_indexes[row] + block_index_offset_, level_index);
-    encoder.get_messages().copy_row(*decoded_.messages, row, decoded_.message_map);
-    encoder.get_fields().copy_row(*decoded_.fields, row, decoded_.field_map);
-  }
+  // Bounds what a row of the granule that take_rows has decoded adds to the weight.
+  size_t get_max_row_weight() const { return decoded_.max_row_weight; }
+  // Adds up to kMaxCopiedRows `rows`, which were taken from `sources`, to `encoder`, whose granule will have the index `output_granule`.
+  static void copy_rows(std::span<const DueRow> rows, MergeSource* const* sources, uint32_t output_granule,
+                        GranuleEncoder& encoder);
 
   bool has_omitted_rows() const { return !omitted_rows_.empty(); }
   // For a row that was taken. If it is to be omitted, removes it from `histogram` and returns true.
@@ -87,19 +87,19 @@ class MergeSource {
     std::span<const int64_t> timestamps;
     std::span<const uint8_t> level_indexes;
     std::span<const uint32_t> block_indexes;
-    const MessageDecoder* messages = nullptr;
-    const FieldDecoder* fields = nullptr;
+    size_t max_row_weight = 0;
 
     uint32_t mapped_granule = kUnmappedIndex;
     uint64_t mapped_epoch = 0;
     Buffer<uint32_t> level_map;
-    MessageEncoder::SourceMap message_map;
-    FieldEncoder::SourceMap field_map;
+    MessageEncoder::Source messages;
+    FieldEncoder::Source fields;
   };
 
   void decode_granule();
   void prefetch_rows(uint32_t row) const;
   void reset_maps(uint32_t output_granule, GranuleEncoder& encoder);
+  void open_run(const ServiceRun& run);
   bool advance_run();
   void advance_granule();
 
@@ -115,6 +115,7 @@ class MergeSource {
   std::vector<uint32_t> omitted_rows_;
   bool is_copyable_ = false;
   const ServiceRun* run_ = nullptr;
+  __uint128_t service_prefix_ = 0;
   uint32_t row_ = 0;
   int64_t timestamp_ns_ = 0;
   Decoded decoded_;

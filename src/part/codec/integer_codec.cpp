@@ -43,20 +43,32 @@ WINTRAIL_KERNEL ValueRange measure_range(std::span<const uint32_t> values) {
   return {min_value, max_value, count_equal_values(values, min_value)};
 }
 
+WINTRAIL_KERNEL uint32_t measure_gaps(std::span<const uint32_t> offsets) {
+  uint32_t max_gap = 0;
+  for (size_t index = 1; index < offsets.size(); ++index) max_gap = std::max(max_gap, offsets[index] - offsets[index - 1]);
+  return max_gap;
+}
+
 size_t count_packed_bytes(size_t value_count, uint32_t bit_width) { return ((value_count * bit_width) + 7) / 8; }
 
 WINTRAIL_KERNEL void pack_bits(std::span<const uint32_t> values, uint32_t min_value, uint32_t bit_width,
                                char* destination) {
-  BitWriter writer(destination);
+  using Values = uint32_t __attribute__((ext_vector_type(8)));
+  using Pairs = uint64_t __attribute__((ext_vector_type(4)));
+  const auto mask = static_cast<uint32_t>(make_low_mask(bit_width));
   size_t index = 0;
-  // Four values fit one store.
-  for (; bit_width <= 14 && index + 4 <= values.size(); index += 4) {
-    const auto join_pair = [&](size_t first) -> uint64_t {
-      return (values[first] - min_value) | ((values[first + 1] - min_value) << bit_width);
-    };
-    writer.write_bits(join_pair(index) | (join_pair(index + 2) << (2 * bit_width)), 4 * bit_width);
+  // Eight values take whole bytes.
+  for (; bit_width < 16 && index + 8 <= values.size(); index += 8, destination += bit_width) {
+    Values group;
+    std::memcpy(&group, &values[index], sizeof group);
+    const auto halves = __builtin_bit_cast(Pairs, (group - min_value) & mask);
+    const Pairs pairs = (halves & UINT32_MAX) | ((halves >> 32) << bit_width);
+    const auto quads = pairs.even | (pairs.odd << (2 * bit_width));
+    store_unaligned<uint64_t>(destination, quads[0] | (quads[1] << (4 * bit_width)));
+    store_unaligned<uint64_t>(destination + sizeof(uint64_t), quads[1] >> (64 - (4 * bit_width)));
   }
-  for (; index < values.size(); ++index) writer.write_bits(values[index] - min_value, bit_width);
+  BitWriter writer(destination);
+  for (const uint32_t value : values.subspan(index)) writer.write_bits((value - min_value) & mask, bit_width);
 }
 
 WINTRAIL_KERNEL void unpack_bits(const char* bytes, uint32_t min_value, uint32_t bit_width,
@@ -234,6 +246,10 @@ void write_integers(ByteBuffer& output, std::span<const uint32_t> values, Effort
   if (bit_width > 0) run_kernel<pack_bits>(values, range.min_value, bit_width, output.extend(packed_byte_count));
 }
 
+void write_low_bits(ByteBuffer& output, std::span<const uint32_t> values, uint32_t bit_width) {
+  if (bit_width > 0) run_kernel<pack_bits>(values, 0, bit_width, output.extend(count_packed_bytes(values.size(), bit_width)));
+}
+
 void read_integers(ByteReader& input, std::span<uint32_t> values) {
   read_leading_integers(input, values.size(), values);
 }
@@ -351,5 +367,7 @@ Buffer<uint32_t> invert_permutation(std::span<const uint32_t> permutation) {
 }
 
 uint32_t find_max_value(std::span<const uint32_t> values) { return run_kernel<measure_range>(values).max_value; }
+
+size_t find_max_gap(std::span<const uint32_t> offsets) { return run_kernel<measure_gaps>(offsets); }
 
 }  // namespace wintrail::columnar

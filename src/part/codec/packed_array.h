@@ -13,8 +13,7 @@ namespace wintrail::columnar {
 inline void write_packed_array(ByteBuffer& output, std::span<const uint32_t> values) {
   const size_t bit_width = std::bit_width(find_max_value(values) | 1);
   write_varint(output, bit_width);
-  BitWriter writer(output.extend(((values.size() * bit_width) + 7) / 8));
-  for (const uint32_t value : values) writer.write_bits(value, bit_width);
+  write_low_bits(output, values, bit_width);
 }
 
 // Refers to the bytes of its input.

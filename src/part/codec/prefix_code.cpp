@@ -46,7 +46,7 @@ uint32_t select_mantissa_bits(size_t value_count, uint32_t range) {
 }
 
 WINTRAIL_KERNEL void count_symbols(std::span<const uint32_t> values, uint32_t min_value, uint32_t max_value,
-                                   uint32_t mantissa_bits, uint8_t* __restrict symbols, SymbolCounts& counts) {
+                                   uint32_t mantissa_bits, uint8_t* __restrict symbols, std::span<uint32_t> counts) {
   if (max_value - min_value <= INT32_MAX) {
     for (size_t index = 0; index < values.size(); ++index) {
       symbols[index] = compute_symbol_by_conversion(values[index] - min_value, mantissa_bits);
@@ -56,14 +56,17 @@ WINTRAIL_KERNEL void count_symbols(std::span<const uint32_t> values, uint32_t mi
                            [&](uint32_t value) { return compute_symbol(value - min_value, mantissa_bits); });
   }
   // Separate tables keep a frequent symbol from serialising the increments.
-  std::array<SymbolCounts, 4> partial_counts{};
+  std::array<SymbolCounts, 4> partial_counts;
+  for (size_t first = 0; first < counts.size(); first += 32) {
+    for (SymbolCounts& table : partial_counts) std::fill_n(&table[first], 32, 0);
+  }
   size_t index = 0;
   for (; index + 4 <= values.size(); index += 4) {
 #pragma unroll
     for (size_t lane = 0; lane < 4; ++lane) ++partial_counts[lane][symbols[index + lane]];
   }
   for (; index < values.size(); ++index) ++partial_counts[0][symbols[index]];
-  for (size_t symbol = 0; symbol < kMaxSymbolCount; ++symbol) {
+  for (size_t symbol = 0; symbol < counts.size(); ++symbol) {
     counts[symbol] =
         partial_counts[0][symbol] + partial_counts[1][symbol] + partial_counts[2][symbol] + partial_counts[3][symbol];
   }
@@ -297,7 +300,7 @@ PrefixEncoder::PrefixEncoder(std::span<const uint32_t> values, uint32_t min_valu
       symbol_count_(compute_symbol(max_value - min_value, mantissa_bits_) + 1),
       symbols_(values.size()) {
   SymbolCounts counts;
-  run_kernel<count_symbols>(values, min_value, max_value, mantissa_bits_, symbols_.data(), counts);
+  run_kernel<count_symbols>(values, min_value, max_value, mantissa_bits_, symbols_.data(), std::span(counts).first(symbol_count_));
   run_kernel<assign_code_lengths>(std::span(counts).first(symbol_count_), values.size(), code_lengths_);
   for (uint32_t symbol = 0; symbol < symbol_count_; ++symbol) {
     bit_count_ += uint64_t{counts[symbol]} * (code_lengths_[symbol] + count_extra_bits(symbol, mantissa_bits_));

@@ -8,6 +8,12 @@
 
 namespace wintrail::columnar {
 
+// Returns the 8 bytes of padded `text` from `offset` on, with zeros after its end, in an integer that orders like them.
+inline uint64_t load_sort_key(std::string_view text, size_t offset) {
+  offset = std::min(offset, text.size());
+  return __builtin_bswap64(load_unaligned<uint64_t>(text.data() + offset) & make_low_mask(8 * (text.size() - offset)));
+}
+
 // One pass of radix_sort. `offsets` has an element for each value of the digit that starts at bit `shift`.
 template <class T, class GetKey>
 WINTRAIL_KERNEL void sort_by_digit(std::span<const T> items, GetKey get_key, unsigned shift,

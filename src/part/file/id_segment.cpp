@@ -114,20 +114,8 @@ class PageWriter {
     write_varint(output, keys.size());
     write_varint(output,
                  low_bits + (list_hashes_.empty() ? 0 : kListsFlag) + (layout_.dropped_bits * kDroppedBitsUnit));
-    const size_t slot_byte_count = layout_.count_slot_bytes(keys.size(), low_bits);
-    char* const slot_bytes = output.extend(slot_byte_count + (((keys.size() * low_bits) + 7) / 8));
-    std::memset(slot_bytes, 0, slot_byte_count);
-    BitWriter low_writer(slot_bytes + slot_byte_count);
-    const uint64_t low_mask = make_low_mask(low_bits);
-    // The current word stays in a register, since loading what was just stored would be slow.
-    uint64_t word = 0;
-    size_t word_index = 0;
-    for (size_t index = 0; index < keys.size(); ++index) {
-      const size_t position = (uint64_t{keys[index]} >> low_bits) + index;
-      word = (std::exchange(word_index, position / 64) == position / 64 ? word : 0) | (uint64_t{1} << (position % 64));
-      store_unaligned(slot_bytes + (sizeof word * word_index), word);
-      low_writer.write_bits(keys[index] & low_mask, low_bits);
-    }
+    write_slots(output, low_bits);
+    write_low_bits(output, keys, low_bits);
     if (list_hashes_.empty()) return;
     write_varint(output, list_hashes_.size());
     write_packed_array(output, list_hashes_);
@@ -139,6 +127,18 @@ class PageWriter {
   // Under 2% of the slots have this many keys by chance.
   static constexpr ptrdiff_t kMinCrowdedSlotSize = 4;
   static constexpr ptrdiff_t kMinListSize = 3;
+
+  // Setting a byte for each bit makes the stores independent.
+  [[gnu::always_inline]] void write_slots(ByteBuffer& output, unsigned low_bits) {
+    const size_t byte_count = layout_.count_slot_bytes(sorted_.size(), low_bits);
+    marks_.assign(8 * byte_count, 0);
+    char* mark = marks_.data();
+#pragma unroll 4
+    for (const uint64_t key : std::span(sorted_)) mark++[key >> low_bits] = 1;
+    char* const bytes = output.extend(byte_count);
+    for (size_t offset = 0; offset < byte_count; offset += sizeof(uint64_t))
+      store_unaligned<uint64_t>(bytes + offset, TextWindow(&marks_[8 * offset]).match_byte(1));
+  }
 
   // Moves the keys of recurring hashes from sorted_ to lists. A hash that spans two slots may get two lists.
   [[gnu::always_inline]] void extract_lists(unsigned low_bits) {
@@ -184,6 +184,7 @@ class PageWriter {
   Buffer<uint32_t> list_gaps_;
   Buffer<uint32_t> offsets_;
   Buffer<uint32_t> sorted_;
+  ByteBuffer marks_;
 };
 
 void write_pages(SectionWriter& output, const IdEntries& unsorted, Effort effort, unsigned dropped_bits,

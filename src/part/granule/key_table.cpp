@@ -6,19 +6,6 @@
 namespace wintrail::columnar {
 namespace {
 
-WINTRAIL_KERNEL void intern_texts(std::span<const std::string_view> texts, StringDictionary& dictionary,
-                                  uint32_t* indexes) {
-  dictionary.intern_all(texts.size(), [&](size_t index) { return TaggedText{texts[index]}; }, indexes);
-}
-
-void write_texts(ByteBuffer& output, std::span<const std::string_view> texts, Effort effort) {
-  StringDictionary dictionary;
-  const Buffer<uint32_t> indexes(texts.size());
-  run_kernel<intern_texts>(texts, dictionary, indexes.data());
-  write_strings(output, dictionary.get_strings(), effort);
-  write_integers(output, indexes, effort);
-}
-
 void read_texts(ByteReader& input, size_t count, StringList& dictionary, Buffer<uint32_t>& indexes) {
   read_strings(input, count, dictionary);
   indexes.resize(count);
@@ -48,29 +35,50 @@ uint32_t KeyTable::intern_long_name(std::string_view text, uint32_t tag) {
   return run_kernel<&StringDictionary::intern>(&long_names_, text, tag);
 }
 
-// Equals write_texts, but parents have ids already.
-void KeyTable::write_parents(ByteBuffer& output, std::span<const uint32_t> ids, Effort effort) const {
-  const Buffer<uint32_t> parent_indexes(parents_.size(), UINT32_MAX);
-  StringList parents;
-  Buffer<uint32_t> indexes;
-  for (const uint32_t id : ids) {
-    uint32_t& index = parent_indexes[get_key(id).tag >> kKeyKindBits];
-    if (index == UINT32_MAX) {
-      index = parents.size();
-      parents.push_back(get_parent(id));
-    }
-    indexes.push_back(index);
-  }
-  write_strings(output, parents, effort);
-  write_integers(output, indexes, effort);
+WINTRAIL_KERNEL void KeyTable::intern_new_names() {
+  const auto intern_names = [&](const ShortTextDictionary& names, Buffer<uint32_t>& ids) __attribute__((always_inline)) {
+    const std::span<const ShortText> new_names = names.get_entries().subspan(ids.size());
+    names_.intern_all(new_names.size(), [&](size_t index) { return TaggedText{resolve_name(new_names[index]).text}; },
+                      ids.extend(new_names.size()));
+  };
+  intern_names(parents_, parent_name_ids_);
+  intern_names(keys_, leaf_name_ids_);
 }
 
-void KeyTable::write_keys(ByteBuffer& output, std::span<const uint32_t> ids, Effort effort) const {
+Buffer<uint32_t> KeyTable::list_name_ids(std::span<const uint32_t> key_ids) {
+  run_kernel<&KeyTable::intern_new_names>(this);
+  Buffer<uint32_t> name_ids(2 * key_ids.size());
+  for (size_t index = 0; index < key_ids.size(); ++index) {
+    name_ids[index] = parent_name_ids_[get_key(key_ids[index]).tag >> kKeyKindBits];
+    name_ids[key_ids.size() + index] = leaf_name_ids_[key_ids[index]];
+  }
+  return name_ids;
+}
+
+StringList KeyTable::gather_names(std::span<uint32_t> name_ids) const {
+  const Buffer<uint32_t> indexes(names_.size(), UINT32_MAX);
+  Buffer<uint32_t> distinct_ids(name_ids.size());
+  uint32_t count = 0;
+  // Without a branch, because whether a name is new is unpredictable.
+  for (uint32_t& id : name_ids) {
+    distinct_ids[count] = id;
+    uint32_t& index = indexes[id];
+    id = index = std::min(index, count);
+    count += static_cast<uint32_t>(index == count);
+  }
+  StringList names;
+  run_kernel<gather_strings>(names_.get_strings(), distinct_ids.get_span(0, count), names);
+  return names;
+}
+
+void KeyTable::write_keys(ByteBuffer& output, std::span<const uint32_t> ids, Effort effort) {
   write_count(output, ids.size());
-  write_parents(output, ids, effort);
-  const Buffer<std::string_view> texts(ids.size());
-  std::ranges::transform(ids, texts.begin(), [&](uint32_t id) { return get_key(id).text; });
-  write_texts(output, texts, effort);
+  const Buffer<uint32_t> name_ids = list_name_ids(ids);
+  for (const size_t first : {size_t{0}, ids.size()}) {
+    const std::span<uint32_t> indexes = name_ids.get_span(first, ids.size());
+    write_strings(output, gather_names(indexes), effort);
+    write_integers(output, indexes, effort);
+  }
   const Buffer<uint32_t> kinds(ids.size());
   std::ranges::transform(ids, kinds.begin(), [&](uint32_t id) { return get_kind(id); });
   write_integers(output, kinds, effort);
@@ -84,6 +92,9 @@ std::span<const NameCode> KeyTable::list_name_codes() {
 
 void KeyTable::clear() {
   name_codes_.clear();
+  names_.clear(0);
+  parent_name_ids_.clear();
+  leaf_name_ids_.clear();
   parents_.clear(0);
   keys_.clear(0);
   long_names_.clear(0);

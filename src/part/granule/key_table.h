@@ -16,6 +16,8 @@ namespace wintrail::columnar {
 // Assigns ids to keys, in order of first use. All texts must be padded.
 class KeyTable {
  public:
+  static constexpr size_t kKeyWeight = 48;
+
   size_t size() const { return keys_.size(); }
 
   // Returns the parent's id.
@@ -44,12 +46,15 @@ class KeyTable {
     return long_names_.get_strings().bytes.size() + (kKeyWeight * (parents_.size() + size()));
   }
 
+  // Returns the parents of `key_ids` and then their leaves, as numbers that are equal for equal names.
+  Buffer<uint32_t> list_name_ids(std::span<const uint32_t> key_ids);
+  // Returns the distinct names in order of first use, and replaces each of `name_ids` by its index among them.
+  StringList gather_names(std::span<uint32_t> name_ids) const;
   // Writes what KeyList reads.
-  void write_keys(ByteBuffer& output, std::span<const uint32_t> ids, Effort effort) const;
+  void write_keys(ByteBuffer& output, std::span<const uint32_t> ids, Effort effort);
   void clear();
 
  private:
-  static constexpr size_t kKeyWeight = 48;
   // A name with this tag holds an index into long_names_.
   static constexpr uint32_t kLongNameTag = ShortText::kMaxTag;
 
@@ -60,7 +65,7 @@ class KeyTable {
     const std::array<uint32_t, sizeof(ShortText) / sizeof(uint32_t)> index = {intern_long_name(text, tag)};
     return ShortText({reinterpret_cast<const char*>(index.data()), sizeof index[0]}, kLongNameTag);
   }
-  void write_parents(ByteBuffer& output, std::span<const uint32_t> ids, Effort effort) const;
+  WINTRAIL_KERNEL void intern_new_names();
   uint32_t intern_long_name(std::string_view text, uint32_t tag);
 
   TaggedText resolve_name(const ShortText& name) const {
@@ -74,6 +79,10 @@ class KeyTable {
   ShortTextDictionary keys_;
   StringDictionary long_names_;
   Buffer<NameCode> name_codes_;
+  // The index in names_ of each parent and of the leaf of each key, as far as list_name_ids has needed them.
+  StringDictionary names_;
+  Buffer<uint32_t> parent_name_ids_;
+  Buffer<uint32_t> leaf_name_ids_;
 };
 
 // The keys of one granule.

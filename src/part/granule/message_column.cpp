@@ -1,7 +1,9 @@
 #include "part/granule/message_column.h"
 
+#include "part/codec/appender.h"
 #include "part/codec/integer_codec.h"
 #include "part/granule/id_hash.h"
+#include "part/granule/message_ids.h"
 #include "part/granule/number_columns.h"
 
 namespace wintrail::columnar {
@@ -36,8 +38,19 @@ void MessageDecoder::read_variables(ByteReader input) {
   read_numbers(input, {templates, template_indexes}, numbers);
 }
 
-void MessageEncoder::prefetch_rows(const MessageDecoder& source, uint32_t row, uint32_t row_count,
-                                   const SourceMap& map) {
+void MessageEncoder::Source::reset_handles() {
+  template_handles.assign(decoder->templates.size(), kUnmappedIndex);
+  line_handles.assign(decoder->lines.get_dictionary().size(), kUnmappedIndex);
+}
+
+size_t MessageEncoder::Source::bound_row_weight() const {
+  return DictionaryColumn::bound_weight(find_max_gap(decoder->templates.offsets)) +
+         LineEncoder::bound_row_weight(decoder->lines) + (sizeof(uint32_t) * find_max_gap(decoder->number_offsets)) +
+         (find_max_gap(decoder->hex_offsets) * (sizeof(uint32_t) + find_max_gap(decoder->hex_values.offsets)));
+}
+
+void MessageEncoder::Source::prefetch_rows(uint32_t row, uint32_t row_count) const {
+  const MessageDecoder& source = *decoder;
   prefetch_next_line(&source.template_indexes[row]);
   prefetch_next_line(&source.number_offsets[row]);
   prefetch_next_line(&source.hex_offsets[row]);
@@ -47,7 +60,40 @@ void MessageEncoder::prefetch_rows(const MessageDecoder& source, uint32_t row, u
   // Entries are in order of first use, so new ones follow the greatest index.
   const uint32_t index = std::ranges::max(source.template_indexes.get_span(row, row_count));
   prefetch_next_line(&source.templates.offsets[index]);
-  prefetch_next_line(&map.template_handles[index]);
+  prefetch_next_line(&template_handles[index]);
+}
+
+WINTRAIL_KERNEL void MessageEncoder::copy_columns(std::span<Source* const> sources, const uint32_t* rows) {
+  {
+    BufferAppender numbers(numbers_);
+    for (size_t index = 0; index < sources.size(); ++index) {
+      const MessageDecoder& source = *sources[index]->decoder;
+      const size_t row = rows[index];
+      if (source.lines.has_row_lines(row)) [[unlikely]] {
+        lines_.copy_row(templates_.size() + index, source.lines, row, sources[index]->line_handles.data());
+      }
+      const size_t count = source.number_offsets[row + 1] - source.number_offsets[row];
+      const uint32_t* const first = &source.numbers[source.number_offsets[row]];
+      copy_padded(numbers.extend(count), first, count * sizeof(uint32_t));
+    }
+  }
+  {
+    StringAppender hex_values(hex_values_);
+    for (size_t index = 0; index < sources.size(); ++index) {
+      const MessageDecoder& source = *sources[index]->decoder;
+      const uint32_t* const offsets = &source.hex_offsets[rows[index]];
+      hex_values.append(source.hex_values, offsets[0], offsets[1] - offsets[0]);
+    }
+  }
+  templates_.add_cached_texts(sources.size(), [=](size_t index) __attribute__((always_inline)) {
+    const Source& source = *sources[index];
+    const uint32_t entry = source.decoder->template_indexes[rows[index]];
+    return DictionaryColumn::CachedText{source.decoder->templates[entry], 0, source.template_handles[entry]};
+  });
+}
+
+void MessageEncoder::copy_rows(std::span<Source* const> sources, const uint32_t* rows) {
+  run_kernel<&MessageEncoder::copy_columns>(this, sources, rows);
 }
 
 void MessageEncoder::split_queue() {
@@ -55,9 +101,8 @@ void MessageEncoder::split_queue() {
   const StringList& templates = splitter_.split_messages(messages, numbers_, hex_values_);
   templates_.add_texts(templates);
   for (size_t index = 0; index < messages.size(); ++index) {
-    if (needs_scan(MessageTemplate(templates[index]))) collect_id_hashes(messages[index], scanned_id_hashes_);
+    if (needs_id_scan(MessageTemplate(templates[index]))) collect_id_hashes(messages[index], scanned_id_hashes_);
   }
-  scanned_row_count_ += messages.size();
   queued_weight_ = 0;
 }
 
@@ -102,17 +147,15 @@ void MessageEncoder::write_variables(ByteBuffer& output, Effort effort) {
   write_numbers(output, {templates_.get_dictionary().get_strings(), templates_.get_indexes()}, numbers_, effort);
 }
 
-bool MessageEncoder::measure_messages(std::span<ServiceRun> runs) const {
+void MessageEncoder::measure_copied_messages(std::span<ServiceRun> runs) const {
   // The size of a template's text, and its numbers of numbers and hex values.
   using Counts = uint64_t __attribute__((ext_vector_type(2)));
   const StringList& templates = templates_.get_dictionary().get_strings();
   const Buffer<Counts> template_counts(templates.size());
-  bool has_empty_template = false;
   for (size_t index = 0; index < templates.size(); ++index) {
     const MessageTemplate entry(templates[index]);
     template_counts[index] =
         Counts{entry.get_text().size(), (uint64_t{entry.get_hex_count()} << 32) | entry.get_number_count()};
-    has_empty_template |= entry.get_text().empty();
   }
   const Buffer<uint64_t> line_byte_counts(runs.size(), 0);
   lines_.visit_rows([&, run = size_t{0}](size_t row, std::span<const uint32_t> lines) mutable {
@@ -134,7 +177,22 @@ bool MessageEncoder::measure_messages(std::span<ServiceRun> runs) const {
     numbers += number_count;
     hex_offset += hex_count;
   }
-  return has_empty_template;
+}
+
+bool MessageEncoder::measure_messages(std::span<ServiceRun> runs) const {
+  if (has_copied_rows()) {
+    measure_copied_messages(runs);
+  } else {
+    for (ServiceRun& run : runs) {
+      const std::span<const uint32_t> sizes = message_sizes_.get_span(run.first_row, run.row_count);
+      const uint64_t byte_count = std::accumulate(sizes.begin(), sizes.end(), uint64_t{0});
+      if (byte_count < UINT32_MAX) run.message_byte_count = byte_count;
+    }
+  }
+  const Buffer<uint32_t>& offsets = templates_.get_dictionary().get_strings().offsets;
+  return std::ranges::adjacent_find(offsets, [](uint32_t start, uint32_t end) {
+           return end - start == MessageTemplate::kTrailerBytes;
+         }) != offsets.end();
 }
 
 void MessageEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
@@ -148,20 +206,8 @@ void MessageEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
     needs_rendering |= message_template.has_variables();
     if (!message_template.has_variables()) collect_id_hashes(message_template.get_text(), hashes);
   }
-  if (scanned_row_count_ == templates_.size()) return hashes.append(scanned_id_hashes_);
-  if (!needs_rendering) return;
-  ByteBuffer message;
-  const uint32_t* numbers = numbers_.data();
-  size_t hex_index = 0;
-  for (const uint32_t index : templates_.get_indexes()) {
-    const MessageTemplate message_template(templates[index]);
-    if (needs_scan(message_template)) {
-      render_message(message_template, numbers, hex_values_, hex_index, message);
-      collect_id_hashes(message.get_view(), hashes);
-    }
-    numbers += message_template.get_number_count();
-    hex_index += message_template.get_hex_count();
-  }
+  if (!has_copied_rows()) return hashes.append(scanned_id_hashes_);
+  if (needs_rendering) collect_variable_ids({templates, templates_.get_indexes(), numbers_, hex_values_}, format_version_, hashes);
 }
 
 void MessageEncoder::clear() {
@@ -171,7 +217,7 @@ void MessageEncoder::clear() {
   lines_.clear();
   has_table_ = false;
   scanned_id_hashes_.clear();
-  scanned_row_count_ = 0;
+  message_sizes_.clear();
 }
 
 }  // namespace wintrail::columnar

@@ -45,19 +45,22 @@ class MessageEncoder {
  public:
   explicit MessageEncoder(uint32_t format_version) : format_version_(format_version), splitter_(format_version) {}
 
-  // The handles of the dictionary entries of one source granule; see DictionaryColumn.
-  struct SourceMap {
-    void reset(const MessageDecoder& source) {
-      template_handles.assign(source.templates.size(), kUnmappedIndex);
-      line_handles.assign(source.lines.get_dictionary().size(), kUnmappedIndex);
-    }
+  // A granule that a merge copies from, with the handles of its dictionary entries; see DictionaryColumn.
+  struct Source {
+    void reset_handles();
+    // The most that one of its rows adds to the weight.
+    size_t bound_row_weight() const;
+    // Prefetches what copy_rows reads for the rows after the first `row_count` from `row`.
+    void prefetch_rows(uint32_t row, uint32_t row_count) const;
 
+    const MessageDecoder* decoder = nullptr;
     Buffer<uint32_t> template_handles;
     Buffer<uint32_t> line_handles;
   };
 
   // `message` must be padded, and stay valid until resolve_queue.
   [[gnu::always_inline]] void add_message(std::string_view message) {
+    message_sizes_.push_back(message.size());
     if (message.size() >= LineEncoder::kMinMessageBytes) [[unlikely]] {
       message = lines_.add_message(templates_.size() + queue_size_, message);
     }
@@ -68,22 +71,8 @@ class MessageEncoder {
     }
   }
 
-  // Prefetches what copy_row reads for the rows after the first `row_count` from `row`.
-  static void prefetch_rows(const MessageDecoder& source, uint32_t row, uint32_t row_count, const SourceMap& map);
-
-  // Adds a row of another granule without rendering it.
-  [[gnu::always_inline]] void copy_row(const MessageDecoder& source, uint32_t row, SourceMap& map) {
-    if (source.lines.has_row_lines(row)) [[unlikely]] {
-      lines_.copy_row(templates_.size(), source.lines, row, map.line_handles.data());
-    }
-    const uint32_t source_index = source.template_indexes[row];
-    templates_.add_cached_text(source.templates[source_index], 0, map.template_handles[source_index]);
-    const size_t number_count = source.number_offsets[row + 1] - source.number_offsets[row];
-    copy_padded(numbers_.extend(number_count), &source.numbers[source.number_offsets[row]],
-                number_count * sizeof(uint32_t));
-    hex_values_.append(source.hex_values, source.hex_offsets[row],
-                       source.hex_offsets[row + 1] - source.hex_offsets[row]);
-  }
+  // Adds rows[i] of sources[i] for each i, without rendering it.
+  void copy_rows(std::span<Source* const> sources, const uint32_t* rows);
 
   // Ends every reference to a source or a message, and must precede writing.
   void resolve_queue() {
@@ -120,12 +109,11 @@ class MessageEncoder {
   static constexpr size_t kMaxWeightPerByte = 3;
   static constexpr size_t kQueuedMessageOverhead = 16;
 
+  WINTRAIL_KERNEL void copy_columns(std::span<Source* const> sources, const uint32_t* rows);
+  // Rows come either from add_message or from copy_rows.
+  bool has_copied_rows() const { return message_sizes_.empty(); }
+  void measure_copied_messages(std::span<ServiceRun> runs) const;
   void split_queue();
-
-  // Whether a message may have an id that is neither a hex value nor in its template's text.
-  static bool needs_scan(MessageTemplate message_template) {
-    return message_template.has_text_ids() && message_template.has_variables();
-  }
 
   uint32_t format_version_;
   DictionaryColumn templates_;
@@ -138,9 +126,9 @@ class MessageEncoder {
   std::array<std::string_view, 64> queue_;
   size_t queue_size_ = 0;
   size_t queued_weight_ = 0;
-  // From the rows of add_message, which therefore need not be rendered.
+  // From the rows of add_message, which therefore need not be rendered or measured.
   Buffer<uint32_t> scanned_id_hashes_;
-  size_t scanned_row_count_ = 0;
+  Buffer<uint32_t> message_sizes_;
 };
 
 }  // namespace wintrail::columnar

@@ -81,7 +81,8 @@ void write_numbers(ByteBuffer& output, const TemplateUses& uses, std::span<const
   NumberLayout layout;
   run_kernel<assign_columns>(uses, numbers.size(), layout);
   const Buffer<uint16_t> columns = run_kernel<list_columns>(layout, uses.template_indexes);
-  const Buffer<uint32_t> values(numbers.size());
+  // Filling it brings it into the cache faster than the scattered stores would.
+  const Buffer<uint32_t> values(numbers.size(), 0);
   Buffer<uint32_t> cursors;
   cursors.append(layout.column_offsets);
 #pragma unroll 4

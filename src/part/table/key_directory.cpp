@@ -23,11 +23,6 @@ NameEncoding select_name_encoding(const StringList& names, size_t key_count, siz
   return 8 * names.size() >= 7 * key_count ? NameEncoding::kCoded : NameEncoding::kCompressed;
 }
 
-WINTRAIL_KERNEL void intern_names(std::span<const std::string_view> names, StringDictionary& dictionary,
-                                  uint32_t* indexes) {
-  dictionary.intern_all(names.size(), [&](size_t index) { return TaggedText{names[index]}; }, indexes);
-}
-
 }  // namespace
 
 Buffer<uint32_t> sort_table_keys(const TableKeys& keys) {
@@ -46,17 +41,14 @@ Buffer<uint32_t> sort_table_keys(const TableKeys& keys) {
 
 void write_key_directory(ByteBuffer& output, const TableKeys& keys, std::span<const uint32_t> order,
                          size_t cell_count) {
-  const Buffer<std::string_view> texts(2 * order.size());
+  const Buffer<uint32_t> ids(order.size());
   const Buffer<uint32_t> kinds(order.size());
   for (size_t index = 0; index < order.size(); ++index) {
-    texts[index] = keys.table.get_parent(keys.ids[order[index]]);
-    texts[order.size() + index] = keys.table.get_leaf(keys.ids[order[index]]);
+    ids[index] = keys.ids[order[index]];
     kinds[index] = keys.kinds[order[index]];
   }
-  StringDictionary dictionary;
-  const Buffer<uint32_t> indexes(texts.size());
-  run_kernel<intern_names>(texts, dictionary, indexes.data());
-  const StringList& names = dictionary.get_strings();
+  const Buffer<uint32_t> indexes = keys.table.list_name_ids(ids);
+  const StringList names = keys.table.gather_names(indexes);
   write_varint(output, order.size());
   write_varint(output, names.size());
   const NameEncoding encoding = select_name_encoding(names, order.size(), cell_count);

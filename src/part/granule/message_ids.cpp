@@ -1,0 +1,135 @@
+#include "part/granule/message_ids.h"
+
+#include "part/codec/integer_codec.h"
+#include "part/granule/id_hash.h"
+
+namespace wintrail::columnar {
+namespace {
+
+// Finding the words of a template costs about as much as rendering two messages.
+constexpr uint32_t kMinAnalysedUseCount = 3;
+
+// A word of a template whose only placeholder is a number, such as "user_#". It is an id from `min_number` on.
+struct NumberWord {
+  std::string_view prefix;
+  std::string_view suffix;
+  uint32_t number_index;
+  uint32_t min_number;
+};
+
+[[gnu::always_inline]] inline uint64_t match_word_parts(const char* text) {
+  const TextWindow window(text);
+  return window.match_word_bytes() | window.match_range(kHexPlaceholder, kNumberPlaceholder);
+}
+
+// Returns false if a word has another mix of placeholders than one number, or one hex value alone.
+WINTRAIL_KERNEL bool find_number_words(MessageTemplate message_template, Buffer<NumberWord>& words) {
+  const std::string_view text = message_template.get_text();
+  PlaceholderCounts counts;
+  for (size_t offset = 0; offset < text.size();) {
+    const uint64_t valid_bytes = make_low_mask(text.size() - offset);
+    const uint64_t placeholders = TextWindow(&text[offset]).match_range(kHexPlaceholder, kNumberPlaceholder) & valid_bytes;
+    const uint64_t separators = ~(match_word_parts(&text[offset]) & valid_bytes);
+    if (separators == 0) return false;
+    // The last word may continue in the next window, which then starts with it.
+    const size_t end = std::bit_width(separators);
+    for (uint64_t bits = placeholders & make_low_mask(end); bits != 0; bits &= bits - 1) {
+      const size_t position = std::countr_zero(bits);
+      const size_t word_start = std::bit_width(separators & make_low_mask(position));
+      const size_t word_end = position + std::countr_zero(separators >> position);
+      if ((bits & (bits - 1) & make_low_mask(word_end)) != 0) return false;
+      const size_t literal_size = word_end - word_start - 1;
+      if (static_cast<uint8_t>(text[offset + position]) == kHexPlaceholder) {
+        if (literal_size > 0) return false;
+        ++counts.hex_count;
+        continue;
+      }
+      const size_t min_digit_count = kMinIdTokenLength - std::min(literal_size, kMinIdTokenLength - 1);
+      words.push_back({text.substr(offset + word_start, position - word_start),
+                       text.substr(offset + position + 1, word_end - position - 1), counts.number_count++,
+                       kMinNumbers[min_digit_count - 1]});
+    }
+    offset += end;
+  }
+  return counts.number_count == message_template.get_number_count() && counts.hex_count == message_template.get_hex_count();
+}
+
+// Renders only the words that are ids, unless a template has other words than NumberWord describes.
+class IdCollector {
+ public:
+  IdCollector(const SplitMessages& messages, Buffer<uint32_t>& hashes) : messages_(messages), hashes_(hashes) {}
+
+  void plan_templates(uint32_t format_version) {
+    const Buffer<uint32_t> use_counts = count_index_uses(messages_.template_indexes, messages_.templates.size());
+    for (size_t index = 0; index < use_counts.size(); ++index) {
+      const MessageTemplate message_template(messages_.templates[index]);
+      Plan plan{static_cast<uint32_t>(words_.size()), 0, static_cast<uint8_t>(message_template.get_number_count()),
+                static_cast<uint8_t>(message_template.get_hex_count()), needs_id_scan(message_template)};
+      if (plan.is_rendered && format_version > 1 && use_counts[index] >= kMinAnalysedUseCount &&
+          run_kernel<find_number_words>(message_template, words_)) {
+        plan.word_count = plan.number_count;
+        plan.is_rendered = false;
+        // A placeholder cuts its word, so this may add the hash of a part of one.
+        collect_id_hashes(message_template.get_text(), hashes_);
+      }
+      words_.resize(plan.first_word + plan.word_count);
+      plans_.push_back(plan);
+    }
+  }
+
+  WINTRAIL_KERNEL void collect_hashes() {
+    Buffer<uint32_t> id_numbers;
+    Buffer<const NumberWord*> id_words;
+    ByteBuffer message;
+    const uint32_t* numbers = messages_.numbers.data();
+    size_t hex_index = 0;
+    for (const uint32_t index : messages_.template_indexes) {
+      const Plan plan = plans_[index];
+      if (plan.is_rendered) {
+        render_message(MessageTemplate(messages_.templates[index]), numbers, messages_.hex_values, hex_index, message);
+        collect_id_hashes(message.get_view(), hashes_);
+      }
+      for (const NumberWord& word : words_.get_span(plan.first_word, plan.word_count)) {
+        if (numbers[word.number_index] < word.min_number) continue;
+        id_numbers.push_back(numbers[word.number_index]);
+        id_words.push_back(&word);
+      }
+      numbers += plan.number_count;
+      hex_index += plan.hex_count;
+    }
+    const Buffer<uint64_t> digits(id_numbers.size());
+    format_numbers(id_numbers, digits.data());
+    StringList ids;
+    for (const uint64_t* text = digits.data(); const NumberWord* word : id_words) {
+      char* const start = ids.bytes.reserve_tail(word->prefix.size() + kMaxNumberDigits + word->suffix.size());
+      ids.bytes.set_end(append_short_text(append_number_text(append_short_text(start, word->prefix), *text++), word->suffix));
+      ids.offsets.push_back(ids.bytes.size());
+    }
+    collect_word_hashes(ids, hashes_);
+  }
+
+ private:
+  struct Plan {
+    uint32_t first_word;
+    uint8_t word_count;
+    uint8_t number_count;
+    uint8_t hex_count;
+    bool is_rendered;
+  };
+
+  const SplitMessages& messages_;
+  Buffer<uint32_t>& hashes_;
+  Buffer<NumberWord> words_;
+  // For each template.
+  Buffer<Plan> plans_;
+};
+
+}  // namespace
+
+void collect_variable_ids(const SplitMessages& messages, uint32_t format_version, Buffer<uint32_t>& hashes) {
+  IdCollector collector(messages, hashes);
+  collector.plan_templates(format_version);
+  run_kernel<&IdCollector::collect_hashes>(&collector);
+}
+
+}  // namespace wintrail::columnar

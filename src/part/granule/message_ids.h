@@ -1,0 +1,28 @@
+// Finds the id tokens of messages that are held as templates and variables.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "part/granule/message_template.h"
+
+namespace wintrail::columnar {
+
+// Whether a message may have an id that is neither a hex value nor in its template's text.
+inline bool needs_id_scan(MessageTemplate message_template) {
+  return message_template.has_text_ids() && message_template.has_variables();
+}
+
+struct SplitMessages {
+  const StringList& templates;
+  std::span<const uint32_t> template_indexes;
+  // Both are padded, and in row order.
+  std::span<const uint32_t> numbers;
+  const StringList& hex_values;
+};
+
+// Appends the hashes of the id tokens in the messages that need a scan. Format version 1 lists each occurrence, and
+// later versions may omit repetitions and whole hex values.
+void collect_variable_ids(const SplitMessages& messages, uint32_t format_version, Buffer<uint32_t>& hashes);
+
+}  // namespace wintrail::columnar
