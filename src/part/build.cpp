@@ -210,11 +210,13 @@ class SortedRows {
   void sort_groups(Buffer<ServiceGroup>& groups) const {
     const auto get_service = [&](const ServiceGroup& group) { return services_.get_strings()[group.service]; };
     std::string_view prefix = get_service(groups[0]);
-    for (const ServiceGroup& group : groups) prefix = {prefix.begin(), std::ranges::mismatch(prefix, get_service(group)).in1};
+    for (const ServiceGroup& group : groups)
+      prefix = {prefix.begin(), std::ranges::mismatch(prefix, get_service(group)).in1};
     for (ServiceGroup& group : groups) group.sort_key = load_sort_key(get_service(group), prefix.size());
     radix_sort(groups, 64, [](const ServiceGroup& group) { return group.sort_key; });
     for (ServiceGroup* first = groups.begin(); first != groups.end();) {
-      ServiceGroup* const end = std::find_if(first + 1, groups.end(), [&](const ServiceGroup& group) { return group.sort_key != first->sort_key; });
+      ServiceGroup* const end = std::find_if(
+          first + 1, groups.end(), [&](const ServiceGroup& group) { return group.sort_key != first->sort_key; });
       if (end - first > 1) std::ranges::sort(first, end, is_padded_text_less, get_service);
       first = end;
     }

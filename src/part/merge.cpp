@@ -17,6 +17,14 @@ constexpr PartWriter::Options kMergeOptions{Effort::kHigh, 4096};
 
 constexpr int64_t kKeyWindowNs = kKeyWindowTime.count();
 
+struct DueRow {
+  uint32_t get_source_index() const { return position >> 32; }
+  uint32_t get_row() const { return position; }
+
+  int64_t timestamp_ns;
+  uint64_t position;  // One word, so that it is selected without a branch.
+};
+
 // The rows of one service that are due, in output order.
 class DueRows {
  public:
@@ -135,8 +143,9 @@ class Merger {
                       [](const SourceSegment& source) { return std::pair(source.source_index, source.segment_index); });
     std::deque<MergeSource> sources;
     for (const SourceSegment& source : segment.sources)
-      open_sources_.push_back(&sources.emplace_back(parts_[source.source_index], source.segment_index, format_version_));
-    
+      open_sources_.push_back(
+          &sources.emplace_back(parts_[source.source_index], source.segment_index, format_version_));
+
     while (select_active_sources()) merge_service();
     writer_.end_segment(segment.is_outlying);
   }
@@ -204,34 +213,32 @@ class Merger {
       }
     }
     due_rows_.clear();
-    size_t max_row_weight = 0;
     for (uint32_t index = 0; index < active_sources_.size(); ++index) {
       MergeSource& source = *active_sources_[index];
       if (source.get_next_key() >= end_key) continue;
       const uint32_t first_row = source.get_row();
       due_rows_.add_rows(index, first_row, source.take_rows(end_key));
-      max_row_weight = std::max(max_row_weight, source.get_max_row_weight());
     }
     std::span<DueRow> entries = due_rows_.sort_entries();
     if (std::ranges::any_of(active_sources_, &MergeSource::has_omitted_rows)) {
       entries = {entries.begin(), std::ranges::remove_if(entries, [&](const DueRow& entry) {
                                     return active_sources_[entry.get_source_index()]->omit_row(entry.get_row(),
-                                                                                         writer_.get_histogram());
+                                                                                               writer_.get_histogram());
                                   }).begin()};
     }
-    copy_rows(entries, max_row_weight);
+    run_kernel<&Merger::copy_rows>(this, entries);
   }
 
-  void copy_rows(std::span<const DueRow> rows, size_t max_row_weight) {
-    while (!rows.empty()) {
+  WINTRAIL_KERNEL void copy_rows(std::span<const DueRow> entries) {
+    MergeSource* const* sources = active_sources_.data();
+    for (const DueRow& entry : entries) {
       GranuleEncoder& encoder = writer_.begin_row();
-      if (encoder.get_row_count() == 0) {
+      if (encoder.get_row_count() == 0) [[unlikely]] {
         check_cancellation();
         encoder.limit_epoch();
       }
-      const size_t count = std::min({rows.size(), MergeSource::kMaxCopiedRows, encoder.count_fitting_rows(max_row_weight)});
-      MergeSource::copy_rows(rows.first(count), active_sources_.data(), writer_.get_granule_count(), encoder);
-      rows = rows.subspan(count);
+      sources[entry.get_source_index()]->copy_row(entry.get_row(), entry.timestamp_ns, writer_.get_granule_count(),
+                                                  encoder);
     }
   }
 

@@ -57,11 +57,9 @@ void MergeSource::decode_granule() {
   decoded_.timestamps = decoded_.decoder.read_timestamps();
   decoded_.level_indexes = decoded_.decoder.read_level_indexes();
   decoded_.block_indexes = decoded_.decoder.read_block_indexes();
-  decoded_.messages.decoder = &decoded_.decoder.read_messages();
-  decoded_.fields.decoder = &decoded_.decoder.get_fields();
+  decoded_.messages = &decoded_.decoder.read_messages();
+  decoded_.fields = &decoded_.decoder.get_fields();
   decoded_.decoder.keep_only_rows();
-  decoded_.max_row_weight = decoded_.messages.bound_row_weight() + decoded_.fields.bound_row_weight() +
-                            std::ranges::max(granule_->levels, {}, &std::string_view::size).size();
   decoded_.mapped_granule = kUnmappedIndex;
   decoded_.mapped_epoch = 0;
 }
@@ -72,49 +70,17 @@ void MergeSource::prefetch_rows(uint32_t row) const {
   prefetch_next_line(&decoded_.timestamps[row + kPrefetchInterval]);
   prefetch_next_line(&decoded_.level_indexes[row]);
   prefetch_next_line(&decoded_.block_indexes[row]);
-  decoded_.messages.prefetch_rows(row, kPrefetchInterval);
-  decoded_.fields.prefetch_rows(row, kPrefetchInterval);
+  MessageEncoder::prefetch_rows(*decoded_.messages, row, kPrefetchInterval, decoded_.message_map);
+  FieldEncoder::prefetch_rows(*decoded_.fields, row, kPrefetchInterval, decoded_.field_map);
 }
 
 void MergeSource::reset_maps(uint32_t output_granule, GranuleEncoder& encoder) {
   decoded_.mapped_granule = output_granule;
   decoded_.level_map.assign(granule_->levels.size(), kUnmappedIndex);
   if (std::exchange(decoded_.mapped_epoch, encoder.get_epoch()) == encoder.get_epoch()) return;
-  decoded_.messages.reset_handles();
-  decoded_.fields.reset_handles();
-  encoder.get_fields().intern_all_keys(decoded_.fields);
-}
-
-// A loop for each column keeps its state in registers, and overlaps the cache misses of many rows.
-void MergeSource::copy_rows(std::span<const DueRow> rows, MergeSource* const* sources, uint32_t output_granule,
-                            GranuleEncoder& encoder) {
-  std::array<MessageEncoder::Source*, kMaxCopiedRows> message_sources;
-  std::array<FieldEncoder::Source*, kMaxCopiedRows> field_sources;
-  std::array<uint32_t, kMaxCopiedRows> source_rows;
-  const GranuleEncoder::RowKeys keys = encoder.add_row_keys(rows.size());
-  for (size_t index = 0; index < rows.size(); ++index) {
-    const uint32_t row = rows[index].get_row();
-    MergeSource& source = *sources[rows[index].get_source_index()];
-    Decoded& decoded = source.decoded_;
-    if (decoded.mapped_granule != output_granule) [[unlikely]] {
-      source.reset_maps(output_granule, encoder);
-    }
-    if (row % kPrefetchInterval == 0) [[unlikely]] {
-      source.prefetch_rows(row);
-    }
-    uint32_t& level_index = decoded.level_map[decoded.level_indexes[row]];
-    if (level_index == kUnmappedIndex) [[unlikely]] {
-      level_index = encoder.intern_level(source.granule_->levels[decoded.level_indexes[row]]);
-    }
-    keys.timestamps[index] = rows[index].timestamp_ns;
-    keys.level_indexes[index] = level_index;
-    keys.block_indexes[index] = decoded.block_indexes[row] + source.block_index_offset_;
-    message_sources[index] = &decoded.messages;
-    field_sources[index] = &decoded.fields;
-    source_rows[index] = row;
-  }
-  encoder.get_messages().copy_rows({message_sources.data(), rows.size()}, source_rows.data());
-  encoder.get_fields().copy_rows({field_sources.data(), rows.size()}, source_rows.data());
+  decoded_.message_map.reset(*decoded_.messages);
+  decoded_.field_map.reset(*decoded_.fields);
+  encoder.get_fields().intern_all_keys(*decoded_.fields, decoded_.field_map);
 }
 
 void MergeSource::copy_granule(PartWriter& writer) {

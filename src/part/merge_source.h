@@ -19,14 +19,6 @@ struct RowKey {
   auto operator<=>(const RowKey&) const = default;
 };
 
-struct DueRow {
-  uint32_t get_source_index() const { return position >> 32; }
-  uint32_t get_row() const { return position; }
-
-  int64_t timestamp_ns;
-  uint64_t position;  // One word, so that it is selected without a branch.
-};
-
 // One source of a merge.
 struct SourcePart {
   const PartInput& file;
@@ -43,8 +35,6 @@ struct SourcePart {
 class MergeSource {
  public:
   MergeSource(SourcePart& part, size_t segment_index, uint32_t result_format_version);
-
-  static constexpr size_t kMaxCopiedRows = 256;
 
   uint32_t get_block_index_offset() const { return block_index_offset_; }
 
@@ -63,16 +53,28 @@ class MergeSource {
 
   // Each consumes rows of the current run, and advance_cursor must follow.
   void copy_granule(PartWriter& writer);
-  // Takes the rows before `end_key`, which the next row is, for copy_rows. Returns their timestamps.
+  // Takes the rows before `end_key`, which the next row is, for copy_row. Returns their timestamps.
   std::span<const int64_t> take_rows(RowKey end_key);
   // Returns whether the next row has the same service.
   bool advance_cursor(PartWriter& writer);
 
-  // Bounds what a row of the granule that take_rows has decoded adds to the weight.
-  size_t get_max_row_weight() const { return decoded_.max_row_weight; }
-  // Adds up to kMaxCopiedRows `rows`, which were taken from `sources`, to `encoder`, whose granule will have the index `output_granule`.
-  static void copy_rows(std::span<const DueRow> rows, MergeSource* const* sources, uint32_t output_granule,
-                        GranuleEncoder& encoder);
+  // Adds a row that was taken to `encoder`, whose granule will have the index `output_granule`.
+  [[gnu::always_inline]] void copy_row(uint32_t row, int64_t timestamp_ns, uint32_t output_granule,
+                                       GranuleEncoder& encoder) {
+    if (decoded_.mapped_granule != output_granule) [[unlikely]] {
+      reset_maps(output_granule, encoder);
+    }
+    if (row % kPrefetchInterval == 0) [[unlikely]] {
+      prefetch_rows(row);
+    }
+    uint32_t& level_index = decoded_.level_map[decoded_.level_indexes[row]];
+    if (level_index == kUnmappedIndex) [[unlikely]] {
+      level_index = encoder.intern_level(granule_->levels[decoded_.level_indexes[row]]);
+    }
+    encoder.add_row_key(timestamp_ns, decoded_.block_indexes[row] + block_index_offset_, level_index);
+    encoder.get_messages().copy_row(*decoded_.messages, row, decoded_.message_map);
+    encoder.get_fields().copy_row(*decoded_.fields, row, decoded_.field_map);
+  }
 
   bool has_omitted_rows() const { return !omitted_rows_.empty(); }
   // For a row that was taken. If it is to be omitted, removes it from `histogram` and returns true.
@@ -87,13 +89,14 @@ class MergeSource {
     std::span<const int64_t> timestamps;
     std::span<const uint8_t> level_indexes;
     std::span<const uint32_t> block_indexes;
-    size_t max_row_weight = 0;
+    const MessageDecoder* messages = nullptr;
+    const FieldDecoder* fields = nullptr;
 
     uint32_t mapped_granule = kUnmappedIndex;
     uint64_t mapped_epoch = 0;
     Buffer<uint32_t> level_map;
-    MessageEncoder::Source messages;
-    FieldEncoder::Source fields;
+    MessageEncoder::SourceMap message_map;
+    FieldEncoder::SourceMap field_map;
   };
 
   void decode_granule();

@@ -30,7 +30,7 @@ class PartWriter {
   // rows of neighbouring parts sort among them, so that no merge could copy their granules.
   void begin_service(std::string_view service, bool is_overlapped);
   GranuleEncoder& get_encoder() { return encoder_; }
-  // Returns the encoder to which one row must now be added, or as many as its count_fitting_rows allows.
+  // Returns the encoder to which exactly one row must now be added.
   [[gnu::always_inline]] GranuleEncoder& begin_row() {
     if (encoder_.is_full()) [[unlikely]] {
       encoder_.resolve_queues();

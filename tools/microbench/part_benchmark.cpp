@@ -16,7 +16,8 @@
 #include "support/string_file.h"
 
 // Freed memory is reused, as in a node that has run for a while. See touch_heap.
-extern "C" const char* const malloc_conf = "oversize_threshold:0,dirty_decay_ms:-1,thp:always,lg_extent_max_active_fit:64";
+extern "C" const char* const malloc_conf =
+    "oversize_threshold:0,dirty_decay_ms:-1,thp:always,lg_extent_max_active_fit:64";
 
 namespace wintrail {
 namespace {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <numeric>
 #include <span>
 #include <string_view>
 
@@ -29,42 +28,21 @@ class DictionaryColumn {
     indexes_.push_back(handle_count_++);
   }
 
-  struct CachedText {
-    std::string_view text;
-    uint32_t tag;
-    uint32_t& handle;  // It belongs to this text, and holds kUnmappedIndex at first.
-  };
-
-  // Adds get_text(i), a CachedText, for each i below `count`.
-  template <class GetText>
-  [[gnu::always_inline]] void add_cached_texts(size_t count, GetText get_text) {
-    for (size_t index = 0; index < count;) {
-      if (queue_size_ == kQueueCapacity) resolve_queue();
-      const size_t end = std::min(count, index + kQueueCapacity - queue_size_);
-      uint32_t* output = indexes_.extend(end - index);
-      weight_ += kIndexWeight * (end - index);
-      const uint32_t first_handle = first_handle_;
-      uint32_t handle_count = handle_count_;
-      QueuedText* const first_queued = &queue_[queue_size_];
-      QueuedText* queued = first_queued;
-      for (; index < end; ++index) {
-        // The queue's next element is written in any case, and kept only if the handle has expired.
-        const CachedText item = get_text(index);
-        const uint32_t offset = *output++ = std::min(item.handle - first_handle, handle_count);
-        const auto is_expired = static_cast<uint32_t>(offset == handle_count);
-        item.handle = first_handle + offset;
-        *queued = {item.text.data(), static_cast<uint32_t>(item.text.size()), item.tag};
-        queued += is_expired;
-        handle_count += is_expired;
-      }
-      handle_count_ = handle_count;
-      queue_size_ += queued - first_queued;
-      weight_ += std::transform_reduce(first_queued, queued, size_t{0}, std::plus(),
-                                       [](const QueuedText& text) { return text.size + kEntryWeight; });
+  // `handle` belongs to this text, and holds kUnmappedIndex at first.
+  [[gnu::always_inline]] void add_cached_text(std::string_view text, uint32_t tag, uint32_t& handle) {
+    if (queue_size_ == kQueueCapacity) [[unlikely]] {
+      resolve_queue();
     }
+    // The queue's next element is written in any case, and kept only if the handle has expired.
+    const uint32_t offset = std::min(handle - first_handle_, handle_count_);
+    const auto is_expired = static_cast<uint32_t>(offset == handle_count_);
+    handle = first_handle_ + offset;
+    queue_[queue_size_] = {text.data(), static_cast<uint32_t>(text.size()), tag};
+    queue_size_ += is_expired;
+    handle_count_ += is_expired;
+    weight_ += kIndexWeight + (is_expired * (text.size() + kEntryWeight));
+    indexes_.push_back(offset);
   }
-  // The most that a text of `size` bytes adds to the weight.
-  static size_t bound_weight(size_t size) { return kIndexWeight + kEntryWeight + size; }
 
   // Takes no handles, and keeps no reference to `texts`.
   void add_texts(const StringList& texts);

@@ -43,12 +43,6 @@ WINTRAIL_KERNEL ValueRange measure_range(std::span<const uint32_t> values) {
   return {min_value, max_value, count_equal_values(values, min_value)};
 }
 
-WINTRAIL_KERNEL uint32_t measure_gaps(std::span<const uint32_t> offsets) {
-  uint32_t max_gap = 0;
-  for (size_t index = 1; index < offsets.size(); ++index) max_gap = std::max(max_gap, offsets[index] - offsets[index - 1]);
-  return max_gap;
-}
-
 size_t count_packed_bytes(size_t value_count, uint32_t bit_width) { return ((value_count * bit_width) + 7) / 8; }
 
 WINTRAIL_KERNEL void pack_bits(std::span<const uint32_t> values, uint32_t min_value, uint32_t bit_width,
@@ -247,7 +241,8 @@ void write_integers(ByteBuffer& output, std::span<const uint32_t> values, Effort
 }
 
 void write_low_bits(ByteBuffer& output, std::span<const uint32_t> values, uint32_t bit_width) {
-  if (bit_width > 0) run_kernel<pack_bits>(values, 0, bit_width, output.extend(count_packed_bytes(values.size(), bit_width)));
+  if (bit_width > 0)
+    run_kernel<pack_bits>(values, 0, bit_width, output.extend(count_packed_bytes(values.size(), bit_width)));
 }
 
 void read_integers(ByteReader& input, std::span<uint32_t> values) {
@@ -367,7 +362,5 @@ Buffer<uint32_t> invert_permutation(std::span<const uint32_t> permutation) {
 }
 
 uint32_t find_max_value(std::span<const uint32_t> values) { return run_kernel<measure_range>(values).max_value; }
-
-size_t find_max_gap(std::span<const uint32_t> offsets) { return run_kernel<measure_gaps>(offsets); }
 
 }  // namespace wintrail::columnar

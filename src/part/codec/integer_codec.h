@@ -18,7 +18,8 @@ void read_leading_integers(ByteReader& input, size_t count, std::span<uint32_t> 
 // Packs the lowest `bit_width` bits of each value, without a header.
 void write_low_bits(ByteBuffer& output, std::span<const uint32_t> values, uint32_t bit_width);
 
-// Like write_integers, but high effort stores the differences between neighbours if they are smaller. Overwrites `values`.
+// Like write_integers, but high effort stores the differences between neighbours if they are smaller. Overwrites
+// `values`.
 void write_series(ByteBuffer& output, std::span<uint32_t> values, Effort effort);
 void read_series(ByteReader& input, std::span<uint32_t> values);
 void read_leading_series(ByteReader& input, size_t count, std::span<uint32_t> values);
@@ -46,7 +47,5 @@ Buffer<uint32_t> invert_permutation(std::span<const uint32_t> permutation);
 
 // Returns 0 if `values` is empty.
 uint32_t find_max_value(std::span<const uint32_t> values);
-// Returns the greatest difference between neighbours of ascending `offsets`, or 0.
-size_t find_max_gap(std::span<const uint32_t> offsets);
 
 }  // namespace wintrail::columnar

@@ -300,7 +300,8 @@ PrefixEncoder::PrefixEncoder(std::span<const uint32_t> values, uint32_t min_valu
       symbol_count_(compute_symbol(max_value - min_value, mantissa_bits_) + 1),
       symbols_(values.size()) {
   SymbolCounts counts;
-  run_kernel<count_symbols>(values, min_value, max_value, mantissa_bits_, symbols_.data(), std::span(counts).first(symbol_count_));
+  run_kernel<count_symbols>(values, min_value, max_value, mantissa_bits_, symbols_.data(),
+                            std::span(counts).first(symbol_count_));
   run_kernel<assign_code_lengths>(std::span(counts).first(symbol_count_), values.size(), code_lengths_);
   for (uint32_t symbol = 0; symbol < symbol_count_; ++symbol) {
     bit_count_ += uint64_t{counts[symbol]} * (code_lengths_[symbol] + count_extra_bits(symbol, mantissa_bits_));

@@ -4,8 +4,6 @@
 #include <bit>
 #include <random>
 
-#include "part/codec/appender.h"
-
 namespace wintrail::columnar {
 namespace {
 
@@ -19,10 +17,6 @@ WINTRAIL_KERNEL void intern_list(StringDictionary& dictionary, const StringList&
 }
 
 }  // namespace
-
-void StringList::append(const StringList& other, size_t first_index, size_t count) {
-  StringAppender(*this).append(other, first_index, count);
-}
 
 const uint32_t* get_hash_seeds() {
   alignas(64) static const auto seeds = [] {

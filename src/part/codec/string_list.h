@@ -20,7 +20,23 @@ struct StringList {
     offsets.push_back(bytes.size());
   }
   // `other` must have been filled or decoded.
-  void append(const StringList& other, size_t first_index, size_t count);
+  [[gnu::always_inline]] void append(const StringList& other, size_t first_index, size_t count) {
+    const uint32_t* source_offsets = &other.offsets[first_index];
+    const uint32_t shift = bytes.size() - source_offsets[0];
+    const size_t byte_count = source_offsets[count] - source_offsets[0];
+    // Short lists, empty ones too, take no branch.
+    copy_padded(bytes.extend(byte_count), other.bytes.data() + source_offsets[0], byte_count);
+    using Offsets = uint32_t __attribute__((ext_vector_type(8)));
+    uint32_t* new_offsets = offsets.extend(count);
+    size_t index = 0;
+    do {
+      Offsets group;
+      std::memcpy(&group, source_offsets + index + 1, sizeof group);
+      group += shift;
+      std::memcpy(new_offsets + index, &group, sizeof group);
+      index += 8;
+    } while (index < count);
+  }
   // Prefetches the offsets and some text after those of string `index`, which may be size().
   [[gnu::always_inline]] void prefetch_after(size_t index) const {
     prefetch_next_line(&offsets[index]);

@@ -134,7 +134,7 @@ class PageWriter {
     marks_.assign(8 * byte_count, 0);
     char* mark = marks_.data();
 #pragma unroll 4
-    for (const uint64_t key : std::span(sorted_)) mark++[key >> low_bits] = 1;
+    for (const uint64_t key : std::span(sorted_)) mark++ [key >> low_bits] = 1;
     char* const bytes = output.extend(byte_count);
     for (size_t offset = 0; offset < byte_count; offset += sizeof(uint64_t))
       store_unaligned<uint64_t>(bytes + offset, TextWindow(&marks_[8 * offset]).match_byte(1));

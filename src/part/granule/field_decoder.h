@@ -44,7 +44,7 @@ class FieldDecoder {
   const StringList& read_hex_values();
 
   const StringList& read_records();
-  // Decodes what FieldEncoder::copy_rows needs, and frees the rest. The next call must be open_granule.
+  // Decodes what FieldEncoder::copy_row needs, and frees the rest. The next call must be open_granule.
   void keep_only_records();
 
  private:

@@ -1,7 +1,5 @@
 #include "part/granule/field_encoder.h"
 
-#include "part/codec/appender.h"
-#include "part/codec/integer_codec.h"
 #include "part/granule/id_hash.h"
 #include "part/table/name_code.h"
 
@@ -28,32 +26,21 @@ RowTraits describe_key(std::string_view parent, std::string_view leaf) {
 
 }  // namespace
 
-void FieldEncoder::Source::reset_handles() {
-  const FieldDecoder& source = *decoder;
+void FieldEncoder::SourceMap::reset(const FieldDecoder& source) {
   parent_ids.assign(source.keys_.parents.size(), kUnmappedIndex);
   key_ids.assign(source.keys_.size(), kUnmappedIndex);
   shape_handles.assign(source.shapes_.size(), kUnmappedIndex);
   record_handles.assign(source.record_shapes_.size(), kUnmappedIndex);
 }
 
-size_t FieldEncoder::Source::bound_row_weight() const {
-  const FieldDecoder& source = *decoder;
-  const size_t field_weight = 1 + sizeof(uint32_t) + KeyTable::kKeyWeight + find_max_gap(source.keys_.parents.offsets) +
-                              find_max_gap(source.keys_.leaves.offsets);
-  return DictionaryColumn::bound_weight(find_max_gap(source.records_.offsets)) +
-         (find_max_gap(source.shapes_.offsets) * field_weight) +
-         (find_max_gap(source.hex_offsets_) * (sizeof(uint32_t) + find_max_gap(source.hex_values_.offsets)));
-}
-
-void FieldEncoder::Source::prefetch_rows(uint32_t row, uint32_t row_count) const {
-  const FieldDecoder& source = *decoder;
+void FieldEncoder::prefetch_rows(const FieldDecoder& source, uint32_t row, uint32_t row_count, const SourceMap& map) {
   prefetch_next_line(&source.row_records_[row]);
   prefetch_next_line(&source.hex_offsets_[row]);
   source.hex_values_.prefetch_after(source.hex_offsets_[row]);
   const uint32_t record = std::ranges::max(source.row_records_.get_span(row, row_count));
   prefetch_next_line(&source.record_shapes_[record]);
-  prefetch_next_line(&source.records_.offsets[record]);
-  prefetch_next_line(&record_handles[record]);
+  source.records_.prefetch_after(record);
+  prefetch_next_line(&map.record_handles[record]);
 }
 
 uint32_t FieldEncoder::intern_shape(std::span<const uint32_t> key_ids, uint32_t hex_count) {
@@ -88,36 +75,38 @@ void FieldEncoder::add_shape(std::span<const uint32_t> key_ids) {
   weight_ += key_ids.size_bytes();
 }
 
-WINTRAIL_KERNEL void FieldEncoder::intern_source_keys(Source& source, std::span<const uint32_t> keys) {
-  const KeyList& list = source.decoder->keys_;
+WINTRAIL_KERNEL void FieldEncoder::intern_source_keys(const KeyList& source, std::span<const uint32_t> keys,
+                                                      SourceMap& map) {
   for (const uint32_t key : keys) {
-    const uint32_t parent = list.parent_indexes[key];
-    if (source.parent_ids[parent] == kUnmappedIndex) source.parent_ids[parent] = key_table_.intern_parent(list.parents[parent]);
+    const uint32_t parent = source.parent_indexes[key];
+    if (map.parent_ids[parent] == kUnmappedIndex)
+      map.parent_ids[parent] = key_table_.intern_parent(source.parents[parent]);
   }
   const auto get_key = [&](size_t index) __attribute__((always_inline)) {
     const uint32_t key = keys[index];
-    return key_table_.make_key(source.parent_ids[list.parent_indexes[key]], list.leaves[list.leaf_indexes[key]],
-                               list.kinds[key]);
+    return key_table_.make_key(map.parent_ids[source.parent_indexes[key]], source.leaves[source.leaf_indexes[key]],
+                               source.kinds[key]);
   };
   key_table_.intern_keys(keys.size(), get_key, translated_shape_.data());
-  for (size_t index = 0; index < keys.size(); ++index) source.key_ids[keys[index]] = translated_shape_[index];
+  for (size_t index = 0; index < keys.size(); ++index) map.key_ids[keys[index]] = translated_shape_[index];
 }
 
-void FieldEncoder::intern_all_keys(Source& source) {
+void FieldEncoder::intern_all_keys(const FieldDecoder& source, SourceMap& map) {
   // If keys hardly recur, those of all open sources would restart the table for every granule.
   if (key_table_.get_weight() > kMaxKeyTableWeight / 4) return;
-  translated_shape_.resize(source.key_ids.size());
-  run_kernel<&FieldEncoder::intern_source_keys>(this, source, list_indexes(source.key_ids.size()));
+  translated_shape_.resize(source.keys_.size());
+  run_kernel<&FieldEncoder::intern_source_keys>(this, source.keys_, list_indexes(source.keys_.size()), map);
 }
 
-std::span<const uint32_t> FieldEncoder::translate_shape(Source& source, uint32_t source_shape) {
-  const std::span<const uint32_t> keys = source.decoder->shapes_[source_shape];
+std::span<const uint32_t> FieldEncoder::translate_shape(const FieldDecoder& source, uint32_t source_shape,
+                                                        SourceMap& map) {
+  const std::span<const uint32_t> keys = source.shapes_[source_shape];
   // Shapes are in order of first use.
   prefetch_bytes(keys.data() + keys.size(), keys.size_bytes());
   translated_shape_.resize(keys.size());
   unmapped_keys_.clear();
   uint32_t* ids = translated_shape_.data();
-  const uint32_t* const key_ids = source.key_ids.data();
+  const uint32_t* const key_ids = map.key_ids.data();
   // No id has the top bit.
   uint32_t id_bits = 0;
 #pragma clang loop vectorize(disable) unroll_count(4)
@@ -129,35 +118,9 @@ std::span<const uint32_t> FieldEncoder::translate_shape(Source& source, uint32_t
     unmapped += static_cast<size_t>(translated_shape_[index] == kUnmappedIndex);
   }
   unmapped_keys_.set_end(unmapped);
-  run_kernel<&FieldEncoder::intern_source_keys>(this, source, unmapped_keys_);
-  std::ranges::transform(keys, translated_shape_.begin(), [&](uint32_t key) { return source.key_ids[key]; });
+  run_kernel<&FieldEncoder::intern_source_keys>(this, source.keys_, unmapped_keys_, map);
+  std::ranges::transform(keys, translated_shape_.begin(), [&](uint32_t key) { return map.key_ids[key]; });
   return translated_shape_;
-}
-
-WINTRAIL_KERNEL void FieldEncoder::copy_columns(std::span<Source* const> sources, const uint32_t* rows) {
-  {
-    StringAppender hex_values(hex_values_);
-    for (size_t index = 0; index < sources.size(); ++index) {
-      const FieldDecoder& source = *sources[index]->decoder;
-      const uint32_t* const offsets = &source.hex_offsets_[rows[index]];
-      hex_values.append(source.hex_values_, offsets[0], offsets[1] - offsets[0]);
-    }
-  }
-  size_t field_count = 0;
-  records_.add_cached_texts(sources.size(), [&, sources, rows](size_t index) __attribute__((always_inline)) {
-    Source& source = *sources[index];
-    const FieldDecoder& decoder = *source.decoder;
-    const size_t record = decoder.row_records_[rows[index]];
-    const size_t source_shape = decoder.record_shapes_[record];
-    const uint32_t shape = find_shape(source.shape_handles[source_shape], decoder.hex_offsets_[size_t{rows[index]} + 1] - decoder.hex_offsets_[rows[index]], [&] { return translate_shape(source, source_shape); });
-    field_count += decoder.shapes_[source_shape].size();
-    return DictionaryColumn::CachedText{decoder.records_[record], shape, source.record_handles[record]};
-  });
-  weight_ += field_count;
-}
-
-void FieldEncoder::copy_rows(std::span<Source* const> sources, const uint32_t* rows) {
-  run_kernel<&FieldEncoder::copy_columns>(this, sources, rows);
 }
 
 void FieldEncoder::describe_keys(RowTraits& traits) {

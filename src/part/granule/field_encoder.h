@@ -14,15 +14,10 @@ namespace wintrail::columnar {
 // All texts must be padded.
 class FieldEncoder {
  public:
-  // A granule that a merge copies from, with what the encoder has assigned to its dictionary entries.
-  struct Source {
-    void reset_handles();
-    // The most that one of its rows adds to the weight.
-    size_t bound_row_weight() const;
-    // Prefetches what copy_rows reads for the rows after the first `row_count` from `row`.
-    void prefetch_rows(uint32_t row, uint32_t row_count) const;
+  // What an encoder has assigned to the dictionary entries of one source granule.
+  struct SourceMap {
+    void reset(const FieldDecoder& source);
 
-    const FieldDecoder* decoder = nullptr;
     Buffer<uint32_t> parent_ids;
     Buffer<uint32_t> key_ids;
     // Like the handles of a DictionaryColumn.
@@ -51,9 +46,22 @@ class FieldEncoder {
 
   // Interns the keys of a source that has just been decoded, while they are in the cache, unless the key table is
   // large.
-  void intern_all_keys(Source& source);
-  // Adds rows[i] of sources[i] for each i.
-  void copy_rows(std::span<Source* const> sources, const uint32_t* rows);
+  void intern_all_keys(const FieldDecoder& source, SourceMap& map);
+  // Prefetches what copy_row reads for the rows after the first `row_count` from `row`.
+  static void prefetch_rows(const FieldDecoder& source, uint32_t row, uint32_t row_count, const SourceMap& map);
+
+  // Adds a row of another granule.
+  [[gnu::always_inline]] void copy_row(const FieldDecoder& source, uint32_t row, SourceMap& map) {
+    const uint32_t record = source.row_records_[row];
+    const uint32_t source_shape = source.record_shapes_[record];
+    const uint32_t first_hex_index = source.hex_offsets_[row];
+    const uint32_t hex_count = source.hex_offsets_[row + 1] - first_hex_index;
+    const uint32_t shape = find_shape(map.shape_handles[source_shape], hex_count,
+                                      [&] { return translate_shape(source, source_shape, map); });
+    records_.add_cached_text(source.records_[record], shape, map.record_handles[record]);
+    weight_ += source.shapes_[source_shape].size();
+    hex_values_.append(source.hex_values_, first_hex_index, hex_count);
+  }
 
   // Ends every reference to a record, and must precede writing.
   void resolve_queue() { records_.resolve_queue(); }
@@ -82,9 +90,8 @@ class FieldEncoder {
  private:
   uint32_t intern_shape(std::span<const uint32_t> key_ids, uint32_t hex_count);
   void add_shape(std::span<const uint32_t> key_ids);
-  std::span<const uint32_t> translate_shape(Source& source, uint32_t source_shape);
-  WINTRAIL_KERNEL void copy_columns(std::span<Source* const> sources, const uint32_t* rows);
-  WINTRAIL_KERNEL void intern_source_keys(Source& source, std::span<const uint32_t> keys);
+  std::span<const uint32_t> translate_shape(const FieldDecoder& source, uint32_t source_shape, SourceMap& map);
+  WINTRAIL_KERNEL void intern_source_keys(const KeyList& source, std::span<const uint32_t> keys, SourceMap& map);
   RecordLayout write_whole_records(ByteBuffer& output) const;
   void write_hex_values(ByteBuffer& output, Effort effort) const;
   // `key_columns` has the column of each key, and `kinds` the kind of each column.

@@ -19,19 +19,12 @@ class GranuleEncoder {
   size_t get_row_count() const { return timestamps_.size(); }
   size_t get_run_count() const { return run_starts_.size(); }
   size_t get_weight() const {
-    return (kRowWeight * get_row_count()) + services_.bytes.size() + levels_.get_strings().bytes.size() +
+    return (24 * get_row_count()) + services_.bytes.size() + levels_.get_strings().bytes.size() +
            messages_.get_weight() + fields_.get_weight();
   }
   bool is_full() const {
     return get_row_count() == kMaxGranuleRows || levels_.size() == kMaxGranuleLevels ||
            get_weight() >= kFullGranuleWeight;
-  }
-
-  // Returns how many rows that each add at most `row_weight` can be added before is_full() may hold, and at least 1.
-  size_t count_fitting_rows(size_t row_weight) const {
-    const size_t free_weight = kFullGranuleWeight - std::min(kFullGranuleWeight, get_weight());
-    return std::min({kMaxGranuleRows - get_row_count(), kMaxGranuleLevels - levels_.size(),
-                     std::max<size_t>(1, free_weight / (kRowWeight + row_weight))});
   }
 
   // Ends every reference to the rows that were added. It may lower the weight.
@@ -51,15 +44,6 @@ class GranuleEncoder {
     block_indexes_.push_back(block_index);
     level_indexes_.push_back(level_index);
   }
-  struct RowKeys {
-    int64_t* timestamps;
-    uint32_t* block_indexes;
-    uint32_t* level_indexes;
-  };
-  // The same for `count` rows, whose keys the caller then sets.
-  RowKeys add_row_keys(size_t count) {
-    return {timestamps_.extend(count), block_indexes_.extend(count), level_indexes_.extend(count)};
-  }
   std::span<const int64_t> get_timestamps() const { return timestamps_; }
   std::span<const uint32_t> get_level_indexes() const { return level_indexes_; }
   MessageEncoder& get_messages() { return messages_; }
@@ -76,8 +60,6 @@ class GranuleEncoder {
   void limit_epoch();
 
  private:
-  static constexpr size_t kRowWeight = 24;
-
   void describe_runs();
   void write_timestamps(ByteBuffer& output, Effort effort);
   void write_block_indexes(ByteBuffer& output, Effort effort);

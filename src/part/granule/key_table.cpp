@@ -36,10 +36,12 @@ uint32_t KeyTable::intern_long_name(std::string_view text, uint32_t tag) {
 }
 
 WINTRAIL_KERNEL void KeyTable::intern_new_names() {
-  const auto intern_names = [&](const ShortTextDictionary& names, Buffer<uint32_t>& ids) __attribute__((always_inline)) {
+  const auto intern_names = [&](const ShortTextDictionary& names,
+                                Buffer<uint32_t>& ids) __attribute__((always_inline)) {
     const std::span<const ShortText> new_names = names.get_entries().subspan(ids.size());
-    names_.intern_all(new_names.size(), [&](size_t index) { return TaggedText{resolve_name(new_names[index]).text}; },
-                      ids.extend(new_names.size()));
+    names_.intern_all(
+        new_names.size(), [&](size_t index) { return TaggedText{resolve_name(new_names[index]).text}; },
+        ids.extend(new_names.size()));
   };
   intern_names(parents_, parent_name_ids_);
   intern_names(keys_, leaf_name_ids_);

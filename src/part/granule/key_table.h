@@ -16,8 +16,6 @@ namespace wintrail::columnar {
 // Assigns ids to keys, in order of first use. All texts must be padded.
 class KeyTable {
  public:
-  static constexpr size_t kKeyWeight = 48;
-
   size_t size() const { return keys_.size(); }
 
   // Returns the parent's id.
@@ -55,6 +53,7 @@ class KeyTable {
   void clear();
 
  private:
+  static constexpr size_t kKeyWeight = 48;
   // A name with this tag holds an index into long_names_.
   static constexpr uint32_t kLongNameTag = ShortText::kMaxTag;
 

@@ -121,11 +121,6 @@ void LineEncoder::copy_row(size_t row, const LineDecoder& source, uint32_t sourc
   set_line_count(row, indexes.size());
 }
 
-size_t LineEncoder::bound_row_weight(const LineDecoder& source) {
-  if (source.empty()) return 0;
-  return find_max_gap(source.row_offsets_) * (kEntryWeight + kIndexWeight + find_max_gap(source.dictionary_.offsets));
-}
-
 void LineEncoder::write_dictionary(ByteBuffer& output, Effort effort, Effort text_effort) const {
   write_count(output, indexes_.size());
   if (indexes_.empty()) return;

@@ -29,8 +29,6 @@ class LineDecoder {
   void append_row_text(uint32_t row, ByteBuffer& message) const;
 
  private:
-  friend class LineEncoder;
-
   ByteReader dictionary_input_;
   ByteReader index_input_;
   StringList dictionary_;
@@ -55,8 +53,6 @@ class LineEncoder {
     return dictionary_.get_strings().bytes.size() + (kEntryWeight * dictionary_.size()) +
            (kIndexWeight * indexes_.size());
   }
-  // The most that copy_row adds to the weight.
-  static size_t bound_row_weight(const LineDecoder& source);
   bool are_handles_exhausted() const { return first_handle_ > INT32_MAX; }
   void restart_handles() { first_handle_ = 0; }
 

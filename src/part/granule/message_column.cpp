@@ -1,6 +1,7 @@
 #include "part/granule/message_column.h"
 
-#include "part/codec/appender.h"
+#include <numeric>
+
 #include "part/codec/integer_codec.h"
 #include "part/granule/id_hash.h"
 #include "part/granule/message_ids.h"
@@ -38,19 +39,8 @@ void MessageDecoder::read_variables(ByteReader input) {
   read_numbers(input, {templates, template_indexes}, numbers);
 }
 
-void MessageEncoder::Source::reset_handles() {
-  template_handles.assign(decoder->templates.size(), kUnmappedIndex);
-  line_handles.assign(decoder->lines.get_dictionary().size(), kUnmappedIndex);
-}
-
-size_t MessageEncoder::Source::bound_row_weight() const {
-  return DictionaryColumn::bound_weight(find_max_gap(decoder->templates.offsets)) +
-         LineEncoder::bound_row_weight(decoder->lines) + (sizeof(uint32_t) * find_max_gap(decoder->number_offsets)) +
-         (find_max_gap(decoder->hex_offsets) * (sizeof(uint32_t) + find_max_gap(decoder->hex_values.offsets)));
-}
-
-void MessageEncoder::Source::prefetch_rows(uint32_t row, uint32_t row_count) const {
-  const MessageDecoder& source = *decoder;
+void MessageEncoder::prefetch_rows(const MessageDecoder& source, uint32_t row, uint32_t row_count,
+                                   const SourceMap& map) {
   prefetch_next_line(&source.template_indexes[row]);
   prefetch_next_line(&source.number_offsets[row]);
   prefetch_next_line(&source.hex_offsets[row]);
@@ -59,41 +49,8 @@ void MessageEncoder::Source::prefetch_rows(uint32_t row, uint32_t row_count) con
   source.hex_values.prefetch_after(source.hex_offsets[row]);
   // Entries are in order of first use, so new ones follow the greatest index.
   const uint32_t index = std::ranges::max(source.template_indexes.get_span(row, row_count));
-  prefetch_next_line(&source.templates.offsets[index]);
-  prefetch_next_line(&template_handles[index]);
-}
-
-WINTRAIL_KERNEL void MessageEncoder::copy_columns(std::span<Source* const> sources, const uint32_t* rows) {
-  {
-    BufferAppender numbers(numbers_);
-    for (size_t index = 0; index < sources.size(); ++index) {
-      const MessageDecoder& source = *sources[index]->decoder;
-      const size_t row = rows[index];
-      if (source.lines.has_row_lines(row)) [[unlikely]] {
-        lines_.copy_row(templates_.size() + index, source.lines, row, sources[index]->line_handles.data());
-      }
-      const size_t count = source.number_offsets[row + 1] - source.number_offsets[row];
-      const uint32_t* const first = &source.numbers[source.number_offsets[row]];
-      copy_padded(numbers.extend(count), first, count * sizeof(uint32_t));
-    }
-  }
-  {
-    StringAppender hex_values(hex_values_);
-    for (size_t index = 0; index < sources.size(); ++index) {
-      const MessageDecoder& source = *sources[index]->decoder;
-      const uint32_t* const offsets = &source.hex_offsets[rows[index]];
-      hex_values.append(source.hex_values, offsets[0], offsets[1] - offsets[0]);
-    }
-  }
-  templates_.add_cached_texts(sources.size(), [=](size_t index) __attribute__((always_inline)) {
-    const Source& source = *sources[index];
-    const uint32_t entry = source.decoder->template_indexes[rows[index]];
-    return DictionaryColumn::CachedText{source.decoder->templates[entry], 0, source.template_handles[entry]};
-  });
-}
-
-void MessageEncoder::copy_rows(std::span<Source* const> sources, const uint32_t* rows) {
-  run_kernel<&MessageEncoder::copy_columns>(this, sources, rows);
+  prefetch_next_line(&map.template_handles[index]);
+  source.templates.prefetch_after(index);
 }
 
 void MessageEncoder::split_queue() {
@@ -207,7 +164,8 @@ void MessageEncoder::collect_ids(Buffer<uint32_t>& hashes) const {
     if (!message_template.has_variables()) collect_id_hashes(message_template.get_text(), hashes);
   }
   if (!has_copied_rows()) return hashes.append(scanned_id_hashes_);
-  if (needs_rendering) collect_variable_ids({templates, templates_.get_indexes(), numbers_, hex_values_}, format_version_, hashes);
+  if (needs_rendering)
+    collect_variable_ids({templates, templates_.get_indexes(), numbers_, hex_values_}, format_version_, hashes);
 }
 
 void MessageEncoder::clear() {

@@ -45,15 +45,13 @@ class MessageEncoder {
  public:
   explicit MessageEncoder(uint32_t format_version) : format_version_(format_version), splitter_(format_version) {}
 
-  // A granule that a merge copies from, with the handles of its dictionary entries; see DictionaryColumn.
-  struct Source {
-    void reset_handles();
-    // The most that one of its rows adds to the weight.
-    size_t bound_row_weight() const;
-    // Prefetches what copy_rows reads for the rows after the first `row_count` from `row`.
-    void prefetch_rows(uint32_t row, uint32_t row_count) const;
+  // The handles of the dictionary entries of one source granule; see DictionaryColumn.
+  struct SourceMap {
+    void reset(const MessageDecoder& source) {
+      template_handles.assign(source.templates.size(), kUnmappedIndex);
+      line_handles.assign(source.lines.get_dictionary().size(), kUnmappedIndex);
+    }
 
-    const MessageDecoder* decoder = nullptr;
     Buffer<uint32_t> template_handles;
     Buffer<uint32_t> line_handles;
   };
@@ -71,8 +69,22 @@ class MessageEncoder {
     }
   }
 
-  // Adds rows[i] of sources[i] for each i, without rendering it.
-  void copy_rows(std::span<Source* const> sources, const uint32_t* rows);
+  // Prefetches what copy_row reads for the rows after the first `row_count` from `row`.
+  static void prefetch_rows(const MessageDecoder& source, uint32_t row, uint32_t row_count, const SourceMap& map);
+
+  // Adds a row of another granule without rendering it.
+  [[gnu::always_inline]] void copy_row(const MessageDecoder& source, uint32_t row, SourceMap& map) {
+    if (source.lines.has_row_lines(row)) [[unlikely]] {
+      lines_.copy_row(templates_.size(), source.lines, row, map.line_handles.data());
+    }
+    const uint32_t source_index = source.template_indexes[row];
+    templates_.add_cached_text(source.templates[source_index], 0, map.template_handles[source_index]);
+    const size_t number_count = source.number_offsets[row + 1] - source.number_offsets[row];
+    copy_padded(numbers_.extend(number_count), &source.numbers[source.number_offsets[row]],
+                number_count * sizeof(uint32_t));
+    hex_values_.append(source.hex_values, source.hex_offsets[row],
+                       source.hex_offsets[row + 1] - source.hex_offsets[row]);
+  }
 
   // Ends every reference to a source or a message, and must precede writing.
   void resolve_queue() {
@@ -109,8 +121,7 @@ class MessageEncoder {
   static constexpr size_t kMaxWeightPerByte = 3;
   static constexpr size_t kQueuedMessageOverhead = 16;
 
-  WINTRAIL_KERNEL void copy_columns(std::span<Source* const> sources, const uint32_t* rows);
-  // Rows come either from add_message or from copy_rows.
+  // Rows come either from add_message or from copy_row.
   bool has_copied_rows() const { return message_sizes_.empty(); }
   void measure_copied_messages(std::span<ServiceRun> runs) const;
   void split_queue();

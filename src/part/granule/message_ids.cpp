@@ -28,7 +28,8 @@ WINTRAIL_KERNEL bool find_number_words(MessageTemplate message_template, Buffer<
   PlaceholderCounts counts;
   for (size_t offset = 0; offset < text.size();) {
     const uint64_t valid_bytes = make_low_mask(text.size() - offset);
-    const uint64_t placeholders = TextWindow(&text[offset]).match_range(kHexPlaceholder, kNumberPlaceholder) & valid_bytes;
+    const uint64_t placeholders =
+        TextWindow(&text[offset]).match_range(kHexPlaceholder, kNumberPlaceholder) & valid_bytes;
     const uint64_t separators = ~(match_word_parts(&text[offset]) & valid_bytes);
     if (separators == 0) return false;
     // The last word may continue in the next window, which then starts with it.
@@ -51,7 +52,8 @@ WINTRAIL_KERNEL bool find_number_words(MessageTemplate message_template, Buffer<
     }
     offset += end;
   }
-  return counts.number_count == message_template.get_number_count() && counts.hex_count == message_template.get_hex_count();
+  return counts.number_count == message_template.get_number_count() &&
+         counts.hex_count == message_template.get_hex_count();
 }
 
 // Renders only the words that are ids, unless a template has other words than NumberWord describes.
@@ -102,7 +104,8 @@ class IdCollector {
     StringList ids;
     for (const uint64_t* text = digits.data(); const NumberWord* word : id_words) {
       char* const start = ids.bytes.reserve_tail(word->prefix.size() + kMaxNumberDigits + word->suffix.size());
-      ids.bytes.set_end(append_short_text(append_number_text(append_short_text(start, word->prefix), *text++), word->suffix));
+      ids.bytes.set_end(
+          append_short_text(append_number_text(append_short_text(start, word->prefix), *text++), word->suffix));
       ids.offsets.push_back(ids.bytes.size());
     }
     collect_word_hashes(ids, hashes_);

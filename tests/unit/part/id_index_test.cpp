@@ -89,6 +89,31 @@ TEST(IdIndex, FindsTokensOfAnyFrequencyAndKeepsThoseOfCopiedGranules) {
   }
 }
 
+// A merge finds these from templates and variables, without the messages.
+TEST(IdIndex, HasEveryTokenOfMessagesThatShareATemplate) {
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    SeededRandom random(seed);
+    std::string pattern;
+    for (size_t count = random.draw_integer(1, 14); count > 0; --count) {
+      pattern += random.draw_element<std::string>({"#", "user_#", "#ms", "x_#_suffix", "%", "build7x9z", "took"});
+      if (random.draw_bool(0.1)) pattern += std::string(random.draw_index(90), 'w');
+      pattern += random.draw_bool(0.05) ? random.draw_element<std::string>({"", "_", "\xfe"}) : " ";
+    }
+    part_model::Rows rows(24, {0, "api", "info"});
+    for (part_model::OwnedRow& row : rows) {
+      for (const char byte : pattern) {
+        const std::string digits = fmt::format("{:08}", random.draw_index(100'000'000));
+        row.message += byte == '#'   ? digits.substr(random.draw_index(digits.size()))
+                       : byte == '%' ? fmt::format("a{:015x}", random.draw_bits() >> 4)
+                                     : std::string(1, byte);
+      }
+    }
+    const part_model::OpenPart part(part_model::merge_in_memory(std::vector{part_model::build_block(rows)}).bytes);
+    for (const part_model::OwnedRow& row : rows)
+      ASSERT_EQ(part.reader.find_granules({.id_tokens = find_id_tokens(row.message)}).size(), 1) << row.message;
+  }
+}
+
 TEST(IdIndex, StoresARecurringTokenInAFewBitsForEachGranule) {
   constexpr uint32_t kGranuleCount = 200;
   constexpr size_t kTokenCount = 300;
