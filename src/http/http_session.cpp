@@ -15,6 +15,7 @@ constexpr size_t kMaxSkippedBodyBytes = size_t{1} << 20;
 
 constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
 constexpr Duration kMaxResetCheckInterval = 100ms;
+constexpr size_t kHostHandshakeDivisor = 64;
 constexpr Duration kBufferPollInterval = 100ms;
 
 uint64_t get_size_class(size_t byte_count) {
@@ -73,13 +74,7 @@ HttpSession::HttpSession(HttpServerContext& server, Socket socket, std::optional
 Task<> HttpSession::serve_requests() {
   const HttpServerLimits& limits = server_.options.limits;
   const TimePoint header_deadline = server_.loop.get_time() + limits.header_timeout;
-  if (server_.options.tls) {
-    try {
-      co_await connection_.get_stream().accept_tls(*server_.options.tls, header_deadline, WorkClass::kClientHandshake);
-    } catch (const Failure&) {
-      co_return;  // OpenSSL has sent the client an alert.
-    }
-  }
+  if (server_.options.tls && !co_await accept_tls(header_deadline)) co_return;
   // A refused connection must not hold its descriptor for long.
   TimePoint deadline = refusal_ ? header_deadline : server_.loop.get_time() + limits.idle_timeout;
   std::optional<TimePoint> response_time;
@@ -92,6 +87,25 @@ Task<> HttpSession::serve_requests() {
     response_time = server_.loop.get_time();
     deadline = *response_time + limits.idle_timeout;
   }
+}
+
+// A host that connects faster than handshakes finish would otherwise fill the connection limit, and shut out the others.
+Task<bool> HttpSession::accept_tls(TimePoint deadline) {
+  const std::string host = connection_.get_stream().get_remote_host();
+  const size_t host_count = ++server_.host_handshake_counts[host];
+  const size_t total_count = ++server_.handshake_count;
+  const absl::Cleanup end_handshake = [this, &host] {
+    --server_.handshake_count;
+    if (--server_.host_handshake_counts[host] == 0) server_.host_handshake_counts.erase(host);
+  };
+  const size_t max_count = server_.options.limits.max_handshake_count;
+  if (total_count > max_count && host_count > max_count / kHostHandshakeDivisor) co_return false;
+  try {
+    co_await connection_.get_stream().accept_tls(*server_.options.tls, deadline, WorkClass::kClientHandshake);
+  } catch (const Failure&) {
+    co_return false;  // OpenSSL has sent the client an alert.
+  }
+  co_return true;
 }
 
 void HttpSession::notify_stopping() {

@@ -1,6 +1,8 @@
 // One client connection of an HttpServer.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "common/fair_budget.h"
 #include "http/http_connection.h"
 #include "http/http_server.h"
@@ -18,6 +20,9 @@ struct HttpServerContext {
   FairBudget body_budget;
   BatchPoller poller{loop, [this] { return is_busy(); }};
   size_t active_request_count = 0;
+  // Of unfinished TLS handshakes, in total and by client host.
+  size_t handshake_count = 0;
+  absl::flat_hash_map<std::string, size_t> host_handshake_counts;
   bool is_stopping = false;
 };
 
@@ -35,6 +40,8 @@ class HttpSession {
   struct Exchange;
 
   // These yield false if the connection must be closed.
+  // Yields false if the connection must be closed.
+  Task<bool> accept_tls(TimePoint deadline);
   Task<bool> wait_for_request(TimePoint deadline, bool follows_request);
   Task<bool> serve_request(std::optional<Duration> idle_time);
   Task<bool> receive_request(Exchange& exchange);

@@ -53,6 +53,7 @@ class Stream {
   // packet. The caller must then read from time to time anyway, if it needs to notice a slow sender's progress.
   Socket::Awaiter wait_until_readable(TimePoint deadline, size_t expected_bytes = 0) const;
   Socket::Awaiter wait_until_writable(TimePoint deadline) const;
+  std::string get_remote_host() const { return socket_.get_remote_host(); }
   void interrupt_read_wait() const { socket_.interrupt_wait(Socket::kRead); }
   void set_poller(BatchPoller* poller) const { socket_.set_poller(poller); }
 

@@ -32,7 +32,7 @@ ClassPolicy get_policy(WorkClass work_class, size_t core_count = 1) {
     case WorkClass::kHandshake:
       return {"handshake", WorkPriority::kInsert, core_count};
     case WorkClass::kClientHandshake:
-      return {"tls-accept", WorkPriority::kInsert, (core_count + 1) / 2};
+      return {"tls-accept", WorkPriority::kInsert, core_count / 2};
     case WorkClass::kSocket:
       return {"socket", WorkPriority::kInsert, core_count};
     case WorkClass::kDecode:

@@ -378,6 +378,18 @@ TEST_F(HttpTest, AbandonedTlsHandshakeIsNotStarted) {
   EXPECT_EQ(raw.read_until_closed(), "");
 }
 
+TEST_F(HttpTest, HostWithTooManyUnfinishedHandshakesIsDisconnected) {
+  options.limits.max_handshake_count = 2;
+  start_tls_server(create_certificate(directory, "server"));
+  const std::string hello("\x16\x03\x01\x00\x05\x01\x00\x00\x01\x00", 10);
+  RawClient first(loop, port);
+  const RawClient second(loop, port);
+  EXPECT_EQ(RawClient(loop, port).read_until_closed(), "");
+  first.send_bytes(hello);
+  EXPECT_THAT(first.read_until_closed(), StartsWith("\x15"));
+  EXPECT_THAT(exchange_bytes(hello), StartsWith("\x15"));
+}
+
 TEST_F(HttpTest, ClientReportsWhetherARequestMayHaveBeenDelivered) {
   start_server();
   for (const auto& response : {post_body("/drop"), loop.run_task(start_request({.path = "/wait"}, 300ms))}) {
