@@ -22,7 +22,7 @@ struct HttpServerLimits {
   size_t max_connection_count = 100'000;  // Also capped at 3/4 of the open file limit. kOverloaded.
   // Beyond this many unfinished TLS handshakes, new connections from a host that has 1/64 as many are closed at once.
   size_t max_handshake_count = 4096;
-  Duration header_timeout = 10s;          // From a request's first byte; also for the TLS handshake. kTimeout.
+  Duration header_timeout = 10s;  // From a request's first byte; also for the TLS handshake. kTimeout.
   // A body, in either direction, has this long plus one second for each min_body_bytes_per_second transferred, and
   // may never stall for longer than this. kTimeout.
   Duration body_timeout = 30s;

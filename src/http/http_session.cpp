@@ -89,7 +89,8 @@ Task<> HttpSession::serve_requests() {
   }
 }
 
-// A host that connects faster than handshakes finish would otherwise fill the connection limit, and shut out the others.
+// A host that connects faster than handshakes finish would otherwise fill the connection limit, and shut out the
+// others.
 Task<bool> HttpSession::accept_tls(TimePoint deadline) {
   const std::string host = connection_.get_stream().get_remote_host();
   const size_t host_count = ++server_.host_handshake_counts[host];
@@ -135,7 +136,9 @@ Task<bool> HttpSession::serve_request(std::optional<Duration> idle_time) {
   exchange.finish_receiving();
   const TimePoint handler_start = server_.loop.get_time();
   if (!exchange.response && !co_await run_handler_until_disconnect(exchange)) co_return false;
-  select_poller(exchange, server_.loop.get_time() - handler_start);
+  const bool is_polled = tolerates_polling(exchange, server_.loop.get_time() - handler_start);
+  connection_.get_stream().set_poller(is_polled ? &server_.poller : nullptr);
+  if (is_polled && server_.is_busy()) co_await server_.poller.wait_for_write_turn();
   if (exchange.response->drops_connection) co_return false;
   if (!exchange.response->run_web_socket) co_return co_await send_response(exchange);
   co_await run_web_socket_until_stop(exchange);
@@ -309,10 +312,9 @@ Task<> HttpSession::run_web_socket_until_stop(Exchange& exchange) {
 
 // A client whose upload has just waited for ten poll periods, as an insert does, will not notice one more. Neither will
 // a shipper that does not wait for its responses, though some of them come quickly by chance.
-void HttpSession::select_poller(const Exchange& exchange, Duration handler_duration) const {
+bool HttpSession::tolerates_polling(const Exchange& exchange, Duration handler_duration) const {
   const bool has_waited = exchange.request.method == "POST" && handler_duration >= 10 * kBatchPollPeriod;
-  const bool is_polled = has_waited || (exchange.response->tolerates_polling && server_.is_busy());
-  connection_.get_stream().set_poller(is_polled ? &server_.poller : nullptr);
+  return has_waited || (exchange.response->tolerates_polling && server_.is_busy());
 }
 
 TransferDeadline HttpSession::make_body_deadline() const {

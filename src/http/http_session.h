@@ -55,7 +55,7 @@ class HttpSession {
   Task<> run_web_socket_until_stop(Exchange& exchange);
   Task<> wait_for_body_buffer(size_t byte_count) const;
   void reserve_body_bytes(Exchange& exchange, size_t byte_count) const;
-  void select_poller(const Exchange& exchange, Duration handler_duration) const;
+  bool tolerates_polling(const Exchange& exchange, Duration handler_duration) const;
   TransferDeadline make_body_deadline() const;
 
   HttpServerContext& server_;

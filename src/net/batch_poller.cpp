@@ -13,9 +13,15 @@ constexpr int kMaxEmptyPeriods = 3;
 // The callbacks of one poll decode requests for several milliseconds, which each hop of a query would wait for.
 constexpr Duration kMinSliceTime = 200us;
 constexpr Duration kMaxSliceTime = 20ms;
+constexpr Duration kExpectedWriteTime = 25us;
 // Flushes are at multiples of their period on the wall clock. A poll this much earlier has its requests decoded in
 // time.
 constexpr Duration kBusyPollLead = 12ms;
+
+// These are inserts, so they get most of a saturated loop however long its other work takes.
+Duration select_slice_time(Duration other_work_time) {
+  return std::clamp<Duration>(3 * other_work_time, kMinSliceTime, kMaxSliceTime);
+}
 
 }  // namespace
 
@@ -56,13 +62,30 @@ Task<bool> BatchPoller::dispatch_events() {
     if (loop_.get_time() >= slice_end) {
       const TimePoint yield_time = loop_.get_time();
       co_await yield_to_sockets(loop_);
-      // These are inserts, so they get most of a saturated loop however long its other work takes.
-      slice_end =
-          loop_.get_time() + std::clamp<Duration>(3 * (loop_.get_time() - yield_time), kMinSliceTime, kMaxSliceTime);
+      slice_end = loop_.get_time() + select_slice_time(loop_.get_time() - yield_time);
     }
     has_progressed |= poller_.dispatch_event(event);
   }
   co_return has_progressed;
+}
+
+Task<> BatchPoller::wait_for_write_turn() {
+  const Future<Ok> released = writers_.emplace_back(loop_);
+  if (writer_scope_.get_task_count() == 0) writer_scope_.spawn_task(release_writers());
+  co_await released.wait_until(kNoDeadline);
+}
+
+Task<> BatchPoller::release_writers() {
+  while (!writers_.empty()) {
+    const TimePoint yield_time = loop_.get_time();
+    co_await yield_to_sockets(loop_);
+    int64_t count = select_slice_time(loop_.get_time() - yield_time) / kExpectedWriteTime;
+    for (; count > 0 && !writers_.empty(); --count, writers_.pop_front()) writers_.front().set_value({});
+    // Resumes behind those writers, whose time is not other work.
+    const Future<Ok> written(loop_);
+    loop_.post_callback([written] { written.set_value({}); });
+    co_await written.wait_until(kNoDeadline);
+  }
 }
 
 }  // namespace wintrail

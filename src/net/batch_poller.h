@@ -5,6 +5,9 @@
 // See journal/transport.md.
 #pragma once
 
+#include <deque>
+
+#include "runtime/async.h"
 #include "runtime/event_loop.h"
 #include "runtime/poller.h"
 
@@ -22,6 +25,9 @@ class BatchPoller {
 
   // Its events are dispatched within a poll period.
   Poller& get_poller() { return poller_; }
+  // Precedes a write that tolerates a delay. One commit acknowledges hundreds of inserts, and each hop of a query would
+  // wait for all of their writes, so only a few of them run in each turn of the event loop.
+  Task<> wait_for_write_turn();
 
  private:
   Task<> run_polls();
@@ -29,10 +35,13 @@ class BatchPoller {
   Task<> wait_for_input();
   // Yields whether any callback made progress.
   Task<bool> dispatch_events();
+  Task<> release_writers();
 
   EventLoop& loop_;
   std::function<bool()> is_busy_;
   Poller poller_;
+  std::deque<Future<Ok>> writers_;
+  TaskScope writer_scope_;  // Runs only while writers wait.
   TaskScope scope_;
 };
 

@@ -1,6 +1,7 @@
 #include "query/shard/line_search.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "part/service_key.h"
@@ -64,10 +65,14 @@ uint32_t LineSearch::get_last_row(std::span<const ServiceRun> runs) const {
 LineSearch::LineSearch(ScanContext& context, LogScan scan, const std::optional<KnownLines>& known)
     : context_(context), scan_(std::move(scan)) {
   if (scan_.limit == 0 || (scan_.after && !start_after_cursor())) return;
+  // Parts are pushed best first, so that none moves up the heap.
+  const std::vector<VisiblePart>& parts = context.snapshot->parts;
+  candidates_.reserve(parts.size());
   if (known && scan_.time_range.overlaps(known->time_range.min_ns, known->time_range.max_ns)) {
     start_from_known_lines(*known);
   } else {
-    for (const VisiblePart& visible : context.snapshot->parts) push_segments(visible, {scan_.time_range, scan_.blocks});
+    for (size_t index = 0; index < parts.size(); ++index)
+      push_segments(parts[scan_.is_forward ? index : parts.size() - 1 - index], {scan_.time_range, scan_.blocks});
   }
 }
 
@@ -99,7 +104,7 @@ void LineSearch::start_from_known_lines(const KnownLines& known) {
                     .may_tie_with_next = line.key.mask_position.has_value()});
   }
   keep_best_hits(hits, nullptr);
-  for (const VisiblePart& visible : context_.snapshot->parts) {
+  for (const VisiblePart& visible : std::views::reverse(context_.snapshot->parts)) {
     if (visible.part.blocks.first > known.last_block) {
       push_segments(visible, {all, scan_.blocks});
       continue;
