@@ -1,6 +1,7 @@
 #include "query/bucket_log.h"
 
 #include <algorithm>
+#include <array>
 
 #include "query/sample_payload.h"
 
@@ -10,6 +11,8 @@ namespace {
 // Summing counts in an array is cheaper than sorting them if the array has at most this many slots for each entry.
 constexpr uint64_t kMaxSlotsPerEntry = 16;
 constexpr size_t kMinArrayEntryCount = 16;
+
+constexpr size_t kMaxHeaderBytes = 2 * columnar::kMaxVarintBytes;
 
 // std::stable_sort of libstdc++ 12 does not compile without a deprecation warning.
 void sort_stably(std::vector<BucketEntry>& entries) {
@@ -37,24 +40,36 @@ void sum_counts_in_array(std::vector<BucketEntry>& entries, uint64_t first_bucke
 
 }  // namespace
 
-void BucketLog::append_entry(const BucketEntry& entry) {
+inline char* BucketLog::write_header(char* output, const BucketEntry& entry) {
   const bool is_ascending = next_bucket_ != kUnknownBucket && entry.bucket >= next_bucket_;
   const bool is_next = is_ascending && entry.bucket == next_bucket_;
-  is_compact_ &= is_ascending || bytes_.empty();
-  encoding::append_varint(bytes_, (2 * entry.count) + (is_next ? 1 : 0));
-  if (!is_next) encoding::append_varint(bytes_, entry.bucket);
-  if (entry.payload != nullptr) bytes_.append(entry.get_payload());
+  is_compact_ &= is_ascending || (bytes_.empty() && next_bucket_ == kUnknownBucket);
   next_bucket_ = entry.bucket + 1;
+  output = columnar::store_varint(output, (2 * entry.count) + (is_next ? 1 : 0));
+  return is_next ? output : columnar::store_varint(output, entry.bucket);
+}
+
+void BucketLog::append_entry(const BucketEntry& entry) {
+  std::array<char, kMaxHeaderBytes> header;
+  for (const char byte : std::span(header.data(), write_header(header.data(), entry))) bytes_.push_back(byte);
+  if (entry.payload != nullptr) bytes_.append(entry.get_payload());
 }
 
 void BucketLog::append_merged_entries(std::span<const BucketEntry> entries, Accumulation accumulation,
                                       const CancellationFlag& is_cancelled) {
+  // Counts are collected here, because appending a byte to a string costs more than encoding it.
+  std::array<char, 1024> buffer;
+  char* output = buffer.data();
   for (size_t first = 0, end = 0; first < entries.size(); first = end) {
     BucketEntry merged = entries[first];
     for (end = first + 1; end < entries.size() && entries[end].bucket == merged.bucket; ++end) {
       merged.count += entries[end].count;
     }
-    if (accumulation == Accumulation::kCount || end == first + 1) {
+    if (accumulation == Accumulation::kCount) {
+      output = write_header(output, merged);
+      if (end < entries.size() && output + kMaxHeaderBytes <= buffer.end()) continue;
+      bytes_.append(buffer.data(), std::exchange(output, buffer.data()) - buffer.data());
+    } else if (end == first + 1) {
       append_entry(merged);
     } else {
       const std::string payload = merge_payloads(accumulation, entries.subspan(first, end - first), is_cancelled);

@@ -54,6 +54,9 @@ class BucketLog {
  private:
   static constexpr uint64_t kUnknownBucket = 0;
 
+  // Writes all of `entry` but its payload, and returns the end.
+  char* write_header(char* output, const BucketEntry& entry);
+
   std::string bytes_;
   uint64_t next_bucket_ = kUnknownBucket;
   bool is_compact_ = true;

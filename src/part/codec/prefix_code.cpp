@@ -189,6 +189,8 @@ struct CodedBits {
       values[index] = entry.base + (kHasExtraBits ? (bits & ((uint64_t{1} << length) - 1)) >> entry.code_length : 0);
       bits >>= length;
       bit_offset += length;
+      // Otherwise the compiler postpones the sums of all lanes, and spills their terms.
+      asm("" : "+r"(bit_offset));
     }
   }
 

@@ -24,21 +24,17 @@ WINTRAIL_KERNEL char* substitute_variables(std::string_view text, std::span<cons
       const size_t position = offset + std::countr_zero(placeholders);
       const bool is_number = static_cast<uint8_t>(text[position]) == kNumberPlaceholder;
       if (is_number ? number_texts.empty() : hex_index == hex_end) continue;
-      copy_padded(output, &text[literal_start], position - literal_start);
-      output += position - literal_start;
+      output = append_short_text(output, {&text[literal_start], position - literal_start});
       literal_start = position + 1;
       if (is_number) {
         output = append_number_text(output, number_texts.front());
         number_texts = number_texts.subspan(1);
       } else {
-        const std::string_view value = hex_values[hex_index++];
-        copy_padded(output, value.data(), value.size());
-        output += value.size();
+        output = append_short_text(output, hex_values[hex_index++]);
       }
     }
   }
-  copy_padded(output, text.data() + literal_start, text.size() - literal_start);
-  return output + text.size() - literal_start;
+  return append_short_text(output, {text.data() + literal_start, text.size() - literal_start});
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <limits>
 #include <numeric>
 
+#include "part/codec/byte_lookup.h"
 #include "part/codec/decimal.h"
 #include "part/codec/text_codec.h"
 #include "part/granule/message_template.h"
@@ -88,45 +89,52 @@ bool PatternColumn::evaluate_uses(T absent, Buffer<T>& outputs, Evaluate evaluat
 
 // Turns the result of evaluate_uses into one for each row.
 template <class T>
-void PatternColumn::spread_to_rows(RowTemplateReader read_row_templates, Buffer<T>& results) const {
-  if (is_uniform_) return;
+WINTRAIL_KERNEL void PatternColumn::spread_outputs(std::span<const uint32_t> row_templates, Buffer<T>& results) const {
+  constexpr size_t kRunSize = TextWindow::kSize;
   struct Cursor {
     uint32_t position;
     uint32_t step;
   };
-  const std::span<const uint32_t> row_templates = read_row_templates();
-  const Buffer<T> output_storage = std::exchange(results, Buffer<T>(row_templates.size()));
-  const T* const outputs = output_storage.data();
+  const size_t row_count = row_templates.size();
   // Only row counts that disagree with the rows could pass it.
-  const uint32_t last_position = output_storage.size() - 1;
+  const uint32_t last_position = results.size() - 1;
+  results.extend(kRunSize);
+  const Buffer<T> outputs = std::exchange(results, Buffer<T>(row_count + kRunSize));
+  results.resize(row_count);
   Buffer<Cursor> cursors(1, {});
-  uint32_t varying_count = 0;
-  uint32_t varying_position = 0;
+  uint32_t dominant_pattern = 0;
   for (uint32_t position = 1; const Pattern& pattern : layout_.get_patterns()) {
+    if (pattern.has_variables() && pattern.use_count >= row_count - (row_count / 16)) dominant_pattern = cursors.size();
     cursors.push_back({position, pattern.has_variables() ? 1U : 0U});
-    varying_count += cursors.back().step;
-    varying_position = pattern.has_variables() ? position : varying_position;
     position += pattern.has_variables() ? pattern.use_count : 1;
   }
-  if (varying_count > 1) {
-    const uint32_t* const template_patterns = template_patterns_.data();
-    for (T* result = results.data(); const uint32_t index : row_templates) {
-      Cursor& cursor = cursors[template_patterns[index]];
-      *result++ = outputs[std::min(std::exchange(cursor.position, cursor.position + cursor.step), last_position)];
-    }
+  const auto copy_row = [=, patterns = template_patterns_.data(), all_cursors = cursors.data(), source = outputs.data(),
+                         destination = results.data()](size_t row) {
+    Cursor& cursor = all_cursors[patterns[row_templates[row]]];
+    destination[row] = source[std::min(std::exchange(cursor.position, cursor.position + cursor.step), last_position)];
+  };
+  if (dominant_pattern == 0) {
+    for (size_t row = 0; row < row_count; ++row) copy_row(row);
     return;
   }
-  // A single cursor stays in a register, where an increment need not wait for the store of the previous one.
-  const Buffer<Cursor> template_cursors(template_patterns_.size());
-  std::ranges::transform(template_patterns_, template_cursors.begin(), [&](uint32_t pattern) {
-    return cursors[pattern].step == 0 ? cursors[pattern] : Cursor{0, UINT32_MAX};
-  });
-  const Cursor* const masks = template_cursors.data();
-  for (T* result = results.data(); const uint32_t index : row_templates) {
-    const auto [position, mask] = masks[index];
-    *result++ = outputs[std::min(position | (varying_position & mask), last_position)];
-    varying_position -= mask;
+  // Nearly all rows have one pattern, whose outputs are copied in runs.
+  const Buffer<uint8_t> template_flags(template_patterns_.size());
+  std::ranges::transform(template_patterns_, template_flags.begin(),
+                         [=](uint32_t pattern) { return pattern == dominant_pattern ? 1 : 0; });
+  const Buffer<uint8_t> row_flags(row_count);
+  look_up_bytes(template_flags, row_templates, row_flags.data());
+  for (size_t row = 0, position = cursors[dominant_pattern].position; row < row_count;) {
+    const size_t count = std::countr_one(TextWindow(reinterpret_cast<const char*>(&row_flags[row])).match_byte(1));
+    std::memcpy(&results[row], &outputs[std::min<size_t>(position, last_position)], kRunSize * sizeof(T));
+    position += count;
+    row += count;
+    if (count < kRunSize && row < row_count) copy_row(row++);
   }
+}
+
+template <class T>
+void PatternColumn::spread_to_rows(RowTemplateReader read_row_templates, Buffer<T>& results) const {
+  if (!is_uniform_) run_kernel<&PatternColumn::spread_outputs<T>>(this, read_row_templates(), results);
 }
 
 // Numbers the distinct values of a pattern in order of first use. Returns false if its variables exceed 64 bits.
@@ -384,8 +392,12 @@ WINTRAIL_KERNEL bool PatternColumn::convert_uses(const Pattern& pattern, double*
     return false;
   }
   if (pattern.text.size() == 1) {
-    std::ranges::transform(get_slot_numbers(pattern, 0), numbers,
-                           [](uint32_t digits) { return static_cast<int32_t>(digits - find_least_number(digits)); });
+    const std::span<const uint32_t> digits = get_slot_numbers(pattern, 0);
+    // The conversion to doubles would otherwise halve the width of the comparisons.
+    const Buffer<int32_t> integers(digits.size());
+    std::ranges::transform(digits, integers.begin(),
+                           [](uint32_t number) { return number - find_least_number(number); });
+    std::ranges::copy(integers, numbers);
     return true;
   }
   const Buffer<double> divisor_storage(pattern.use_count, is_negative ? -1 : 1);

@@ -51,6 +51,8 @@ class PatternColumn {
   template <class T, class Evaluate>
   bool evaluate_uses(T absent, Buffer<T>& outputs, Evaluate evaluate) const;
   template <class T>
+  WINTRAIL_KERNEL void spread_outputs(std::span<const uint32_t> row_templates, Buffer<T>& results) const;
+  template <class T>
   void spread_to_rows(RowTemplateReader read_row_templates, Buffer<T>& results) const;
   WINTRAIL_KERNEL bool group_equal_uses(const Pattern& pattern, uint32_t* codes, Buffer<uint32_t>& first_uses) const;
   WINTRAIL_KERNEL void render_uses(const Pattern& pattern, std::span<const uint32_t> uses, StringList& texts) const;

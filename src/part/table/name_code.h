@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string_view>
@@ -27,8 +28,14 @@ class NameCoder {
 
   // Returns false only if no name that ends with `text` has `code`.
   static bool can_end_with(NameCode code, std::string_view text) {
-    const uint64_t symbol = text.empty() ? 0 : kSymbols[static_cast<uint8_t>(text.back())];
-    return symbol == 0 || symbol == static_cast<uint64_t>(code) >> (64 - kSymbolBits);
+    auto suffix = static_cast<uint64_t>(code);
+    for (size_t count = 1; count <= std::min<size_t>(text.size(), (64 - kHashBits) / kSymbolBits); ++count) {
+      const uint64_t symbol = kSymbols[static_cast<uint8_t>(text[text.size() - count])];
+      if (symbol == 0) continue;
+      if (symbol != suffix >> (64 - kSymbolBits)) return false;
+      suffix <<= kSymbolBits;
+    }
+    return true;
   }
 
  private:

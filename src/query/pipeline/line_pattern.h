@@ -30,11 +30,14 @@ class LinePattern {
     text.remove_prefix(prefix_.size());
     bool has_empty_capture = false;
     for (const Capture& capture : captures_) {
-      const size_t length = capture.next_literal.empty() ? text.size() : text.find(capture.next_literal);
+      const std::string& literal = capture.next_literal;
+      const size_t length = literal.empty()       ? text.size()
+                            : literal.size() == 1 ? text.find(literal[0])
+                                                  : text.find(literal);
       visit(capture, text.substr(0, length));
       if (length == std::string_view::npos) return false;
       has_empty_capture |= length == 0;
-      text.remove_prefix(length + capture.next_literal.size());
+      text.remove_prefix(length + literal.size());
     }
     return text.empty() && !has_empty_capture;
   }

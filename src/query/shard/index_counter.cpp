@@ -27,6 +27,16 @@ uint32_t count_equal_bytes(std::span<const uint8_t> bytes, uint8_t value) {
   return count;
 }
 
+// Returns how many of ascending `times_ns` are at most `max_ns`. With short buckets, that is mostly few.
+size_t count_leading_times(std::span<const int64_t> times_ns, int64_t max_ns) {
+  constexpr size_t kShortCount = 8;
+  size_t end = kShortCount;
+  if (times_ns.size() > end && times_ns[end] > max_ns)
+    return std::ranges::count_if(times_ns.first<kShortCount>(), [=](int64_t time_ns) { return time_ns <= max_ns; });
+  while (end < times_ns.size() && times_ns[end] <= max_ns) end *= 4;
+  return std::ranges::upper_bound(times_ns.first(std::min(end, times_ns.size())), max_ns) - times_ns.begin();
+}
+
 // Returns the timestamps in a slot of TimeHistogram that a row of the part can have.
 TimeRange get_slot_range(int64_t time_slot, const PartSummary& part) {
   constexpr __int128 kSecondNs = 1'000'000'000;
@@ -248,7 +258,7 @@ void IndexCounter::count_run(const ServiceRun& run) {
   for (RowRange rows = scanner_.find_rows_in_time_range(run); rows.first < rows.end;) {
     writer_.enter_bucket(timestamps[rows.first]);
     const uint32_t end =
-        std::upper_bound(timestamps + rows.first, timestamps + rows.end, writer_.get_bucket().max_ns) - timestamps;
+        rows.first + count_leading_times({timestamps + rows.first, rows.size()}, writer_.get_bucket().max_ns);
     count_levels(run, {std::exchange(rows.first, end), end});
   }
 }

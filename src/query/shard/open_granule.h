@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "part/codec/byte_lookup.h"
 #include "part/codec/simd.h"
 #include "query/pipeline/scan_plan.h"
 #include "query/shard/scan_job.h"
@@ -131,6 +132,15 @@ class OpenGranule {
   template <class Value>
   std::span<const Value> expand_entries(EntryValues<Value> entries, EntryScope scope) {
     if (entries.scope == scope) return entries.values;
+    if (entries.scope && sizeof(Value) == 1) {
+      const std::span row_entries = get_reader().read_row_entries(*entries.scope);
+      const std::span expanded = allocate_array<Value>(row_entries.size());
+      columnar::look_up_bytes({reinterpret_cast<const uint8_t*>(entries.values.data()), entries.values.size()},
+                              row_entries.subspan(rows_.first, rows_.size()),
+                              reinterpret_cast<uint8_t*>(&expanded[rows_.first]));
+      slice_.add_cost(rows_.size());
+      return expanded;
+    }
     if (entries.scope) {
       return map_entries(EntryValues<uint32_t>{scope, get_reader().read_row_entries(*entries.scope)},
                          [values = entries.values.data()](uint32_t entry) { return values[entry]; })

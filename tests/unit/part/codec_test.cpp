@@ -4,6 +4,7 @@
 #include <regex>
 
 #include "common/result.h"
+#include "part/codec/byte_lookup.h"
 #include "part/codec/integer_codec.h"
 #include "part/codec/radix_sort.h"
 #include "part/codec/text_codec.h"
@@ -135,6 +136,20 @@ TEST(RecordCodec, RejectsRecordsThatDisagreeWithTheirShape) {
   EXPECT_FALSE(write_records(41));
   --records.offsets.back();
   EXPECT_FALSE(write_records(40));
+}
+
+TEST(ByteLookup, ReadsTablesOfEverySize) {
+  SeededRandom random(1);
+  for (size_t size = 1; size < 1100; ++size) {
+    std::vector<uint8_t> table(size);
+    for (uint8_t& byte : table) byte = random.draw_bits();
+    std::vector<uint32_t> indexes(random.draw_index(300));
+    std::vector<uint8_t> expected;
+    for (uint32_t& index : indexes) expected.push_back(table[index = random.draw_index(size)]);
+    std::vector<uint8_t> actual(indexes.size());
+    look_up_bytes(table, indexes, actual.data());
+    ASSERT_EQ(actual, expected) << "size " << size;
+  }
 }
 
 TEST(RadixSort, IsStable) {
