@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "part/codec/integer_codec.h"
+#include "part/table/value_list.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -102,23 +103,9 @@ void ColumnPage::read_values(ByteReader& input) {
     decimal_text_.clear();
   }
   for (size_t alphabet = 0; alphabet < kAlphabetCount; ++alphabet) {
-    if (stored_counts[alphabet] > 0) read_texts(input, static_cast<Alphabet>(alphabet), stored_counts[alphabet]);
+    if (stored_counts[alphabet] > 0)
+      read_value_list(input, stored_counts[alphabet], texts_[alphabet], static_cast<Alphabet>(alphabet));
   }
-}
-
-void ColumnPage::read_texts(ByteReader& input, Alphabet alphabet, size_t count) {
-  StringList& texts = texts_[static_cast<size_t>(alphabet)];
-  read_strings(input, count, texts, alphabet);
-  if (texts.size() == count) return;
-  const Buffer<uint32_t> indexes(count);
-  read_integers(input, indexes);
-  check_format(find_max_value(indexes) < texts.size(), "a column lacks values");
-  uint64_t byte_count = 0;
-  for (const uint32_t index : indexes) byte_count += texts[index].size();
-  check_format(byte_count <= kMaxTextBytes, "a page's values are too large");
-  const StringList distinct_texts = std::exchange(texts, {});
-  texts.bytes.reserve_tail(byte_count);
-  run_kernel<gather_strings>(distinct_texts, indexes, texts);
 }
 
 std::span<const uint32_t> ColumnPage::list_entries(size_t column) {

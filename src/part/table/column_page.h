@@ -6,8 +6,7 @@
 // 2. The entries, as runs of consecutive ones: each column's run count, and each run's gap and length.
 // 3. The value indexes, as ranks (integer_codec.h).
 // 4. The decimals: the low and high halves of their mantissas, and their formats.
-// 5. The other values, in a list for each alphabet. If columns share many, it has the distinct ones, and indexes
-// follow.
+// 5. The other values, in a list for each alphabet. See value_list.h.
 // 6. Each column's payload, which is the variables of a message's key.
 #pragma once
 
@@ -67,7 +66,6 @@ class ColumnPageWriter {
   bool try_add_wide_entries(std::span<const Cell> cells);
   WINTRAIL_KERNEL bool parse_decimals(uint32_t key);
   ValueEncoding add_values(uint32_t key);
-  void write_texts(ByteBuffer& output, Alphabet alphabet, bool may_repeat);
   void write_number_range(ByteBuffer& output) const;
 
   const TableColumns& columns_;
@@ -84,7 +82,6 @@ class ColumnPageWriter {
   Buffer<uint32_t> ranks_;
   DecimalList decimals_;
   std::array<StringList, kAlphabetCount> texts_;
-  StringDictionary distinct_texts_;
   // The distinct values of the last column.
   Buffer<Decimal> parsed_decimals_;
 };
@@ -130,7 +127,6 @@ class ColumnPage {
   void read_runs(ByteReader& input);
   void read_value_indexes(ByteReader& input);
   void read_values(ByteReader& input);
-  void read_texts(ByteReader& input, Alphabet alphabet, size_t count);
 
   size_t entry_count_ = 0;
   std::span<const uint32_t> wide_entries_;

@@ -4,6 +4,7 @@
 #include "part/codec/integer_codec.h"
 #include "part/granule/field_record.h"
 #include "part/table/column_page.h"
+#include "part/table/value_list.h"
 
 namespace wintrail::columnar {
 
@@ -105,21 +106,6 @@ void ColumnPageWriter::write_number_range(ByteBuffer& output) const {
   write_fixed(output, range);
 }
 
-void ColumnPageWriter::write_texts(ByteBuffer& output, Alphabet alphabet, bool may_repeat) {
-  constexpr size_t kMinInternedCount = 32;
-  const StringList& texts = texts_[static_cast<size_t>(alphabet)];
-  if (may_repeat && texts.size() >= kMinInternedCount) {
-    const Buffer<uint32_t> indexes(texts.size());
-    distinct_texts_.clear(texts.size());
-    distinct_texts_.intern_strings(texts, indexes.data());
-    if (4 * distinct_texts_.size() <= 3 * texts.size()) {
-      write_strings(output, distinct_texts_.get_strings(), Effort::kHigh, alphabet);
-      return write_integers(output, indexes, Effort::kHigh);
-    }
-  }
-  write_strings(output, texts, Effort::kHigh, alphabet);
-}
-
 void ColumnPageWriter::write_page(ByteBuffer& output, std::span<const uint32_t> keys) {
   for (Buffer<uint32_t>* column : {&encodings_, &run_counts_, &run_gaps_, &run_lengths_, &ranks_}) column->clear();
   decimals_.resize(0);
@@ -143,7 +129,8 @@ void ColumnPageWriter::write_page(ByteBuffer& output, std::span<const uint32_t> 
   write_integers(output, decimals_.high_halves, Effort::kHigh);
   write_integers(output, decimals_.formats, Effort::kHigh);
   for (size_t alphabet = 0; alphabet < kAlphabetCount; ++alphabet) {
-    if (texts_[alphabet].size() > 0) write_texts(output, static_cast<Alphabet>(alphabet), keys.size() > 1);
+    if (texts_[alphabet].size() > 0)
+      write_value_list(output, texts_[alphabet], static_cast<Alphabet>(alphabet), keys.size() > 1);
   }
   if (payloads_.size() == 0) return;
   for (const uint32_t key : keys) write_text(output, payloads_[key]);

@@ -186,7 +186,8 @@ TEST(FieldIndex, FindsTheGranulesWithAKeyOrValue) {
   EXPECT_EQ(find_granules({{compute_name_code("http_size"), "1.5"}}).size(), 8) << "its values are too many to index";
 }
 
-// The keys of the few wide rows share values but no names, and a host stays the same for many records.
+// The keys of the few wide rows share values but no names, a host stays the same for many records, and users
+// share a prefix.
 TEST(FieldColumns, HoldTheRareKeysOfWideRows) {
   for (uint64_t seed = 1; seed <= 6 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
@@ -195,6 +196,9 @@ TEST(FieldColumns, HoldTheRareKeysOfWideRows) {
     for (int64_t index = 0; index < 1200; ++index) {
       OwnedRow& row = rows.emplace_back(OwnedRow{index, "api", "info", "event"});
       row.fields = {{"host", fmt::format("host-{}", index / 100)}, {"size", std::to_string(random.draw_index(900))}};
+      row.fields.push_back({"user", fmt::format("user_{:x}", random.draw_index(seed == 1 ? 300 : 100000))});
+      if (index == 900 && seed == 2) row.fields.back().value = "user_none";
+      if (index == 900 && seed == 3) row.fields.back().value = "user_";
       for (size_t count = random.draw_bool(0.04) ? random.draw_index(60) : 0; count > 0; --count) {
         row.fields.push_back({fmt::format("attribute_{}", random.draw_index(150 * seed)),
                               random.draw_element<std::string>({"true", "false", "", "europe-west"})});
