@@ -5,14 +5,16 @@
 namespace wintrail {
 namespace {
 
-// The mix stands for many services, and its transfers are small.
-constexpr uint64_t kMixedTurnsPerRound = 16;
+// A turn lasts for this many bytes, so that a flow of small transfers gets as much as one of large transfers.
+constexpr uint64_t kTurnBytes = 256 << 10;
+// The mix stands for many services.
+constexpr uint64_t kMixedTurnBytes = 8 * kTurnBytes;
 
 }  // namespace
 
-Task<> FairQueue::wait_for_turn(Flow flow, QueuePosition position, TimePoint deadline,
+Task<> FairQueue::wait_for_turn(Flow flow, uint64_t byte_count, QueuePosition position, TimePoint deadline,
                                 std::function<bool()> try_acquire) {
-  Waiter waiter{std::move(try_acquire), Future<Ok>(runtime_), position};
+  Waiter waiter{std::move(try_acquire), Future<Ok>(runtime_), byte_count, position};
   Waiters& waiters = tenants_.find_or_append(flow.tenant_hash).find_or_append(flow.service_hash);
   const auto is_overtaken = [position](const Waiter* other) { return other->position >= position; };
   const auto entry = waiters.insert(
@@ -30,13 +32,14 @@ void FairQueue::serve_waiters() {
 }
 
 bool FairQueue::serve_next_waiter() {
-  for (auto& [tenant_hash, services] : tenants_.entries) {
-    for (auto& [service_hash, waiters] : services.entries) {
-      if (!waiters.front()->try_acquire()) continue;
-      waiters.front()->served.set_value({});
-      if (service_hash != kMixedServices || ++mixed_turn_count_ % kMixedTurnsPerRound == 0)
-        services.move_to_back(service_hash);
-      tenants_.move_to_back(tenant_hash);
+  for (auto& [tenant_hash, services, tenant_turn_bytes] : tenants_.entries) {
+    for (auto& [service_hash, waiters, service_turn_bytes] : services.entries) {
+      const Waiter& waiter = *waiters.front();
+      if (!waiter.try_acquire()) continue;
+      waiter.served.set_value({});
+      services.charge_turn(service_hash, waiter.byte_count,
+                           service_hash == kMixedServices ? kMixedTurnBytes : kTurnBytes);
+      tenants_.charge_turn(tenant_hash, waiter.byte_count, kTurnBytes);
       remove_waiter({tenant_hash, service_hash}, waiters.begin());
       return true;
     }

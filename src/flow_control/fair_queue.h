@@ -1,4 +1,5 @@
-// Waiters for one resource. Tenants take turns, and so do the services of a tenant. For the event loop thread.
+// Waiters for one resource. Tenants take turns of equal bytes, and so do the services of a tenant. For the event loop
+// thread.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -39,7 +40,7 @@ class FairQueue {
 
   // Returns once `try_acquire` has returned true, or at `deadline`. It is called at the flow's turns while there is
   // capacity; if it returns false, the next flow is served.
-  Task<> wait_for_turn(Flow flow, QueuePosition position, TimePoint deadline, std::function<bool()> try_acquire);
+  Task<> wait_for_turn(Flow flow, uint64_t byte_count, QueuePosition position, TimePoint deadline, std::function<bool()> try_acquire);
   // Call this whenever the capacity has grown.
   void serve_waiters();
   bool empty() const { return tenants_.entries.empty(); }
@@ -48,6 +49,7 @@ class FairQueue {
   struct Waiter {
     std::function<bool()> try_acquire;
     Future<Ok> served;
+    uint64_t byte_count;
     QueuePosition position;
     bool is_queued = true;
   };
@@ -55,14 +57,26 @@ class FairQueue {
   // Entries in the order of their turns.
   template <class Value>
   struct RoundRobin {
-    using Entries = std::list<std::pair<uint64_t, Value>>;
+    struct Entry {
+      uint64_t key;
+      Value value;
+      uint64_t turn_bytes = 0;  // Served in its current turn.
+    };
+    using Entries = std::list<Entry>;
 
     Value& find_or_append(uint64_t key) {
       const auto [index_entry, is_new] = index.try_emplace(key);
       if (is_new) index_entry->second = entries.emplace(entries.end(), key, Value());
-      return index_entry->second->second;
+      return index_entry->second->value;
     }
-    void move_to_back(uint64_t key) { entries.splice(entries.end(), entries, index.at(key)); }
+    // Ends the turn of `key` once it has had `max_turn_bytes`.
+    void charge_turn(uint64_t key, uint64_t byte_count, uint64_t max_turn_bytes) {
+      const auto entry = index.at(key);
+      entry->turn_bytes += byte_count;
+      if (entry->turn_bytes < max_turn_bytes) return;
+      entry->turn_bytes = 0;
+      entries.splice(entries.end(), entries, entry);
+    }
     void erase_entry(uint64_t key) { entries.erase(index.extract(key).mapped()); }
 
     Entries entries;
@@ -76,7 +90,6 @@ class FairQueue {
   Runtime& runtime_;
   std::function<bool()> has_capacity_;
   RoundRobin<RoundRobin<Waiters>> tenants_;
-  uint64_t mixed_turn_count_ = 0;
 };
 
 }  // namespace wintrail

@@ -44,7 +44,7 @@ LinkWindow::Credit LinkWindow::take_credit(uint64_t byte_count) {
 Task<LinkWindow::Credit> LinkWindow::acquire_credit(Flow flow, uint64_t byte_count, QueuePosition position,
                                                     TimePoint deadline) {
   Credit credit;
-  co_await queue_.wait_for_turn(flow, position, deadline, [&] {
+  co_await queue_.wait_for_turn(flow, byte_count, position, deadline, [&] {
     credit = take_credit(byte_count);
     return true;
   });
@@ -88,7 +88,7 @@ Task<bool> LinkWindow::wait_for_untimed_credit(Flow flow, uint64_t byte_count, U
     const auto stop_counting = [&] { started_count -= std::exchange(is_counted, false) ? 1 : 0; };
     const absl::Cleanup end_wait = stop_counting;
     Credit credit;
-    co_await queue_.wait_for_turn(flow, options.position, deadline, [&] {
+    co_await queue_.wait_for_turn(flow, step_bytes, options.position, deadline, [&] {
       if (options.position == QueuePosition::kBehindFront && started_count > 0) return false;
       stop_counting();
       credit = take_credit(step_bytes);
