@@ -40,7 +40,8 @@ class FairQueue {
 
   // Returns once `try_acquire` has returned true, or at `deadline`. It is called at the flow's turns while there is
   // capacity; if it returns false, the next flow is served.
-  Task<> wait_for_turn(Flow flow, uint64_t byte_count, QueuePosition position, TimePoint deadline, std::function<bool()> try_acquire);
+  Task<> wait_for_turn(Flow flow, uint64_t byte_count, QueuePosition position, TimePoint deadline,
+                       std::function<bool()> try_acquire);
   // Call this whenever the capacity has grown.
   void serve_waiters();
   bool empty() const { return tenants_.entries.empty(); }

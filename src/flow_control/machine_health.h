@@ -63,7 +63,8 @@ class MachineHealth {
   // With the median delay of all machines, which includes that of this node's own event loop and link.
   Duration get_expected_round_trip(NodeId node) { return get_min_round_trip(node) + median_queueing_delay_; }
   // More slow machines than this have a common cause, which no demotion would remove.
-  size_t get_max_demoted_count() const { return std::max<size_t>(1, machines_.size() / 5); }
+  static size_t get_max_demoted_count(size_t machine_count) { return std::max<size_t>(1, machine_count / 5); }
+  size_t get_max_demoted_count() const { return get_max_demoted_count(machines_.size()); }
   size_t count_demoted_machines() const;
 
  private:

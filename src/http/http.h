@@ -30,6 +30,7 @@ struct HttpRequest {
   std::string tenant;
   // Server only: the time from the previous response on this connection to this request's first byte.
   std::optional<Duration> connection_idle_time;
+  TimePoint connection_start_time;  // Server only.
   // Server only: a value that handlers keep from one request of a connection to the next. It starts at 0.
   std::shared_ptr<uint64_t> connection_tag;
   // Server only: see HttpServerOptions::acquire_body_credit.

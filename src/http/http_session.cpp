@@ -131,6 +131,7 @@ Task<bool> HttpSession::serve_request(std::optional<Duration> idle_time) {
   const absl::Cleanup end_request = [this] { --server_.active_request_count; };
   Exchange exchange;
   exchange.request.connection_idle_time = idle_time;
+  exchange.request.connection_start_time = start_time_;
   exchange.request.connection_tag = connection_tag_;
   if (!co_await receive_request(exchange)) co_return false;
   exchange.finish_receiving();
@@ -257,7 +258,8 @@ Task<bool> HttpSession::send_response(Exchange& exchange) {
   HttpResponse& response = *exchange.response;
   // HTTP/1.0 has no chunked coding, so closing the connection ends a streamed body.
   const bool is_close_delimited = response.body_producer && exchange.is_http_1_0;
-  const bool keeps_alive = exchange.keeps_alive && !refusal_ && !server_.is_stopping && !is_close_delimited;
+  const bool keeps_alive =
+      exchange.keeps_alive && !refusal_ && !server_.is_stopping && !is_close_delimited && !is_drained();
   const bool has_body = response.status != 204 && response.status != 304;
 
   std::string header;
@@ -308,6 +310,11 @@ Task<> HttpSession::run_web_socket_until_stop(Exchange& exchange) {
                                           server_.options.limits.body_timeout),
                          ended));
   co_await ended.wait_until(kNoDeadline);
+}
+
+bool HttpSession::is_drained() const {
+  const auto& get_start_time = server_.options.get_drain_start_time;
+  return get_start_time && get_start_time().value_or(TimePoint::min()) > start_time_;
 }
 
 // A client whose upload has just waited for ten poll periods, as an insert does, will not notice one more. Neither will

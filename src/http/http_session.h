@@ -56,9 +56,11 @@ class HttpSession {
   Task<> wait_for_body_buffer(size_t byte_count) const;
   void reserve_body_bytes(Exchange& exchange, size_t byte_count) const;
   bool tolerates_polling(const Exchange& exchange, Duration handler_duration) const;
+  bool is_drained() const;
   TransferDeadline make_body_deadline() const;
 
   HttpServerContext& server_;
+  TimePoint start_time_ = server_.loop.get_time();
   HttpConnection connection_;
   std::optional<Error> refusal_;
   std::shared_ptr<uint64_t> connection_tag_ = std::make_shared<uint64_t>();

@@ -16,6 +16,9 @@ namespace {
 constexpr uint64_t kRequestOverheadBytes = 4 << 10;
 // A service with more unanswered rows than this is busy.
 constexpr uint64_t kBusyServiceBytes = 256 << 10;
+// A busy service's piece is throttled as that service's only if it has this share of its batch. In a batch of many
+// services, its wait would be theirs too.
+constexpr double kMinBusyPieceShare = 0.25;
 
 // How long an upload pauses for the credit of its size class while its own flow has some.
 constexpr Duration kMaxClassPause = 500ms;
@@ -67,10 +70,11 @@ Error make_credit_error() {
 
 class IngestGateway::Pipeline {
  public:
-  Pipeline(NodeEnvironment environment, const IngestOptions& options)
+  Pipeline(NodeEnvironment environment, const IngestOptions& options, const GatewayHealth& health)
       : runtime_(environment.runtime),
         directory_(environment.directory),
         link_(environment.flow_control.link),
+        health_(health),
         key_pool_(runtime_),
         max_request_bytes_(options.max_request_bytes),
         body_budget_(options.buffer_bytes / 2),
@@ -88,18 +92,17 @@ class IngestGateway::Pipeline {
     const Flow flow = select_flow(request, byte_count);
     const TimePoint start_time = runtime_.get_time();
     const TimePoint deadline = start_time + get_max_credit_wait(upload_bytes) - request.credit_wait_time;
-    for (Duration max_delay = 10ms; runtime_.get_time() < deadline;
-         max_delay = std::min<Duration>(2 * max_delay, 500ms)) {
+    bool has_credit = false;
+    for (Duration max_delay = 10ms;; max_delay = std::min<Duration>(2 * max_delay, 500ms)) {
       // Queued requests take their class's credit before any poll sees it, so only a body can get its turn there.
       const bool has_waited = request.credit_wait_time + (runtime_.get_time() - start_time) >= kMaxClassPause;
-      if ((has_waited ? credits_.has_flow_credit(flow) : credits_.has_credit(flow, byte_count)) &&
-          has_piece_buffer(request, byte_count))
-        break;
+      has_credit = (has_waited ? credits_.has_flow_credit(flow) : credits_.has_credit(flow, byte_count)) &&
+                   has_piece_buffer(request, byte_count);
+      if (has_credit || runtime_.get_time() >= deadline || should_move_client(request)) break;
       const Duration delay(runtime_.draw_random() % max_delay.count());
       co_await sleep_until(runtime_, std::min(deadline, runtime_.get_time() + delay));
     }
     const bool is_first_step = progress.received_bytes == 0;
-    bool has_credit = runtime_.get_time() < deadline;
     if (upload_bytes > kBodyStepBytes && (has_credit || !is_first_step)) {
       // A body with one throttled step is as late as one with many, so the guarantee covers all of it if it can.
       if (!request.is_upload_guaranteed || !progress.declared_bytes) {
@@ -156,7 +159,7 @@ class IngestGateway::Pipeline {
     if (!body_reservation) co_return make_overload_error("request bodies");
     ClientCredits::Credit credit;
     if (has_piece_buffer(request, byte_count)) credit = credits_.try_acquire_credit(flow, byte_count);
-    if (!credit) credit = co_await wait_for_credit(request, flow, byte_count);
+    if (!credit && !should_move_client(request)) credit = co_await wait_for_credit(request, flow, byte_count);
     if (!credit) co_return make_credit_error();
 
     request.format_version = directory_.get_map()->format_version;
@@ -170,12 +173,14 @@ class IngestGateway::Pipeline {
 
     BatchKeyLease key_lease(key_pool_, batch->content_hash, batch->identifies_retry);
     const BatchKey key = key_lease.get_key();
-    FairBudget::Reservation reservation = reserve_pieces(*batch, key, sender_service_hash.get());
+    uint64_t row_bytes = 0;
+    for (const DecodedPiece& piece : batch->pieces) row_bytes += piece.rows.size();
+    FairBudget::Reservation reservation = reserve_pieces(*batch, row_bytes, key, sender_service_hash.get());
     if (!reservation) co_return make_overload_error("decoded lines");
     traffic_.record_samples(batch->sampled_service_hashes, kTrafficSampleBytes);
     auto receipt = co_await batch_router_.send_batch(
         {std::move(router), key, std::move(batch->pieces), is_sender_waiting,
-         [this](const DecodedPiece& piece) { return classify_piece(piece); }},
+         [this, row_bytes](const DecodedPiece& piece) { return classify_piece(piece, row_bytes); }},
         {flow.tenant_hash, std::move(reservation),
          [&](Duration transit_time) { credits_.redeem_credit(std::move(credit), transit_time); }});
     if (!receipt) co_return receipt.get_error();
@@ -183,8 +188,16 @@ class IngestGateway::Pipeline {
     co_return record_success(format, std::move(*batch), std::move(*receipt));
   }
 
+  // Such a request is refused rather than queued, because its retry can reach a faster gateway.
+  bool should_move_client(const InsertRequest& request) const {
+    return health_.get_demotion_start_time() > request.connection_start_time;
+  }
+
+  // The sender's service is a guess, which is wrong on a shared connection. A small body is cheap to decode, so only
+  // its true service counts, in reserve_pieces.
   bool has_piece_buffer(const InsertRequest& request, uint64_t byte_count) const {
-    return piece_budget_.has_capacity(get_sender_service_hash(request), byte_count);
+    return byte_count <= kBodyStepBytes + kRequestOverheadBytes ||
+           piece_budget_.has_capacity(get_sender_service_hash(request), byte_count);
   }
 
   Task<ClientCredits::Credit> wait_for_credit(const InsertRequest& request, Flow flow, uint64_t byte_count) {
@@ -198,18 +211,19 @@ class IngestGateway::Pipeline {
   }
 
   // Also sets `sender_service_hash`, unless it is null, to the service that is charged.
-  FairBudget::Reservation reserve_pieces(const DecodedBatch& batch, BatchKey key, uint64_t* sender_service_hash) {
-    uint64_t row_bytes = 0;
-    for (const DecodedPiece& piece : batch.pieces) row_bytes += piece.rows.size();
+  FairBudget::Reservation reserve_pieces(const DecodedBatch& batch, uint64_t row_bytes, BatchKey key,
+                                         uint64_t* sender_service_hash) {
     const uint64_t service_hash = sample_service_hash(batch, row_bytes, key);
     if (sender_service_hash != nullptr) *sender_service_hash = service_hash;
     return piece_budget_.reserve_bytes(service_hash, row_bytes + (get_charged_bytes(0) * (batch.pieces.size() + 1)));
   }
 
-  PieceClass classify_piece(const DecodedPiece& piece) const {
+  PieceClass classify_piece(const DecodedPiece& piece, uint64_t batch_row_bytes) const {
     if (piece.rows.size() > WriterClient::kMaxPushedMessageBytes) return PieceClass::kLarge;
     const bool is_busy =
-        piece.is_single_service && piece_budget_.get_service_bytes(piece.service_hash) > kBusyServiceBytes;
+        piece.is_single_service &&
+        static_cast<double>(piece.rows.size()) >= kMinBusyPieceShare * static_cast<double>(batch_row_bytes) &&
+        piece_budget_.get_service_bytes(piece.service_hash) > kBusyServiceBytes;
     return is_busy ? PieceClass::kBusyService : PieceClass::kOrdinary;
   }
 
@@ -227,6 +241,7 @@ class IngestGateway::Pipeline {
   Runtime& runtime_;
   ClusterDirectory& directory_;
   LinkWindow& link_;
+  const GatewayHealth& health_;
   BatchKeyPool key_pool_;
   uint64_t max_request_bytes_;
   // These outlive decoder_ and sender_, which hold reservations.
@@ -241,11 +256,14 @@ class IngestGateway::Pipeline {
 };
 
 IngestGateway::IngestGateway(NodeEnvironment environment, IngestOptions options)
-    : options_(std::move(options)), pipeline_(std::make_unique<Pipeline>(environment, options_)) {}
+    : options_(std::move(options)),
+      health_(environment),
+      pipeline_(std::make_unique<Pipeline>(environment, options_, health_)) {}
 
 IngestGateway::~IngestGateway() = default;
 
 Task<Result<InsertResult>> IngestGateway::insert_batch(InsertRequest request) {
+  health_.record_insert();
   return pipeline_->insert_batch(std::move(request));
 }
 

@@ -11,6 +11,7 @@
 #include "flow_control/node_environment.h"
 #include "http/http.h"
 #include "ingest/decode_queue.h"
+#include "ingest/gateway_health.h"
 #include "shard_state/seal_policy.h"
 
 namespace wintrail {
@@ -68,12 +69,14 @@ class IngestGateway {
   Task<Result<InsertResult>> insert_batch(InsertRequest request);
 
   const IngestOptions& get_options() const { return options_; }
+  const GatewayHealth& get_health() const { return health_; }
   IngestStatistics get_statistics() const;
 
  private:
   class Pipeline;
 
   IngestOptions options_;
+  GatewayHealth health_;
   std::unique_ptr<Pipeline> pipeline_;
 };
 

@@ -60,6 +60,7 @@ struct InsertRequest {
   // The hash of a service in this sender's previous batch, or 0. It selects the flow of a request that is not decoded
   // yet, and the gateway updates it. May be null.
   std::shared_ptr<uint64_t> sender_service_hash;
+  TimePoint connection_start_time = kNoDeadline;
   // How long the upload has waited for credit.
   Duration credit_wait_time{};
   // Set once the gateway has decided whether the upload is within its GuaranteedRate.

@@ -50,6 +50,8 @@ enum class MessageType : uint8_t {
   kNodeSettings = 49,
   // flow_control/
   kPing = 56,
+  // ingest/
+  kGatewayHealth = 60,
   // server/
   kNodeStatus = 64,
 };

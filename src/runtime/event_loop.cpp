@@ -21,11 +21,11 @@ namespace {
 constexpr int kMaxGenerationsPerTurn = 16;
 constexpr size_t kMaxEventsPerTurn = 1024;
 
-// The loop has spare time until its CPU time is this far ahead of half the elapsed time. So it may use a whole core for
-// twice as long, which covers the requests of one poll period.
-constexpr Duration kMaxCpuDebt = 10ms;
-// Reading the CPU time is a system call.
-constexpr Duration kCpuSamplePeriod = 1ms;
+// The loop has spare time until it has been awake for this much more than half the elapsed time. So it may work without
+// a break for twice as long, which covers the requests of one poll period. Its CPU time would miss a stolen core.
+constexpr Duration kMaxAwakeDebt = 10ms;
+// A shorter wait for events has found some that were ready already.
+constexpr Duration kMinSleepTime = 20us;
 // With fewer, a loop that uses half a core leaves none idle: decoding and sealing take several times its CPU time.
 constexpr size_t kMinOffloadCoreCount = 4;
 
@@ -80,9 +80,15 @@ struct EventLoop::State {
         workers(core_count, options.worker_idle_timeout, [this](WorkItem item) { deliver_to_loop(std::move(item)); }) {}
 
   void run_turn() {
-    const bool may_block = posted.empty() && after_turn.empty() && next_turn.empty() && prepare_to_sleep();
+    const bool is_idle = posted.empty() && after_turn.empty() && next_turn.empty();
+    const TimePoint poll_time = is_idle ? std::chrono::steady_clock::now() : TimePoint();
+    const bool may_block = is_idle && prepare_to_sleep(poll_time);
     const std::span<epoll_event> ready_events = poller.collect_events(events, may_block);
     const TimePoint now = std::chrono::steady_clock::now();
+    if (may_block && now - poll_time >= kMinSleepTime) {
+      awake_debt = std::max<Duration>(get_awake_debt(poll_time) - ((now - poll_time) / 2), 0s);
+      wake_up_time = now;
+    }
     take_delivered();
 
     running.swap(next_turn);
@@ -106,10 +112,14 @@ struct EventLoop::State {
     run_callbacks(running);
   }
 
+  Duration get_awake_debt(TimePoint now) const {
+    return std::min(awake_debt + ((now - wake_up_time) / 2), 4 * kMaxAwakeDebt);
+  }
+
   // Returns false if there is something to do. A busy loop sets no kernel timer, and its workers wake nobody.
-  bool prepare_to_sleep() {
+  bool prepare_to_sleep(TimePoint now) {
     const TimePoint deadline = timers.get_next_deadline();
-    if (deadline <= std::chrono::steady_clock::now()) return false;
+    if (deadline <= now) return false;
     if (std::exchange(armed_deadline, deadline) != deadline) {
       const auto seconds = floor<std::chrono::seconds>(deadline.time_since_epoch());
       const itimerspec setting{.it_value = {seconds.count(), (deadline.time_since_epoch() - seconds).count()}};
@@ -150,9 +160,8 @@ struct EventLoop::State {
   TimerQueue timers;
   TimePoint armed_deadline = kNoDeadline;
 
-  TimePoint cpu_sample_time;
-  Duration sampled_cpu_time{};
-  Duration cpu_debt{};
+  TimePoint wake_up_time = std::chrono::steady_clock::now();
+  Duration awake_debt{};  // At wake_up_time.
 
   std::vector<Callback> posted;
   std::vector<Callback> after_turn;
@@ -175,6 +184,7 @@ EventLoop::EventLoop(EventLoopOptions options) {
 EventLoop::~EventLoop() { join_workers(); }
 
 void EventLoop::run_loop() {
+  state_->wake_up_time = get_time();
   while (!state_->is_stop_requested.load(std::memory_order_acquire)) state_->run_turn();
   state_->is_stop_requested = false;
 }
@@ -236,15 +246,10 @@ void EventLoop::cancel_timer(TimerId timer) { state_->timers.remove_timer(timer)
 Duration EventLoop::get_thread_cpu_time() const { return read_thread_cpu_time(); }
 
 bool EventLoop::has_spare_time() {
-  State& state = *state_;
-  if (const Duration elapsed = get_time() - state.cpu_sample_time; elapsed >= kCpuSamplePeriod) {
-    const Duration cpu_time = read_thread_cpu_time() - state.sampled_cpu_time;
-    state.cpu_debt = std::clamp<Duration>(state.cpu_debt + cpu_time - (elapsed / 2), 0s, 4 * kMaxCpuDebt);
-    state.cpu_sample_time += elapsed;
-    state.sampled_cpu_time += cpu_time;
-  }
-  return state.cpu_debt < kMaxCpuDebt && !state.is_always_busy;
+  return state_->get_awake_debt(get_time()) < kMaxAwakeDebt && !state_->is_always_busy;
 }
+
+Duration EventLoop::get_busy_time() const { return get_time() - state_->wake_up_time; }
 
 bool EventLoop::should_offload_transfers() { return state_->core_count >= kMinOffloadCoreCount && !has_spare_time(); }
 

@@ -74,9 +74,11 @@ class Runtime {
   virtual WorkId submit_work(WorkTag tag, Callback work, Callback on_done) = 0;
   // Destroys both callbacks without running them, or returns false if the work has started.
   virtual bool cancel_work(WorkId work) = 0;
-  // True while the event loop's thread uses less than half a core. Short jobs then run on it, which saves two thread
+  // True while the event loop's thread sleeps for half of the time. Short jobs then run on it, which saves two thread
   // switches and the cache misses; otherwise they belong on workers.
   virtual bool has_spare_time() { return true; }
+  // The time since the event loop last had nothing to do.
+  virtual Duration get_busy_time() const { return {}; }
 
   // The CPU time of the calling thread, which may be a worker. Always zero in a simulation.
   virtual Duration get_thread_cpu_time() const { return {}; }

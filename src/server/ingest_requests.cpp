@@ -67,7 +67,8 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
                        .parameters = parse_decode_parameters(request, default_index),
                        .tenant = request.tenant,
                        .is_sender_waiting = is_sender_waiting(request),
-                       .sender_service_hash = request.connection_tag};
+                       .sender_service_hash = request.connection_tag,
+                       .connection_start_time = request.connection_start_time};
   if (const auto key = request.find_header("idempotency-key"); key && !key->empty()) insert.idempotency_key = *key;
   if (document_id) insert.document_id = check_name("the document id", *document_id);
   if (request.body_credit) {
@@ -96,8 +97,11 @@ Task<Status> acquire_upload_credit(IngestGateway* gateway, HttpRequest& request,
   if (!request.body_credit) {
     auto parameters = capture_failure([&] { return parse_decode_parameters(request, ""); });
     if (!parameters) co_return parameters.get_error();
-    request.body_credit = std::make_shared<InsertRequest>(InsertRequest{
-        .parameters = std::move(*parameters), .tenant = request.tenant, .sender_service_hash = request.connection_tag});
+    request.body_credit =
+        std::make_shared<InsertRequest>(InsertRequest{.parameters = std::move(*parameters),
+                                                      .tenant = request.tenant,
+                                                      .sender_service_hash = request.connection_tag,
+                                                      .connection_start_time = request.connection_start_time});
   }
   co_return co_await gateway->wait_for_upload_credit(*std::static_pointer_cast<InsertRequest>(request.body_credit),
                                                      progress);

@@ -77,7 +77,11 @@ HttpServerOptions Node::make_server_options() {
               [this](HttpRequest& request, BodyProgress progress) {
                 return acquire_upload_credit(services_ ? &services_->get_gateway() : nullptr, request, progress);
               },
-          .acquire_discard_credit = std::bind_front(&Node::acquire_discard_credit, this)};
+          .acquire_discard_credit = std::bind_front(&Node::acquire_discard_credit, this),
+          .get_drain_start_time =
+              [this] {
+                return services_ ? services_->get_gateway().get_health().get_demotion_start_time() : std::nullopt;
+              }};
 }
 
 Task<bool> Node::acquire_discard_credit(size_t byte_count, bool has_started) {

@@ -65,7 +65,6 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       disk_monitor_(loop, file_system, options.data_directory, options.replica.reserved_disk_bytes),
       store_inspector_(loop, store_client, options.store),
       status_collector_(environment_, replicas_, store_inspector_, [this] { return get_node_status(); }),
-      outage_monitor_(node, loop, *network_, directory),
       start_time_(loop.get_time()) {}
 
 NodeServices::~NodeServices() { network_->stop_serving(); }
@@ -86,7 +85,7 @@ Routes NodeServices::make_routes(HttpClient& store_client) {
 
 Status NodeServices::check_readiness() const {
   if (is_shutting_down_) return make_error(ErrorCode::kShuttingDown, "this node is shutting down");
-  if (const Status connected = outage_monitor_.check_connections(); !connected) return connected;
+  if (const Status health = gateway_.get_health().check_health(); !health) return health;
   const NodeStatus status = get_node_status();
   // A lost replica does not count: it takes part in inserts, and its rebuild can last hours.
   const auto starting_count = std::ranges::count(status.replicas, ReplicaState::kStarting, &ReplicaStatus::state);

@@ -11,7 +11,6 @@
 #include "server/metric_set.h"
 #include "server/node_options.h"
 #include "server/node_status.h"
-#include "server/outage_monitor.h"
 #include "server/router.h"
 
 namespace wintrail {
@@ -25,7 +24,8 @@ class NodeServices {
 
   // `store_client` must outlive the routes.
   Routes make_routes(HttpClient& store_client);
-  // Fails while a restart of another node could make one of this node's shards unavailable, or during a shutdown.
+  // Fails while a restart of another node could make one of this node's shards unavailable, during a shutdown, and
+  // while clients should use another gateway.
   Status check_readiness() const;
   std::vector<std::shared_ptr<TlsContext>> list_tls_contexts() const { return network_->list_tls_contexts(); }
   LinkWindow& get_link() { return flow_control_.link; }
@@ -51,7 +51,6 @@ class NodeServices {
   DiskMonitor disk_monitor_;
   StoreInspector store_inspector_;
   StatusCollector status_collector_;
-  OutageMonitor outage_monitor_;
   TimePoint start_time_;
   bool is_shutting_down_ = false;
 };

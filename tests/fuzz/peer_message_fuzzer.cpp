@@ -1,5 +1,6 @@
 // Decodes the input as each request and reply that nodes exchange. What decodes must encode to a fixed point.
 #include "deletion/messages.h"
+#include "ingest/gateway_health.h"
 #include "query/messages.h"
 #include "replica/deletion_verifier.h"
 #include "replica/insert_messages.h"
@@ -29,9 +30,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace wintrail;
   check_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
                  ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest,
-                 AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest, TransferGrantRequest, ClusterMapRequest,
-                 ShardQueryRequest, ShardProgressRequest, ShardTailRequest, NodeStatusRequest, ReadMaskFileRequest,
-                 VerifyDeletionRequest, DeleteLinesRequest, ListDeletionsRequest>(
+                 AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest, TransferGrantRequest, GatewayHealthRequest,
+                 ClusterMapRequest, ShardQueryRequest, ShardProgressRequest, ShardTailRequest, NodeStatusRequest,
+                 ReadMaskFileRequest, VerifyDeletionRequest, DeleteLinesRequest, ListDeletionsRequest>(
       SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }

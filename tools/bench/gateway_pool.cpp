@@ -31,6 +31,7 @@ std::string Attempt::describe_failure() const {
 GatewayPool::GatewayPool(Runtime& runtime, GatewayOptions options, HttpClientFactory make_client)
     : runtime_(runtime),
       token_(std::move(options.token)),
+      reuses_connections_(options.reuses_connections),
       make_client_(std::move(make_client)),
       shared_client_(make_client_(options.max_idle_connection_count / options.urls.size() + 1)),
       probe_client_(make_client_(1)) {
@@ -85,6 +86,9 @@ Task<Attempt> GatewayPool::send_request(HttpClient& client, size_t gateway, Http
   }
   if (attempt->has_gateway_failed && !gateways_[gateway].has_failed)
     scope_.spawn_task(mark_failed_until_ready(gateway));
+  if (attempt->response && reuses_connections_ && attempt->response->find_header("connection") == "close") {
+    scope_.spawn_task(mark_failed_unless_ready(gateway));
+  }
   co_return std::move(*attempt);
 }
 
@@ -141,6 +145,11 @@ Task<> GatewayPool::send_ready_request(size_t gateway) {
   state.has_pending_request = false;
   state.last_status = response ? response->status : 0;
   state.request_ended.notify_all();
+}
+
+Task<> GatewayPool::mark_failed_unless_ready(size_t gateway) {
+  if (gateways_[gateway].has_failed || co_await fetch_ready_status(gateway) == 200) co_return;
+  if (!gateways_[gateway].has_failed) co_await mark_failed_until_ready(gateway);
 }
 
 Task<> GatewayPool::mark_failed_until_ready(size_t gateway) {

@@ -2,7 +2,8 @@
 //
 // A slow response does not show whether the gateway froze or is alive and failing over to another replica. So a request
 // that has waited for its liveness timeout triggers a probe on a separate connection: a gateway that answers the probe
-// keeps the request, and one that does not has failed. Healthy runs send no probes, so they cost the servers nothing.
+// keeps the request, and one that does not has failed. A gateway that closes a connection is probed too, and avoided
+// while it is not ready. Healthy runs send no probes, so they cost the servers nothing.
 #pragma once
 
 #include <deque>
@@ -95,9 +96,11 @@ class GatewayPool {
   Task<int> fetch_ready_status(size_t gateway);
   Task<> send_ready_request(size_t gateway);
   Task<> mark_failed_until_ready(size_t gateway);
+  Task<> mark_failed_unless_ready(size_t gateway);
 
   Runtime& runtime_;
   std::string token_;
+  bool reuses_connections_;
   HttpClientFactory make_client_;
   std::unique_ptr<HttpClient> shared_client_;
   // Separate, so that a probe finds an open connection while requests occupy all the others.

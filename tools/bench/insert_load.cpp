@@ -190,8 +190,11 @@ class InsertLoad {
       context_.recorder.add_count(Counter::kRetries);
       if (is_overload(attempt)) backoff = kMaxBackoff;
       co_await sleep_for(context_.runtime, Duration(random_.draw_below(backoff.count())));
-      // Another gateway would send to the same shards, after a TLS handshake.
-      if (is_overload(attempt)) continue;
+      // Another gateway would send to the same shards, after a TLS handshake. Only one that is not ready is left.
+      if (is_overload(attempt)) {
+        gateway = context_.gateways.select_gateway(gateway);
+        continue;
+      }
       const size_t other_count = std::max<size_t>(context_.gateways.get_gateway_count(), 2) - 1;
       gateway = context_.gateways.select_gateway(gateway + 1 + random_.draw_below(other_count));
     }

@@ -342,6 +342,16 @@ TEST_F(HttpTest, CancellingARequestCancelsItsHandler) {
   wait_for_waiting_count(0);
 }
 
+TEST_F(HttpTest, DrainClosesOnlyOlderConnections) {
+  std::optional<TimePoint> drain_start_time;
+  options.get_drain_start_time = [&drain_start_time] { return drain_start_time; };
+  start_server();
+  EXPECT_EQ(post_body("/")->find_header("connection"), std::nullopt);
+  drain_start_time = loop.get_time();
+  EXPECT_EQ(post_body("/")->find_header("connection"), "close");
+  EXPECT_EQ(post_body("/")->find_header("connection"), std::nullopt);
+}
+
 // After a slow POST, the connection is read through the BatchPoller.
 TEST_F(HttpTest, APolledConnectionCarriesEverySizeAndNoticesADisconnect) {
   start_server();

@@ -325,6 +325,24 @@ TEST_F(Gateway, StormOfOneServiceIsBoundedAndSparesTheOthers) {
   EXPECT_TRUE(insert_body(make_line("quiet", 100'000)));
 }
 
+TEST_F(Gateway, SmallBodyIsNotHeldBackOnTheConnectionOfAServiceThatFillsItsBuffer) {
+  scripts[0].delay = 1s;
+  const auto connection_tag = std::make_shared<uint64_t>();
+  TaskGroup<Result<InsertResult>> storm(runtime);
+  for (int index = 0; index < 20; ++index) {
+    storm.spawn_task(
+        gateway->insert_batch({.body = make_line("storm", 100'000), .sender_service_hash = connection_tag}));
+  }
+  runtime.run_for(100ms);
+  InsertRequest request{.body = make_line("quiet", 200'000), .sender_service_hash = connection_tag};
+  const size_t body_bytes = request.body.size();
+  EXPECT_TRUE(runtime.run_task(gateway->wait_for_upload_credit(request, {body_bytes, 0, body_bytes})));
+  EXPECT_EQ(request.credit_wait_time, 0s);
+  const uint64_t delayed_count = gateway->get_statistics().delayed_request_count;
+  EXPECT_TRUE(runtime.run_task(gateway->insert_batch(std::move(request))));
+  EXPECT_EQ(gateway->get_statistics().delayed_request_count, delayed_count);
+}
+
 TEST_F(Gateway, OffersALargePieceInsteadOfPushingIt) {
   ASSERT_TRUE(insert_body(make_line("s", 100'000)));
   EXPECT_FALSE(attempts.back().request.offer);
@@ -378,6 +396,22 @@ TEST_F(Gateway, CongestedWriterTakesTheCreditOfABusyServiceOnly) {
   for (const Attempt& attempt : attempts) {
     EXPECT_EQ(attempt.request.offer.has_value(), attempt.request.pieces.front().service_hash == compute_checksum("s"));
   }
+}
+
+TEST_F(Gateway, BusyServiceKeepsItsCreditAsASmallShareOfAMixedBatch) {
+  scripts[0].offer_delay = 200ms;
+  ASSERT_TRUE(insert_body(make_line("s", 300'000)));
+  TaskGroup<Result<InsertResult>> inserts(runtime);
+  inserts.spawn_task(gateway->insert_batch({.body = make_line("s", 300'000)}));
+  runtime.run_for(10ms);
+  const ShardRouter router(*directory.get_map());
+  std::string other_service = "other";
+  while (router.select_group(other_service) == router.select_group("s")) other_service += '+';
+  ASSERT_TRUE(insert_body(make_line("s", 2'000) + make_line(other_service, 20'000)));
+  EXPECT_FALSE(attempts.back().request.offer);
+  EXPECT_EQ(std::ranges::count_if(attempts, [](const Attempt& attempt) { return attempt.request.offer.has_value(); }),
+            1);
+  EXPECT_EQ(finish_inserts(inserts), 1);
 }
 
 TEST_F(Gateway, PausesAndRefusesOnlyTheUploadsOfAServiceWhoseRowsWait) {

@@ -1,0 +1,116 @@
+#include "ingest/gateway_health.h"
+
+#include <gtest/gtest.h>
+
+#include "support/memory_file_system.h"
+#include "support/simulated_network.h"
+#include "support/simulated_store.h"
+
+namespace wintrail {
+namespace {
+
+constexpr uint32_t kNodeCount = 40;
+// The last nodes. With the local one there are twelve gateways.
+constexpr uint32_t kPeerGatewayCount = 11;
+
+class BusyRuntime : public SimulatedRuntime {
+ public:
+  Duration get_busy_time() const override { return busy_time; }
+
+  Duration busy_time{};
+};
+
+class GatewayHealthTest : public testing::Test {
+ protected:
+  GatewayHealthTest() {
+    ClusterMap map{.cluster_id = ClusterId(1), .nodes = std::vector<NodeRecord>(kNodeCount), .format_version = 2};
+    for (NodeId node; node.value < kNodeCount; node = node + 1) {
+      map.nodes[node.value].machine = std::to_string(node.value / 2);
+      if (node.value > 0) peers.push_back(network.attach_node(node, runtime));
+      if (node.value < kNodeCount - kPeerGatewayCount) continue;
+      map.nodes[node.value].is_gateway_only = true;
+      const auto serve = [](GatewayHealthReply reply) -> Task<Result<GatewayHealthReply>> { co_return reply; };
+      serve_requests<GatewayHealthRequest>(*peers.back(), [this, node, serve](NodeId, GatewayHealthRequest) {
+        return serve(replies[kNodeCount - 1 - node.value]);
+      });
+    }
+    runtime.run_task(initialize_cluster(store, map)).throw_if_error();
+    disk.create_directories("/data");
+    directory.start_polling();
+    runtime.run_for(100ms);
+    health.emplace(NodeEnvironment{NodeId(0), runtime, disk, *endpoint, store, directory, flow_control});
+    serve_clients(2s, 0s);
+  }
+
+  void serve_clients(Duration duration, Duration busy_time) {
+    runtime.busy_time = busy_time;
+    health->record_insert();
+    runtime.run_for(duration);
+  }
+
+  BusyRuntime runtime;
+  MemoryFileSystem disk;
+  SimulatedStore store{runtime};
+  SimulatedNetwork network{runtime};
+  ClusterDirectory directory{runtime, disk, store, ClusterId(1), "/data"};
+  std::unique_ptr<Network> endpoint = network.attach_node(NodeId(0), runtime);
+  FlowControl flow_control{NodeId(0), runtime, *endpoint, [this] { return directory.get_map(); }};
+  std::vector<GatewayHealthReply> replies{kPeerGatewayCount, {.mean_delay = 5ms}};
+  std::vector<std::unique_ptr<Network>> peers;
+  std::optional<GatewayHealth> health;
+};
+
+TEST_F(GatewayHealthTest, SlowGatewayIsDemotedWithinTwoSecondsAndReturns) {
+  const TimePoint start_time = runtime.get_time();
+  serve_clients(1500ms, 200ms);
+  EXPECT_GT(health->get_demotion_start_time(), start_time);
+  EXPECT_FALSE(health->check_health());
+  serve_clients(HealthScore::kMinDemotionTime, 0s);
+  EXPECT_EQ(health->get_demotion_start_time(), std::nullopt);
+  EXPECT_TRUE(health->check_health());
+}
+
+TEST_F(GatewayHealthTest, ShortBacklogDemotesNothing) {
+  serve_clients(400ms, 400ms);
+  serve_clients(2s, 0s);
+  EXPECT_TRUE(health->check_health());
+}
+
+TEST_F(GatewayHealthTest, StaysWhileTheOthersAreNotMuchFaster) {
+  std::ranges::fill(replies, GatewayHealthReply{.mean_delay = 70ms});
+  serve_clients(5s, 200ms);
+  EXPECT_TRUE(health->check_health());
+}
+
+TEST_F(GatewayHealthTest, StaysIfClientsUseNoOtherGateway) {
+  std::ranges::fill(replies, GatewayHealthReply{});
+  serve_clients(5s, 200ms);
+  EXPECT_TRUE(health->check_health());
+}
+
+TEST_F(GatewayHealthTest, AtMostAFifthOfTheGatewaysAreDemoted) {
+  replies[0] = replies[1] = {.is_demoted = true};
+  serve_clients(5s, 200ms);
+  EXPECT_TRUE(health->check_health());
+  replies[1] = replies[2];
+  serve_clients(1s, 200ms);
+  EXPECT_FALSE(health->check_health());
+}
+
+TEST_F(GatewayHealthTest, IsolationNeedsTheLossOfBothTheStoreAndAllOtherMachines) {
+  store.set_quorum(false);
+  runtime.run_for(5s);
+  EXPECT_TRUE(health->check_health());
+  peers.resize(kNodeCount / 3);
+  runtime.run_for(5s);
+  EXPECT_TRUE(health->check_health());
+  peers.resize(1);
+  runtime.run_for(5s);
+  EXPECT_FALSE(health->check_health());
+  store.set_quorum(true);
+  ASSERT_TRUE(runtime.run_task(directory.get_change_signal().wait_for_notification(runtime.get_time() + 5s)));
+  EXPECT_TRUE(health->check_health());
+}
+
+}  // namespace
+}  // namespace wintrail
