@@ -32,6 +32,7 @@ The deployment tests used to kill only a coordinator's supervisor, whose etcd th
 - **One class for both kinds of cluster.** `cluster up` owns its processes and `cluster init` leaves them to the caller, so they share an
   interface and little code.
 - The tests' `read_metric` at first lost the ability to select one series. A test of cancelled tails caught it.
+- `install_package` mounts an empty `/run`, which hid the machines' network namespaces once they were files there. It now mounts it first.
 - We expected to save about 200 lines, and saved a few dozen: types, imports and the parameters above took most of what the copies had.
 
 The asynchronous load generators (`acceptance/overload.py`, `compare/scan_clients.py`), the proxy of the shipper tests and the probes of

@@ -45,9 +45,9 @@ def install_package(environment: Environment) -> None:
     """Expects the package where `make deb` puts it: in `package`, beside the binary's directory."""
     recorder, production = environment.recorder, environment.scratch_directory / "production"
     package = max((environment.binary.parents[1] / "package").glob("wintrail_*.deb"))
+    _make_system_private(environment.scratch_directory)  # First, because the machines' namespaces are in /run.
     create_network()
     machines = [Machine(index, environment.scratch_directory) for index in range(3)]
-    _make_system_private(environment.scratch_directory)
     run_command("dpkg", "--install", package)
     binary = "/usr/bin/wintrail"
     run_command(binary, "cluster", "init", "--config-dir", production, "--shards", 2, "--set", "node.threads=2",
