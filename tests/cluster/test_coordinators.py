@@ -182,7 +182,7 @@ def diverge_first_member(cluster):
     for name in others:
         copy_disk(cluster, name)
     extend_raft_log(cluster, first, 20)
-    cluster.send_signal(first, signal.SIGSTOP)
+    cluster.send_signal(signal.SIGSTOP, first)
     cluster.kill_processes(*others)
     for name in others:
         restore_disk(cluster, name)
@@ -196,7 +196,7 @@ def diverge_first_member(cluster):
 def test_running_member_with_a_diverged_log_rejoins(cluster):
     old_ids = get_voter_ids(cluster)
     diverge_first_member(cluster)
-    cluster.send_signal("coordinator-0", signal.SIGCONT)
+    cluster.send_signal(signal.SIGCONT, "coordinator-0")
     wait_until(lambda: "discarding the disk" in cluster.read_log("coordinator-0"), "the divergence is found")
     wait_for_new_member(cluster, "coordinator-0", old_ids)
     restore_log(cluster)
