@@ -13,6 +13,7 @@
 #include "query/cancellation.h"
 #include "query/messages.h"
 #include "query/query_memory.h"
+#include "query/shard/alias_search.h"
 #include "query/shard/cached_results.h"
 #include "query/shard/count_cache.h"
 #include "query/shard/open_parts.h"
@@ -38,6 +39,7 @@ struct ScanCaches {
   CountCache counts;
   ResultCache<CachedWindow> windows;
   TemplateCache templates;
+  ResultCache<CachedAliases> aliases{CachedAliases::kCacheBytes};
 };
 
 // The request must start again, from a newer snapshot. No other failure of a scan has this code.

@@ -224,6 +224,19 @@ TEST_F(GatewayTest, FormerShardWithAnAliasRowIsAskedForAnyRange) {
   }
 }
 
+TEST_F(GatewayTest, RepeatedQueryFindsTheAliasesOfOldAndNewParts) {
+  const LogScan scan{.query = R"({service_name="alias"})", .limit = 100, .dialect = logql::Dialect::kLoki};
+  for (size_t count = 1; count <= 10; ++count) {
+    const std::string service = fmt::format("stored-{}", count);
+    const std::string alias_key = make_alias_key("", "alias", service);
+    cluster.insert_rows({{9000, service, "", "m", {{std::string(kStreamLabelPrefix) + "service_name", "alias"}}},
+                         {.timestamp_ns = kAliasTimestampNs, .service = alias_key, .routing_key = "alias"},
+                         {.timestamp_ns = kAliasTimestampNs, .service = alias_key, .routing_key = service}});
+    if (count % 3 == 0) cluster.merge_random_parts();
+    EXPECT_EQ(cluster.run_query(cluster.get_gateway().query_logs(scan, {}))->lines.size(), count);
+  }
+}
+
 TEST_F(GatewayTest, UnknownShardIsAClientErrorOnlyOnceTheMapIsKnownToBeCurrent) {
   cluster.change_routing({.shard_count = 8, .shards_per_group = 2});
   const ReadOptions added_shard{.min_positions = {{ShardId(7), Position(0)}}};
