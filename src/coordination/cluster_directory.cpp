@@ -56,6 +56,10 @@ bool is_older(const ClusterMap& left, const ClusterMap& right) {
   return get_rank(left) < get_rank(right);
 }
 
+RoutingUpdate make_routing_update(const ClusterMap& map) {
+  return {map.routing_changes.back(), compute_checksum(encode_map(map))};
+}
+
 Task<Status> claim_store(KeyValueStore& store, ClusterMap map) {
   const auto claim = co_await store.execute_transaction(make_map_swap(std::nullopt, map), kUpdateTimeout);
   if (!claim) co_return claim.get_error();
@@ -108,6 +112,13 @@ void ClusterDirectory::adopt_map(ClusterMap map) {
   map_ = std::make_shared<const ClusterMap>(std::move(map));
   version_value_ = format_version_value(*map_);
   changed_.notify_all();
+}
+
+void ClusterDirectory::adopt_routing_update(RoutingUpdate update) {
+  ClusterMap map = *map_;
+  map.routing_changes.push_back(std::move(update.change));
+  ++map.version;
+  if (compute_checksum(encode_map(map)) == update.checksum) adopt_map(std::move(map));
 }
 
 Task<Status> ClusterDirectory::update_map(std::function<void(ClusterMap&)> change, StoreIncarnation incarnation) {

@@ -23,6 +23,15 @@ Task<Status> initialize_cluster(KeyValueStore& store, ClusterMap map);
 // Its first step, for a caller that creates the logs itself.
 Task<Status> claim_store(KeyValueStore& store, ClusterMap map);
 
+// Turns the previous map into the one with `checksum`. It is far smaller than the map, which grows with the cluster.
+struct RoutingUpdate {
+  RoutingChange change;
+  uint64_t checksum = 0;
+};
+
+// `map` must have a routing change.
+RoutingUpdate make_routing_update(const ClusterMap& map);
+
 class ClusterDirectory {
  public:
   // Maps of any other cluster than `cluster_id` are ignored.
@@ -71,6 +80,8 @@ class ClusterDirectory {
   Task<Status> restore_map();
   // Takes `map` if it is newer than the current one.
   void adopt_map(ClusterMap map);
+  // Does nothing unless the current map is the one that precedes `update`.
+  void adopt_routing_update(RoutingUpdate update);
 
  private:
   struct StoredMap {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "coordination/cluster_map.h"
+#include "coordination/cluster_directory.h"
 #include "coordination/store_lease.h"
 #include "rpc/network.h"
 #include "shard_state/restore_plan.h"
@@ -82,6 +82,8 @@ struct ClusterMapRequest {
 
   // The receiver adopts it if it is newer than its own.
   std::optional<ClusterMap> map;
+  // Instead of `map`. The reply is then empty.
+  std::optional<RoutingUpdate> routing_update;
 };
 
 }  // namespace wintrail

@@ -128,6 +128,10 @@ void ReplicaHost::serve_shard_requests() {
 }
 
 Task<Result<ClusterMap>> ReplicaHost::serve_cluster_map(ClusterMapRequest request) {
+  if (request.routing_update) {
+    context_->directory.adopt_routing_update(std::move(*request.routing_update));
+    co_return ClusterMap{};
+  }
   if (request.map) {
     const bool is_newer = is_older(*request.map, *context_->directory.get_map());
     context_->directory.adopt_map(std::move(*request.map));

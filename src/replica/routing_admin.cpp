@@ -111,7 +111,8 @@ Task<Status> change_routing(NodeEnvironment environment, RoutingVersion base_ver
   if (map->get_routing_version() <= base_version || map->routing_changes[base_version.value] != change) {
     co_return make_error(ErrorCode::kConflict, "another change has become routing version {}", base_version + 1);
   }
-  co_await collect_cluster_maps(environment);
+  // A node that the update does not fit reads the map at its next poll.
+  co_await collect_cluster_maps(environment, /*sends_only_routing_update=*/!change.spreads.empty());
   co_return Ok{};
 }
 

@@ -29,5 +29,25 @@ TEST(ClusterDirectory, HasItsSavedMapBeforeTheEventLoopRuns) {
   EXPECT_EQ(restarted.get_map()->shards, map.shards);
 }
 
+TEST(ClusterDirectory, RoutingUpdateAppliesOnlyToThePrecedingMap) {
+  SimulatedRuntime runtime;
+  MemoryFileSystem disk;
+  SimulatedStore store(runtime);
+  const ClusterMap old_map{.cluster_id = ClusterId(1), .shards = std::vector<ShardPlacement>(4)};
+  ClusterDirectory directory(runtime, disk, store, old_map.cluster_id, "/data");
+  directory.adopt_map(old_map);
+  ClusterMap new_map = old_map;
+  ++new_map.version;
+  new_map.routing_changes.push_back({.spreads = {{1, ShardId(0), 4}}});
+  ClusterMap forked_map = new_map;
+  forked_map.are_merges_paused = true;
+  directory.adopt_routing_update(make_routing_update(forked_map));
+  EXPECT_EQ(*directory.get_map(), old_map);
+  for (int delivery = 0; delivery < 2; ++delivery) {
+    directory.adopt_routing_update(make_routing_update(new_map));
+    EXPECT_EQ(*directory.get_map(), new_map);
+  }
+}
+
 }  // namespace
 }  // namespace wintrail
