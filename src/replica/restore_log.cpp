@@ -230,7 +230,9 @@ Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment enviro
 Task<> collect_cluster_maps(NodeEnvironment environment, bool sends_only_routing_update) {
   const auto map = environment.directory.get_map();
   if (!map) co_return;
-  const ClusterMapRequest request = sends_only_routing_update ? ClusterMapRequest{.routing_update = make_routing_update(*map)} : ClusterMapRequest{*map};
+  const ClusterMapRequest request = sends_only_routing_update
+                                        ? ClusterMapRequest{.routing_update = make_routing_update(*map)}
+                                        : ClusterMapRequest{*map};
   TaskGroup<Result<ClusterMap>> calls(environment.runtime);
   for (uint32_t index = 0; index < map->nodes.size(); ++index) {
     if (map->nodes[index].state != NodeState::kRemoved) {

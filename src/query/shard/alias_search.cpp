@@ -35,15 +35,18 @@ void add_part_aliases(Slice& slice, const VisiblePart& visible, CachedAliases& k
 std::shared_ptr<const CachedAliases::Pairs> read_alias_pairs(Slice& slice) {
   const Snapshot& snapshot = *slice.context.snapshot;
   ResultCache<CachedAliases>& cache = slice.context.caches->aliases;
-  const BatchKey key = compute_batch_key(slice.context.tenant, encode_value(std::pair(snapshot.shard, snapshot.history_id)));
+  const BatchKey key =
+      compute_batch_key(slice.context.tenant, encode_value(std::pair(snapshot.shard, snapshot.history_id)));
   CachedAliases known{{snapshot.blocks.first, snapshot.blocks.first - 1}, snapshot.blocks.last};
   if (const auto cached = cache.find_value(key);
-      cached && cached->blocks.first <= snapshot.blocks.first && snapshot.blocks.first <= std::min(cached->blocks.last, cached->renewal_block)) {
+      cached && cached->blocks.first <= snapshot.blocks.first &&
+      snapshot.blocks.first <= std::min(cached->blocks.last, cached->renewal_block)) {
     known = *cached;
   }
   const auto is_known = [&](const VisiblePart& visible) { return visible.part.blocks.last <= known.blocks.last; };
   size_t read_count = 0;
-  for (const VisiblePart& visible : std::span(std::ranges::partition_point(snapshot.parts, is_known), snapshot.parts.end())) {
+  for (const VisiblePart& visible :
+       std::span(std::ranges::partition_point(snapshot.parts, is_known), snapshot.parts.end())) {
     const bool has_aliases = visible.part.summary.min_timestamp_ns == kAliasTimestampNs;
     if (has_aliases) add_part_aliases(slice, visible, known);
     known.blocks.last = visible.part.blocks.last;
