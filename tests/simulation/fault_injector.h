@@ -2,11 +2,14 @@
 // nothing, and in each round at most one of these losses.
 #pragma once
 
+#include "part/service_key.h"
 #include "simulation/checked_cluster.h"
 
 namespace wintrail {
 
-inline const std::vector<std::string> kRoutedServices = {"a", "b", "c", "d", "e"};
+// Service keys. Three tenants have a service of the same name.
+inline const std::vector<std::string> kRoutedServices = {"a", "b", make_service_key("red", "a"),
+                                                         make_service_key("red", "c"), make_service_key("blue", "a")};
 
 enum class RoundLoss : uint8_t { kNone, kMachine, kStoreAndMachine, kStoreRollback, kRollbackAndMachine };
 

@@ -1,10 +1,12 @@
 #include "simulation/test_pieces.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/checksum.h"
 #include "part/reader.h"
 #include "part/row_batch.h"
+#include "part/service_key.h"
 #include "support/string_file.h"
 
 namespace wintrail {
@@ -15,14 +17,31 @@ constexpr uint64_t kMaxRowCount = 3;
 
 uint64_t count_rows(PieceId id) { return 1 + id.value % kMaxRowCount; }
 
+constexpr std::string_view kDefaultService = "service";
+
+// Each tenant gets pieces of every row count. Half of the pieces have the default tenant.
+std::string_view get_tenant(PieceId id) { return std::array{"", "red", "", "blue"}.at(id.value % 4); }
+
+void check_tenants(const GranuleMatch& match, std::span<const int64_t> timestamps) {
+  for (const ServiceRun& run : match.runs) {
+    if (get_key_service(run.service) != kDefaultService) continue;
+    for (const int64_t timestamp : timestamps.subspan(run.first_row, run.row_count)) {
+      const PieceId id(timestamp / kMaxRowCount);
+      if (get_key_tenant(run.service) == get_tenant(id)) continue;
+      throw_failure(ErrorCode::kCorrupt, "piece {} has moved to tenant '{}'", id, get_key_tenant(run.service));
+    }
+  }
+}
+
 // Calls `visit` with each granule's index and timestamps.
 void visit_timestamps(std::unique_ptr<PartInput> input,
                       const std::function<void(uint32_t, std::span<const int64_t>)>& visit) {
   static GranuleReader granule_reader;
   PartCache cache(1 << 20);
   const PartReader part(cache, PartId(1), std::move(input));
-  for (const GranuleMatch& match : part.find_granules({})) {
+  for (const GranuleMatch& match : part.find_granules({.tenant = std::nullopt})) {
     granule_reader.open_granule(part, match.granule);
+    check_tenants(match, granule_reader.read_timestamps());
     visit(match.granule->index, granule_reader.read_timestamps());
   }
 }
@@ -45,6 +64,8 @@ BatchKey compute_piece_key(PieceId id) { return compute_batch_key("", std::to_st
 InsertPieceRequest make_insert_request(const TestPiece& piece) {
   static RowBatchBuilder builder;
   const std::string name = std::to_string(piece.id.value);
+  const std::string service =
+      piece.service.empty() ? make_service_key(get_tenant(piece.id), kDefaultService) : piece.service;
   uint64_t bits = compute_checksum(name);
   for (uint64_t index = 0; index < count_rows(piece.id); ++index) {
     std::string message(piece.message_bytes, ' ');
@@ -52,7 +73,7 @@ InsertPieceRequest make_insert_request(const TestPiece& piece) {
       bits = bits * 6364136223846793005U + 1;
       character = static_cast<char>(':' + (bits >> 58));
     }
-    builder.add_row({static_cast<int64_t>(piece.id.value * kMaxRowCount + index), piece.service, "info", message});
+    builder.add_row({static_cast<int64_t>(piece.id.value * kMaxRowCount + index), service, "info", message});
   }
   return {.shard = piece.shard,
           .batch = {compute_piece_key(piece.id), builder.finish()},

@@ -18,7 +18,8 @@ struct TestPiece {
   size_t message_bytes = 8;
   uint64_t service_hash = 0;
   bool is_sender_waiting = false;
-  std::string service = "service";
+  // A service key. If it is empty, the piece's id selects one of several tenants.
+  std::string service;
 };
 
 BatchKey compute_piece_key(PieceId id);
@@ -27,7 +28,7 @@ BatchKey compute_piece_key(PieceId id);
 InsertPieceRequest make_insert_request(const TestPiece& piece);
 
 // Returns the pieces whose rows the part holds outside `mask`, sorted, and repeated if their rows are. Throws
-// Failure(kCorrupt) if a piece is incomplete or the file is damaged.
+// Failure(kCorrupt) if a piece is incomplete or has changed its tenant, or if the file is damaged.
 std::vector<PieceId> read_part_pieces(std::string_view file_contents, const RowMask* mask = nullptr);
 
 void add_piece_rows(RowMask& mask, std::unique_ptr<PartInput> input, const std::set<PieceId>& pieces);
