@@ -13,6 +13,9 @@ constexpr Duration kCommitMargin = 200ms;
 // The sum of this node's recent delays from which it is late.
 constexpr Duration kMaxOwnDelay = 150ms;
 constexpr Duration kRefusalTime = 2s;
+constexpr Duration kPingInterval = HealthScore::kPeriod / 4;
+constexpr Duration kMaxExaminationTime = 2s;
+constexpr Duration kExaminationGap = 1s;
 constexpr size_t kRemoteNodeCount = 3;
 
 // Also moves `median` a small step towards `latency`, which makes it converge to the median.
@@ -43,6 +46,30 @@ void MachineHealth::record_missed_reply(NodeId node) {
   Machine& machine = get_machine(node);
   record_sample(machine, /*is_slow=*/true);
   machine.has_missed_last_reply = true;
+}
+
+void MachineHealth::examine_node(NodeId node) {
+  Machine& machine = get_machine(node);
+  const TimePoint now = runtime_.get_time();
+  if (now < machine.next_examination_time || machine.score.is_demoted(now) || !is_remote(node)) return;
+  machine.next_examination_time = kNoDeadline;
+  examinations_.spawn_task(ping_node(node));
+}
+
+Task<> MachineHealth::ping_node(NodeId node) {
+  const TimePoint end_time = runtime_.get_time() + kMaxExaminationTime;
+  for (int prompt_count = 0; prompt_count < 2 && runtime_.get_time() < end_time && !is_demoted(node);) {
+    const TimePoint start_time = runtime_.get_time();
+    const Duration timeout = (3 * get_expected_round_trip(node)) + kRoundTripMargin;
+    const auto reply = co_await network_.send_request(node, MessageType::kPing, {}, {.timeout = timeout});
+    // The transport deals with a silent node, and any error but a timeout is a reply.
+    if (!network_.is_responsive(node)) break;
+    const bool is_slow = !reply && reply.get_error().code == ErrorCode::kTimeout;
+    record_sample(get_machine(node), is_slow);
+    prompt_count = is_slow ? 0 : prompt_count + 1;
+    co_await sleep_until(runtime_, start_time + kPingInterval);
+  }
+  get_machine(node).next_examination_time = runtime_.get_time() + kExaminationGap;
 }
 
 void MachineHealth::record_own_delay(Duration delay) {

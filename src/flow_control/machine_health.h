@@ -17,7 +17,7 @@
 #include "coordination/health_score.h"
 #include "flow_control/decaying_sum.h"
 #include "rpc/network.h"
-#include "runtime/runtime.h"
+#include "runtime/async.h"
 
 namespace wintrail {
 
@@ -37,6 +37,9 @@ class MachineHealth {
   void record_commit_time(NodeId node, Duration commit_time);
   // The node has not answered in time a request that needs no work.
   void record_missed_reply(NodeId node);
+  // For a node whose work is late, which the store or an overload may also explain. Pings give the score the samples
+  // that its few, late replies do not. They stop at the second prompt reply in a row.
+  void examine_node(NodeId node);
   // One of this node's own timers has fired `delay` late.
   void record_own_delay(Duration delay);
   // The replica is unable to serve this use, whatever the state of its machine.
@@ -72,6 +75,8 @@ class MachineHealth {
     std::string name;
     HealthScore score;
     bool has_missed_last_reply = false;
+    // kNoDeadline during an examination.
+    TimePoint next_examination_time = TimePoint::min();
     std::optional<Duration> min_round_trip;
     TimePoint overdue_time = TimePoint::min();
     // A machine that was silent is busy with handshakes and catch-up until then.
@@ -87,6 +92,7 @@ class MachineHealth {
   };
 
   Machine& get_machine(NodeId node) { return machines_[get_machine_index(node)]; }
+  Task<> ping_node(NodeId node);
   void record_sample(Machine& machine, bool is_slow);
   bool is_slowness_widespread(TimePoint now) const;
   void start_demotion(Machine& machine, std::string_view reason);
@@ -105,6 +111,7 @@ class MachineHealth {
   Duration median_commit_time_ = 50ms;
   std::map<std::tuple<ShardId, NodeId, ReplicaUse>, TimePoint> refusal_end_times_;
   std::map<ShardId, Designation> designations_;
+  TaskScope examinations_;
 };
 
 }  // namespace wintrail

@@ -257,10 +257,15 @@ void WriterClient::hand_over_overdue_writers() {
   std::erase_if(late_times_, [&](const auto& entry) { return entry.second < due_start_time - kOverdueDelay; });
   const bool is_this_node_late = environment_.flow_control.link.is_congested() || health.is_this_node_late();
   std::optional<NodeId> overdue_writer;
+  // A machine that is known to be slow needs no further evidence, even while the store makes all writers late.
+  std::optional<NodeId> demoted_writer;
   for (const auto& [id, call] : calls_) {
     if (call.service_start_time > due_start_time - kLateDelay) continue;
     busy_end_time_ = now + kCongestionTime;
     late_times_[health.get_machine_index(call.message.writer)] = now;
+    if (!is_this_node_late && now >= get_writer(call.message.writer).overload_end_time)
+      health.examine_node(call.message.writer);
+    if (!call.message.is_resent && health.is_demoted(call.message.writer)) demoted_writer = call.message.writer;
     const bool is_doubtful = is_this_node_late || now < get_writer(call.message.writer).overload_end_time ||
                              has_progress_since(call, due_start_time - kOverdueDelay);
     const Duration delay = kOverdueDelay + (is_doubtful ? kDoubtAllowance : 0s);
@@ -271,8 +276,9 @@ void WriterClient::hand_over_overdue_writers() {
   }
   if (!overdue_writer || late_times_.size() > health.get_max_demoted_count() ||
       !health.demote_machine(*overdue_writer)) {
-    return;
+    overdue_writer = demoted_writer;
   }
+  if (!overdue_writer) return;
   for (auto& [id, call] : calls_) {
     const NodeId writer = call.message.writer;
     if (call.message.is_resent || health.get_machine_index(writer) != health.get_machine_index(*overdue_writer))

@@ -45,6 +45,22 @@ TEST_F(Health, SlowCommitsDemoteAMachine) {
   EXPECT_EQ(select_node(), 1);
 }
 
+TEST_F(Health, ExaminationDemotesASlowMachineAndCostsAHealthyOneTwoPings) {
+  std::map<NodeId, int> ping_counts;
+  network.set_interceptor([&](const NetworkMessage& message) {
+    ping_counts[message.receiver] += message.is_reply ? 0 : 1;
+    return message.receiver == NodeId(0) ? 100ms : 0ms;
+  });
+  for (int step = 0; step < 10; ++step) {
+    for (const NodeId node : {NodeId(0), NodeId(2)}) health.examine_node(node);
+    runtime.run_for(100ms);
+  }
+  EXPECT_TRUE(health.is_demoted(NodeId(0)));
+  EXPECT_FALSE(health.is_demoted(NodeId(2)));
+  EXPECT_EQ(ping_counts[NodeId(2)], 2);
+  network.set_interceptor({});
+}
+
 TEST_F(Health, OnePauseDemotesNothing) {
   round_trips[0] = 400ms;
   run_calls(400ms);
