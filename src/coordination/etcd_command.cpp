@@ -5,10 +5,8 @@ namespace wintrail {
 namespace {
 
 // While a Go program is busy, its monitor thread wakes every 20 us. This slack lets it sleep, and saves a third of
-// etcd's CPU. It is a tenth of the heartbeat interval.
+// etcd's CPU. It is under a tenth of the heartbeat interval.
 constexpr Duration kTimerSlack = 5ms;
-// Every insert in the cluster waits for etcd, so it must not queue behind the nodes on its machine.
-constexpr int kNiceValue = -10;
 
 void append_security_flags(const SupervisorOptions& options, std::vector<std::string>& arguments) {
   if (!options.uses_tls()) {
@@ -58,7 +56,8 @@ ProcessOptions make_etcd_command(const SupervisorOptions& options, const Initial
       fmt::format("--initial-cluster={}", fmt::join(cluster.members, ",")),
       cluster.formation_token.empty() ? "--initial-cluster-state=existing" : "--initial-cluster-state=new",
       "--initial-cluster-token=wintrail-" + cluster.formation_token,
-      "--heartbeat-interval=50",
+      // Heartbeats are half of an idle store's CPU time. etcd allows at most a fifth of the election timeout.
+      "--heartbeat-interval=60",
       // A split vote doubles an election, which must still fit the limit on acknowledgements.
       "--election-timeout=300",
       "--pre-vote",
@@ -77,7 +76,7 @@ ProcessOptions make_etcd_command(const SupervisorOptions& options, const Initial
   return {.arguments = std::move(arguments),
           .environment = make_environment(options),
           .timer_slack = kTimerSlack,
-          .nice_value = kNiceValue};
+          .nice_value = kCoordinatorNiceValue};
 }
 
 }  // namespace wintrail

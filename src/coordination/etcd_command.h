@@ -6,6 +6,9 @@
 
 namespace wintrail {
 
+// Every insert in the cluster waits for etcd, so it must not queue behind the nodes on its machine.
+inline constexpr int kCoordinatorNiceValue = -10;
+
 // How a member finds the others when its disk is empty. etcd ignores this once it has a write-ahead log.
 struct InitialCluster {
   std::vector<std::string> members;  // name=peer_url

@@ -151,8 +151,11 @@ Task<> MemberSet::run_probe(size_t member_index) {
 
 void MemberSet::record_response(size_t member_index, const boost::json::object& response) {
   members_[member_index].last_error.clear();
-  const Result<uint64_t> term =
-      capture_failure([&] { return get_integer(get_object(response, "header"), "raft_term"); });
+  const Result<uint64_t> term = capture_failure([&] {
+    const boost::json::object& header = get_object(response, "header");
+    revision_ = get_integer(header, "revision");
+    return get_integer(header, "raft_term");
+  });
   if (term && *term != raft_term_) {
     // A lower term is that of a late response or of a new store; either way the next higher one is an election.
     const uint64_t previous_term = std::exchange(raft_term_, *term);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
+#include <protozero/pbf_writer.hpp>
 
 namespace wintrail::etcd {
 namespace {
@@ -52,9 +53,27 @@ Task<> promote_learner(HttpClient& http_client, std::string endpoint, uint64_t i
   co_await call_cluster(http_client, endpoint, "/v3/cluster/member/promote", {{"ID", std::to_string(id)}});
 }
 
-Task<> transfer_leadership(HttpClient& http_client, std::string leader_endpoint, uint64_t id) {
-  co_await call_cluster(http_client, leader_endpoint, "/v3/maintenance/transfer-leadership",
-                        {{"targetID", std::to_string(id)}});
+// This is the message with which a leader ends a transfer. A starved leader takes up to a second to send it when it is
+// asked through the client API. Raft's safety does not depend on when elections start.
+Task<> start_election(HttpClient& http_client, std::string peer_url, boost::json::object status) {
+  constexpr int kTimeoutNowType = 14;
+  // Of raftpb.Message.
+  enum Field : uint8_t { kType = 1, kTo = 2, kFrom = 3, kTerm = 4 };
+  HttpRequest request{
+      .method = "POST",
+      .path = "/raft",
+      .headers = {{"x-etcd-cluster-id", fmt::format("{:x}", get_integer(get_object(status, "header"), "cluster_id"))},
+                  {"x-server-version", get_text(status, "version")},
+                  {"x-min-cluster-version", "3.0.0"}}};
+  protozero::pbf_writer message(request.body);
+  message.add_enum(kType, kTimeoutNowType);
+  message.add_uint64(kTo, get_member_id(status));
+  message.add_uint64(kFrom, get_integer(status, "leader"));
+  message.add_uint64(kTerm, get_integer(status, "raftTerm"));
+  const HttpResponse response = *co_await http_client.send_request(peer_url, std::move(request), kMembershipTimeout);
+  if (response.status != 204) {
+    throw_failure(ErrorCode::kNoQuorum, "{} answered MsgTimeoutNow with HTTP status {}", peer_url, response.status);
+  }
 }
 
 Task<bool> has_diverged(HttpClient& http_client, std::string local_endpoint, std::vector<std::string> endpoints,

@@ -25,8 +25,9 @@ Task<std::vector<MemberRecord>> add_learner(HttpClient& http_client, std::string
 Task<> remove_member(HttpClient& http_client, std::string endpoint, uint64_t id);
 // Fails until the learner has caught up with the leader.
 Task<> promote_learner(HttpClient& http_client, std::string endpoint, uint64_t id);
-// Asks the leader, at `leader_endpoint`, to hand over to the member `id`.
-Task<> transfer_leadership(HttpClient& http_client, std::string leader_endpoint, uint64_t id);
+// Makes the follower at `peer_url` start an election at once, which the others may not refuse for having a leader.
+// `status` is its response to kStatusPath; nothing happens if the term has changed since.
+Task<> start_election(HttpClient& http_client, std::string peer_url, boost::json::object status);
 
 // True if the member at `local_endpoint` gives a linearizable read of `key` another value or revision than the other
 // members, and these are at least two and agree. Nothing may write `key` meanwhile.

@@ -109,6 +109,7 @@ class EtcdStore::Implementation {
     (is_write ? writes_ : reads_).enqueue_transaction(pending);
 
     auto result = co_await pending->result.wait_until(start_time + timeout);
+    last_latency_ = runtime_.get_time() - start_time;
     if (result && *result) co_return std::move(*result);
     ++failed_transaction_count_;
     if (result && result->get_error().code == ErrorCode::kDiskFull) {
@@ -125,13 +126,20 @@ class EtcdStore::Implementation {
   }
 
   EtcdStatistics get_statistics() const {
-    return {transaction_count_, failed_transaction_count_, members_.get_request_count(), members_.get_resend_count()};
+    return {transaction_count_,
+            failed_transaction_count_,
+            members_.get_request_count(),
+            members_.get_resend_count(),
+            members_.get_raft_term(),
+            members_.get_revision(),
+            last_latency_};
   }
 
  private:
   Runtime& runtime_;
   uint64_t transaction_count_ = 0;
   uint64_t failed_transaction_count_ = 0;
+  Duration last_latency_{};
   etcd::MemberSet members_;
   TransactionQueue reads_;
   TransactionQueue writes_;

@@ -25,12 +25,17 @@ struct EtcdStoreOptions {
   std::string key_prefix{kDefaultKeyPrefix};
 };
 
-// Totals since construction.
+// The counts are totals since construction.
 struct EtcdStatistics {
   uint64_t transaction_count = 0;
   uint64_t failed_transaction_count = 0;
   uint64_t request_count = 0;  // HTTP requests, resends included.
   uint64_t resend_count = 0;
+  // Of the latest response.
+  uint64_t raft_term = 0;
+  uint64_t revision = 0;
+  // Of the latest transaction that ended, even with an error.
+  Duration last_latency{};
 };
 
 class EtcdStore : public KeyValueStore {

@@ -18,6 +18,8 @@ enum class StopReason : uint8_t {
   // All members run, and still commit nothing.
   kStalledStore,
   kFailedFormation,
+  // etcd has ended. The watcher never yields this.
+  kExit,
 };
 
 class MemberWatcher {

@@ -7,13 +7,15 @@
 namespace wintrail {
 namespace {
 
-// Leaves 2.4 s of kStoreLeaseTime for an election, even to a holder that has to take over the writing.
-constexpr Duration kHeartbeatInterval = 300ms;
-// The writer's period includes its request, so after one interval the other holders would compete with it.
+// Each request costs etcd about 2 ms. This leaves the writer 3 s of kStoreLeaseTime for an election.
+constexpr Duration kHeartbeatInterval = 1s;
+// The writer's period includes its request, so after one interval the other holders would compete with it. They take
+// over at their second read without an advance, with 1 s of their lease left.
 constexpr Duration kTakeoverDelay = 2 * kHeartbeatInterval;
 constexpr Duration kStoreTimeout = 1s;
-constexpr Duration kAcquisitionTimeout = 4 * kHeartbeatInterval;
-constexpr Duration kAcquisitionPollInterval = 50ms;
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kAcquisitionTimeout = 2 * kHeartbeatInterval;
+constexpr Duration kAcquisitionPollInterval = 100ms;
 
 }  // namespace
 
@@ -48,6 +50,9 @@ void StoreLease::record_read(TimePoint send_time, const std::vector<KeyValue>& v
     expiry_time_ = {};
     sequence_time_ = now;
   }
+  is_challenged_ = heartbeat_ && heartbeat.incarnation == heartbeat_->incarnation &&
+                   heartbeat.sequence == heartbeat_->sequence &&
+                   (is_challenged_ || heartbeat.challenge != heartbeat_->challenge);
   heartbeat_ = heartbeat;
   stored_value_ = values.empty() ? std::nullopt : std::optional(values[0].value);
   read_time_ = send_time;
@@ -70,11 +75,12 @@ Task<> StoreLease::maintain_heartbeat(HeartbeatWriter writer, bool starts_incarn
   for (bool has_written = false;; co_await sleep_for(runtime_, kHeartbeatInterval)) {
     // The last writer's swap serves as its read. Two requests for each renewal would outlast the lease on a slow store.
     const bool is_writer = std::exchange(has_written, false) && is_held();
-    if (!is_writer && !co_await read_heartbeat()) continue;
+    while (!is_writer && !co_await read_heartbeat()) co_await sleep_for(runtime_, kRetryDelay);
     if (writer == HeartbeatWriter::kNode && is_written_by_coordinator()) co_return;
     if (is_held()) {
       // The holders that see another one writing only read. A challenge makes the swap fail, so it is repeated.
-      while (is_held() && runtime_.get_time() - sequence_time_ >= (is_writer ? kHeartbeatInterval : kTakeoverDelay)) {
+      while (is_held() && (is_challenged_ ||
+                           runtime_.get_time() - sequence_time_ >= (is_writer ? kHeartbeatInterval : kTakeoverDelay))) {
         Heartbeat next = *heartbeat_;
         ++next.sequence;
         // Otherwise a holder would take another one's equal value for its own, and both would keep writing.
@@ -106,6 +112,7 @@ Task<bool> StoreLease::swap_heartbeat(Heartbeat heartbeat) {
   const auto result = co_await store_.execute_transaction(
       {.comparisons = {{kHeartbeatKey, stored_value_}}, .puts = puts, .reads = {{kHeartbeatKey}}}, kStoreTimeout);
   if (!result) co_return false;
+  if (result->is_applied) read_time_ = std::max(read_time_, send_time);
   record_read(send_time, result->is_applied ? puts : result->reads.at(0));
   co_return stored_value_ == puts[0].value;
 }

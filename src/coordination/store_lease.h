@@ -20,7 +20,7 @@ namespace wintrail {
 using StoreIncarnation = StrongInteger<struct StoreIncarnationTag, uint64_t>;
 
 // Longer than an election, so that the loss of one member keeps the incarnation. It delays every cold start.
-inline constexpr Duration kStoreLeaseTime = 3s;
+inline constexpr Duration kStoreLeaseTime = 4s;
 inline constexpr const char* kHeartbeatKey = "heartbeat";
 
 enum class HeartbeatWriter : uint8_t {
@@ -68,12 +68,14 @@ class StoreLease {
   KeyValueStore& store_;
   std::optional<Heartbeat> heartbeat_;
   std::optional<std::string> stored_value_;
-  // When the latest read that showed the sequence number was sent. The next number was committed after this time.
+  // When the latest request that found the sequence number was sent. The next number was committed after this time.
   TimePoint read_time_;
   // When the incarnation, and the sequence number, were first seen.
   TimePoint incarnation_time_;
   TimePoint sequence_time_;
   TimePoint expiry_time_;
+  // The heartbeat was last changed by a challenge, whose writer waits for the next sequence number.
+  bool is_challenged_ = false;
   Semaphore acquisition_lock_;
   Signal changed_;
 };

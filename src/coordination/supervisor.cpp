@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -49,7 +50,8 @@ class Supervisor {
         tls_(make_member_tls_context(options_)),
         http_client_(make_http_client(loop, {.tls = tls_})),
         disk_(*http_client_, options_),
-        reporter_(options_.name) {
+        reporter_(options_.name),
+        child_changed_(loop) {
     check_addresses();
   }
 
@@ -77,6 +79,8 @@ class Supervisor {
     if (status) return spdlog::info("reloaded the TLS files");
     spdlog::error("keeping the previous TLS files: {}", status.get_error().message);
   }
+
+  void notice_child_change() { child_changed_.notify_all(); }
 
   Task<> stop_member() {
     if (!etcd_) co_return;
@@ -211,19 +215,19 @@ class Supervisor {
     const TimePoint start_time = loop_.get_time();
     EtcdStore store(loop_, *http_client_, {options_.endpoints});
     StoreLease lease(loop_, store);
-    etcd::LeaderMonitor leader_monitor(loop_, *http_client_, options_.make_local_url(options_.listen_address));
+    const auto monitor_client = make_http_client(loop_, {.tls = tls_});
+    etcd::LeaderMonitor leader_monitor(loop_, *monitor_client, options_.make_local_url(options_.listen_address),
+                                       options_.make_local_url(options_.peer_listen_address),
+                                       [&store] { return store.get_statistics(); });
     MemberWatcher watcher(loop_, *http_client_, options_, disk_, reporter_, origin_);
     TaskScope tasks;
     tasks.spawn_task(leader_monitor.monitor_leader());
     tasks.spawn_task(lease.maintain_heartbeat(HeartbeatWriter::kCoordinator, is_start_unchecked_));
     TaskGroup<StopReason> watch(loop_);
     watch.spawn_task(watcher.watch_member());
-    std::optional<StopReason> reason;
-    std::optional<int> status;
-    while (!reason && !status) {
-      reason = co_await watch.wait_for_result(loop_.get_time() + kRetryInterval);
-      status = etcd_->poll_exit_status();
-    }
+    watch.spawn_task(wait_for_exit());
+    const StopReason reason = *co_await watch.wait_for_result();
+    const std::optional<int> status = etcd_->poll_exit_status();
     etcd_.reset();
     if (loop_.get_time() > start_time + kStableRunTime) exit_count_ = 0;
     if (status) record_exit(*status);
@@ -235,6 +239,11 @@ class Supervisor {
       reporter_.report_state("the new store did not form");
       disk_.erase_disk(0);
     }
+  }
+
+  Task<StopReason> wait_for_exit() {
+    co_await child_changed_.wait_until(kNoDeadline, [this] { return !etcd_ || etcd_->poll_exit_status(); });
+    co_return StopReason::kExit;
   }
 
   void record_exit(int status) {
@@ -254,6 +263,7 @@ class Supervisor {
   std::unique_ptr<HttpClient> http_client_;
   MemberDisk disk_;
   StateReporter reporter_;
+  Signal child_changed_;
   int64_t exit_count_ = 0;
   MemberOrigin origin_ = MemberOrigin::kKeptDisk;
   bool is_start_unchecked_ = false;
@@ -275,8 +285,11 @@ void StateReporter::log_change(std::string state) {
 }
 
 void run_supervisor(EventLoop& loop, SupervisorOptions options) {
+  // Its timers renew the lease and judge the leader. Best effort, as for etcd.
+  setpriority(PRIO_PROCESS, 0, kCoordinatorNiceValue);
   Supervisor supervisor(loop, std::move(options));
   loop.set_signal_handler(SIGHUP, [&supervisor] { supervisor.reload_tls_files(); });
+  loop.set_signal_handler(SIGCHLD, [&supervisor] { supervisor.notice_child_change(); });
   for (const int signal_number : {SIGTERM, SIGINT})
     loop.set_signal_handler(signal_number, [&loop] { loop.stop_loop(); });
   const Status status = capture_failure([&] { loop.run_task(supervisor.supervise_member()); });

@@ -377,7 +377,7 @@ TEST_P(StoreLoss, RefusesInsertsAndDeletesNothingUntilRestored) {
   cluster->roll_back_store(is_wiped ? StoreImage{} : backup);
   if (is_wiped) cluster->replace_disk(kNodeA), cluster->start_node(kNodeA);
   const auto paths = list_part_paths(kNodeB);
-  cluster->run_for(5s);
+  cluster->run_for(kStoreLeaseTime + 2s);
 
   EXPECT_EQ(try_insert(kNodeB, cluster->make_piece()).get_error().code, ErrorCode::kLogDiverged);
   EXPECT_THAT(get_status(kNodeC).problem, HasSubstr("restore-log"));

@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include <array>
-#include <boost/json/parse.hpp>
 #include <deque>
 
 #include "support/simulated_runtime.h"
@@ -27,7 +26,13 @@ class LeaderMonitorTest : public testing::Test {
 
   LeaderMonitorTest() {
     for (size_t index = 0; index < 3; ++index) {
-      monitors.emplace_back(runtime, clients.emplace_back(*this, index), std::to_string(index));
+      monitors.emplace_back(runtime, clients.emplace_back(*this, index), std::to_string(index), std::to_string(index),
+                            [this] {
+                              const Duration time = runtime.get_time().time_since_epoch();
+                              return EtcdStatistics{.raft_term = transfer_count + uint64_t{1},
+                                                    .revision = static_cast<uint64_t>(time / write_interval),
+                                                    .last_latency = leader_service_time + delays[leader]};
+                            });
       tasks.spawn_task(monitors.back().monitor_leader());
     }
     runtime.run_for(5s);
@@ -38,15 +43,15 @@ class LeaderMonitorTest : public testing::Test {
   }
 
   Task<Result<HttpResponse>> serve_request(size_t source, size_t member, HttpRequest request, Duration timeout) {
-    ++request_count;
+    ++(request.path == "/version" ? version_request_count : request_count);
     Duration latency = 1ms + (source == member ? 0s : draw_delay(source) + draw_delay(member));
     if (request.path == etcd::kRangePath) latency += leader_service_time;
     co_await sleep_for(runtime, std::min(latency, timeout));
     if (latency >= timeout) co_return make_error(ErrorCode::kTimeout, "no response");
-    if (request.path.ends_with("transfer-leadership")) {
-      if (member != leader) co_return HttpResponse{.status = 400, .body = R"({"code":9,"message":"not leader"})"};
-      leader = etcd::get_integer(boost::json::parse(request.body).as_object(), "targetID") - 1;
+    if (request.path == "/raft") {
+      leader = member;
       ++transfer_count;
+      co_return HttpResponse{.status = 204};
     }
     co_return HttpResponse{
         .body = fmt::format(R"({{"header":{{"member_id":"{0}","raft_term":"{1}"}},"leader":"{2}","raftTerm":"{1}",)"
@@ -60,18 +65,32 @@ class LeaderMonitorTest : public testing::Test {
   std::array<Duration, 3> delays{};
   std::array<uint64_t, 3> loss_percents{};
   Duration leader_service_time{};
+  Duration write_interval = 100ms;
   int transfer_count = 0;
   int request_count = 0;
+  int version_request_count = 0;
   std::deque<MachineClient> clients;
   std::deque<etcd::LeaderMonitor> monitors;
   TaskScope tasks;
 };
 
 TEST_F(LeaderMonitorTest, CostsFewRequestsWhileTheLeaderIsHealthy) {
-  request_count = 0;
+  request_count = version_request_count = 0;
   runtime.run_for(100s);
   EXPECT_EQ(transfer_count, 0);
-  EXPECT_LE(request_count, 650);
+  EXPECT_LE(request_count, 40);
+  EXPECT_LE(version_request_count, 700);
+}
+
+TEST_F(LeaderMonitorTest, DoesNotProbeAnIdleStoreButNoticesItsSlowLeader) {
+  write_interval = 625ms;
+  runtime.run_for(10s);
+  version_request_count = 0;
+  runtime.run_for(100s);
+  EXPECT_LE(version_request_count, 7);
+  delays[0] = 150ms;
+  runtime.run_for(2s);
+  EXPECT_NE(leader, 0U);
 }
 
 TEST_F(LeaderMonitorTest, MovesTheLeadershipOffASlowMachineOnce) {
@@ -85,6 +104,13 @@ TEST_F(LeaderMonitorTest, MovesTheLeadershipOffASlowMachineOnce) {
 TEST_F(LeaderMonitorTest, NoticesAVerySlowLeaderAsSoonAsASlowOne) {
   delays[0] = 700ms;
   runtime.run_for(2500ms);
+  EXPECT_NE(leader, 0U);
+}
+
+TEST_F(LeaderMonitorTest, MovesTheLeadershipOffASlowDisk) {
+  leader_service_time = 300ms;
+  const TimePoint start_time = runtime.get_time();
+  while (leader == 0 && runtime.get_time() < start_time + 2s) runtime.run_for(10ms);
   EXPECT_NE(leader, 0U);
 }
 
@@ -110,12 +136,20 @@ TEST_F(LeaderMonitorTest, KeepsASlowLeaderWhileAFollowerIsDown) {
   EXPECT_EQ(transfer_count, 0);
 }
 
-TEST_F(LeaderMonitorTest, BacksOffIfEveryLeaderIsSlow) {
-  leader_service_time = 100ms;
+TEST_F(LeaderMonitorTest, KeepsABusyLeader) {
+  leader_service_time = 200ms;
   runtime.run_for(10min);
-  transfer_count = 0;
-  runtime.run_for(16min);
-  EXPECT_LE(transfer_count, 3 * 7);
+  EXPECT_EQ(transfer_count, 0);
+}
+
+TEST_F(LeaderMonitorTest, BacksOffIfEveryLeaderIsSlow) {
+  leader_service_time = 400ms;
+  runtime.run_for(5s);
+  EXPECT_EQ(transfer_count, 1);
+  runtime.run_for(5min);
+  EXPECT_EQ(transfer_count, 3);
+  runtime.run_for(3h);
+  EXPECT_LE(transfer_count, 7);
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ TEST_F(StoreLeaseTest, IncarnationSurvivesTheRestartOfEachWriterInTurn) {
   StoreLease successor(clock, store);
   TaskScope successors;
   successors.spawn_task(successor.maintain_heartbeat(HeartbeatWriter::kCoordinator, /*starts_incarnation=*/false));
-  clock.run_for(1s);
+  clock.run_for(1500ms);
   writers.cancel_tasks();
   interrupt_store(1500ms);
   clock.run_for(1min);
@@ -70,8 +70,8 @@ TEST_F(StoreLeaseTest, OnlyOneOfThreeHoldersWrites) {
   });
   clock.run_for(30s);
   store.set_interceptor({});
-  EXPECT_GT(write_count, 50);
-  EXPECT_LE(write_count, 101);
+  EXPECT_GT(write_count, 15);
+  EXPECT_LE(write_count, 31);
   EXPECT_TRUE(prove_incarnation());
 }
 
@@ -105,7 +105,7 @@ TEST_F(StoreLeaseTest, DelayedCopiesOfOldHeartbeatsProveNothing) {
   const StoreImage image = store.get_image();
   std::vector<Transaction> writes;
   store.set_observer([&](NodeId, const Transaction& transaction) { writes.push_back(transaction); });
-  clock.run_for(3s);
+  clock.run_for(10s);
   store.set_observer({});
   writers.cancel_tasks();
   store.restore_image(image);
