@@ -66,12 +66,8 @@ void configure_zstd(ZSTD_CCtx* context, size_t byte_count, Effort effort) {
 }
 
 // Returns the size written to `output`, or 0 on failure.
-size_t compress_bytes(std::string_view bytes, Effort effort, ByteBuffer& output) {
-  if (effort == Effort::kLow) {
-    output.resize(LZ4_compressBound(bytes.size()));
-    return LZ4_compress_default(bytes.data(), output.data(), bytes.size(), output.size());
-  }
-  output.resize(ZSTD_compressBound(bytes.size()));
+size_t compress_bytes(std::string_view bytes, Effort effort, std::span<char> output) {
+  if (effort == Effort::kLow) return LZ4_compress_default(bytes.data(), output.data(), bytes.size(), output.size());
   const PooledContext<ZSTD_CCtx, ZSTD_createCCtx, ZSTD_freeCCtx> context;
   configure_zstd(context.get(), bytes.size(), effort);
   const size_t size = ZSTD_compress2(context.get(), output.data(), output.size(), bytes.data(), bytes.size());
@@ -138,12 +134,24 @@ WINTRAIL_KERNEL size_t scan_for_substring(std::string_view text, std::string_vie
 // Returns whether compression shrinks `bytes`, and writes nothing otherwise.
 bool try_write_compressed(ByteBuffer& output, std::string_view bytes, Effort effort) {
   if (bytes.size() < kMinCompressedBytes) return false;
-  ByteBuffer compressed;
-  const size_t size = compress_bytes(bytes, effort, compressed);
+  // The bytes are compressed in place, after room for the longest header, because a large buffer is slow to allocate.
+  constexpr size_t kMaxHeaderBytes = 1 + kMaxVarintBytes;
+  const size_t capacity = effort == Effort::kLow ? LZ4_compressBound(bytes.size()) : ZSTD_compressBound(bytes.size());
+  char* header = output.reserve_tail(kMaxHeaderBytes + capacity);
+  char* const compressed = header + kMaxHeaderBytes;
+  const size_t size = compress_bytes(bytes, effort, {compressed, capacity});
   if (size == 0 || size >= bytes.size() - (bytes.size() / 16)) return false;
-  write_fixed(output, effort == Effort::kLow ? Compression::kLz4 : Compression::kZstd);
-  write_text(output, {compressed.data(), size});
+  *header++ = static_cast<char>(effort == Effort::kLow ? Compression::kLz4 : Compression::kZstd);
+  output.set_end(std::copy_n(compressed, size, store_varint(header, size)));
   return true;
+}
+
+// Uses only the spare capacity of `output`.
+bool has_repetitions(ByteBuffer& output, std::string_view bytes) {
+  const size_t initial_size = output.size();
+  const bool is_compressed = try_write_compressed(output, bytes, Effort::kLow);
+  output.resize(initial_size);
+  return is_compressed;
 }
 
 // Packed hex digits are often random, so zstd runs only if LZ4, which is much faster on such bytes, finds repetitions.
@@ -153,9 +161,7 @@ void write_bytes(ByteBuffer& output, std::string_view bytes, Effort effort, Alph
   }
   write_varint(output, bytes.size());
   const bool uses_zstd = effort != Effort::kLow && bytes.size() >= kMinZstdBytes;
-  ByteBuffer probe;
-  if (alphabet == Alphabet::kNumeric ||
-      (uses_zstd && alphabet == Alphabet::kHex && !try_write_compressed(probe, bytes, Effort::kLow)) ||
+  if (alphabet == Alphabet::kNumeric || (uses_zstd && alphabet == Alphabet::kHex && !has_repetitions(output, bytes)) ||
       !try_write_compressed(output, bytes, uses_zstd ? effort : Effort::kLow)) {
     write_fixed(output, Compression::kNone);
     output.append(bytes);

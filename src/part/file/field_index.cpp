@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "part/codec/integer_codec.h"
 #include "part/granule/id_hash.h"
 
 namespace wintrail::columnar {
@@ -15,8 +16,11 @@ constexpr size_t kMinRowsPerValue = 4;
 // An entry takes about 18 bits, so this keeps the values of wide rows to about a byte for each row.
 constexpr size_t kMinGranuleRowsPerValue = 2;
 
-bool has_recurring_values(const TableColumns& columns, size_t key, std::span<const uint32_t> entry_row_counts) {
+bool has_recurring_values(const TableColumns& columns, size_t key, std::span<const uint32_t> entry_row_counts,
+                          size_t max_entry_row_count) {
   const size_t min_row_count = kMinRowsPerValue * columns.get_value_count(key);
+  if (columns.get_cells(key).size() >= min_row_count) return true;
+  if (columns.get_cells(key).size() * max_entry_row_count < min_row_count) return false;
   size_t row_count = 0;
   return std::ranges::any_of(columns.get_cells(key), [&](const Cell& cell) {
     return (row_count += entry_row_counts[cell.entry]) >= min_row_count;
@@ -37,9 +41,11 @@ void collect_field_hashes(const TableKeys& keys, const TableColumns& columns,
                           std::span<const uint32_t> entry_row_counts, Buffer<uint32_t>& hashes) {
   // The keys with the fewest values come first, in classes of equal bit width.
   std::array<size_t, 33> budgets{};
+  const size_t max_entry_row_count = find_max_value(entry_row_counts);
   const Buffer<bool> is_eligible(columns.size());
   for (size_t key = 0; key < columns.size(); ++key) {
-    is_eligible[key] = !is_hex_kind(keys.kinds[key]) && has_recurring_values(columns, key, entry_row_counts);
+    is_eligible[key] =
+        !is_hex_kind(keys.kinds[key]) && has_recurring_values(columns, key, entry_row_counts, max_entry_row_count);
     if (is_eligible[key]) budgets[std::bit_width(columns.get_value_count(key))] += columns.get_value_count(key);
   }
   size_t remaining_count = std::reduce(entry_row_counts.begin(), entry_row_counts.end()) / kMinGranuleRowsPerValue;

@@ -123,7 +123,11 @@ void FieldEncoder::write_table_sections(ByteBuffer& output, std::span<const uint
   const Buffer<uint32_t> row_counts = count_index_uses(records_.get_indexes(), record_shapes.size());
   const Buffer<uint32_t> hex_counts(record_shapes.size());
   std::ranges::transform(record_shapes, hex_counts.begin(), [&](uint32_t shape) { return shape_hex_counts_[shape]; });
-  write_column_table(output, {keys, list_indexes(key_ids_.size()), columns_, {}, row_counts, hex_counts}, end_section);
+  const Buffer<uint32_t> cell_counts(record_shapes.size());
+  std::ranges::transform(record_shapes, cell_counts.begin(),
+                         [&](uint32_t shape) { return indexed_shapes_[shape].size(); });
+  write_column_table(output, {keys, list_indexes(key_ids_.size()), columns_, {}, row_counts, hex_counts, cell_counts},
+                     end_section);
   collect_field_hashes(keys, columns_, row_counts, field_hashes_);
 }
 

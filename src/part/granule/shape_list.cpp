@@ -13,9 +13,14 @@ Buffer<uint32_t> ShapeList::count_occurrences(std::span<const uint32_t> record_s
   return counts;
 }
 
+Buffer<uint32_t> ShapeList::list_sizes() const {
+  Buffer<uint32_t> sizes(size());
+  for (size_t shape = 0; shape < sizes.size(); ++shape) sizes[shape] = (*this)[shape].size();
+  return sizes;
+}
+
 void ShapeList::write_shapes(ByteBuffer& output, Effort effort) const {
-  Buffer<uint32_t> values(size());
-  for (size_t shape = 0; shape < values.size(); ++shape) values[shape] = (*this)[shape].size();
+  Buffer<uint32_t> values = list_sizes();
   write_varint(output, values.size());
   write_integers(output, values, effort);
   values.clear();

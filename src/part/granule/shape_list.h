@@ -19,6 +19,7 @@ struct ShapeList {
     keys.clear();
   }
 
+  Buffer<uint32_t> list_sizes() const;
   // Returns how often each of `key_count` keys occurs in the records, whose shapes are `record_shapes`.
   Buffer<uint32_t> count_occurrences(std::span<const uint32_t> record_shapes, size_t key_count) const;
 

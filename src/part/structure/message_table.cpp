@@ -162,7 +162,9 @@ void MessageTableWriter::write_sections(ByteBuffer& output, std::span<const uint
   const Buffer<uint32_t> formats(templates_->size());
   std::ranges::transform(parser_.get_formats(), formats.begin(),
                          [](MessageFormat format) { return static_cast<uint32_t>(format); });
-  write_column_table(output, {keys, key_order, columns_, payloads_, template_row_counts_, formats}, end_section);
+  write_column_table(
+      output, {keys, key_order, columns_, payloads_, template_row_counts_, formats, parser_.get_members().list_sizes()},
+      end_section);
 }
 
 }  // namespace wintrail::columnar

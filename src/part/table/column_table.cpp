@@ -27,14 +27,12 @@ Buffer<uint32_t> divide_into_pages(const TableContent& content) {
 }
 
 // Returns the entries with over twice the mean number of cells, if the table has many keys.
-Buffer<uint32_t> find_wide_entries(const TableColumns& columns, size_t entry_count) {
+Buffer<uint32_t> find_wide_entries(const TableColumns& columns, std::span<const uint32_t> cell_counts) {
   constexpr size_t kMinKeyCount = 128;
   Buffer<uint32_t> entries;
   if (columns.size() < kMinKeyCount) return entries;
-  const Buffer<uint32_t> cell_counts(entry_count, 0);
-  for (const Cell& cell : columns.cells) ++cell_counts[cell.entry];
-  for (size_t entry = 0; entry < entry_count; ++entry) {
-    if (cell_counts[entry] * entry_count > 2 * columns.cells.size()) entries.push_back(entry);
+  for (size_t entry = 0; entry < cell_counts.size(); ++entry) {
+    if (cell_counts[entry] * cell_counts.size() > 2 * columns.cells.size()) entries.push_back(entry);
   }
   return entries;
 }
@@ -56,7 +54,7 @@ void write_column_table(ByteBuffer& output, const TableContent& content, const s
   write_packed_array(output, page_ends);
   write_integers(output, content.entry_row_counts, Effort::kHigh);
   write_integers(output, content.entry_tags, Effort::kHigh);
-  const Buffer<uint32_t> wide_entries = find_wide_entries(content.columns, content.entry_row_counts.size());
+  const Buffer<uint32_t> wide_entries = find_wide_entries(content.columns, content.entry_cell_counts);
   write_wide_entries(output, wide_entries);
   end_section();
   ColumnPageWriter writer(content.columns, content.keys.kinds, content.payloads, wide_entries,

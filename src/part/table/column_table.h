@@ -21,6 +21,7 @@ struct TableContent {
   std::span<const uint32_t> entry_row_counts;
   // A record's number of hex values, or a template's MessageFormat.
   std::span<const uint32_t> entry_tags;
+  std::span<const uint32_t> entry_cell_counts;
 };
 
 // Calls `end_section` after each section.

@@ -57,7 +57,6 @@ Buffer<uint32_t> TableColumns::allocate_cells(Buffer<uint32_t> cell_counts) {
 }
 
 void TableColumns::intern_values(const char* bytes, std::span<const uint32_t> kinds, bool may_repeat_long_values) {
-  ValueInterner interner;
   value_indexes.resize(cells.size());
   value_offsets.assign(1, 0);
   values.clear();

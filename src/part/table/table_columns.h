@@ -50,7 +50,7 @@ struct TableColumns {
 
   // Makes room for `cell_counts` cells of each key, and returns where each key's first one belongs.
   Buffer<uint32_t> allocate_cells(Buffer<uint32_t> cell_counts);
-  // Sets the last three members from the cells. `kinds` are those of field_record.h.
+  // Sets value_indexes, value_offsets and values from the cells. `kinds` are those of field_record.h.
   void intern_values(const char* bytes, std::span<const uint32_t> kinds, bool may_repeat_long_values);
 
   Buffer<uint32_t> cell_offsets;
@@ -59,6 +59,7 @@ struct TableColumns {
   Buffer<uint32_t> value_indexes;
   Buffer<uint32_t> value_offsets;
   StringList values;
+  ValueInterner interner;
 };
 
 // A column that has been read.
