@@ -11,6 +11,7 @@
 // may be added at the end of a struct; removing, reordering or retyping one changes the format.
 #pragma once
 
+#include <algorithm>
 #include <boost/pfr/core.hpp>
 #include <chrono>
 #include <cstring>
@@ -82,7 +83,8 @@ void append_value(std::string& output, const T& value, OmittedRanges* omitted = 
     for (const auto& element : value) append_value(output, element, omitted);
   } else {
     const size_t length_offset = output.size();
-    output.append(sizeof(uint32_t), '\0');
+    // Unlike append, this is inlined.
+    for (size_t index = 0; index < sizeof(uint32_t); ++index) output.push_back('\0');
     const auto get_encoded_size = [&] { return output.size() + (omitted != nullptr ? omitted->byte_count : 0); };
     const size_t start_size = get_encoded_size();
     boost::pfr::for_each_field(value, [&](const auto& field) { append_value(output, field, omitted); });
@@ -117,7 +119,8 @@ class Decoder {
     } else if constexpr (std::is_same_v<T, SharedBytes>) {
       value = buffer_.make_slice(read_bytes(read_varint()));
     } else if constexpr (kIsInstance<T, std::optional>) {
-      value = read<bool>() ? T(read<typename T::value_type>()) : std::nullopt;
+      value.reset();
+      if (read<bool>()) read_value(value.emplace(typename T::value_type{}));
     } else if constexpr (kIsInstance<T, std::pair>) {
       read_value(value.first);
       read_value(value.second);
@@ -144,14 +147,19 @@ class Decoder {
 
  private:
   static constexpr int kMaxDepth = 200;
+  static constexpr uint64_t kMaxReservedCount = 128;
 
   template <class T>
   void read_elements(T& container) {
     container.clear();
     // Each element consumes input, so a corrupt count fails without a large allocation.
-    for (uint64_t count = read_varint(); count > 0; --count) {
+    uint64_t count = read_varint();
+    if constexpr (requires { container.capacity(); }) container.reserve(std::min(count, kMaxReservedCount));
+    for (; count > 0; --count) {
       if constexpr (requires { typename T::mapped_type; }) {
         container.insert(container.end(), read<std::pair<typename T::key_type, typename T::mapped_type>>());
+      } else if constexpr (requires { read_value(container.emplace_back()); }) {
+        read_value(container.emplace_back());
       } else {
         container.insert(container.end(), read<typename T::value_type>());
       }
@@ -176,12 +184,14 @@ class Decoder {
 
   uint64_t read_varint() {
     uint64_t value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
-      const auto byte = static_cast<uint8_t>(read_bytes(1)[0]);
-      value |= uint64_t{byte & 0x7fU} << shift;
-      if (byte < 0x80) return value;
+    for (size_t index = 0; index < std::min<size_t>(input_.size(), 10); ++index) {
+      const auto byte = static_cast<uint8_t>(input_[index]);
+      value |= uint64_t{byte & 0x7fU} << (7 * index);
+      if (byte >= 0x80) continue;
+      input_.remove_prefix(index + 1);
+      return value;
     }
-    throw_failure(ErrorCode::kCorrupt, "encoded varint is longer than 10 bytes");
+    throw_failure(ErrorCode::kCorrupt, "encoded varint is truncated, or longer than 10 bytes");
   }
 
   const SharedBytes& buffer_;

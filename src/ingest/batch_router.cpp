@@ -21,7 +21,7 @@ KeyLookup make_lookup(const RoutedBatch& batch, const FormerGroup& former) {
 }
 
 void add_position(BatchReceipt& receipt, ShardId shard, Position position) {
-  Position& highest = receipt.positions[shard];
+  Position& highest = receipt.positions.try_emplace(receipt.positions.end(), shard)->second;
   highest = std::max(highest, position);
 }
 

@@ -22,9 +22,8 @@ PieceOutbox::~PieceOutbox() {
   for (const auto& [key, held] : held_messages_) environment_.runtime.cancel_timer(*held.flush_timer);
 }
 
-void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destination, PieceAttempt attempt) {
+void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destination, PieceAttempt attempt, TimePoint now) {
   Runtime& runtime = environment_.runtime;
-  const TimePoint now = runtime.get_time();
   const auto [writer, deadline, is_resent, tenant_hash] = destination;
   const uint64_t byte_count = get_charged_bytes(piece.batch.rows.size());
   const bool is_large = piece.piece_class == PieceClass::kLarge;
@@ -42,7 +41,11 @@ void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destin
   HeldMessage& held = held_messages_[key];
   PieceMessage& message = held.message;
   const bool is_first_piece = message.pieces.empty();
-  if (is_first_piece) message = {.writer = writer, .start_time = now, .offer_flow = offer_flow};
+  if (is_first_piece) {
+    message = {.writer = writer, .start_time = now, .offer_flow = offer_flow};
+    message.pieces.reserve(flushed_piece_count_);
+    message.attempts.reserve(flushed_piece_count_);
+  }
   message.deadline = std::max(message.deadline, deadline);
   message.is_resent |= is_resent;
   message.is_guaranteed &= mode == TransferMode::kGuaranteedOffer;
@@ -54,7 +57,7 @@ void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destin
     return flush_message(key);
   }
   if (!is_first_piece && !is_resent && !is_awaited) return;
-  const TimePoint flush_time = now + select_flush_delay(message, is_awaited);
+  const TimePoint flush_time = runtime.get_time() + select_flush_delay(message, is_awaited);
   // Flush times are converted from the wall clock, so those of one flush differ slightly.
   if (flush_time + 1ms >= held.flush_time) return;
   if (held.flush_timer) runtime.cancel_timer(*held.flush_timer);
@@ -91,6 +94,7 @@ void PieceOutbox::flush_message(MessageKey key) {
   HeldMessage held = std::move(held_messages_.extract(key).mapped());
   if (held.flush_timer) environment_.runtime.cancel_timer(*held.flush_timer);
   last_flush_times_[held.message.writer] = environment_.runtime.get_time();
+  flushed_piece_count_ = held.message.pieces.size();
   client_.send_message(std::move(held.message));
 }
 

@@ -26,7 +26,7 @@ class PieceOutbox {
   ~PieceOutbox();
 
   // Outcomes, also of other pieces, may be reported before this returns.
-  void send_piece(const InsertPieceRequest& piece, Destination destination, PieceAttempt attempt);
+  void send_piece(const InsertPieceRequest& piece, Destination destination, PieceAttempt attempt, TimePoint now);
   const WriterClient& get_client() const { return client_; }
 
  private:
@@ -53,6 +53,7 @@ class PieceOutbox {
   absl::flat_hash_map<MessageKey, HeldMessage> held_messages_;
   absl::flat_hash_map<NodeId, TimePoint> last_flush_times_;
   std::vector<ShardTraffic> shard_traffic_;  // Indexed by shard.
+  size_t flushed_piece_count_ = 0;  // In the last message.
   WriterClient client_;
 };
 

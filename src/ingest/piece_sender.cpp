@@ -26,8 +26,8 @@ constexpr std::array kUnavailableReplicaCodes = {ErrorCode::kReplicaStarting, Er
                                                  ErrorCode::kDiskFull};
 
 // Reports a replica's last error in the terms of the whole shard.
-Error make_shard_error(ShardId shard, const std::optional<Error>& last_error) {
-  if (!last_error) return make_error(ErrorCode::kTimeout, "no replica of shard {} answered in time", shard);
+Error make_shard_error(ShardId shard, const Error* last_error) {
+  if (last_error == nullptr) return make_error(ErrorCode::kTimeout, "no replica of shard {} answered in time", shard);
   constexpr std::array kClientCodes = {ErrorCode::kNoQuorum, ErrorCode::kOverloaded, ErrorCode::kLogDiverged,
                                        ErrorCode::kDiskFull, ErrorCode::kDiskFailure};
   const bool keeps_code = std::ranges::count(kClientCodes, last_error->code) > 0;
@@ -43,11 +43,11 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
  public:
   Delivery(PieceSender& sender, std::vector<InsertPieceRequest> requests, DeliveryOptions options)
       : sender_(sender),
+        unanswered_count_(requests.size()),
         options_(std::move(options)),
         runtime_(sender.environment_.runtime),
         flow_control_(sender.environment_.flow_control),
         changed_(runtime_),
-        unanswered_count_(requests.size()),
         untransferred_count_(requests.size()) {
     uint64_t byte_count = 0;
     pieces_.reserve(requests.size());
@@ -68,7 +68,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     if (--untransferred_count_ == 0 && options_.on_transferred) options_.on_transferred(max_transit_time_);
   }
 
-  void record_outcome(size_t piece_index, const PieceOutcome& outcome) override {
+  void record_outcome(size_t piece_index, const PieceOutcome& outcome, TimePoint now) override {
     if (pieces_.empty()) return;
     Piece& piece = pieces_[piece_index];
     --active_attempt_count_;
@@ -81,7 +81,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
       }
     } else {
       piece.reply = outcome.reply;
-      sender_.get_success_time(piece.request.shard) = runtime_.get_time();
+      sender_.get_success_time(piece.request.shard) = now;
       if (--unanswered_count_ == 0) report_slow_piece(piece);
     }
     if (outcome.error || unanswered_count_ == 0 || final_error_) changed_.set_value({});
@@ -89,9 +89,10 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
 
   // Starts the attempts that are due, and returns when to call again, or std::nullopt if the result is settled.
   std::optional<TimePoint> advance_attempts() {
+    if (unanswered_count_ == 0) return std::nullopt;
     const TimePoint now = runtime_.get_time();
     if (const Status quorum = sender_.check_quorum(); !quorum && !final_error_) {
-      final_error_ = quorum.get_error();
+      final_error_ = std::make_unique<Error>(quorum.get_error());
       deadline_ = std::min(deadline_, now + kNoQuorumGracePeriod);
     }
     changed_ = Future<Ok>(runtime_);
@@ -112,7 +113,7 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     replies.reserve(pieces_.size());
     for (const Piece& piece : pieces_) {
       if (!piece.reply) {
-        Error error = final_error_ ? *final_error_ : make_shard_error(piece.request.shard, piece.last_error);
+        Error error = final_error_ ? *final_error_ : make_shard_error(piece.request.shard, piece.last_error.get());
         error.is_outcome_unknown = may_have_stored_ || active_attempt_count_ > 0;
         return error;
       }
@@ -123,16 +124,17 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
 
  private:
   struct Piece {
-    InsertPieceRequest request;
+    // A successful outcome touches only this and request.shard.
     std::optional<InsertPieceReply> reply;
-    std::optional<Error> last_error;
+    InsertPieceRequest request;
+    std::unique_ptr<Error> last_error;
     // In the current round over the replicas. The last one has the latest attempt.
     RankedReplicas tried_nodes;
     // kNoDeadline during an attempt.
     TimePoint next_attempt_time = TimePoint::min();
     // When the last attempt failed. kNoDeadline if it may still be in progress at its replica.
     TimePoint refusal_time = kNoDeadline;
-    size_t attempt_count = 0;
+    uint32_t attempt_count = 0;
     bool is_transferred = false;
     bool may_be_stored = false;
     // A pause may have failed the first attempt, so its writer gets the next one too if it is responsive by then.
@@ -174,24 +176,24 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     if (piece.attempt_count++ > 0) ++sender_.resent_piece_count_;
     ++active_attempt_count_;
     sender_.outbox_.send_piece(piece.request, {*node, deadline_, is_resent || options_.is_resent, options_.tenant_hash},
-                               {shared_from_this(), static_cast<size_t>(&piece - pieces_.data()), piece.request.shard});
+                               {shared_from_this(), &piece.request, static_cast<uint32_t>(&piece - pieces_.data()), piece.request.shard}, now);
   }
 
   void record_error(Piece& piece, const Error& error) {
     // A replica that is down must not hide the disk that keeps the other two from committing.
-    if (!piece.last_error || !is_disk_error(*piece.last_error)) piece.last_error = error;
+    if (!piece.last_error || !is_disk_error(*piece.last_error)) piece.last_error = std::make_unique<Error>(error);
     if (std::ranges::count(kUnavailableReplicaCodes, error.code) > 0) {
       flow_control_.health.record_refusal(piece.request.shard, piece.tried_nodes.back(), ReplicaUse::kInsert);
     }
     piece.refusal_time = error.is_outcome_unknown ? kNoDeadline : runtime_.get_time();
     piece.may_be_stored |= error.is_outcome_unknown;
     if (is_stale_routing(error) && !final_error_) {
-      final_error_ = error;
+      final_error_ = std::make_unique<Error>(error);
       deadline_ = runtime_.get_time();
     }
     // Another replica would only add to the overload. An earlier attempt may have succeeded, though.
     if (error.code == ErrorCode::kOverloaded && !piece.may_be_stored && !final_error_) {
-      final_error_ = make_shard_error(piece.request.shard, error);
+      final_error_ = std::make_unique<Error>(make_shard_error(piece.request.shard, &error));
     }
     const bool was_silent = error.code == ErrorCode::kTimeout && !is_last_node_responsive(piece);
     // A writer cannot read an offer from a gateway that is paused.
@@ -215,21 +217,22 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
                  piece.attempt_count, piece.last_error ? piece.last_error->message : "none");
   }
 
+  // The first members are all that a successful outcome needs.
   PieceSender& sender_;
+  std::vector<Piece> pieces_;
+  uint32_t unanswered_count_;
+  uint32_t active_attempt_count_ = 0;
+  bool may_have_stored_ = false;
+  // Once set, no attempt starts. The active ones are awaited, because they decide between refused and unknown.
+  std::unique_ptr<Error> final_error_;
   DeliveryOptions options_;
   Runtime& runtime_;
   FlowControl& flow_control_;
   Future<Ok> changed_;
-  std::vector<Piece> pieces_;
-  size_t unanswered_count_;
   size_t untransferred_count_;
-  size_t active_attempt_count_ = 0;
   TimePoint start_time_ = runtime_.get_time();
   TimePoint deadline_;
   Duration max_transit_time_{};
-  // Once set, no attempt starts. The active ones are awaited, because they decide between refused and unknown.
-  std::optional<Error> final_error_;
-  bool may_have_stored_ = false;
 };
 
 PieceSender::PieceSender(NodeEnvironment environment, Duration part_interval, Duration request_timeout)

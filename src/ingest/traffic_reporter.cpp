@@ -7,14 +7,18 @@ TrafficReporter::TrafficReporter(NodeEnvironment environment) : environment_(env
 }
 
 void TrafficReporter::record_samples(std::span<const uint64_t> service_hashes, uint64_t byte_count) {
-  for (const uint64_t service_hash : service_hashes) report_.service_bytes[service_hash] += byte_count;
+  for (const uint64_t service_hash : service_hashes) samples_.emplace_back(service_hash, byte_count);
 }
 
 // A lost report only delays a decision.
 Task<> TrafficReporter::send_reports() {
   while (true) {
     co_await environment_.directory.wait_for_tick();
-    const ServiceTrafficRequest report = std::exchange(report_, {});
+    ServiceTrafficRequest report;
+    std::ranges::sort(samples_);
+    for (const auto& [service_hash, byte_count] : std::exchange(samples_, {})) {
+      report.service_bytes.try_emplace(report.service_bytes.end(), service_hash)->second += byte_count;
+    }
     const std::shared_ptr<const ClusterMap> map = environment_.directory.get_map();
     if (report.service_bytes.empty() || map->format_version < 2) continue;
     const ReplicaSet& replicas = map->shards.front().replicas;

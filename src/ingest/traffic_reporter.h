@@ -20,7 +20,8 @@ class TrafficReporter {
   Task<> send_reports();
 
   NodeEnvironment environment_;
-  ServiceTrafficRequest report_;
+  // Service hashes and byte counts. A map would be out of the cache at each sample.
+  std::vector<std::pair<uint64_t, uint64_t>> samples_;
   TaskScope tasks_;
 };
 

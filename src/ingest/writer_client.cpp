@@ -162,27 +162,30 @@ Task<Result<InsertPiecesReply>> WriterClient::start_call(InsertCallId id, PieceM
 
 bool WriterClient::report_outcomes(Call& call, const InsertPiecesReply& reply) {
   bool is_complete = true;
-  std::optional<ShardId> last_shard;
+  const TimePoint now = environment_.runtime.get_time();
+  for (const PieceAttempt& attempt : call.message.attempts) {
+    __builtin_prefetch(attempt.observer.get());
+    __builtin_prefetch(attempt.prefetch_address);
+  }
   for (size_t index = 0; index < reply.outcomes.size(); ++index) {
-    auto& [observer, piece_index, shard] = call.message.attempts[index];
+    auto& [observer, prefetch_address, piece_index, shard] = call.message.attempts[index];
     if (const std::optional<PieceOutcome>& outcome = reply.outcomes[index]; observer && outcome) {
-      if (!outcome->error && std::exchange(last_shard, shard) != shard)
-        success_times_[{call.message.writer, shard}] = environment_.runtime.get_time();
-      std::exchange(observer, {})->record_outcome(piece_index, *outcome);
+      if (!outcome->error) success_times_[{call.message.writer, shard}] = now;
+      std::exchange(observer, {})->record_outcome(piece_index, *outcome, now);
     }
     is_complete &= !observer;
   }
   return is_complete;
 }
 
-void WriterClient::fail_call(Call& call, Error error) {
+void WriterClient::fail_call(Call& call, Error error) const {
   // Withdraws an offer.
   call.message.pieces.clear();
   call.service_start_time = kNoDeadline;
   error.is_outcome_unknown &= call.is_transferred;
   const PieceOutcome outcome{.error = std::move(error)};
-  for (auto& [observer, piece_index, shard] : call.message.attempts) {
-    if (observer) std::exchange(observer, {})->record_outcome(piece_index, outcome);
+  for (auto& [observer, prefetch_address, piece_index, shard] : call.message.attempts) {
+    if (observer) std::exchange(observer, {})->record_outcome(piece_index, outcome, environment_.runtime.get_time());
   }
 }
 
@@ -217,7 +220,7 @@ void WriterClient::finish_transfer(Call& call, const ReadRowsRequest& request) {
       writer.credit_bytes = std::min(writer.credit_bytes + get_charged_bytes(piece.batch.rows.size()), kMaxCreditBytes);
     }
   }
-  for (const auto& [observer, piece_index, shard] : message.attempts) {
+  for (const auto& [observer, prefetch_address, piece_index, shard] : message.attempts) {
     if (observer) observer->record_transfer(piece_index, now - call.send_time - request.wait_time);
   }
 }

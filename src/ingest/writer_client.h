@@ -18,12 +18,14 @@ class AttemptObserver {
   // The piece waits for credit no longer: it will be pushed, or its writer has read it. `transit_time` is the part of
   // the wait that it spent on the network.
   virtual void record_transfer(size_t piece_index, Duration transit_time) = 0;
-  virtual void record_outcome(size_t piece_index, const PieceOutcome& outcome) = 0;
+  virtual void record_outcome(size_t piece_index, const PieceOutcome& outcome, TimePoint now) = 0;
 };
 
 struct PieceAttempt {
   std::shared_ptr<AttemptObserver> observer;
-  size_t piece_index = 0;
+  // What the observer will write for the outcome. It leaves the cache while the piece waits for its seal.
+  const void* prefetch_address = nullptr;
+  uint32_t piece_index = 0;
   ShardId shard;
 };
 
@@ -95,7 +97,7 @@ class WriterClient {
   void record_arrival(NodeId writer, TimePoint send_time, int64_t arrival_unix_time_ns);
   // Returns false if some outcomes are still absent.
   bool report_outcomes(Call& call, const InsertPiecesReply& reply);
-  static void fail_call(Call& call, Error error);
+  void fail_call(Call& call, Error error) const;
   Task<Result<std::vector<SharedBytes>>> serve_rows(ReadRowsRequest request);
   void finish_transfer(Call& call, const ReadRowsRequest& request);
   void reduce_credit(const Call& call);

@@ -24,6 +24,7 @@ class Deduplicator {
   Task<Status> complete_index();
   // For these, the index must be complete.
   std::optional<BlockNumber> find_block(const BatchKey& key) const;
+  void prefetch_key(const BatchKey& key) const { index_->keys.prefetch_key(key); }
   BlockNumber get_first_indexed_block() const;
   KeyFilter build_filter(size_t max_key_count) const { return index_->keys.build_filter(max_key_count); }
   bool covers_blocks_after(BlockNumber block) const { return get_first_indexed_block() <= block + 1; }

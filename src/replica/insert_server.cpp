@@ -5,8 +5,6 @@
 namespace wintrail {
 namespace {
 
-// A node's shards seal together, so they normally finish within this long of each other.
-constexpr Duration kMaxOutcomeDelay = 150ms;
 // Longer than a shard works on a piece.
 constexpr Duration kOpenCallLifetime = 40s;
 // A writer at which an offer waits for longer than this is congested.
@@ -26,13 +24,21 @@ InsertServer::InsertServer(NodeContext& context, InserterSource find_inserter)
       [](NodeId /*gateway*/, TransferGrantRequest /*request*/) -> Task<Result<uint64_t>> { co_return uint64_t{0}; });
 }
 
+InsertServer::PiecesByShard InsertServer::group_pieces(const std::vector<InsertPieceRequest>& pieces) {
+  PiecesByShard shards;
+  shards.reserve(std::min<size_t>(pieces.size(), 16));
+  for (uint32_t index = 0; index < pieces.size(); ++index) {
+    const ShardId shard = pieces[index].shard;
+    const auto found = std::ranges::find(shards, shard, &ShardPieces::shard);
+    (found != shards.end() ? *found : shards.emplace_back(shard)).piece_indexes.push_back(index);
+  }
+  return shards;
+}
+
 Task<Result<InsertPiecesReply>> InsertServer::serve_insert(NodeId gateway, InsertPiecesRequest request) {
   const TimePoint start_time = context_.get_time();
   const TimePoint deadline = start_time + request.timeout;
-  PiecesByShard shards;
-  for (size_t index = 0; index < request.pieces.size(); ++index) {
-    shards[request.pieces[index].shard].piece_indexes.push_back(index);
-  }
+  PiecesByShard shards = group_pieces(request.pieces);
   if (shards.empty() || (request.offer && request.offer->row_bytes.size() != request.pieces.size())) {
     co_return make_error(ErrorCode::kCorrupt, "an insert has no piece, or its offer does not match its pieces");
   }
@@ -48,26 +54,26 @@ Task<Result<InsertPiecesReply>> InsertServer::serve_insert(NodeId gateway, Inser
       co_return Error{status.get_error().code, status.get_error().message};
     }
   }
-  const auto call = std::make_shared<Call>(std::vector<std::optional<PieceOutcome>>(request.pieces.size()),
-                                           Signal(context_.runtime), request.pieces.size());
   // A busy service's offer is late by design.
   const bool is_busy = request.offer && request.offer->flow.service_hash != 0;
   const Duration age = is_busy ? 0s : request.hold_time + (context_.get_time() - start_time);
-  for (auto& [shard, pieces] : shards) {
-    InsertShardRequest shard_request{shard, {}, deadline - context_.get_time(), request.is_resent, age};
-    shard_request.pieces.reserve(pieces.piece_indexes.size());
-    for (const size_t index : pieces.piece_indexes) shard_request.pieces.push_back(std::move(request.pieces[index]));
-    tasks_.spawn_task(insert_into_shard(call, std::move(shard_request), std::move(pieces)));
-  }
-  co_return co_await wait_for_reply(request.id, call, start_time);
+  const InsertCallId id = request.id;
+  const auto call = std::make_shared<InsertCall>(context_.runtime, request.pieces.size(), deadline - context_.get_time(),
+                                                 context_.options.part_interval);
+  Inserters inserters = submit_pieces(call, std::move(request), std::move(shards), age);
+  co_await call->wait_for_outcomes();
+  if (!call->is_complete()) tasks_.spawn_task(keep_call_open(id, call, std::move(inserters)));
+  co_return make_reply(*call, start_time);
 }
 
 Task<Status> InsertServer::reserve_buffers(const InsertPiecesRequest& request, PiecesByShard& shards,
                                            TimePoint deadline) {
   // The rows are read unless every shard refuses them.
   Status acceptance = Error{};
-  for (auto& [shard, pieces] : shards) {
-    const auto inserter = find_inserter_(shard);
+  // In one order, so that two offers do not wait for each other's reservations.
+  std::ranges::sort(shards, {}, &ShardPieces::shard);
+  for (ShardPieces& pieces : shards) {
+    const auto inserter = find_inserter_(pieces.shard);
     if (const Status status = inserter ? (*inserter)->check_acceptance() : inserter.get_error(); !status) {
       if (!acceptance) acceptance = status;
       continue;
@@ -137,52 +143,49 @@ Task<Status> InsertServer::read_rows(NodeId gateway, InsertPiecesRequest& reques
   co_return Ok{};
 }
 
-Task<> InsertServer::insert_into_shard(std::shared_ptr<Call> call, InsertShardRequest request, ShardPieces pieces) {
-  const auto set_outcome = [&](size_t index, const PieceOutcome& outcome) {
-    std::optional<PieceOutcome>& stored_outcome = call->outcomes[pieces.piece_indexes[index]];
-    if (stored_outcome) return;
-    stored_outcome = outcome;
-    // A failed piece needs its remaining time for another replica.
-    const bool is_urgent = --call->pending_piece_count == 0 || outcome.error;
-    if (!is_urgent && call->reply_time != kNoDeadline) return;
-    call->reply_time = context_.get_time() + (is_urgent ? 0s : kMaxOutcomeDelay);
-    call->reply_time_changed.notify_all();
-  };
-  const auto inserter = pieces.inserter ? pieces.inserter : find_inserter_(request.shard);
-  Result<std::vector<PieceOutcome>> outcomes = inserter ? Error{} : inserter.get_error();
-  if (inserter) {
-    outcomes = co_await (*inserter)->insert_pieces(std::move(request), std::move(pieces.reservations), set_outcome);
+InsertServer::Inserters InsertServer::submit_pieces(const std::shared_ptr<InsertCall>& call, InsertPiecesRequest request,
+                                                    PiecesByShard shards, Duration age) {
+  Inserters inserters;
+  for (ShardPieces& pieces : shards) {
+    auto inserter = pieces.inserter ? pieces.inserter : find_inserter_(pieces.shard);
+    const Status status =
+        inserter ? (*inserter)->submit_pieces({call, request.pieces, pieces.piece_indexes, request.is_resent, age},
+                                              std::move(pieces.reservations))
+                 : inserter.get_error();
+    if (status) {
+      inserters.push_back(std::move(*inserter));
+    } else {
+      for (const uint32_t index : pieces.piece_indexes) call->set_failure(index, status.get_error());
+    }
   }
-  const PieceOutcome failure{.error = outcomes ? std::nullopt : std::optional(outcomes.get_error())};
-  for (size_t index = 0; index < pieces.piece_indexes.size(); ++index) {
-    set_outcome(index, outcomes ? (*outcomes)[index] : failure);
-  }
+  return inserters;
 }
 
-Task<Result<InsertPiecesReply>> InsertServer::wait_for_reply(InsertCallId id, std::shared_ptr<Call> call,
-                                                             TimePoint start_time) {
-  while (context_.get_time() < call->reply_time) {
-    co_await call->reply_time_changed.wait_for_notification(call->reply_time);
-  }
-  if (call->pending_piece_count == 0) {
-    open_calls_.erase(id);
-  } else {
-    call->reply_time = kNoDeadline;
-    if (open_calls_.emplace(id, call).second) tasks_.spawn_task(expire_call(id));
-  }
+InsertPiecesReply InsertServer::make_reply(const InsertCall& call, TimePoint start_time) const {
   const Duration service_time = context_.get_time() - start_time;
-  co_return InsertPiecesReply{call->outcomes, service_time, context_.last_commit_time,
-                              context_.runtime.get_unix_time_ns() - service_time.count()};
+  return {call.list_outcomes(), service_time, context_.last_commit_time,
+          context_.runtime.get_unix_time_ns() - service_time.count()};
 }
 
 Task<Result<InsertPiecesReply>> InsertServer::continue_call(InsertCallId id) {
-  const auto call = open_calls_.find(id);
-  if (call != open_calls_.end()) co_return co_await wait_for_reply(id, call->second, context_.get_time());
-  co_return make_error(ErrorCode::kNotFound, "node {} has no insert call {}", context_.node, id);
+  const TimePoint start_time = context_.get_time();
+  const auto entry = open_calls_.find(id);
+  if (entry == open_calls_.end()) {
+    co_return make_error(ErrorCode::kNotFound, "node {} has no insert call {}", context_.node, id);
+  }
+  const std::shared_ptr<InsertCall> call = entry->second;
+  co_await call->wait_for_outcomes();
+  if (call->is_complete()) open_calls_.erase(id);
+  co_return make_reply(*call, start_time);
 }
 
-Task<> InsertServer::expire_call(InsertCallId id) {
-  co_await sleep_for(context_.runtime, kOpenCallLifetime + context_.options.part_interval);
+Task<> InsertServer::keep_call_open(InsertCallId id, std::shared_ptr<InsertCall> call, Inserters inserters) {
+  const TimePoint expiry_time = context_.get_time() + kOpenCallLifetime + context_.options.part_interval;
+  open_calls_.emplace(id, call);
+  co_await call->wait_until_complete();
+  inserters.clear();
+  call.reset();
+  co_await sleep_until(context_.runtime, expiry_time);
   open_calls_.erase(id);
 }
 

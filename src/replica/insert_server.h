@@ -18,35 +18,33 @@ class InsertServer {
   InsertServer(NodeContext& context, InserterSource find_inserter);
 
  private:
-  struct Call {
-    std::vector<std::optional<PieceOutcome>> outcomes;
-    Signal reply_time_changed;
-    size_t pending_piece_count = 0;
-    // When the outcomes that no reply has carried yet are sent at the latest.
-    TimePoint reply_time = kNoDeadline;
-  };
   struct ShardPieces {
-    std::vector<size_t> piece_indexes;
+    ShardId shard;
+    absl::InlinedVector<uint32_t, 16> piece_indexes;
     // Its budget must outlive `reservations`, even if the replica is removed meanwhile.
     std::shared_ptr<Inserter> inserter;
     Inserter::Reservations reservations;
   };
-  using PiecesByShard = std::map<ShardId, ShardPieces>;
+  using PiecesByShard = std::vector<ShardPieces>;
+  using Inserters = absl::InlinedVector<std::shared_ptr<Inserter>, 12>;
 
+  static PiecesByShard group_pieces(const std::vector<InsertPieceRequest>& pieces);
   Task<Result<InsertPiecesReply>> serve_insert(NodeId gateway, InsertPiecesRequest request);
   Task<Status> reserve_buffers(const InsertPiecesRequest& request, PiecesByShard& shards, TimePoint deadline);
   // Fails with kOverloaded if the link has no room by `start_deadline`, or the rows have not arrived by `deadline`.
   Task<Status> read_rows(NodeId gateway, InsertPiecesRequest& request, Duration wait_time, TimePoint start_deadline,
                          TimePoint deadline);
-  Task<> insert_into_shard(std::shared_ptr<Call> call, InsertShardRequest request, ShardPieces pieces);
-  Task<Result<InsertPiecesReply>> wait_for_reply(InsertCallId id, std::shared_ptr<Call> call, TimePoint start_time);
+  // Returns the inserters that must live until `call` is complete or its deadline has passed.
+  Inserters submit_pieces(const std::shared_ptr<InsertCall>& call, InsertPiecesRequest request, PiecesByShard shards,
+                          Duration age);
+  InsertPiecesReply make_reply(const InsertCall& call, TimePoint start_time) const;
   Task<Result<InsertPiecesReply>> continue_call(InsertCallId id);
-  Task<> expire_call(InsertCallId id);
+  Task<> keep_call_open(InsertCallId id, std::shared_ptr<InsertCall> call, Inserters inserters);
 
   NodeContext& context_;
   InserterSource find_inserter_;
   // Those whose last reply lacked outcomes.
-  std::map<InsertCallId, std::shared_ptr<Call>> open_calls_;
+  std::map<InsertCallId, std::shared_ptr<InsertCall>> open_calls_;
   TaskScope tasks_;
 };
 

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/step_times.h"
 
@@ -12,7 +13,6 @@ namespace {
 
 // Rows that one shard may hold between arrival and acknowledgement. One service gets a third: two full seals.
 constexpr uint64_t kShardBudgetBytes = 6 * kFullBufferBytes;
-constexpr Duration kMaxPieceTimeout = 30s;
 // After this long as neither writer nor standby, the key index is freed.
 constexpr Duration kIndexIdleTime = 5min;
 // A node's regular seals start together and end within about this long. See journal/etcd-cpu.md.
@@ -23,6 +23,8 @@ constexpr Duration kMaxKeyLoadingDelay = 200ms;
 // overtake a fast one once, with the commit that it began earlier. See journal/standby-writer.md.
 constexpr int kYieldRoundCount = 2;
 constexpr Duration kSlowCommitTime = 500ms;
+// In pieces, for what they refer to outside the cache.
+constexpr size_t kPrefetchDistance = 8;
 
 }  // namespace
 
@@ -37,37 +39,34 @@ Inserter::Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, 
   tasks_.spawn_task(seal_buffers());
 }
 
-void Inserter::Piece::set_outcome(PieceOutcome outcome) const {
-  if (submission->on_outcome) submission->on_outcome(outcome_index, outcome);
-  submission->outcomes[outcome_index] = std::move(outcome);
-  if (--submission->unanswered_count == 0) submission->answered.set_value({});
-}
-
-Task<Result<std::vector<PieceOutcome>>> Inserter::insert_pieces(InsertShardRequest request, Reservations reservations,
-                                                                OutcomeHandler on_outcome) {
+Status Inserter::submit_pieces(const Arrival& arrival, Reservations reservations) {
   NodeContext& context = core_.context;
-  const absl::Cleanup wake_offers = [&context] { context.insert_buffer_freed.notify_all(); };
+  const auto submission = std::make_shared<Submission>(arrival.call, context.insert_buffer_freed, std::move(reservations));
   Status status = check_acceptance();
-  if (!request.is_resent && follow_start_time_ && context.get_time() > *follow_start_time_ + kMaxKeyLoadingDelay) {
+  if (!arrival.is_resent && follow_start_time_ && context.get_time() > *follow_start_time_ + kMaxKeyLoadingDelay) {
     status =
         make_error(ErrorCode::kReplicaStarting, "node {} is loading the keys of shard {}", context.node, core_.shard);
   }
   if (!status) {
-    context.statistics.refused_piece_count += request.pieces.size();
-    co_return status.get_error();
+    context.statistics.refused_piece_count += arrival.piece_indexes.size();
+  } else if (!arrival.piece_indexes.empty()) {
+    buffer_pieces(arrival, submission);
   }
-  // The slack lets a long part interval, and the commit after it, finish.
-  const TimePoint deadline =
-      context.get_time() + std::min(request.timeout, kMaxPieceTimeout + context.options.part_interval);
-  const auto submission = std::make_shared<Submission>(deadline, Future<Ok>(context.runtime));
-  submission->reservations = std::move(reservations);
-  submission->on_outcome = std::move(on_outcome);
-  const absl::Cleanup remove_handler = [&submission] { submission->on_outcome = {}; };
-  buffer_pieces(std::move(request), submission);
-  if (submission->unanswered_count == 0 || co_await submission->answered.wait_until(deadline)) {
-    co_return std::move(submission->outcomes);
-  }
-  co_return Error{ErrorCode::kTimeout, fmt::format("shard {} did not commit the rows in time", core_.shard), true};
+  return status;
+}
+
+Task<Result<std::vector<PieceOutcome>>> Inserter::insert_pieces(InsertShardRequest request) {
+  NodeContext& context = core_.context;
+  std::vector<uint32_t> indexes(request.pieces.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  const auto call =
+      std::make_shared<InsertCall>(context.runtime, indexes.size(), request.timeout, context.options.part_interval);
+  const Status status = submit_pieces({call, request.pieces, indexes, request.is_resent, request.age});
+  if (!status) co_return status.get_error();
+  if (!co_await call->wait_until_complete()) co_return InsertCall::make_timeout_error();
+  std::vector<PieceOutcome> outcomes;
+  for (std::optional<PieceOutcome>& outcome : call->list_outcomes()) outcomes.push_back(std::move(*outcome));
+  co_return outcomes;
 }
 
 Task<Result<Inserter::Reservations>> Inserter::wait_for_buffer(uint64_t service_hash, uint64_t byte_count,
@@ -102,35 +101,37 @@ bool Inserter::reserve_bytes(Reservations& reservations, uint64_t service_hash, 
   return true;
 }
 
-void Inserter::buffer_pieces(InsertShardRequest request, const std::shared_ptr<Submission>& submission) {
+void Inserter::buffer_pieces(const Arrival& arrival, const std::shared_ptr<Submission>& submission) {
   NodeContext& context = core_.context;
-  if (request.pieces.empty()) return;
+  InsertCall& call = *arrival.call;
+  if (buffer_.empty()) buffer_.reserve(sealed_piece_count_ + (sealed_piece_count_ / 8));
   uint64_t total_bytes = 0;
-  for (const InsertPieceRequest& piece : request.pieces) total_bytes += get_charged_bytes(piece.batch.rows.size());
+  for (const uint32_t index : arrival.piece_indexes) {
+    total_bytes += get_charged_bytes(arrival.pieces[index].batch.rows.size());
+  }
   // The first piece is a fair sample of the services. Each piece is charged by itself only if that one is refused.
-  const bool is_reserved = !submission->reservations.empty() ||
-                           reserve_bytes(submission->reservations, request.pieces.front().service_hash, total_bytes);
+  const uint64_t service_hash = arrival.pieces[arrival.piece_indexes.front()].service_hash;
+  const bool is_reserved =
+      !submission->reservations.empty() || reserve_bytes(submission->reservations, service_hash, total_bytes);
   const TimePoint now = context.get_time();
   const TimePoint regular_seal_time =
       now +
       SealSchedule(context.options.part_interval).get_seal_delay(context.runtime.get_unix_time_ns(), context.node);
-  submission->outcomes.resize(request.pieces.size());
-  for (size_t index = 0; index < request.pieces.size(); ++index) {
-    InsertPieceRequest& piece = request.pieces[index];
+  for (const uint32_t index : arrival.piece_indexes) {
+    InsertPieceRequest& piece = arrival.pieces[index];
     if (const Status fence = check_fence(piece.fence_version); !fence) {
-      submission->outcomes[index].error = fence.get_error();
+      call.set_failure(index, fence.get_error());
       continue;
     }
     const uint64_t byte_count = get_charged_bytes(piece.batch.rows.size());
     if (is_reserved || reserve_bytes(submission->reservations, piece.service_hash, byte_count)) {
-      ++submission->unanswered_count;
-      buffer_.push_back({std::move(piece.batch), submission, index, piece.fence_version});
+      buffer_.push_back({std::move(piece.batch), submission, &call, call.get_deadline(), index, piece.fence_version});
       seal_policy_.record_piece(
-          {now, regular_seal_time, byte_count, request.is_resent, piece.is_sender_waiting, request.age});
+          {now, regular_seal_time, byte_count, arrival.is_resent, piece.is_sender_waiting, arrival.age});
       continue;
     }
     ++context.statistics.refused_piece_count;
-    submission->outcomes[index].error = make_buffer_error(byte_count);
+    call.set_failure(index, make_buffer_error(byte_count));
   }
   if (seal_policy_.get_seal_time(unmerged_part_count_, context.early_seals.has_token(now)) < wake_time_)
     seal_needed_.notify_all();
@@ -192,9 +193,17 @@ Task<> Inserter::wait_for_first_piece() {
 }
 
 Task<> Inserter::commit_buffer() {
-  std::map<RoutingVersion, Pieces> pieces_by_version;
-  for (Piece& piece : std::exchange(buffer_, {})) pieces_by_version[piece.fence_version].push_back(std::move(piece));
-  for (auto& [version, pieces] : pieces_by_version) co_await commit_pieces(std::move(pieces), version);
+  Pieces pieces = std::exchange(buffer_, {});
+  sealed_piece_count_ = pieces.size();
+  while (!pieces.empty()) {
+    const RoutingVersion version = std::ranges::min_element(pieces, {}, &Piece::fence_version)->fence_version;
+    Pieces later_pieces;
+    for (Piece& piece : pieces) {
+      if (piece.fence_version != version) later_pieces.push_back(std::exchange(piece, {}));
+    }
+    std::erase_if(pieces, std::mem_fn(&Piece::is_empty));
+    co_await commit_pieces(std::exchange(pieces, std::move(later_pieces)), version);
+  }
 }
 
 Status Inserter::check_fence(RoutingVersion version) const {
@@ -207,11 +216,11 @@ Status Inserter::check_fence(RoutingVersion version) const {
 Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version) {
   NodeContext& context = core_.context;
   const ShardLog& log = core_.log;
-  std::erase_if(pieces, [now = context.get_time()](const Piece& piece) { return piece.get_deadline() <= now; });
+  std::erase_if(pieces, [now = context.get_time()](const Piece& piece) { return piece.deadline <= now; });
   TimePoint deadline;
   absl::flat_hash_set<BatchKey> keys(pieces.size());
   for (Piece& piece : pieces) {
-    deadline = std::max(deadline, piece.get_deadline());
+    deadline = std::max(deadline, piece.deadline);
     piece.is_repeated = !keys.insert(piece.batch.key).second;
   }
 
@@ -276,14 +285,14 @@ Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version) {
 }
 
 bool Inserter::remove_duplicates(Pieces& pieces) {
-  Pieces new_pieces;
-  new_pieces.reserve(pieces.size());
   std::map<BlockNumber, Pieces> duplicates_by_block;
-  for (Piece& piece : pieces) {
-    const auto block = deduplicator_.find_block(piece.batch.key);
-    (block ? duplicates_by_block[*block] : new_pieces).push_back(std::move(piece));
+  for (size_t index = 0; index < pieces.size(); ++index) {
+    if (index + kPrefetchDistance < pieces.size()) deduplicator_.prefetch_key(pieces[index + kPrefetchDistance].batch.key);
+    if (const auto block = deduplicator_.find_block(pieces[index].batch.key)) {
+      duplicates_by_block[*block].push_back(std::exchange(pieces[index], {}));
+    }
   }
-  pieces = std::move(new_pieces);
+  std::erase_if(pieces, std::mem_fn(&Piece::is_empty));
   // The first copy may never have been confirmed, so a duplicate is acknowledged under the same condition.
   for (auto& [block, duplicates] : duplicates_by_block) {
     tasks_.spawn_task(confirm_pieces(std::move(duplicates), {block, block}, true));
@@ -336,7 +345,7 @@ Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_dupli
   const Position position = core_.log.get_position();
   const TimePoint start_time = core_.context.get_time();
   const Status status = co_await quorum_.confirm_blocks(
-      blocks, std::ranges::max_element(pieces, {}, &Piece::get_deadline)->get_deadline());
+      blocks, std::ranges::max_element(pieces, {}, &Piece::deadline)->deadline);
   report_slow_step("confirming", start_time);
   if (!status) {
     // If the block is lost everywhere, a new index leaves its keys out, and the next retry is stored.
@@ -344,16 +353,21 @@ Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_dupli
     fail_pieces(std::move(pieces), {status.get_error().code, status.get_error().message, true});
     co_return;
   }
+  for (const Piece& piece : pieces) __builtin_prefetch(piece.call);
+  for (const Piece& piece : pieces) {
+    piece.call->prefetch_piece(piece.outcome_index);
+    __builtin_prefetch(piece.submission.get());
+  }
   for (const Piece& piece : pieces) {
     const bool is_duplicate = are_duplicates || piece.is_repeated;
     core_.context.statistics.duplicate_piece_count += is_duplicate ? 1 : 0;
-    piece.set_outcome({.reply = {position, is_duplicate}});
+    piece.call->set_reply(piece.outcome_index, {position, is_duplicate});
   }
 }
 
 void Inserter::fail_pieces(Pieces pieces, const Error& error, std::optional<NodeId> writer) {
   if (!error.is_outcome_unknown) core_.context.statistics.refused_piece_count += pieces.size();
-  for (const Piece& piece : pieces) piece.set_outcome({.error = error, .writer = writer});
+  for (const Piece& piece : pieces) piece.call->set_failure(piece.outcome_index, error, writer);
 }
 
 void Inserter::yield_pieces(Pieces pieces) {

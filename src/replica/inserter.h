@@ -4,10 +4,13 @@
 // take over at once.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
+#include <span>
 #include <vector>
 
-#include "replica/insert_messages.h"
+#include "replica/insert_call.h"
 #include "replica/routing_log.h"
 #include "shard_state/seal_policy.h"
 
@@ -15,18 +18,26 @@ namespace wintrail {
 
 class Inserter {
  public:
-  using Reservations = std::vector<FairBudget::Reservation>;
-  // Gets the index of a piece in its request.
-  using OutcomeHandler = std::function<void(size_t, const PieceOutcome&)>;
+  using Reservations = absl::InlinedVector<FairBudget::Reservation, 2>;
+  // What one request brings for this shard.
+  struct Arrival {
+    std::shared_ptr<InsertCall> call;
+    // All of the request's. The rows of those at `piece_indexes` are taken.
+    std::span<InsertPieceRequest> pieces;
+    std::span<const uint32_t> piece_indexes;
+    // See InsertShardRequest.
+    bool is_resent = false;
+    Duration age{};
+  };
 
   Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, RoutingLog& routing_log);
 
   // Reserves memory for rows that have yet to be read. Yields kOverloaded at `deadline`.
   Task<Result<Reservations>> wait_for_buffer(uint64_t service_hash, uint64_t byte_count, TimePoint deadline);
-  // Without `reservations`, a piece for which the buffer has no room is refused. `on_outcome` gets outcomes as they
-  // become known, because a duplicate of an old block may wait long for its confirmation.
-  Task<Result<std::vector<PieceOutcome>>> insert_pieces(InsertShardRequest request, Reservations reservations = {},
-                                                        OutcomeHandler on_outcome = {});
+  // Unless this refuses them all, each piece gets its outcome in the call, provided that the inserter lives until the
+  // call's deadline. Without `reservations`, a piece for which the buffer has no room is refused.
+  Status submit_pieces(const Arrival& arrival, Reservations reservations = {});
+  Task<Result<std::vector<PieceOutcome>>> insert_pieces(InsertShardRequest request);
   // Call this after confirming a block that `writer` has appended.
   void follow_writer(NodeId writer);
   // Call this when `writer` stages an inserted part here.
@@ -40,20 +51,21 @@ class Inserter {
  private:
   // One request. It lives until its last piece has left the write path, even if the caller has timed out.
   struct Submission {
-    TimePoint deadline;
-    Future<Ok> answered;
-    size_t unanswered_count = 0;
-    std::vector<PieceOutcome> outcomes;
+    ~Submission() { buffer_freed.notify_all(); }
+
+    std::shared_ptr<InsertCall> call;
+    Signal& buffer_freed;
     Reservations reservations;
-    OutcomeHandler on_outcome;
   };
   struct Piece {
-    TimePoint get_deadline() const { return submission->deadline; }
-    void set_outcome(PieceOutcome outcome) const;
+    bool is_empty() const { return call == nullptr; }
 
     KeyedRows batch;
     std::shared_ptr<Submission> submission;
-    size_t outcome_index = 0;
+    // These two repeat the submission's, which has left the cache by the time of the seal.
+    InsertCall* call = nullptr;
+    TimePoint deadline;
+    uint32_t outcome_index = 0;
     RoutingVersion fence_version;
     // An earlier piece of the same seal has the same key.
     bool is_repeated = false;
@@ -62,7 +74,7 @@ class Inserter {
 
   bool reserve_bytes(Reservations& reservations, uint64_t service_hash, uint64_t byte_count);
   Error make_buffer_error(uint64_t byte_count) const;
-  void buffer_pieces(InsertShardRequest request, const std::shared_ptr<Submission>& submission);
+  void buffer_pieces(const Arrival& arrival, const std::shared_ptr<Submission>& submission);
   Task<> seal_buffers();
   Task<> wait_for_first_piece();
   // Commits the pieces of each fence version as one block, the oldest version first.
@@ -88,6 +100,7 @@ class Inserter {
   FairBudget shard_budget_;
   SealPolicy seal_policy_;
   Pieces buffer_;
+  size_t sealed_piece_count_ = 0;  // At the last seal.
   size_t unmerged_part_count_ = 0;
   // When seal_buffers will next wake by itself.
   TimePoint wake_time_ = kNoDeadline;

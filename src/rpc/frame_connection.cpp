@@ -3,9 +3,9 @@
 namespace wintrail {
 namespace {
 
-constexpr size_t kReadBufferBytes = size_t{128} << 10;
+constexpr size_t kReadBufferBytes = size_t{32} << 10;
 // When this much of a payload is missing, a separate read is cheaper than the copy from the shared buffer.
-constexpr size_t kMinDirectReadBytes = size_t{32} << 10;
+constexpr size_t kMinDirectReadBytes = size_t{16} << 10;
 // Bounds the time of one read, so that other connections are not delayed.
 constexpr size_t kMaxDirectReadBytes = size_t{2} << 20;
 // A write takes no further frame after this size, so that what the checksums have read is still in the cache.
@@ -73,8 +73,9 @@ Task<> FrameConnection::close_after(Task<> task) {
 
 Task<> FrameConnection::read_frames() {
   stream_ = co_await open_stream();
-  while (!is_closed_) {
-    co_await stream_->wait_until_readable(kNoDeadline, parser_.get_missing_payload().size());
+  for (bool is_rest_pending = false; !is_closed_;) {
+    if (!is_rest_pending) co_await stream_->wait_until_readable(kNoDeadline, parser_.get_missing_payload().size());
+    is_rest_pending = false;
     if (is_stream_lent_) co_await wait_for_stream();
     if (is_closed_) co_return;
     const std::span<char> missing = parser_.get_missing_payload();
@@ -96,6 +97,9 @@ Task<> FrameConnection::read_frames() {
     context_.statistics.received_bytes += *count;
     handle_input_bytes();
     parse_input({buffer.data(), is_direct ? 0 : *count});
+    // The rest of a large payload has probably arrived with its start.
+    is_rest_pending =
+        !is_direct && *count == buffer.size() && parser_.get_missing_payload().size() >= kMinDirectReadBytes;
   }
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <charconv>
 #include "server/parameters.h"
 #include "shard_state/restore_plan.h"
 
@@ -20,14 +21,21 @@ void add_position(Positions& positions, std::string_view shard, std::string_view
 }
 
 // Every insert's response has its positions twice, so this avoids format strings and JSON values.
-void append_positions(std::string& text, const Positions& positions, std::string_view quote) {
-  constexpr size_t kUsualItemBytes = 14;
-  text.reserve(text.size() + (kUsualItemBytes * positions.size()));
-  std::string_view separator;
+void append_positions(std::string& text, const Positions& positions, bool quotes_shards) {
+  constexpr size_t kMaxItemBytes = sizeof R"(,"4294967295":18446744073709551615)";
+  const size_t start = text.size();
+  text.resize(start + (kMaxItemBytes * positions.size()));
+  char* output = text.data() + start;
+  char* const end = text.data() + text.size();
   for (const auto& [shard, position] : positions) {
-    text.append(std::exchange(separator, ",")).append(quote).append(fmt::format_int(shard.value).c_str());
-    text.append(quote).append(":").append(fmt::format_int(position.value).c_str());
+    if (output != text.data() + start) *output++ = ',';
+    if (quotes_shards) *output++ = '"';
+    output = std::to_chars(output, end, shard.value).ptr;
+    if (quotes_shards) *output++ = '"';
+    *output++ = ':';
+    output = std::to_chars(output, end, position.value).ptr;
   }
+  text.resize(output - text.data());
 }
 
 constexpr char kPackedPrefix = '~';
@@ -88,7 +96,7 @@ void unpack_positions(Positions& positions, absl::string_view text) {
 
 std::string format_positions(const Positions& positions) {
   std::string text;
-  append_positions(text, positions, "");
+  append_positions(text, positions, /*quotes_shards=*/false);
   return text;
 }
 
@@ -100,7 +108,7 @@ json::value convert_positions_to_json(const Positions& positions) {
 
 std::string format_positions_json(const Positions& positions) {
   std::string text = "{";
-  append_positions(text, positions, "\"");
+  append_positions(text, positions, /*quotes_shards=*/true);
   text += '}';
   return text;
 }

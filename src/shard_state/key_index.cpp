@@ -56,6 +56,12 @@ std::optional<BlockNumber> KeyIndex::find_block(const BatchKey& key) const {
   return block >= std::max(first_kept_block_, BlockNumber(1)) ? std::optional(block) : std::nullopt;
 }
 
+void KeyIndex::prefetch_key(const BatchKey& key) const {
+  const auto& [entries, sorted_count] = tables_[key.low % kTableCount];
+  __builtin_prefetch(entries.data() + ((uint64_t{key.high} * sorted_count) >> 32));
+  __builtin_prefetch(entries.data() + sorted_count);
+}
+
 KeyFilter KeyIndex::build_filter(size_t max_key_count) const {
   size_t key_count = 0;
   for (const Table& table : tables_) key_count += table.entries.size();

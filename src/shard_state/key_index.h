@@ -23,6 +23,8 @@ class KeyIndex {
   void expire_keys(BlockNumber first_kept_block) { first_kept_block_ = first_kept_block; }
   // Returns the latest block with this key: a key is stored again after its first block has been dropped.
   std::optional<BlockNumber> find_block(const BatchKey& key) const;
+  // Call this several lookups before the one of `key`.
+  void prefetch_key(const BatchKey& key) const;
   // Returns a filter without bits if the index holds more than `max_key_count` keys.
   KeyFilter build_filter(size_t max_key_count) const;
   uint64_t count_bytes() const;
