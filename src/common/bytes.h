@@ -35,24 +35,6 @@ class SharedBytes {
   std::string_view view_;
 };
 
-// Puts ranges that are freed together in one allocation. For one thread at a time.
-class SharedArena {
- public:
-  explicit SharedArena(size_t capacity)
-      : buffer_(std::make_shared_for_overwrite<char[]>(capacity)), free_bytes_(buffer_.get(), capacity) {}
-
-  // A range that does not fit gets its own allocation.
-  SharedBytes copy_bytes(std::string_view bytes) {
-    if (bytes.size() > free_bytes_.size()) return SharedBytes(std::string(bytes));
-    char* const copy = std::exchange(free_bytes_, free_bytes_.subspan(bytes.size())).data();
-    return {buffer_, {copy, bytes.copy(copy, bytes.size())}};
-  }
-
- private:
-  std::shared_ptr<char[]> buffer_;
-  std::span<char> free_bytes_;
-};
-
 // The concatenation of its elements, which a gathering write sends without copying them.
 using ByteSegments = absl::InlinedVector<SharedBytes, 1>;
 

@@ -22,7 +22,8 @@ PieceOutbox::~PieceOutbox() {
   for (const auto& [key, held] : held_messages_) environment_.runtime.cancel_timer(*held.flush_timer);
 }
 
-void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destination, PieceAttempt attempt, TimePoint now) {
+void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destination, PieceAttempt attempt,
+                             TimePoint now) {
   Runtime& runtime = environment_.runtime;
   const auto [writer, deadline, is_resent, tenant_hash] = destination;
   const uint64_t byte_count = get_charged_bytes(piece.batch.rows.size());

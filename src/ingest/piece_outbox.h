@@ -53,7 +53,7 @@ class PieceOutbox {
   absl::flat_hash_map<MessageKey, HeldMessage> held_messages_;
   absl::flat_hash_map<NodeId, TimePoint> last_flush_times_;
   std::vector<ShardTraffic> shard_traffic_;  // Indexed by shard.
-  size_t flushed_piece_count_ = 0;  // In the last message.
+  size_t flushed_piece_count_ = 0;           // In the last message.
   WriterClient client_;
 };
 

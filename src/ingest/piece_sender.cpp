@@ -175,8 +175,9 @@ class PieceSender::Delivery final : public AttemptObserver, public std::enable_s
     piece.next_attempt_time = kNoDeadline;
     if (piece.attempt_count++ > 0) ++sender_.resent_piece_count_;
     ++active_attempt_count_;
-    sender_.outbox_.send_piece(piece.request, {*node, deadline_, is_resent || options_.is_resent, options_.tenant_hash},
-                               {shared_from_this(), &piece.request, static_cast<uint32_t>(&piece - pieces_.data()), piece.request.shard}, now);
+    sender_.outbox_.send_piece(
+        piece.request, {*node, deadline_, is_resent || options_.is_resent, options_.tenant_hash},
+        {shared_from_this(), &piece.request, static_cast<uint32_t>(&piece - pieces_.data()), piece.request.shard}, now);
   }
 
   void record_error(Piece& piece, const Error& error) {

@@ -10,14 +10,14 @@ namespace {
 
 // A repeated path is encoded as an index, but comparing it still takes time.
 constexpr uint64_t kPathBytesPerEncodedByte = 8;
-constexpr uint64_t kMaxSharedBufferBytes = 256 << 10;
 
 }  // namespace
 
 void RowSink::start_batch(const ShardRouter& router, const InsertRequest& request, int64_t arrival_time_ns,
                           uint64_t max_encoded_bytes) {
   router_ = router;
-  groups_.resize(router.get_group_count());
+  groups_.assign(router.get_group_count(), {});
+  row_groups_.clear();
   tenant_ = request.tenant;
   const std::string tenant_prefix = make_tenant_prefix(tenant_);
   tenant_prefix_size_ = tenant_prefix.size();
@@ -97,25 +97,25 @@ void RowSink::add_alias_rows(std::string_view label_value, std::string_view serv
   const auto [key, is_new] = alias_keys_.insert(make_alias_key(tenant_, label_value, service));
   if (!is_new) return;
   const Row row{.timestamp_ns = kAliasTimestampNs, .service = *key};
-  const auto add_to_group = [&](Group& group) {
-    const uint64_t previous_bytes = group.builder.get_byte_count();
-    group.builder.add_row(row);
-    ++group.alias_row_count;
-    encoded_bytes_ += group.builder.get_byte_count() - previous_bytes;
+  const auto add_to_group = [&](uint32_t group) {
+    builder_.add_row(row);
+    row_groups_.push_back(group);
   };
   const uint32_t label_group = router_->select_group(write_service_key(label_value));
   const uint32_t service_group = router_->select_group(write_service_key(service));
-  add_to_group(groups_[label_group]);
-  if (service_group != label_group) add_to_group(groups_[service_group]);
+  add_to_group(label_group);
+  if (service_group != label_group) add_to_group(service_group);
 }
 
 template <class RowAdder>
 [[gnu::always_inline]] inline void RowSink::route_row(uint64_t service_hash, RowAdder add_to_builder) {
   ++report_.line_count;
-  Group& group = groups_[router_->select_group_by_hash(service_hash)];
-  const uint64_t previous_bytes = group.builder.get_byte_count();
-  add_to_builder(group.builder);
-  const uint64_t row_bytes = group.builder.get_byte_count() - previous_bytes;
+  const uint64_t previous_bytes = builder_.get_byte_count();
+  add_to_builder(builder_);
+  const uint64_t row_bytes = builder_.get_byte_count() - previous_bytes;
+  Group& group = groups_[row_groups_.emplace_back(router_->select_group_by_hash(service_hash))];
+  ++group.row_count;
+  group.byte_count += row_bytes;
   for (bytes_until_sample_ -= static_cast<int64_t>(row_bytes); bytes_until_sample_ < 0;
        bytes_until_sample_ += kTrafficSampleBytes) {
     sampled_service_hashes_.push_back(service_hash);
@@ -128,7 +128,7 @@ template <class RowAdder>
   group.lead_bytes = std::abs(lead_bytes);
 
   // Shared labels and parent paths are repeated in every row, so rows can be far larger than their body.
-  encoded_bytes_ += row_bytes;
+  encoded_bytes_ = builder_.get_byte_count();
   if (encoded_bytes_ > max_encoded_bytes_ || path_bytes_ > kPathBytesPerEncodedByte * max_encoded_bytes_) {
     throw_failure(ErrorCode::kTooLarge, "the request expands to more than {} bytes of rows; send smaller batches",
                   max_encoded_bytes_);
@@ -145,15 +145,13 @@ bool RowSink::has_retry_evidence(const std::vector<DecodedPiece>& pieces) {
 std::vector<DecodedPiece> RowSink::finish_pieces() {
   std::vector<DecodedPiece> pieces;
   pieces.reserve(std::min<uint64_t>(groups_.size(), report_.line_count));
-  // The allocator's thread cache cannot hold the many pieces that are freed together, so they share one buffer.
-  SharedArena arena(encoded_bytes_ <= kMaxSharedBufferBytes ? encoded_bytes_ : 0);
+  std::vector<SharedBytes> batches = builder_.finish_groups(row_groups_, groups_.size(), max_encoded_bytes_);
   for (uint32_t index = 0; index < groups_.size(); ++index) {
-    Group& group = groups_[index];
-    if (group.builder.get_row_count() == 0) continue;
-    const uint64_t row_count = group.builder.get_row_count() - std::exchange(group.alias_row_count, 0);
-    const bool is_single_service = 8 * group.lead_bytes >= 7 * group.builder.get_byte_count();
-    pieces.push_back({index, group.builder.finish(&arena), row_count, group.leading_service_hash, is_single_service});
-    group.lead_bytes = 0;
+    if (batches[index].empty()) continue;
+    const Group& group = groups_[index];
+    const bool is_single_service = group.row_count > 0 && 8 * group.lead_bytes >= 7 * group.byte_count;
+    pieces.push_back(
+        {index, std::move(batches[index]), group.row_count, group.leading_service_hash, is_single_service});
   }
   return pieces;
 }

@@ -37,7 +37,7 @@ struct DecodedPiece {
   bool is_single_service = false;  // That service has nearly all of them.
 };
 
-// The builders' buffers are reused from batch to batch. After a Failure, discard the sink.
+// The builder's buffers are reused from batch to batch. After a Failure, discard the sink.
 class RowSink {
  public:
   void start_batch(const ShardRouter& router, const InsertRequest& request, int64_t arrival_time_ns,
@@ -74,11 +74,11 @@ class RowSink {
 
  private:
   struct Group {
-    RowBatchBuilder builder;
+    uint64_t row_count = 0;  // Without alias rows.
+    uint64_t byte_count = 0;
     // A Boyer-Moore majority vote, weighted by bytes.
     uint64_t leading_service_hash = 0;
     uint64_t lead_bytes = 0;
-    uint64_t alias_row_count = 0;
   };
 
   struct Stream {
@@ -93,7 +93,7 @@ class RowSink {
   int64_t select_timestamp(std::optional<int64_t> own_timestamp_ns);
   // Adds the alias rows that `fields` need, and returns the total size of their paths.
   uint64_t inspect_fields(std::span<const Field> fields, std::string_view service);
-  // Calls add_to_builder(builder) for the group of a service key with this hash.
+  // add_to_builder(builder) adds a row whose service key has this hash.
   template <class RowAdder>
   void route_row(uint64_t service_hash, RowAdder add_to_builder);
   // The result is padded, and valid until the next call.
@@ -102,6 +102,8 @@ class RowSink {
   void add_alias_rows(std::string_view label_value, std::string_view service);
 
   std::optional<ShardRouter> router_;
+  RowBatchBuilder builder_;
+  std::vector<uint32_t> row_groups_;  // For each row of builder_.
   std::vector<Group> groups_;
   std::string tenant_;
   // Starts with the tenant's prefix.

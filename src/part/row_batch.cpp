@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/result.h"
+#include "part/row_batch_splitter.h"
 #include "part/row_fields_writer.h"
 
 namespace wintrail {
@@ -23,7 +24,7 @@ void append_elements(ByteBuffer& output, std::span<T> elements) {
 }
 
 // The services or the shapes of a batch. A small direct-mapped cache finds most repetitions. A text that it has evicted
-// is listed again, which costs fewer cycles than a dictionary for each piece would.
+// is listed again, which costs fewer cycles than a dictionary would.
 class TextListWriter {
  public:
   size_t size() const { return ranges_.size(); }
@@ -46,22 +47,20 @@ class TextListWriter {
         text, hash, [&]() __attribute__((always_inline)) { return append_padded(begin_text(text.size()), text); });
   }
 
-  // Also empties the list.
-  void write_list(ByteBuffer& output) {
-    for (const Range& range : ranges_) write_fixed(output, range.size);
+  TextListView get_view() const { return {bytes_.data(), ranges_}; }
+  void write_list(ByteBuffer& output) const {
+    for (const TextRange& range : ranges_) write_fixed(output, range.size);
     output.append(bytes_);
+  }
+  void clear_texts() {
     ranges_.clear();
     bytes_.clear();
     ++batch_number_;
   }
 
  private:
-  static constexpr unsigned kHintBits = 8;
+  static constexpr unsigned kHintBits = 11;
 
-  struct Range {
-    uint32_t offset;
-    uint32_t size;
-  };
   // Every hint is verified, so none is cleared between batches.
   struct Hint {
     uint16_t check = 0;
@@ -90,7 +89,7 @@ class TextListWriter {
   }
 
   ByteBuffer bytes_;
-  Buffer<Range> ranges_;
+  Buffer<TextRange> ranges_;
   uint32_t batch_number_ = 0;
   std::array<Hint, size_t{1} << kHintBits> hints_;
 };
@@ -217,7 +216,7 @@ struct RowBatchBuilder::State {
       throw_failure(ErrorCode::kTooLarge, "a row exceeds the limit of {} bytes", kMaxRowBytes);
     }
     char* const start = bytes.reserve_tail(max_row_bytes);
-    // Several builders take turns, so their buffers leave the first-level cache.
+    // The buffer is larger than the first-level cache.
     for (size_t offset = 256; offset < 448; offset += 64) __builtin_prefetch(start + offset, 1);
     return copy_to_padded(store_varint(start, level.size()), level) + sizeof(uint32_t);
   }
@@ -255,8 +254,8 @@ struct RowBatchBuilder::State {
     };
     ShapeWriter shape(copy_leading(shape_start, leading.shape), leading.shape_hash);
     ValueWriter values{copy_leading(record, leading.record), copy_leading(hex_start, leading.hex_values)};
-    PathSplitter splitter = leading.splitter;
-    write_fields(row.fields, splitter, shape, values);
+    PathSplitter path_splitter = leading.splitter;
+    write_fields(row.fields, path_splitter, shape, values);
     store_unaligned<uint32_t>(record - sizeof(uint32_t), values.record_end - record);
     const uint32_t service_index = services.add_written_text(service_end, sample_text({service, service_end}));
     char* const message = append_padded(values.record_end, {hex_start, values.hex_end});
@@ -287,6 +286,7 @@ struct RowBatchBuilder::State {
   ByteBuffer hex_values;
   TextListWriter services;
   TextListWriter shapes;
+  BatchSplitter splitter;
   // The last row of this batch that had only shared fields.
   struct {
     const EncodedFields* fields = nullptr;
@@ -338,7 +338,7 @@ void RowBatchBuilder::add_encoded_row(const EncodedRow& row) {
                 state.shapes.get_byte_count() + kFixedBatchBytes;
 }
 
-SharedBytes RowBatchBuilder::finish(SharedArena* arena) {
+SharedBytes RowBatchBuilder::finish() {
   State& state = prepare_state();
   ByteBuffer& bytes = state.bytes;
   const BatchTrailer trailer{bytes.size() - sizeof kRowBatchVersion, static_cast<uint32_t>(row_count_),
@@ -348,15 +348,36 @@ SharedBytes RowBatchBuilder::finish(SharedArena* arena) {
   state.shapes.write_list(bytes);
   write_fixed(bytes, trailer);
   std::memset(bytes.extend(kPaddingBytes), 0, kPaddingBytes);
-  state.row_entries.clear();
-  state.last_bare_row = {};
+  SharedBytes batch =
+      bytes.size() > kMaxCopiedBytes ? share_bytes(std::move(bytes)) : SharedBytes(std::string(bytes.get_view()));
+  clear_rows();
+  return batch;
+}
+
+std::vector<SharedBytes> RowBatchBuilder::finish_groups(std::span<const uint32_t> row_groups, size_t group_count,
+                                                        uint64_t max_bytes) {
+  WINTRAIL_CHECK(row_groups.size() == row_count_, "{} groups for {} rows", row_groups.size(), row_count_);
+  if (std::ranges::adjacent_find(row_groups, std::not_equal_to()) == row_groups.end()) {
+    std::vector<SharedBytes> batches(group_count);
+    if (!row_groups.empty()) batches[row_groups.front()] = finish();
+    return batches;
+  }
+  State& state = *state_;
+  const BatchSplitter::Rows rows{state.bytes.data() + sizeof kRowBatchVersion, state.row_entries, row_groups,
+                                 state.services.get_view(), state.shapes.get_view()};
+  std::vector<SharedBytes> batches = state.splitter.split_rows(rows, group_count, max_bytes);
+  clear_rows();
+  return batches;
+}
+
+void RowBatchBuilder::clear_rows() {
+  state_->bytes.clear();
+  state_->row_entries.clear();
+  state_->services.clear_texts();
+  state_->shapes.clear_texts();
+  state_->last_bare_row = {};
   row_count_ = 0;
   byte_count_ = 0;
-  if (bytes.size() > kMaxCopiedBytes) return share_bytes(std::move(bytes));
-  SharedBytes batch =
-      arena != nullptr ? arena->copy_bytes(bytes.get_view()) : SharedBytes(std::string(bytes.get_view()));
-  bytes.clear();
-  return batch;
 }
 
 }  // namespace wintrail

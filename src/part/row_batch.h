@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
+#include <vector>
 
 #include "common/bytes.h"
 #include "part/row.h"
@@ -55,13 +57,17 @@ class RowBatchBuilder {
   // The size of the result of finish, to within a few bytes.
   uint64_t get_byte_count() const { return byte_count_; }
 
-  // Returns the encoded rows and empties the builder. A small result goes to `arena`, if there is one.
-  SharedBytes finish(SharedArena* arena = nullptr);
+  // Returns the encoded rows and empties the builder.
+  SharedBytes finish();
+  // The same, as one batch for each of `group_count` groups, which is empty if the group has no rows. `row_groups` has
+  // the group of each row. The batches share one buffer. Throws Failure(kTooLarge) if they need over `max_bytes`.
+  std::vector<SharedBytes> finish_groups(std::span<const uint32_t> row_groups, size_t group_count, uint64_t max_bytes);
 
  private:
   struct State;
   State& prepare_state();
   void count_row();
+  void clear_rows();
 
   std::unique_ptr<State> state_;
   uint64_t row_count_ = 0;

@@ -58,8 +58,8 @@ Task<Result<InsertPiecesReply>> InsertServer::serve_insert(NodeId gateway, Inser
   const bool is_busy = request.offer && request.offer->flow.service_hash != 0;
   const Duration age = is_busy ? 0s : request.hold_time + (context_.get_time() - start_time);
   const InsertCallId id = request.id;
-  const auto call = std::make_shared<InsertCall>(context_.runtime, request.pieces.size(), deadline - context_.get_time(),
-                                                 context_.options.part_interval);
+  const auto call = std::make_shared<InsertCall>(context_.runtime, request.pieces.size(),
+                                                 deadline - context_.get_time(), context_.options.part_interval);
   Inserters inserters = submit_pieces(call, std::move(request), std::move(shards), age);
   co_await call->wait_for_outcomes();
   if (!call->is_complete()) tasks_.spawn_task(keep_call_open(id, call, std::move(inserters)));
@@ -143,8 +143,8 @@ Task<Status> InsertServer::read_rows(NodeId gateway, InsertPiecesRequest& reques
   co_return Ok{};
 }
 
-InsertServer::Inserters InsertServer::submit_pieces(const std::shared_ptr<InsertCall>& call, InsertPiecesRequest request,
-                                                    PiecesByShard shards, Duration age) {
+InsertServer::Inserters InsertServer::submit_pieces(const std::shared_ptr<InsertCall>& call,
+                                                    InsertPiecesRequest request, PiecesByShard shards, Duration age) {
   Inserters inserters;
   for (ShardPieces& pieces : shards) {
     auto inserter = pieces.inserter ? pieces.inserter : find_inserter_(pieces.shard);

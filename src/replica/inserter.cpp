@@ -41,7 +41,8 @@ Inserter::Inserter(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, 
 
 Status Inserter::submit_pieces(const Arrival& arrival, Reservations reservations) {
   NodeContext& context = core_.context;
-  const auto submission = std::make_shared<Submission>(arrival.call, context.insert_buffer_freed, std::move(reservations));
+  const auto submission =
+      std::make_shared<Submission>(arrival.call, context.insert_buffer_freed, std::move(reservations));
   Status status = check_acceptance();
   if (!arrival.is_resent && follow_start_time_ && context.get_time() > *follow_start_time_ + kMaxKeyLoadingDelay) {
     status =
@@ -287,7 +288,8 @@ Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version) {
 bool Inserter::remove_duplicates(Pieces& pieces) {
   std::map<BlockNumber, Pieces> duplicates_by_block;
   for (size_t index = 0; index < pieces.size(); ++index) {
-    if (index + kPrefetchDistance < pieces.size()) deduplicator_.prefetch_key(pieces[index + kPrefetchDistance].batch.key);
+    if (index + kPrefetchDistance < pieces.size())
+      deduplicator_.prefetch_key(pieces[index + kPrefetchDistance].batch.key);
     if (const auto block = deduplicator_.find_block(pieces[index].batch.key)) {
       duplicates_by_block[*block].push_back(std::exchange(pieces[index], {}));
     }
@@ -344,8 +346,8 @@ Task<Result<bool>> Inserter::append_proposal(Proposal& proposal, const Pieces& p
 Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_duplicates) {
   const Position position = core_.log.get_position();
   const TimePoint start_time = core_.context.get_time();
-  const Status status = co_await quorum_.confirm_blocks(
-      blocks, std::ranges::max_element(pieces, {}, &Piece::deadline)->deadline);
+  const Status status =
+      co_await quorum_.confirm_blocks(blocks, std::ranges::max_element(pieces, {}, &Piece::deadline)->deadline);
   report_slow_step("confirming", start_time);
   if (!status) {
     // If the block is lost everywhere, a new index leaves its keys out, and the next retry is stored.

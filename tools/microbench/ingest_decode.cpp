@@ -27,7 +27,7 @@ constexpr int64_t kArrivalTimeNs = 2'000'000'000'000'000'000;
 constexpr int kRunCount = 7;
 
 ShardRouter make_router(size_t shard_count) {
-  return ShardRouter({.shards = std::vector<ShardPlacement>(shard_count)});
+  return ShardRouter({.shards_per_group = 2, .shards = std::vector<ShardPlacement>(shard_count)});
 }
 
 std::string make_flat_name(std::string_view path) {
