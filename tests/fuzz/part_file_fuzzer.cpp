@@ -90,7 +90,7 @@ void read_part(const SharedBytes& bytes) {
     static_cast<void>(capture_failure([&] { reader.find_field_rows("1"); }));
     for (const ColumnSource source :
          {ColumnSource::kFields, ColumnSource::kJsonMessage, ColumnSource::kLogfmtMessage}) {
-      for (const std::string_view name : {"host", "p.host", "trace", "k0"}) {
+      for (const std::string_view name : {"host", "p.host", "trace", "k0", "attribute_60"}) {
         static_cast<void>(capture_failure([&] { read_columns(reader, source, name); }));
       }
     }
@@ -115,6 +115,7 @@ std::vector<BuiltPart> make_samples() {
   }
   for (const bool has_many_templates : {false, true})
     samples.push_back(merge_in_memory(std::vector{make_structured_block(has_many_templates)}));
+  samples.push_back(merge_in_memory(std::vector{build_block(make_rare_key_rows())}));
   return samples;
 }
 

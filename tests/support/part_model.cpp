@@ -51,6 +51,19 @@ BuiltPart merge_in_memory(std::span<const BuiltPart> sources, const MergeOptions
   return {summary, output.take_bytes()};
 }
 
+Rows make_rare_key_rows() {
+  Rows rows;
+  for (const char* service : {"a", "b", "c"})
+    rows.insert(rows.end(), 4096, {0, service, "info", "", {{"host", "host-0"}}});
+  for (int64_t index = 0; index < 300; ++index) {
+    OwnedRow& row = rows.emplace_back(OwnedRow{index, "d", "info", index == 7 ? "build_1742" : ""});
+    row.fields = {{"host", fmt::format("host-{}", index / 100)}, {"k0", fmt::format("u_{:x}", index * index)}};
+    for (int64_t key = 0; key < 70 && index % 100 == 1; ++key)
+      row.fields.push_back({fmt::format("attribute_{}", key + (index / 2)), key % 3 == 0 ? "true" : "none"});
+  }
+  return rows;
+}
+
 Rows compute_expected_rows(std::span<const Rows> blocks) {
   std::vector<std::tuple<std::string_view, int64_t, uint32_t, size_t>> keys;
   for (uint32_t block_index = 0; block_index < blocks.size(); ++block_index) {

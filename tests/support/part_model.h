@@ -43,6 +43,10 @@ BuiltPart build_block(const Rows& rows, size_t batch_row_count = 50, int64_t ins
                       uint32_t format_version = kPartFormatVersion);
 BuiltPart merge_in_memory(std::span<const BuiltPart> sources, const MergeOptions& options = {});
 
+// Their merge has wide entries, a coded key directory, shared and prefixed values, sparse ranks, and an id index with
+// lists and shortened hashes. A stored part holds these rows, so they must not change.
+Rows make_rare_key_rows();
+
 // Returns the rows that a part of `blocks` must hold, in the order that each of its time segments has.
 Rows compute_expected_rows(std::span<const Rows> blocks);
 
