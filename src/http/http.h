@@ -28,6 +28,8 @@ struct HttpRequest {
   std::string body;           // Not decompressed. On a server, capacity() >= size() + kBodyPadding.
   // Server only: set from the X-Scope-OrgID header or the token before a handler runs. Empty for the default tenant.
   std::string tenant;
+  // Server only: HttpServerOptions::inspect_headers sets this, to give the connection priority. See ClientHosts.
+  bool is_insert = false;
   // Server only: the time from the previous response on this connection to this request's first byte.
   std::optional<Duration> connection_idle_time;
   TimePoint connection_start_time;  // Server only.

@@ -8,6 +8,9 @@
 namespace wintrail {
 namespace {
 
+// After this long, the connections of low priority need more of the event loop than it has.
+constexpr Duration kMaxBacklogTime = 100ms;
+
 // Leaves descriptors for files and peers.
 size_t get_connection_limit(const HttpServerLimits& limits) {
   rlimit open_files{};
@@ -24,7 +27,7 @@ class TcpHttpServer final : public HttpServer {
         connection_limit_(get_connection_limit(options.limits)),
         session_ended_(loop) {
     accept_scope_.spawn_task(listener_->accept_connections(
-        [this](Socket socket) { admit_connection(std::move(socket)); }, [this] { return context_.is_busy(); }));
+        [this](Socket socket) { return admit_connection(std::move(socket)); }, [this] { return context_.is_busy(); }));
   }
 
   uint16_t get_port() const override { return port_; }
@@ -43,14 +46,30 @@ class TcpHttpServer final : public HttpServer {
   }
 
  private:
-  void admit_connection(Socket socket) {
+  // The cheapest refusal of a flood is to close its new connections, whose requests could not be read anyway.
+  bool should_shed_connection(const ClientHosts::Connection& host) const {
+    const size_t divisor = host.is_host_flooding(context_.loop.get_time()) ? 16 : 1;
+    return host.is_low_priority() &&
+           (context_.handshake_count * divisor >= context_.options.limits.max_handshake_count ||
+            context_.deferred_poller.get_backlog_time() >= kMaxBacklogTime);
+  }
+
+  // Returns false if it has closed `socket`.
+  bool admit_connection(Socket socket) {
+    ClientHosts::Connection host(context_.hosts, socket.get_remote_host());
+    if (should_shed_connection(host)) return false;
+    // The reserve keeps the hosts that have filled the limit from shutting out the others.
+    const bool may_use_reserve = !host.is_low_priority() && host.get_host_connection_count() <= connection_limit_ / 4;
+    const size_t max_count = connection_limit_ + (may_use_reserve ? connection_limit_ / 8 : 0);
     // Refusals hold descriptors too, so far beyond the limit a connection is closed without one.
-    if (sessions_.size() >= connection_limit_ + connection_limit_ / 16 + 16) return;
+    if (sessions_.size() >= max_count + connection_limit_ / 16 + 16) return false;
     std::optional<Error> refusal;
-    if (sessions_.size() >= connection_limit_) {
+    if (sessions_.size() >= max_count) {
       refusal = make_error(ErrorCode::kOverloaded, "the server is at its limit of {} connections", connection_limit_);
     }
-    session_scope_.spawn_task(run_session(sessions_.emplace(sessions_.end(), context_, std::move(socket), refusal)));
+    session_scope_.spawn_task(
+        run_session(sessions_.emplace(sessions_.end(), context_, std::move(socket), std::move(host), refusal)));
+    return true;
   }
 
   Task<> run_session(std::list<HttpSession>::iterator session) {

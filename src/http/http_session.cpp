@@ -15,7 +15,6 @@ constexpr size_t kMaxSkippedBodyBytes = size_t{1} << 20;
 
 constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";
 constexpr Duration kMaxResetCheckInterval = 100ms;
-constexpr size_t kHostHandshakeDivisor = 64;
 constexpr Duration kBufferPollInterval = 100ms;
 
 uint64_t get_size_class(size_t byte_count) {
@@ -68,8 +67,18 @@ struct HttpSession::Exchange {
   bool has_sent_status_prefix = false;
 };
 
-HttpSession::HttpSession(HttpServerContext& server, Socket socket, std::optional<Error> refusal)
-    : server_(server), connection_(std::make_unique<Stream>(std::move(socket))), refusal_(std::move(refusal)) {}
+HttpSession::HttpSession(HttpServerContext& server, Socket socket, ClientHosts::Connection host,
+                         std::optional<Error> refusal)
+    : server_(server),
+      host_(std::move(host)),
+      connection_(std::make_unique<Stream>(std::move(socket))),
+      refusal_(std::move(refusal)) {
+  update_priority();
+}
+
+void HttpSession::update_priority() {
+  connection_.get_stream().set_deferred_poller(host_.is_low_priority() ? &server_.deferred_poller : nullptr);
+}
 
 Task<> HttpSession::serve_requests() {
   const HttpServerLimits& limits = server_.options.limits;
@@ -89,18 +98,9 @@ Task<> HttpSession::serve_requests() {
   }
 }
 
-// A host that connects faster than handshakes finish would otherwise fill the connection limit, and shut out the
-// others.
 Task<bool> HttpSession::accept_tls(TimePoint deadline) {
-  const std::string host = connection_.get_stream().get_remote_host();
-  const size_t host_count = ++server_.host_handshake_counts[host];
-  const size_t total_count = ++server_.handshake_count;
-  const absl::Cleanup end_handshake = [this, &host] {
-    --server_.handshake_count;
-    if (--server_.host_handshake_counts[host] == 0) server_.host_handshake_counts.erase(host);
-  };
-  const size_t max_count = server_.options.limits.max_handshake_count;
-  if (total_count > max_count && host_count > max_count / kHostHandshakeDivisor) co_return false;
+  ++server_.handshake_count;
+  const absl::Cleanup end_handshake = [this] { --server_.handshake_count; };
   try {
     co_await connection_.get_stream().accept_tls(*server_.options.tls, deadline, WorkClass::kClientHandshake);
   } catch (const Failure&) {
@@ -137,7 +137,9 @@ Task<bool> HttpSession::serve_request(std::optional<Duration> idle_time) {
   exchange.finish_receiving();
   const TimePoint handler_start = server_.loop.get_time();
   if (!exchange.response && !co_await run_handler_until_disconnect(exchange)) co_return false;
-  const bool is_polled = tolerates_polling(exchange, server_.loop.get_time() - handler_start);
+  if (exchange.response->status == 503) host_.record_refusal(server_.loop.get_time());
+  const bool is_polled =
+      !host_.is_low_priority() && tolerates_polling(exchange, server_.loop.get_time() - handler_start);
   connection_.get_stream().set_poller(is_polled ? &server_.poller : nullptr);
   if (is_polled && server_.is_busy()) co_await server_.poller.wait_for_write_turn();
   if (exchange.response->drops_connection) co_return false;
@@ -162,6 +164,8 @@ Task<bool> HttpSession::receive_request(Exchange& exchange) {
     parse_request_target(message.target, exchange.request);
     if (refusal_) throw Failure(*refusal_);
     if (options.inspect_headers) exchange.response = options.inspect_headers(exchange.request);
+    host_.record_request(exchange.request.is_insert);
+    update_priority();
     if (!exchange.response) co_await receive_body(exchange);
   } catch (const Failure& failure) {
     if (!connection_.get_stream().get_close_reason().empty()) co_return false;

@@ -1,12 +1,12 @@
 // One client connection of an HttpServer.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "common/fair_budget.h"
+#include "http/client_hosts.h"
 #include "http/http_connection.h"
 #include "http/http_server.h"
 #include "net/batch_poller.h"
+#include "net/deferred_poller.h"
 
 namespace wintrail {
 
@@ -19,17 +19,17 @@ struct HttpServerContext {
   const HttpServerOptions options;
   FairBudget body_budget;
   BatchPoller poller{loop, [this] { return is_busy(); }};
+  DeferredPoller deferred_poller{loop};
+  ClientHosts hosts;
   size_t active_request_count = 0;
-  // Of unfinished TLS handshakes, in total and by client host.
-  size_t handshake_count = 0;
-  absl::flat_hash_map<std::string, size_t> host_handshake_counts;
+  size_t handshake_count = 0;  // Of unfinished TLS handshakes.
   bool is_stopping = false;
 };
 
 class HttpSession {
  public:
   // With a `refusal`, the session answers its first request with that error.
-  HttpSession(HttpServerContext& server, Socket socket, std::optional<Error> refusal);
+  HttpSession(HttpServerContext& server, Socket socket, ClientHosts::Connection host, std::optional<Error> refusal);
 
   // Serves requests until the connection must be closed.
   Task<> serve_requests();
@@ -40,7 +40,6 @@ class HttpSession {
   struct Exchange;
 
   // These yield false if the connection must be closed.
-  // Yields false if the connection must be closed.
   Task<bool> accept_tls(TimePoint deadline);
   Task<bool> wait_for_request(TimePoint deadline, bool follows_request);
   Task<bool> serve_request(std::optional<Duration> idle_time);
@@ -56,11 +55,13 @@ class HttpSession {
   Task<> wait_for_body_buffer(size_t byte_count) const;
   void reserve_body_bytes(Exchange& exchange, size_t byte_count) const;
   bool tolerates_polling(const Exchange& exchange, Duration handler_duration) const;
+  void update_priority();
   bool is_drained() const;
   TransferDeadline make_body_deadline() const;
 
   HttpServerContext& server_;
   TimePoint start_time_ = server_.loop.get_time();
+  ClientHosts::Connection host_;
   HttpConnection connection_;
   std::optional<Error> refusal_;
   std::shared_ptr<uint64_t> connection_tag_ = std::make_shared<uint64_t>();

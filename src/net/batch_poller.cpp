@@ -76,10 +76,13 @@ Task<> BatchPoller::wait_for_write_turn() {
 }
 
 Task<> BatchPoller::release_writers() {
-  while (!writers_.empty()) {
+  // The first turns are long because of the commit itself, so a slice grows only step by step.
+  for (Duration max_slice_time = kMinSliceTime; !writers_.empty();) {
     const TimePoint yield_time = loop_.get_time();
     co_await yield_to_sockets(loop_);
-    int64_t count = select_slice_time(loop_.get_time() - yield_time) / kExpectedWriteTime;
+    const Duration slice_time = std::min(select_slice_time(loop_.get_time() - yield_time), max_slice_time);
+    max_slice_time = 3 * slice_time;
+    int64_t count = slice_time / kExpectedWriteTime;
     for (; count > 0 && !writers_.empty(); --count, writers_.pop_front()) writers_.front().set_value({});
     // Resumes behind those writers, whose time is not other work.
     const Future<Ok> written(loop_);

@@ -13,6 +13,7 @@
 #include <future>
 
 #include "net/batch_poller.h"
+#include "net/deferred_poller.h"
 #include "runtime/async.h"
 
 namespace wintrail {
@@ -23,7 +24,9 @@ using Tcp = asio::ip::tcp;
 using Endpoints = std::vector<Tcp::endpoint>;
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
-constexpr int kAcceptsPerTurn = 64;
+// In connections that are closed at once. Those must not fill the listen queue, which would delay all others.
+constexpr int kKeptConnectionCost = 16;
+constexpr int kAcceptCostPerTurn = 64 * kKeptConnectionCost;
 constexpr Duration kBusyAcceptPeriod = 5ms;
 
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
@@ -154,7 +157,8 @@ struct Socket::State final : Poller::Watcher, std::enable_shared_from_this<State
   }
 
   void set_interest(uint32_t events) {
-    Poller* const new_poller = batch_poller != nullptr ? &batch_poller->get_poller() : &loop.get_poller();
+    Poller* new_poller = deferred_poller != nullptr ? &deferred_poller->get_poller() : &loop.get_poller();
+    if (batch_poller != nullptr) new_poller = &batch_poller->get_poller();
     if (events == interest && (new_poller == poller || events == 0)) return;
     if (new_poller != poller && interest != 0) poller->set_interest(file.get(), 0, nullptr);
     poller = new_poller;
@@ -164,7 +168,8 @@ struct Socket::State final : Poller::Watcher, std::enable_shared_from_this<State
 
   EventLoop& loop;
   FileDescriptor file;
-  BatchPoller* batch_poller = nullptr;  // For the next wait.
+  BatchPoller* batch_poller = nullptr;        // For the next wait.
+  DeferredPoller* deferred_poller = nullptr;  // Likewise.
   Poller* poller = nullptr;
   uint32_t interest = 0;
   size_t read_threshold = 1;
@@ -209,6 +214,8 @@ std::string Socket::get_remote_host() const {
 
 void Socket::set_poller(BatchPoller* poller) const { state_->batch_poller = poller; }
 
+void Socket::set_deferred_poller(DeferredPoller* poller) const { state_->deferred_poller = poller; }
+
 void Socket::set_read_threshold(size_t byte_count) const {
   if (std::exchange(state_->read_threshold, byte_count) == byte_count) return;
   set_option(state_->file, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(byte_count));
@@ -247,17 +254,17 @@ uint16_t Listener::get_port() const {
   return endpoint.port();
 }
 
-Task<> Listener::accept_connections(std::function<void(Socket)> on_accepted, std::function<bool()> is_busy) const {
+Task<> Listener::accept_connections(std::function<bool(Socket)> on_accepted, std::function<bool()> is_busy) const {
   for (int count = 0;;) {
-    if (count > 0 && count < kAcceptsPerTurn && is_busy && is_busy()) {
+    if (count > 0 && count < kAcceptCostPerTurn && is_busy && is_busy()) {
       co_await sleep_for(socket_.get_loop(), kBusyAcceptPeriod);
     } else {
       co_await socket_.wait_until_ready(Socket::kRead, kNoDeadline);
     }
-    for (count = 0; count < kAcceptsPerTurn; ++count) {
+    for (count = 0; count < kAcceptCostPerTurn;) {
       FileDescriptor descriptor(accept4(socket_.get_descriptor(), nullptr, nullptr, kSocketFlags));
       if (descriptor) {
-        on_accepted(Socket(socket_.get_loop(), std::move(descriptor)));
+        count += on_accepted(Socket(socket_.get_loop(), std::move(descriptor))) ? kKeptConnectionCost : 1;
         continue;
       }
       if (const int error = errno; error == EMFILE || error == ENFILE || error == ENOBUFS || error == ENOMEM) {

@@ -14,6 +14,7 @@
 namespace wintrail {
 
 class BatchPoller;
+class DeferredPoller;
 
 struct HostAndPort {
   std::string host;  // An IPv6 address has no brackets.
@@ -71,6 +72,8 @@ class Socket {
   // Lets `poller` report input from the next wait on, or the reactor if it is null. A wait to write also returns to the
   // reactor.
   void set_poller(BatchPoller* poller) const;
+  // From the next wait on, `poller` takes the place of the reactor, unless it is null.
+  void set_deferred_poller(DeferredPoller* poller) const;
 
  private:
   std::shared_ptr<State> state_;
@@ -86,8 +89,8 @@ class Listener {
 
   uint16_t get_port() const;
   // Runs until it is cancelled. While `is_busy` returns true, connections wait a few milliseconds, so that one wake-up
-  // accepts several and finds their requests.
-  Task<> accept_connections(std::function<void(Socket)> on_accepted, std::function<bool()> is_busy = {}) const;
+  // accepts several and finds their requests. `on_accepted` returns false if it has closed the connection.
+  Task<> accept_connections(std::function<bool(Socket)> on_accepted, std::function<bool()> is_busy = {}) const;
 
  private:
   Socket socket_;

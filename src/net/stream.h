@@ -53,9 +53,9 @@ class Stream {
   // packet. The caller must then read from time to time anyway, if it needs to notice a slow sender's progress.
   Socket::Awaiter wait_until_readable(TimePoint deadline, size_t expected_bytes = 0) const;
   Socket::Awaiter wait_until_writable(TimePoint deadline) const;
-  std::string get_remote_host() const { return socket_.get_remote_host(); }
   void interrupt_read_wait() const { socket_.interrupt_wait(Socket::kRead); }
   void set_poller(BatchPoller* poller) const { socket_.set_poller(poller); }
+  void set_deferred_poller(DeferredPoller* poller) const { socket_.set_deferred_poller(poller); }
 
   // Consumes `ranges`. Yields false if the stream broke or the deadline passed.
   Task<bool> write_all(std::span<std::string_view> ranges, TransferDeadline deadline);

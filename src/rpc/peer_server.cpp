@@ -152,8 +152,10 @@ PeerServer::PeerServer(PeerContext& context, std::shared_ptr<const TlsContext> t
       on_frame_(std::move(on_frame)),
       listener_(std::in_place, context.loop, context.options.listen_address),
       port_(listener_->get_port()) {
-  connection_scope_.spawn_task(listener_->accept_connections(
-      [this](Socket socket) { connection_scope_.spawn_task(run_connection(std::move(socket))); }));
+  connection_scope_.spawn_task(listener_->accept_connections([this](Socket socket) {
+    connection_scope_.spawn_task(run_connection(std::move(socket)));
+    return true;
+  }));
 }
 
 void PeerServer::set_handler(MessageType type, Network::Handler handler) {

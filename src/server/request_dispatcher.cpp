@@ -55,6 +55,7 @@ std::optional<HttpResponse> RequestDispatcher::inspect_headers(HttpRequest& requ
   const Result<std::string> tenant = access_control_.resolve_tenant(request, *route, /*supports_tenants=*/true);
   if (!tenant) return refuse_request(request, tenant.get_error());
   request.tenant = *tenant;
+  request.is_insert = route->right == Right::kInsert;
   return std::nullopt;
 }
 

@@ -37,6 +37,8 @@ class RawClient {
  public:
   RawClient(EventLoop& loop, uint16_t port);
   void send_bytes(std::string_view bytes);
+  // Does not run the event loop. Returns false unless the socket takes all of `bytes`.
+  bool write_bytes(std::string_view bytes) { return stream_->write_available({&bytes, 1}) == bytes.size(); }
   void shut_down_output() { stream_->shut_down_output(); }
   // Returns everything received so far, once that contains `text` or the connection has closed.
   std::string read_until(std::string_view text);

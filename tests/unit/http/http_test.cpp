@@ -389,15 +389,39 @@ TEST_F(HttpTest, AbandonedTlsHandshakeIsNotStarted) {
 }
 
 TEST_F(HttpTest, HostWithTooManyUnfinishedHandshakesIsDisconnected) {
-  options.limits.max_handshake_count = 2;
+  options.limits.max_handshake_count = 100;
   start_tls_server(create_certificate(directory, "server"));
   const std::string hello("\x16\x03\x01\x00\x05\x01\x00\x00\x01\x00", 10);
-  RawClient first(loop, port);
-  const RawClient second(loop, port);
+  std::deque<RawClient> clients;
+  while (clients.size() < options.limits.max_handshake_count) clients.emplace_back(loop, port);
   EXPECT_EQ(RawClient(loop, port).read_until_closed(), "");
-  first.send_bytes(hello);
-  EXPECT_THAT(first.read_until_closed(), StartsWith("\x15"));
+  clients.back().send_bytes(hello);
+  EXPECT_THAT(clients.back().read_until_closed(), StartsWith("\x15"));
   EXPECT_THAT(exchange_bytes(hello), StartsWith("\x15"));
+}
+
+TEST_F(HttpTest, InsertOvertakesTheRequestsOfAHostWithManyConnections) {
+  constexpr size_t kFloodCount = 400;
+  std::vector<std::string> paths;
+  options.inspect_headers = [&](HttpRequest& request) -> std::optional<HttpResponse> {
+    request.is_insert = request.path == "/insert";
+    paths.push_back(request.path);
+    return std::nullopt;
+  };
+  start_server();
+  const auto send_request = [&](RawClient& client, std::string_view path) {
+    ASSERT_TRUE(client.write_bytes(fmt::format("GET {} HTTP/1.1\r\nHost: a\r\n\r\n", path)));
+  };
+  std::deque<RawClient> clients;
+  while (clients.size() <= kFloodCount) clients.emplace_back(loop, port);
+  for (const size_t request_count : {kFloodCount + 1, 2 * (kFloodCount + 1)}) {
+    // All of these are ready before the server's next turn.
+    for (RawClient& client : clients) send_request(client, &client == &clients.back() ? "/insert" : "/query");
+    ASSERT_TRUE(run_until(loop, [&] { return paths.size() == request_count; }));
+  }
+  // The second time, the server knows its connection.
+  const std::span second_paths = std::span(paths).subspan(kFloodCount + 1);
+  EXPECT_LT(std::ranges::find(second_paths, "/insert") - second_paths.begin(), kFloodCount / 2);
 }
 
 TEST_F(HttpTest, ClientReportsWhetherARequestMayHaveBeenDelivered) {

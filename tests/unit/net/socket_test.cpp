@@ -64,7 +64,8 @@ TEST(SocketTest, ABusyListenerAcceptsEveryConnection) {
   const Listener listener(loop, "localhost:0");
   size_t accepted_count = 0;
   TaskScope scope;
-  scope.spawn_task(listener.accept_connections([&](Socket /*socket*/) { ++accepted_count; }, [] { return true; }));
+  scope.spawn_task(
+      listener.accept_connections([&](Socket /*socket*/) { return ++accepted_count > 0; }, [] { return true; }));
   size_t expected_count = 0;
   for (const size_t burst_size : {1, 200, 1, 1}) {
     for (size_t index = 0; index < burst_size; ++index, ++expected_count) {

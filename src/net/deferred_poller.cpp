@@ -1,0 +1,44 @@
+#include "net/deferred_poller.h"
+
+#include <poll.h>
+
+#include <algorithm>
+#include <array>
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kMinSliceTime = 100us;
+constexpr Duration kMaxSliceTime = 5ms;
+
+}  // namespace
+
+DeferredPoller::DeferredPoller(EventLoop& loop) : loop_(loop) {
+  loop_.get_poller().set_interest(poller_.get_descriptor(), EPOLLIN, this);
+}
+
+DeferredPoller::~DeferredPoller() { loop_.get_poller().set_interest(poller_.get_descriptor(), 0, nullptr); }
+
+Duration DeferredPoller::get_backlog_time() const {
+  return backlog_start_time_ ? loop_.get_time() - *backlog_start_time_ : 0s;
+}
+
+bool DeferredPoller::handle_events(uint32_t /*events*/) {
+  const TimePoint start_time = loop_.get_time();
+  const Duration other_work_time = backlog_start_time_ ? start_time - slice_end_time_ : 0s;
+  const TimePoint deadline = start_time + std::clamp<Duration>(other_work_time / 3, kMinSliceTime, kMaxSliceTime);
+  backlog_start_time_ = backlog_start_time_.value_or(start_time);
+  do {
+    std::array<epoll_event, 2> events;
+    const std::span<epoll_event> ready_events = poller_.collect_events(events, /*may_block=*/false);
+    for (const epoll_event& event : ready_events) poller_.dispatch_event(event);
+    if (ready_events.size() < events.size()) backlog_start_time_.reset();
+    slice_end_time_ = loop_.get_time();
+  } while (backlog_start_time_ && slice_end_time_ < deadline);
+  // Unlike epoll_wait, this does not move a ready socket to the end of the set's queue.
+  if (pollfd set{poller_.get_descriptor(), POLLIN}; backlog_start_time_ && poll(&set, 1, 0) == 0)
+    backlog_start_time_.reset();
+  return true;
+}
+
+}  // namespace wintrail
