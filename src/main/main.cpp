@@ -5,12 +5,8 @@
 //   under steady load. A node returns them in release_free_memory instead.
 // - narenas: a buffer freed by one thread pool is reused by the others, instead of staying resident in each arena.
 // - thp: rows wait a second in hundreds of megabytes, and huge pages spare their readers most TLB misses.
-// - tcache: a reply frees the small objects of hundreds of pieces at once. By default a thread's cache is too small for
-//   them, and is trimmed after every 64 KiB of allocations, which is less than one request.
 extern "C" {
-const char* malloc_conf =
-    "oversize_threshold:0,dirty_decay_ms:-1,muzzy_decay_ms:0,narenas:2,thp:always,"
-    "tcache_gc_incr_bytes:16777216,lg_tcache_nslots_mul:2";
+const char* malloc_conf = "oversize_threshold:0,dirty_decay_ms:-1,muzzy_decay_ms:0,narenas:2,thp:always";
 }
 
 int main(int argument_count, char** arguments) { return wintrail::run_command_line(argument_count, arguments); }
