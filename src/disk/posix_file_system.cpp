@@ -43,6 +43,17 @@ FileDescriptor open_path(const std::string& path, int flags) {
   return file;
 }
 
+// Uninitialised, and aligned as O_DIRECT requires.
+struct AlignedBuffer {
+  AlignedBuffer() = default;
+  explicit AlignedBuffer(size_t size)
+      : owner(std::make_shared_for_overwrite<char[]>(size + kBlockBytes)),
+        bytes(owner.get() + ((0 - reinterpret_cast<uintptr_t>(owner.get())) % kBlockBytes), size) {}
+
+  std::shared_ptr<char[]> owner;
+  std::span<char> bytes;
+};
+
 class OpenFile {
  public:
   OpenFile(std::string path, int flags) : path_(std::move(path)), file_(open_path(path_, flags)) {}
@@ -157,11 +168,9 @@ class DirectReadableFile final : public ReadableFile {
   SharedBytes read_blocks(uint64_t offset, size_t byte_count) const {
     const size_t head_bytes = offset % kBlockBytes;
     const size_t tail_bytes = (0 - (offset + byte_count)) % kBlockBytes;
-    const size_t size = head_bytes + byte_count + tail_bytes;
-    const auto buffer = std::make_shared_for_overwrite<char[]>(size + kBlockBytes);
-    char* const start = buffer.get() + ((0 - reinterpret_cast<uintptr_t>(buffer.get())) % kBlockBytes);
-    file_.read_bytes(offset - head_bytes, {start, size}, tail_bytes);
-    return {buffer, {start + head_bytes, byte_count}};
+    const AlignedBuffer buffer(head_bytes + byte_count + tail_bytes);
+    file_.read_bytes(offset - head_bytes, buffer.bytes, tail_bytes);
+    return {buffer.owner, {buffer.bytes.data() + head_bytes, byte_count}};
   }
 
   // Returns at least one byte from `offset` on.
@@ -206,11 +215,11 @@ class DirectFile final : public WritableFile {
   explicit DirectFile(OpenFile file) : file_(std::move(file)) {}
 
   void append_bytes(std::string_view bytes) override {
-    if (!buffer_) buffer_ = std::make_unique_for_overwrite<Buffer>();
     while (!bytes.empty()) {
       const size_t buffer_offset = written_size_ % kBlockBytes + buffered_size_;
       const size_t count = std::min(bytes.size(), kDirectBufferBytes - buffer_offset);
-      std::memcpy(buffer_->bytes + buffer_offset, bytes.data(), count);
+      if (buffer_offset + count > buffer_.bytes.size()) grow_buffer(buffer_offset + count);
+      std::memcpy(&buffer_.bytes[buffer_offset], bytes.data(), count);
       buffered_size_ += count;
       bytes.remove_prefix(count);
       if (buffer_offset + count == kDirectBufferBytes) flush_buffer();
@@ -219,18 +228,20 @@ class DirectFile final : public WritableFile {
 
   void sync_data() override {
     if (buffered_size_ > 0) flush_buffer();
-    buffer_.reset();
+    buffer_ = {};
     file_.sync_data();
   }
 
  private:
-  // A byte's offset in the buffer and in the file are equal modulo kBlockBytes.
-  struct Buffer {
-    alignas(kBlockBytes) char bytes[kDirectBufferBytes];
-  };
+  // Dozens of files are written at once, and most need only a part of kDirectBufferBytes.
+  void grow_buffer(size_t min_size) {
+    AlignedBuffer grown(std::clamp(4 * buffer_.bytes.size(), min_size, kDirectBufferBytes));
+    std::ranges::copy(buffer_.bytes, grown.bytes.begin());
+    buffer_ = std::move(grown);
+  }
 
   void flush_buffer() {
-    std::string_view bytes(buffer_->bytes + written_size_ % kBlockBytes, std::exchange(buffered_size_, 0));
+    std::string_view bytes(buffer_.bytes.data() + written_size_ % kBlockBytes, std::exchange(buffered_size_, 0));
     if (bytes.size() >= kMinDirectWriteBytes) {
       write_prefix(bytes, (0 - written_size_) % kBlockBytes, /*is_direct=*/false);
       write_prefix(bytes, bytes.size() - bytes.size() % kBlockBytes, /*is_direct=*/true);
@@ -249,7 +260,8 @@ class DirectFile final : public WritableFile {
   OpenFile file_;
   uint64_t written_size_ = 0;
   size_t buffered_size_ = 0;
-  std::unique_ptr<Buffer> buffer_;
+  // A byte's offset in the buffer and in the file are equal modulo kBlockBytes.
+  AlignedBuffer buffer_;
 };
 
 std::unique_ptr<WritableFile> make_writable_file(OpenFile file, WriteMode mode) {

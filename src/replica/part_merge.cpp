@@ -1,6 +1,12 @@
 #include "replica/part_merge.h"
 
 namespace wintrail {
+namespace {
+
+// A smaller source would hold much of itself in the buffers of a bulk read, and may be in the page cache anyway.
+constexpr uint64_t kMinBulkSourceBytes = uint64_t{8} << 20;
+
+}  // namespace
 
 Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vector<VisiblePart> sources,
                                            std::optional<PartSummary> expected) {
@@ -18,7 +24,6 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
       core.context.runtime,
       is_small_merge(sources.size(), source_bytes) ? WorkClass::kSmallMerge : WorkClass::kLargeMerge,
       [&file_system = core.context.file_system, sources, expected, options, writer, is_cancelled, path = core.path,
-       are_sources_cached = core.directory.select_insert_mode() == WriteMode::kCached,
        required_bytes = 2 * source_bytes + core.context.options.reserved_disk_bytes] {
         // Inserts have priority on a disk that is nearly full.
         if (file_system.get_free_bytes(path) < required_bytes) {
@@ -27,7 +32,7 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
         std::vector<std::unique_ptr<PartInput>> files;
         files.reserve(sources.size());
         for (const VisiblePart& source : sources) {
-          const bool is_cached = are_sources_cached && source.part.level == 0;
+          const bool is_cached = source.part.summary.byte_count < kMinBulkSourceBytes;
           files.push_back(std::make_unique<PartInput>(source.part.summary.salt, [&, is_cached] {
             return is_cached ? file_system.open_file(source.file->path) : file_system.open_bulk_file(source.file->path);
           }));
