@@ -54,9 +54,10 @@ void PieceOutbox::send_piece(const InsertPieceRequest& piece, Destination destin
   message.attempts.push_back(std::move(attempt));
   message.charged_bytes += byte_count;
   const bool is_awaited = is_piece_awaited(piece, now);
-  if (is_large || message.charged_bytes >= (offer_flow ? kFullOfferBytes : WriterClient::kMaxPushedMessageBytes)) {
-    return flush_message(key);
-  }
+  held.row_bytes += piece.batch.rows.size();
+  const bool is_full =
+      offer_flow ? message.charged_bytes >= kFullOfferBytes : held.row_bytes >= WriterClient::kMaxPushedMessageBytes;
+  if (is_large || is_full) return flush_message(key);
   if (!is_first_piece && !is_resent && !is_awaited) return;
   const TimePoint flush_time = runtime.get_time() + select_flush_delay(message, is_awaited);
   // Flush times are converted from the wall clock, so those of one flush differ slightly.

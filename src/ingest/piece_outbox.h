@@ -34,6 +34,7 @@ class PieceOutbox {
   using MessageKey = std::tuple<NodeId, bool, uint64_t, uint64_t>;
   struct HeldMessage {
     PieceMessage message;
+    uint64_t row_bytes = 0;
     TimePoint flush_time = kNoDeadline;
     std::optional<TimerId> flush_timer;
   };

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "part/row_batch_format.h"
 #include "part/service_alias.h"
 
 namespace wintrail {
@@ -16,6 +17,36 @@ struct PieceBuilder {
 bool is_service_stored(const ShardRouter& router, uint64_t service_hash, std::span<const FormerGroup> stored_groups) {
   return std::ranges::any_of(router.list_former_groups_of_service(service_hash),
                              [&](const FormerGroup& former) { return std::ranges::count(stored_groups, former) > 0; });
+}
+
+// Returns, for each piece, the group that gets all of its rows and no others, if there is one. A change of the routing
+// moves few services, so most pieces have one.
+std::vector<std::optional<uint32_t>> find_exclusive_groups(std::span<const DecodedPiece> pieces,
+                                                           const ShardRouter& router,
+                                                           std::span<const FormerGroup> stored_groups) {
+  std::vector<std::optional<uint32_t>> groups(pieces.size());
+  std::vector<bool> is_changed(pieces.size());
+  absl::flat_hash_map<uint32_t, size_t> first_piece_indexes;
+  columnar::BatchReader reader;
+  for (size_t index = 0; index < pieces.size(); ++index) {
+    reader.open_batch(pieces[index].rows.get_view());
+    for (const std::string_view service : reader.get_services()) {
+      // An alias row may go to the group of any piece.
+      if (is_alias_key(service)) return std::vector<std::optional<uint32_t>>(pieces.size());
+      const uint64_t service_hash = compute_checksum(service);
+      const uint32_t group = router.select_group_by_hash(service_hash);
+      const size_t first_index = first_piece_indexes.emplace(group, index).first->second;
+      if (first_index != index) is_changed[first_index] = is_changed[index] = true;
+      if (groups[index].value_or(group) != group || is_service_stored(router, service_hash, stored_groups)) {
+        is_changed[index] = true;
+      }
+      groups[index] = group;
+    }
+  }
+  for (size_t index = 0; index < pieces.size(); ++index) {
+    if (is_changed[index]) groups[index].reset();
+  }
+  return groups;
 }
 
 }  // namespace
@@ -43,7 +74,14 @@ std::vector<DecodedPiece> split_pieces(std::span<const DecodedPiece> pieces, con
     entry->second->rows.add_row(row);
     ++entry->second->piece.row_count;
   };
-  for (const DecodedPiece& piece : pieces) visit_batch_rows(piece.rows, add_row);
+  const std::vector<std::optional<uint32_t>> exclusive_groups = find_exclusive_groups(pieces, router, stored_groups);
+  for (size_t index = 0; index < pieces.size(); ++index) {
+    if (const std::optional<uint32_t> group = exclusive_groups[index]) {
+      builders[*group].piece = pieces[index];
+    } else {
+      visit_batch_rows(pieces[index].rows, add_row);
+    }
+  }
   // A repeated alias row does no harm, so these are never left out.
   for (const std::string& key : alias_keys) {
     const auto [alias_key, stored_key] = split_alias_key(key);
@@ -55,7 +93,7 @@ std::vector<DecodedPiece> split_pieces(std::span<const DecodedPiece> pieces, con
   new_pieces.reserve(builders.size());
   for (auto& [group, builder] : builders) {
     builder.piece.group = group;
-    builder.piece.rows = builder.rows.finish();
+    if (builder.piece.rows.empty()) builder.piece.rows = builder.rows.finish();
     new_pieces.push_back(std::move(builder.piece));
   }
   return new_pieces;

@@ -11,7 +11,10 @@ constexpr Duration kRoutingTimeout = 3s;
 Task<Result<BatchReceipt>> send_batch(const std::vector<TestPiece>& pieces, NodeProcess& process) {
   std::vector<DecodedPiece> rows;
   rows.reserve(pieces.size());
-  for (const TestPiece& piece : pieces) rows.push_back({.rows = make_insert_request(piece).batch.rows});
+  for (const TestPiece& piece : pieces) {
+    DecodedPiece& decoded = rows.emplace_back(DecodedPiece{.rows = make_insert_request(piece).batch.rows});
+    visit_batch_rows(decoded.rows, [&](const Row& /*row*/) { ++decoded.row_count; });
+  }
   const ShardRouter& router = process.batch_router->get_router();
   return process.batch_router->send_batch({router, make_insert_request(pieces.front()).batch.key,
                                            split_pieces(rows, router, {}), pieces.front().is_sender_waiting,

@@ -200,6 +200,23 @@ TEST(Routing, SplittingPiecesAgainEqualsDecodingForTheNewRouting) {
   }
 }
 
+TEST(Routing, SplittingKeepsOnlyThePiecesThatStayAloneInAGroup) {
+  std::string body;
+  for (int index = 0; index < 12; ++index) body += fmt::format(R"({{"service":"s{}","message":"m"}}{})", index, '\n');
+  const InsertRequest request{.body = body};
+  const std::vector<DecodedPiece> pieces = decode_request(request, 60).pieces;
+  for (const size_t shard_count : {6, 30, 60, 120}) {
+    const std::vector<DecodedPiece> expected = decode_request(request, shard_count).pieces;
+    const std::vector<DecodedPiece> split = split_pieces(pieces, make_router(shard_count), {});
+    ASSERT_EQ(split.size(), expected.size());
+    for (size_t index = 0; index < split.size(); ++index) {
+      EXPECT_EQ(std::pair(split[index].group, split[index].row_count),
+                std::pair(expected[index].group, expected[index].row_count));
+      if (shard_count == 60) EXPECT_EQ(split[index].rows.data(), pieces[index].rows.data());
+    }
+  }
+}
+
 TEST(Routing, AddsOneAliasRowToTheGroupOfEachServiceName) {
   const ShardRouter router = make_router(4096);
   const std::string line =
