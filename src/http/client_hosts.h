@@ -51,6 +51,7 @@ class ClientHosts {
       if (is_low_priority()) entry_->second.refusal_time = now;
     }
     bool is_host_flooding(TimePoint now) const { return now - kFloodTime < entry_->second.refusal_time; }
+    uint64_t get_host_hash() const { return std::hash<std::string>()(entry_->first); }
     size_t get_host_connection_count() const { return entry_->second.connection_count; }
 
    private:

@@ -30,6 +30,7 @@ struct HttpRequest {
   std::string tenant;
   // Server only: HttpServerOptions::inspect_headers sets this, to give the connection priority. See ClientHosts.
   bool is_insert = false;
+  uint64_t client_host_hash = 0;  // Server only.
   // Server only: the time from the previous response on this connection to this request's first byte.
   std::optional<Duration> connection_idle_time;
   TimePoint connection_start_time;  // Server only.

@@ -132,6 +132,7 @@ Task<bool> HttpSession::serve_request(std::optional<Duration> idle_time) {
   Exchange exchange;
   exchange.request.connection_idle_time = idle_time;
   exchange.request.connection_start_time = start_time_;
+  exchange.request.client_host_hash = host_.get_host_hash();
   exchange.request.connection_tag = connection_tag_;
   if (!co_await receive_request(exchange)) co_return false;
   exchange.finish_receiving();

@@ -22,6 +22,7 @@ struct ReadOptions {
   bool allows_stale = false;
   bool allows_partial = false;
   std::string tenant;  // Empty for the default tenant.
+  uint64_t client_host_hash = 0;
 };
 
 // What an answer reflects, and what it cost.

@@ -37,7 +37,10 @@ void StartVerifier::start_verifying() {
 
 Task<> StartVerifier::run_verification() {
   while (true) {
+    const bool was_awaiting_checkpoint = log_.get_phase() == ReplicaPhase::kAwaitingCheckpoint;
     if (!log_.is_current()) co_await verify_log();
+    // That is progress, not a failure. Until the log is current, a lone peer's reads must ask the store.
+    if (!was_awaiting_checkpoint && log_.get_phase() == ReplicaPhase::kAwaitingCheckpoint) continue;
     if (log_.is_current()) {
       co_await context_.tick.wait_for_notification(kNoDeadline);
     } else {

@@ -121,7 +121,8 @@ ReadOptions QueryParameters::get_read_options() const {
   ReadOptions options{.is_local = get_boolean_parameter(request_, "local"),
                       .allows_stale = get_boolean_parameter(request_, "allow_stale"),
                       .allows_partial = get_boolean_parameter(request_, "allow_partial"),
-                      .tenant = request_.tenant};
+                      .tenant = request_.tenant,
+                      .client_host_hash = request_.client_host_hash};
   if (const auto positions = find_text("min_positions")) options.min_positions = parse_positions(*positions);
   if (const auto shard = find_text("shard")) options.shard = ShardId(parse_unsigned("shard", *shard, UINT32_MAX));
   if (options.is_local && !options.shard) throw_failure(ErrorCode::kBadRequest, "local=true needs the parameter shard");

@@ -24,7 +24,7 @@ class QueryCredits {
   // The credits of one query. Must not outlive the QueryCredits.
   class Holder {
    public:
-    // `shape` is a hash_query_shape.
+    // `shape` identifies the queries of one client host that have one hash_query_shape.
     Holder(QueryCredits& credits, uint64_t tenant_hash, uint64_t shape)
         : credits_(credits), tenant_hash_(tenant_hash), shape_(shape), granted_(credits.runtime_) {}
     Holder(const Holder&) = delete;
