@@ -109,7 +109,10 @@ class SortedRows {
     group_by_service({keys.begin(), ordinary.data()}, segment_groups_[1]);
     group_by_service({ordinary.data() + ordinary.size(), keys.end()}, segment_groups_[2]);
     Buffer<Entry> sorted(keys.size());
-    std::ranges::transform(order_, sorted.begin(), [&](uint32_t row) { return entries_[row]; });
+    for (size_t index = 0; index < order_.size(); ++index) {
+      __builtin_prefetch(&entries_[order_[std::min(index + 32, order_.size() - 1)]]);
+      sorted[index] = entries_[order_[index]];
+    }
     entries_.swap(sorted);
   }
 

@@ -44,7 +44,8 @@ void radix_sort(Buffer<T>& items, unsigned key_bit_count, GetKey get_key) {
   const unsigned max_digit_bits = items.size() < 2048 ? 8 : kMaxDigitBits;
   const unsigned pass_count = (key_bit_count + max_digit_bits - 1) / max_digit_bits;
   const unsigned digit_bits = (key_bit_count + pass_count - 1) / pass_count;
-  Buffer<T> sorted(items.size());
+  // Filling it brings it into the cache faster than the scattered stores would.
+  Buffer<T> sorted(items.size(), T{});
   std::array<uint32_t, size_t{1} << kMaxDigitBits> storage;
   const std::span<uint32_t> offsets(storage.data(), size_t{1} << digit_bits);
   for (unsigned shift = 0; shift < key_bit_count; shift += digit_bits) {

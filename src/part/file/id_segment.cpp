@@ -93,8 +93,11 @@ WINTRAIL_KERNEL Buffer<uint32_t> divide_into_pages(const IdEntries& unsorted, Ke
   for (const uint32_t hash : unsorted.hashes) ++cursors[hash >> layout.page_shift];
   convert_counts_to_offsets(offsets);
 #pragma unroll 4
-  for (const uint16_t* granule_index = unsorted.granule_indexes.data(); const uint32_t hash : unsorted.hashes)
-    keys[cursors[hash >> layout.page_shift]++] = layout.compute_first_key(hash) + *granule_index++;
+  for (const uint16_t* granule_index = unsorted.granule_indexes.data(); const uint32_t hash : unsorted.hashes) {
+    uint32_t* const key = &keys[cursors[hash >> layout.page_shift]++];
+    *key = layout.compute_first_key(hash) + *granule_index++;
+    prefetch_next_line(key);
+  }
   return offsets;
 }
 

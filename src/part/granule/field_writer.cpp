@@ -62,6 +62,8 @@ void FieldEncoder::transpose_records(std::span<const uint32_t> key_columns, std:
       offset = start + size;
       check_format(offset <= end, "a record has fewer values than its shape");
       cells[cursor.position] = {record, (start & cursor.mask) | (hex_rank & ~cursor.mask), size};
+      // The processor follows far fewer streams than a table can have columns.
+      prefetch_next_line(&cells[cursor.position]);
       hex_rank += cursor.mask + 1;
       cursors[key].position = cursor.position + 1;
     }

@@ -107,7 +107,8 @@ void MessageTableWriter::write_variables(ByteBuffer& output, std::span<const uin
   const VariableLayout::Positions positions =
       layout_.locate_variables(*templates_, patterns_.members, template_indexes_);
   const UnstructuredMessages unstructured(*templates_, patterns_.members, template_row_counts_);
-  Variables variables{Buffer<uint32_t>(numbers.size())};
+  // Filled, to bring it into the cache before the scattered stores.
+  Variables variables{Buffer<uint32_t>(numbers.size(), 0)};
   uint32_t* const grouped_numbers = variables.numbers.data();
 #pragma unroll 4
   for (const uint32_t* position = positions.numbers.data(); const uint32_t number : numbers)
