@@ -91,8 +91,8 @@ Task<> ReplicaRegistry::open_leftover_replicas() {
 Task<bool> ReplicaRegistry::is_replaced(ShardId shard) {
   const ReplicaSet replicas = context_->get_placement(shard).replicas;
   const ShardLog& log = replicas_.at(shard)->get_core().log;
-  // A forked map may lack an added shard, and a log that is still being read has an unknown position.
-  if (replicas.empty() || (log.get_epoch() == Epoch(0) && !replicas_.at(shard)->check_open())) co_return false;
+  // A forked map may lack an added shard, and a log that has not been replayed to its end has an unknown position.
+  if (replicas.empty() || !replicas_.at(shard)->check_open()) co_return false;
   for (const NodeId node : replicas) {
     const Position own_position = log.get_position();
     const auto status = co_await call_node(context_->network, node, ReplicaStatusRequest{shard});

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "coordination/placement.h"
+#include "common/record.h"
+#include "replica/local_log.h"
 #include "simulation/scenario.h"
 
 namespace wintrail {
@@ -46,10 +48,7 @@ class Deletion : public Scenario {
         ->pending_work;
   }
 
-  TestPiece secret;
-};
-
-TEST_F(Deletion, CompletesAfterAFormerReplicaThatOpensSlowlyIsRemoved) {
+  void retire_and_kill_third_replica() {
   options.node_count = 4;
   start_with_secret();
   // C saves the map without itself, but keeps its directory until the replicas answer its status requests.
@@ -63,7 +62,29 @@ TEST_F(Deletion, CompletesAfterAFormerReplicaThatOpensSlowlyIsRemoved) {
   cluster->run_for(5s);
   cluster->kill_node(kNodeC);
   cluster->intercept_messages([](const NetworkMessage&) -> Duration { return 0s; });
+  }
 
+  TestPiece secret;
+};
+
+TEST_F(Deletion, FormerReplicaWhoseLogCannotBeReplayedIsKept) {
+  retire_and_kill_third_replica();
+  MemoryFileSystem& disk = cluster->get_disk(kNodeC);
+  const std::string directory = get_shard_directory({});
+  std::string log(*disk.find_contents(directory + "/log"));
+  const LogFileContents contents = parse_log_file(log);
+  ASSERT_FALSE(contents.entries.empty());
+  append_record(log, "\xff");
+  // The checker decodes only the last record.
+  append_record(log, contents.entries.back());
+  replace_file(disk, directory, "log", log);
+  cluster->start_node(kNodeC);
+  cluster->run_for(1min);
+  EXPECT_TRUE(disk.find_contents(directory + "/log"));
+}
+
+TEST_F(Deletion, CompletesAfterAFormerReplicaThatOpensSlowlyIsRemoved) {
+  retire_and_kill_third_replica();
   // The reopened replica stays until its log is read, because that may hold an abandoned branch.
   cluster->set_work_delays(kNodeC, {.disk_delay = 10s});
   cluster->start_node(kNodeC);
