@@ -43,3 +43,35 @@ Wrong turns found while designing it:
   etcd 3.4 binds two hash calls to one gateway path, so the supervisor instead reads its new marker through every member
   and compares value and revision. Only a member that differs from both others discards its disk. This misses a
   divergence that leaves the revision count equal; the replicas' hash chains remain as the defence there.
+
+## Two disks that could not form a quorum
+
+`mix_snapshots_on_five_machines` once ended with one empty coordinator and two that never became ready. Its logs were not kept, and
+seed 1 passed when we ran it again. The epochs in its status showed that the round before had rolled the store back beside a running member.
+`test_coordinators.py` now builds that state, and the old build fails it with the same message.
+
+1. B and C return to snapshots and form a quorum, while A runs on with committed entries that they overwrite.
+2. A follows the new leader's heartbeats, so its status shows a voter and it counts towards linearizable reads. It never commits again.
+   Its supervisor wrote the marker through *any* member and took the store's sequence number as its own, which hid the divergence.
+3. The next fault empties C. A and B commit nothing, and `restore-log` needed two empty members.
+
+The marker now goes through the local member, and every quorum probe is a write. A member whose commit index stands still for two diagnoses while
+the others commit rejoins as a learner. That leaves a window of some seconds, and damaged disks or different memberships stall a store too. So `restore-log` needed a
+way to reach a supervisor whose port etcd holds:
+
+| Option | Verdict |
+|---|---|
+| Supervisors replace the store by themselves | No: only an operator's command may discard it. |
+| `--force-new-cluster` on the longest log | It may keep the diverged history, and the replicas have all that was acknowledged. |
+| The empty member announces the request to the others | There may be no empty member. |
+| Restart after any long loss of quorum | It would prolong an overload, and offer a good disk while a machine is merely down. |
+| **Pause for the lease time once all members have listened for 10 s without a commit** | Chosen. `restore-log` reserves each paused member until it has all three. |
+
+The time counts only while the local peer port answers, which an etcd that is loading or overloaded does not. With one machine gone, one disk
+empty and one intact, the operator must still empty the intact one.
+
+## The space alarm
+
+etcd's `costTxn` adds up only the puts at a transaction's top level, and under `NOSPACE` it refuses only a transaction with a cost. Appends that
+share a request are nested, so they passed. The store could not grow without bound, as we had feared: a separate check compares the file's size with
+the quota. A shared request now has a put in its failure branch, which never runs.

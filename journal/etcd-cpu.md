@@ -60,3 +60,34 @@ At 400 nodes and 600 shards:
 | 4 | 2.6 | 4-6 | 18-317 |
 
 With one thread the leader is saturated. `cluster init` and `cluster up` give etcd one more thread for each 200 shards.
+
+## Back to the cost of release 0.1.0
+
+The lease, the probes of the leader and the polls for alarms had taken an idle store from 33 to 62 ms/s. The figures here are for clusters of three
+nodes side by side, with the supervisors, on a host with two to three runnable threads a core. Two equal clusters differ by up to 15%.
+
+| A request, at 10 a second | CPU of three members, ms |
+|---|---|
+| `GET /version` | up to 0.4 |
+| A linearizable read through the JSON gateway | 1.0 to 1.9 |
+| The same through gRPC | 0.4 to 1.2 |
+| A write, either way | 2.1 to 2.9 |
+
+Raft's heartbeats are half of the idle cost: 0.1.0 took 26 to 32 ms/s with one a second, against 50 to 65.
+
+| Change | Effect |
+|---|---|
+| A lease of 4 s, renewed each second | 2.3 writes and 4.7 reads a second fewer. A cold start takes 1 s more. Any holder answers a challenge, which keeps acquisitions within a second. |
+| The marker is one swap, and its failure prompts the check for alarms | 2.7 requests a second fewer |
+| One follower probes the leader, with `/version`, and only while appends flow | 5 requests a second fewer when idle |
+| Heartbeats every 60 ms | 8 to 13% less |
+| All of these | Idle 37.2 ms/s against 34.2 for 0.1.0; at 20,000 lines/s 54.8 against 43.8 |
+| And a timer slack of 20 ms | **Idle 34.3; at 20,000 lines/s 47.6** (means of four samples) |
+| Backend commits every 5 s | Dropped: no gain when idle, and at 400 nodes a p99 of 459 ms against 183, in one run |
+| `GOGC=400` | Dropped: no gain when idle; at 400 nodes 7% less CPU on the leader for 2.4 times the memory, in one run |
+
+**Under load the store still costs 9% more than in 0.1.0**, for the lease's one write and two reads, and for the probes. Not built:
+
+- The three markers could renew the lease in turn, which would save about 4 ms/s. That needs a second key and staggered writers.
+- At 400 nodes and 600 shards, the JSON gateway and its inner gRPC client are half of the leader's profile, and garbage collection 7%. A gRPC client
+  would remove that half. It needs HTTP/2, and would replace the connection handling that the failover times depend on.

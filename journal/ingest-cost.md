@@ -38,6 +38,8 @@ it alone uses up the 10% of any cluster that needs less than 0.4 cores.
 | The same with a heartbeat every 900 ms | 1.13, 1.13, 1.16 | Dropped. The lease would have to be longer to outlast an election, which delays every cold start, and the limit is still missed. |
 | 12 shards, 28 million lines offered at 400,000 lines/s | 1.12; the nodes 1.06 | One run, on a host so overloaded that both builds reached only 280,000 lines/s. Stored bytes 1.08. |
 
+[etcd-cpu.md](etcd-cpu.md#back-to-the-cost-of-release-010) has the later removal of most of this cost.
+
 ## Nodes
 
 OTLP JSON attributes in the exporters' compact form are now matched by three comparisons. By itself that takes 18 to 19%

@@ -40,3 +40,23 @@ The last change cut the conflicts of `burst-and-storm` by a third or more in thr
 the first version, 5.0 s with one probe a second, and 2.6 and 3.2 s with the present one, on a host with three to five runnable threads a core.
 So **the limit of 2.5 s was missed**. In the first of those, a piece that is handed over after 1.45 s still waits for the same slow leader.
 A partition, a freeze and a power cut took 1.2 to 1.8 s.
+
+### Meeting the limit
+
+Each of the scenario's senders waits for its previous request, so two slow commits in a row add up. The longest acknowledgement, step by step:
+
+| Version | Longest acknowledgement | What the timeline showed |
+|---|---|---|
+| As above | 3.6 s | The takeover began after 1.3 s and took 1 s. Gateways demoted the machine after 2.2 to 3.7 s, because it replied once a second. |
+| One follower sends `/version` probes | 3.3 s | No takeover: it had read the member list before the members had published their URLs. |
+| With that fixed, and pings to a late writer | 1.9 to 3.9 s, in seven trials | A prompt reply or a delayed reference probe postponed the takeover, the starved leader needed 0.6 to 1 s for the transfer, and pieces stayed at a demoted writer. |
+| The follower starts the election itself, the supervisor has etcd's priority, and late pieces leave a demoted writer | 2.0 to 2.4 s, in six trials | Takeovers after 0.62 to 0.85 s, demotions after 1.0 to 2.1 s |
+
+The supervisor posts `MsgTimeoutNow` to its own member's peer port. That is etcd's protocol between members, not its client API. If the
+other follower's log is longer at that moment, the election fails and an ordinary one follows.
+
+### A leader that is only busy
+
+At 20 million lines a second, three healthy coordinators made 11 takeovers in two minutes. A read of the busy leader was compared with an idle
+follower's status, and each taker backed off by itself, so the role rotated. Now a read counts only from 250 ms, and every supervisor backs off at each new term.
+If every leader is slow, the scripted test makes three takeovers in five minutes and at most seven in three hours. This was not run at that scale again.

@@ -5,8 +5,8 @@ namespace wintrail {
 namespace {
 
 // While a Go program is busy, its monitor thread wakes every 20 us. This slack lets it sleep, and saves a third of
-// etcd's CPU. It is under a tenth of the heartbeat interval.
-constexpr Duration kTimerSlack = 5ms;
+// etcd's CPU. It delays a heartbeat by at most a fifteenth of the election timeout.
+constexpr Duration kTimerSlack = 20ms;
 
 void append_security_flags(const SupervisorOptions& options, std::vector<std::string>& arguments) {
   if (!options.uses_tls()) {

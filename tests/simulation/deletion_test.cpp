@@ -1,8 +1,8 @@
 // Deletions against merges, rebuilds, old disks, restore-log and retries. The DeletionChecker also judges each test.
 #include <gmock/gmock.h>
 
-#include "coordination/placement.h"
 #include "common/record.h"
+#include "coordination/placement.h"
 #include "replica/local_log.h"
 #include "simulation/scenario.h"
 
@@ -49,19 +49,19 @@ class Deletion : public Scenario {
   }
 
   void retire_and_kill_third_replica() {
-  options.node_count = 4;
-  start_with_secret();
-  // C saves the map without itself, but keeps its directory until the replicas answer its status requests.
-  cluster->intercept_messages([](const NetworkMessage& message) -> Duration {
-    return message.type == MessageType::kReplicaStatus && message.sender == kNodeC && !message.is_reply ? 1h : 0h;
-  });
-  ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) {
-    if (map.shards[0].retiring_replicas.empty()) start_move(map, {ShardId(0), kNodeC, kNodeD});
-  })));
-  wait_until([&] { return cluster->get_newest_map().shards[0].retiring_replicas.empty(); });
-  cluster->run_for(5s);
-  cluster->kill_node(kNodeC);
-  cluster->intercept_messages([](const NetworkMessage&) -> Duration { return 0s; });
+    options.node_count = 4;
+    start_with_secret();
+    // C saves the map without itself, but keeps its directory until the replicas answer its status requests.
+    cluster->intercept_messages([](const NetworkMessage& message) -> Duration {
+      return message.type == MessageType::kReplicaStatus && message.sender == kNodeC && !message.is_reply ? 1h : 0h;
+    });
+    ASSERT_TRUE(cluster->run_call(cluster->update_map(kNodeA, [](ClusterMap& map) {
+      if (map.shards[0].retiring_replicas.empty()) start_move(map, {ShardId(0), kNodeC, kNodeD});
+    })));
+    wait_until([&] { return cluster->get_newest_map().shards[0].retiring_replicas.empty(); });
+    cluster->run_for(5s);
+    cluster->kill_node(kNodeC);
+    cluster->intercept_messages([](const NetworkMessage&) -> Duration { return 0s; });
   }
 
   TestPiece secret;
