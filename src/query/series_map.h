@@ -55,6 +55,7 @@ class SeriesMap {
   }
 
   State& operator[](uint32_t number) { return entries_[number].state; }
+  const State& operator[](uint32_t number) const { return entries_[number].state; }
   uint32_t size() const { return entries_.size(); }
 
  private:

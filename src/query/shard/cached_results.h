@@ -2,10 +2,11 @@
 // blocks and the times that the cached result does not cover. See journal/query-result-cache.md.
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
-#include "query/messages.h"
+#include "query/shard/row_times.h"
 
 namespace wintrail {
 
@@ -38,20 +39,25 @@ struct WindowHistory {
   uint32_t unaligned_count = 0;  // Advances that were no multiple of the step.
   int64_t max_cost_ns = 0;
   uint64_t bytes_per_bucket = 0;
+  // For a window at arbitrary times: the expected RowTimes::get_weight() of all its rows, and the unit of its times.
+  uint64_t row_weight = 0;
+  int64_t cell_ns = 0;
 };
 
 struct CachedWindow {
   uint64_t get_byte_count() const {
-    return (bounds.capacity() * sizeof(int64_t)) + counts.capacity() + (answer ? answer->size() : 0);
+    return (bounds.capacity() * sizeof(int64_t)) + counts.capacity() + (answer ? answer->size() : 0) +
+           (row_times ? row_times->get_byte_count() : 0);
   }
 
   ResultOrigin origin;
   WindowHistory history;
   // Bucket i is [bounds[i], bounds[i + 1]). Empty if the counts were too large to keep.
   std::vector<int64_t> bounds;
-  std::string counts;                 // From SeriesTable::encode_counts.
-  TimeRange time_range;               // Of the last scan.
-  std::optional<std::string> answer;  // Its counts, unless its buckets are the same as those above.
+  std::string counts;                         // From SeriesTable::encode_counts.
+  TimeRange time_range;                       // Of the last scan.
+  std::optional<std::string> answer;          // Its counts, unless its buckets are the same as those above.
+  std::shared_ptr<const RowTimes> row_times;  // Instead of buckets and counts; see unaligned_count_job.cpp.
 };
 
 struct CachedLines {

@@ -1,6 +1,8 @@
 // Counts a shard's matching lines by series and bucket. With the window cache, it starts from the cached counts, scans
 // only what they lack, and caches the sum.
 
+#include "query/shard/count_job.h"
+
 #include <bit>
 #include <mutex>
 #include <thread>
@@ -9,7 +11,6 @@
 #include "query/count_merger.h"
 #include "query/encoded_counts.h"
 #include "query/shard/granule_counter.h"
-#include "query/shard/plan_pool.h"
 
 namespace wintrail {
 namespace {
@@ -29,17 +30,22 @@ constexpr size_t kClaimsPerScope = 4;
 
 class CountJob : public ScanJob {
  public:
-  CountJob(Slice& slice, CountScan scan)
+  CountJob(Slice& slice, CountScan scan, std::optional<std::vector<PartScope>> scopes)
       : context_(slice.context), scan_(std::move(scan)), plans_(slice, parse_scan_query(scan_)) {
     int64_t length_ns = 0;
     if (scan_.step <= 0s || scan_.range <= 0s ||
         __builtin_sub_overflow(scan_.time_range.max_ns, scan_.time_range.min_ns, &length_ns)) {
       throw_failure(ErrorCode::kBadRequest, "the step and range must be positive, and the time range below 292 years");
     }
-    if (context_.caches->counts.is_enabled() && !lists_label_names()) query_hash_ = hash_query();
-    if (query_hash_ && !may_stop_early()) start_from_cache(length_ns);
-    context_.counted_granules.reset();
-    if (window_ && !window_->cached_bucket_map.empty()) context_.counted_granules.emplace();
+    if (context_.caches->counts.is_enabled() && !lists_label_names())
+      query_hash_ = hash_count_query(context_, plans_, scan_);
+    if (scopes) {
+      scopes_.assign(scopes->rbegin(), scopes->rend());
+      return;
+    }
+    if (query_hash_ && !may_stop_early(scan_)) start_from_cache();
+    if (window_ && !window_->cached_bucket_map.empty() && !context_.counted_granules)
+      context_.counted_granules.emplace();
     if (!is_answer_cached_) list_scopes();
   }
 
@@ -101,7 +107,6 @@ class CountJob : public ScanJob {
   };
 
   bool lists_label_names() const { return scan_.labels.mode == LabelSelection::Mode::kLabelNames; }
-  bool may_stop_early() const { return lists_label_names() || scan_.sufficient_series_count > 0; }
   bool are_result_buckets_planned() const {
     return window_->result_bucket_map.back() + 1 == window_->result_bucket_map.size();
   }
@@ -109,24 +114,9 @@ class CountJob : public ScanJob {
     return std::make_unique<SeriesTable>(context_.memory, context_.is_cancelled, scan_.accumulation);
   }
 
-  // Covers all that decides the counts of given rows.
-  BatchKey hash_query() const {
-    CountScan timeless = scan_;
-    timeless.time_range = {};
-    timeless.step = timeless.range = {};
-    return compute_batch_key(encode_value(std::pair(context_.tenant, plans_.get_services())), encode_value(timeless));
-  }
-
-  void start_from_cache(int64_t length_ns) {
-    // Two panels of one query would otherwise replace each other's buckets.
-    const std::vector<int64_t> shape = {context_.snapshot->shard.value, scan_.step.count(), scan_.range.count(),
-                                        static_cast<int64_t>(std::bit_width(static_cast<uint64_t>(length_ns)))};
-    window_key_ = compute_batch_key(encode_value(*query_hash_), encode_value(shape));
-    cached_ = context_.caches->windows.find_value(window_key_);
-    if (cached_ && context_.may_restart && cached_->origin.history_id == context_.snapshot->history_id &&
-        cached_->origin.blocks.last > context_.snapshot->blocks.last) {
-      throw_failure(kRestartCode, "a later request has cached the counts of newer blocks");
-    }
+  void start_from_cache() {
+    window_key_ = make_window_key(context_, *query_hash_, scan_);
+    cached_ = find_cached_window(context_, window_key_);
     is_answer_cached_ = cached_ && !cached_->bounds.empty() && cached_->origin.is_prefix_of(*context_.snapshot) &&
                         cached_->origin.blocks.last == context_.snapshot->blocks.last &&
                         cached_->time_range.min_ns == scan_.time_range.min_ns &&
@@ -140,7 +130,7 @@ class CountJob : public ScanJob {
       for (const VisiblePart& visible : context_.snapshot->parts) add_part_scope(scopes_, {&visible, scan_.time_range});
     }
     // A table appends the buckets of older parts first most cheaply.
-    if (!may_stop_early()) std::ranges::reverse(scopes_);
+    if (!may_stop_early(scan_)) std::ranges::reverse(scopes_);
   }
 
   // Takes the scanned counts of the blocks up to `last_block`, and returns all their counts in the query's buckets.
@@ -191,7 +181,7 @@ class CountJob : public ScanJob {
     cost_ns_ += initial_remaining_ns - slice.remaining_ns;
 
     const std::scoped_lock lock(table_mutex_);
-    if (may_stop_early() || !has_more || table->get_byte_count() > kMaxSliceTableBytes) {
+    if (may_stop_early(scan_) || !has_more || table->get_byte_count() > kMaxSliceTableBytes) {
       table_->add_table(*table);
       for (; !has_more && !idle_tables_.empty(); idle_tables_.pop_back())
         table_->add_table(*idle_tables_.back().second);
@@ -259,8 +249,9 @@ class CountJob : public ScanJob {
       return true;
     }
     PendingGranules& pending = pending_.back();
-    const size_t min_count =
-        may_stop_early() ? 1 : std::clamp<size_t>(pending.matches.size() / kClaimsPerScope, 1, kMaxClaimedGranuleCount);
+    const size_t min_count = may_stop_early(scan_) ? 1
+                                                   : std::clamp<size_t>(pending.matches.size() / kClaimsPerScope, 1,
+                                                                        kMaxClaimedGranuleCount);
     size_t count = 0;
     while (count < min_count) {
       count += pending.tries_groups
@@ -324,8 +315,32 @@ class CountJob : public ScanJob {
 
 }  // namespace
 
-std::unique_ptr<ScanJob> make_count_job(Slice& slice, CountScan scan) {
-  return std::make_unique<CountJob>(slice, std::move(scan));
+BatchKey hash_count_query(const ScanContext& context, const PlanPool& plans, CountScan scan) {
+  scan.time_range = {};
+  scan.step = scan.range = {};
+  return compute_batch_key(encode_value(std::pair(context.tenant, plans.get_services())), encode_value(scan));
+}
+
+BatchKey make_window_key(const ScanContext& context, BatchKey query_hash, const CountScan& scan) {
+  // Two panels of one query would otherwise replace each other's buckets.
+  const auto length_ns = static_cast<uint64_t>(scan.time_range.max_ns - scan.time_range.min_ns);
+  const std::vector<int64_t> shape = {context.snapshot->shard.value, scan.step.count(), scan.range.count(),
+                                      static_cast<int64_t>(std::bit_width(length_ns))};
+  return compute_batch_key(encode_value(query_hash), encode_value(shape));
+}
+
+std::shared_ptr<const CachedWindow> find_cached_window(const ScanContext& context, BatchKey key) {
+  std::shared_ptr<const CachedWindow> cached = context.caches->windows.find_value(key);
+  if (cached && context.may_restart && cached->origin.history_id == context.snapshot->history_id &&
+      cached->origin.blocks.last > context.snapshot->blocks.last) {
+    throw_failure(kRestartCode, "a later request has cached the counts of newer blocks");
+  }
+  return cached;
+}
+
+std::unique_ptr<ScanJob> make_bucket_count_job(Slice& slice, CountScan scan,
+                                               std::optional<std::vector<PartScope>> scopes) {
+  return std::make_unique<CountJob>(slice, std::move(scan), std::move(scopes));
 }
 
 }  // namespace wintrail

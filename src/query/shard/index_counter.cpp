@@ -27,23 +27,12 @@ uint32_t count_equal_bytes(std::span<const uint8_t> bytes, uint8_t value) {
   return count;
 }
 
-// Returns how many of ascending `times_ns` are at most `max_ns`. With short buckets, that is mostly few.
-size_t count_leading_times(std::span<const int64_t> times_ns, int64_t max_ns) {
-  constexpr size_t kShortCount = 8;
-  size_t end = kShortCount;
-  if (times_ns.size() > end && times_ns[end] > max_ns)
-    return std::ranges::count_if(times_ns.first<kShortCount>(), [=](int64_t time_ns) { return time_ns <= max_ns; });
-  while (end < times_ns.size() && times_ns[end] <= max_ns) end *= 4;
-  return std::ranges::upper_bound(times_ns.first(std::min(end, times_ns.size())), max_ns) - times_ns.begin();
-}
-
 // Returns the timestamps in a slot of TimeHistogram that a row of the part can have.
 TimeRange get_slot_range(int64_t time_slot, const PartSummary& part) {
-  constexpr __int128 kSecondNs = 1'000'000'000;
   const auto clamp_time = [&](__int128 time_ns) {
     return static_cast<int64_t>(std::clamp<__int128>(time_ns, part.min_timestamp_ns, part.max_timestamp_ns));
   };
-  const __int128 second_ns = (time_slot >> 1) * kSecondNs;
+  const __int128 second_ns = __int128{time_slot >> 1} * kSecondNs;
   if (time_slot % 2 == 0) return {clamp_time(second_ns), clamp_time(second_ns)};
   return {clamp_time(second_ns + 1), clamp_time(second_ns + kSecondNs - 1)};
 }

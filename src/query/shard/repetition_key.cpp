@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "common/checksum.h"
+#include "query/shard/count_job.h"
 
 namespace wintrail {
 namespace {
@@ -16,9 +17,6 @@ TimeRange round_time_range(TimeRange range) {
 }  // namespace
 
 std::optional<BatchKey> make_repetition_key(const ShardQueryRequest& request, const QueryOptions& options) {
-  const auto may_stop_early = [](const CountScan& scan) {
-    return scan.labels.mode == LabelSelection::Mode::kLabelNames || scan.sufficient_series_count > 0;
-  };
   std::optional<LogScan> log_scan = request.log_scan;
   const bool is_cached =
       log_scan ? !log_scan->is_forward && !log_scan->after && log_scan->blocks.last == LogScan().blocks.last

@@ -9,9 +9,6 @@
 namespace wintrail {
 namespace {
 
-constexpr int64_t kSecondNs = 1'000'000'000;
-// Sums of times below this cannot overflow. It is in the year 2116.
-constexpr int64_t kMaxTimeNs = int64_t{1} << 62;
 constexpr size_t kMaxBucketCount = 25'000;
 // Up to this many gaps between reused buckets are scanned one by one. More share a pass, which reads whole granules.
 constexpr size_t kMaxGapCount = 4;
@@ -29,8 +26,6 @@ constexpr uint64_t kCostNsPerCellByte = 128;
 constexpr uint64_t kMaxCellBytes = uint64_t{4} << 20;
 constexpr int64_t kMinCellsPerStep = 4;
 constexpr int64_t kMaxCellsPerStep = 64;
-
-bool is_whole_seconds(int64_t time_ns) { return time_ns % kSecondNs == 0; }
 
 // Returns the start of each of the scan's buckets, continued up to `end_ns`, and then `end_ns`.
 std::vector<int64_t> list_bucket_bounds(CountScan scan, int64_t end_ns) {
@@ -58,7 +53,8 @@ class WindowPlanner {
     const std::vector<TimeRange> gaps = find_gaps();
     select_bounds(gaps);
     map_buckets();
-    list_scopes(gaps);
+    plan_.scopes = list_uncached_scopes(snapshot_, {{start_ns_, covered_end_ns_ - 1}}, gaps,
+                                        is_reused_.empty() ? BlockNumber(0) : cached_->origin.blocks.last + 1);
     return std::move(plan_);
   }
 
@@ -242,31 +238,6 @@ class WindowPlanner {
     }
   }
 
-  void list_scopes(const TimeRanges& gaps) {
-    const BlockNumber first_new_block = is_reused_.empty() ? BlockNumber(0) : cached_->origin.blocks.last + 1;
-    const TimeRange covered{start_ns_, covered_end_ns_ - 1};
-    const auto gap_times = std::make_shared<const TimeRanges>(gaps);
-    const auto reused_times = std::make_shared<TimeRanges>();
-    int64_t next_ns = start_ns_;
-    for (const TimeRange gap : gaps) reused_times->push_back({std::exchange(next_ns, gap.max_ns + 1), gap.min_ns - 1});
-    reused_times->push_back({next_ns, covered.max_ns});
-    std::erase_if(*reused_times, [](TimeRange range) { return range.min_ns > range.max_ns; });
-    const auto add_scopes = [&](const VisiblePart& visible, const std::shared_ptr<const TimeRanges>& times,
-                                BlockRange blocks) {
-      if (gaps.size() > kMaxGapCount) return add_part_scope(plan_.scopes, {&visible, covered, blocks, times});
-      for (const TimeRange range : *times) add_part_scope(plan_.scopes, {&visible, range, blocks});
-    };
-    for (const VisiblePart& visible : snapshot_.parts) {
-      if (visible.part.blocks.first >= first_new_block) {
-        add_part_scope(plan_.scopes, {&visible, covered});
-        continue;
-      }
-      add_scopes(visible, gap_times, kAllBlocks);
-      if (visible.part.blocks.last >= first_new_block)
-        add_scopes(visible, reused_times, {first_new_block, kAllBlocks.last});
-    }
-  }
-
   const CountScan& scan_;
   const Snapshot& snapshot_;
   const CachedWindow* cached_;
@@ -290,9 +261,31 @@ void add_part_scope(std::vector<PartScope>& scopes, const PartScope& scope) {
     scopes.push_back(scope);
 }
 
+std::vector<PartScope> list_uncached_scopes(const Snapshot& snapshot, const TimeRanges& covered, const TimeRanges& gaps,
+                                            BlockNumber first_new_block) {
+  std::vector<PartScope> scopes;
+  const auto gap_times = std::make_shared<const TimeRanges>(gaps);
+  const auto reused_times = std::make_shared<const TimeRanges>(subtract_ranges(covered, gaps));
+  const auto add_scopes = [&](const VisiblePart& visible, const std::shared_ptr<const TimeRanges>& times,
+                              BlockRange blocks) {
+    if (gaps.size() > kMaxGapCount)
+      return add_part_scope(scopes, {&visible, {covered[0].min_ns, covered.back().max_ns}, blocks, times});
+    for (const TimeRange range : *times) add_part_scope(scopes, {&visible, range, blocks});
+  };
+  for (const VisiblePart& visible : snapshot.parts) {
+    if (visible.part.blocks.first >= first_new_block) {
+      for (const TimeRange range : covered) add_part_scope(scopes, {&visible, range});
+      continue;
+    }
+    add_scopes(visible, gap_times, kAllBlocks);
+    if (visible.part.blocks.last >= first_new_block)
+      add_scopes(visible, reused_times, {first_new_block, kAllBlocks.last});
+  }
+  return scopes;
+}
+
 std::optional<WindowPlan> plan_window(const CountScan& scan, const Snapshot& snapshot, const CachedWindow* cached) {
-  const TimeRange range = scan.time_range;
-  if (range.min_ns < 0 || range.min_ns > range.max_ns || range.max_ns >= kMaxTimeNs) return std::nullopt;
+  if (!is_window_cacheable(scan.time_range)) return std::nullopt;
   return WindowPlanner(scan, snapshot, cached).make_plan();
 }
 

@@ -10,12 +10,13 @@
 
 namespace wintrail {
 
-// Ascending and disjoint.
-using TimeRanges = std::vector<TimeRange>;
+inline constexpr int64_t kSecondNs = 1'000'000'000;
 
-inline bool overlaps_ranges(const TimeRanges& ranges, int64_t min_ns, int64_t max_ns) {
-  const auto next = std::ranges::lower_bound(ranges, min_ns, {}, &TimeRange::max_ns);
-  return next != ranges.end() && next->min_ns <= max_ns;
+inline bool is_whole_seconds(int64_t time_ns) { return time_ns % kSecondNs == 0; }
+
+// Sums of times before the year 2116 cannot overflow.
+inline bool is_window_cacheable(TimeRange range) {
+  return range.min_ns >= 0 && range.min_ns <= range.max_ns && range.max_ns < int64_t{1} << 62;
 }
 
 // The rows of one part to count.
@@ -38,6 +39,11 @@ struct WindowPlan {
 
 // Appends the scope if a row of the part can be in it.
 void add_part_scope(std::vector<PartScope>& scopes, const PartScope& scope);
+
+// Returns, in block order, the rows of `covered` that a cached result lacks: all those of `gaps`, and the others from
+// `first_new_block` on.
+std::vector<PartScope> list_uncached_scopes(const Snapshot& snapshot, const TimeRanges& covered, const TimeRanges& gaps,
+                                            BlockNumber first_new_block);
 
 // Returns std::nullopt if the scan has too many buckets to be cached. `cached` may be null.
 std::optional<WindowPlan> plan_window(const CountScan& scan, const Snapshot& snapshot, const CachedWindow* cached);

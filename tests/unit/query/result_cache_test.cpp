@@ -198,6 +198,43 @@ TEST(WindowCellTest, RangeQueryAtArbitraryTimesScansOnlyTheCellsThatItsStepsCut)
   }
 }
 
+// The cache sizes select the timestamps of all rows, of those at the ends, and of none.
+TEST(RowTimesTest, WindowsAtArbitraryTimesAreExactAndScanOnlyNewRows) {
+  for (const auto& [cache_bytes, step] :
+       {std::pair(48 << 20, 60s), {48 << 20, 600s}, {1 << 20, 600s}, {50'000, 600s}}) {
+    SCOPED_TRACE(fmt::format("{} bytes, step {}", cache_bytes, step.count()));
+    TestShard shard({.count_cache_bytes = static_cast<uint64_t>(cache_bytes)});
+    SeededRandom random(1);
+    int64_t now_ns = kStartNs;
+    const auto insert_block = [&](int64_t row_count) {
+      std::vector<TestRow> rows(row_count);
+      for (TestRow& row : rows) {
+        // Whole seconds fall on the bounds of cells, and repeat.
+        const int64_t offset_ns = random.draw_index(random.draw_bool(0.05) ? 2000 * kSecondNs : 10 * kSecondNs);
+        row = {now_ns + (random.draw_bool(0.05) ? -offset_ns : offset_ns), fmt::format("s{}", random.draw_index(9)),
+               random.draw_bool(0.5) ? "error" : "info"};
+        if (random.draw_bool(0.3)) row.timestamp_ns -= row.timestamp_ns % kSecondNs;
+      }
+      shard.insert_rows(std::move(rows));
+      now_ns += 10 * kSecondNs;
+      if (random.draw_bool(0.2) && shard.get_part_count() > 3)
+        shard.merge_parts(shard.get_part_count() - 3, shard.get_part_count());
+    };
+    for (int block = 0; block < 60; ++block) insert_block(200);
+    CountScan scan{.query = "{level=`error`}", .step = step, .range = step, .labels = {.names = {"service"}}};
+    int scanless_count = 0;
+    for (int refresh = 0; refresh < 120; ++refresh) {
+      // The burst exceeds every estimate but that of the largest cache.
+      if (refresh % 4 == 0) insert_block(refresh == 100 ? 20'000 : 200);
+      const int64_t end_ns = now_ns - static_cast<int64_t>(random.draw_index(2 * kSecondNs));
+      scan.time_range = {end_ns - (600 * kSecondNs) + 1, end_ns};
+      ASSERT_TRUE(shard.run_scan(scan) == shard.compute_expected(scan)) << "refresh " << refresh;
+      scanless_count += shard.statistics.scanned_line_count == 0 ? 1 : 0;
+    }
+    if (cache_bytes >= 1 << 20) EXPECT_GT(scanless_count, 60);
+  }
+}
+
 TEST(WindowLimitTest, SeriesAfterTheWindowDoNotCountAgainstTheLimit) {
   TestShard shard({.max_series_count = 10});
   std::vector<TestRow> rows = {{kStartNs + 1, "inside"}};

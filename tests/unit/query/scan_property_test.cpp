@@ -264,8 +264,10 @@ void check_seed(uint64_t seed) {
   SCOPED_TRACE(fmt::format("seed {}", seed));
   ScanGenerator generator(seed);
   SeededRandom& random = generator.random;
-  TestShard shard(random.draw_bool(0.2) ? QueryOptions{.count_cache_bytes = 0, .template_cache_bytes = 0}
-                                        : QueryOptions{});
+  TestShard shard(random.draw_bool(0.2)
+                      ? QueryOptions{.count_cache_bytes = 0, .template_cache_bytes = 0}
+                      // A small cache holds the timestamps of only the rows at a window's ends.
+                      : QueryOptions{.count_cache_bytes = random.draw_element<uint64_t>({200'000, 48 << 20})});
   const auto draw_tenant = [&] { return random.draw_bool(0.15) ? "other" : ""; };
   std::vector<CountScan> repeated_scans(3);
   std::ranges::generate(repeated_scans, [&] { return generator.draw_count_scan(); });
