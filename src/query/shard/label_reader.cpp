@@ -49,7 +49,7 @@ LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : gr
   granule.get_slice().add_cost(kColumnCostNs);
   std::string buffer;
   bool has_folded_name = false;
-  Rank stream_labels;
+  Rank stream_labels{.has_stream_labels = true};
   Rank fields;
   for (const ColumnKey& key : granule.get_reader().find_columns(ColumnSource::kFields, label.name_code)) {
     const std::string_view name = get_field_label_name(key.path, buffer);
@@ -113,6 +113,12 @@ LabelColumn LabelReader::read_rank_column(const Rank& rank) {
     if (rank.parser == nullptr && label_.source != LabelSource::kField) {
       column.codes = granule_.map_entries(
           column.codes, [&](uint32_t code) { return column.values[code].empty() ? kAbsentCode : code; });
+    }
+    // A parsed label replaces a stream label that is only a placeholder.
+    if (rank.has_stream_labels && ranks_.back().parser != nullptr) {
+      const std::span values = granule_.allocate_array<std::string_view>(column.values.size());
+      std::ranges::replace_copy(column.values, values.begin(), std::string_view(kPlaceholderService), kUndecidedValue);
+      column.values = values;
     }
     result = overlay_column(result, column, /*is_conflict_undecided=*/true);
   }

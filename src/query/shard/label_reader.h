@@ -35,9 +35,10 @@ class LabelReader {
  private:
   // Keys of equal precedence. If a row has two of them, its value depends on their order.
   struct Rank {
-    absl::InlinedVector<ColumnKey, 2> keys;
+    absl::InlinedVector<ColumnKey, 2> keys;  // Only those of a parser keep their paths.
     const ColumnParser* parser = nullptr;
     LabelColumn unparsed_rows = get_absent_column();
+    bool has_stream_labels = false;
   };
 
   void add_rank(Rank rank);

@@ -297,6 +297,17 @@ TEST(ScanPropertyTest, ScansAgreeWithTheStages) {
   for (uint64_t seed = 1; seed <= 25 && !HasFailure(); ++seed) check_seed(seed);
 }
 
+TEST(ScanPropertyTest, AParsedLabelReplacesAPlaceholderStreamLabel) {
+  TestShard shard;
+  const std::string path = fmt::format("{}service_name", kStreamLabelPrefix);
+  shard.insert_rows({{kStartNs, "unknown_service", "", R"({"service_name":"web"})", {{path, "unknown_service"}}}});
+  const CountScan scan{.query = "{} | json",
+                       .time_range = {kStartNs, kStartNs},
+                       .labels = {.names = {"service_name"}},
+                       .dialect = logql::Dialect::kLoki};
+  EXPECT_EQ(shard.run_scan(scan), (TestShard::Cells{{{"service_name=web\xff", 0}, {1}}}));
+}
+
 // Each value of --gtest_random_seed checks other seeds.
 TEST(ScanPropertyTest, DISABLED_Soak) {
   const uint64_t first_seed = uint64_t{1000} * testing::UnitTest::GetInstance()->random_seed();
