@@ -22,7 +22,7 @@ from field_inputs import END_SECONDS, SEGMENT_COUNT, SEGMENT_SECONDS
 from field_queries import Dataset, Query, make_dashboard_queries, make_datasets
 from harness import HttpClient
 from harness.processes import get_precise_cpu_seconds
-from measure_queries import get_json, summarize_lines, wait_until_idle
+from measure_queries import get_json, make_cluster_cold, summarize_lines, wait_until_idle
 
 RUN_COUNT = 3
 REFRESH_COUNT = 24
@@ -152,7 +152,7 @@ class Comparison:
 
     def measure_cold_query(self, cluster: Cluster, query: Query) -> str:
         """Both systems restart, and their files leave the page cache."""
-        cluster.drop_caches()
+        make_cluster_cold(cluster)
         with start_clickhouse(self.directory / "clickhouse") as clickhouse:
             clickhouse.execute_statements("SELECT count() FROM logs.lines")
             evict_files(clickhouse.directory.glob("**/*"))

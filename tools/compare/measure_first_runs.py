@@ -12,7 +12,8 @@ from pathlib import Path
 
 from cluster import DEFAULT_BIN_DIRECTORY, Cluster, Json, add_cluster_arguments, make_scratch_directory, start_cluster
 from harness import HttpClient
-from measure_queries import START_SECONDS, check_summary, format_runs, get_json, measure_calls, wait_until_idle
+from measure_queries import (START_SECONDS, check_summary, format_runs, get_json, make_cluster_cold, measure_calls,
+                             wait_until_idle)
 
 END_SECONDS = START_SECONDS + 3600
 RUN_COUNT = 3
@@ -68,7 +69,7 @@ def main() -> None:
                 load_lines(cluster, arguments.bin_directory, arguments.lines)
             print("| Query | Cold CPU, ms | Cold latency, ms | Warm CPU, ms | Warm latency, ms |\n" + "|---" * 5 + "|")
             for name in QUERIES:
-                cluster.drop_caches()
+                make_cluster_cold(cluster)
                 # The second run completes the template cache.
                 cold, _, *warm = (measure_query(cluster, name, answers) for _ in range(2 + RUN_COUNT))
                 print(f"| {name} | {cold[0]:.0f} | {cold[1]:.0f} | {format_runs(warm)} |", flush=True)

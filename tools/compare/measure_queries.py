@@ -190,6 +190,12 @@ def wait_until_idle(cluster: Cluster, period_seconds: float = 12) -> None:
             return
 
 
+def make_cluster_cold(cluster: Cluster) -> None:
+    """Empty the caches, and let the work that follows a start end, since it is not that of a query."""
+    cluster.drop_caches()
+    wait_until_idle(cluster, period_seconds=0.5)
+
+
 def measure_calls(pids: list[int], run_query: Callable[[], T], check_answer: Callable[[T], None],
                   min_seconds: float) -> tuple[float, float]:
     """Return the mean CPU time of the processes and the median latency, in ms, over at least one call."""
@@ -234,7 +240,7 @@ def format_runs(runs: list[tuple[float, float]]) -> str:
 def print_query_row(cluster: Cluster, clickhouse: ClickHouse | None, query: Query, cold_run_count: int) -> None:
     cold_runs = []
     for _ in range(cold_run_count):
-        cluster.drop_caches()
+        make_cluster_cold(cluster)
         cold_runs.append(measure_query(cluster, query, 0))
     warm_runs, sql_runs = [], []
     for _ in range(4):
