@@ -52,6 +52,8 @@ Each of the scenario's senders waits for its previous request, so two slow commi
 | With that fixed, and pings to a late writer | 1.9 to 3.9 s, in seven trials | A prompt reply or a delayed reference probe postponed the takeover, the starved leader needed 0.6 to 1 s for the transfer, and pieces stayed at a demoted writer. |
 | The follower starts the election itself, the supervisor has etcd's priority, and late pieces leave a demoted writer | 2.0 to 2.4 s, in six trials | Takeovers after 0.62 to 0.85 s, demotions after 1.0 to 2.1 s |
 
+Three full runs then passed, with 1.82, 1.91 and 2.33 s, so the margin is small.
+
 The supervisor posts `MsgTimeoutNow` to its own member's peer port. That is etcd's protocol between members, not its client API. If the
 other follower's log is longer at that moment, the election fails and an ordinary one follows.
 

@@ -142,7 +142,8 @@ Task<bool> LeaderMonitor::is_leader_slow(ProbeKind kind) {
       reference_probes_.spawn_task(probe_reference(roles_->reference_endpoint));
     }
     min_latency = std::min(min_latency, latency);
-    if (++late_count >= kSlowProbeCount || (late_count > 1 && runtime_.get_time() >= start_time + kMaxSlowTime)) {
+    ++late_count;
+    if (late_count >= kSlowProbeCount || (late_count > 1 && runtime_.get_time() >= start_time + kMaxSlowTime)) {
       co_return HealthScore::is_slow_latency(min_latency, get_reference_latency(), /*margin=*/0s);
     }
   }
