@@ -8,6 +8,7 @@
 #include <list>
 
 #include "common/checksum.h"
+#include "flow_control/decaying_sum.h"
 #include "runtime/async.h"
 
 namespace wintrail {
@@ -29,7 +30,8 @@ inline uint64_t hash_tenant(std::string_view tenant) { return tenant.empty() ? 0
 // All of a tenant's query results together get the share of one service.
 inline Flow make_query_flow(std::string_view tenant) { return {hash_tenant(tenant), UINT64_MAX}; }
 
-// Where a waiter joins the other waiters of its flow. kBehindFront overtakes all but those that joined at kFront.
+// Where a waiter joins the other waiters of its flow. kBehindFront overtakes kBack, and in a long backlog also the
+// earlier kBehindFront, whose clients are likelier to time out.
 enum class QueuePosition : uint8_t { kFront, kBehindFront, kBack };
 
 class FairQueue {
@@ -91,6 +93,8 @@ class FairQueue {
   Runtime& runtime_;
   std::function<bool()> has_capacity_;
   RoundRobin<RoundRobin<Waiters>> tenants_;
+  size_t waiter_count_ = 0;
+  DecayingSum served_count_{1s};
 };
 
 }  // namespace wintrail

@@ -88,7 +88,9 @@ Task<bool> LinkWindow::wait_for_untimed_credit(Flow flow, uint64_t byte_count, U
     const auto stop_counting = [&] { started_count -= std::exchange(is_counted, false) ? 1 : 0; };
     const absl::Cleanup end_wait = stop_counting;
     Credit credit;
-    co_await queue_.wait_for_turn(flow, step_bytes, options.position, deadline, [&] {
+    // Discarding stores nothing, so it gets only one small step in each turn.
+    const uint64_t turn_bytes = flow == kDiscardFlow ? kMaxChunkBytes : step_bytes;
+    co_await queue_.wait_for_turn(flow, turn_bytes, options.position, deadline, [&] {
       if (options.position == QueuePosition::kBehindFront && started_count > 0) return false;
       stop_counting();
       credit = take_credit(step_bytes);
@@ -103,9 +105,9 @@ Task<bool> LinkWindow::wait_for_untimed_credit(Flow flow, uint64_t byte_count, U
   co_return true;
 }
 
-Task<bool> LinkWindow::wait_for_discard_credit(uint64_t byte_count, bool has_started) {
+Task<bool> LinkWindow::wait_for_discard_credit(uint64_t byte_count, bool has_started, Duration timeout) {
   return wait_for_untimed_credit(kDiscardFlow, byte_count,
-                                 {has_started ? QueuePosition::kFront : QueuePosition::kBehindFront});
+                                 {has_started ? QueuePosition::kFront : QueuePosition::kBehindFront, timeout});
 }
 
 Task<> LinkWindow::release_untimed_credits() {

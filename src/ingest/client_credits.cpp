@@ -68,7 +68,7 @@ Task<ClientCredits::Credit> ClientCredits::wait_for_credit(Flow flow, uint64_t b
                                                            std::function<bool()> has_buffer) {
   Credit credit;
   co_await size_classes_[select_size_class(byte_count)].queue.wait_for_turn(
-      flow, byte_count, QueuePosition::kFront, deadline, [&] {
+      flow, byte_count, QueuePosition::kBehindFront, deadline, [&] {
         if (has_buffer()) credit = try_acquire_credit(flow, byte_count);
         return credit != nullptr;
       });

@@ -32,8 +32,7 @@ class ClientCredits {
   bool has_flow_credit(Flow flow) const;
   // Returns null if the request must wait.
   Credit try_acquire_credit(Flow flow, uint64_t byte_count);
-  // Yields null at `deadline`. Within a flow the newest request goes first, because its client is the least likely to
-  // time out. The request also waits until `has_buffer` returns true.
+  // Yields null at `deadline`. The request also waits until `has_buffer` returns true.
   Task<Credit> wait_for_credit(Flow flow, uint64_t byte_count, TimePoint deadline, std::function<bool()> has_buffer);
   // Returns the credit of a request whose rows the writers have taken, which earns more. The `transit_time` on the
   // network is no queueing, and extends the delay that the new credit is worth.

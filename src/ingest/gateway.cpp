@@ -16,12 +16,11 @@ namespace {
 constexpr uint64_t kRequestOverheadBytes = 4 << 10;
 // A service with more unanswered rows than this is busy.
 constexpr uint64_t kBusyServiceBytes = 256 << 10;
-// A busy service's piece is throttled as that service's only if it has this share of its batch. In a batch of many
-// services, its wait would be theirs too.
-constexpr double kMinBusyPieceShare = 0.25;
 
 // How long an upload pauses for the credit of its size class while its own flow has some.
 constexpr Duration kMaxClassPause = 500ms;
+// How long a refused body that has been read waits for the link's credit.
+constexpr Duration kMaxRefusalPause = 2s;
 
 // How long a request waits for credit before it is refused. A refused body is uploaded again, often at once, so the
 // wait also bounds what one connection's retries cost.
@@ -47,14 +46,19 @@ Flow select_flow(const InsertRequest& request, uint64_t byte_count) {
   return {hash_tenant(request.tenant), service_hash + std::bit_width(byte_count)};
 }
 
-// Samples the leading service of a piece by size, so that over many mixed batches each is charged for its own bytes.
-uint64_t sample_service_hash(const DecodedBatch& batch, uint64_t row_bytes, BatchKey key) {
+// Samples a piece by size, so that over many mixed batches each service is charged for its own bytes. Null without rows.
+const DecodedPiece* sample_piece(const DecodedBatch& batch, uint64_t row_bytes, BatchKey key) {
   uint64_t offset = (key.low * row_bytes) >> 32;
   for (const DecodedPiece& piece : batch.pieces) {
-    if (offset < piece.rows.size()) return piece.service_hash;
+    if (offset < piece.rows.size()) return &piece;
     offset -= piece.rows.size();
   }
-  return 0;
+  return nullptr;
+}
+
+// A batch of many services is not throttled as one of them, because that wait would be the others' too.
+bool is_major_piece(const DecodedPiece& piece, uint64_t batch_row_bytes) {
+  return 4 * piece.rows.size() >= batch_row_bytes;
 }
 
 Error make_overload_error(std::string_view buffer_name) {
@@ -129,8 +133,14 @@ class IngestGateway::Pipeline {
       --statistics_.active_request_count;
       credits_.serve_waiters();
     };
+    const uint64_t upload_bytes = request.body.size();
     Result<InsertResult> result = co_await store_batch(std::move(request));
-    if (!result) ++statistics_.failed_request_counts[result.get_error().code];
+    if (result) co_return result;
+    ++statistics_.failed_request_counts[result.get_error().code];
+    // A body of one step has crossed the link without credit, and so will its retry. It pays like any refused body.
+    if (result.get_error().code == ErrorCode::kOverloaded && upload_bytes <= kBodyStepBytes) {
+      co_await link_.wait_for_discard_credit(upload_bytes, /*has_started=*/false, kMaxRefusalPause);
+    }
     co_return result;
   }
 
@@ -210,20 +220,22 @@ class IngestGateway::Pipeline {
                                     [this, &request, byte_count] { return has_piece_buffer(request, byte_count); });
   }
 
-  // Also sets `sender_service_hash`, unless it is null, to the service that is charged.
+  // Also sets `sender_service_hash`, unless it is null, to the service that is charged. A sender of many services
+  // gets a random value instead, and so a flow of its own.
   FairBudget::Reservation reserve_pieces(const DecodedBatch& batch, uint64_t row_bytes, BatchKey key,
                                          uint64_t* sender_service_hash) {
-    const uint64_t service_hash = sample_service_hash(batch, row_bytes, key);
-    if (sender_service_hash != nullptr) *sender_service_hash = service_hash;
+    const DecodedPiece* piece = sample_piece(batch, row_bytes, key);
+    const uint64_t service_hash = piece != nullptr ? piece->service_hash : 0;
+    if (sender_service_hash != nullptr && piece != nullptr) {
+      *sender_service_hash = is_major_piece(*piece, row_bytes) ? service_hash : runtime_.draw_random();
+    }
     return piece_budget_.reserve_bytes(service_hash, row_bytes + (get_charged_bytes(0) * (batch.pieces.size() + 1)));
   }
 
   PieceClass classify_piece(const DecodedPiece& piece, uint64_t batch_row_bytes) const {
     if (piece.rows.size() > WriterClient::kMaxPushedMessageBytes) return PieceClass::kLarge;
-    const bool is_busy =
-        piece.is_single_service &&
-        static_cast<double>(piece.rows.size()) >= kMinBusyPieceShare * static_cast<double>(batch_row_bytes) &&
-        piece_budget_.get_service_bytes(piece.service_hash) > kBusyServiceBytes;
+    const bool is_busy = piece.is_single_service && is_major_piece(piece, batch_row_bytes) &&
+                         piece_budget_.get_service_bytes(piece.service_hash) > kBusyServiceBytes;
     return is_busy ? PieceClass::kBusyService : PieceClass::kOrdinary;
   }
 

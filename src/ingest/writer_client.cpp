@@ -54,9 +54,11 @@ TransferMode WriterClient::select_transfer_mode(NodeId writer, const InsertPiece
   if (piece.shard.value >= guaranteed_rates_.size()) guaranteed_rates_.resize(piece.shard.value + 1);
   GuaranteedRate& rate = guaranteed_rates_[piece.shard.value];
   const bool is_guaranteed = rate.take_bytes(now, byte_count);
-  const bool is_exempt = !has_credit && is_guaranteed && piece.piece_class != PieceClass::kLarge;
-  if (is_exempt || now < state.congestion_end_time) rate.record_throttling(now);
-  if (!is_guaranteed && now < state.congestion_end_time) state.overload_end_time = state.congestion_end_time;
+  // Only offers earn credit, so the guarantee replaces it only while they could earn none.
+  const bool is_congested = now < state.congestion_end_time;
+  const bool is_exempt = is_congested && is_guaranteed && piece.piece_class != PieceClass::kLarge;
+  if (is_congested) rate.record_throttling(now);
+  if (!is_guaranteed && is_congested) state.overload_end_time = state.congestion_end_time;
   // Format version 1 has no offers.
   if (!has_credit && !is_exempt && environment_.directory.get_map()->format_version > 1) {
     return is_guaranteed ? TransferMode::kGuaranteedOffer : TransferMode::kOffer;

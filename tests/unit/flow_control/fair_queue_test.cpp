@@ -52,5 +52,25 @@ TEST_F(FairQueueTest, MixOfServicesGetsEightShares) {
   EXPECT_NEAR((shares[{0, 1}]), 1.0 / 9, 0.01);
 }
 
+TEST_F(FairQueueTest, NewestGoesFirstOnlyInABacklogOfOverASecond) {
+  std::vector<int> order;
+  const auto serve_backlog = [&](int waiter_count) {
+    order.clear();
+    free_bytes = 0;
+    for (int index = 0; index < waiter_count; ++index) {
+      waiters.spawn_task(queue.wait_for_turn({}, 1, QueuePosition::kBehindFront, kNoDeadline, [&order, index] {
+        order.push_back(index);
+        return true;
+      }));
+    }
+    serve_total_bytes();
+  };
+  serve_backlog(3);
+  EXPECT_EQ(order, (std::vector{2, 1, 0}));
+  // Three were served in the last second.
+  serve_backlog(6);
+  EXPECT_EQ(order, (std::vector{5, 4, 0, 1, 2, 3}));
+}
+
 }  // namespace
 }  // namespace wintrail
