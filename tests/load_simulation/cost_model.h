@@ -12,16 +12,6 @@ struct CostModel {
     return Duration(static_cast<int64_t>(nanoseconds_per_byte * static_cast<double>(byte_count)));
   }
 
-  // Makes everything that grows with the load `factor` times as expensive, so that a load which is that much smaller,
-  // and quicker to simulate, has the same utilization.
-  void scale_costs(int factor) {
-    for (Duration* cost : {&request_cost, &handshake_cost, &query_slice_cost}) *cost *= factor;
-    for (double* rate :
-         {&socket_ns_per_byte, &decode_ns_per_byte, &seal_ns_per_byte, &merge_ns_per_byte, &link_ns_per_byte}) {
-      *rate *= factor;
-    }
-  }
-
   Duration callback_cost = 1us;
   Duration wake_up_cost = 15us;
   Duration message_cost = 25us;  // At the sender, and again at the receiver.

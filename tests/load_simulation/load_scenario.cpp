@@ -30,18 +30,18 @@ LatencySummary summarize_latencies(const std::vector<const ClientGroup*>& groups
   return {latencies[latencies.size() * 99 / 100], latencies.back(), failed_attempt_count};
 }
 
-ModeledClusterOptions scale_cluster(const LoadOptions& options) {
-  ModeledClusterOptions cluster = options.cluster;
-  cluster.costs.scale_costs(options.scale);
-  cluster.spread_bytes_per_second /= options.scale;
-  return cluster;
-}
-
 }  // namespace
+
+void LoadOptions::shrink_cluster(uint32_t divisor) {
+  for (uint32_t* count : {&cluster.machine_count, &cluster.node_count, &cluster.shard_count, &cluster.gateway_count,
+                          &agent_count, &storm_client_count, &queries_per_second}) {
+    *count /= divisor;
+  }
+}
 
 LoadScenario::LoadScenario(const LoadOptions& options, bool keeps_connections)
     : options_(options),
-      cluster_(scale_cluster(options)),
+      cluster_(options.cluster),
       readers_(start_clients({.client_count = options.queries_per_second})) {
   start_clients({.client_count = options.agent_count / options.batch_factor,
                  .batch_bytes = kAgentBatchBytes * options.batch_factor,
@@ -50,8 +50,6 @@ LoadScenario::LoadScenario(const LoadOptions& options, bool keeps_connections)
 }
 
 ClientGroup& LoadScenario::start_clients(ClientGroupOptions group) {
-  group.client_count /= options_.scale;
-  group.gateway_count = options_.gateway_count;
   return groups_.emplace_back(cluster_, std::move(group));
 }
 
@@ -71,43 +69,56 @@ void LoadScenario::run_phase(std::string name, Duration duration, PhaseLimits li
 
 void LoadScenario::exit_with_report() {
   cluster_.get_clock().run_for(2500ms);
+  if (options_.prints_timeline) print_timeline();
   fmt::print("{:16} {:>7} {:>5} {:>8} {:>8} {:>8} {:>9} {:>8} {:>6} {:>8} {:>7} {:>9}\n", "phase", "goodput", "storm",
              "ack p99", "ack max", "retries", "query p99", "retries", "cores", "calls/s", "parts/s", "conflicts");
   bool has_passed = true;
   for (const Phase& phase : phases_) has_passed &= report_phase(phase);
-  for (const ClientGroup& group : groups_) {
-    if (!group.get_options().is_ordinary) continue;
-    for (const auto& [message, count] : group.get_failure_counts()) fmt::print("{:8} inserts: {}\n", count, message);
+  for (const ClientGroup* group : list_ordinary_groups()) {
+    for (const auto& [message, count] : group->get_failure_counts()) fmt::print("{:8} inserts: {}\n", count, message);
   }
   std::fflush(stdout);
   std::_Exit(has_passed ? 0 : 1);
+}
+
+std::vector<const ClientGroup*> LoadScenario::list_ordinary_groups() const {
+  std::vector<const ClientGroup*> groups;
+  for (const ClientGroup& group : groups_) {
+    if (group.get_options().is_ordinary) groups.push_back(&group);
+  }
+  return groups;
+}
+
+void LoadScenario::print_timeline() const {
+  fmt::print("{:>6} {:>8} {:>8} {:>8}\n", "second", "ack p99", "ack max", "retries");
+  for (TimePoint time = phases_.front().start_time; time < phases_.back().end_time; time += 1s) {
+    const LatencySummary inserts = summarize_latencies(list_ordinary_groups(), time, time + 1s);
+    fmt::print("{:6} {:6.2f} s {:6.2f} s {:8}\n", (time - phases_.front().start_time) / 1s,
+               convert_to_seconds(inserts.p99), convert_to_seconds(inserts.maximum), inserts.failed_attempt_count);
+  }
 }
 
 bool LoadScenario::report_phase(const Phase& phase) const {
   const auto get_rate = [&](auto total) {
     return static_cast<double>(total) / convert_to_seconds(phase.end_time - phase.start_time);
   };
-  std::vector<const ClientGroup*> ordinary_groups;
   double goodput = 0;
   double storm_goodput = 0;
   for (const ClientGroup& group : groups_) {
     const ClientGroupOptions& clients = group.get_options();
-    if (clients.is_ordinary) ordinary_groups.push_back(&group);
     const auto success_count = std::ranges::count_if(group.get_records(), [&](const RequestRecord& record) {
       return record.success_time >= phase.start_time && record.success_time < phase.end_time;
     });
-    const double group_goodput = get_rate(success_count * clients.batch_bytes * options_.scale) /
+    const double group_goodput = get_rate(success_count * clients.batch_bytes) /
                                  static_cast<double>(kAgentBatchBytes * options_.agent_count);
     goodput += group_goodput;
     if (!clients.service.empty()) storm_goodput += group_goodput;
   }
-  const LatencySummary inserts = summarize_latencies(ordinary_groups, phase.start_time, phase.end_time);
+  const LatencySummary inserts = summarize_latencies(list_ordinary_groups(), phase.start_time, phase.end_time);
   const LatencySummary queries = summarize_latencies({&readers_}, phase.start_time, phase.end_time);
-  // A scaled query is itself slower, and so is each message that it waits behind.
-  const int query_scale = std::max(options_.scale / 2, 1);
   const PhaseLimits& limits = phase.limits;
   const bool has_passed = inserts.p99 <= limits.insert_p99 && inserts.maximum <= limits.insert_maximum &&
-                          queries.p99 / query_scale <= limits.query_p99 && goodput >= limits.min_goodput;
+                          queries.p99 <= limits.query_p99 && goodput >= limits.min_goodput;
   fmt::print("{:16} {:7.2f} {:5.2f} {:6.2f} s {:6.2f} s {:8} {:6.0f} ms {:8} {:6.1f} {:8.0f} {:7.0f} {:9}{}\n",
              phase.name, goodput, storm_goodput, convert_to_seconds(inserts.p99), convert_to_seconds(inserts.maximum),
              inserts.failed_attempt_count, 1000 * convert_to_seconds(queries.p99), queries.failed_attempt_count,

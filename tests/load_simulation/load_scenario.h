@@ -8,13 +8,15 @@
 namespace wintrail {
 
 struct LoadOptions {
+  // Divides the numbers of machines, nodes, shards and clients, so that each machine keeps its load.
+  void shrink_cluster(uint32_t divisor);
+
   ModeledClusterOptions cluster;
-  uint32_t gateway_count = 15;
   uint32_t agent_count = 4000;  // Each sends 125 kB a second, which is 500 lines of 250 bytes.
+  uint32_t storm_client_count = 750;  // Each sends 1 MB of one service a second.
   uint32_t queries_per_second = 500;
   uint32_t batch_factor = 1;  // Multiplies the size of the agents' batches, and divides their count.
-  // Divides every client count. See CostModel::scale_costs.
-  int scale = 1;
+  bool prints_timeline = false;
 };
 
 // For the ordinary clients' requests that were due in one phase.
@@ -34,7 +36,6 @@ class LoadScenario {
 
   const LoadOptions& get_options() const { return options_; }
   ModeledCluster& get_cluster() { return cluster_; }
-  // `group.client_count` is divided by the scale, and `group.gateway_count` is set.
   ClientGroup& start_clients(ClientGroupOptions group);
   void run_phase(std::string name, Duration duration, PhaseLimits limits);
   // Lets the last phase's requests finish, prints the report, and exits with status 1 if a limit was exceeded.
@@ -52,6 +53,8 @@ class LoadScenario {
     uint64_t conflict_count = 0;
   };
 
+  std::vector<const ClientGroup*> list_ordinary_groups() const;
+  void print_timeline() const;
   // Returns false if a limit was exceeded.
   bool report_phase(const Phase& phase) const;
 

@@ -1,3 +1,4 @@
+#include <spdlog/formatter.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -11,7 +12,10 @@ constexpr PhaseLimits kNormalLimits{.insert_p99 = 1200ms, .insert_maximum = 2500
 constexpr PhaseLimits kFaultLimits{.insert_maximum = 2500ms, .query_p99 = 50ms};
 constexpr Duration kOverloadTime = 10s;
 constexpr Duration kRecoveryTime = 10s;
-const ClientGroupOptions kStormClients{.client_count = 750, .batch_bytes = 1'000'000, .service = "storm"};
+
+ClientGroupOptions make_storm_clients(const LoadScenario& scenario) {
+  return {.client_count = scenario.get_options().storm_client_count, .batch_bytes = 1'000'000, .service = "storm"};
+}
 
 void run_recovery(LoadScenario& scenario) {
   scenario.run_phase("recovery", kRecoveryTime, {});
@@ -43,7 +47,7 @@ void run_new_agents(LoadScenario& scenario) {
 
 // One service sends 3M lines a second, which is more than its writers' links carry.
 void run_storm(LoadScenario& scenario) {
-  run_overload(scenario, kStormClients, {.insert_maximum = 2500ms, .min_goodput = 1.5});
+  run_overload(scenario, make_storm_clients(scenario), {.insert_maximum = 2500ms, .min_goodput = 1.5});
 }
 
 // Four times the load: the ordinary services send 2.5 times as much, and one more service 3M lines a second.
@@ -51,7 +55,7 @@ void run_burst_and_storm(LoadScenario& scenario) {
   ClientGroup& agents = scenario.start_clients({.client_count = scenario.get_options().agent_count,
                                                 .batch_bytes = 3 * LoadScenario::kAgentBatchBytes / 2,
                                                 .is_ordinary = true});
-  ClientGroup& storm = scenario.start_clients(kStormClients);
+  ClientGroup& storm = scenario.start_clients(make_storm_clients(scenario));
   scenario.run_phase("overload", 2 * kOverloadTime, {.insert_maximum = 2500ms, .min_goodput = 2.5});
   agents.stop_clients();
   storm.stop_clients();
@@ -114,18 +118,45 @@ void run_bad_machines(LoadScenario& scenario) {
             [](ModeledMachine& machine, bool is_active) { machine.link_ns_per_byte *= is_active ? 16 : 1.0 / 16; });
 }
 
+// A gateway is left with less CPU than its clients need. Nothing checks its health, so only it can make them move.
+void run_slow_gateway(LoadScenario& scenario) {
+  ModeledMachine& machine = scenario.get_cluster().get_gateway(0).runtime.get_machine();
+  machine.stolen_fraction = 0.9;
+  scenario.run_phase("stolen CPU", 4s, {.insert_maximum = 2500ms});
+  scenario.run_phase("  continued", kOverloadTime, {.insert_p99 = 1200ms, .insert_maximum = 2500ms});
+  machine.stolen_fraction = 0;
+  scenario.run_phase("after", 2s, kNormalLimits);
+}
+
+// Stamps log messages with the seconds of the --timeline.
+class VirtualTimeFormatter final : public spdlog::formatter {
+ public:
+  explicit VirtualTimeFormatter(const Runtime& clock) : clock_(clock), start_time_(clock.get_time()) {}
+
+  void format(const spdlog::details::log_msg& message, spdlog::memory_buf_t& output) override {
+    fmt::format_to(std::back_inserter(output), "[{:.3f}] {}\n", convert_to_seconds(clock_.get_time() - start_time_),
+                   message.payload);
+  }
+  std::unique_ptr<formatter> clone() const override { return std::make_unique<VirtualTimeFormatter>(*this); }
+
+ private:
+  const Runtime& clock_;
+  TimePoint start_time_;
+};
+
 int run_load_simulator(int argument_count, char** arguments) {
   const std::map<std::string, void (*)(LoadScenario&)> scenarios = {{"steady", run_steady_load},
                                                                     {"burst", run_burst},
                                                                     {"new-agents", run_new_agents},
                                                                     {"storm", run_storm},
                                                                     {"query-flood", run_query_flood},
-                                                                    {"slow-store", run_slow_store},
+                                                                    {"slow-store", run_slow_store},{"slow-gateway", run_slow_gateway},
                                                                     {"bad-machines", run_bad_machines},
                                                                     {"slow-network", run_slow_network},
                                                                     {"burst-and-storm", run_burst_and_storm}};
   std::string name;
   LoadOptions options;
+  uint32_t divisor = 1;
   bool reconnects = false;
   bool prints_logs = false;
   CLI::App app("Runs gateways, replicas and queries under load, on modeled processors and links.");
@@ -137,17 +168,22 @@ int run_load_simulator(int argument_count, char** arguments) {
   app.add_option("--shards", options.cluster.shard_count);
   app.add_option("--shards-per-group", options.cluster.shards_per_group)->check(CLI::PositiveNumber);
   app.add_option("--spread-threshold", options.cluster.spread_bytes_per_second, "0 keeps the groups fixed");
-  app.add_option("--gateways", options.gateway_count, "The nodes that clients connect to")->check(CLI::PositiveNumber);
+  app.add_option("--gateways", options.cluster.gateway_count, "The nodes that clients connect to")->check(CLI::PositiveNumber);
+  app.add_flag("--dedicated-gateways", options.cluster.has_dedicated_gateways,
+               "Each gateway is a gateway-only node on an additional machine");
   app.add_option("--agents", options.agent_count, "Each sends 500 lines a second");
   app.add_option("--batch-factor", options.batch_factor, "Joins this many agents into one")->check(CLI::Range(1, 200));
   app.add_option("--queries", options.queries_per_second, "Per second");
-  app.add_option("--scale", options.scale, "Divides the load and multiplies its costs")->check(CLI::PositiveNumber);
+  app.add_option("--shrink", divisor, "Divides the cluster and its load")->check(CLI::Range(1, 5));
+  app.add_flag("--timeline", options.prints_timeline, "Print the ordinary clients' latencies for each second");
   app.add_flag("--reconnect", reconnects, "Agents open a connection for each request");
   app.add_flag("--logs", prints_logs, "Print the nodes' logs");
   CLI11_PARSE(app, argument_count, arguments);
 
   if (!prints_logs) spdlog::set_level(spdlog::level::off);
+  options.shrink_cluster(divisor);
   LoadScenario scenario(options, !reconnects);
+  spdlog::set_formatter(std::make_unique<VirtualTimeFormatter>(scenario.get_cluster().get_clock()));
   scenario.run_phase("start", 3s, {});
   scenarios.at(name)(scenario);
   scenario.exit_with_report();

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kClientTimeout = 5s;
 constexpr Duration kRetryDelay = 1s;
 constexpr size_t kMaxConcurrentRequestCount = 3;
+constexpr size_t kDiscardStepBytes = 32 << 10;
 constexpr size_t kDistinctBodyCount = 64;
 constexpr double kServiceCount = 30'000;
 // Costs follow bytes, and long lines are quicker to simulate.
@@ -25,10 +26,19 @@ Task<Status> query_newest_lines(ModeledNode& node, std::string service) {
   co_return result ? Status(Ok{}) : result.get_error();
 }
 
+// As in HttpConnection::read_refused_input.
+Task<> discard_body(ModeledNode& node, std::unique_ptr<ModeledConnection> connection, size_t body_bytes, Future<Ok> done) {
+  for (size_t offset = kDiscardStepBytes; offset < body_bytes; offset += kDiscardStepBytes) {
+    while (!co_await node.flow_control->link.wait_for_discard_credit(kDiscardStepBytes, offset > kDiscardStepBytes)) {
+    }
+    if (offset >= kBodyStepBytes) co_await connection->transmit_bytes(kDiscardStepBytes);
+  }
+  done.set_value({});
+}
+
+// Sets `is_body_read` unless the request is refused before its body.
 Task<Status> upload_batch(ModeledNode& node, const CostModel& costs, ModeledConnection& connection,
-                          InsertRequest request, const std::string& body) {
-  // The socket's buffer receives the first step whether or not the gateway reads it.
-  co_await connection.transmit_bytes(std::min(body.size(), kBodyStepBytes));
+                          InsertRequest request, const std::string& body, bool& is_body_read) {
   co_await sleep_for(node.runtime, 0s);
   for (size_t offset = 0; offset < body.size(); offset += kBodyStepBytes) {
     const size_t step_bytes = std::min(body.size() - offset, kBodyStepBytes);
@@ -40,6 +50,7 @@ Task<Status> upload_batch(ModeledNode& node, const CostModel& costs, ModeledConn
     }
     node.runtime.charge_cpu_time(CostModel::get_byte_cost(costs.socket_ns_per_byte, step_bytes));
   }
+  is_body_read = true;
   request.body = body;
   const Result<InsertResult> result = co_await node.gateway->insert_batch(std::move(request));
   co_return result ? Status(Ok{}) : result.get_error();
@@ -52,7 +63,7 @@ ClientGroup::ClientGroup(ModeledCluster& cluster, ClientGroupOptions options)
   while (bodies_.size() < (options_.service.empty() ? kDistinctBodyCount : 1)) bodies_.push_back(make_body());
   for (size_t index = 0; index < options_.client_count; ++index) {
     tasks_.spawn_task(run_client(
-        clients_.emplace_back(Semaphore(clock_, kMaxConcurrentRequestCount), index % options_.gateway_count)));
+        clients_.emplace_back(Semaphore(clock_, kMaxConcurrentRequestCount), index % cluster.get_options().gateway_count)));
   }
 }
 
@@ -93,8 +104,7 @@ Task<> ClientGroup::retry_request(Client& client) {
     const std::optional<Status> status = co_await attempt.wait_for_result(clock_.get_time() + kClientTimeout);
     if (!status || !*status) record_failure(status ? status->get_error().message : "no response");
     if (!status) {
-      client.gateway_index = random_.draw_bits() % options_.gateway_count;
-      client.idle_connections.clear();
+      move_client(client);
     } else if (!*status) {
       co_await sleep_for(clock_, kRetryDelay);
     } else {
@@ -102,6 +112,11 @@ Task<> ClientGroup::retry_request(Client& client) {
       co_return;
     }
   }
+}
+
+void ClientGroup::move_client(Client& client) {
+  client.gateway_index = random_.draw_bits() % cluster_.get_options().gateway_count;
+  client.idle_connections.clear();
 }
 
 void ClientGroup::record_failure(std::string message) {
@@ -112,10 +127,10 @@ void ClientGroup::record_failure(std::string message) {
 Task<Status> ClientGroup::send_request(Client& client, uint64_t request_id) {
   const CostModel& costs = cluster_.get_options().costs;
   const size_t gateway_index = client.gateway_index;
-  ModeledNode& node = cluster_.get_node(gateway_index);
+  ModeledNode& node = cluster_.get_gateway(gateway_index);
   ModeledRuntime& runtime = node.runtime;
   const bool is_new_connection = client.idle_connections.empty();
-  const auto connection_tag = is_new_connection ? std::make_shared<uint64_t>() : client.idle_connections.back();
+  Connection state = is_new_connection ? Connection{clock_.get_time()} : client.idle_connections.back();
   if (!is_new_connection) client.idle_connections.pop_back();
 
   ModeledConnection connection(clock_, machine_, runtime.get_machine(), costs.link_delay);
@@ -136,12 +151,25 @@ Task<Status> ClientGroup::send_request(Client& client, uint64_t request_id) {
     const InsertRequest request{.idempotency_key = fmt::to_string(request_id),
                                 .tenant = options_.tenant,
                                 .is_sender_waiting = is_new_connection,
-                                .sender_service_hash = connection_tag};
-    status = co_await upload_batch(node, costs, connection, request, bodies_[request_id % bodies_.size()]);
+                                .sender_service_hash = state.tag, .connection_start_time = state.start_time};
+    const std::string& body = bodies_[request_id % bodies_.size()];
+    // The socket's buffer receives the first step whether or not the gateway reads it.
+    co_await connection.transmit_bytes(std::min(body.size(), kBodyStepBytes));
+    if (state.discarded) co_await state.discarded->wait_until(kNoDeadline);
+    bool is_body_read = false;
+    status = co_await upload_batch(node, costs, connection, request, body, is_body_read);
+    if (!is_body_read) {
+      discards_.spawn_task(discard_body(
+          node, std::make_unique<ModeledConnection>(clock_, machine_, runtime.get_machine(), costs.link_delay),
+          body.size(), state.discarded.emplace(clock_)));
+    }
   }
   co_await ModeledConnection(clock_, runtime.get_machine(), machine_, costs.link_delay).transmit_bytes(0);
-  if (options_.keeps_connections && client.gateway_index == gateway_index) {
-    client.idle_connections.push_back(connection_tag);
+  if (client.gateway_index != gateway_index) co_return status;
+  if (node.gateway->get_health().get_demotion_start_time() > state.start_time) {
+    move_client(client);
+  } else if (options_.keeps_connections) {
+    client.idle_connections.push_back(state);
   }
   co_return status;
 }

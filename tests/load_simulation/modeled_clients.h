@@ -1,5 +1,5 @@
 // Open-loop HTTP clients of a ModeledCluster. A client that gets no answer in time closes its connection, and pays for
-// a new one at another gateway. After a refusal it waits a second. It works on three requests at a time, and latency
+// a new one at a random gateway, as it does when its gateway closes one. After a refusal it waits a second. It works on three requests at a time, and latency
 // counts from the time a request was due.
 #pragma once
 
@@ -15,7 +15,6 @@ struct RequestRecord {
 
 struct ClientGroupOptions {
   uint32_t client_count = 0;   // Each makes one request a second.
-  uint32_t gateway_count = 0;  // The first nodes of the cluster.
   // 0 makes the clients ask for the newest lines of a service instead of inserting.
   uint64_t batch_bytes = 0;
   // Empty for batches that mix many services.
@@ -39,17 +38,23 @@ class ClientGroup {
   void stop_clients();
 
  private:
+  struct Connection {
+    TimePoint start_time;
+    std::shared_ptr<uint64_t> tag = std::make_shared<uint64_t>();  // See HttpRequest::connection_tag.
+    // The gateway reads the next request once it has discarded the last refused body.
+    std::optional<Future<Ok>> discarded;
+  };
   struct Client {
     Semaphore request_permits;
     size_t gateway_index = 0;
-    // Each is represented by its HttpRequest::connection_tag.
-    std::vector<std::shared_ptr<uint64_t>> idle_connections;
+    std::vector<Connection> idle_connections;
   };
 
   std::string draw_service();
   std::string make_body();
   Task<> run_client(Client& client);
   Task<> retry_request(Client& client);
+  void move_client(Client& client);
   void record_failure(std::string message);
   Task<Status> send_request(Client& client, uint64_t request_id);
 
@@ -62,6 +67,7 @@ class ClientGroup {
   std::deque<Client> clients_;
   std::deque<RequestRecord> records_;
   std::map<std::string, uint64_t> failure_counts_;
+  TaskScope discards_;
   TaskScope requests_;
   TaskScope tasks_;
 };

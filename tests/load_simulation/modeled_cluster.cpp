@@ -22,6 +22,10 @@ ModeledCluster::ModeledCluster(const ModeledClusterOptions& options)
   for (uint32_t index = 0; index < options.node_count; ++index) {
     map.nodes.push_back({fmt::format("node-{}", index), fmt::format("machine-{}", index % options.machine_count)});
   }
+  for (uint32_t index = 0; options.has_dedicated_gateways && index < options.gateway_count; ++index) {
+    const std::string name = fmt::format("gateway-{}", index);
+    map.nodes.push_back({.name = name, .machine = name, .is_gateway_only = true});
+  }
   place_shards(map, options.shard_count);
   clock_.run_task(initialize_cluster(store_, map)).throw_if_error();
   for (int index = 0; index < kCoordinatorCount; ++index) {
@@ -38,8 +42,10 @@ ModeledCluster::ModeledCluster(const ModeledClusterOptions& options)
     if (starts_request) store_request_end_times_[node] = store_queue_end_time_;
     return TransactionDelays{costs.store_delay + (store_queue_end_time_ - now), costs.store_delay + added_store_delay_};
   });
-  for (NodeId id; id.value < options.node_count; id = id + 1) {
-    ModeledMachine& machine = machines_[id.value % options.machine_count];
+  for (NodeId id; id.value < map.nodes.size(); id = id + 1) {
+    ModeledMachine& machine = map.nodes[id.value].is_gateway_only
+                                  ? machines_.emplace_back(ModeledMachine{.link_ns_per_byte = options.costs.link_ns_per_byte})
+                                  : machines_[id.value % options.machine_count];
     // NOLINTNEXTLINE(modernize-make-unique): the runtime cannot be moved into the aggregate.
     ModeledNode& node = *nodes_.emplace_back(new ModeledNode{{clock_, machine, options_.costs}, MemoryFileSystem()});
     node.runtime.get_machine().set_node_count(options.node_count / options.machine_count);
@@ -48,7 +54,7 @@ ModeledCluster::ModeledCluster(const ModeledClusterOptions& options)
     node.directory.emplace(node.runtime, node.disk, *node.store, map.cluster_id, kDataDirectory).start_polling();
   }
   clock_.run_for(2s);
-  for (NodeId id; id.value < options.node_count; id = id + 1) start_services(id, *nodes_[id.value]);
+  for (NodeId id; id.value < map.nodes.size(); id = id + 1) start_services(id, *nodes_[id.value]);
   clock_.run_for(3s);
 }
 

@@ -16,8 +16,11 @@ struct ModeledClusterOptions {
   uint64_t seed = 1;
   uint32_t machine_count = 30;
   uint32_t node_count = 180;  // Node n is on machine n modulo machine_count.
+  // The first nodes, or else additional gateway-only nodes on machines of their own.
+  uint32_t gateway_count = 15;
+  bool has_dedicated_gateways = false;
   uint32_t shard_count = 60;
-  uint32_t shards_per_group = 6;
+  uint32_t shards_per_group = 2;
   uint64_t spread_bytes_per_second = ReplicaOptions().spread_bytes_per_second;
   CostModel costs;
 };
@@ -41,7 +44,9 @@ class ModeledCluster {
 
   const ModeledClusterOptions& get_options() const { return options_; }
   SimulatedRuntime& get_clock() { return clock_; }
-  ModeledNode& get_node(size_t index) { return *nodes_.at(index); }
+  ModeledNode& get_gateway(size_t index) {
+    return *nodes_.at(index + (options_.has_dedicated_gateways ? options_.node_count : 0));
+  }
   ModeledMachine& get_machine(size_t index) { return machines_.at(index); }
   // Added to each of the store's replies.
   void set_added_store_delay(Duration delay) { added_store_delay_ = delay; }

@@ -25,8 +25,8 @@ void ModeledMachine::add_threads(WorkPriority priority, int count) {
 }
 
 double ModeledMachine::get_slowdown(WorkPriority priority) const {
-  if (running_thread_count <= kCoreCount) return 1;
-  return std::max(1.0, static_cast<double>(running_weight) / (kCoreCount * weights[static_cast<size_t>(priority)]));
+  const double weight_ratio = static_cast<double>(running_weight) / (kCoreCount * weights[static_cast<size_t>(priority)]);
+  return (running_thread_count <= kCoreCount ? 1 : std::max(1.0, weight_ratio)) / (1 - stolen_fraction);
 }
 
 TimePoint ModeledRuntime::get_time() const { return clock_.get_time() + charged_time_; }
@@ -39,6 +39,7 @@ void ModeledRuntime::post_callback(Callback callback) {
   machine_.add_threads(WorkPriority::kInsert, 1);
   const Duration delay = scale_duration(kKernelTimeSlice, machine_.get_slowdown(WorkPriority::kInsert) - 1);
   clock_.schedule_timer(clock_.get_time() + delay, [this] {
+    wake_up_time_ = clock_.get_time();
     charge_cpu_time(costs_.wake_up_cost);
     run_callbacks();
   });
@@ -72,9 +73,9 @@ void ModeledRuntime::run_callbacks() {
   const Duration cost = std::exchange(charged_time_, 0s);
   cpu_time_ += cost;
   const TimePoint now = clock_.get_time();
-  half_load_time_ = std::clamp(half_load_time_, now, now + (2 * kSpareTimeWindow)) + (2 * cost);
   const Duration duration =
       machine_.is_frozen ? kWorkerQuantum : scale_duration(cost, machine_.get_slowdown(WorkPriority::kInsert));
+  half_load_time_ = std::clamp(half_load_time_, now, now + (2 * kSpareTimeWindow)) + (2 * duration);
   clock_.schedule_timer(now + duration, [this] { run_callbacks(); });
 }
 

@@ -27,6 +27,8 @@ struct ModeledMachine {
   int running_thread_count = 0;
   int64_t running_weight = 0;
   bool is_frozen = false;
+  // The share of each core that the hypervisor gives to other machines.
+  double stolen_fraction = 0;
   double link_ns_per_byte = 0;
   Duration added_link_delay{};
   // When each direction of the link has sent all that is queued.
@@ -48,6 +50,7 @@ class ModeledRuntime : public Runtime {
   WorkId submit_work(WorkTag tag, Callback work, Callback on_done) override;
   bool cancel_work(WorkId work) override { return scheduler_.remove_item(work).has_value(); }
   bool has_spare_time() override;
+  Duration get_busy_time() const override { return get_time() - wake_up_time_; }
 
   // Adds to the cost of the callback or work item that is running.
   void charge_cpu_time(Duration cost) { charged_time_ += cost; }
@@ -74,9 +77,10 @@ class ModeledRuntime : public Runtime {
   absl::flat_hash_map<TimerId, Callback> timers_;
   TimerId last_timer_ = 0;
   bool is_awake_ = false;
+  TimePoint wake_up_time_;
   Duration charged_time_{};
   Duration cpu_time_{};
-  // When the event loop's recent CPU time falls back to half of the elapsed time.
+  // When the event loop's recent time awake falls back to half of the elapsed time.
   TimePoint half_load_time_;
   uint64_t unsealed_bytes_ = 0;
   uint64_t unmerged_bytes_ = 0;
