@@ -49,7 +49,8 @@ class LinkWindow {
   // `options.timeout`.
   Task<bool> wait_for_untimed_credit(Flow flow, uint64_t byte_count, UntimedOptions options = {});
   // For the rest of a refused body, which many clients send before they read the refusal. All of those are one flow.
-  Task<bool> wait_for_discard_credit(uint64_t byte_count, bool has_started, Duration timeout = UntimedOptions().timeout);
+  Task<bool> wait_for_discard_credit(uint64_t byte_count, bool has_started,
+                                     Duration timeout = UntimedOptions().timeout);
   // Returns true if an upload is within the GuaranteedRate. None of its steps then waits.
   bool take_upload_guarantee(uint64_t byte_count) { return upload_rate_.take_bytes(runtime_.get_time(), byte_count); }
 

@@ -46,7 +46,8 @@ Flow select_flow(const InsertRequest& request, uint64_t byte_count) {
   return {hash_tenant(request.tenant), service_hash + std::bit_width(byte_count)};
 }
 
-// Samples a piece by size, so that over many mixed batches each service is charged for its own bytes. Null without rows.
+// Samples a piece by size, so that over many mixed batches each service is charged for its own bytes. Null without
+// rows.
 const DecodedPiece* sample_piece(const DecodedBatch& batch, uint64_t row_bytes, BatchKey key) {
   uint64_t offset = (key.low * row_bytes) >> 32;
   for (const DecodedPiece& piece : batch.pieces) {

@@ -109,8 +109,8 @@ bool LoadScenario::report_phase(const Phase& phase) const {
     const auto success_count = std::ranges::count_if(group.get_records(), [&](const RequestRecord& record) {
       return record.success_time >= phase.start_time && record.success_time < phase.end_time;
     });
-    const double group_goodput = get_rate(success_count * clients.batch_bytes) /
-                                 static_cast<double>(kAgentBatchBytes * options_.agent_count);
+    const double group_goodput =
+        get_rate(success_count * clients.batch_bytes) / static_cast<double>(kAgentBatchBytes * options_.agent_count);
     goodput += group_goodput;
     if (!clients.service.empty()) storm_goodput += group_goodput;
   }

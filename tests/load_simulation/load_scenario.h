@@ -12,7 +12,7 @@ struct LoadOptions {
   void shrink_cluster(uint32_t divisor);
 
   ModeledClusterOptions cluster;
-  uint32_t agent_count = 4000;  // Each sends 125 kB a second, which is 500 lines of 250 bytes.
+  uint32_t agent_count = 4000;        // Each sends 125 kB a second, which is 500 lines of 250 bytes.
   uint32_t storm_client_count = 750;  // Each sends 1 MB of one service a second.
   uint32_t queries_per_second = 500;
   uint32_t batch_factor = 1;  // Multiplies the size of the agents' batches, and divides their count.

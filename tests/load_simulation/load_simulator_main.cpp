@@ -145,15 +145,12 @@ class VirtualTimeFormatter final : public spdlog::formatter {
 };
 
 int run_load_simulator(int argument_count, char** arguments) {
-  const std::map<std::string, void (*)(LoadScenario&)> scenarios = {{"steady", run_steady_load},
-                                                                    {"burst", run_burst},
-                                                                    {"new-agents", run_new_agents},
-                                                                    {"storm", run_storm},
-                                                                    {"query-flood", run_query_flood},
-                                                                    {"slow-store", run_slow_store},{"slow-gateway", run_slow_gateway},
-                                                                    {"bad-machines", run_bad_machines},
-                                                                    {"slow-network", run_slow_network},
-                                                                    {"burst-and-storm", run_burst_and_storm}};
+  const std::map<std::string, void (*)(LoadScenario&)> scenarios = {
+      {"steady", run_steady_load},        {"burst", run_burst},
+      {"new-agents", run_new_agents},     {"storm", run_storm},
+      {"query-flood", run_query_flood},   {"slow-store", run_slow_store},
+      {"slow-gateway", run_slow_gateway}, {"bad-machines", run_bad_machines},
+      {"slow-network", run_slow_network}, {"burst-and-storm", run_burst_and_storm}};
   std::string name;
   LoadOptions options;
   uint32_t divisor = 1;
@@ -168,7 +165,8 @@ int run_load_simulator(int argument_count, char** arguments) {
   app.add_option("--shards", options.cluster.shard_count);
   app.add_option("--shards-per-group", options.cluster.shards_per_group)->check(CLI::PositiveNumber);
   app.add_option("--spread-threshold", options.cluster.spread_bytes_per_second, "0 keeps the groups fixed");
-  app.add_option("--gateways", options.cluster.gateway_count, "The nodes that clients connect to")->check(CLI::PositiveNumber);
+  app.add_option("--gateways", options.cluster.gateway_count, "The nodes that clients connect to")
+      ->check(CLI::PositiveNumber);
   app.add_flag("--dedicated-gateways", options.cluster.has_dedicated_gateways,
                "Each gateway is a gateway-only node on an additional machine");
   app.add_option("--agents", options.agent_count, "Each sends 500 lines a second");

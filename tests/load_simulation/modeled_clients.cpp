@@ -27,7 +27,8 @@ Task<Status> query_newest_lines(ModeledNode& node, std::string service) {
 }
 
 // As in HttpConnection::read_refused_input.
-Task<> discard_body(ModeledNode& node, std::unique_ptr<ModeledConnection> connection, size_t body_bytes, Future<Ok> done) {
+Task<> discard_body(ModeledNode& node, std::unique_ptr<ModeledConnection> connection, size_t body_bytes,
+                    Future<Ok> done) {
   for (size_t offset = kDiscardStepBytes; offset < body_bytes; offset += kDiscardStepBytes) {
     while (!co_await node.flow_control->link.wait_for_discard_credit(kDiscardStepBytes, offset > kDiscardStepBytes)) {
     }
@@ -62,8 +63,8 @@ ClientGroup::ClientGroup(ModeledCluster& cluster, ClientGroupOptions options)
     : cluster_(cluster), clock_(cluster.get_clock()), options_(std::move(options)), random_(clock_.draw_random()) {
   while (bodies_.size() < (options_.service.empty() ? kDistinctBodyCount : 1)) bodies_.push_back(make_body());
   for (size_t index = 0; index < options_.client_count; ++index) {
-    tasks_.spawn_task(run_client(
-        clients_.emplace_back(Semaphore(clock_, kMaxConcurrentRequestCount), index % cluster.get_options().gateway_count)));
+    tasks_.spawn_task(run_client(clients_.emplace_back(Semaphore(clock_, kMaxConcurrentRequestCount),
+                                                       index % cluster.get_options().gateway_count)));
   }
 }
 
@@ -151,7 +152,8 @@ Task<Status> ClientGroup::send_request(Client& client, uint64_t request_id) {
     const InsertRequest request{.idempotency_key = fmt::to_string(request_id),
                                 .tenant = options_.tenant,
                                 .is_sender_waiting = is_new_connection,
-                                .sender_service_hash = state.tag, .connection_start_time = state.start_time};
+                                .sender_service_hash = state.tag,
+                                .connection_start_time = state.start_time};
     const std::string& body = bodies_[request_id % bodies_.size()];
     // The socket's buffer receives the first step whether or not the gateway reads it.
     co_await connection.transmit_bytes(std::min(body.size(), kBodyStepBytes));

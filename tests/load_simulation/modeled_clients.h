@@ -1,6 +1,6 @@
 // Open-loop HTTP clients of a ModeledCluster. A client that gets no answer in time closes its connection, and pays for
-// a new one at a random gateway, as it does when its gateway closes one. After a refusal it waits a second. It works on three requests at a time, and latency
-// counts from the time a request was due.
+// a new one at a random gateway, as it does when its gateway closes one. After a refusal it waits a second. It works on
+// three requests at a time, and latency counts from the time a request was due.
 #pragma once
 
 #include "load_simulation/modeled_cluster.h"
@@ -14,7 +14,7 @@ struct RequestRecord {
 };
 
 struct ClientGroupOptions {
-  uint32_t client_count = 0;   // Each makes one request a second.
+  uint32_t client_count = 0;  // Each makes one request a second.
   // 0 makes the clients ask for the newest lines of a service instead of inserting.
   uint64_t batch_bytes = 0;
   // Empty for batches that mix many services.

@@ -43,9 +43,10 @@ ModeledCluster::ModeledCluster(const ModeledClusterOptions& options)
     return TransactionDelays{costs.store_delay + (store_queue_end_time_ - now), costs.store_delay + added_store_delay_};
   });
   for (NodeId id; id.value < map.nodes.size(); id = id + 1) {
-    ModeledMachine& machine = map.nodes[id.value].is_gateway_only
-                                  ? machines_.emplace_back(ModeledMachine{.link_ns_per_byte = options.costs.link_ns_per_byte})
-                                  : machines_[id.value % options.machine_count];
+    ModeledMachine& machine =
+        map.nodes[id.value].is_gateway_only
+            ? machines_.emplace_back(ModeledMachine{.link_ns_per_byte = options.costs.link_ns_per_byte})
+            : machines_[id.value % options.machine_count];
     // NOLINTNEXTLINE(modernize-make-unique): the runtime cannot be moved into the aggregate.
     ModeledNode& node = *nodes_.emplace_back(new ModeledNode{{clock_, machine, options_.costs}, MemoryFileSystem()});
     node.runtime.get_machine().set_node_count(options.node_count / options.machine_count);

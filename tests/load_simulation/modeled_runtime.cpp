@@ -25,7 +25,8 @@ void ModeledMachine::add_threads(WorkPriority priority, int count) {
 }
 
 double ModeledMachine::get_slowdown(WorkPriority priority) const {
-  const double weight_ratio = static_cast<double>(running_weight) / (kCoreCount * weights[static_cast<size_t>(priority)]);
+  const double weight_ratio =
+      static_cast<double>(running_weight) / (kCoreCount * weights[static_cast<size_t>(priority)]);
   return (running_thread_count <= kCoreCount ? 1 : std::max(1.0, weight_ratio)) / (1 - stolen_fraction);
 }
 

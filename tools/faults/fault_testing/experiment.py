@@ -74,24 +74,31 @@ class Experiment:
         return convergence.end_time - convergence.start_time
 
     @contextmanager
-    def run_benchmark(self, name: str, flags: str, urls: list[str] | None = None,
-                      shape: str = "standard") -> Iterator[dict[str, Any]]:
-        """Runs wintrail-bench, which audits its own lines, during the block. Then fills the dict with its report."""
+    def start_benchmark(self, name: str, flags: str, urls: list[str] | None = None,
+                        shape: str = "standard") -> Iterator[subprocess.Popen[bytes]]:
+        """Starts wintrail-bench. The block must end it, unless it raises an exception."""
         report_path = self.settings.output_directory / f"{name}.json"
         command = [str(self.settings.binary_directory / "wintrail-bench"), "run", "--shape", shape,
                    "--duration", "24h", "--json", str(report_path), "--url", ",".join(urls or self.cluster.urls),
                    *self.cluster.launcher.get_credential_flags()]
-        report: dict[str, Any] = {}
         with report_path.with_suffix(".log").open("w") as log:
             with subprocess.Popen(command + flags.split(), stdout=log, stderr=log) as benchmark:
                 try:
-                    yield report
+                    yield benchmark
                 except BaseException:
                     benchmark.kill()
                     raise
-                benchmark.send_signal(signal.SIGINT)
-        self.expect(benchmark.returncode == 0, f"wintrail-bench exited with {benchmark.returncode}: see {log.name}")
-        report.update(json.loads(report_path.read_text()))
+
+    @contextmanager
+    def run_benchmark(self, name: str, flags: str, urls: list[str] | None = None,
+                      shape: str = "standard") -> Iterator[dict[str, Any]]:
+        """Runs wintrail-bench, which audits its own lines, during the block. Then fills the dict with its report."""
+        report: dict[str, Any] = {}
+        with self.start_benchmark(name, flags, urls, shape) as benchmark:
+            yield report
+            benchmark.send_signal(signal.SIGINT)
+        self.expect(benchmark.returncode == 0, f"wintrail-bench exited with {benchmark.returncode}: see {name}.log")
+        report.update(json.loads((self.settings.output_directory / f"{name}.json").read_text()))
 
 
 @dataclass

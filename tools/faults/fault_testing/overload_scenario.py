@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .experiment import Experiment, Layout, Scenario, Settings
 from .history import Storm, get_time
+from .overload_recovery import expect_recovery, expect_recovery_from_flood
 from .responses import describe_request, parse_refusal
 
 STORM_CLIENT_COUNT = 128
@@ -18,6 +19,7 @@ MEMORY_LIMIT_BYTES = (sum(BUFFER_MEBIBYTES.values()) + 512) << 20
 
 LINK_MEGABITS = 500
 BASE_LINES_PER_SECOND = 50_000
+BASE_FLAGS = "--senders 200 --services 3000"
 # Its uploads alone fill a quarter of every link, and its rows need over twice the free rate of its writer's link.
 STORM_LINES_PER_SECOND = 600_000
 # The short run divides the link and both rates by this, so that a slow or sanitized generator still saturates the link.
@@ -25,6 +27,11 @@ SHORT_SCALE_DIVISOR = 10
 
 
 def run_overload(experiment: Experiment) -> None:
+    with expect_recovery(experiment, f"--rate {_scale_rate(BASE_LINES_PER_SECOND, experiment.settings)} {BASE_FLAGS}"):
+        _send_storm(experiment)
+
+
+def _send_storm(experiment: Experiment) -> None:
     cluster = experiment.cluster
     body = "".join(json.dumps({"service": "storm", "message": f"line {index} " + "payload " * 30}) + "\n"
                    for index in range(STORM_LINE_COUNT)).encode()
@@ -60,13 +67,14 @@ def _scale_rate(rate: int, settings: Settings) -> int:
 
 
 def _get_saturated_layout(settings: Settings) -> Layout:
-    return Layout(9, 9, "--threads 2", has_machines=True, link_megabits=_scale_rate(LINK_MEGABITS, settings),
-                  shards_per_group=1)
+    # Spread over all shards, the storm would fit into the links.
+    return Layout(9, 9, "--threads 2 --spread-threshold 0", has_machines=True,
+                  link_megabits=_scale_rate(LINK_MEGABITS, settings), shards_per_group=1)
 
 
 def run_saturated_links(experiment: Experiment) -> None:
     storm_seconds = 8 if experiment.settings.is_short else 30
-    flags = (f"--rate {_scale_rate(BASE_LINES_PER_SECOND, experiment.settings)} --senders 200 --services 3000 "
+    flags = (f"--rate {_scale_rate(BASE_LINES_PER_SECOND, experiment.settings)} {BASE_FLAGS} "
              f"--storm-rate {_scale_rate(STORM_LINES_PER_SECOND, experiment.settings)} "
              f"--storm-start 5s --storm-duration {storm_seconds}s --retry-period 20s")
     with experiment.run_benchmark("load", flags) as report:
@@ -76,6 +84,9 @@ def run_saturated_links(experiment: Experiment) -> None:
     experiment.expect(report["counters"]["refusals"] > 0, "the storm did not overload the cluster")
     experiment.expect_at_most("insert_p99_ms", report["latencies"]["insert"]["p99_ms"], 1200, is_speed=True)
     experiment.expect_at_most("insert_max_ms", report["latencies"]["insert"]["max_ms"], 2500, is_speed=True)
+    expect_recovery_from_flood(experiment, f"--rate {BASE_LINES_PER_SECOND} {BASE_FLAGS}",
+                               f"--rate 1 --senders 1 --storm-rate {2 * STORM_LINES_PER_SECOND} --storm-start 0s "
+                               "--storm-duration 1h")
 
 
 SATURATED_LINKS = Scenario("one service's storm against slow links", _get_saturated_layout, run_saturated_links)

@@ -4,13 +4,15 @@ import statistics
 import time
 
 from .experiment import Experiment, Layout, Scenario
+from .overload_recovery import expect_recovery_from_flood
 from .recorder import RecorderOptions
 
 LINK_MEGABITS = 200
 GATEWAY_COUNT = 2
 LINE_BYTES = 245
 LINK_LINES_PER_SECOND = GATEWAY_COUNT * LINK_MEGABITS * 1_000_000 // 8 // LINE_BYTES
-NORMAL_LOAD_FRACTION = 0.2
+NORMAL_RATE = 0.2 * LINK_LINES_PER_SECOND
+BATCH_FLAGS = "--senders 200 --batch-lines 6000 --services 3000"
 FLOOD_FACTOR = 15
 FLOOD_START_SECONDS = 5
 # A gateway's link also carries the rows of its own replicas.
@@ -19,10 +21,11 @@ MIN_GOODPUT_FRACTION = 0.4
 
 def run_upload_flood(experiment: Experiment) -> None:
     flood_seconds = 6 if experiment.settings.is_short else 40
-    flags = (f"--rate {NORMAL_LOAD_FRACTION * LINK_LINES_PER_SECOND} --senders 200 --batch-lines 6000 --services 3000 "
+    urls = experiment.cluster.urls[-GATEWAY_COUNT:]
+    flags = (f"--rate {NORMAL_RATE} {BATCH_FLAGS} "
              f"--burst-factor {FLOOD_FACTOR} --burst-start {FLOOD_START_SECONDS}s --burst-duration {flood_seconds}s "
              "--retry-period 3m")
-    with experiment.run_benchmark("load", flags, experiment.cluster.urls[-GATEWAY_COUNT:]) as report:
+    with experiment.run_benchmark("load", flags, urls) as report:
         time.sleep(FLOOD_START_SECONDS + flood_seconds + 1)
     goodputs = [second["acknowledged_lines"] / LINK_LINES_PER_SECOND for second in report["timeline"]]
     means = [statistics.mean(goodputs[index:index + 10]) for index in range(0, len(goodputs), 10)]
@@ -31,6 +34,8 @@ def run_upload_flood(experiment: Experiment) -> None:
     experiment.expect_at_most("unused_link_fraction", 1 - statistics.mean(second_half), 1 - MIN_GOODPUT_FRACTION,
                               is_speed=True)
     experiment.expect_at_most("unacknowledged_lines", report["counters"]["unacknowledged_lines"], 0, is_speed=True)
+    expect_recovery_from_flood(experiment, f"--rate {NORMAL_RATE} {BATCH_FLAGS}",
+                               f"--rate {FLOOD_FACTOR * NORMAL_RATE} {BATCH_FLAGS}", urls)
 
 
 UPLOAD_FLOOD = Scenario("large uploads at three times the rate of the gateways' links",
