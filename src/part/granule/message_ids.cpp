@@ -81,7 +81,7 @@ class IdCollector {
 
   WINTRAIL_KERNEL void collect_hashes() {
     Buffer<uint32_t> id_numbers;
-    Buffer<const NumberWord*> id_words;
+    Buffer<uint32_t> id_words;
     ByteBuffer message;
     const uint32_t* numbers = messages_.numbers.data();
     size_t hex_index = 0;
@@ -94,7 +94,7 @@ class IdCollector {
       for (const NumberWord& word : words_.get_span(plan.first_word, plan.word_count)) {
         if (numbers[word.number_index] < word.min_number) continue;
         id_numbers.push_back(numbers[word.number_index]);
-        id_words.push_back(&word);
+        id_words.push_back(&word - words_.data());
       }
       numbers += plan.number_count;
       hex_index += plan.hex_count;
@@ -102,10 +102,11 @@ class IdCollector {
     const Buffer<uint64_t> digits(id_numbers.size());
     format_numbers(id_numbers, digits.data());
     StringList ids;
-    for (const uint64_t* text = digits.data(); const NumberWord* word : id_words) {
-      char* const start = ids.bytes.reserve_tail(word->prefix.size() + kMaxNumberDigits + word->suffix.size());
+    for (const uint64_t* text = digits.data(); const uint32_t word_index : id_words) {
+      const NumberWord& word = words_[word_index];
+      char* const start = ids.bytes.reserve_tail(word.prefix.size() + kMaxNumberDigits + word.suffix.size());
       ids.bytes.set_end(
-          append_short_text(append_number_text(append_short_text(start, word->prefix), *text++), word->suffix));
+          append_short_text(append_number_text(append_short_text(start, word.prefix), *text++), word.suffix));
       ids.offsets.push_back(ids.bytes.size());
     }
     collect_word_hashes(ids, hashes_);
