@@ -15,6 +15,8 @@ constexpr Duration kClientTimeout = 10s;
 // An insert passes the event loop about four times, and its acknowledgement has 200 ms of slack.
 constexpr Duration kMaxDelay = 50ms;
 constexpr size_t kMaxPeerCount = 16;
+// A single one would get all of this node's load, and every handshake.
+constexpr size_t kMinFastPeerCount = 2;
 // In a smaller cluster, a node that reaches no peer is as likely to be the last one running.
 constexpr size_t kMinIsolationNodeCount = 24;
 
@@ -105,7 +107,8 @@ Task<> GatewayHealth::compare_with_peers(bool is_slow) {
   }
   is_isolated_ = !peers.empty() && silent_count == peers.size();
   // More slow gateways have a common cause, and their clients would only overload the rest.
-  const bool may_demote = fast_count > 0 && slow_count <= MachineHealth::get_max_demoted_count(slow_count + fast_count);
+  const bool may_demote =
+      fast_count >= kMinFastPeerCount && slow_count <= MachineHealth::get_max_demoted_count(slow_count + fast_count);
   if (is_slow && may_demote && score_.start_demotion(runtime.get_time())) {
     demotion_start_time_ = runtime.get_time();
     spdlog::warn("sending clients to other gateways for {} s: the event loop is {:.3f} s behind",

@@ -82,10 +82,13 @@ TEST_F(GatewayHealthTest, StaysWhileTheOthersAreNotMuchFaster) {
   EXPECT_TRUE(health->check_health());
 }
 
-TEST_F(GatewayHealthTest, StaysIfClientsUseNoOtherGateway) {
-  std::ranges::fill(replies, GatewayHealthReply{});
+TEST_F(GatewayHealthTest, StaysUnlessClientsUseTwoOtherGateways) {
+  std::fill(replies.begin() + 1, replies.end(), GatewayHealthReply{});
   serve_clients(5s, 200ms);
   EXPECT_TRUE(health->check_health());
+  replies[1] = replies[0];
+  serve_clients(1s, 200ms);
+  EXPECT_FALSE(health->check_health());
 }
 
 TEST_F(GatewayHealthTest, AtMostAFifthOfTheGatewaysAreDemoted) {
