@@ -70,10 +70,10 @@ refusal before the body hit innocent 1 MB batches (12.5 s). It now waits for the
 
 Flows took equal turns, but an offer of mixed services is a few kilobytes and a storm's chunk is 128 KiB or more. Once a busy
 service spread over all writers, ordinary offers were refused: the longest acknowledgement of `burst-and-storm --scale 4` was
-9.8 s. With 16 turns for the mix it is 2.3 s. Turns by bytes would be more exact, and were not built.
+9.8 s. With 16 turns for the mix it was 2.3 s.
 
 At `--scale 8`, with [more flushes on busy links](node-messages.md), seeds 1 to 3 give 2.3, 1.9 and **3.0 s**, so the limit
-of 2.5 s does not always hold. The busy service gets 2.75M of its 3M
+of 2.5 s did not always hold. The busy service gets 2.75M of its 3M
 lines/s. With 15 gateways instead of 30, their
 links cannot carry the burst, and the maximum was 19 s.
 
@@ -82,8 +82,44 @@ links cannot carry the burst, and the maximum was 19 s.
 A shard with one replica for 1.2 s spent the retry budget, and its pieces then trickled out for another 3 s. A refused piece is
 now free once its shard has acknowledged something. Refunding successful retries was the alternative; it ramps up too slowly.
 
-## Open
+## The scaled simulation hid misses
 
-`overload_gateway` has refused one 200 kB request of another service, of 14 and of 21, in two runs on a busy host. It passed before uploads
-could be refused ahead of their body. The suspect is a body of one step whose connection carries the storm's service: refusing it early saves
-nothing, since it has arrived. That was not tried.
+`--scale` divided the load and multiplied the costs, but no threshold in bytes. A gateway's traffic for a shard then fitted its initial credit, and few
+services counted as busy. `--shrink` keeps each machine's load and the true costs instead. It also charges the link for refused bodies. It showed three faults.
+
+**A storm beside narrow services.** Longest acknowledgement of the other services in `burst-and-storm --gateways 30`, at full size with groups of 2:
+
+| Version | Longest | Failed attempts |
+|---|--:|--:|
+| Before, with `--scale 8` | 3.3 s | 0 |
+| Before, unscaled | 20.1 s | 18,750 |
+| Turns of equal bytes | 5.6 s | 366 |
+| A piece counts as a busy service's only with a quarter of its batch; also a newer placement of busy services | 1.5 s | 0 |
+
+Seed 3 gives 1.7 s with the final code. We suspected the storm's rows in shared parts, but with widening off the maximum was 1.3 s. The victims were pieces of 10 kB of the busiest *ordinary* services.
+With narrow groups such a piece holds one service, so it was throttled as that service, and nearly every mixed batch has one.
+
+Equal bytes also gave refused bodies eight times their former turn, and `upload-flood` fell to 39% of the link, below its limit. With one step a turn again it
+gave 46%. That is one run each, so the cause is likely rather than shown.
+
+**A guarantee that never grew.** A piece without credit but within the guarantee was pushed, and counted as throttled. So no offer earned credit, and the guarantee stopped
+rising too. The guarantee now replaces credit only while the writer is congested. In `slow-network --shrink 3`, goodput rose from 0.85 and 0.66 to 0.99 and 0.96 in its two phases.
+Acknowledgements there still take up to 11 s.
+
+**Small refused bodies.** In `new-agents`, bodies of 125 kB fill the links of gateways that also write shards, before anything can pause them. Only holding the
+client longer helps. Modeling the wait for discard credit changed nothing (0.87 to 0.86), because these bodies are refused after they were read. They now pay that
+credit too, which gave 1.07 at a third of the size. **At full size it is 0.90, up from 0.70, and misses the limit of 1.** Clients that time out after 5 s
+and reconnect still send 60% of the link's rate, whatever the gateway does. Gateways on machines of their own reached 1.9 without the change.
+
+## Refused on a guess
+
+`overload_gateway` refused 12 to 29% of another service's 200 kB requests, in three runs of three on a busy host. Its clients share connections, so the gateway
+took the request for the storm's, whose share of the buffer was full. A body of one step is now decoded first, and ten runs of ten passed. The price is that a
+storm of such bodies is refused at once after decoding, instead of after a pause.
+
+## A few requests that starved
+
+When a real cluster's load rose from 5M to 20M lines/s, the median recovered in 3 s, but about a hundred requests took up to 17.6 s at gateways that were not short of CPU.
+We did not reproduce it. Two rules could do that, and both were changed: a mixed batch put its connection in the flow of a sampled service, whose credit may
+suit fewer requests, and a flow served its newest request first even in a short backlog. Together they raised the goodput of `burst --shrink 3` from 1.67 to 2.23,
+although the model of refused bodies changed in the same step.

@@ -22,6 +22,35 @@ The price is that one gateway's mistake gives a shard two writers. Mistakes that
 
 The last change cut the conflicts of `burst-and-storm` by a third or more in three of four seeds, but did not shorten its longest acknowledgement.
 
+## A slow gateway
+
+On separate machines, a gateway lost half of its cores to other tenants, and acknowledgements took up to 16 s while eleven others had room. We
+reproduced it by stopping one of three gateways for 92% of the time, in random pauses of 60 ms, under 600,000 lines/s. Inserts took up to 6.6 s and none was
+refused: they queued in the sockets, where no credit sees them.
+
+| Option | Verdict |
+|---|---|
+| Refuse everything while late | Not built. A client with one URL would get nothing from a gateway that can serve half. |
+| Fail `/ready` whenever late | Not built. A common cause would take all gateways out of the balancer. |
+| Refuse the excess and close each time | Not built. A handshake costs more than the insert. |
+| Close connections after each response while demoted | Not built, for the same reason. |
+| **Compare with the gateways that have clients, fail `/ready`, and close each connection once** | Chosen |
+
+The signal is the time since the event loop last slept, because a saturated loop still runs its timers between slices of the backlog. The loop's test
+for spare time used its CPU time, which stays under a half on a stolen core, so it kept decoding on the saturated thread. It now uses the time awake.
+
+| Longest acknowledgement in each second of the fault | Seconds over 2.5 s, of 24 | Maximum |
+|---|--:|--:|
+| Before | 13 | 6.6 s |
+| Demotion | 4 | 4.8 s |
+| Also 503 instead of a wait for credit, on connections that will close | 2 | 5.0 s |
+
+One run each, on a host with a load average of 20 to 75; another, at 186, was behind before the fault began. The slow seconds follow the fault's start and the gateway's first return, after 10 s: a demoted gateway has no load by which
+to judge itself. In the simulator's `slow-gateway`, which steals 90% evenly, the maximum is 2.0 s, and the p99 is 1.03 s from the fourth second on.
+
+On separate machines, a query flood then demoted one of two gateways, because its loop never slept, and the other got every client: inserts took 25 s.
+A demotion now needs two fast gateways.
+
 ## The store's leader
 
 | Option | Verdict |
