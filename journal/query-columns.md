@@ -64,3 +64,45 @@ builds running at once at a load of 150 to 290. Q1, Q3 and Q7 are medians of fiv
 Q7 was 35% worse, until a scan stopped reading the clock, testing each level's name and looking up the same service for every
 granule. Q1 and Q3 still miss. Q1's profile has more time in decoding the one granule that it returns, and Q3's in making a key for
 each level of each granule. Neither was changed.
+
+## First runs
+
+The expensive kinds of the incident mix took 9 to 27 ns a line from the page cache, and every profile was flat. The host's load of
+50 to 110 moved single timings by 1.5 times, so the changes below are given as shares of the profile (`perf`, `cpu-clock`), and
+the totals are in [query-performance.md](../docs/query-performance.md#first-runs).
+
+| Change | Query | Share before | After |
+|---|---|---|---|
+| Levels are tested 64 rows at a time, and groups are looked up only for selected rows | Errors by host | 12% | 4% |
+| A value that no row has needs no row templates | One customer's lines | 38% | 0 |
+| A single integer needs no division | Status by route | 11% | 5% |
+| A column that nearly all rows have is copied in runs, and per-template bytes expand with `vpermi2b` | Status by route | 16% | 8% |
+| Integers are assigned to histogram slots by vectors | Percentile | 12% | 7% |
+| Timestamps are summed by vectors | Top errors | 15% | 7% |
+| A series shares a cache line with its key | Top customers, 200,000 series | 174 ns a line | 105 |
+| Single lines look their series up in batches, and a granule stays decoded between steps | nginx top paths | 1,670 ns a line | 930 |
+| `regexp` reuses the offsets of a line that differs only in digits | p99 by verb | 1,530 ns a line | 790 |
+
+**Failed: a cursor in a register** for columns with one pattern. The store-to-load dependency was expected to be the cost, but the
+share only went from 13% to 10%; the loads were. Copying runs replaced it.
+
+**Little gain: the prefix decoder.** Hoisting its bounds check, a variant without extra bits, and stopping the compiler from
+spilling lengths left it at 20 to 30% of these queries.
+
+**Roofline.** A filter and a grouping on parsed labels must decode two prefix-coded columns (2 to 3 ns a line on this host) and
+copy their sections from the kernel (2 ns). The prototype's 0.04 to 4 ns had neither. Less needs bit-packed columns, which are
+larger, or counts that merges store.
+
+**`pattern` stays below ClickHouse.** In real access logs nearly every line is its own template. Decompressing those and locating their
+numbers is a quarter of the query, and about equals all that ClickHouse needs. So matching once for each template would reach a
+ratio of about 1 at best, and was not built.
+
+**High cardinality.** What is left is two cache misses for each row, in one table for each of up to 8 threads, which all grow to the
+full size and are then merged (about 30% together). Partitioning the keys by hash would remove both, and was not built.
+
+**A wrong answer** that a longer run of the property test found: a parsed label replaces a stream label with the placeholder value
+`unknown_service`, but its column form kept the placeholder.
+
+**Q1 and Q3** were brought back to the cost of 0.1.0 without touching their fixed costs, which the profiles showed to be equal. Q1 had put
+every granule of the service into its heap, as entries that had grown; it now holds groups of 32. Q3 made a key for each level of
+each granule; levels now keep their series.

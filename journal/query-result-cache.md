@@ -63,8 +63,24 @@ of 40 s each, at a load of about 110.
 | Top errors of all services | 17 ms | The start cuts a run of every small service. Their error timestamps are cached. |
 | Top services by a field, over 5 minutes | 58 ms | The same, with nothing cached for the edge |
 
-The roofline is the matching rows near the bounds, which are few. Reaching it needs their timestamps in the cached result, which
-was not built.
+The roofline is the matching rows near the bounds, which are few. So a count that repeats at arbitrary times now caches **the timestamps
+of its matching rows**, if they are under about 100,000, and gets any buckets from them. An instant query with more keeps those of three cells
+at its ends, and its middle becomes an aligned query. The first run is unchanged, so a query that never repeats pays nothing.
+
+Mean CPU milliseconds of a refresh, on 54M incident lines without ingest, for a window that moves by 0.31 s. One run at a load of 60,
+with the changes of [query-columns.md](query-columns.md#first-runs):
+
+| Query | Before | After | Cached as |
+|---|---|---|---|
+| Top statuses | 28.6 | 0.7 | Timestamps |
+| Top errors | 3.4 | 1.7 | Timestamps at the ends |
+| Errors by host, a service of 1.6M lines | 26.7 | 3.4 | Timestamps |
+| Status by route, the same | 7.9 | 0.7 | Timestamps |
+| Errors by host, a service of 11.5M lines | 24.5 | 22.4 | Cells |
+| Status by route, the same | 15.8 | 10.3 | Cells |
+
+Making a bound of each timestamp would have needed no new structure, but planning sorts all bounds on each request. Percentiles, and
+range queries with more matches, still scan a cell at each step. The whole mix was not measured again with such windows.
 
 ## Refreshes that miss their target
 

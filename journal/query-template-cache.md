@@ -87,3 +87,9 @@ Worker CPU for one shard request on 130M lines, one run each, on a shared VM at 
 - **A word of a stack trace's frames** scans every granule whose traces have it. Whole templates counted those while traces were few.
 - **Summaries are not stored**, so each replica builds them after a start or a failover, at about twice the cost of a scan.
 - **A substring with digits** depends on the variables, so summaries only skip the groups that lack its text.
+
+## Hints for the granules that are scanned
+
+Five sixths of a search of all services was the scan of granules that the window cuts, and 30% was decompressing the lines of their
+stack traces. Such a granule usually has a summary, which cannot count it, but proves that no line has the word, or that no row has
+the word of a negated filter. The scan now skips those. The remainder is flat: templates 10%, system calls 17%, timestamps 8%.
