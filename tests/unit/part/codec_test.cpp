@@ -145,6 +145,7 @@ TEST(ByteLookup, ReadsTablesOfEverySize) {
     for (uint8_t& byte : table) byte = random.draw_bits();
     std::vector<uint32_t> indexes(random.draw_index(300));
     std::vector<uint8_t> expected;
+    expected.reserve(indexes.size());
     for (uint32_t& index : indexes) expected.push_back(table[index = random.draw_index(size)]);
     std::vector<uint8_t> actual(indexes.size());
     look_up_bytes(table, indexes, actual.data());
