@@ -128,4 +128,5 @@ alone. The limit and the scenario are unchanged.
 With byte credits and the CPU scheduler, on a quiet 8-core machine, the ratios were 1.03, **4.47 and 2.16**, so the limit is still missed. The
 excess is in the clone's first two seconds (72 to 94 ms, against 15 to 17). A profile of the whole clone shows no single cost: the peer's
 event loop uses a quarter of a core, spread over transfers, probes and inserts. Those seconds also hold the start of the rebuilding node, which
-is then the only peer for freshness probes, and the first queries for the shards of the killed one. Neither was isolated.
+is then the only peer for freshness probes, and the first queries for the shards of the killed one. Neither was isolated then;
+[query-latency.md](query-latency.md) has the trace.

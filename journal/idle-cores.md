@@ -1,5 +1,7 @@
 # Queries on a saturated machine
 
+`CoreGate` is **superseded** by [weights that the nodes divide](cpu-scheduler.md#removing-the-throttles).
+
 ## Problem
 
 The first run of the new data path on separate machines (180 nodes on 30 machines of 4 vCPUs, TLS, 2M lines/s of the incident
