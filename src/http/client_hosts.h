@@ -36,8 +36,8 @@ class ClientHosts {
 
     void record_request(bool is_insert) {
       if (std::exchange(is_insert_, is_insert) == is_insert) return;
-      size_t& count = entry_->second.insert_connection_count;
-      count = is_insert ? count + 1 : count - 1;
+      for (size_t* count : {&entry_->second.insert_connection_count, &hosts_.insert_connection_count_})
+        *count = is_insert ? *count + 1 : *count - 1;
     }
     // True if its last request was no insert, and its host has far more such connections than a shipper keeps in
     // reserve.
@@ -60,11 +60,14 @@ class ClientHosts {
     bool is_insert_ = false;
   };
 
+  bool has_insert_connections() const { return insert_connection_count_ > 0; }
+
  private:
   static constexpr Duration kFloodTime = 2s;
   static constexpr size_t kFreeConnectionCount = 64;
   static constexpr size_t kConnectionsPerInsertConnection = 5;
 
+  size_t insert_connection_count_ = 0;
   std::unordered_map<std::string, Host> hosts_;  // By address. Its entries never move.
 };
 

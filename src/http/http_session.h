@@ -19,8 +19,8 @@ struct HttpServerContext {
   const HttpServerOptions options;
   FairBudget body_budget;
   BatchPoller poller{loop, [this] { return is_busy(); }};
-  DeferredPoller deferred_poller{loop};
   ClientHosts hosts;
+  DeferredPoller deferred_poller{loop, [this] { return hosts.has_insert_connections(); }};
   size_t active_request_count = 0;
   size_t handshake_count = 0;  // Of unfinished TLS handshakes.
   bool is_stopping = false;

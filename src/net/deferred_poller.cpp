@@ -10,14 +10,26 @@ namespace {
 
 constexpr Duration kMinSliceTime = 100us;
 constexpr Duration kMaxSliceTime = 5ms;
+constexpr int kShareDivisor = 6;
+// The share of this long can be used at once, so that a light load never waits.
+constexpr Duration kBurstTime = 200ms;
+constexpr Duration kMinPauseTime = 5ms;
 
 }  // namespace
 
-DeferredPoller::DeferredPoller(EventLoop& loop) : loop_(loop) {
-  loop_.get_poller().set_interest(poller_.get_descriptor(), EPOLLIN, this);
+DeferredPoller::DeferredPoller(EventLoop& loop, std::function<bool()> is_limited)
+    : loop_(loop), is_limited_(std::move(is_limited)) {
+  set_paused(false);
 }
 
-DeferredPoller::~DeferredPoller() { loop_.get_poller().set_interest(poller_.get_descriptor(), 0, nullptr); }
+DeferredPoller::~DeferredPoller() {
+  if (resume_timer_) loop_.cancel_timer(*resume_timer_);
+  set_paused(true);
+}
+
+void DeferredPoller::set_paused(bool is_paused) {
+  loop_.get_poller().set_interest(poller_.get_descriptor(), is_paused ? 0U : EPOLLIN, this);
+}
 
 Duration DeferredPoller::get_backlog_time() const {
   return backlog_start_time_ ? loop_.get_time() - *backlog_start_time_ : 0s;
@@ -26,7 +38,7 @@ Duration DeferredPoller::get_backlog_time() const {
 bool DeferredPoller::handle_events(uint32_t /*events*/) {
   const TimePoint start_time = loop_.get_time();
   const Duration other_work_time = backlog_start_time_ ? start_time - slice_end_time_ : 0s;
-  const TimePoint deadline = start_time + std::clamp<Duration>(other_work_time / 3, kMinSliceTime, kMaxSliceTime);
+  const TimePoint deadline = start_time + std::clamp<Duration>(other_work_time / (kShareDivisor - 1), kMinSliceTime, kMaxSliceTime);
   backlog_start_time_ = backlog_start_time_.value_or(start_time);
   do {
     std::array<epoll_event, 2> events;
@@ -38,6 +50,12 @@ bool DeferredPoller::handle_events(uint32_t /*events*/) {
   // Unlike epoll_wait, this does not move a ready socket to the end of the set's queue.
   if (pollfd set{poller_.get_descriptor(), POLLIN}; backlog_start_time_ && poll(&set, 1, 0) == 0)
     backlog_start_time_.reset();
+  if (!is_limited_()) return true;
+  paid_time_ = std::max(paid_time_, start_time) + (kShareDivisor * std::min(slice_end_time_ - start_time, kMaxSliceTime));
+  if (paid_time_ > slice_end_time_ + kBurstTime) {
+    set_paused(true);
+    resume_timer_ = loop_.schedule_timer(paid_time_ - kBurstTime + kMinPauseTime, [this] { set_paused(false); });
+  }
   return true;
 }
 

@@ -1,9 +1,10 @@
 // An epoll set of low priority, for sockets that may be ready in thousands.
 //
-// Each turn of the event loop serves only a few of them, so its other sockets never wait behind a flood. They get a
-// quarter of a saturated loop, and all of its idle time. See journal/query-credits.md.
+// Each turn of the event loop serves only a few of them, so its other sockets never wait behind a flood. The share
+// also bounds what they cost the machine in handshakes and packets. See journal/query-credits.md.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "runtime/event_loop.h"
@@ -14,8 +15,8 @@ namespace wintrail {
 // For the event loop thread. Must outlive its sockets.
 class DeferredPoller final : private Poller::Watcher {
  public:
-  // Throws Failure.
-  explicit DeferredPoller(EventLoop& loop);
+  // While `is_limited` returns true, the sockets get a sixth of the time even if the loop is idle. Throws Failure.
+  DeferredPoller(EventLoop& loop, std::function<bool()> is_limited);
   DeferredPoller(const DeferredPoller&) = delete;
   DeferredPoller& operator=(const DeferredPoller&) = delete;
   ~DeferredPoller();
@@ -26,11 +27,16 @@ class DeferredPoller final : private Poller::Watcher {
 
  private:
   bool handle_events(uint32_t events) override;
+  void set_paused(bool is_paused);
 
   EventLoop& loop_;
+  std::function<bool()> is_limited_;
   Poller poller_;
   std::optional<TimePoint> backlog_start_time_;
   TimePoint slice_end_time_;
+  // When the share will have paid for the slices so far.
+  TimePoint paid_time_;
+  std::optional<TimerId> resume_timer_;
 };
 
 }  // namespace wintrail

@@ -54,6 +54,8 @@ WorkTag QueryQueue::Entry::select_tag() const {
                            (is_known && cpu_time_ == 0s ? 1 : 0);
     return {WorkClass::kQuery, tenant_hash_, (level << kRankBits) + rank_};
   }
+  // A flow of their own, oldest first, or a slight overload would starve the worst ranks for as long as it lasts.
+  if (is_parked_) return {WorkClass::kLongQuery, tenant_hash_ - 2, static_cast<uint64_t>(deadline_.time_since_epoch().count())};
   // A request of an expensive shape may concern a quiet service, so first slices do not queue behind the long ones.
   if (cpu_time_ == 0s) return {WorkClass::kLongQuery, tenant_hash_ - 1, rank_};
   // Each eightfold range of cost is a flow, so that neither medium nor huge queries can starve the others. The rare
@@ -86,7 +88,7 @@ Status QueryQueue::Entry::check_deadline() const {
 Task<Status> QueryQueue::Entry::run_slice(SliceFunction function) {
   Runtime& runtime = queue_.runtime_;
   const Duration length = std::clamp(kSliceGrowthFactor * cpu_time_, kMinSliceLength, kMaxSliceLength);
-  const WorkTag tag = select_tag();
+  WorkTag tag = select_tag();
   if (const Status status = is_parked_ ? check_deadline() : Ok{}; !status) co_return status;
   const bool is_cheap_start = cpu_time_ == 0s && tag.work_class == WorkClass::kQuery;
   for (const TimePoint parking_time = runtime.get_time() + kParkingDelay;;) {
@@ -115,6 +117,7 @@ Task<Status> QueryQueue::Entry::run_slice(SliceFunction function) {
     if (const Status status = check_deadline(); !status) co_return status;
     if (runtime.get_time() < parking_time) continue;
     if (const Status status = park_query(); !status) co_return status;
+    tag = select_tag();
   }
 }
 

@@ -100,6 +100,17 @@ TEST_F(QueryQueueTest, ABurstOfScansWaitsItsTurnAndReportsProgress) {
   EXPECT_LT(expensive.answer_times.front(), 8s);
 }
 
+TEST_F(QueryQueueTest, ASlightOverloadStarvesNoScan) {
+  expensive.make_query = [] { return "{}"; };
+  for (int tenth = 0; tenth < 200; ++tenth) {
+    start_queries(1, 110ms, expensive);
+    runtime.run_for(100ms);
+  }
+  runtime.run_for(10s);
+  ASSERT_EQ(expensive.answer_times.size(), 200);
+  EXPECT_LT(std::ranges::max(expensive.answer_times), 8s);
+}
+
 TEST_F(QueryQueueTest, AFloodAtTenTimesTheCapacityFailsNoCheapQueryAndSomeOfItFinishes) {
   for (int tenth = 0; tenth < 600; ++tenth) {
     start_queries(5, 200ms, expensive);
