@@ -20,6 +20,8 @@ using NameValuePairs = std::vector<std::pair<std::string, std::string>>;
 // Spare capacity after a received body, which vectorised parsers may read.
 inline constexpr size_t kBodyPadding = 64;
 
+enum class RequestKind : uint8_t { kOther, kInsert, kQuery };
+
 struct HttpRequest {
   std::string method;
   std::string path;           // Percent-decoded.
@@ -28,8 +30,9 @@ struct HttpRequest {
   std::string body;           // Not decompressed. On a server, capacity() >= size() + kBodyPadding.
   // Server only: set from the X-Scope-OrgID header or the token before a handler runs. Empty for the default tenant.
   std::string tenant;
-  // Server only: HttpServerOptions::inspect_headers sets this, to give the connection priority. See ClientHosts.
-  bool is_insert = false;
+  // Server only: HttpServerOptions::inspect_headers sets this, which decides the connection's priority. See
+  // ClientHosts.
+  RequestKind kind = RequestKind::kOther;
   uint64_t client_host_hash = 0;  // Server only.
   // Server only: the time from the previous response on this connection to this request's first byte.
   std::optional<Duration> connection_idle_time;

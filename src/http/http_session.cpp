@@ -165,7 +165,7 @@ Task<bool> HttpSession::receive_request(Exchange& exchange) {
     parse_request_target(message.target, exchange.request);
     if (refusal_) throw Failure(*refusal_);
     if (options.inspect_headers) exchange.response = options.inspect_headers(exchange.request);
-    host_.record_request(exchange.request.is_insert);
+    host_.record_request(exchange.request.kind);
     update_priority();
     if (!exchange.response) co_await receive_body(exchange);
   } catch (const Failure& failure) {

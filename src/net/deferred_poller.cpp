@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kMinSliceTime = 100us;
 constexpr Duration kMaxSliceTime = 5ms;
-constexpr int kShareDivisor = 6;
+constexpr int kShareDivisor = 10;
 // The share of this long can be used at once, so that a light load never waits.
 constexpr Duration kBurstTime = 200ms;
 constexpr Duration kMinPauseTime = 5ms;
@@ -38,7 +38,8 @@ Duration DeferredPoller::get_backlog_time() const {
 bool DeferredPoller::handle_events(uint32_t /*events*/) {
   const TimePoint start_time = loop_.get_time();
   const Duration other_work_time = backlog_start_time_ ? start_time - slice_end_time_ : 0s;
-  const TimePoint deadline = start_time + std::clamp<Duration>(other_work_time / (kShareDivisor - 1), kMinSliceTime, kMaxSliceTime);
+  const TimePoint deadline =
+      start_time + std::clamp<Duration>(other_work_time / (kShareDivisor - 1), kMinSliceTime, kMaxSliceTime);
   backlog_start_time_ = backlog_start_time_.value_or(start_time);
   do {
     std::array<epoll_event, 2> events;
@@ -51,7 +52,8 @@ bool DeferredPoller::handle_events(uint32_t /*events*/) {
   if (pollfd set{poller_.get_descriptor(), POLLIN}; backlog_start_time_ && poll(&set, 1, 0) == 0)
     backlog_start_time_.reset();
   if (!is_limited_()) return true;
-  paid_time_ = std::max(paid_time_, start_time) + (kShareDivisor * std::min(slice_end_time_ - start_time, kMaxSliceTime));
+  paid_time_ =
+      std::max(paid_time_, start_time) + (kShareDivisor * std::min(slice_end_time_ - start_time, kMaxSliceTime));
   if (paid_time_ > slice_end_time_ + kBurstTime) {
     set_paused(true);
     resume_timer_ = loop_.schedule_timer(paid_time_ - kBurstTime + kMinPauseTime, [this] { set_paused(false); });

@@ -15,7 +15,7 @@ namespace wintrail {
 // For the event loop thread. Must outlive its sockets.
 class DeferredPoller final : private Poller::Watcher {
  public:
-  // While `is_limited` returns true, the sockets get a sixth of the time even if the loop is idle. Throws Failure.
+  // While `is_limited` returns true, the sockets get a tenth of the time even if the loop is idle. Throws Failure.
   DeferredPoller(EventLoop& loop, std::function<bool()> is_limited);
   DeferredPoller(const DeferredPoller&) = delete;
   DeferredPoller& operator=(const DeferredPoller&) = delete;

@@ -55,7 +55,8 @@ std::optional<HttpResponse> RequestDispatcher::inspect_headers(HttpRequest& requ
   const Result<std::string> tenant = access_control_.resolve_tenant(request, *route, /*supports_tenants=*/true);
   if (!tenant) return refuse_request(request, tenant.get_error());
   request.tenant = *tenant;
-  request.is_insert = route->right == Right::kInsert;
+  if (route->right == Right::kInsert) request.kind = RequestKind::kInsert;
+  if (route->right == Right::kQuery && route->is_tenant_scoped) request.kind = RequestKind::kQuery;
   return std::nullopt;
 }
 

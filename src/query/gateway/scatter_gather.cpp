@@ -13,6 +13,9 @@ namespace {
 // What compiling a regular expression is taken to cost, in the bytes of run_sized_work.
 constexpr size_t kRegexWorkBytes = size_t{1} << 20;
 
+// Beside one for each shard request: parsing, merging and the response cost the gateway as much for any shard count.
+constexpr size_t kCreditsPerQuery = 6;
+
 constexpr Duration kUnknownShardTimeout = 1s;
 constexpr Duration kRoutingTimeout = 3s;
 
@@ -163,7 +166,8 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
   // Later rounds do not queue, because refusing one would waste the earlier ones.
   if (rank_ == 0) {
     rank_ = draw_query_rank(context_.runtime, requests.size());
-    if (const Status status = co_await credits.acquire_credits(requests.size()); !status) co_return status.get_error();
+    if (const Status status = co_await credits.acquire_credits(kCreditsPerQuery + requests.size()); !status)
+      co_return status.get_error();
   }
   TaskGroup<ShardResult> calls(context_.runtime);
   for (ShardQueryRequest& request : requests) {

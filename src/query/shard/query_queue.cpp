@@ -55,7 +55,8 @@ WorkTag QueryQueue::Entry::select_tag() const {
     return {WorkClass::kQuery, tenant_hash_, (level << kRankBits) + rank_};
   }
   // A flow of their own, oldest first, or a slight overload would starve the worst ranks for as long as it lasts.
-  if (is_parked_) return {WorkClass::kLongQuery, tenant_hash_ - 2, static_cast<uint64_t>(deadline_.time_since_epoch().count())};
+  if (is_parked_)
+    return {WorkClass::kLongQuery, tenant_hash_ - 2, static_cast<uint64_t>(deadline_.time_since_epoch().count())};
   // A request of an expensive shape may concern a quiet service, so first slices do not queue behind the long ones.
   if (cpu_time_ == 0s) return {WorkClass::kLongQuery, tenant_hash_ - 1, rank_};
   // Each eightfold range of cost is a flow, so that neither medium nor huge queries can starve the others. The rare

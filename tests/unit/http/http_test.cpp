@@ -404,7 +404,7 @@ TEST_F(HttpTest, InsertOvertakesTheRequestsOfAHostWithManyConnections) {
   constexpr size_t kFloodCount = 400;
   std::vector<std::string> paths;
   options.inspect_headers = [&](HttpRequest& request) -> std::optional<HttpResponse> {
-    request.is_insert = request.path == "/insert";
+    request.kind = request.path == "/insert" ? RequestKind::kInsert : RequestKind::kQuery;
     paths.push_back(request.path);
     return std::nullopt;
   };

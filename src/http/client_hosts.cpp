@@ -1,0 +1,63 @@
+#include "http/client_hosts.h"
+
+#include <numeric>
+#include <utility>
+
+namespace wintrail {
+namespace {
+
+constexpr size_t kFreeConnectionCount = 64;
+// Shippers keep spare connections, and others for health probes.
+constexpr size_t kSpareConnectionsPerInsertConnection = 4;
+constexpr Duration kFloodTime = 2s;
+
+}  // namespace
+
+ClientHosts::Connection::Connection(ClientHosts& hosts, std::string address)
+    : hosts_(hosts), entry_(&*hosts.hosts_.try_emplace(std::move(address)).first) {
+  add_to_counts(1);
+}
+
+ClientHosts::Connection::Connection(Connection&& other) noexcept
+    : hosts_(other.hosts_), entry_(std::exchange(other.entry_, nullptr)), kind_(other.kind_) {}
+
+ClientHosts::Connection::~Connection() {
+  if (entry_ == nullptr) return;
+  add_to_counts(-1);
+  if (get_host_connection_count() == 0) hosts_.hosts_.erase(hosts_.hosts_.find(entry_->first));
+}
+
+void ClientHosts::Connection::add_to_counts(int difference) {
+  entry_->second.connection_counts[static_cast<size_t>(kind_)] += difference;
+  if (kind_ == RequestKind::kInsert) hosts_.insert_connection_count_ += difference;
+}
+
+void ClientHosts::Connection::record_request(RequestKind kind) {
+  add_to_counts(-1);
+  kind_ = kind;
+  add_to_counts(1);
+}
+
+void ClientHosts::Connection::record_refusal(TimePoint now) {
+  if (is_low_priority()) entry_->second.refusal_time = now;
+}
+
+bool ClientHosts::Connection::is_low_priority() const {
+  if (kind_ == RequestKind::kInsert) return false;
+  const Host& host = entry_->second;
+  const size_t insert_count = host.count_connections(RequestKind::kInsert);
+  const size_t query_count = host.count_connections(RequestKind::kQuery);
+  if (query_count > kFreeConnectionCount + (kind_ == RequestKind::kQuery ? 0 : insert_count)) return true;
+  return query_count + host.count_connections(RequestKind::kOther) >
+         kFreeConnectionCount + (kSpareConnectionsPerInsertConnection * insert_count);
+}
+
+bool ClientHosts::Connection::is_host_flooding(TimePoint now) const {
+  return now - kFloodTime < entry_->second.refusal_time;
+}
+
+size_t ClientHosts::Connection::get_host_connection_count() const {
+  return std::reduce(entry_->second.connection_counts.begin(), entry_->second.connection_counts.end());
+}
+
+}  // namespace wintrail
