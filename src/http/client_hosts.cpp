@@ -7,8 +7,6 @@ namespace wintrail {
 namespace {
 
 constexpr size_t kFreeConnectionCount = 64;
-// Shippers keep spare connections, and others for health probes.
-constexpr size_t kSpareConnectionsPerInsertConnection = 4;
 constexpr Duration kFloodTime = 2s;
 
 }  // namespace
@@ -45,11 +43,8 @@ void ClientHosts::Connection::record_refusal(TimePoint now) {
 bool ClientHosts::Connection::is_low_priority() const {
   if (kind_ == RequestKind::kInsert) return false;
   const Host& host = entry_->second;
-  const size_t insert_count = host.count_connections(RequestKind::kInsert);
-  const size_t query_count = host.count_connections(RequestKind::kQuery);
-  if (query_count > kFreeConnectionCount + (kind_ == RequestKind::kQuery ? 0 : insert_count)) return true;
-  return query_count + host.count_connections(RequestKind::kOther) >
-         kFreeConnectionCount + (kSpareConnectionsPerInsertConnection * insert_count);
+  const size_t insert_count = kind_ == RequestKind::kQuery ? 0 : host.count_connections(RequestKind::kInsert);
+  return host.count_connections(RequestKind::kQuery) > kFreeConnectionCount + insert_count;
 }
 
 bool ClientHosts::Connection::is_host_flooding(TimePoint now) const {

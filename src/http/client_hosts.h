@@ -32,7 +32,7 @@ class ClientHosts {
     // For a request that was refused because of an overload.
     void record_refusal(TimePoint now);
 
-    // True for the query connections of a host that has many. A new connection is judged by its host's others.
+    // True for the query connections of a host that has many. Also for its new ones, unless it mostly inserts.
     bool is_low_priority() const;
     bool is_host_flooding(TimePoint now) const;
     uint64_t get_host_hash() const { return std::hash<std::string>()(entry_->first); }

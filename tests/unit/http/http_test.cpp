@@ -388,16 +388,21 @@ TEST_F(HttpTest, AbandonedTlsHandshakeIsNotStarted) {
   EXPECT_EQ(raw.read_until_closed(), "");
 }
 
-TEST_F(HttpTest, HostWithTooManyUnfinishedHandshakesIsDisconnected) {
-  options.limits.max_handshake_count = 100;
-  start_tls_server(create_certificate(directory, "server"));
-  const std::string hello("\x16\x03\x01\x00\x05\x01\x00\x00\x01\x00", 10);
+TEST_F(HttpTest, NewConnectionIsShedOnlyIfItsHostMostlyQueries) {
+  options.limits.max_handshake_count = 0;
+  options.inspect_headers = [](HttpRequest& request) -> std::optional<HttpResponse> {
+    request.kind = request.path == "/insert" ? RequestKind::kInsert : RequestKind::kQuery;
+    return std::nullopt;
+  };
+  start_server();
   std::deque<RawClient> clients;
-  while (clients.size() < options.limits.max_handshake_count) clients.emplace_back(loop, port);
+  const auto is_served = [&](std::string_view path) {
+    clients.emplace_back(loop, port).send_bytes(fmt::format("GET {} HTTP/1.1\r\nHost: a\r\n\r\n", path));
+    return !clients.back().read_until("empty").empty();
+  };
+  for (int index = 0; index < 100; ++index) ASSERT_TRUE(is_served("/insert"));
+  for (int index = 0; index <= 164; ++index) ASSERT_TRUE(is_served("/query"));
   EXPECT_EQ(RawClient(loop, port).read_until_closed(), "");
-  clients.back().send_bytes(hello);
-  EXPECT_THAT(clients.back().read_until_closed(), StartsWith("\x15"));
-  EXPECT_THAT(exchange_bytes(hello), StartsWith("\x15"));
 }
 
 TEST_F(HttpTest, InsertOvertakesTheRequestsOfAHostWithManyConnections) {
