@@ -158,3 +158,59 @@ def move_replicas_through_mixed_snapshots(run: FaultRun) -> None:
     future.result()
     poll_until(lambda: run.cluster.get_status().get("rebalancing") is False, 60)
     run.recover()
+
+
+@register_faults("P8c", machine_count=4)
+def restore_log_during_store_partition(run: FaultRun) -> None:
+    """All coordinators run with intact disks, and the operator mistakes a network fault for diverged logs."""
+    machines = run.cluster.machines
+    for isolated_indexes, rules in [([0, 1, 2], ["tcp dport 3380"]), ([0, 1], ["tcp dport {3379, 3380}"]),
+                                    ([0, 1, 2], ["tcp dport 3379"])]:
+        for index in isolated_indexes:
+            machines[index].drop_packets(rules, [])
+        time.sleep(12)
+        for index in [2, 3]:
+            request_restore(run, index)
+        run.cluster.heal_network()
+        time.sleep(3)
+        run.recorder.expect_at_most("P8c", "seconds until restore-log succeeds",
+                                    poll_until(lambda: request_restore(run, 0) == 200, 60), 60)
+        run.recover()
+
+
+def _diverge_coordinators(run: FaultRun, repeats_restore: bool) -> None:
+    """Each coordinator returns to another time, and one of those times is from a history that was since abandoned."""
+    cluster = run.cluster
+    for first, second, third in [COORDINATORS, COORDINATORS[::-1]]:
+        cluster.save_data(second, third)
+        time.sleep(4)
+        cluster.save_data(first)
+        cluster.kill(*COORDINATORS)
+        cluster.roll_back_data(second, third)
+        cluster.start(second, third)
+        time.sleep(12)
+        cluster.save_data(second)
+        cluster.kill(second, third)
+        cluster.roll_back_data(first, second)
+        cluster.erase_data(third)
+        cluster.start(*COORDINATORS)
+        time.sleep(4)
+        run.recorder.expect_at_most("P8c", "seconds until restore-log succeeds",
+                                    poll_until(lambda: request_restore(run, 0) == 200, 60), 60)
+        if repeats_restore:
+            time.sleep(15)
+            run.recorder.expect_at_most("P8c", "seconds until the second restore-log succeeds",
+                                        poll_until(lambda: request_restore(run, 0) == 200, 60), 60)
+        run.recover()
+
+
+@register_faults("P8c")
+def roll_back_coordinators_to_diverged_snapshots(run: FaultRun) -> None:
+    """A store on which `restore-log` has succeeded must keep working."""
+    _diverge_coordinators(run, repeats_restore=False)
+
+
+@register_faults("P8c")
+def restore_diverged_coordinators_twice(run: FaultRun) -> None:
+    """If the store fails again, the runbook's remedy must work, and keep what was acknowledged in between."""
+    _diverge_coordinators(run, repeats_restore=True)

@@ -1,0 +1,183 @@
+"""docs/routing.md: a query may skip a service's former group, but no line in it, whatever happened to that group."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import poll_until
+
+from .deployment import COORDINATORS, Deployment
+from .scenario import Environment, FaultRun, FaultScript, register_faults, register_scenario
+from .scenarios_backup import restore_backup, start_backup
+from .scenarios_random import inject_random_faults
+from .scenarios_snapshots import mix_snapshots
+from .timeline import Timeline
+
+_PERIODS = range(-3, 4)
+
+
+def _create_timeline(environment: Environment, cluster: Deployment) -> Timeline:
+    return Timeline(environment.recorder, cluster.create_client(), list(cluster.urls), environment.seed)
+
+
+def _run_admin(environment: Environment, cluster: Deployment, *arguments: object) -> None:
+    result = cluster.run_client("admin", *map(str, arguments))
+    environment.recorder.expect_equal("OP35", f"admin {arguments}: {result.stderr}", result.returncode, 0)
+
+
+def _regroup(environment: Environment, cluster: Deployment, total: int, group_size: int) -> None:
+    _run_admin(environment, cluster, "add-shards", "--total", total, "--shards-per-group", group_size)
+
+
+def _return_given_up_machine(environment: Environment, regroups_before: bool, regroups_after: bool) -> None:
+    """Periods -3 and 3 are only on the given-up machine. The other nodes are queried for them before it returns."""
+    cluster = environment.create_deployment(3, 6, "--merge-fan-in 3")
+    timeline = _create_timeline(environment, cluster)
+    timeline.insert_period(0)
+    _regroup(environment, cluster, 6, 3)
+    timeline.insert_period(-1)
+    time.sleep(2)
+    cluster.save_data("node-0")
+    cluster.kill("node-1")
+    keys = timeline.insert_period(-3) + timeline.insert_period(3)
+    if regroups_before:
+        _regroup(environment, cluster, 6, 1)
+        keys += timeline.insert_period(2)
+    cluster.cut_power(0, 1, 2)
+    cluster.roll_back_data("node-0")
+    cluster.erase_data(*COORDINATORS)
+    cluster.restore_power(0, 1)
+    time.sleep(5)
+    _run_admin(environment, cluster, "restore-log", "--give-up", "node-2")
+    timeline.urls.pop()
+    batches = timeline.forget_absent_batches(keys)
+    if regroups_after:
+        _regroup(environment, cluster, 6, 1)
+    timeline.insert_period(1)
+    for _ in range(2):
+        timeline.check_periods("OP35", "without the given-up machine", _PERIODS)
+    cluster.restore_power(2)
+    seconds = poll_until(lambda: cluster.get_status().get("health") == "healthy", 60)
+    environment.recorder.expect_at_most("P3", f"seconds until healthy: {cluster.run_client('status').stdout[:400]}",
+                                        seconds, 60)
+    time.sleep(10)
+    timeline.urls.append(cluster.get_url(2))
+    timeline.batches.update(batches)
+    quarantined_count = sum(node["quarantined_blocks"] for node in cluster.get_status()["nodes"])
+    environment.recorder.add("measurement", text=f"{quarantined_count} quarantined blocks")
+    if regroups_before or regroups_after:  # A fence may quarantine a block. Each other block must be found.
+        timeline.forget_absent_batches(keys if quarantined_count else [])
+    timeline.check_periods("OP35", "after the machine has returned", _PERIODS)
+    timeline.batches.update(batches)
+    timeline.send_batches(keys)
+    timeline.insert_period(-2)
+    timeline.check_periods("OP35", "after the batches were resent", _PERIODS)
+    _run_admin(environment, cluster, "restore-log")
+    cluster.wait_until_healthy()
+    _regroup(environment, cluster, 6, 2)
+    timeline.insert_period(-2)
+    timeline.check_periods("OP35", "after another regrouping", _PERIODS)
+    cluster.record_crashes()
+
+
+@register_scenario
+def return_given_up_machine_to_regrouped_shards(environment: Environment) -> None:
+    _return_given_up_machine(environment, regroups_before=False, regroups_after=False)
+
+
+@register_scenario
+def return_given_up_machine_after_regrouping(environment: Environment) -> None:
+    _return_given_up_machine(environment, regroups_before=False, regroups_after=True)
+
+
+@register_scenario
+def return_given_up_machine_with_lost_regrouping(environment: Environment) -> None:
+    _return_given_up_machine(environment, regroups_before=True, regroups_after=False)
+
+
+@register_scenario
+def return_given_up_machine_after_repeated_regrouping(environment: Environment) -> None:
+    _return_given_up_machine(environment, regroups_before=True, regroups_after=True)
+
+
+@register_scenario
+def roll_back_regrouping_beside_running_gateway(environment: Environment) -> None:
+    """Every replica and the store forget a regrouping. A drained node keeps running, with all that it has learned."""
+    cluster = environment.create_deployment(4, 6, "--merge-fan-in 3")
+    timeline, names = _create_timeline(environment, cluster), cluster.get_names(0, 1, 2)
+    _run_admin(environment, cluster, "drain", "node-3")
+    poll_until(lambda: not any("node-3" in shard["placement"] + shard["retiring"]
+                               for shard in cluster.get_status()["shards"]), 60)
+    timeline.insert_period(0)
+    time.sleep(2)
+    cluster.save_data(*names)
+    _regroup(environment, cluster, 6, 1)
+    keys = timeline.insert_period(1)
+    for _ in range(2):
+        timeline.check_periods("OP35", "before the rollback", _PERIODS)
+    cluster.kill(*names)
+    cluster.roll_back_data(*names)
+    cluster.start(*names)
+    time.sleep(5)
+    _run_admin(environment, cluster, "restore-log")
+    cluster.wait_until_healthy()
+    timeline.forget_absent_batches(keys)
+    for period, group_size in [(-3, 1), (3, 3), (2, 2)]:
+        timeline.insert_period(period)
+        _regroup(environment, cluster, 6, group_size)
+        timeline.check_periods("OP35", f"after the rollback and period {period}", _PERIODS)
+    cluster.record_crashes()
+
+
+@register_scenario
+def restore_backup_of_regrouped_shards(environment: Environment) -> None:
+    """The backup spans a regrouping. Clients resend everything, and the restored cluster is regrouped again."""
+    cluster = environment.create_deployment(3, 6, "--merge-fan-in 3")
+    timeline = _create_timeline(environment, cluster)
+    for period, group_size in [(0, 1), (-3, 3), (1, 2)]:
+        timeline.insert_period(period, lines_per_service=40)
+        _regroup(environment, cluster, 6, group_size)
+    timeline.check_periods("OP35", "before the backup", _PERIODS)
+    process = start_backup(cluster, "--bandwidth", "20KB", "--concurrency", "1")
+    keys = timeline.insert_period(3)
+    _regroup(environment, cluster, 8, 1)
+    keys += timeline.insert_period(-2)
+    environment.recorder.expect_equal("BK1", "exit status of the backup", process.wait(150), 0)
+    restored = restore_backup(environment)
+    timeline.client, timeline.urls = restored.client, restored.urls
+    batches = timeline.forget_absent_batches(keys)
+    timeline.check_periods("OP35", "after the restore", _PERIODS)
+    timeline.batches.update(batches)
+    timeline.send_batches(list(timeline.batches))
+    timeline.insert_period(2)
+    timeline.check_periods("OP35", "after the batches were resent", _PERIODS)
+    result = restored.run_client("admin", "add-shards", "--total", "9", "--shards-per-group", "3")
+    restored.expect_equal("OP35", f"add-shards: {result.stderr!r}", result.returncode, 0)
+    timeline.insert_period(-1)
+    timeline.check_periods("OP35", "after the restored cluster was regrouped", _PERIODS)
+
+
+def _regroup_through_faults(run: FaultRun, inject_faults: FaultScript) -> None:
+    """Each insert goes further into the past or future than all before it, and races with a regrouping."""
+    timeline, client = _create_timeline(run.environment, run.cluster), run.cluster.create_client()
+    with ThreadPoolExecutor(2) as executor:
+        faults, count = executor.submit(inject_faults, run), 0
+        while not faults.done():
+            count += 1
+            period = (count + 20) * (-1)**count
+            executor.submit(client.post, run.cluster.get_url(count % 3),
+                            f"/api/v1/admin/add-shards?total=6&shards_per_group={[1, 3, 2][count % 3]}")
+            keys = timeline.insert_period(period)
+            timeline.check_periods("OP35", f"in round {count}", [period, -period + (-1)**count])
+            timeline.send_batches(keys)
+    faults.result()
+    timeline.check_periods("OP35", "at the end", [(index + 20) * (-1)**index for index in range(1, count + 1)])
+
+
+@register_faults("OP35", machine_count=4)
+def regroup_through_random_faults(run: FaultRun) -> None:
+    _regroup_through_faults(run, inject_random_faults)
+
+
+@register_faults("OP35", machine_count=4)
+def regroup_through_mixed_snapshots(run: FaultRun) -> None:
+    _regroup_through_faults(run, mix_snapshots)
