@@ -23,8 +23,8 @@ class Deployment(SimulatedCluster):
         self.urls: list[str] = []
         self._recorder = recorder
 
-    def create(self, machine_count: int, shard_count: int, node_flags: str) -> None:
-        self.configure(machine_count, node_flags, "--shards", shard_count, "--shards-per-group", 2)
+    def create(self, machine_count: int, shard_count: int, node_flags: str, *init_flags: str) -> None:
+        self.configure(machine_count, node_flags, "--shards", shard_count, "--shards-per-group", 2, *init_flags)
         self.start(*self.get_names(*range(machine_count)))
         self.run_cluster_command("bootstrap")
         self.wait_until_healthy("DEP1")

@@ -10,7 +10,7 @@ from .scenario import Environment, FaultRun, FaultScript, register_faults, regis
 from .scenarios_backup import restore_backup, start_backup
 from .scenarios_random import inject_random_faults
 from .scenarios_snapshots import mix_snapshots
-from .timeline import Timeline
+from .timeline import SERVICES, Timeline
 
 _PERIODS = range(-3, 4)
 
@@ -28,7 +28,7 @@ def _regroup(environment: Environment, cluster: Deployment, total: int, group_si
     _run_admin(environment, cluster, "add-shards", "--total", total, "--shards-per-group", group_size)
 
 
-def _return_given_up_machine(environment: Environment, regroups_before: bool, regroups_after: bool) -> None:
+def _return_given_up_machine(environment: Environment, lost_group_sizes: list[int], new_group_sizes: list[int]) -> None:
     """Periods -3 and 3 are only on the given-up machine. The other nodes are queried for them before it returns."""
     cluster = environment.create_deployment(3, 6, "--merge-fan-in 3")
     timeline = _create_timeline(environment, cluster)
@@ -39,8 +39,8 @@ def _return_given_up_machine(environment: Environment, regroups_before: bool, re
     cluster.save_data("node-0")
     cluster.kill("node-1")
     keys = timeline.insert_period(-3) + timeline.insert_period(3)
-    if regroups_before:
-        _regroup(environment, cluster, 6, 1)
+    for group_size in lost_group_sizes:
+        _regroup(environment, cluster, 6, group_size)
         keys += timeline.insert_period(2)
     cluster.cut_power(0, 1, 2)
     cluster.roll_back_data("node-0")
@@ -50,11 +50,13 @@ def _return_given_up_machine(environment: Environment, regroups_before: bool, re
     _run_admin(environment, cluster, "restore-log", "--give-up", "node-2")
     timeline.urls.pop()
     batches = timeline.forget_absent_batches(keys)
-    if regroups_after:
-        _regroup(environment, cluster, 6, 1)
+    for group_size in new_group_sizes:
+        _regroup(environment, cluster, 6, group_size)
     timeline.insert_period(1)
     for _ in range(2):
         timeline.check_periods("OP35", "without the given-up machine", _PERIODS)
+    environment.recorder.expect_at_most("OP35", "shards that queries read after the lines of the former groups",
+                                        timeline.count_read_shards(3), timeline.count_read_shards(-3) - 1)
     cluster.restore_power(2)
     seconds = poll_until(lambda: cluster.get_status().get("health") == "healthy", 60)
     environment.recorder.expect_at_most("P3", f"seconds until healthy: {cluster.run_client('status').stdout[:400]}",
@@ -62,10 +64,13 @@ def _return_given_up_machine(environment: Environment, regroups_before: bool, re
     time.sleep(10)
     timeline.urls.append(cluster.get_url(2))
     timeline.batches.update(batches)
-    quarantined_count = sum(node["quarantined_blocks"] for node in cluster.get_status()["nodes"])
-    environment.recorder.add("measurement", text=f"{quarantined_count} quarantined blocks")
-    if regroups_before or regroups_after:  # A fence may quarantine a block. Each other block must be found.
-        timeline.forget_absent_batches(keys if quarantined_count else [])
+    if lost_group_sizes or new_group_sizes:  # Only a fence may quarantine a block.
+        timeline.forget_absent_batches(keys)
+        paths = sorted(map(str, cluster.get_data_directory("node-2").glob("quarantine/*.part")))
+        exported = cluster.run_client("admin", "export-quarantine", *paths).stdout if paths else ""
+        environment.recorder.expect_equal("OP32", "lines that are neither stored nor quarantined", [
+            line for key in keys for line in batches[key]
+            if line not in timeline.batches[key] and f'"{line["message"]}"' not in exported][:3], [])
     timeline.check_periods("OP35", "after the machine has returned", _PERIODS)
     timeline.batches.update(batches)
     timeline.send_batches(keys)
@@ -81,22 +86,28 @@ def _return_given_up_machine(environment: Environment, regroups_before: bool, re
 
 @register_scenario
 def return_given_up_machine_to_regrouped_shards(environment: Environment) -> None:
-    _return_given_up_machine(environment, regroups_before=False, regroups_after=False)
+    _return_given_up_machine(environment, lost_group_sizes=[], new_group_sizes=[])
 
 
 @register_scenario
 def return_given_up_machine_after_regrouping(environment: Environment) -> None:
-    _return_given_up_machine(environment, regroups_before=False, regroups_after=True)
+    _return_given_up_machine(environment, lost_group_sizes=[], new_group_sizes=[1])
 
 
 @register_scenario
 def return_given_up_machine_with_lost_regrouping(environment: Environment) -> None:
-    _return_given_up_machine(environment, regroups_before=True, regroups_after=False)
+    _return_given_up_machine(environment, lost_group_sizes=[1], new_group_sizes=[])
 
 
 @register_scenario
 def return_given_up_machine_after_repeated_regrouping(environment: Environment) -> None:
-    _return_given_up_machine(environment, regroups_before=True, regroups_after=True)
+    _return_given_up_machine(environment, lost_group_sizes=[1], new_group_sizes=[1])
+
+
+@register_scenario
+def return_given_up_machine_after_other_regrouping(environment: Environment) -> None:
+    """The returning machine knows the current routing version with another meaning."""
+    _return_given_up_machine(environment, lost_group_sizes=[1], new_group_sizes=[2])
 
 
 @register_scenario
@@ -181,3 +192,20 @@ def regroup_through_random_faults(run: FaultRun) -> None:
 @register_faults("OP35", machine_count=4)
 def regroup_through_mixed_snapshots(run: FaultRun) -> None:
     _regroup_through_faults(run, mix_snapshots)
+
+
+@register_faults("OP34 OP35", shard_count=12, node_flags="--merge-fan-in 6 --spread-threshold 2kB")
+def widen_services_with_late_lines(run: FaultRun) -> None:
+    """One service after the other becomes busy, with timestamps ever further from the present."""
+    timeline, periods = _create_timeline(run.environment, run.cluster), list[int]()
+    with ThreadPoolExecutor(1) as executor:
+        faults = executor.submit(inject_random_faults, run)
+        while not faults.done():
+            periods.append((len(periods) + 1) * (-1)**len(periods))
+            service = SERVICES[len(periods) // 3 % len(SERVICES)]
+            keys = timeline.insert_period(periods[-1]) + timeline.insert_period(periods[-1], [service], 8000)
+            timeline.check_periods("OP35", f"in round {len(periods)}", periods[-2:])
+            timeline.send_batches(keys)
+    faults.result()
+    timeline.check_periods("OP35", "at the end", periods)
+    run.recorder.expect_at_least("CHECKER", "widened services", run.cluster.get_status()["widened_services"], 1)

@@ -15,7 +15,8 @@ from harness.namespaces import SECOND_CLIENT_ADDRESS
 
 from .scenario import TENANTS, FaultRun, register_faults
 
-_FLOOD_QUERIES = ['{service="svc-0"}', "{}", 'sum by (batch) (count_over_time({} |~ "took.*%d" [1h]))', '{} |= "span %d"']
+_FLOOD_QUERIES = ['{service="svc-0"}', "{}", 'sum by (batch) (count_over_time({} |~ "took.*%d" [1h]))',
+                  '{} |= "span %d"']
 
 
 @contextmanager
@@ -51,7 +52,7 @@ def slow_down_gateways(run: FaultRun) -> None:
         run.recorder.expect_at_most("OP36", "seconds until only the slow gateway fails /ready",
                                     poll_until(lambda: _list_ready_nodes(run) == [0, 1, 2], 30), 30)
         client = run.cluster.create_client()
-        statuses = [client.post(run.cluster.urls[3], "/api/v1/insert", b"line\n", {"X-Scope-OrgID": "loyal"}).status
+        statuses = [client.post(run.cluster.urls[3], "/api/v1/insert", b"line\n", {"X-Scope-OrgID": "single-url"}).status
                     for _ in range(20)]
         run.recorder.expect_equal("OP36", f"a client with one URL fails twice in a row or gets no answer: {statuses}",
                                   0 in statuses or any(200 not in pair for pair in zip(statuses, statuses[1:])), False)

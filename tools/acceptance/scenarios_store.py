@@ -3,8 +3,10 @@
 import signal
 import time
 
-from .deployment import COORDINATORS
-from .scenario import FaultRun, register_faults
+from harness import poll_until
+
+from .deployment import COORDINATORS, Deployment
+from .scenario import Environment, FaultRun, register_faults, register_scenario, run_faults
 
 
 @register_faults("P5", machine_count=4)
@@ -135,3 +137,30 @@ def restore_from_trimmed_replica(run: FaultRun) -> None:
         run.observe("restored without the lost node", 3, ["inserts_succeed", "queries_succeed"], lost)
         run.cluster.start(f"node-{lost}")
         run.recover()
+
+
+@register_scenario
+def fill_store_to_its_quota(environment: Environment) -> None:
+    """Another program fills the store with old revisions. The coordinators clear the alarm, also if one is down."""
+    def fill_store(run: FaultRun) -> None:
+        def is_refused() -> bool:
+            try:
+                run.cluster.run_etcdctl(0, "put", "filler", "x" * 120000)
+            except RuntimeError as error:
+                return "space exceeded" in str(error)
+            return False
+
+        for absent_names in [[], ["coordinator-2"]]:
+            run.cluster.kill(*absent_names)
+            run.recorder.expect_at_most("CHECKER", "seconds until the store is full", poll_until(is_refused, 90, 0), 90)
+            run.recorder.expect_at_most("OP37", f"seconds until inserts succeed without {absent_names}", poll_until(
+                lambda: run.workload.writers.send_attempt(run.workload.writers.create_batch(1, False),
+                                                          run.cluster.urls[0]), 60), 60)
+            run.cluster.start(*absent_names)
+            run.recover()
+
+    environment.recorder.add("scenario", promises=["OP37"])
+    cluster = Deployment(environment.binary, environment.scratch_directory, environment.log_directory,
+                         environment.recorder)
+    cluster.create(3, 6, "", "--set=coordinator.etcd_flag=--quota-backend-bytes=8000000")
+    run_faults(environment, cluster, fill_store, [])

@@ -1,4 +1,4 @@
-"""Lines whose timestamps lie in a different period for each insert, so that a wrongly skipped shard changes an answer."""
+"""Each insert has its timestamps in another period, so that a wrongly skipped shard changes an answer."""
 
 import collections
 import itertools
@@ -75,6 +75,12 @@ class Timeline:
         self.batches.update({key: [line for line in lines if line["message"] in stored]
                              for key, lines in batches.items()})
         return batches
+
+    def count_read_shards(self, first_period: int) -> int:
+        """Returns the sum, over the services, of the shards that a query from `first_period` on reads."""
+        start = self._origin + first_period * _PERIOD_SECONDS * SECOND
+        return sum(len(self._get_json(self.urls[0], query=f'{{service="{service}"}}', start=start,
+                                      end=self._origin + 10**5 * SECOND)["positions"]) for service in SERVICES)
 
     def _compare_range(self, url: str, service: str, start: int, end: int) -> list[Any]:
         expected = collections.Counter(line["message"] for lines in self.batches.values() for line in lines
