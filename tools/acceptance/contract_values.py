@@ -27,7 +27,8 @@ _FAMILIES: dict[str, Callable[[random.Random], str]] = {
     "uuid": lambda generator: str(uuid.UUID(int=generator.getrandbits(128))),
     "recurring": lambda generator: f"{generator.randrange(1, 60) * 0x1234567890abcdef1:032x}",
     "trace": lambda generator: f"{generator.getrandbits(generator.choice([40, 128])):032x}",
-    "address": lambda generator: f"10.0.{generator.randrange(4)}.{generator.randrange(256):0{generator.choice([1, 3])}}",
+    "address": lambda generator: (
+        f"10.0.{generator.randrange(4)}.{generator.randrange(256):0{generator.choice([1, 3])}}"),
     "decimal": lambda generator: f"{generator.uniform(-2, 2):.{generator.choice([0, 2, 2, 3])}f}",
     "large": lambda generator: str(generator.choice([2**63, 10**19, 2**64]) + generator.randrange(-20, 20)),
     "time": lambda generator: f"2027-01-08T02:{generator.randrange(60):02d}:00.{generator.randrange(1000):03d}Z"}

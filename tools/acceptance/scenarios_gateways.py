@@ -54,7 +54,7 @@ def slow_down_gateways(run: FaultRun) -> None:
         client = run.cluster.create_client()
         statuses = [client.post(run.cluster.urls[3], "/api/v1/insert", b"line\n", {"X-Scope-OrgID": "single-url"}).status
                     for _ in range(20)]
-        run.recorder.expect_equal("OP36", f"a client with one URL fails twice in a row or gets no answer: {statuses}",
+        run.recorder.expect_equal("OP36", f"two failures in a row or no answer, at one URL: {statuses}",
                                   0 in statuses or any(200 not in pair for pair in zip(statuses, statuses[1:])), False)
     for indexes in [(0, 1, 2), (0, 1, 2, 3)]:
         with _slow_down_nodes(run, *indexes):

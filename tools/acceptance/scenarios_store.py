@@ -150,7 +150,7 @@ def fill_store_to_its_quota(environment: Environment) -> None:
                 return "space exceeded" in str(error)
             return False
 
-        for absent_names in [[], ["coordinator-2"]]:
+        for absent_names in [COORDINATORS[:0], COORDINATORS[2:]]:
             run.cluster.kill(*absent_names)
             run.recorder.expect_at_most("CHECKER", "seconds until the store is full", poll_until(is_refused, 90, 0), 90)
             run.recorder.expect_at_most("OP37", f"seconds until inserts succeed without {absent_names}", poll_until(

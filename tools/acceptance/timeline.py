@@ -108,6 +108,6 @@ class Timeline:
                      if line["service"] == service] or [self._origin]
             ranges += [(service, max(times), max(times) + SECOND), (service, min(times) + 1 - SECOND, min(times) + 1)]
         with ThreadPoolExecutor(6) as executor:
-            differences = sum(executor.map(lambda case: self._compare_range(case[0], *case[1]),
-                                           itertools.product(self.urls, ranges)), [])
+            differences = list(itertools.chain.from_iterable(executor.map(
+                lambda case: self._compare_range(case[0], *case[1]), itertools.product(self.urls, ranges))))
         self._recorder.expect_equal(promise, f"wrong answers {stage}", [len(differences), differences[:2]], [0, []])
