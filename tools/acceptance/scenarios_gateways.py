@@ -52,9 +52,9 @@ def slow_down_gateways(run: FaultRun) -> None:
         run.recorder.expect_at_most("OP36", "seconds until only the slow gateway fails /ready",
                                     poll_until(lambda: _list_ready_nodes(run) == [0, 1, 2], 30), 30)
         client = run.cluster.create_client()
-        statuses = [client.post(run.cluster.urls[3], "/api/v1/insert", b"line\n", {"X-Scope-OrgID": "single-url"}).status
+        statuses = [client.post(run.cluster.urls[3], "/api/v1/insert", b"line\n", {"X-Scope-OrgID": "direct"}).status
                     for _ in range(20)]
-        run.recorder.expect_equal("OP36", f"two failures in a row or no answer, at one URL: {statuses}",
+        run.recorder.expect_equal("OP36", f"one URL fails twice in a row or is silent: {statuses}",
                                   0 in statuses or any(200 not in pair for pair in zip(statuses, statuses[1:])), False)
     for indexes in [(0, 1, 2), (0, 1, 2, 3)]:
         with _slow_down_nodes(run, *indexes):
