@@ -22,4 +22,18 @@ class ServiceLocator {
   std::map<std::pair<ShardId, RoutingVersion>, std::optional<int64_t>> horizons_;
 };
 
+// Starts afresh in each epoch, because a restore-log that gives up two replicas can remove a confirmed fence or drop.
+class LocatorCache {
+ public:
+  const std::shared_ptr<ServiceLocator>& get_locator(const ClusterMap& map) {
+    if (!locator_ || epoch_ != map.epoch) locator_ = std::make_shared<ServiceLocator>();
+    epoch_ = map.epoch;
+    return locator_;
+  }
+
+ private:
+  std::shared_ptr<ServiceLocator> locator_;
+  Epoch epoch_;
+};
+
 }  // namespace wintrail

@@ -30,7 +30,7 @@ void PartSet::on_entry_applied(const LogEntry& entry) {
   } else if (has_part && !promote_unlogged_part(entry.part)) {
     missing_.emplace(entry.part.blocks.first, MissingPart{entry.part, context_.get_time() + kPushGraceTime});
   }
-  record_change();
+  record_change(has_part ? entry.part.blocks.first : BlockNumber(0));
 }
 
 void PartSet::on_state_replaced(const std::vector<LoggedPart>& superseded_parts) {
@@ -97,7 +97,7 @@ void PartSet::add_logged_part(const LoggedPart& part, std::shared_ptr<OwnedFile>
   if (is_missing(part)) missing_.erase(part.blocks.first);
   // Either this part covers others, or it arrived late and is covered itself.
   if (part.level > 0 || target.blocks != part.blocks) cleanups_.push_back({log_.get_position(), target.blocks});
-  record_change();
+  record_change(part.blocks.first);
 }
 
 bool PartSet::extend_stage(PartId id, Position last_position) {
@@ -276,6 +276,7 @@ PartSet::HeldParts::iterator PartSet::delete_part(HeldParts::iterator held) {
   held->second.file->is_kept = false;
   logged_ranges_.erase(held->second.part.id);
   ++revision_;
+  first_changed_block_ = std::min(first_changed_block_, held->first.first);
   return logged_.erase(held);
 }
 
@@ -315,7 +316,8 @@ void PartSet::remove_unlogged_parts(bool has_matched_store) {
   }
 }
 
-void PartSet::record_change() {
+void PartSet::record_change(BlockNumber first_block) {
+  first_changed_block_ = std::min(first_changed_block_, first_block);
   ++revision_;
   changed_.notify_all();
 }

@@ -84,6 +84,8 @@ class PartSet : public LogObserver {
   std::vector<PartFileStatus> list_files() const;
   // Changes whenever the log or the logged parts do.
   uint64_t get_revision() const { return revision_; }
+  // No part that ends before the result has changed since the last call. For SnapshotSource alone.
+  BlockNumber take_first_changed_block() { return std::exchange(first_changed_block_, BlockNumber(UINT64_MAX)); }
   // Notified when a part may have got a mask.
   Signal& get_mask_signal() { return masks_changed_; }
 
@@ -121,7 +123,7 @@ class PartSet : public LogObserver {
   HeldParts::iterator delete_part(HeldParts::iterator held);
   void remove_covered_parts(const Cleanup& cleanup);
   void remove_unlogged_parts(bool has_matched_store);
-  void record_change();
+  void record_change(BlockNumber first_block = BlockNumber(0));
 
   NodeContext& context_;
   const ShardLog& log_;
@@ -136,6 +138,7 @@ class PartSet : public LogObserver {
   std::map<BlockNumber, MissingPart> missing_;
   std::deque<Cleanup> cleanups_;
   uint64_t revision_ = 1;
+  BlockNumber first_changed_block_;
 };
 
 }  // namespace wintrail

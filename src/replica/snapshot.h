@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,8 @@ struct VisiblePart {
   std::shared_ptr<const PartFile> file;
   // The rows that no query may see. In a snapshot it is set exactly if part.mask is.
   std::shared_ptr<const RowMask> mask;
+  // No row of this part or of an earlier one in the snapshot is later.
+  int64_t running_max_timestamp_ns = INT64_MAX;
 
   std::unique_ptr<PartInput> make_input(FileSystem& file_system) const {
     return std::make_unique<PartInput>(part.summary.salt, file_system, file->path);
@@ -47,6 +50,10 @@ struct Snapshot {
   // Empty unless two replicas have confirmed the log's head.
   std::vector<FenceHorizon> fence_horizons;
 
+  // Leaves out leading parts whose rows all precede `min_timestamp_ns`, which are most of a long retention's.
+  std::span<const VisiblePart> find_parts_since(int64_t min_timestamp_ns) const {
+    return {std::ranges::lower_bound(parts, min_timestamp_ns, {}, &VisiblePart::running_max_timestamp_ns), parts.end()};
+  }
   Position get_mask_position() const { return mask_horizons.empty() ? Position(0) : mask_horizons.back().position; }
   // True if no deletion tells the rows from `min_timestamp_ns` on apart from those of a snapshot with `mask_position`.
   bool has_same_masks(Position mask_position, int64_t min_timestamp_ns) const {

@@ -83,7 +83,7 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
   if (!snapshot_) {
     auto snapshot = find_visible_point();
     if (!snapshot) return snapshot.get_error();
-    snapshot->parts = core_.parts.find_cover(snapshot->blocks);
+    snapshot->parts = list_visible_parts(snapshot->blocks);
     if (const Status status = core_.masks.attach_current_masks(snapshot->parts); !status) return status.get_error();
     if (snapshot->position > core_.log.get_quorum_durable_position()) {
       snapshot->unconfirmed_hash = core_.log.get_chain().find_point(snapshot->position)->hash;
@@ -94,16 +94,36 @@ Result<std::shared_ptr<const Snapshot>> SnapshotSource::get_snapshot() {
     snapshot->mask_horizons = core_.log.get_state().deletion_log.horizons;
     snapshot->history_id = core_.start_verifier.get_run_id() + core_.log.get_generation();
     snapshot->fence_version = core_.log.get_state().routing.get_fence_version();
-    snapshot_ = std::make_shared<const Snapshot>(std::move(*snapshot));
+    snapshot_ = std::make_shared<Snapshot>(std::move(*snapshot));
     snapshot_revision_ = core_.parts.get_revision();
   }
-  return snapshot_;
+  return std::shared_ptr<const Snapshot>(snapshot_);
+}
+
+std::vector<VisiblePart> SnapshotSource::list_visible_parts(BlockRange blocks) {
+  std::vector<VisiblePart> parts = std::exchange(unchanged_parts_, {});
+  if (!parts.empty()) blocks.first = parts.back().part.blocks.last + 1;
+  for (VisiblePart& visible : core_.parts.find_cover(blocks)) {
+    visible.running_max_timestamp_ns = std::max(visible.part.summary.max_timestamp_ns, parts.empty() ? INT64_MIN : parts.back().running_max_timestamp_ns);
+    parts.push_back(std::move(visible));
+  }
+  return parts;
 }
 
 void SnapshotSource::release_stale_snapshot() {
   const bool is_confirmed =
       snapshot_ && snapshot_->unconfirmed_hash && snapshot_->position <= core_.log.get_quorum_durable_position();
-  if (is_confirmed || snapshot_revision_ != core_.parts.get_revision()) snapshot_.reset();
+  if (snapshot_ && (is_confirmed || snapshot_revision_ != core_.parts.get_revision())) {
+    const bool is_unused = snapshot_.use_count() == 1;
+    // Releasing a reference orders this thread after the workers that have released theirs; use_count does not.
+    const std::shared_ptr<Snapshot> stale_snapshot = snapshot_;
+    snapshot_.reset();
+    if (is_unused) unchanged_parts_ = std::move(stale_snapshot->parts);
+  }
+  const BlockNumber first_changed_block = core_.parts.take_first_changed_block();
+  while (!unchanged_parts_.empty() && unchanged_parts_.back().part.blocks.last >= first_changed_block) {
+    unchanged_parts_.pop_back();
+  }
 }
 
 Status SnapshotSource::check_readability() const {

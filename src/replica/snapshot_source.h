@@ -21,6 +21,7 @@ class SnapshotSource {
 
  private:
   Status check_readability() const;
+  std::vector<VisiblePart> list_visible_parts(BlockRange blocks);
   Status check_min_position(const ReadRequirement& requirement) const;
   Task<> confirm_head();
   Task<Status> wait_for_probe(TimePoint deadline);
@@ -30,7 +31,9 @@ class SnapshotSource {
   Task<Status> probe_peer(NodeId peer);
 
   ShardCore& core_;
-  std::shared_ptr<const Snapshot> snapshot_;
+  std::shared_ptr<Snapshot> snapshot_;
+  // The leading parts of the last snapshot that are still current. Copying thousands would cost as much as a query.
+  std::vector<VisiblePart> unchanged_parts_;
   uint64_t snapshot_revision_ = 0;
   // The last block that was ever visible, and the generation of the log then. A gap before it is damage, not lag.
   std::pair<uint64_t, BlockNumber> highest_visible_;

@@ -11,7 +11,7 @@ namespace wintrail {
 
 struct ShardState;
 
-// No block is ever added before a confirmed fence, so this stays true.
+// It stays true, because a shard refuses the pieces from before a fence, and quarantines such blocks of another branch.
 struct FenceHorizon {
   RoutingVersion version;
   // No line from before the fence `version` is later. std::nullopt if all of them have expired.

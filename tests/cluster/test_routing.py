@@ -34,7 +34,8 @@ def test_busy_service_widens_and_a_quiet_one_does_not(tmp_path):
         shards = {shard for index in range(30)
                   for shard in insert_body(cluster, make_body("busy", 1), str(index))["positions"]}
         assert len(shards) > 2
-        assert count_lines(cluster, "busy") == (4030, 8)
+        # On seven of the eight shards, each has less than 1.15 times the mean load.
+        assert count_lines(cluster, "busy") == (4030, 7)
         assert count_lines(cluster, "quiet") == (3, 2)
 
 

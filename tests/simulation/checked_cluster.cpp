@@ -192,7 +192,7 @@ Task<SnapshotResult> CheckedCluster::read_in_process(NodeProcess& process, Shard
 }
 
 void CheckedCluster::verify_pinned_files(NodeProcess& process, const Snapshot& snapshot) {
-  for (const auto& [part, file, mask] : snapshot.parts) {
+  for (const auto& [part, file, mask, running_max_timestamp_ns] : snapshot.parts) {
     const auto contents = get_disk(process.node).find_contents(file->path);
     if (contents && compute_checksum(*contents) == part.summary.checksum) continue;
     process.host->report_suspect_part(snapshot.shard, part.id);

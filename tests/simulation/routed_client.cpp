@@ -35,7 +35,7 @@ std::vector<TestPiece> RoutedClient::make_batch(const std::vector<std::string>& 
   for (const std::string& service : services) {
     TestPiece& piece = pieces.emplace_back(cluster_.make_piece());
     piece.service = service;
-    piece_ids_.push_back(piece.id);
+    piece_services_[piece.id] = service;
   }
   return pieces;
 }
@@ -107,13 +107,18 @@ Task<Result<size_t>> RoutedClient::read_service(NodeId gateway, std::string serv
   co_return read_shards.size();
 }
 
-void RoutedClient::check_duplicates() {
-  for (const PieceId id : piece_ids_) {
+void RoutedClient::check_stored_pieces() {
+  const ShardRouter router(cluster_.get_newest_map());
+  for (const auto& [id, service] : piece_services_) {
+    const auto read_shards = locator_.list_shards(router, compute_checksum(service), get_first_timestamp(id));
     std::vector<const ModelBlock*> earlier_blocks;
     for (const ModelBlock* const block : checker_.get_piece_blocks(id)) {
       const ModelEntry* const head =
           checker_.get_model(block->shard).find_entry(cluster_.get_store_head(block->shard)->point);
       if (head == nullptr || !is_predecessor(block, head->last_block)) continue;
+      if (!block->is_dropped && !std::ranges::binary_search(read_shards, block->shard)) {
+        checker_.report_violation("P7: a read of {} skips piece {} in block {} of shard {}", service, id, block->number, block->shard);
+      }
       for (const ModelBlock* const earlier : earlier_blocks) {
         if (earlier->shard == block->shard || has_left_window(*earlier, block->write_time)) continue;
         checker_.report_violation("P6: piece {} is in block {} of shard {} and block {} of shard {}", id,

@@ -19,9 +19,9 @@ class RoutedClient {
   // has not expired. Yields their number.
   Task<Result<size_t>> read_service(NodeId gateway, std::string service, size_t replica_index = 0,
                                     PieceId first_piece = {});
-  // P6: no piece is on two shards, unless the first copy had left its deduplication window. Call this after
-  // convergence.
-  void check_duplicates();
+  // P6: no piece is on two shards, unless the first copy had left its deduplication window. P7: no horizon that a
+  // read has seen hides a stored piece, be it unacknowledged or recovered from another branch. Call this after convergence.
+  void check_stored_pieces();
 
  private:
   void check_acknowledgement(TestPiece piece, const Positions& positions, TimePoint start_time);
@@ -29,7 +29,7 @@ class RoutedClient {
 
   CheckedCluster& cluster_;
   PromiseChecker& checker_;
-  std::vector<PieceId> piece_ids_;
+  std::map<PieceId, std::string> piece_services_;
   std::map<std::string, std::vector<std::pair<PieceId, const ModelBlock*>>> acknowledged_blocks_;
   // Shared by all gateways, so that a wrong horizon has the most effect.
   ServiceLocator locator_;

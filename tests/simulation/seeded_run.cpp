@@ -126,7 +126,7 @@ class SeededRun {
     });
     if (!has_converged) return;
     cluster_.record_repair();
-    routed_client_.check_duplicates();
+    routed_client_.check_stored_pieces();
     check_service();
   }
 

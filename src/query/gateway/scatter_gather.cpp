@@ -126,7 +126,7 @@ void ScatterGather::select_service_shards() {
     return;
   }
   for (const uint64_t service_hash : *service_hashes_) {
-    for (const ShardId shard : context_.locator.list_shards(router_, service_hash, min_timestamp_ns_))
+    for (const ShardId shard : locator_->list_shards(router_, service_hash, min_timestamp_ns_))
       select_shard(shard);
   }
 }
@@ -191,7 +191,7 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     if (!charge) co_return charge.get_error();
     const bool is_first_reply = coverage_.positions.emplace(shard, reply->position).second;
     coverage_.statistics += reply->statistics;
-    context_.locator.record_horizons(shard, reply->fence_horizons);
+    locator_->record_horizons(shard, reply->fence_horizons);
     snapshot_ends_.try_emplace(shard, shard, reply->position, reply->last_block + 1, reply->last_block,
                                reply->unconfirmed_hash);
     if (!reply->aliased_services.empty() && service_hashes_) {

@@ -61,6 +61,7 @@ class ScatterGather {
   int64_t min_timestamp_ns_ = INT64_MIN;
   // Changes only for a fence, so that no shard joins a log query after its first page.
   ShardRouter router_;
+  std::shared_ptr<ServiceLocator> locator_ = context_.locators.get_locator(*get_map_());
   std::set<ShardId> selected_shards_;
   std::vector<ShardId> new_shards_;
   Coverage coverage_;

@@ -66,7 +66,7 @@ LineSearch::LineSearch(ScanContext& context, LogScan scan, const std::optional<K
     : context_(context), scan_(std::move(scan)) {
   if (scan_.limit == 0 || (scan_.after && !start_after_cursor())) return;
   // Parts are pushed best first, so that none moves up the heap.
-  const std::vector<VisiblePart>& parts = context.snapshot->parts;
+  const auto parts = context.snapshot->find_parts_since(scan_.time_range.min_ns);
   candidates_.reserve(parts.size());
   if (known && scan_.time_range.overlaps(known->time_range.min_ns, known->time_range.max_ns)) {
     start_from_known_lines(*known);
@@ -104,7 +104,7 @@ void LineSearch::start_from_known_lines(const KnownLines& known) {
                     .may_tie_with_next = line.key.mask_position.has_value()});
   }
   keep_best_hits(hits, nullptr);
-  for (const VisiblePart& visible : std::views::reverse(context_.snapshot->parts)) {
+  for (const VisiblePart& visible : std::views::reverse(context_.snapshot->find_parts_since(all.min_ns))) {
     if (visible.part.blocks.first > known.last_block) {
       push_segments(visible, {all, scan_.blocks});
       continue;

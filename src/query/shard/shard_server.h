@@ -37,7 +37,7 @@ struct QueryContext {
   std::function<Task<Status>(RoutingVersion, TimePoint)> wait_for_routing;
   // See replica/routing_admin.h.
   std::function<Task<Status>(Duration)> confirm_routing;
-  ServiceLocator locator;
+  LocatorCache locators;
 };
 
 // The error of a query that has run for options.timeout.

@@ -203,6 +203,11 @@ TEST_F(GatewayTest, QueryButNoTailSkipsFormerShardsWhoseLinesPrecedeItsRange) {
   EXPECT_THAT(count_lines_and_shards(5001), testing::Pair(1, 4));
   EXPECT_THAT(count_lines_and_shards(5001), testing::Pair(1, 1));
   EXPECT_THAT(count_lines_and_shards(5000), testing::Pair(21, 4));
+  std::shared_ptr<const ClusterMap>& map = cluster.get_node(TestCluster::kNodeCount - 1).map;
+  ClusterMap restored_map = *map;
+  restored_map.epoch = map->epoch + 1;
+  map = std::make_shared<const ClusterMap>(restored_map);
+  EXPECT_THAT(count_lines_and_shards(5001), testing::Pair(1, 4));
 
   TailRequest request{.query = R"({service="moved"})", .history_limit = 100, .history_start_ns = 5001};
   request.cursor = cluster.run_query(cluster.get_gateway().tail_logs(request))->cursor;
