@@ -104,7 +104,8 @@ std::vector<VisiblePart> SnapshotSource::list_visible_parts(BlockRange blocks) {
   std::vector<VisiblePart> parts = std::exchange(unchanged_parts_, {});
   if (!parts.empty()) blocks.first = parts.back().part.blocks.last + 1;
   for (VisiblePart& visible : core_.parts.find_cover(blocks)) {
-    visible.running_max_timestamp_ns = std::max(visible.part.summary.max_timestamp_ns, parts.empty() ? INT64_MIN : parts.back().running_max_timestamp_ns);
+    visible.running_max_timestamp_ns = std::max(visible.part.summary.max_timestamp_ns,
+                                                parts.empty() ? INT64_MIN : parts.back().running_max_timestamp_ns);
     parts.push_back(std::move(visible));
   }
   return parts;

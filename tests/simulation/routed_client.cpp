@@ -117,7 +117,8 @@ void RoutedClient::check_stored_pieces() {
           checker_.get_model(block->shard).find_entry(cluster_.get_store_head(block->shard)->point);
       if (head == nullptr || !is_predecessor(block, head->last_block)) continue;
       if (!block->is_dropped && !std::ranges::binary_search(read_shards, block->shard)) {
-        checker_.report_violation("P7: a read of {} skips piece {} in block {} of shard {}", service, id, block->number, block->shard);
+        checker_.report_violation("P7: a read of {} skips piece {} in block {} of shard {}", service, id, block->number,
+                                  block->shard);
       }
       for (const ModelBlock* const earlier : earlier_blocks) {
         if (earlier->shard == block->shard || has_left_window(*earlier, block->write_time)) continue;

@@ -20,7 +20,8 @@ class RoutedClient {
   Task<Result<size_t>> read_service(NodeId gateway, std::string service, size_t replica_index = 0,
                                     PieceId first_piece = {});
   // P6: no piece is on two shards, unless the first copy had left its deduplication window. P7: no horizon that a
-  // read has seen hides a stored piece, be it unacknowledged or recovered from another branch. Call this after convergence.
+  // read has seen hides a stored piece, be it unacknowledged or recovered from another branch. Call this after
+  // convergence.
   void check_stored_pieces();
 
  private:

@@ -126,8 +126,7 @@ void ScatterGather::select_service_shards() {
     return;
   }
   for (const uint64_t service_hash : *service_hashes_) {
-    for (const ShardId shard : locator_->list_shards(router_, service_hash, min_timestamp_ns_))
-      select_shard(shard);
+    for (const ShardId shard : locator_->list_shards(router_, service_hash, min_timestamp_ns_)) select_shard(shard);
   }
 }
 

@@ -127,7 +127,8 @@ class CountJob : public ScanJob {
   void list_scopes() {
     scopes_ = window_ ? std::move(window_->scopes) : std::vector<PartScope>();
     if (!window_) {
-      for (const VisiblePart& visible : context_.snapshot->find_parts_since(scan_.time_range.min_ns)) add_part_scope(scopes_, {&visible, scan_.time_range});
+      for (const VisiblePart& visible : context_.snapshot->find_parts_since(scan_.time_range.min_ns))
+        add_part_scope(scopes_, {&visible, scan_.time_range});
     }
     // A table appends the buckets of older parts first most cheaply.
     if (!may_stop_early(scan_)) std::ranges::reverse(scopes_);
