@@ -272,7 +272,7 @@ std::vector<PartScope> list_uncached_scopes(const Snapshot& snapshot, const Time
       return add_part_scope(scopes, {&visible, {covered[0].min_ns, covered.back().max_ns}, blocks, times});
     for (const TimeRange range : *times) add_part_scope(scopes, {&visible, range, blocks});
   };
-  for (const VisiblePart& visible : snapshot.parts) {
+  for (const VisiblePart& visible : snapshot.find_parts_since(covered.empty() ? INT64_MAX : covered[0].min_ns)) {
     if (visible.part.blocks.first >= first_new_block) {
       for (const TimeRange range : covered) add_part_scope(scopes, {&visible, range});
       continue;
