@@ -65,4 +65,5 @@ distinct records, a merge of 1.6 million lines still takes 10.4% more. These cho
 | zstd for templates from 20, 12 or 0 bytes a row | 37.15, 36.96, 36.79 | Every substring search decompresses them. At 0 it took 41 ns a line against 30, in one run. |
 
 None was kept: they gain 1.6% at most, and that at the cost of queries. Listing rare keys once for several granules would
-need another format.
+need another format. [part-size.md](part-size.md) has the encodings that later met the limit, and
+[seal-and-merge-cost.md](seal-and-merge-cost.md) the work on CPU.
