@@ -46,6 +46,10 @@ granules have fewer lines to decode, and the search loses 5 to 13% in four runs.
 The rows of Loki JSON, OTLP JSON and plain text precede the last change. The aim of going below version 1 is missed. What remains is
 what version 2 buys: three more bits of each id hash, the index entries of keys and values, and the lists of each key's entries.
 
+In clusters (`compare_ingest_builds.py`, three runs each), `incident` lines now take 0.99 to 1.00 times the bytes of 0.1.0 as NDJSON and
+as Loki JSON, and 1.04 as plain text. The first two are lower than above probably because a new cluster now keeps a service on two
+shards instead of all four; that was not measured by itself.
+
 ## What failed or was not built
 
 | Option | Result |
