@@ -17,7 +17,7 @@ ClientHosts::Connection::Connection(ClientHosts& hosts, std::string address)
 }
 
 ClientHosts::Connection::Connection(Connection&& other) noexcept
-    : hosts_(other.hosts_), entry_(std::exchange(other.entry_, nullptr)), kind_(other.kind_) {}
+    : hosts_(other.hosts_), entry_(std::exchange(other.entry_, nullptr)), kind_(other.kind_), is_new_(other.is_new_) {}
 
 ClientHosts::Connection::~Connection() {
   if (entry_ == nullptr) return;
@@ -33,6 +33,7 @@ void ClientHosts::Connection::add_to_counts(int difference) {
 void ClientHosts::Connection::record_request(RequestKind kind) {
   add_to_counts(-1);
   kind_ = kind;
+  is_new_ = false;
   add_to_counts(1);
 }
 
@@ -41,7 +42,8 @@ void ClientHosts::Connection::record_refusal(TimePoint now) {
 }
 
 bool ClientHosts::Connection::is_low_priority() const {
-  if (kind_ == RequestKind::kInsert) return false;
+  // A shipper whose health probe is late gives up its connections, and would need new ones.
+  if (!is_new_ && kind_ != RequestKind::kQuery) return false;
   const Host& host = entry_->second;
   const size_t insert_count = kind_ == RequestKind::kQuery ? 0 : host.count_connections(RequestKind::kInsert);
   return host.count_connections(RequestKind::kQuery) > kFreeConnectionCount + insert_count;

@@ -44,6 +44,7 @@ class ClientHosts {
     ClientHosts& hosts_;
     std::pair<const std::string, Host>* entry_;
     RequestKind kind_ = RequestKind::kOther;
+    bool is_new_ = true;
   };
 
   bool has_insert_connections() const { return insert_connection_count_ > 0; }
