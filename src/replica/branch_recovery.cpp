@@ -89,6 +89,10 @@ Task<Status> BranchRecovery::recover_next_blocks(AbandonedPart abandoned) {
     request.fence_version = find_block_version(abandoned.branch_point.fences, block);
     // Without keys the block is quarantined, so that no deleted line is appended.
     if (!has_mask || abandoned.lacks_deletions) request.keys.clear();
+    // The kept log may have given the version of a fence that only this branch has to another change.
+    const BlockNumber last_common_block = abandoned.branch_point.last_block;
+    if (request.fence_version != find_block_version(abandoned.branch_point.fences, last_common_block))
+      request.keys.clear();
     const Status status =
         co_await recover_block(std::move(request), fmt::format("{}-{}-{:016x}", core_.shard, block, part.id));
     if (!status) co_return status;
