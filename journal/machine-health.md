@@ -38,6 +38,8 @@ refused: they queued in the sockets, where no credit sees them.
 
 The signal is the time since the event loop last slept, because a saturated loop still runs its timers between slices of the backlog. The loop's test
 for spare time used its CPU time, which stays under a half on a stolen core, so it kept decoding on the saturated thread. It now uses the time awake.
+The price is more offloading on a busy host: at 1M lines/s, one gateway's workers decoded for 0.28 and 0.31 cores, against 0.19 and 0.23 in a build
+that also had larger groups. It was not measured alone.
 
 | Longest acknowledgement in each second of the fault | Seconds over 2.5 s, of 24 | Maximum |
 |---|--:|--:|

@@ -9,5 +9,6 @@ add_test(NAME load_simulation_slow-gateway COMMAND wintrail-load-simulator slow-
 # With groups of one shard, a third of the storm still exceeds the link of its writer.
 add_test(NAME load_simulation_burst-and-storm
          COMMAND wintrail-load-simulator burst-and-storm --shrink 3 --gateways 30 --shards-per-group 1)
-# A fifth of the cluster, whose cores can answer at most 20,000 of these queries a second, is sent 70,000.
-add_test(NAME load_simulation_query-flood COMMAND wintrail-load-simulator query-flood --shrink 5 --queries 3500)
+# A fifth of the cluster, whose cores can answer at most 6,800 of these queries a second, is sent 70,000.
+add_test(NAME load_simulation_query-flood
+         COMMAND wintrail-load-simulator query-flood --shrink 5 --queries 3500 --shards-per-group 6)
