@@ -48,6 +48,8 @@ class TcpHttpServer final : public HttpServer {
  private:
   // The cheapest refusal of a flood is to close its new connections, whose requests could not be read anyway.
   bool should_shed_connection(const ClientHosts::Connection& host) const {
+    // With few connections, each can wait for a response.
+    if (sessions_.size() < context_.options.limits.max_handshake_count / 4) return false;
     const size_t divisor = host.is_host_flooding(context_.loop.get_time()) ? 16 : 1;
     return host.is_low_priority() &&
            (context_.handshake_count * divisor >= context_.options.limits.max_handshake_count ||

@@ -21,7 +21,8 @@ struct HttpServerLimits {
   size_t max_buffered_body_bytes = size_t{1} << 30;
   size_t max_connection_count = 100'000;  // Also capped at 3/4 of the open file limit. kOverloaded.
   // Beyond this many unfinished TLS handshakes, new connections of low priority are closed at once, and those
-  // of a flooding host beyond a sixteenth. See ClientHosts.
+  // of a flooding host beyond a sixteenth. None is closed while the server has under a quarter as many connections. See
+  // ClientHosts.
   size_t max_handshake_count = 4096;
   Duration header_timeout = 10s;  // From a request's first byte; also for the TLS handshake. kTimeout.
   // A body, in either direction, has this long plus one second for each min_body_bytes_per_second transferred, and

@@ -9,9 +9,8 @@
 namespace wintrail {
 namespace {
 
-// See set_thread_time_slice. The event loop preempts every worker, and every other thread a background worker.
+// With this the event loop preempts every worker; see set_thread_time_slice.
 constexpr Duration kEventLoopTimeSlice = 300us;
-constexpr Duration kBackgroundTimeSlice = 20ms;
 
 std::optional<StartedWork> take_front(std::deque<StartedWork>& items) {
   if (items.empty()) return std::nullopt;
@@ -111,7 +110,7 @@ void WorkerPool::start_worker(WorkPriority priority) {
 }
 
 void WorkerPool::run_worker(Worker& worker) {
-  set_thread_time_slice(worker.priority == WorkPriority::kBackground ? kBackgroundTimeSlice : 0s);
+  set_thread_time_slice(0s);
   size_t applied_node_count = 0;
   std::optional<WorkClass> named_class;
   Duration cpu_time = read_thread_cpu_time();
