@@ -132,11 +132,10 @@ size_t MachineHealth::count_demoted_machines() const {
       machines_, [now = runtime_.get_time()](const Machine& machine) { return machine.score.is_demoted(now); });
 }
 
-RankedReplicas MachineHealth::rank_replicas(ShardId shard, ReplicaUse use, bool is_urgent, uint64_t rotation) {
+RankedReplicas MachineHealth::rank_replicas(ShardId shard, ReplicaUse use, bool is_urgent) {
   const std::shared_ptr<const ClusterMap> map = get_map_();
   const ShardPlacement& placement = get_placement(*map, shard);
   RankedReplicas replicas(placement.replicas.begin(), placement.replicas.end());
-  std::ranges::rotate(replicas, replicas.begin() + static_cast<ptrdiff_t>(rotation % replicas.size()));
   const bool is_query = use == ReplicaUse::kQuery;
   if (!is_query)
     replicas.insert(replicas.end(), placement.retiring_replicas.begin(), placement.retiring_replicas.end());

@@ -53,7 +53,7 @@ class MachineHealth {
   // The shard's replicas, best first. For inserts that is the writer, then the standby, and retiring replicas follow.
   // A query that is not `is_urgent` stays at a replica that has missed one reply, since the others lack its cached
   // result.
-  RankedReplicas rank_replicas(ShardId shard, ReplicaUse use, bool is_urgent = true, uint64_t rotation = 0);
+  RankedReplicas rank_replicas(ShardId shard, ReplicaUse use, bool is_urgent = true);
   // Returns responsive nodes of a few other machines in turn.
   std::optional<NodeId> select_remote_node();
   bool is_demoted(NodeId node) { return get_machine(node).score.is_demoted(runtime_.get_time()); }

@@ -4,8 +4,6 @@
 #include <deque>
 #include <list>
 
-#include "common/checksum.h"
-
 namespace wintrail {
 namespace {
 
@@ -27,15 +25,6 @@ constexpr uint64_t kExpectedLineBytes = 300;
 
 bool is_bulk_request(const ShardQueryRequest& request) {
   return request.log_scan && request.log_scan->limit > kMaxInteractiveLineCount;
-}
-
-// Spreads counts over the replicas. Repetitions meet their cached result, and searches the template cache.
-uint64_t select_rotation(const ShardQueryRequest& request) {
-  if (request.count_scans.empty()) return 0;
-  const CountScan& scan = request.count_scans.front();
-  if (scan.query.find("|=") != std::string::npos || scan.query.find("|~") != std::string::npos) return 0;
-  return compute_checksum(encode_value(std::pair(scan.query.substr(0, scan.query.find('}')), scan.labels.names))) +
-         hash_query_shape(scan.query);
 }
 
 Error combine_errors(ShardId shard, const std::vector<Error>& errors) {
@@ -118,7 +107,7 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
 Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQueryRequest& request, bool is_urgent,
                                                                         std::vector<Error>& errors) {
   MachineHealth& health = context_.flow_control.health;
-  const RankedReplicas replicas = health.rank_replicas(request.shard, ReplicaUse::kQuery, is_urgent, select_rotation(request));
+  const RankedReplicas replicas = health.rank_replicas(request.shard, ReplicaUse::kQuery, is_urgent);
   std::deque<NodeId> untried(replicas.begin(), replicas.end());
   Signal changed(context_.runtime);
   std::list<Attempt> attempts;
@@ -128,7 +117,7 @@ Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQue
     const ProgressMonitor::State state = attempt.watch->get_state();
     if (state != ProgressMonitor::State::kScanning || attempt.node == replicas.back()) return state;
     const NodeId next_node = *std::next(std::ranges::find(replicas, attempt.node));
-    const RankedReplicas ranked = health.rank_replicas(request.shard, ReplicaUse::kQuery, /*is_urgent=*/false, select_rotation(request));
+    const RankedReplicas ranked = health.rank_replicas(request.shard, ReplicaUse::kQuery, /*is_urgent=*/false);
     return std::ranges::find(ranked, next_node) < std::ranges::find(ranked, attempt.node)
                ? ProgressMonitor::State::kSlow
                : state;
