@@ -65,8 +65,8 @@ about 0.7 ms. An unchanged cluster's next backup took 0.12 s, and a restore onto
 
 ## Latency
 
-The target was at most 20% more at the p99. It is met for acknowledgements. For queries it is met for nine of twelve kinds when
-the machine has spare cores ([the figures](../docs/backup.md#effect-on-a-running-cluster)), and missed when it has none.
+The target was at most 20% more at the p99. It is met for acknowledgements. For queries it was met for nine of twelve kinds when
+the machine had spare cores, and missed when it had none. [query-latency.md](query-latency.md#deletions-and-backups) has a later run, with one miss.
 
 | Machine | p99 of newest lines without a backup | With one |
 |---|---|---|

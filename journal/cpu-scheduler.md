@@ -77,10 +77,25 @@ two cores of a loaded host with four busy loops. Their delay in µs, one run eac
 | Nice 5 | Default slice; 500 µs | 327; 243 | 5,976; 3,335 |
 | Nice 0 | Default slice; 500 µs | 600; 405 | 8,035; 4,866 |
 
-So event loops ask for 300 µs, and background workers for 20 ms. The gain in the product was not measured by itself.
+So event loops ask for 300 µs; that gain in the product was not measured by itself. **The 20 ms for background workers was a mistake.**
+The table has one control group. With a group for each node, a node's long slices presumably make the other nodes' event loops wait.
+`measure_query_flood.py --cores 4 --history-lines 3000000 --query-rate 100 --scan-rate 50`, side by side on a loaded host, one run each:
+
+| Build | Longest acknowledgement | Newest-N median | p99 |
+|---|--:|--:|--:|
+| `3036a39`, with the throttles | 1.37 s | 92 ms | 256 ms |
+| Background slices of 20 ms | 1.79 s, and 2.54 s for one retry | 67 ms | 455 ms |
+| **Default slices** | 1.28 s | 45 ms | 217 ms |
+
+## Starvation under a slight overload
+
+Ranks are random, so while scans arrive slightly faster than they finish, the worst ranks never run. In `drain_backlog_of_12000_parts`, on a host
+with a load average of 110, a few scans timed out after 8 s while the median took under 0.5 s. Requests that have waited 2 s now form a flow of their
+own, oldest first. In a flood, that flow's share goes to scans whose clients are about to leave. The scenario then passed once, but at a load
+average of 40, so only `query_queue_test.cpp` shows the effect.
 
 ## Spreading counts over the replicas
 
-A shard's queries go to one replica, so a cold scan leaves two idle. Commit `8322973` picks a count's replica by a hash of its selector and
+A shard's queries go to one replica, so a cold scan leaves two idle. The commit "Spread counts over a shard's replicas" picks a count's replica by a hash of its selector and
 shape, which keeps its cached result. It is not in the product, and was not measured. A replica that answers queries writes its inserted
 parts through the page cache and decodes their indexes, so all three would pay that for good, to shorten one cold minute.

@@ -85,8 +85,8 @@ pairs of a position and the latest time that was masked since. Its gain was not 
 The target was at most 20% on the p99 of acknowledgements and of queries. `tools/deletion-latency` runs 3 nodes and 6 shards
 with 9M stored lines, 100,000 lines/s and 100 queries/s for 20 s. One deletion of about 500 lines rewrites every part.
 
-On a quiet 8-core VM it was **met for acknowledgements, and missed for 5 of 12 kinds of query**; `docs/deletion.md` has the
-table. Those five are selective searches and lookups, whose p99 rests on the slowest 1 to 7 of their requests, so one
+On a quiet 8-core VM it was **met for acknowledgements, and missed for 5 of 12 kinds of query**; [query-latency.md](query-latency.md#deletions-and-backups)
+has a later run, with one miss. Those five are selective searches and lookups, whose p99 rests on the slowest 1 to 7 of their requests, so one
 stall of tens of milliseconds decides it. The cause was not isolated. The candidates are the six scans that start at once, the
 cached results that the masks void, and the burst in which three nodes write every part to one disk.
 

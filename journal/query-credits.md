@@ -17,7 +17,8 @@ another. One run each, unless several are listed.
 | Credits for shard requests, and at most 4,096 unfinished handshakes (`b783628`) | Median 2 s, maximum 22 s, goodput 65% | 8.0 s |
 | And a second epoll set for hosts with many connections that do not insert | | 5.8 and 6.5 s |
 | And their new connections closed at once, up to 1,024 a turn (`0b3075d`) | | 2.5 s |
-| And credits shared between client hosts (`8ec56c7`) | REAL | 5.3 and 2.7 s |
+| And credits shared between client hosts (`8ec56c7`) | Maximum 25 s, already at 3,000 queries a second, where `3036a39` had 2.4 s | 5.3 and 2.7 s |
+| **And a tenth of the loop even when it is idle, six more credits a query, and every query connection of a busy host deferred** (`2e72097`) | p99 1.43 s, maximum 2.35 s, no failed cheap query. At 15,000 a second: 1.63 s, **2.88 s**, none. | 2.6 s |
 
 - **Ordering the starts was not enough.** A query that waits a second for its refusal holds a connection, so its client opens another.
 - **Wrong guess: that quick refusals would suffice.** Gateways refused 2,700 of 3,300 queries a second, and still spent 260 µs of the loop on
@@ -25,18 +26,23 @@ another. One run each, unless several are listed.
   sockets, and a sender whose acknowledgement was late found the listen queue full (23,823 overflows).
 - **A bounded slice alone left the listen queue full.** A handshake from a third address took 2.2 s, which is two retransmissions of its SYN.
   With 64 accepts a turn, the kernel's queue of 4,096 never emptied.
-- **What remains locally is the onset.** Until the first refusal, the flood's host looks like a restarted proxy, and gets up to 4,096
-  handshakes. After those seconds, the longest acknowledgement of each second was 1.0 to 1.6 s.
+- **Giving the flood the loop's idle time was wrong.** The machine saturated (2.3 busy and 0.4 stolen cores of 3, over half of it network processing), with
+  9,000 connections. And a loop that never sleeps looks seconds behind to `GatewayHealth`, which closed the connections of its insert clients.
+  The last step's three changes were not measured apart on separate machines.
+- **Judging hosts by all their connections that do not insert** would have limited a proxy that reconnects thousands of shippers. Only query connections count.
+- **Shedding at any size** reset 412 connections of 300 scanning clients, which expect 200 or 503. It now starts at 1,024 connections.
+- **What remains locally is the onset**, with its handshakes on the same core. After three seconds, the longest acknowledgement of each second was 1.0 to 1.6 s.
 
 ## Choices
 
 | Question | Decision |
 |---|---|
 | What bounds queries? | Shard requests in flight, which covers the loop and the link alike. A share of the loop's time would not cover results on the link. |
-| Expensive queries would hold all credits | A credit returns after 50 ms, so at least 5,120 requests a second start. Replicas queue the rest by cost. |
+| Expensive queries would hold all credits | A credit returns after 50 ms, so at least 5,120 credits a second are granted. Replicas queue the rest by cost. |
 | Who goes first? | The tenant, and then the host and shape, that holds the fewest credits. Taking turns would give a cheap shape one start for each query of 60 shards. |
 | Which sockets are deferred? | By host, because a new connection has sent nothing. Deferring every query would put cheap ones of other hosts behind the flood. |
 | Handshakes at a lower thread priority | Not built. The loop waits for a running handshake when it closes the connection, and shares OpenSSL's locks with it. |
 
-Not covered: new connections for inserts from the flood's own address, and a flood from hundreds of hosts with under 64 connections each,
-which only the credits limit. Cheap queries from the flood's address share its socket backlog.
+**Inserts from the flood's own address are not protected** once they need a new connection: they took up to 32 s on separate machines. Telling
+them from queries takes the handshake, which is the cost to avoid. Established health probes of such a host now keep their priority, so that
+shippers need fewer new connections; that was not measured. A flood from hundreds of hosts with under 64 connections each meets only the credits. Cheap queries from the flood's address share its socket backlog.

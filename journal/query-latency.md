@@ -34,3 +34,16 @@ four clones had a p99 of 13, 10, 9 and 11 ms against 5, 4, 7 and 8 ms before the
 The p99 of a clone rests on its ten slowest queries, and the limit allows them about 1 ms more than before. The p99 before a clone itself
 varies twofold. To pass, no query could ask the store, which the protocol requires while a shard has no current peer, and a commit could
 not take longer on a disk that takes 100 MB/s and 700 fsyncs a second from the clone.
+
+## Deletions and backups
+
+The same changes, with transfers that bypass the page cache, left one kind of query in twelve above the limit of 1.2 for each, where there had been five and three.
+
+| Beside | Kind above the limit | Its p99 in ms, without | With |
+|---|---|---|---|
+| A deletion | Id lookup, 1.75 | 20.5, 13.1, 15.5 | 17.3, 27.1, 28.5 |
+| A backup | Status by route, 1.24 | 16.7 to 56.4 | 16.9 to 118.4 |
+
+The noise floor is above the limit. Comparing alternate runs without a backup, three against three, gives ratios of 0.54 to 2.7, and three of the twelve kinds
+exceed 1.2. A kind has 4 to 1,300 queries in a run, so most p99s are the slowest one to four. The id lookup may still be real: it reads the id index of every
+part, and a deletion replaces every part with one that no cache holds. That was not traced, and warming the new parts was not tried.
