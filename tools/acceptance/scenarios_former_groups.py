@@ -28,9 +28,22 @@ def _regroup(environment: Environment, cluster: Deployment, total: int, group_si
     _run_admin(environment, cluster, "add-shards", "--total", total, "--shards-per-group", group_size)
 
 
-def _return_given_up_machine(environment: Environment, lost_group_sizes: list[int], new_group_sizes: list[int]) -> None:
+def _widen_service(environment: Environment, cluster: Deployment, service: str, urls: list[str]) -> None:
+    """The lines that make the service busy lie outside every checked period."""
+    timeline = _create_timeline(environment, cluster)
+    timeline.key_prefix, timeline.urls = f"busy-{service}", urls
+
+    def is_widened() -> bool:
+        timeline.insert_period(500, [service], 5000)
+        return bool(cluster.get_status()["widened_services"])
+
+    environment.recorder.expect_at_most("CHECKER", "seconds until a service is widened", poll_until(is_widened, 60), 60)
+
+
+def _return_given_up_machine(environment: Environment, lost_group_sizes: list[int], new_group_sizes: list[int],
+                             loses_widening: bool = False, widens_other_service: bool = False) -> None:
     """Periods -3 and 3 are only on the given-up machine. The other nodes are queried for them before it returns."""
-    cluster = environment.create_deployment(3, 6, "--merge-fan-in 3")
+    cluster = environment.create_deployment(3, 6, "--merge-fan-in 3 --spread-threshold 20kB")
     timeline = _create_timeline(environment, cluster)
     timeline.insert_period(0)
     _regroup(environment, cluster, 6, 3)
@@ -42,6 +55,9 @@ def _return_given_up_machine(environment: Environment, lost_group_sizes: list[in
     for group_size in lost_group_sizes:
         _regroup(environment, cluster, 6, group_size)
         keys += timeline.insert_period(2)
+    if loses_widening:
+        _widen_service(environment, cluster, SERVICES[0], timeline.urls)
+        keys += timeline.insert_period(2) + timeline.insert_period(2) + timeline.insert_period(2)
     cluster.cut_power(0, 1, 2)
     cluster.roll_back_data("node-0")
     cluster.erase_data(*COORDINATORS)
@@ -52,6 +68,8 @@ def _return_given_up_machine(environment: Environment, lost_group_sizes: list[in
     batches = timeline.forget_absent_batches(keys)
     for group_size in new_group_sizes:
         _regroup(environment, cluster, 6, group_size)
+    if widens_other_service:
+        _widen_service(environment, cluster, SERVICES[1], timeline.urls)
     timeline.insert_period(1)
     for _ in range(2):
         timeline.check_periods("OP35", "without the given-up machine", _PERIODS)
@@ -61,10 +79,12 @@ def _return_given_up_machine(environment: Environment, lost_group_sizes: list[in
     seconds = poll_until(lambda: cluster.get_status().get("health") == "healthy", 60)
     environment.recorder.expect_at_most("P3", f"seconds until healthy: {cluster.run_client('status').stdout[:400]}",
                                         seconds, 60)
+    if seconds > 60:  # The scenario has failed. Follow the advice of `status`, to check the answers too.
+        _run_admin(environment, cluster, "restore-log")
     time.sleep(10)
     timeline.urls.append(cluster.get_url(2))
     timeline.batches.update(batches)
-    if lost_group_sizes or new_group_sizes:  # Only a fence may quarantine a block.
+    if lost_group_sizes or new_group_sizes or loses_widening:  # Only a routing change may quarantine a block.
         timeline.forget_absent_batches(keys)
         paths = sorted(map(str, cluster.get_data_directory("node-2").glob("quarantine/*.part")))
         exported = cluster.run_client("admin", "export-quarantine", *paths).stdout if paths else ""
@@ -108,6 +128,18 @@ def return_given_up_machine_after_repeated_regrouping(environment: Environment) 
 def return_given_up_machine_after_other_regrouping(environment: Environment) -> None:
     """The returning machine knows the current routing version with another meaning."""
     _return_given_up_machine(environment, lost_group_sizes=[1], new_group_sizes=[2])
+
+
+@register_scenario
+def return_given_up_machine_with_lost_widening(environment: Environment) -> None:
+    """The returning machine has a service's lines on shards that the kept history never gave to that service."""
+    _return_given_up_machine(environment, lost_group_sizes=[], new_group_sizes=[], loses_widening=True)
+
+
+@register_scenario
+def return_given_up_machine_after_other_widening(environment: Environment) -> None:
+    _return_given_up_machine(environment, lost_group_sizes=[], new_group_sizes=[], loses_widening=True,
+                             widens_other_service=True)
 
 
 @register_scenario

@@ -26,6 +26,7 @@ class Timeline:
         self.client = client
         self.urls = urls
         self.batches: dict[str, list[dict[str, Any]]] = {}
+        self.key_prefix = "timeline"
         self._recorder = recorder
         self._generator = random.Random(seed)
         self._numbers = itertools.count()
@@ -53,7 +54,7 @@ class Timeline:
         """Sends four batches, so that they reach several shards of each group, and returns their keys."""
         start, keys = self._origin + period * _PERIOD_SECONDS * SECOND, []
         for _ in range(4):
-            keys.append(f"timeline-{next(self._numbers)}")
+            keys.append(f"{self.key_prefix}-{next(self._numbers)}")
             self.batches[keys[-1]] = [
                 {"timestamp": start + self._generator.randrange(_PERIOD_SECONDS * SECOND), "service": service,
                  "message": f"{keys[-1]} {service} {index}"}
