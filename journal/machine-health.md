@@ -50,6 +50,9 @@ that also had larger groups. It was not measured alone.
 One run each, on a host with a load average of 20 to 75; another, at 186, was behind before the fault began. The slow seconds follow the fault's start and the gateway's first return, after 10 s: a demoted gateway has no load by which
 to judge itself. In the simulator's `slow-gateway`, which steals 90% evenly, the maximum is 2.0 s, and the p99 is 1.03 s from the fourth second on.
 
+Refusing at once later cost one simulated request 3.0 s, a second of it for `Retry-After`. Such a request now waits for 1 s first, and seeds 1 to 3 give
+1.9 to 2.0 s. The real processes were not measured again.
+
 On separate machines, a query flood then demoted one of two gateways, because its loop never slept, and the other got every client: inserts took 25 s.
 A demotion now needs two fast gateways.
 

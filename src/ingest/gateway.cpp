@@ -22,12 +22,6 @@ constexpr Duration kMaxClassPause = 500ms;
 // How long a refused body that has been read waits for the link's credit.
 constexpr Duration kMaxRefusalPause = 2s;
 
-// How long a request waits for credit before it is refused. A refused body is uploaded again, often at once, so the
-// wait also bounds what one connection's retries cost.
-Duration get_max_credit_wait(uint64_t upload_bytes) {
-  return std::min<Duration>(2s + (3us * static_cast<int64_t>(upload_bytes)), 20s);
-}
-
 uint64_t estimate_body_bytes(const InsertRequest& request) {
   const bool is_snappy = request.compression == Compression::kNone && request.format == BodyFormat::kLokiProtobuf;
   return estimate_decompressed_size(request.body, is_snappy ? Compression::kSnappy : request.compression);
@@ -96,14 +90,14 @@ class IngestGateway::Pipeline {
     const uint64_t byte_count = upload_bytes + kRequestOverheadBytes;
     const Flow flow = select_flow(request, byte_count);
     const TimePoint start_time = runtime_.get_time();
-    const TimePoint deadline = start_time + get_max_credit_wait(upload_bytes) - request.credit_wait_time;
+    const TimePoint deadline = start_time + get_max_credit_wait(request, upload_bytes) - request.credit_wait_time;
     bool has_credit = false;
     for (Duration max_delay = 10ms;; max_delay = std::min<Duration>(2 * max_delay, 500ms)) {
       // Queued requests take their class's credit before any poll sees it, so only a body can get its turn there.
       const bool has_waited = request.credit_wait_time + (runtime_.get_time() - start_time) >= kMaxClassPause;
       has_credit = (has_waited ? credits_.has_flow_credit(flow) : credits_.has_credit(flow, byte_count)) &&
                    has_piece_buffer(request, byte_count);
-      if (has_credit || runtime_.get_time() >= deadline || should_move_client(request)) break;
+      if (has_credit || runtime_.get_time() >= deadline) break;
       const Duration delay(runtime_.draw_random() % max_delay.count());
       co_await sleep_until(runtime_, std::min(deadline, runtime_.get_time() + delay));
     }
@@ -170,7 +164,7 @@ class IngestGateway::Pipeline {
     if (!body_reservation) co_return make_overload_error("request bodies");
     ClientCredits::Credit credit;
     if (has_piece_buffer(request, byte_count)) credit = credits_.try_acquire_credit(flow, byte_count);
-    if (!credit && !should_move_client(request)) credit = co_await wait_for_credit(request, flow, byte_count);
+    if (!credit) credit = co_await wait_for_credit(request, flow, byte_count);
     if (!credit) co_return make_credit_error();
 
     request.format_version = directory_.get_map()->format_version;
@@ -199,9 +193,12 @@ class IngestGateway::Pipeline {
     co_return record_success(format, std::move(*batch), std::move(*receipt));
   }
 
-  // Such a request is refused rather than queued, because its retry can reach a faster gateway.
-  bool should_move_client(const InsertRequest& request) const {
-    return health_.get_demotion_start_time() > request.connection_start_time;
+  // How long a request waits for credit before it is refused. A refused body is uploaded again, often at once, so the
+  // wait also bounds what one connection's retries cost.
+  Duration get_max_credit_wait(const InsertRequest& request, uint64_t upload_bytes) const {
+    // This connection will close, so the retry can reach a faster gateway, after its Retry-After of a second.
+    if (health_.get_demotion_start_time() > request.connection_start_time) return 1s;
+    return std::min<Duration>(2s + (3us * static_cast<int64_t>(upload_bytes)), 20s);
   }
 
   // The sender's service is a guess, which is wrong on a shared connection. A small body is cheap to decode, so only
@@ -216,7 +213,7 @@ class IngestGateway::Pipeline {
     // A refusal now would waste the upload, so a body that was admitted late still gets some time.
     const TimePoint deadline =
         runtime_.get_time() +
-        std::max<Duration>(get_max_credit_wait(request.body.size()) - request.credit_wait_time, 1s);
+        std::max<Duration>(get_max_credit_wait(request, request.body.size()) - request.credit_wait_time, 1s);
     return credits_.wait_for_credit(flow, byte_count, deadline,
                                     [this, &request, byte_count] { return has_piece_buffer(request, byte_count); });
   }
