@@ -70,6 +70,23 @@ way to reach a supervisor whose port etcd holds:
 The time counts only while the local peer port answers, which an etcd that is loading or overloaded does not. With one machine gone, one disk
 empty and one intact, the operator must still empty the intact one.
 
+## A leader that commits alone
+
+In `roll_back_coordinators_to_diverged_snapshots`, two diverged members and an empty one had a quorum for some seconds. `restore-log` succeeded
+in that time, and then the store stalled. We first suspected the rejoining of diverged members, but no member had been stopped.
+
+A raft follower answers an append below its own commit index with that commit index, and compares no terms. A leader with a later term and a
+shorter log therefore counts the diverged follower as holding every entry up to that index, and commits alone until its log reaches it.
+The follower applies nothing. `restore-log` took one member's commit as proof of a quorum.
+
+| Option | Result |
+|---|---|
+| Require a write through each member of a majority | Necessary. Alone it repaired a gap of 100 entries, where the store soon stalls, and refused one of 600. |
+| Wait for the empty member to rejoin and make the quorum real | We expected this for long gaps. The learner kept exiting with status 0, probably because it took its removed id from the diverged member's list. That member stopped every 24 s, which ended the quorum that it needed to rejoin, and started again. |
+| **Require the majority, and pause every suspect member that finds no quorum** | Chosen. `restore-log` reserves the diverged member, the leader stalls, and all three are replaced. Before, only a member whose etcd kept exiting paused. |
+
+No store is formed while any member commits, because a membership that has shrunk to one is a real quorum.
+
 ## The space alarm
 
 etcd's `costTxn` adds up only the puts at a transaction's top level, and under `NOSPACE` it refuses only a transaction with a cost. Appends that

@@ -19,6 +19,8 @@ constexpr Duration kStragglerTimeout = 3s;
 // Long enough to see the next pause of a stalled member.
 constexpr Duration kSurveyTimeout = kStalledStoreTimeout + 6s;
 constexpr Duration kFormationTimeout = 15s;
+// Long enough for the supervisor of a diverged member to stop it, which takes about 17 s.
+constexpr Duration kMajorityTimeout = 25s;
 
 struct WaitingMember {
   std::string endpoint;
@@ -32,6 +34,18 @@ Task<Result<std::string>> probe_quorum(HttpClient& http_client, std::string endp
   const auto response = co_await etcd::call_member(http_client, endpoint, etcd::make_commit_probe(), kCallTimeout);
   if (!response) co_return response.get_error();
   co_return endpoint;
+}
+
+// Returns as soon as `expected_count` members have each applied a write.
+Task<size_t> count_applying_members(Runtime& runtime, HttpClient& http_client, std::vector<std::string> endpoints,
+                                    size_t expected_count) {
+  TaskGroup<Result<std::string>> probes(runtime);
+  for (const std::string& endpoint : endpoints) probes.spawn_task(probe_quorum(http_client, endpoint));
+  size_t applying_count = 0;
+  while (const auto endpoint = co_await probes.wait_for_result()) {
+    if (*endpoint && ++applying_count == expected_count) break;
+  }
+  co_return applying_count;
 }
 
 std::string_view get_member_path(bool has_data) { return has_data ? kStalledMemberPath : kEmptyMemberPath; }
@@ -117,7 +131,24 @@ Task<Status> ensure_store_exists(Runtime& runtime, HttpClient& http_client, std:
   const TimePoint start_time = runtime.get_time();
   TimePoint deadline = start_time + kSurveyTimeout;
   bool is_formed = false;
-  while (!co_await find_quorum_member(runtime, http_client, endpoints)) {
+  const size_t majority_count = (endpoints.size() / 2) + 1;
+  while (true) {
+    // One member's commit proves no quorum. A diverged follower acknowledges every index up to its own commit index
+    // without storing the entries, so a leader with a shorter log commits alone until it reaches that index.
+    const size_t applying_count = co_await count_applying_members(runtime, http_client, endpoints, majority_count);
+    if (applying_count == majority_count) co_return Ok{};
+    if (applying_count > 0) {
+      // Either another member joins or the store stalls. No second store may be formed beside one that commits.
+      if (runtime.get_time() >= start_time + kMajorityTimeout) {
+        co_return make_error(ErrorCode::kNoQuorum,
+                             "only {} of {} store members apply writes; check that the coordinators run and that "
+                             "their client addresses are reachable, and repeat this command",
+                             applying_count, endpoints.size());
+      }
+      deadline = std::max(deadline, runtime.get_time() + (2 * kSurveyTimeout));
+      co_await sleep_for(runtime, kPollInterval);
+      continue;
+    }
     Survey survey = co_await survey_members(runtime, http_client, endpoints, rule);
     // A member that is absent may complete a quorum when it returns, so no data is replaced without it.
     if (survey.members.size() < endpoints.size() &&
@@ -127,7 +158,7 @@ Task<Status> ensure_store_exists(Runtime& runtime, HttpClient& http_client, std:
     }
     const bool accepts_majority =
         rule == FormationRule::kRestore && runtime.get_time() > start_time + kStragglerTimeout;
-    if (!is_formed && survey.members.size() >= (accepts_majority ? (endpoints.size() / 2) + 1 : endpoints.size())) {
+    if (!is_formed && survey.members.size() >= (accepts_majority ? majority_count : endpoints.size())) {
       const Status formation = co_await form_store(runtime, http_client, std::move(survey.members));
       is_formed = static_cast<bool>(formation);
       if (is_formed) deadline = runtime.get_time() + kFormationTimeout;
@@ -143,7 +174,6 @@ Task<Status> ensure_store_exists(Runtime& runtime, HttpClient& http_client, std:
     }
     co_await sleep_for(runtime, kPollInterval);
   }
-  co_return Ok{};
 }
 
 }  // namespace wintrail

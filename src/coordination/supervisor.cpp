@@ -116,7 +116,8 @@ class Supervisor {
     if (!disk_.has_write_ahead_log()) co_return co_await wait_with_empty_disk();
     // An old disk can roll the store back, which no holder of a StoreLease may see.
     const TimePoint unchecked_start_time = loop_.get_time() + kStoreLeaseTime;
-    if (std::exchange(has_failed_on_disk_, false)) {
+    // A suspect member may have been part of the only quorum, so that it can never rejoin.
+    if (std::exchange(has_store_stalled_, false) || !disk_.get_suspicion().empty()) {
       if (auto cluster = co_await wait_with_failed_disk(unchecked_start_time)) co_return std::move(*cluster);
     }
     if (const auto endpoint =
@@ -232,7 +233,7 @@ class Supervisor {
     if (loop_.get_time() > start_time + kStableRunTime) exit_count_ = 0;
     if (status) record_exit(*status);
     if (reason == StopReason::kStalledStore) {
-      has_failed_on_disk_ = true;
+      has_store_stalled_ = true;
       reporter_.report_state(
           "pausing: all members run but have no quorum; `wintrail admin restore-log` replaces the store");
     } else if (reason == StopReason::kFailedFormation) {
@@ -249,10 +250,7 @@ class Supervisor {
   void record_exit(int status) {
     // A kill says nothing about the disk.
     const bool was_killed = WIFSIGNALED(status) && (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM);
-    if (!was_killed && ++exit_count_ >= kSuspectExitCount) {
-      disk_.set_suspicion("etcd keeps exiting on it");
-      has_failed_on_disk_ = true;
-    }
+    if (!was_killed && ++exit_count_ >= kSuspectExitCount) disk_.set_suspicion("etcd keeps exiting on it");
     if (WIFSIGNALED(status)) return reporter_.report_state("etcd ended with signal {}", WTERMSIG(status));
     reporter_.report_state("etcd exited with status {}", WEXITSTATUS(status));
   }
@@ -267,8 +265,8 @@ class Supervisor {
   int64_t exit_count_ = 0;
   MemberOrigin origin_ = MemberOrigin::kKeptDisk;
   bool is_start_unchecked_ = false;
-  // The last run ended with a stalled store, or was one of several that etcd ended itself.
-  bool has_failed_on_disk_ = false;
+  // The last run ended with StopReason::kStalledStore.
+  bool has_store_stalled_ = false;
   std::optional<TimePoint> first_rejoin_time_;
   std::optional<ChildProcess> etcd_;
 };

@@ -3,7 +3,7 @@
 //   disk      the others have a quorum                       they have none
 //   empty     rejoin as a learner under a new member id      wait, for a quorum or for store_recovery.h
 //   intact    start if the markers agree, otherwise rejoin   start unchecked, or a full power cut would never end
-//   suspect   rejoin                                         start unchecked
+//   suspect   rejoin                                         pause for restore-log, then start unchecked
 //
 // A disk is suspect if etcd keeps exiting on it, if its marker is unreadable, or if its member answers differently
 // from the others. It is erased only after a quorum has removed its member, or by restore-log once the store has

@@ -176,12 +176,12 @@ def extend_raft_log(cluster, name, entry_count):
         wait_until(commit_entry, f"{name} commits an entry")
 
 
-def diverge_first_member(cluster):
+def diverge_first_member(cluster, lost_entry_count=20, new_entry_count=100):
     """Leaves coordinator-0 frozen, with committed entries that the running quorum of the others has overwritten."""
     first, *others = COORDINATORS
     for name in others:
         copy_disk(cluster, name)
-    extend_raft_log(cluster, first, 20)
+    extend_raft_log(cluster, first, lost_entry_count)
     cluster.send_signal(signal.SIGSTOP, first)
     cluster.kill_processes(*others)
     for name in others:
@@ -190,7 +190,7 @@ def diverge_first_member(cluster):
     for _ in range(2):
         cluster.run_cluster_command("stop", *others)
         cluster.run_cluster_command("start", *others)
-        extend_raft_log(cluster, others[0], 50)
+        extend_raft_log(cluster, others[0], new_entry_count // 2)
 
 
 def test_running_member_with_a_diverged_log_rejoins(cluster):
@@ -209,6 +209,19 @@ def test_restore_log_replaces_two_diverged_members_and_an_empty_one(cluster):
     cluster.run_cluster_command("start", *COORDINATORS)
     cluster.run_text_command("admin", "restore-log")
     assert cluster.get_status()["epoch"] == 2
+
+
+# The leader's log soon reaches the lower commit index. With the higher one, it commits until coordinator-0 is stopped.
+@pytest.mark.parametrize("lost_entry_count", [60, 1000])
+def test_restore_log_leaves_a_working_store_if_the_leader_commits_alone(cluster, lost_entry_count):
+    """coordinator-0 acknowledges the leader's entries up to its own commit index, and stores none of them."""
+    diverge_first_member(cluster, lost_entry_count, new_entry_count=2)
+    cluster.kill_processes(*COORDINATORS)
+    cluster.erase_disks("coordinator-2")
+    cluster.run_cluster_command("start", *COORDINATORS)
+    extend_raft_log(cluster, "coordinator-1", 1)
+    cluster.run_text_command("admin", "restore-log")
+    extend_raft_log(cluster, "coordinator-1", lost_entry_count)
 
 
 @pytest.mark.parametrize("third_disk", ["damaged", "empty"])
