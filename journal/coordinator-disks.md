@@ -87,6 +87,10 @@ The follower applies nothing. `restore-log` took one member's commit as proof of
 
 No store is formed while any member commits, because a membership that has shrunk to one is a real quorum.
 
+Diverged logs can also carry the same term at the follower's commit index. Raft then takes them for equal, both members apply writes, and only the
+comparison of markers among three members can tell. `diverge_first_member` built that state once by accident (entries 34 to 58 of term 3 differed),
+because an election followed its snapshots. It now compares the terms.
+
 ## The space alarm
 
 etcd's `costTxn` adds up only the puts at a transaction's top level, and under `NOSPACE` it refuses only a transaction with a cost. Appends that

@@ -167,13 +167,18 @@ def restore_log(cluster):
 
 
 def extend_raft_log(cluster, name, entry_count):
+    """Returns the raft term at the last entry."""
+    responses = []
+
     def commit_entry():
         try:
-            return call_etcd(cluster.get_process(name)["url"], "/v3/kv/put", {"key": "eA=="})
+            responses.append(call_etcd(cluster.get_process(name)["url"], "/v3/kv/put", {"key": "eA=="}))
         except OSError:
-            return None
+            return False
+        return True
     for _ in range(entry_count):
         wait_until(commit_entry, f"{name} commits an entry")
+    return int(responses[-1]["header"]["raft_term"])
 
 
 def diverge_first_member(cluster, lost_entry_count=20, new_entry_count=100):
@@ -181,16 +186,18 @@ def diverge_first_member(cluster, lost_entry_count=20, new_entry_count=100):
     first, *others = COORDINATORS
     for name in others:
         copy_disk(cluster, name)
-    extend_raft_log(cluster, first, lost_entry_count)
+    lost_term = extend_raft_log(cluster, first, lost_entry_count)
     cluster.send_signal(signal.SIGSTOP, first)
     cluster.kill_processes(*others)
     for name in others:
         restore_disk(cluster, name)
     # Each restart raises the term, so that coordinator-0 cannot take the new entries for its own, or win an election.
-    for _ in range(2):
+    term = 0
+    while term <= lost_term:
         cluster.run_cluster_command("stop", *others)
         cluster.run_cluster_command("start", *others)
-        extend_raft_log(cluster, others[0], new_entry_count // 2)
+        term = extend_raft_log(cluster, others[0], 1)
+    extend_raft_log(cluster, others[0], new_entry_count)
 
 
 def test_running_member_with_a_diverged_log_rejoins(cluster):
@@ -215,7 +222,7 @@ def test_restore_log_replaces_two_diverged_members_and_an_empty_one(cluster):
 @pytest.mark.parametrize("lost_entry_count", [60, 1000])
 def test_restore_log_leaves_a_working_store_if_the_leader_commits_alone(cluster, lost_entry_count):
     """coordinator-0 acknowledges the leader's entries up to its own commit index, and stores none of them."""
-    diverge_first_member(cluster, lost_entry_count, new_entry_count=2)
+    diverge_first_member(cluster, lost_entry_count, new_entry_count=1)
     cluster.kill_processes(*COORDINATORS)
     cluster.erase_disks("coordinator-2")
     cluster.run_cluster_command("start", *COORDINATORS)
