@@ -61,3 +61,18 @@ cluster gained 4 to 5% by this alone (428, 432, 499 to 445, 453, 523 thousand li
 
 Reusing deleted files would save as much. It was not built: an open reader would see new contents, and a power cut could
 leave them under the old name.
+
+## Reading past the page cache
+
+On separate machines, while peers copied merge results after a preload, 27% of the storage nodes' CPU was the copy in `pread`. A file that
+was written directly is read into new pages of the page cache, and their first touch is slow in a virtual machine. It was concentrated on
+a few machines, and in a later profile with queries, the reads of transfers were 1.3% of the CPU.
+
+Transfers, the scrub and merge sources from 8 MiB now read with `O_DIRECT` into heap buffers, which are reused. The scrub therefore also
+checks the disk, and not a cached copy. The price is that each of two peers causes a disk read. The gain on separate machines was not
+measured by itself; on one host, transfers went from 8.8 to 5.3 ns a line, together with replies that no longer copy their large fields.
+
+At first, all merge sources from 256 KiB were read so. A merge of 48 parts then held 48 MB of read windows, and their page faults cost up
+to 310 ns a line in a small cluster, though that figure varied fivefold between runs. Windows of 256 KiB cost 35 ns more in reads.
+
+The write buffer now grows to what a file needs. With 2 MiB for each, its first touches took 17 to 42 ns a line in short runs.

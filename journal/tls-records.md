@@ -66,3 +66,20 @@ The target of 4 times ClickHouse allows about 1,200 ns a line. The profile of a 
 
 So the stages that have nothing to do with sockets already take 1,280 ns, and free TLS would not reach the target. The next step
 for the transport is fewer bytes: compressed rows would shrink both the cipher's and the kernel's share.
+
+## No checksum inside TLS, and one wake-up for a large frame
+
+Three clusters at once on a busy Zen 5, 667,000 lines/s for 24 s, one run. Figures are ns a line, without page faults and etcd.
+
+| | Nodes | xxHash | Event loop, user | Event loop, kernel |
+|---|--:|--:|--:|--:|
+| Before | 1,420 | 36 | 506 | 263 |
+| No payload checksum, replies without a copy, and [direct reads](file-writes.md#reading-past-the-page-cache) | 1,368 | 10 | 467 | 263 |
+| And `SO_RCVLOWAT` while 32 KiB or more of a frame or a body are missing | 1,356 | 12 | 467 | 252 |
+
+We expected the first read of cold rows to move from the checksum to the cipher's copy, as it once moved the other way. Little of it did.
+The threshold should gain more where packets are smaller than loopback's; that was not measured. A tick of the connection still reads
+whatever has arrived, so a slow link is not taken for silence.
+
+With the provider, libssl, OpenSSL's calls around the cipher and its five copies still take about 120 ns a line, and a fifth of a one-line
+request. Only a record layer of our own would remove that, which was rejected again.
