@@ -4,7 +4,24 @@
 
 Ingest CPU and stored bytes may be at most 10% worse than in 0.1.0, on any input. Microbenchmarks of decoding, sealing and
 merging had missed that by up to 18 points ([json-parsing.md](json-parsing.md)). `compare_ingest_builds.py` measures whole
-clusters side by side; its table is in [ingest.md](../docs/ingest.md#against-release-010). **The limit is missed.**
+clusters side by side; its table is in [ingest.md](../docs/ingest.md#against-release-010). It was first missed on every input. The next
+section has the result; the later ones describe that first state.
+
+## Result
+
+In small clusters, the median of all processes' CPU is now 0.94 to 1.07 times that of 0.1.0 on 14 of 15 inputs. **Plain text of `incident`
+messages has 1.11** (0.99 to 1.12; another three runs gave 1.04, 1.05 and 1.11). In those other runs, `incident` Loki JSON had 1.10 to 1.12,
+against 1.04 to 1.08 here. So both are at the limit. Loki JSON pays for stream labels in decoding, and a node's heap grows by about 20 MB more
+than in 0.1.0, whose first touches count in a run this short.
+
+At 2M lines/s, each build has its default groups, of 2 shards against 6 ([piece-cost.md](piece-cost.md)). Both ran side by side on the quiet Zen 3:
+
+| Reference load | Commit | CPU of all processes, of 0.1.0 |
+|---|---|---|
+| TLS, 45 s. In the last two runs, both builds fell behind for a while. | `8ec56c7` | 1.07, 1.04, 1.08 |
+| Plain, 30 s | After the first two changes of `piece-cost.md` | 1.28, 1.19, 1.20 |
+
+A new plain connection for each request cost 10% more than persistent ones in each of three runs of 25 s (`8ec56c7`).
 
 ## Wrong guesses
 
