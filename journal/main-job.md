@@ -45,5 +45,4 @@ groups of 2 miss the burst's limit in the simulation. Repeat the burst with them
 
 ## 20M lines/s
 
-One attempt, at `6f7e782`: 600 shards on 400 nodes, 50 gateways of 3 cores, at full rate from the first second. Some gateways got more than their links carry.
-Refused bodies were read to their end at full speed, which filled the links, so goodput fell to 2% and did not return. `3b56601` paces them. The run was not repeated.
+See [peak-load.md](peak-load.md).
