@@ -47,11 +47,11 @@ These were compared on paper; only the last was built.
 - `faults.py run growth`, on a host with a load average of 80: each doubling took 0.8 s with a machine killed, no query failed, and the
   longest acknowledgement was 1.34 s.
 
-## Not built
+## Former groups
 
-A query asks every group that its service has been in, even after retention has emptied the old ones. A fence could record the highest
-timestamp before it, so that recent queries skip the old group. Alias rows and timestamps far in the future would have to disable that.
+At first a query asked every group that its service had been in, even after retention had emptied the old ones.
+[service-spread.md](service-spread.md#narrowing-and-skipping-former-groups) has the remedy.
 
-Reading that code showed two ways in which a node deleted a replica without evidence, neither of which had lost a line in any run. For a shard
+Reading the code showed two ways in which a node deleted a replica without evidence, neither of which had lost a line in any run. For a shard
 that its map lacked, it had no replica to ask, and so asked none. And before it had read a former replica's log, it took the position to be 0. It now
 keeps the replica in both cases. One scripted test of deletion had required the second behaviour, and now requires the opposite.

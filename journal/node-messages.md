@@ -38,3 +38,16 @@ A relay between gateways and writers would remove the product, but sends every r
 the same for nothing.
 
 That run first showed no goodput at all. The model's store had taken each transaction, and each resend, as a request of its own.
+
+## What grows with the cluster
+
+[docs/routing.md](../docs/routing.md#cost-of-size) has the measurements. An idle node's CPU time and messages are constant, because idle connections
+have no heartbeats. Three things still grow faster than the cluster:
+
+| What | Why it stays |
+|---|---|
+| Connections and insert messages: gateways times nodes, so the square if every node takes clients | A mixed batch has lines for every shard. A relay would send each row through TLS again. A connection's end takes about 20 kB. |
+| Bytes for a change of placement: each node reads the whole map | That is 28 MB at 600 nodes. A change of a service's group, which comes when the links are fullest, now [sends only itself](service-spread.md#groups-of-2-placed-by-load). |
+| Key lookups after a change: gateways times the shards that lost services | They end after an hour. |
+
+A node that has had one client keeps its connections to all writers for good. Closing them after a quiet hour was not built.

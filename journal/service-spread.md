@@ -48,3 +48,50 @@ makes a piece for each group. So a query for a quiet service still asks 6 shards
 
 A wrong guess: we blamed widening for a failure of `slow-store`, and made it wait while the store is slow. The failure was the same without
 widening. The rule stays, because a change holds up the service's batches for several appends.
+
+## Groups of 2, placed by load
+
+Separate machines [reversed that choice](main-job.md#groups-of-2), and groups of 2 are now the default. Doubling in place then balances badly,
+because wide groups overlap at random. The table is calculated by running the policy to its end on exact Zipf rates of 30,000 services, for 20
+sets of names. "Shards per query" weights each service by its traffic, and counts the shards that it left.
+
+| Policy (overloaded, target, smallest service; in mean loads) | 60 shards: fullest (worst set), shards per query, own groups | 600 shards |
+|---|---|---|
+| Doubling, groups of 6 and 24 | 1.51 (1.77), 6.6, 1 | 1.70 (1.99), 44.0, 4 |
+| Doubling, groups of 2 | 1.83 (2.29), 3.7, 5 | 2.49 (2.99), 21.5, 55 |
+| By load: 1.6, 1.5, 0.3 | 1.62 (1.82), 2.7, 4 | 1.89 (2.07), 10.3, 38 |
+| By load: 1.4, 1.25, 0.25 | 1.43 (1.67), 3.2, 5 | 1.61 (1.91), 13.5, 47 |
+| **By load: 1.3, 1.15, 0.2** | 1.33 (1.48), 3.5, 6 | 1.49 (1.62), 15.5, 57 |
+
+The chosen one beats doubling in both balance and fan-out. A perfect balance is out of reach: a group is consecutive, so a wide one includes
+the shared groups that happen to be full, and evening those out needs an own group, and so a piece in each batch, for ever smaller services.
+
+- **A storm got too few shards at first**: 18 of 60, and a goodput of 0.94 in `storm`, against 1.14 with doubling. Its 2 s rate was still rising, and
+  was limited by its two shards. Tripling the rate of a surge, and sampling before the acknowledgement, gave 1.33; they were not measured apart.
+- **A cold start** looks like a surge of every service, so the policy compares shares. At 600 shards the busiest 32 move in the first change.
+- **Key lookups** would cost each batch 57 calls for an hour. A Bloom filter of the keys before the fence replaces them where those are few, which
+  covers a new cluster. With the new policy it lowered the calls of `storm`'s last phase from 2,975 to 2,284 a second. An hour's keys would need 11 MB for
+  each shard and gateway, so an old cluster still looks them up. Comparing a batch's timestamps with the latest before the fence was rejected: one
+  wrong clock defeats it. Letting the new shard ask once for each seal would remove the cost everywhere, and was not built.
+- **Announcing a change** sent the whole map to each node. In `steady --scale 25 --machines 200 --nodes 400 --shards 600 --gateways 100 --agents 40000
+  --queries 0`, sending only the change lowered the longest acknowledgement from 3.31 to 1.82 s. Fixed groups of 24 had 2.48 s. One seed each, and other
+  changes landed in between.
+
+## Narrowing, and skipping former groups
+
+Narrowing is useless while queries ask every former group, so shards report [horizons](../docs/routing.md#former-groups). Gateways learn them from
+replies. A routing change that retires a group would need every shard's consent, and could not depend on a query's range.
+
+A period of an hour would narrow and widen each busy service daily, and the map keeps every change. So it is 25 hours. A narrowed service keeps a
+group of its own: returning to the shared one needs a new key mask for that whole group, or a retry would take an old piece for the new one.
+
+## Known gaps after a given-up machine returns
+
+All need a routing change that only the given-up machine remembers, so two of three disks and the store must have lost it.
+
+- If another change had taken its version, the machine's blocks were appended, and a retry stored them again. They are now quarantined if they follow a
+  fence that only their branch has. A widening does not fence the shards that it adds, so by our reading their blocks are still appended.
+- Otherwise its map outranks the store's, and its replicas fence. Queries then fail until a second `restore-log`.
+
+Both have one cause: maps rank by routing version, and a version has no identity. A completed `restore-log` should mark the map, so that it outranks all
+earlier ones, and a node whose routing that replaces should quarantine its abandoned blocks. Neither is built.

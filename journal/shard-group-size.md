@@ -57,3 +57,5 @@ about two with queries. A group of 60 no longer collapses, and no longer wins ev
 
 6 stays the default, because it is cheapest for ingest and spreads one service's 3M lines/s over six writers. A cluster
 that is queried constantly and has no such service is better off with `--shards-per-group 1`. Groups of 2 and 3 were not run.
+
+Groups of 2 became the default once busy services widened by themselves; see [service-spread.md](service-spread.md#groups-of-2-placed-by-load).
