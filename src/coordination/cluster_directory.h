@@ -14,7 +14,8 @@
 
 namespace wintrail {
 
-// A rollback can fork the map. Lines may have been stored under any routing version, so that counts first.
+// A rollback can fork the map. Lines may have been stored under any routing version, so that counts first,
+// except that a completed restore-log has abandoned every other fork.
 bool is_older(const ClusterMap& left, const ClusterMap& right);
 
 // Writes `map` and an empty log for each of its shards into an empty store. Only an explicit bootstrap command may
@@ -47,6 +48,8 @@ class ClusterDirectory {
   Signal& get_change_signal() { return changed_; }
   // False once the store has failed to answer for about two seconds.
   bool has_quorum() const { return has_quorum_; }
+  // Until then, the map is the saved one, whose routing a restore-log may have given up.
+  bool has_read_store() const { return has_read_store_; }
   // True if the store answers but its map is missing or older than this node's: it needs restore-log.
   bool is_store_behind() const { return is_store_behind_; }
 

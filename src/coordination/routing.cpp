@@ -18,15 +18,14 @@ ShardGroup ShardRouter::Layout::make_group(uint32_t index) const {
           make_key_mask(version, 0)};
 }
 
-ShardRouter::ShardRouter(const ClusterMap& map) {
+ShardRouter::ShardRouter(const ClusterMap& map) : restore_count_(map.restore_count) {
   Tables tables{.layouts = {{RoutingVersion(0), map.get_initial_shard_count(), map.shards_per_group}}};
   tables.fence_versions.resize(tables.layouts.back().shard_count);
   for (const RoutingChange& change : map.routing_changes) {
     tables.version = tables.version + 1;
     for (const ServiceSpread& spread : change.spreads) add_spread(tables, spread);
     if (!change.spreads.empty()) continue;
-    std::ranges::fill(tables.fence_versions, tables.version);
-    tables.fence_versions.resize(change.shard_count);
+    tables.fence_versions.assign(change.shard_count, tables.version);
     tables.layouts.push_back({tables.version, change.shard_count, change.shards_per_group});
   }
   prepend_shared_groups(tables);
@@ -66,6 +65,8 @@ void ShardRouter::add_spread(Tables& tables, const ServiceSpread& spread) {
   tables.former_groups[entry->second].push_back({group, tables.version});
   std::fill_n(tables.fence_versions.begin() + group.first_shard.value, group.shard_count, tables.version);
   group = {spread.first_shard, spread.shard_count, make_key_mask(tables.version, hash)};
+  // So that the blocks of a change that restore-log gives up follow a fence, which quarantines them.
+  std::fill_n(tables.fence_versions.begin() + group.first_shard.value, group.shard_count, tables.version);
 }
 
 void ShardRouter::prepend_shared_groups(Tables& tables) {

@@ -26,14 +26,14 @@ class ServiceLocator {
 class LocatorCache {
  public:
   const std::shared_ptr<ServiceLocator>& get_locator(const ClusterMap& map) {
-    if (!locator_ || epoch_ != map.epoch) locator_ = std::make_shared<ServiceLocator>();
-    epoch_ = map.epoch;
+    if (!locator_ || epoch_ != std::pair(map.epoch, map.restore_count)) locator_ = std::make_shared<ServiceLocator>();
+    epoch_ = {map.epoch, map.restore_count};
     return locator_;
   }
 
  private:
   std::shared_ptr<ServiceLocator> locator_;
-  Epoch epoch_;
+  std::pair<Epoch, uint32_t> epoch_;
 };
 
 }  // namespace wintrail

@@ -40,6 +40,14 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
   BatchReceipt receipt;
   bool may_have_stored = false;
   Status status = Ok{};
+  if (batch.router.get_version() > RoutingVersion(0) && !environment_.directory.has_read_store()) {
+    status = co_await environment_.directory.refresh_map();
+  }
+  if (status && !batch.router.matches_map(*environment_.directory.get_map())) {
+    batch.router = get_router();
+    status = co_await split_batch(batch, {});
+  }
+  key_finder_.follow_epoch();
   while (status) {
     if (std::vector<FormerGroup> groups = list_groups_to_check(batch); !groups.empty()) {
       status = co_await remove_stored_rows(batch, std::move(groups), receipt, deadline);

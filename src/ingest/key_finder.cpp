@@ -11,12 +11,18 @@ constexpr uint64_t kMaxFilterBytes = 64 << 20;
 
 }  // namespace
 
+void KeyFinder::follow_epoch() {
+  const Epoch epoch = environment_.directory.get_map()->epoch;
+  if (std::exchange(epoch_, epoch) == epoch) return;
+  shards_.clear();
+  filter_bytes_ = 0;
+}
+
 bool KeyFinder::may_hold_key(const KeyLookup& lookup) const {
   if (lookup.shard.value >= shards_.size()) return true;
   const ShardKeys& keys = shards_[lookup.shard.value];
   if (keys.expired_version >= lookup.end_version) return false;
-  return keys.filter_version < lookup.end_version || keys.filter.may_contain_key(lookup.key) ||
-         keys.filter_epoch != environment_.directory.get_map()->epoch;
+  return keys.filter_version < lookup.end_version || keys.filter.may_contain_key(lookup.key);
 }
 
 Task<Result<std::vector<std::optional<Position>>>> KeyFinder::find_keys(std::vector<KeyLookup> lookups,
@@ -69,13 +75,13 @@ void KeyFinder::record_result(NodeId node, const KeyLookup& lookup, const KeyLoo
 }
 
 Task<> KeyFinder::read_filter(NodeId node, ReadKeyFilterRequest request) {
-  const Epoch epoch = environment_.directory.get_map()->epoch;
+  const Epoch epoch = epoch_;
   Result<KeyFilter> filter = co_await call_node(environment_.network, node, request);
+  if (epoch != epoch_ || request.shard.value >= shards_.size()) co_return;
   ShardKeys& keys = shards_[request.shard.value];
   if (!filter) keys.requested_version = keys.filter_version;
   if (!filter || filter->bits.empty() || request.fence_version < keys.filter_version) co_return;
   keys.filter_version = request.fence_version;
-  keys.filter_epoch = epoch;
   replace_filter(keys, std::move(*filter));
 }
 

@@ -14,6 +14,8 @@ class KeyFinder {
  public:
   explicit KeyFinder(NodeEnvironment environment) : environment_(environment) {}
 
+  // Forgets what the shards have reported if restore-log has run since, which may have given up their fences.
+  void follow_epoch();
   // False once the shard has reported that its keys from before lookup.end_version have left the deduplication window,
   // or if its filter excludes the key.
   bool may_hold_key(const KeyLookup& lookup) const;
@@ -30,9 +32,8 @@ class KeyFinder {
 
   struct ShardKeys {
     RoutingVersion expired_version;
-    // `filter` holds the keys from before this version, unless restore-log has started another epoch.
+    // `filter` holds the keys from before this version.
     RoutingVersion filter_version;
-    Epoch filter_epoch;
     KeyFilter filter;
     // Of the last ReadKeyFilterRequest, unless it failed.
     RoutingVersion requested_version;
@@ -50,6 +51,7 @@ class KeyFinder {
   std::map<NodeId, Message> queued_messages_;
   // Indexed by ShardId.
   std::vector<ShardKeys> shards_;
+  Epoch epoch_;
   uint64_t filter_bytes_ = 0;
   uint64_t lookup_count_ = 0;
   TaskScope tasks_;

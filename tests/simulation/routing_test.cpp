@@ -153,6 +153,47 @@ TEST_F(Routing, ChangeThatEveryMapHasLostReturnsFromTheLogOfShardZero) {
   expect_one_copy_of_each(batch);
 }
 
+// Only node C keeps the first change and the batch, and it is given up. The parameters tell whether that change adds
+// shards or moves a service, and whether another one takes its version.
+class LostRouting : public Routing, public testing::WithParamInterface<std::tuple<bool, bool>> {};
+
+TEST_P(LostRouting, ReturningMachineYieldsItsMapAndARetryIsStoredOnce) {
+  const auto [adds_shards, reuses_version] = GetParam();
+  start_with_two_shards();
+  const ShardId old_shard(ShardRouter(cluster->get_newest_map()).select_group(services[0]));
+  const auto old_batch = client->make_batch(services);
+  ASSERT_TRUE(insert_batch(kNodeA, old_batch));
+  cluster->run_for(2s);
+  const StoreImage old_store = cluster->get_store().get_image();
+  std::map<NodeId, DiskImage> old_disks;
+  for (const NodeId node : cluster->get_nodes()) {
+    if (node != kNodeC) old_disks.emplace(node, cluster->get_disk(node).take_image());
+  }
+  ASSERT_TRUE(adds_shards ? add_shards(4) : cluster->run_call(spread_service_on_node(*cluster, kNodeA, services[0], ShardId(1 - old_shard.value), 1)));
+  auto batch = client->make_batch(services);
+  ASSERT_TRUE(cluster->run_call(RoutedClient(*cluster).insert_batch(kNodeA, batch)));
+  cluster->run_for(2s);
+  for (const NodeId node : cluster->get_nodes()) cluster->cut_power(node);
+  cluster->roll_back_store(old_store);
+  for (const auto& [node, disk] : old_disks) {
+    cluster->replace_disk(node, disk);
+    cluster->start_node(node);
+  }
+  cluster->run_for(10s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC}})));
+  cluster->run_for(5s);
+  if (reuses_version) ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeA, services[1], old_shard, 1)));
+  const ClusterMap kept_map = *cluster->find_process(kNodeA)->directory->get_map();
+  cluster->start_node(kNodeC);
+  cluster->run_for(20s);
+  EXPECT_EQ(cluster->find_process(kNodeC)->directory->get_map()->routing_changes, kept_map.routing_changes);
+  ASSERT_TRUE(insert_batch(kNodeC, batch));
+  batch.insert(batch.end(), old_batch.begin(), old_batch.end());
+  expect_one_copy_of_each(batch);
+}
+
+INSTANTIATE_TEST_SUITE_P(Routing, LostRouting, testing::Combine(testing::Bool(), testing::Bool()));
+
 TEST_F(Routing, RestoreCreatesAnUnroutedShardWhoseReplicasAreFencedButHaveNoLog) {
   start_with_two_shards();
   const StoreImage old_store = cluster->get_store().get_image();

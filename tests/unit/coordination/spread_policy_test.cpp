@@ -158,9 +158,14 @@ TEST(NarrowingPolicy, LeavesBalancedGroupsAlone) {
 
 TEST(SpreadPolicy, LimitsTheSpreadsOfTheMap) {
   ClusterMap map = make_map(8);
-  for (uint64_t hash = 0; hash < kMaxSpreadServiceCount; ++hash) {
+  for (uint64_t hash = 0; hash < kMaxSpreadServiceCount - 1; ++hash) {
     map.routing_changes.push_back({.spreads = {{hash, ShardId(0), 2}}});
   }
+  // One is left, and the busiest service gets it.
+  std::vector<ServiceRate> services{{2001, 8e6}, {2002, 9e6}, {2003, 7e6}};
+  apply_plans(map, services);
+  EXPECT_EQ(ShardRouter(map).get_spread_count(), kMaxSpreadServiceCount);
+  EXPECT_TRUE(ShardRouter(map).get_spread_indexes().contains(2002));
   EXPECT_EQ(plan_width(map, {}, {kMaxSpreadServiceCount, 9e6}), 2);
   EXPECT_GE(plan_width(map, {}, {1, 9e6}), 7);
 }
