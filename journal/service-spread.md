@@ -85,13 +85,16 @@ replies. A routing change that retires a group would need every shard's consent,
 A period of an hour would narrow and widen each busy service daily, and the map keeps every change. So it is 25 hours. A narrowed service keeps a
 group of its own: returning to the shared one needs a new key mask for that whole group, or a retry would take an old piece for the new one.
 
-## Known gaps after a given-up machine returns
+## A routing change that only a given-up machine remembers
 
-All need a routing change that only the given-up machine remembers, so two of three disks and the store must have lost it.
+The independent check lost a change on two of three disks and in the store, gave up the third machine, and let it return. Maps ranked by routing
+version, and fences were compared by number, so three things failed:
 
-- If another change had taken its version, the machine's blocks were appended, and a retry stored them again. They are now quarantined if they follow a
-  fence that only their branch has. A widening does not fence the shards that it adds, so by our reading their blocks are still appended.
-- Otherwise its map outranks the store's, and its replicas fence. Queries then fail until a second `restore-log`.
+| Failure | Remedy |
+|---|---|
+| The machine's map outranked the store's, its replicas fenced, and queries failed until a second `restore-log` | A completed restore raises `restore_count`, which ranks first. The epoch could not: a restore that is refused raises it too. A restarted node reads the store before it uses its saved routing for a fence or a batch. |
+| Another change had taken the version, so the machine's blocks were appended, and a retry stored them again | A block is quarantined if it follows a fence that only its branch has. |
+| The shards that a widening added had no fence, so its lines were appended where no query of the service asks | They are fenced too. |
 
-Both have one cause: maps rank by routing version, and a version has no identity. A completed `restore-log` should mark the map, so that it outranks all
-earlier ones, and a node whose routing that replaces should quarantine its abandoned blocks. Neither is built.
+Checking each recovered row against the present routing was rejected, because both histories may have widened the same service onto the same shard with
+other keys. Not covered: a kept log that has the fence, while no reachable node has saved its map and shard 0 has lost the change.

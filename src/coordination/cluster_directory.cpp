@@ -51,7 +51,8 @@ Transaction make_map_swap(std::optional<std::string> expected_version_value, con
 
 bool is_older(const ClusterMap& left, const ClusterMap& right) {
   const auto get_rank = [](const ClusterMap& map) {
-    return std::tuple(map.restore_count, map.get_routing_version(), map.shards.size(), map.epoch, map.format_version, map.version);
+    return std::tuple(map.restore_count, map.get_routing_version(), map.shards.size(), map.epoch, map.format_version,
+                      map.version);
   };
   return get_rank(left) < get_rank(right);
 }

@@ -72,7 +72,8 @@ struct ClusterMap {
   std::vector<RoutingChange> routing_changes;
   // See RetentionSetting. It grows with each change of `retention` after the first.
   uint64_t retention_version = 0;
-  // The runs of restore-log that restored every shard. A map that missed one may have routing changes that were given up.
+  // The runs of restore-log that restored every shard. A map that missed one may have routing changes that were given
+  // up.
   uint32_t restore_count = 0;
 
   bool operator==(const ClusterMap&) const = default;

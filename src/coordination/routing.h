@@ -43,11 +43,14 @@ class ShardRouter {
 
   RoutingVersion get_version() const { return tables_->version; }
   // A version has one meaning among the maps with one restore_count.
-  bool matches_map(const ClusterMap& map) const { return get_version() == map.get_routing_version() && restore_count_ == map.restore_count; }
+  bool matches_map(const ClusterMap& map) const {
+    return get_version() == map.get_routing_version() && restore_count_ == map.restore_count;
+  }
   // The map may have further shards, to which nothing is routed yet.
   uint32_t get_shard_count() const { return tables_->layouts.back().shard_count; }
   uint32_t get_shards_per_group() const { return tables_->layouts.back().shards_per_group; }
-  // The last version that took services away from `shard` or gave it some. Pieces name it, and the shard takes no others.
+  // The last version that took services away from `shard` or gave it some. Pieces name it, and the shard takes no
+  // others.
   RoutingVersion get_fence_version(ShardId shard) const {
     return shard.value < tables_->fence_versions.size() ? tables_->fence_versions[shard.value] : RoutingVersion();
   }

@@ -219,7 +219,8 @@ Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment enviro
   while (auto report = co_await shards.wait_for_result()) reports[report->shard.value] = *report;
   if (known_map && std::ranges::any_of(reports, &ShardRestoreReport::is_restored)) {
     // A rollback can leave the map intact, and the cluster's epoch must show that restore too.
-    const bool is_complete = std::ranges::all_of(reports, [](const ShardRestoreReport& report) { return report.error.empty(); });
+    const bool is_complete =
+        std::ranges::all_of(reports, [](const ShardRestoreReport& report) { return report.error.empty(); });
     const uint32_t restore_count = environment.directory.get_map()->restore_count + (is_complete ? 1 : 0);
     const Status status = co_await environment.directory.update_map([&](ClusterMap& map) {
       map.epoch = std::max(map.epoch, known_map->epoch + 1);

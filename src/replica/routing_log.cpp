@@ -96,7 +96,9 @@ Task<Result<RoutingVersion>> RoutingLog::serve_change(ChangeRoutingRequest reque
 Task<> RoutingLog::follow_routing() {
   NodeContext& context = core_.context;
   const auto get_required_version = [&] { return context.get_router().get_fence_version(core_.shard); };
-  const auto lacks_fence = [&] { return context.directory.has_read_store() && get_routing().confirmed.fence_version < get_required_version(); };
+  const auto lacks_fence = [&] {
+    return context.directory.has_read_store() && get_routing().confirmed.fence_version < get_required_version();
+  };
   while (true) {
     co_await context.tick.wait_for_notification(kNoDeadline);
     if ((!lacks_fence() && !has_unpublished_change()) || !core_.check_proposal()) continue;

@@ -169,7 +169,9 @@ TEST_P(LostRouting, ReturningMachineYieldsItsMapAndARetryIsStoredOnce) {
   for (const NodeId node : cluster->get_nodes()) {
     if (node != kNodeC) old_disks.emplace(node, cluster->get_disk(node).take_image());
   }
-  ASSERT_TRUE(adds_shards ? add_shards(4) : cluster->run_call(spread_service_on_node(*cluster, kNodeA, services[0], ShardId(1 - old_shard.value), 1)));
+  ASSERT_TRUE(adds_shards ? add_shards(4)
+                          : cluster->run_call(spread_service_on_node(*cluster, kNodeA, services[0],
+                                                                     ShardId(1 - old_shard.value), 1)));
   auto batch = client->make_batch(services);
   ASSERT_TRUE(cluster->run_call(RoutedClient(*cluster).insert_batch(kNodeA, batch)));
   cluster->run_for(2s);
@@ -182,7 +184,8 @@ TEST_P(LostRouting, ReturningMachineYieldsItsMapAndARetryIsStoredOnce) {
   cluster->run_for(10s);
   ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC}})));
   cluster->run_for(5s);
-  if (reuses_version) ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeA, services[1], old_shard, 1)));
+  if (reuses_version)
+    ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeA, services[1], old_shard, 1)));
   const ClusterMap kept_map = *cluster->find_process(kNodeA)->directory->get_map();
   cluster->start_node(kNodeC);
   cluster->run_for(20s);
