@@ -31,6 +31,11 @@ The changes were not measured one by one. With the first three, on a quiet 32-co
 four clones had a p99 of 13, 10, 9 and 11 ms against 5, 4, 7 and 8 ms before them. Earlier clones had reached 37 and 65 ms, against 17 and 15.
 **So the tail is shorter on both sides, and the ratio is still missed.**
 
+The whole scenario at `8ec56c7`, on a quiet 8-core machine, gave **1.196, 2.53 and 5.67** (9.1 to 23.1 ms, and 9.9 to 55.9 ms), while the medians fell. The slowest
+queries of the first two seconds took 23, 39 and 110 ms, and single seconds before a clone reached 15 to 29 ms. That run was not traced. In the traced ones, the
+slowest queries of the first second on a quiet machine were those that asked the store. Not tried: asking for the lease while the replica starts, reading the
+store's evidence and log in one request, and keeping a standby's parts open.
+
 The p99 of a clone rests on its ten slowest queries, and the limit allows them about 1 ms more than before. The p99 before a clone itself
 varies twofold. To pass, no query could ask the store, which the protocol requires while a shard has no current peer, and a commit could
 not take longer on a disk that takes 100 MB/s and 700 fsyncs a second from the clone.
