@@ -3,7 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import poll_until
+from harness import poll_until, wait_until
 
 from .deployment import COORDINATORS, Deployment
 from .scenario import Environment, FaultRun, FaultScript, register_faults, register_scenario
@@ -45,7 +45,8 @@ def _return_given_up_machine(environment: Environment, lost_group_sizes: list[in
     """Periods -3 and 3 are only on the given-up machine. The other nodes are queried for them before it returns."""
     cluster = environment.create_deployment(3, 6, "--merge-fan-in 3 --spread-threshold 20kB")
     timeline = _create_timeline(environment, cluster)
-    timeline.insert_period(0)
+    wait_until(lambda: timeline.insert_period(0) and all(shard["rows"] for shard in cluster.get_status()["shards"]), 60,
+               "every shard has lines")
     _regroup(environment, cluster, 6, 3)
     timeline.insert_period(-1)
     time.sleep(2)
