@@ -18,7 +18,7 @@ The simulation and one host had found none of the first two failures. Five minut
 - **Cold queries.** A query's first run scans its hour, and the busiest service has 650M lines in six shards. The first minute took 89 cores
   and still failed 2,700 queries, mostly of those shards. With one replica serving a shard, each has three cores; at about 25 ns a line, one
   percentile needs about 1 s of all 18 (estimated), and there are five such kinds. Only summaries that merges write, or spreading a cold scan over all three
-  replicas, would remove that. Neither was tried.
+  replicas, would remove that. Neither was tried. Most of that CPU turned out to be [single reads from the disk](cold-reads.md).
 - **Those cold queries still harmed inserts**, which took up to 10.7 s about a minute after the first query, although their rate held. We did not trace that.
 - **Scans of all services**, median 2 s. A shard-hour takes about 0.7 s of one core, the busiest shards hold twice the average, and the scan runs at the
   lowest priority. It starts every 5 s.

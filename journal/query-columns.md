@@ -83,6 +83,19 @@ the totals are in [query-performance.md](../docs/query-performance.md#first-runs
 | Single lines look their series up in batches, and a granule stays decoded between steps | nginx top paths | 1,670 ns a line | 930 |
 | `regexp` reuses the offsets of a line that differs only in digits | p99 by verb | 1,530 ns a line | 790 |
 
+Together, in medians of three alternating runs of `measure_first_runs.py` on the same files, at a load of 25 to 200. The aim was several
+times, and from the page cache it is 1.0 to 1.5:
+
+| Query | Warm CPU, ms | Cold CPU, ms | Cold latency, ms |
+|---|---|---|---|
+| Errors by host | 318 to 250 | 1,183 to 523 | 767 to 289 |
+| Status by route | 395 to 283 | 1,340 to 498 | 567 to 289 |
+| Percentile | 511 to 363 | 1,299 to 688 | 531 to 342 |
+| One customer's lines | 275 to 183 | 986 to 613 | 528 to 277 |
+| Top statuses | 35 to 35 | 216 to 131 | 156 to 114 |
+| Top errors | 75 to 62 | 284 to 234 | 260 to 162 |
+| New word in all services | 367 to 285 | 4,918 to 3,181 | 2,404 to 1,013 |
+
 **Failed: a cursor in a register** for columns with one pattern. The store-to-load dependency was expected to be the cost, but the
 share only went from 13% to 10%; the loads were. Copying runs replaced it.
 
@@ -103,6 +116,19 @@ full size and are then merged (about 30% together). Partitioning the keys by has
 **A wrong answer** that a longer run of the property test found: a parsed label replaces a stream label with the placeholder value
 `unknown_service`, but its column form kept the placeholder.
 
-**Q1 and Q3** were brought back to the cost of 0.1.0 without touching their fixed costs, which the profiles showed to be equal. Q1 had put
-every granule of the service into its heap, as entries that had grown; it now holds groups of 32. Q3 made a key for each level of
+**Q1 and Q3 against 0.1.0.** On 30M lines in one merged part, their ratios are now 1.03 and 0.95. On the shard-hour Q3 passes, but
+Q1 still measures 1.4 to 2.0, for two reasons that the first comparison missed. The last part that a load leaves behind differs by chance, and
+0.1.0 caches the decoded granules of new parts even with `--count-cache 0`. With the same newest part, the median of paired ratios is 1.08 without
+any such cache, 1.10 with default caches, and 1.37 with only that one. In merged parts it is 0.89 and 1.19 in two runs. Keeping one decoded granule
+on each thread would close the gap, but would serve only this measurement, since the cached lines serve real repetitions. Fully cached Q3 and Q6 took
+0.37 and 0.25 ms against 0.25 and 0.17, which was not profiled.
+
+Q1 had put every granule of the service into its heap, as entries that had grown; it now holds groups of 32. Q3 made a key for each level of
 each granule; levels now keep their series.
+
+**Still below ClickHouse** are 4 of 45 queries warm and 19 cold. A cold scan is 55% kernel even with
+[prefetching](cold-reads.md): it makes one or two requests for each granule, where ClickHouse reads a column as one file.
+
+**Skewed equality** stays at 10 times the plain one. The likely cause, not profiled: the host has rows in the outlying granules of each part, whose
+dictionaries hold the hosts of all services. **The refresh of `topk` rates** stays at a tenth of its first run: most of its profile is decoding, encoding and
+evaluating 540,000 cells. With counts encoded in batches it takes 24 ms, against 29 in an earlier run.
