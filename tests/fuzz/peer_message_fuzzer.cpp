@@ -5,6 +5,7 @@
 #include "replica/deletion_verifier.h"
 #include "replica/insert_messages.h"
 #include "replica/part_messages.h"
+#include "replica/routing_messages.h"
 #include "server/node_status.h"
 
 namespace wintrail {
@@ -32,7 +33,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                  ReadCheckpointRequest, FenceLogRequest, ReplicaStatusRequest, InsertPiecesRequest,
                  AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest, TransferGrantRequest, GatewayHealthRequest,
                  ClusterMapRequest, ShardQueryRequest, ShardProgressRequest, ShardTailRequest, NodeStatusRequest,
-                 ReadMaskFileRequest, VerifyDeletionRequest, DeleteLinesRequest, ListDeletionsRequest>(
+                 ReadMaskFileRequest, VerifyDeletionRequest, DeleteLinesRequest, ListDeletionsRequest, FindKeysRequest,
+                 ReadKeyFilterRequest, ChangeRoutingRequest, ServiceTrafficRequest>(
       SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }

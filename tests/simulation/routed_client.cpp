@@ -65,7 +65,13 @@ void RoutedClient::check_acknowledgement(TestPiece piece, const Positions& posit
     piece.shard = block->shard;
     const auto shard_problem = checker_.record_acknowledgement(piece, position->second, start_time);
     if (!shard_problem) {
-      acknowledged_blocks_[piece.service].emplace_back(piece.id, block);
+      // `block` may be the copy of an attempt on another fork, which retention never drops.
+      for (const ModelEntry* const entry : checker_.get_model(block->shard).list_entries_at(position->second)) {
+        for (const ModelBlock* const copy : checker_.get_piece_blocks(piece.id)) {
+          if (copy->shard == block->shard && is_predecessor(copy, entry->last_block))
+            acknowledged_blocks_[piece.service].emplace_back(piece.id, copy);
+        }
+      }
       return;
     }
     problem = *shard_problem;
@@ -97,7 +103,8 @@ Task<Result<size_t>> RoutedClient::read_service(NodeId gateway, std::string serv
     cluster_.count_event("routed read with an old map");
   }
   std::set<ShardId> expected_shards;
-  for (const auto& [piece, block] : acknowledged_blocks) {
+  for (auto [piece, block] : acknowledged_blocks) {
+    while (block->successor != nullptr) block = block->successor;
     if (piece >= first_piece && !block->is_dropped) expected_shards.insert(block->shard);
   }
   if (!std::ranges::includes(read_shards, expected_shards)) {
