@@ -105,7 +105,8 @@ Task<Result<size_t>> RoutedClient::read_service(NodeId gateway, std::string serv
   std::set<ShardId> expected_shards;
   for (auto [piece, block] : acknowledged_blocks) {
     while (block->successor != nullptr) block = block->successor;
-    if (piece >= first_piece && !block->is_dropped) expected_shards.insert(block->shard);
+    // check_stored_pieces covers a given-up block that is recovered later.
+    if (piece >= first_piece && !block->is_dropped && !block->is_given_up) expected_shards.insert(block->shard);
   }
   if (!std::ranges::includes(read_shards, expected_shards)) {
     checker_.report_violation("P7: node {} reads {} from shards [{}], but it was acknowledged on [{}]", gateway,
