@@ -14,12 +14,18 @@ messages has 1.11** (0.99 to 1.12; another three runs gave 1.04, 1.05 and 1.11).
 against 1.04 to 1.08 here. So both are at the limit. Loki JSON pays for stream labels in decoding, and a node's heap grows by about 20 MB more
 than in 0.1.0, whose first touches count in a run this short.
 
-At 2M lines/s, each build has its default groups, of 2 shards against 6 ([piece-cost.md](piece-cost.md)). Both ran side by side on the quiet Zen 3:
+At 2M lines/s, each build has its default groups, of 2 shards against 6 ([piece-cost.md](piece-cost.md)). The runs are on the quiet Zen 3, side by
+side unless the row says otherwise:
 
 | Reference load | Commit | CPU of all processes, of 0.1.0 |
 |---|---|---|
+| Plain, 90 s, alternately: 296.7, 279.6 and 278.7 s against 265.0, 247.2 and 253.9 | `a31a916` | **1.12, 1.13**, 1.10 |
 | TLS, 45 s. In the last two runs, both builds fell behind for a while. | `8ec56c7` | 1.07, 1.04, 1.08 |
 | Plain, 30 s | After the first two changes of `piece-cost.md` | 1.28, 1.19, 1.20 |
+
+**Plain ingest with the default groups misses the limit by up to 3 points.** In the runs of 30 s, groups of 2 cost 9 to 10% more than
+groups of 6, which an upgraded cluster keeps. Those runs put groups of 6 at about 1.07, before the later gains; they were not run for
+90 s. The default stays, because it saves more on queries. A line takes 23.7 to 23.8 bytes against 24.7 to 24.9.
 
 A new plain connection for each request cost 10% more than persistent ones in each of three runs of 25 s (`8ec56c7`).
 
