@@ -48,7 +48,7 @@ Wrong turns found while designing it:
 
 `mix_snapshots_on_five_machines` once ended with one empty coordinator and two that never became ready. Its logs were not kept, and
 seed 1 passed when we ran it again. The epochs in its status showed that the round before had rolled the store back beside a running member.
-`test_coordinators.py` now builds that state, and the old build fails it with the same message.
+`test_diverged_store.py` now builds that state, and the old build fails it with the same message.
 
 1. B and C return to snapshots and form a quorum, while A runs on with committed entries that they overwrite.
 2. A follows the new leader's heartbeats, so its status shows a voter and it counts towards linearizable reads. It never commits again.
