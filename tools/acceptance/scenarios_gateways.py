@@ -100,7 +100,7 @@ def _abandon_queries(run: FaultRun) -> Iterator[None]:
 def abandon_queries_through_faults(run: FaultRun) -> None:
     """The queries wait for a frozen node and for a store without a quorum. No credit or memory may stay taken."""
     with _abandon_queries(run):
-        run.observe("a flood of queries", 8, ["inserts_fast"])
+        run.observe("a flood of queries", 8, ["inserts_fast", "inserts_succeed"])
         for names in [["node-3"], ["coordinator-0", "coordinator-1"], ["node-2", "node-3"]]:
             run.cluster.send_signal(signal.SIGSTOP, *names)
             time.sleep(5)
