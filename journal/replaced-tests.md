@@ -71,3 +71,32 @@ model-reviewed, and come from reading unless a run is named.
     whose replay fails: its epoch is then known, so the guard lets it go while the next attempt scans. That case has no test.
 
   The faults and the final checks, that the deletion completes and the replicas converge, are unchanged.
+
+## From `3036a39` to `52b58c3`
+
+A model that wrote none of these changes read the tests that their authors listed as replaced, and every change to `tools/faults` and
+`tools/acceptance`. It did not read the other modified tests. It ran only what is named.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Load simulator | `--shrink` divides the cluster at true costs, where `--scale` multiplied the costs. The query limit is no longer scaled. Groups have 2 shards, as in the product. | **Stricter** in its limits, and refused bodies now use the link. But CTest runs a third of the cluster, which hides a miss: at full size on `318cb30`, **`new-agents` fails** with a goodput of 0.99 (it was 0.92). `burst-and-storm` passes at full size. |
+| Its `query-flood` | Smaller groups cut the flood from 10 to 3.5 times the capacity. | Was weaker. Restored with groups of 6, and passes. |
+| `LimitsTheSpreadsOfTheMap` | It began with a full map, and so checked neither that planning stops at the limit nor that the busiest service goes first. | Was weaker. Restored. |
+| Other tests of the spread policy, and `test_busy_service_widens_and_a_quiet_one_does_not` | They follow the policy by load. | As strict on widths at the thresholds, and new on balance. A storm must get at least 30 of 60 shards, where it got exactly 60. A first group need not contain the shared one, as `routing.md` says. |
+| Simulator's routed reads | A read need not ask a shard whose blocks have expired, precede its range, or were given up. | Narrower, because the promise changed. The new `check_stored_pieces` requires that no horizon hides a stored piece. The two later exemptions (`3cfd889`, `613f53d`) name blocks that no kept log has. |
+| `StoreLeaseTest`, `StoreLoss` | Times and counts follow the heartbeat of 1 s and the lease of 4 s. | As strict: one writer still gives at most one write for each interval, and the margin after the lease is still 2 s. |
+| `LeaderMonitorTest` | The back-off test has a leader of 400 ms, since 100 ms causes no takeover now. | Stricter on takeovers, 7 in 3 h. **Looser on requests:** 40 and 700 cheaper ones in 100 s, where it allowed 650 in all. |
+| `CoreGateTest` (5 tests) | Deleted with the gate. | **Weaker.** The successor checks the weights that threads get, but no unit test shows that queries receive their share of a busy machine. |
+| `TurnQueueTest` (2 tests) | Replaced by `QueryCreditsTest` and two tests of the HTTP server. | As strict for the new mechanism. A query may now wait 3 s for credits before its refusal, as `query.md` says. |
+| `Outage`, `QueryQueueTest`, `skip-freshness-probe` | Moved or rebased | The same assertions, and the same bug |
+| `diverge_first_member` | It restarts members until their term exceeds that of the lost entries. | As strict: only the set-up changed. Diverged entries of equal terms, which etcd does not notice, have no test of their own. |
+| `saturated-links` | Widening is off, or the storm would fit the links. | As strict for overload, and it has a new recovery check. It no longer tests widening on saturated links. |
+| `overload`, `upload-flood` | A normal load must recover within 10 s. | Stricter |
+| The move of `tools/faults` and `tools/acceptance` to `tools/harness` | | No limit, rate, delay, loss, disk size or seed changed. The client of the fault scenarios still resends nothing. |
+
+The same model changed two of its own new scenarios, so these two have had no independent reader:
+
+- `return_given_up_machine_*` now insert until every shard has lines. An empty former shard, which is rightly skipped, had failed the check that
+  an early query reads more shards than a late one.
+- `abandon_queries_through_faults` froze a gateway 0.3 ms after its window without faults, while an insert of that window waited there. It now pauses
+  for 2.6 s, as other windows do, and also requires that every insert succeeds.

@@ -1,11 +1,14 @@
 """docs/routing.md: a query may skip a service's former group, but no line in it, whatever happened to that group."""
 
+import itertools
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import poll_until, wait_until
 
 from .deployment import COORDINATORS, Deployment
+from .local_cluster import LocalCluster
 from .scenario import Environment, FaultRun, FaultScript, register_faults, register_scenario
 from .scenarios_backup import restore_backup, start_backup
 from .scenarios_random import inject_random_faults
@@ -242,3 +245,31 @@ def widen_services_with_late_lines(run: FaultRun) -> None:
     faults.result()
     timeline.check_periods("OP35", "at the end", periods)
     run.recorder.expect_at_least("CHECKER", "widened services", run.cluster.get_status()["widened_services"], 1)
+
+
+@register_scenario
+def regroup_services_with_other_labels(environment: Environment) -> None:
+    """A selector finds the same lines as a regular expression, which asks every shard, whichever label it names."""
+    cluster, now = LocalCluster(environment, "--merge-fan-in 3", "--shards 6"), time.time_ns()
+    offset_hours = [-5, -3, 0, 24 * 365 * 50, 2]
+
+    def compare_selectors(stage: str) -> None:
+        line_count, differences = 0, []
+        for label, service, hours in itertools.product(["service", "service_name"], SERVICES, offset_hours):
+            exact, expected = (cluster.read_lines(selector, start=now + hours * 3600 * 10**9) for selector in [
+                f'{{{label}="{service}"}}', f'{{{label}=~"{service}|absent.*"}}'])
+            line_count += sum("timestamp" in line for line in expected)
+            differences += [[label, service, hours, len(exact), len(expected)]] * (exact != expected)
+        cluster.expect_equal("OP35", f"differences {stage}", [differences[:5], line_count > 0], [[], True])
+
+    for hours, group_size in zip(offset_hours, [1, 3, 2, 1, 3]):
+        for index, service in enumerate(SERVICES):
+            labels = {"service": service, "service_name": SERVICES[(index + hours) % len(SERVICES)]}
+            cluster.post("/loki/api/v1/push", json.dumps({"streams": [
+                {"stream": labels, "values": [[str(now + hours * 3600 * 10**9), f"{service} {hours}"]]}]}).encode(),
+                {"Content-Type": "application/json"}).require_success()
+        compare_selectors(f"after the lines of hour {hours}")
+        result = cluster.run_client("admin", "add-shards", "--total", "6", "--shards-per-group", str(group_size))
+        cluster.expect_equal("OP35", f"add-shards: {result.stderr!r}", result.returncode, 0)
+        for _ in range(2):
+            compare_selectors(f"in groups of {group_size} after hour {hours}")
