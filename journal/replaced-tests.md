@@ -83,7 +83,7 @@ A model that wrote none of these changes read the tests that their authors liste
 | Its `query-flood` | Smaller groups cut the flood from 10 to 3.5 times the capacity. | Was weaker. Restored with groups of 6, and passes. |
 | `LimitsTheSpreadsOfTheMap` | It began with a full map, and so checked neither that planning stops at the limit nor that the busiest service goes first. | Was weaker. Restored. |
 | Other tests of the spread policy, and `test_busy_service_widens_and_a_quiet_one_does_not` | They follow the policy by load. | As strict on widths at the thresholds, and new on balance. A storm must get at least 30 of 60 shards, where it got exactly 60. A first group need not contain the shared one, as `routing.md` says. |
-| Simulator's routed reads | A read need not ask a shard whose blocks have expired, precede its range, or were given up. | Narrower, because the promise changed. The new `check_stored_pieces` requires that no horizon hides a stored piece. The two later exemptions (`3cfd889`, `613f53d`) name blocks that no kept log has. |
+| Simulator's routed reads | A read need not ask a shard whose blocks have expired, precede its range, or were given up. | Narrower, because the promise changed. The new `check_stored_pieces` requires that no horizon hides a stored piece. The two later exemptions (`3cfd889`, `613f53d`) name blocks that no kept log has, and so hide no wrong answer. One gap remains: nothing asserts that `3cfd889`'s search finds a copy, so an acknowledgement without one would drop out of this check unnoticed. |
 | `StoreLeaseTest`, `StoreLoss` | Times and counts follow the heartbeat of 1 s and the lease of 4 s. | As strict: one writer still gives at most one write for each interval, and the margin after the lease is still 2 s. |
 | `LeaderMonitorTest` | The back-off test has a leader of 400 ms, since 100 ms causes no takeover now. | Stricter on takeovers, 7 in 3 h. **Looser on requests:** 40 and 700 cheaper ones in 100 s, where it allowed 650 in all. |
 | `CoreGateTest` (5 tests) | Deleted with the gate. | **Weaker.** The successor checks the weights that threads get, but no unit test shows that queries receive their share of a busy machine. |
