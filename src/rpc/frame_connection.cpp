@@ -129,8 +129,8 @@ Task<> FrameConnection::run_ticks() {
     }
     co_await sleep_for(context_.loop, get_time_to_next_tick(context_));
     if (is_closed_ || !is_busy()) continue;
-    // A payload that arrives slowly is not silence.
-    if (!parser_.get_missing_payload().empty()) stream_->interrupt_read_wait();
+    // A payload that arrives slowly is not silence. A worker that has the stream may be changing the parser.
+    if (is_stream_lent_ || !parser_.get_missing_payload().empty()) stream_->interrupt_read_wait();
     handle_tick();
   }
 }
