@@ -175,7 +175,7 @@ services and 11 of levels and sizes. With TLS, we estimate a byte between nodes 
 ## The target with TLS
 
 The target became 4 times ClickHouse with TLS on every link. Commit `11d8412` reaches **2.06 to 2.07** in runs of 100 s on the
-quiet Zen 3, alternated with release 0.1.0 ([performance.md](../docs/performance.md)). Nanoseconds per line:
+quiet Zen 3, alternated with release 0.1.0 ([figures](#figures-from-between-010-and-156d725)). Nanoseconds per line:
 
 | | Nodes | Coordinators and etcd | ClickHouse |
 |---|---|---|---|
@@ -209,6 +209,89 @@ The roofline of 461 ns assumes one pass in one process. The pipeline makes three
   to its writer would save a third of those bytes.
 - **Requests and pieces**, about 180 ns on Zen 5, with no function above 25. It is cache misses on state that waited a second.
 - **Kernel time per request**, about 14 µs for a response on loopback, where the sender also runs the client's TCP input.
+
+## Figures from between 0.1.0 and 156d725
+
+They are from the same kind of machine as the [current figures](../docs/performance.md). The current ratio to ClickHouse is lower,
+but comes from other lines and shorter runs; that of 0.1.0 is lower there too. Later plain runs are in [ingest-cost.md](ingest-cost.md).
+
+### Ingest at 2 million lines a second
+
+Commit `11d8412` and release 0.1.0 (`bf096ee`), alternately, three runs each, listed in order. There are 60 shards on 6 nodes,
+4,000 agents and no queries. `GENERATOR`, which is not part of this repository, writes the reference workload: 252 B lines from
+30,000 services with Zipf-distributed traffic. The scenario `standard` is a built-in equivalent.
+
+```sh
+scripts/install-dependencies && scripts/build release wintrail wintrail-bench
+tools/compare/measure_ingest.py reference --reference-generator GENERATOR --duration 100 --cluster-flags=--secure
+tools/compare/measure_ingest.py reference --reference-generator GENERATOR --duration 40
+```
+
+| TLS on every link, 100 s | `11d8412` | 0.1.0 | Target |
+|---|---|---|---|
+| Thousand lines per CPU-second | 465, 468, 440 | 425, 480, 464 | |
+| The same for ClickHouse | 225, 227, 214 | 182, 215, 210 | |
+| Ratio within each run | **2.07, 2.06, 2.06** | **2.34, 2.23, 2.21** | 4 |
+| Acknowledgement p50, s | 0.90, 0.91, 0.90 | 1.00, 1.00, 1.00 | |
+| Acknowledgement p99, s | 1.03, 1.18, 1.03 | **1.66, 1.25, 1.30** | 1.2 |
+| Acknowledgement maximum, s | 1.38, 1.39, 1.25 | **3.20**, 1.50, 1.52 | 2.5 |
+| Largest node, resident MiB | 552, 605, 544 | 564, 557, 611 | |
+| Seconds that the vCPUs waited for the host | 0.6, 1.4, 4.7 | 63, 3.3, 6.6 | |
+
+| Without TLS, 40 s | `11d8412` | 0.1.0 | Target |
+|---|---|---|---|
+| Thousand lines per CPU-second | 658, 659, 653 | 753, 781, 760 | |
+| The same for ClickHouse | 289, 291, 289 | 284, 298, 290 | |
+| Ratio within each run | 2.28, 2.26, 2.26 | 2.65, 2.63, 2.62 | |
+| CPU per line, of the preceding run of 0.1.0 | **1.14, 1.19, 1.16** | | 1.10 |
+| Acknowledgement p99, s | 1.02, 1.02, 1.02 | 1.10, 1.10, 1.10 | 1.2 |
+| Acknowledgement maximum, s | 1.17, 1.21, 1.26 | 1.26, 1.26, 1.25 | 2.5 |
+
+- **With TLS, efficiency is about half of the target.** The builds' medians are equal, but the ratio is lower than that of 0.1.0
+  in every pair of runs.
+- **Without TLS, a CPU-second ingests 13% fewer lines than in 0.1.0**, by the medians.
+- No run lost or duplicated a line.
+- After 100 s, a line takes 24.3 to 24.4 bytes in each replica in both builds, and 29.9 in ClickHouse. That includes the id index
+  and the parts that are still unmerged, which are larger. The target of 22 is for ten minutes, which was not measured again.
+- This processor lacks the instructions of the [faster cipher](tls-records.md), which halves the cost of TLS.
+
+### Other inputs
+
+Commits `39f0549` and `277230a`, with TLS, one run each, while the host often withheld the machine's vCPUs.
+
+```sh
+port=3100
+for input in large container stack-trace direct nested; do  # At once, at about 100 MB/s each.
+  tools/compare/measure_ingest.py $input --shards 12 --nodes 3 --duration 45 --cluster-flags=--secure --base-port $port &
+  port=$((port + 400))
+done; wait
+tools/compare/measure_ingest.py one-line --duration 50 --cluster-flags=--secure --without-clickhouse
+```
+
+| Input | MB per CPU-second | ClickHouse | Ratio | Target | Bytes per line | ClickHouse | Acknowledgement p99 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 10 MB batches | 98 | 52 | **1.89** | 2.5 | 29 | 30 | 1.06 s |
+| Container logs, 500 B | 101 | 66 | **1.53** | 2.5 | 43 | 37 | 1.05 s |
+| Nested events, 2 KB | 75 | 52 | **1.46** | 2.5 | 362 | 313 | 1.05 s |
+| One sender per service | 68 | 52 | **1.30** | 2.5 | 25 | 30 | 1.09 s |
+| Stack traces, 3 KB | 101 | 79 | **1.28** | 2.5 | 249 | 135 | 1.04 s |
+
+- The bytes per line include unmerged parts. ClickHouse stores nested objects as text.
+- 60,000 one-line requests a second, on as many connections, cost 92 µs each, handshakes included. Their p99 was **4.0 s**.
+- Without TLS, a connection for each request (`--bench-flags=--connection-per-request`) cost 11 and **18%** more than persistent
+  ones, in two runs side by side that overloaded the machine. The target is 15%.
+
+### One gateway
+
+`tools/compare/measure_one_gateway.py --rate 3e6 --duration 21`, commit `277230a`, one run each. Three nodes share 16 cores, with TLS,
+and all 4,000 agents send to one of them from the first second.
+
+| Lines/s | Acknowledgement p99; maximum | Cores of that node | Of which its event loop |
+|--:|---|--:|--:|
+| 2,000,000 | 1.11; 1.23 s | 2.6 | 0.66 |
+| 3,000,000 | **1.98**; **5.65** s | 3.4 | 0.68 |
+
+In two other runs, whose vCPUs waited over 60 s for the host, it [fell behind](event-loop.md) at both rates.
 
 ## Figures from before release 0.1.0
 
