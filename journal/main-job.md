@@ -9,39 +9,56 @@
 | `e59805b` | 30, of which 15 took clients | 2 min | 13.1; over 78 | Inserts fell to zero. See [idle-cores.md](idle-cores.md). |
 | `6c3b6ee` | The same | 3 min | 12.5; 34 | 989 queries timed out, and inserts took up to 13 s. The link window took CPU delay for a queue. |
 | `be542c3` | 60, and 12 gateways | 3 min | 12.9; 28.8 | No failure. Newest-N p99 86 ms; every other kind under 0.8 s. |
-| `5a25a2a` | 90, and 12 gateways | 1 h | 12.8; 41.5 | The table in the manual |
+| `5a25a2a` | 90, and 12 gateways | 1 h | 12.8; 41.5 | 2,760 failed queries, 2,754 of them in the first 90 s. Newest-N p99 63 to 87 ms. Acknowledgements within 2.0 s in the faults, but up to 16 s beside a starved gateway. A backup at 170 MB/s left them within 1.4 s. |
+| `156d725` | 60, and 12 gateways | 1 h | 12.1; 29.4 | The table in the manual |
 
 The simulation and one host had found none of the first two failures. Five minutes on real machines found both, so run that early.
 
+Between the two hours, services began to start on two shards, cold scans began to prefetch and stopped running on all three replicas at once, and query execution became
+cheaper. We did not separate their gains on these machines.
+
 ## Misses of the hour
 
-- **Cold queries.** A query's first run scans its hour, and the busiest service has 650M lines in six shards. The first minute took 89 cores
-  and still failed 2,700 queries, mostly of those shards. With one replica serving a shard, each has three cores; at about 25 ns a line, one
-  percentile needs about 1 s of all 18 (estimated), and there are five such kinds. Only summaries that merges write, or spreading a cold scan over all three
-  replicas, would remove that. Neither was tried. Most of that CPU turned out to be [single reads from the disk](cold-reads.md).
-- **Those cold queries still harmed inserts**, which took up to 10.7 s about a minute after the first query, although their rate held. We did not trace that.
-- **Scans of all services**, median 2 s. A shard-hour takes about 0.7 s of one core, the busiest shards hold twice the average, and the scan runs at the
-  lowest priority. It starts every 5 s.
-- **Newest-N, p99 63 to 87 ms with a median of 22 ms.** The floor is three round trips, about 6 ms. A query waits for the slowest of six shards, each of
-  which waits for a peer, on machines that lose CPU to other tenants. The split of the remainder was not measured.
-- **Acknowledgements of up to 16 s without a fault of ours.** One gateway's machine lost 1.0 to 1.5 of its 3 cores for most of minutes 18 to 48. The gateway also
-  took its own delay for that of healthy writers, and moved their pieces; `4ce73b9` stops that, and has not run on separate machines. We did not confirm
-  that every long request passed through that gateway.
+- **Acknowledgements of up to 19.7 s during a rebuild, which is a regression** from 2.0 s. The replaced machine held the writers of two shards. Each asked its peers for an
+  hour of batch keys, which `Deduplicator::collect_keys` reads in one reply. By estimate that is 100 to 200 MB, three times what it was with groups of 6. Both peers were
+  silent for about 1.8 s at a time, the call reached its 3 s timeout, and it was repeated for a minute. The logs show that much; that encoding the reply on the event loop
+  causes the silence is an inference. The keys should come in pages, and a writer without its index should leave inserts to the standby. The `key-index` scenario misses
+  this, because its replicas keep their parts. Not fixed.
+- **Up to 16 s just after that machine was destroyed.** One of its shards loaded keys for 1.9 s. The rest was not traced.
+- **Cold queries, up to 6.9 s, and scans after a failover, up to 8.3 s.** One replica serves a shard's scan. At the measured 0.29 s of CPU for a warm shard-hour, 1 s is within
+  reach only with the caches that the first run builds. Spreading counts over the replicas is in `bda5389`; it was removed unmeasured, because it triples the caches' work.
+- **Newest-N, p99 49 to 57 ms with a median of 15 ms.** The floor is three round trips, about 8 ms. On a sixth of the cluster at `3036a39`, the p99 was 21 ms without ingest, 33 ms with it,
+  and 58 ms with the other kinds of query too.
+- **9.1 s without a fault of ours**, on `4d047b8`, while one gateway's machine lost 1.1 to 1.3 of its 3 cores.
 
-## Efficiency against 0.1.0: 1.9 times, for a target of 3
+## The flood
 
-At 100 queries a second, 0.1.0 takes 31 cores and we take 16, of which 12.3 are ingest. So free queries would give 2.5 times, and 3 needs cheaper ingest,
-which did not fall. Its profile at `e59805b`: event loops 61% (system calls 22%, decoding 9%), small merges 20%, seals 12%. Per byte, one host with six nodes is about 1.6 times as
-efficient, on other lines; system calls, wake-ups and first touches of memory probably explain that. The ratio would be higher at a higher query
-rate, but 0.1.0 already timed out on the busiest service's `| json` queries at 100.
+| Gateways' build, on a sixth of the cluster with two gateways | Queries/s | Longest acknowledgement |
+|---|--:|--:|
+| `3036a39`, twice | 3,000 | 2.4 s |
+| `2f6a3c3`, without the query throttles | 8,000 | 34 s |
+| `b54438e`, with query credits | 8,000 | 22 s |
+| `8ec56c7`, with a second epoll set | 3,000 | 25 s |
+| `2e72097`, with a tenth of the event loop for it | 8,000; 15,000 | 2.35 s; 2.88 s |
+| `1a7e3c4` | 12,000 | 2.97 s |
 
-The comparison used the layout of 30 machines, because 0.1.0 has no gateway-only nodes. The old build's audit did not finish within the minute between runs.
+On the whole cluster, 20,000 a second still caused 27 s, although that is fewer for each gateway. There the gateways' machines were saturated (2.2 busy and 0.4 stolen cores of 3,
+0.95 of them ours), and gateways demoted themselves four times, which closes their clients' connections; two gateways never do that. We did not separate those causes. The flood also had
+15 generator processes on five hosts. Its cheap queries were refused for credits, although they came from other hosts.
 
-## Groups of 2
+## Efficiency against 0.1.0: 2.1 to 2.4 times, for a target of 3
 
-With `--shards-per-group 2` and widening (`11d8412`, 30 machines, 110 s), ingest took 11.7 cores against 12.3, and 500 queries a second brought that to 21.7
-against 28.4. That is a far larger gain than the 4 to 6% [on one host](service-spread.md), because a shard request costs more here. The default stayed at 6, since
-groups of 2 miss the burst's limit in the simulation. Repeat the burst with them on real machines before deciding.
+At 100 queries a second, 0.1.0 takes 28 to 30 cores and we take 13, where `277230a` took 16. Ingest alone is about 11 of them, so free queries would give 2.6 times, and 3 needs cheaper
+ingest. On these machines a gateway spends half of its time decoding; [seal-and-merge-cost.md](seal-and-merge-cost.md) and [piece-cost.md](piece-cost.md) have the attempts. The ratio would be higher
+at a higher query rate, but 0.1.0 already times out on the busiest service's `| json` queries at 100.
+
+The comparison has no gateway-only nodes, because 0.1.0 lacks them.
+
+## The burst: 6.0 s, for a limit of 2.5
+
+With groups of 6, at `11d8412`, the other services waited at most 2.09 s. With groups of 2, one generator's requests of four consecutive seconds took up to 6.0 s, and all others
+at most 2.0 s. Those seconds began 9 s into the burst, long after the widening. The logs show two machines that found each other silent for three seconds while they answered the rest, so we
+suspect the tunnel between them. A gateway whose link to a writer stalls should take 0.55 s more than the usual 1.2 s; why it took longer was not traced, and the run was not repeated.
 
 ## 20M lines/s
 
