@@ -21,12 +21,12 @@ cheaper. We did not separate their gains on these machines.
 
 - **Acknowledgements of up to 19.7 s during a rebuild, which is a regression** from 2.0 s. The replaced machine held the writers of two shards. Each asked its peers for an
   hour of batch keys, which `Deduplicator::collect_keys` reads in one reply. By estimate that is 100 to 200 MB, three times what it was with groups of 6. Both peers were
-  silent for about 1.8 s at a time, the call reached its 3 s timeout, and it was repeated for a minute. The logs show that much; that encoding the reply on the event loop
+  silent for about 2 s at a time, the call reached its 3 s timeout, and it was repeated for a minute. The logs show that much; that encoding the reply on the event loop
   causes the silence is an inference. The keys should come in pages, and a writer without its index should leave inserts to the standby. The `key-index` scenario misses
   this, because its replicas keep their parts. Not fixed.
 - **Up to 16 s just after that machine was destroyed.** One of its shards loaded keys for 1.9 s. The rest was not traced.
 - **Cold queries, up to 6.9 s, and scans after a failover, up to 8.3 s.** One replica serves a shard's scan. At the measured 0.29 s of CPU for a warm shard-hour, 1 s is within
-  reach only with the caches that the first run builds. Spreading counts over the replicas is in `bda5389`; it was removed unmeasured, because it triples the caches' work.
+  reach only with the caches that the first run builds. Spreading counts over the replicas is in `bda5389`; it was removed unmeasured, since we expect it to cost more CPU once the caches are warm.
 - **Newest-N, p99 49 to 57 ms with a median of 15 ms.** The floor is three round trips, about 8 ms. On a sixth of the cluster at `3036a39`, the p99 was 21 ms without ingest, 33 ms with it,
   and 58 ms with the other kinds of query too.
 - **9.1 s without a fault of ours**, on `4d047b8`, while one gateway's machine lost 1.1 to 1.3 of its 3 cores.
@@ -44,15 +44,20 @@ cheaper. We did not separate their gains on these machines.
 
 On the whole cluster, 20,000 a second still caused 27 s, although that is fewer for each gateway. There the gateways' machines were saturated (2.2 busy and 0.4 stolen cores of 3,
 0.95 of them ours), and gateways demoted themselves four times, which closes their clients' connections; two gateways never do that. We did not separate those causes. The flood also had
-15 generator processes on five hosts. Its cheap queries were refused for credits, although they came from other hosts.
+15 generator processes on five hosts. Cheap queries from other hosts were refused after 3 s, which is the longest wait for credits.
 
 ## Efficiency against 0.1.0: 2.1 to 2.4 times, for a target of 3
 
-At 100 queries a second, 0.1.0 takes 28 to 30 cores and we take 13, where `277230a` took 16. Ingest alone is about 11 of them, so free queries would give 2.6 times, and 3 needs cheaper
+At 100 queries a second, 0.1.0 takes 28 to 30 cores and we take 13, where `277230a` took 16. By estimate, ingest alone is 11 of them, so free queries would give 2.6 times, and 3 needs cheaper
 ingest. On these machines a gateway spends half of its time decoding; [seal-and-merge-cost.md](seal-and-merge-cost.md) and [piece-cost.md](piece-cost.md) have the attempts. The ratio would be higher
 at a higher query rate, but 0.1.0 already times out on the busiest service's `| json` queries at 100.
 
 The comparison has no gateway-only nodes, because 0.1.0 lacks them.
+
+## Groups of 2
+
+With `--shards-per-group 2` and widening (`11d8412`, 30 machines, 110 s), ingest took 11.7 cores against 12.3, and 500 queries a second brought that to 21.7
+against 28.4. That is a far larger gain than the 4 to 6% [on one host](service-spread.md), because a shard request costs more here. So 2 became the default.
 
 ## The burst: 6.0 s, for a limit of 2.5
 
