@@ -100,3 +100,8 @@ The same model changed two of its own new scenarios, so these two have had no in
   an early query reads more shards than a late one.
 - `abandon_queries_through_faults` froze a gateway 0.3 ms after its window without faults, while an insert of that window waited there. It now pauses
   for 2.6 s, as other windows do, and also requires that every insert succeeds.
+
+## The checker's own two corrections
+
+Read by someone who wrote neither. `abandon_queries_through_faults` now also requires that every insert of its window succeeds, so it is stricter. `61e293e` only fills every
+former shard first, and leaves the assertion as it was.
