@@ -48,8 +48,7 @@ void decode_body(std::string_view body, const InsertRequest& request, DecodeCont
     case BodyFormat::kLokiJson:
       return decode_loki_json(body, request.parameters, context);
     case BodyFormat::kElasticsearchBulk:
-      if (request.document_id)
-        return decode_elasticsearch_document(body, *request.document_id, request.parameters, context);
+      if (request.document_id) return decode_elasticsearch_document(body, request, context);
       return decode_elasticsearch_bulk(body, request.parameters, context);
   }
 } catch (const protozero::exception& exception) {

@@ -51,7 +51,8 @@ void add_document(LineReader& reader, const BulkAction& action, EventMapper& map
   if (!action.index.empty()) event.add_field("_index", action.index);
   if (!action.id.empty()) {
     event.add_field("_id", action.id);
-    context.sink.count_identified_row();
+    // The id of an `index` action names an entity, whose state can return to an earlier one.
+    if (action.item == BulkItem::kCreated) context.sink.count_identified_row();
   }
   const std::string_view service = is_valid_service(action.index) ? action.index : kUnknownService;
   if (is_object) return mapper.add_event(event, reader.get_line_number(), service);
@@ -90,16 +91,18 @@ void decode_elasticsearch_bulk(std::string_view body, const DecodeParameters& pa
   }
 }
 
-void decode_elasticsearch_document(std::string_view body, std::string_view id, const DecodeParameters& parameters,
-                                   DecodeContext& context) {
+void decode_elasticsearch_document(std::string_view body, const InsertRequest& request, DecodeContext& context) {
   std::string line;
   line.reserve(body.size() + kBodyPadding);
   line = body;
   std::ranges::replace_if(line, [](char character) { return character == '\n' || character == '\r'; }, ' ');
   LineReader reader(line, context.cursor, context.sink);
   if (!reader.advance_line()) throw_failure(ErrorCode::kBadRequest, "the request body has no document");
-  EventMapper mapper(parameters, context.sink);
-  add_document(reader, {.index = parameters.default_index, .id = id}, mapper, context);
+  EventMapper mapper(request.parameters, context.sink);
+  add_document(reader,
+               {request.creates_document ? BulkItem::kCreated : BulkItem::kIndexed, request.parameters.default_index,
+                *request.document_id},
+               mapper, context);
 }
 
 }  // namespace wintrail

@@ -55,6 +55,8 @@ struct InsertRequest {
   uint32_t format_version = 2;
   // With kElasticsearchBulk: the body is one document with this id, which may be empty, and has no action line.
   std::optional<std::string> document_id;
+  // That document's action is `create`, not `index`.
+  bool creates_document = false;
   // The client appears to send its next request only after this one is answered.
   bool is_sender_waiting = false;
   // The hash of a service in this sender's previous batch, or 0. It selects the flow of a request that is not decoded

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "common/checksum.h"
+#include "common/timestamp.h"
 #include "ingest/name_table.h"
 #include "part/codec/simd.h"
 #include "part/row_batch.h"
@@ -23,8 +24,7 @@ constexpr NameTable kTraceIdTable(kTraceIdNames);
 // A shorter id may be a counter, which two processes can repeat.
 constexpr size_t kMinTraceIdLength = 16;
 
-// Loggers write the time near the start of a line.
-constexpr size_t kMaxSearchedBytes = 256;
+constexpr int64_t kDayNs = 86'400'000'000'000;
 // The longest whole part of a time: ten digits of Unix seconds.
 constexpr size_t kMaxSecondsLength = 10;
 constexpr size_t kTimeOfDayLength = 8;
@@ -47,14 +47,18 @@ WINTRAIL_KERNEL size_t find_fraction(std::string_view text) {
   return 0;
 }
 
-// Returns the end of the first time in `text`, or an empty string if there is none or its fraction is zero.
-std::string_view find_sub_second_time(std::string_view text) {
-  const size_t point = columnar::run_kernel<&find_fraction>(text);
-  if (point == 0) return {};
-  size_t end = point + 1;
-  bool has_fraction = false;
-  for (; end < text.size() && absl::ascii_isdigit(text[end]); ++end) has_fraction |= text[end] != '0';
-  return has_fraction ? text.substr(0, end).substr(point - kTimeOfDayLength) : std::string_view();
+// Parses the "2027-01-08 02:37:36" that starts `message`, with its fraction and without its zone. A bracket may precede
+// it.
+std::optional<int64_t> parse_leading_time(std::string_view message) {
+  constexpr size_t kDateTimeLength = 19;
+  if (message.starts_with('[')) message.remove_prefix(1);
+  if (message.size() < kDateTimeLength || message[kDateTimeLength - 3] != ':') return std::nullopt;
+  size_t end = kDateTimeLength;
+  const auto is_digit = [&](size_t offset) { return offset < message.size() && absl::ascii_isdigit(message[offset]); };
+  if (is_digit(end + 1) && (message[end] == '.' || message[end] == ',')) {
+    for (++end; is_digit(end);) ++end;
+  }
+  return parse_rfc3339(message.substr(0, end));
 }
 
 // Returns false only if no row has a trace id or a sub-second time. It decodes no row.
@@ -73,14 +77,20 @@ bool may_have_text_evidence(std::string_view row_batch) {
 
 }  // namespace
 
+void RetryEvidence::add_untimed_row(std::string_view message) {
+  is_every_row_dated_ = is_every_row_dated_ && parse_leading_time(message);
+}
+
 void RetryEvidence::add_batch_text(const SharedBytes& row_batch) {
-  if (is_sufficient() || !may_have_text_evidence(row_batch.get_view())) return;
+  if (!is_every_row_dated_ || is_sufficient() || !may_have_text_evidence(row_batch.get_view())) return;
   visit_batch_rows_while(row_batch, [this](const Row& row) { return add_row_text(row), !is_sufficient(); });
 }
 
 void RetryEvidence::add_row_text(const Row& row) {
-  const std::string_view time = find_sub_second_time(row.message.substr(0, kMaxSearchedBytes));
-  if (!time.empty()) message_times_.add_value(compute_checksum(time));
+  const int64_t time_ns = parse_leading_time(row.message).value_or(0);
+  if (time_ns % 1'000'000'000 != 0) message_times_.add_value(time_ns);
+  // A timestamp that is only a day does not separate two runs with the same ids.
+  if (row.timestamp_ns % kDayNs == 0) return;
   for (const Field& field : row.fields) {
     if (field.value.size() < kMinTraceIdLength || kTraceIdTable.find_entry(field.path) == nullptr) continue;
     return trace_ids_.add_value(compute_checksum(field.value));

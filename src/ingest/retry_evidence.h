@@ -19,10 +19,14 @@ class RetryEvidence {
   void add_timestamp(int64_t timestamp_ns) {
     if (!timestamps_.is_full() && timestamp_ns % 1'000'000'000 != 0) timestamps_.add_value(timestamp_ns);
   }
-  // Adds each row's trace id, and the first sub-second time in its message, until the evidence is sufficient.
+  // For a row that gets its arrival time.
+  void add_untimed_row(std::string_view message);
+  // Adds each row's trace id, and the sub-second time at the start of its message, until the evidence is sufficient.
   void add_batch_text(const SharedBytes& row_batch);
 
-  bool is_sufficient() const { return timestamps_.is_full() || message_times_.is_full() || trace_ids_.is_full(); }
+  bool is_sufficient() const {
+    return is_every_row_dated_ && (timestamps_.is_full() || message_times_.is_full() || trace_ids_.is_full());
+  }
 
  private:
   class DistinctValues {
@@ -41,6 +45,8 @@ class RetryEvidence {
 
   void add_row_text(const Row& row);
 
+  // A row without a date and time can recur unchanged as another event.
+  bool is_every_row_dated_ = true;
   // Counted apart, because one event can have all three.
   DistinctValues timestamps_;
   DistinctValues message_times_;

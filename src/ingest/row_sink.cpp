@@ -38,8 +38,12 @@ void RowSink::start_batch(const ShardRouter& router, const InsertRequest& reques
   identified_row_count_ = 0;
 }
 
-[[gnu::always_inline]] inline int64_t RowSink::select_timestamp(std::optional<int64_t> own_timestamp_ns) {
-  if (!own_timestamp_ns) return next_assigned_time_ns_++;
+[[gnu::always_inline]] inline int64_t RowSink::select_timestamp(std::optional<int64_t> own_timestamp_ns,
+                                                                std::string_view message) {
+  if (!own_timestamp_ns) {
+    evidence_.add_untimed_row(message);
+    return next_assigned_time_ns_++;
+  }
   evidence_.add_timestamp(*own_timestamp_ns);
   return *own_timestamp_ns;
 }
@@ -57,7 +61,7 @@ void RowSink::start_batch(const ShardRouter& router, const InsertRequest& reques
 }
 
 void RowSink::add_row(Row& row, std::optional<int64_t> own_timestamp_ns) {
-  row.timestamp_ns = select_timestamp(own_timestamp_ns);
+  row.timestamp_ns = select_timestamp(own_timestamp_ns, row.message);
   path_bytes_ += inspect_fields(row.fields, row.service);
   if (tenant_prefix_size_ > 0) row.service = write_service_key(row.service);
   route_row(compute_checksum(row.service), [&](RowBatchBuilder& builder) { builder.add_row(row); });
@@ -70,7 +74,7 @@ void RowSink::add_stream_row(Row& row, std::optional<int64_t> own_timestamp_ns) 
     stream_.path_bytes = inspect_fields(stream_.fields, stream_.service);
     stream_fields_.encode_fields(stream_.fields);
   }
-  row.timestamp_ns = select_timestamp(own_timestamp_ns);
+  row.timestamp_ns = select_timestamp(own_timestamp_ns, row.message);
   path_bytes_ += stream_.path_bytes + inspect_fields(row.fields, stream_.service);
   row.service = tenant_prefix_size_ > 0 ? write_service_key(stream_.service) : stream_.service;
   if (!std::exchange(stream_.has_rows, true)) stream_.service_hash = compute_checksum(row.service);

@@ -56,7 +56,7 @@ class RowSink {
   void add_stream_row(Row& row, std::optional<int64_t> own_timestamp_ns);
   // For a row with its own timestamp and no service label. `path_bytes` is the total size of its fields' paths.
   void add_encoded_row(EncodedRow row, uint64_t path_bytes);
-  // Call this for each row that has a document id from its sender.
+  // Call this for each row whose sender has declared its id unique.
   void count_identified_row() { ++identified_row_count_; }
   // `make_message` is called only for the warnings that are reported.
   template <class MessageMaker>
@@ -90,7 +90,7 @@ class RowSink {
     uint64_t path_bytes = 0;
   };
 
-  int64_t select_timestamp(std::optional<int64_t> own_timestamp_ns);
+  int64_t select_timestamp(std::optional<int64_t> own_timestamp_ns, std::string_view message);
   // Adds the alias rows that `fields` need, and returns the total size of their paths.
   uint64_t inspect_fields(std::span<const Field> fields, std::string_view service);
   // add_to_builder(builder) adds a row whose service key has this hash.

@@ -66,8 +66,9 @@ Task<HttpResponse> serve_bulk(IngestGateway& gateway, HttpRequest request) {
 Task<HttpResponse> serve_document(IngestGateway& gateway, HttpRequest request) {
   const std::vector<std::string> segments = absl::StrSplit(request.path, '/');
   const std::string id = segments.size() > 3 ? segments[3] : "";
+  const DocumentAction action{id, segments[2] == "_create" || request.find_parameter("op_type") == "create"};
   const Result<InsertResult> result =
-      co_await insert_http_body(gateway, request, BodyFormat::kElasticsearchBulk, segments[1], id);
+      co_await insert_http_body(gateway, request, BodyFormat::kElasticsearchBulk, segments[1], action);
   if (!result) co_return add_product_header(make_insert_error_response(result.get_error()));
   const boost::json::value shards = {{"total", 1}, {"successful", 1}, {"failed", 0}};
   HttpResponse response = make_json_response({{"_index", segments[1]},

@@ -57,7 +57,7 @@ DecodeParameters parse_decode_parameters(const HttpRequest& request, std::string
 }
 
 InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::string_view default_index,
-                                  std::optional<std::string_view> document_id) {
+                                  std::optional<DocumentAction> document) {
   if (has_content_type(request, "multipart/")) {
     throw_failure(ErrorCode::kUnsupported,
                   "a multipart form is not supported; send the file itself, as curl --data-binary does");
@@ -70,7 +70,10 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
                        .sender_service_hash = request.connection_tag,
                        .connection_start_time = request.connection_start_time};
   if (const auto key = request.find_header("idempotency-key"); key && !key->empty()) insert.idempotency_key = *key;
-  if (document_id) insert.document_id = check_name("the document id", *document_id);
+  if (document) {
+    insert.document_id = check_name("the document id", document->id);
+    insert.creates_document = document->is_create;
+  }
   if (request.body_credit) {
     insert.credit_wait_time = std::static_pointer_cast<InsertRequest>(request.body_credit)->credit_wait_time;
   }
@@ -108,10 +111,9 @@ Task<Status> acquire_upload_credit(IngestGateway* gateway, HttpRequest& request,
 }
 
 Task<Result<InsertResult>> insert_http_body(IngestGateway& gateway, HttpRequest& request, BodyFormat format,
-                                            std::string_view default_index,
-                                            std::optional<std::string_view> document_id) {
+                                            std::string_view default_index, std::optional<DocumentAction> document) {
   Result<InsertRequest> insert =
-      capture_failure([&] { return make_insert_request(request, format, default_index, document_id); });
+      capture_failure([&] { return make_insert_request(request, format, default_index, document); });
   request = {};
   return insert ? gateway.insert_batch(std::move(*insert)) : yield_error(insert.get_error());
 }

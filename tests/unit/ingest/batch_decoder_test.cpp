@@ -85,15 +85,29 @@ bool identifies_retry(std::string_view line_format, int line_count, BodyFormat f
 TEST(BatchKey, ComesFromTheBodyWithTenSubSecondTimesOrTraceIds) {
   for (const char* line_format :
        {R"({{"timestamp":1799375856.0{}}})", R"({{"time":"2027-01-08T02:37:{}.5Z"}})",
-        "2027-01-08 02:37:36,0{} a\n at b", "17993758{}.250 GET",
-        R"({{"time":1799375856,"msg":"I0108 02:37:36.0000{} a"}})", R"({{"traceId":"00000000000000{}"}})",
-        R"({{"trace":{{"id":"00000000000000{}"}}}})"}) {
+        "2027-01-08 02:37:36,0{} a\n2027/01/08 02:37:36 b", "[2027-01-08T02:37:{}.250+01:00] GET",
+        R"({{"time":1799375856,"msg":"2027-01-08 02:37:36.0000{} a"}})",
+        R"({{"ts":1799375856,"traceId":"00000000000000{}"}})",
+        R"({{"msg":"2027-01-08 02:37:36 a","trace":{{"id":"00000000000000{}"}}}})"}) {
     EXPECT_TRUE(identifies_retry(line_format, 10)) << line_format;
     EXPECT_FALSE(identifies_retry(line_format, 9)) << line_format;
   }
-  for (size_t offset = 0; offset < 200; ++offset) {
-    EXPECT_TRUE(identifies_retry(std::string(offset, 'a') + " 17993758{}.1", 10)) << offset;
+}
+
+TEST(BatchKey, IsRandomUnlessEveryLineHasADateAndTime) {
+  for (const char* line_format :
+       {"budget 00:00:{}.5", "00:00:{}.5 subtitle", "17993758{}.250 GET", "expires 2027-01-08 02:37:{}.5",
+        "2027-01-08 02:37:{}.5 a\nundated", "9999-99-99 02:37:{}.5", R"({{"trace_id":"00000000000000{}"}})",
+        R"({{"timestamp":"2027-01-08","trace_id":"00000000000000{}"}})",
+        R"({{"time":1799375856,"msg":"budget 00:00:{}.5"}})", "{{\"timestamp\":1799375856.0{}}}\n{{}}"}) {
+    EXPECT_FALSE(identifies_retry(line_format, 40)) << line_format;
   }
+}
+
+TEST(BatchKey, IsRandomForIndexedDocumentsWithAnId) {
+  EXPECT_FALSE(identifies_retry("{{\"index\":{{\"_id\":\"{}\"}}}}\n{{}}", 40, BodyFormat::kElasticsearchBulk));
+  EXPECT_FALSE(
+      decode_request({.format = BodyFormat::kElasticsearchBulk, .body = "{}", .document_id = "1"}).identifies_retry);
 }
 
 TEST(BatchKey, IsRandomForBodiesThatDistinctEventsCanRepeat) {

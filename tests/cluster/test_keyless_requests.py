@@ -1,0 +1,34 @@
+"""Which equal requests without an Idempotency-Key are stored once."""
+
+import json
+
+import pytest
+from local_cluster import LocalCluster
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("keyless"), 16000) as running_cluster:
+        yield running_cluster
+
+
+def list_messages(cluster, service):
+    return [line["message"] for line in cluster.export_lines(service)]
+
+
+def test_equal_bodies_with_durations_are_both_stored(cluster):
+    messages = [f"lap took 00:01:{10 + index}.25" for index in range(20)]
+    for _ in range(2):
+        cluster.send_request("POST", "/api/v1/insert", "\n".join(messages), service="laps")
+    assert list_messages(cluster, "laps") == 2 * messages
+
+
+@pytest.mark.parametrize(("service", "endpoint", "parameters", "expected"), [
+    ("indexed", "_doc", {}, ["open", "closed", "open"]),
+    ("created", "_create", {}, ["open", "closed"]),
+    ("typed", "_doc", {"op_type": "create"}, ["open", "closed"]),
+])
+def test_only_the_id_of_a_created_document_identifies_a_retry(cluster, service, endpoint, parameters, expected):
+    for state in ("open", "closed", "open"):
+        cluster.send_request("PUT", f"/{service}/{endpoint}/door", json.dumps({"message": state}), **parameters)
+    assert list_messages(cluster, service) == expected
