@@ -27,6 +27,7 @@ CTEST_TIMEOUT_SECONDS = 1500
 class Totals:
     passed_count: int = 0
     skipped_count: int = 0
+    expected_failure_count: int = 0
     failures: list[str] = field(default_factory=list)
 
     def add_reports(self, paths: Iterable[Path]) -> None:
@@ -34,6 +35,8 @@ class Totals:
             for case in ElementTree.parse(path).iter("testcase"):
                 if case.find("failure") is not None or case.find("error") is not None:
                     self.failures.append(f"{case.get('classname')}.{case.get('name')}")
+                elif case.find("skipped[@type='pytest.xfail']") is not None:
+                    self.expected_failure_count += 1
                 elif case.find("skipped") is not None or case.get("status") == "notrun":
                     self.skipped_count += 1
                 else:
@@ -113,6 +116,8 @@ def main() -> int:
         print(f"FAILED: {failure}")
     if totals.skipped_count > 0:
         print(f"{totals.skipped_count} skipped")
+    if totals.expected_failure_count > 0:
+        print(f"{totals.expected_failure_count} expected failures (known issues)")
     print(f"{totals.passed_count} passed, {len(totals.failures)} failed")
     return 1 if totals.failures else 0
 
