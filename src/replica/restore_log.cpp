@@ -7,6 +7,7 @@
 #include "coordination/log_store.h"
 #include "coordination/routing.h"
 #include "replica/log_messages.h"
+#include "replica/map_restore.h"
 
 namespace wintrail {
 namespace {
@@ -206,10 +207,8 @@ std::string describe_missing_nodes(const ClusterMap& map, const ReplicaSet& node
 }
 
 Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment environment, RestoreConsent consent) {
-  co_await collect_cluster_maps(environment);
-  const auto known_map = environment.directory.get_map();
-  if (const Status status = co_await environment.directory.restore_map(); !status) co_return status.get_error();
-  co_await collect_cluster_maps(environment);
+  const auto previous_epoch = co_await restore_cluster_map(environment, consent);
+  if (!previous_epoch) co_return previous_epoch.get_error();
   std::vector<ShardRestoreReport> reports(environment.directory.get_map()->shards.size());
   Semaphore permits(environment.runtime, kMaxConcurrentShards);
   TaskGroup<ShardRestoreReport> shards(environment.runtime);
@@ -217,36 +216,13 @@ Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment enviro
     shards.spawn_task(restore_shard(environment, ShardId(index), consent, permits));
   }
   while (auto report = co_await shards.wait_for_result()) reports[report->shard.value] = *report;
-  if (known_map && std::ranges::any_of(reports, &ShardRestoreReport::is_restored)) {
-    // A rollback can leave the map intact, and the cluster's epoch must show that restore too.
+  if (std::ranges::any_of(reports, &ShardRestoreReport::is_restored)) {
     const bool is_complete =
         std::ranges::all_of(reports, [](const ShardRestoreReport& report) { return report.error.empty(); });
-    const uint32_t restore_count = environment.directory.get_map()->restore_count + (is_complete ? 1 : 0);
-    const Status status = co_await environment.directory.update_map([&](ClusterMap& map) {
-      map.epoch = std::max(map.epoch, known_map->epoch + 1);
-      if (map.format_version >= 2) map.restore_count = std::max(map.restore_count, restore_count);
-    });
+    const Status status = co_await record_restore(environment, *previous_epoch, is_complete);
     if (!status) co_return status.get_error();
-    co_await collect_cluster_maps(environment);
   }
   co_return reports;
-}
-
-Task<> collect_cluster_maps(NodeEnvironment environment, bool sends_only_routing_update) {
-  const auto map = environment.directory.get_map();
-  if (!map) co_return;
-  const ClusterMapRequest request = sends_only_routing_update
-                                        ? ClusterMapRequest{.routing_update = make_routing_update(*map)}
-                                        : ClusterMapRequest{*map};
-  TaskGroup<Result<ClusterMap>> calls(environment.runtime);
-  for (uint32_t index = 0; index < map->nodes.size(); ++index) {
-    if (map->nodes[index].state != NodeState::kRemoved) {
-      calls.spawn_task(call_node(environment.network, NodeId(index), request));
-    }
-  }
-  while (auto reply = co_await calls.wait_for_result()) {
-    if (*reply) environment.directory.adopt_map(std::move(**reply));
-  }
 }
 
 }  // namespace wintrail

@@ -25,8 +25,4 @@ Task<Result<std::vector<ShardRestoreReport>>> restore_log(NodeEnvironment enviro
 // Names the machines of `nodes`, and the command that gives them up.
 std::string describe_missing_nodes(const ClusterMap& map, const ReplicaSet& nodes);
 
-// Offers this node's cluster map to every reachable node, and adopts the newest one that any of them holds.
-// With `sends_only_routing_update`, it only tells the others of the last routing change.
-Task<> collect_cluster_maps(NodeEnvironment environment, bool sends_only_routing_update = false);
-
 }  // namespace wintrail

@@ -4,8 +4,8 @@
 
 #include "coordination/placement.h"
 #include "coordination/routing.h"
+#include "replica/map_restore.h"
 #include "replica/replica_status.h"
-#include "replica/restore_log.h"
 #include "replica/routing_messages.h"
 
 namespace wintrail {

@@ -5,6 +5,7 @@
 #include "coordination/placement.h"
 #include "coordination/routing.h"
 #include "coordination/store_recovery.h"
+#include "replica/map_restore.h"
 #include "replica/restore_log.h"
 #include "replica/routing_admin.h"
 #include "server/parameters.h"

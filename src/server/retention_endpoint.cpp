@@ -1,7 +1,7 @@
 #include "server/retention_endpoint.h"
 
 #include "common/units.h"
-#include "replica/restore_log.h"
+#include "replica/map_restore.h"
 #include "server/parameters.h"
 #include "server/responses.h"
 #include "shard_state/retention_policy.h"
