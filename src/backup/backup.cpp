@@ -3,10 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "common/encoding.h"
 #include "coordination/cluster_map.h"
+#include "coordination/routing.h"
+#include "shard_state/shard_state.h"
 
 namespace wintrail {
 namespace {
@@ -20,6 +23,27 @@ HttpRequest make_request(std::string method, std::string_view name,
   HttpRequest request{.method = std::move(method), .path = fmt::format("/api/v1/admin/backup/{}", name)};
   for (const auto& [key, value] : parameters) request.parameters.emplace_back(key, fmt::to_string(value));
   return request;
+}
+
+// Concurrent runs write manifests with one number, and each of them may yet withdraw its own.
+bool has_unique_number(const std::vector<BackupEntry>& entries, const BackupEntry& entry) {
+  return std::ranges::count(entries, entry.number, &BackupEntry::number) == 1;
+}
+
+// A piece that follows a routing change omits the rows that a former shard stored before its fence. So an image that
+// ends before a fence may lack rows that another image's batch keys count as stored.
+std::vector<ShardId> list_outdated_shards(const std::vector<ShardImage>& images, const ClusterMap& map) {
+  const ShardRouter router(map);
+  std::vector<ShardId> shards;
+  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+    const RoutingProgress required{router.get_fence_version(shard),
+                                   shard == ShardId(0) ? map.get_routing_version() : RoutingVersion(0)};
+    if (shard.value >= images.size() ||
+        !decode_value<ShardState>(images[shard.value].state).routing.get_progress().covers(required)) {
+      shards.push_back(shard);
+    }
+  }
+  return shards;
 }
 
 class BackupRun {
@@ -37,19 +61,36 @@ class BackupRun {
                     repository_.get_location(), earlier_backups.back().cluster_id, map_.cluster_id);
     }
     stored_files_ = repository_.list_files();
-    // Shards may be added meanwhile.
-    while (manifest.shards.size() < map_.shards.size()) {
-      const size_t first_shard = manifest.shards.size();
-      manifest.shards.resize(map_.shards.size());
-      pool_.run_jobs(first_shard, manifest.shards.size(),
-                     [&](size_t shard) { manifest.shards[shard] = copy_shard(ShardId(shard)); });
-      manifest.cluster_map = read_cluster_map();
+    if (!earlier_backups.empty() && has_unique_number(earlier_backups, earlier_backups.back())) {
+      manifest.previous_manifest = earlier_backups.back().object_name;
     }
+    copy_shards(manifest);
     BackupEntry entry = commit_manifest(manifest, earlier_backups);
-    return {std::move(entry), std::move(manifest), pool_.get_progress(), std::move(stored_files_)};
+    return {std::move(entry), std::move(manifest), pool_.get_progress(), std::move(stored_files_), earlier_backups};
   }
 
  private:
+  // Repeats until the images agree with a map that was read after all of them. A repetition copies only new files.
+  void copy_shards(Manifest& manifest) {
+    Backoff backoff(options_.transfer.retry_timeout);
+    for (std::vector<ShardId> shards = list_outdated_shards({}, map_); !shards.empty();) {
+      const ClusterMap previous_map = map_;
+      manifest.shards.resize(map_.shards.size());
+      pool_.run_jobs(0, shards.size(),
+                     [&](size_t index) { manifest.shards[shards[index].value] = copy_shard(shards[index]); });
+      manifest.cluster_map = read_cluster_map();
+      // restore-log may have abandoned the history of an image.
+      if (map_.epoch != previous_map.epoch) manifest.shards.clear();
+      shards = list_outdated_shards(manifest.shards, map_);
+      if (manifest.shards.size() != map_.shards.size() || map_.routing_changes != previous_map.routing_changes) {
+        backoff.record_progress();
+      } else if (!shards.empty()) {
+        backoff.wait_after_failure(make_error(ErrorCode::kUnreachable, "shard {} has not logged routing version {} yet",
+                                              shards.front(), map_.get_routing_version()));
+      }
+    }
+  }
+
   // Returns it encoded.
   std::string read_cluster_map() {
     const std::scoped_lock lock(map_mutex_);
@@ -158,18 +199,26 @@ class BackupRun {
   }
 
   // A backup that has completed since this one began may prune the files that this one relies on. One that completes
-  // after the second listing sees this manifest, and gives up in turn.
+  // after the second listing sees this manifest, and gives up in turn. One that began after this manifest was written
+  // counts it among those that it keeps, so the manifest must stay.
   BackupEntry commit_manifest(const Manifest& manifest, const std::vector<BackupEntry>& earlier_backups) const {
-    const auto has_concurrent_backup = [&](const BackupEntry& own_entry) {
-      return std::ranges::any_of(repository_.list_backups(), [&](const BackupEntry& entry) {
-        return entry != own_entry && std::ranges::count(earlier_backups, entry) == 0;
-      });
+    const auto list_concurrent_backups = [&] {
+      std::vector<BackupEntry> entries = repository_.list_backups();
+      for (const BackupEntry& earlier : earlier_backups) std::erase(entries, earlier);
+      return entries;
     };
-    if (!has_concurrent_backup({})) {
+    if (list_concurrent_backups().empty()) {
       repository_.check_presence(manifest);
       BackupEntry entry =
           repository_.write_manifest(earlier_backups.empty() ? 1 : earlier_backups.back().number + 1, manifest);
-      if (!has_concurrent_backup(entry)) return entry;
+      std::vector<BackupEntry> others = list_concurrent_backups();
+      std::erase(others, entry);
+      if (others.empty()) return entry;
+      const std::optional<Manifest> next = repository_.find_manifest(others.front());
+      // A repeated upload may have brought the manifest back after the next backup pruned it.
+      if (next && next->previous_manifest == entry.object_name && repository_.list_absent_files(manifest).empty()) {
+        return entry;
+      }
       repository_.remove_object(entry.object_name);
     }
     throw_failure(ErrorCode::kConflict, "another backup to {} has completed meanwhile, so this one is discarded",
@@ -194,16 +243,21 @@ BackupResult create_backup(const BackupRepository& repository, const BackupOptio
 // A known file that `newest` does not name has left its shard's state for good, so no later backup can need it.
 PrunePlan plan_pruning(const BackupRepository& repository, const BackupResult& newest, size_t kept_count) {
   const std::vector<BackupEntry> entries = repository.list_backups();
-  const size_t count =
-      std::ranges::upper_bound(entries, newest.entry.number, {}, &BackupEntry::number) - entries.begin();
+  // Only `newest` and the backups that it followed count as kept, since any other may yet be withdrawn.
+  uint32_t first_kept_number = newest.entry.number;
+  size_t count = 1;
+  for (const BackupEntry& entry : std::views::reverse(newest.earlier_backups)) {
+    if (count >= kept_count) break;
+    first_kept_number = entry.number;
+    if (has_unique_number(newest.earlier_backups, entry)) count += std::ranges::count(entries, entry);
+  }
   PrunePlan plan{.files = newest.known_files};
-  for (size_t index = 0; index < entries.size(); ++index) {
-    if (index + kept_count < count) {
-      plan.backups.push_back(entries[index]);
-      continue;
+  for (const BackupEntry& entry : entries) {
+    if (entry.number < first_kept_number) {
+      plan.backups.push_back(entry);
+    } else if (const std::optional<Manifest> manifest = repository.find_manifest(entry)) {
+      for (const auto& [shard, file] : manifest->list_files()) plan.files.erase(format_object_name(shard, file));
     }
-    const Manifest manifest = repository.read_manifest(entries[index]);
-    for (const auto& [shard, file] : manifest.list_files()) plan.files.erase(format_object_name(shard, file));
   }
   return plan;
 }

@@ -27,6 +27,8 @@ struct BackupResult {
   TransferProgress progress;
   // The stored files that are older than the manifest's images, or part of them.
   ObjectSizes known_files;
+  // The backups at the location when this one began, oldest first.
+  std::vector<BackupEntry> earlier_backups;
 };
 
 BackupResult create_backup(const BackupRepository& repository, const BackupOptions& options);

@@ -21,7 +21,7 @@ class DirectoryStore final : public ObjectStore {
 
   std::string get_location() const override { return root_; }
 
-  ObjectSizes list_objects(const std::string& directory) override {
+  ObjectSizes list_objects(const std::string& directory, Duration /*retry_timeout*/) override {
     const auto entries = capture_failure([&] { return file_system_->list_directory(root_ / directory); });
     ObjectSizes objects;
     if (!entries && entries.get_error().code == ErrorCode::kNotFound) return objects;

@@ -15,6 +15,8 @@ struct Manifest {
   // An encoded ClusterMap that was read after every image, so it describes their routing and formats.
   std::string cluster_map;
   std::vector<ShardImage> shards;  // Indexed by ShardId.
+  // The object name of the newest manifest when the backup began. Empty unless it was the only one with its number.
+  std::string previous_manifest;
 
   std::vector<std::pair<ShardId, ShardFile>> list_files() const;
   uint64_t count_rows() const;

@@ -9,6 +9,8 @@
 #include <string>
 #include <string_view>
 
+#include "common/time.h"
+
 namespace wintrail {
 
 // Returns the next bytes of an object, at least one. It is not called after the last byte.
@@ -24,7 +26,8 @@ class ObjectStore {
 
   // The same from any working directory.
   virtual std::string get_location() const = 0;
-  virtual ObjectSizes list_objects(const std::string& directory) = 0;
+  // A listing may take many requests, so the store itself retries each of them for `retry_timeout`.
+  virtual ObjectSizes list_objects(const std::string& directory, Duration retry_timeout) = 0;
   // Atomic and durable. Nothing changes if `source` throws.
   virtual void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source) = 0;
   virtual void read_object(const std::string& name, const ChunkSink& sink) = 0;

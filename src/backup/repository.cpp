@@ -3,18 +3,11 @@
 #include <fmt/ranges.h>
 #include <re2/re2.h>
 
-#include <span>
+#include <algorithm>
 
 #include "common/checksum.h"
 
 namespace wintrail {
-namespace {
-
-// For the requests that are not part of a transfer.
-constexpr Duration kRetryTimeout = 10s;
-constexpr size_t kMaxListedProblems = 20;
-
-}  // namespace
 
 std::string format_object_name(ShardId shard, const ShardFile& file) {
   return fmt::format("parts/{}-{:016x}-{:016x}", shard, file.id, file.checksum);
@@ -23,7 +16,7 @@ std::string format_object_name(ShardId shard, const ShardFile& file) {
 std::vector<BackupEntry> BackupRepository::list_backups() const {
   static const RE2 pattern(R"(manifests/(\d{8})-([0-9a-f]{16})-\d+)");
   std::vector<BackupEntry> entries;
-  for (const auto& object : run_with_retries(kRetryTimeout, [&] { return store_->list_objects("manifests"); })) {
+  for (const auto& object : store_->list_objects("manifests", retry_timeout_)) {
     BackupEntry entry{.object_name = object.first};
     if (RE2::FullMatch(object.first, pattern, &entry.number, RE2::Hex(&entry.cluster_id.value))) {
       entries.push_back(std::move(entry));
@@ -33,16 +26,23 @@ std::vector<BackupEntry> BackupRepository::list_backups() const {
 }
 
 BackupEntry BackupRepository::find_backup(std::optional<uint32_t> number) const {
-  const std::vector<BackupEntry> entries = list_backups();
+  std::vector<BackupEntry> entries = list_backups();
   if (entries.empty()) throw_failure(ErrorCode::kNotFound, "{} holds no complete backup", get_location());
-  const auto entry = std::ranges::find(entries, number.value_or(entries.back().number), &BackupEntry::number);
-  if (entry != entries.end()) return *entry;
+  std::erase_if(entries, [expected_number = number.value_or(entries.back().number)](const BackupEntry& entry) {
+    return entry.number != expected_number;
+  });
+  // The loser of two concurrent runs may have been killed before it withdrew a manifest whose files were pruned.
+  for (; entries.size() > 1; entries.pop_back()) {
+    const std::optional<Manifest> manifest = find_manifest(entries.back());
+    if (manifest && list_absent_files(*manifest).empty()) break;
+  }
+  if (!entries.empty()) return entries.back();
   throw_failure(ErrorCode::kNotFound, "{} holds no backup {}; `wintrail admin list-backups` shows those that it has",
                 get_location(), number.value_or(0));
 }
 
 Manifest BackupRepository::read_manifest(const BackupEntry& entry) const {
-  const std::string bytes = run_with_retries(kRetryTimeout, [&] {
+  const std::string bytes = run_with_retries(retry_timeout_, [&] {
     std::string contents;
     store_->read_object(entry.object_name, [&](std::string_view chunk) { contents += chunk; });
     return contents;
@@ -54,18 +54,27 @@ Manifest BackupRepository::read_manifest(const BackupEntry& entry) const {
                 get_location(), entry.object_name, error.message);
 }
 
+std::optional<Manifest> BackupRepository::find_manifest(const BackupEntry& entry) const {
+  auto manifest = capture_failure([&] { return read_manifest(entry); });
+  if (!manifest && manifest.get_error().code == ErrorCode::kNotFound &&
+      std::ranges::count(list_backups(), entry) == 0) {
+    return std::nullopt;
+  }
+  return std::move(*manifest);
+}
+
 BackupEntry BackupRepository::write_manifest(uint32_t number, const Manifest& manifest) const {
   BackupEntry entry{number, manifest.cluster_id,
                     fmt::format("manifests/{:08}-{:016x}-{}", number, manifest.cluster_id, manifest.start_time_ns)};
   std::string bytes = encode_manifest(manifest);
-  run_with_retries(kRetryTimeout,
+  run_with_retries(retry_timeout_,
                    [&] { store_->write_object(entry.object_name, bytes.size(), [&] { return bytes; }); });
   return entry;
 }
 
 ObjectSizes BackupRepository::list_files() const {
   static const RE2 pattern(R"(parts/\d+-[0-9a-f]{16}-[0-9a-f]{16}(\.tmp\d+)?)");
-  ObjectSizes objects = run_with_retries(kRetryTimeout, [&] { return store_->list_objects("parts"); });
+  ObjectSizes objects = store_->list_objects("parts", retry_timeout_);
   std::erase_if(objects, [](const auto& object) { return !RE2::FullMatch(object.first, pattern); });
   return objects;
 }
@@ -108,10 +117,10 @@ void BackupRepository::write_file(ShardId shard, const ShardFile& file, const Ch
 }
 
 void BackupRepository::remove_object(const std::string& name) const {
-  run_with_retries(kRetryTimeout, [&] { store_->remove_object(name); });
+  run_with_retries(retry_timeout_, [&] { store_->remove_object(name); });
 }
 
-void BackupRepository::check_presence(const Manifest& manifest) const {
+std::vector<std::string> BackupRepository::list_absent_files(const Manifest& manifest) const {
   const ObjectSizes objects = list_files();
   std::vector<std::string> problems;
   for (const auto& [shard, file] : manifest.list_files()) {
@@ -123,8 +132,10 @@ void BackupRepository::check_presence(const Manifest& manifest) const {
                                      object->second, file.byte_count));
     }
   }
-  report_damage(problems);
+  return problems;
 }
+
+void BackupRepository::check_presence(const Manifest& manifest) const { report_damage(list_absent_files(manifest)); }
 
 void BackupRepository::verify_contents(const Manifest& manifest, const TransferOptions& options) const {
   const auto files = manifest.list_files();
@@ -146,10 +157,8 @@ void BackupRepository::verify_contents(const Manifest& manifest, const TransferO
 
 void BackupRepository::report_damage(const std::vector<std::string>& problems) {
   if (problems.empty()) return;
-  throw_failure(ErrorCode::kNotFound, "the backup cannot be restored, because of {} of its objects:\n{}{}",
-                problems.size(),
-                fmt::join(std::span(problems).first(std::min(problems.size(), kMaxListedProblems)), "\n"),
-                problems.size() > kMaxListedProblems ? "\n..." : "");
+  throw_failure(ErrorCode::kNotFound, "the backup cannot be restored, because of {} of its objects:\n{}",
+                problems.size(), fmt::join(problems, "\n"));
 }
 
 }  // namespace wintrail

@@ -25,7 +25,10 @@ std::string format_object_name(ShardId shard, const ShardFile& file);
 
 class BackupRepository {
  public:
-  explicit BackupRepository(std::unique_ptr<ObjectStore> store) : store_(std::move(store)) {}
+  // `retry_timeout` applies to each request, except those of read_file and write_file.
+  explicit BackupRepository(std::unique_ptr<ObjectStore> store,
+                            Duration retry_timeout = TransferOptions().retry_timeout)
+      : store_(std::move(store)), retry_timeout_(retry_timeout) {}
 
   std::string get_location() const { return store_->get_location(); }
   // Oldest first.
@@ -33,6 +36,8 @@ class BackupRepository {
   // The newest by default.
   BackupEntry find_backup(std::optional<uint32_t> number) const;
   Manifest read_manifest(const BackupEntry& entry) const;
+  // Returns std::nullopt if another run has removed the manifest since it was listed.
+  std::optional<Manifest> find_manifest(const BackupEntry& entry) const;
   BackupEntry write_manifest(uint32_t number, const Manifest& manifest) const;
 
   // Includes the leftovers of interrupted writes, but no object that another program has stored.
@@ -43,7 +48,9 @@ class BackupRepository {
   void write_file(ShardId shard, const ShardFile& file, const ChunkSource& source) const;
   void remove_object(const std::string& name) const;
 
-  // Names the files of `manifest` that are missing or of the wrong size.
+  // Returns a message for each file of `manifest` that is missing or of the wrong size.
+  std::vector<std::string> list_absent_files(const Manifest& manifest) const;
+  // Throws those messages.
   void check_presence(const Manifest& manifest) const;
   // Reads every file of `manifest`, and names those that are missing or damaged.
   void verify_contents(const Manifest& manifest, const TransferOptions& options) const;
@@ -52,6 +59,7 @@ class BackupRepository {
   static void report_damage(const std::vector<std::string>& problems);
 
   std::unique_ptr<ObjectStore> store_;
+  Duration retry_timeout_;
 };
 
 }  // namespace wintrail

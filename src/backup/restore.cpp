@@ -10,6 +10,16 @@
 namespace wintrail {
 namespace {
 
+// The runs of restore-log that the old cluster may have had since the backup.
+constexpr uint64_t kReservedEpochCount = 100;
+
+// Passes the positions that the old cluster has given out since the backup. It also advances by one for each
+// microsecond of the backup's age, which is faster than any log, so it passes those of earlier restores too.
+Position select_first_position(const Manifest& manifest, Epoch epoch) {
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() - Duration(manifest.start_time_ns);
+  return Position(((epoch.value + kReservedEpochCount) * kPositionsPerEpoch) + (std::chrono::abs(age) / 1us));
+}
+
 void check_retention(const Manifest& manifest, Duration retention) {
   const int64_t now_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
   int64_t oldest_time_ns = now_ns;
@@ -52,28 +62,31 @@ RestoreSpecification select_backup(const RestoreOptions& options) {
     throw_failure(ErrorCode::kBadRequest,
                   "backup {} was taken before its cluster had a retention; pass --restore-retention", entry.number);
   }
-  return {repository.get_location(), entry, std::move(map)};
+  const Position first_position = select_first_position(manifest, map.epoch);
+  return {repository.get_location(), entry, std::move(map), first_position};
 }
 
 void assign_restored_shards(RestoreSpecification& specification, ClusterId cluster_id, std::vector<NodeRecord> nodes) {
   ClusterMap& map = specification.map;
   map.cluster_id = cluster_id;
-  map.epoch = map.epoch + 1;
+  map.epoch = Epoch((specification.first_position.value / kPositionsPerEpoch) + 1);
   map.format_version = kClusterFormatVersion;
   map.are_merges_paused = map.is_rebalancing = false;
   map.nodes = std::move(nodes);
   place_shards(map, map.shards.size());
 }
 
-Checkpoint make_restored_log(const Manifest& manifest, const ClusterMap& map, ShardId shard) {
+Checkpoint make_restored_log(const Manifest& manifest, const RestoreSpecification& specification, ShardId shard) {
+  const ClusterMap& map = specification.map;
   const ShardImage& image = manifest.shards.at(shard.value);
-  Checkpoint checkpoint{image.epoch + 1, decode_value<ShardState>(image.state)};
+  Checkpoint checkpoint{map.epoch, decode_value<ShardState>(image.state)};
   ShardState& state = checkpoint.state;
   state.replicas = map.shards.at(shard.value).replicas;
   state.previous_replicas.clear();
   state.map_version = 0;
   // The old cluster went on after the backup. Its later positions must be refused, not given to other lines.
-  const Position position = std::max(Position(image.epoch.value * kPositionsPerEpoch), image.position + 1);
+  const Position position =
+      std::max({specification.first_position, Position(image.epoch.value * kPositionsPerEpoch), image.position + 1});
   const EncodedEntry entry = encode_entry({.previous = state.head,
                                            .id = map.cluster_id.value,
                                            .type = EntryType::kStartEpoch,
@@ -85,7 +98,7 @@ Checkpoint make_restored_log(const Manifest& manifest, const ClusterMap& map, Sh
 
 TransferProgress seed_node(const RestoreSpecification& specification, NodeId node, FileSystem& file_system,
                            const std::string& data_directory, const TransferOptions& options) {
-  const BackupRepository repository(open_object_store(specification.location));
+  const BackupRepository repository(open_object_store(specification.location), options.retry_timeout);
   const Manifest manifest = repository.read_manifest(specification.backup);
   const ClusterMap& map = specification.map;
   std::map<ShardId, ReplicaSeeder> seeders;
@@ -112,7 +125,7 @@ TransferProgress seed_node(const RestoreSpecification& specification, NodeId nod
     };
     run_with_retries(options.retry_timeout, [&] { seeder.write_file(file, download_file); });
   });
-  for (const auto& [shard, seeder] : seeders) seeder.write_log(make_restored_log(manifest, map, shard));
+  for (const auto& [shard, seeder] : seeders) seeder.write_log(make_restored_log(manifest, specification, shard));
   return pool.get_progress();
 }
 

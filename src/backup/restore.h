@@ -21,6 +21,8 @@ struct RestoreSpecification {
   std::string location;
   BackupEntry backup;
   ClusterMap map;
+  // Where every shard's log continues. It is 0 in the file of an earlier release.
+  Position first_position;
 };
 
 // Checks that the backup is complete. The result still needs assign_restored_shards.
@@ -29,7 +31,7 @@ RestoreSpecification select_backup(const RestoreOptions& options);
 void assign_restored_shards(RestoreSpecification& specification, ClusterId cluster_id, std::vector<NodeRecord> nodes);
 
 // The log with which `shard` starts, in the store and on its replicas.
-Checkpoint make_restored_log(const Manifest& manifest, const ClusterMap& map, ShardId shard);
+Checkpoint make_restored_log(const Manifest& manifest, const RestoreSpecification& specification, ShardId shard);
 
 // Skips what an earlier call has written, and any replica that already has a log.
 TransferProgress seed_node(const RestoreSpecification& specification, NodeId node, FileSystem& file_system,

@@ -1,7 +1,10 @@
 // An S3-compatible store, through libcurl and its AWS Signature Version 4.
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
 #include <curl/curl.h>
+#include <openssl/evp.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/property_tree/xml_parser.hpp>
 #include <boost/url/encode.hpp>
@@ -9,6 +12,7 @@
 #include <sstream>
 
 #include "backup/object_store.h"
+#include "backup/transfer.h"
 #include "common/result.h"
 
 namespace wintrail {
@@ -21,6 +25,15 @@ constexpr long kConnectTimeoutSeconds = 10;
 constexpr long kStallTimeoutSeconds = 60;
 constexpr long kBufferBytes = 512 << 10;
 constexpr size_t kMaxErrorBytes = 16 << 10;
+// A request's body is held in memory, because its digest precedes it. A larger object takes a multipart upload.
+constexpr uint64_t kMinUploadPartBytes = uint64_t{64} << 20;
+constexpr uint64_t kMaxUploadPartCount = 10'000;
+// These come with a status below 500, but mean throttling, contention or damage in transit.
+constexpr auto kTransientCodes = std::to_array<std::string_view>(
+    {"BadDigest", "BandwidthLimitExceeded", "ConditionalRequestConflict", "IncompleteBody", "InternalError",
+     "LimitExceededException", "OperationAborted", "PriorRequestNotComplete", "ProvisionedThroughputExceededException",
+     "RequestLimitExceeded", "RequestTimeout", "RequestTimeoutException", "ServiceUnavailable", "SlowDown",
+     "TooManyRequestsException"});
 
 // Returns the first of the variables that is set, or an empty string.
 std::string read_environment(std::initializer_list<const char*> names) {
@@ -43,20 +56,35 @@ ptree parse_xml(const std::string& text) {
 }
 
 ErrorCode classify_error(long status, const std::string& s3_code) {
-  if (status >= 500 || status == 408 || status == 429 || s3_code == "RequestTimeout") return ErrorCode::kUnreachable;
+  if (status >= 500 || status == 408 || status == 429 || s3_code.find("Throttl") != std::string::npos ||
+      std::ranges::count(kTransientCodes, s3_code) > 0) {
+    return ErrorCode::kUnreachable;
+  }
   if (status == 401 || status == 403) return ErrorCode::kForbidden;
   return status == 404 && s3_code != "NoSuchBucket" ? ErrorCode::kNotFound : ErrorCode::kBadRequest;
+}
+
+std::string compute_content_md5(std::string_view body) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  unsigned int byte_count = 0;
+  if (EVP_Digest(body.data(), body.size(), digest.data(), &byte_count, EVP_md5(), nullptr) != 1) {
+    throw_failure(ErrorCode::kUnsupported, "OpenSSL offers no MD5, which an upload's Content-MD5 header needs");
+  }
+  return absl::Base64Escape({reinterpret_cast<const char*>(digest.data()), byte_count});
+}
+
+std::string read_chunks(const ChunkSource& source, uint64_t min_byte_count) {
+  std::string bytes;
+  while (bytes.size() < min_byte_count) bytes += source();
+  return bytes;
 }
 
 // The state of one request's callbacks. An exception must not unwind through libcurl, so it waits in `exception`.
 struct Exchange {
   ChunkSink sink;
-  ChunkSource source;
-  uint64_t upload_byte_count = 0;
+  // The bytes of the request's body that have yet to be sent.
+  std::optional<std::string_view> body;
   CURL* handle = nullptr;
-  std::string chunk;
-  size_t chunk_offset = 0;
-  uint64_t uploaded_byte_count = 0;
   std::string error_body;
   std::exception_ptr exception;
 
@@ -78,19 +106,10 @@ struct Exchange {
     return 0;
   }
 
-  static size_t send_bytes(char* buffer, size_t item_size, size_t item_count, Exchange* self) try {
-    if (self->uploaded_byte_count == self->upload_byte_count) return 0;
-    if (self->chunk_offset == self->chunk.size()) {
-      self->chunk = self->source();
-      self->chunk_offset = 0;
-    }
-    const size_t byte_count = self->chunk.copy(buffer, item_size * item_count, self->chunk_offset);
-    self->chunk_offset += byte_count;
-    self->uploaded_byte_count += byte_count;
+  static size_t send_bytes(char* buffer, size_t item_size, size_t item_count, std::string_view* remaining_bytes) {
+    const size_t byte_count = remaining_bytes->copy(buffer, item_size * item_count);
+    remaining_bytes->remove_prefix(byte_count);
     return byte_count;
-  } catch (...) {
-    self->exception = std::current_exception();
-    return CURL_READFUNC_ABORT;
   }
 };
 
@@ -119,18 +138,17 @@ class S3Store final : public ObjectStore {
     return location.substr(0, location.size() - 1);
   }
 
-  ObjectSizes list_objects(const std::string& directory) override {
+  ObjectSizes list_objects(const std::string& directory, Duration retry_timeout) override {
     ObjectSizes objects;
     // libcurl before 8.3 signs the query as it is, so it must be sorted and encoded already.
     const std::string query =
         "list-type=2&prefix=" + urls::encode(key_prefix_ + directory + "/", urls::unreserved_chars);
     std::string continuation;
     do {
-      std::string body;
-      send_request("GET", fmt::format("{}/?{}{}", bucket_url_, continuation, query),
-                   {.sink = [&](std::string_view bytes) { body += bytes; }});
+      const ptree response = run_with_retries(
+          retry_timeout, [&] { return request_xml("GET", fmt::format("{}/?{}{}", bucket_url_, continuation, query)); });
       try {
-        const ptree page = parse_xml(body).get_child("ListBucketResult");
+        const ptree& page = response.get_child("ListBucketResult");
         for (const auto& [tag, object] : page) {
           if (tag != "Contents") continue;
           objects[object.get<std::string>("Key").substr(key_prefix_.size())] = object.get<uint64_t>("Size");
@@ -147,9 +165,10 @@ class S3Store final : public ObjectStore {
     return objects;
   }
 
-  // A part is far below the 5 GB that one PUT takes.
   void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source) override {
-    send_request("PUT", make_object_url(name), {.source = source, .upload_byte_count = byte_count});
+    if (byte_count > kMinUploadPartBytes) return upload_in_parts(make_object_url(name), byte_count, source);
+    const std::string body = read_chunks(source, byte_count);
+    send_request("PUT", make_object_url(name), {.body = body});
   }
 
   void read_object(const std::string& name, const ChunkSink& sink) override {
@@ -166,12 +185,51 @@ class S3Store final : public ObjectStore {
     return bucket_url_ + "/" + urls::encode(key_prefix_ + name, urls::unreserved_chars + '/');
   }
 
-  void send_request(const char* method, const std::string& url, Exchange exchange) const {
+  void upload_in_parts(const std::string& url, uint64_t byte_count, const ChunkSource& source) const {
+    const std::string upload_id =
+        urls::encode(request_xml("POST", url + "?uploads=", "").get("InitiateMultipartUploadResult.UploadId", ""),
+                     urls::unreserved_chars);
+    if (upload_id.empty()) throw_failure(ErrorCode::kBadRequest, "POST {}?uploads returned no UploadId", url);
+    const std::string upload_url = fmt::format("{}?uploadId={}", url, upload_id);
+    absl::Cleanup abort_upload = [&] {
+      std::ignore = capture_failure([&] { send_request("DELETE", upload_url, {}); });
+    };
+    const uint64_t part_bytes = std::max(kMinUploadPartBytes, (byte_count / kMaxUploadPartCount) + 1);
+    ptree completion;
+    for (uint64_t offset = 0, part_number = 1; offset < byte_count; ++part_number) {
+      const std::string body = read_chunks(source, std::min(part_bytes, byte_count - offset));
+      ptree& part = completion.add_child("CompleteMultipartUpload.Part", {});
+      part.put("PartNumber", part_number);
+      part.put("ETag", send_request("PUT", fmt::format("{}?partNumber={}&uploadId={}", url, part_number, upload_id),
+                                    {.body = body}));
+      offset += body.size();
+    }
+    std::ostringstream text;
+    boost::property_tree::write_xml(text, completion);
+    // This request can fail after its status of 200.
+    const ptree response = request_xml("POST", upload_url, text.str());
+    if (response.count("CompleteMultipartUploadResult") == 0) {
+      throw_failure(ErrorCode::kUnreachable, "POST {} did not complete the upload: {}", upload_url,
+                    response.get("Error.Code", ""));
+    }
+    std::move(abort_upload).Cancel();
+  }
+
+  ptree request_xml(const char* method, const std::string& url,
+                    std::optional<std::string_view> body = std::nullopt) const {
+    std::string response;
+    send_request(method, url, {.sink = [&](std::string_view bytes) { response += bytes; }, .body = body});
+    return parse_xml(response);
+  }
+
+  // Returns the response's ETag, if it has one.
+  std::string send_request(const char* method, const std::string& url, Exchange exchange) const {
     // A handle keeps its connection open for the thread's next request.
     thread_local const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> owner(curl_easy_init(), curl_easy_cleanup);
     CURL* const handle = exchange.handle = owner.get();
-    // A body is streamed, so its hash is unknown when the request is signed.
     curl_slist* headers = curl_slist_append(nullptr, "x-amz-content-sha256: UNSIGNED-PAYLOAD");
+    if (exchange.body)
+      headers = curl_slist_append(headers, ("content-md5: " + compute_content_md5(*exchange.body)).c_str());
     if (!session_token_.empty())
       headers = curl_slist_append(headers, ("x-amz-security-token: " + session_token_).c_str());
     std::array<char, CURL_ERROR_SIZE> error_text{};
@@ -196,11 +254,11 @@ class S3Store final : public ObjectStore {
     curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text.data());
     curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, Exchange::receive_bytes);
     curl_easy_setopt(handle, CURLOPT_WRITEDATA, &exchange);
-    if (exchange.source) {
+    if (exchange.body) {
       curl_easy_setopt(handle, CURLOPT_UPLOAD, 1L);
-      curl_easy_setopt(handle, CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(exchange.upload_byte_count));
+      curl_easy_setopt(handle, CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(exchange.body->size()));
       curl_easy_setopt(handle, CURLOPT_READFUNCTION, Exchange::send_bytes);
-      curl_easy_setopt(handle, CURLOPT_READDATA, &exchange);
+      curl_easy_setopt(handle, CURLOPT_READDATA, &*exchange.body);
     }
     const CURLcode code = curl_easy_perform(handle);
     if (exchange.exception) std::rethrow_exception(exchange.exception);
@@ -210,7 +268,10 @@ class S3Store final : public ObjectStore {
       throw_failure(classify_error(status, s3_code), "{} {}: HTTP status {} {} {}", method, url, status, s3_code,
                     body.get("Error.Message", ""));
     }
-    if (code == CURLE_OK) return;
+    if (code == CURLE_OK) {
+      curl_header* header = nullptr;
+      return curl_easy_header(handle, "ETag", 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value : "";
+    }
     const bool is_misconfigured = code == CURLE_URL_MALFORMAT || code == CURLE_UNSUPPORTED_PROTOCOL ||
                                   code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_SSL_CACERT_BADFILE;
     throw_failure(is_misconfigured ? ErrorCode::kBadRequest : ErrorCode::kUnreachable, "{} {}: {}", method, url,

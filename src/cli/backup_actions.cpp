@@ -90,7 +90,7 @@ TransferOptions add_progress_report(TransferOptions options, std::string activit
 }
 
 ExitCode run_backup(const ConnectionOptions& connection, const BackupCommandOptions& options) {
-  const BackupRepository repository(open_object_store(options.location));
+  const BackupRepository repository(open_object_store(options.location), options.transfer.retry_timeout);
   BackupOptions backup{.transfer = add_progress_report(options.transfer, "backing up"),
                        .verifies_reused_files = options.verifies_reused_files,
                        .cluster_client = make_node_client(
@@ -116,7 +116,7 @@ ExitCode run_backup(const ConnectionOptions& connection, const BackupCommandOpti
 }
 
 ExitCode run_list_backups(const BackupCommandOptions& options) {
-  const BackupRepository repository(open_object_store(options.location));
+  const BackupRepository repository(open_object_store(options.location), options.transfer.retry_timeout);
   // Refuses a location without any backup.
   repository.find_backup(std::nullopt);
   std::vector<TableRow> rows = {{{"BACKUP"}, {"TIME"}, {"SHARDS"}, {"SIZE"}}};
@@ -141,7 +141,7 @@ ExitCode run_list_backups(const BackupCommandOptions& options) {
 }
 
 ExitCode run_verify_backup(const BackupCommandOptions& options) {
-  const BackupRepository repository(open_object_store(options.location));
+  const BackupRepository repository(open_object_store(options.location), options.transfer.retry_timeout);
   const BackupEntry entry = repository.find_backup(options.backup_number);
   const Manifest manifest = repository.read_manifest(entry);
   repository.verify_contents(manifest, add_progress_report(options.transfer, "verifying"));

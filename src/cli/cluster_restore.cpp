@@ -96,7 +96,8 @@ void initialize_restored_store(EventLoop& loop, KeyValueStore& store, const Clus
     const LogStore log(store, shard);
     // An interrupted bootstrap may have created the log, and its replicas may have gone on.
     if (*loop.run_task(log.read_head(0s))) continue;
-    loop.run_task(log.replace_log(std::nullopt, make_restored_log(manifest, map, shard), {})).throw_if_error();
+    loop.run_task(log.replace_log(std::nullopt, make_restored_log(manifest, specification, shard), {}))
+        .throw_if_error();
   }
 }
 

@@ -67,11 +67,14 @@ ExitCode run_delete(const ConnectionOptions& connection, const DeleteCommandOpti
   add_time("end", "before", options.end);
 
   form.emplace_back("dry_run", "true");
-  write_output(fmt::format("{} lines{} match.\n", format_line_count(post_deletion(loop, client, form)),
-                           time_range.empty() ? " of any time" : time_range));
+  const json::value preview = post_deletion(loop, client, form);
+  write_output(
+      fmt::format("{} lines{} match.\n", format_line_count(preview), time_range.empty() ? " of any time" : time_range));
   if (options.is_dry_run) return ExitCode::kSuccess;
   if (!options.is_confirmed) require_confirmation("Delete them, irreversibly?");
   form.pop_back();
+  // Limits every attempt to the lines that were counted. Earlier releases neither return nor accept it.
+  if (preview.as_object().contains("scope")) form.emplace_back("scope", get_text(preview, "scope"));
   const json::value result = post_deletion(loop, client, form);
   write_output(fmt::format("Deletion {} has hidden {} lines.\n", escape_control_characters(get_text(result, "id")),
                            format_line_count(result)));

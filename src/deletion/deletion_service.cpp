@@ -18,6 +18,18 @@ constexpr CallOptions kListOptions{.timeout = 5s};
 constexpr int kRoundCount = 2;
 constexpr Duration kRoundDelay = 1s;
 
+// Every replica would fail in the same way, after the same work.
+bool is_final_error(const Error& error) {
+  return error.code == ErrorCode::kLimitExceeded || error.code == ErrorCode::kBadRequest;
+}
+
+template <class Request>
+std::vector<Request> make_shard_requests(Request request, size_t shard_count) {
+  std::vector<Request> requests(shard_count, request);
+  for (size_t shard = 0; shard < shard_count; ++shard) requests[shard].shard = ShardId(shard);
+  return requests;
+}
+
 template <class Request>
 Task<std::pair<ShardId, Result<typename Request::Reply>>> call_shard(NodeEnvironment environment, Request request,
                                                                      CallOptions options) {
@@ -27,7 +39,7 @@ Task<std::pair<ShardId, Result<typename Request::Reply>>> call_shard(NodeEnviron
     errors.clear();
     for (const NodeId node : ReplicaSet(get_placement(*environment.directory.get_map(), request.shard).replicas)) {
       auto reply = co_await call_node(environment.network, node, request, options);
-      if (reply) co_return {request.shard, std::move(reply)};
+      if (reply || is_final_error(reply.get_error())) co_return {request.shard, std::move(reply)};
       errors += fmt::format("; node {}: {}", node, reply.get_error().message);
     }
   }
@@ -36,13 +48,11 @@ Task<std::pair<ShardId, Result<typename Request::Reply>>> call_shard(NodeEnviron
 
 // Yields the replies by shard. A shard that fails does not stop the others.
 template <class Request, class Reply = Request::Reply>
-Task<Result<std::vector<Reply>>> call_all_shards(NodeEnvironment environment, Request request, size_t shard_count,
+Task<Result<std::vector<Reply>>> call_all_shards(NodeEnvironment environment, std::vector<Request> requests,
                                                  CallOptions options) {
   TaskGroup<std::pair<ShardId, Result<Reply>>> calls(environment.runtime);
-  for (request.shard = ShardId(0); request.shard.value < shard_count; request.shard = request.shard + 1) {
-    calls.spawn_task(call_shard(environment, request, options));
-  }
-  std::vector<Reply> replies(shard_count);
+  for (Request& request : requests) calls.spawn_task(call_shard(environment, std::move(request), options));
+  std::vector<Reply> replies(requests.size());
   std::optional<Error> error;
   while (auto result = co_await calls.wait_for_result()) {
     auto& [shard, reply] = *result;
@@ -59,8 +69,8 @@ DeletionService::DeletionService(NodeEnvironment environment, ReplicaHost& repli
     : environment_(environment), replicas_(replicas) {
   serve_requests<DeleteLinesRequest>(environment.network,
                                      [this](NodeId, auto request) { return serve_deletion(std::move(request)); });
-  serve_requests<ListDeletionsRequest>(
-      environment.network, [this](NodeId, auto request) { return replicas_.list_deletions(request.shard); });
+  serve_requests<ListDeletionsRequest>(environment.network,
+                                       [this](NodeId, auto request) { return serve_list(request); });
 }
 
 DeletionRequest DeletionService::make_request(std::string tenant, TimeRange time_range) const {
@@ -69,7 +79,8 @@ DeletionRequest DeletionService::make_request(std::string tenant, TimeRange time
 }
 
 // Every shard takes part, whatever the selector: each must also prove that none of its unlogged files holds a line.
-Task<Result<uint64_t>> DeletionService::delete_lines(DeleteLinesRequest request) {
+Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest request,
+                                                           std::optional<DeletionScope> scope) {
   Status status = co_await run_work(environment_.runtime, WorkClass::kQuery,
                                     [scan = LogScan{.query = request.filter, .dialect = request.dialect}] {
                                       make_scan_plan(parse_scan_query(scan));
@@ -83,7 +94,20 @@ Task<Result<uint64_t>> DeletionService::delete_lines(DeleteLinesRequest request)
   }
   DeletionRequest& deletion = request.deletion;
   deletion.shard_count = map->shards.size();
-  const auto counts = co_await call_all_shards(environment_, request, deletion.shard_count, kDeleteOptions);
+  if (!scope) {
+    auto current_scope = co_await read_scope(map);
+    if (!current_scope) co_return current_scope.get_error();
+    scope = std::move(*current_scope);
+  }
+  if (scope->cluster_id != map->cluster_id) {
+    co_return make_error(ErrorCode::kBadRequest, "scope is from a dry run on cluster {:016x}, but this is {:016x}",
+                         scope->cluster_id, map->cluster_id);
+  }
+  // A shard that was added since the dry run holds only later lines.
+  scope->bounds.resize(deletion.shard_count, DeletionBound{});
+  auto requests = make_shard_requests(request, deletion.shard_count);
+  for (DeleteLinesRequest& shard_request : requests) shard_request.bound = scope->bounds[shard_request.shard.value];
+  const auto counts = co_await call_all_shards(environment_, std::move(requests), kDeleteOptions);
   if (!counts && request.is_dry_run) co_return counts.get_error();
   if (!counts) {
     co_return make_error(counts.get_error().code, "only some of the lines may be deleted, so repeat the request: {}",
@@ -93,20 +117,63 @@ Task<Result<uint64_t>> DeletionService::delete_lines(DeleteLinesRequest request)
   if (!request.is_dry_run) {
     spdlog::info("deletion {:016x} has hidden {} lines of tenant '{}'", deletion.id, line_count, deletion.tenant);
   }
-  co_return line_count;
+  co_return DeletionResult{line_count, std::move(*scope)};
+}
+
+Task<Result<DeletionScope>> DeletionService::read_scope(std::shared_ptr<const ClusterMap> map) {
+  const auto replies = co_await call_all_shards(
+      environment_, make_shard_requests(ListDeletionsRequest{.reads_bound = true}, map->shards.size()), kListOptions);
+  if (!replies) co_return replies.get_error();
+  DeletionScope scope{map->cluster_id};
+  for (const ListDeletionsReply& reply : *replies) scope.bounds.push_back(reply.bound);
+  co_return scope;
 }
 
 Task<Result<std::vector<DeletionReport>>> DeletionService::list_deletions(std::string tenant) {
   const std::shared_ptr<const ClusterMap> map = environment_.directory.get_map();
   if (map->format_version < 2) co_return std::vector<DeletionReport>();
-  const auto shards = co_await call_all_shards(environment_, ListDeletionsRequest{}, map->shards.size(), kListOptions);
-  if (!shards) co_return shards.get_error();
-  std::vector<DeletionReport> reports = make_deletion_reports(*shards);
+  auto replies = co_await call_all_shards(environment_, make_shard_requests(ListDeletionsRequest{}, map->shards.size()),
+                                          kListOptions);
+  if (!replies) co_return replies.get_error();
+  std::vector<ShardDeletions> shards;
+  for (ListDeletionsReply& reply : *replies) shards.push_back({std::move(reply.log), std::move(reply.pending_work)});
+  std::vector<DeletionReport> reports = make_deletion_reports(shards);
   std::erase_if(reports, [&](const DeletionReport& report) { return report.request.tenant != tenant; });
   co_return reports;
 }
 
+Task<Result<ListDeletionsReply>> DeletionService::serve_list(ListDeletionsRequest request) {
+  if (request.reads_bound) {
+    const auto snapshot =
+        co_await replicas_.acquire_snapshot(request.shard, {.purpose = ReadPurpose::kTail, .is_probe = true});
+    if (!snapshot) co_return snapshot.get_error();
+    co_return ListDeletionsReply{
+        .bound = DeletionBound{(*snapshot)->position, (*snapshot)->blocks.last, (*snapshot)->unconfirmed_hash}};
+  }
+  auto deletions = co_await replicas_.list_deletions(request.shard);
+  if (!deletions) co_return deletions.get_error();
+  co_return ListDeletionsReply{std::move(deletions->log), std::move(deletions->pending_work)};
+}
+
+// As for a tail's cursor, a restore or a rollback may have given the bound's block numbers to later lines.
+Task<Status> DeletionService::check_bound(ShardId shard, DeletionBound bound) {
+  const auto snapshot = co_await replicas_.acquire_snapshot(shard, {.min_position = bound.position,
+                                                                    .min_position_hash = bound.unconfirmed_hash,
+                                                                    .purpose = ReadPurpose::kTail,
+                                                                    .is_probe = true});
+  if (snapshot) co_return Ok{};
+  if (snapshot.get_error().code != ErrorCode::kBadRequest) co_return snapshot.get_error();
+  co_return make_error(
+      ErrorCode::kBadRequest,
+      "the log of shard {} no longer has position {} of the deletion's scope; start with a new dry run", shard,
+      bound.position);
+}
+
 Task<Result<uint64_t>> DeletionService::serve_deletion(DeleteLinesRequest request) {
+  if (request.bound) {
+    if (const Status status = co_await check_bound(request.shard, *request.bound); !status)
+      co_return status.get_error();
+  }
   const RowSelector select_rows = make_filter_selector(environment_.runtime, environment_.file_system, request);
   if (!request.is_dry_run) co_return co_await replicas_.mask_rows(request.shard, request.deletion, select_rows);
   const auto snapshot = co_await replicas_.acquire_snapshot(request.shard, {.is_probe = true});

@@ -7,6 +7,11 @@
 
 namespace wintrail {
 
+struct DeletionResult {
+  uint64_t line_count = 0;
+  DeletionScope scope;
+};
+
 class DeletionService {
  public:
   // `replicas` must outlive the service, and the service every request to it.
@@ -14,12 +19,16 @@ class DeletionService {
 
   // Describes a new request.
   DeletionRequest make_request(std::string tenant, TimeRange time_range) const;
-  // Ignores request.shard. Yields the number of lines once every shard hides them. After a failure some may be hidden.
-  Task<Result<uint64_t>> delete_lines(DeleteLinesRequest request);
+  // Ignores request.shard and request.bound. Ends once every shard hides the lines. After a failure some may be hidden.
+  // `scope` is that of an earlier dry run. By default it covers every insert that was acknowledged before the call.
+  Task<Result<DeletionResult>> delete_lines(DeleteLinesRequest request, std::optional<DeletionScope> scope);
   // Fails unless every shard answers.
   Task<Result<std::vector<DeletionReport>>> list_deletions(std::string tenant);
 
  private:
+  Task<Result<DeletionScope>> read_scope(std::shared_ptr<const ClusterMap> map);
+  Task<Result<ListDeletionsReply>> serve_list(ListDeletionsRequest request);
+  Task<Status> check_bound(ShardId shard, DeletionBound bound);
   Task<Result<uint64_t>> serve_deletion(DeleteLinesRequest request);
 
   NodeEnvironment environment_;

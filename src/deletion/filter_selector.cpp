@@ -29,6 +29,7 @@ class FilterScan {
  public:
   FilterScan(Runtime& runtime, FileSystem& file_system, const DeleteLinesRequest& request)
       : runtime_(runtime),
+        last_block_(request.bound ? request.bound->last_block : BlockNumber(UINT64_MAX)),
         scan_{.query = request.filter,
               .time_range = {request.deletion.min_time_ns, request.deletion.max_time_ns},
               .dialect = request.dialect},
@@ -37,6 +38,7 @@ class FilterScan {
 
   Runtime& get_runtime() const { return runtime_; }
   const TimeRange& get_time_range() const { return scan_.time_range; }
+  BlockNumber get_last_block() const { return last_block_; }
   void cancel() { context_.is_cancelled = true; }
 
   // Blocks, and throws Failure. Returns true if the part needs another slice.
@@ -77,6 +79,7 @@ class FilterScan {
   }
 
   Runtime& runtime_;
+  const BlockNumber last_block_;
   const LogScan scan_;
   ScanContext context_;
   std::optional<PlanPool> plans_;
@@ -85,7 +88,9 @@ class FilterScan {
 Task<Result<RowMask>> select_rows(std::shared_ptr<FilterScan> filter, std::shared_ptr<const Snapshot> snapshot,
                                   VisiblePart visible, BlockRange blocks) {
   const PartSummary& summary = visible.part.summary;
-  if (!filter->get_time_range().overlaps(summary.min_timestamp_ns, summary.max_timestamp_ns)) {
+  blocks.last = std::min(blocks.last, filter->get_last_block());
+  if (!blocks.overlaps(visible.part.blocks) ||
+      !filter->get_time_range().overlaps(summary.min_timestamp_ns, summary.max_timestamp_ns)) {
     co_return visible.mask ? *visible.mask : RowMask();
   }
   const auto scan = std::make_shared<PartScan>(std::move(visible), blocks);

@@ -34,6 +34,9 @@ struct HttpRequest {
   // ClientHosts.
   RequestKind kind = RequestKind::kOther;
   uint64_t client_host_hash = 0;  // Server only.
+  // Server only: inspect_headers sets this if the handler must neither start nor continue after the client's end of
+  // input.
+  bool needs_open_input = false;
   // Server only: the time from the previous response on this connection to this request's first byte.
   std::optional<Duration> connection_idle_time;
   TimePoint connection_start_time;  // Server only.

@@ -229,13 +229,25 @@ Task<> HttpSession::run_handler(Exchange& exchange) {
 }
 
 Task<bool> HttpSession::run_handler_until_disconnect(Exchange& exchange) {
+  // A paused node receives requests that their clients abandoned long ago, and a reset would take a round trip.
+  const bool needs_open_input = exchange.request.needs_open_input;
+  const auto refuse_request = [&](bool has_started) {
+    exchange.response = server_.options.make_error_response(
+        exchange.request,
+        {ErrorCode::kBadRequest,
+         "an administrative request must keep both directions of its connection open until the response", has_started});
+    return true;
+  };
+  if (needs_open_input && !connection_.read_available()) co_return refuse_request(/*has_started=*/false);
   TaskScope scope;
   scope.spawn_task(run_handler(exchange));
   exchange.on_handler_done = [this] { connection_.get_stream().interrupt_read_wait(); };
   // A disconnect is noticed by reading, which also collects pipelined requests, up to a limit.
   while (!exchange.response && connection_.get_unparsed_size() < server_.options.limits.max_header_bytes) {
     co_await connection_.get_stream().wait_until_readable(kNoDeadline);
-    if (!exchange.response && !connection_.read_available()) co_return co_await wait_for_handler_after_input(exchange);
+    if (exchange.response || connection_.read_available()) continue;
+    if (needs_open_input) co_return refuse_request(/*has_started=*/true);
+    co_return co_await wait_for_handler_after_input(exchange);
   }
   if (!exchange.response) {
     const Future<Ok> handler_done(server_.loop);

@@ -8,6 +8,13 @@
 
 namespace wintrail {
 
+// A new version of a format takes a new value.
+enum class CursorKind : char { kPage = 1, kTail = 2, kDeletionScope = 3 };
+
+std::string seal_cursor(CursorKind kind, std::string_view body);
+// Throws Failure(kCorrupt) unless `text` is a result of seal_cursor for `kind`.
+std::string unseal_cursor(CursorKind kind, std::string_view text);
+
 // Also holds the first page's time range, so that the default of "the last hour" does not move between pages.
 struct PageCursor {
   LineKey after;

@@ -1,5 +1,6 @@
 #include "replica/deletion_verifier.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "shard_state/deletion_fold.h"
@@ -111,9 +112,19 @@ std::string DeletionVerifier::describe_pending_work() const {
   if (failed_node_) return failure_;
   const auto part_count =
       std::ranges::count_if(core_.log.get_state().parts, [](const LoggedPart& part) { return part.mask.has_value(); });
-  if (part_count == 0) return {};
-  return fmt::format("{} parts await their rewrite{}", part_count,
-                     core_.context.directory.get_map()->are_merges_paused ? ", and merges are paused" : "");
+  const std::shared_ptr<const ClusterMap> map = core_.context.directory.get_map();
+  std::vector<std::string> causes;
+  if (part_count > 0) {
+    causes.push_back(fmt::format("{} parts await their rewrite{}", part_count,
+                                 map->are_merges_paused ? ", and merges are paused" : ""));
+  }
+  // A gateway asks another replica only after the first has failed.
+  if (const ReplicaSet& replicas = get_placement(*map, core_.shard).replicas;
+      !replicas.empty() && replicas.front() != core_.context.node) {
+    causes.push_back(fmt::format("{}: it runs the check of all files, and does not answer",
+                                 map->nodes.at(replicas.front().value).name));
+  }
+  return fmt::to_string(fmt::join(causes, "; "));
 }
 
 }  // namespace wintrail

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/timestamp.h"
+#include "query/cursor.h"
 #include "server/parameters.h"
 #include "server/query_parameters.h"
 #include "server/responses.h"
@@ -34,9 +35,18 @@ void check_parameters(const HttpRequest& request, std::initializer_list<std::str
   }
 }
 
+std::optional<DeletionScope> find_scope(const HttpRequest& request) {
+  const std::optional<std::string_view> text = request.find_parameter("scope");
+  if (!text) return std::nullopt;
+  auto scope =
+      capture_failure([&] { return decode_value<DeletionScope>(unseal_cursor(CursorKind::kDeletionScope, *text)); });
+  if (!scope) throw_failure(ErrorCode::kBadRequest, "invalid scope: pass the scope of a dry run unchanged");
+  return std::move(*scope);
+}
+
 Task<HttpResponse> delete_lines(DeletionService& deletions, QueryGateway& gateway, HttpRequest request) {
   add_form_parameters(request);
-  check_parameters(request, {"query", "start", "end", "dry_run"});
+  check_parameters(request, {"query", "start", "end", "dry_run", "scope"});
   const QueryParameters parameters(request, gateway);
   TimeRange range{.min_ns = parameters.find_time_ns("start").value_or(INT64_MIN)};
   if (const std::optional<int64_t> end_ns = parameters.find_time_ns("end")) {
@@ -46,7 +56,9 @@ Task<HttpResponse> delete_lines(DeletionService& deletions, QueryGateway& gatewa
   const DeleteLinesRequest deletion{.deletion = deletions.make_request(request.tenant, range),
                                     .filter = parameters.get_query(),
                                     .is_dry_run = get_boolean_parameter(request, "dry_run")};
-  json::object body = {{"lines", *co_await deletions.delete_lines(deletion)}, {"applied", !deletion.is_dry_run}};
+  const DeletionResult result = *co_await deletions.delete_lines(deletion, find_scope(request));
+  json::object body = {{"lines", result.line_count}, {"applied", !deletion.is_dry_run}};
+  if (deletion.is_dry_run) body["scope"] = seal_cursor(CursorKind::kDeletionScope, encode_value(result.scope));
   if (!deletion.is_dry_run) body["id"] = format_id(deletion.deletion);
   co_return make_json_response(body);
 }
@@ -80,7 +92,7 @@ Task<HttpResponse> delete_loki_lines(DeletionService& deletions, QueryGateway& g
   const DeleteLinesRequest deletion{.deletion = deletions.make_request(request.tenant, range),
                                     .filter = parameters.get_query(),
                                     .dialect = parameters.get_dialect()};
-  (co_await deletions.delete_lines(deletion)).throw_if_error();
+  (co_await deletions.delete_lines(deletion, std::nullopt)).throw_if_error();
   co_return HttpResponse{.status = 204};
 }
 

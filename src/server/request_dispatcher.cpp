@@ -55,6 +55,7 @@ std::optional<HttpResponse> RequestDispatcher::inspect_headers(HttpRequest& requ
   const Result<std::string> tenant = access_control_.resolve_tenant(request, *route, /*supports_tenants=*/true);
   if (!tenant) return refuse_request(request, tenant.get_error());
   request.tenant = *tenant;
+  request.needs_open_input = route->right == Right::kAdmin && request.method != "GET" && request.method != "HEAD";
   if (route->right == Right::kInsert) request.kind = RequestKind::kInsert;
   if (route->right == Right::kQuery && route->is_tenant_scoped) request.kind = RequestKind::kQuery;
   return std::nullopt;

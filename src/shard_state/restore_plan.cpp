@@ -130,8 +130,11 @@ Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions) const
   const std::vector<Branch> branches = list_branches();
   for (const Branch& branch : branches) last_valid_position = std::min(last_valid_position, branch.fork_point.position);
   if (skips_positions) {
+    // The offset within the epoch tells the restores of one backup apart.
+    const std::vector<EpochStart>& starts = chain.get_state().epoch_starts;
+    const uint64_t offset = starts.empty() ? 0 : starts.back().position.value % kPositionsPerEpoch;
     const Position position =
-        std::max(Position((epoch.value - 1) * kPositionsPerEpoch), chain.get_state().head.position + 1);
+        std::max(Position(((epoch.value - 1) * kPositionsPerEpoch) + offset), chain.get_state().head.position + 1);
     append_if_valid(chain,
                     {.type = EntryType::kStartEpoch,
                      .epoch_start = {{position, last_valid_position, kept.find_last_block(last_valid_position)}}});

@@ -206,7 +206,7 @@ def test_backup_that_spans_a_routing_change_restores_both_routings(tmp_path):
                 insert_batch(source, index)
             process.send_signal(signal.SIGCONT)
             backup = json.loads(process.communicate(timeout=TIMEOUT_SECONDS)[0])
-    assert len(backup["positions"]) == 4 and 8 * 200 < backup["lines"] < 12 * 200
+    assert len(backup["positions"]) == 4 and backup["lines"] == 12 * 200
     with make_restored_cluster(source, tmp_path / "restored", location) as restored:
         assert sum(insert_batch(restored, index)["deduplicated"] for index in range(12)) == backup["lines"]
         restored.run_command("admin", "add-shards", "--total", 6)

@@ -10,6 +10,7 @@
 #include "common/checksum.h"
 #include "common/encoding.h"
 #include "common/record.h"
+#include "shard_state/restore_plan.h"
 
 namespace wintrail {
 namespace {
@@ -17,6 +18,28 @@ namespace {
 using testing::HasSubstr;
 
 constexpr std::string_view kFileContents = "the bytes of a part";
+
+// Calls `on_write` after each object that it writes.
+class ObservedStore final : public ObjectStore {
+ public:
+  ObservedStore(const std::string& path, std::function<void(const std::string&)> on_write)
+      : store_(make_directory_store(path)), on_write_(std::move(on_write)) {}
+
+  std::string get_location() const override { return store_->get_location(); }
+  ObjectSizes list_objects(const std::string& directory, Duration retry_timeout) override {
+    return store_->list_objects(directory, retry_timeout);
+  }
+  void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source) override {
+    store_->write_object(name, byte_count, source);
+    on_write_(name);
+  }
+  void read_object(const std::string& name, const ChunkSink& sink) override { store_->read_object(name, sink); }
+  void remove_object(const std::string& name) override { store_->remove_object(name); }
+
+ private:
+  std::unique_ptr<ObjectStore> store_;
+  std::function<void(const std::string&)> on_write_;
+};
 
 // Each shard has one part of ten lines. Its one file is sent in chunks of four bytes.
 class BackupTest : public testing::Test {
@@ -59,7 +82,10 @@ class BackupTest : public testing::Test {
   }
 
   std::string location_ = fmt::format("{}/backup-test-{}", testing::TempDir(), getpid());
-  BackupRepository repository_{make_directory_store(location_)};
+  std::function<void()> on_next_manifest_;
+  BackupRepository repository_{std::make_unique<ObservedStore>(location_, [this](const std::string& name) {
+    if (name.starts_with("manifests/") && on_next_manifest_) std::exchange(on_next_manifest_, nullptr)();
+  })};
   ClusterMap map_{.cluster_id = ClusterId(5), .format_version = kClusterFormatVersion, .retention = 30 * 24h};
   ShardState state_{.head = {Position(40)}, .blocks = {BlockNumber(3), BlockNumber(9)}};
   std::function<void(const HttpRequest&)> on_request_ = [](const HttpRequest&) {};
@@ -117,13 +143,85 @@ TEST_F(BackupTest, RestoredLogForgetsAReplicaMoveAndRefusesLaterPositions) {
   const Manifest manifest = run_backup().manifest;
   RestoreSpecification restore = select_backup({.location = location_});
   assign_restored_shards(restore, ClusterId(6), map_.nodes);
-  const LogChain chain(make_restored_log(manifest, restore.map, ShardId(0)));
+  const LogChain chain(make_restored_log(manifest, restore, ShardId(0)));
   const ShardState& state = chain.get_state();
   EXPECT_EQ(get_voters(state), restore.map.shards[0].replicas);
   EXPECT_EQ(state.parts, state_.parts);
-  EXPECT_EQ(chain.get_epoch(), Epoch(4));
+  EXPECT_EQ(chain.get_epoch(), restore.map.epoch);
+  EXPECT_GT(chain.get_epoch(), Epoch(3));
   EXPECT_EQ(find_invalidating_restore(state, Position(40)), nullptr);
   EXPECT_NE(find_invalidating_restore(state, Position(41)), nullptr);
+}
+
+TEST_F(BackupTest, RestoredLogRefusesThePositionsOfLaterEpochsAndOfAnEarlierRestore) {
+  const Manifest manifest = run_backup().manifest;
+  const auto restore_shard = [&](ClusterId cluster_id) {
+    RestoreSpecification restore = select_backup({.location = location_});
+    assign_restored_shards(restore, cluster_id, map_.nodes);
+    return make_restored_log(manifest, restore, ShardId(0)).state;
+  };
+  const ShardState first = restore_shard(ClusterId(6));
+  const ShardState second = restore_shard(ClusterId(7));
+  EXPECT_NE(find_invalidating_restore(second, first.head.position), nullptr);
+  for (uint64_t epoch = 3; epoch < 50; ++epoch) {
+    ASSERT_NE(find_invalidating_restore(first, Position((epoch * kPositionsPerEpoch) + 1)), nullptr);
+  }
+}
+
+TEST_F(BackupTest, PruningDoesNotCountAManifestThatAConcurrentRunWithdraws) {
+  for (const size_t kept_count : {1, 2}) {
+    run_backup();
+    const BackupResult newest = run_backup();
+    Manifest concurrent = newest.manifest;
+    ++concurrent.start_time_ns;
+    const BackupEntry withdrawn = repository_.write_manifest(newest.entry.number, concurrent);
+    apply_pruning(repository_, plan_pruning(repository_, newest, kept_count));
+    repository_.remove_object(withdrawn.object_name);
+    EXPECT_THAT(repository_.list_backups(),
+                testing::AllOf(testing::SizeIs(kept_count), testing::Contains(newest.entry)));
+  }
+}
+
+TEST_F(BackupTest, ManifestThatALaterBackupHasKeptIsNotWithdrawn) {
+  run_backup();
+  on_next_manifest_ = [this] { apply_pruning(repository_, plan_pruning(repository_, run_backup(), 2)); };
+  EXPECT_NO_THROW(run_backup());
+  EXPECT_EQ(repository_.list_backups().size(), 2);
+}
+
+TEST_F(BackupTest, ManifestOfAKilledConcurrentRunDoesNotHideTheCompleteBackup) {
+  const BackupResult complete = run_backup();
+  for (const int64_t offset_ns : {-1, 1}) {
+    Manifest incomplete = complete.manifest;
+    incomplete.start_time_ns += offset_ns;
+    incomplete.shards[0].files[0].id = PartId(8);
+    repository_.write_manifest(complete.entry.number, incomplete);
+    EXPECT_EQ(repository_.find_backup(std::nullopt), complete.entry);
+  }
+}
+
+TEST_F(BackupTest, RepeatsAnImageUntilItHasTheFenceOfARoutingChange) {
+  map_.shards.resize(2, map_.shards[0]);
+  map_.shards_per_group = 1;
+  int lease_count = 0;
+  on_request_ = [&](const HttpRequest& request) {
+    if (!request.path.ends_with("lease")) return;
+    // A service is widened, which adds no shard, and the shards log that one round later than the map.
+    if (++lease_count == 2) map_.routing_changes = {{.spreads = {{.service_hash = 1, .shard_count = 2}}}};
+    if (lease_count == 5) state_.routing = {{{RoutingVersion(1), state_.blocks.last}}, map_.routing_changes};
+  };
+  const Manifest manifest = run_backup().manifest;
+  for (const ShardImage& image : manifest.shards) {
+    EXPECT_EQ(decode_value<ShardState>(image.state).routing.get_fence_version(), RoutingVersion(1));
+  }
+}
+
+TEST_F(BackupTest, VerificationNamesEveryMissingObject) {
+  Manifest manifest = run_backup().manifest;
+  for (uint64_t id = 100; id < 150; ++id) manifest.shards[0].files.push_back({PartId(id), 1, 1});
+  EXPECT_THAT(
+      [&] { repository_.verify_contents(manifest, {}); },
+      testing::ThrowsMessage<Failure>(HasSubstr(format_object_name(ShardId(0), manifest.shards[0].files.back()))));
 }
 
 }  // namespace

@@ -1,0 +1,17 @@
+# A restored cluster accepted the old cluster's later positions
+
+**Found by** an independent tester (a model) of the backup tools.
+
+**How it showed.** After a backup, a `restore-log` and a restore from that backup, an old tail cursor was accepted and
+skipped lines.
+
+**Cause.** `restore-log` and every restore of a backup all continued at the first position of the next epoch.
+
+**Fix.** A restore skips 100 epochs, and one position for each microsecond of the backup's age, so a later restore starts
+beyond an earlier one. `restore-log` keeps that offset within the epoch. A cluster id in cursors would not have covered
+`min_positions`, and an epoch from a hash would collide once in a few thousand restores.
+
+**Cost.** Positions grow by about 10^14 with each restore. An earlier restore refuses the positions of a later one only as
+`replica_behind`.
+
+**Test.** `RestoredLogRefusesThePositionsOfLaterEpochsAndOfAnEarlierRestore` in `tests/unit/backup/backup_test.cpp`.

@@ -1,0 +1,123 @@
+"""Backups to an S3 mock that throttles requests and damages uploads."""
+
+import base64
+import hashlib
+import threading
+import time
+import urllib.parse
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from local_cluster import LocalCluster, make_lines
+
+BASE_PORT = 15020
+S3_PORT = 15039
+
+
+class BucketHandler(BaseHTTPRequestHandler):
+    """Lists one object on each page."""
+
+    protocol_version = "HTTP/1.1"
+
+    def make_listing(self, parameters):
+        keys = sorted(key for key in list(self.server.objects)
+                      if key.startswith(parameters["prefix"]) and key > parameters.get("continuation-token", ""))
+        contents = "".join(f"<Contents><Key>{key}</Key><Size>{len(self.server.objects[key])}</Size></Contents>"
+                           f"<NextContinuationToken>{key}</NextContinuationToken>" for key in keys[:1])
+        return f"<ListBucketResult>{contents}<IsTruncated>{int(len(keys) > 1)}</IsTruncated></ListBucketResult>"
+
+    def make_response(self):
+        url = urllib.parse.urlsplit(self.path)
+        key = url.path.removeprefix("/bucket/")
+        self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        error = self.server.inject_fault(self)
+        if self.headers.get("Content-MD5") not in (None, base64.b64encode(hashlib.md5(self.body).digest()).decode()):
+            error = 400, "BadDigest"
+        if error:
+            return error[0], f"<Error><Code>{error[1]}</Code></Error>".encode()
+        if self.command == "PUT":
+            self.server.objects[key] = self.body
+            return 200, b""
+        if key:
+            return 200, self.server.objects[key]
+        return 200, self.make_listing(dict(urllib.parse.parse_qsl(url.query))).encode()
+
+    def do_GET(self):
+        status, body = self.make_response()
+        self.wfile.write(f"HTTP/1.1 {status} Status\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body)
+
+    def do_PUT(self):
+        self.do_GET()
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("s3-errors") / "cluster", BASE_PORT, ["--shards", "1"]) as local_cluster:
+        local_cluster.environment |= {"AWS_ENDPOINT_URL_S3": f"http://127.0.0.1:{S3_PORT}", "no_proxy": "*",
+                                      "AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret"}
+        local_cluster.run_command("insert", stdin=make_lines("api", 10))
+        yield local_cluster
+
+
+@pytest.fixture
+def server():
+    with ThreadingHTTPServer(("127.0.0.1", S3_PORT), BucketHandler) as mock:
+        mock.objects, mock.inject_fault = {}, lambda request: None
+        threading.Thread(target=mock.serve_forever).start()
+        yield mock
+        mock.shutdown()
+
+
+@pytest.mark.parametrize("error", [(400, "ThrottlingException"), (409, "OperationAborted")])
+def test_transient_error_is_retried(cluster, server, error):
+    errors = [error]
+    server.inject_fault = lambda request: errors.pop() if errors and request.command == "PUT" else None
+    cluster.run_command("admin", "backup", "s3://bucket")
+    assert not errors
+
+
+def test_manifest_is_retried_for_the_retry_timeout(cluster, server):
+    attempt_times = []
+
+    def throttle_manifest(request):
+        if request.command != "PUT" or "manifests" not in request.path:
+            return None
+        attempt_times.append(time.monotonic())
+        return (503, "SlowDown") if attempt_times[-1] - attempt_times[0] < 14 else None
+
+    server.inject_fault = throttle_manifest
+    cluster.run_command("admin", "backup", "s3://bucket", "--retry-timeout", "2m")
+
+
+def test_listing_continues_at_the_page_that_failed(cluster, server):
+    server.objects |= {f"manifests/other-{index}": b"" for index in range(3)}
+    paths = []
+
+    def throttle_third_request(request):
+        paths.append(request.path)
+        return (503, "SlowDown") if len(paths) == 3 else None
+
+    server.inject_fault = throttle_third_request
+    cluster.run_command("admin", "backup", "s3://bucket")
+    assert paths[3] == paths[2] != paths[0]
+
+
+@pytest.mark.parametrize("directory", ["parts", "manifests"])
+def test_upload_that_is_damaged_in_transit_is_repeated(cluster, server, directory):
+    damaged_paths = []
+
+    def damage_first_upload(request):
+        if request.command == "PUT" and directory in request.path and not damaged_paths:
+            damaged_paths.append(request.path)
+            request.body = request.body[:-1] + bytes([request.body[-1] ^ 1])
+
+    server.inject_fault = damage_first_upload
+    cluster.run_command("admin", "backup", "s3://bucket")
+    cluster.run_command("admin", "verify-backup", "s3://bucket")
+    assert damaged_paths
+
+
+@pytest.mark.parametrize("prefix", ["./logs", "old/../logs", "logs/."])
+def test_dot_segment_is_refused_before_any_upload(cluster, server, prefix):
+    assert b"segment" in cluster.run_command("admin", "backup", f"s3://bucket/{prefix}", expected_exit_code=2).stderr
+    assert not server.objects
