@@ -88,8 +88,16 @@ struct BlockKeys {
   std::vector<BatchKey> keys;
 };
 
+struct KeyReadLimits {
+  // Earlier blocks are skipped, whatever their insert time.
+  uint64_t first_block_index = 0;
+  // The read ends with the block that reaches this many keys.
+  uint64_t max_key_count = UINT64_MAX;
+};
+
 // Returns, in block order, the keys of each block whose index is at least `min_block_index` or whose insert time is
 // at least `min_insert_time_ns`. Reads no rows.
-std::vector<BlockKeys> read_batch_keys(const PartInput& file, uint64_t min_block_index, int64_t min_insert_time_ns);
+std::vector<BlockKeys> read_batch_keys(const PartInput& file, uint64_t min_block_index, int64_t min_insert_time_ns,
+                                       KeyReadLimits limits = {});
 
 }  // namespace wintrail

@@ -9,24 +9,33 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kReadKeysTimeout = 3s;
+// About 1 MB, so that no reply stalls an event loop or a connection.
+constexpr uint64_t kPageKeyCount = 1 << 16;
+// A longer range is a whole window or a long catch-up. A shorter one must not queue behind the transfers of parts.
+constexpr uint64_t kMaxInteractiveBlockCount = 64;
 
 struct KeyRead {
   VisiblePart part;
   BlockRange blocks;
 };
 
-void append_part_keys(FileSystem& file_system, const KeyRead& read, const KeyWindow& window,
-                      std::vector<BlockKeys>& blocks) {
+// Returns the number of keys that it appended.
+uint64_t append_part_keys(FileSystem& file_system, const KeyRead& read, const KeyWindow& window, uint64_t max_key_count,
+                          std::vector<BlockKeys>& blocks) {
   const BlockNumber part_first = read.part.part.blocks.first;
   const BlockNumber min_block = std::max({read.blocks.first, window.min_block, part_first});
   const int64_t min_time_ns =
       read.blocks.first < window.min_block ? window.min_insert_time_ns : std::numeric_limits<int64_t>::max();
   const auto file = read.part.make_input(file_system);
-  for (BlockKeys& block : read_batch_keys(*file, min_block.value - part_first.value, min_time_ns)) {
+  const KeyReadLimits limits{std::max(read.blocks.first, part_first).value - part_first.value, max_key_count};
+  uint64_t key_count = 0;
+  for (BlockKeys& block : read_batch_keys(*file, min_block.value - part_first.value, min_time_ns, limits)) {
     block.block_index += part_first.value;
-    const BlockNumber number(block.block_index);
-    if (read.blocks.contains({number, number})) blocks.push_back(std::move(block));
+    if (block.block_index > read.blocks.last.value) break;
+    key_count += block.keys.size();
+    blocks.push_back(std::move(block));
   }
+  return key_count;
 }
 
 }  // namespace
@@ -49,18 +58,19 @@ Task<Status> Deduplicator::complete_index() {
     const auto index = index_;
     const BlockRange range{index->last_block + 1, core_.log.get_state().blocks.last};
     const KeyWindow window = get_window();
-    auto blocks = co_await collect_keys(list_window_ranges(range, window), window);
-    if (!blocks) co_return blocks.get_error();
-    // Millions of keys would stall the event loop. Nothing else touches the index meanwhile.
-    (void)co_await run_work(core_.context.runtime, WorkClass::kSeal, [index, blocks = std::move(*blocks)]() mutable {
-      std::ranges::sort(blocks, {}, &BlockKeys::block_index);
-      for (const BlockKeys& block : blocks) {
-        index->keys.add_keys(BlockNumber(block.block_index), block.keys);
-        index->insert_times.emplace_back(block.block_index, block.insert_time_ns);
-      }
-      index->keys.compact_tables();
-    });
-    index->last_block = range.last;
+    auto page = co_await collect_keys(list_window_ranges(range, window), window);
+    if (!page) co_return page.get_error();
+    // Compacting millions of keys would stall the event loop. Nothing else touches the index meanwhile.
+    (void)co_await run_work(core_.context.runtime, WorkClass::kSeal,
+                            [index, blocks = std::move(page->blocks)]() mutable {
+                              std::ranges::sort(blocks, {}, &BlockKeys::block_index);
+                              for (const BlockKeys& block : blocks) {
+                                index->keys.add_keys(BlockNumber(block.block_index), block.keys);
+                                index->insert_times.emplace_back(block.block_index, block.insert_time_ns);
+                              }
+                              index->keys.compact_tables();
+                            });
+    index->last_block = page->last_block.value_or(range.last);
     if (index == index_) expire_keys();
   }
   co_return Ok{};
@@ -92,7 +102,7 @@ Task<Result<HeldKeys>> Deduplicator::serve_keys(NodeId sender, ReadKeysRequest r
   if (const Status status = co_await core_.follower.catch_up_with(sender, request.log); !status) {
     co_return status.get_error();
   }
-  co_return co_await read_held_keys(std::move(request.ranges), request.window);
+  co_return co_await read_held_keys(std::move(request));
 }
 
 // Neither the window nor a new part's time may rest on this machine's clock alone.
@@ -125,36 +135,45 @@ std::vector<BlockRange> Deduplicator::list_window_ranges(BlockRange range, const
   return ranges;
 }
 
-Task<Result<HeldKeys>> Deduplicator::read_held_keys(std::vector<BlockRange> ranges, KeyWindow window) {
-  HeldKeys held;
+Task<Result<HeldKeys>> Deduplicator::read_held_keys(ReadKeysRequest request) {
   std::vector<KeyRead> reads;
-  for (const BlockRange range : ranges) {
+  std::vector<BlockRange> gaps;
+  for (const BlockRange range : request.ranges) {
     for (VisiblePart& part : core_.parts.find_cover(range)) reads.push_back({std::move(part), range});
-    std::ranges::copy(core_.parts.find_gaps(range), std::back_inserter(held.missing_ranges));
+    std::ranges::copy(core_.parts.find_gaps(range), std::back_inserter(gaps));
   }
-  held.may_recover = std::ranges::any_of(held.missing_ranges,
-                                         [this](BlockRange range) { return core_.parts.may_recover_blocks(range); });
-  if (reads.empty()) co_return held;
+  const bool may_recover =
+      std::ranges::any_of(gaps, [this](BlockRange gap) { return core_.parts.may_recover_blocks(gap); });
+  if (reads.empty()) co_return HeldKeys{.missing_ranges = gaps, .may_recover = may_recover};
   const auto current_part = std::make_shared<PartId>();
-  auto blocks = co_await run_work(core_.context.runtime, WorkClass::kSeal,
-                                  [&file_system = core_.context.file_system, reads, window, current_part] {
-                                    std::vector<BlockKeys> keys;
-                                    for (const KeyRead& read : reads) {
-                                      *current_part = read.part.part.id;
-                                      append_part_keys(file_system, read, window, keys);
-                                    }
-                                    return keys;
-                                  });
-  if (!blocks) {
+  auto held = co_await run_work(core_.context.runtime, WorkClass::kSeal,
+                                [&file_system = core_.context.file_system, reads, window = request.window,
+                                 max_key_count = request.max_key_count, current_part] {
+                                  HeldKeys keys;
+                                  uint64_t key_count = 0;
+                                  for (const KeyRead& read : reads) {
+                                    *current_part = read.part.part.id;
+                                    key_count += append_part_keys(file_system, read, window, max_key_count - key_count,
+                                                                  keys.blocks);
+                                    if (key_count < max_key_count || keys.blocks.empty()) continue;
+                                    keys.last_block = BlockNumber(keys.blocks.back().block_index);
+                                    break;
+                                  }
+                                  return keys;
+                                });
+  if (!held) {
     core_.verifier.report_suspect_part(*current_part);
-    co_return blocks.get_error();
+    co_return held;
   }
-  held.blocks = std::move(*blocks);
+  held->may_recover = may_recover;
+  // A gap cannot contain the last block, which is held.
+  std::erase_if(gaps, [&](BlockRange gap) { return held->last_block && gap.first > *held->last_block; });
+  held->missing_ranges = std::move(gaps);
   co_return held;
 }
 
-Task<Result<std::vector<BlockKeys>>> Deduplicator::collect_keys(std::vector<BlockRange> ranges, KeyWindow window) {
-  std::vector<BlockKeys> blocks;
+Task<Result<HeldKeys>> Deduplicator::collect_keys(std::vector<BlockRange> ranges, KeyWindow window) {
+  HeldKeys page;
   std::optional<Error> error;
   if (core_.context.directory.get_map()->version < core_.log.get_state().map_version) {
     error = make_error(ErrorCode::kReplicaBehind, "this node's cluster map may not list every node that holds them");
@@ -165,26 +184,32 @@ Task<Result<std::vector<BlockKeys>>> Deduplicator::collect_keys(std::vector<Bloc
   for (size_t index = 0; index < 2 * holders.size() && !ranges.empty(); ++index) {
     if (index == holders.size() && error) break;
     const NodeId node = holders[index % holders.size()];
-    const ReadKeysRequest request{core_.shard, core_.log.make_request_exchange(node), ranges, window};
-    auto held = co_await (node == core_.context.node
-                              ? read_held_keys(ranges, window)
-                              : call_node(core_.context.network, node, request, {.timeout = kReadKeysTimeout}));
+    const ReadKeysRequest request{core_.shard, core_.log.make_request_exchange(node), ranges, window, kPageKeyCount};
+    const CallOptions options{.timeout = kReadKeysTimeout,
+                              .is_bulk = ranges.back().last >= ranges.front().first + kMaxInteractiveBlockCount,
+                              .cancels_handler = true};
+    auto held = co_await (node == core_.context.node ? read_held_keys(request)
+                                                     : call_node(core_.context.network, node, request, options));
     if (!held) {
       error = held.get_error();
       continue;
     }
-    std::ranges::move(held->blocks, std::back_inserter(blocks));
+    std::ranges::move(held->blocks, std::back_inserter(page.blocks));
+    if (held->last_block) {
+      page.last_block = held->last_block;
+      std::erase_if(page.blocks, [&](const BlockKeys& block) { return block.block_index > page.last_block->value; });
+    }
     ranges = std::move(held->missing_ranges);
     if (held->may_recover) error = make_error(ErrorCode::kDiskFailure, "node {} cannot read its copy", node);
   }
-  if (ranges.empty()) co_return blocks;
+  if (ranges.empty()) co_return page;
   if (error) {
     co_return make_error(ErrorCode::kNotEnoughReplicas, "cannot read the batch keys of blocks {} to {} of shard {}: {}",
                          ranges.front().first, ranges.front().last, core_.shard, error->message);
   }
   // Every replica says that it lacks them. Such blocks leave the window, or nobody could ever append again.
   spdlog::error("shard {}: no replica holds blocks {} to {}", core_.shard, ranges.front().first, ranges.front().last);
-  co_return blocks;
+  co_return page;
 }
 
 void Deduplicator::expire_keys() {

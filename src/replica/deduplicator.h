@@ -21,6 +21,7 @@ class Deduplicator {
 
   // True if the index covers the window up to the log's head.
   bool is_complete() const;
+  // Loads the keys in pages. After a failure, the next call continues with the page that failed.
   Task<Status> complete_index();
   // For these, the index must be complete.
   std::optional<BlockNumber> find_block(const BatchKey& key) const;
@@ -47,8 +48,9 @@ class Deduplicator {
   Task<Status> read_peer_clock();
   KeyWindow get_window() const;
   std::vector<BlockRange> list_window_ranges(BlockRange range, const KeyWindow& window) const;
-  Task<Result<HeldKeys>> read_held_keys(std::vector<BlockRange> ranges, KeyWindow window);
-  Task<Result<std::vector<BlockKeys>>> collect_keys(std::vector<BlockRange> ranges, KeyWindow window);
+  Task<Result<HeldKeys>> read_held_keys(ReadKeysRequest request);
+  // Yields the first page of the keys of `ranges`.
+  Task<Result<HeldKeys>> collect_keys(std::vector<BlockRange> ranges, KeyWindow window);
   void expire_keys();
   void report_index_bytes(uint64_t byte_count);
 

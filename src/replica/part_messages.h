@@ -64,6 +64,8 @@ struct HeldKeys {
   std::vector<BlockRange> missing_ranges;
   // The replica has a file with some of those blocks, which it cannot read now.
   bool may_recover = false;
+  // Set if the request's max_key_count was reached. The reply says nothing about later blocks.
+  std::optional<BlockNumber> last_block;
 };
 
 struct ReadKeysRequest {
@@ -74,6 +76,8 @@ struct ReadKeysRequest {
   LogExchange log;
   std::vector<BlockRange> ranges;
   KeyWindow window;
+  // The reply ends with the block that reaches this many keys.
+  uint64_t max_key_count = UINT64_MAX;
 };
 
 }  // namespace wintrail

@@ -36,10 +36,12 @@ std::vector<KeyPageEntry> BatchKeyWriter::finish() {
 }
 
 void visit_batch_keys(const PartInput& file, const Footer& footer, uint64_t min_block_index, int64_t min_insert_time_ns,
-                      const std::function<void(BlockKeys)>& visit) {
+                      const std::function<void(BlockKeys)>& visit, KeyReadLimits limits) {
   ByteBuffer buffer;
   uint64_t next_block_index = 0;
+  uint64_t key_count = 0;
   for (const KeyPageEntry& page : footer.key_pages) {
+    if (page.last_block_index < limits.first_block_index) continue;
     if (page.last_block_index < min_block_index && page.max_insert_time_ns < min_insert_time_ns) continue;
     for (ByteReader input = read_section(file, page.range, buffer); !input.empty();) {
       BlockKeys block;
@@ -48,20 +50,25 @@ void visit_batch_keys(const PartInput& file, const Footer& footer, uint64_t min_
       next_block_index = block.block_index + 1;
       block.insert_time_ns = input.read_fixed<int64_t>();
       const std::string_view keys = input.read_bytes(input.read_bounded_varint(UINT32_MAX) * sizeof(BatchKey));
+      if (block.block_index < limits.first_block_index) continue;
       if (block.block_index < min_block_index && block.insert_time_ns < min_insert_time_ns) continue;
       block.keys.resize(keys.size() / sizeof(BatchKey));
       std::ranges::copy(keys, reinterpret_cast<char*>(block.keys.data()));
+      key_count += block.keys.size();
       visit(std::move(block));
+      if (key_count >= limits.max_key_count) return;
     }
   }
 }
 
 }  // namespace columnar
 
-std::vector<BlockKeys> read_batch_keys(const PartInput& file, uint64_t min_block_index, int64_t min_insert_time_ns) {
+std::vector<BlockKeys> read_batch_keys(const PartInput& file, uint64_t min_block_index, int64_t min_insert_time_ns,
+                                       KeyReadLimits limits) {
   std::vector<BlockKeys> blocks;
-  columnar::visit_batch_keys(file, columnar::read_footer(file), min_block_index, min_insert_time_ns,
-                             [&](BlockKeys block) { blocks.push_back(std::move(block)); });
+  columnar::visit_batch_keys(
+      file, columnar::read_footer(file), min_block_index, min_insert_time_ns,
+      [&](BlockKeys block) { blocks.push_back(std::move(block)); }, limits);
   return blocks;
 }
 

@@ -27,6 +27,6 @@ class BatchKeyWriter {
 
 // Visits the blocks that read_batch_keys would return, holding one page in memory at a time.
 void visit_batch_keys(const PartInput& file, const Footer& footer, uint64_t min_block_index, int64_t min_insert_time_ns,
-                      const std::function<void(BlockKeys)>& visit);
+                      const std::function<void(BlockKeys)>& visit, KeyReadLimits limits = {});
 
 }  // namespace wintrail::columnar
