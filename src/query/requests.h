@@ -109,6 +109,8 @@ struct TailCursor {
   std::vector<Shard> shards;
   // If set, the lines up to each shard's last_block have been delivered up to this key, and later blocks must wait.
   std::optional<LineKey> after;
+  // Unless it is 0, a backlog has exceeded a query limit, and a scan takes only this many blocks of each shard.
+  uint64_t max_block_count = 0;
 };
 
 struct TailRequest {
@@ -119,6 +121,9 @@ struct TailRequest {
   std::optional<TailCursor> cursor;
   uint32_t history_limit = 0;
   int64_t history_start_ns = 0;
+  // The client reconnects with its last line's timestamp as `history_start_ns`. If a line has that timestamp, the
+  // answer is instead a cursor for all lines that follow it.
+  bool resumes_by_timestamp = false;
   // With a cursor, the answer is up to `limit` new lines, or none after `wait`.
   uint32_t limit = 1000;
   Duration wait = 10s;

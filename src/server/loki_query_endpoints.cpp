@@ -181,6 +181,7 @@ Task<HttpResponse> serve_tail(QueryGateway& gateway, HttpRequest request) {
                    .dialect = parameters.get_dialect(),
                    .history_limit = parameters.get_limit("limit", kDefaultLineLimit),
                    .history_start_ns = parameters.get_start_ns(),
+                   .resumes_by_timestamp = request.find_header("user-agent").value_or("").starts_with("loki-logcli"),
                    .tenant = request.tenant};
   // Before the upgrade, so that a bad query gets an HTTP error, and so that the client misses no line inserted after
   // it.

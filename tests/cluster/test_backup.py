@@ -198,7 +198,7 @@ def test_backup_that_spans_a_routing_change_restores_both_routings(tmp_path):
         for index in range(8):
             insert_batch(source, index)
         with run_background_backup(source, location, "--bandwidth", "50kB", "--concurrency", 1) as process:
-            # The image of shard 0 lacks the change and its fence, which the map and the other shards have.
+            # The first image of shard 0 lacks the change and its fence, so the backup must take another.
             wait_until(lambda: list_stored_files(location), "a file of shard 0 is stored")
             process.send_signal(signal.SIGSTOP)
             source.run_command("admin", "add-shards", "--total", 4, "--shards-per-group", 2)

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kMinTailInterval = 200ms;
 // A tail also scans this often without a notification, in case the replica that it waits on is cut off.
 constexpr Duration kMaxTailInterval = 2s;
+// Each scan that exceeds a query limit divides TailCursor::max_block_count by the second, starting from the first.
+constexpr uint64_t kInitialMaxBlockCount = 64;
+constexpr uint64_t kBlockCountDivisor = 8;
 
 // A shard that the cursor does not name had no matching line when the cursor was made.
 TailCursor::Shard find_shard_cursor(const TailCursor& cursor, ShardId shard) {
@@ -20,7 +23,7 @@ TailCursor::Shard find_shard_cursor(const TailCursor& cursor, ShardId shard) {
 }  // namespace
 
 Task<Result<TailResult>> TailReader::read_lines(TailRequest request) {
-  if (!request.cursor) co_return co_await read_history(std::move(request));
+  if (!request.cursor) co_return co_await start_tail(std::move(request));
   Runtime& runtime = context_.runtime;
   const TimePoint deadline = runtime.get_time() + request.wait;
   TailCursor cursor = *request.cursor;
@@ -29,27 +32,54 @@ Task<Result<TailResult>> TailReader::read_lines(TailRequest request) {
     Result<TailResult> result = co_await read_new_lines(request, std::move(cursor));
     if (!result || !result->lines.empty() || runtime.get_time() >= deadline) co_return result;
     cursor = std::move(result->cursor);
+    if (cursor.max_block_count > 0) continue;
     co_await sleep_until(runtime, std::min(next_scan, deadline));
     co_await wait_for_new_blocks(cursor, std::min(deadline, runtime.get_time() + kMaxTailInterval));
   }
 }
 
+Task<Result<TailResult>> TailReader::start_tail(TailRequest request) {
+  const int64_t start_ns = request.history_start_ns;
+  if (request.resumes_by_timestamp) {
+    Result<TailResult> tied = co_await read_history(request, {start_ns, start_ns}, 2);
+    if (!tied) co_return tied;
+    if (!tied->lines.empty()) {
+      // The client may lack some of several tied lines, and a whole second may be a user's choice. Those are repeated.
+      const bool is_delivered = tied->lines.size() == 1 && Duration(start_ns) % 1s != 0s;
+      TailCursor cursor = std::move(tied->cursor);
+      cursor.after = LineKey{.timestamp_ns = start_ns, .shard = ShardId(is_delivered ? UINT32_MAX : 0)};
+      for (TailCursor::Shard& shard : cursor.shards) shard.first_block = BlockNumber(1);
+      co_return TailResult{.cursor = std::move(cursor)};
+    }
+  }
+  co_return co_await read_history(request, {.min_ns = start_ns}, request.history_limit);
+}
+
 // The history is returned oldest first, so all of it is held at once.
-Task<Result<TailResult>> TailReader::read_history(TailRequest request) {
-  const LogScan scan{.query = std::move(request.query),
-                     .time_range = {.min_ns = request.history_start_ns},
-                     .limit = request.history_limit,
+Task<Result<TailResult>> TailReader::read_history(const TailRequest& request, TimeRange time_range, uint32_t limit) {
+  const LogScan scan{.query = request.query,
+                     .time_range = time_range,
+                     .limit = limit,
                      .format = request.format,
                      .dialect = request.dialect};
   ScatterGather shards(context_, client_, get_map_, {.tenant = request.tenant});
   if (const Status status = co_await shards.route_request({.log_scan = scan}, /*is_tail=*/true); !status)
     co_return status.get_error();
-  LogReader reader(std::move(shards), scan, context_.options.max_query_memory_bytes / 4,
+  LogReader reader(std::move(shards), scan, context_.options.page_bytes,
                    [](ShardQueryRequest& shard_request) { shard_request.requirement.purpose = ReadPurpose::kTail; });
-  Result<std::vector<ResultLine>> lines = co_await reader.read_page();
-  if (!lines) co_return lines.get_error();
-  std::ranges::reverse(*lines);
-  TailResult result{.lines = std::move(*lines), .memory = reader.get_shards().get_memory()};
+  TailResult result{.memory = reader.get_shards().get_memory()};
+  do {
+    Result<std::vector<ResultLine>> page = co_await reader.read_page();
+    const Status status = capture_failure([&] {
+      for (ResultLine& line : *page) {
+        // The reader stops counting a page when it reads the next.
+        if (!reader.is_finished()) result.memory->add_bytes(get_line_bytes(line));
+        result.lines.push_back(std::move(line));
+      }
+    });
+    if (!status) co_return status.get_error();
+  } while (!reader.is_finished());
+  std::ranges::reverse(result.lines);
   for (const auto& [shard, end] : reader.get_shards().get_snapshot_ends()) result.cursor.shards.push_back(end);
   co_return result;
 }
@@ -67,21 +97,35 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
     if (status) status = co_await shards.add_shard(shard.shard);
   }
   if (!status) co_return status.get_error();
+  const TimePoint start_time = context_.runtime.get_time();
+  const auto get_last_block = [&](const TailCursor::Shard& shard) {
+    if (cursor.after) return shard.last_block;
+    return cursor.max_block_count == 0 ? BlockNumber(UINT64_MAX) : shard.first_block + (cursor.max_block_count - 1);
+  };
   LogReader reader(std::move(shards), scan, context_.options.page_bytes, [&](ShardQueryRequest& shard_request) {
     const TailCursor::Shard shard = find_shard_cursor(cursor, shard_request.shard);
     shard_request.requirement.min_position = shard.position;
     shard_request.requirement.min_position_hash = shard.unconfirmed_hash;
     shard_request.requirement.purpose = ReadPurpose::kTail;
     shard_request.log_scan->blocks.first = shard.first_block;
-    if (cursor.after) shard_request.log_scan->blocks.last = shard.last_block;
+    shard_request.log_scan->blocks.last = get_last_block(shard);
   });
   Result<std::vector<ResultLine>> lines = co_await reader.read_page();
+  if (!lines && lines.get_error().code == ErrorCode::kLimitExceeded && !cursor.after && cursor.max_block_count != 1) {
+    const uint64_t count = cursor.max_block_count;
+    cursor.max_block_count = count == 0 ? kInitialMaxBlockCount : std::max<uint64_t>(count / kBlockCountDivisor, 1);
+    co_return TailResult{.cursor = std::move(cursor)};
+  }
   if (!lines) co_return lines.get_error();
 
   TailResult result{.lines = std::move(*lines), .memory = reader.get_shards().get_memory()};
+  const bool is_fast = context_.runtime.get_time() - start_time < context_.options.timeout / 8;
   for (const auto& [shard_id, end] : reader.get_shards().get_snapshot_ends()) {
     TailCursor::Shard& shard = result.cursor.shards.emplace_back(find_shard_cursor(cursor, shard_id));
-    if (!cursor.after) shard = {shard_id, end.position, shard.first_block, end.last_block, end.unconfirmed_hash};
+    const BlockNumber last_block = std::min(end.last_block, get_last_block(shard));
+    if (last_block < end.last_block)
+      result.cursor.max_block_count = cursor.max_block_count * (is_fast && !cursor.after ? 2 : 1);
+    if (!cursor.after) shard = {shard_id, end.position, shard.first_block, last_block, end.unconfirmed_hash};
     if (!reader.has_more()) shard.first_block = shard.last_block + 1;
   }
   if (reader.has_more()) result.cursor.after = result.lines.back().key;

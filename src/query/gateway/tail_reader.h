@@ -14,7 +14,8 @@ class TailReader {
   Task<Result<TailResult>> read_lines(TailRequest request);
 
  private:
-  Task<Result<TailResult>> read_history(TailRequest request);
+  Task<Result<TailResult>> start_tail(TailRequest request);
+  Task<Result<TailResult>> read_history(const TailRequest& request, TimeRange time_range, uint32_t limit);
   Task<Result<TailResult>> read_new_lines(const TailRequest& request, TailCursor cursor);
   Task<> wait_for_new_blocks(const TailCursor& cursor, TimePoint deadline);
 

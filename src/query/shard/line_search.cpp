@@ -24,14 +24,20 @@ size_t count_tied_granules(std::span<const GranuleMatch> matches) {
   return std::ranges::find_if_not(matches, is_tied) - matches.begin();
 }
 
+// Returns the part of `block`, the first part if that block has expired, or null if the snapshot ends before it.
+const LoggedPart* find_part_of_block(const Snapshot& snapshot, BlockNumber block) {
+  const auto visible = std::ranges::lower_bound(snapshot.parts, block, {},
+                                                [](const VisiblePart& other) { return other.part.blocks.last; });
+  return visible == snapshot.parts.end() ? nullptr : &visible->part;
+}
+
 // A rewrite leaves no trace of which tied rows preceded the cursor, so continuing could skip or repeat lines.
 void check_cursor_after_deletions(const ScanContext& context, const LogScan& scan) {
   const Snapshot& snapshot = *context.snapshot;
   const LineKey& cursor = *scan.after;
   if (!cursor.mask_position || snapshot.has_same_masks(*cursor.mask_position, cursor.timestamp_ns)) return;
-  const auto visible = std::ranges::lower_bound(snapshot.parts, cursor.block, {},
-                                                [](const VisiblePart& other) { return other.part.blocks.last; });
-  const bool is_part_untouched = visible == snapshot.parts.end() || visible->part.get_deleted_row_count() == 0;
+  const LoggedPart* const part = find_part_of_block(snapshot, cursor.block);
+  const bool is_part_untouched = part == nullptr || part->get_deleted_row_count() == 0;
   const auto tenant = snapshot.tenant_mask_positions.find(get_tenant_slot(context.tenant));
   const bool is_tenant_untouched =
       tenant == snapshot.tenant_mask_positions.end() || tenant->second <= *cursor.mask_position;
@@ -127,6 +133,10 @@ bool LineSearch::start_after_cursor() {
   int64_t& first_ns = scan_.is_forward ? scan_.time_range.min_ns : scan_.time_range.max_ns;
   first_ns = orient_value(std::max(orient_value(first_ns), first_time_rank));
   if (shard == cursor.shard) check_cursor_after_deletions(context_, scan_);
+  // The row number may be from a replica that has already removed this part's masked rows.
+  if (const LoggedPart* part = find_part_of_block(*context_.snapshot, cursor.block); part != nullptr && part->mask) {
+    scan_.after->row_number = 0;
+  }
   if (shard != cursor.shard) {
     scan_.after.reset();
   } else if (cursor.row_number == 0) {

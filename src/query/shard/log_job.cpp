@@ -131,7 +131,8 @@ class LogJob : public ScanJob {
           {line.granule->part.get(), line.granule->match.granule->index}, render_tasks_.size());
       if (is_new) render_tasks_.emplace_back();
       render_tasks_[entry->second].push_back(index);
-      if (line.key.ordinal < kMinNumberedOrdinal) continue;
+      // A row number would count masked rows, which the part's rewrite removes.
+      if (line.key.ordinal < kMinNumberedOrdinal || line.granule->part->logged.mask) continue;
       if (index == first || line.key.ordinal == kMinNumberedOrdinal) numbering_tasks_.emplace_back(index, index);
       numbering_tasks_.back().second = index + 1;
     }

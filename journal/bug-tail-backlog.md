@@ -1,0 +1,15 @@
+# A backlog blocked a tail for good
+
+**Found by** an independent tester (a model) of clients.
+
+**How it showed.** A paused tail with an expensive filter got 400 at every later poll.
+
+**Cause.** Each poll scanned every block after its cursor, within one `--query-timeout`, and kept no progress.
+
+**Fix.** After a limit error, the cursor restricts a scan to 64, 8 and then 1 block of each shard. The count doubles after a
+quick scan, and is dropped once the tail has caught up.
+
+**Cost.** Each reduction wastes one timeout, and its poll may be empty although lines are waiting. A single block that
+exceeds a limit still blocks the tail, as does the remainder of a range whose first lines have been delivered.
+
+**Test.** `test_tail_passes_a_backlog_that_exceeds_the_query_timeout` in `tests/cluster/test_tail_completeness.py`.

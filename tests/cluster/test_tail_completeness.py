@@ -1,0 +1,98 @@
+"""Pages and tails deliver every line through rewrites, long histories, reconnections and backlogs."""
+
+import json
+import time
+
+import pytest
+from local_cluster import LocalCluster, wait_until
+from web_socket_client import WebSocketClient
+
+BASE_PORT = 15040
+BACKLOG_BASE_PORT = 15060
+TAIL_PATH = "/api/v1/tail"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("tails") / "cluster", BASE_PORT, ["--shards", "1"],
+                      ["--part-interval", "20ms", "--query-memory", "32MiB"]) as started_cluster:
+        yield started_cluster
+
+
+def insert_events(cluster, service, events):
+    body = "\n".join(map(json.dumps, events))
+    assert cluster.send_request("POST", "/api/v1/insert", body, service=service).status == 200
+
+
+def read_page(cluster, path, parameters):
+    """Returns the lines' indexes, and advances the cursor in `parameters`."""
+    response = cluster.send_request("GET", path, **parameters)
+    assert response.status == 200, response.body
+    page = response.parse_json()
+    parameters["cursor"] = page["next_cursor"]
+    return [line["index"] for line in page["lines"]]
+
+
+def test_rewrite_between_two_reads_skips_no_line(cluster):
+    query = '{service="tied"}'
+    readers = [(TAIL_PATH, {"query": query}), ("/api/v1/query", {"query": query, "direction": "forward"}),
+               ("/api/v1/query", {"query": query, "direction": "backward"})]
+    for _, parameters in readers:
+        parameters["limit"] = 1000
+    read_page(cluster, *readers[0])
+    timestamp = int(time.time()) - 60
+    insert_events(cluster, "tied", ({"timestamp": timestamp, "index": index, "remainder": index % 3}
+                                    for index in range(3000)))
+    cluster.run_command("admin", "merges", "pause")
+    cluster.run_command("admin", "delete", query + " | remainder = 0", "--yes")
+    first_pages = [read_page(cluster, *reader) for reader in readers]
+    cluster.run_command("admin", "merges", "resume")
+    wait_until(lambda: b'"complete"' in cluster.send_request("GET", "/api/v1/admin/deletions").body,
+               "the deletion is complete")
+    for first_page, reader in zip(first_pages, readers):
+        assert sorted(first_page + read_page(cluster, *reader)) == [index for index in range(3000) if index % 3]
+
+
+def test_history_is_complete_or_refused(cluster):
+    start_ns = time.time_ns() - 60 * 10**9
+    for first_index in range(0, 4000, 500):
+        insert_events(cluster, "wide", ({"timestamp": start_ns + index, "index": index, "message": "x" * 10_000}
+                                        for index in range(first_index, first_index + 500)))
+    assert read_page(cluster, TAIL_PATH, {"query": '{service="wide"}', "history": 1500}) == list(range(2500, 4000))
+    response = cluster.send_request("GET", TAIL_PATH, query='{service="wide"}', history=4000)
+    assert response.status == 400 and b"memory" in response.body
+
+
+@pytest.mark.parametrize(("user_agent", "first_index"), [("loki-logcli/3.0", 10), ("other", 70)])
+def test_logcli_reconnection_gets_every_later_line(cluster, user_agent, first_index):
+    service, start_ns = f"resumed{first_index}", (int(time.time()) - 60) * 10**9
+    insert_events(cluster, service, ({"timestamp": start_ns + index, "message": str(index)} for index in range(100)))
+    indexes = []
+    with WebSocketClient(BASE_PORT, "/loki/api/v1/tail", {"User-Agent": user_agent}, query=f'{{service="{service}"}}',
+                         start=start_ns + 9, limit=30) as tail:
+        while 99 not in indexes:
+            streams = json.loads(tail.read_non_ping_message()[1])["streams"]
+            indexes += [int(value[1]) for stream in streams for value in stream["values"]]
+    assert indexes == list(range(first_index, 100))
+
+
+def test_tail_passes_a_backlog_that_exceeds_the_query_timeout(tmp_path):
+    query = '{} | line_format `{{ regexReplaceAll "([a-z])" __line__ "$1" }}` |= "needle"'
+    with LocalCluster(tmp_path / "cluster", BACKLOG_BASE_PORT, ["--shards", "1"],
+                      ["--part-interval", "10ms", "--query-timeout", "1s"]) as cluster:
+        def insert_blocks(first_index, end_index):
+            for index in range(first_index, end_index):
+                insert_events(cluster, "api", [{"message": f"{'abcd ' * 400}{line}"} for line in range(150)] +
+                              [{"message": "needle", "index": index}])
+            return end_index
+
+        parameters = {"query": query, "wait": "1s"}
+        indexes = read_page(cluster, TAIL_PATH, parameters)
+        block_count = insert_blocks(0, 32)
+        while cluster.send_request("GET", "/api/v1/query", query=query, limit=9999, direction="forward").status == 200:
+            block_count = insert_blocks(block_count, 2 * block_count)
+        block_count = insert_blocks(block_count, 2 * block_count)
+        parameters["limit"] = block_count
+        wait_until(lambda: indexes.extend(read_page(cluster, TAIL_PATH, parameters)) or len(indexes) >= block_count,
+                   "the tail has caught up")
+        assert sorted(indexes) == list(range(block_count))
