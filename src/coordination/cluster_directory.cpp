@@ -37,8 +37,10 @@ ClusterMap decode_map(std::string_view bytes) {
   return decode_value<ClusterMap>(bytes.substr(1));
 }
 
+std::string format_checksum(std::string_view bytes) { return fmt::format(" {:016x}", compute_checksum(bytes)); }
+
 std::string format_version_value(const ClusterMap& map) {
-  return fmt::format("{} {} {} {:016x}", map.cluster_id, map.epoch, map.version, compute_checksum(encode_map(map)));
+  return fmt::format("{} {} {}{}", map.cluster_id, map.epoch, map.version, format_checksum(encode_map(map)));
 }
 
 Transaction make_map_swap(std::optional<std::string> expected_version_value, const ClusterMap& map) {
@@ -48,14 +50,6 @@ Transaction make_map_swap(std::optional<std::string> expected_version_value, con
 }
 
 }  // namespace
-
-bool is_older(const ClusterMap& left, const ClusterMap& right) {
-  const auto get_rank = [](const ClusterMap& map) {
-    return std::tuple(map.restore_count, map.get_routing_version(), map.shards.size(), map.epoch, map.format_version,
-                      map.version);
-  };
-  return get_rank(left) < get_rank(right);
-}
 
 RoutingUpdate make_routing_update(const ClusterMap& map) {
   return {map.routing_changes.back(), compute_checksum(encode_map(map))};
@@ -106,7 +100,7 @@ Task<> ClusterDirectory::wait_for_tick() {
 }
 
 void ClusterDirectory::adopt_map(ClusterMap map) {
-  if (map.cluster_id != cluster_id_ || (map_ && !is_older(*map_, map))) return;
+  if (map.cluster_id != cluster_id_ || (map_ && !is_successor(map, *map_))) return;
   if (map.retention && (!map_ || map_->retention != map.retention)) {
     spdlog::info("the cluster's retention is {}", format_duration(*map.retention));
   }
@@ -127,9 +121,10 @@ Task<Status> ClusterDirectory::update_map(std::function<void(ClusterMap&)> chang
     const auto known_map = map_;
     auto stored = co_await read_stored_map();
     if (!stored) co_return stored.get_error();
-    if (!stored->map || (known_map && is_older(*stored->map, *known_map))) {
-      co_return make_error(ErrorCode::kLogDiverged,
-                           "the store has lost the cluster map; run wintrail admin restore-log");
+    if (!stored->map ||
+        (known_map && (is_older(*stored->map, *known_map) || !contains_nodes(*stored->map, *known_map)))) {
+      co_return make_error(ErrorCode::kLogDiverged, "the store has {} the cluster map; run wintrail admin restore-log",
+                           stored->is_damaged ? "damaged" : "lost");
     }
     adopt_map(*stored->map);
     ClusterMap map = *stored->map;
@@ -148,13 +143,17 @@ Task<Status> ClusterDirectory::update_map(std::function<void(ClusterMap&)> chang
   co_return make_error(ErrorCode::kOverloaded, "the cluster map changed during {} attempts", kMaxUpdateAttempts);
 }
 
-Task<Status> ClusterDirectory::restore_map() {
+Task<Status> ClusterDirectory::restore_map(std::vector<ClusterMap> peer_maps) {
   const auto stored = co_await read_stored_map();
   if (!stored) co_return stored.get_error();
   if (stored->map) adopt_map(*stored->map);
   if (!map_) co_return make_error(ErrorCode::kNotFound, "this node has no copy of the cluster map; use another node");
-  if (stored->map == *map_) co_return Ok{};
   ClusterMap map = *map_;
+  if (stored->map) peer_maps.push_back(*stored->map);
+  for (ClusterMap& other : peer_maps) {
+    if (other.cluster_id == cluster_id_) map = merge_maps(std::move(map), std::move(other));
+  }
+  if (stored->map == map && !stored->is_damaged) co_return Ok{};
   map.epoch = std::max(map.epoch, stored->map ? stored->map->epoch : Epoch(0)) + 1;
   ++map.version;
   const auto swapped = co_await swap_stored_map(make_map_swap(stored->version_value, map), map);
@@ -193,7 +192,8 @@ Task<Status> ClusterDirectory::refresh_map() {
   const auto stored = co_await read_stored_map();
   if (!stored) co_return stored.get_error();
   if (stored->map) adopt_map(*stored->map);
-  is_store_behind_ = known_map && (!stored->map || (!is_older(*known_map, *stored->map) && *known_map != *stored->map));
+  is_store_behind_ =
+      known_map && (!stored->map || (!is_successor(*stored->map, *known_map) && *known_map != *stored->map));
   // A binary that knows other fields computes another checksum for the same map.
   if (map_ && stored->map == *map_ && stored->version_value) version_value_ = *stored->version_value;
   has_read_store_ = true;
@@ -281,7 +281,16 @@ Task<Result<ClusterDirectory::StoredMap>> ClusterDirectory::read_stored_map() {
   co_return capture_failure([&] {
     StoredMap stored;
     if (!result->reads.at(0).empty()) stored.version_value = result->reads[0][0].value;
-    if (!result->reads.at(1).empty()) stored.map = decode_map(result->reads[1][0].value);
+    if (result->reads.at(1).empty()) return stored;
+    // etcd has no checksums. The raw bytes count, because another release encodes the same map differently.
+    const std::string& bytes = result->reads[1][0].value;
+    stored.is_damaged = !stored.version_value || !stored.version_value->ends_with(format_checksum(bytes));
+    if (!stored.is_damaged) {
+      stored.map = decode_map(bytes);
+    } else {
+      spdlog::error("the store's cluster map fails its checksum; wintrail admin restore-log rewrites it");
+      if (map_ && stored.version_value == version_value_) stored.map = *map_;
+    }
     if (stored.map && stored.map->cluster_id != cluster_id_) {
       throw_failure(ErrorCode::kConflict, "the store holds cluster {}, but this node belongs to cluster {}",
                     stored.map->cluster_id, cluster_id_);

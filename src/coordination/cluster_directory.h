@@ -8,15 +8,12 @@
 
 #include "coordination/cluster_map.h"
 #include "coordination/key_value_store.h"
+#include "coordination/map_ancestry.h"
 #include "coordination/store_lease.h"
 #include "disk/file_system.h"
 #include "runtime/async.h"
 
 namespace wintrail {
-
-// A rollback can fork the map. Lines may have been stored under any routing version, so that counts first,
-// except that a completed restore-log has abandoned every other fork.
-bool is_older(const ClusterMap& left, const ClusterMap& right);
 
 // Writes `map` and an empty log for each of its shards into an empty store. Only an explicit bootstrap command may
 // call this. Safe to repeat with the same map; yields kConflict if the store holds another cluster.
@@ -50,7 +47,7 @@ class ClusterDirectory {
   bool has_quorum() const { return has_quorum_; }
   // Until then, the map is the saved one, whose routing a restore-log may have given up.
   bool has_read_store() const { return has_read_store_; }
-  // True if the store answers but its map is missing or older than this node's: it needs restore-log.
+  // True if the store answers but its map is missing, damaged or no successor of this node's: it needs restore-log.
   bool is_store_behind() const { return is_store_behind_; }
 
   // Polls now. After a success the map is at least as new as the store's was at the call.
@@ -79,9 +76,10 @@ class ClusterDirectory {
   Task<Status> update_map(std::function<void(ClusterMap&)> change, StoreIncarnation incarnation = {});
   // What one `change` may add. A transaction has at most 128 operations.
   static constexpr size_t kMaxAddedShardCount = 25;
-  // Overwrites the store's map, if it is missing or older, with this node's under a new epoch.
-  Task<Status> restore_map();
-  // Takes `map` if it is newer than the current one.
+  // Merges this node's map, the store's and `peer_maps`. Unless the store holds the result, writes it under a new
+  // epoch.
+  Task<Status> restore_map(std::vector<ClusterMap> peer_maps = {});
+  // Takes `map` if it is a successor of the current one.
   void adopt_map(ClusterMap map);
   // Does nothing unless the current map is the one that precedes `update`.
   void adopt_routing_update(RoutingUpdate update);
@@ -89,7 +87,9 @@ class ClusterDirectory {
  private:
   struct StoredMap {
     std::optional<std::string> version_value;
+    // Absent if it is missing, or if it is damaged and this node has no copy of that version.
     std::optional<ClusterMap> map;
+    bool is_damaged = false;
   };
 
   Task<> poll_store();

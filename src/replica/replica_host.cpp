@@ -3,6 +3,7 @@
 #include "replica/backup_source.h"
 #include "replica/insert_server.h"
 #include "replica/key_lookup_server.h"
+#include "replica/map_restore.h"
 #include "replica/part_scrubber.h"
 #include "replica/spread_controller.h"
 
@@ -45,6 +46,7 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
     return serve_key_lookups(context_->runtime, *registry_, std::move(request));
   });
   tasks_.spawn_task(send_ticks());
+  tasks_.spawn_task(gossip_cluster_map(environment));
   tasks_.spawn_task(maintain_heartbeat(*context_));
   tasks_.spawn_task(delete_files());
   if (options.scrub_bytes_per_second > 0) tasks_.spawn_task(scrub_parts(*context_, *registry_));
@@ -133,10 +135,9 @@ Task<Result<ClusterMap>> ReplicaHost::serve_cluster_map(ClusterMapRequest reques
     co_return ClusterMap{};
   }
   if (request.map) {
-    const bool is_newer = is_older(*request.map, *context_->directory.get_map());
-    context_->directory.adopt_map(std::move(*request.map));
+    context_->directory.adopt_map(*request.map);
     // The sender ignores an empty map, as it would an equal one.
-    if (!is_newer) co_return ClusterMap{};
+    if (*request.map == *context_->directory.get_map()) co_return ClusterMap{};
   }
   co_return *context_->directory.get_map();
 }

@@ -32,6 +32,8 @@ MapEdit make_node_edit(void (*edit_node)(ClusterMap&, NodeId)) {
 }
 
 Task<HttpResponse> edit_map(NodeEnvironment environment, MapEdit edit, HttpRequest request) {
+  // A node with a new disk has its map from the store, so only its peers can tell that the store was rolled back.
+  co_await collect_cluster_maps(environment);
   (co_await environment.directory.update_map([&](ClusterMap& map) { edit(map, request); })).throw_if_error();
   // The exchange gives every reachable node the new map now, instead of at its next poll.
   co_await collect_cluster_maps(environment);

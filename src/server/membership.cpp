@@ -40,12 +40,16 @@ Task<Result<NodeId>> join_cluster(Runtime& runtime, ClusterDirectory& directory,
 
 Task<Status> maintain_membership(Runtime& runtime, ClusterDirectory& directory, NodeId node, NodeRecord record) {
   const auto get_stored_record = [&] { return directory.get_map()->nodes.at(node.value); };
-  const auto is_removed = [&] { return get_stored_record().state == NodeState::kRemoved; };
+  // restore-log removes a node whose id another fork of the map gave to a different name.
+  const auto is_removed = [&] {
+    return get_stored_record().state == NodeState::kRemoved || get_stored_record().name != record.name;
+  };
   const auto has_other_address = [&] { return get_stored_record().peer_address != record.peer_address; };
   // The saved map may predate another process's registration, which would then pass for one after this start.
   while (!is_removed() && !co_await directory.refresh_map()) co_await sleep_for(runtime, kRetryInterval);
   while (!is_removed() && (has_other_address() || get_stored_record().url != record.url)) {
     co_await try_map_update(runtime, directory, [&](ClusterMap& map) {
+      if (map.nodes.at(node.value).name != record.name) return;
       map.nodes.at(node.value).peer_address = record.peer_address;
       map.nodes.at(node.value).url = record.url;
     });
