@@ -19,7 +19,41 @@ size_t find_unfinished_object(std::string_view lines) {
   return lines.size();
 }
 
+// `lines` starts with the line "{". Tells an object from a block of text, as far as it has arrived.
+bool may_be_json_object(std::string_view lines) {
+  const size_t offset = lines.find_first_not_of(" \t\r\n", 1);
+  return offset == std::string_view::npos || lines[offset] == '"';
+}
+
+// Returns the size of the complete lines and objects in `text`.
+size_t find_complete_size(std::string_view text) {
+  const std::string_view lines = text.substr(0, text.rfind('\n') + 1);
+  const size_t offset = find_unfinished_object(lines);
+  return may_be_json_object(lines.substr(offset)) ? offset : lines.size();
+}
+
+// Returns the newline that ends the first line after `newline` that is not indented, or npos.
+size_t find_object_end(std::string_view text, size_t newline) {
+  for (bool is_indented = true; is_indented && newline != std::string_view::npos;) {
+    is_indented = text.substr(newline + 1).starts_with(' ') || text.substr(newline + 1).starts_with('\t');
+    newline = text.find('\n', newline + 1);
+  }
+  return newline;
+}
+
 }  // namespace
+
+size_t BatchReader::find_batch_size() {
+  const auto end_offset = end_offsets_.upper_bound(taken_byte_count_);
+  if (end_offset == end_offsets_.end()) {
+    return error_ && are_cuts_repeatable_ && !is_stop_requested_ && buffer_.size() <= batch_bytes_
+               ? 0
+               : find_full_batch_size();
+  }
+  const size_t remaining_bytes = *end_offset - taken_byte_count_;
+  if (remaining_bytes > batch_bytes_) return std::min(find_full_batch_size(), remaining_bytes);
+  return buffer_.size() >= remaining_bytes || (is_at_end_ && !error_) ? std::min(buffer_.size(), remaining_bytes) : 0;
+}
 
 // Returns 0 if more input could change the cut.
 size_t BatchReader::find_full_batch_size() {
@@ -28,6 +62,10 @@ size_t BatchReader::find_full_batch_size() {
   if (newline != std::string::npos) {
     const size_t byte_count = find_unfinished_object({buffer_.data(), newline + 1});
     if (byte_count > 0) return byte_count;
+    if (may_be_json_object(buffer_) && buffer_.size() < kMaxLineBytes) {
+      newline = find_object_end(buffer_, newline);
+      return newline != std::string::npos ? newline + 1 : is_at_end_ ? buffer_.size() : 0;
+    }
   }
   if (newline == std::string::npos) newline = buffer_.find('\n', scanned_byte_count_);
   scanned_byte_count_ = std::min(newline, buffer_.size());
@@ -39,11 +77,11 @@ size_t BatchReader::find_full_batch_size() {
   return is_at_end_ ? buffer_.size() : 0;
 }
 
-// An unfinished object waits for one more cut and no longer, because its lines may be plain text.
+// An unfinished JSON object waits for its end. Other text in braces waits for one more cut.
 size_t BatchReader::find_timed_batch_size() {
   const std::string_view lines(buffer_.data(), buffer_.rfind('\n') + 1);
   size_t byte_count = find_unfinished_object(lines);
-  if (byte_count == 0 && is_object_held_) byte_count = lines.size();
+  if (byte_count == 0 && is_object_held_ && !may_be_json_object(lines)) byte_count = lines.size();
   is_object_held_ = byte_count < lines.size();
   return byte_count;
 }
@@ -51,6 +89,8 @@ size_t BatchReader::find_timed_batch_size() {
 LineBatch BatchReader::take_batch(size_t byte_count, bool is_cut_by_time) {
   LineBatch batch{buffer_.substr(0, byte_count), next_line_number_, is_cut_by_time};
   buffer_.erase(0, byte_count);
+  taken_byte_count_ += byte_count;
+  if (is_at_end_ && buffer_.empty()) batch.end_offset = taken_byte_count_;
   scanned_byte_count_ = 0;
   is_object_held_ &= is_cut_by_time;
   next_line_number_ += std::ranges::count(batch.body, '\n');
@@ -60,23 +100,40 @@ LineBatch BatchReader::take_batch(size_t byte_count, bool is_cut_by_time) {
 std::optional<LineBatch> BatchReader::read_batch(Duration timeout) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   for (;;) {
-    if (const size_t byte_count = find_full_batch_size(); byte_count > 0) return take_batch(byte_count, false);
+    if (const size_t byte_count = find_batch_size(); byte_count > 0) return take_batch(byte_count, false);
     if (error_) throw Failure(*error_);
     if (is_at_end_) return std::nullopt;
 
-    const Duration remaining_time = deadline - std::chrono::steady_clock::now();
-    if (remaining_time < 1ms && !input_.is_regular_file()) return take_batch(find_timed_batch_size(), true);
-    const size_t old_size = buffer_.size();
-    const Result<bool> has_more = capture_failure([&] {
-      return !is_stop_requested_ && input_.append_bytes(buffer_, std::min(remaining_time, kStopCheckInterval));
-    });
-    is_at_end_ = !has_more || !*has_more;
-    array_splitter_.rewrite_suffix(buffer_, old_size, is_at_end_);
-    if (!has_more) {
-      error_ = has_more.get_error();
-      buffer_.resize(buffer_.rfind('\n') + 1);
+    const bool cuts_by_time = !input_.is_regular_file() && !are_cuts_repeatable_;
+    const Duration remaining_time = cuts_by_time ? deadline - std::chrono::steady_clock::now() : kStopCheckInterval;
+    if (remaining_time < 1ms) {
+      array_splitter_.flush_closed_array(buffer_);
+      return take_batch(find_timed_batch_size(), true);
+    }
+    try {
+      read_input(std::min(remaining_time, kStopCheckInterval));
+    } catch (const Failure& failure) {
+      is_at_end_ = true;
+      error_ = failure.get_error();
+      buffer_.resize(find_complete_size(buffer_));
       scanned_byte_count_ = 0;
     }
+  }
+}
+
+void BatchReader::read_input(Duration timeout) {
+  const bool is_stopped = is_stop_requested_;
+  std::string bytes;
+  is_at_end_ = is_stopped || !input_.append_bytes(bytes, timeout);
+  const size_t old_size = buffer_.size();
+  buffer_ += bytes;
+  try {
+    array_splitter_.rewrite_suffix(buffer_, old_size, is_at_end_);
+  } catch (const Failure& failure) {
+    throw_failure(ErrorCode::kBadRequest, "{}: {}", input_.get_name(), failure.get_error().message);
+  }
+  if (is_stopped && find_complete_size(buffer_) < buffer_.size()) {
+    throw_failure(ErrorCode::kInternal, "interrupted within a line of {}, which was not stored", input_.get_name());
   }
 }
 

@@ -3,11 +3,12 @@
 
 #include <atomic>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cli/input_stream.h"
-#include "cli/json_array_splitter.h"
 #include "common/result.h"
+#include "ingest/json_array_splitter.h"
 
 namespace wintrail {
 
@@ -16,6 +17,8 @@ struct LineBatch {
   uint64_t first_line_number = 1;
   // The batch was cut because a pipe was slow. Other cuts depend only on the input's bytes.
   bool is_cut_by_time = false;
+  // Set if the input ended after this batch: the total size of its batches. A longer input would be cut elsewhere.
+  std::optional<uint64_t> end_offset;
 };
 
 class BatchReader {
@@ -28,11 +31,19 @@ class BatchReader {
   // Returns std::nullopt at the end. From a pipe, it returns after about `timeout` with the complete lines so
   // far, which may be none. Throws Failure(kBadRequest), after it has returned the lines before the fault.
   std::optional<LineBatch> read_batch(Duration timeout);
-  // Makes read_batch, also one that is waiting on another thread, return what is buffered, then end.
+  // Repeats the batches of earlier runs, whose input ended at `end_offsets`: nothing is cut by time or by a fault.
+  void make_cuts_repeatable(std::set<uint64_t> end_offsets) {
+    are_cuts_repeatable_ = true;
+    end_offsets_ = std::move(end_offsets);
+  }
+  // Makes read_batch, also one that is waiting on another thread, return the buffered lines, then end. It fails instead
+  // of returning an incomplete line.
   void stop_reading() { is_stop_requested_ = true; }
   const InputStream& get_input() const { return input_; }
 
  private:
+  void read_input(Duration timeout);
+  size_t find_batch_size();
   size_t find_full_batch_size();
   size_t find_timed_batch_size();
   LineBatch take_batch(size_t byte_count, bool is_cut_by_time);
@@ -44,6 +55,9 @@ class BatchReader {
   // This prefix of buffer_ contains no newline.
   size_t scanned_byte_count_ = 0;
   uint64_t next_line_number_ = 1;
+  uint64_t taken_byte_count_ = 0;
+  bool are_cuts_repeatable_ = false;
+  std::set<uint64_t> end_offsets_;
   bool is_at_end_ = false;
   std::atomic<bool> is_stop_requested_ = false;
   // The previous timed cut left an unfinished object at the start of buffer_.

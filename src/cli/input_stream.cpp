@@ -11,6 +11,7 @@
 #include <span>
 
 #include "common/result.h"
+#include "ingest/decompressor.h"
 
 namespace wintrail {
 
@@ -28,8 +29,8 @@ class StreamDecompressor {
 namespace {
 
 constexpr size_t kChunkBytes = size_t{256} << 10;
-constexpr std::string_view kGzipMagic = "\x1f\x8b";
-constexpr std::string_view kZstdMagic = "\x28\xb5\x2f\xfd";
+// Covers the magic numbers at the start of a file.
+constexpr size_t kSignatureBytes = 10;
 
 class GzipDecompressor final : public StreamDecompressor {
  public:
@@ -104,9 +105,17 @@ bool InputStream::detect_format() {
   if (input_.starts_with("\xff\xfe") || input_.starts_with("\xfe\xff")) {
     throw_failure(ErrorCode::kBadRequest, "{} is UTF-16; convert it with `iconv -f UTF-16 -t UTF-8`", name_);
   }
-  if (input_.starts_with(kGzipMagic)) decompressor_ = std::make_unique<GzipDecompressor>();
-  if (input_.starts_with(kZstdMagic)) decompressor_ = std::make_unique<ZstdDecompressor>();
-  return is_at_end_ || input_.size() >= kZstdMagic.size() || input_.find('\n') != std::string::npos || decompressor_;
+  const Compression compression = detect_compression(input_);
+  if (compression == Compression::kGzip) decompressor_ = std::make_unique<GzipDecompressor>();
+  if (compression == Compression::kZstd) decompressor_ = std::make_unique<ZstdDecompressor>();
+  if (!decompressor_) refuse_binary_format(input_);
+  return is_at_end_ || input_.size() >= kSignatureBytes || input_.find('\n') != std::string::npos || decompressor_;
+}
+
+void InputStream::refuse_binary_format(std::string_view first_bytes) const {
+  if (const std::string_view format = find_binary_format(first_bytes); !format.empty()) {
+    throw_failure(ErrorCode::kBadRequest, "{} holds {} data; convert it to UTF-8 text first", name_, format);
+  }
 }
 
 bool InputStream::append_bytes(std::string& output, Duration timeout) {
@@ -131,6 +140,8 @@ bool InputStream::append_bytes(std::string& output, Duration timeout) {
   output.resize(old_size + (byte_count ? *byte_count : 0));
   if (!byte_count)
     throw_failure(ErrorCode::kBadRequest, "cannot decompress {}: {}", name_, byte_count.get_error().message);
+  if (*byte_count > 0 && !std::exchange(has_output_, true))
+    refuse_binary_format(std::string_view(output).substr(old_size));
   input_.erase(0, input_.size() - remainder.size());
   has_pending_output_ = *byte_count == kChunkBytes && !decompressor_->is_between_frames();
   return true;

@@ -30,6 +30,7 @@ class InputStream {
  private:
   void read_input(Duration timeout);
   bool detect_format();
+  void refuse_binary_format(std::string_view first_bytes) const;
 
   std::string name_;
   FileDescriptor descriptor_;
@@ -38,6 +39,7 @@ class InputStream {
   uint64_t read_byte_count_ = 0;
   bool is_at_end_ = false;
   bool is_format_known_ = false;
+  bool has_output_ = false;  // Of the decompressor.
   // The decompressor filled its output, so it may hold more without further input.
   bool has_pending_output_ = false;
   std::unique_ptr<StreamDecompressor> decompressor_;

@@ -7,7 +7,9 @@
 
 #include "cli/batch_reader.h"
 #include "cli/client_actions.h"
+#include "cli/resume_key.h"
 #include "common/units.h"
+#include "ingest/batch_decoder.h"
 #include "runtime/async.h"
 #include "server/positions.h"
 #include "server/responses.h"
@@ -24,6 +26,20 @@ bool contains_json_line(std::string_view body) {
   return (first != std::string_view::npos && body[first] == '{') || body.find("\n{") != std::string_view::npos;
 }
 
+// Decodes `body` as a node will. A body that a node will refuse counts as having no timestamps.
+bool has_timestamp_on_every_line(const std::string& body, const DecodeParameters& parameters) try {
+  const ShardRouter router(ClusterMap{.shards_per_group = 1, .shards = std::vector<ShardPlacement>(1)});
+  const int64_t now_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
+  InsertRequest request{.body = body, .parameters = {.timestamp_field = parameters.timestamp_field}};
+  bool has_arrival_time = false;
+  for (const DecodedPiece& piece : decode_batch(request, router, now_ns, BatchReader::kMaxLineBytes).pieces) {
+    visit_batch_rows(piece.rows, [&](const Row& row) { has_arrival_time |= row.timestamp_ns == now_ns; });
+  }
+  return !has_arrival_time;
+} catch (const Failure&) {
+  return false;
+}
+
 std::string compress_body(const std::string& body) {
   std::string compressed(ZSTD_compressBound(body.size()), '\0');
   compressed.resize(ZSTD_compress(compressed.data(), compressed.size(), body.data(), body.size(), 1));
@@ -35,15 +51,18 @@ class Uploader {
   Uploader(EventLoop& loop, const ConnectionOptions& connection, const InsertCommandOptions& options)
       : loop_(loop), client_(loop, connection), options_(options), start_time_(loop.get_time()), uploads_(loop) {
     if (options_.paths.empty()) options_.paths = {"-"};
-    if (options_.idempotency_key.empty()) {
-      options_.idempotency_key = fmt::format("{:016x}{:016x}", loop.draw_random(), loop.draw_random());
-    }
+    key_ = parse_resume_key(options_.idempotency_key);
+    if (key_.base.empty()) key_.base = fmt::format("{:016x}{:016x}", loop.draw_random(), loop.draw_random());
     for (const std::string& path : options_.paths) measure_input(path);
   }
 
   Task<> upload_inputs() {
-    for (size_t index = 0; index < options_.paths.size() && !error_ && !is_interrupted_; ++index) {
-      co_await upload_input(index);
+    for (size_t index = 0; index < options_.paths.size() && !error_; ++index) {
+      if (is_interrupted_) {
+        record_error(make_error(ErrorCode::kInternal, "interrupted before {} was read", options_.paths[index]));
+      } else {
+        co_await upload_input(index);
+      }
     }
     co_await limit_uploads(0);
     print_progress("");
@@ -53,7 +72,10 @@ class Uploader {
 
   // The first signal ends the input, so that `tail -f FILE | wintrail insert` loses nothing that it has read.
   void handle_interrupt() {
-    if (std::exchange(is_interrupted_, true)) std::quick_exit(128 + SIGINT);
+    if (std::exchange(is_interrupted_, true)) {
+      print_diagnostic(explain_error({ErrorCode::kInternal, "interrupted", /*is_outcome_unknown=*/true}).message);
+      std::quick_exit(128 + SIGINT);
+    }
     if (reader_ && !reader_->get_input().is_regular_file()) reader_->stop_reading();
   }
 
@@ -73,6 +95,7 @@ class Uploader {
         [&] { return std::make_shared<BatchReader>(options_.paths[input_index], options_.batch_bytes); });
     if (!opened) co_return record_error(opened.get_error());
     const std::shared_ptr<BatchReader> reader = reader_ = *opened;
+    if (!options_.idempotency_key.empty()) reader->make_cuts_repeatable(key_.end_offsets[input_index]);
     const uint64_t earlier_input_bytes = read_input_bytes_;
     const auto read_batch = [reader, timeout = options_.flush_interval] { return reader->read_batch(timeout); };
     while (!error_) {
@@ -86,11 +109,17 @@ class Uploader {
       if ((*batch)->body.empty()) continue;
 
       has_timed_cut_ |= (*batch)->is_cut_by_time;
-      // Plain text is ordered by its arrival time, so its batches must not overtake each other.
+      // Lines without a timestamp are ordered by their arrival time, so their batches must not overtake each other.
       const bool is_json = contains_json_line((*batch)->body);
-      co_await limit_uploads(is_json ? options_.concurrency - 1 : 0);
-      if (!error_)
-        uploads_.spawn_task(upload_batch(input_index, reader->get_input().get_name(), std::move(**batch), is_json));
+      bool is_concurrent = false;
+      if (is_json && upload_count_ > 0) {
+        const auto check_timestamps = std::bind_front(has_timestamp_on_every_line, (*batch)->body, options_.decoding);
+        is_concurrent = *co_await run_work(loop_, WorkClass::kDecode, check_timestamps);
+      }
+      co_await limit_uploads(is_concurrent ? options_.concurrency - 1 : 0);
+      if (error_) co_return;
+      if (const std::optional<uint64_t> offset = (*batch)->end_offset) key_.end_offsets[input_index].insert(*offset);
+      uploads_.spawn_task(upload_batch(input_index, reader->get_input().get_name(), std::move(**batch), is_json));
     }
   }
 
@@ -108,8 +137,8 @@ class Uploader {
                           {"message_field", decoding.message_field}};
     std::erase_if(request.parameters, [](const auto& parameter) { return parameter.second.empty(); });
     request.headers = {{"content-type", is_json ? "application/x-ndjson" : "text/plain"},
-                       {"idempotency-key", fmt::format("{}/{}/{}", escape_control_characters(options_.idempotency_key),
-                                                       input_index, first_line_number)}};
+                       {"idempotency-key",
+                        fmt::format("{}/{}/{}", escape_control_characters(key_.base), input_index, first_line_number)}};
     return request;
   }
 
@@ -198,13 +227,14 @@ class Uploader {
     if (has_timed_cut_) return error;
     error.message +=
         fmt::format(" To resume without duplicates, repeat the command within an hour with --idempotency-key {}",
-                    options_.idempotency_key);
+                    format_resume_key(key_));
     return error;
   }
 
   EventLoop& loop_;
   ApiClient client_;
   InsertCommandOptions options_;
+  ResumeKey key_;
   TimePoint start_time_;
   std::shared_ptr<BatchReader> reader_;  // Of the current input.
   uint64_t total_input_bytes_ = 0;

@@ -49,8 +49,47 @@ bool has_zlib_header(std::string_view body) {
 Compression detect_compression(std::string_view body) {
   if (body.starts_with("\x1f\x8b\x08")) return Compression::kGzip;
   if (body.starts_with(kSnappyStreamHeader)) return Compression::kSnappy;
+  // zstd and lz4 share skippable frames: a magic number, a size, and that many bytes.
+  bool has_skippable_frame = false;
+  while (body.size() >= 8 && (load_uint32(body.begin()) & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START) {
+    has_skippable_frame = true;
+    body.remove_prefix(std::min(body.size(), size_t{8} + load_uint32(body.begin() + 4)));
+  }
   if (body.starts_with("\x04\x22\x4d\x18")) return Compression::kLz4;
-  return body.starts_with("\x28\xb5\x2f\xfd") ? Compression::kZstd : Compression::kNone;
+  return has_skippable_frame || body.starts_with("\x28\xb5\x2f\xfd") ? Compression::kZstd : Compression::kNone;
+}
+
+std::string_view find_binary_format(std::string_view bytes) {
+  using namespace std::string_view_literals;
+  struct Signature {
+    std::string_view name;
+    std::string_view magic;
+    size_t offset = 0;
+  };
+  static constexpr auto kSignatures = std::to_array<Signature>({{"xz", "\xfd\x37zXZ"},
+                                                                {"lzma", "\x5d\0\0"sv},
+                                                                {"lzip", "LZIP\x01"},
+                                                                {"lzop", "\x89LZO"},
+                                                                {"bzip2", "1AY&SY", 4},
+                                                                {"zip", "PK\x03\x04"},
+                                                                {"7z", "7z\xbc\xaf"},
+                                                                {"compress", "\x1f\x9d"},
+                                                                {"zlib", "\x78\x9c"},
+                                                                {"legacy lz4", "\x02\x21\x4c\x18"},
+                                                                {"tar", "\0ustar"sv, 256},
+                                                                {"systemd journal", "LPKSHHRH"},
+                                                                {"UTF-16", "\xff\xfe"},
+                                                                {"UTF-16", "\xfe\xff"},
+                                                                {"UTF-32", "\0\0\xfe\xff"sv}});
+  // Indexed by Compression.
+  static constexpr auto kCompressionNames =
+      std::to_array<std::string_view>({"", "gzip", "deflate", "zstd", "snappy", "lz4"});
+  const Compression compression = detect_compression(bytes);
+  if (compression != Compression::kNone) return kCompressionNames[static_cast<size_t>(compression)];
+  for (const auto& [name, magic, offset] : kSignatures) {
+    if (bytes.size() > offset && bytes.substr(offset).starts_with(magic)) return name;
+  }
+  return {};
 }
 
 uint64_t estimate_decompressed_size(std::string_view body, Compression compression) {

@@ -56,6 +56,18 @@ bool is_major_piece(const DecodedPiece& piece, uint64_t batch_row_bytes) {
   return 4 * piece.rows.size() >= batch_row_bytes;
 }
 
+uint64_t measure_bulk_report(const DecodeReport& report) {
+  uint64_t byte_count = report.bulk_items.capacity() + (report.bulk_indexes.capacity() * sizeof(BulkIndexRun));
+  for (const BulkIndexRun& run : report.bulk_indexes) byte_count += run.index.size();
+  return byte_count;
+}
+
+// Shares the budget, because a response may outlive the gateway.
+struct ReportReservation {
+  std::shared_ptr<FairBudget> budget;
+  FairBudget::Reservation reservation;
+};
+
 Error make_overload_error(std::string_view buffer_name) {
   return make_error(ErrorCode::kOverloaded, "this node's buffer for {} is full, or this sender has used up its share",
                     buffer_name);
@@ -78,6 +90,7 @@ class IngestGateway::Pipeline {
         max_request_bytes_(options.max_request_bytes),
         body_budget_(options.buffer_bytes / 2),
         piece_budget_(options.buffer_bytes / 2),
+        report_budget_(std::make_shared<FairBudget>(options.buffer_bytes / 4)),
         credits_(runtime_),
         decoder_(runtime_, options.decode, options.max_request_bytes),
         sender_(environment, options.part_interval, options.request_timeout),
@@ -176,10 +189,17 @@ class IngestGateway::Pipeline {
                                                                   body_bytes, std::move(body_reservation));
     if (!batch) co_return batch.get_error();
 
-    BatchKeyLease key_lease(key_pool_, batch->content_hash, batch->identifies_retry);
-    const BatchKey key = key_lease.get_key();
+    std::shared_ptr<ReportReservation> report_reservation;
+    if (const uint64_t report_bytes = measure_bulk_report(batch->report); report_bytes > kRequestOverheadBytes) {
+      report_reservation = std::make_shared<ReportReservation>(
+          ReportReservation{report_budget_, report_budget_->reserve_bytes(flow.get_hash(), report_bytes)});
+      if (!report_reservation->reservation) co_return make_overload_error("unread bulk responses");
+    }
+
     uint64_t row_bytes = 0;
     for (const DecodedPiece& piece : batch->pieces) row_bytes += piece.rows.size();
+    BatchKeyLease key_lease(key_pool_, batch->content_hash, batch->identifies_retry);
+    const BatchKey key = key_lease.get_key();
     FairBudget::Reservation reservation = reserve_pieces(*batch, row_bytes, key, sender_service_hash.get());
     if (!reservation) co_return make_overload_error("decoded lines");
     traffic_.record_samples(batch->sampled_service_hashes, kTrafficSampleBytes);
@@ -190,7 +210,9 @@ class IngestGateway::Pipeline {
          [&](Duration transit_time) { credits_.redeem_credit(std::move(credit), transit_time); }});
     if (!receipt) co_return receipt.get_error();
     key_lease.mark_acknowledged();
-    co_return record_success(format, std::move(*batch), std::move(*receipt));
+    InsertResult result = record_success(format, std::move(*batch), std::move(*receipt));
+    result.report_reservation = std::move(report_reservation);
+    co_return result;
   }
 
   // How long a request waits for credit before it is refused. A refused body is uploaded again, often at once, so the
@@ -257,6 +279,7 @@ class IngestGateway::Pipeline {
   // These outlive decoder_ and sender_, which hold reservations.
   FairBudget body_budget_;
   FairBudget piece_budget_;
+  std::shared_ptr<FairBudget> report_budget_;
   ClientCredits credits_;
   DecodeQueue decoder_;
   PieceSender sender_;

@@ -102,6 +102,8 @@ struct InsertResult {
   DecodeReport report;
   uint64_t deduplicated_line_count = 0;
   Positions positions;
+  // Charges a large report to the gateway's memory for as long as a response needs it. May be null.
+  std::shared_ptr<void> report_reservation;
 };
 
 }  // namespace wintrail

@@ -74,18 +74,20 @@ bool JsonCursor::index_text(std::string_view text) {
   end_token_ = token_ + (is_indexed ? parser->n_structural_indexes : 0);
   text_ = next_backslash_ = text.data();
   depth_ = 0;
+  max_depth_ = kMaxDepth;
   error_ = JsonError::kNone;
   if (!is_indexed) set_error();
   return is_indexed;
 }
 
-void JsonCursor::read_document(std::string_view body, const std::function<void()>& read_root) {
+void JsonCursor::read_document(std::string_view body, const std::function<void()>& read_root, int max_depth) {
   if (body.starts_with(kByteOrderMark)) body.remove_prefix(kByteOrderMark.size());
   std::string repaired_body;
   if (!index_text(body) && !is_valid_utf8(body)) {
     repaired_body = repair_utf8(body, kBodyPadding);
     index_text(repaired_body);
   }
+  max_depth_ = max_depth;
   read_root();
   if (!is_at_end()) set_error();
   if (error_ == JsonError::kNone) return;
@@ -97,7 +99,7 @@ void JsonCursor::throw_missing_member(std::string_view name) const {
 }
 
 std::string JsonCursor::describe_error() const {
-  return error_ == JsonError::kTooDeep ? fmt::format("JSON nested deeper than {} levels", kMaxDepth) : "invalid JSON";
+  return error_ == JsonError::kTooDeep ? fmt::format("JSON nested deeper than {} levels", max_depth_) : "invalid JSON";
 }
 
 void JsonCursor::set_error(JsonError error) {

@@ -34,7 +34,7 @@ class JsonCursor {
 
   // Calls `read_root` on a body that is one JSON document, after repairing any invalid UTF-8. Throws
   // Failure(kBadRequest) unless it reads the whole body without an error.
-  void read_document(std::string_view body, const std::function<void()>& read_root);
+  void read_document(std::string_view body, const std::function<void()>& read_root, int max_depth = kMaxDepth);
 
   // Whether NaN and Infinity, which Python and other languages write into JSON, are read as strings or are errors.
   void reset_non_finite_numbers(bool are_accepted) {
@@ -197,7 +197,7 @@ class JsonCursor {
 
   template <class Visitor>
   void visit_container(char opening, char closing, Visitor visit) {
-    if (depth_ == kMaxDepth) return set_error(JsonError::kTooDeep);
+    if (depth_ == max_depth_) return set_error(JsonError::kTooDeep);
     if (!consume_character(opening)) return set_error();
     if (peek_character() == closing) [[unlikely]]
       return void(++token_);
@@ -224,6 +224,7 @@ class JsonCursor {
   // No string that is yet to be read has a backslash before this address.
   const char* next_backslash_ = nullptr;
   int depth_ = 0;
+  int max_depth_ = kMaxDepth;
   JsonError error_ = JsonError::kNone;
   bool accepts_non_finite_numbers_ = false;
   bool has_read_non_finite_number_ = false;

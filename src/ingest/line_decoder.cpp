@@ -1,5 +1,8 @@
+#include "http/http.h"
 #include "ingest/decoders.h"
+#include "ingest/decompressor.h"
 #include "ingest/event_mapper.h"
+#include "ingest/json_array_splitter.h"
 #include "ingest/line_reader.h"
 #include "ingest/text.h"
 
@@ -37,6 +40,19 @@ bool decode_event_array(std::string_view body, EventMapper& mapper, DecodeContex
   return true;
 }
 
+// Returns padded lines, or std::nullopt if `body` is not an array of objects.
+std::optional<std::string> split_array(std::string_view body) {
+  const size_t start =
+      body.find_first_not_of(kWhitespace, body.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  if (start == std::string_view::npos || body[start] != '[') return std::nullopt;
+  std::string lines(body);
+  JsonArraySplitter splitter;
+  splitter.rewrite_suffix(lines, 0, /*is_at_end=*/true);
+  if (!splitter.has_split_array()) return std::nullopt;
+  lines.reserve(lines.size() + kBodyPadding);
+  return lines;
+}
+
 }  // namespace
 
 void decode_lines(std::string_view body, const DecodeParameters& parameters, bool expects_json,
@@ -44,8 +60,14 @@ void decode_lines(std::string_view body, const DecodeParameters& parameters, boo
   if (body.starts_with("\xff\xfe") || body.starts_with("\xfe\xff")) {
     throw_failure(ErrorCode::kBadRequest, "line 1 starts with a UTF-16 byte-order mark; convert the text to UTF-8");
   }
+  if (const std::string_view format = find_binary_format(body); !format.empty()) {
+    throw_failure(ErrorCode::kBadRequest, "the request body holds {} data; convert it to UTF-8 text first", format);
+  }
   EventMapper mapper(parameters, context.sink);
   if (expects_json && decode_event_array(body, mapper, context)) return;
+  // An array with an irregular element is read as NDJSON, so that the other elements are not affected.
+  const std::optional<std::string> array_lines = expects_json ? split_array(body) : std::nullopt;
+  if (array_lines) body = *array_lines;
   FieldList& event = context.row_fields;
   LineReader reader(body, context.cursor, context.sink);
   CanonicalLineEncoder encoder(reader, context.sink, context.canonical_buffers);

@@ -60,11 +60,15 @@ bool LineReader::advance_line() {
   } while (content_.empty());
   if (!is_chunk_valid_utf8_ && !is_valid_utf8(line_)) {
     repaired_line_ = repair_utf8(line_, kBodyPadding);
-    line_ = repaired_line_;
-    content_ = strip_leading_whitespace(line_);
-    sink_.add_warning(line_number_, [] { return "invalid UTF-8: each invalid byte is stored as U+FFFD"; });
+    use_repaired_line();
   }
   return true;
+}
+
+void LineReader::use_repaired_line() {
+  line_ = repaired_line_;
+  content_ = strip_leading_whitespace(line_);
+  sink_.add_warning(line_number_, [] { return "invalid UTF-8: each invalid byte is stored as U+FFFD"; });
 }
 
 bool LineReader::read_object(FieldList& event) {
@@ -89,10 +93,13 @@ bool LineReader::read_multiline_object(FieldList& event) {
                               : find_character(remainder.data() + closing_offset + 1, end_, '\n');
   if (closing_offset == std::string_view::npos) return false;
   const std::string_view text(line_.begin(), multiline_search_end_);
-  if (!read_indexed_object(event, text)) return false;
+  const bool is_valid = is_valid_utf8(text);
+  if (!is_valid) repaired_line_ = repair_utf8(text, kBodyPadding);
+  if (!read_indexed_object(event, is_valid ? text : repaired_line_)) return false;
   next_line_number_ += std::ranges::count(text, '\n');
   next_ = text.end() == end_ ? end_ : text.end() + 1;
   line_ = content_ = text;
+  if (!is_valid) use_repaired_line();
   return true;
 }
 

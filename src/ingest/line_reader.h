@@ -41,6 +41,7 @@ class LineReader {
 
  private:
   void start_chunk();
+  void use_repaired_line();
   bool read_indexed_object(FieldList& event, std::string_view text);
 
   JsonCursor& cursor_;

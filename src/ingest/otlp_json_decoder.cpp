@@ -26,6 +26,7 @@ class JsonDecoder {
  public:
   JsonDecoder(const DecodeParameters& parameters, DecodeContext& context)
       : writer_(parameters, context),
+        containers_(context.sink),
         cursor_(context.cursor),
         shared_(context.shared_fields),
         attributes_(context.row_fields) {}
@@ -202,11 +203,14 @@ class JsonDecoder {
 }  // namespace
 
 void decode_otlp_json(std::string_view body, const DecodeParameters& parameters, DecodeContext& context) {
+  // Each map of a value takes four levels of JSON.
+  constexpr int kMaxDepth = JsonCursor::kMaxDepth + (4 * ContainerBuilder::kMaxValueDepth);
   if (body.empty()) return;
   JsonDecoder decoder(parameters, context);
   TextArena arena;
   context.cursor.read_document(
-      body, [&] { context.cursor.visit_required_list("resourceLogs", arena, [&] { decoder.read_resource_logs(); }); });
+      body, [&] { context.cursor.visit_required_list("resourceLogs", arena, [&] { decoder.read_resource_logs(); }); },
+      kMaxDepth);
 }
 
 }  // namespace wintrail

@@ -65,7 +65,10 @@ std::string_view convert_to_hex(std::string_view bytes, TextArena& arena) {
 class ProtobufDecoder {
  public:
   ProtobufDecoder(const DecodeParameters& parameters, DecodeContext& context)
-      : writer_(parameters, context), shared_(context.shared_fields), attributes_(context.row_fields) {}
+      : writer_(parameters, context),
+        containers_(context.sink),
+        shared_(context.shared_fields),
+        attributes_(context.row_fields) {}
 
   void read_resource_logs(std::string_view message) {
     shared_.clear_fields();

@@ -11,7 +11,6 @@ namespace wintrail {
 namespace {
 
 constexpr uint64_t kSeveritiesPerLevel = 4;
-constexpr size_t kMaxValueDepth = 32;
 
 struct AttributeName {
   std::string_view name;
@@ -59,14 +58,25 @@ void ContainerBuilder::start_container(bool is_map) {
   open_containers_.emplace_back(is_map ? "{" : "[");
 }
 
+// An escape takes up to six bytes for one, so the size is checked as the text grows.
+void ContainerBuilder::append_string(std::string& text, std::string_view content) const {
+  constexpr size_t kStepBytes = 64 << 10;
+  text += '"';
+  for (size_t offset = 0; offset < content.size(); offset += kStepBytes) {
+    append_json_escaped(text, content.substr(offset, kStepBytes));
+    sink_.check_expansion(text.size());
+  }
+  text += '"';
+}
+
 void ContainerBuilder::add_element(std::string_view key, const AnyValue& value) {
   std::string& text = open_containers_.back();
   if (text.size() > 1) text += ',';
   if (text[0] == '{') {
-    append_json_string(text, key);
+    append_string(text, key);
     text += ':';
   }
-  value.type == FieldType::kString ? append_json_string(text, value.text) : void(text += value.text);
+  value.type == FieldType::kString ? append_string(text, value.text) : void(text += value.text);
 }
 
 AnyValue ContainerBuilder::finish_container(TextArena& arena) {

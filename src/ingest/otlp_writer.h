@@ -15,6 +15,11 @@ struct AnyValue {
 // Builds the JSON text of nested arrays and maps.
 class ContainerBuilder {
  public:
+  static constexpr size_t kMaxValueDepth = 32;
+
+  // `sink` limits the size of the text.
+  explicit ContainerBuilder(const RowSink& sink) : sink_(sink) {}
+
   // Throws Failure(kBadRequest) beyond the nesting limit, which is low because each level copies the text below it.
   void start_container(bool is_map);
   // An array ignores `key`.
@@ -23,6 +28,9 @@ class ContainerBuilder {
   AnyValue finish_container(TextArena& arena);
 
  private:
+  void append_string(std::string& text, std::string_view content) const;
+
+  const RowSink& sink_;
   std::vector<std::string> open_containers_;
   std::string finished_container_;
 };
@@ -48,6 +56,8 @@ class OtlpWriter {
   void start_resource();
   // Removes the previous scope's fields from shared_fields, so that the next one can add its own.
   void clear_scope() {
+    // Their text stays until the next resource, even if no row has used it.
+    context_.sink.check_expansion(context_.shared_fields.arena.get_used_bytes());
     context_.shared_fields.fields.resize(resource_field_count_);
     has_stream_ = false;
   }

@@ -109,6 +109,7 @@ void RowSink::add_alias_rows(std::string_view label_value, std::string_view serv
   const uint32_t service_group = router_->select_group(write_service_key(service));
   add_to_group(label_group);
   if (service_group != label_group) add_to_group(service_group);
+  check_expansion(builder_.get_byte_count());
 }
 
 template <class RowAdder>
@@ -133,7 +134,11 @@ template <class RowAdder>
 
   // Shared labels and parent paths are repeated in every row, so rows can be far larger than their body.
   encoded_bytes_ = builder_.get_byte_count();
-  if (encoded_bytes_ > max_encoded_bytes_ || path_bytes_ > kPathBytesPerEncodedByte * max_encoded_bytes_) {
+  check_expansion(std::max(encoded_bytes_, path_bytes_ / kPathBytesPerEncodedByte));
+}
+
+void RowSink::check_expansion(uint64_t byte_count) const {
+  if (byte_count > max_encoded_bytes_) {
     throw_failure(ErrorCode::kTooLarge, "the request expands to more than {} bytes of rows; send smaller batches",
                   max_encoded_bytes_);
   }

@@ -64,6 +64,8 @@ class RowSink {
     if (++report_.warning_count > DecodeReport::kMaxWarningCount) return;
     report_.warnings.push_back({line_number, make_message()});
   }
+  // Throws Failure(kTooLarge) if `byte_count` bytes of decoded text exceed the limit of the rows.
+  void check_expansion(uint64_t byte_count) const;
   DecodeReport& get_report() { return report_; }
   uint64_t get_encoded_bytes() const { return encoded_bytes_; }
 

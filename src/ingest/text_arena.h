@@ -50,10 +50,13 @@ class TextArena {
     return store_text(std::string_view(text.data(), text.size()));
   }
 
+  size_t get_used_bytes() const { return earlier_block_bytes_ + block_size_ - (end_ - next_); }
+
   // Keeps the newest block, which is the largest.
   void clear_text() {
     if (blocks_.size() > 1) blocks_.erase(blocks_.begin(), blocks_.end() - 1);
     next_ = end_ - block_size_;
+    earlier_block_bytes_ = 0;
   }
 
  private:
@@ -85,6 +88,7 @@ class TextArena {
   }
 
   [[gnu::noinline]] void add_block(size_t byte_count) {
+    earlier_block_bytes_ = get_used_bytes();
     block_size_ = std::max({kMinBlockSize, byte_count, 2 * block_size_});
     next_ = blocks_.emplace_back(std::make_unique_for_overwrite<char[]>(block_size_ + kPaddingBytes)).get();
     end_ = next_ + block_size_;
@@ -92,6 +96,7 @@ class TextArena {
 
   std::vector<std::unique_ptr<char[]>> blocks_;
   size_t block_size_ = 0;
+  size_t earlier_block_bytes_ = 0;  // The text in all blocks but the newest.
   char* next_ = nullptr;
   char* end_ = nullptr;
 };

@@ -28,37 +28,61 @@ std::string format_index_member(std::string_view index) {
   return fmt::format(R"({{"_index":{},)", name.size() <= kMaxQuotedBytes ? name : R"("")");
 }
 
-// Vector and Fluent Bit search the response for text, so it must be compact and in this order.
-std::string format_bulk_response(const DecodeReport& report) {
-  const std::vector<BulkItem>& items = report.bulk_items;
-  static constexpr std::array<std::string_view, 4> kItemPrefixes = {R"({"index":)", R"({"create":)", R"({"update":)",
-                                                                    R"({"delete":)"};
-  static constexpr std::string_view kStored = R"("status":201}},)";
-  static constexpr std::string_view kRejected =
-      R"("status":400,"error":{"type":"illegal_argument_exception","reason":"stored lines are immutable"}}},)";
-  std::string body = fmt::format(R"({{"took":0,"errors":{},"items":[)", std::ranges::any_of(items, is_rejected));
-  std::span remaining_items(items);
-  for (const BulkIndexRun& run : report.bulk_indexes) {
-    const std::string index_member = format_index_member(run.index);
-    for (const BulkItem item : remaining_items.first(run.item_count)) {
-      body.append(kItemPrefixes[static_cast<size_t>(item)])
-          .append(index_member)
+// A response can be far larger than its request, so it is formatted as the client reads it. Vector and Fluent Bit
+// search it for text, so it must be compact and in this order.
+class BulkResponseProducer final : public HttpBodyProducer {
+ public:
+  explicit BulkResponseProducer(InsertResult result) : result_(std::move(result)) {}
+
+  Task<Result<std::string>> produce_chunk() override { co_return is_finished() ? std::string() : format_chunk(); }
+  bool is_finished() const { return item_index_ == result_.report.bulk_items.size(); }
+
+  std::string format_chunk() {
+    static constexpr size_t kChunkBytes = 64 << 10;
+    static constexpr std::array<std::string_view, 4> kItemPrefixes = {R"({"index":)", R"({"create":)", R"({"update":)",
+                                                                      R"({"delete":)"};
+    static constexpr std::string_view kStored = R"("status":201}})";
+    static constexpr std::string_view kRejected =
+        R"("status":400,"error":{"type":"illegal_argument_exception","reason":"stored lines are immutable"}}})";
+    const std::vector<BulkItem>& items = result_.report.bulk_items;
+    std::string chunk;
+    if (item_index_ == 0)
+      chunk = fmt::format(R"({{"took":0,"errors":{},"items":[)", std::ranges::any_of(items, is_rejected));
+    for (; !is_finished() && chunk.size() < kChunkBytes; ++item_index_) {
+      if (item_index_ == run_end_) {
+        const BulkIndexRun& run = result_.report.bulk_indexes[next_run_index_++];
+        index_member_ = format_index_member(run.index);
+        run_end_ += run.item_count;
+      }
+      const BulkItem item = items[item_index_];
+      if (item_index_ > 0) chunk += ',';
+      chunk.append(kItemPrefixes[static_cast<size_t>(item)])
+          .append(index_member_)
           .append(is_rejected(item) ? kRejected : kStored);
     }
-    remaining_items = remaining_items.subspan(run.item_count);
+    if (is_finished()) chunk += "]}";
+    return chunk;
   }
-  if (!items.empty()) body.pop_back();
-  return std::move(body.append("]}"));
-}
+
+ private:
+  InsertResult result_;
+  size_t item_index_ = 0;
+  size_t next_run_index_ = 0;
+  size_t run_end_ = 0;  // The index of the first item after the current run.
+  std::string index_member_;
+};
 
 Task<HttpResponse> serve_bulk(IngestGateway& gateway, HttpRequest request) {
   const std::string_view first_segment = std::string_view(request.path).substr(1, request.path.find('/', 1) - 1);
-  const Result<InsertResult> result = co_await insert_http_body(gateway, request, BodyFormat::kElasticsearchBulk,
-                                                                first_segment == "_bulk" ? "" : first_segment);
+  Result<InsertResult> result = co_await insert_http_body(gateway, request, BodyFormat::kElasticsearchBulk,
+                                                          first_segment == "_bulk" ? "" : first_segment);
   // The whole request fails, because most shippers do not resend single items.
   if (!result) co_return add_product_header(make_insert_error_response(result.get_error()));
-  HttpResponse response = make_json_text_response(format_bulk_response(result->report));
+  HttpResponse response = make_json_text_response("");
   add_positions_header(response, result->positions);
+  auto producer = std::make_shared<BulkResponseProducer>(std::move(*result));
+  response.body = producer->format_chunk();
+  if (!producer->is_finished()) response.body_producer = std::move(producer);
   co_return add_product_header(std::move(response));
 }
 

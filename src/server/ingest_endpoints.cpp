@@ -12,32 +12,44 @@ namespace wintrail {
 namespace {
 
 constexpr std::string_view kProtobufType = "application/x-protobuf";
+// Fluent Bit resends a batch whose response, with its headers, exceeds 4 KiB.
+constexpr size_t kMaxWarningBytes = 2048;
+constexpr size_t kMaxFluentBitPositionsBytes = 1024;
 
 HttpResponse add_positions(HttpResponse response, const InsertResult& result) {
   add_positions_header(response, result.positions);
   return response;
 }
 
+// The positions are in a header and in the body.
+size_t estimate_positions_bytes(const Positions& positions) { return 2 * format_positions_json(positions).size(); }
+
 std::string format_insert_result(const InsertResult& result) {
   const DecodeReport& report = result.report;
   std::string body = fmt::format(R"({{"accepted":{},"deduplicated":{},"warnings":[)", report.line_count,
                                  result.deduplicated_line_count);
+  uint64_t listed_count = 0;
   for (const LineWarning& warning : report.warnings) {
-    body += fmt::format(R"({}{{"line":{},"message":)", body.back() == '[' ? "" : ",", warning.line_number);
-    append_json_string(body, fmt::format("line {}: {}", warning.line_number, warning.message));
-    body += '}';
+    std::string member = fmt::format(R"({}{{"line":{},"message":)", listed_count == 0 ? "" : ",", warning.line_number);
+    append_json_string(member, fmt::format("line {}: {}", warning.line_number, warning.message));
+    if (body.size() + member.size() > kMaxWarningBytes) break;
+    body += member + '}';
+    ++listed_count;
   }
   body += ']';
-  if (report.warning_count > report.warnings.size()) {
-    body += fmt::format(R"(,"omitted_warnings":{})", report.warning_count - report.warnings.size());
+  if (report.warning_count > listed_count) {
+    body += fmt::format(R"(,"omitted_warnings":{})", report.warning_count - listed_count);
   }
   return body.append(R"(,"positions":)").append(format_positions_json(result.positions)).append("}\n");
 }
 
 Task<HttpResponse> serve_insert(IngestGateway& gateway, HttpRequest request) {
   const BodyFormat format = has_content_type(request, "text/plain") ? BodyFormat::kText : BodyFormat::kLines;
-  const Result<InsertResult> result = co_await insert_http_body(gateway, request, format);
+  const bool is_fluent_bit = request.find_header("user-agent").value_or("").starts_with("Fluent-Bit");
+  Result<InsertResult> result = co_await insert_http_body(gateway, request, format);
   if (!result) co_return make_insert_error_response(result.get_error());
+  if (is_fluent_bit && estimate_positions_bytes(result->positions) > kMaxFluentBitPositionsBytes)
+    result->positions.clear();
   co_return add_positions(make_json_text_response(format_insert_result(*result)), *result);
 }
 

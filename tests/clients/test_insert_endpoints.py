@@ -118,12 +118,12 @@ def test_each_bulk_item_names_its_index(cluster):
     assert [result["_index"] for item in items for result in item.values()] == ["a", "a", 'b"', "c"]
 
 
-def test_single_documents_are_stored_and_an_id_identifies_a_retry(cluster):
+def test_single_documents_are_stored_even_if_an_indexed_id_repeats(cluster):
     for method, path in [("POST", "/single/_doc"), ("PUT", "/single/_doc/1"), ("PUT", "/single/_create/2")] * 2:
         response = cluster.send_request(method, path, json.dumps({"message": "a", "b": {"c": 1}}, indent=1))
         assert (response.status, response.parse_json()["result"]) == (201, "created")
     assert [(line.get("_id"), line["b"]) for line in cluster.export_lines("single")] == [
-        (document_id, {"c": 1}) for document_id in (None, "1", "2", None)]
+        (document_id, {"c": 1}) for document_id in (None, "1", "2", None, "1")]
 
 
 def test_logstash_sets_up_index_lifecycle_management(cluster):

@@ -44,6 +44,36 @@ void clear_if_any_empty(IdTokenSets& alternatives) {
   if (std::ranges::any_of(alternatives, &std::vector<std::string>::empty)) alternatives.clear();
 }
 
+// An array field is stored as JSON text, in which these characters are escaped by these letters.
+constexpr std::string_view kEscapedCharacters = "\n\r\t\b\f\"\\";
+constexpr std::string_view kEscapeLetters = "nrtbf\"\\";
+
+// Leaves \u escapes, because each of them would need its own lookup in add_escaped_id_tokens.
+std::string decode_letter_escapes(std::string_view json_text) {
+  std::string text;
+  for (size_t offset = 0; offset < json_text.size(); ++offset) {
+    const bool is_escape = json_text[offset] == '\\' && offset + 1 < json_text.size() && json_text[offset + 1] != 'u';
+    const size_t index = is_escape ? kEscapeLetters.find(json_text[++offset]) : std::string_view::npos;
+    text += index == std::string_view::npos ? json_text[offset] : kEscapedCharacters[index];
+  }
+  return text;
+}
+
+bool has_escaped_character(const RequiredLiteral& literal) {
+  return literal.text.find_first_of(kEscapedCharacters) != std::string::npos;
+}
+
+// Adds the token sets of `branch` for a search in JSON text, where an escape's letter is indexed with the next word.
+void add_escaped_id_tokens(RegexBranch branch, IdTokenSets& sets) {
+  std::erase_if(branch.literals, has_escaped_character);
+  const std::vector<std::string> tokens = find_branch_id_tokens(branch);
+  for (RequiredLiteral& literal : branch.literals) literal.starts_at_boundary = false;
+  sets.push_back(find_branch_id_tokens(branch));
+  if (!sets.back().empty() || tokens.empty()) return;
+  sets.back() = tokens;
+  for (const char letter : kEscapeLetters.substr(0, kEscapeLetters.find('"'))) sets.push_back({letter + tokens[0]});
+}
+
 }  // namespace
 
 std::shared_ptr<const RE2> RegexCompiler::compile_regex(const std::string& expression, bool dot_matches_newline) {
@@ -193,7 +223,14 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
     if (branches.empty()) branches.push_back({.is_plain_text = false});
     is_substring_search_ &= std::ranges::all_of(branches, &RegexBranch::is_plain_text);
     std::ranges::transform(branches, std::back_inserter(substrings_), get_longest_literal);
-    std::ranges::transform(branches, std::back_inserter(id_token_sets_), find_branch_id_tokens);
+    for (const RegexBranch& branch : branches) {
+      searches_fields_ ? add_escaped_id_tokens(branch, id_token_sets_)
+                       : id_token_sets_.push_back(find_branch_id_tokens(branch));
+    }
+  }
+  if (searches_fields_ && std::ranges::any_of(substrings_, has_escaped_character)) {
+    is_substring_search_ = false;
+    substrings_.push_back({"\\"});
   }
   if (!address_ranges_.empty()) {
     is_substring_search_ = false;
@@ -217,9 +254,14 @@ bool MessagePredicate::is_found_in(std::string_view text) const {
 
 bool MessagePredicate::matches_line(const LogLine& line) const {
   if (!searches_fields_) return matches_message(line.get_message());
-  return is_negated_ !=
-         (is_found_in(line.is_message_derived() ? "" : line.get_message()) ||
-          std::ranges::any_of(line.get_fields(), [&](const Field& field) { return is_found_in(field.value); }));
+  const auto matches_field = [&](const Field& field) {
+    // A substring search is decided on the stored text by the column scan, so it must not differ here.
+    const bool needs_decoding =
+        !is_substring_search_ && field.type == FieldType::kJson && field.value.find('\\') != std::string_view::npos;
+    return needs_decoding ? is_found_in(decode_letter_escapes(field.value)) : is_found_in(field.value);
+  };
+  return is_negated_ != (is_found_in(line.is_message_derived() ? "" : line.get_message()) ||
+                         std::ranges::any_of(line.get_fields(), matches_field));
 }
 
 }  // namespace wintrail

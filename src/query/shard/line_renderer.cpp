@@ -69,7 +69,9 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
     auto* const built_in =
         std::ranges::find(built_ins, field.path == kDetectedLevelLabel ? "" : resolve_label_alias(label.name),
                           [](const auto& member) { return member.first; });
-    if (is_stored && built_in != built_ins.end() && built_in->second == field.value) continue;
+    const bool is_alias_field =
+        label.origin == Origin::kField && built_in != built_ins.end() && built_in->first != field.path;
+    if (is_stored && !is_alias_field && built_in != built_ins.end() && built_in->second == field.value) continue;
     if (!is_stored && (label.name == kServiceLabel || label.name == kLevelLabel)) {
       built_in->second = label.value;
       continue;

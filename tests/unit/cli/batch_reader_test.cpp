@@ -98,6 +98,29 @@ TEST(BatchReaderTest, SlowPipeYieldsCompleteLinesWithoutWaitingForMore) {
   EXPECT_EQ(read_all_batches(reader), "two");
 }
 
+TEST(BatchReaderTest, SlowPipeHoldsAnUnfinishedObject) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  const FileDescriptor read_end(descriptors[0]);
+  const FileDescriptor write_end(descriptors[1]);
+  BatchReader reader(get_descriptor_path(read_end), 1000);
+  write_bytes(write_end, "{\n  \"a\": 1\n");
+  for (int cut = 0; cut < 5; ++cut) EXPECT_EQ(reader.read_batch(20ms)->body, "");
+  write_bytes(write_end, "}\n");
+  EXPECT_EQ(reader.read_batch(500ms)->body, "{\n  \"a\": 1\n}\n");
+}
+
+TEST(BatchReaderTest, RepeatableCutsIgnoreTheTimeout) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  const FileDescriptor read_end(descriptors[0]);
+  BatchReader reader(get_descriptor_path(read_end), 1000);
+  reader.make_cuts_repeatable({4});
+  write_bytes(FileDescriptor(descriptors[1]), "one\ntwo\n");
+  EXPECT_EQ(reader.read_batch(0ms)->body, "one\n");
+  EXPECT_EQ(reader.read_batch(0ms)->end_offset, 8);
+}
+
 std::vector<std::string> read_batches(const std::string& text, size_t batch_bytes) {
   const FileDescriptor file = make_file({text}, Encoding::kPlain);
   BatchReader reader(get_descriptor_path(file), batch_bytes);

@@ -54,7 +54,8 @@ TEST(QueryOutputTest, SeriesUsePlainNumbers) {
 }
 
 TEST(LogSearchTest, WordStaysLiteralInTheQuery) {
-  EXPECT_EQ(add_word_filters("{}", {"a.b", "\"x"}), R"re({} |~ any_field("\\ba\\.b\\b") |~ any_field("\\\"x\\b"))re");
+  EXPECT_THAT(add_word_filters("{}", {"a.b"}), testing::HasSubstr(R"(a\\.b\\b)"));
+  EXPECT_EQ(add_word_filters("{}", {".*", "\"x\""}), R"re({} |~ any_field("\\.\\*") |~ any_field("\\\"x\\\""))re");
   EXPECT_THAT(add_word_filters("{} // comment", {"a"}), testing::HasSubstr("comment\n|~"));
   EXPECT_THROW(add_word_filters("rate({}[1m])", {"a"}), Failure);
 }
@@ -65,7 +66,8 @@ TEST(LogSearchTest, FallsBackToMessagesOnceIfAReplicaLacksAnyField) {
   const Error refusal{ErrorCode::kBadRequest, "expected a string, found 'any_field'"};
   EXPECT_FALSE(fall_back_to_messages(search, {ErrorCode::kBadRequest, "invalid cursor"}));
   EXPECT_TRUE(fall_back_to_messages(search, refusal));
-  EXPECT_EQ(search.logql, R"({} |~ "\\ba\\b")");
+  EXPECT_EQ(search.logql, search.message_only_logql);
+  EXPECT_THAT(search.logql, testing::StartsWith("{} |~ \""));
   EXPECT_FALSE(fall_back_to_messages(search, refusal));
 }
 

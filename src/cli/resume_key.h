@@ -1,0 +1,20 @@
+// The --idempotency-key of `insert`. The text that a failed run prints also lists where its inputs ended, so that the
+// next run repeats their last batches even if they have grown: BASE, or BASE__ends_INPUT_OFFSET_INPUT_OFFSET and so on.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+
+namespace wintrail {
+
+struct ResumeKey {
+  std::string base;
+  std::map<size_t, std::set<uint64_t>> end_offsets;  // By the index of the input. See LineBatch::end_offset.
+};
+
+ResumeKey parse_resume_key(const std::string& text);
+std::string format_resume_key(const ResumeKey& key);
+
+}  // namespace wintrail

@@ -1,0 +1,44 @@
+// Rewrites a JSON array of objects as one line for each element, so that it can be read and cut like NDJSON. Any other
+// input passes unchanged, including text whose first line only starts like an array.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace wintrail {
+
+class JsonArraySplitter {
+ public:
+  // Rewrites the bytes of `buffer` from `offset` on, which continue the input. Until `is_at_end`, it holds back what
+  // may still be text. Throws Failure(kBadRequest) for a truncated array, or for a syntax error after it has written
+  // elements. The complete lines of `buffer` are then the elements before the fault.
+  void rewrite_suffix(std::string& buffer, size_t offset, bool is_at_end);
+  // Appends a complete array that is held back only because text could follow it.
+  void flush_closed_array(std::string& buffer);
+  bool has_split_array() const { return is_confirmed_; }
+
+ private:
+  enum class State : uint8_t { kBeforeArray, kInArray, kInLiteral, kInString, kInEscape, kPassing };
+
+  void match_array_start(char character, std::string& output);
+  // Returns false if JSON cannot continue with `character`.
+  bool rewrite_character(char character);
+  void confirm_array(std::string& output);
+  void pass_held_text(std::string& output);
+
+  State state_ = State::kBeforeArray;
+  // The input that has produced no output yet, and its rewritten form.
+  std::string held_text_;
+  std::string held_lines_;
+  // The input is taken for JSON, so it can no longer pass as text from within an array.
+  bool is_confirmed_ = false;
+  // In kBeforeArray: how many characters of an array's start have matched.
+  size_t matched_count_ = 0;
+  // Open brackets within the current element.
+  uint64_t depth_ = 0;
+  bool is_after_value_ = false;
+  bool spans_lines_ = false;
+  uint64_t line_number_ = 1;
+};
+
+}  // namespace wintrail

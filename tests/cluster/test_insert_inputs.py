@@ -1,0 +1,129 @@
+"""Irregular input is stored as it was sent, or refused with its cause."""
+
+import bz2
+import gzip
+import json
+import lzma
+import re
+import signal
+import struct
+import subprocess
+
+import pytest
+from local_cluster import TIMEOUT_SECONDS, LocalCluster, make_lines, wait_until
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("inputs"), 16200) as running_cluster:
+        yield running_cluster
+
+
+def list_values(cluster, service, name="message"):
+    return [line.get(name) for line in cluster.export_lines(service)]
+
+
+def test_zstd_may_start_with_a_skippable_frame(cluster):
+    raw_block = ((5 << 3) | 1).to_bytes(3, "little") + b"hello"
+    content = struct.pack("<II", 0x184D2A5E, 0) + b"\x28\xb5\x2f\xfd\x20\x05" + raw_block
+    cluster.run_command("insert", "--service", "skippable", stdin=content)
+    cluster.send_request("POST", "/api/v1/insert", content, service="skippable")
+    assert list_values(cluster, "skippable") == ["hello", "hello"]
+
+
+@pytest.mark.parametrize(("name", "compress"), [
+    (b"xz", lzma.compress), (b"bzip2", bz2.compress), (b"gzip", lambda text: gzip.compress(gzip.compress(text)))])
+def test_other_binary_formats_are_refused_by_name(cluster, name, compress):
+    assert name in cluster.run_command("insert", stdin=compress(b"line\n"), expected_exit_code=2).stderr
+    response = cluster.send_request("POST", "/api/v1/insert", compress(b"line\n"))
+    assert response.status == 400 and name in response.body
+
+
+@pytest.mark.parametrize(("service", "body"), [("array", b'[{"msg":"a"},{"msg":"\xe9"}]'),
+                                               ("indented", b'{\n "msg":"a"\n}\n{\n "msg":"\xe9"\n}\n')])
+def test_invalid_utf8_changes_only_its_own_byte(cluster, service, body):
+    cluster.send_request("POST", "/api/v1/insert", body, service=service)
+    assert list_values(cluster, service) == ["a", "\ufffd"]
+
+
+def test_truncated_array_is_refused(cluster):
+    body = b'[{"msg":"a"},{"msg":"b'
+    assert b"truncated" in cluster.run_command("insert", stdin=body, expected_exit_code=2).stderr
+    assert cluster.send_request("POST", "/api/v1/insert", body).status == 400
+
+
+@pytest.mark.parametrize(("service", "first_line"), [("cut", '[{"a":1},{"a":2} (cut)'), ("open", '[{"a":1},'),
+                                                     ("prefix", '[{"a":1}] done'), ("whole", '[{"a":1}]')])
+def test_text_that_starts_like_an_array_is_unchanged(cluster, service, first_line):
+    lines = [first_line, "second line, with a comma", "third line"]
+    cluster.run_command("insert", "--service", service, stdin="\n".join(lines).encode())
+    assert list_values(cluster, service) == lines
+
+
+def test_indented_object_may_exceed_the_batch_size(cluster):
+    text = json.dumps({"service": "wide", "message": "whole", "items": list(range(50))}, indent=2) + "\n"
+    cluster.run_command("insert", "--batch-size", "100", stdin=2 * text.encode())
+    assert list_values(cluster, "wide") == ["whole", "whole"]
+
+
+def test_otlp_json_value_may_nest_32_maps(cluster):
+    value = {"intValue": 1}
+    for _ in range(32):
+        value = {"kvlistValue": {"values": [{"key": "k", "value": value}]}}
+    record = {"body": {"stringValue": "deep"}, "attributes": [{"key": "k", "value": value}]}
+    body = json.dumps({"resourceLogs": [{"scopeLogs": [{"logRecords": [record]}]}]})
+    cluster.send_request("POST", "/v1/logs", body, {"Content-Type": "application/json"}, service="nested")
+    assert list_values(cluster, "nested") == ["deep"]
+
+
+def test_response_with_many_warnings_is_small(cluster):
+    body = cluster.send_request("POST", "/api/v1/insert", '{"timestamp":"soon"}\n' * 200).body
+    result = json.loads(body)
+    assert len(body) < 3000 and len(result["warnings"]) + result["omitted_warnings"] == 200
+
+
+def test_large_bulk_response_is_streamed(cluster):
+    indexes = [f"index-{number // 3}" for number in range(5000)]
+    connection = cluster.open_connection()
+    connection.request("POST", "/_bulk", "".join(json.dumps({"delete": {"_index": name}}) + "\n" for name in indexes))
+    response = connection.getresponse()
+    assert response.getheader("Transfer-Encoding") == "chunked"
+    assert [item["delete"]["_index"] for item in json.load(response)["items"]] == indexes
+    connection.close()
+
+
+def test_field_that_equals_the_service_is_returned(cluster):
+    cluster.run_command("insert", stdin=b'{"service":"same","service_name":"same","message":"a"}')
+    assert list_values(cluster, "same", "service_name") == ["same"]
+
+
+@pytest.mark.parametrize(("service", "suffix"), [("unread", b""), ("partial", b"sec")])
+def test_signal_fails_the_command_if_input_remains(cluster, tmp_path, service, suffix):
+    (tmp_path / "next.log").write_text("next\n")
+    with cluster.start_command("insert", "--service", service, "-", tmp_path / "next.log", stdin=subprocess.PIPE,
+                               bufsize=0) as process:
+        process.stdin.write(b"first\n" + suffix)
+        wait_until(lambda: cluster.export_lines(service), "the first line is stored")
+        process.send_signal(signal.SIGTERM)
+        assert process.wait(TIMEOUT_SECONDS) == 1
+    assert list_values(cluster, service) == ["first"]
+
+
+def test_printed_key_resumes_inputs_that_have_grown(cluster, tmp_path):
+    paths = [tmp_path / "live.log", tmp_path / "copied.gz"]
+    archive = gzip.compress(make_lines("grown", 5000, 20))
+    paths[0].write_bytes(make_lines("grown", 10))
+    paths[1].write_bytes(archive[:len(archive) // 2])
+    diagnostic = cluster.run_command("insert", *paths, expected_exit_code=2).stderr.decode()
+    key = re.search(r"--idempotency-key (\S+)", diagnostic)
+    paths[0].write_bytes(paths[0].read_bytes() + make_lines("grown", 10, 10))
+    paths[1].write_bytes(archive)
+    cluster.run_command("insert", *paths, "--idempotency-key", key[1])
+    assert sorted(list_values(cluster, "grown", "index")) == list(range(5020))
+
+
+def test_lines_without_a_timestamp_keep_their_order(cluster):
+    messages = [f"{index} {'x' * 500}" for index in range(2000)]
+    lines = [json.dumps({"message": message}) if index % 10 == 0 else message for index, message in enumerate(messages)]
+    cluster.run_command("insert", "--service", "ordered", "--batch-size", "64kB", stdin="\n".join(lines).encode())
+    assert list_values(cluster, "ordered") == messages
