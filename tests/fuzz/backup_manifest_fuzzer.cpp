@@ -11,7 +11,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   WINTRAIL_CHECK(encode_manifest(decode_manifest(encoded)) == encoded, "a manifest changed in a round trip");
   const ClusterMap map{.shards = std::vector<ShardPlacement>(manifest->shards.size())};
   for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
-    std::ignore = capture_failure([&] { return make_restored_log(*manifest, map, shard); });
+    std::ignore = capture_failure([&] { return make_restored_log(*manifest, {.map = map}, shard); });
   }
   return 0;
 }
