@@ -39,6 +39,7 @@ void RequestDispatcher::add_service_routes(Routes routes, FormatVersionSource ge
 }
 
 const Route* RequestDispatcher::select_route(const HttpRequest& request) {
+  if (!request.escaped_path.empty()) return find_route(service_routes_, request);
   if (last_match_.route != nullptr && last_match_.path == request.path && last_match_.method == request.method) {
     return last_match_.route;
   }
