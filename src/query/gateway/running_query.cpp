@@ -20,13 +20,16 @@ std::string redact_query(std::string query) {
     bool is_service_value = false;
     for (logql::Lexer lexer(query); lexer.peek_token().kind != logql::Token::Kind::kEnd;) {
       const bool is_match_operator = lexer.is_next("=") || lexer.is_next("=~");
+      const size_t token_end_offset = lexer.get_token_end_offset();
       const logql::Token token = lexer.take_token();
       if (token.kind != logql::Token::Kind::kString) {
         redacted += token.text;
       } else {
         redacted += is_service_value ? '"' + token.text + '"' : "?";
       }
-      if (absl::ascii_isspace(lexer.get_source_since(token.offset).back())) redacted += ' ';
+      const std::string_view separator = lexer.get_source_since(token_end_offset);
+      if (!separator.empty()) redacted += ' ';
+      if (!std::ranges::all_of(separator, absl::ascii_isspace)) redacted += '?';  // A comment.
       is_service_value = follows_service_label && is_match_operator;
       follows_service_label =
           token.kind == logql::Token::Kind::kIdentifier && (token.text == "service" || token.text == "service_name");
