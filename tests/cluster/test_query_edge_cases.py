@@ -119,13 +119,11 @@ def test_from_json_accepts_valid_json(cluster, service, value):
         assert irregular.get("message") == "a"
 
 
-@known_bug("a service_name field that is empty or equals the service is not returned")
 @pytest.mark.parametrize("service, value", [("equal", "equal"), ("empty", "")])
 def test_service_name_field_is_returned(cluster, service, value):
     insert_events(cluster, service, [{"service_name": value}])
     [line] = cluster.export_lines(service)
-    with expect_known_bug():
-        assert line.get("service_name") == value
+    assert line.get("service_name") == value
 
 
 @known_bug("query -C omits a context line that equals an earlier one")
@@ -159,11 +157,9 @@ def test_context_accepts_parser_stage(cluster):
         assert result.stdout.splitlines() == messages, result.stderr
 
 
-@known_bug("a document id with %2F gets 404")
 def test_document_id_keeps_slash(cluster):
     for document_id in ("a_b", "a%2Fb"):
         cluster.send_request("PUT", f"/documents/_doc/{document_id}", b'{"message":"event"}', JSON_HEADERS)
     document_ids = [line["_id"] for line in cluster.export_lines("documents")]
     assert "a_b" in document_ids
-    with expect_known_bug():
-        assert "a/b" in document_ids
+    assert "a/b" in document_ids
