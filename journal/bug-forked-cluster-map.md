@@ -20,4 +20,6 @@ The first and last change alone ended the aborts, but the give-up reproduction s
 
 **Cost.** One more round of messages for each such command. Forks with the same nodes are still ordered by their counters.
 
-**Test.** `MapVerification` in `tests/unit/coordination/map_verification_test.cpp`.
+**Test.** `MapVerification` in `tests/unit/coordination/map_verification_test.cpp`, and
+`tests/cluster/test_map_exchange.py`. The exchange also ends the failed queries of a gateway that missed a routing change
+and restarted while the store had no quorum.

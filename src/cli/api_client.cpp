@@ -56,6 +56,8 @@ ApiClient::ApiClient(EventLoop& loop, const ConnectionOptions& options)
     : loop_(loop),
       token_(load_token(options.token_file)),
       tenant_(options.tenant.empty() ? get_environment_variable("WINTRAIL_TENANT") : options.tenant) {
+  if (tenant_.empty() && std::getenv("WINTRAIL_TENANT") != nullptr)
+    throw_failure(ErrorCode::kBadRequest, "WINTRAIL_TENANT is empty; the default tenant is named default");
   if (std::ranges::any_of(tenant_, absl::ascii_iscntrl))
     throw_failure(ErrorCode::kBadRequest, "the tenant must not hold a control character");
   const std::string ca_file = options.ca_file.empty() ? get_environment_variable("WINTRAIL_CA_FILE") : options.ca_file;

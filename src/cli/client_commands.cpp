@@ -12,6 +12,11 @@ namespace {
 
 using SharedConnection = std::shared_ptr<ConnectionOptions>;
 
+// An unset shell variable would otherwise select the default tenant.
+std::string check_tenant_name(const std::string& name) {
+  return name.empty() ? "the name is empty; the default tenant is named default" : "";
+}
+
 void add_connection_options(CLI::App& command, ConnectionOptions& options) {
   const std::string group = "Connection";
   command.add_option("--url", options.urls, "Nodes, separated by commas (WINTRAIL_URL; default http://127.0.0.1:3100)")
@@ -19,7 +24,9 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
       ->group(group);
   command.add_option("--token-file", options.token_file, "File that holds the token (or set WINTRAIL_TOKEN)")
       ->group(group);
-  command.add_option("--tenant", options.tenant, "Tenant to read or write (WINTRAIL_TENANT)")->group(group);
+  command.add_option("--tenant", options.tenant, "Tenant to read or write (WINTRAIL_TENANT)")
+      ->check(check_tenant_name)
+      ->group(group);
   command.add_option("--ca-file", options.ca_file, "Certificate authority to trust (WINTRAIL_CA_FILE)")->group(group);
 }
 
@@ -156,17 +163,6 @@ void register_backup_commands(CLI::App& parent, const SharedConnection& connecti
   set_command_action(verify, [=] { return run_verify_backup(*options); });
 }
 
-// An unset shell variable would otherwise select the default tenant.
-void refuse_empty_tenant(const CLI::App& command, const ConnectionOptions& connection) {
-  const char* const variable = std::getenv("WINTRAIL_TENANT");
-  bool is_named = variable != nullptr && *variable == '\0';
-  for (const CLI::App* level = &command; level != nullptr; level = level->get_parent())
-    is_named |= level->count("--tenant") > 0;
-  if (is_named && connection.tenant.empty()) {
-    throw_failure(ErrorCode::kBadRequest, "--tenant or WINTRAIL_TENANT is empty; the default tenant is named default");
-  }
-}
-
 void register_deletion_commands(CLI::App& parent, const SharedConnection& connection) {
   const auto options = std::make_shared<DeleteCommandOptions>();
   CLI::App& command = add_client_command(parent, connection, "delete", "Delete the lines that match a filter");
@@ -183,10 +179,7 @@ void register_deletion_commands(CLI::App& parent, const SharedConnection& connec
   command.add_flag("--dry-run", options->is_dry_run, "Only count the lines");
   command.add_flag("-y,--yes", options->is_confirmed, "Delete without asking");
   command.add_flag("--wait", options->waits_for_completion, "Return only when no file holds the lines");
-  set_command_action(command, [=, &command] {
-    refuse_empty_tenant(command, *connection);
-    return run_delete(*connection, *options);
-  });
+  set_command_action(command, [=] { return run_delete(*connection, *options); });
 
   const auto prints_json = std::make_shared<bool>();
   CLI::App& list = add_client_command(parent, connection, "deletions", "Show the progress of the tenant's deletions");

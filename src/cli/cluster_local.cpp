@@ -1,5 +1,6 @@
 #include "cli/cluster_local.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -70,6 +71,20 @@ bool has_data_directories(const std::string& directory) {
          });
 }
 
+void check_directory_unused(const std::string& directory) {
+  // Fresh identities on old data would only be refused later, one process at a time.
+  if (has_data_directories(directory)) {
+    throw_failure(ErrorCode::kBadRequest, "{0} has data directories, but {0}/config/cluster.toml is missing",
+                  directory);
+  }
+  // A new cluster overwrites these, and deletes them if its first start fails.
+  for (const std::string& path : {directory + "/config", directory + "/cluster.json"}) {
+    if (std::filesystem::exists(path) && !std::filesystem::is_empty(path)) {
+      throw_failure(ErrorCode::kBadRequest, "{} is not empty and belongs to no cluster; use another --data-dir", path);
+    }
+  }
+}
+
 // From the base port: the nodes' client ports, their peer ports, the coordinators' client ports, their peer ports.
 ClusterConfiguration create_configuration(const std::string& directory, const LocalClusterOptions& options) {
   const uint32_t node_count =
@@ -83,11 +98,11 @@ ClusterConfiguration create_configuration(const std::string& directory, const Lo
   const uint32_t base_port = options.base_port.value_or(kDefaultBasePort);
   const uint32_t store_port = base_port + (2 * node_count);
   check_port(store_port + (2 * kCoordinatorCount) - 1);
-  // Fresh identities on old data would only be refused later, one process at a time.
-  if (has_data_directories(directory)) {
-    throw_failure(ErrorCode::kBadRequest, "{0} has data directories, but {0}/config/cluster.toml is missing",
-                  directory);
-  }
+  check_directory_unused(directory);
+  absl::Cleanup remove_configuration = [&directory] {
+    std::error_code ignored_error;
+    std::filesystem::remove_all(directory + "/config", ignored_error);
+  };
   const uint32_t shard_count = options.shard_count.value_or(kDefaultShardCount);
   ClusterSettings settings{.shard_count = shard_count,
                            .shards_per_group = options.shards_per_group.value_or(kDefaultShardsPerGroup),
@@ -106,6 +121,7 @@ ClusterConfiguration create_configuration(const std::string& directory, const Lo
   // Whether a node takes replicas depends on --set.
   configuration.apply_assignments(options.assignments);
   if (restore) record_restore(configuration, *restore);
+  std::move(remove_configuration).Cancel();
   return configuration;
 }
 

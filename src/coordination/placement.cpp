@@ -143,6 +143,8 @@ void start_move(ClusterMap& map, const ReplicaMove& move) {
   WINTRAIL_CHECK(replica != shard.replicas.end() && (!is_moving(shard) || shard.incoming_replica == move.source),
                  "shard {} cannot move off node {}", move.shard, move.source);
   *replica = move.target;
+  // A replica may return to the source of an unfinished move.
+  std::erase(shard.retiring_replicas, move.target);
   shard.retiring_replicas.push_back(move.source);
   shard.incoming_replica = move.target;
 }

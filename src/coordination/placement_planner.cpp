@@ -85,7 +85,7 @@ bool PlacementPlanner::can_join(const ReplicaSet& peers, NodeId node) const {
 }
 
 bool PlacementPlanner::can_take(const ShardPlacement& shard, const ReplicaSet& peers, NodeId node) const {
-  return can_join(peers, node) && !contains_node(shard.replicas, node) && !contains_node(shard.retiring_replicas, node);
+  return can_join(peers, node) && !contains_node(shard.replicas, node);
 }
 
 bool PlacementPlanner::can_start_move(const ShardPlacement& shard, NodeId source) const {

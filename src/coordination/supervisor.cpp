@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <filesystem>
 
 #include "coordination/etcd_membership.h"
 #include "coordination/etcd_store.h"
@@ -32,6 +33,7 @@ constexpr int kSuspectExitCount = 2;
 // A member that was added and has not started by then has been given up, and blocks the only learner slot.
 constexpr Duration kUnstartedMemberTimeout = 1min;
 // Lets a leader hand over its leadership.
+constexpr Duration kSettingsProbeTimeout = 10s;
 constexpr Duration kStopTimeout = 2s;
 
 std::shared_ptr<TlsContext> make_member_tls_context(const SupervisorOptions& options) {
@@ -231,7 +233,7 @@ class Supervisor {
     const std::optional<int> status = etcd_->poll_exit_status();
     etcd_.reset();
     if (loop_.get_time() > start_time + kStableRunTime) exit_count_ = 0;
-    if (status) record_exit(*status);
+    if (status) co_await record_exit(*status);
     if (reason == StopReason::kStalledStore) {
       has_store_stalled_ = true;
       reporter_.report_state(
@@ -247,12 +249,37 @@ class Supervisor {
     co_return StopReason::kExit;
   }
 
-  void record_exit(int status) {
-    // A kill says nothing about the disk.
-    const bool was_killed = WIFSIGNALED(status) && (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM);
-    if (!was_killed && ++exit_count_ >= kSuspectExitCount) disk_.set_suspicion("etcd keeps exiting on it");
-    if (WIFSIGNALED(status)) return reporter_.report_state("etcd ended with signal {}", WTERMSIG(status));
-    reporter_.report_state("etcd exited with status {}", WEXITSTATUS(status));
+  // Runs etcd on an empty directory. It creates `member` there only after it has validated its settings and opened its
+  // listeners. It then finds no cluster to join, and exits without having served a request.
+  Task<bool> are_settings_accepted() {
+    SupervisorOptions probe_options = options_;
+    probe_options.data_directory += "/settings-probe";
+    std::error_code error;
+    std::filesystem::remove_all(probe_options.data_directory, error);
+    const absl::Cleanup remove_probe = [&] { std::filesystem::remove_all(probe_options.data_directory, error); };
+    ProcessOptions command =
+        make_etcd_command(probe_options, {{fmt::format("{}={}", options_.name, options_.get_peer_url())}});
+    command.log_file = "/dev/null";
+    ChildProcess process(command);
+    const TimePoint deadline = loop_.get_time() + kSettingsProbeTimeout;
+    while (!process.poll_exit_status() && loop_.get_time() < deadline) co_await sleep_for(loop_, 5ms);
+    co_return std::filesystem::exists(get_etcd_directory(probe_options) + "/member", error);
+  }
+
+  Task<> record_exit(int status) {
+    if (WIFSIGNALED(status)) {
+      reporter_.report_state("etcd ended with signal {}", WTERMSIG(status));
+      // A kill says nothing about the disk.
+      if (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM) co_return;
+    } else {
+      reporter_.report_state("etcd exited with status {}", WEXITSTATUS(status));
+    }
+    if (++exit_count_ < kSuspectExitCount) co_return;
+    if (co_await are_settings_accepted()) {
+      disk_.set_suspicion("etcd keeps exiting on it");
+    } else {
+      reporter_.report_state("keeping the disk: etcd also exits on an empty one; check its error and --etcd-flag");
+    }
   }
 
   EventLoop& loop_;

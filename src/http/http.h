@@ -44,6 +44,8 @@ struct HttpRequest {
   std::shared_ptr<uint64_t> connection_tag;
   // Server only: see HttpServerOptions::acquire_body_credit.
   std::shared_ptr<void> body_credit;
+  // Server only: the path as it was sent, if it has an escaped slash, which `path` cannot tell from a separator.
+  std::string escaped_path;
 
   std::optional<std::string_view> find_parameter(std::string_view name) const;
   std::optional<std::string_view> find_header(std::string_view lower_case_name) const;

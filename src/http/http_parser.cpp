@@ -63,7 +63,7 @@ class BeastParser final : public HttpParser, private http::basic_parser<kIsReque
     }
     const size_t count = put_bytes(bytes.substr(0, terminator + 4));
     // Ignoring another coding would parse the body as the next message.
-    if (!this->is_header_done() || (has_transfer_encoding_ && !this->chunked())) {
+    if (!this->is_header_done() || has_other_coding_ || (has_transfer_encoding_ && !this->chunked())) {
       throw_failure(ErrorCode::kBadRequest, "malformed HTTP headers, or a Transfer-Encoding other than chunked");
     }
     HttpMessage& message = get_message();
@@ -101,7 +101,11 @@ class BeastParser final : public HttpParser, private http::basic_parser<kIsReque
   void on_field_impl(http::field field, beast::string_view name, beast::string_view value,
                      beast::error_code&) override {
     if (get_message().is_header_done) return;
-    has_transfer_encoding_ |= field == http::field::transfer_encoding;
+    if (field == http::field::transfer_encoding) {
+      // Beast checks only the last coding of a list.
+      has_other_coding_ |= has_transfer_encoding_ || !beast::iequals(value, "chunked");
+      has_transfer_encoding_ = true;
+    }
     absl::AsciiStrToLower(&get_message().headers.emplace_back(name, value).first);
   }
   size_t on_body_impl(beast::string_view bytes, beast::error_code&) override { return append_body(bytes); }
@@ -115,6 +119,7 @@ class BeastParser final : public HttpParser, private http::basic_parser<kIsReque
 
   size_t searched_bytes_ = 0;
   bool has_transfer_encoding_ = false;
+  bool has_other_coding_ = false;
 };
 
 }  // namespace

@@ -239,6 +239,14 @@ Task<bool> HttpSession::run_handler_until_disconnect(Exchange& exchange) {
     return true;
   };
   if (needs_open_input && !connection_.read_available()) co_return refuse_request(/*has_started=*/false);
+  // Nothing would tell the abandoned attempts of an insert without a key from distinct requests.
+  if (exchange.request.kind == RequestKind::kInsert && !exchange.request.find_header("idempotency-key") &&
+      connection_.get_unparsed_size() == 0 && !connection_.read_available()) {
+    constexpr Duration kMaxRoundTripTime = 250ms;
+    if (!co_await send_status_prefix(exchange)) co_return false;
+    co_await sleep_for(server_.loop, kMaxRoundTripTime);
+    if (connection_.get_stream().is_reset()) co_return false;
+  }
   TaskScope scope;
   scope.spawn_task(run_handler(exchange));
   exchange.on_handler_done = [this] { connection_.get_stream().interrupt_read_wait(); };
@@ -257,13 +265,17 @@ Task<bool> HttpSession::run_handler_until_disconnect(Exchange& exchange) {
   co_return true;
 }
 
+Task<bool> HttpSession::send_status_prefix(Exchange& exchange) {
+  if (std::exchange(exchange.has_sent_status_prefix, true)) co_return true;
+  co_return static_cast<bool>(co_await connection_.write_message(kStatusLinePrefix, {}, make_body_deadline()));
+}
+
 // The input has ended, because the client has left or has only shut down its output. Sending the bytes with which every
 // response starts tells the two apart: a client that has left answers with a reset.
 Task<bool> HttpSession::wait_for_handler_after_input(Exchange& exchange) {
   Signal handler_done(server_.loop);
   exchange.on_handler_done = [&handler_done] { handler_done.notify_all(); };
-  if (!co_await connection_.write_message(kStatusLinePrefix, {}, make_body_deadline())) co_return false;
-  exchange.has_sent_status_prefix = true;
+  if (!co_await send_status_prefix(exchange)) co_return false;
   for (Duration interval = 1ms; !exchange.response; interval = std::min(2 * interval, kMaxResetCheckInterval)) {
     if (connection_.get_stream().is_reset()) co_return false;
     co_await handler_done.wait_for_notification(server_.loop.get_time() + interval);

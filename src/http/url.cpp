@@ -86,7 +86,20 @@ void parse_request_target(std::string_view target, HttpRequest& request) {
     path = slash == std::string_view::npos ? "/" : path.substr(slash);
   }
   request.path = decode_percent_escapes(path, '+');
+  const bool has_escaped_slash =
+      path.find("%2F") != std::string_view::npos || path.find("%2f") != std::string_view::npos;
+  if (has_escaped_slash) request.escaped_path = path;
   request.parameters = parse_query_string(target);
+}
+
+std::vector<std::string> split_request_path(const HttpRequest& request) {
+  const bool is_escaped = !request.escaped_path.empty();
+  std::vector<std::string> segments;
+  for (std::string_view path = is_escaped ? request.escaped_path : request.path; !path.empty();) {
+    const std::string_view segment = take_until(path, '/');
+    segments.push_back(is_escaped ? decode_percent_escapes(segment, '+') : std::string(segment));
+  }
+  return segments;
 }
 
 std::string format_request_target(const HttpRequest& request) {

@@ -16,6 +16,8 @@ std::string format_query_string(const NameValuePairs& parameters);
 
 // Sets the path and the parameters of `request`.
 void parse_request_target(std::string_view target, HttpRequest& request);
+// Returns the decoded segments of the path. The first is empty.
+std::vector<std::string> split_request_path(const HttpRequest& request);
 std::string format_request_target(const HttpRequest& request);
 
 // Takes host, host:port or a URL. The result is in lower case, without brackets, and empty if `address` is malformed.

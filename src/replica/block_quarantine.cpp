@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <charconv>
+#include <algorithm>
 
 #include "part/reader.h"
 
@@ -12,19 +12,9 @@ namespace {
 constexpr Duration kScanInterval = 5s;
 constexpr uint64_t kCacheBytes = uint64_t{1} << 20;
 
-// Returns the number of the remaining files. Their names start with the insert time.
-uint64_t remove_expired_files(FileSystem& file_system, const std::string& path, int64_t min_insert_time_ns) {
-  uint64_t file_count = 0;
-  for (const DirectoryEntry& entry : file_system.list_directory(path)) {
-    int64_t insert_time_ns = INT64_MAX;
-    std::from_chars(entry.name.data(), entry.name.data() + entry.name.size(), insert_time_ns);
-    if (insert_time_ns < min_insert_time_ns) {
-      file_system.remove_path(path + "/" + entry.name);
-    } else if (entry.name.ends_with(".part")) {
-      ++file_count;
-    }
-  }
-  return file_count;
+uint64_t count_block_files(FileSystem& file_system, const std::string& path) {
+  return std::ranges::count_if(file_system.list_directory(path),
+                               [](const DirectoryEntry& entry) { return entry.name.ends_with(".part"); });
 }
 
 }  // namespace
@@ -51,7 +41,6 @@ bool is_quarantined_block_of_shard(std::string_view file_name, ShardId shard) {
 BlockQuarantine::BlockQuarantine(NodeEnvironment environment, std::string path, uint64_t& block_count)
     : runtime_(environment.runtime),
       file_system_(environment.file_system),
-      directory_(environment.directory),
       path_(std::move(path)),
       block_count_(block_count),
       added_(runtime_) {
@@ -76,19 +65,10 @@ Task<Status> BlockQuarantine::add_block(std::string name, int64_t insert_time_ns
 }
 
 Task<> BlockQuarantine::maintain_directory() {
-  // The monotonic clock measures the age from here on, so a jump of the wall clock deletes nothing.
-  const int64_t clock_offset_ns = runtime_.get_unix_time_ns() - runtime_.get_time().time_since_epoch().count();
-  const TimePoint first_removal_time = runtime_.get_time() + 1h;
   while (true) {
     const uint64_t added_count = added_count_;
-    const std::optional<Duration> retention = directory_.get_map()->retention;
-    const TimePoint now = runtime_.get_time();
-    const int64_t time_ns = std::min(runtime_.get_unix_time_ns(), now.time_since_epoch().count() + clock_offset_ns);
-    // A clock that is wrong at the start has an hour to be corrected.
-    const int64_t min_time_ns = retention && now >= first_removal_time ? time_ns - retention->count() : INT64_MIN;
-    const auto count =
-        co_await run_work(runtime_, WorkClass::kTransfer,
-                          std::bind_front(remove_expired_files, std::ref(file_system_), path_, min_time_ns));
+    const auto count = co_await run_work(runtime_, WorkClass::kTransfer,
+                                         std::bind_front(count_block_files, std::ref(file_system_), path_));
     const bool is_known = count || count.get_error().code == ErrorCode::kNotFound;
     if (is_known) block_count_ = count ? *count : 0;
     co_await added_.wait_until(is_known && block_count_ == 0 ? kNoDeadline : runtime_.get_time() + kScanInterval,

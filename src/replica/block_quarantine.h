@@ -1,5 +1,6 @@
 // The blocks of abandoned branches that could not be appended without the risk of storing a line twice. Each is a part
-// file in the node's `quarantine` directory, until the operator deletes it or the retention ends.
+// file in the node's `quarantine` directory, until the operator deletes it. It may be the only copy, so this machine's
+// clock and cluster map do not suffice to expire it.
 #pragma once
 
 #include <functional>
@@ -32,7 +33,6 @@ class BlockQuarantine {
 
   Runtime& runtime_;
   FileSystem& file_system_;
-  ClusterDirectory& directory_;
   std::string path_;
   uint64_t& block_count_;
   uint64_t added_count_ = 0;

@@ -36,6 +36,8 @@ struct LogExchange {
   // The incarnation that its node last saw, and the highest position that the store has shown since that began.
   std::optional<StoreIncarnation> store_incarnation;
   Position stored_position;
+  // See ShardLog::list_predecessors.
+  ReplicaSet predecessors;
 };
 
 // Also serves as the freshness probe.

@@ -127,10 +127,12 @@ bool MembershipChanger::is_move_finished() const {
 
 Task<> MembershipChanger::record_finished_move() {
   if (!is_move_finished()) co_return;
-  const Status status = co_await core_.context.directory.update_map(
-      [shard = core_.shard, finished = core_.context.get_placement(core_.shard)](ClusterMap& map) {
-        if (get_placement(map, shard) == finished) map.shards[shard.value].retiring_replicas.clear();
-      });
+  // A stale log may name the same replicas from before this node left the shard, and then lacks no part.
+  const ShardPlacement finished = core_.context.get_placement(core_.shard);
+  if (!co_await core_.follower.sync_with_store() || !is_move_finished()) co_return;
+  const Status status = co_await core_.context.directory.update_map([shard = core_.shard, finished](ClusterMap& map) {
+    if (get_placement(map, shard) == finished) map.shards[shard.value].retiring_replicas.clear();
+  });
   if (!status) spdlog::warn("shard {}: cannot record the finished move: {}", core_.shard, status.get_error().message);
 }
 

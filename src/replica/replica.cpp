@@ -68,6 +68,8 @@ Task<Result<LogReport>> Replica::serve_request(NodeId /*sender*/, FenceLogReques
   }
   LogReport report{core_.log.get_chain().make_checkpoint(), core_.log.get_fenced_epoch(), core_.log.get_provenance(),
                    core_.log.get_quorum_durable_position(), core_.start_verifier.get_run_id()};
+  report.lacks_evidence = core_.start_verifier.lacks_evidence();
+  report.predecessors = core_.log.list_predecessors();
   for (const PartFileStatus& file : core_.parts.list_files()) report.held_parts.insert(file.id);
   for (const LoggedPart& part : request.key_parts) {
     const VisiblePart held{part, core_.parts.find_file(part.id)};

@@ -85,6 +85,8 @@ Task<Result<ShardDeletions>> ReplicaHost::list_deletions(ShardId shard) {
 
 std::vector<ShardId> ReplicaHost::list_shards() const { return registry_->list_shards(); }
 
+bool ReplicaHost::may_hold_replicas() const { return registry_->may_hold_replicas(); }
+
 Result<ReplicaStatus> ReplicaHost::get_replica_status(ShardId shard, StatusDetail detail) const {
   const auto replica = registry_->find_replica(shard);
   if (!replica) return replica.get_error();
@@ -112,7 +114,7 @@ Task<> ReplicaHost::drain_inserts() {
 template <class Request>
 Task<Result<typename Request::Reply>> ReplicaHost::serve_shard_request(NodeId sender, Request request) {
   const auto replica = registry_->find_replica(request.shard);
-  // Peers and restore-log take kNotReplica as proof that this disk holds no entry.
+  // restore-log takes kNotReplica as proof that this disk holds no entry.
   if (!replica && !registry_->has_listed_directories()) {
     co_return make_error(ErrorCode::kReplicaStarting, "node {} has not listed its shards yet", context_->node);
   }

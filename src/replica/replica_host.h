@@ -54,6 +54,8 @@ class ReplicaHost {
   Task<Result<ShardDeletions>> list_deletions(ShardId shard);
 
   std::vector<ShardId> list_shards() const;
+  // False once every replica has been deleted, which follows the recovery of its abandoned blocks.
+  bool may_hold_replicas() const;
   Result<ReplicaStatus> get_replica_status(ShardId shard, StatusDetail detail) const;
   // The entries of the current epoch that the local log still holds. Their positions are consecutive.
   Result<std::vector<EncodedEntry>> list_log_entries(ShardId shard) const;

@@ -18,6 +18,7 @@ class ReplicaRegistry {
   std::vector<ShardId> list_shards() const;
   // Until this holds, the disk may have a replica that find_replica does not know.
   bool has_listed_directories() const { return has_listed_directories_; }
+  bool may_hold_replicas() const { return !has_listed_directories_ || !replicas_.empty() || removed_shard_; }
 
  private:
   bool is_placed_here(ShardId shard) const;

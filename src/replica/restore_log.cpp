@@ -32,6 +32,7 @@ class ShardRestore {
     const RestorePlan preview(reports_);
     const bool is_matching = co_await does_store_match();
     auto head = *co_await store_.read_head(0s);
+    is_store_log_empty_ = is_matching && head && head->point.position == Position(0);
     if (is_matching && head && !is_waiting_for_missing_node(preview)) {
       co_return ShardRestoreReport{shard_, false, head->epoch, head->point.position};
     }
@@ -85,7 +86,8 @@ class ShardRestore {
       auto reply = co_await call_node(environment_.network, node, request, {.timeout = kFenceTimeout});
       const ErrorCode code = reply ? ErrorCode::kInternal : reply.get_error().code;
       if (reply || code == ErrorCode::kNotReplica) {
-        reports_[node] = reply ? std::move(*reply) : LogReport{};
+        // A node without a replica may have retired, and then the placed nodes hold what it confirmed.
+        reports_[node] = reply ? std::move(*reply) : LogReport{.predecessors = list_placed_nodes()};
       } else if (runtime.get_time() < deadline) {
         co_await sleep_for(runtime, kRetryDelay);
         continue;
@@ -96,14 +98,31 @@ class ShardRestore {
     }
   }
 
-  Task<> collect_reports(FenceLogRequest request) {
+  ReplicaSet list_placed_nodes() const {
     const ShardPlacement placement = get_placement(*environment_.directory.get_map(), shard_);
+    ReplicaSet nodes = placement.replicas;
+    std::ranges::copy(placement.retiring_replicas, std::back_inserter(nodes));
+    return nodes;
+  }
+
+  // The kept log's nodes that have not answered, and those that must answer for one of its nodes and have not.
+  ReplicaSet list_missing_nodes(const RestorePlan& plan) const {
+    ReplicaSet nodes = plan.list_missing_nodes();
+    for (const NodeId logged_node : list_logged_nodes(reports_.at(plan.get_source()).checkpoint.state)) {
+      if (!reports_.contains(logged_node)) continue;
+      for (const NodeId node : reports_.at(logged_node).predecessors) {
+        if (!reports_.contains(node) && !contains_node(nodes, node)) nodes.push_back(node);
+      }
+    }
+    return nodes;
+  }
+
+  Task<> collect_reports(FenceLogRequest request) {
     reports_.clear();
     node_errors_.clear();
     std::set<NodeId> asked_nodes;
     TaskGroup<Ok> calls(environment_.runtime);
-    ReplicaSet nodes = placement.replicas;
-    std::ranges::copy(placement.retiring_replicas, std::back_inserter(nodes));
+    ReplicaSet nodes = list_placed_nodes();
     do {
       // A log may name replicas that the map no longer lists.
       for (const auto& [node, report] : reports_) {
@@ -143,7 +162,8 @@ class ShardRestore {
           return report != reports_.end() && report->second.checkpoint.epoch != Epoch(0) &&
                  !report->second.provenance.last_current_position;
         });
-    return current_count < 2 && !plan.list_missing_nodes().empty();
+    const auto lacks_evidence = [](const auto& pair) { return pair.second.lacks_evidence; };
+    return current_count < 2 && (!list_missing_nodes(plan).empty() || std::ranges::any_of(reports_, lacks_evidence));
   }
 
   void check_missing_nodes(const ReplicaSet& nodes) const {
@@ -155,9 +175,10 @@ class ShardRestore {
 
   void check_consent(const RestorePlan& plan) const {
     if (consent_.allows_data_loss) return;
-    const ReplicaSet nodes = plan.list_missing_nodes();
+    const ReplicaSet nodes = list_missing_nodes(plan);
     check_missing_nodes(nodes);
-    if (is_routed()) plan.check_log_count().throw_if_error();
+    // The logs of a new shard stay incomplete until all three replicas have met.
+    if (is_routed() && (!is_store_log_empty_ || nodes.empty())) plan.check_log_count().throw_if_error();
     if (!nodes.empty()) plan.check_kept_parts().throw_if_error();
   }
 
@@ -173,6 +194,8 @@ class ShardRestore {
   RestoreConsent consent_;
   LogStore store_;
   std::map<NodeId, LogReport> reports_;
+  // The store matches every report, at position 0.
+  bool is_store_log_empty_ = false;
   // From the nodes that are running, but cannot read or write their log.
   std::string node_errors_;
 };

@@ -75,6 +75,11 @@ ReplicaSet ShardLog::list_peers() const {
   return peers;
 }
 
+ReplicaSet ShardLog::list_predecessors() const {
+  const ShardPlacement& placement = context_.get_placement(shard_);
+  return is_incomplete() && placement.incoming_replica == context_.node ? placement.retiring_replicas : ReplicaSet();
+}
+
 void ShardLog::mark_lost() {
   if (is_current()) provenance_.last_current_position = get_position();
   if (std::exchange(phase_, ReplicaPhase::kAwaitingCheckpoint) != ReplicaPhase::kAwaitingCheckpoint) request_rewrite();
@@ -173,7 +178,8 @@ LogExchange ShardLog::make_exchange(Position peer_position, size_t max_entry_cou
           .fenced_epoch = fenced_epoch_,
           .is_incomplete = provenance_.is_incomplete,
           .store_incarnation = context_.directory.get_store_lease().get_incarnation(),
-          .stored_position = get_stored_position()};
+          .stored_position = get_stored_position(),
+          .predecessors = list_predecessors()};
 }
 
 std::optional<ChainRelation> ShardLog::apply_peer_log_state(NodeId peer, const LogExchange& exchange) {

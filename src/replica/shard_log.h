@@ -70,6 +70,9 @@ class ShardLog {
   Status check_participation() const;
   // The other nodes of the logged replica set.
   ReplicaSet list_peers() const;
+  // The retiring nodes, while this log is incomplete and a move to this node is in progress. The node may have held the
+  // shard before and deleted its log, so their logs must answer for it.
+  ReplicaSet list_predecessors() const;
 
   // The transitions of ReplicaPhase.
   void mark_lost();

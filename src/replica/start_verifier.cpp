@@ -63,16 +63,20 @@ Task<> StartVerifier::verify_log() {
   if (survey.conflict && has_store_matched) survey = co_await survey_peers(peers);
 
   const bool is_peer_ahead = survey.conflict && survey.conflict->code == ErrorCode::kReplicaBehind;
-  // With two disks known to have lost entries, only the store can still have them.
-  const bool needs_store = survey.incomplete_count + (log_.is_incomplete() ? 1 : 0) > 1;
-  const bool has_peer_evidence = survey.silent_nodes.empty() && !survey.conflict && survey.log_count > 0 &&
-                                 (has_store_matched || !needs_store) && peers == list_possible_confirmers();
+  // With two disks known to have lost entries, only the store can still have them, and it may have been rolled back.
+  // All disks of a new shard are empty.
+  const bool needs_store = survey.incomplete_count + (log_.is_incomplete() ? 1 : 0) > 1 &&
+                           (!has_store_matched || log_.get_position() > Position(0));
+  const bool has_peer_evidence = survey.silent_nodes.empty() && !survey.has_retired_node && !survey.conflict &&
+                                 survey.log_count > 0 && !needs_store && peers == list_possible_confirmers();
   const bool has_evidence =
       has_peer_evidence || (has_store_matched && !is_peer_ahead && co_await find_store_evidence());
 
   awaited_nodes_.clear();
   problem_.clear();
+  lacks_evidence_ = false;
   if (log_.get_phase() == ReplicaPhase::kAwaitingCheckpoint) co_return;
+  lacks_evidence_ = !has_evidence && has_store_matched && (survey.has_retired_node || needs_store);
   if (has_evidence) {
     log_.mark_current();
   } else if (!survey.silent_nodes.empty()) {
@@ -81,6 +85,13 @@ Task<> StartVerifier::verify_log() {
                            log_.get_shard(), describe_missing_nodes(*context_.directory.get_map(), awaited_nodes_));
   } else if (survey.conflict) {
     problem_ = survey.conflict->message;
+  } else if (lacks_evidence_) {
+    problem_ = fmt::format(
+        "shard {} cannot rule out that the store was rolled back, because {}; if this persists with every node "
+        "running, run wintrail admin restore-log",
+        log_.get_shard(),
+        survey.has_retired_node ? "a node that its log names holds no replica"
+                                : "two local logs were empty or damaged");
   }
 }
 
@@ -93,9 +104,14 @@ ReplicaSet StartVerifier::list_possible_confirmers() const {
 Task<StartVerifier::PeerSurvey> StartVerifier::survey_peers(ReplicaSet peers) {
   PeerSurvey survey;
   TaskGroup<Ok> calls(context_.runtime);
-  for (const NodeId peer : peers) calls.spawn_task(survey_peer(peer, survey));
-  while (co_await calls.wait_for_result()) {
-  }
+  std::set<NodeId> asked_nodes{context_.node};
+  survey.nodes_to_ask = std::move(peers);
+  std::ranges::copy(log_.list_predecessors(), std::back_inserter(survey.nodes_to_ask));
+  do {
+    for (const NodeId peer : std::exchange(survey.nodes_to_ask, {})) {
+      if (asked_nodes.insert(peer).second) calls.spawn_task(survey_peer(peer, survey));
+    }
+  } while (co_await calls.wait_for_result());
   std::ranges::sort(survey.silent_nodes);
   co_return survey;
 }
@@ -109,8 +125,9 @@ Task<Ok> StartVerifier::survey_peer(NodeId peer, PeerSurvey& survey) {
     log_.fence_epoch(reply->fenced_epoch);
     survey.log_count += reply->epoch == Epoch(0) ? 0 : 1;
     is_incomplete = reply->epoch == Epoch(0) || reply->is_incomplete;
+    std::ranges::copy(reply->predecessors, std::back_inserter(survey.nodes_to_ask));
   } else if (code == ErrorCode::kNotReplica) {
-    is_incomplete = true;
+    survey.has_retired_node = true;
   } else if (code == ErrorCode::kReplicaLost) {
     ++survey.log_count;
   } else if (code == ErrorCode::kReplicaBehind || code == ErrorCode::kLogDiverged) {

@@ -19,13 +19,18 @@ class StartVerifier {
   uint64_t get_run_id() const { return run_id_; }
   // The nodes without whose answer the replica cannot become current. Empty if it is current.
   const ReplicaSet& get_awaited_nodes() const { return awaited_nodes_; }
+  // True if the last attempt found logs deleted or lost, and a matching store without evidence. restore-log ends this.
+  bool lacks_evidence() const { return lacks_evidence_; }
   // Why the last attempt to become current failed, if that needs attention.
   const std::string& get_problem() const { return problem_; }
 
  private:
   // What the other replicas' logs hold.
   struct PeerSurvey {
+    ReplicaSet nodes_to_ask;
     ReplicaSet silent_nodes;
+    // A node holds no replica. It may have deleted the only record of the changes that superseded this log's voters.
+    bool has_retired_node = false;
     // A peer has entries that this log cannot follow: kReplicaBehind or kLogDiverged.
     std::optional<Error> conflict;
     size_t log_count = 0;
@@ -50,6 +55,7 @@ class StartVerifier {
   LogStore store_;
   uint64_t run_id_;
   ReplicaSet awaited_nodes_;
+  bool lacks_evidence_ = false;
   std::string problem_;
   TaskScope tasks_;
 };

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <fmt/ranges.h>
 #include <openssl/crypto.h>
 #include <openssl/sha.h>
 
@@ -36,6 +37,14 @@ std::array<unsigned char, 32> compute_digest(std::string_view secret) {
   throw_failure(ErrorCode::kBadRequest, "line {}: {}", source.begin.line, message);
 }
 
+// A misspelled or misplaced restriction must not yield an unrestricted token. The key may be a secret.
+void reject_unknown_keys(const toml::table& table, const std::set<std::string_view>& known_keys) {
+  for (const auto& [key, value] : table) {
+    if (known_keys.contains(key.str())) continue;
+    throw_at_line(key.source(), fmt::format("unknown key; expected {}", fmt::join(known_keys, ", ")));
+  }
+}
+
 Token parse_token(const toml::node& entry) {
   const toml::node_view<const toml::node> fields(entry);
   const std::string secret = fields["secret"].value_or("");
@@ -51,8 +60,8 @@ Token parse_token(const toml::node& entry) {
     if (name == kRightNames.end()) throw_at_line(right.source(), "a right must be \"insert\", \"query\" or \"admin\"");
     token.rights.insert(static_cast<Right>(name - kRightNames.begin()));
   }
-  if (!fields["tenants"] && !fields["tenant"]) return token;
-  // A misspelled restriction must not yield an unrestricted token.
+  reject_unknown_keys(*entry.as_table(), {"name", "secret", "rights", "tenants"});
+  if (!fields["tenants"]) return token;
   const toml::array* tenants = fields["tenants"].as_array();
   if (tenants == nullptr || tenants->empty())
     throw_at_line(entry.source(), "tenants must be an array, such as [\"team-a\"]");
@@ -81,7 +90,10 @@ Credentials parse_authorization(std::string_view header) {
 bool is_cross_origin(const HttpRequest& request) {
   const std::optional<std::string_view> origin = request.find_header("origin");
   // Sec-Fetch-Site stays right behind a proxy that rewrites Host.
-  if (!origin || request.find_header("sec-fetch-site") == "same-origin") return false;
+  const std::optional<std::string_view> site = request.find_header("sec-fetch-site");
+  // Images, scripts and links send no Origin.
+  if (site == "cross-site" || site == "same-site") return true;
+  if (!origin || site == "same-origin") return false;
   return !origin->ends_with(fmt::format("://{}", request.find_header("host").value_or("")));
 }
 
@@ -96,6 +108,7 @@ std::vector<Token> parse_token_file(std::string_view text) {
   }
   const toml::array* entries = document["tokens"].as_array();
   if (entries == nullptr || entries->empty()) throw_failure(ErrorCode::kBadRequest, "no [[tokens]] table");
+  reject_unknown_keys(document, {"tokens"});
   std::vector<Token> tokens;
   for (const toml::node& entry : *entries) {
     Token token = parse_token(entry);
@@ -150,7 +163,8 @@ Result<std::string> AccessControl::resolve_tenant(const HttpRequest& request, co
 
   std::string_view name;
   for (const auto& [header, value] : request.headers) {
-    if (header != "x-scope-orgid" || value.empty()) continue;
+    if (header != "x-scope-orgid") continue;
+    if (value.empty()) return make_error(ErrorCode::kBadRequest, "X-Scope-OrgID is empty: expected {}", kTenantSyntax);
     // A proxy that appends its own header must not lose to the client's.
     if (!name.empty() && name != value) return make_error(ErrorCode::kBadRequest, "two X-Scope-OrgID headers differ");
     name = value;

@@ -1,11 +1,10 @@
 #include "server/elasticsearch_endpoints.h"
 
-#include <absl/strings/str_split.h>
-
 #include <boost/json/value.hpp>
 
 #include "common/json_text.h"
 #include "common/utf8.h"
+#include "http/url.h"
 #include "server/ingest_requests.h"
 #include "server/positions.h"
 #include "server/responses.h"
@@ -73,7 +72,7 @@ class BulkResponseProducer final : public HttpBodyProducer {
 };
 
 Task<HttpResponse> serve_bulk(IngestGateway& gateway, HttpRequest request) {
-  const std::string_view first_segment = std::string_view(request.path).substr(1, request.path.find('/', 1) - 1);
+  const std::string first_segment = split_request_path(request)[1];
   Result<InsertResult> result = co_await insert_http_body(gateway, request, BodyFormat::kElasticsearchBulk,
                                                           first_segment == "_bulk" ? "" : first_segment);
   // The whole request fails, because most shippers do not resend single items.
@@ -88,7 +87,7 @@ Task<HttpResponse> serve_bulk(IngestGateway& gateway, HttpRequest request) {
 
 // The path is /INDEX/TYPE or /INDEX/TYPE/ID.
 Task<HttpResponse> serve_document(IngestGateway& gateway, HttpRequest request) {
-  const std::vector<std::string> segments = absl::StrSplit(request.path, '/');
+  const std::vector<std::string> segments = split_request_path(request);
   const std::string id = segments.size() > 3 ? segments[3] : "";
   const DocumentAction action{id, segments[2] == "_create" || request.find_parameter("op_type") == "create"};
   const Result<InsertResult> result =

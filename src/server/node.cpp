@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "coordination/placement.h"
 #include "disk/posix_file_system.h"
 #include "http/http_client.h"
 #include "server/allocator.h"
@@ -124,7 +125,16 @@ void Node::run_until_shutdown() {
 
 Task<Status> Node::serve_cluster() {
   directory_.start_polling();
-  const Result<NodeId> node = co_await join_cluster(loop_, directory_, options_.record, has_new_data_directory_);
+  Result<NodeId> node = co_await join_cluster(loop_, directory_, options_.record, has_new_data_directory_);
+  // A removed node runs under its last id until its replicas are gone, and only then reports the removal.
+  Status removal = Ok{};
+  if (!node && is_node_removed(*directory_.get_map(), options_.record.name)) {
+    removal = node.get_error();
+    const std::vector<NodeRecord>& records = directory_.get_map()->nodes;
+    for (NodeId id; id.value < records.size(); id = id + 1) {
+      if (records[id.value].name == options_.record.name) node = id;
+    }
+  }
   Status status = capture_failure([&] {
     services_.emplace(options_, *node, loop_, *file_system_, store_, *store_client_, directory_);
     certificates_.add_peer_contexts(services_->list_tls_contexts());
@@ -136,8 +146,12 @@ Task<Status> Node::serve_cluster() {
   TaskScope tracking;
   tracking.spawn_task(track_machine_node_count());
   status = co_await maintain_membership(loop_, directory_, *node, options_.record);
-  if (status) spdlog::info("this node {}", kRemovalNotice);
-  co_return status;
+  if (!status) co_return status;
+  // A machine that was given up may hold the only copy of acknowledged lines; see BranchRecovery.
+  spdlog::info("leaving the cluster once its replicas hold every line of this disk");
+  while (services_->may_hold_replicas()) co_await sleep_for(loop_, 100ms);
+  if (removal) spdlog::info("this node {}", kRemovalNotice);
+  co_return removal;
 }
 
 Task<> Node::track_machine_node_count() {

@@ -27,6 +27,7 @@ class NodeServices {
   // Fails while a restart of another node could make one of this node's shards unavailable, during a shutdown, and
   // while clients should use another gateway.
   Status check_readiness() const;
+  bool may_hold_replicas() const { return replicas_.may_hold_replicas(); }
   std::vector<std::shared_ptr<TlsContext>> list_tls_contexts() const { return network_->list_tls_contexts(); }
   LinkWindow& get_link() { return flow_control_.link; }
   IngestGateway& get_gateway() { return gateway_; }

@@ -27,6 +27,57 @@ bool can_succeed_later(const HttpResponse& response) {
   return response.status == 503 || response.status == 401 || response.status == 403;
 }
 
+bool declares_body(const HttpRequest& request) {
+  return request.find_header("transfer-encoding") || request.find_header("content-length").value_or("0") != "0";
+}
+
+// Repeats the authorization before each frame, because a WebSocket can outlive its token.
+class AuthorizedWebSocket final : public WebSocket {
+ public:
+  AuthorizedWebSocket(WebSocket& socket, std::function<void()> check_access)
+      : socket_(socket), check_access_(std::move(check_access)) {}
+
+  Task<Status> send_text(std::string text, bool ends_message) override {
+    check_access_();
+    return socket_.send_text(std::move(text), ends_message);
+  }
+  Task<Status> send_ping() override {
+    check_access_();
+    return socket_.send_ping();
+  }
+
+ private:
+  WebSocket& socket_;
+  std::function<void()> check_access_;  // Throws Failure.
+};
+
+Task<> run_authorized_web_socket(std::function<Task<>(WebSocket&)> handler, std::function<void()> check_access,
+                                 WebSocket& socket) {
+  AuthorizedWebSocket authorized_socket(socket, std::move(check_access));
+  co_await handler(authorized_socket);
+}
+
+// A tail waits for lines that are inserted after its authorization, when `access_control` may have been reloaded.
+Task<HttpResponse> run_revocable_query(const AccessControl& access_control, const Route& route, HttpRequest request) {
+  const HttpRequest credentials{.path = request.path, .headers = request.headers};
+  const auto check_access = [&access_control, &route, credentials,
+                             tenant = *access_control.resolve_tenant(credentials, route, /*supports_tenants=*/true)] {
+    access_control.authorize_request(credentials, route.right).throw_if_error();
+    if (*access_control.resolve_tenant(credentials, route, /*supports_tenants=*/true) != tenant) {
+      throw_failure(ErrorCode::kForbidden, "the token's first tenant changed during the request");
+    }
+  };
+  check_access();
+  HttpResponse response = co_await route.handler(std::move(request));
+  check_access();
+  if (response.run_web_socket) {
+    response.run_web_socket = [handler = std::move(response.run_web_socket), check_access](WebSocket& socket) mutable {
+      return run_authorized_web_socket(std::move(handler), check_access, socket);
+    };
+  }
+  co_return response;
+}
+
 }  // namespace
 
 RequestDispatcher::RequestDispatcher(Runtime& runtime, AccessControl access_control, Routes startup_routes)
@@ -39,6 +90,7 @@ void RequestDispatcher::add_service_routes(Routes routes, FormatVersionSource ge
 }
 
 const Route* RequestDispatcher::select_route(const HttpRequest& request) {
+  if (!request.escaped_path.empty()) return find_route(service_routes_, request);
   if (last_match_.route != nullptr && last_match_.path == request.path && last_match_.method == request.method) {
     return last_match_.route;
   }
@@ -52,6 +104,10 @@ std::optional<HttpResponse> RequestDispatcher::inspect_headers(HttpRequest& requ
   const Status status = access_control_.authorize_request(request, route != nullptr ? route->right : Right::kNone);
   if (!status) return refuse_request(request, status.get_error());
   if (route == nullptr) return refuse_unrouted_request(request);
+  // A stalled body would let a client without a token hold the receive buffer and its parsed headers.
+  if (route->right == Right::kNone && declares_body(request)) {
+    return refuse_request(request, make_error(ErrorCode::kBadRequest, "{} takes no request body", request.path));
+  }
   const Result<std::string> tenant = access_control_.resolve_tenant(request, *route, /*supports_tenants=*/true);
   if (!tenant) return refuse_request(request, tenant.get_error());
   request.tenant = *tenant;
@@ -74,7 +130,11 @@ Task<HttpResponse> RequestDispatcher::handle_request(HttpRequest request) {
     if (!request.tenant.empty() && *co_await get_format_version_() < 2) {
       request.tenant = *access_control_.resolve_tenant(request, *route, /*supports_tenants=*/false);
     }
-    response = co_await route->handler(std::move(request));
+    if (request.kind == RequestKind::kQuery) {
+      response = co_await run_revocable_query(access_control_, *route, std::move(request));
+    } else {
+      response = co_await route->handler(std::move(request));
+    }
   } catch (const Failure& failure) {
     response = format_error(is_insert, failure.get_error());
   } catch (const std::exception& exception) {

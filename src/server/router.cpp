@@ -28,8 +28,9 @@ const Route* find_route(const Routes& routes, const HttpRequest& request) {
   const auto matches_method = [&](const std::string& method) {
     return method == request.method || (method == "GET" && request.method == "HEAD");
   };
+  const std::string& path = request.escaped_path.empty() ? request.path : request.escaped_path;
   for (const Route& route : routes) {
-    if (std::ranges::any_of(route.methods, matches_method) && matches_path(route.path_pattern, request.path)) {
+    if (std::ranges::any_of(route.methods, matches_method) && matches_path(route.path_pattern, path)) {
       return &route;
     }
   }

@@ -40,14 +40,18 @@ std::optional<BranchPoint> find_branch_point(const LogChain& chain, const LogCha
   BlockNumber last_block = state.blocks.last;
   if (const auto shared = chain.find_shared_point(kept)) {
     last_block = chain.find_last_block(shared->position);
-  } else if (kept.relate_point(state.head) != ChainRelation::kTooOld) {
-    last_block = BlockNumber(0);
   } else {
-    for (const EpochStart& start : kept.get_state().epoch_starts) {
-      if (start.last_valid_position < state.head.position && std::ranges::count(state.epoch_starts, start) == 0) {
-        last_block = std::min(last_block, start.last_valid_block);
+    // One log has trimmed the shared point. A restore that only one of them has recorded bounds it.
+    bool is_bounded = false;
+    for (const auto& [own, other] : {std::pair(&state, &kept.get_state()), std::pair(&kept.get_state(), &state)}) {
+      for (const EpochStart& start : own->epoch_starts) {
+        if (start.last_valid_position < state.head.position && std::ranges::count(other->epoch_starts, start) == 0) {
+          last_block = std::min(last_block, start.last_valid_block);
+          is_bounded = true;
+        }
       }
     }
+    if (!is_bounded && kept.relate_point(state.head) != ChainRelation::kTooOld) last_block = BlockNumber(0);
   }
   return last_block < state.blocks.last ? std::optional(BranchPoint{last_block, state.routing.fences}) : std::nullopt;
 }
@@ -83,15 +87,13 @@ ReplicaSet RestorePlan::list_missing_nodes() const {
 Status RestorePlan::check_log_count() const {
   const ReplicaSet& voters = get_voters(get_kept_chain().get_state());
   size_t incomplete_voter_count = 0;
-  size_t complete_count = 0;
   for (const auto& [node, report] : reports_) {
     const bool is_complete = report.checkpoint.epoch != Epoch(0) && !report.provenance.is_incomplete;
-    complete_count += is_complete ? 1 : 0;
     incomplete_voter_count += !is_complete && contains_node(voters, node) ? 1 : 0;
   }
-  // An empty replica proves nothing: its disk may have held the last entries, or may only be unmounted. During a move
-  // the incoming one is expected to be empty, and the log of the retiring one counts instead.
-  if (incomplete_voter_count < 2 || complete_count >= 2) return Ok{};
+  // An empty replica proves nothing: its disk may have held the last entries, or may only be unmounted. The log of a
+  // retiring node is no substitute, because nothing has been confirmed by it since the change was logged.
+  if (incomplete_voter_count < 2) return Ok{};
   return make_error(ErrorCode::kNotEnoughReplicas,
                     "{} of {} replicas have an empty or damaged local log, which may have held acknowledged entries; "
                     "--allow-data-loss gives those up",

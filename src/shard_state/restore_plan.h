@@ -18,6 +18,9 @@ struct LogReport {
   // Logged or not.
   std::set<PartId> held_parts;
   std::map<PartId, std::vector<BatchKey>> batch_keys;
+  // See StartVerifier::lacks_evidence and ShardLog::list_predecessors.
+  bool lacks_evidence = false;
+  ReplicaSet predecessors;
 };
 
 // The acknowledged lines that the operator accepts to do without.

@@ -94,7 +94,13 @@ def test_large_bulk_response_is_streamed(cluster):
 
 def test_field_that_equals_the_service_is_returned(cluster):
     cluster.run_command("insert", stdin=b'{"service":"same","service_name":"same","message":"a"}')
-    assert list_values(cluster, "same", "service_name") == ["same"]
+    cluster.run_command("insert", stdin=b'{"service":"same","service_name":"","message":"a"}')
+    assert list_values(cluster, "same", "service_name") == ["same", ""]
+
+
+def test_document_id_may_contain_slashes(cluster):
+    assert cluster.send_request("PUT", "/slashed/_doc/a%2Fb%2f", "{}").status == 201
+    assert list_values(cluster, "slashed", "_id") == ["a/b/"]
 
 
 @pytest.mark.parametrize(("service", "suffix"), [("unread", b""), ("partial", b"sec")])
@@ -123,7 +129,7 @@ def test_printed_key_resumes_inputs_that_have_grown(cluster, tmp_path):
 
 
 def test_lines_without_a_timestamp_keep_their_order(cluster):
-    messages = [f"{index} {'x' * 500}" for index in range(2000)]
+    messages = [f"{index} {'x' * 500}" for index in range(40_000)]
     lines = [json.dumps({"message": message}) if index % 10 == 0 else message for index, message in enumerate(messages)]
-    cluster.run_command("insert", "--service", "ordered", "--batch-size", "64kB", stdin="\n".join(lines).encode())
+    cluster.run_command("insert", "--service", "ordered", "--batch-size", "1MB", stdin="\n".join(lines).encode())
     assert list_values(cluster, "ordered") == messages

@@ -1,6 +1,7 @@
 """Which equal requests without an Idempotency-Key are stored once."""
 
 import json
+import signal
 
 import pytest
 from local_cluster import LocalCluster
@@ -32,3 +33,18 @@ def test_only_the_id_of_a_created_document_identifies_a_retry(cluster, service, 
     for state in ("open", "closed", "open"):
         cluster.send_request("PUT", f"/{service}/{endpoint}/door", json.dumps({"message": state}), **parameters)
     assert list_messages(cluster, service) == expected
+
+
+def test_attempts_that_were_abandoned_at_a_paused_node_are_not_stored(cluster):
+    connections = [cluster.open_connection() for _ in range(20)]
+    cluster.send_signal(signal.SIGSTOP, "node-0")
+    try:
+        for connection in connections:
+            connection.request("POST", "/api/v1/insert?service=paused", "once")
+        for connection in connections[:-1]:
+            connection.close()
+    finally:
+        cluster.send_signal(signal.SIGCONT, "node-0")
+    assert connections[-1].getresponse().status == 200
+    connections[-1].close()
+    assert list_messages(cluster, "paused") == ["once"]

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import LocalCluster
 
 TRACE_ID = "7c1e55aa90d3b2f4"
@@ -45,3 +46,12 @@ def test_deletion_finds_an_id_after_a_colour_code(cluster):
     insert_values(cluster, "deleted", [f"\x1b[36m{TRACE_ID}"])
     cluster.run_command("admin", "delete", '{service="deleted"}', "--word", TRACE_ID, "--yes")
     assert cluster.export_lines("deleted") == []
+
+
+@known_bug("the id index joins the end of a colour code to the id after it")
+def test_query_finds_an_id_after_a_colour_code(cluster):
+    values = [f"\x1b[36m{TRACE_ID}"]
+    insert_values(cluster, "queried", values)
+    actual = find_values(cluster, "queried", TRACE_ID)
+    with expect_known_bug():
+        assert actual == values

@@ -93,6 +93,29 @@ Task<> FaultInjector::hide_acknowledged_entries() {
   }
 }
 
+// Two replicas move away, one of them while it is down. It returns when the third and the store have lost the moves.
+Task<> FaultInjector::revive_replaced_replicas() {
+  co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 2s));
+  const ReplicaSet old_replicas = cluster_.get_newest_map().shards[0].replicas;
+  ReplicaSet nodes = old_replicas;
+  std::erase(nodes, lost_node_);
+  if (random_.draw_bool(0.5)) std::ranges::reverse(nodes);
+  cluster_.kill_node(nodes[0]);
+  const StoreImage image = cluster_.get_store().get_image();
+  const size_t image_count = save_disk_image();
+  co_await complete_move(nodes[0], old_replicas);
+  co_await complete_move(nodes[1], old_replicas);
+  co_await sleep_for(cluster_.get_clock(), random_.draw_duration(0s, 6s));
+
+  cluster_.print_trace("fault: node {} loses the moves, and the replaced node {} returns", lost_node_, nodes[0]);
+  cluster_.count_event("fault revive replaced replicas");
+  disk_images_[lost_node_.value].resize(image_count);
+  (this->*random_.draw_element(disk_losses_).inject)();
+  if (may_lose_store()) replace_store(image);
+  start_node_later(nodes[0]);
+  is_replacing_replicas_ = false;
+}
+
 size_t FaultInjector::save_disk_image() {
   // An image of a damaged disk would carry the damage into a round in which nothing excuses it.
   std::vector<DiskImage>& images = disk_images_[lost_node_.value];

@@ -13,18 +13,13 @@ constexpr Duration kMaxStall = 4s;
 void move_if_allowed(ClusterMap& map, const ReplicaMove& move) {
   const ShardPlacement& placement = get_placement(map, move.shard);
   if (contains_node(placement.replicas, move.source) && !contains_node(placement.replicas, move.target) &&
-      !contains_node(placement.retiring_replicas, move.target) &&
       (placement.retiring_replicas.empty() || placement.incoming_replica == move.source)) {
     start_move(map, move);
   }
 }
 
-// True if a move to `node` cannot be redirected, because every other node holds the shard or is retiring from it.
-bool lacks_target(const ClusterMap& map, NodeId node) {
-  return std::ranges::any_of(map.shards, [&](const ShardPlacement& placement) {
-    return placement.incoming_replica == node && contains_node(placement.replicas, node) &&
-           placement.replicas.size() + placement.retiring_replicas.size() == map.nodes.size();
-  });
+bool has_unfinished_move(const ClusterMap& map) {
+  return std::ranges::any_of(map.shards, [](const ShardPlacement& shard) { return !shard.retiring_replicas.empty(); });
 }
 
 }  // namespace
@@ -84,6 +79,12 @@ void FaultInjector::start_round() {
       disk_losses_.push_back({"lose machine", &FaultInjector::lose_machine});
     }
     if (random_.draw_bool(0.7)) disk_losses_ = {random_.draw_element(disk_losses_)};
+  }
+  is_replacing_replicas_ =
+      may_lose_machine() && !given_up_node_ && cluster_.get_nodes().size() >= 5 && random_.draw_bool(0.5);
+  if (is_replacing_replicas_) {
+    round_tasks_.spawn_task(revive_replaced_replicas());
+    return;
   }
   if (may_lose_machine() && may_lose_store() && random_.draw_bool(0.5)) {
     round_tasks_.spawn_task(hide_acknowledged_entries());
@@ -299,6 +300,19 @@ void FaultInjector::move_replica() {
     round_tasks_.spawn_task(update_map([move](ClusterMap& map) { move_if_allowed(map, move); }));
 }
 
+// Returns once `source` neither holds shard 0 nor is retiring from it.
+Task<> FaultInjector::complete_move(NodeId source, ReplicaSet excluded_nodes) {
+  while (true) {
+    const ShardPlacement placement = cluster_.get_newest_map().shards[0];
+    if (!contains_node(placement.replicas, source) && placement.retiring_replicas.empty()) co_return;
+    const ReplicaMove move{ShardId(0), source, draw_node()};
+    if (contains_node(placement.replicas, source) && !contains_node(excluded_nodes, move.target)) {
+      co_await update_map([move](ClusterMap& map) { move_if_allowed(map, move); });
+    }
+    co_await sleep_for(cluster_.get_clock(), 200ms);
+  }
+}
+
 void FaultInjector::run_restore_log() { round_tasks_.spawn_task(attempt_restore()); }
 
 void FaultInjector::change_routing() { routing_tasks_.spawn_task(attempt_routing_change()); }
@@ -347,10 +361,11 @@ Task<> FaultInjector::repair_as_operator() {
       RestoreConsent consent;
       if (absent_node_) consent.given_up_nodes = {*absent_node_};
       // Replicas that the loss struck before their first start had ended count as empty. The checker excuses nothing.
-      consent.allows_data_loss = (!verified_incarnation_ || has_added_shards_) && failure_count > 4;
+      const bool has_new_replica = has_added_shards_ || has_unfinished_move(cluster_.get_newest_map());
+      consent.allows_data_loss = (!verified_incarnation_ || has_new_replica) && failure_count > 4;
       failure_count += co_await cluster_.restore_logs(draw_node(), consent) ? 0 : 1;
     }
-    if (absent_node_ && (failure_count > 3 || lacks_target(cluster_.get_newest_map(), *absent_node_))) {
+    if (absent_node_ && failure_count > 3) {
       cluster_.print_trace("operator: starts a new machine as node {}", *absent_node_);
       cluster_.start_node(*std::exchange(absent_node_, {}));
     }

@@ -25,6 +25,8 @@ class FaultInjector {
   std::optional<NodeId> get_absent_node() const { return absent_node_; }
   // A routing change may outlast its round.
   bool is_changing_routing() const { return routing_tasks_.get_task_count() > 0; }
+  // The round must last until revive_replaced_replicas has injected its loss.
+  bool is_replacing_replicas() const { return is_replacing_replicas_; }
 
  private:
   struct FaultKind {
@@ -68,6 +70,8 @@ class FaultInjector {
   void lose_store();
   void replace_store(const StoreImage& image);
   Task<> hide_acknowledged_entries();
+  Task<> revive_replaced_replicas();
+  Task<> complete_move(NodeId source, ReplicaSet excluded_nodes);
   bool may_lose_machine() const { return loss_ != RoundLoss::kNone && loss_ != RoundLoss::kStoreRollback; }
   bool may_lose_store() const { return loss_ != RoundLoss::kNone && loss_ != RoundLoss::kMachine; }
   std::optional<StoreIncarnation> find_incarnation();
@@ -99,6 +103,7 @@ class FaultInjector {
   bool has_added_shards_ = false;
   bool is_store_lost_ = false;
   bool is_round_running_ = false;
+  bool is_replacing_replicas_ = false;
   std::vector<std::vector<DiskImage>> disk_images_;
   std::vector<StoreImage> store_images_;
   TaskScope round_tasks_;

@@ -113,6 +113,7 @@ class SeededRun {
     }
     generators_.spawn_task(follow_tail(draw_shard()));
     if (deletion_random_.draw_bool(0.4)) generators_.spawn_task(generate_deletions());
+    cluster_.run_until([this] { return !injector_.is_replacing_replicas(); }, 25s);
     cluster_.run_for(random_.draw_duration(3s, 20s));
     injector_.stop_round();
     generators_.cancel_tasks();

@@ -1,10 +1,11 @@
 #include "query/gateway/running_query.h"
 
-#include <re2/re2.h>
+#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include "common/json_text.h"
 #include "common/units.h"
+#include "query/logql/lexer.h"
 
 namespace wintrail {
 namespace {
@@ -13,16 +14,28 @@ constexpr size_t kMaxLoggedQueryBytes = 1000;
 
 // People search for leaked secrets and personal data, which must not be copied into this node's log.
 std::string redact_query(std::string query) {
-  static const RE2 kLiteral(R"re((\bservice(?:_name)?\s*=~?\s*"[^"\\]*")|"(?:[^"\\]|\\.)*"|`[^`]*`|#.*)re",
-                            RE2::Latin1);
   std::string redacted;
-  re2::StringPiece rest(query);
-  std::array<re2::StringPiece, 2> groups;
-  while (kLiteral.Match(rest, 0, rest.size(), RE2::UNANCHORED, groups.data(), groups.size())) {
-    redacted.append(rest.data(), groups[0].data()).append(groups[1].empty() ? "?" : std::string(groups[1]));
-    rest.remove_prefix(groups[0].end() - rest.begin());
-  }
-  redacted.append(rest.begin(), rest.end());
+  const Status status = capture_failure([&] {
+    bool follows_service_label = false;
+    bool is_service_value = false;
+    for (logql::Lexer lexer(query); lexer.peek_token().kind != logql::Token::Kind::kEnd;) {
+      const bool is_match_operator = lexer.is_next("=") || lexer.is_next("=~");
+      const size_t token_end_offset = lexer.get_token_end_offset();
+      const logql::Token token = lexer.take_token();
+      if (token.kind != logql::Token::Kind::kString) {
+        redacted += token.text;
+      } else {
+        redacted += is_service_value ? '"' + token.text + '"' : "?";
+      }
+      const std::string_view separator = lexer.get_source_since(token_end_offset);
+      if (!separator.empty()) redacted += ' ';
+      if (!std::ranges::all_of(separator, absl::ascii_isspace)) redacted += '?';  // A comment.
+      is_service_value = follows_service_label && is_match_operator;
+      follows_service_label =
+          token.kind == logql::Token::Kind::kIdentifier && (token.text == "service" || token.text == "service_name");
+    }
+  });
+  if (!status) redacted += '?';
   query.clear();
   append_json_string(query, std::string_view(redacted).substr(0, kMaxLoggedQueryBytes));
   return query;

@@ -26,6 +26,7 @@ class Lexer {
   explicit Lexer(std::string_view source);
 
   const Token& peek_token() const { return token_; }
+  size_t get_token_end_offset() const { return offset_; }
   Token take_token();
   // True if the next token is this symbol or keyword. Keywords are case-insensitive.
   bool is_next(std::string_view text) const;

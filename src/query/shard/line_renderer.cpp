@@ -92,6 +92,12 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
     }
     fields.push_back(field);
   }
+  // An empty field under an alias of a built-in name is no label.
+  for (const Field& field : line.get_fields()) {
+    if (!field.value.empty() || is_stream_label(field.path)) continue;
+    const std::string_view name = get_field_label_name(field.path, texts.emplace_front());
+    if (get_label_source(name) != LabelSource::kField && resolve_label_alias(name) != name) fields.push_back(field);
+  }
   output.append(R"({"timestamp":")");
   append_rfc3339(output, line.get_timestamp_ns());
   output.push_back('"');

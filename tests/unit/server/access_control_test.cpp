@@ -62,7 +62,7 @@ TEST_F(TenantTest, UnboundTokenReachesEveryTenant) {
 
 TEST_F(TenantTest, BoundTokenReachesOnlyItsTenants) {
   EXPECT_EQ(resolve_tenant("bound", {}), "a");
-  EXPECT_EQ(resolve_tenant("bound", {""}), "a");
+  EXPECT_EQ(resolve_tenant("bound", {""}), "bad_request");
   EXPECT_EQ(resolve_tenant("bound", {"b"}), "b");
   for (const char* name : {"c", "A", "default"}) EXPECT_EQ(resolve_tenant("bound", {name}), "forbidden");
   route.is_tenant_scoped = false;

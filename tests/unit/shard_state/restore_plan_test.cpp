@@ -75,7 +75,7 @@ TEST(RestorePlan, NeedsEveryReplicaAndAtMostOneIncompleteLog) {
   EXPECT_EQ(make_plan({make_base(), LogChain()}).list_missing_nodes(), make_replicas({2}));
   EXPECT_TRUE(make_plan({make_base(), make_base(), LogChain()}).check_log_count());
   EXPECT_FALSE(make_plan({make_base(), LogChain(), LogChain()}).check_log_count());
-  EXPECT_TRUE(make_plan({make_base(), LogChain(), LogChain(), make_base()}).check_log_count());
+  EXPECT_FALSE(make_plan({make_base(), LogChain(), LogChain(), make_base()}).check_log_count());
   Reports reports = make_reports({make_base(), make_base(), LogChain()});
   reports[NodeId(1)].provenance.is_incomplete = true;
   EXPECT_FALSE(RestorePlan(reports).check_log_count());

@@ -1,0 +1,17 @@
+# An invalid etcd setting erased a coordinator's disk
+
+**Found by** an independent tester (a model) of external services.
+
+**How it showed.** A coordinator restarted with `--etcd-flag=--heartbeat-interval=100`. It erased its intact disk and removed
+its member, which left two voters.
+
+**Cause.** Two exits of etcd counted as proof of a damaged disk. The check of the flags, `etcd --version`, ends before etcd
+validates their values.
+
+**Fix.** Before it suspects the disk, the coordinator runs etcd with the same settings on an empty directory, as a member of
+a cluster that it cannot find. Only if etcd gets as far as creating its `member` directory do the exits count against the disk.
+
+**Cost.** One short run of etcd after each repeated exit. A setting that makes etcd exit later in its start still counts
+against the disk.
+
+**Test.** `tests/cluster/test_failed_starts.py`.

@@ -1,0 +1,14 @@
+# restore-log accepted two empty logs during a move
+
+An independent tester (a model) found this on real processes. Acknowledged lines were missing after a restore without
+flags.
+
+**Cause.** `check_log_count` counted the retiring node's log, which may be arbitrarily old.
+
+**Fix.** Only voters count.
+
+**Cost and limits.** If the store and one disk are lost before the incoming replica has a current log, the restore needs
+`--allow-data-loss` even where nothing is lost.
+
+**Test.** `SupersededReplicas.LogOfARetiringNodeDoesNotExcuseTwoEmptyLogs` failed before the fix and passes after it.
+One assertion of `RestorePlan.NeedsEveryReplicaAndAtMostOneIncompleteLog` demanded the bug, and was inverted.

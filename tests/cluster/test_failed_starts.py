@@ -1,0 +1,37 @@
+"""A start that fails because of its settings deletes nothing that it did not create."""
+
+from coordinator_disks import VICTIM, get_voter_ids, run_checked_cluster
+from local_cluster import TIMEOUT_SECONDS, LocalCluster, wait_until
+
+BASE_PORT = 14000
+
+
+def test_invalid_etcd_setting_keeps_the_disk_and_the_membership(tmp_path):
+    with run_checked_cluster(tmp_path / "cluster", BASE_PORT) as cluster:
+        old_ids = get_voter_ids(cluster)
+        cluster.run_cluster_command("stop", VICTIM)
+        log_path = tmp_path / "coordinator.log"
+        # etcd parses this flag, and then rejects it as too long for the election timeout.
+        arguments = ["--config", cluster.get_process(VICTIM)["config_file"], "--etcd-flag=--heartbeat-interval=200"]
+        with log_path.open("w") as log:
+            process = cluster.start_command("coordinator", *arguments, stdout=log, stderr=log)
+        try:
+            wait_until(lambda: any(f"{verb} the disk" in log_path.read_text() for verb in ("keeping", "discarding")),
+                       "the coordinator has judged its disk")
+        finally:
+            process.terminate()
+            process.wait(TIMEOUT_SECONDS)
+        assert "discarding the disk" not in log_path.read_text()
+        cluster.run_cluster_command("start", VICTIM)
+        wait_until(lambda: get_voter_ids(cluster, VICTIM) == old_ids, "the member is back under its id")
+
+
+def test_first_up_refuses_and_keeps_a_foreign_config_directory(tmp_path):
+    foreign_path = tmp_path / "config" / "application.yml"
+    foreign_path.parent.mkdir()
+    foreign_path.write_text("key: value\n")
+    cluster = LocalCluster(tmp_path, BASE_PORT)
+    result = cluster.run_command("cluster", "up", "--detach", "--data-dir", tmp_path, "--base-port", BASE_PORT,
+                                 "--set", "coordinator.etcd_program=no-such-etcd", expected_exit_code=None)
+    assert foreign_path.exists()
+    assert result.returncode == 2 and b"belongs to no cluster" in result.stderr

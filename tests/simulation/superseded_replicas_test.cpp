@@ -1,0 +1,222 @@
+// Replicas whose logs predate moves or restores: the start rule, restore-log, branch recovery and the end of a move.
+#include <gmock/gmock.h>
+
+#include "coordination/placement.h"
+#include "simulation/scenario.h"
+
+namespace wintrail {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr NodeId kNodeE{4};
+
+class SupersededReplicas : public Scenario {
+ protected:
+  SupersededReplicas() {
+    options.node_count = 5;
+    options.replica.log_retention_entries = 8;
+  }
+
+  // Leaves C stopped after one piece, and saves the disk of A and the store at that point.
+  void start_with_stopped_replica() {
+    start_cluster();
+    insert_pieces(kNodeA, 1);
+    expect_convergence();
+    cluster->kill_node(kNodeC);
+    old_disk = cluster->get_disk(kNodeA).take_image();
+    old_store = cluster->get_store().get_image();
+  }
+
+  void start_replica_move(NodeId source, NodeId target) {
+    ASSERT_TRUE(cluster->run_call(
+        cluster->update_map(kNodeA, [=](ClusterMap& map) { start_move(map, {ShardId(0), source, target}); })));
+  }
+
+  bool is_moving() const { return !cluster->get_newest_map().shards[0].retiring_replicas.empty(); }
+
+  void move_replica(NodeId source, NodeId target) {
+    start_replica_move(source, target);
+    wait_until([&] { return !is_moving(); });
+  }
+
+  // Leaves the shard on A, D and E. C is stopped with its old log, and B has deleted its replica.
+  void replace_two_replicas() {
+    start_with_stopped_replica();
+    move_replica(kNodeC, kNodeD);
+    move_replica(kNodeB, kNodeE);
+    wait_until([&] { return !cluster->get_replica_status(kNodeB); });
+    insert_pieces(kNodeA, 30);
+  }
+
+  void roll_back_machine_a(const DiskImage& disk) {
+    cluster->replace_disk(kNodeA, disk);
+    cluster->roll_back_store(old_store);
+    cluster->start_node(kNodeA);
+    cluster->start_node(kNodeC);
+    cluster->run_for(20s);
+  }
+
+  void expect_old_replicas_to_wait() {
+    for (const NodeId node : {kNodeA, kNodeC}) {
+      EXPECT_FALSE(read_pieces(node));
+      EXPECT_FALSE(try_insert(node, cluster->make_piece()));
+    }
+  }
+
+  // Returns the error message, or an empty string on success.
+  std::string restore_logs(RestoreConsent consent = {}) {
+    const Status status = cluster->run_call(cluster->restore_logs(kNodeB, std::move(consent)));
+    return status ? "" : status.get_error().message;
+  }
+
+  DiskImage old_disk;
+  StoreImage old_store;
+};
+
+TEST_F(SupersededReplicas, RetiredNodeDoesNotCountAsAnEmptyDisk) {
+  replace_two_replicas();
+  roll_back_machine_a({});
+  expect_old_replicas_to_wait();
+  EXPECT_EQ(restore_logs(), "");
+  expect_convergence();
+}
+
+TEST_F(SupersededReplicas, OldDiskAndReplacedNodeDoNotAnswerDuringAStoreOutage) {
+  replace_two_replicas();
+  cluster->get_store().set_quorum(false);
+  cluster->replace_disk(kNodeA, old_disk);
+  cluster->start_node(kNodeA);
+  cluster->start_node(kNodeC);
+  cluster->run_for(10s);
+  expect_old_replicas_to_wait();
+  heal_faults();
+  expect_convergence();
+}
+
+TEST_F(SupersededReplicas, RetiredNodeThatIsMovingBackDoesNotCountAsAnEmptyDisk) {
+  replace_two_replicas();
+  drop_requests(MessageType::kReadCheckpoint, kNodeB);
+  start_replica_move(kNodeE, kNodeB);
+  wait_until([&] { return static_cast<bool>(cluster->get_replica_status(kNodeB)); });
+  roll_back_machine_a(old_disk);
+  expect_old_replicas_to_wait();
+  heal_faults();
+  EXPECT_EQ(restore_logs(), "");
+  expect_convergence();
+}
+
+TEST_F(SupersededReplicas, RestoreWaitsForTheSuccessorsOfARetiredNode) {
+  replace_two_replicas();
+  cluster->kill_node(kNodeD);
+  cluster->kill_node(kNodeE);
+  old_store = {};
+  roll_back_machine_a(old_disk);
+  EXPECT_THAT(restore_logs(), HasSubstr("no answer from node-"));
+  heal_faults();
+  EXPECT_EQ(restore_logs(), "");
+  expect_convergence();
+}
+
+TEST_F(SupersededReplicas, LogOfARetiringNodeDoesNotExcuseTwoEmptyLogs) {
+  start_with_stopped_replica();
+  drop_requests(MessageType::kFetchPart, kNodeD);
+  start_replica_move(kNodeC, kNodeD);
+  wait_until([&] { return cluster->get_replica_status(kNodeD) && get_status(kNodeD).is_voting; });
+  cluster->run_for(3s);
+  cluster->kill_node(kNodeB);
+  insert_pieces(kNodeA, 1);
+  ASSERT_TRUE(is_moving());
+  // Two lost disks exceed the checker's fault model.
+  cluster->disable_checks();
+  cluster->replace_disk(kNodeA);
+  cluster->replace_disk(kNodeD);
+  cluster->roll_back_store({});
+  heal_faults();
+  cluster->run_for(10s);
+  EXPECT_THAT(restore_logs(), HasSubstr("2 of 3 replicas have an empty or damaged local log"));
+}
+
+TEST_F(SupersededReplicas, BranchLongerThanTheRetainedEntriesIsAppended) {
+  options.replica.deduplication_blocks = 60;
+  options.replica.deduplication_time = 1s;
+  start_cluster();
+  insert_pieces(kNodeA, 150);
+  expect_convergence();
+  cluster->kill_node(kNodeB);
+  insert_pieces(kNodeA, 20);
+  cluster->cut_power(kNodeA);
+  cluster->replace_disk(kNodeC);
+  cluster->roll_back_store({});
+  cluster->start_node(kNodeB);
+  cluster->start_node(kNodeC);
+  cluster->run_for(10s);
+  EXPECT_EQ(restore_logs({{kNodeA}}), "");
+  heal_faults();
+  expect_convergence();
+  EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
+}
+
+TEST_F(SupersededReplicas, WrongClockDeletesNoQuarantinedBlock) {
+  options.node_count = 3;
+  start_cluster();
+  const std::string name = fmt::format("{}-0-1-0.part", cluster->get_clock().get_unix_time_ns());
+  cluster->get_disk(kNodeA).create_directories(kQuarantineDirectory);
+  replace_file(cluster->get_disk(kNodeA), kQuarantineDirectory, name, "lines");
+  cluster->disable_checks();
+  cluster->set_wall_clock_offset(kNodeA, 2 * options.replica.retention);
+  restart_node(kNodeA);
+  cluster->run_for(61min);
+  EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 1);
+}
+
+TEST_F(SupersededReplicas, StaleLogDoesNotEndAMoveBack) {
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  // C keeps reading the cluster map, but learns of no log entry.
+  isolate_node(kNodeC);
+  cluster->intercept_transactions([](NodeId node, const Transaction& transaction) {
+    const bool reads_entries = std::ranges::any_of(transaction.reads, [](const KeyRange& range) {
+      const auto& [first_key, end_key, limit] = range;
+      return first_key.starts_with("log/");
+    });
+    return TransactionDelays{.request = node == kNodeC && reads_entries ? 10s : 0s};
+  });
+  move_replica(kNodeC, kNodeD);
+  insert_pieces(kNodeA, 30);
+  start_replica_move(kNodeD, kNodeC);
+  cluster->run_for(20s);
+  EXPECT_TRUE(is_moving());
+  heal_faults();
+  expect_convergence();
+}
+
+TEST_F(SupersededReplicas, ReplicaReturnsToItsSourceWhenTheTargetDies) {
+  options.node_count = 4;
+  start_cluster();
+  insert_pieces(kNodeA, 5);
+  drop_requests(MessageType::kFetchPart, kNodeD);
+  start_replica_move(kNodeC, kNodeD);
+  wait_until([&] { return count_entries(EntryType::kChangeReplicas) == 2; });
+  cluster->kill_node(kNodeD);
+  insert_pieces(kNodeA, 5);
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeA, [](ClusterMap& map) { advance_moves(map, {.failed_nodes = {kNodeD}}); })));
+  expect_convergence(kNodeD);
+}
+
+TEST_F(SupersededReplicas, NodeThatNeverStartedAfterTheBootstrapCanBeGivenUp) {
+  cluster.emplace(options);
+  cluster->kill_node(kNodeC);
+  cluster->run_for(10s);
+  EXPECT_THAT(restore_logs(), HasSubstr("--give-up machine-2"));
+  EXPECT_EQ(restore_logs({{kNodeC}}), "");
+  wait_until([&] { return get_status(kNodeA).accepts_inserts && get_status(kNodeB).accepts_inserts; });
+  insert_pieces(kNodeA, 1);
+  heal_faults();
+  expect_convergence();
+}
+
+}  // namespace
+}  // namespace wintrail
