@@ -9,14 +9,14 @@ A batch's key covers its body, and the resumed run cut its batches elsewhere.
 
 ## Fix
 
-With `--idempotency-key`, nothing is cut by time or by a fault. The printed key lists the offsets at which inputs ended, and
-the next run cuts there too. The second signal prints the key.
+With `--idempotency-key`, nothing is cut by a fault, nor [by time](bug-keyed-pipe-not-flushed.md) in the range that was sent.
+The printed key lists the offsets at which inputs ended, and the next run cuts there too. The second signal prints the key.
 
 ## Cost
 
-A slow pipe under `--idempotency-key` waits for full batches. Each file adds an offset to the printed key.
+Each file adds an offset to the printed key.
 
 ## Test
 
-`BatchReaderTest.RepeatableCutsIgnoreTheTimeout`, and `test_printed_key_resumes_inputs_that_have_grown` in
+`BatchReaderTest.RepeatableCutsIgnoreTheTimeoutUntilTheLastOffset`, and `test_printed_key_resumes_inputs_that_have_grown` in
 `tests/cluster/test_insert_inputs.py`.

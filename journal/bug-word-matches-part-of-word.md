@@ -8,8 +8,8 @@ The client added no boundary at a non-ASCII edge, and RE2's `\b` takes every non
 
 ## Fix
 
-The expression requires a neighbour that is no Unicode letter, digit, mark or underscore. Han, kana and Thai letters still
-end a word of another script. The `\b` stays, so ids keep their index.
+The expression requires a neighbour that is no Unicode letter, digit, mark or underscore. Some scripts
+[end a word of another](bug-word-beside-other-script.md). The `\b` stays, so ids keep their index.
 
 ## Cost
 

@@ -12,12 +12,14 @@ code.
 `any_field` decodes the one-letter escapes of an array before an expression sees it, and looks an id up under each such
 letter too. `--word` also accepts a colour code or a `\u` escape before the word.
 
-Still open: a query misses an indexed id directly after one of those two. Looking it up under every code would take hundreds
-of lookups in each part, so it needs a new index format. A deletion scans, and finds it.
+The id index holds an id after one of those two together with the code's end, such as `36m7c1e55aa`. A new index format would
+not help stored parts, so the query planner knows the expression for these codes, and looks the id up under each of their 403
+endings. Older nodes scan instead.
 
 ## Cost
 
-An id search in any field makes up to six index lookups instead of one. A deletion by a one-word id scans its time range.
+An id search in any field makes up to six index lookups in each part instead of one, and `--word` makes 409. By the figures of
+[id-index.md](id-index.md), those pass about 5% of a full shard-hour's granules.
 
 ## Test
 

@@ -6,6 +6,8 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kStopCheckInterval = 100ms;
+// A pipe that delivers this much in one timeout is a producer that replays its input, and soon fills the batch.
+constexpr size_t kFastPipeBytes = size_t{256} << 10;
 
 // `lines` ends with a newline. Returns the offset of an indented JSON object that it ends inside of, or else its size.
 size_t find_unfinished_object(std::string_view lines) {
@@ -90,7 +92,8 @@ LineBatch BatchReader::take_batch(size_t byte_count, bool is_cut_by_time) {
   LineBatch batch{buffer_.substr(0, byte_count), next_line_number_, is_cut_by_time};
   buffer_.erase(0, byte_count);
   taken_byte_count_ += byte_count;
-  if (is_at_end_ && buffer_.empty()) batch.end_offset = taken_byte_count_;
+  batch.end_offset = taken_byte_count_;
+  batch.is_last = is_at_end_ && buffer_.empty();
   scanned_byte_count_ = 0;
   is_object_held_ &= is_cut_by_time;
   next_line_number_ += std::ranges::count(batch.body, '\n');
@@ -98,13 +101,18 @@ LineBatch BatchReader::take_batch(size_t byte_count, bool is_cut_by_time) {
 }
 
 std::optional<LineBatch> BatchReader::read_batch(Duration timeout) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
-  for (;;) {
+  TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  for (size_t old_size = buffer_.size();;) {
     if (const size_t byte_count = find_batch_size(); byte_count > 0) return take_batch(byte_count, false);
     if (error_) throw Failure(*error_);
     if (is_at_end_) return std::nullopt;
 
-    const bool cuts_by_time = !input_.is_regular_file() && !are_cuts_repeatable_;
+    const bool cuts_by_time =
+        !input_.is_regular_file() && end_offsets_.upper_bound(taken_byte_count_) == end_offsets_.end();
+    if (are_cuts_repeatable_ && buffer_.size() >= old_size + kFastPipeBytes) {
+      old_size = buffer_.size();
+      deadline = std::chrono::steady_clock::now() + timeout;
+    }
     const Duration remaining_time = cuts_by_time ? deadline - std::chrono::steady_clock::now() : kStopCheckInterval;
     if (remaining_time < 1ms) {
       array_splitter_.flush_closed_array(buffer_);

@@ -17,8 +17,9 @@ struct LineBatch {
   uint64_t first_line_number = 1;
   // The batch was cut because a pipe was slow. Other cuts depend only on the input's bytes.
   bool is_cut_by_time = false;
-  // Set if the input ended after this batch: the total size of its batches. A longer input would be cut elsewhere.
-  std::optional<uint64_t> end_offset;
+  // The input ended after this batch. A longer input would be cut elsewhere.
+  bool is_last = false;
+  uint64_t end_offset = 0;  // The total size of this batch and the earlier ones.
 };
 
 class BatchReader {
@@ -31,7 +32,8 @@ class BatchReader {
   // Returns std::nullopt at the end. From a pipe, it returns after about `timeout` with the complete lines so
   // far, which may be none. Throws Failure(kBadRequest), after it has returned the lines before the fault.
   std::optional<LineBatch> read_batch(Duration timeout);
-  // Repeats the batches of earlier runs, whose input ended at `end_offsets`: nothing is cut by time or by a fault.
+  // Repeats the batches of earlier runs, which were cut at `end_offsets` besides by size. Only a slow pipe is cut by
+  // time, after the last of them, and nothing is cut by a fault.
   void make_cuts_repeatable(std::set<uint64_t> end_offsets) {
     are_cuts_repeatable_ = true;
     end_offsets_ = std::move(end_offsets);

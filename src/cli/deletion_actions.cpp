@@ -55,7 +55,7 @@ Task<Ok> wait_for_completion(EventLoop& loop, ApiClient& client, std::string id)
 ExitCode run_delete(const ConnectionOptions& connection, const DeleteCommandOptions& options) {
   EventLoop loop;
   ApiClient client(loop, connection);
-  NameValuePairs form = {{"query", add_word_filters(options.logql, options.words, WordScope::kExhaustive)}};
+  NameValuePairs form = {{"query", add_word_filters(options.logql, options.words)}};
   std::string time_range;
   const auto add_time = [&](const std::string& name, std::string_view preposition,
                             const std::optional<std::string>& text) {

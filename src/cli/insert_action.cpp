@@ -20,6 +20,8 @@ namespace {
 namespace json = boost::json;
 
 constexpr uint64_t kMaxPrintedWarnings = 10;
+// Each lengthens the printed key.
+constexpr uint64_t kMaxResumableTimedCuts = 100;
 
 bool contains_json_line(std::string_view body) {
   const size_t first = body.find_first_not_of(" \t\r\n\xef\xbb\xbf");
@@ -108,7 +110,6 @@ class Uploader {
       read_input_bytes_ = earlier_input_bytes + reader->get_input().get_read_byte_count();
       if ((*batch)->body.empty()) continue;
 
-      has_timed_cut_ |= (*batch)->is_cut_by_time;
       // Lines without a timestamp are ordered by their arrival time, so their batches must not overtake each other.
       const bool is_json = contains_json_line((*batch)->body);
       bool is_concurrent = false;
@@ -118,9 +119,18 @@ class Uploader {
       }
       co_await limit_uploads(is_concurrent ? options_.concurrency - 1 : 0);
       if (error_) co_return;
-      if (const std::optional<uint64_t> offset = (*batch)->end_offset) key_.end_offsets[input_index].insert(*offset);
+      record_cut(input_index, **batch);
       uploads_.spawn_task(upload_batch(input_index, reader->get_input().get_name(), std::move(**batch), is_json));
     }
+  }
+
+  void record_cut(size_t input_index, const LineBatch& batch) {
+    if (batch.is_cut_by_time && timed_cut_count_++ == 0 && !options_.idempotency_key.empty()) {
+      print_diagnostic("warning: a slow pipe was flushed, so only the key that a failure prints can resume this run");
+    }
+    if (timed_cut_count_ > kMaxResumableTimedCuts) return;
+    last_offsets_[input_index] = batch.end_offset;
+    if (batch.is_last || batch.is_cut_by_time) key_.end_offsets[input_index].insert(batch.end_offset);
   }
 
   Task<> limit_uploads(size_t max_count) {
@@ -224,10 +234,12 @@ class Uploader {
   Error explain_error(Error error) const {
     if (accepted_count_ == 0 && !error.is_outcome_unknown) return error;
     error.message += fmt::format("\n{} lines were acknowledged.", format_count(accepted_count_));
-    if (has_timed_cut_) return error;
+    if (timed_cut_count_ > kMaxResumableTimedCuts) return error;
+    ResumeKey key = key_;
+    for (const auto& [input_index, offset] : last_offsets_) key.end_offsets[input_index].insert(offset);
     error.message +=
         fmt::format(" To resume without duplicates, repeat the command within an hour with --idempotency-key {}",
-                    format_resume_key(key_));
+                    format_resume_key(key));
     return error;
   }
 
@@ -244,7 +256,9 @@ class Uploader {
   uint64_t deduplicated_count_ = 0;
   uint64_t warning_count_ = 0;
   Positions positions_;
-  bool has_timed_cut_ = false;
+  uint64_t timed_cut_count_ = 0;
+  // For each input, the end of the last batch that was sent. A resumed run must not cut by time before it.
+  std::map<size_t, uint64_t> last_offsets_;
   bool is_interrupted_ = false;
   std::optional<Error> error_;
   // Uploads whose results have not been taken from uploads_.

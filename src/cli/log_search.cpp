@@ -9,8 +9,8 @@
 #include "common/json_text.h"
 #include "common/timestamp.h"
 #include "common/units.h"
-#include "part/id_token.h"
 #include "query/logql/parser.h"
+#include "query/pipeline/regex_analysis.h"
 
 namespace wintrail {
 namespace {
@@ -18,34 +18,33 @@ namespace {
 // The API's maximum: each page decodes the granules that span its time range again.
 constexpr uint64_t kPageLineCount = 100'000;
 
-// RE2's \b knows only ASCII letters.
-constexpr std::string_view kWordCharacters = R"(\pL\pN\pM_)";
-// These scripts have no spaces, so they adjoin words of other scripts.
-constexpr std::string_view kUnspacedLetter = R"([\p{Han}\p{Hiragana}\p{Katakana}\p{Thai}])";
-// A colour code, or a control character in an array's JSON text. Both end in a letter or a digit.
-constexpr std::string_view kControlSequence = R"((?:(?:\x1b|\\u001b)\[[0-9;]*[mK]|\\u00[01][0-9a-f]))";
+// Each entry holds the letters that continue one another. Japanese, Korean, Thai and others put no space between their
+// own letters and a word of another script. The first entry that has a character applies.
+constexpr auto kLetterClasses = std::to_array<std::string_view>(
+    {R"(\p{Lu}\p{Ll}\p{Lt}\p{Latin}\p{Nd}_\x{2b0}-\x{36f}\x{483}-\x{489}\x{1ab0}-\x{1aff}\x{1dc0}-\x{1dff})",
+     R"(\p{Han})", R"(\p{Katakana}\x{30fc}\x{ff70}\x{ff9e}\x{ff9f}\x{3099}\x{309a})", R"(\p{Hiragana}\x{3099}\x{309a})",
+     R"(\p{Hangul})", R"(\p{Thai})", R"(\p{Lo}\p{Lm}\pM)"});
 
 // Returns the expression for what must precede `word`, or follow it if `is_end`.
 std::string make_word_boundary(const std::string& word, bool is_end) {
-  const auto has_edge = [&](std::string_view letter) {
-    return RE2::PartialMatch(word, is_end ? fmt::format("{}$", letter) : fmt::format("^{}", letter));
+  const auto has_edge = [&](std::string_view characters) {
+    return RE2::PartialMatch(word, is_end ? fmt::format("[{}]$", characters) : fmt::format("^[{}]", characters));
   };
-  if (!has_edge(fmt::format("[{}]", kWordCharacters))) return "";
-  const std::string neighbour = fmt::format("(?:{}|[^{}]{})", is_end ? '$' : '^', kWordCharacters,
-                                            has_edge(kUnspacedLetter) ? "" : fmt::format("|{}", kUnspacedLetter));
-  // The \b changes no match, but lets the query use the id index.
+  const auto* const letters = std::ranges::find_if(kLetterClasses, has_edge);
+  if (letters == kLetterClasses.end()) return "";
+  const std::string neighbour = fmt::format("(?:{}|[^{}{}])", is_end ? '$' : '^', *letters,
+                                            letters == kLetterClasses.begin() ? "" : R"(\p{Nd}_)");
+  // RE2's \b knows only ASCII letters. It changes no match here, but lets the query use the id index.
   const std::string anchor = has_edge(R"(\w)") ? R"(\b)" : "";
   return is_end ? anchor + neighbour : neighbour + anchor;
 }
 
-std::string make_word_pattern(const std::string& word, WordScope scope) {
-  std::string start = make_word_boundary(word, /*is_end=*/false);
-  // The id index joins the end of a control sequence to the word after it, so it cannot find such an id.
-  const std::vector<std::string_view> id_tokens = find_id_tokens(word);
-  const bool needs_indexed_start =
-      scope != WordScope::kExhaustive && id_tokens.size() == 1 && id_tokens[0].data() == word.data();
-  if (!start.empty() && !needs_indexed_start) start = fmt::format("(?:{}|{})", start, kControlSequence);
-  return start + RE2::QuoteMeta(word) + make_word_boundary(word, /*is_end=*/true);
+std::string make_word_pattern(const std::string& word) {
+  const std::string start = make_word_boundary(word, /*is_end=*/false);
+  std::string rest = RE2::QuoteMeta(word) + make_word_boundary(word, /*is_end=*/true);
+  if (start.empty()) return rest;
+  // The id index is used only for top-level alternatives.
+  return fmt::format("{}{}|{}{}", start, rest, kControlSequencePattern, rest);
 }
 
 HttpRequest make_page_request(const LogSearch& search, uint64_t line_count, const std::string& cursor) {
@@ -68,9 +67,9 @@ std::string add_word_filters(std::string logql, const std::vector<std::string>& 
     }
     const bool may_end_in_comment = logql.find('#') != std::string::npos || logql.find("//") != std::string::npos;
     std::string pattern;
-    append_json_string(pattern, make_word_pattern(word, scope));
+    append_json_string(pattern, make_word_pattern(word));
     logql += may_end_in_comment ? "\n|~ " : " |~ ";
-    logql += scope != WordScope::kMessage ? fmt::format("any_field({})", pattern) : pattern;
+    logql += scope == WordScope::kAnyField ? fmt::format("any_field({})", pattern) : pattern;
   }
   return logql;
 }

@@ -11,8 +11,7 @@
 
 namespace wintrail {
 
-// kExhaustive is kAnyField that also finds an id directly after a colour code, and so cannot use the id index.
-enum class WordScope : uint8_t { kAnyField, kMessage, kExhaustive };
+enum class WordScope : uint8_t { kAnyField, kMessage };
 
 // Appends a filter for each of `words` as a whole word. Throws Failure(kBadRequest) for a metric query.
 std::string add_word_filters(std::string logql, const std::vector<std::string>& words,

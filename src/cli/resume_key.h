@@ -1,5 +1,5 @@
-// The --idempotency-key of `insert`. The text that a failed run prints also lists where its inputs ended, so that the
-// next run repeats their last batches even if they have grown: BASE, or BASE__ends_INPUT_OFFSET_INPUT_OFFSET and so on.
+// The --idempotency-key of `insert`. The text that a failed run prints also lists the cuts that the batch size does not
+// determine, so that the next run repeats them: BASE, or BASE__ends_INPUT_OFFSET_INPUT_OFFSET and so on.
 #pragma once
 
 #include <cstdint>

@@ -128,6 +128,24 @@ def test_printed_key_resumes_inputs_that_have_grown(cluster, tmp_path):
     assert sorted(list_values(cluster, "grown", "index")) == list(range(5020))
 
 
+def test_slow_pipe_with_a_key_is_flushed_and_resumed(cluster, tmp_path):
+    key = "slow pipe"
+    chunks = [make_lines("flushed", 3, first_index) for first_index in (0, 3, 6)]
+    (tmp_path / "broken.gz").write_bytes(gzip.compress(b"line\n")[:12])
+    # The second run repeats the cut of the first, and then makes its own.
+    for run_count in (1, 2):
+        with cluster.start_command("insert", "--idempotency-key", key, "-", tmp_path / "broken.gz",
+                                   stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0) as process:
+            process.stdin.write(b"".join(chunks[:run_count]))
+            try:
+                wait_until(lambda: len(cluster.export_lines("flushed")) >= 3 * run_count, "the lines are stored")
+            finally:
+                diagnostic = process.communicate(timeout=TIMEOUT_SECONDS)[1].decode()
+        key = re.search(r"with --idempotency-key (.+)", diagnostic)[1]
+    cluster.run_command("insert", "--idempotency-key", key, stdin=b"".join(chunks))
+    assert list_values(cluster, "flushed", "index") == list(range(9))
+
+
 def test_lines_without_a_timestamp_keep_their_order(cluster):
     messages = [f"{index} {'x' * 500}" for index in range(40_000)]
     lines = [json.dumps({"message": message}) if index % 10 == 0 else message for index, message in enumerate(messages)]

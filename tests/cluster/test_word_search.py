@@ -3,7 +3,6 @@
 import json
 
 import pytest
-from known_bugs import expect_known_bug, known_bug
 from local_cluster import LocalCluster
 
 TRACE_ID = "7c1e55aa90d3b2f4"
@@ -33,6 +32,13 @@ def find_values(cluster, service, word):
     ("letter", "nora", [["nora"]], [["a\nora"]]),
     ("backslash", "CORP\\bob", [["CORP\\bob"], "CORP\\bob"], [["CORP\\bobby"]]),
     ("indexed", TRACE_ID, [[f"a\n{TRACE_ID}"]], [f"n{TRACE_ID}"]),
+    ("hangul", "alice", ["alice님이", "사용자alice"], ["aliceé"]),
+    ("prolonged", "alice", ["ユーザーalice", "ﾕｰｻﾞｰalice", "ホンタ\u3099alice"], ["malice"]),
+    ("caseless", "alice", ["ผู้ใช้alice", "ຜູ້ໃຊ້alice", "អ្នកalice", "وalice", "⚠\ufe0falice"], ["aliceы"]),
+    ("korean", "김민", ["김민 로그인", "by김민"], ["김민수", "김민2"]),
+    ("han", "田中", ["ユーザー田中さん"], ["田中村"]),
+    ("katakana", "ユーザ", ["新ユーザが"], ["ユーザー"]),
+    ("devanagari", "राम", ["राम आए"], ["रामा"]),
     ("colour", "bob", ["\x1b[1;31mbob\x1b[0m", ["\x1b[31mbob"]], ["31mbob"]),
 ])
 def test_query_and_deletion_match_exactly_the_whole_word(cluster, service, word, matches, others):
@@ -48,10 +54,12 @@ def test_deletion_finds_an_id_after_a_colour_code(cluster):
     assert cluster.export_lines("deleted") == []
 
 
-@known_bug("the id index joins the end of a colour code to the id after it")
-def test_query_finds_an_id_after_a_colour_code(cluster):
-    values = [f"\x1b[36m{TRACE_ID}"]
-    insert_values(cluster, "queried", values)
-    actual = find_values(cluster, "queried", TRACE_ID)
-    with expect_known_bug():
-        assert actual == values
+def test_query_finds_an_id_after_every_control_sequence(cluster):
+    codes = ["m", "0m", "01;31m", "38;5;009m", "38:5:255m", "38;2;1;2;199m", "K", "2K"]
+    prefixes = [f"\x1b[{code}" for code in codes]
+    # Each has its own id, so that no line is found through another one in its granule.
+    for index, value in enumerate([*prefixes, ["\x1b[36m"], ["a\x00"], ["\x1f"]]):
+        word = f"{TRACE_ID}{index}"
+        values = [[value[0] + word] if isinstance(value, list) else value + word]
+        insert_values(cluster, "queried", values)
+        assert find_values(cluster, "queried", word) == values

@@ -74,6 +74,16 @@ void add_escaped_id_tokens(RegexBranch branch, IdTokenSets& sets) {
   for (const char letter : kEscapeLetters.substr(0, kEscapeLetters.find('"'))) sets.push_back({letter + tokens[0]});
 }
 
+// Returns the id token that `branch` has directly after a control sequence, if it requires no other.
+std::optional<std::string> find_id_after_control_sequence(const RegexBranch& branch) {
+  if (branch.literals.size() != 1 || !branch.literals[0].follows_control_sequence) return std::nullopt;
+  RequiredLiteral literal = branch.literals[0];
+  if (has_escaped_character(literal) || !find_required_id_tokens(literal).empty()) return std::nullopt;
+  literal.starts_at_boundary = true;
+  const std::vector<std::string> tokens = find_required_id_tokens(literal);
+  return tokens.empty() ? std::nullopt : std::optional(tokens[0]);
+}
+
 }  // namespace
 
 std::shared_ptr<const RE2> RegexCompiler::compile_regex(const std::string& expression, bool dot_matches_newline) {
@@ -222,10 +232,18 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
     std::ranges::move(list_exact_texts(branches), std::back_inserter(plain_texts_));
     if (branches.empty()) branches.push_back({.is_plain_text = false});
     is_substring_search_ &= std::ranges::all_of(branches, &RegexBranch::is_plain_text);
-    std::ranges::transform(branches, std::back_inserter(substrings_), get_longest_literal);
     for (const RegexBranch& branch : branches) {
-      searches_fields_ ? add_escaped_id_tokens(branch, id_token_sets_)
-                       : id_token_sets_.push_back(find_branch_id_tokens(branch));
+      RequiredLiteral literal = get_longest_literal(branch);
+      const bool is_repeated = !substrings_.empty() && substrings_.back().text == literal.text &&
+                               substrings_.back().ignores_case == literal.ignores_case;
+      if (!is_repeated) substrings_.push_back(std::move(literal));
+      if (const std::optional<std::string> id = find_id_after_control_sequence(branch)) {
+        for (const std::string& suffix : list_control_sequence_suffixes()) id_token_sets_.push_back({suffix + *id});
+      } else if (searches_fields_) {
+        add_escaped_id_tokens(branch, id_token_sets_);
+      } else {
+        id_token_sets_.push_back(find_branch_id_tokens(branch));
+      }
     }
   }
   if (searches_fields_ && std::ranges::any_of(substrings_, has_escaped_character)) {

@@ -1,6 +1,7 @@
 #include "query/pipeline/regex_analysis.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 #include <re2/re2.h>
 
 #include <utility>
@@ -60,6 +61,11 @@ class RegexAnalyzer {
         ++offset_;
         return true;
       case '(':
+        if (expression_.substr(offset_).starts_with(kControlSequencePattern)) {
+          skip_operator(offset_ + kControlSequencePattern.size());
+          literal_.follows_control_sequence = !ignores_case_ && !is_quantified(offset_);
+          return true;
+        }
         // Flags such as (?i) change the meaning of what follows the group.
         if (expression_.substr(offset_).starts_with("(?") && !expression_.substr(offset_).starts_with("(?:") &&
             !expression_.substr(offset_).starts_with("(?P<")) {
@@ -142,6 +148,17 @@ class RegexAnalyzer {
 };
 
 }  // namespace
+
+std::vector<std::string> list_control_sequence_suffixes() {
+  std::vector<std::string> suffixes = {"m", "K", "0K", "1K", "2K"};
+  for (int number = 0; number <= 255; ++number) {
+    for (std::string digits = fmt::to_string(number); digits.size() <= 3; digits.insert(0, "0")) {
+      suffixes.push_back(digits + 'm');
+    }
+    if (number < ' ') suffixes.push_back(fmt::format("u{:04x}", number));
+  }
+  return suffixes;
+}
 
 std::vector<RegexBranch> analyze_regex(std::string_view expression) {
   if (expression.find("\\Q") != kNotFound) return {};

@@ -8,6 +8,14 @@
 
 namespace wintrail {
 
+// A colour code, also in an array's JSON text, or the \u escape of a control character there. Each ends in word
+// characters, which the id index joins to an id after it. analyze_regex knows this exact text, and so their spellings.
+inline constexpr std::string_view kControlSequencePattern =
+    R"((?:(?:\x1b|\\u001b)\[(?:(?:[\d;:]*[;:])?(?:[01]?\d?\d|2[0-4]\d|25[0-5])?m|[0-2]?K)|\\u00[01][\da-f]))";
+
+// Returns every word that a match of kControlSequencePattern can end with.
+std::vector<std::string> list_control_sequence_suffixes();
+
 struct RequiredLiteral {
   std::string text;
   // True if no word continues across that end, because of \b, ^ or $.
@@ -15,6 +23,8 @@ struct RequiredLiteral {
   bool ends_at_boundary = false;
   // The text is in lower case, and a match contains it in any ASCII case.
   bool ignores_case = false;
+  // The text directly follows kControlSequencePattern.
+  bool follows_control_sequence = false;
 };
 
 struct RegexBranch {

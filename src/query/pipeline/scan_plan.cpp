@@ -9,7 +9,8 @@ using FilterKind = logql::LabelFilter::Kind;
 using Role = PlannedStage::Role;
 
 // Each set costs one index lookup in each part.
-constexpr size_t kMaxIdTokenSetCount = 100;
+// Enough for three spellings of an id, each after every control sequence.
+constexpr size_t kMaxIdTokenSetCount = 1280;
 
 // Two spellings of a label, such as a folded name or an alias, always get the same code.
 NameCode compute_label_code(std::string_view name) { return compute_name_code(resolve_label_alias(name)); }

@@ -110,15 +110,19 @@ TEST(BatchReaderTest, SlowPipeHoldsAnUnfinishedObject) {
   EXPECT_EQ(reader.read_batch(500ms)->body, "{\n  \"a\": 1\n}\n");
 }
 
-TEST(BatchReaderTest, RepeatableCutsIgnoreTheTimeout) {
+TEST(BatchReaderTest, RepeatableCutsIgnoreTheTimeoutUntilTheLastOffset) {
   std::array<int, 2> descriptors{};
   ASSERT_EQ(pipe(descriptors.data()), 0);
   const FileDescriptor read_end(descriptors[0]);
+  const FileDescriptor write_end(descriptors[1]);
   BatchReader reader(get_descriptor_path(read_end), 1000);
-  reader.make_cuts_repeatable({4});
-  write_bytes(FileDescriptor(descriptors[1]), "one\ntwo\n");
+  reader.make_cuts_repeatable({4, 14});
+  write_bytes(write_end, "one\ntwo\nthree\nfour\n");
   EXPECT_EQ(reader.read_batch(0ms)->body, "one\n");
-  EXPECT_EQ(reader.read_batch(0ms)->end_offset, 8);
+  EXPECT_EQ(reader.read_batch(0ms)->end_offset, 14);
+  const std::optional<LineBatch> batch = reader.read_batch(0ms);
+  EXPECT_EQ(batch->body, "four\n");
+  EXPECT_TRUE(batch->is_cut_by_time);
 }
 
 std::vector<std::string> read_batches(const std::string& text, size_t batch_bytes) {

@@ -2,6 +2,8 @@
 
 #include "cli/line_printer.h"
 #include "cli/log_search.h"
+#include "query/logql/parser.h"
+#include "query/pipeline/scan_plan.h"
 
 namespace wintrail {
 namespace {
@@ -53,11 +55,29 @@ TEST(QueryOutputTest, SeriesUsePlainNumbers) {
             "{\"labels\":{\"level\":\"error\"},\"values\":[[1799000000,42.5]]}\n");
 }
 
+// The parts of a word filter, as LogQL strings spell them.
+constexpr std::string_view kNonLetter =
+    R"([^\\p{Lu}\\p{Ll}\\p{Lt}\\p{Latin}\\p{Nd}_\\x{2b0}-\\x{36f}\\x{483}-\\x{489}\\x{1ab0}-\\x{1aff}\\x{1dc0}-\\x{1dff}])";
+constexpr std::string_view kControlSequence =
+    R"((?:(?:\\x1b|\\\\u001b)\\[(?:(?:[\\d;:]*[;:])?(?:[01]?\\d?\\d|2[0-4]\\d|25[0-5])?m|[0-2]?K)|\\\\u00[01][\\da-f]))";
+
+std::string make_expected_pattern(std::string_view escaped_word) {
+  return fmt::format(R"re("(?:^|{0})\\b{1}\\b(?:$|{0})|{2}{1}\\b(?:$|{0})")re", kNonLetter, escaped_word,
+                     kControlSequence);
+}
+
 TEST(LogSearchTest, WordStaysLiteralInTheQuery) {
-  EXPECT_THAT(add_word_filters("{}", {"a.b"}), testing::HasSubstr(R"(a\\.b\\b)"));
+  EXPECT_EQ(add_word_filters("{}", {"a.b", "\"x"}),
+            fmt::format(R"re({{}} |~ any_field({}) |~ any_field("\\\"x\\b(?:$|{})"))re",
+                        make_expected_pattern(R"(a\\.b)"), kNonLetter));
   EXPECT_EQ(add_word_filters("{}", {".*", "\"x\""}), R"re({} |~ any_field("\\.\\*") |~ any_field("\\\"x\\\""))re");
   EXPECT_THAT(add_word_filters("{} // comment", {"a"}), testing::HasSubstr("comment\n|~"));
   EXPECT_THROW(add_word_filters("rate({}[1m])", {"a"}), Failure);
+}
+
+TEST(LogSearchTest, IdIsLookedUpInTheIndex) {
+  const ScanPlan plan = make_scan_plan(logql::parse_log_query(add_word_filters("{}", {"7c1e55aa90d3b2f4"})));
+  EXPECT_THAT(plan.id_token_sets, testing::IsSupersetOf(IdTokenSets{{"7c1e55aa90d3b2f4"}, {"36m7c1e55aa90d3b2f4"}}));
 }
 
 TEST(LogSearchTest, FallsBackToMessagesOnceIfAReplicaLacksAnyField) {
@@ -66,8 +86,7 @@ TEST(LogSearchTest, FallsBackToMessagesOnceIfAReplicaLacksAnyField) {
   const Error refusal{ErrorCode::kBadRequest, "expected a string, found 'any_field'"};
   EXPECT_FALSE(fall_back_to_messages(search, {ErrorCode::kBadRequest, "invalid cursor"}));
   EXPECT_TRUE(fall_back_to_messages(search, refusal));
-  EXPECT_EQ(search.logql, search.message_only_logql);
-  EXPECT_THAT(search.logql, testing::StartsWith("{} |~ \""));
+  EXPECT_EQ(search.logql, "{} |~ " + make_expected_pattern("a"));
   EXPECT_FALSE(fall_back_to_messages(search, refusal));
 }
 
