@@ -71,6 +71,8 @@ struct LogScan {
   logql::Dialect dialect = logql::Dialect::kNative;
   // `after` is from an earlier round of this request, not from the client's cursor.
   bool is_continuation = false;
+  // Other shards may be read by nodes of format version 1. See version_1_rules.h.
+  bool uses_version_1_rules = false;
 };
 
 struct LogScanResult {
@@ -130,6 +132,7 @@ struct CountScan {
   bool accepts_bucket_logs = false;
   // Exempts the errors of parsers from fails_on_error.
   bool counts_parser_errors = false;
+  bool uses_version_1_rules = false;  // As in LogScan.
 };
 
 struct BucketCount {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,8 @@ struct ReadOptions {
   bool allows_partial = false;
   std::string tenant;  // Empty for the default tenant.
   uint64_t client_host_hash = 0;
+  // If set, only these nodes' replicas are asked.
+  std::optional<std::set<NodeId>> allowed_nodes;
 };
 
 // What an answer reflects, and what it cost.

@@ -159,7 +159,6 @@ Result<std::string> AccessControl::resolve_tenant(const HttpRequest& request, co
     return make_error(ErrorCode::kForbidden, "token \"{}\" is bound to tenants, and {} covers the whole cluster",
                       token->name, request.path);
   }
-  if (!supports_tenants && !is_bound) return std::string();
 
   std::string_view name;
   for (const auto& [header, value] : request.headers) {

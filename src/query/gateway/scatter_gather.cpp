@@ -3,9 +3,11 @@
 #include <numeric>
 
 #include "part/service_key.h"
+#include "query/gateway/release_selection.h"
 #include "query/gateway/sized_work.h"
 #include "query/logql/parser.h"
 #include "query/pipeline/scan_plan.h"
+#include "query/pipeline/version_1_rules.h"
 
 namespace wintrail {
 namespace {
@@ -25,15 +27,23 @@ Task<ShardResult> attach_shard(ShardId shard, Task<Result<ShardQueryReply>> call
   co_return ShardResult(shard, co_await call);
 }
 
-// Returns std::nullopt if any service can match.
-std::optional<std::vector<std::string>> find_services(const std::vector<std::string>& queries) {
-  std::optional<std::vector<std::string>> services(std::in_place);
-  for (const std::string& query : queries) {
-    const ScanPlan plan = make_scan_plan(logql::parse_log_query(query));
+struct RequestAnalysis {
+  // std::nullopt if any service can match.
+  std::optional<std::vector<std::string>> services{std::in_place};
+  bool supports_version_1 = true;
+};
+
+RequestAnalysis analyze_queries(const std::vector<std::string>& queries) {
+  RequestAnalysis analysis;
+  auto& services = analysis.services;
+  for (const std::string& text : queries) {
+    const logql::LogQuery query = logql::parse_log_query(text);
+    const ScanPlan plan = make_scan_plan(query);
     if (!plan.services) services.reset();
     if (services) services->insert(services->end(), plan.services->begin(), plan.services->end());
+    analysis.supports_version_1 &= supports_version_1_rules(query);
   }
-  return services;
+  return analysis;
 }
 
 int64_t find_min_timestamp(const ShardQueryRequest& request) {
@@ -77,13 +87,19 @@ Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tai
   const bool may_have_regex = std::ranges::any_of(queries, [](const std::string& query) {
     return query.find('~') != std::string::npos || query.find("(?") != std::string::npos;
   });
-  const auto services = co_await run_sized_work(context_.runtime, may_have_regex ? kRegexWorkBytes : 0,
-                                                [queries] { return find_services(queries); });
-  if (!services) co_return services.get_error();
+  const auto analysis = co_await run_sized_work(context_.runtime, may_have_regex ? kRegexWorkBytes : 0,
+                                                [queries] { return analyze_queries(queries); });
+  if (!analysis) co_return analysis.get_error();
+  if (const Status status = co_await select_first_shards(analysis->services); !status) co_return status;
+  if (get_map_()->format_version < 2) co_await select_release(analysis->supports_version_1);
+  co_return Ok{};
+}
+
+Task<Status> ScatterGather::select_first_shards(const std::optional<std::vector<std::string>>& services) {
   if (options_.shard) co_return co_await add_shard(*options_.shard);
-  if (*services) {
+  if (services) {
     service_hashes_.emplace();
-    add_services(**services);
+    add_services(*services);
   }
   select_service_shards();
   // A demanded position is checked even on a shard that cannot hold a match.
@@ -91,6 +107,15 @@ Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tai
     if (const Status status = co_await add_shard(shard); !status) co_return status;
   }
   co_return Ok{};
+}
+
+Task<> ScatterGather::select_release(bool supports_version_1) {
+  for (const CountScan& scan : request_.count_scans) supports_version_1 &= supports_version_1_rules(scan.labels);
+  if (!supports_version_1) {
+    if (options_.is_local) co_return;
+    options_.allowed_nodes = co_await select_upgraded_nodes(context_, get_map_(), selected_shards_);
+  }
+  if (!options_.allowed_nodes) request_version_1_rules(request_);
 }
 
 Task<Status> ScatterGather::add_shard(ShardId shard) {

@@ -41,6 +41,9 @@ class ScatterGather {
   const std::map<ShardId, TailCursor::Shard>& get_snapshot_ends() const { return snapshot_ends_; }
 
  private:
+  Task<Status> select_first_shards(const std::optional<std::vector<std::string>>& services);
+  // Makes every shard answer by the rules of one release.
+  Task<> select_release(bool supports_version_1);
   void select_shard(ShardId shard);
   void add_services(const std::vector<std::string>& services);
   void select_service_shards();

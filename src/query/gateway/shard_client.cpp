@@ -90,7 +90,7 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
       context_.runtime.get_time() + (options.allows_partial ? kPartialRetryPeriod : kRetryPeriod);
   while (true) {
     std::vector<Error> errors;
-    if (auto result = co_await race_replicas(request, is_urgent, errors)) co_return std::move(*result);
+    if (auto result = co_await race_replicas(request, options, is_urgent, errors)) co_return std::move(*result);
     // Any two replicas include one that has each acknowledged position, so two refusals mean that it is in the future.
     const bool is_future_position = options.min_positions.contains(request.shard) &&
                                     std::ranges::count(errors, ErrorCode::kReplicaBehind, &Error::code) >= 2;
@@ -104,11 +104,20 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
   }
 }
 
-Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQueryRequest& request, bool is_urgent,
+Task<std::optional<Result<ShardQueryReply>>> ShardClient::race_replicas(ShardQueryRequest& request,
+                                                                        const ReadOptions& options, bool is_urgent,
                                                                         std::vector<Error>& errors) {
   MachineHealth& health = context_.flow_control.health;
   const RankedReplicas replicas = health.rank_replicas(request.shard, ReplicaUse::kQuery, is_urgent);
   std::deque<NodeId> untried(replicas.begin(), replicas.end());
+  if (options.allowed_nodes) {
+    std::erase_if(untried, [&](NodeId node) { return !options.allowed_nodes->contains(node); });
+    if (untried.size() < replicas.size()) {
+      errors.push_back(make_error(ErrorCode::kDataUnavailable,
+                                  "this query needs replicas of one release, and {} are unreachable or not upgraded",
+                                  replicas.size() - untried.size()));
+    }
+  }
   Signal changed(context_.runtime);
   std::list<Attempt> attempts;
   const TimePoint start_time = context_.runtime.get_time();

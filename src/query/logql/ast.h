@@ -113,6 +113,8 @@ struct LogQuery {
   Dialect dialect = Dialect::kNative;
   // If set, nothing reads another label after the last stage, so parsers skip those that no stage reads either.
   std::optional<std::vector<std::string>> output_labels;
+  // False under the rules of format version 1, where an event without a message has an empty line.
+  bool derives_text = true;
 
   const UnwrapStage* find_unwrap_stage() const {
     for (const Stage& stage : stages) {

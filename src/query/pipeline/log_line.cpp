@@ -37,7 +37,7 @@ bool has_derived_text(const Row& row) {
          });
 }
 
-void LogLine::load_row(const Row& row, Dialect dialect) {
+void LogLine::load_row(const Row& row, Dialect dialect, bool derives_text) {
   dialect_ = dialect;
   timestamp_ns_ = row.timestamp_ns;
   service_ = get_key_service(row.service);
@@ -46,7 +46,7 @@ void LogLine::load_row(const Row& row, Dialect dialect) {
   fields_ = row.fields;
   sample_label_ = {};
   has_stream_labels_ = has_non_ascii_names_ = has_error_ = is_level_removed_ = are_line_labels_hidden_ = false;
-  is_message_derived_ = has_derived_text(row);
+  is_message_derived_ = derives_text && has_derived_text(row);
   derived_text_.clear();
   labels_.clear();
   storage_->arena.release();

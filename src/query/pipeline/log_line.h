@@ -34,7 +34,7 @@ struct Label {
 class LogLine {
  public:
   // The line refers to the text and fields of `row`. Its service may be a service key.
-  void load_row(const Row& row, logql::Dialect dialect = logql::Dialect::kNative);
+  void load_row(const Row& row, logql::Dialect dialect = logql::Dialect::kNative, bool derives_text = true);
 
   logql::Dialect get_dialect() const { return dialect_; }
   int64_t get_timestamp_ns() const { return timestamp_ns_; }

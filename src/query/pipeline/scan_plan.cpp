@@ -19,6 +19,7 @@ class PlanBuilder {
  public:
   ScanPlan build_plan(const logql::LogQuery& query) {
     plan_.dialect = query.dialect;
+    plan_.derives_text = query.derives_text;
     hints_ = make_parser_hints(query);
     plan_.reads_clock = hints_.reads_clock;
     for (const logql::Stage& source : query.stages) {

@@ -72,6 +72,7 @@ struct ScanPlan {
   std::optional<std::vector<std::string>> services;
   IdTokenSets id_token_sets;
   bool reads_clock = false;
+  bool derives_text = true;  // See logql::LogQuery.
 
   // In order of cost. The index of a part usually decides the first two.
   std::vector<ColumnFilter> service_filters;

@@ -357,7 +357,7 @@ void GranuleScanner::apply_message_filter(const MessagePredicate& predicate) {
 
 LogLine& GranuleScanner::load_line(uint32_t row) {
   const Row stored = granule_.read_row(row);
-  line_.load_row(stored, plan_.dialect);
+  line_.load_row(stored, plan_.dialect, plan_.derives_text);
   slice_.add_cost(plan_.stages.size() * (kStageCostNs + stored.message.size()));
   return line_;
 }

@@ -86,7 +86,8 @@ class LogJob : public ScanJob {
     const LogScan rendering{.query = scan_.query,
                             .format = scan_.format,
                             .max_bytes = scan_.max_bytes > 0 ? 1U : 0U,
-                            .dialect = scan_.dialect};
+                            .dialect = scan_.dialect,
+                            .uses_version_1_rules = scan_.uses_version_1_rules};
     return compute_batch_key(encode_value(std::pair(context_.tenant, plans_.get_services())),
                              encode_value(std::pair(snapshot.shard, rendering)));
   }

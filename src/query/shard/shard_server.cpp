@@ -1,6 +1,7 @@
 #include "query/shard/shard_server.h"
 
 #include "common/units.h"
+#include "query/pipeline/version_1_rules.h"
 #include "query/shard/repetition_key.h"
 
 namespace wintrail {
@@ -110,6 +111,7 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
     if (is_first_copy) running_requests_.erase(id);
   };
   ++context_.statistics.shard_query_count;
+  if (is_from_version_1_gateway(request)) request_version_1_rules(request);
 
   for (bool may_restart = true;; may_restart = false) {
     // The freshness check takes a round trip, and nearly always confirms the present snapshot. So its scan starts now.

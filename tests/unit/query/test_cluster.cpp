@@ -13,6 +13,7 @@ std::shared_ptr<const PartFile> make_part_file(PartId id) {
 
 std::shared_ptr<const ClusterMap> make_map() {
   ClusterMap map{.shards_per_group = 2};
+  map.format_version = kClusterFormatVersion;
   for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
     map.nodes.push_back({fmt::format("node-{}", index), fmt::format("machine-{}", index)});
   map.shards.assign(TestCluster::kShardCount, {.replicas = {NodeId(0), NodeId(1), NodeId(2)}});

@@ -69,9 +69,11 @@ TEST_F(TenantTest, BoundTokenReachesOnlyItsTenants) {
   EXPECT_EQ(resolve_tenant("bound", {"a"}), "forbidden");
 }
 
-TEST_F(TenantTest, BoundTokenWaitsForTheUpgrade) {
+TEST_F(TenantTest, OtherTenantsWaitForTheUpgrade) {
   supports_tenants = false;
-  EXPECT_EQ(resolve_tenant("insert", {"c"}), "");
+  EXPECT_EQ(resolve_tenant("insert", {"c"}), "data_unavailable");
+  EXPECT_EQ(resolve_tenant("insert", {"default"}), "");
+  EXPECT_EQ(resolve_tenant("insert", {}), "");
   EXPECT_EQ(resolve_tenant("bound", {}), "data_unavailable");
 }
 
