@@ -110,6 +110,16 @@ Task<Status> Deduplicator::read_peer_clock() {
   for (const NodeId peer : core_.log.list_peers()) {
     if (!core_.log.knows_peer_clock()) (void)co_await core_.follower.sync_with_peer(peer);
   }
+  // Of two clocks that disagree, the third decides. Once is enough: a peer that returns sends its time unasked.
+  const auto has_disagreement = [this] {
+    const TimeBounds bounds = core_.log.get_time_bounds();
+    return bounds.max_time_ns - bounds.min_time_ns > kMaxClockDifference.count();
+  };
+  if (has_disagreement() && !std::exchange(has_asked_every_clock_, true)) {
+    for (const NodeId peer : core_.log.list_peers()) {
+      if (has_disagreement()) (void)co_await core_.follower.sync_with_peer(peer);
+    }
+  }
   if (core_.log.knows_peer_clock()) co_return Ok{};
   co_return make_error(ErrorCode::kNotEnoughReplicas, "shard {} reaches no peer", core_.shard);
 }
@@ -207,9 +217,48 @@ Task<Result<HeldKeys>> Deduplicator::collect_keys(std::vector<BlockRange> ranges
     co_return make_error(ErrorCode::kNotEnoughReplicas, "cannot read the batch keys of blocks {} to {} of shard {}: {}",
                          ranges.front().first, ranges.front().last, core_.shard, error->message);
   }
-  // Every replica says that it lacks them. Such blocks leave the window, or nobody could ever append again.
-  spdlog::error("shard {}: no replica holds blocks {} to {}", core_.shard, ranges.front().first, ranges.front().last);
+  for (const BlockRange range : ranges) {
+    auto blocks = co_await salvage_keys(range, window);
+    if (!blocks) co_return blocks.get_error();
+    std::ranges::move(*blocks, std::back_inserter(page.blocks));
+  }
   co_return page;
+}
+
+Task<Result<std::vector<BlockKeys>>> Deduplicator::salvage_keys(BlockRange range, KeyWindow window) {
+  const auto targets = find_target_parts(core_.log.get_state(), range);
+  std::vector<BlockKeys> blocks;
+  for (const LoggedPart& part : std::vector(targets.begin(), targets.end())) {
+    const auto copies = core_.parts.list_quarantined_parts(part.blocks);
+    const auto copy = std::ranges::find(copies, part.id, [](const HeldPart& held) { return held.part.id; });
+    if (copy != copies.end()) {
+      // The keys have checksums of their own, which are salted for this part.
+      auto salvaged = co_await run_work(
+          core_.context.runtime, WorkClass::kSeal,
+          [&file_system = core_.context.file_system, read = KeyRead{{copy->part, copy->file}, range}, window] {
+            std::vector<BlockKeys> keys;
+            append_part_keys(file_system, read, window, std::numeric_limits<uint64_t>::max(), keys);
+            return keys;
+          });
+      if (salvaged) {
+        std::ranges::move(*salvaged, std::back_inserter(blocks));
+        continue;
+      }
+    }
+    // A copy may yet return, and any batch may be a retry of one in it. The window itself advances only with appends,
+    // so the clocks end the wait.
+    const Duration remaining_time = Duration(part.max_insert_time_ns - core_.log.get_time_bounds().min_time_ns) +
+                                    core_.context.options.deduplication_time;
+    if (remaining_time > 0s) {
+      co_return make_error(ErrorCode::kNotEnoughReplicas,
+                           "no replica holds the batch keys of blocks {} to {} of shard {}, so it cannot recognise "
+                           "retries until a copy returns or {} s have passed",
+                           part.blocks.first, part.blocks.last, core_.shard,
+                           std::chrono::ceil<std::chrono::seconds>(remaining_time).count());
+    }
+    spdlog::error("shard {}: no replica holds blocks {} to {}", core_.shard, part.blocks.first, part.blocks.last);
+  }
+  co_return blocks;
 }
 
 void Deduplicator::expire_keys() {

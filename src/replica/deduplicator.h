@@ -51,6 +51,8 @@ class Deduplicator {
   Task<Result<HeldKeys>> read_held_keys(ReadKeysRequest request);
   // Yields the first page of the keys of `ranges`.
   Task<Result<HeldKeys>> collect_keys(std::vector<BlockRange> ranges, KeyWindow window);
+  // For blocks of which no replica has an intact copy.
+  Task<Result<std::vector<BlockKeys>>> salvage_keys(BlockRange range, KeyWindow window);
   void expire_keys();
   void report_index_bytes(uint64_t byte_count);
 
@@ -59,6 +61,7 @@ class Deduplicator {
   uint64_t reported_bytes_ = 0;
   Semaphore loading_lock_;
   bool is_loading_ = false;
+  bool has_asked_every_clock_ = false;
 };
 
 }  // namespace wintrail

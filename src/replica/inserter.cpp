@@ -350,7 +350,7 @@ Task<> Inserter::confirm_pieces(Pieces pieces, BlockRange blocks, bool are_dupli
       co_await quorum_.confirm_blocks(blocks, std::ranges::max_element(pieces, {}, &Piece::deadline)->deadline);
   report_slow_step("confirming", start_time);
   if (!status) {
-    // If the block is lost everywhere, a new index leaves its keys out, and the next retry is stored.
+    // If the block is lost everywhere, a new index leaves its keys out after the retry period, and a retry is stored.
     if (are_duplicates && !core_.parts.holds_blocks(blocks)) deduplicator_.reset_index();
     fail_pieces(std::move(pieces), {status.get_error().code, status.get_error().message, true});
     co_return;

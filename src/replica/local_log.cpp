@@ -53,6 +53,13 @@ LogFileContents LocalLog::read_file() const {
   return {};
 }
 
+bool LocalLog::prepare_missing_file() const {
+  const Status opened = capture_failure([&] { file_system_.open_file(directory_ + "/" + kLogFileName); });
+  if (opened || opened.get_error().code != ErrorCode::kNotFound) return false;
+  file_system_.create_independent_directory(directory_);
+  return true;
+}
+
 void LocalLog::rewrite_file(LogFileHeader header) {
   header.genesis = genesis_;
   std::string bytes;

@@ -53,6 +53,8 @@ class LocalLog {
   // A missing file reads as an empty log. So does another shard's, which is kept as `log.foreign`; only that needs free
   // space.
   LogFileContents read_file() const;
+  // Returns true if the file does not exist, after creating its directory. Safe beside the other methods.
+  bool prepare_missing_file() const;
   // Atomic and durable.
   void rewrite_file(LogFileHeader header);
   // Durable. Allowed only after rewrite_file, with no failure since.

@@ -54,7 +54,7 @@ std::vector<std::span<const LoggedPart>> Merger::list_runs() const {
   const NodeContext& context = core_.context;
   const ShardState& state = core_.log.get_state();
   const MergeLimits limits{context.get_expected_retention() / kPartsPerRetention, context.runtime.get_unix_time_ns(),
-                           core_.shard};
+                           core_.shard, boundaries_};
   std::vector<std::span<const LoggedPart>> runs;
   const auto add_runs = [&](BlockRange blocks) {
     std::ranges::copy(select_merges(find_target_parts(state, blocks), context.options.merge_policy, limits),
@@ -119,6 +119,12 @@ Task<Status> Merger::merge_sources(std::vector<VisiblePart> sources) {
   const auto merged = co_await write_merged_file(core_, id, std::move(sources));
   if (!merged) co_return merged.get_error();
   if (generation != core_.log.get_generation()) co_return make_error(ErrorCode::kConflict, "the log was replaced");
+  // Interleaved rows can take more bytes than their sources. A rewrite is exempt, because a deletion waits for it.
+  if (source_parts.size() > 1 && merged->summary.byte_count > context.options.merge_policy.max_part_bytes) {
+    boundaries_.erase(boundaries_.begin(), boundaries_.upper_bound(core_.log.get_state().blocks.first));
+    boundaries_.insert(source_parts[source_parts.size() / 2].blocks.first);
+    co_return make_error(ErrorCode::kConflict, "the result exceeds --max-part-size");
+  }
   core_.parts.add_unlogged_part(id, {merged->file, merged->summary.byte_count},
                                 core_.log.get_position() + kMergeStagePositions,
                                 BlockRange{source_parts.front().blocks.first, source_parts.back().blocks.last});

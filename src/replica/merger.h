@@ -31,6 +31,8 @@ class Merger {
   Quorum& quorum_;
   std::array<BlockRange, kLaneCount> busy_ranges_;
   TimePoint retry_time_;
+  // Each halves a run whose result was too large.
+  std::set<BlockNumber> boundaries_;
   TaskScope tasks_;
 };
 

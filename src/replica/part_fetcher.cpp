@@ -66,7 +66,7 @@ void PartFetcher::expedite_block(BlockNumber block) {
   const auto& missing_parts = core_.parts.get_missing_parts();
   const auto next = missing_parts.upper_bound(block);
   if (next == missing_parts.begin() || !core_.log.is_current() || urgent_count_ == 2 * kMaxUrgentFetches) return;
-  const auto& [part, next_attempt_time, has_failed] = std::prev(next)->second;
+  const auto& [part, next_attempt_time, has_failed, lacks_space] = std::prev(next)->second;
   // A large part would hold up the newest ones.
   if (part.blocks.last < block || part.summary.byte_count > kFullBufferBytes ||
       next_attempt_time > core_.context.get_time() || pushed_parts_.contains(part.id) ||
@@ -112,7 +112,7 @@ TimePoint PartFetcher::start_due_fetches() {
   std::vector<std::pair<LoggedPart, bool>> selected_parts;
   // Newest first: those are the parts that merges, confirmations and incident queries wait for.
   for (auto entry = missing_parts.rbegin(); entry != missing_parts.rend(); ++entry) {
-    const auto& [part, next_attempt_time, has_failed] = entry->second;
+    const auto& [part, next_attempt_time, has_failed, lacks_space] = entry->second;
     const bool is_near_head = part.blocks.last + kUrgentBlockCount > core_.log.get_state().blocks.last;
     if (!is_near_head && background_count_ == kMaxBackgroundFetches) break;
     if (next_attempt_time > now) {
@@ -140,7 +140,8 @@ Task<> PartFetcher::fetch_missing_part(LoggedPart part, bool is_urgent) {
   if (!status && core_.parts.is_missing(part)) {
     problem_ = fmt::format("cannot obtain part {}: {}", format_part_name(part), status.get_error().message);
     core_.parts.get_missing_parts().at(part.blocks.first) = {part, core_.context.get_time() + kRetryDelay,
-                                                             /*has_failed=*/true};
+                                                             /*has_failed=*/true,
+                                                             status.get_error().code == ErrorCode::kDiskFull};
     // Holding the slot for a moment keeps thousands of missing parts from retrying unreachable peers in a busy loop.
     co_await sleep_for(core_.context.runtime, kRetryDelay / 10);
   } else {
@@ -248,7 +249,9 @@ Task<Status> PartFetcher::download_part(LoggedPart part, TransferPurpose purpose
       if (!contains_node(used_sources, source)) used_sources.push_back(source);
       const Status stored = co_await store_chunk(part, reply->bytes, purpose);
       if (stored && transfer.writer) continue;
-      if (stored || is_disk_error(stored.get_error())) co_return stored;
+      // A local file or directory that has vanished says nothing about the source.
+      if (stored || is_disk_error(stored.get_error()) || stored.get_error().code == ErrorCode::kNotFound)
+        co_return stored;
       request.is_suspect = true;
       for (const NodeId suspect : std::exchange(used_sources, {})) {
         (void)co_await call_node(context.network, suspect, request);

@@ -146,13 +146,24 @@ bool PartSet::may_recover_blocks(BlockRange range) const {
   });
 }
 
-void PartSet::remove_obsolete_files(bool has_matched_store) {
+void PartSet::remove_obsolete_files(bool has_matched_store, bool are_peers_complete) {
   for (; !cleanups_.empty() && cleanups_.front().position <= log_.get_gc_position(); cleanups_.pop_front()) {
     remove_covered_parts(cleanups_.front());
   }
-  if (!missing_.empty() || !log_.is_current() || !log_.get_abandoned_parts().empty()) return;
+  const Position unsaved_position = log_.get_unsaved_gc_position();
+  for (const Cleanup& cleanup : cleanups_) {
+    if (cleanup.position > unsaved_position) break;
+    if (cleanup.blocks.first == BlockNumber(0)) remove_covered_parts(cleanup);
+  }
+  if ((!missing_.empty() && !are_peers_complete) || !log_.is_current() || !log_.get_abandoned_parts().empty()) return;
   remove_unlogged_parts(has_matched_store);
+  if (!missing_.empty()) return;
   for (const auto& [id, quarantined] : std::exchange(quarantined_, {})) quarantined.held.file->is_kept = false;
+}
+
+bool PartSet::lacks_space() const {
+  return !unlogged_.empty() &&
+         std::ranges::any_of(missing_, [](const auto& missing) { return missing.second.lacks_space; });
 }
 
 bool PartSet::has_abandoned_stage(TimePoint time) const {

@@ -4,9 +4,10 @@
 // origin). Logged parts never overlap partially: they are disjoint or nested.
 //
 // A file is deleted only for one of these reasons, and only for entries up to ShardLog::get_gc_position:
-// - a held logged part covers it, or the log dropped its blocks;
-// - it is unlogged and can no longer be committed, and no target part is missing. The log has then passed its last
-//   position, or dropped some of its blocks. None is deleted while the log has abandoned parts.
+// - a held logged part covers it, or the log dropped its blocks. For a drop, get_unsaved_gc_position suffices;
+// - it is unlogged and can no longer be committed, and no target part is missing, or two peers hold them all. The log
+//   has then passed its last position, or dropped some of its blocks. None is deleted while the log has abandoned
+//   parts.
 //
 // A mask file counts as unlogged, and is kept while a target part refers to it. A part that a rewrite has replaced
 // becomes unlogged too.
@@ -31,6 +32,8 @@ struct MissingPart {
   TimePoint next_attempt_time;
   // An attempt to obtain it has failed, so it may never arrive.
   bool has_failed = false;
+  // That attempt found the disk full.
+  bool lacks_space = false;
 };
 
 struct HeldPart {
@@ -66,7 +69,10 @@ class PartSet : public LogObserver {
   std::vector<HeldPart> list_quarantined_parts(BlockRange range) const;
 
   // Deletes what the rules above allow. `has_matched_store`: no append in flight can be far past the log's head.
-  void remove_obsolete_files(bool has_matched_store);
+  // `are_peers_complete`: two other replicas hold every block that is missing here.
+  void remove_obsolete_files(bool has_matched_store, bool are_peers_complete = false);
+  // True if a missing part does not fit on the disk, and unlogged files take space.
+  bool lacks_space() const;
 
   // True if a part that was last staged before `time` stays only because the log has not passed its last position.
   bool has_abandoned_stage(TimePoint time) const;

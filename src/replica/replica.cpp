@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replica/disk_repair.h"
 #include "replica/row_masker.h"
 
 namespace wintrail {
@@ -175,6 +176,7 @@ Task<> Replica::run_replica() {
   core_.follower.start_following();
   core_.start_verifier.start_verifying();
   tasks_.spawn_task(finish_rebuilds());
+  tasks_.spawn_task(repair_disk(core_));
   while (true) {
     co_await context_->tick.wait_for_notification(kNoDeadline);
     core_.parts.remove_obsolete_files(core_.follower.get_store_relation() == StoreRelation::kMatching);

@@ -9,8 +9,8 @@ namespace {
 
 // A part that has been staged for this long, or for the retention, is taken to be abandoned.
 constexpr Duration kMaxStageTime = 10min;
-// The same while a deletion is pending, whose completion waits for such a file.
-constexpr Duration kMaxStageTimeDuringDeletion = 5s;
+// The same while something waits for such a file to go: a deletion, or a fetch that needs its space.
+constexpr Duration kMaxAwaitedStageTime = 5s;
 constexpr Duration kConfirmationTimeout = 2s;
 
 }  // namespace
@@ -60,15 +60,23 @@ Task<> RetentionEnforcer::record_setting() {
   });
 }
 
-// Times the parts whose insert time is in the future, for a shard that gets no later part with a correct one.
+// Times the parts whose insert time is in the future. Once that time has passed, nothing else shows that it is wrong.
 void RetentionEnforcer::observe_future_parts() {
+  if (!core_.log.knows_peer_clock()) return;
   const ShardState& state = core_.log.get_state();
-  if (observation_.log_generation != core_.log.get_generation()) observation_ = {};
-  if (state.parts.empty() || state.parts.front().blocks.last <= observation_.last_block ||
-      state.parts.front().max_insert_time_ns <= core_.context.runtime.get_unix_time_ns()) {
-    return;
+  if (observations_.log_generation != core_.log.get_generation()) observations_ = {core_.log.get_generation()};
+  auto& times = observations_.times;
+  times.erase(times.begin(), times.lower_bound(state.blocks.first));
+  const int64_t future_time_ns = core_.log.get_time_bounds().min_time_ns + kMaxClockDifference.count();
+  const BlockRange new_blocks{std::exchange(observations_.last_block, state.blocks.last) + 1, state.blocks.last};
+  const TimePoint now = core_.context.get_time();
+  // Bounds the number of observations while a clock stays wrong.
+  const Duration interval = core_.context.get_expected_retention() / kRetentionPrecision;
+  for (const LoggedPart& part : find_target_parts(state, new_blocks)) {
+    if (part.max_insert_time_ns <= future_time_ns) continue;
+    if (times.size() > 1 && now - std::next(times.rbegin())->second < interval) times.erase(std::prev(times.end()));
+    times.emplace(part.blocks.last, now);
   }
-  observation_ = {core_.context.get_time(), state.blocks.last, core_.log.get_generation()};
 }
 
 std::span<const LoggedPart> RetentionEnforcer::find_expired_parts(std::optional<int64_t> peer_time_ns) const {
@@ -77,9 +85,9 @@ std::span<const LoggedPart> RetentionEnforcer::find_expired_parts(std::optional<
   if (retention == 0s) return {};
   const int64_t own_time_ns = context.runtime.get_unix_time_ns();
   ExpiryEvidence evidence{own_time_ns, peer_time_ns.value_or(own_time_ns)};
-  if (observation_.log_generation == core_.log.get_generation() &&
-      context.get_time() - observation_.time >= retention) {
-    evidence.last_aged_block = observation_.last_block;
+  for (const auto& [last_block, time] : observations_.times) {
+    if (observations_.log_generation != core_.log.get_generation() || context.get_time() - time < retention) break;
+    evidence.last_aged_block = last_block;
   }
   return select_expired_parts(core_.log.get_state().parts, retention, evidence);
 }
@@ -110,8 +118,8 @@ Task<> RetentionEnforcer::drop_expired_parts() {
 
 bool RetentionEnforcer::has_abandoned_stage() const {
   const NodeContext& context = core_.context;
-  const Duration max_time =
-      core_.log.get_state().deletion_log.is_pending() ? kMaxStageTimeDuringDeletion : kMaxStageTime;
+  const bool is_awaited = core_.log.get_state().deletion_log.is_pending() || core_.parts.lacks_space();
+  const Duration max_time = is_awaited ? kMaxAwaitedStageTime : kMaxStageTime;
   return core_.parts.has_abandoned_stage(context.get_time() - std::min(context.get_expected_retention(), max_time));
 }
 

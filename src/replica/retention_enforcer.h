@@ -1,6 +1,7 @@
 // Keeps the retention in the log, and appends the DropRange entries that expire old parts and abandoned staged files.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "replica/quorum.h"
@@ -15,11 +16,12 @@ class RetentionEnforcer {
   RetentionSetting get_confirmed_setting() const { return confirmed_setting_; }
 
  private:
-  // The blocks up to `last_block` existed at `time`.
-  struct BlockObservation {
-    TimePoint time;
-    BlockNumber last_block;
+  struct BlockObservations {
     uint64_t log_generation = 0;
+    // The blocks up to this one have been examined.
+    BlockNumber last_block;
+    // The blocks up to each key existed at that time.
+    std::map<BlockNumber, TimePoint> times;
   };
 
   Task<> enforce_retention();
@@ -33,7 +35,7 @@ class RetentionEnforcer {
 
   ShardCore& core_;
   Quorum& quorum_;
-  BlockObservation observation_;
+  BlockObservations observations_;
   RetentionSetting confirmed_setting_;
   TaskScope tasks_;
 };

@@ -48,6 +48,13 @@ Task<Status> ShardLog::open_log(LogObserver& observer) {
   co_return Ok{};
 }
 
+Position ShardLog::get_unsaved_gc_position() const {
+  Position position;
+  if (!is_disk_full_ || !check_participation()) return position;
+  for (const auto& [node, progress] : peers_) position = std::max(position, progress.position);
+  return std::min(position, get_stored_position());
+}
+
 size_t ShardLog::count_durable_copies(const ReplicaSet& nodes, Position position) const {
   return std::ranges::count_if(nodes, [&](NodeId node) {
     if (node == context_.node) return is_current() && durable_position_ >= position;
@@ -208,6 +215,15 @@ TimeBounds ShardLog::get_time_bounds() const {
   return peer_clocks_.get_bounds(context_.runtime.get_unix_time_ns(), context_.get_time());
 }
 
+Task<bool> ShardLog::restore_missing_file() {
+  if (saved_revision_ == 0) co_return false;
+  const auto is_missing =
+      co_await run_work(context_.runtime, WorkClass::kDisk, [file = file_] { return file->prepare_missing_file(); });
+  if (!is_missing || !*is_missing) co_return false;
+  request_rewrite();
+  co_return true;
+}
+
 Task<bool> ShardLog::wait_for_save(TimePoint deadline) {
   return changed_.wait_until(deadline, [this, revision = revision_] { return saved_revision_ >= revision; });
 }
@@ -234,6 +250,7 @@ Task<> ShardLog::save_changes() {
     const uint64_t revision = revision_;
     const Position position = get_position();
     const Status status = co_await write_changes();
+    is_disk_full_ = !status && status.get_error().code == ErrorCode::kDiskFull;
     if (!status) {
       if (disk_problem_.empty()) spdlog::error("shard {}: local log: {}", shard_, status.get_error().message);
       disk_problem_ = status.get_error().message;

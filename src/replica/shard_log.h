@@ -47,6 +47,9 @@ class ShardLog {
   Position get_quorum_durable_position() const { return quorum_durable_position_; }
   // Only entries up to this position may cause the deletion of a file.
   Position get_gc_position() const { return std::min(quorum_durable_position_, durable_position_); }
+  // While the local log cannot be written for lack of space: the highest position that the store has shown and a peer
+  // has applied. Otherwise 0. Only the deletion of expired parts can make that space.
+  Position get_unsaved_gc_position() const;
   // The number of `nodes` that are known to be current and to have fsynced the log up to `position`.
   size_t count_durable_copies(const ReplicaSet& nodes, Position position) const;
   TimePoint get_last_entry_time() const { return last_entry_time_; }
@@ -98,6 +101,8 @@ class ShardLog {
   // Applies the peer's entries, and returns where its head lies afterwards; std::nullopt if it is in another epoch.
   std::optional<ChainRelation> apply_peer_log_state(NodeId peer, const LogExchange& exchange);
 
+  // Writes the file again if it is gone, with its directory. Yields true if it was.
+  Task<bool> restore_missing_file();
   // Waits until every change made so far is fsynced.
   Task<bool> wait_for_save(TimePoint deadline);
 
@@ -141,6 +146,7 @@ class ShardLog {
   bool needs_rewrite_ = true;
   Position header_position_;
   std::string disk_problem_;
+  bool is_disk_full_ = false;
   TaskScope tasks_;
 };
 

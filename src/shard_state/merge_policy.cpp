@@ -40,24 +40,44 @@ uint64_t select_max_part_bytes(const MergePolicy& policy, ShardId shard) {
   return policy.max_part_bytes - (policy.max_part_bytes / 1000 * compute_shard_offset(shard, 400));
 }
 
-bool fits_in_one_part(const LoggedPart& first, const LoggedPart& last, uint64_t byte_count, const MergePolicy& policy,
-                      const MergeLimits& limits) {
-  return byte_count <= select_max_part_bytes(policy, limits.shard) &&
-         last.max_insert_time_ns - first.min_insert_time_ns <= limits.max_insert_time_span.count();
-}
+// The extent of a run that grows at either end. A wrong clock can put any of its parts first or last in time.
+class RunExtent {
+ public:
+  void add_part(const LoggedPart& part) {
+    byte_count_ += part.summary.byte_count;
+    blocks_ = {std::min(blocks_.first, part.blocks.first), std::max(blocks_.last, part.blocks.last)};
+    min_insert_time_ns_ = std::min(min_insert_time_ns_, part.min_insert_time_ns);
+    max_insert_time_ns_ = std::max(max_insert_time_ns_, part.max_insert_time_ns);
+  }
+
+  uint64_t get_byte_count() const { return byte_count_; }
+
+  bool fits_in_one_part(const MergePolicy& policy, const MergeLimits& limits) const {
+    const auto boundary = limits.boundaries.upper_bound(blocks_.first);
+    return byte_count_ <= select_max_part_bytes(policy, limits.shard) &&
+           max_insert_time_ns_ - min_insert_time_ns_ <= limits.max_insert_time_span.count() &&
+           (boundary == limits.boundaries.end() || *boundary > blocks_.last);
+  }
+
+ private:
+  uint64_t byte_count_ = 0;
+  BlockRange blocks_{BlockNumber(UINT64_MAX), BlockNumber(0)};
+  int64_t min_insert_time_ns_ = INT64_MAX;
+  int64_t max_insert_time_ns_ = INT64_MIN;
+};
 
 // Returns the longest suffix whose merge at least multiplies the size of its largest part by 2.5.
 std::span<const LoggedPart> select_idle_suffix(std::span<const LoggedPart> parts, const MergePolicy& policy,
                                                const MergeLimits& limits) {
   std::span<const LoggedPart> selected;
-  uint64_t total_bytes = 0;
+  RunExtent extent;
   uint64_t largest_bytes = 0;
   for (size_t count = 1; count <= std::min(parts.size(), kMaxSourceCount); ++count) {
     const LoggedPart& first = parts[parts.size() - count];
-    total_bytes += first.summary.byte_count;
+    extent.add_part(first);
     largest_bytes = std::max(largest_bytes, first.summary.byte_count);
-    if (!fits_in_one_part(first, parts.back(), total_bytes, policy, limits)) break;
-    if (2 * (total_bytes + count * kPartOverheadBytes) >= 5 * (largest_bytes + kPartOverheadBytes)) {
+    if (!extent.fits_in_one_part(policy, limits)) break;
+    if (2 * (extent.get_byte_count() + count * kPartOverheadBytes) >= 5 * (largest_bytes + kPartOverheadBytes)) {
       selected = parts.last(count);
     }
   }
@@ -71,11 +91,12 @@ std::vector<std::span<const LoggedPart>> select_merges(std::span<const LoggedPar
   std::vector<std::span<const LoggedPart>> runs;
   for (size_t begin = 0; begin < parts.size();) {
     const LoggedPart& first = parts[begin];
-    uint64_t byte_count = first.summary.byte_count;
+    RunExtent extent;
+    extent.add_part(first);
     size_t end = begin + 1;
     for (; end < parts.size() && end - begin < kMaxSourceCount && parts[end].level == first.level; ++end) {
-      byte_count += parts[end].summary.byte_count;
-      if (!fits_in_one_part(first, parts[end], byte_count, policy, limits)) break;
+      extent.add_part(parts[end]);
+      if (!extent.fits_in_one_part(policy, limits)) break;
     }
     // A run that is followed by a part of its own or a higher level can never grow, so it does not wait for fan_in.
     const bool can_grow = end == parts.size() || parts[end].level < first.level;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,8 @@ struct MergeLimits {
   int64_t now_ns = 0;
   // Selects the phase of the merges, so that shards with equal traffic do not merge at the same time.
   ShardId shard;
+  // No run holds both one of these blocks and the block before it.
+  std::set<BlockNumber> boundaries;
 };
 
 // Returns the runs of `parts` that are worth merging, in block order. They do not overlap. `parts` are adjacent and in

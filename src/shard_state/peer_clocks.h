@@ -10,6 +10,9 @@
 
 namespace wintrail {
 
+// Clocks that differ by more than this disagree.
+inline constexpr Duration kMaxClockDifference = 1s;
+
 struct TimeBounds {
   // Two machines' clocks have passed it, so it is not in the future.
   int64_t min_time_ns = 0;

@@ -9,8 +9,12 @@ std::span<const LoggedPart> select_expired_parts(std::span<const LoggedPart> par
   for (size_t index = 0; index < parts.size(); ++index) {
     const LoggedPart& part = parts[index];
     const bool is_in_future = part.max_insert_time_ns > later_time_ns;
-    if (!is_in_future && earlier_time_ns - part.max_insert_time_ns < retention.count()) break;
-    if (!is_in_future || part.blocks.last <= evidence.last_aged_block) expired_count = index + 1;
+    if (part.blocks.last <= evidence.last_aged_block ||
+        earlier_time_ns - part.max_insert_time_ns >= retention.count()) {
+      expired_count = index + 1;
+    } else if (!is_in_future) {
+      break;
+    }
   }
   return parts.first(expired_count);
 }

@@ -180,7 +180,7 @@ TEST_F(Counterexample, PartThatIsCorruptEverywhereDoesNotBlockInserts) {
   expect_convergence();
   for (const NodeId node : cluster->get_nodes()) {
     cluster->get_checker().record_disk_damage(node);
-    cluster->get_disk(node).truncate_file(find_part_path(node, 1), 10);
+    cluster->get_disk(node).flip_bit(find_part_path(node, 1), 100);
   }
   EXPECT_TRUE(cluster->run_call(cluster->insert_batch(kNodeB, {cluster->make_piece()})));
   restart_node(kNodeA);

@@ -41,6 +41,39 @@ TEST_F(Retention, FuturePartExpiresOnAnIdleShardAndIsCounted) {
   EXPECT_EQ(expired_row_count, row_count);
 }
 
+TEST_F(Retention, ThirdClockOutvotesAFastWriterAfterItsStart) {
+  start_cluster();
+  cluster->kill_node(kNodeA);
+  cluster->set_wall_clock_offset(kNodeA, 15s);
+  // B alone verifies the start, and is the only peer whose clock A has read.
+  drop_requests(MessageType::kSyncLog, kNodeC);
+  cluster->start_node(kNodeA);
+  wait_until([&] { return get_status(kNodeA).accepts_inserts; });
+  heal_faults();
+  insert_pieces(kNodeA, 1);
+  const LoggedPart part = cluster->get_replica_status(kNodeA, {}, StatusDetail::kFiles)->parts.at(0);
+  EXPECT_LT(part.max_insert_time_ns, get_status(kNodeB).unix_time_ns + Duration(2s).count());
+}
+
+TEST_F(Retention, PartFromTheNearFutureDelaysNoLaterPart) {
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  cluster->kill_node(kNodeC);
+  cluster->set_wall_clock_offset(kNodeA, 15s);
+  restart_node(kNodeA);
+  wait_until([&] { return get_status(kNodeA).accepts_inserts; });
+  insert_pieces(kNodeA, 1);
+  cluster->set_wall_clock_offset(kNodeA, 0s);
+  restart_node(kNodeA);
+  heal_faults();
+  wait_until([&] { return get_status(kNodeA).accepts_inserts; });
+  insert_pieces(kNodeA, 1);
+  cluster->run_for(19s);
+  EXPECT_GT(get_status(kNodeA).target_part_count, 0);
+  cluster->run_for(3500ms);
+  EXPECT_EQ(get_status(kNodeA).target_part_count, 0);
+}
+
 TEST_F(Retention, RollbackOfTheStoreAndOfEveryMapDoesNotReviveAShorterRetention) {
   start_cluster();
   insert_pieces(kNodeA, 1);

@@ -67,6 +67,22 @@ TEST(MergePolicy, RespectsTheSizeAndTimeLimits) {
     EXPECT_LE(part.max_insert_time_ns - part.min_insert_time_ns, 10 * kSecondNs);
 }
 
+TEST(MergePolicy, TimeLimitCoversAPartFromTheFutureInsideARun) {
+  std::vector<LoggedPart> parts;
+  for (const int64_t time_ns : {1, 2, 3, 4, 1000, 5, 6, 7}) {
+    const BlockNumber block(parts.size() + 1);
+    parts.push_back({{}, {.byte_count = 1}, {block, block}, 0, time_ns, time_ns});
+  }
+  for (const int64_t now_ns : {int64_t{8}, 100 * kSecondNs}) {
+    for (const size_t offset : {0, 4}) {
+      for (const auto run : select_merges(std::span(parts).subspan(offset), {.fan_in = 4}, {Duration(100), now_ns})) {
+        const LoggedPart merged = describe_merged_part(run, {}, {});
+        EXPECT_LE(merged.max_insert_time_ns - merged.min_insert_time_ns, 100);
+      }
+    }
+  }
+}
+
 TEST(MergePolicy, MergesAShortRunOnlyOnceTheShardIsIdle) {
   MergeModel model;
   model.insert_parts(5, 100);

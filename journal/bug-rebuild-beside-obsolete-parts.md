@@ -1,0 +1,16 @@
+# A replica's obsolete parts blocked its rebuild
+
+**Found by** an independent tester (a model) of replication.
+
+**How it showed.** A node returned after its lines had expired and as many new ones had arrived. Its disk filled, and it stayed
+`lost`.
+
+**Cause.** Files that the new log does not name stayed while any part was missing.
+
+**Fix.** When a fetch finds the disk full, the replica asks its peers. If both are complete at its position, those files cannot
+be a last copy, and go by the usual rule for staged files. The first idea, to delete parts below the checkpoint's first block,
+covers neither merged parts nor a restart, after which the files' block ranges are unknown.
+
+**Cost.** None in normal operation. With a second replica down, the files stay and the rebuild waits.
+
+**Tests.** `StorageFailure.RebuildGetsTheSpaceOfObsoleteParts` and `RebuildKeepsObsoletePartsUntilBothPeersAreComplete`.

@@ -1,0 +1,11 @@
+// What a running replica does when its directory has vanished, or when obsolete files leave no room for a fetch.
+#pragma once
+
+#include "replica/shard_core.h"
+
+namespace wintrail {
+
+// Runs for as long as the replica does, once its log is open.
+Task<> repair_disk(ShardCore& core);
+
+}  // namespace wintrail

@@ -1,0 +1,149 @@
+// Full disks, vanished directories, and parts that no replica can read.
+#include <gmock/gmock.h>
+
+#include "simulation/scenario.h"
+
+namespace wintrail {
+namespace {
+
+using testing::HasSubstr;
+
+class StorageFailure : public Scenario {
+ protected:
+  // Stops every node, and damages its copy of block 1 with `damage`. Returns the intact disk of A.
+  DiskImage damage_every_copy(const std::function<void(MemoryFileSystem&, const std::string& path)>& damage) {
+    DiskImage image = cluster->get_disk(kNodeA).take_image();
+    for (const NodeId node : cluster->get_nodes()) {
+      const std::string path = find_part_path(node, 1);
+      cluster->kill_node(node);
+      cluster->get_checker().record_disk_damage(node);
+      damage(cluster->get_disk(node), path);
+    }
+    heal_faults();
+    cluster->run_for(10s);
+    return image;
+  }
+
+  // Leaves C stopped behind the trimmed log, with a disk that its expired parts have nearly filled.
+  void expire_parts_of_absent_node() {
+    options.replica.log_retention_entries = 4;
+    options.replica.retention = 5min;
+    options.replica.reserved_disk_bytes = 10000;
+    start_cluster();
+    set_merges_paused(true);
+    insert_pieces(kNodeA, 20, 4000);
+    expect_convergence();
+    cluster->kill_node(kNodeC);
+    MemoryFileSystem& disk = cluster->get_disk(kNodeC);
+    disk.set_capacity(disk.get_used_bytes() * 3 / 2);
+    wait_until([&] { return get_status(kNodeA).target_part_count == 0; }, 6min);
+    acknowledged_pieces.clear();
+    insert_pieces(kNodeA, 20, 4000);
+    cluster->run_for(30s);
+  }
+};
+
+TEST_F(StorageFailure, ExpiryFreesDisksWithoutAFreeByte) {
+  options.replica.retention = 20s;
+  start_cluster();
+  insert_pieces(kNodeA, 3, 8000);
+  expect_convergence();
+  for (const NodeId node : cluster->get_nodes()) {
+    cluster->get_disk(node).set_capacity(cluster->get_disk(node).get_used_bytes());
+  }
+  acknowledged_pieces.clear();
+  cluster->run_for(30s);
+  for (const NodeId node : cluster->get_nodes()) ASSERT_THAT(list_part_paths(node), testing::IsEmpty());
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+}
+
+TEST_F(StorageFailure, ExpiryFreesFullDisksAfterARestart) {
+  options.replica.retention = 20s;
+  start_cluster();
+  insert_pieces(kNodeA, 3, 8000);
+  expect_convergence();
+  for (const NodeId node : cluster->get_nodes()) {
+    cluster->get_disk(node).set_capacity(cluster->get_disk(node).get_used_bytes());
+    restart_node(node);
+  }
+  acknowledged_pieces.clear();
+  cluster->run_for(30s);
+  for (const NodeId node : cluster->get_nodes()) ASSERT_THAT(list_part_paths(node), testing::IsEmpty());
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+}
+
+TEST_F(StorageFailure, RebuildGetsTheSpaceOfObsoleteParts) {
+  expire_parts_of_absent_node();
+  heal_faults();
+  expect_convergence();
+}
+
+TEST_F(StorageFailure, RebuildKeepsObsoletePartsUntilBothPeersAreComplete) {
+  expire_parts_of_absent_node();
+  const std::vector<std::string> old_paths = list_part_paths(kNodeC);
+  drop_requests(MessageType::kReplicaStatus, kNodeB);
+  cluster->start_node(kNodeC);
+  cluster->run_for(40s);
+  EXPECT_THAT(get_status(kNodeC).problem, HasSubstr("free bytes"));
+  EXPECT_THAT(list_part_paths(kNodeC), testing::IsSupersetOf(old_paths));
+  // The new process no longer knows which blocks those files hold.
+  restart_node(kNodeC);
+  heal_faults();
+  expect_convergence();
+}
+
+TEST_F(StorageFailure, VanishedShardDirectoryIsRepairedWithoutARestart) {
+  start_cluster();
+  insert_pieces(kNodeA, 2);
+  expect_convergence();
+  const std::string part_path = find_part_path(kNodeB, 1);
+  const std::string directory = part_path.substr(0, part_path.rfind('/'));
+  MemoryFileSystem& disk = cluster->get_disk(kNodeB);
+  cluster->get_checker().record_disk_damage(kNodeB);
+  disk.remove_path(directory);
+  insert_pieces(kNodeA, 1);
+  wait_until([&] { return disk.find_contents(directory + "/log") && list_part_paths(kNodeB).size() == 3; }, 10s);
+  expect_convergence();
+}
+
+TEST_F(StorageFailure, RetryIsRefusedWhileEveryCopyOfItsBlockIsMissing) {
+  start_cluster();
+  const TestPiece piece = cluster->make_piece();
+  insert_piece(kNodeA, piece);
+  expect_convergence();
+  const DiskImage image = damage_every_copy([](auto& disk, const std::string& path) { disk.remove_path(path); });
+  const InsertReplies refused = try_insert(kNodeA, piece);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.get_error().message, HasSubstr("blocks 1 to 1"));
+  cluster->replace_disk(kNodeA, image);
+  heal_faults();
+  expect_convergence();
+  EXPECT_TRUE(try_insert(kNodeA, piece)->front().is_duplicate);
+}
+
+TEST_F(StorageFailure, DamagedCopyStillSuppliesItsKeys) {
+  start_cluster();
+  const TestPiece piece = cluster->make_piece();
+  insert_piece(kNodeA, piece);
+  expect_convergence();
+  damage_every_copy([](auto& disk, const std::string& path) { disk.flip_bit(path, 100); });
+  insert_pieces(kNodeA, 1);
+  EXPECT_FALSE(try_insert(kNodeA, piece));
+  EXPECT_EQ(count_entries(EntryType::kCreatePart), 2);
+}
+
+TEST_F(StorageFailure, InsertsResumeWhenALostBlockLeavesTheRetryPeriod) {
+  options.replica.deduplication_time = 1min;
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  damage_every_copy([](auto& disk, const std::string& path) { disk.truncate_file(path, 10); });
+  EXPECT_FALSE(try_insert(kNodeA, cluster->make_piece()));
+  cluster->run_for(1min);
+  insert_pieces(kNodeA, 1);
+}
+
+}  // namespace
+}  // namespace wintrail
