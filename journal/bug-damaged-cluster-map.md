@@ -12,7 +12,6 @@ the next change repairs the store. Any other node treats the map as missing. `re
 
 **Cost.** A node without that version waits for an intact member, a change by another node, or `restore-log`.
 
-**Not covered.** Log entries are still applied before the head's hash confirms them, and `genesis` and `evidence` have no
-checksum.
+[The store's other values](bug-damaged-store-log.md) had the same mistake.
 
 **Test.** `MapVerification` in `tests/unit/coordination/map_verification_test.cpp` flips each bit of a stored map.

@@ -3,8 +3,11 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <limits>
+#include <ranges>
 
+#include "common/checksum.h"
 #include "common/encoding.h"
 
 namespace wintrail {
@@ -15,6 +18,7 @@ constexpr Duration kStoreTimeout = 2500ms;
 constexpr uint32_t kSliceEntryCount = 512;
 // Fits one transaction, and one slice, so that a replica that enters the new epoch reaches the restored head at once.
 constexpr size_t kRestoredEntryCount = 100;
+constexpr size_t kReplicaCount = 3;
 constexpr Position kEndPosition{std::numeric_limits<uint64_t>::max()};
 
 std::string format_head(const StoreHead& head) {
@@ -23,25 +27,87 @@ std::string format_head(const StoreHead& head) {
 
 std::optional<StoreHead> parse_head(const std::vector<KeyValue>& values) {
   if (values.empty()) return std::nullopt;
-  const std::vector<std::string> fields = absl::StrSplit(values[0].value, ' ');
+  const auto& [key, value] = values[0];
+  const std::vector<std::string> fields = absl::StrSplit(value, ' ');
+  if (uint32_t version = 0; absl::SimpleAtoi(fields[0], &version) && version > 1) {
+    throw_failure(ErrorCode::kUnsupported, "store key {} has the unreadable value \"{}\"", key, value);
+  }
   StoreHead head;
-  if (fields.size() != 4 || fields[0] != "1" || !absl::SimpleAtoi(fields[1], &head.epoch.value) ||
+  // An append compares the formatted head, so another spelling of the same numbers is damage too.
+  if (fields.size() != 4 || !absl::SimpleAtoi(fields[1], &head.epoch.value) ||
       !absl::SimpleAtoi(fields[2], &head.point.position.value) ||
-      !absl::SimpleAtoi(fields[3], &head.point.hash.value)) {
-    throw_failure(ErrorCode::kCorrupt, "store key {} has the unreadable value \"{}\"", values[0].key, values[0].value);
+      !absl::SimpleAtoi(fields[3], &head.point.hash.value) || format_head(head) != value) {
+    throw_failure(ErrorCode::kCorrupt, "store key {} has the unreadable value \"{}\"", key, value);
   }
   return head;
 }
 
-LogSlice parse_slice(const TransactionResult& result) {
-  LogSlice slice{parse_head(result.reads.at(0))};
-  for (const KeyValue& pair : result.reads.at(1)) slice.entries.push_back(decode_entry(pair.value));
-  return slice;
+HeadValue parse_head_value(const TransactionResult& result) {
+  const auto& values = result.reads.at(0);
+  if (values.empty()) return {};
+  const auto head = capture_failure([&] { return parse_head(values); });
+  return {values[0].value, !head && head.get_error().code == ErrorCode::kCorrupt ? std::nullopt : *head};
+}
+
+// Follows the hash chain backwards from `head`. Returns std::nullopt if it breaks.
+std::optional<std::vector<EncodedEntry>> verify_entries(std::span<const KeyValue> values, ChainPoint head) {
+  ChainPoint expected_point = head;
+  if (values.size() == kSliceEntryCount) {
+    // The head may be further on. Nothing confirms the last entry then, but it confirms the others.
+    const auto last = capture_failure([&] { return decode_entry(values.back().value); });
+    if (!last) return std::nullopt;
+    expected_point = last->entry.previous;
+    values = values.first(values.size() - 1);
+  }
+  std::vector<EncodedEntry> entries;
+  for (const KeyValue& pair : values | std::views::reverse) {
+    if (ChainHash(compute_checksum(pair.value)) != expected_point.hash) return std::nullopt;
+    const EncodedEntry& encoded = entries.emplace_back(decode_entry(pair.value));
+    if (encoded.point != expected_point) return std::nullopt;
+    expected_point = encoded.entry.previous;
+  }
+  std::ranges::reverse(entries);
+  return entries;
+}
+
+// `result` holds the reads of make_slice_reads(position).
+LogSlice parse_slice(Position position, const TransactionResult& result) {
+  const HeadValue value = parse_head_value(result);
+  if (!value.head) return {.is_damaged = value.bytes.has_value()};
+  auto entries = verify_entries(result.reads.at(1), value.head->point);
+  // The last entry is never trimmed.
+  if (!entries || (entries->empty() && value.head->point.position > position)) return {.is_damaged = true};
+  return {value.head, std::move(*entries)};
 }
 
 StoreEvidence parse_evidence(const TransactionResult& result) {
   const auto& values = result.reads.at(0);
-  return values.empty() ? StoreEvidence{} : decode_value<StoreEvidence>(values[0].value);
+  if (values.empty()) return {};
+  const auto evidence = capture_failure([&] { return decode_value<StoreEvidence>(values[0].value); });
+  return evidence ? *evidence : StoreEvidence{};
+}
+
+// Earlier releases write only the replica set, and ignore what follows it.
+std::string encode_genesis(const ReplicaSet& replicas, Epoch epoch) {
+  const std::string bytes = encode_value(std::pair(replicas, epoch));
+  return bytes + encode_value(compute_checksum(bytes));
+}
+
+// Returns the replica set and the epoch. The hash chain of the cluster's first shards covers neither.
+std::pair<ReplicaSet, Epoch> decode_genesis(const std::string& bytes, const ShardPlacement& placement,
+                                            const std::optional<StoreHead>& head) {
+  const auto replicas = decode_value<ReplicaSet>(bytes);
+  if (bytes != encode_value(replicas)) {
+    auto genesis = decode_value<std::pair<ReplicaSet, Epoch>>(bytes);
+    if (bytes == encode_genesis(genesis.first, genesis.second)) return genesis;
+  } else if (replicas.size() == kReplicaCount && std::ranges::all_of(replicas, [&](NodeId node) {
+               return std::ranges::count(replicas, node) == 1 &&
+                      (contains_node(placement.replicas, node) || contains_node(placement.retiring_replicas, node));
+             })) {
+    // Without a checksum the map confirms it. Once a move has ended, the peers have a checkpoint.
+    return {replicas, head && head->point.position == Position(0) ? head->epoch : Epoch(1)};
+  }
+  throw_failure(ErrorCode::kCorrupt, "neither a checksum nor the cluster map confirms the store's first replica set");
 }
 
 ShardState make_genesis_state(const ClusterMap& map, ShardId shard, const ReplicaSet& replicas) {
@@ -61,6 +127,10 @@ auto execute_and_parse(KeyValueStore& store, Transaction transaction, Parse pars
 
 }  // namespace
 
+bool StoreHead::is_epoch_confirmed(Epoch highest_known_epoch) const {
+  return epoch <= highest_known_epoch || (point.position.value / kPositionsPerEpoch) + 1 == epoch.value;
+}
+
 ChainRelation LogSlice::relate_point(ChainPoint point) const {
   if (point.position > head->point.position) return ChainRelation::kAhead;
   const ChainPoint oldest_point = entries.empty() ? head->point : entries.front().entry.previous;
@@ -79,9 +149,9 @@ void LogStore::add_replacement(Transaction& transaction, const ClusterMap& map, 
   transaction.deletions.push_back({make_entry_key(Position(0)), make_entry_key(kEndPosition)});
 }
 
-Task<Status> LogStore::reset_log(const ClusterMap& map, Epoch epoch, std::optional<StoreHead> expected_head) const {
+Task<Status> LogStore::reset_log(const ClusterMap& map, Epoch epoch, std::optional<std::string> expected_head) const {
   Transaction transaction{
-      .comparisons = {{make_key("head"), expected_head ? std::optional(format_head(*expected_head)) : std::nullopt}},
+      .comparisons = {{make_key("head"), std::move(expected_head)}},
       .deletions = {{make_entry_key(Position(0)), make_entry_key(kEndPosition)}}};
   add_genesis(transaction, map, epoch);
   return execute_and_parse(store_, std::move(transaction), [](const TransactionResult& /*result*/) { return Ok{}; });
@@ -90,7 +160,7 @@ Task<Status> LogStore::reset_log(const ClusterMap& map, Epoch epoch, std::option
 void LogStore::add_genesis(Transaction& transaction, const ClusterMap& map, Epoch epoch) const {
   const ShardState state = make_genesis_state(map, shard_, map.shards.at(shard_.value).replicas);
   transaction.puts.push_back({make_key("head"), format_head({epoch, state.head})});
-  transaction.puts.push_back({make_key("genesis"), encode_value(state.replicas)});
+  transaction.puts.push_back({make_key("genesis"), encode_genesis(state.replicas, epoch)});
 }
 
 Task<Result<std::optional<StoreHead>>> LogStore::read_head(Duration max_delay) const {
@@ -98,8 +168,24 @@ Task<Result<std::optional<StoreHead>>> LogStore::read_head(Duration max_delay) c
                            [](const TransactionResult& result) { return parse_head(result.reads.at(0)); });
 }
 
+Task<Result<HeadValue>> LogStore::read_head_value() const {
+  return execute_and_parse(store_, {.reads = {{make_key("head")}}}, parse_head_value);
+}
+
 Task<Result<LogSlice>> LogStore::read_entries_after(Position position) const {
-  return execute_and_parse(store_, {.reads = make_slice_reads(position)}, parse_slice);
+  return execute_and_parse(store_, {.reads = make_slice_reads(position)}, std::bind_front(parse_slice, position));
+}
+
+Task<Result<LogSlice>> LogStore::read_committed_entries_after(Position position) const {
+  // The key never exists, so the comparison fails and the reads run.
+  const std::string key = make_key("absent");
+  Transaction transaction{.comparisons = {{key, key}}, .deletions = {{key}}, .reads = make_slice_reads(position)};
+  transaction.reads.push_back({kHeartbeatKey});
+  return execute_and_parse(store_, std::move(transaction), [position](const TransactionResult& result) {
+    LogSlice slice = parse_slice(position, result);
+    slice.heartbeat_values = result.reads.at(2);
+    return slice;
+  });
 }
 
 Task<Result<std::optional<Checkpoint>>> LogStore::read_genesis(std::shared_ptr<const ClusterMap> map) const {
@@ -107,9 +193,9 @@ Task<Result<std::optional<Checkpoint>>> LogStore::read_genesis(std::shared_ptr<c
                               shard = shard_](const TransactionResult& result) -> std::optional<Checkpoint> {
     const auto& values = result.reads.at(0);
     if (values.empty()) return std::nullopt;
-    const std::optional<StoreHead> head = parse_head(result.reads.at(1));
-    return Checkpoint{head && head->point.position == Position(0) ? head->epoch : Epoch(1),
-                      make_genesis_state(*map, shard, decode_value<ReplicaSet>(values[0].value))};
+    const auto [replicas, epoch] =
+        decode_genesis(values[0].value, get_placement(*map, shard), parse_head(result.reads.at(1)));
+    return Checkpoint{epoch, make_genesis_state(*map, shard, replicas)};
   };
   return execute_and_parse(store_, {.reads = {{make_key("genesis")}, {make_key("head")}}}, parse_genesis);
 }
@@ -145,12 +231,12 @@ Task<Result<std::optional<LogSlice>>> LogStore::append_entry(Epoch epoch, Encode
   if (trim_position > Position(0)) {
     transaction.deletions.push_back({make_entry_key(Position(0)), make_entry_key(trim_position + 1)});
   }
-  return execute_and_parse(store_, std::move(transaction), [](const TransactionResult& result) {
-    return result.is_applied ? std::nullopt : std::optional(parse_slice(result));
+  return execute_and_parse(store_, std::move(transaction), [position = entry.entry.previous.position](const TransactionResult& result) {
+    return result.is_applied ? std::nullopt : std::optional(parse_slice(position, result));
   });
 }
 
-Task<Status> LogStore::replace_log(std::optional<StoreHead> expected_head, Checkpoint checkpoint,
+Task<Status> LogStore::replace_log(std::optional<std::string> expected_head, Checkpoint checkpoint,
                                    const StoreEvidence& evidence) const {
   const Position head_position = checkpoint.state.head.position;
   const size_t entry_count = std::min(checkpoint.recent_entries.size(), kRestoredEntryCount);
@@ -168,7 +254,7 @@ Task<Status> LogStore::replace_log(std::optional<StoreHead> expected_head, Check
   }
   const Position first_position = entries.empty() ? head_position + 1 : entries.front().point.position;
   Transaction transaction{
-      .comparisons = {{make_key("head"), expected_head ? std::optional(format_head(*expected_head)) : std::nullopt}},
+      .comparisons = {{make_key("head"), std::move(expected_head)}},
       .puts = {{make_key("head"), format_head({checkpoint.epoch, checkpoint.state.head})},
                {make_key("evidence"), encode_value(evidence)}},
       .deletions = {{make_entry_key(Position(0)), make_entry_key(first_position)},

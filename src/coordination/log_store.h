@@ -2,8 +2,10 @@
 //
 //   head/<shard>             "1 <epoch> <position> <chain hash>"; the leading 1 is the format version
 //   log/<shard>/<position>   an entry; old ones are trimmed
-//   genesis/<shard>          the replica set at position 0
+//   genesis/<shard>          the replica set at position 0, then its epoch and a checksum of both
 //   evidence/<shard>         a StoreEvidence
+//
+// etcd has no checksums, and one member answers each read, so a value counts only once something else confirms it.
 #pragma once
 
 #include <optional>
@@ -21,20 +23,36 @@ struct StoreHead {
   ChainPoint point;
 
   bool operator==(const StoreHead&) const = default;
+  // No hash covers the epoch. It counts if a replica knows of it, or if a StartEpoch has put the position in its range.
+  bool is_epoch_confirmed(Epoch highest_known_epoch) const;
+};
+
+// A head as restore-log finds it.
+struct HeadValue {
+  // Absent if the key is.
+  std::optional<std::string> bytes;
+  // Also absent if `bytes` is unreadable.
+  std::optional<StoreHead> head;
 };
 
 // Read atomically.
 struct LogSlice {
-  // Absent if the store has lost the shard, which is an error and never an empty log.
+  // Absent if the store has lost the shard, which is an error and never an empty log, or if `is_damaged`.
   std::optional<StoreHead> head;
-  // The first entries after the requested position that the store still has.
+  // The first entries after the requested position that the store still has. The head or a later entry has confirmed
+  // the hash of each.
   std::vector<EncodedEntry> entries;
+  // The head is unreadable, or the entries do not lead to it.
+  bool is_damaged = false;
+  // Only from read_committed_entries_after: the values of kHeartbeatKey.
+  std::vector<KeyValue> heartbeat_values;
 
   // Where `point` lies relative to the store's chain. The slice must have been read after point.position, with a head.
   ChainRelation relate_point(ChainPoint point) const;
 };
 
-// What lets a starting replica trust the store without an answer from every peer.
+// What lets a starting replica trust the store without an answer from every peer. It counts only by its equality with
+// random 64-bit values, so damage cannot create evidence.
 struct StoreEvidence {
   uint32_t format_version = 1;
   // For as long as this incarnation continues, the store holds every entry that has been or will be acknowledged.
@@ -52,13 +70,17 @@ class LogStore {
   // The same for a shard that `transaction` adds to the map. It replaces the log of one that a rollback removed.
   void add_replacement(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const;
   // Replaces the log with an empty one of `epoch`, unless the head differs from `expected_head`.
-  Task<Status> reset_log(const ClusterMap& map, Epoch epoch, std::optional<StoreHead> expected_head) const;
+  Task<Status> reset_log(const ClusterMap& map, Epoch epoch, std::optional<std::string> expected_head) const;
 
   Task<Result<std::optional<StoreHead>>> read_head(Duration max_delay) const;
+  Task<Result<HeadValue>> read_head_value() const;
   Task<Result<LogSlice>> read_entries_after(Position position) const;
-  // The checkpoint at position 0. Its epoch is 1, unless reset_log has written the present head.
+  // The same, at the cost of a write: the read passes through etcd's own log. etcd 3.4.23 can answer a linearizable
+  // read from an old state after a pause, so use this where a stale head would make an answer stale.
+  Task<Result<LogSlice>> read_committed_entries_after(Position position) const;
+  // The checkpoint at position 0. Fails with kCorrupt if it cannot be verified.
   Task<Result<std::optional<Checkpoint>>> read_genesis(std::shared_ptr<const ClusterMap> map) const;
-  // Yields the default value if there is none.
+  // Yields the default value if there is none, or if it is unreadable.
   Task<Result<StoreEvidence>> read_evidence() const;
   Task<Status> record_evidence(StoreIncarnation incarnation) const;
 
@@ -69,7 +91,7 @@ class LogStore {
                                                      Duration max_delay) const;
 
   // Replaces the log with the end of `checkpoint`, unless the head differs from `expected_head`.
-  Task<Status> replace_log(std::optional<StoreHead> expected_head, Checkpoint checkpoint,
+  Task<Status> replace_log(std::optional<std::string> expected_head, Checkpoint checkpoint,
                            const StoreEvidence& evidence) const;
 
  private:

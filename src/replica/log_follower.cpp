@@ -65,17 +65,37 @@ Task<Status> LogFollower::catch_up_with(NodeId peer, LogExchange exchange) {
                        log_.get_shard(), exchange.head.position, exchange.epoch, peer);
 }
 
-Task<Status> LogFollower::sync_with_store() {
+Task<Status> LogFollower::read_store(bool is_committed) {
   while (true) {
     const Baseline baseline = get_baseline();
-    auto slice = co_await store_.read_entries_after(baseline.head.point.position);
+    const Position position = baseline.head.point.position;
+    const TimePoint send_time = context_.get_time();
+    auto slice =
+        co_await (is_committed ? store_.read_committed_entries_after(position) : store_.read_entries_after(position));
     if (!slice) co_return slice.get_error();
+    // A store that was restored within the lease time shows it only by an earlier heartbeat.
+    if (is_committed) context_.directory.get_store_lease().record_read(send_time, slice->heartbeat_values);
     const auto store_head = slice->head;
+    if (store_head && !is_epoch_confirmed(*store_head)) co_await read_peer_epochs();
     if (const Status status = apply_store_slice(baseline, std::move(*slice)); !status) co_return status;
     if (log_.get_position() >= store_head->point.position) co_return Ok{};
-    if (log_.get_position() == baseline.head.point.position) {
-      co_return record_store_mismatch("its next entry cannot be applied");
-    }
+    if (log_.get_position() == position) co_return record_store_mismatch("its next entry cannot be applied");
+  }
+}
+
+bool LogFollower::is_epoch_confirmed(const StoreHead& head) const {
+  return head.is_epoch_confirmed(std::max({log_.get_epoch(), log_.get_fenced_epoch(), highest_peer_epoch_}));
+}
+
+// For a replica that missed the fence of a restore without a StartEpoch.
+Task<> LogFollower::read_peer_epochs() {
+  const ReplicaStatusRequest request{log_.get_shard()};
+  TaskGroup<Result<ReplicaStatus>> calls(context_.runtime);
+  for (const NodeId node : context_.get_placement(request.shard).replicas) {
+    if (node != context_.node) calls.spawn_task(call_node(context_.network, node, request, {.timeout = kPeerTimeout}));
+  }
+  while (const auto status = co_await calls.wait_for_result()) {
+    if (*status) highest_peer_epoch_ = std::max(highest_peer_epoch_, (*status)->epoch);
   }
 }
 
@@ -92,7 +112,7 @@ Task<Status> LogFollower::confirm_stored(Position position) {
 Task<Status> LogFollower::sync_with_verified_store() {
   const auto evidence = co_await store_.read_evidence();
   if (!evidence) co_return evidence.get_error();
-  if (const Status status = co_await sync_with_store(); !status) co_return status;
+  if (const Status status = co_await sync_with_committed_store(); !status) co_return status;
   if (co_await context_.directory.get_store_lease().prove_incarnation(evidence->incarnation)) co_return Ok{};
   co_return make_error(ErrorCode::kNotEnoughReplicas,
                        "shard {} reaches no peer, and cannot rule out that the store was rolled back since it last "
@@ -151,7 +171,8 @@ Task<> LogFollower::follow_log() {
 Task<> LogFollower::poll_for_entries() {
   if (context_.directory.has_quorum()) {
     const auto head = co_await store_.read_head(ClusterDirectory::kPollDelay);
-    if (head && (*head != get_baseline().head || get_store_relation() != StoreRelation::kMatching)) {
+    if (head ? *head != get_baseline().head || get_store_relation() != StoreRelation::kMatching
+             : head.get_error().code == ErrorCode::kCorrupt) {
       (void)co_await sync_with_store();
     }
   }
@@ -177,8 +198,9 @@ Status LogFollower::apply_store_slice(const Baseline& baseline, LogSlice slice) 
   if (baseline.generation != log_.get_generation() || baseline.head.epoch != log_.get_epoch()) {
     return make_error(ErrorCode::kReplicaBehind, "the log of shard {} was replaced during a read", log_.get_shard());
   }
-  if (!slice.head) return record_store_mismatch("it is missing");
+  if (!slice.head) return record_store_mismatch(slice.is_damaged ? "it is damaged" : "it is missing");
   const StoreHead head = *slice.head;
+  if (!is_epoch_confirmed(head)) return record_store_mismatch(fmt::format("no replica knows its epoch {}", head.epoch));
   if (head.epoch < std::max(log_.get_epoch(), log_.get_fenced_epoch())) {
     return record_store_mismatch(fmt::format("it is still in epoch {}", head.epoch));
   }

@@ -28,7 +28,9 @@ class LogFollower {
   // The same for a head that `peer` has just announced in `exchange`.
   Task<Status> catch_up_with(NodeId peer, LogExchange exchange);
   // Succeeds once this log contains a head that was read from the store after the call.
-  Task<Status> sync_with_store();
+  Task<Status> sync_with_store() { return read_store(/*is_committed=*/false); }
+  // The same through LogStore::read_committed_entries_after. The store lease also learns of the heartbeat at that head.
+  Task<Status> sync_with_committed_store() { return read_store(/*is_committed=*/true); }
   // Reads the store until ShardLog::is_stored(position) holds.
   Task<Status> confirm_stored(Position position);
 
@@ -56,6 +58,9 @@ class LogFollower {
     std::optional<StoreIncarnation> incarnation;
   };
 
+  Task<Status> read_store(bool is_committed);
+  bool is_epoch_confirmed(const StoreHead& head) const;
+  Task<> read_peer_epochs();
   Task<> follow_log();
   Task<> poll_for_entries();
   Baseline get_baseline() const;
@@ -66,6 +71,7 @@ class LogFollower {
   ShardLog& log_;
   LogStore store_;
   Semaphore append_lock_;
+  Epoch highest_peer_epoch_;
   // The last mismatch, or else the generation of the log that last matched the store.
   Result<std::optional<uint64_t>> store_comparison_{std::nullopt};
   TaskScope tasks_;

@@ -31,7 +31,7 @@ class ShardRestore {
     if (!is_routed() && std::ranges::none_of(reports_, has_log)) co_return co_await create_missing_log();
     const RestorePlan preview(reports_);
     const bool is_matching = co_await does_store_match();
-    auto head = *co_await store_.read_head(0s);
+    const std::optional<StoreHead> head = (*co_await store_.read_head_value()).head;
     is_store_log_empty_ = is_matching && head && head->point.position == Position(0);
     if (is_matching && head && !is_waiting_for_missing_node(preview)) {
       co_return ShardRestoreReport{shard_, false, head->epoch, head->point.position};
@@ -45,14 +45,14 @@ class ShardRestore {
     }
     const RestorePlan plan(reports_);
     check_consent(plan);
-    head = *co_await store_.read_head(0s);
+    const HeadValue replaced = *co_await store_.read_head_value();
     if (reports_.at(plan.get_source()).checkpoint.epoch >= epoch || get_highest_epoch() > epoch ||
-        (head && head->epoch >= epoch)) {
+        (replaced.head && replaced.head->epoch >= epoch)) {
       throw_failure(ErrorCode::kConflict, "another restore-log is running");
     }
     Checkpoint checkpoint = plan.make_checkpoint(epoch, environment_.directory.get_map()->format_version >= 2);
     const Position position = checkpoint.state.head.position;
-    (co_await store_.replace_log(head, std::move(checkpoint), make_evidence())).throw_if_error();
+    (co_await store_.replace_log(replaced.bytes, std::move(checkpoint), make_evidence())).throw_if_error();
     spdlog::warn("shard {}: restored the log of node {} as epoch {}, at position {}", shard_, plan.get_source(), epoch,
                  position);
     co_return ShardRestoreReport{shard_, true, epoch, position};
@@ -63,7 +63,8 @@ class ShardRestore {
   bool is_routed() const { return shard_.value < ShardRouter(*environment_.directory.get_map()).get_shard_count(); }
 
   Task<ShardRestoreReport> create_missing_log() {
-    const auto head = *co_await store_.read_head(0s);
+    const HeadValue replaced = *co_await store_.read_head_value();
+    const std::optional<StoreHead>& head = replaced.head;
     if (head && head->epoch >= get_highest_epoch() && head->point.position == Position(0)) {
       co_return ShardRestoreReport{shard_, false, head->epoch};
     }
@@ -75,7 +76,7 @@ class ShardRestore {
     ReplicaSet missing_nodes = map->shards[shard_.value].replicas;
     std::erase_if(missing_nodes, [this](NodeId node) { return reports_.contains(node); });
     check_missing_nodes(missing_nodes);
-    (co_await store_.reset_log(*map, epoch, head)).throw_if_error();
+    (co_await store_.reset_log(*map, epoch, replaced.bytes)).throw_if_error();
     co_return ShardRestoreReport{shard_, true, epoch};
   }
 
@@ -145,7 +146,8 @@ class ShardRestore {
     for (const auto& [node, report] : reports_) {
       const ChainPoint point = report.checkpoint.state.head;
       const LogSlice slice = *co_await store_.read_entries_after(point.position);
-      if (!slice.head || slice.head->epoch < get_highest_epoch()) co_return false;
+      if (!slice.head || slice.head->epoch < get_highest_epoch() || !slice.head->is_epoch_confirmed(get_highest_epoch()))
+        co_return false;
       const ChainRelation relation = slice.relate_point(point);
       if (report.checkpoint.epoch == slice.head->epoch &&
           (relation == ChainRelation::kAhead || relation == ChainRelation::kForked)) {

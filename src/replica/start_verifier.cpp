@@ -141,7 +141,7 @@ Task<Ok> StartVerifier::survey_peer(NodeId peer, PeerSurvey& survey) {
 
 Task<bool> StartVerifier::find_store_evidence() {
   const auto evidence = co_await store_.read_evidence();
-  if (!evidence || !co_await follower_.sync_with_store()) co_return false;
+  if (!evidence || !co_await follower_.sync_with_committed_store()) co_return false;
   // An epoch that began during this run holds nothing that an earlier run confirmed in it.
   co_return std::ranges::count(evidence->restored_run_ids, run_id_) > 0 ||
       co_await context_.directory.get_store_lease().prove_incarnation(evidence->incarnation);

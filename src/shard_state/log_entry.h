@@ -40,6 +40,9 @@ enum class EntryType : uint8_t {
 // Returns a name such as "CreatePart".
 std::string_view get_entry_type_name(EntryType type);
 
+// The first position of epoch E is (E - 1) times this. 9,000 epochs fit the integers that JSON clients read exactly.
+inline constexpr uint64_t kPositionsPerEpoch = 1'000'000'000'000;
+
 // restore-log cannot know which positions clients saw beyond the history that it keeps, so the log never uses them
 // again: it continues at `position`, and those after `last_valid_position` and before `position` are refused.
 struct EpochStart {

@@ -31,9 +31,6 @@ struct RestoreConsent {
   bool allows_data_loss = false;
 };
 
-// The first position of epoch E is (E - 1) times this. 9,000 epochs fit the integers that JSON clients read exactly.
-inline constexpr uint64_t kPositionsPerEpoch = 1'000'000'000'000;
-
 // Where a branch left the history that restore-log kept.
 struct BranchPoint {
   // No later block of the branch is known to be in the kept history.
