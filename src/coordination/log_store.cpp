@@ -150,9 +150,8 @@ void LogStore::add_replacement(Transaction& transaction, const ClusterMap& map, 
 }
 
 Task<Status> LogStore::reset_log(const ClusterMap& map, Epoch epoch, std::optional<std::string> expected_head) const {
-  Transaction transaction{
-      .comparisons = {{make_key("head"), std::move(expected_head)}},
-      .deletions = {{make_entry_key(Position(0)), make_entry_key(kEndPosition)}}};
+  Transaction transaction{.comparisons = {{make_key("head"), std::move(expected_head)}},
+                          .deletions = {{make_entry_key(Position(0)), make_entry_key(kEndPosition)}}};
   add_genesis(transaction, map, epoch);
   return execute_and_parse(store_, std::move(transaction), [](const TransactionResult& /*result*/) { return Ok{}; });
 }
@@ -231,9 +230,10 @@ Task<Result<std::optional<LogSlice>>> LogStore::append_entry(Epoch epoch, Encode
   if (trim_position > Position(0)) {
     transaction.deletions.push_back({make_entry_key(Position(0)), make_entry_key(trim_position + 1)});
   }
-  return execute_and_parse(store_, std::move(transaction), [position = entry.entry.previous.position](const TransactionResult& result) {
-    return result.is_applied ? std::nullopt : std::optional(parse_slice(position, result));
-  });
+  return execute_and_parse(store_, std::move(transaction),
+                           [position = entry.entry.previous.position](const TransactionResult& result) {
+                             return result.is_applied ? std::nullopt : std::optional(parse_slice(position, result));
+                           });
 }
 
 Task<Status> LogStore::replace_log(std::optional<std::string> expected_head, Checkpoint checkpoint,
@@ -253,13 +253,12 @@ Task<Status> LogStore::replace_log(std::optional<std::string> expected_head, Che
                   entries.end() - std::max<ptrdiff_t>(kRestoredEntryCount - start_count, kRestoredEntryCount / 2));
   }
   const Position first_position = entries.empty() ? head_position + 1 : entries.front().point.position;
-  Transaction transaction{
-      .comparisons = {{make_key("head"), std::move(expected_head)}},
-      .puts = {{make_key("head"), format_head({checkpoint.epoch, checkpoint.state.head})},
-               {make_key("evidence"), encode_value(evidence)}},
-      .deletions = {{make_entry_key(Position(0)), make_entry_key(first_position)},
-                    {make_entry_key(head_position + 1), make_entry_key(kEndPosition)}},
-      .reads = {{make_key("head")}}};
+  Transaction transaction{.comparisons = {{make_key("head"), std::move(expected_head)}},
+                          .puts = {{make_key("head"), format_head({checkpoint.epoch, checkpoint.state.head})},
+                                   {make_key("evidence"), encode_value(evidence)}},
+                          .deletions = {{make_entry_key(Position(0)), make_entry_key(first_position)},
+                                        {make_entry_key(head_position + 1), make_entry_key(kEndPosition)}},
+                          .reads = {{make_key("head")}}};
   for (EncodedEntry& entry : entries) {
     const Position position = entry.point.position;
     const Position first_skipped_position = entry.entry.previous.position + 1;

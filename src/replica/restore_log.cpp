@@ -32,7 +32,9 @@ class ShardRestore {
     const RestorePlan preview(reports_);
     const bool is_matching = co_await does_store_match();
     const std::optional<StoreHead> head = (*co_await store_.read_head_value()).head;
-    is_store_log_empty_ = is_matching && head && head->point.position == Position(0);
+    const LogChain chain(reports_.at(preview.get_source()).checkpoint);
+    is_store_log_initial_ = is_matching && head && head->point == chain.get_state().head &&
+                            is_initial_log(chain, *environment_.directory.get_map());
     if (is_matching && head && !is_waiting_for_missing_node(preview)) {
       co_return ShardRestoreReport{shard_, false, head->epoch, head->point.position};
     }
@@ -146,7 +148,8 @@ class ShardRestore {
     for (const auto& [node, report] : reports_) {
       const ChainPoint point = report.checkpoint.state.head;
       const LogSlice slice = *co_await store_.read_entries_after(point.position);
-      if (!slice.head || slice.head->epoch < get_highest_epoch() || !slice.head->is_epoch_confirmed(get_highest_epoch()))
+      if (!slice.head || slice.head->epoch < get_highest_epoch() ||
+          !slice.head->is_epoch_confirmed(get_highest_epoch()))
         co_return false;
       const ChainRelation relation = slice.relate_point(point);
       if (report.checkpoint.epoch == slice.head->epoch &&
@@ -180,7 +183,7 @@ class ShardRestore {
     const ReplicaSet nodes = list_missing_nodes(plan);
     check_missing_nodes(nodes);
     // The logs of a new shard stay incomplete until all three replicas have met.
-    if (is_routed() && (!is_store_log_empty_ || nodes.empty())) plan.check_log_count().throw_if_error();
+    if (is_routed() && (!is_store_log_initial_ || nodes.empty())) plan.check_log_count().throw_if_error();
     if (!nodes.empty()) plan.check_kept_parts().throw_if_error();
   }
 
@@ -196,8 +199,8 @@ class ShardRestore {
   RestoreConsent consent_;
   LogStore store_;
   std::map<NodeId, LogReport> reports_;
-  // The store matches every report, at position 0.
-  bool is_store_log_empty_ = false;
+  // The store matches every report, and has no entry since the bootstrap.
+  bool is_store_log_initial_ = false;
   // From the nodes that are running, but cannot read or write their log.
   std::string node_errors_;
 };
@@ -214,6 +217,12 @@ Task<ShardRestoreReport> restore_shard(NodeEnvironment environment, ShardId shar
 }
 
 }  // namespace
+
+bool is_initial_log(const LogChain& chain, const ClusterMap& map) {
+  const auto& entries = chain.get_recent_entries();
+  return chain.get_state().head.position == Position(0) ||
+         (!entries.empty() && entries.back().entry.epoch_start && entries.back().entry.id == map.cluster_id.value);
+}
 
 std::string describe_missing_nodes(const ClusterMap& map, const ReplicaSet& nodes) {
   std::vector<std::string> names;

@@ -64,9 +64,9 @@ Task<> StartVerifier::verify_log() {
 
   const bool is_peer_ahead = survey.conflict && survey.conflict->code == ErrorCode::kReplicaBehind;
   // With two disks known to have lost entries, only the store can still have them, and it may have been rolled back.
-  // All disks of a new shard are empty.
+  // All logs of a new shard count as incomplete, whether they are empty or seeded from a backup.
   const bool needs_store = survey.incomplete_count + (log_.is_incomplete() ? 1 : 0) > 1 &&
-                           (!has_store_matched || log_.get_position() > Position(0));
+                           (!has_store_matched || !is_initial_log(log_.get_chain(), *context_.directory.get_map()));
   const bool has_peer_evidence = survey.silent_nodes.empty() && !survey.has_retired_node && !survey.conflict &&
                                  survey.log_count > 0 && !needs_store && peers == list_possible_confirmers();
   const bool has_evidence =

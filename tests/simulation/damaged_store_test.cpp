@@ -132,7 +132,8 @@ TEST_F(DamagedStore, LoneReplicaDoesNotTrustAStaleRead) {
       const auto& [first_key, end_key, limit] = range;
       return first_key == kHeadKey;
     });
-    if (node == kNodeC) cluster->get_store().set_stale_reads(node, reads_head ? stale_image : std::optional<StoreImage>());
+    if (node == kNodeC)
+      cluster->get_store().set_stale_reads(node, reads_head ? stale_image : std::optional<StoreImage>());
     return TransactionDelays{};
   });
   const TestPiece piece = cluster->make_piece();
@@ -153,8 +154,8 @@ TEST_F(DamagedStore, LoneReplicaNoticesARestoreThatWasShorterThanTheLease) {
   EXPECT_TRUE(cluster->run_call(cluster->read_shard(kNodeC, {}, {.timeout = 5s})));
   // C keeps its lease, and its polls no longer see the store before the read does.
   cluster->intercept_transactions([](NodeId node, const Transaction& transaction) {
-    const bool is_poll = transaction.max_delay > 0s ||
-                         (!transaction.reads.empty() && transaction.reads.front().begin == kHeartbeatKey);
+    const bool is_poll =
+        transaction.max_delay > 0s || (!transaction.reads.empty() && transaction.reads.front().begin == kHeartbeatKey);
     return TransactionDelays{.request = node == kNodeC && is_poll ? 5s : 0s};
   });
   const TestPiece piece = cluster->make_piece();
