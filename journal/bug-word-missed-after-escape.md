@@ -9,7 +9,7 @@ code.
 
 ## Fix
 
-`any_field` decodes the one-letter escapes of an array before an expression sees it, and looks an id up under each such
+`any_field` decodes the one-letter escapes of an array, or of JSON text in a message or a string, for an expression. It looks an id up under each such
 letter too. `--word` also accepts a colour code or a `\u` escape before the word.
 
 The id index holds an id after one of those two together with the code's end, such as `36m7c1e55aa`. A new index format would

@@ -1,6 +1,7 @@
 #include "cli/batch_reader.h"
 
 #include <algorithm>
+#include <thread>
 
 namespace wintrail {
 namespace {
@@ -53,8 +54,14 @@ size_t BatchReader::find_batch_size() {
                : find_full_batch_size();
   }
   const size_t remaining_bytes = *end_offset - taken_byte_count_;
+  if (is_at_end_ && buffer_.size() < remaining_bytes) {
+    // A shorter batch would store lines again that the earlier run has stored.
+    if (error_) return 0;
+    if (is_stop_requested_) throw_failure(ErrorCode::kInternal, "interrupted");
+    throw_failure(ErrorCode::kBadRequest, "{} is shorter than in the run that printed this key", input_.get_name());
+  }
   if (remaining_bytes > batch_bytes_) return std::min(find_full_batch_size(), remaining_bytes);
-  return buffer_.size() >= remaining_bytes || (is_at_end_ && !error_) ? std::min(buffer_.size(), remaining_bytes) : 0;
+  return buffer_.size() >= remaining_bytes ? remaining_bytes : 0;
 }
 
 // Returns 0 if more input could change the cut.
@@ -91,12 +98,19 @@ size_t BatchReader::find_timed_batch_size() {
 LineBatch BatchReader::take_batch(size_t byte_count, bool is_cut_by_time) {
   LineBatch batch{buffer_.substr(0, byte_count), next_line_number_, is_cut_by_time};
   buffer_.erase(0, byte_count);
+  batch.start_offset = taken_byte_count_;
   taken_byte_count_ += byte_count;
   batch.end_offset = taken_byte_count_;
   batch.is_last = is_at_end_ && buffer_.empty();
   scanned_byte_count_ = 0;
   is_object_held_ &= is_cut_by_time;
   next_line_number_ += std::ranges::count(batch.body, '\n');
+  if (batch.body.empty()) return batch;
+  // A line that lacked only its newline has been sent whole.
+  const bool was_complete =
+      fragment_.find('\n') == std::string::npos && (batch.body.starts_with('\n') || batch.body.starts_with("\r\n"));
+  if (!was_complete) batch.body.insert(0, fragment_);
+  fragment_ = end_offsets_.contains(taken_byte_count_) ? batch.body.substr(find_complete_size(batch.body)) : "";
   return batch;
 }
 
@@ -130,7 +144,7 @@ std::optional<LineBatch> BatchReader::read_batch(Duration timeout) {
 }
 
 void BatchReader::read_input(Duration timeout) {
-  const bool is_stopped = is_stop_requested_;
+  bool is_stopped = is_stop_requested_;
   std::string bytes;
   is_at_end_ = is_stopped || !input_.append_bytes(bytes, timeout);
   const size_t old_size = buffer_.size();
@@ -140,7 +154,13 @@ void BatchReader::read_input(Duration timeout) {
   } catch (const Failure& failure) {
     throw_failure(ErrorCode::kBadRequest, "{}: {}", input_.get_name(), failure.get_error().message);
   }
-  if (is_stopped && find_complete_size(buffer_) < buffer_.size()) {
+  if (!is_at_end_ || input_.is_regular_file() || find_complete_size(buffer_) == buffer_.size()) return;
+  if (!is_stopped) {
+    // Ctrl-C also ends the pipe's producer, and that end can be read before the signal is handled.
+    std::this_thread::sleep_for(kStopCheckInterval);
+    is_stopped = is_stop_requested_;
+  }
+  if (is_stopped) {
     throw_failure(ErrorCode::kInternal, "interrupted within a line of {}, which was not stored", input_.get_name());
   }
 }

@@ -19,7 +19,9 @@ struct LineBatch {
   bool is_cut_by_time = false;
   // The input ended after this batch. A longer input would be cut elsewhere.
   bool is_last = false;
-  uint64_t end_offset = 0;  // The total size of this batch and the earlier ones.
+  // In the decompressed input, after arrays have been split.
+  uint64_t start_offset = 0;
+  uint64_t end_offset = 0;
 };
 
 class BatchReader {
@@ -60,6 +62,8 @@ class BatchReader {
   uint64_t taken_byte_count_ = 0;
   bool are_cuts_repeatable_ = false;
   std::set<uint64_t> end_offsets_;
+  // The start of the line or object inside which an earlier run's input ended. The next batch repeats it.
+  std::string fragment_;
   bool is_at_end_ = false;
   std::atomic<bool> is_stop_requested_ = false;
   // The previous timed cut left an unfinished object at the start of buffer_.

@@ -25,14 +25,16 @@ constexpr uint64_t kMaxResumableTimedCuts = 100;
 
 bool contains_json_line(std::string_view body) {
   const size_t first = body.find_first_not_of(" \t\r\n\xef\xbb\xbf");
-  return (first != std::string_view::npos && body[first] == '{') || body.find("\n{") != std::string_view::npos;
+  return (first != std::string_view::npos && (body[first] == '{' || body.substr(first).starts_with("[{\""))) ||
+         body.find("\n{") != std::string_view::npos;
 }
 
 // Decodes `body` as a node will. A body that a node will refuse counts as having no timestamps.
 bool has_timestamp_on_every_line(const std::string& body, const DecodeParameters& parameters) try {
   const ShardRouter router(ClusterMap{.shards_per_group = 1, .shards = std::vector<ShardPlacement>(1)});
   const int64_t now_ns = std::chrono::system_clock::now().time_since_epoch() / 1ns;
-  InsertRequest request{.body = body, .parameters = {.timestamp_field = parameters.timestamp_field}};
+  InsertRequest request{
+      .body = body, .parameters = {.timestamp_field = parameters.timestamp_field}, .may_be_array = false};
   bool has_arrival_time = false;
   for (const DecodedPiece& piece : decode_batch(request, router, now_ns, BatchReader::kMaxLineBytes).pieces) {
     visit_batch_rows(piece.rows, [&](const Row& row) { has_arrival_time |= row.timestamp_ns == now_ns; });
@@ -130,7 +132,13 @@ class Uploader {
     }
     if (timed_cut_count_ > kMaxResumableTimedCuts) return;
     last_offsets_[input_index] = batch.end_offset;
-    if (batch.is_last || batch.is_cut_by_time) key_.end_offsets[input_index].insert(batch.end_offset);
+    if (batch.is_cut_by_time) key_.end_offsets[input_index].insert(batch.end_offset);
+  }
+
+  // A resumed run need not repeat a batch that was refused, and that may end inside a line of a growing file.
+  void forget_last_cut(size_t input_index, const LineBatch& batch) {
+    last_offsets_[input_index] = batch.start_offset;
+    if (batch.start_offset == 0) last_offsets_.erase(input_index);
   }
 
   Task<> limit_uploads(size_t max_count) {
@@ -146,7 +154,7 @@ class Uploader {
                           {"level_field", decoding.level_field},
                           {"message_field", decoding.message_field}};
     std::erase_if(request.parameters, [](const auto& parameter) { return parameter.second.empty(); });
-    request.headers = {{"content-type", is_json ? "application/x-ndjson" : "text/plain"},
+    request.headers = {{"content-type", is_json ? "application/x-ndjson; arrays=split" : "text/plain"},
                        {"idempotency-key",
                         fmt::format("{}/{}/{}", escape_control_characters(key_.base), input_index, first_line_number)}};
     return request;
@@ -171,6 +179,7 @@ class Uploader {
       report_progress();
     } catch (const Failure& failure) {
       Error error = failure.get_error();
+      if (batch.is_last && !error.is_outcome_unknown) forget_last_cut(input_index, batch);
       error.message = fmt::format("the batch at {}:{} {}: {}", input_name, batch.first_line_number,
                                   error.is_outcome_unknown ? "may not be stored" : "was not stored", error.message);
       record_error(error);

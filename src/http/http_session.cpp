@@ -242,10 +242,7 @@ Task<bool> HttpSession::run_handler_until_disconnect(Exchange& exchange) {
   // Nothing would tell the abandoned attempts of an insert without a key from distinct requests.
   if (exchange.request.kind == RequestKind::kInsert && !exchange.request.find_header("idempotency-key") &&
       connection_.get_unparsed_size() == 0 && !connection_.read_available()) {
-    constexpr Duration kMaxRoundTripTime = 250ms;
-    if (!co_await send_status_prefix(exchange)) co_return false;
-    co_await sleep_for(server_.loop, kMaxRoundTripTime);
-    if (connection_.get_stream().is_reset()) co_return false;
+    if (!co_await is_client_listening(exchange)) co_return false;
   }
   TaskScope scope;
   scope.spawn_task(run_handler(exchange));
@@ -263,6 +260,19 @@ Task<bool> HttpSession::run_handler_until_disconnect(Exchange& exchange) {
     co_await handler_done.wait_until(kNoDeadline);
   }
   co_return true;
+}
+
+// A client that has left answers a write with a reset. A TCP proxy learns of that only at its next write, and resets
+// its own connection at the one after, so the prefix is sent byte by byte.
+Task<bool> HttpSession::is_client_listening(Exchange& exchange) {
+  constexpr Duration kWriteInterval = 25ms;
+  constexpr Duration kMaxRoundTripTime = 250ms;
+  exchange.has_sent_status_prefix = true;
+  for (const char& character : kStatusLinePrefix) {
+    if (!co_await connection_.write_message({&character, 1}, {}, make_body_deadline())) co_return false;
+    co_await sleep_for(server_.loop, &character == &kStatusLinePrefix.back() ? kMaxRoundTripTime : kWriteInterval);
+  }
+  co_return !connection_.get_stream().is_reset();
 }
 
 Task<bool> HttpSession::send_status_prefix(Exchange& exchange) {

@@ -46,6 +46,7 @@ class HttpSession {
   Task<bool> receive_request(Exchange& exchange);
   Task<bool> run_handler_until_disconnect(Exchange& exchange);
   Task<bool> wait_for_handler_after_input(Exchange& exchange);
+  Task<bool> is_client_listening(Exchange& exchange);
   Task<bool> send_status_prefix(Exchange& exchange);
   Task<bool> send_response(Exchange& exchange);
 

@@ -38,7 +38,7 @@ void decode_body(std::string_view body, const InsertRequest& request, DecodeCont
   switch (request.format) {
     case BodyFormat::kLines:
     case BodyFormat::kText:
-      return decode_lines(body, request.parameters, request.format == BodyFormat::kLines, context);
+      return decode_lines(body, request, context);
     case BodyFormat::kOtlpProtobuf:
       return decode_otlp_protobuf(body, request.parameters, context);
     case BodyFormat::kOtlpJson:

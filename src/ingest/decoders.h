@@ -19,7 +19,7 @@ struct DecodeContext {
   CanonicalLineEncoder::Buffers canonical_buffers;
 };
 
-void decode_lines(std::string_view body, const DecodeParameters& parameters, bool expects_json, DecodeContext& context);
+void decode_lines(std::string_view body, const InsertRequest& request, DecodeContext& context);
 void decode_elasticsearch_bulk(std::string_view body, const DecodeParameters& parameters, DecodeContext& context);
 void decode_elasticsearch_document(std::string_view body, const InsertRequest& request, DecodeContext& context);
 void decode_otlp_protobuf(std::string_view body, const DecodeParameters& parameters, DecodeContext& context);

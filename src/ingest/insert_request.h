@@ -49,6 +49,8 @@ struct InsertRequest {
   Compression compression = Compression::kNone;
   std::string body;
   DecodeParameters parameters;
+  // False if the client has split any array, so that a body which starts like one is a part of some text.
+  bool may_be_array = true;
   std::optional<std::string> idempotency_key;
   std::string tenant;  // Empty for the default tenant.
   // The gateway sets it to ClusterMap::format_version. At 1, rows have no stream labels and no field with a core name.

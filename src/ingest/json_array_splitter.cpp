@@ -37,6 +37,7 @@ void JsonArraySplitter::rewrite_suffix(std::string& buffer, size_t offset, bool 
     line_number_ += character == '\n' ? 1 : 0;
   }
   if (!is_at_end || state_ == State::kPassing) return;
+  if (state_ == State::kInMalformedElement && !is_confirmed_) return pass_held_text(buffer);
   if (state_ != State::kBeforeArray) {
     throw_failure(ErrorCode::kBadRequest, "the JSON array is truncated on line {}", line_number_);
   }
@@ -76,7 +77,18 @@ void JsonArraySplitter::match_array_start(char character, std::string& output) {
   }
 }
 
+// The quotes of such an element are unreliable, so only its brackets tell where it ends.
+bool JsonArraySplitter::copy_malformed_character(char character) {
+  held_lines_ += character == '\n' || character == '\r' ? ' ' : character;
+  if (character == '{' || character == '[') ++depth_;
+  if (character == '}' || character == ']') --depth_;
+  state_ = depth_ == 0 ? State::kInArray : State::kInMalformedElement;
+  is_after_value_ = true;
+  return character != '\n' || is_confirmed_;
+}
+
 bool JsonArraySplitter::rewrite_character(char character) {
+  if (state_ == State::kInMalformedElement) return copy_malformed_character(character);
   if (state_ == State::kInString || state_ == State::kInEscape) {
     held_lines_ += character;
     if (state_ == State::kInEscape) {
@@ -93,16 +105,20 @@ bool JsonArraySplitter::rewrite_character(char character) {
     if (character == ']') state_ = State::kBeforeArray;
     return true;
   }
+  const bool is_separator = absl::ascii_isspace(character) || character == ',' || character == ':';
+  const bool starts_value = !is_separator && character != '}' && character != ']' &&
+                            (!follows_literal || character == '"' || character == '{' || character == '[');
+  if (starts_value && is_after_value_) return depth_ > 0 && copy_malformed_character(character);
   spans_lines_ |= character == '\n';
   held_lines_ += character == '\n' || character == '\r' ? ' ' : character;
   if (absl::ascii_isspace(character)) return true;
-  const bool follows_value = std::exchange(is_after_value_, false);
-  if (character == ',' || character == ':') return true;
-  if (character == '{' || character == '[') return ++depth_, !follows_value;
+  is_after_value_ = false;
+  if (is_separator) return true;
+  if (character == '{' || character == '[') return ++depth_, true;
   is_after_value_ = true;
   if (character == '}' || character == ']') return depth_-- > 0;
   state_ = character == '"' ? State::kInString : State::kInLiteral;
-  return !follows_value || (follows_literal && character != '"');
+  return true;
 }
 
 }  // namespace wintrail

@@ -18,11 +18,20 @@ class JsonArraySplitter {
   bool has_split_array() const { return is_confirmed_; }
 
  private:
-  enum class State : uint8_t { kBeforeArray, kInArray, kInLiteral, kInString, kInEscape, kPassing };
+  enum class State : uint8_t {
+    kBeforeArray,
+    kInArray,
+    kInLiteral,
+    kInString,
+    kInEscape,
+    kInMalformedElement,
+    kPassing
+  };
 
   void match_array_start(char character, std::string& output);
-  // Returns false if JSON cannot continue with `character`.
+  // Both return false if the array cannot continue with `character`. A malformed element becomes a line of its own.
   bool rewrite_character(char character);
+  bool copy_malformed_character(char character);
   void confirm_array(std::string& output);
   void pass_held_text(std::string& output);
 

@@ -55,18 +55,19 @@ std::optional<std::string> split_array(std::string_view body) {
 
 }  // namespace
 
-void decode_lines(std::string_view body, const DecodeParameters& parameters, bool expects_json,
-                  DecodeContext& context) {
+void decode_lines(std::string_view body, const InsertRequest& request, DecodeContext& context) {
   if (body.starts_with("\xff\xfe") || body.starts_with("\xfe\xff")) {
     throw_failure(ErrorCode::kBadRequest, "line 1 starts with a UTF-16 byte-order mark; convert the text to UTF-8");
   }
   if (const std::string_view format = find_binary_format(body); !format.empty()) {
     throw_failure(ErrorCode::kBadRequest, "the request body holds {} data; convert it to UTF-8 text first", format);
   }
-  EventMapper mapper(parameters, context.sink);
+  const bool expects_json = request.format == BodyFormat::kLines;
+  EventMapper mapper(request.parameters, context.sink);
   if (expects_json && decode_event_array(body, mapper, context)) return;
   // An array with an irregular element is read as NDJSON, so that the other elements are not affected.
-  const std::optional<std::string> array_lines = expects_json ? split_array(body) : std::nullopt;
+  const std::optional<std::string> array_lines =
+      expects_json && request.may_be_array ? split_array(body) : std::nullopt;
   if (array_lines) body = *array_lines;
   FieldList& event = context.row_fields;
   LineReader reader(body, context.cursor, context.sink);

@@ -65,6 +65,7 @@ InsertRequest make_insert_request(HttpRequest& request, BodyFormat format, std::
   InsertRequest insert{.format = format,
                        .compression = select_compression(request, format),
                        .parameters = parse_decode_parameters(request, default_index),
+                       .may_be_array = !has_content_type(request, "arrays=split"),
                        .tenant = request.tenant,
                        .is_sender_waiting = is_sender_waiting(request),
                        .sender_service_hash = request.connection_tag,

@@ -60,6 +60,23 @@ def test_text_that_starts_like_an_array_is_unchanged(cluster, service, first_lin
     assert list_values(cluster, service) == lines
 
 
+@pytest.mark.parametrize(("service", "element", "separator"), [
+    ("quoted", '{"msg":"no file "a.txt" here"}', ","), ("inches", '{"msg":"a 5" disk","tags":[{"a":1},{"a":2}]}', ","),
+    ("multiline", '{"msg":"a" "b"}', ",\n")])
+def test_malformed_element_changes_only_its_own_row(cluster, service, element, separator):
+    body = ("[" + separator.join(['{"msg":"a"}', '{"msg":"b"}', element, '{"msg":"c"}']) + "]\n").encode()
+    summary = cluster.run_command("insert", "--json", "--service", service, stdin=body).stdout
+    assert json.loads(summary)["warning_count"] == 1
+    cluster.send_request("POST", "/api/v1/insert", body, service=service)
+    assert [message.strip() for message in list_values(cluster, service)] == 2 * ["a", "b", element, "c"]
+
+
+def test_batch_of_a_text_file_may_start_like_an_array(cluster):
+    lines = ["job started, results:", "[", '{"id":1},', '{"id":2},', '{"id":3},', "job cancelled"]
+    cluster.run_command("insert", "--service", "dump", "--batch-size", "22", stdin="\n".join(lines).encode())
+    assert list_values(cluster, "dump") == lines
+
+
 def test_indented_object_may_exceed_the_batch_size(cluster):
     text = json.dumps({"service": "wide", "message": "whole", "items": list(range(50))}, indent=2) + "\n"
     cluster.run_command("insert", "--batch-size", "100", stdin=2 * text.encode())
@@ -113,6 +130,19 @@ def test_signal_fails_the_command_if_input_remains(cluster, tmp_path, service, s
         process.send_signal(signal.SIGTERM)
         assert process.wait(TIMEOUT_SECONDS) == 1
     assert list_values(cluster, service) == ["first"]
+
+
+def test_signal_just_after_the_end_of_a_pipe_withholds_half_a_line(cluster):
+    with cluster.start_command("insert", "--service", "halved", stdin=subprocess.PIPE, bufsize=0) as process:
+        process.stdin.write(b"first\nsec")
+        wait_until(lambda: cluster.export_lines("halved"), "the first line is stored")
+        # Both events are pending when the process continues, as after Ctrl-C on a pipeline.
+        process.send_signal(signal.SIGSTOP)
+        process.stdin.close()
+        process.send_signal(signal.SIGINT)
+        process.send_signal(signal.SIGCONT)
+        assert process.wait(TIMEOUT_SECONDS) == 1
+    assert list_values(cluster, "halved") == ["first"]
 
 
 def test_printed_key_resumes_inputs_that_have_grown(cluster, tmp_path):

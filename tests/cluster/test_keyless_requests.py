@@ -1,10 +1,14 @@
 """Which equal requests without an Idempotency-Key are stored once."""
 
+import http.client
 import json
 import signal
+import threading
+import time
 
 import pytest
-from local_cluster import LocalCluster
+from local_cluster import TIMEOUT_SECONDS, LocalCluster, send_request
+from tcp_proxy import run_tcp_proxy
 
 
 @pytest.fixture(scope="module")
@@ -48,3 +52,28 @@ def test_attempts_that_were_abandoned_at_a_paused_node_are_not_stored(cluster):
     assert connections[-1].getresponse().status == 200
     connections[-1].close()
     assert list_messages(cluster, "paused") == ["once"]
+
+
+def test_abandoned_attempts_are_not_stored_behind_a_tcp_proxy(cluster):
+    target = "/api/v1/insert?service=proxied"
+    forwarded_bodies = threading.Semaphore(0)
+
+    def count_body(chunk):
+        if chunk.endswith(b"once"):
+            forwarded_bodies.release()
+        return chunk
+
+    with run_tcp_proxy(cluster.list_urls()[0], transform_request=count_body) as url:
+        cluster.send_signal(signal.SIGSTOP, "node-0")
+        try:
+            for _ in range(5):
+                connection = http.client.HTTPConnection(url.removeprefix("http://"))
+                connection.request("POST", target, "once")
+                connection.close()
+                assert forwarded_bodies.acquire(timeout=TIMEOUT_SECONDS)
+            time.sleep(1)  # The proxy forwards the last end of input.
+        finally:
+            cluster.send_signal(signal.SIGCONT, "node-0")
+        cluster.wait_until_healthy()
+        assert send_request("POST", url, target, b"once").status == 200
+    assert list_messages(cluster, "proxied") == ["once"]

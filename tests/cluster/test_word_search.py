@@ -29,6 +29,7 @@ def find_values(cluster, service, word):
     ("ascii", "Andr", ["by Andr.", "用户Andr登录"], ["André", "Andr\u0301"]),
     ("cyrillic", "Петр", ["Петр вошел"], ["Петров"]),
     ("array", "bob", [["a\nbob"], ["a\tbob"], ["a\x00bob"]], [["C:\\nbob"], "C:\\nbob"]),
+    ("text", "bob", [json.dumps({"error": "a\nbob"})], [json.dumps({"path": "C:\\nbob"}), "[C:\\nbob]"]),
     ("letter", "nora", [["nora"]], [["a\nora"]]),
     ("backslash", "CORP\\bob", [["CORP\\bob"], "CORP\\bob"], [["CORP\\bobby"]]),
     ("indexed", TRACE_ID, [[f"a\n{TRACE_ID}"]], [f"n{TRACE_ID}"]),
@@ -46,6 +47,13 @@ def test_query_and_deletion_match_exactly_the_whole_word(cluster, service, word,
     assert find_values(cluster, service, word) == matches
     cluster.run_command("admin", "delete", f'{{service="{service}"}}', "--word", word, "--yes")
     assert [line["value"] for line in cluster.export_lines(service)] == others
+
+
+@pytest.mark.parametrize("word", ["carol", TRACE_ID])
+def test_word_is_found_after_an_escape_in_a_json_message(cluster, word):
+    message = json.dumps({"error": f"denied for\n{word}"})
+    cluster.run_command("insert", stdin=json.dumps({"service": "body", "message": message, "value": word[0]}).encode())
+    assert find_values(cluster, "body", word) == [word[0]]
 
 
 def test_deletion_finds_an_id_after_a_colour_code(cluster):

@@ -59,6 +59,15 @@ std::string decode_letter_escapes(std::string_view json_text) {
   return text;
 }
 
+// True for a message or a string that holds a JSON object or array with an escape, as a structured OTLP body does.
+bool is_escaped_json_text(std::string_view text) {
+  const bool has_brackets =
+      (text.starts_with('{') && text.ends_with('}')) || (text.starts_with('[') && text.ends_with(']'));
+  if (!has_brackets) return false;
+  const size_t backslash = text.find('\\');
+  return backslash != std::string_view::npos && text.find('"') < backslash;
+}
+
 bool has_escaped_character(const RequiredLiteral& literal) {
   return literal.text.find_first_of(kEscapedCharacters) != std::string::npos;
 }
@@ -272,13 +281,16 @@ bool MessagePredicate::is_found_in(std::string_view text) const {
 
 bool MessagePredicate::matches_line(const LogLine& line) const {
   if (!searches_fields_) return matches_message(line.get_message());
-  const auto matches_field = [&](const Field& field) {
+  const auto matches_value = [&](std::string_view text, bool is_array) {
     // A substring search is decided on the stored text by the column scan, so it must not differ here.
-    const bool needs_decoding =
-        !is_substring_search_ && field.type == FieldType::kJson && field.value.find('\\') != std::string_view::npos;
-    return needs_decoding ? is_found_in(decode_letter_escapes(field.value)) : is_found_in(field.value);
+    if (is_substring_search_) return is_found_in(text);
+    if (is_array && text.find('\\') != std::string_view::npos) return is_found_in(decode_letter_escapes(text));
+    return is_found_in(text) || (is_escaped_json_text(text) && is_found_in(decode_letter_escapes(text)));
   };
-  return is_negated_ != (is_found_in(line.is_message_derived() ? "" : line.get_message()) ||
+  const auto matches_field = [&](const Field& field) {
+    return matches_value(field.value, field.type == FieldType::kJson);
+  };
+  return is_negated_ != (matches_value(line.is_message_derived() ? "" : line.get_message(), /*is_array=*/false) ||
                          std::ranges::any_of(line.get_fields(), matches_field));
 }
 

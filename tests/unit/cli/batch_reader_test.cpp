@@ -125,6 +125,21 @@ TEST(BatchReaderTest, RepeatableCutsIgnoreTheTimeoutUntilTheLastOffset) {
   EXPECT_TRUE(batch->is_cut_by_time);
 }
 
+TEST(BatchReaderTest, InputThatEndsBeforeAnOffsetYieldsNoShorterBatch) {
+  const FileDescriptor file = make_file({"one\ntwo\n"}, Encoding::kPlain);
+  BatchReader reader(get_descriptor_path(file), 1000);
+  reader.make_cuts_repeatable({14});
+  EXPECT_THROW(reader.read_batch(1s), Failure);
+}
+
+TEST(BatchReaderTest, LineThatAnOffsetDividesIsRepeatedWhole) {
+  const FileDescriptor file = make_file({"one\ntwo\nthree\nfour\n"}, Encoding::kPlain);
+  BatchReader reader(get_descriptor_path(file), 1000);
+  reader.make_cuts_repeatable({6, 13});
+  for (const std::string_view body : {"one\ntw", "two\nthree", "\nfour\n"})
+    EXPECT_EQ(reader.read_batch(1s)->body, body);
+}
+
 std::vector<std::string> read_batches(const std::string& text, size_t batch_bytes) {
   const FileDescriptor file = make_file({text}, Encoding::kPlain);
   BatchReader reader(get_descriptor_path(file), batch_bytes);
