@@ -20,11 +20,11 @@ def copy_bytes(source, target, transform):
 @contextmanager
 def run_tcp_proxy(upstream_url, transform_request=bytes, transform_response=bytes):
     """Yields the proxy's URL. A transform returns the bytes to forward for a chunk, or none to end its direction."""
-    upstream_address = urllib.parse.urlsplit(upstream_url)
+    upstream = urllib.parse.urlsplit(upstream_url)
 
     class Handler(socketserver.BaseRequestHandler):
         def handle(self):
-            with suppress(OSError), socket.create_connection((upstream_address.hostname, upstream_address.port)) as peer:
+            with suppress(OSError), socket.create_connection((upstream.hostname, upstream.port)) as peer:
                 sender = threading.Thread(target=copy_bytes, args=(self.request, peer, transform_request), daemon=True)
                 sender.start()
                 copy_bytes(peer, self.request, transform_response)
