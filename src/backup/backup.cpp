@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <thread>
 
 #include "common/encoding.h"
 #include "coordination/cluster_map.h"
@@ -15,7 +16,7 @@ namespace wintrail {
 namespace {
 
 constexpr uint64_t kMaxChunkBytes = uint64_t{1} << 20;
-// Each job requests a chunk this often even at a low bandwidth, which keeps its lease and its upload alive.
+// Each job requests a chunk this often even at a low bandwidth, which keeps its progress visible.
 constexpr uint64_t kMinChunksPerSecond = 8;
 
 HttpRequest make_request(std::string method, std::string_view name,
@@ -139,6 +140,7 @@ class BackupRun {
         client(make_request("POST", "lease", {{"cluster", get_cluster_id().value}, {"shard", shard.value}})));
     HttpRequest release = make_request("POST", "release", {{"lease", lease.id}});
     const absl::Cleanup release_lease = [&] { std::ignore = capture_failure([&] { client(release); }); };
+    const std::jthread renewer([&](const std::stop_token& stop) { renew_lease(source, lease, stop); });
     for (const ShardFile& file : lease.image.files) {
       if (finished_files.contains(file.id)) continue;
       const Status status = capture_failure([&] { store_file(shard, file, client, lease.id); });
@@ -150,6 +152,21 @@ class BackupRun {
       finished_files.insert(file.id);
     }
     return lease.image;
+  }
+
+  // Any read renews a lease. After a failure, the transfer finds out for itself whether the lease has ended.
+  void renew_lease(const NodeRecord& source, const BackupLease& lease, const std::stop_token& stop) const {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any stopped;
+    while (!lease.image.files.empty() &&
+           !stopped.wait_for(lock, stop, options_.lease_renewal_interval, [&] { return stop.stop_requested(); })) {
+      const uint64_t file_id = lease.image.files.front().id.value;
+      std::ignore = capture_failure([&] {
+        connect_to_source(source)(
+            make_request("GET", "file", {{"lease", lease.id}, {"file", file_id}, {"offset", 0}, {"length", 1}}));
+      });
+    }
   }
 
   // Whatever one node refuses, another may serve.

@@ -19,6 +19,8 @@ struct BackupOptions {
   NodeClient cluster_client;
   // Returns a client for the node at an advertised URL, which makes one attempt for each request. Thread-safe.
   std::function<NodeClient(const std::string& url)> connect_to_node;
+  // A node ends a lease after an idle minute, which one request to the store may exceed.
+  Duration lease_renewal_interval = 15s;
 };
 
 struct BackupResult {

@@ -29,7 +29,8 @@ class DirectoryStore final : public ObjectStore {
     return objects;
   }
 
-  void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source) override {
+  void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source,
+                    Duration /*retry_timeout*/) override {
     const fs::path path = root_ / name;
     create_directory(path.parent_path());
     const std::string temporary_path = fmt::format("{}.tmp{}", path.string(), std::random_device()());

@@ -67,8 +67,7 @@ BackupEntry BackupRepository::write_manifest(uint32_t number, const Manifest& ma
   BackupEntry entry{number, manifest.cluster_id,
                     fmt::format("manifests/{:08}-{:016x}-{}", number, manifest.cluster_id, manifest.start_time_ns)};
   std::string bytes = encode_manifest(manifest);
-  run_with_retries(retry_timeout_,
-                   [&] { store_->write_object(entry.object_name, bytes.size(), [&] { return bytes; }); });
+  store_->write_object(entry.object_name, bytes.size(), [&] { return bytes; }, retry_timeout_);
   return entry;
 }
 
@@ -83,15 +82,23 @@ void BackupRepository::read_file(ShardId shard, const ShardFile& file, const Chu
   const std::string name = format_object_name(shard, file);
   StreamingChecksum checksum;
   uint64_t byte_count = 0;
+  bool is_in_sink = false;
   const Status status = capture_failure([&] {
     store_->read_object(name, [&](std::string_view bytes) {
       checksum.append(bytes);
       byte_count += bytes.size();
+      is_in_sink = true;
       sink(bytes);
+      is_in_sink = false;
     });
   });
-  if (!status && status.get_error().code == ErrorCode::kNotFound) {
-    throw_failure(ErrorCode::kNotFound, "{}/{} is missing", get_location(), name);
+  if (!status && !is_in_sink) {
+    const Error& error = status.get_error();
+    if (error.code == ErrorCode::kNotFound)
+      throw_failure(ErrorCode::kNotFound, "{}/{} is missing", get_location(), name);
+    if (error.code == ErrorCode::kDiskFailure || error.code == ErrorCode::kCorrupt) {
+      throw_failure(ErrorCode::kNotFound, "{}/{} is unreadable: {}", get_location(), name, error.message);
+    }
   }
   status.throw_if_error();
   if (byte_count != file.byte_count || checksum.get_value() != file.checksum) {
@@ -104,16 +111,19 @@ void BackupRepository::read_file(ShardId shard, const ShardFile& file, const Chu
 void BackupRepository::write_file(ShardId shard, const ShardFile& file, const ChunkSource& source) const {
   StreamingChecksum checksum;
   uint64_t byte_count = 0;
-  store_->write_object(format_object_name(shard, file), file.byte_count, [&] {
-    std::string chunk = source();
-    checksum.append(chunk);
-    byte_count += chunk.size();
-    // The last chunk is withheld unless the whole file is right, so that the object is never completed.
-    if (chunk.empty() || (byte_count >= file.byte_count && checksum.get_value() != file.checksum)) {
-      throw_failure(ErrorCode::kCorrupt, "its copy of file {:016x} fails the checksum", file.id);
-    }
-    return chunk;
-  });
+  store_->write_object(
+      format_object_name(shard, file), file.byte_count,
+      [&] {
+        std::string chunk = source();
+        checksum.append(chunk);
+        byte_count += chunk.size();
+        // The last chunk is withheld unless the whole file is right, so that the object is never completed.
+        if (chunk.empty() || (byte_count >= file.byte_count && checksum.get_value() != file.checksum)) {
+          throw_failure(ErrorCode::kCorrupt, "its copy of file {:016x} fails the checksum", file.id);
+        }
+        return chunk;
+      },
+      retry_timeout_);
 }
 
 void BackupRepository::remove_object(const std::string& name) const {

@@ -79,6 +79,20 @@ std::string read_chunks(const ChunkSource& source, uint64_t min_byte_count) {
   return bytes;
 }
 
+// The caller repeats a whole object after kUnreachable, which would multiply the timeout.
+std::string retry_upload_request(Duration retry_timeout, const std::function<std::string()>& send_request) {
+  auto result = capture_failure([&] { return run_with_retries(retry_timeout, send_request); });
+  if (result) return std::move(*result);
+  Error error = result.get_error();
+  if (error.code == ErrorCode::kUnreachable) {
+    error.code = ErrorCode::kTimeout;
+  } else if (error.message.find("NoSuchUpload") != std::string::npos) {
+    // The server has ended the upload, perhaps by a completion whose response was lost.
+    error.code = ErrorCode::kUnreachable;
+  }
+  throw Failure(error);
+}
+
 // The state of one request's callbacks. An exception must not unwind through libcurl, so it waits in `exception`.
 struct Exchange {
   ChunkSink sink;
@@ -165,10 +179,12 @@ class S3Store final : public ObjectStore {
     return objects;
   }
 
-  void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source) override {
-    if (byte_count > kMinUploadPartBytes) return upload_in_parts(make_object_url(name), byte_count, source);
+  void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source,
+                    Duration retry_timeout) override {
+    if (byte_count > kMinUploadPartBytes)
+      return upload_in_parts(make_object_url(name), byte_count, source, retry_timeout);
     const std::string body = read_chunks(source, byte_count);
-    send_request("PUT", make_object_url(name), {.body = body});
+    retry_upload_request(retry_timeout, [&] { return send_request("PUT", make_object_url(name), {.body = body}); });
   }
 
   void read_object(const std::string& name, const ChunkSink& sink) override {
@@ -185,10 +201,12 @@ class S3Store final : public ObjectStore {
     return bucket_url_ + "/" + urls::encode(key_prefix_ + name, urls::unreserved_chars + '/');
   }
 
-  void upload_in_parts(const std::string& url, uint64_t byte_count, const ChunkSource& source) const {
-    const std::string upload_id =
-        urls::encode(request_xml("POST", url + "?uploads=", "").get("InitiateMultipartUploadResult.UploadId", ""),
-                     urls::unreserved_chars);
+  void upload_in_parts(const std::string& url, uint64_t byte_count, const ChunkSource& source,
+                       Duration retry_timeout) const {
+    const std::string upload_id = retry_upload_request(retry_timeout, [&] {
+      const ptree response = request_xml("POST", url + "?uploads=", "");
+      return urls::encode(response.get("InitiateMultipartUploadResult.UploadId", ""), urls::unreserved_chars);
+    });
     if (upload_id.empty()) throw_failure(ErrorCode::kBadRequest, "POST {}?uploads returned no UploadId", url);
     const std::string upload_url = fmt::format("{}?uploadId={}", url, upload_id);
     absl::Cleanup abort_upload = [&] {
@@ -200,18 +218,20 @@ class S3Store final : public ObjectStore {
       const std::string body = read_chunks(source, std::min(part_bytes, byte_count - offset));
       ptree& part = completion.add_child("CompleteMultipartUpload.Part", {});
       part.put("PartNumber", part_number);
-      part.put("ETag", send_request("PUT", fmt::format("{}?partNumber={}&uploadId={}", url, part_number, upload_id),
-                                    {.body = body}));
+      const std::string part_url = fmt::format("{}?partNumber={}&uploadId={}", url, part_number, upload_id);
+      part.put("ETag",
+               retry_upload_request(retry_timeout, [&] { return send_request("PUT", part_url, {.body = body}); }));
       offset += body.size();
     }
     std::ostringstream text;
     boost::property_tree::write_xml(text, completion);
-    // This request can fail after its status of 200.
-    const ptree response = request_xml("POST", upload_url, text.str());
-    if (response.count("CompleteMultipartUploadResult") == 0) {
+    retry_upload_request(retry_timeout, [&] {
+      // This request can fail after its status of 200.
+      const ptree response = request_xml("POST", upload_url, text.str());
+      if (response.count("CompleteMultipartUploadResult") > 0) return std::string();
       throw_failure(ErrorCode::kUnreachable, "POST {} did not complete the upload: {}", upload_url,
                     response.get("Error.Code", ""));
-    }
+    });
     std::move(abort_upload).Cancel();
   }
 

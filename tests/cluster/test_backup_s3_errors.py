@@ -2,16 +2,21 @@
 
 import base64
 import hashlib
+import json
+import os
 import threading
 import time
 import urllib.parse
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from local_cluster import LocalCluster, make_lines
+from local_cluster import LocalCluster, make_lines, wait_until
 
 BASE_PORT = 15020
 S3_PORT = 15039
+LARGE_CLUSTER_PORT = 12040
+S3_ENVIRONMENT = {"AWS_ENDPOINT_URL_S3": f"http://127.0.0.1:{S3_PORT}", "no_proxy": "*", "AWS_ACCESS_KEY_ID": "key",
+                  "AWS_SECRET_ACCESS_KEY": "secret"}
 
 
 class BucketHandler(BaseHTTPRequestHandler):
@@ -26,6 +31,17 @@ class BucketHandler(BaseHTTPRequestHandler):
                            f"<NextContinuationToken>{key}</NextContinuationToken>" for key in keys[:1])
         return f"<ListBucketResult>{contents}<IsTruncated>{int(len(keys) > 1)}</IsTruncated></ListBucketResult>"
 
+    def serve_multipart_request(self, key, parameters):
+        if "uploads" in parameters:
+            self.server.upload_parts[key] = {}
+            return "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>"
+        if self.command == "PUT":
+            self.server.upload_parts[key][int(parameters["partNumber"])] = self.body
+        elif self.command == "POST":
+            self.server.objects[key] = b"".join(body for _, body in sorted(self.server.upload_parts[key].items()))
+            return "<CompleteMultipartUploadResult/>"
+        return ""
+
     def make_response(self):
         url = urllib.parse.urlsplit(self.path)
         key = url.path.removeprefix("/bucket/")
@@ -35,26 +51,27 @@ class BucketHandler(BaseHTTPRequestHandler):
             error = 400, "BadDigest"
         if error:
             return error[0], f"<Error><Code>{error[1]}</Code></Error>".encode()
+        parameters = dict(urllib.parse.parse_qsl(url.query, keep_blank_values=True))
+        if "uploads" in parameters or "uploadId" in parameters:
+            return 200, self.serve_multipart_request(key, parameters).encode()
         if self.command == "PUT":
             self.server.objects[key] = self.body
             return 200, b""
         if key:
             return 200, self.server.objects[key]
-        return 200, self.make_listing(dict(urllib.parse.parse_qsl(url.query))).encode()
+        return 200, self.make_listing(parameters).encode()
 
     def do_GET(self):
         status, body = self.make_response()
         self.wfile.write(f"HTTP/1.1 {status} Status\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body)
 
-    def do_PUT(self):
-        self.do_GET()
+    do_PUT = do_POST = do_DELETE = do_GET
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with LocalCluster(tmp_path_factory.mktemp("s3-errors") / "cluster", BASE_PORT, ["--shards", "1"]) as local_cluster:
-        local_cluster.environment |= {"AWS_ENDPOINT_URL_S3": f"http://127.0.0.1:{S3_PORT}", "no_proxy": "*",
-                                      "AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret"}
+        local_cluster.environment |= S3_ENVIRONMENT
         local_cluster.run_command("insert", stdin=make_lines("api", 10))
         yield local_cluster
 
@@ -62,7 +79,7 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def server():
     with ThreadingHTTPServer(("127.0.0.1", S3_PORT), BucketHandler) as mock:
-        mock.objects, mock.inject_fault = {}, lambda request: None
+        mock.objects, mock.upload_parts, mock.inject_fault = {}, {}, lambda request: None
         threading.Thread(target=mock.serve_forever).start()
         yield mock
         mock.shutdown()
@@ -115,6 +132,33 @@ def test_upload_that_is_damaged_in_transit_is_repeated(cluster, server, director
     cluster.run_command("admin", "backup", "s3://bucket")
     cluster.run_command("admin", "verify-backup", "s3://bucket")
     assert damaged_paths
+
+
+def test_each_request_of_a_multipart_upload_is_retried(server, tmp_path):
+    with LocalCluster(tmp_path / "cluster", LARGE_CLUSTER_PORT, ["--shards", "1"], ["--merge-fan-in", "4"]) as large:
+        large.environment |= S3_ENVIRONMENT
+        for _ in range(4):
+            lines = (json.dumps({"message": base64.b64encode(os.urandom(2000)).decode()}) for _ in range(9000))
+            assert large.send_request("POST", "/api/v1/insert", "\n".join(lines)).status == 200
+
+        def has_large_part():
+            parts = json.loads(large.send_request("GET", "/api/v1/shards/0").body)["parts"]
+            if max(part["bytes"] for part in parts) > 64 << 20:
+                return True
+            large.run_command("insert", stdin=make_lines("api", 1))  # Completes a run, so that it is merged.
+            return False
+
+        wait_until(has_large_part, "a part needs a multipart upload")
+        requests = []
+
+        def throttle_first_attempts(request):
+            requests.append((request.command, request.path))
+            return (503, "SlowDown") if "upload" in request.path and requests.count(requests[-1]) % 2 else None
+
+        server.inject_fault = throttle_first_attempts
+        large.run_command("admin", "backup", "s3://bucket", "--retry-timeout", "20s")
+        assert [method for method, path in requests if "upload" in path] == ["POST"] * 2 + ["PUT"] * 4 + ["POST"] * 2
+        large.run_command("admin", "verify-backup", "s3://bucket")
 
 
 @pytest.mark.parametrize("prefix", ["./logs", "old/../logs", "logs/."])

@@ -4,7 +4,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <filesystem>
+#include <thread>
 
 #include "backup/restore.h"
 #include "common/checksum.h"
@@ -29,8 +31,9 @@ class ObservedStore final : public ObjectStore {
   ObjectSizes list_objects(const std::string& directory, Duration retry_timeout) override {
     return store_->list_objects(directory, retry_timeout);
   }
-  void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source) override {
-    store_->write_object(name, byte_count, source);
+  void write_object(const std::string& name, uint64_t byte_count, const ChunkSource& source,
+                    Duration retry_timeout) override {
+    store_->write_object(name, byte_count, source, retry_timeout);
     on_write_(name);
   }
   void read_object(const std::string& name, const ChunkSink& sink) override { store_->read_object(name, sink); }
@@ -114,6 +117,37 @@ TEST_F(BackupTest, OutlastsAnOutageOfEveryReplicaButNotBeyondItsRetryTimeout) {
   EXPECT_LT(remaining_failure_count, 0);
 }
 
+TEST_F(BackupTest, RenewsItsLeaseWhileTheStoreIsBusy) {
+  std::atomic<int> request_count = 0;
+  on_request_ = [&](const HttpRequest& request) { request_count += request.find_parameter("lease") == "1" ? 1 : 0; };
+  int renewal_count = 0;
+  const BackupRepository repository(std::make_unique<ObservedStore>(location_, [&](const std::string& name) {
+    const int first_count = request_count;
+    for (int step = 0; step < 2000 && name.starts_with("parts/") && renewal_count < 3; ++step) {
+      std::this_thread::sleep_for(5ms);
+      renewal_count = request_count - first_count;
+    }
+  }));
+  const NodeClient client = [this](const HttpRequest& request) { return answer_request(request); };
+  create_backup(repository, {.cluster_client = client,
+                             .connect_to_node = [&](const std::string&) { return NodeClient(client); },
+                             .lease_renewal_interval = 1ms});
+  EXPECT_GE(renewal_count, 3);
+}
+
+TEST_F(BackupTest, VerificationNamesEveryUnreadableObject) {
+  map_.shards.push_back(map_.shards[0]);
+  const Manifest manifest = run_backup().manifest;
+  for (const auto& [name, byte_count] : repository_.list_files()) {
+    // Opening a link to itself fails with an error that is not ENOENT, as a bad sector does.
+    const std::string path = location_ + "/" + name;
+    std::filesystem::remove(path);
+    std::filesystem::create_symlink(path, path);
+  }
+  EXPECT_THAT([&] { repository_.verify_contents(manifest, {}); },
+              testing::ThrowsMessage<Failure>(HasSubstr("because of 2 of its objects")));
+}
+
 TEST_F(BackupTest, RestoreExpiresNoLineUnlessItIsGivenARetention) {
   run_backup();
   EXPECT_EQ(get_restore_error(), "");
@@ -133,7 +167,7 @@ TEST_F(BackupTest, NewerFormatsAreRefused) {
   EXPECT_THAT(get_restore_error(), HasSubstr("this release reads only"));
   std::string bytes;
   append_record(bytes, '\2' + encode_value(backup.manifest));
-  make_directory_store(location_)->write_object(backup.entry.object_name, bytes.size(), [&] { return bytes; });
+  make_directory_store(location_)->write_object(backup.entry.object_name, bytes.size(), [&] { return bytes; }, 0s);
   EXPECT_THAT(get_restore_error(), HasSubstr("needs a newer release"));
 }
 
