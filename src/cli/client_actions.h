@@ -74,5 +74,8 @@ ExitCode run_export_quarantine(const std::vector<std::string>& paths, const std:
 // Posts to /api/v1/admin/`operation`, and prints `confirmation` on success.
 ExitCode run_admin(const ConnectionOptions& connection, const std::string& operation, const NameValuePairs& parameters,
                    const std::string& confirmation);
+// The same, with the cluster's present state as the precondition of every attempt.
+ExitCode run_conditional_admin(const ConnectionOptions& connection, const std::string& operation,
+                               NameValuePairs parameters, const std::string& confirmation);
 
 }  // namespace wintrail

@@ -202,8 +202,12 @@ CLI::App& add_admin_command(CLI::App& parent, const SharedConnection& connection
     const auto add_parameter = [=](const std::string& node) { parameters->emplace_back(parameter, node); };
     command.add_option_function<std::string>(parameter, add_parameter, "The name of a node")->required();
   }
-  set_command_action(command,
-                     [=] { return run_admin(*connection, operation.path, *parameters, operation.confirmation); });
+  set_command_action(command, [=] {
+    // The other operations destroy nothing, and neither does restore-log without its flags.
+    const bool is_conditional = !operation.node_parameters.empty() || (name == "restore-log" && !parameters->empty());
+    return is_conditional ? run_conditional_admin(*connection, operation.path, *parameters, operation.confirmation)
+                          : run_admin(*connection, operation.path, *parameters, operation.confirmation);
+  });
   return command;
 }
 

@@ -44,6 +44,12 @@ std::string describe_shortening(const json::value& preview) {
   return text;
 }
 
+// Earlier releases return none.
+void add_precondition(const json::value& response, NameValuePairs& parameters) {
+  if (const json::value* precondition = response.as_object().if_contains("precondition"))
+    parameters.emplace_back("precondition", precondition->as_string());
+}
+
 }  // namespace
 
 ExitCode run_status(const ConnectionOptions& connection, const StatusCommandOptions& options) {
@@ -61,6 +67,7 @@ ExitCode run_set_retention(const ConnectionOptions& connection, const RetentionC
                             .parameters = {{"retention", options.retention}, {"dry_run", "true"}}};
   const json::value preview = json::parse(send_one_request(connection, request, {.retry_timeout = 15s}));
   NameValuePairs parameters = {{"retention", options.retention}};
+  add_precondition(preview, parameters);
   if (preview.at("needs_confirmation").as_bool()) {
     write_output(describe_shortening(preview));
     if (!options.is_confirmed) require_confirmation("Shorten the retention?");
@@ -69,6 +76,17 @@ ExitCode run_set_retention(const ConnectionOptions& connection, const RetentionC
   const std::chrono::seconds retention(preview.at("retention_seconds").to_number<int64_t>());
   return run_admin(connection, "set-retention", parameters,
                    fmt::format("The retention is {}.", format_duration(retention)));
+}
+
+ExitCode run_conditional_admin(const ConnectionOptions& connection, const std::string& operation,
+                               NameValuePairs parameters, const std::string& confirmation) {
+  const Status status = capture_failure([&] {
+    const HttpRequest request{.method = "GET", .path = "/api/v1/admin/precondition"};
+    add_precondition(json::parse(send_one_request(connection, request, {.retry_timeout = 15s})), parameters);
+  });
+  // Earlier releases lack the endpoint.
+  if (!status && status.get_error().code != ErrorCode::kNotFound) status.throw_if_error();
+  return run_admin(connection, operation, parameters, confirmation);
 }
 
 ExitCode run_admin(const ConnectionOptions& connection, const std::string& operation, const NameValuePairs& parameters,

@@ -40,7 +40,9 @@ Task<std::pair<ShardId, Result<typename Request::Reply>>> call_shard(NodeEnviron
     for (const NodeId node : ReplicaSet(get_placement(*environment.directory.get_map(), request.shard).replicas)) {
       auto reply = co_await call_node(environment.network, node, request, options);
       if (reply || is_final_error(reply.get_error())) co_return {request.shard, std::move(reply)};
-      errors += fmt::format("; node {}: {}", node, reply.get_error().message);
+      const bool is_outdated = reply.get_error().code == ErrorCode::kUnsupported;
+      errors +=
+          fmt::format("; node {}: {}", node, is_outdated ? "it must be upgraded first" : reply.get_error().message);
     }
   }
   co_return {request.shard, make_error(ErrorCode::kNotEnoughReplicas, "shard {} failed{}", request.shard, errors)};
@@ -69,8 +71,12 @@ DeletionService::DeletionService(NodeEnvironment environment, ReplicaHost& repli
     : environment_(environment), replicas_(replicas) {
   serve_requests<DeleteLinesRequest>(environment.network,
                                      [this](NodeId, auto request) { return serve_deletion(std::move(request)); });
-  serve_requests<ListDeletionsRequest>(environment.network,
-                                       [this](NodeId, auto request) { return serve_list(request); });
+  serve_requests<DeleteBoundedLinesRequest>(
+      environment.network, [this](NodeId, auto bounded) { return serve_deletion(std::move(bounded.request)); });
+  serve_requests<ReadDeletionBoundRequest>(environment.network,
+                                           [this](NodeId, auto request) { return read_bound(request.shard); });
+  serve_requests<ListDeletionsRequest>(
+      environment.network, [this](NodeId, auto request) { return replicas_.list_deletions(request.shard); });
 }
 
 DeletionRequest DeletionService::make_request(std::string tenant, TimeRange time_range) const {
@@ -104,9 +110,12 @@ Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest re
                          scope->cluster_id, map->cluster_id);
   }
   // A shard that was added since the dry run holds only later lines.
-  scope->bounds.resize(deletion.shard_count, DeletionBound{});
-  auto requests = make_shard_requests(request, deletion.shard_count);
-  for (DeleteLinesRequest& shard_request : requests) shard_request.bound = scope->bounds[shard_request.shard.value];
+  scope->bounds.resize(deletion.shard_count);
+  auto requests = make_shard_requests(DeleteBoundedLinesRequest{.request = request}, deletion.shard_count);
+  for (auto& [shard, shard_request] : requests) {
+    shard_request.shard = shard;
+    shard_request.bound = scope->bounds[shard.value];
+  }
   const auto counts = co_await call_all_shards(environment_, std::move(requests), kDeleteOptions);
   if (!counts && request.is_dry_run) co_return counts.get_error();
   if (!counts) {
@@ -121,12 +130,10 @@ Task<Result<DeletionResult>> DeletionService::delete_lines(DeleteLinesRequest re
 }
 
 Task<Result<DeletionScope>> DeletionService::read_scope(std::shared_ptr<const ClusterMap> map) {
-  const auto replies = co_await call_all_shards(
-      environment_, make_shard_requests(ListDeletionsRequest{.reads_bound = true}, map->shards.size()), kListOptions);
-  if (!replies) co_return replies.get_error();
-  DeletionScope scope{map->cluster_id};
-  for (const ListDeletionsReply& reply : *replies) scope.bounds.push_back(reply.bound);
-  co_return scope;
+  auto bounds = co_await call_all_shards(
+      environment_, make_shard_requests(ReadDeletionBoundRequest{}, map->shards.size()), kListOptions);
+  if (!bounds) co_return bounds.get_error();
+  co_return DeletionScope{map->cluster_id, std::move(*bounds)};
 }
 
 Task<Result<std::vector<DeletionReport>>> DeletionService::list_deletions(std::string tenant) {
@@ -135,24 +142,15 @@ Task<Result<std::vector<DeletionReport>>> DeletionService::list_deletions(std::s
   auto replies = co_await call_all_shards(environment_, make_shard_requests(ListDeletionsRequest{}, map->shards.size()),
                                           kListOptions);
   if (!replies) co_return replies.get_error();
-  std::vector<ShardDeletions> shards;
-  for (ListDeletionsReply& reply : *replies) shards.push_back({std::move(reply.log), std::move(reply.pending_work)});
-  std::vector<DeletionReport> reports = make_deletion_reports(shards);
+  std::vector<DeletionReport> reports = make_deletion_reports(*replies);
   std::erase_if(reports, [&](const DeletionReport& report) { return report.request.tenant != tenant; });
   co_return reports;
 }
 
-Task<Result<ListDeletionsReply>> DeletionService::serve_list(ListDeletionsRequest request) {
-  if (request.reads_bound) {
-    const auto snapshot =
-        co_await replicas_.acquire_snapshot(request.shard, {.purpose = ReadPurpose::kTail, .is_probe = true});
-    if (!snapshot) co_return snapshot.get_error();
-    co_return ListDeletionsReply{
-        .bound = DeletionBound{(*snapshot)->position, (*snapshot)->blocks.last, (*snapshot)->unconfirmed_hash}};
-  }
-  auto deletions = co_await replicas_.list_deletions(request.shard);
-  if (!deletions) co_return deletions.get_error();
-  co_return ListDeletionsReply{std::move(deletions->log), std::move(deletions->pending_work)};
+Task<Result<DeletionBound>> DeletionService::read_bound(ShardId shard) {
+  const auto snapshot = co_await replicas_.acquire_snapshot(shard, {.purpose = ReadPurpose::kTail, .is_probe = true});
+  if (!snapshot) co_return snapshot.get_error();
+  co_return DeletionBound{(*snapshot)->position, (*snapshot)->blocks.last, (*snapshot)->unconfirmed_hash};
 }
 
 // As for a tail's cursor, a restore or a rollback may have given the bound's block numbers to later lines.

@@ -27,7 +27,7 @@ class DeletionService {
 
  private:
   Task<Result<DeletionScope>> read_scope(std::shared_ptr<const ClusterMap> map);
-  Task<Result<ListDeletionsReply>> serve_list(ListDeletionsRequest request);
+  Task<Result<DeletionBound>> read_bound(ShardId shard);
   Task<Status> check_bound(ShardId shard, DeletionBound bound);
   Task<Result<uint64_t>> serve_deletion(DeleteLinesRequest request);
 

@@ -17,8 +17,7 @@ struct DeletionBound {
 // The blocks that a deletion covers.
 struct DeletionScope {
   ClusterId cluster_id;
-  // Indexed by ShardId. A shard has none if its replica runs a release without bounds.
-  std::vector<std::optional<DeletionBound>> bounds;
+  std::vector<DeletionBound> bounds;  // Indexed by ShardId.
 };
 
 // The reply is the number of lines. The filter may name a secret, so it is neither stored nor logged.
@@ -31,22 +30,28 @@ struct DeleteLinesRequest {
   logql::Dialect dialect = logql::Dialect::kNative;
   // Only counts the lines.
   bool is_dry_run = false;
+  // Absent only in a request from an earlier release.
   std::optional<DeletionBound> bound;
 };
 
-// Extends ShardDeletions, which earlier releases reply with.
-struct ListDeletionsReply {
-  DeletionLog log;
-  std::string pending_work;
-  std::optional<DeletionBound> bound;
+// Earlier releases ignore DeleteLinesRequest::bound, but refuse this type.
+struct DeleteBoundedLinesRequest {
+  static constexpr MessageType kType = MessageType::kDeleteBoundedLines;
+  using Reply = uint64_t;
+  ShardId shard;
+  DeleteLinesRequest request;
+};
+
+struct ReadDeletionBoundRequest {
+  static constexpr MessageType kType = MessageType::kReadDeletionBound;
+  using Reply = DeletionBound;
+  ShardId shard;
 };
 
 struct ListDeletionsRequest {
   static constexpr MessageType kType = MessageType::kListDeletions;
-  using Reply = ListDeletionsReply;
+  using Reply = ShardDeletions;
   ShardId shard;
-  // Asks for `bound` instead of the other fields.
-  bool reads_bound = false;
 };
 
 }  // namespace wintrail

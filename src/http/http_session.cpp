@@ -239,6 +239,16 @@ Task<bool> HttpSession::run_handler_until_disconnect(Exchange& exchange) {
     return true;
   };
   if (needs_open_input && !connection_.read_available()) co_return refuse_request(/*has_started=*/false);
+  // A proxy may keep the connection open after its client has left.
+  constexpr Duration kMaxStartDelay = 2s;
+  if (needs_open_input && connection_.get_stream().get_input_age() > kMaxStartDelay) {
+    exchange.response = server_.options.make_error_response(
+        exchange.request,
+        make_error(ErrorCode::kTimeout,
+                   "this node could not start the administrative request within {} s, so it did nothing",
+                   kMaxStartDelay / 1s));
+    co_return true;
+  }
   // Nothing would tell the abandoned attempts of an insert without a key from distinct requests.
   if (exchange.request.kind == RequestKind::kInsert && !exchange.request.find_header("idempotency-key") &&
       connection_.get_unparsed_size() == 0 && !connection_.read_available()) {

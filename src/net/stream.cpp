@@ -1,5 +1,7 @@
 #include "net/stream.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -151,6 +153,13 @@ Task<bool> Stream::write_all(std::span<std::string_view> ranges, TransferDeadlin
 }
 
 bool Stream::is_reset() const { return has_poll_event(socket_.get_descriptor(), 0); }
+
+Duration Stream::get_input_age() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket_.get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
 
 std::optional<int64_t> Stream::get_peer_expiry_seconds() const {
   return tls_ ? tls_->get_peer_expiry_seconds() : std::nullopt;

@@ -65,6 +65,8 @@ class Stream {
   void reset_on_close() const;
   // Unlike the end of input, true only if the other side cannot receive either. That takes a write to find out.
   bool is_reset() const;
+  // The time since the kernel last received data, whenever this process read it.
+  Duration get_input_age() const;
 
   // The Unix time at which the other side's certificate expires, if it has sent one.
   std::optional<int64_t> get_peer_expiry_seconds() const;

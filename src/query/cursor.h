@@ -9,7 +9,7 @@
 namespace wintrail {
 
 // A new version of a format takes a new value.
-enum class CursorKind : char { kPage = 1, kTail = 2, kDeletionScope = 3 };
+enum class CursorKind : char { kPage = 1, kTail = 2, kDeletionScope = 3, kAdminPrecondition = 16 };
 
 std::string seal_cursor(CursorKind kind, std::string_view body);
 // Throws Failure(kCorrupt) unless `text` is a result of seal_cursor for `kind`.

@@ -45,6 +45,8 @@ enum class MessageType : uint8_t {
   // deletion/
   kDeleteLines = 44,
   kListDeletions = 45,
+  kReadDeletionBound = 46,
+  kDeleteBoundedLines = 47,
   // coordination/
   kProbeNodes = 48,
   kNodeSettings = 49,

@@ -8,6 +8,7 @@
 #include "replica/map_restore.h"
 #include "replica/restore_log.h"
 #include "replica/routing_admin.h"
+#include "server/admin_precondition.h"
 #include "server/parameters.h"
 #include "server/responses.h"
 #include "server/retention_endpoint.h"
@@ -31,10 +32,31 @@ MapEdit make_node_edit(void (*edit_node)(ClusterMap&, NodeId)) {
   };
 }
 
+// A repetition of a request that was applied changes nothing, and succeeds.
+void apply_edit(const MapEdit& edit, const HttpRequest& request, ClusterMap& map) {
+  const std::optional<AdminPrecondition> precondition = find_precondition(map, request);
+  const ClusterMap old_map = map;
+  edit(map, request);
+  if (!precondition || map.nodes == old_map.nodes) return;
+  for (const auto& [parameter, name] : request.parameters) {
+    if (parameter == "node" || parameter == "old" || parameter == "new")
+      check_node_unchanged(*precondition, old_map, find_node(old_map, name));
+  }
+}
+
+// It also answers without a store, for restore-log.
+Task<HttpResponse> get_precondition(NodeEnvironment environment, HttpRequest /*request*/) {
+  if (!co_await environment.directory.refresh_map() || environment.directory.is_store_behind())
+    co_await collect_cluster_maps(environment);
+  co_return make_json_response({{"precondition", encode_precondition(*environment.directory.get_map())}});
+}
+
 Task<HttpResponse> edit_map(NodeEnvironment environment, MapEdit edit, HttpRequest request) {
   // A node with a new disk has its map from the store, so only its peers can tell that the store was rolled back.
   co_await collect_cluster_maps(environment);
-  (co_await environment.directory.update_map([&](ClusterMap& map) { edit(map, request); })).throw_if_error();
+  (co_await environment.directory.update_map([&](ClusterMap& map) {
+    apply_edit(edit, request, map);
+  })).throw_if_error();
   // The exchange gives every reachable node the new map now, instead of at its next poll.
   co_await collect_cluster_maps(environment);
   const ClusterMap& map = *environment.directory.get_map();
@@ -75,7 +97,13 @@ RestoreConsent parse_consent(const ClusterMap& map, const HttpRequest& request) 
 
 Task<HttpResponse> restore_store(NodeEnvironment environment, HttpClient& store_client,
                                  std::vector<std::string> store_endpoints, HttpRequest request) {
-  const RestoreConsent consent = parse_consent(*environment.directory.get_map(), request);
+  RestoreConsent consent = parse_consent(*environment.directory.get_map(), request);
+  const std::optional<AdminPrecondition> precondition = find_precondition(*environment.directory.get_map(), request);
+  if (precondition) co_await collect_cluster_maps(environment);
+  // The consent was for an outage that has ended. Without it, a repetition of the request that ended it still succeeds.
+  const bool is_consent_outdated =
+      precondition && environment.directory.get_map()->restore_count > precondition->restore_count;
+  if (is_consent_outdated) consent = {};
   (co_await ensure_store_exists(environment.runtime, store_client, store_endpoints)).throw_if_error();
   const std::vector<ShardRestoreReport> reports = *co_await restore_log(environment, consent);
   json::array shards;
@@ -90,6 +118,12 @@ Task<HttpResponse> restore_store(NodeEnvironment environment, HttpClient& store_
   std::string failures;
   for (const auto& [error, failed_shards] : shards_by_error) {
     failures += fmt::format("; shard {}: {}", fmt::join(failed_shards, ", "), error);
+  }
+  if (!failures.empty() && is_consent_outdated) {
+    throw_failure(ErrorCode::kConflict,
+                  "give_up and allow_data_loss do not apply, because a restore has completed since this command "
+                  "began{}",
+                  failures);
   }
   if (!failures.empty()) throw_failure(ErrorCode::kNotEnoughReplicas, "restore-log is incomplete{}", failures);
   co_return make_json_response(
@@ -106,6 +140,8 @@ void add_admin_routes(Routes& routes, NodeEnvironment environment, HttpClient& s
   const auto add_edit = [&](std::string_view name, MapEdit edit) {
     add_route(name, std::bind_front(edit_map, environment, std::move(edit)));
   };
+  routes.push_back(
+      {{"GET"}, "/api/v1/admin/precondition", Right::kAdmin, std::bind_front(get_precondition, environment)});
   add_route("set-retention", std::bind_front(set_retention, environment));
   add_route("add-shards", std::bind_front(grow_cluster, environment));
   add_edit("merges/pause", [](ClusterMap& map, const HttpRequest&) { map.are_merges_paused = true; });

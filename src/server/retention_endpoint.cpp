@@ -2,6 +2,7 @@
 
 #include "common/units.h"
 #include "replica/map_restore.h"
+#include "server/admin_precondition.h"
 #include "server/parameters.h"
 #include "server/responses.h"
 #include "shard_state/retention_policy.h"
@@ -102,18 +103,28 @@ Task<HttpResponse> set_retention(NodeEnvironment environment, HttpRequest reques
   if (old_map->format_version < 2) {
     throw_failure(ErrorCode::kConflict, "the retention can be set once every node is upgraded; see `wintrail status`");
   }
+  // By default the request applies only to the setting that it found, since the estimate can take long.
+  const std::optional<AdminPrecondition> precondition = find_precondition(*old_map, request);
+  const uint64_t expected_version = precondition ? precondition->retention_version : old_map->retention_version;
   const DeletionEstimate estimate = co_await estimate_deletion(environment, retention);
   if (!is_dry_run) {
     const auto edit_map = [&](ClusterMap& map) {
+      if (map.retention_version != expected_version) {
+        if (map.retention == retention) return;
+        throw_failure(
+            ErrorCode::kConflict,
+            "the retention was set to {} after this command began; repeat the command if {} is still intended",
+            format_duration(map.retention.value_or(0s)), format_duration(retention));
+      }
       if (is_shortening(map, retention) && !is_confirmed) {
         throw_failure(ErrorCode::kConflict,
                       "shortening the retention to {} deletes {}{} lines now; repeat the request with confirm=true",
                       format_duration(retention), estimate.unknown_shard_count > 0 ? "at least " : "",
                       estimate.totals.row_count);
       }
-      if (map.retention == retention && map.retention_version > 0) return;
       map.retention = retention;
-      // The time orders two changes of which a rollback has hidden the first.
+      // An unchanged value gets a new version too, which cancels every delayed request. The time orders two changes of
+      // which a rollback has hidden the first.
       const int64_t unix_seconds = std::max<int64_t>(environment.runtime.get_unix_time_ns() / 1'000'000'000, 0);
       map.retention_version = std::max<uint64_t>(map.retention_version + 1, unix_seconds);
     };
@@ -128,6 +139,7 @@ Task<HttpResponse> set_retention(NodeEnvironment environment, HttpRequest reques
                        {"expired_lines", estimate.totals.row_count},
                        {"expired_bytes", estimate.totals.byte_count},
                        {"unknown_shards", estimate.unknown_shard_count}};
+  if (is_dry_run) body["precondition"] = encode_precondition(*old_map);
   if (old_map->retention) body["previous_retention_seconds"] = *old_map->retention / 1s;
   co_return make_json_response(std::move(body));
 }

@@ -34,7 +34,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                  AwaitOutcomesRequest, ReadRowsRequest, InsertShardRequest, TransferGrantRequest, GatewayHealthRequest,
                  ClusterMapRequest, ShardQueryRequest, ShardProgressRequest, ShardTailRequest, NodeStatusRequest,
                  ReadMaskFileRequest, VerifyDeletionRequest, DeleteLinesRequest, ListDeletionsRequest, FindKeysRequest,
-                 ReadKeyFilterRequest, ChangeRoutingRequest, ServiceTrafficRequest>(
-      SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
+                 ReadKeyFilterRequest, ChangeRoutingRequest, ServiceTrafficRequest, DeleteBoundedLinesRequest,
+                 ReadDeletionBoundRequest>(SharedBytes(std::string(reinterpret_cast<const char*>(data), size)));
   return 0;
 }

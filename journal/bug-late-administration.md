@@ -1,0 +1,24 @@
+# Late administrative requests destroyed more than was confirmed
+
+**Found by** a model that read the code for the mistake of [the late deletion](bug-late-deletion.md), and reproduced with a
+proxy that withholds a command's request.
+
+**How it showed.** A withheld `set-retention 1d` overrode a later `90d`. A withheld `remove-node` removed a node that had been
+undrained, or a new node of that name. A withheld `--give-up` or `--allow-data-loss` applied to the next outage. A Loki deletion
+at a paused node deleted later lines if its connection stayed open, as it does behind some proxies.
+
+**Cause.** Each request took its meaning from the state at its execution.
+
+**Fix.** The commands first read a `precondition`: the retention's version, the nodes' ids and states, and the number of completed
+restores. Every attempt carries it. Restating a retention raises its version. For requests without a precondition or `scope`, a node asks the
+kernel when their last byte arrived, and refuses them after 2 s. Deletions use two new peer messages, because replicas of earlier
+releases ignored the bound in the old one.
+
+**Rejected.** The map's epoch as the precondition of `restore-log`: the command's own incomplete attempt raises it, so its retry
+would lose the consent. A counter of commands in the map: a node of the previous release drops the field when it passes the map on.
+
+**Cost.** One more request for each command. During an upgrade, an upgraded node deletes only once each shard has an upgraded replica.
+
+**Remains.** A request without a precondition or `scope` that a proxy holds *before* forwarding is byte for byte a new request.
+
+**Test.** `tests/cluster/test_late_administration.py`.

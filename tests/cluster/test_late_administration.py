@@ -1,0 +1,121 @@
+"""An administrative request that is delivered late destroys no more than its operator confirmed."""
+
+import signal
+import threading
+import time
+from contextlib import closing
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from local_cluster import make_lines, wait_until
+from operated_cluster import COORDINATORS, NODES, OperatedCluster
+
+BASE_PORT = 14200
+
+
+def make_cluster(tmp_path):
+    return OperatedCluster(tmp_path / "cluster", BASE_PORT, ["--shards", 1], ["--part-interval", "20ms"])
+
+
+def withhold_request(cluster, *arguments):
+    """Runs `admin` through a proxy that forwards only its previews. Returns a function that delivers the request."""
+    withheld_paths = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def forward_request(self):
+            status, body = 400, b"withheld"
+            if self.command == "GET" or "dry_run" in self.path:
+                response = cluster.send_request(self.command, self.path)
+                status, body = response.status, response.body
+            else:
+                withheld_paths.append(self.path)
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_GET = do_POST = forward_request
+
+    with ThreadingHTTPServer(("127.0.0.1", BASE_PORT + 30), Handler) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        cluster.run_command("admin", *arguments, "--url", f"127.0.0.1:{BASE_PORT + 30}", expected_exit_code=None)
+        proxy.shutdown()
+    [path] = withheld_paths
+    return lambda: cluster.send_request("POST", path)
+
+
+def get_node_states(cluster):
+    return {node["name"]: node["state"] for node in cluster.get_status()["nodes"]}
+
+
+def test_late_retention_change_does_not_override_a_later_one(tmp_path):
+    with make_cluster(tmp_path) as cluster:
+        # The first restates the present value.
+        for days in (30, 90):
+            deliver_request = withhold_request(cluster, "set-retention", "1d", "--yes")
+            cluster.run_command("admin", "set-retention", f"{days}d")
+            assert deliver_request().status == 409
+            assert cluster.get_status()["retention_seconds"] == days * 86400
+        deliver_request = withhold_request(cluster, "set-retention", "1d", "--yes")
+        assert [deliver_request().status, deliver_request().status] == [200, 200]
+        assert cluster.get_status()["retention_seconds"] == 86400
+
+
+def test_late_removal_spares_a_node_that_was_undrained_or_has_joined_again(tmp_path):
+    with make_cluster(tmp_path) as cluster:
+        cluster.run_cluster_command("up", "--detach", "--nodes", 4)
+        cluster.run_command("admin", "drain", "node-3")
+        deliver_removal = withhold_request(cluster, "remove-node", "node-3")
+        cluster.run_command("admin", "undrain", "node-3")
+        assert deliver_removal().status == 409
+
+        deliver_replacement = withhold_request(cluster, "replace-node", "node-1", "node-3")
+        deliver_removal = withhold_request(cluster, "remove-node", "node-3")
+        assert [deliver_removal().status, deliver_removal().status] == [200, 200]
+        cluster.run_cluster_command("stop", "node-3")
+        cluster.erase_disks("node-3")
+        cluster.start_processes("node-3")
+        wait_until(lambda: "node-3" in get_node_states(cluster), "node-3 has joined again")
+        assert [deliver_removal().status, deliver_replacement().status] == [409, 409]
+        assert get_node_states(cluster) == dict.fromkeys([*NODES, "node-3"], "active")
+
+
+@pytest.mark.parametrize("flags", [["--allow-data-loss"], ["--give-up", "machine-2"]])
+def test_late_consent_does_not_apply_to_a_later_outage(tmp_path, flags):
+    def lose_store():
+        cluster.kill_processes(*COORDINATORS)
+        cluster.erase_disks(*COORDINATORS)
+        cluster.start_processes(*COORDINATORS)
+
+    with make_cluster(tmp_path) as cluster:
+        cluster.insert_lines(1)
+        lose_store()
+        deliver_request = withhold_request(cluster, "restore-log", *flags)
+        cluster.run_command("admin", "restore-log")
+        cluster.wait_until_healthy()
+        assert deliver_request().status == 200
+
+        cluster.kill_processes("node-2")
+        lose_store()
+        responses = []
+        wait_until(lambda: responses.append(deliver_request()) or responses[-1].status != 503, "the store has formed")
+        assert responses[-1].status == 409
+        cluster.check_inserts_are_refused()
+        cluster.run_command("admin", "restore-log", *flags)
+        cluster.insert_lines(1)
+        cluster.check_lines()
+
+
+def test_paused_node_refuses_a_deletion_whose_proxy_keeps_the_connection_open(tmp_path):
+    with make_cluster(tmp_path) as cluster, closing(cluster.open_connection("node-2")) as connection:
+        cluster.send_signal(signal.SIGSTOP, "node-2")
+        try:
+            connection.request("POST", "/loki/api/v1/delete", 'query={service="app"}&start=1700000000',
+                               {"Content-Type": "application/x-www-form-urlencoded"})
+            time.sleep(2.5)
+            cluster.run_command("insert", stdin=make_lines("app", 2))
+        finally:
+            cluster.send_signal(signal.SIGCONT, "node-2")
+        assert connection.getresponse().status == 503
+        cluster.wait_until_healthy()
+        assert len(cluster.export_lines("app")) == 2
