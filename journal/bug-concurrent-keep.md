@@ -19,3 +19,7 @@ but always its own.
 
 **Test.** `PruningDoesNotCountAManifestThatAConcurrentRunWithdraws` and the two tests after it in
 `tests/unit/backup/backup_test.cpp`.
+
+**A second bug, in that fix.** Another independent tester (a model) showed that a run deleted its own files if the next run pruned
+its manifest between its listing and its read, and the next run needed those files. A run now always spares the files of the
+manifest that it holds in memory. Test: `BackupTest.RunWhoseManifestTheNextRunHasPrunedKeepsTheirCommonFiles`.

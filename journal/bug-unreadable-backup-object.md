@@ -1,6 +1,6 @@
 # One unreadable object ended a backup's verification
 
-**Found by** reading, by an independent tester (a model) of the backup tools.
+**Found by** an independent tester (a model) of the backup tools.
 
 **How it showed.** `verify-backup` stopped at the first file with a read error, and named no other damage. `backup --verify` failed
 on such a file instead of copying it again.

@@ -269,6 +269,8 @@ PrunePlan plan_pruning(const BackupRepository& repository, const BackupResult& n
     if (has_unique_number(newest.earlier_backups, entry)) count += std::ranges::count(entries, entry);
   }
   PrunePlan plan{.files = newest.known_files};
+  // A later backup, which is not in `entries`, may need these even if it has pruned their manifest.
+  for (const auto& [shard, file] : newest.manifest.list_files()) plan.files.erase(format_object_name(shard, file));
   for (const BackupEntry& entry : entries) {
     if (entry.number < first_kept_number) {
       plan.backups.push_back(entry);

@@ -21,11 +21,12 @@ using testing::HasSubstr;
 
 constexpr std::string_view kFileContents = "the bytes of a part";
 
-// Calls `on_write` after each object that it writes.
+// Calls `on_write` after each object that it writes, and `on_read` before each that it reads.
 class ObservedStore final : public ObjectStore {
  public:
-  ObservedStore(const std::string& path, std::function<void(const std::string&)> on_write)
-      : store_(make_directory_store(path)), on_write_(std::move(on_write)) {}
+  ObservedStore(
+      const std::string& path, std::function<void(const std::string&)> on_write, std::function<void()> on_read = [] {})
+      : store_(make_directory_store(path)), on_write_(std::move(on_write)), on_read_(std::move(on_read)) {}
 
   std::string get_location() const override { return store_->get_location(); }
   ObjectSizes list_objects(const std::string& directory, Duration retry_timeout) override {
@@ -36,12 +37,16 @@ class ObservedStore final : public ObjectStore {
     store_->write_object(name, byte_count, source, retry_timeout);
     on_write_(name);
   }
-  void read_object(const std::string& name, const ChunkSink& sink) override { store_->read_object(name, sink); }
+  void read_object(const std::string& name, const ChunkSink& sink) override {
+    on_read_();
+    store_->read_object(name, sink);
+  }
   void remove_object(const std::string& name) override { store_->remove_object(name); }
 
  private:
   std::unique_ptr<ObjectStore> store_;
   std::function<void(const std::string&)> on_write_;
+  std::function<void()> on_read_;
 };
 
 // Each shard has one part of ten lines. Its one file is sent in chunks of four bytes.
@@ -115,6 +120,19 @@ TEST_F(BackupTest, OutlastsAnOutageOfEveryReplicaButNotBeyondItsRetryTimeout) {
   EXPECT_TRUE(repository_.list_files().empty());
   EXPECT_NO_THROW(repository_.verify_contents(run_backup().manifest, {}));
   EXPECT_LT(remaining_failure_count, 0);
+}
+
+TEST_F(BackupTest, RunWhoseManifestTheNextRunHasPrunedKeepsTheirCommonFiles) {
+  const BackupResult first = run_backup();
+  std::optional<BackupResult> second;
+  const BackupRepository slow_repository(std::make_unique<ObservedStore>(location_, nullptr, [&] {
+    if (second) return;
+    second = run_backup();
+    apply_pruning(repository_, plan_pruning(repository_, *second, 1));
+  }));
+  apply_pruning(slow_repository, plan_pruning(slow_repository, first, 1));
+  ASSERT_TRUE(second);
+  EXPECT_NO_THROW(repository_.verify_contents(repository_.read_manifest(repository_.find_backup({})), {}));
 }
 
 TEST_F(BackupTest, RenewsItsLeaseWhileTheStoreIsBusy) {
