@@ -12,6 +12,10 @@ key, but an image of the former shard from before those rows.
 for shard 0 a recorded change. Comparing the map's routing version before and after would not do: a shard logs its fence
 after the map changes. The rule covers automatic widening too. A new epoch repeats every image.
 
+That first rule let a shard with one replica, which cannot log a fence, fail every backup, as another independent tester (a model)
+showed. A pass that finds no new block now ends the repetition too: those images are newer than every piece in the backup.
+
 **Cost.** A further pass over the affected shards, which copies only their new files.
 
-**Test.** `RepeatsAnImageUntilItHasTheFenceOfARoutingChange` in `tests/unit/backup/backup_test.cpp`.
+**Tests.** `RepeatsAnImageUntilItHasTheFenceOfARoutingChange` and `TakesAShardThatCannotLogItsFenceOnceItHasStoppedGrowing` in
+ `tests/unit/backup/backup_test.cpp`.

@@ -47,6 +47,13 @@ std::vector<ShardId> list_outdated_shards(const std::vector<ShardImage>& images,
   return shards;
 }
 
+std::vector<BlockNumber> list_last_blocks(const std::vector<ShardImage>& images) {
+  std::vector<BlockNumber> blocks(images.size());
+  std::ranges::transform(images, blocks.begin(),
+                         [](const ShardImage& image) { return decode_value<ShardState>(image.state).blocks.last; });
+  return blocks;
+}
+
 class BackupRun {
  public:
   BackupRun(const BackupRepository& repository, const BackupOptions& options)
@@ -76,6 +83,7 @@ class BackupRun {
     Backoff backoff(options_.transfer.retry_timeout);
     for (std::vector<ShardId> shards = list_outdated_shards({}, map_); !shards.empty();) {
       const ClusterMap previous_map = map_;
+      const std::vector<BlockNumber> previous_blocks = list_last_blocks(manifest.shards);
       manifest.shards.resize(map_.shards.size());
       pool_.run_jobs(0, shards.size(),
                      [&](size_t index) { manifest.shards[shards[index].value] = copy_shard(shards[index]); });
@@ -85,6 +93,10 @@ class BackupRun {
       shards = list_outdated_shards(manifest.shards, map_);
       if (manifest.shards.size() != map_.shards.size() || map_.routing_changes != previous_map.routing_changes) {
         backoff.record_progress();
+      } else if (list_last_blocks(manifest.shards) == previous_blocks &&
+                 decode_value<ShardState>(manifest.shards[0].state).routing.changes == map_.routing_changes) {
+        // A shard with one replica cannot log its fence. Its image is newer than every piece that could rely on it.
+        return;
       } else if (!shards.empty()) {
         backoff.wait_after_failure(make_error(ErrorCode::kUnreachable, "shard {} has not logged routing version {} yet",
                                               shards.front(), map_.get_routing_version()));

@@ -268,6 +268,20 @@ TEST_F(BackupTest, RepeatsAnImageUntilItHasTheFenceOfARoutingChange) {
   }
 }
 
+TEST_F(BackupTest, TakesAShardThatCannotLogItsFenceOnceItHasStoppedGrowing) {
+  map_.shards.resize(2, map_.shards[0]);
+  map_.shards_per_group = 1;
+  state_.routing.changes = map_.routing_changes = {{.spreads = {{.service_hash = 1, .shard_count = 2}}}};
+  int lease_count = 0;
+  on_request_ = [&](const HttpRequest& request) {
+    if (request.path.ends_with("lease") && ++lease_count <= 6) state_.blocks.last = state_.blocks.last + 1;
+  };
+  const Manifest manifest = run_backup(5s).manifest;
+  for (const ShardImage& image : manifest.shards) {
+    EXPECT_EQ(decode_value<ShardState>(image.state).blocks.last, BlockNumber(15));
+  }
+}
+
 TEST_F(BackupTest, VerificationNamesEveryMissingObject) {
   Manifest manifest = run_backup().manifest;
   for (uint64_t id = 100; id < 150; ++id) manifest.shards[0].files.push_back({PartId(id), 1, 1});
