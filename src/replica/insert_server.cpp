@@ -11,6 +11,9 @@ constexpr Duration kOpenCallLifetime = 40s;
 constexpr Duration kMaxOfferDelay = 100ms;
 // After a longer wait for a chunk, the gateway offers the rows again.
 constexpr Duration kReadTimeout = 2s;
+// A full shard must not delay the others of an offer. Up to this many of its bytes are then read without a reservation,
+// and admitted or refused like pushed ones.
+constexpr uint64_t kMaxUnreservedBytes = 1 << 20;
 
 }  // namespace
 
@@ -68,25 +71,35 @@ Task<Result<InsertPiecesReply>> InsertServer::serve_insert(NodeId gateway, Inser
 
 Task<Status> InsertServer::reserve_buffers(const InsertPiecesRequest& request, PiecesByShard& shards,
                                            TimePoint deadline) {
-  // The rows are read unless every shard refuses them.
-  Status acceptance = Error{};
   // In one order, so that two offers do not wait for each other's reservations.
   std::ranges::sort(shards, {}, &ShardPieces::shard);
-  for (ShardPieces& pieces : shards) {
-    const auto inserter = find_inserter_(pieces.shard);
-    if (const Status status = inserter ? (*inserter)->check_acceptance() : inserter.get_error(); !status) {
-      if (!acceptance) acceptance = status;
-      continue;
+  while (true) {
+    // The rows are read unless every shard refuses them.
+    Status acceptance = Error{};
+    std::optional<Error> buffer_error;
+    for (ShardPieces& pieces : shards) {
+      const auto inserter = find_inserter_(pieces.shard);
+      if (const Status status = inserter ? (*inserter)->check_acceptance() : inserter.get_error(); !status) {
+        if (!acceptance) acceptance = status;
+        continue;
+      }
+      uint64_t byte_count = 0;
+      for (const size_t index : pieces.piece_indexes) byte_count += get_charged_bytes(request.offer->row_bytes[index]);
+      const bool needs_reservation = shards.size() == 1 || byte_count > kMaxUnreservedBytes;
+      auto reservations = co_await (*inserter)->wait_for_buffer(request.offer->flow.get_hash(), byte_count,
+                                                                needs_reservation ? deadline : context_.get_time());
+      if (!reservations) {
+        if (needs_reservation) co_return reservations.get_error();
+        buffer_error = reservations.get_error();
+        continue;
+      }
+      acceptance = Ok{};
+      pieces.inserter = *inserter;
+      pieces.reservations = std::move(*reservations);
     }
-    acceptance = Ok{};
-    uint64_t byte_count = 0;
-    for (const size_t index : pieces.piece_indexes) byte_count += get_charged_bytes(request.offer->row_bytes[index]);
-    auto reservations = co_await (*inserter)->wait_for_buffer(request.offer->flow.get_hash(), byte_count, deadline);
-    if (!reservations) co_return reservations.get_error();
-    pieces.inserter = *inserter;
-    pieces.reservations = std::move(*reservations);
+    if (acceptance || !buffer_error) co_return acceptance;
+    if (!co_await context_.insert_buffer_freed.wait_for_notification(deadline)) co_return *buffer_error;
   }
-  co_return acceptance;
 }
 
 Task<Status> InsertServer::read_rows(NodeId gateway, InsertPiecesRequest& request, Duration wait_time,

@@ -17,10 +17,33 @@ class InsertTransfer : public Scenario {
     return start_insert(cluster->insert_batch(gateway, {piece}));
   }
 
+  // The simulator classifies a piece by its key: an even one makes it PieceClass::kLarge, which has its own offer.
+  PendingInsert start_single_row(NodeId gateway, size_t message_bytes, uint64_t service_hash, ShardId shard,
+                                 PieceClass piece_class) {
+    while (true) {
+      TestPiece piece = cluster->make_piece(shard);
+      piece.message_bytes = 1000;
+      piece.service_hash = service_hash;
+      const KeyedRows batch = make_insert_request(piece).batch;
+      if ((batch.key.low % 2 == 0) != (piece_class == PieceClass::kLarge) || batch.rows.size() >= 2000) continue;
+      piece.message_bytes = message_bytes;
+      return start_insert(cluster->insert_batch(gateway, {piece}));
+    }
+  }
+
   Duration time_insert(const PendingInsert& insert) {
     const TimePoint start_time = cluster->get_time();
     EXPECT_TRUE(wait_for_insert(insert));
     return cluster->get_time() - start_time;
+  }
+
+  void delay_appends_of_first_shard(Duration delay) {
+    cluster->intercept_transactions([delay](NodeId, const Transaction& transaction) {
+      const auto is_first_shard = [](const KeyValue& put) {
+        return put.key.starts_with("head/") && put.key.back() == '0';
+      };
+      return TransactionDelays{.request = std::ranges::any_of(transaction.puts, is_first_shard) ? delay : 0ms};
+    });
   }
 
   TestPiece last_piece;
@@ -62,12 +85,7 @@ TEST_F(InsertTransfer, StuckShardDoesNotDelayAnotherOfTheSameMessage) {
     message_count += message.type == MessageType::kInsertPieces && !message.is_reply ? 1 : 0;
     return 0s;
   });
-  cluster->intercept_transactions([](NodeId, const Transaction& transaction) {
-    const auto is_first_shard = [](const KeyValue& put) {
-      return put.key.starts_with("head/") && put.key.back() == '0';
-    };
-    return TransactionDelays{.request = std::ranges::any_of(transaction.puts, is_first_shard) ? 450ms : 0ms};
-  });
+  delay_appends_of_first_shard(450ms);
   const PendingInsert slow_insert = start_piece(kNodeD, 8, 0);
   std::vector<PendingInsert> inserts(20);
   for (size_t index = 0; index < inserts.size(); ++index)
@@ -78,6 +96,32 @@ TEST_F(InsertTransfer, StuckShardDoesNotDelayAnotherOfTheSameMessage) {
   // The simulator offers half of the pieces, and pushes the others.
   EXPECT_LT(message_count, inserts.size());
   cluster->intercept_messages({});
+}
+
+TEST_F(InsertTransfer, PieceLargerThanTheBufferNeitherWaitsForOtherServicesNorRefusesThem) {
+  options.replica.insert_buffer_bytes = 1 << 20;
+  start_cluster();
+  start_load(kNodeD, {}, 20ms);
+  cluster->run_for(2s);
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_TRUE(wait_for_insert(start_single_row(NodeId(4), 2'000'000, 1, {}, PieceClass::kLarge)));
+  }
+  stop_load();
+  EXPECT_EQ(get_statistics(kNodeA).refused_piece_count, 0);
+}
+
+TEST_F(InsertTransfer, FullBufferOfOneShardDoesNotDelayAnotherOfTheSameOffer) {
+  options.shard_count = 6;
+  start_cluster();
+  // Node A writes shards 0 and 5.
+  delay_appends_of_first_shard(1s);
+  const PendingInsert huge_insert = start_single_row(NodeId(4), 36'000'000, kMixedServices, {}, PieceClass::kLarge);
+  cluster->run_for(200ms);
+  // Each exceeds the gateway's credit, so they share an offer.
+  start_single_row(kNodeD, 300'000, 1, {}, PieceClass::kOrdinary);
+  EXPECT_LT(time_insert(start_single_row(kNodeD, 300'000, 2, ShardId(5), PieceClass::kOrdinary)), 500ms);
+  EXPECT_FALSE(huge_insert->has_value());
+  EXPECT_TRUE(wait_for_insert(huge_insert));
 }
 
 TEST_F(InsertTransfer, WriterThatIsOvertakenTwiceYieldsItsPiecesAndItsGateway) {
