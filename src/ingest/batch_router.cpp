@@ -88,6 +88,11 @@ std::vector<FormerGroup> BatchRouter::list_groups_to_check(const RoutedBatch& ba
 
 Task<Status> BatchRouter::remove_stored_rows(RoutedBatch& batch, std::vector<FormerGroup> groups, BatchReceipt& receipt,
                                              TimePoint deadline) {
+  // A piece's group may have inherited from groups that held none of the piece's services, and those may be down.
+  auto held_groups = co_await run_work(environment_.runtime, WorkClass::kDecode,
+                                       std::bind_front(filter_former_groups, batch.pieces, batch.router, groups));
+  if (!held_groups) co_return held_groups.get_error();
+  groups = std::move(*held_groups);
   std::vector<KeyLookup> lookups;
   lookups.reserve(groups.size());
   for (const FormerGroup& former : groups) lookups.push_back(make_lookup(batch, former));

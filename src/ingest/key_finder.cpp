@@ -91,15 +91,15 @@ void KeyFinder::replace_filter(ShardKeys& keys, KeyFilter filter) {
 }
 
 Future<KeyLookupResult> KeyFinder::queue_lookup(NodeId node, const KeyLookup& lookup) {
-  Message& message = queued_messages_[node];
+  Message& message = queued_messages_[{node, lookup.shard}];
   message.request.lookups.push_back(lookup);
-  if (message.results.empty()) tasks_.spawn_task(send_message(node));
+  if (message.results.empty()) tasks_.spawn_task(send_message(node, lookup.shard));
   return message.results.emplace_back(environment_.runtime);
 }
 
-Task<> KeyFinder::send_message(NodeId node) {
+Task<> KeyFinder::send_message(NodeId node, ShardId shard) {
   co_await sleep_for(environment_.runtime, kFlushDelay);
-  const Message message = std::move(queued_messages_.extract(node).mapped());
+  const Message message = std::move(queued_messages_.extract({node, shard}).mapped());
   auto reply = co_await call_node(environment_.network, node, message.request);
   if (reply && reply->size() != message.results.size()) {
     reply = make_error(ErrorCode::kCorrupt, "node {} answered {} of {} lookups", node, reply->size(),

@@ -1,4 +1,5 @@
-// Asks shards which pieces they stored under an earlier routing. Lookups for one node share a message.
+// Asks shards which pieces they stored under an earlier routing. Lookups for one replica share a message;
+// those for other shards of its node do not, because the reply waits for the slowest shard.
 // The keys before a fence are final, so a shard with few of them sends a filter once, which saves most lookups.
 // For the event loop thread.
 #pragma once
@@ -44,11 +45,11 @@ class KeyFinder {
   Task<> read_filter(NodeId node, ReadKeyFilterRequest request);
   void replace_filter(ShardKeys& keys, KeyFilter filter);
   Future<KeyLookupResult> queue_lookup(NodeId node, const KeyLookup& lookup);
-  Task<> send_message(NodeId node);
+  Task<> send_message(NodeId node, ShardId shard);
   Task<Status> store_position(KeyLookup lookup, TimePoint deadline, std::optional<Position>& position);
 
   NodeEnvironment environment_;
-  std::map<NodeId, Message> queued_messages_;
+  std::map<std::pair<NodeId, ShardId>, Message> queued_messages_;
   // Indexed by ShardId.
   std::vector<ShardKeys> shards_;
   Epoch epoch_;

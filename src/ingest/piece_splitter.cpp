@@ -99,4 +99,21 @@ std::vector<DecodedPiece> split_pieces(std::span<const DecodedPiece> pieces, con
   return new_pieces;
 }
 
+std::vector<FormerGroup> filter_former_groups(std::span<const DecodedPiece> pieces, const ShardRouter& router,
+                                              std::span<const FormerGroup> groups) {
+  std::vector<FormerGroup> held_groups;
+  columnar::BatchReader reader;
+  for (const DecodedPiece& piece : pieces) {
+    reader.open_batch(piece.rows.get_view());
+    for (const std::string_view service : reader.get_services()) {
+      if (held_groups.size() == groups.size()) return held_groups;
+      if (is_alias_key(service)) continue;
+      for (const FormerGroup& former : router.list_former_groups_of_service(compute_checksum(service))) {
+        if (std::ranges::count(groups, former) > std::ranges::count(held_groups, former)) held_groups.push_back(former);
+      }
+    }
+  }
+  return held_groups;
+}
+
 }  // namespace wintrail

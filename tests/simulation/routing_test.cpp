@@ -125,6 +125,48 @@ TEST_F(Routing, ShardsAreAddedWhileAMachineIsDown) {
   EXPECT_EQ(ShardRouter(cluster->get_newest_map()).get_shard_count(), 6);
 }
 
+// After a change from two shards to three, node C is the only replica of shard 0, and the writer of shard 1.
+class RoutingBesideDownShard : public Routing {
+ protected:
+  void SetUp() override {
+    start_with_two_shards();
+    old_router.emplace(cluster->get_newest_map());
+    ASSERT_TRUE(add_shards(3));
+    cluster->run_for(5s);
+    cluster->kill_node(kNodeA);
+    cluster->kill_node(kNodeB);
+    cluster->run_for(3s);
+  }
+
+  std::vector<TestPiece> make_batch(uint32_t old_shard, uint32_t new_shard) {
+    const ShardRouter router(cluster->get_newest_map());
+    for (int index = 0;; ++index) {
+      const std::string service = fmt::format("service-{}", index);
+      if (old_router->select_group(service) == old_shard && router.select_group(service) == new_shard)
+        return client->make_batch({service});
+    }
+  }
+
+  std::optional<ShardRouter> old_router;
+};
+
+TEST_F(RoutingBesideDownShard, RefusesOnlyTheServicesThatItHasHeld) {
+  EXPECT_TRUE(insert_batch(kNodeD, make_batch(1, 1)));
+  EXPECT_FALSE(insert_batch(kNodeD, make_batch(0, 1)));
+}
+
+TEST_F(RoutingBesideDownShard, DelaysNoLookupOfAnotherShardOnItsNode) {
+  std::optional<Result<BatchReceipt>> blocked_receipt;
+  TaskScope calls;
+  for (int index = 0; index < 20; ++index) {
+    calls.spawn_task(store_receipt(client->insert_batch(kNodeD, make_batch(0, 0)), blocked_receipt));
+    cluster->run_for(3ms);
+  }
+  const TimePoint start_time = cluster->get_time();
+  EXPECT_TRUE(insert_batch(kNodeD, make_batch(1, 2)));
+  EXPECT_LT(cluster->get_time() - start_time, 1200ms);
+}
+
 TEST_F(Routing, ChangeThatEveryMapHasLostReturnsFromTheLogOfShardZero) {
   start_with_two_shards();
   const StoreImage old_store = cluster->get_store().get_image();
