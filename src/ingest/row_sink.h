@@ -11,12 +11,11 @@
 #include "ingest/insert_request.h"
 #include "ingest/retry_evidence.h"
 #include "part/row_batch.h"
+#include "part/service_key.h"
 
 namespace wintrail {
 
 inline constexpr std::string_view kUnknownService = "unknown_service";
-// A longer name stays a field, because services are the key of each part's index.
-inline constexpr size_t kMaxServiceBytes = 1024;
 
 // The service of one row in this many encoded bytes is sampled.
 inline constexpr int64_t kTrafficSampleBytes = 32 << 10;

@@ -71,6 +71,9 @@ struct Granule {
   const GranuleLocation* location = nullptr;
   uint32_t segment_index = 0;  // Into list_time_segments. It never decreases from one granule to the next.
   RowTraits traits;
+  // Whether a row's service label differs from its service: unknown until a query has read those labels. Atomic.
+  enum class AliasState : uint8_t { kUnknown, kAbsent, kPresent };
+  mutable AliasState alias_state = AliasState::kUnknown;
 };
 
 // The memory of a GranuleReader that has read all of `granule` and no other.

@@ -1,6 +1,8 @@
 // A row is stored under one service, but its `service` or `service_name` label may name another: its alias. A query for
 // the alias asks only the alias's shards, so a batch with such rows also stores an alias row in the shards of both.
 //
+// A label of over kMaxServiceBytes gets no alias row, so a query for it asks every shard.
+//
 // An alias row has only a key. The key belongs to a tenant that no client can name, so no scan returns it. Its
 // timestamp is the smallest one, so a part's time range tells whether it has any.
 #pragma once

@@ -13,6 +13,9 @@ namespace wintrail {
 // It cannot occur in UTF-8, so no service name can pass for another tenant's key.
 inline constexpr char kTenantSeparator = '\xff';
 
+// A longer name stays a field, because services are the key of each part's index.
+inline constexpr size_t kMaxServiceBytes = 1024;
+
 // What precedes the service in each key of `tenant`.
 inline std::string make_tenant_prefix(std::string_view tenant) {
   if (tenant.empty()) return {};

@@ -97,6 +97,8 @@ struct LabelSelection {
   bool uses_service_alias = false;
   // kStream also takes the fields of rows with stream labels, which are Loki's structured metadata.
   bool includes_metadata = false;
+  // For kAllExcept: the gateway will exclude these. A label that only their aliases name gets kAliasMark.
+  std::vector<std::string> later_excluded_names;
 };
 
 // What a bucket keeps of its lines. All but kCount are for the samples of a query with an unwrap stage.

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "query/distribution.h"
+#include "query/encoded_counts.h"
 
 namespace wintrail {
 namespace {
@@ -22,6 +23,60 @@ int64_t read_timestamp(columnar::ByteReader& input) {
   return static_cast<int64_t>(columnar::decode_zigzag(input.read_varint()));
 }
 
+void append_row_order(std::string& output, const SampleKey& key) {
+  for (const uint64_t number : {key.block, uint64_t{key.granule}, uint64_t{key.row}})
+    encoding::append_varint(output, number);
+}
+
+void read_row_order(columnar::ByteReader& input, SampleKey& key) {
+  key.block = input.read_varint();
+  key.granule = input.read_varint();
+  key.row = input.read_varint();
+}
+
+// Without `has_row_order`, samples with one timestamp keep their order.
+std::vector<TimedValue> read_sorted_samples(std::span<const BucketEntry> entries, bool has_row_order,
+                                            MemoryCharge& charge, const CancellationFlag& is_cancelled) {
+  // Each varint has one byte without the high bit.
+  size_t varint_count = 0;
+  for (const BucketEntry& entry : entries) {
+    varint_count += std::ranges::count_if(entry.get_payload(), [](uint8_t byte) { return byte < 0x80; });
+  }
+  const size_t sample_count = varint_count / (has_row_order ? 5 : 2);
+  charge.add_bytes(sample_count * sizeof(TimedValue));
+  std::vector<TimedValue> samples;
+  samples.reserve(sample_count);
+  for (const BucketEntry& entry : entries) {
+    columnar::ByteReader input(entry.get_payload());
+    do {
+      SampleKey key{read_timestamp(input), samples.size()};
+      if (has_row_order) read_row_order(input, key);
+      samples.push_back({key, read_double(input)});
+    } while (!input.empty());
+  }
+  std::ranges::sort(samples, {}, [&](const TimedValue& sample) -> const SampleKey& {
+    check_cancellation(is_cancelled);
+    return sample.key;
+  });
+  return samples;
+}
+
+std::string make_reply_payload(const BucketEntry& entry, Accumulation accumulation, QueryMemory& memory,
+                               const CancellationFlag& is_cancelled) {
+  if (accumulation != Accumulation::kSequence) {
+    SampleSummary summary = decode_summary(accumulation, entry.get_payload());
+    summary.key = {summary.key.timestamp_ns};
+    return encode_summary(accumulation, summary);
+  }
+  std::string payload;
+  MemoryCharge charge(memory);
+  for (const auto& [key, value] : read_sorted_samples({&entry, 1}, /*has_row_order=*/true, charge, is_cancelled)) {
+    encoding::append_value(payload, key.timestamp_ns);
+    append_double(payload, value);
+  }
+  return payload;
+}
+
 Distribution sum_distributions(std::span<const BucketEntry> entries, const CancellationFlag& is_cancelled) {
   if (entries.size() == 1) return decode_distribution(entries[0].get_payload(), is_cancelled);
   const size_t middle = entries.size() / 2;
@@ -34,8 +89,8 @@ Distribution sum_distributions(std::span<const BucketEntry> entries, const Cance
 void SampleSummary::merge(Accumulation accumulation, const SampleSummary& other) {
   if (other.count == 0) return;
   const uint64_t total_count = count + other.count;
-  if (count == 0 || (accumulation == Accumulation::kFirst && other.timestamp_ns < timestamp_ns) ||
-      (accumulation == Accumulation::kLast && other.timestamp_ns >= timestamp_ns)) {
+  if (count == 0 || (accumulation == Accumulation::kFirst && other.key < key) ||
+      (accumulation == Accumulation::kLast && other.key >= key)) {
     *this = other;
   } else if (accumulation == Accumulation::kSum) {
     value += other.value;
@@ -53,18 +108,18 @@ void SampleSummary::merge(Accumulation accumulation, const SampleSummary& other)
   count = total_count;
 }
 
-void SampleSummary::add_value(Accumulation accumulation, double sample, int64_t sample_timestamp_ns) {
+void SampleSummary::add_value(Accumulation accumulation, double sample, SampleKey sample_key) {
   // The deviation of an infinite value from itself is NaN.
-  merge(accumulation, {1, sample, std::isfinite(sample) ? 0 : NAN, sample_timestamp_ns});
+  merge(accumulation, {1, sample, std::isfinite(sample) ? 0 : NAN, sample_key});
 }
 
 void SampleSummary::add_values(Accumulation accumulation, std::span<const double> values,
-                               std::span<const int64_t> timestamps) {
+                               std::span<const SampleKey> keys) {
   if (accumulation == Accumulation::kSum) {
     return merge(accumulation, {values.size(), std::accumulate(values.begin(), values.end(), 0.0)});
   }
   for (size_t index = 0; index < values.size(); ++index) {
-    add_value(accumulation, values[index], needs_timestamps(accumulation) ? timestamps[index] : 0);
+    add_value(accumulation, values[index], needs_timestamps(accumulation) ? keys[index] : SampleKey());
   }
 }
 
@@ -73,30 +128,53 @@ std::string encode_summary(Accumulation accumulation, const SampleSummary& summa
   encoding::append_varint(payload, summary.count);
   append_double(payload, summary.value);
   if (accumulation == Accumulation::kVariance) append_double(payload, summary.squared_deviations);
-  if (needs_timestamps(accumulation)) encoding::append_value(payload, summary.timestamp_ns);
+  if (needs_timestamps(accumulation)) encoding::append_value(payload, summary.key.timestamp_ns);
+  if (summary.key.block != 0) append_row_order(payload, summary.key);
   return payload;
 }
 
 SampleSummary decode_summary(Accumulation accumulation, std::string_view payload) {
   columnar::ByteReader input(payload);
-  return {input.read_varint(), read_double(input), accumulation == Accumulation::kVariance ? read_double(input) : 0,
-          needs_timestamps(accumulation) ? read_timestamp(input) : 0};
+  SampleSummary summary{input.read_varint(), read_double(input)};
+  if (accumulation == Accumulation::kVariance) summary.squared_deviations = read_double(input);
+  if (needs_timestamps(accumulation)) summary.key.timestamp_ns = read_timestamp(input);
+  if (!input.empty()) read_row_order(input, summary.key);
+  return summary;
 }
 
-std::string encode_sequence(std::span<const double> values, std::span<const int64_t> timestamps) {
+std::string encode_sequence(std::span<const double> values, std::span<const SampleKey> keys) {
   std::string payload;
   for (size_t index = 0; index < values.size(); ++index) {
-    encoding::append_value(payload, timestamps[index]);
+    encoding::append_value(payload, keys[index].timestamp_ns);
+    append_row_order(payload, keys[index]);
     append_double(payload, values[index]);
   }
   return payload;
 }
 
-void read_sequence(std::string_view payload, std::vector<TimedValue>& samples) {
-  columnar::ByteReader input(payload);
-  do {
-    samples.push_back({read_timestamp(input), read_double(input)});
-  } while (!input.empty());
+std::vector<TimedValue> read_reply_sequence(std::span<const BucketEntry> entries, MemoryCharge& charge,
+                                            const CancellationFlag& is_cancelled) {
+  return read_sorted_samples(entries, /*has_row_order=*/false, charge, is_cancelled);
+}
+
+std::string resolve_tied_samples(std::string counts, Accumulation accumulation, QueryMemory& memory,
+                                 const CancellationFlag& is_cancelled) {
+  if (!needs_timestamps(accumulation)) return counts;
+  std::string resolved;
+  std::vector<BucketEntry> entries;
+  BucketLog resolved_log;
+  visit_encoded_series(counts, [&](std::string_view key, std::string_view log) {
+    check_cancellation(is_cancelled);
+    entries.clear();
+    resolved_log.clear();
+    read_log_entries(log, accumulation, entries);
+    for (const BucketEntry& entry : entries) {
+      const std::string payload = make_reply_payload(entry, accumulation, memory, is_cancelled);
+      resolved_log.append_entry({entry.bucket, payload.size(), payload.data()});
+    }
+    append_encoded_series(resolved, key, resolved_log.get_bytes());
+  });
+  return resolved;
 }
 
 std::string merge_payloads(Accumulation accumulation, std::span<const BucketEntry> entries,

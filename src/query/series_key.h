@@ -12,6 +12,9 @@ namespace wintrail {
 // Starts the key of the lines whose error fails a query. The error's description follows.
 inline constexpr char kErrorKeyPrefix = '\xfe';
 
+// Follows the name of a label that its alias names too. In the Loki dialect, only the shard knows that.
+inline constexpr char kAliasMark = '\x01';
+
 inline void append_possibly_empty_label(std::string& key, std::string_view name, std::string_view value) {
   key.append(name).push_back('=');
   key.append(value).push_back('\xff');

@@ -48,15 +48,15 @@ void SeriesTable::finish_new_series(SeriesId first) {
 }
 
 void SeriesTable::add_values(SeriesId series, uint64_t bucket, std::span<const double> values,
-                             std::span<const int64_t> timestamps) {
+                             std::span<const SampleKey> keys) {
   if (values.empty()) return;
   if (accumulation_ == Accumulation::kSequence) {
-    const std::string payload = encode_sequence(values, timestamps);
+    const std::string payload = encode_sequence(values, keys);
     return append_entry(series, {bucket, payload.size(), payload.data()});
   }
   open_bucket(series, bucket);
   if (accumulation_ != Accumulation::kDistribution) {
-    return contents_.open_summaries[series].add_values(accumulation_, values, timestamps);
+    return contents_.open_summaries[series].add_values(accumulation_, values, keys);
   }
   std::vector<double>& batch = contents_.open_values[series];
   const size_t old_capacity = batch.capacity();
@@ -135,10 +135,7 @@ void SeriesTable::add_log(SeriesId series, std::string_view log, uint64_t first_
 }
 
 void SeriesTable::add_table(SeriesTable& other) {
-  // The order of two tables decides between samples with one timestamp.
-  if (get_series_count() < (needs_timestamps(accumulation_) ? 1 : other.get_series_count())) {
-    std::swap(contents_, other.contents_);
-  }
+  if (get_series_count() < other.get_series_count()) std::swap(contents_, other.contents_);
   std::array<SeriesId, kMaxBatchSize> batch;
   for (SeriesId other_series = 0; other_series < other.get_series_count(); ++other_series) {
     check_cancellation(is_cancelled_);

@@ -36,9 +36,8 @@ class SeriesTable {
     contents_.series[series].open_count += count.count;
   }
   void add_count(std::string_view key, BucketCount count) { add_count(find_series(key), count); }
-  // For the other accumulations. `timestamps` is read only if needs_timestamps(accumulation).
-  void add_values(SeriesId series, uint64_t bucket, std::span<const double> values,
-                  std::span<const int64_t> timestamps);
+  // For the other accumulations. `keys` is read only if needs_timestamps(accumulation).
+  void add_values(SeriesId series, uint64_t bucket, std::span<const double> values, std::span<const SampleKey> keys);
 
   // Empties `other`, which must have the same memory and accumulation.
   void add_table(SeriesTable& other);

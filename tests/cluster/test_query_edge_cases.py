@@ -46,34 +46,27 @@ def query_context(cluster, query):
     return cluster.run_text_command("query", query, "-C", "1", "--output", "raw", check=False)
 
 
-@known_bug("approx_count_distinct without by returns one series for each line")
 def test_ungrouped_distinct_count_has_one_series(cluster):
     insert_events(cluster, "distinct", [{"user": index % 3, "request": index} for index in range(12)])
     assert query_values(cluster, 'count_over_time({service_name="distinct"} [1m])') == [12]
-    with expect_known_bug():
-        assert query_values(cluster, 'approx_count_distinct(user, {service_name="distinct"} [1m])') == [3]
+    assert query_values(cluster, 'approx_count_distinct(user, {service_name="distinct"} [1m])') == [3]
 
 
-@known_bug("last_over_time misorders tied lines if only some need the parser stage")
 def test_last_over_time_keeps_input_order(cluster):
     push_stream(cluster, "gauge", [(0, "size=1 path=/a"), (0, "size=2 path=/a"), (0, "size=3 path=/a?b=c")])
     [value] = query_values(cluster, 'last_over_time({app="gauge"} | logfmt | unwrap size [1m]) by (app)')
-    with expect_known_bug():
-        assert value == 3
+    assert value == 3
 
 
-@known_bug("rate_counter sorts tied samples by value, which adds a reset")
 def test_rate_counter_keeps_order_of_tied_samples(cluster):
     rates = {}
     for app, delay_ns in (("tied", 0), ("untied", 1)):
         push_stream(cluster, app, [(SECOND_NS, "n=500"), (2 * SECOND_NS, "n=505"), (2 * SECOND_NS + delay_ns, "n=0"),
                                    (3 * SECOND_NS, "n=5")])
         [rates[app]] = query_values(cluster, f'rate_counter({{app="{app}"}} | logfmt | unwrap n [3s])', 3)
-    with expect_known_bug():
-        assert rates["tied"] == pytest.approx(rates["untied"])
+    assert rates["tied"] == pytest.approx(rates["untied"])
 
 
-@known_bug("rate_counter depends on samples before its window")
 def test_rate_counter_ignores_samples_before_window(cluster):
     readings = [1, 2**64 - 1, *range(2, 25), *range(6)]
     push_stream(cluster, "window", [(index * SECOND_NS, f"n={value}") for index, value in enumerate(readings)])
@@ -81,20 +74,16 @@ def test_rate_counter_ignores_samples_before_window(cluster):
     [expected] = query_values(cluster, query, 30)
     [series] = get_json(cluster, "/loki/api/v1/query_range", query=query, start=START_NS + 10 * SECOND_NS,
                         end=START_NS + 30 * SECOND_NS, step=10)["data"]["result"]
-    with expect_known_bug():
-        assert float(series["values"][-1][1]) == pytest.approx(expected)
+    assert float(series["values"][-1][1]) == pytest.approx(expected)
 
 
-@known_bug("under /loki, shards and the gateway evaluate without (service) differently")
 def test_without_service_is_equal_at_shard_and_gateway(cluster):
     for service in ("group-a", "group-b"):
         insert_events(cluster, service, [{}])
     counts = 'count_over_time({service_name=~"group-.*"} [1m])'
     shard_values = query_values(cluster, f"sum without (service) ({counts})")
     gateway_values = query_values(cluster, f"sum without (service) (1 * {counts})")
-    assert sum(shard_values) == sum(gateway_values) == 2
-    with expect_known_bug():
-        assert shard_values == gateway_values
+    assert shard_values == gateway_values == [2]
 
 
 @known_bug("Loki's labels endpoint lists built-in labels that no line has")
@@ -108,15 +97,13 @@ def test_listed_labels_have_values(cluster):
         assert [name for name in values if not values[name]] == []
 
 
-@known_bug("fromJson rejects a large integer or a lone surrogate")
 @pytest.mark.parametrize("service, value", [("integer", str(2**64)), ("surrogate", r'"\ud800"')])
 def test_from_json_accepts_valid_json(cluster, service, value):
     insert_events(cluster, service, [{"message": f'{{"value":{text},"name":"a"}}'} for text in ("1", value)])
     query = f'{{service="{service}"}}' + " | line_format `{{ (fromJson __line__).name }}`"
     ordinary, irregular = get_json(cluster, "/api/v1/query", query=query, direction="forward")["lines"]
     assert ordinary["message"] == "a"
-    with expect_known_bug():
-        assert irregular.get("message") == "a"
+    assert irregular.get("message") == "a"
 
 
 @pytest.mark.parametrize("service, value", [("equal", "equal"), ("empty", "")])

@@ -41,11 +41,12 @@ void run_metric_query(std::string_view query, std::string_view reply, logql::Dia
       if (scan.accumulation == Accumulation::kCount) {
         table.add_count(key, {bucket, 2});
       } else {
-        table.add_values(table.find_series(key), bucket, std::array{1.5, -2.0 * bucket}, std::array<int64_t, 2>{0, 0});
+        table.add_values(table.find_series(key), bucket, std::array{1.5, -2.0 * bucket}, std::array<SampleKey, 2>{});
       }
     }
     CountMerger& merger = results.emplace_back(scan, memory, kNeverCancelled);
-    merger.add_result(encode_count_result(scan, SharedBytes(table.encode_counts()), /*is_truncated=*/false));
+    const SharedBytes counts(resolve_tied_samples(table.encode_counts(), scan.accumulation, memory, kNeverCancelled));
+    merger.add_result(encode_count_result(scan, counts, /*is_truncated=*/false));
     merger.add_result(encode_count_result(scan, SharedBytes(std::string(reply)), /*is_truncated=*/false));
     merger.add_result(merger.encode_result());
   }

@@ -51,6 +51,8 @@ Task<Result<MetricResult>> QueryGateway::run_metric_query(MetricRequest request,
   ScatterGather shards(context_, client_, get_map_, std::move(options));
   Result<ShardReplies> replies = co_await shards.scatter_request({.count_scans = (*plan)->scans});
   if (!replies) co_return replies.get_error();
+  // Samples with one timestamp have the order of their replies.
+  std::ranges::sort(*replies, {}, &ShardReplies::value_type::first);
   // One count can reach every window.
   const size_t work_bytes = 4 * count_result_bytes(*replies) * (*plan)->point_count;
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);

@@ -37,6 +37,7 @@ struct LabelFilter {
   std::vector<LabelFilter> operands;  // For kAnd and kOr.
   Dialect dialect = Dialect::kNative;
   bool is_in_selector = false;
+  bool dot_matches_newline = true;
 };
 
 // Matches a line that matches any of `alternatives` or `address_ranges`, or none of them if negated.
@@ -127,6 +128,10 @@ struct LogQuery {
 struct Grouping {
   bool is_without = false;
   std::vector<std::string> names;
+  // For `without`: its operand has the labels of an ungrouped range aggregation and `names`, instead of all fields.
+  bool omits_fields = false;
+  // For `by`: shards have resolved each name, so a series without one does not have it under an alias either.
+  bool has_resolved_names = false;
 };
 
 enum class Operation : uint8_t {

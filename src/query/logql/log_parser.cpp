@@ -1,5 +1,7 @@
 #include "query/logql/log_parser.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 
 #include "common/result.h"
@@ -18,6 +20,16 @@ constexpr std::pair<std::string_view, Comparison> kComparisons[] = {
 bool is_regex(Comparison comparison) { return comparison == Comparison::kRegex || comparison == Comparison::kNotRegex; }
 
 bool applies_to_text(Comparison comparison) { return comparison <= Comparison::kNotRegex; }
+
+// True for `.+`, and for alternatives of plain text with `.*` at their ends, which Loki matches without an engine.
+bool is_text_search(const std::string& expression) {
+  static const RE2 kTextSearch = [] {
+    const std::string character = R"((?:[^\\.*+?()|[\]{}^$]|\\\W))";
+    const std::string alternative = fmt::format(R"((?:\.\*)?(?:{0}|\((?:{0}|\|)*\))*(?:\.\*)?)", character);
+    return RE2(fmt::format(R"(\.\+|(?:\(\?i\))?{0}(?:\|{0})*)", alternative));
+  }();
+  return RE2::FullMatch(expression, kTextSearch);
+}
 
 LabelFilter combine_filters(LabelFilter::Kind kind, std::vector<LabelFilter> operands) {
   if (operands.size() == 1) return std::move(operands[0]);
@@ -219,6 +231,7 @@ LabelFilter LogParser::parse_label_predicate() {
     filter.text = *std::move(range);
   } else {
     filter.text = parse_string();
+    filter.dot_matches_newline = dialect_ == Dialect::kNative || is_text_search(filter.text);
   }
   return filter;
 }

@@ -198,7 +198,7 @@ class QueryParser {
     lexer_.expect_token(")");
     line_count.log_query =
         parse_log_query(fmt::format("{} | `{}` != ``", line_count.log_query.text, name), line_count.log_query.dialect);
-    Grouping groups = accept_grouping("by", "without").value_or(Grouping{.is_without = true});
+    Grouping groups = accept_grouping("by", "without").value_or(Grouping{.is_without = true, .omits_fields = true});
     Grouping values = groups;
     (groups.is_without ? groups : values).names.push_back(name);
     MetricExpression sum{

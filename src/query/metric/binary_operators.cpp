@@ -7,6 +7,7 @@
 
 #include "query/memory_charge.h"
 #include "query/metric/key_operations.h"
+#include "query/series_key.h"
 
 namespace wintrail {
 namespace {
@@ -124,12 +125,18 @@ class VectorMatcher {
  private:
   const std::string& make_signature(std::string_view key) {
     project_key(key, grouping_, context_.dialect, signature_);
+    remove_alias_marks(signature_);
     return signature_;
   }
 
   std::string make_result_key(std::string_view key, const Series& partner) const {
-    if (!expression_.matching) return signature_;
     std::string result(key);
+    if (!expression_.matching) {
+      // Unlike the signature, it keeps the alias marks, which only one operand may have.
+      const bool is_marked = key.find(kAliasMark) != std::string_view::npos;
+      project_key(is_marked ? key : partner.key, grouping_, context_.dialect, result);
+      return result;
+    }
     for (const std::string& name : expression_.matching->included_names) {
       result = set_key_label(result, name, get_key_label(partner.key, name, context_.dialect));
     }

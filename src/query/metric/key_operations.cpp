@@ -10,28 +10,39 @@
 namespace wintrail {
 namespace {
 
-bool is_same_label(std::string_view left, std::string_view right, logql::Dialect dialect) {
-  return left == right ||
-         (dialect == logql::Dialect::kNative && resolve_label_alias(left) == resolve_label_alias(right));
+std::string_view remove_alias_mark(std::string_view name) {
+  return name.substr(0, name.size() - (name.ends_with(kAliasMark) ? 1 : 0));
+}
+
+// True if `name` is an alias of the label `label_name` of a key.
+bool is_alias(std::string_view label_name, std::string_view name, bool has_aliases) {
+  return (has_aliases || label_name.ends_with(kAliasMark)) &&
+         resolve_label_alias(remove_alias_mark(label_name)) == resolve_label_alias(name);
+}
+
+std::string_view find_label_value(std::string_view key, std::string_view name, bool has_aliases) {
+  std::string_view found_value;
+  const bool is_service = get_label_source(name) == LabelSource::kService;
+  visit_key_labels(key, [&](std::string_view label_name, std::string_view value) {
+    if (remove_alias_mark(label_name) == name ||
+        (is_service && found_value.empty() && is_alias(label_name, name, has_aliases))) {
+      found_value = value;
+    }
+  });
+  return found_value;
 }
 
 }  // namespace
 
 std::string_view get_key_label(std::string_view key, std::string_view name, logql::Dialect dialect) {
-  std::string_view found_value;
-  const bool is_service = get_label_source(name) == LabelSource::kService;
-  visit_key_labels(key, [&](std::string_view label_name, std::string_view value) {
-    if (label_name == name || (is_service && found_value.empty() && is_same_label(label_name, name, dialect)))
-      found_value = value;
-  });
-  return found_value;
+  return find_label_value(key, name, dialect == logql::Dialect::kNative);
 }
 
 std::string set_key_label(std::string_view key, std::string_view name, std::string_view value) {
   std::string result;
   visit_key_labels(key, [&](std::string_view label_name, std::string_view label_value) {
     if (label_name > name) append_key_label(result, name, std::exchange(value, {}));
-    if (label_name != name) append_key_label(result, label_name, label_value);
+    if (remove_alias_mark(label_name) != name) append_key_label(result, label_name, label_value);
   });
   append_key_label(result, name, value);
   return result;
@@ -39,13 +50,25 @@ std::string set_key_label(std::string_view key, std::string_view name, std::stri
 
 void project_key(std::string_view key, const logql::Grouping& grouping, logql::Dialect dialect, std::string& output) {
   output.clear();
+  const bool has_aliases = dialect == logql::Dialect::kNative;
   if (!grouping.is_without) {
-    for (const std::string& name : grouping.names) append_key_label(output, name, get_key_label(key, name, dialect));
+    for (const std::string& name : grouping.names)
+      append_key_label(output, name, find_label_value(key, name, has_aliases && !grouping.has_resolved_names));
     return;
   }
   visit_key_labels(key, [&](std::string_view name, std::string_view value) {
-    const auto is_excluded_by = [&](const std::string& listed) { return is_same_label(listed, name, dialect); };
+    const auto is_excluded_by = [&](const std::string& listed) {
+      return is_label_named(name, listed) || is_alias(name, listed, has_aliases);
+    };
     if (std::ranges::none_of(grouping.names, is_excluded_by)) append_key_label(output, name, value);
+  });
+}
+
+void remove_alias_marks(std::string& key) {
+  if (key.find(kAliasMark) == std::string::npos) return;
+  const std::string marked_key = std::exchange(key, {});
+  visit_key_labels(marked_key, [&](std::string_view name, std::string_view value) {
+    append_possibly_empty_label(key, remove_alias_mark(name), value);
   });
 }
 

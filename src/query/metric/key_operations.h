@@ -17,6 +17,8 @@ std::string set_key_label(std::string_view key, std::string_view name, std::stri
 // Replaces `output` with the labels of `key` that `grouping` selects.
 void project_key(std::string_view key, const logql::Grouping& grouping, logql::Dialect dialect, std::string& output);
 
+void remove_alias_marks(std::string& key);
+
 // Returns {name="value", ...}.
 std::string describe_key(std::string_view key);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/metric/binary_operators.h"
+#include "query/metric/key_operations.h"
 #include "query/metric/vector_aggregations.h"
 #include "query/metric/window_aggregator.h"
 #include "query/pipeline/predicates.h"
@@ -55,6 +56,7 @@ class Evaluator {
     const MetricExpression& expression = plan_.expression;
     std::vector<Series> series =
         collect_series([&](SeriesSink sink) { evaluate_expression(expression, 0, sink); }, max_series_count);
+    for (Series& member : series) remove_alias_marks(member.key);
     if (plan_.point_count == 1 && is_extreme_selection(expression.operation)) {
       sort_by_value(series, expression.operation);
     } else if (plan_.point_count > 1 || !contains_sort(expression)) {

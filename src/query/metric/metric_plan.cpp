@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "query/logql/parser.h"
+#include "query/pipeline/label_names.h"
 #include "query/pipeline/stages.h"
+#include "query/pipeline/version_1_rules.h"
 
 namespace wintrail {
 namespace {
@@ -17,6 +19,7 @@ constexpr size_t kMaxRangeAggregationCount = 16;
 // True if shards can do the work of the vector aggregation `expression` as they accumulate its operand.
 bool is_pushed_down(const MetricExpression& expression) {
   if (expression.operands.size() != 1 || expression.operands[0].grouping) return false;
+  if (expression.grouping && expression.grouping->omits_fields) return false;
   const MetricExpression& operand = expression.operands[0];
   if (expression.operation == Operation::kSum) {
     return (operand.operation >= Operation::kCountOverTime && operand.operation <= Operation::kRate) ||
@@ -31,8 +34,23 @@ bool is_pushed_down(const MetricExpression& expression) {
           std::ranges::count(expression.grouping->names, operand.log_query.find_unwrap_stage()->name) == 0);
 }
 
+bool is_vector_aggregation(const MetricExpression& expression) {
+  return expression.operation >= Operation::kSum && expression.operation <= Operation::kCount;
+}
+
+// True if the names of an enclosing `by` reach the shards, and these return each under its own spelling.
+bool are_names_resolved_by_shards(const MetricExpression& expression) {
+  if (expression.is_range_aggregation()) return !expression.grouping && !supports_version_1_rules(expression.log_query);
+  if (is_vector_aggregation(expression) ||
+      (expression.grouping && !expression.is_binary() && expression.grouping->is_without))
+    return false;
+  return std::ranges::all_of(expression.operands, are_names_resolved_by_shards);
+}
+
 void push_down_groupings(MetricExpression& expression) {
   std::ranges::for_each(expression.operands, push_down_groupings);
+  if (is_vector_aggregation(expression) && expression.grouping)
+    expression.grouping->has_resolved_names = are_names_resolved_by_shards(expression.operands[0]);
   if (!is_pushed_down(expression)) return;
   MetricExpression operand = std::move(expression.operands[0]);
   operand.grouping = expression.grouping.value_or(logql::Grouping{});
@@ -42,11 +60,15 @@ void push_down_groupings(MetricExpression& expression) {
 // Returns the labels that the operands of `expression` must carry, if its result must carry `required`.
 LabelSelection find_operand_labels(const MetricExpression& expression, size_t operand_index, LabelSelection required) {
   const logql::Grouping grouping = expression.grouping.value_or(logql::Grouping{});
-  if (grouping.is_without && !expression.is_binary()) return {Mode::kAllExcept};
-  if (expression.operation >= Operation::kSum && expression.operation <= Operation::kCount)
-    return {Mode::kStream, grouping.names};
+  if (grouping.is_without && !expression.is_binary() && !grouping.omits_fields) {
+    LabelSelection all_labels{.mode = Mode::kAllExcept, .later_excluded_names = required.later_excluded_names};
+    std::ranges::copy_if(grouping.names, std::back_inserter(all_labels.later_excluded_names), has_label_alias);
+    return all_labels;
+  }
+  if (is_vector_aggregation(expression) && !grouping.omits_fields) return {Mode::kStream, grouping.names};
   if (required.mode != Mode::kStream) return required;
-  if (!grouping.is_without) std::ranges::copy(grouping.names, std::back_inserter(required.names));
+  if (!grouping.is_without || grouping.omits_fields)
+    std::ranges::copy(grouping.names, std::back_inserter(required.names));
   if (expression.matching && expression.matching->many_operand_index != operand_index) {
     std::ranges::copy(expression.matching->included_names, std::back_inserter(required.names));
   }
@@ -79,8 +101,11 @@ Accumulation select_accumulation(const MetricExpression& aggregation) {
 
 LabelSelection select_labels(const MetricExpression& aggregation, LabelSelection labels, const MetricRequest& request) {
   if (aggregation.operation == Operation::kAbsentOverTime) labels = {Mode::kNamed};
-  if (const auto& grouping = aggregation.grouping)
-    labels = {grouping->is_without ? Mode::kAllExcept : Mode::kNamed, grouping->names};
+  if (const auto& grouping = aggregation.grouping) {
+    labels.mode = grouping->is_without ? Mode::kAllExcept : Mode::kNamed;
+    labels.names = grouping->names;
+  }
+  if (labels.mode != Mode::kAllExcept || request.dialect != logql::Dialect::kLoki) labels.later_excluded_names.clear();
   for (const logql::Stage& stage : aggregation.log_query.stages) {
     const auto* projection = std::get_if<logql::ProjectionStage>(&stage);
     if (labels.mode != Mode::kStream || projection == nullptr || !projection->is_keep) continue;

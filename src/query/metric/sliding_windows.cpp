@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "query/sort_key.h"
-
 namespace wintrail {
 namespace {
 
@@ -13,63 +11,46 @@ constexpr double kMaxExtrapolatedIntervals = 1.1;
 
 }  // namespace
 
-SampleSummary SummaryWindow::get_summary(CellRange window) {
-  if (window.first >= tail_cells_.first) {
-    head_suffixes_.clear();
-    for (size_t index = window.end; index-- > window.first;) {
-      SampleSummary suffix = decode_summary(accumulation_, cells_[index].get_payload());
-      if (!head_suffixes_.empty()) suffix.merge(accumulation_, head_suffixes_.back());
-      head_suffixes_.push_back(suffix);
-    }
-    tail_cells_ = {window.end, window.end};
-    tail_ = {};
-  }
-  for (; tail_cells_.end < window.end; ++tail_cells_.end) {
-    tail_.merge(accumulation_, decode_summary(accumulation_, cells_[tail_cells_.end].get_payload()));
-  }
-  SampleSummary summary = head_suffixes_[tail_cells_.first - 1 - window.first];
-  summary.merge(accumulation_, tail_);
-  return summary;
-}
-
-CounterWindow::CounterWindow(std::span<const BucketEntry> cells, const EvaluationContext& context) {
-  Reading reading;
-  std::vector<TimedValue> samples;
-  for (size_t first = 0, end = 0; first < cells.size(); first = end, samples.clear()) {
-    for (; end < cells.size() && cells[end].bucket == cells[first].bucket; ++end) {
-      read_sequence(cells[end].get_payload(), samples);
-    }
-    std::ranges::sort(samples, {}, [&](const TimedValue& sample) {
-      context.check_cancellation();
-      return std::pair(sample.timestamp_ns, make_sort_key(sample.value));
-    });
-    std::optional<Reading> first_reading;
-    for (const auto [timestamp_ns, value] : samples) {
-      reading = {timestamp_ns, value, reading.sample_count + 1,
-                 reading.reset_total + (value < reading.value ? reading.value : 0)};
-      if (!first_reading) first_reading = reading;
-    }
-    readings_.resize(end, {*first_reading, reading});
+CounterWindow::CounterCells::CounterCells(std::span<const BucketEntry> cells, const EvaluationContext& context)
+    : charge_(context.memory) {
+  // SlidingSummary may hold as many.
+  charge_.add_bytes(2 * cells.size() * sizeof(Summary));
+  summaries_.resize(cells.size());
+  for (size_t first = 0, end = 0; first < cells.size(); first = end) {
+    while (end < cells.size() && cells[end].bucket == cells[first].bucket) ++end;
+    MemoryCharge charge(context.memory);
+    for (const TimedValue& sample :
+         read_reply_sequence(cells.subspan(first, end - first), charge, context.is_cancelled))
+      summaries_[first] = merge_summaries(summaries_[first], {sample, sample, 1});
   }
 }
 
-double CounterWindow::get_rate(CellRange window, int64_t end_ns, Duration range) const {
-  const Reading& first = readings_[window.first].first;
-  const Reading& last = readings_[window.end - 1].second;
-  if (first.sample_count == last.sample_count) return 0;
-  const double increase = last.value - first.value + (last.reset_total - first.reset_total);
-  const double sampled_seconds = convert_to_seconds(Duration(last.timestamp_ns - first.timestamp_ns));
-  const double mean_interval = sampled_seconds / static_cast<double>(last.sample_count - first.sample_count);
+auto CounterWindow::CounterCells::merge_summaries(const Summary& earlier, const Summary& later) -> Summary {
+  if (earlier.sample_count == 0 || later.sample_count == 0) return earlier.sample_count == 0 ? later : earlier;
+  const double reset = later.first.value < earlier.last.value ? earlier.last.value : 0;
+  return {earlier.first, later.last, earlier.sample_count + later.sample_count,
+          earlier.reset_total + reset + later.reset_total};
+}
+
+CounterWindow::CounterWindow(std::span<const BucketEntry> cells, const EvaluationContext& context)
+    : summaries_(CounterCells(cells, context)) {}
+
+double CounterWindow::get_rate(CellRange window, int64_t end_ns, Duration range) {
+  const auto [first, last, sample_count, reset_total] = summaries_.get_summary(window);
+  if (sample_count == 1) return 0;
+  const double increase = last.value - first.value + reset_total;
+  const double sampled_seconds = convert_to_seconds(Duration(last.key.timestamp_ns - first.key.timestamp_ns));
+  const double mean_interval = sampled_seconds / static_cast<double>(sample_count - 1);
   const auto limit_extrapolation = [&](Duration gap) {
     const double seconds = convert_to_seconds(gap);
     return seconds < kMaxExtrapolatedIntervals * mean_interval ? seconds : mean_interval / 2;
   };
-  double seconds_before = limit_extrapolation(range - Duration(end_ns - first.timestamp_ns));
+  double seconds_before = limit_extrapolation(range - Duration(end_ns - first.key.timestamp_ns));
   // A counter was never below zero.
   if (increase > 0 && first.value >= 0)
     seconds_before = std::min(seconds_before, sampled_seconds * first.value / increase);
   const double covered_seconds =
-      seconds_before + sampled_seconds + limit_extrapolation(Duration(end_ns - last.timestamp_ns));
+      seconds_before + sampled_seconds + limit_extrapolation(Duration(end_ns - last.key.timestamp_ns));
   return increase * (covered_seconds / sampled_seconds) / convert_to_seconds(range);
 }
 

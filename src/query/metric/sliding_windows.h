@@ -35,40 +35,81 @@ class CountWindow {
 };
 
 // Never subtracts, which a minimum cannot, and which would leave the rounding error of a large value in later sums.
-class SummaryWindow {
+// `Cells` has summarize_cell(index) and merge_summaries(earlier, later), and an empty Summary changes no merge.
+template <class Cells>
+class SlidingSummary {
  public:
-  SummaryWindow(std::span<const BucketEntry> cells, Accumulation accumulation)
-      : cells_(cells), accumulation_(accumulation) {}
+  using Summary = Cells::Summary;
 
-  SampleSummary get_summary(CellRange window);
+  explicit SlidingSummary(Cells cells) : cells_(std::move(cells)) {}
+
+  Summary get_summary(CellRange window) {
+    if (window.first >= tail_cells_.first) {
+      head_suffixes_.clear();
+      for (size_t index = window.end; index-- > window.first;) {
+        head_suffixes_.push_back(cells_.merge_summaries(cells_.summarize_cell(index),
+                                                        head_suffixes_.empty() ? Summary() : head_suffixes_.back()));
+      }
+      tail_cells_ = {window.end, window.end};
+      tail_ = {};
+    }
+    for (; tail_cells_.end < window.end; ++tail_cells_.end) {
+      tail_ = cells_.merge_summaries(tail_, cells_.summarize_cell(tail_cells_.end));
+    }
+    return cells_.merge_summaries(head_suffixes_[tail_cells_.first - 1 - window.first], tail_);
+  }
 
  private:
-  std::span<const BucketEntry> cells_;
-  Accumulation accumulation_;
+  Cells cells_;
   // The window is split at tail_cells_.first. Element i covers the i + 1 cells before that.
-  absl::InlinedVector<SampleSummary, 1> head_suffixes_;
+  absl::InlinedVector<Summary, 1> head_suffixes_;
   CellRange tail_cells_;
-  SampleSummary tail_;
+  Summary tail_;
 };
+
+struct SampleCells {
+  using Summary = SampleSummary;
+
+  Summary summarize_cell(size_t index) const { return decode_summary(accumulation, entries[index].get_payload()); }
+  Summary merge_summaries(Summary earlier, const Summary& later) const {
+    earlier.merge(accumulation, later);
+    return earlier;
+  }
+
+  std::span<const BucketEntry> entries;
+  Accumulation accumulation = Accumulation::kSum;
+};
+
+using SummaryWindow = SlidingSummary<SampleCells>;
 
 // Prometheus's rate of a counter, with its resets and its extrapolation to the ends of the window.
 class CounterWindow {
  public:
   CounterWindow(std::span<const BucketEntry> cells, const EvaluationContext& context);
 
-  double get_rate(CellRange window, int64_t end_ns, Duration range) const;
+  double get_rate(CellRange window, int64_t end_ns, Duration range);
 
  private:
-  // The last two are totals from the first sample of the series.
-  struct Reading {
-    int64_t timestamp_ns = 0;
-    double value = 0;
-    uint64_t sample_count = 0;
-    double reset_total = 0;
+  class CounterCells {
+   public:
+    struct Summary {
+      TimedValue first;
+      TimedValue last;
+      uint64_t sample_count = 0;
+      double reset_total = 0;  // Of the values before each reset.
+    };
+
+    CounterCells(std::span<const BucketEntry> cells, const EvaluationContext& context);
+
+    const Summary& summarize_cell(size_t index) const { return summaries_[index]; }
+    static Summary merge_summaries(const Summary& earlier, const Summary& later);
+
+   private:
+    MemoryCharge charge_;
+    std::vector<Summary> summaries_;  // The first cell of a bucket has all its samples.
   };
 
-  // The first and the last reading of each cell's bucket.
-  std::vector<std::pair<Reading, Reading>> readings_;
+  SlidingSummary<CounterCells> summaries_;
 };
 
 }  // namespace wintrail

@@ -110,7 +110,7 @@ void aggregate_groups(const MetricExpression& expression, const EvaluationContex
   GroupStates<SampleSummary> groups(expression, context);
   operand([&](std::string_view key, std::span<Sample> samples) {
     groups.add_series(key, samples,
-                      [&](SampleSummary& summary, double value) { summary.add_value(accumulation, value, 0); });
+                      [&](SampleSummary& summary, double value) { summary.add_value(accumulation, value); });
   });
   std::vector<Sample> samples;
   groups.visit_groups([&](std::string_view key, const auto& points) {

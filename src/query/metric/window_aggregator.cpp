@@ -34,13 +34,13 @@ class WindowAggregator {
       return evaluate_windows([&](CellRange window, uint32_t) { return values.get_quantile(window); });
     }
     if (operation == Operation::kRateCounter) {
-      const CounterWindow counter(cells_, context_);
+      CounterWindow counter(cells_, context_);
       return evaluate_windows([&](CellRange window, uint32_t point_index) {
         const Duration age = scan_.step * (context_.point_count - 1 - point_index);
         return counter.get_rate(window, scan_.time_range.max_ns - age.count(), scan_.range);
       });
     }
-    SummaryWindow summaries(cells_, scan_.accumulation);
+    SummaryWindow summaries({cells_, scan_.accumulation});
     return evaluate_windows([&](CellRange window, uint32_t) {
       return get_summary_value(summaries.get_summary(window), operation) / divisor;
     });

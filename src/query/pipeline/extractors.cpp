@@ -1,6 +1,7 @@
 #include "query/pipeline/extractors.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 
@@ -20,6 +21,12 @@ bool may_yield_name(std::string_view key, std::string_view name, bool is_prefix)
 }
 
 }  // namespace
+
+std::string_view clean_parsed_value(LogLine& line, std::string_view value) {
+  if (line.get_dialect() == logql::Dialect::kNative || value.find(kReplacementText) == std::string_view::npos)
+    return value;
+  return line.store_text(absl::StrReplaceAll({value.data(), value.size()}, {{kReplacementText.data(), " "}}));
+}
 
 bool ParserHints::may_read_label(std::string_view key, bool is_prefix) const {
   return !is_complete ||
@@ -41,7 +48,8 @@ void ParsedLabelWriter::add_label(std::string_view key, std::string_view value, 
     name = buffer = logql::fold_label_name(name);
   }
   if (is_key_temporary || !buffer.empty()) name = line_.store_text(name);
-  if (line_.add_parsed_label(name, value) && hints_.is_complete && is_named(name)) ++named_label_count_;
+  if (line_.add_parsed_label(name, clean_parsed_value(line_, value)) && hints_.is_complete && is_named(name))
+    ++named_label_count_;
 }
 
 }  // namespace wintrail

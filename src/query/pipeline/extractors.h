@@ -13,6 +13,12 @@ namespace wintrail {
 
 inline constexpr std::string_view kJsonError = "JSONParserErr";
 
+// In the Loki dialect, json, logfmt and unpack replace each of these in a value with a space.
+inline constexpr std::string_view kReplacementText = "\ufffd";
+
+// Returns the label value for a parsed `value`. Both live as long as the line.
+std::string_view clean_parsed_value(LogLine& line, std::string_view value);
+
 // Changes a line, and returns false to discard it. For one thread at a time.
 using LineStage = std::function<bool(LogLine&)>;
 

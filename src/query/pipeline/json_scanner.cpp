@@ -47,6 +47,8 @@ std::optional<char32_t> consume_code_unit(std::string_view& text) {
   return unit;
 }
 
+}  // namespace
+
 bool unescape_code_point(std::string_view& text, std::string& output) {
   std::optional<char32_t> code_point = consume_code_unit(text);
   if (!code_point) return false;
@@ -60,8 +62,6 @@ bool unescape_code_point(std::string_view& text, std::string& output) {
   const bool is_lone_surrogate = *code_point >= 0xd800 && *code_point < 0xe000;
   return !is_lone_surrogate;
 }
-
-}  // namespace
 
 const char* find_closing_quote(const char* position, const char* end, bool& has_escape) {
   has_escape = false;

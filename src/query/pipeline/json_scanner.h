@@ -56,6 +56,10 @@ class JsonScanner {
 // Returns the closing quote of the string whose content starts at `position`, or `end`.
 const char* find_closing_quote(const char* position, const char* end, bool& has_escape);
 
+// Moves a \u escape, or a surrogate pair of them, from the front of `text` to `output`. Returns false if there is none,
+// or after appending U+FFFD for a lone surrogate.
+bool unescape_code_point(std::string_view& text, std::string& output);
+
 // Replaces `output` with the unescaped `content` of a JSON string. Returns false for an invalid escape.
 bool unescape_json_string(std::string_view content, std::string& output);
 

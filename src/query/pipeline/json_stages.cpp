@@ -144,7 +144,8 @@ class JsonPathFinder {
         } else if (scanner.is_value_invalid()) {
           line_.set_error(kJsonError, scanner.get_error());
         } else {
-          values_[index] = read_text(value, line_);
+          const std::string_view found_text = read_text(value, line_);
+          values_[index] = value.type == Type::kString ? clean_parsed_value(line_, found_text) : found_text;
           --missing_count_;
         }
       }
@@ -196,7 +197,7 @@ LineStage make_json_stage(const logql::JsonStage& stage, const ParserHints& hint
     line.begin_parsing();
     if (!expressions.empty()) {
       JsonPathFinder(line, expressions).add_labels();
-    } else if (!line.is_message_derived()) {  // The members of a derived line are labels already.
+    } else {
       JsonFlattener(line, hints).add_members(line.get_message(), 0);
     }
     return true;

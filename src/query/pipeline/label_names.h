@@ -35,6 +35,9 @@ enum class LabelSource : uint8_t { kService, kLevel, kField, kMessage, kTimestam
 LabelSource get_label_source(std::string_view name);
 // Maps service_name to service, and detected_level to level.
 std::string_view resolve_label_alias(std::string_view name);
+// True for those four names.
+inline bool has_label_alias(std::string_view name) { return get_label_source(name) <= LabelSource::kLevel; }
+
 // Returns the value of the built-in label `name`, whose source is kLevel, on a row with `level`.
 std::string_view get_level_label_value(std::string_view name, std::string_view level);
 

@@ -121,6 +121,12 @@ std::optional<std::string_view> LogLine::find_label_value(std::string_view name)
   return value.empty() ? std::nullopt : std::optional(value);
 }
 
+std::optional<std::string_view> LogLine::find_quantity_text(std::string_view name) {
+  const std::optional<std::string_view> value = find_label_value(name);
+  const Label* label = value == "null" ? find_label(name) : nullptr;
+  return label != nullptr && label->field != nullptr && label->field->type == FieldType::kJson ? std::nullopt : value;
+}
+
 std::string_view LogLine::get_error() const {
   if (!has_error_) return {};
   const auto label = std::ranges::find(labels_, kErrorLabel, &Label::name);

@@ -52,6 +52,8 @@ class LogLine {
   std::string_view get_level() const { return level_; }
   // These resolve built-in labels too.
   std::optional<std::string_view> find_label_value(std::string_view name);
+  // The same, but a field that is a JSON null has no value to convert.
+  std::optional<std::string_view> find_quantity_text(std::string_view name);
   std::string_view get_label_value(std::string_view name) { return find_label_value(name).value_or(""); }
   // Returns the __error__ that a stage has set, or the empty text.
   std::string_view get_error() const;

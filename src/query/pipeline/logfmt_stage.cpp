@@ -111,7 +111,9 @@ void extract_named_pairs(LogLine& line, const logql::LogfmtStage& stage) {
   }
   for (size_t index = 0; index < values.size(); ++index) {
     if (const std::optional<std::string_view>& value = values[index]) {
-      line.add_parsed_label(stage.extractions[index].name, *value, /*replaces_stage_label=*/true);
+      // With expressions, Loki drops such a value.
+      const bool is_dropped = clean_parsed_value(line, *value).size() != value->size();
+      line.add_parsed_label(stage.extractions[index].name, is_dropped ? "" : *value, /*replaces_stage_label=*/true);
     } else {
       line.add_empty_label(stage.extractions[index].name);
     }

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "common/result.h"
+#include "part/id_token.h"
 #include "query/logql/literals.h"
 
 namespace wintrail {
@@ -72,6 +73,33 @@ bool has_escaped_character(const RequiredLiteral& literal) {
   return literal.text.find_first_of(kEscapedCharacters) != std::string::npos;
 }
 
+// Returns the length of what would end a JSON escape if a backslash preceded `word`.
+size_t measure_escape(std::string_view word) {
+  if (word.starts_with("u000") || word.starts_with("u001")) return std::string_view("u0000").size();
+  return kEscapeLetters.find(word[0]) != std::string_view::npos ? 1 : 0;
+}
+
+// Adds the token sets of `branch` for a search in the line. That of a row without a message is JSON text, in which an
+// escape joins the next word, while the index has the words of the unescaped fields.
+void add_line_id_tokens(const RegexBranch& branch, IdTokenSets& sets) {
+  std::vector<std::string> certain_tokens;
+  IdTokenSets spellings;
+  for (const RequiredLiteral& literal : branch.literals) {
+    for (const std::string& token : find_required_id_tokens(literal)) {
+      const bool may_follow_backslash =
+          literal.text.starts_with(token) || literal.text.find('\\' + token) != std::string::npos;
+      const std::string word = token.substr(may_follow_backslash ? measure_escape(token) : 0);
+      if (word == token) {
+        certain_tokens.push_back(token);
+      } else if (!find_id_tokens(word).empty()) {
+        spellings = {{token}, {word}};
+      }
+    }
+  }
+  if (!certain_tokens.empty() || spellings.empty()) spellings = {std::move(certain_tokens)};
+  std::ranges::move(spellings, std::back_inserter(sets));
+}
+
 // Adds the token sets of `branch` for a search in JSON text, where an escape's letter is indexed with the next word.
 void add_escaped_id_tokens(RegexBranch branch, IdTokenSets& sets) {
   std::erase_if(branch.literals, has_escaped_character);
@@ -124,20 +152,21 @@ LabelPredicate::LabelPredicate(const logql::LabelFilter& filter, RegexCompiler& 
       number_(filter.number),
       name_dialect_(filter.dialect) {
   for (const logql::LabelFilter& operand : filter.operands) operands_.emplace_back(operand, compiler);
-  if (kind_ == FilterKind::kText) compile_text_match(filter.text, compiler);
+  if (kind_ == FilterKind::kText) compile_text_match(filter, compiler);
   if (kind_ == FilterKind::kAddress) address_range_.emplace(filter.text);
   passes_invalid_values_ =
       filter.dialect == logql::Dialect::kLoki && kind_ >= FilterKind::kNumber && kind_ <= FilterKind::kBytes;
   if (filter.is_in_selector && name_ == kServiceLabel && !matches_value("")) name_dialect_ = logql::Dialect::kNative;
 }
 
-void LabelPredicate::compile_text_match(const std::string& text, RegexCompiler& compiler) {
+void LabelPredicate::compile_text_match(const logql::LabelFilter& filter, RegexCompiler& compiler) {
+  const std::string& text = filter.text;
   if (comparison_ == Comparison::kEqual || comparison_ == Comparison::kNotEqual) {
     values_ = {text};
   } else if (text == ".*" || text == ".+") {
     min_length_ = text == ".+" ? 1 : 0;
   } else {
-    regex_ = compiler.compile_regex(text, /*dot_matches_newline=*/true);
+    regex_ = compiler.compile_regex(text, filter.dot_matches_newline);
     values_ = list_exact_texts(analyze_regex(text));
     if (!values_.empty()) regex_.reset();
     std::ranges::sort(values_);
@@ -192,7 +221,8 @@ bool LabelPredicate::matches_line(LogLine& line) const {
   // As in Loki, `and` runs all its operands, so each of them may set the error.
   if (is_conjunction()) return std::ranges::count_if(operands_, matches) == std::ssize(operands_);
   if (!is_leaf()) return std::ranges::any_of(operands_, matches);
-  std::optional<std::string_view> value = line.find_label_value(name_);
+  std::optional<std::string_view> value =
+      kind_ == FilterKind::kText || address_range_ ? line.find_label_value(name_) : line.find_quantity_text(name_);
   if (!value && name_dialect_ != line.get_dialect() && name_ == kServiceLabel) value = line.get_service();
   if (kind_ == FilterKind::kText) return matches_value(value.value_or(""));
   if (!address_range_) return value && matches_quantity(line, *value);
@@ -248,10 +278,12 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
       if (!is_repeated) substrings_.push_back(std::move(literal));
       if (const std::optional<std::string> id = find_id_after_control_sequence(branch)) {
         for (const std::string& suffix : list_control_sequence_suffixes()) id_token_sets_.push_back({suffix + *id});
+        // See add_line_id_tokens.
+        if (!searches_fields_) id_token_sets_.push_back({*id});
       } else if (searches_fields_) {
         add_escaped_id_tokens(branch, id_token_sets_);
       } else {
-        id_token_sets_.push_back(find_branch_id_tokens(branch));
+        add_line_id_tokens(branch, id_token_sets_);
       }
     }
   }
@@ -259,6 +291,10 @@ MessagePredicate::MessagePredicate(const logql::LineFilter& filter, RegexCompile
     is_substring_search_ = false;
     substrings_.push_back({"\\"});
   }
+  // An array may spell a slash as an escape, which matches_line decodes unless this is a substring search.
+  const auto has_slash = [](const RequiredLiteral& literal) { return literal.text.find('/') != std::string::npos; };
+  if (searches_fields_ && !is_substring_search_ && std::ranges::any_of(substrings_, has_slash))
+    substrings_.push_back({"\\/"});
   if (!address_ranges_.empty()) {
     is_substring_search_ = false;
     substrings_.clear();

@@ -77,7 +77,7 @@ class LabelPredicate {
   IdTokenSets find_id_token_sets() const;
 
  private:
-  void compile_text_match(const std::string& text, RegexCompiler& compiler);
+  void compile_text_match(const logql::LabelFilter& filter, RegexCompiler& compiler);
   bool is_negated() const;
   bool matches_quantity(LogLine& line, std::string_view value) const;
 

@@ -2,6 +2,8 @@
 
 #include <re2/re2.h>
 
+#include "part/service_key.h"
+
 namespace wintrail {
 namespace {
 
@@ -14,6 +16,18 @@ constexpr size_t kMaxIdTokenSetCount = 1280;
 
 // Two spellings of a label, such as a folded name or an alias, always get the same code.
 NameCode compute_label_code(std::string_view name) { return compute_name_code(resolve_label_alias(name)); }
+
+// True if alias rows lead to every row that has `name` as its service label.
+bool has_alias_rows(std::string_view name) { return !name.empty() && name.size() <= kMaxServiceBytes; }
+
+void narrow_id_tokens(IdTokenSets& known_sets, const IdTokenSets& sets) {
+  if (sets.empty() || sets.size() > kMaxIdTokenSetCount) return;
+  if (known_sets.empty()) {
+    known_sets = sets;
+  } else if (sets.size() == 1) {
+    for (std::vector<std::string>& tokens : known_sets) tokens.insert(tokens.end(), sets[0].begin(), sets[0].end());
+  }
+}
 
 class PlanBuilder {
  public:
@@ -40,7 +54,7 @@ class PlanBuilder {
                        .may_discard = true,
                        .may_set_error = predicate.may_set_error()};
     if (!predicate.reads_error() && std::ranges::all_of(plan_.stages, &PlannedStage::may_discard)) {
-      narrow_id_tokens(predicate.find_id_token_sets());
+      require_id_tokens(predicate.find_id_token_sets(), /*may_be_in_keys=*/false);
     }
     if (std::optional<ColumnFilter> column_filter = make_column_filter(filter, predicate)) {
       add_column_filter(*std::move(column_filter));
@@ -104,7 +118,7 @@ class PlanBuilder {
     // An extraction replaces the labels of other parsers, and hides them if it finds nothing.
     bool has_columns = !has_options && !is_message_changed_ &&
                        (plan_.parsers.empty() || (extractions.empty() && plan_.parsers[0]->paths.empty()));
-    ColumnParser parser{source};
+    ColumnParser parser{.source = source, .cleans_values = plan_.dialect == logql::Dialect::kLoki};
     for (auto [name, path] : extractions) {
       has_columns &= RE2::FullMatch(path, *kPlainPath) && RE2::FullMatch(name, *kPlainPath) && name != kErrorLabel;
       if (source == ColumnSource::kJsonMessage) std::ranges::replace(path, '.', kPathSeparator);
@@ -163,7 +177,7 @@ class PlanBuilder {
           is_built_in_visible(filter.label.name, true, filter.label.dialect))
         return;
       const std::vector<std::string>* services = predicate.find_accepted_values();
-      if (services != nullptr && !predicate.matches_value("") &&
+      if (services != nullptr && std::ranges::all_of(*services, has_alias_rows) &&
           (!plan_.services || services->size() < plan_.services->size())) {
         plan_.services = *services;
       }
@@ -179,21 +193,14 @@ class PlanBuilder {
     if (!predicate.is_negated()) {
       // Grafana starts each query with |= ``.
       if (predicate.is_substring_search() && predicate.get_substrings().empty()) return;
-      narrow_id_tokens(predicate.get_id_token_sets());
+      require_id_tokens(predicate.get_id_token_sets(), /*may_be_in_keys=*/!predicate.searches_fields());
     }
     plan_.message_filters.push_back(predicate);
   }
 
-  void narrow_id_tokens(IdTokenSets sets) {
-    if (sets.empty() || sets.size() > kMaxIdTokenSetCount) return;
-    if (sets.size() > 1 && !plan_.id_token_sets.empty()) return;
-    if (plan_.id_token_sets.empty()) {
-      plan_.id_token_sets = std::move(sets);
-      return;
-    }
-    for (std::vector<std::string>& tokens : plan_.id_token_sets) {
-      tokens.insert(tokens.end(), sets[0].begin(), sets[0].end());
-    }
+  void require_id_tokens(const IdTokenSets& sets, bool may_be_in_keys) {
+    narrow_id_tokens(plan_.id_token_sets, sets);
+    if (!may_be_in_keys) narrow_id_tokens(plan_.value_id_token_sets, sets);
   }
 
   RegexCompiler compiler_;

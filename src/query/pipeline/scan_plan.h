@@ -19,6 +19,7 @@ struct ColumnParser {
   ColumnSource source = ColumnSource::kJsonMessage;
   // The path or key of each label that it extracts. Empty if it extracts all.
   std::map<std::string, std::string> paths;
+  bool cleans_values = false;  // See clean_parsed_value.
 };
 
 using ColumnParsers = std::vector<std::shared_ptr<const ColumnParser>>;
@@ -71,6 +72,8 @@ struct ScanPlan {
   // If set, only rows with these services, or with these aliases, can match. Sorted.
   std::optional<std::vector<std::string>> services;
   IdTokenSets id_token_sets;
+  // For parts of format version 1, whose index lacks the keys that the line of a row without a message has.
+  IdTokenSets value_id_token_sets;
   bool reads_clock = false;
   bool derives_text = true;  // See logql::LogQuery.
 

@@ -13,15 +13,18 @@ using Mode = LabelSelection::Mode;
 constexpr std::string_view kParserErrorSuffix = "ParserErr";
 constexpr size_t kMaxErrorDetailsBytes = 200;
 
+bool is_alias(std::string_view name, std::string_view other_name, const LogLine& line) {
+  return is_built_in_visible(kServiceLabel, line.has_stream_labels(), line.get_dialect()) && name != other_name &&
+         resolve_label_alias(name) == resolve_label_alias(other_name);
+}
+
 }  // namespace
 
 bool SeriesKeyBuilder::is_excluded(std::string_view name, const LogLine& line) const {
   if (is_label_named(name, line.get_sample_label())) return true;
   if (scan_.labels.mode != Mode::kAllExcept) return false;
-  const bool has_aliases = is_built_in_visible(kServiceLabel, line.has_stream_labels(), line.get_dialect());
   return std::ranges::any_of(scan_.labels.names, [&](std::string_view excluded) {
-    return is_label_named(name, excluded) ||
-           (has_aliases && resolve_label_alias(name) == resolve_label_alias(excluded));
+    return is_label_named(name, excluded) || is_alias(name, excluded, line);
   });
 }
 
@@ -60,7 +63,9 @@ const std::string& SeriesKeyBuilder::make_key(LogLine& line) {
   collect_labels(line);
   for (const auto& [name, index, value] : labels_) {
     if (value && (!value->empty() || scan_.dialect == logql::Dialect::kLoki) && !is_excluded(name, line)) {
-      append_possibly_empty_label(key_, name, *value);
+      const bool is_marked = std::ranges::any_of(
+          scan_.labels.later_excluded_names, [&](std::string_view excluded) { return is_alias(name, excluded, line); });
+      append_possibly_empty_label(key_, is_marked ? std::string(name) + kAliasMark : name, *value);
     }
   }
   return key_;

@@ -158,7 +158,7 @@ struct StageCompiler {
 
   LineStage operator()(const logql::UnwrapStage& stage) const {
     return [stage](LogLine& line) {
-      const std::string_view value = line.get_label_value(stage.name);
+      const std::string_view value = line.find_quantity_text(stage.name).value_or("");
       if (value.empty()) return false;
       const std::optional<double> sample = logql::convert_sample(stage, value);
       if (!sample) line.set_error("SampleExtractionErr", logql::describe_invalid_value(stage.conversion, value));

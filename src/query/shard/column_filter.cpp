@@ -73,7 +73,8 @@ std::optional<Verdicts> evaluate_stored_numbers(OpenGranule& granule, const Colu
 std::optional<Verdicts> evaluate_stored_matches(OpenGranule& granule, const ColumnFilter& filter,
                                                 const ColumnKey& key) {
   const std::string& value = *filter.compared_value;
-  if (key.source != ColumnSource::kFields && !is_parsed_text_comparable(key, value)) return std::nullopt;
+  if (key.source != ColumnSource::kFields && !is_parsed_text_comparable(*filter.label.parsers[0], key, value))
+    return std::nullopt;
   const std::optional<MatchColumn> column = granule.get_reader().match_column(key, value);
   if (!column) return std::nullopt;
   const Verdict absent = evaluate_value(filter, "");

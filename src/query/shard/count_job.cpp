@@ -65,8 +65,7 @@ class CountJob : public ScanJob {
   }
 
   std::optional<SharedBytes> finish_phase(Slice&) override {
-    if (is_answer_cached_)
-      return encode_count_result(scan_, SharedBytes(cached_->answer.value_or(cached_->counts)), /*is_truncated=*/false);
+    if (is_answer_cached_) return encode_result(cached_->answer.value_or(cached_->counts));
     if (needs_restart_.exchange(false)) {
       table_->clear();
       idle_tables_.clear();
@@ -82,10 +81,7 @@ class CountJob : public ScanJob {
     }
     is_truncated_ |= lists_label_names() && table_->get_series_count() >= get_max_label_name_count(context_);
     std::string counts = table_->encode_counts();
-    return encode_count_result(
-        scan_,
-        SharedBytes(window_ ? cache_window(std::move(counts), context_.snapshot->blocks.last) : std::move(counts)),
-        is_truncated_);
+    return encode_result(window_ ? cache_window(std::move(counts), context_.snapshot->blocks.last) : std::move(counts));
   }
 
  private:
@@ -112,6 +108,11 @@ class CountJob : public ScanJob {
   }
   std::unique_ptr<SeriesTable> make_table() const {
     return std::make_unique<SeriesTable>(context_.memory, context_.is_cancelled, scan_.accumulation);
+  }
+
+  SharedBytes encode_result(std::string counts) const {
+    counts = resolve_tied_samples(std::move(counts), scan_.accumulation, context_.memory, context_.is_cancelled);
+    return encode_count_result(scan_, SharedBytes(std::move(counts)), is_truncated_);
   }
 
   void start_from_cache() {

@@ -42,8 +42,8 @@ std::optional<uint32_t> GranuleCounter::count_granule(const ScannedPart& part, c
     index_counter_.set_block_selection(true);
   }
   const bool needs_only_index = plan_.column_filters.empty() && plan_.message_filters.empty() &&
-                                index_counter_.is_count_in_index(part, index.traits) &&
-                                scanner_.are_filters_in_index(part, index.traits);
+                                index_counter_.is_count_in_index(part, &match) &&
+                                scanner_.are_filters_in_index(part, &match);
   const bool is_one_run = match.runs.size() == 1;
   const bool uses_cache =
       !blocks_ && query_hash_ && !needs_only_index && scan_.accumulation == Accumulation::kCount &&
@@ -89,7 +89,7 @@ std::optional<uint32_t> GranuleCounter::count_decoded_rows(uint32_t first_row) {
     if (is_uniformly(verdicts, Verdict::kAccepted) && index_counter_.count_open_granule_bytes()) return std::nullopt;
   } else if (may_skip_rows) {
     if (is_uniformly(verdicts, Verdict::kAccepted) &&
-        index_counter_.is_count_in_index(granule_.get_part(), index.traits)) {
+        index_counter_.is_count_in_index(granule_.get_part(), &granule_.get_match())) {
       index_counter_.count_open_granule();
       return std::nullopt;
     }
@@ -180,14 +180,19 @@ std::optional<uint32_t> GranuleCounter::read_single_rows(RowList& rows) {
       sizes[row] = static_cast<double>(granule_.read_message(row).size());
       if (sizes[row] > 0) return true;
     }
-    if (LogLine* line = scanner_.read_matching_line(row)) count_line(*line);
+    if (LogLine* line = scanner_.read_matching_line(row)) count_line(row, *line);
     return false;
   });
   count_pending_lines();
   return next_row;
 }
 
-void GranuleCounter::count_line(LogLine& line) {
+SampleKey GranuleCounter::make_sample_key(uint32_t row, int64_t timestamp_ns) {
+  if (!needs_timestamps(scan_.accumulation)) return {timestamp_ns};
+  return {timestamp_ns, granule_.read_block(row).value, granule_.get_index().index, row};
+}
+
+void GranuleCounter::count_line(uint32_t row, LogLine& line) {
   ++slice_.statistics.matched_line_count;
   if (scan_.labels.mode == Mode::kLabelNames) return label_lister_.add_line_names(line);
   const size_t key_offset = line_keys_.size();
@@ -196,7 +201,7 @@ void GranuleCounter::count_line(LogLine& line) {
                         : scan_.counts_bytes                       ? static_cast<double>(line.get_message().size())
                                                                    : 1;
   pending_lines_.push_back({static_cast<uint32_t>(pending_lines_.size()), key_offset, line_keys_.size() - key_offset,
-                            line.get_timestamp_ns(), sample});
+                            make_sample_key(row, line.get_timestamp_ns()), sample});
   if (pending_lines_.size() == SeriesTable::kMaxBatchSize || line_keys_.size() > kMaxPendingKeyBytes)
     count_pending_lines();
 }
@@ -210,11 +215,11 @@ void GranuleCounter::count_pending_lines() {
         keys.append(line_keys_.get_span(line.key_offset, line.key_size));
       },
       [&](const PendingLine& line) {
-        writer_.enter_bucket(line.timestamp_ns);
+        writer_.enter_bucket(line.sample_key.timestamp_ns);
         if (scan_.accumulation == Accumulation::kCount) {
           writer_.add_count(line.group, static_cast<uint64_t>(line.sample));
         } else {
-          writer_.add_values(line.group, {&line.sample, 1}, {&line.timestamp_ns, 1});
+          writer_.add_values(line.group, {&line.sample, 1}, {&line.sample_key, 1});
         }
       });
   pending_lines_.clear();
@@ -273,12 +278,12 @@ void GranuleCounter::add_group_samples(const ServiceRun& run, std::span<const ui
   }
   const int64_t* timestamps = needs_timestamps(scan_.accumulation) ? granule_.read_timestamps().data() : nullptr;
   grouped_samples_.resize(std::max(grouped_samples_.size(), rows.size()));
-  grouped_timestamps_.resize(grouped_samples_.size());
+  grouped_keys_.resize(grouped_samples_.size());
   const auto copy_rows = [&, samples = samples_.data(), output = grouped_samples_.data()](auto take_offset) {
     for (const uint32_t row : rows) {
       const uint32_t offset = take_offset(row);
       output[offset] = samples[row];
-      if (timestamps != nullptr) grouped_timestamps_[offset] = timestamps[row];
+      if (timestamps != nullptr) grouped_keys_[offset] = make_sample_key(row, timestamps[row]);
     }
   };
   if (groups == nullptr) {
@@ -292,7 +297,7 @@ void GranuleCounter::add_group_samples(const ServiceRun& run, std::span<const ui
     const uint32_t size = std::exchange(group_sizes_[group], 0) - offset;
     const std::span values(&grouped_samples_[offset], size);
     if (plan_.sample) {
-      writer_.add_values(group, values, {&grouped_timestamps_[offset], size});
+      writer_.add_values(group, values, {&grouped_keys_[offset], size});
     } else {
       writer_.add_count(group, static_cast<uint64_t>(std::reduce(values.begin(), values.end())));
     }

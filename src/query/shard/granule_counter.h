@@ -36,7 +36,7 @@ class GranuleCounter {
     uint32_t group = 0;
     size_t key_offset = 0;  // In line_keys_.
     size_t key_size = 0;
-    int64_t timestamp_ns = 0;
+    SampleKey sample_key;
     double sample = 0;  // For kCount, what the line adds.
   };
 
@@ -52,7 +52,9 @@ class GranuleCounter {
   void visit_pending_groups(const ServiceRun& run, EntryScope scope, Visit visit);
   void add_group_counts(const ServiceRun& run, EntryScope scope);
   bool count_entries(Verdicts verdicts, EntryScope group_scope);
-  void count_line(LogLine& line);
+  // Has only the timestamp unless the accumulation depends on the order of samples.
+  SampleKey make_sample_key(uint32_t row, int64_t timestamp_ns);
+  void count_line(uint32_t row, LogLine& line);
   void count_pending_lines();
   void count_selected_rows(const RowList& rows);
   // For rows of one run and one bucket. `groups` is by row, or null if there is only one.
@@ -79,7 +81,7 @@ class GranuleCounter {
   std::vector<PendingLine> pending_lines_;
   columnar::ByteBuffer line_keys_;
   std::vector<double> grouped_samples_;
-  std::vector<int64_t> grouped_timestamps_;
+  std::vector<SampleKey> grouped_keys_;
 };
 
 // The most label names that a scan lists. The gateway's table must also hold those of another shard.

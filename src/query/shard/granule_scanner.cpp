@@ -85,9 +85,9 @@ bool accepts_value(const std::vector<ColumnFilter>& filters, std::string_view va
   });
 }
 
-bool are_in_index(const std::vector<ColumnFilter>& filters, const ScannedPart& part, const RowTraits& traits) {
+bool are_in_index(const std::vector<ColumnFilter>& filters, const ScannedPart& part, const GranuleMatch* match) {
   return std::ranges::all_of(filters,
-                             [&](const ColumnFilter& filter) { return part.is_filter_in_index(filter, traits); });
+                             [&](const ColumnFilter& filter) { return part.is_filter_in_index(filter, match); });
 }
 
 }  // namespace
@@ -108,14 +108,16 @@ std::vector<GranuleMatch> GranuleScanner::find_candidate_granules(const ScannedP
                                                                   std::optional<uint32_t> segment_index) {
   slice_.current_part = part.logged.id;
   const std::string& tenant = slice_.context.tenant;
-  const size_t token_set_count = std::max<size_t>(plan_.id_token_sets.size(), 1);
+  const IdTokenSets& token_sets =
+      part.logged.summary.format_version > 1 ? plan_.id_token_sets : plan_.value_id_token_sets;
+  const size_t token_set_count = std::max<size_t>(token_sets.size(), 1);
   const bool looks_up_services = plan_.services && plan_.services->size() * token_set_count <= kMaxLookupCount;
   std::vector<GranuleMatch> matches;
   for (size_t index = 0; index < token_set_count * (looks_up_services ? plan_.services->size() : 1); ++index) {
     slice_.context.check_cancellation();
     std::vector<std::string_view> tokens;
-    if (!plan_.id_token_sets.empty()) {
-      const std::vector<std::string>& token_set = plan_.id_token_sets[index % token_set_count];
+    if (!token_sets.empty()) {
+      const std::vector<std::string>& token_set = token_sets[index % token_set_count];
       tokens.assign(token_set.begin(), token_set.end());
     }
     GranuleFilter filter{.min_timestamp_ns = time_range.min_ns,
@@ -148,8 +150,8 @@ std::vector<GranuleMatch> GranuleScanner::find_candidate_granules(const ScannedP
   return matches;
 }
 
-bool GranuleScanner::are_filters_in_index(const ScannedPart& part, const RowTraits& traits) const {
-  return are_in_index(plan_.service_filters, part, traits) && are_in_index(plan_.level_filters, part, traits);
+bool GranuleScanner::are_filters_in_index(const ScannedPart& part, const GranuleMatch* match) const {
+  return are_in_index(plan_.service_filters, part, match) && are_in_index(plan_.level_filters, part, match);
 }
 
 bool GranuleScanner::open_granule(const ScannedPart& part, const GranuleMatch& match, TimeRange time_range,
@@ -159,8 +161,8 @@ bool GranuleScanner::open_granule(const ScannedPart& part, const GranuleMatch& m
   verdicts_.reset();
   row_checks_.clear();
   slice_.add_cost(kRunCostNs * (match.runs.size() + 1));
-  are_services_in_index_ = are_in_index(plan_.service_filters, part, match.granule->traits);
-  are_levels_in_index_ = are_in_index(plan_.level_filters, part, match.granule->traits);
+  are_services_in_index_ = are_in_index(plan_.service_filters, part, &match);
+  are_levels_in_index_ = are_in_index(plan_.level_filters, part, &match);
 
   accepted_levels_.assign(match.granule->levels.size(), 1);
   if (are_levels_in_index_ && !plan_.level_filters.empty()) {

@@ -33,8 +33,8 @@ class GranuleScanner {
 
   // The runs that pass the service filters, overlap the time range and have an accepted level.
   std::span<const ServiceRun* const> get_runs() const { return runs_; }
-  // True if these two decide the service and level filters on the rows of `part` that have `traits`.
-  bool are_filters_in_index(const ScannedPart& part, const RowTraits& traits) const;
+  // True if these two decide the service and level filters on the granule of `match`, or if null on `part`.
+  bool are_filters_in_index(const ScannedPart& part, const GranuleMatch* match) const;
   bool accepts_service(std::string_view service_key);
   bool accepts_level_name(std::string_view level) const;
   // Numbers the first few short levels of any granules. `level` must be an element of Granule::levels.

@@ -56,9 +56,9 @@ IndexCounter::IndexCounter(const CountScan& scan, GranuleScanner& scanner, Serie
   }
 }
 
-bool IndexCounter::is_count_in_index(const ScannedPart& part, const RowTraits& traits) const {
+bool IndexCounter::is_count_in_index(const ScannedPart& part, const GranuleMatch* match) const {
   return !selects_blocks_ && !scan_.counts_bytes && scan_.accumulation == Accumulation::kCount &&
-         grouper_.is_in_index(part, traits);
+         grouper_.is_in_index(part, match);
 }
 
 bool IndexCounter::count_from_histogram(const ScannedPart& part) {
@@ -67,8 +67,7 @@ bool IndexCounter::count_from_histogram(const ScannedPart& part) {
     return false;
   }
   slice_.current_part = part.logged.id;
-  const RowTraits traits = part.reader->load_traits();
-  if (!is_count_in_index(part, traits) || !scanner_.are_filters_in_index(part, traits)) return false;
+  if (!is_count_in_index(part, nullptr) || !scanner_.are_filters_in_index(part, nullptr)) return false;
   const std::shared_ptr<const TimeHistogram> histogram = part.reader->load_time_histogram(slice_.context.tenant);
   if (!histogram) return false;
 
@@ -109,7 +108,7 @@ bool IndexCounter::count_from_templates(const ScannedPart& part, GranuleGroup gr
   if (selects_blocks_ || !templates_.accepts_group(part, group, writer_.get_time_range())) return false;
   const auto counts = templates_.count_group_rows(part, group, writer_.get_time_range(), hints);
   if (!counts) return false;
-  const auto is_in_index = [&](const GranuleMatch& match) { return is_count_in_index(part, match.granule->traits); };
+  const auto is_in_index = [&](const GranuleMatch& match) { return is_count_in_index(part, &match); };
   const auto enter_only_bucket = [&](const RunLevelCount& count) {
     return writer_.enter_only_bucket(count.run->min_timestamp_ns, group.size() == 1
                                                                       ? count.run->max_timestamp_ns
@@ -146,7 +145,8 @@ bool IndexCounter::count_open_granule_bytes() {
            writer_.enter_only_bucket(run->min_timestamp_ns, run->max_timestamp_ns);
   };
   // The text of a row without a message may be derived from its fields.
-  if (selects_blocks_ || index.traits.has_empty_message || !grouper_.is_in_index(granule_.get_part(), index.traits) ||
+  if (selects_blocks_ || index.traits.has_empty_message ||
+      !grouper_.is_in_index(granule_.get_part(), &granule_.get_match()) ||
       !std::ranges::all_of(scanner_.get_runs(), is_size_known)) {
     return false;
   }

@@ -24,9 +24,9 @@ class IndexCounter {
     return templates_.find_first_group(matches);
   }
 
-  // True if a row of `part` that has `traits` and passes the filters counts as 1 in the series of its service and
-  // level.
-  bool is_count_in_index(const ScannedPart& part, const RowTraits& traits) const;
+  // True if a row of `match`, or if null of `part`, that passes the filters counts as 1 in the series of its service
+  // and level.
+  bool is_count_in_index(const ScannedPart& part, const GranuleMatch* match) const;
   // For an open granule of which that holds, and of which only the index rejects rows.
   void count_open_granule();
   // Likewise for the sizes of lines. Returns false, having counted nothing, if the index lacks one.

@@ -45,7 +45,7 @@ EntryValues<bool> read_stream_presence(OpenGranule& granule) {
 }
 
 LabelReader::LabelReader(OpenGranule& granule, const LabelReference& label) : granule_(granule), label_(label) {
-  if (granule.get_part().is_label_in_index(label, granule.get_index().traits)) return;
+  if (granule.get_part().is_label_in_index(label, &granule.get_match())) return;
   granule.get_slice().add_cost(kColumnCostNs);
   std::string buffer;
   bool has_folded_name = false;

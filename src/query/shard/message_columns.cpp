@@ -83,7 +83,10 @@ absl::InlinedVector<ColumnKey, 2> find_parsed_keys(OpenGranule& granule, const C
   return keys;
 }
 
-bool is_parsed_text_comparable(const ColumnKey& key, std::string_view value) {
+bool is_parsed_text_comparable(const ColumnParser& parser, const ColumnKey& key, std::string_view value) {
+  // Cleaning gives a space, or with logfmt expressions an empty value.
+  const bool may_be_cleaned = value.find(' ') != std::string_view::npos || (value.empty() && !parser.paths.empty());
+  if (parser.cleans_values && (may_be_cleaned || value.find(kReplacementText) != std::string_view::npos)) return false;
   if (key.type == FieldType::kString) return !key.may_have_escapes;
   return key.source == ColumnSource::kLogfmtMessage ||
          !(value.empty() || value == "null" || value[0] == '[' || value[0] == '{');
@@ -98,7 +101,11 @@ LabelColumn read_parsed_column(OpenGranule& granule, const ColumnParser& parser,
   };
   const bool is_plain = has_plain_path(key);
   const bool has_skipped_value = std::ranges::any_of(column.values.subspan(1), is_skipped);
-  if (is_plain && !key.may_have_escapes && !has_skipped_value) return column;
+  const auto needs_cleaning = [&](std::string_view text) {
+    return parser.cleans_values && text.find(kReplacementText) != std::string_view::npos;
+  };
+  if (is_plain && !key.may_have_escapes && !has_skipped_value && std::ranges::none_of(column.values, needs_cleaning))
+    return column;
 
   if (has_skipped_value && parser.paths.empty()) {
     column.codes = granule.map_entries(
@@ -108,10 +115,10 @@ LabelColumn read_parsed_column(OpenGranule& granule, const ColumnParser& parser,
   values[kAbsentCode] = {};
   std::string buffer;
   std::ranges::transform(column.values.subspan(1), values.begin() + 1, [&](std::string_view text) -> std::string_view {
-    if (!is_plain) return kUndecidedValue;
+    if (!is_plain || needs_cleaning(text)) return kUndecidedValue;
     if (is_json_literal && text == "null") return {};
     if (key.type != FieldType::kString || text.find('\\') == std::string_view::npos) return text;
-    if (!unescape_json_string(text, buffer) || !is_valid_utf8(buffer)) return kUndecidedValue;
+    if (!unescape_json_string(text, buffer) || !is_valid_utf8(buffer) || needs_cleaning(buffer)) return kUndecidedValue;
     const std::span copy = granule.allocate_array<char>(buffer.size());
     return {copy.data(), buffer.copy(copy.data(), copy.size())};
   });
@@ -123,9 +130,8 @@ LabelColumn find_unparsed_rows(OpenGranule& granule, const ColumnParser& parser,
   if (is_json(parser)) {
     const LabelColumn column = map_formats(
         granule, [](MessageFormat format) { return format == MessageFormat::kUnknown ? kUndecidedCode : kAbsentCode; });
-    if (parser.paths.empty()) return column;
-    return reader.has_message_object(parser.paths.at(name)) ? get_undecided_column()
-                                                            : mark_empty_messages(granule, column);
+    const bool may_be_object = !parser.paths.empty() && reader.has_message_object(parser.paths.at(name));
+    return may_be_object ? get_undecided_column() : mark_empty_messages(granule, column);
   }
   const LabelColumn others = map_formats(granule, [&](MessageFormat format) {
     const bool lacks_pairs = format == MessageFormat::kTextWithoutPairs && parser.paths.empty();

@@ -11,7 +11,7 @@ absl::InlinedVector<ColumnKey, 2> find_parsed_keys(OpenGranule& granule, const C
 // A row on which the parser skips the value lacks it in the result.
 LabelColumn read_parsed_column(OpenGranule& granule, const ColumnParser& parser, const ColumnKey& key);
 // True if a row has the label `value`, or if that is empty none, exactly if the text of `key` is `value` or absent.
-bool is_parsed_text_comparable(const ColumnKey& key, std::string_view value);
+bool is_parsed_text_comparable(const ColumnParser& parser, const ColumnKey& key, std::string_view value);
 // True if the label's name follows from the path of `key` in the ordinary way.
 bool has_plain_path(const ColumnKey& key);
 

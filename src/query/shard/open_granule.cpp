@@ -1,6 +1,6 @@
 #include "query/shard/open_granule.h"
 
-#include "part/service_alias.h"
+#include "part/service_key.h"
 
 namespace wintrail {
 namespace {
@@ -19,6 +19,7 @@ constexpr int64_t kClockReadPeriodNs = 8000;
 struct ThreadReaders {
   std::unique_ptr<GranuleReader> current = std::make_unique<GranuleReader>();
   std::unique_ptr<GranuleReader> kept = std::make_unique<GranuleReader>();
+  GranuleReader service_labels;
 };
 
 ThreadReaders& get_thread_readers() {
@@ -26,26 +27,56 @@ ThreadReaders& get_thread_readers() {
   return readers;
 }
 
+bool has_value_other_than_service(GranuleReader& reader, const Granule& granule, const ColumnKey& key) {
+  const std::optional<Column> column = reader.read_column(key);
+  if (!column) return true;
+  const bool is_by_row = column->entry_kind == EntryKind::kRow;
+  const auto entries = is_by_row ? std::span<const uint32_t>() : reader.read_row_entries(column->entry_kind);
+  for (const ServiceRun& run : granule.runs) {
+    uint32_t previous_code = kAbsentCode;
+    for (uint32_t row = run.first_row; row < run.first_row + run.row_count; ++row) {
+      const uint32_t code = column->codes[is_by_row ? row : entries[row]];
+      if (code == std::exchange(previous_code, code) || column->values[code].empty()) continue;
+      if (column->values[code] != get_key_service(run.service)) return true;
+    }
+  }
+  return false;
+}
+
+// Alias rows cannot tell: a long label has none. The result stays with the granule's cached index page.
+bool has_service_alias(const PartReader& part, const std::shared_ptr<const Granule>& granule) {
+  const std::atomic_ref state(granule->alias_state);
+  if (state == Granule::AliasState::kUnknown) {
+    GranuleReader& reader = get_thread_readers().service_labels;
+    reader.open_granule(part, granule);
+    bool has_alias = false;
+    for (const std::string_view name : {kServiceLabel, kServiceAliasLabel}) {
+      for (const ColumnKey& key : reader.find_columns(ColumnSource::kFields, compute_name_code(name)))
+        has_alias = has_alias || has_value_other_than_service(reader, *granule, key);
+    }
+    state = has_alias ? Granule::AliasState::kPresent : Granule::AliasState::kAbsent;
+  }
+  return state == Granule::AliasState::kPresent;
+}
+
 }  // namespace
 
-bool ScannedPart::is_label_in_index(const LabelReference& label, const RowTraits& traits) const {
-  if (label.source == LabelSource::kField || !label.parsers.empty() ||
-      !is_built_in_visible(label.name, traits.has_stream_label, label.dialect)) {
-    return false;
-  }
+bool ScannedPart::is_label_in_index(const LabelReference& label, const GranuleMatch* match) const {
+  if (label.source == LabelSource::kField || !label.parsers.empty()) return false;
+  const RowTraits traits = get_traits(match);
+  if (!is_built_in_visible(label.name, traits.has_stream_label, label.dialect)) return false;
   if (label.source == LabelSource::kService) {
-    // A stored label that differs from its row's service comes with an alias row.
-    return logged.summary.min_timestamp_ns != kAliasTimestampNs ||
-           !(label.name == kServiceLabel ? traits.has_service_key : traits.has_service_name_key);
+    return !(label.name == kServiceLabel ? traits.has_service_key : traits.has_service_name_key) ||
+           (match != nullptr && !has_service_alias(*reader, match->granule));
   }
   if (label.name == kDetectedLevelLabel) return !traits.has_detected_level_key;
   return label.dialect == logql::Dialect::kNative || !traits.has_level_key;
 }
 
-bool ScannedPart::is_filter_in_index(const ColumnFilter& filter, const RowTraits& traits) const {
-  if (filter.operands.empty()) return is_label_in_index(filter.label, traits);
+bool ScannedPart::is_filter_in_index(const ColumnFilter& filter, const GranuleMatch* match) const {
+  if (filter.operands.empty()) return is_label_in_index(filter.label, match);
   return std::ranges::all_of(filter.operands,
-                             [&](const ColumnFilter& operand) { return is_filter_in_index(operand, traits); });
+                             [&](const ColumnFilter& operand) { return is_filter_in_index(operand, match); });
 }
 
 void OpenGranule::open(const ScannedPart& part, const GranuleMatch& match, RowRange rows) {

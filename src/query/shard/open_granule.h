@@ -17,9 +17,14 @@ struct ScannedPart {
   ScannedPart(ScanContext& context, const VisiblePart& visible)
       : logged(visible.part), mask(visible.mask.get()), reader(context.caches->open_parts.open_part(visible)) {}
 
-  // True if `label` is the built-in service or level on all of the part's rows that have `traits`.
-  bool is_label_in_index(const LabelReference& label, const RowTraits& traits) const;
-  bool is_filter_in_index(const ColumnFilter& filter, const RowTraits& traits) const;
+  // These three describe the granule of `match`, or the whole part if that is null.
+  RowTraits get_traits(const GranuleMatch* match) const {
+    return match != nullptr ? match->granule->traits : reader->load_traits();
+  }
+  // True if `label` is the built-in service or level on all rows.
+  bool is_label_in_index(const LabelReference& label, const GranuleMatch* match) const;
+  bool is_filter_in_index(const ColumnFilter& filter, const GranuleMatch* match) const;
+
   bool has_masked_rows(const Granule& granule) const {
     return mask != nullptr && mask->contains_granule(granule.index);
   }

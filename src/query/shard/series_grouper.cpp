@@ -67,10 +67,10 @@ bool SeriesGrouper::uses_labels(const RowTraits& traits) const {
   return labels_ && (scan_.labels.mode == Mode::kNamed || !traits.has_stream_label);
 }
 
-bool SeriesGrouper::is_in_index(const ScannedPart& part, const RowTraits& traits) const {
-  return !needs_lines_ && !fails_on_parser_error() && uses_labels(traits) &&
+bool SeriesGrouper::is_in_index(const ScannedPart& part, const GranuleMatch* match) const {
+  return !needs_lines_ && !fails_on_parser_error() && uses_labels(part.get_traits(match)) &&
          std::ranges::all_of(*labels_,
-                             [&](const LabelReference& label) { return part.is_label_in_index(label, traits); });
+                             [&](const LabelReference& label) { return part.is_label_in_index(label, match); });
 }
 
 bool SeriesGrouper::reads_source(LabelSource source) const {
@@ -95,7 +95,7 @@ EntryScope SeriesGrouper::read_columns() {
   if (uses_labels_) {
     for (const LabelReference& label : *labels_) {
       const bool is_run_service =
-          label.source == LabelSource::kService && granule_.get_part().is_label_in_index(label, traits);
+          label.source == LabelSource::kService && granule_.get_part().is_label_in_index(label, &granule_.get_match());
       depends_on_run_ |= is_run_service;
       columns_.push_back(is_run_service ? LabelColumn{} : LabelReader(granule_, label).read_column());
     }

@@ -16,8 +16,8 @@ class SeriesGrouper {
   // True if only running the stages on each line tells whether and how it counts. Nothing below then applies.
   bool needs_lines() const { return needs_lines_; }
 
-  // True if the service and level of a row of `part` that has `traits` decide its series.
-  bool is_in_index(const ScannedPart& part, const RowTraits& traits) const;
+  // True if the service and level of a row of `match`, or if null of `part`, decide its series.
+  bool is_in_index(const ScannedPart& part, const GranuleMatch* match) const;
   bool reads_source(LabelSource source) const;
   // The keys are valid until the next call.
   const std::string& make_index_key(std::string_view service_key, std::string_view level);

@@ -106,9 +106,9 @@ class SeriesWriter {
     if (is_bucket_counted_) table_.add_count(groups_[group].series, {bucket_.index, count});
     if (recording_) record_count(groups_[group].series, count);
   }
-  void add_values(uint32_t group, std::span<const double> values, std::span<const int64_t> timestamps) {
+  void add_values(uint32_t group, std::span<const double> values, std::span<const SampleKey> keys) {
     slice_.add_cost(kCellCostNs);
-    if (is_bucket_counted_) table_.add_values(groups_[group].series, bucket_.index, values, timestamps);
+    if (is_bucket_counted_) table_.add_values(groups_[group].series, bucket_.index, values, keys);
   }
 
   void start_recording() { recording_.emplace(slice_.context.memory, slice_.context.is_cancelled); }

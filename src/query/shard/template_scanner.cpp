@@ -48,8 +48,7 @@ std::optional<std::vector<RunLevelCount>> TemplateScanner::count_group_rows(cons
   TemplateCache::Group key{slice_.context.snapshot->shard, part.logged.id, first.index,
                            static_cast<uint32_t>(group.size())};
   for (const GranuleMatch& match : group) {
-    if (part.has_masked_rows(*match.granule) || !scanner_.are_filters_in_index(part, match.granule->traits))
-      return std::nullopt;
+    if (part.has_masked_rows(*match.granule) || !scanner_.are_filters_in_index(part, &match)) return std::nullopt;
     key.row_count += match.granule->row_count;
   }
   std::vector<bool> is_run_accepted(first.runs.size());

@@ -2,13 +2,17 @@
 
 #include "query/template/template_functions.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <simdjson.h>
 
 #include <algorithm>
 #include <compare>
 
+#include "common/json_text.h"
 #include "common/result.h"
+#include "common/utf8.h"
+#include "query/pipeline/json_scanner.h"
 
 namespace wintrail {
 namespace {
@@ -16,7 +20,9 @@ namespace {
 using Call = TemplateCall;
 using Value = TemplateValue;
 
-constexpr size_t kMaxJsonDepth = 100;
+constexpr size_t kMaxJsonDepth = 1000;
+// An integer of fewer digits fits 64 bits.
+constexpr size_t kMinLargeIntegerDigitCount = 19;
 
 template <class T>
 bool are_both(const Value& left, const Value& right) {
@@ -102,15 +108,50 @@ Value convert_json_element(simdjson::dom::element element) {
   return {};
 }
 
+// Respells the valid JSON that simdjson rejects as Go reads it: a large integer as a float, and a lone surrogate as
+// U+FFFD.
+std::string respell_json(std::string_view text) {
+  std::string respelled;
+  for (bool is_in_string = false; !text.empty();) {
+    size_t length = 1;
+    std::string_view suffix;
+    if (is_in_string && text[0] == '\\') {
+      // Appends U+FFFD for a lone surrogate, and consumes nothing unless a \u escape is next.
+      const size_t old_size = text.size();
+      std::string character;
+      unescape_code_point(text, character);
+      append_json_escaped(respelled, character);
+      if (text.size() < old_size) continue;
+      length = 2;
+    } else if (text[0] == '"') {
+      is_in_string = !is_in_string;
+    } else if (!is_in_string && absl::ascii_isdigit(text[0])) {
+      length = std::min(text.find_first_not_of("0123456789.eE+-"), text.size());
+      if (length >= kMinLargeIntegerDigitCount && std::ranges::all_of(text.substr(0, length), absl::ascii_isdigit))
+        suffix = ".0";
+    }
+    respelled.append(text.substr(0, length)).append(suffix);
+    text.remove_prefix(std::min(length, text.size()));
+  }
+  return respelled;
+}
+
 // Invalid JSON gives nil.
 Value parse_json(const Call& call) {
   // A value can take 20 times the memory of its text.
   call.line.check_growth(call.get_text(0).size() * 20);
   simdjson::dom::parser parser;
   simdjson::dom::element root;
-  const bool is_valid = parser.allocate(call.get_text(0).size(), kMaxJsonDepth) == simdjson::SUCCESS &&
-                        parser.parse(call.get_text(0)).get(root) == simdjson::SUCCESS;
-  return is_valid ? convert_json_element(root) : Value();
+  const auto parse_text = [&](const std::string& text) {
+    const simdjson::error_code error = parser.allocate(text.size(), kMaxJsonDepth);
+    return error != simdjson::SUCCESS ? error : parser.parse(text).get(root);
+  };
+  simdjson::error_code error = parse_text(call.get_text(0));
+  if (error == simdjson::NUMBER_ERROR || error == simdjson::STRING_ERROR || error == simdjson::UTF8_ERROR)
+    error = parse_text(respell_json(repair_utf8(call.get_text(0))));
+  if (error == simdjson::DEPTH_ERROR)
+    throw_failure(ErrorCode::kBadRequest, "the argument of fromJson nests deeper than {} levels", kMaxJsonDepth);
+  return error == simdjson::SUCCESS ? convert_json_element(root) : Value();
 }
 
 constexpr size_t kUnlimited = TemplateFunction::kUnlimited;

@@ -85,6 +85,31 @@ TEST(LokiStageTest, LogfmtSkipsMalformedPairs) {
   EXPECT_EQ(run_stages("| logfmt", make_pushed_row("url=/p?q=1"), Dialect::kNative), "url=/p?q=1");
 }
 
+TEST(LokiStageTest, ParsersReplaceTheReplacementCharacter) {
+  const std::string json = R"({"a":"x)"
+                           "\ufffd"
+                           R"(y","b":"p\ufffdq","_entry":"e\ufffd"})";
+  check_stages({
+      {"| json | drop _entry", json, "a=x y; b=p q"},
+      {"| json c=`a`", json, "c=x y"},
+      {"| unpack", json, "e\ufffd; a=x y; b=p q"},
+      {"| logfmt", "a=x\ufffdy", "a=x y"},
+      {"| logfmt c=`a`", "a=x\ufffdy", "c="},
+  });
+  EXPECT_EQ(run_stages("| json a", make_pushed_row(json), Dialect::kNative), "a=x\ufffdy");
+}
+
+TEST(LokiStageTest, TheDotOfALabelFilterMatchesNoLineFeed) {
+  const TestRow row{0, "s", "", "m", {make_stream_label("n", "l1\nl2")}};
+  for (const char* stages : {"| n=~`l1.l2`", "| n=~`.*\\d`", "| n!~`(?s)l1.l2`"}) {
+    EXPECT_EQ(run_stages(stages, row), "discarded") << stages;
+  }
+  for (const char* stages : {"{n=~`l1.l2`}", "| n=~`.*`", "| n=~`.+`", "| n=~`.*l2.*`", "| n=~`(?i)x|L1.*`"}) {
+    EXPECT_EQ(run_stages(stages, row), "") << stages;
+  }
+  EXPECT_EQ(run_stages("| n=~`l1.l2`", row, Dialect::kNative), "");
+}
+
 TEST(LokiStageTest, BuiltInNamesHideNoPushedOrParsedName) {
   check_stages({
       {"| logfmt", "app=1 trace=2 service=3 level=4 service_name=5",
@@ -150,7 +175,8 @@ TEST(LokiStageTest, AddressFiltersSearchText) {
 TEST(LokiStageTest, LineWithoutMessageIsItsFieldsAsJson) {
   const TestRow row{0, "s", "", "", {{"a\xffx", "1", FieldType::kJson}, {"id", "abc-123"}, {"a\xffy\xffz", "2"}}};
   const std::string text = R"({"a":{"x":1,"y":{"z":"2"}},"id":"abc-123"})";
-  EXPECT_EQ(run_stages("|= `abc` | json", row), text);
+  EXPECT_EQ(run_stages("|= `abc` | json", row), text + "; a_x_extracted=1; a_y_z_extracted=2; id_extracted=abc-123");
+  EXPECT_EQ(run_stages("| drop id | json | keep id", row), text + "; id=abc-123");
   EXPECT_EQ(run_stages(R"(|~ any_field(`^abc\b`) != any_field(`id`))", row), text);
   EXPECT_EQ(run_stages("|= `t1`", make_pushed_row("")), "discarded");
   EXPECT_EQ(run_stages("|= any_field(`t1`)", make_pushed_row("")), "");
@@ -187,6 +213,21 @@ TEST(TemplateTest, ExpandsAsGoDoes) {
        "86400 0001-01-01 00:00:00 +0000 UTC"},
   };
   for (const auto& [text, expected] : cases) EXPECT_EQ(expand_template(text), expected) << text;
+}
+
+TEST(TemplateTest, FromJsonAcceptsAllValidJson) {
+  const std::string stages = "| line_format `{{fromJson __line__}}`";
+  check_stages({
+      {stages, "[18446744073709551616,-9223372036854775809,0.00000000000000000001,1e-00000000000000000001]",
+       "[1.8446744073709552e+19 -9.223372036854776e+18 1e-20 0.1]"},
+      {stages, "100000000000000000000", "1e+20"},
+      {stages, R"({"\udc00":["\ud800","\ud800\ud83d\ude00","\\ud800","\"123456789012345678901"]})",
+       "map[\ufffd:[\ufffd \ufffd😀 \\ud800 \"123456789012345678901]]"},
+      {stages, std::string(200, '[') + "1 " + std::string(200, ']'),
+       std::string(200, '[') + "1" + std::string(200, ']')},
+      {stages, "[1,", "<no value>"},
+      {stages, "[0000000000000000000001]", "<no value>"},
+  });
 }
 
 TEST(TemplateTest, FailureKeepsTheLineAndSetsAnError) {

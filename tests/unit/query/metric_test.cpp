@@ -12,9 +12,10 @@ using testing::HasSubstr;
 constexpr int64_t kSecond = 1'000'000'000;
 
 // Returns "name=value,:sample sample; ..." at the times 10 s and 20 s.
-std::string evaluate_query(TestCluster& cluster, const std::string& query, int64_t start_ns = 10'000'000'000) {
-  const Result<MetricResult> result =
-      cluster.run_query(cluster.get_gateway().query_metric({query, start_ns, 20'000'000'000, 10s}, {}));
+std::string evaluate_query(TestCluster& cluster, const std::string& query, int64_t start_ns = 10'000'000'000,
+                           logql::Dialect dialect = logql::Dialect::kNative) {
+  const Result<MetricResult> result = cluster.run_query(cluster.get_gateway().query_metric(
+      {query, start_ns, 20'000'000'000, 10s, dialect == logql::Dialect::kLoki, dialect}, {}));
   if (!result) return result.get_error().message;
   std::vector<std::string> texts;
   for (const Series& series : result->series) {
@@ -95,6 +96,75 @@ TEST(MetricTest, VectorsMatchPointByPoint) {
               HasSubstr("keep the series distinct"));
   EXPECT_EQ(evaluate_query(cluster, "sort(sum by (host) (count_over_time({}[1m]))) * -1", 20 * kSecond),
             "host=y [0]-2; host=x [0]-3");
+}
+
+TEST(MetricTest, DistinctCountHasTheSeriesOfALineCount) {
+  TestCluster cluster;
+  for (int index = 0; index < 12; ++index) {
+    cluster.insert_rows({{15 * kSecond,
+                          "a",
+                          "",
+                          fmt::format("zone={}", index / 10),
+                          {{"user", std::to_string(index % 3)}, {"host", std::to_string(index / 11)}}}});
+  }
+  const std::pair<std::string, std::string> cases[] = {
+      {"approx_count_distinct(user, {}[10s])", "service=a [1]3"},
+      {"approx_count_distinct(user, {} | logfmt [10s])", "service=a zone=0 [1]3; service=a zone=1 [1]2"},
+      {"max by (host) (approx_count_distinct(user, {}[10s]))", "host=0 [1]3; host=1 [1]1"},
+      {"approx_count_distinct(user, {}[10s]) without (service)", "host=0 [1]3; host=1 [1]1"}};
+  for (const auto& [query, expected] : cases) EXPECT_EQ(evaluate_query(cluster, query), expected) << query;
+}
+
+// Shards evaluate `sum GROUPING (X)`, and the gateway evaluates `sum GROUPING (1 * X)`.
+TEST(MetricTest, ShardsAndTheGatewayGroupAlike) {
+  const auto make_label = [](std::string_view name, std::string value) {
+    return TestField{fmt::format("{}{}", kStreamLabelPrefix, name), std::move(value)};
+  };
+  TestCluster cluster;
+  cluster.insert_rows({{15 * kSecond, "a", "info", "m"},
+                       {15 * kSecond, "b", "error", "m", {{"größe", "1"}}},
+                       {15 * kSecond, "b", "", "m", {{"service_name", "b"}, {"detected_level", "own"}}},
+                       {15 * kSecond, "c", "info", "m", {make_label("app", "c")}},
+                       {15 * kSecond, "d", "warn", "m", {make_label("service", "d"), make_label("level", "WARN")}},
+                       {15 * kSecond, "e", "", "m", {make_label("service", "e"), make_label("service_name", "e")}},
+                       {15 * kSecond, "f", "", "m", {make_label("service_name", "f")}}});
+  for (const logql::Dialect dialect : {logql::Dialect::kNative, logql::Dialect::kLoki}) {
+    const auto evaluate = [&](const std::string& query) {
+      return evaluate_query(cluster, query, 20 * kSecond, dialect);
+    };
+    for (const char* stage : {"", "| drop service", "| drop service_name", "| label_format s=service",
+                              "| label_format s=service_name", "| drop level", "| keep service"}) {
+      for (const char* keyword : {"by", "without"}) {
+        for (const char* name : {"service", "service_name", "level", "detected_level", "gr__e"}) {
+          const std::string query =
+              fmt::format("sum {} ({}) ({{}}count_over_time({{{{}}}} {} [10s]))", keyword, name, stage);
+          EXPECT_EQ(evaluate(fmt::format(fmt::runtime(query), "1 * ")), evaluate(fmt::format(fmt::runtime(query), "")))
+              << query << " in dialect " << fmt::underlying(dialect);
+        }
+      }
+    }
+  }
+  const std::string counts = "count_over_time({service=~`a|b`} | keep service [10s])";
+  const std::pair<std::string, std::string> loki_cases[] = {
+      {"max without (service) (" + counts + ")", "[0]2"},
+      {"topk without (service) (1, " + counts + ")", "service_name=b [0]2"},
+      {"max without (service) (sum without (host) (" + counts + "))", "[0]2"},
+      {"max without (service) (" + counts + " + sum by (service_name) (" + counts + "))", "[0]4"},
+      {"max without (service) (label_replace(" + counts + ", `s`, `$1`, `service_name`, `(.*)`))",
+       "s=a [0]1; s=b [0]2"}};
+  for (const auto& [query, expected] : loki_cases) {
+    EXPECT_EQ(evaluate_query(cluster, query, 20 * kSecond, logql::Dialect::kLoki), expected) << query;
+  }
+}
+
+TEST(MetricTest, ANullFieldIsNoQuantity) {
+  TestCluster cluster;
+  cluster.insert_rows({{15 * kSecond, "a", "", "m", {{"n", "null", FieldType::kJson}}},
+                       {16 * kSecond, "a", "", "m", {{"n", "7", FieldType::kJson}}}});
+  for (const logql::Dialect dialect : {logql::Dialect::kNative, logql::Dialect::kLoki}) {
+    EXPECT_EQ(evaluate_query(cluster, "avg_over_time({} | unwrap n [10s]) by ()", 20 * kSecond, dialect), "[0]7");
+    EXPECT_EQ(evaluate_query(cluster, "sum(count_over_time({} | n > 1 [10s]))", 20 * kSecond, dialect), "[0]1");
+  }
 }
 
 TEST(MetricTest, SeriesOfAVeryWideLineHasAllItsLabels) {

@@ -1,5 +1,6 @@
 #include "unit/query/model_pipeline.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <re2/re2.h>
@@ -75,7 +76,7 @@ DrawnStage draw_comparison(SeededRandom& random, ModelQuery& query) {
   query.read_names.insert(name);
   return {name + symbol + literal, [=, bound = convert_value(name, literal).value_or(0)](ModelLine& line) {
             const std::optional<std::string> value = line.find_value(name);
-            if (!value) return false;
+            if (!value || line.is_null_field(name)) return false;
             if (const std::optional<double> number = convert_value(name, *value)) {
               return symbol == ">=" ? *number >= bound : symbol == "<" ? *number < bound : *number != bound;
             }
@@ -132,16 +133,22 @@ std::optional<std::vector<Member>> start_parser(ModelLine& line, bool is_json) {
 
 bool extract_all_members(ModelLine& line, bool is_json) {
   const std::optional<std::vector<Member>> members = start_parser(line, is_json);
-  if (!members || line.is_text_derived) return true;
+  if (!members) return true;
   std::set<std::string> missing_names = line.query.read_names;
   for (const Member& member : *members) {
     const bool is_skipped =
         is_json ? !member.is_string && (member.value == "null" || member.value[0] == '[') : member.value.empty();
-    if (!is_skipped && line.add_parsed_label(member.get_label_name(), member.value))
-      missing_names.erase(member.get_label_name());
+    std::string name = member.get_label_name();
+    // Loki's spelling of the two non-ASCII names is "__", which either of them takes.
+    if (line.query.is_loki && !absl::ascii_isascii(name[0]) && !line.query.read_names.contains(name)) {
+      if (line.parsed.contains("状態") || line.parsed.contains("状態_extracted")) continue;
+      name = line.fields.contains("状態") || line.fields.contains("地域") ? "___extracted" : "__";
+    }
+    if (!is_skipped && line.add_parsed_label(name, member.value)) missing_names.erase(name);
   }
   const bool has_stopped_early = line.query.is_grouped && missing_names.empty();
-  if (is_json && line.row.syntax != Syntax::kJson && !has_stopped_early) line.parsed[kError] = "JSONParserErr";
+  const bool is_valid = line.row.syntax == Syntax::kJson || line.row.syntax == Syntax::kNoMessage;
+  if (is_json && !is_valid && !has_stopped_early) line.parsed[kError] = "JSONParserErr";
   return true;
 }
 
@@ -236,7 +243,7 @@ DrawnStage draw_unwrap(SeededRandom& random, ModelQuery& query) {
                                                                                       {"size", "bytes(size)"}});
   query.read_names.insert(query.sample_name = name);
   return {"| unwrap " + text, [=](ModelLine& line) {
-            if (line.get_value(name).empty()) return false;
+            if (line.get_value(name).empty() || line.is_null_field(name)) return false;
             const std::optional<double> sample = convert_value(name, line.get_value(name));
             if (!sample) line.parsed[kError] = "SampleExtractionErr";
             line.sample = sample.value_or(0);

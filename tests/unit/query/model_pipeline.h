@@ -16,6 +16,7 @@ struct ModelLine {
   // With built-in labels.
   std::optional<std::string> find_value(const std::string& name) const;
   std::string get_value(const std::string& name) const { return find_value(name).value_or(""); }
+  bool is_null_field(const std::string& name) const { return fields.contains(name) && fields.at(name) == "null"; }
   // Returns true if the label has kept its name.
   bool add_parsed_label(std::string name, const std::string& value, bool replaces_parsed_label = false);
   void remove_label(const std::string& name);

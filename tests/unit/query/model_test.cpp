@@ -21,11 +21,7 @@ struct Grouping {
   Names names;
 
   std::string get_text() const { return fmt::format("{} ({})", is_without ? "without" : "by", fmt::join(names, ",")); }
-  Labels project_labels(Labels labels, bool is_loki) const {
-    if (!is_loki && !is_without) {
-      labels.emplace("service", labels["service_name"]);
-      if (labels["service_name"].empty()) labels["service_name"] = labels["service"];
-    }
+  Labels project_labels(Labels labels) const {
     std::erase_if(labels,
                   [&](const auto& label) { return names.contains(label.first) == is_without || label.second.empty(); });
     return labels;
@@ -146,7 +142,7 @@ std::optional<Points> evaluate_model(const MetricQuery& query, const std::vector
     const bool has_outer_step = query.grouping && !query.groups_lines;
     SeriesValues groups;
     for (const auto& [series, values] : windows) {
-      groups[query.grouping && has_outer_step ? query.grouping->project_labels(series, pipeline.is_loki) : series]
+      groups[query.grouping && has_outer_step ? query.grouping->project_labels(series) : series]
           .push_back(aggregate_values(query.inner, values));
     }
     for (const auto& [series, values] : groups)

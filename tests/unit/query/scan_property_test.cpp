@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/json_text.h"
 #include "part/service_key.h"
 #include "unit/query/test_shard.h"
 
@@ -17,7 +18,9 @@ constexpr int64_t kBlockNs = 20 * kSecondNs;
 
 class ScanGenerator {
  public:
-  explicit ScanGenerator(uint64_t seed) : random(seed) {}
+  // `has_edge_cases` adds ordered samples, escapes, rows without a message, long labels, non-ASCII words and extreme
+  // numbers.
+  ScanGenerator(uint64_t seed, bool has_edge_cases) : random(seed), has_edge_cases_(has_edge_cases) {}
 
   // A block has only some of the irregularities, so that both the shortcuts and their fallbacks run.
   std::vector<TestRow> draw_block(int64_t start_ns, bool is_version_1) {
@@ -26,6 +29,7 @@ class ScanGenerator {
     const double skew_rate = random.draw_element({0.0, 0.05});
     const double tenant_rate = is_version_1 ? 0 : draw_rate();
     irregular_rate_ = draw_rate() * irregular_scale_;
+    if (has_edge_cases_) edge_rate_ = random.draw_element({0.0, 0.01, 0.2, 0.9});
     std::vector<TestRow> rows(random.draw_element<size_t>({5, 150, 150, 1500, max_block_size_}));
     for (TestRow& row : rows) {
       row.timestamp_ns = start_ns + draw_time(kBlockNs) +
@@ -36,6 +40,7 @@ class ScanGenerator {
       row.message = draw_message();
       if (random.draw_bool(stream_rate)) add_stream_labels(row);
       add_fields(row, is_version_1);
+      if (draw_edge_case(edge_rate_)) add_edge_case(row, is_version_1);
     }
     return rows;
   }
@@ -64,7 +69,10 @@ class ScanGenerator {
     if (random.draw_bool(0.25)) {
       scan.query += " | unwrap " + draw_text({"status", "took", "duration(took)", "bytes(status)", "http_code"}) +
                     draw_text({"", R"( | __error__="")"});
-      scan.accumulation = Accumulation::kDistribution;
+      scan.accumulation =
+          draw_edge_case(0.7)
+              ? random.draw_element({Accumulation::kFirst, Accumulation::kLast, Accumulation::kSequence})
+              : Accumulation::kDistribution;
     } else {
       scan.counts_bytes = random.draw_bool(0.15);
     }
@@ -88,6 +96,65 @@ class ScanGenerator {
  private:
   std::string draw_text(Texts texts) { return std::string(random.draw_element(texts)); }
   bool draw_irregular() { return random.draw_bool(irregular_rate_); }
+  bool draw_edge_case(double rate) { return has_edge_cases_ && random.draw_bool(rate); }
+  std::string draw_edge_number() {
+    return draw_text({"0", "-0", "-0.0", "4294967295", "4294967296", "9007199254740993", "9223372036854775807",
+                      "-9223372036854775808", "18446744073709551616", "123456789012345678901234567890", "1e308",
+                      "1e999", "5e-324", "0.1234567890123456789", "00000000404", "404.000000000000000001", "null"});
+  }
+  std::string draw_edge_text() {
+    return draw_text({"a\norder_48213 b", "a\tb1234567", "\x1b[31morder_48213\x1b[0m", "\x01order_48213",
+                      "a\\norder_48213", "\"order_48213\"", "José order_48213é", "日本語 タイムアウト", "TİMEOUT K",
+                      "x\ufffdy", "x y", "a/b", "l1\nl2"});
+  }
+
+  void add_edge_case(TestRow& row, bool is_version_1) {
+    std::string quoted;
+    append_json_string(quoted, draw_edge_text());
+    switch (random.draw_index(8)) {
+      case 0:
+        row.message.clear();
+        return row.fields.push_back(
+            {draw_text({"route", "user", " route", "k\norder_48213", "key_20270108"}), draw_edge_text()});
+      case 1:
+        row.message.clear();
+        return row.fields.push_back({draw_text({"status", "http\377code"}), draw_edge_number(), FieldType::kJson});
+      case 2:
+        row.message =
+            fmt::format(R"({{"status":{},"took":{},"route":{}}})", draw_edge_number(), draw_edge_number(), quoted);
+        return;
+      case 3:
+        row.message =
+            fmt::format("status={} route={}", draw_edge_number(), random.draw_bool(0.8) ? quoted : "x\ufffdy");
+        return;
+      case 4:
+        row.message = fmt::format("{} after {} ms {}", draw_edge_text(), draw_edge_number(), draw_edge_text());
+        return;
+      case 5:
+        return row.fields.push_back({"list", "[" + quoted + draw_text({"]", R"(,"a\/b"])"}), FieldType::kJson});
+      case 6:
+        return row.fields.push_back({draw_text({"status", "took"}), draw_edge_number(), FieldType::kJson});
+      default:
+        if (is_version_1 || !random.draw_bool(0.1)) return row.fields.push_back({"route", draw_edge_text()});
+        row.fields.push_back({draw_text({"", kStreamLabelPrefix}) + draw_text({"service", "service_name"}),
+                              std::string(random.draw_element({kMaxServiceBytes, kMaxServiceBytes + 1}), 'w')});
+    }
+  }
+
+  std::string draw_edge_stage() {
+    if (random.draw_bool(0.25)) {
+      return "| " + draw_text({"status", "took", "http_code"}) + draw_text({" > ", " == ", " <= ", " != "}) +
+             draw_text({"0", "404", "4294967295", "9007199254740992", "9223372036854775807", "1e308"});
+    }
+    const std::string operand = draw_text(
+        {R"(\border_48213\b)", R"(\bnorder_48213\b)", R"(\\norder_48213 b)", R"(\\u0001order_48213")",
+         R"(\btb1234567\b)", R"(\bb1234567\b)", R"("key_20270108")", R"(\b31morder_48213\b)", "a\\nord", "José",
+         "(?i)JOSÉ", "(?i)timeout k", "タイム", "\ufffd", "a/b.", R"(\b18446744073709551616\b)", "4294967296", "-0"});
+    const std::string symbol = draw_text({"|~", "|~", "|~", "!~", "|="});
+    return fmt::format(fmt::runtime(random.draw_bool(0.3) ? "|= `` {} any_field(`{}`)" : "|= `` {} `{}`"), symbol,
+                       operand);
+  }
+
   std::string draw_id() { return fmt::format("{:016x}", 0xfedcba9876543210 * (1 + random.draw_index(300))); }
   std::string draw_status() {
     return draw_irregular() ? draw_text({"", "0500", "5e2", "-1", "abc", "1KB"})
@@ -173,6 +240,15 @@ class ScanGenerator {
   }
 
   std::string draw_matcher() {
+    if (draw_edge_case(0.1)) {
+      return draw_text({"service", "service_name"}) + "=`" +
+             std::string(random.draw_element({kMaxServiceBytes, kMaxServiceBytes + 1}), 'w') + "`";
+    }
+    if (draw_edge_case(0.3)) {
+      return draw_text({R"(route="x y")", "route=`x\ufffdy`", R"(route="a\norder_48213 b")", R"(route=~"l1.l2")",
+                        R"(route="José order_48213é")", R"(status="18446744073709551616")", R"(status="-0")",
+                        R"(status="null")", R"(route_extracted!="")", R"(service_name=~"w+")"});
+    }
     if (random.draw_bool(0.3))
       return draw_name() + draw_text({R"(="")", R"(!="")", R"(=~".+")", R"(=~".*[1a]")", R"(!~"a|500|")"});
     return draw_text({R"(service="api")", R"(service="db")", R"(service_name=~"db|billing")", R"(service=~"w.*")",
@@ -189,6 +265,7 @@ class ScanGenerator {
   }
 
   std::string draw_stage() {
+    if (draw_edge_case(0.3)) return draw_edge_stage();
     switch (random.draw_index(8)) {
       case 0:
         return draw_text({R"(|= "timeout")", R"(!= "timeout")", R"(|~ "(?i)timeout")", R"(!~ "after 1\\d ms")",
@@ -214,6 +291,8 @@ class ScanGenerator {
     }
   }
 
+  const bool has_edge_cases_;
+  double edge_rate_ = 0;
   const double irregular_scale_ = random.draw_element({0.0, 0.1, 1.0});
   const double stream_scale_ = random.draw_element({0.0, 1.0, 100.0});
   const double field_rate_ = random.draw_element({0.0, 0.0, 0.3, 1.0});
@@ -260,9 +339,9 @@ void check_log_scan(TestShard& shard, const LogScan& scan, const std::string& te
 }
 
 // Some scans repeat over sliding windows, as those of a dashboard do, while blocks arrive, merge and expire.
-void check_seed(uint64_t seed) {
-  SCOPED_TRACE(fmt::format("seed {}", seed));
-  ScanGenerator generator(seed);
+void check_seed(uint64_t seed, bool has_edge_cases = false) {
+  SCOPED_TRACE(fmt::format("seed {}, has_edge_cases {}", seed, has_edge_cases));
+  ScanGenerator generator(seed, has_edge_cases);
   SeededRandom& random = generator.random;
   TestShard shard(random.draw_bool(0.2)
                       ? QueryOptions{.count_cache_bytes = 0, .template_cache_bytes = 0}
@@ -297,6 +376,10 @@ TEST(ScanPropertyTest, ScansAgreeWithTheStages) {
   for (uint64_t seed = 1; seed <= 25 && !HasFailure(); ++seed) check_seed(seed);
 }
 
+TEST(ScanPropertyTest, ScansOfEdgeCasesAgreeWithTheStages) {
+  for (uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) check_seed(seed, /*has_edge_cases=*/true);
+}
+
 TEST(ScanPropertyTest, AParsedLabelReplacesAPlaceholderStreamLabel) {
   TestShard shard;
   const std::string path = fmt::format("{}service_name", kStreamLabelPrefix);
@@ -311,7 +394,8 @@ TEST(ScanPropertyTest, AParsedLabelReplacesAPlaceholderStreamLabel) {
 // Each value of --gtest_random_seed checks other seeds.
 TEST(ScanPropertyTest, DISABLED_Soak) {
   const uint64_t first_seed = uint64_t{1000} * testing::UnitTest::GetInstance()->random_seed();
-  for (uint64_t seed = first_seed; seed < first_seed + 200 && !HasFailure(); ++seed) check_seed(seed);
+  for (uint64_t seed = first_seed; seed < first_seed + 200 && !HasFailure(); ++seed)
+    check_seed(seed, /*has_edge_cases=*/seed % 4 != 0);
 }
 
 }  // namespace

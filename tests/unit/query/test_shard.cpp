@@ -7,6 +7,7 @@
 #include "query/pipeline/scan_plan.h"
 #include "query/pipeline/scan_query.h"
 #include "query/pipeline/series_key_builder.h"
+#include "query/sample_payload.h"
 #include "query/shard/line_renderer.h"
 #include "query/sort_key.h"
 #include "query/window_buckets.h"
@@ -20,7 +21,7 @@ std::set<std::string> list_alias_keys(const std::vector<TestRow>& rows) {
     for (const TestField& field : row.fields) {
       std::string buffer;
       if (get_label_source(get_field_label_name(field.path, buffer)) == LabelSource::kService && !field.value.empty() &&
-          field.value != get_key_service(row.service)) {
+          field.value.size() <= kMaxServiceBytes && field.value != get_key_service(row.service)) {
         keys.insert(make_alias_key(get_key_tenant(row.service), field.value, get_key_service(row.service)));
       }
     }
@@ -28,7 +29,7 @@ std::set<std::string> list_alias_keys(const std::vector<TestRow>& rows) {
   return keys;
 }
 
-// For kCount and kDistribution.
+// For kCount, kDistribution, and the accumulations that need timestamps.
 TestShard::Cells decode_cells(const SharedBytes& result, const CountScan& scan) {
   QueryMemory memory({}, std::make_shared<std::atomic<uint64_t>>(0));
   CountMerger merger(scan, memory, kNeverCancelled);
@@ -40,6 +41,16 @@ TestShard::Cells decode_cells(const SharedBytes& result, const CountScan& scan) 
       if (scan.accumulation == Accumulation::kCount) {
         values.resize(1);
         values[0] += static_cast<double>(entry.count);
+        continue;
+      }
+      if (scan.accumulation == Accumulation::kSequence) {
+        MemoryCharge charge(memory);
+        for (const TimedValue& sample : read_reply_sequence({&entry, 1}, charge, kNeverCancelled))
+          values.push_back(sample.value);
+        continue;
+      }
+      if (needs_timestamps(scan.accumulation)) {
+        values.push_back(decode_summary(scan.accumulation, entry.get_payload()).value);
         continue;
       }
       for (const auto [key, count] : decode_distribution(entry.get_payload(), kNeverCancelled)) {
@@ -173,14 +184,26 @@ std::vector<std::string> TestShard::compute_expected(const LogScan& scan, const 
 TestShard::Cells TestShard::compute_expected(const CountScan& scan, const std::string& tenant) const {
   SeriesKeyBuilder key_builder(scan);
   Cells cells;
-  visit_matching_lines(rows_, scan, tenant, [&](const TestRow& row, LogLine& line) {
-    std::vector<double>& values =
-        cells[{key_builder.make_key(line), WindowBuckets(scan).find_bucket(row.timestamp_ns).index}];
-    if (scan.accumulation != Accumulation::kCount) return values.push_back(line.get_sample());
-    values.resize(1);
-    values[0] += scan.counts_bytes ? static_cast<double>(line.get_message().size()) : 1;
-  });
-  for (auto& [key, values] : cells) std::ranges::sort(values);
+  std::vector<TestRow> ordered_rows;
+  if (needs_timestamps(scan.accumulation)) {
+    ordered_rows = rows_;
+    std::ranges::sort(ordered_rows, {}, [](const TestRow& row) {
+      return std::tie(row.timestamp_ns, row.block, row.service, row.input_index);
+    });
+  }
+  visit_matching_lines(
+      ordered_rows.empty() ? rows_ : ordered_rows, scan, tenant, [&](const TestRow& row, LogLine& line) {
+        std::vector<double>& values =
+            cells[{key_builder.make_key(line), WindowBuckets(scan).find_bucket(row.timestamp_ns).index}];
+        if (scan.accumulation != Accumulation::kCount) return values.push_back(line.get_sample());
+        values.resize(1);
+        values[0] += scan.counts_bytes ? static_cast<double>(line.get_message().size()) : 1;
+      });
+  for (auto& [key, values] : cells) {
+    if (!needs_timestamps(scan.accumulation)) std::ranges::sort(values);
+    if (scan.accumulation == Accumulation::kFirst) values = {values.front()};
+    if (scan.accumulation == Accumulation::kLast) values = {values.back()};
+  }
   return cells;
 }
 

@@ -10,7 +10,7 @@ namespace wintrail {
 
 class TestShard {
  public:
-  // The count, or the sorted samples, of each series key and bucket.
+  // The count, or the samples, of each series key and bucket. Those of kDistribution are sorted by value.
   using Cells = std::map<std::pair<std::string, uint64_t>, std::vector<double>>;
 
   explicit TestShard(const QueryOptions& options = {});

@@ -1,0 +1,70 @@
+// An index may skip only rows that cannot match, in parts of every format version.
+
+#include <gtest/gtest.h>
+
+#include "unit/query/test_shard.h"
+
+namespace wintrail {
+namespace {
+
+void expect_line_count(TestShard& shard, const std::string& query, size_t line_count) {
+  const LogScan scan{.query = query, .limit = 100};
+  EXPECT_EQ(shard.compute_expected(scan).size(), line_count) << query;
+  EXPECT_EQ(shard.read_all_pages(scan), shard.compute_expected(scan)) << query;
+}
+
+TEST(IdIndexShortcutTest, FindsEveryWordOfADerivedLine) {
+  for (const uint32_t format_version : {1U, kPartFormatVersion}) {
+    TestShard shard;
+    shard.insert_rows({{1, "a", "", "", {{"error", "failed:\norder_48213 was\t1234567 \x1bzz1234 \x01item_12345 x"}}},
+                       {2, "a", "", "", {{"key_20270108", "v"}, {"x\rkey_555555", "v"}}}},
+                      format_version);
+    for (const char* filter : {R"(|= `failed:\norder_48213 was`)", R"(|~ `\bnorder_48213\b`)", R"(|= `\t1234567 `)",
+                               R"(|= ` \u001bzz1234 `)", R"(|~ `\bu0001item_12345 x`)", R"(|= `"key_20270108"`)",
+                               R"(|~ `\\rkey_555555\b`)", R"(|= `:\norder_48213 was\t1234567 `)"}) {
+      expect_line_count(shard, fmt::format("{{}} {}", filter), 1);
+    }
+  }
+}
+
+TEST(IdIndexShortcutTest, AnIdThatStartsLikeAnEscapeStillUsesTheIndex) {
+  TestShard shard;
+  shard.insert_rows({{1, "a", "", "id bf92f3577b34da64"}});
+  shard.insert_rows({{2, "a", "", "other"}, {3, "a", "", "", {{"key", "other"}}}});
+  expect_line_count(shard, R"({} |~ `\bbf92f3577b34da64\b`)", 1);
+  shard.run_scan(LogScan{.query = R"({} |~ `\bbf92f3577b34da64\b`)", .is_forward = true, .limit = 100});
+  EXPECT_EQ(shard.statistics.scanned_line_count, 1);
+}
+
+TEST(IdIndexShortcutTest, AnExpressionFindsAnEscapedSlashInAnArray) {
+  TestShard shard;
+  shard.insert_rows({{1, "a", "", "m", {{"paths", R"(["\/api\/v1"])", FieldType::kJson}}}});
+  expect_line_count(shard, R"({} |~ any_field(`/api/v\d`))", 1);
+}
+
+TEST(ServiceShortcutTest, ALabelThatIsTooLongForAnAliasRowCounts) {
+  const std::string value(1025, 'w');
+  for (const std::string name : {"service", "service_name"}) {
+    TestShard shard;
+    shard.insert_rows({{1, "billing", "", "long", {{std::string(kStreamLabelPrefix) + name, value}}}});
+    shard.insert_rows({{2, "billing", "", "short", {{std::string(kStreamLabelPrefix) + name, "billing"}}}});
+    for (int round = 0; round < 2; ++round, shard.merge_all_parts()) {
+      for (const std::string& matcher : {"=`" + value + "`", std::string("=~`w+`"), std::string("=`billing`")}) {
+        expect_line_count(shard, fmt::format("{{{}{}}}", name, matcher), 1);
+      }
+      const CountScan scan{"{}", {0, 999}, 1000ns, 1000ns, {.names = {name}}};
+      EXPECT_EQ(shard.run_scan(scan).size(), 2);
+    }
+  }
+}
+
+TEST(ServiceShortcutTest, LabelsThatEqualTheServiceAreCountedFromTheIndex) {
+  TestShard shard({.count_cache_bytes = 0});
+  shard.insert_rows({{1, "billing", "", "m", {{std::string(kStreamLabelPrefix) + "service_name", "billing"}}}});
+  const CountScan scan{"{service_name=~`b.*`}", {0, 999}, 1000ns, 1000ns, {.names = {"service_name"}}};
+  EXPECT_EQ(shard.run_scan(scan), shard.compute_expected(scan));
+  EXPECT_EQ(shard.decoded_row_count, 0);
+}
+
+}  // namespace
+}  // namespace wintrail
