@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `test_pending_work_names_the_first_replica_while_it_is_down` in `tests/cluster/test_late_deletion.py`.
+
+**Second fix.** Another independent tester (a model) showed an empty `WAITING FOR` while the first replica answered but could not reach the
+store. It now reports why it cannot append (`test_pending_work_names_the_first_replica_while_it_cannot_reach_the_store`).

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "part/row_batch.h"
+#include "part/service_key.h"
 
 namespace wintrail {
 namespace {
@@ -38,6 +39,29 @@ BuiltPart build_block(const AppendBlockRequest& request, TimeBounds time, uint32
   for (size_t index = 0; index < request.keys.size(); ++index) batches[index].key = request.keys[index];
   batches.front().rows = request.rows;
   return build_part(batches, time.max_time_ns, time.min_time_ns, format_version);
+}
+
+// The deletions that the log may have run without the block. Their filters are not stored.
+std::vector<DeletionRequest> list_later_deletions(const ShardLog& log, const AppendBlockRequest& request) {
+  const Position epoch_start((log.get_epoch().value - 1) * kPositionsPerEpoch);
+  std::vector<DeletionRequest> deletions;
+  for (const LoggedDeletion& deletion : log.get_state().deletion_log.deletions) {
+    if (deletion.position >= epoch_start || deletion.request.creation_time_ns >= request.insert_time_ns)
+      deletions.push_back(deletion.request);
+  }
+  return deletions;
+}
+
+bool has_covered_row(const SharedBytes& rows, const std::vector<DeletionRequest>& deletions) {
+  bool is_covered = false;
+  visit_batch_rows_while(rows, [&](const Row& row) {
+    is_covered = std::ranges::any_of(deletions, [&](const DeletionRequest& deletion) {
+      return deletion.tenant == get_key_tenant(row.service) && row.timestamp_ns >= deletion.min_time_ns &&
+             row.timestamp_ns <= deletion.max_time_ns;
+    });
+    return !is_covered;
+  });
+  return is_covered;
 }
 
 }  // namespace
@@ -119,6 +143,7 @@ Task<Status> BranchRecovery::recover_block(AppendBlockRequest request, std::stri
 Task<Result<bool>> BranchRecovery::serve_append(AppendBlockRequest request) {
   const TimePoint deadline = core_.context.get_time() + kAppendTimeout;
   std::optional<Proposal> proposal;
+  std::vector<DeletionRequest> checked_deletions;
   while (core_.context.get_time() < deadline && core_.log.get_epoch() >= request.epoch) {
     Status status = core_.check_proposal();
     if (status) status = co_await deduplicator_.complete_index();
@@ -141,7 +166,14 @@ Task<Result<bool>> BranchRecovery::serve_append(AppendBlockRequest request) {
         !deduplicator_.covers_blocks_after(request.branch_point.last_block)) {
       co_return false;
     }
-    if (proposal) {
+    if (auto deletions = list_later_deletions(core_.log, request); deletions != checked_deletions) {
+      checked_deletions = std::move(deletions);
+      const auto is_covered = co_await run_work(core_.context.runtime, WorkClass::kTransfer,
+                                                std::bind_front(has_covered_row, request.rows, checked_deletions));
+      if (!is_covered) co_return is_covered.get_error();
+      // The quarantine keeps the block, where no query returns a deleted line.
+      if (*is_covered) co_return false;
+    } else if (proposal) {
       status = co_await append_proposal(*proposal, deadline);
       if (!status) co_return status.get_error();
     } else {

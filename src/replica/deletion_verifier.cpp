@@ -118,6 +118,9 @@ std::string DeletionVerifier::describe_pending_work() const {
     causes.push_back(fmt::format("{} parts await their rewrite{}", part_count,
                                  map->are_merges_paused ? ", and merges are paused" : ""));
   }
+  if (const Status status = core_.check_proposal(); !status) {
+    causes.push_back(fmt::format("{}: {}", map->nodes.at(core_.context.node.value).name, status.get_error().message));
+  }
   // A gateway asks another replica only after the first has failed.
   if (const ReplicaSet& replicas = get_placement(*map, core_.shard).replicas;
       !replicas.empty() && replicas.front() != core_.context.node) {

@@ -79,6 +79,26 @@ def test_pending_work_names_the_first_replica_while_it_is_down(cluster):
         cluster.wait_until_healthy()
 
 
+def test_pending_work_names_the_first_replica_while_it_cannot_reach_the_store(cluster):
+    def get_pending_work():
+        response = cluster.send_request("GET", "/api/v1/admin/deletions", name=gateway).parse_json()
+        return "".join(deletion["pending_work"] for deletion in response.get("deletions", [])[-1:])
+
+    insert_lines(cluster, "isolated", 2)
+    first_replica, gateway, _ = cluster.get_status()["shards"][0]["placement"]
+    cluster.kill_processes(first_replica)
+    with cluster.start_command("node", "--config", cluster.get_process(first_replica)["config_file"],
+                               "--store-endpoints", f"http://127.0.0.1:{BASE_PORT + 19}") as node:
+        try:
+            cluster.run_command("admin", "delete", '{service="isolated"}', "--yes",
+                                "--url", cluster.get_process(gateway)["url"])
+            wait_until(lambda: first_replica in (work := get_pending_work()) and "store" in work, "the cause is named")
+        finally:
+            node.kill()
+    cluster.run_cluster_command("start", first_replica)
+    cluster.wait_until_healthy()
+
+
 def test_repeated_request_keeps_the_scope_of_its_dry_run(cluster):
     query = '{service="repeated"}'
     insert_lines(cluster, "repeated", 3)
