@@ -11,7 +11,10 @@ validates their values.
 **Fix.** Before it suspects the disk, the coordinator runs etcd with the same settings on an empty directory, as a member of
 a cluster that it cannot find. Only if etcd gets as far as creating its `member` directory do the exits count against the disk.
 
-**Cost.** One short run of etcd after each repeated exit. A setting that makes etcd exit later in its start still counts
-against the disk.
+**Cost.** One short run of etcd after each repeated exit.
 
 **Test.** `tests/cluster/test_failed_starts.py`.
+
+**Second fix.** Another independent tester (a model) showed that etcd checks `--auth-token` and opens its metrics port after it has
+created `member`. The disk is now suspect only if a one-member store with the same flags, in a temporary directory and on other ports, also
+answers a request. The same test has both flags.

@@ -190,6 +190,7 @@ void ClusterConfiguration::write_process(const std::string& name, const ProcessL
   // A relocated coordinator keeps its other settings.
   if (const std::string path = directory_ + "/" + name + "/config.toml"; is_present(directory_) && fs::exists(path)) {
     for (const auto& [key, value] : parse_toml_file(path)) table.insert(key, value);
+    if (is_coordinator) table.insert_or_assign("generation", table["generation"].value_or(int64_t{0}) + 1);
   }
   write_file(name + "/config.toml", format_toml(table));
   write_process_credentials(name);

@@ -43,6 +43,7 @@ void register_coordinator_command(CLI::App& parent) {
   command.add_option("--peer-advertise", options->advertised_peer_address, "host:port that other members dial");
   add_list_option(command, "--store-endpoints", options->endpoints, "URLs of all members, this one included")
       ->required();
+  command.add_option("--generation", options->generation, "Raised by `cluster replace-coordinator`");
   command.add_option("--tls-ca-file", options->tls.ca_file, "The cluster's certificate authority");
   command.add_option("--tls-cert-file", options->tls.certificate_file, "This member's certificate");
   command.add_option("--tls-key-file", options->tls.key_file, "Its private key");

@@ -90,4 +90,34 @@ Task<bool> has_diverged(HttpClient& http_client, std::string local_endpoint, std
       std::ranges::all_of(other_answers, [&](const auto& answer) { return answer == other_answers[0]; });
 }
 
+// The JSON gateway has no route to HashKV, so this is the request of etcd's own corruption check.
+Task<bool> has_different_hash(HttpClient& http_client, std::string local_endpoint, std::string local_peer_url) {
+  const boost::json::object status =
+      *co_await call_member(http_client, local_endpoint, {kStatusPath}, kMembershipTimeout);
+  const HttpRequest request{
+      .method = "GET",
+      .path = "/members/hashkv",
+      .body = fmt::format(R"({{"revision":{}}})", get_integer(get_object(status, "header"), "revision"))};
+  struct Hash {
+    uint64_t value = 0;
+    uint64_t compact_revision = 0;
+  };
+  std::optional<Hash> local_hash;
+  std::vector<Hash> other_hashes;
+  for (const MemberRecord& member : co_await list_members(http_client, local_endpoint)) {
+    const bool is_local = member.id == get_member_id(status);
+    const Result<HttpResponse> response =
+        co_await http_client.send_request(is_local ? local_peer_url : member.peer_url, request, kMembershipTimeout);
+    const auto body = capture_failure([&] { return parse_response(*response); });
+    if (!body) continue;
+    const Hash hash{get_integer(*body, "hash"), get_integer(*body, "compact_revision")};
+    if (is_local) local_hash = hash;
+    if (!is_local) other_hashes.push_back(hash);
+  }
+  co_return local_hash&& other_hashes.size() >= 2 && std::ranges::all_of(other_hashes, [&](const Hash& hash) {
+    return hash.compact_revision == local_hash->compact_revision && hash.value == other_hashes[0].value &&
+           hash.value != local_hash->value;
+  });
+}
+
 }  // namespace wintrail::etcd

@@ -33,5 +33,8 @@ Task<> start_election(HttpClient& http_client, std::string peer_url, boost::json
 // members, and these are at least two and agree. Nothing may write `key` meanwhile.
 Task<bool> has_diverged(HttpClient& http_client, std::string local_endpoint, std::vector<std::string> endpoints,
                         std::string key);
+// The same for a hash of all keys and their history, which also differs if the members have applied different writes in
+// equal numbers. It makes each member read its whole database.
+Task<bool> has_different_hash(HttpClient& http_client, std::string local_endpoint, std::string local_peer_url);
 
 }  // namespace wintrail::etcd

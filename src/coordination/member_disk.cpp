@@ -70,6 +70,12 @@ bool MemberDisk::has_write_ahead_log() const {
   }
 }
 
+bool MemberDisk::is_replaced(const StoredMarker& stored) const {
+  if (options_.generation != stored.generation) return options_.generation < stored.generation;
+  // Earlier releases and edited files raise no generation. A replacement has an empty disk, or the member's own.
+  return has_write_ahead_log() && has_advanced_marker() && marker_.sequence < stored.sequence;
+}
+
 void MemberDisk::erase_disk(uint64_t stored_sequence) {
   // The rename makes the erasure atomic: a crash must not leave part of a log that etcd would start on.
   const std::string discarded_directory = options_.data_directory + "/discarded";
@@ -93,7 +99,7 @@ Task<StoredMarker> MemberDisk::read_stored_marker(std::string endpoint) {
                     marker.cluster_id);
     }
     stored.is_store_identified = true;
-    if (name == options_.name) std::tie(stored.value, stored.sequence) = std::pair(value, marker.sequence);
+    if (name == options_.name) stored = {value, marker.sequence, true, marker.generation};
   }
   co_return stored;
 }
@@ -102,12 +108,13 @@ Task<> MemberDisk::advance_marker(std::string endpoint) {
   std::optional<StoredMarker> stored = std::exchange(written_marker_, std::nullopt);
   if (!stored) stored = co_await read_stored_marker(endpoint);
   marker_.sequence = stored->sequence + 1;
+  marker_.generation = options_.generation;
   save_marker();
   const std::string value = encode_marker(marker_);
   const TransactionResult result = *co_await execute_on_markers(
       http_client_, endpoint, {.comparisons = {{options_.name, stored->value}}, .puts = {{options_.name, value}}});
   if (!result.is_applied) throw_failure(ErrorCode::kConflict, "the store's marker is not at {}", stored->sequence);
-  written_marker_ = {value, marker_.sequence, true};
+  written_marker_ = {value, marker_.sequence, true, marker_.generation};
 }
 
 Task<> MemberDisk::verify_disk(std::string endpoint) {

@@ -22,6 +22,7 @@ struct MemberMarker {
   ClusterId cluster_id;
   std::string name;
   uint64_t sequence = 0;
+  uint64_t generation = 0;  // See SupervisorOptions.
 };
 
 std::string encode_marker(const MemberMarker& marker);
@@ -34,6 +35,7 @@ struct StoredMarker {
   uint64_t sequence = 0;
   // True if the store has the marker of any member of this cluster.
   bool is_store_identified = false;
+  uint64_t generation = 0;
 };
 
 // All functions throw Failure. File operations block the event loop, which has nothing else to do meanwhile. Each
@@ -49,6 +51,9 @@ class MemberDisk {
   // Why the disk is suspect; empty if it is not.
   const std::string& get_suspicion() const { return suspicion_; }
   void set_suspicion(std::string reason) { suspicion_ = std::move(reason); }
+
+  // True if the member of this name at another address, which wrote `stored`, has replaced this one.
+  bool is_replaced(const StoredMarker& stored) const;
 
   void erase_disk(uint64_t stored_sequence);
   Task<StoredMarker> read_stored_marker(std::string endpoint);

@@ -12,6 +12,8 @@ namespace wintrail {
 namespace {
 
 constexpr Duration kMarkerInterval = 5s;
+// In marker intervals.
+constexpr size_t kHashPeriod = 120;
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kConnectTimeout = 500ms;
@@ -71,6 +73,8 @@ Task<StopReason> MemberWatcher::watch_member() {
 
 // A write through the local member shows that it votes, has a leader, applies new entries and has no alarm.
 Task<> MemberWatcher::maintain_member() {
+  // The others may have been rolled back while this machine was frozen.
+  if (loop_.get_time() > success_time_ + kMarkerInterval + kCallTimeout) success_count_ = 0;
   if (success_count_ == 0) co_await prepare_voting();
   co_await disk_.advance_marker(local_endpoint_);
   if ((success_count_ < 3 || success_count_ % 12 == 0) &&
@@ -78,7 +82,14 @@ Task<> MemberWatcher::maintain_member() {
                                   std::string(kMarkerKeyPrefix) + options_.name)) {
     disk_.set_suspicion("its data differs from the other members'");
   }
+  // Raft takes two logs for equal if they end in the same term, which a rollback can repeat.
+  if ((success_count_ < 3 || success_count_ % kHashPeriod == 0) &&
+      co_await etcd::has_different_hash(http_client_, local_endpoint_,
+                                        options_.make_local_url(options_.peer_listen_address))) {
+    disk_.set_suspicion("the hash of its data differs from the other members'");
+  }
   ++success_count_;
+  success_time_ = loop_.get_time();
   has_voted_ = true;
   exclusion_count_ = divergence_count_ = 0;
   stall_time_ = 0s;

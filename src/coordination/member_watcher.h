@@ -47,6 +47,7 @@ class MemberWatcher {
   bool has_voted_ = false;
   // Successes of maintain_member since its last failure.
   size_t success_count_ = 0;
+  TimePoint success_time_;
   TimePoint alarm_time_ = kNoDeadline;
   // The member's commit index, if its last status named a leader.
   std::optional<uint64_t> commit_index_;

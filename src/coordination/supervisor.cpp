@@ -179,7 +179,7 @@ class Supervisor {
     co_return cluster;
   }
 
-  Task<> remove_former_members(std::string endpoint) {
+  Task<> remove_former_members(std::string endpoint, bool is_replaced) {
     if (!first_rejoin_time_) first_rejoin_time_ = loop_.get_time();
     const bool removes_unstarted = loop_.get_time() > *first_rejoin_time_ + kUnstartedMemberTimeout;
     for (const etcd::MemberRecord& member : co_await etcd::list_members(*http_client_, endpoint)) {
@@ -190,6 +190,12 @@ class Supervisor {
           co_await etcd::call_member(*http_client_, member.client_url, {etcd::kStatusPath}, kStoreTimeout)) {
         throw_failure(ErrorCode::kConflict, "another member named {} is running at {}", member.name, member.client_url);
       }
+      if (!is_at_this_address && member.name == options_.name && is_replaced) {
+        throw_failure(
+            ErrorCode::kConflict,
+            "the member at {} has replaced this one; to undo that, run `wintrail cluster replace-coordinator`",
+            member.peer_url);
+      }
       co_await etcd::remove_member(*http_client_, endpoint, member.id);
     }
   }
@@ -199,7 +205,7 @@ class Supervisor {
     if (!stored.is_store_identified) {
       throw_failure(ErrorCode::kConflict, "the store at {} holds no marker of this cluster", endpoint);
     }
-    co_await remove_former_members(endpoint);
+    co_await remove_former_members(endpoint, disk_.is_replaced(stored));
     disk_.erase_disk(stored.sequence);
     InitialCluster cluster;
     for (const auto& member : co_await etcd::add_learner(*http_client_, endpoint, options_.get_peer_url())) {
@@ -266,6 +272,41 @@ class Supervisor {
     co_return std::filesystem::exists(get_etcd_directory(probe_options) + "/member", error);
   }
 
+  // etcd checks some settings only later, so this runs a store of one member until it answers. It has ports of its own,
+  // so that no node reaches it, and is not on the data directory's disk, which may be the cause.
+  Task<bool> can_run_without_disk() {
+    SupervisorOptions probe_options = options_;
+    std::error_code error;
+    probe_options.data_directory =
+        std::filesystem::temp_directory_path(error) / fmt::format("wintrail-probe-{:016x}", loop_.draw_random());
+    if (!std::filesystem::create_directory(probe_options.data_directory, error)) co_return false;
+    const absl::Cleanup remove_probe = [&] { std::filesystem::remove_all(probe_options.data_directory, error); };
+    {
+      const Listener client_listener(loop_, "127.0.0.1:0");
+      const Listener peer_listener(loop_, "127.0.0.1:0");
+      probe_options.listen_address = fmt::format("127.0.0.1:{}", client_listener.get_port());
+      probe_options.peer_listen_address = fmt::format("127.0.0.1:{}", peer_listener.get_port());
+    }
+    probe_options.advertised_url = options_.make_url(probe_options.listen_address);
+    probe_options.advertised_peer_address = probe_options.peer_listen_address;
+    // The last value of a flag counts.
+    probe_options.etcd_flags.insert(probe_options.etcd_flags.end(),
+                                    {"--data-dir=" + get_etcd_directory(probe_options),
+                                     "--wal-dir=", "--listen-client-urls=" + probe_options.advertised_url,
+                                     "--listen-peer-urls=" + probe_options.get_peer_url()});
+    ProcessOptions command = make_etcd_command(
+        probe_options, {{fmt::format("{}={}", options_.name, probe_options.get_peer_url())}, "probe"});
+    command.log_file = "/dev/null";
+    ChildProcess process(command);
+    const TimePoint deadline = loop_.get_time() + kSettingsProbeTimeout;
+    while (!process.poll_exit_status() && loop_.get_time() < deadline) {
+      if (co_await etcd::call_member(*http_client_, probe_options.advertised_url, {etcd::kStatusPath}, kStoreTimeout))
+        co_return true;
+      co_await sleep_for(loop_, 50ms);
+    }
+    co_return false;
+  }
+
   Task<> record_exit(int status) {
     if (WIFSIGNALED(status)) {
       reporter_.report_state("etcd ended with signal {}", WTERMSIG(status));
@@ -275,7 +316,7 @@ class Supervisor {
       reporter_.report_state("etcd exited with status {}", WEXITSTATUS(status));
     }
     if (++exit_count_ < kSuspectExitCount) co_return;
-    if (co_await are_settings_accepted()) {
+    if (co_await are_settings_accepted() && co_await can_run_without_disk()) {
       disk_.set_suspicion("etcd keeps exiting on it");
     } else {
       reporter_.report_state("keeping the disk: etcd also exits on an empty one; check its error and --etcd-flag");

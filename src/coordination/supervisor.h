@@ -35,6 +35,8 @@ struct SupervisorOptions {
   std::string etcd_program = "etcd";
   uint32_t etcd_thread_count = 1;
   std::vector<std::string> etcd_flags;
+  // Grows with each replacement at another address, so that a replaced machine can tell that it is the old one.
+  uint64_t generation = 0;
   // Cleared by the supervisor for an etcd that knows a flag only under its later name, without --experimental-.
   bool has_experimental_flags = true;
 

@@ -1,6 +1,7 @@
 """Members whose raft logs have diverged from the quorum's."""
 
 import signal
+from base64 import b64encode
 
 import pytest
 
@@ -59,6 +60,20 @@ def test_running_member_with_a_diverged_log_rejoins(cluster):
     wait_until(lambda: "discarding the disk" in cluster.read_log("coordinator-0"), "the divergence is found")
     wait_for_new_member(cluster, "coordinator-0", old_ids)
     restore_log(cluster)
+
+
+def test_member_with_other_values_at_equal_revisions_rejoins(cluster):
+    """Logs that diverge within one raft term leave this state, which neither raft nor the markers reveal."""
+    name, value = "coordinator-2", b"the value of the quorum"
+    old_ids = get_voter_ids(cluster)
+    wait_until(lambda: ": voting" in cluster.read_log(name), f"{name} votes")
+    call_etcd(cluster.get_process(name)["url"], "/v3/kv/put", {"key": "eA==", "value": b64encode(value).decode()})
+    database_path = cluster.directory / name / "etcd/member/snap/db"
+    wait_until(lambda: value in database_path.read_bytes(), "the value is in the database")
+    cluster.run_cluster_command("stop", name)
+    database_path.write_bytes(database_path.read_bytes().replace(value, value.upper()))
+    cluster.run_cluster_command("start", name)
+    wait_for_new_member(cluster, name, old_ids)
 
 
 def test_restore_log_replaces_two_diverged_members_and_an_empty_one(cluster):
