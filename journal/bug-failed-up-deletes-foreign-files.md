@@ -12,3 +12,6 @@ writing the configuration fails, the command removes it, so that the corrected c
 **Cost.** Such a directory can no longer hold a local cluster.
 
 **Test.** `tests/cluster/test_failed_starts.py`.
+
+**Second fix.** Another independent tester (a model) showed that a regular file named `node-0` was still deleted. A first `up` now refuses any
+entry with a process's name (`test_first_up_keeps_a_file_that_is_named_like_a_node`).

@@ -86,6 +86,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "More than 5% of queries fail"
+      - alert: WintrailQueriesRefused
+        expr: sum(rate(wintrail_refused_queries_total[5m])) > 0.2 * sum(rate(wintrail_queries_total[5m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 20% of queries time out or exceed another limit"
       - alert: WintrailTooManyParts
         expr: max by (shard) (wintrail_replica_parts) > 5000 and max by (shard) (delta(wintrail_replica_parts[15m])) > 300
         for: 15m

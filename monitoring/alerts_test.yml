@@ -13,6 +13,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "1 shards have fewer than two running replicas, or none that serves queries"}
+  - name: queries that time out get 400, and still raise an alert
+    interval: 1m
+    input_series:
+      - {series: 'wintrail_queries_total{instance="a"}', values: 0+10x30}
+      - {series: 'wintrail_refused_queries_total{instance="a"}', values: 0+5x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: WintrailQueriesRefused
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "More than 20% of queries time out or exceed another limit"}
   - name: one node that is cut off from the store is not a lost quorum
     interval: 1m
     input_series:

@@ -136,6 +136,7 @@ void register_deployment_commands(CLI::App& cluster) {
   set_simple_action(init, [options] { initialize_deployment(*options); });
 
   set_simple_action(add_command("bootstrap", "Create the store and the shards, once the coordinators run"), [options] {
+    const FileDescriptor lock = lock_configuration(options->directory);
     ClusterConfiguration configuration(options->directory);
     EventLoop loop;
     bootstrap_cluster(loop, configuration);
@@ -157,7 +158,10 @@ void register_deployment_commands(CLI::App& cluster) {
 
   set_simple_action(
       add_command("refresh-credentials", "Renew every certificate, and copy tokens.toml to every node's directory"),
-      [options] { ClusterConfiguration(options->directory).refresh_credentials(); });
+      [options] {
+        const FileDescriptor lock = lock_configuration(options->directory);
+        ClusterConfiguration(options->directory).refresh_credentials();
+      });
 }
 
 void register_restore_node_command(CLI::App& cluster) {

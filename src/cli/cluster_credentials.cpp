@@ -105,6 +105,10 @@ Credentials issue_certificate(const Credentials& authority, const std::string& c
   const auto issuer_key =
       take_handle(PEM_read_bio_PrivateKey(open_text(authority.private_key).get(), nullptr, nullptr, nullptr),
                   EVP_PKEY_free, "read the authority's key");
+  check_openssl(X509_check_private_key(issuer.get(), issuer_key.get()) == 1, "sign for ca.pem with ca-key.pem");
+  if (X509_check_ca(issuer.get()) == 0 || X509_cmp_current_time(X509_get0_notAfter(issuer.get())) <= 0) {
+    throw_failure(ErrorCode::kBadRequest, "cannot sign for ca.pem: it has expired, or is not a certificate authority");
+  }
   std::vector<std::string> names;
   names.reserve(hosts.size());
   for (const std::string& host : hosts) names.push_back((is_ip_address(host) ? "IP:" : "DNS:") + host);

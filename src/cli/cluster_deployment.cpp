@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "cli/cluster_processes.h"
 #include "cli/cluster_restore.h"
 #include "coordination/cluster_directory.h"
 #include "coordination/etcd_store.h"
@@ -186,7 +187,12 @@ void initialize_deployment(const DeploymentOptions& options) {
   fmt::print("Spread the clients over: {}\n", fmt::join(select_client_urls(configuration), ","));
 }
 
+FileDescriptor lock_configuration(const std::string& directory) {
+  return ClusterConfiguration::is_present(directory) ? wait_for_lock(directory) : FileDescriptor();
+}
+
 void add_deployment_nodes(const DeploymentOptions& options) {
+  const FileDescriptor lock = lock_configuration(options.directory);
   ClusterConfiguration configuration(options.directory);
   const std::vector<ProcessLocation> machines = list_machines(options);
   const bool has_sites =
@@ -200,6 +206,7 @@ void add_deployment_nodes(const DeploymentOptions& options) {
 }
 
 void replace_deployment_coordinator(const DeploymentOptions& options, const std::string& name) {
+  const FileDescriptor lock = lock_configuration(options.directory);
   ClusterConfiguration configuration(options.directory);
   configuration.relocate_coordinator(
       name,

@@ -7,6 +7,7 @@
 
 #include "backup/restore.h"
 #include "cli/cluster_configuration.h"
+#include "common/file_descriptor.h"
 #include "http/http.h"
 #include "runtime/event_loop.h"
 
@@ -44,5 +45,8 @@ void replace_deployment_coordinator(const DeploymentOptions& options, const std:
 std::unique_ptr<HttpClient> make_store_client(EventLoop& loop, const ClusterConfiguration& configuration);
 // Has the running coordinators form their store, and writes the first cluster map. Refuses to do so twice.
 void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration);
+
+// A command holds this from before it loads a configuration until it has saved it, or two would give out one name.
+FileDescriptor lock_configuration(const std::string& directory);
 
 }  // namespace wintrail

@@ -1,6 +1,7 @@
 #include "cli/cluster_local.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <re2/re2.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -67,7 +68,10 @@ bool has_data_directories(const std::string& directory) {
   return std::filesystem::exists(directory) &&
          std::ranges::any_of(std::filesystem::directory_iterator(directory), [](const auto& entry) {
            const std::string name = entry.path().filename();
-           return entry.is_directory() && (name.starts_with("node-") || name.starts_with("coordinator-"));
+           static const RE2 process_name(R"((node|coordinator)-\d+)");
+           // remove_cluster would also delete a file or a link of such a name.
+           return RE2::FullMatch(name, process_name) ||
+                  (entry.is_directory() && (name.starts_with("node-") || name.starts_with("coordinator-")));
          });
 }
 
@@ -79,7 +83,9 @@ void check_directory_unused(const std::string& directory) {
   }
   // A new cluster overwrites these, and deletes them if its first start fails.
   for (const std::string& path : {directory + "/config", directory + "/cluster.json"}) {
-    if (std::filesystem::exists(path) && !std::filesystem::is_empty(path)) {
+    const bool is_empty_directory =
+        std::filesystem::is_directory(std::filesystem::symlink_status(path)) && std::filesystem::is_empty(path);
+    if (std::filesystem::exists(std::filesystem::symlink_status(path)) && !is_empty_directory) {
       throw_failure(ErrorCode::kBadRequest, "{} is not empty and belongs to no cluster; use another --data-dir", path);
     }
   }
@@ -342,6 +348,7 @@ void run_in_foreground(EventLoop& loop, const std::string& directory) {
 
 void run_cluster_up(const LocalClusterOptions& options) {
   const std::string directory = resolve_directory(options.directory);
+  FileDescriptor configuration_lock = lock_configuration(directory + "/config");
   const bool is_new = !ClusterConfiguration::is_present(directory + "/config");
   ClusterConfiguration configuration =
       is_new ? create_configuration(directory, options) : extend_configuration(directory, options);
@@ -349,6 +356,7 @@ void run_cluster_up(const LocalClusterOptions& options) {
   const std::vector<std::string> previous_node_flags = settings.node_flags;
   if (!options.node_flags.empty()) settings.node_flags = options.node_flags;
   configuration.save_settings();
+  configuration_lock = FileDescriptor();
   if (!settings.is_bootstrapped) restore_local_nodes(directory, configuration);
 
   EventLoop loop;

@@ -82,7 +82,8 @@ bool is_being_killed(pid_t pid) {
          (pending_signals >> (SIGKILL - 1) & 1) != 0;
 }
 
-// Serialises the commands that write cluster.json.
+}  // namespace
+
 FileDescriptor wait_for_lock(const std::string& directory) {
   FileDescriptor lock;
   if (!poll_until(kLockTimeout,
@@ -91,8 +92,6 @@ FileDescriptor wait_for_lock(const std::string& directory) {
   }
   return lock;
 }
-
-}  // namespace
 
 LocalProcesses::LocalProcesses(EventLoop& loop, std::string directory, const ClusterConfiguration& configuration)
     : loop_(loop), directory_(std::move(directory)), configuration_(configuration) {
@@ -155,10 +154,11 @@ size_t LocalProcesses::count_running(const std::vector<std::string>& names) cons
 void LocalProcesses::check_running(const std::vector<std::string>& names) const {
   for (const std::string& name : names) {
     if (is_running(name)) continue;
-    const std::vector<std::string> lines = absl::StrSplit(read_stream(get_log_file(name)), '\n', absl::SkipEmpty());
+    const std::string log = read_stream(get_log_file(name));
+    const std::vector<std::string> lines = absl::StrSplit(log, '\n', absl::SkipEmpty());
     const auto first_line = lines.end() - static_cast<ptrdiff_t>(std::min(lines.size(), kQuotedLogLineCount));
-    const auto reports_removal = [](const std::string& line) { return line.find(kRemovalNotice) != std::string::npos; };
-    if (std::any_of(lines.end() - std::min<ptrdiff_t>(2, std::ssize(lines)), lines.end(), reports_removal)) continue;
+    const size_t notice_offset = log.rfind(kRemovalNotice);
+    if (notice_offset != std::string::npos && log.find(kStartNotice, notice_offset) == std::string::npos) continue;
     throw_failure(ErrorCode::kInternal, "{} has exited. The end of {}:\n{}", name, get_log_file(name),
                   fmt::join(first_line, lines.end(), "\n"));
   }

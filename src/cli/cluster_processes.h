@@ -12,9 +12,13 @@
 #include <vector>
 
 #include "cli/cluster_configuration.h"
+#include "common/file_descriptor.h"
 #include "runtime/event_loop.h"
 
 namespace wintrail {
+
+// Serialises the commands that rewrite files in `directory`, which must exist.
+FileDescriptor wait_for_lock(const std::string& directory);
 
 class LocalProcesses {
  public:

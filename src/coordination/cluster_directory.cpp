@@ -51,6 +51,13 @@ Transaction make_map_swap(std::optional<std::string> expected_version_value, con
 
 }  // namespace
 
+void save_cluster_map(FileSystem& file_system, const std::string& data_directory, const ClusterMap& map) {
+  std::string contents;
+  append_record(contents, encode_map(map));
+  file_system.create_directories(data_directory);
+  replace_file(file_system, data_directory, kMapFileName, contents);
+}
+
 RoutingUpdate make_routing_update(const ClusterMap& map) {
   return {map.routing_changes.back(), compute_checksum(encode_map(map))};
 }
@@ -260,10 +267,7 @@ Task<> ClusterDirectory::save_maps() {
     const auto map = map_;
     const Status status =
         co_await run_work(runtime_, WorkClass::kDisk, [&file_system = file_system_, directory = data_directory_, map] {
-          std::string contents;
-          append_record(contents, encode_map(*map));
-          file_system.create_directories(directory);
-          replace_file(file_system, directory, kMapFileName, contents);
+          save_cluster_map(file_system, directory, *map);
         });
     if (status) {
       saved_map = map;

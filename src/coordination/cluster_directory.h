@@ -21,6 +21,9 @@ Task<Status> initialize_cluster(KeyValueStore& store, ClusterMap map);
 // Its first step, for a caller that creates the logs itself.
 Task<Status> claim_store(KeyValueStore& store, ClusterMap map);
 
+// Blocks, and throws Failure. ClusterDirectory does this by itself while its event loop runs.
+void save_cluster_map(FileSystem& file_system, const std::string& data_directory, const ClusterMap& map);
+
 // Turns the previous map into the one with `checksum`. It is far smaller than the map, which grows with the cluster.
 struct RoutingUpdate {
   RoutingChange change;

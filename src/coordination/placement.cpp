@@ -96,7 +96,7 @@ void resume_node(ClusterMap& map, NodeId node) {
   record.successor.reset();
 }
 
-void replace_node(ClusterMap& map, NodeId old_node, NodeId new_node) {
+void replace_node(ClusterMap& map, NodeId old_node, NodeId new_node, MovePolicy policy) {
   const NodeRecord& new_record = map.nodes.at(new_node.value);
   if (old_node == new_node) throw_failure(ErrorCode::kBadRequest, "node {} cannot replace itself", new_record.name);
   if (new_record.state != NodeState::kActive) {
@@ -107,7 +107,8 @@ void replace_node(ClusterMap& map, NodeId old_node, NodeId new_node) {
   }
   drain_node(map, old_node);
   map.nodes[old_node.value].successor = new_node;
-  PlacementPlanner planner(map, make_unthrottled_policy());
+  policy.max_moves_per_machine = make_unthrottled_policy().max_moves_per_machine;
+  PlacementPlanner planner(map, std::move(policy));
   planner.plan_evacuation(old_node);
   for (const ReplicaMove& move : planner.get_moves()) start_move(map, move);
 }
@@ -151,7 +152,13 @@ void start_move(ClusterMap& map, const ReplicaMove& move) {
 
 void advance_moves(ClusterMap& map, const MovePolicy& policy) {
   for (const ReplicaMove& move : plan_moves(map, policy)) start_move(map, move);
-  if (std::ranges::none_of(map.shards, is_moving)) map.is_rebalancing = false;
+  if (!map.is_rebalancing || std::ranges::any_of(map.shards, is_moving)) return;
+  // A failed node without replicas is not waited for.
+  MovePolicy healthy_policy{.failed_nodes = policy.failed_nodes};
+  for (const ShardPlacement& shard : map.shards) {
+    for (const NodeId node : shard.replicas) healthy_policy.failed_nodes.erase(node);
+  }
+  map.is_rebalancing = !plan_moves(map, healthy_policy).empty();
 }
 
 }  // namespace wintrail

@@ -15,6 +15,17 @@
 
 namespace wintrail {
 
+struct MovePolicy {
+  // Nodes that do not answer now. They receive no replica.
+  std::set<NodeId> unreachable_nodes;
+  // The unreachable nodes that have been away for so long that their replicas move elsewhere.
+  std::set<NodeId> failed_nodes;
+  // No machine receives more replicas at once than this, moves in progress included.
+  uint32_t max_moves_per_machine = 2;
+  // The replicas that cannot serve queries yet, although their node answers.
+  std::set<std::pair<NodeId, ShardId>> incomplete_replicas;
+};
+
 // Fills map.shards from the active nodes. Throws kBadRequest if they are on fewer than three machines.
 void place_shards(ClusterMap& map, uint32_t shard_count);
 
@@ -34,9 +45,9 @@ NodeId add_node(ClusterMap& map, const NodeRecord& record);
 void drain_node(ClusterMap& map, NodeId node);
 // Makes a draining node active again. Replicas that have left it do not return until a rebalance.
 void resume_node(ClusterMap& map, NodeId node);
-// Drains `old_node` onto `new_node`, and starts the moves at once. A replica that `new_node` cannot take, because its
-// machine already holds that shard, goes to another node.
-void replace_node(ClusterMap& map, NodeId old_node, NodeId new_node);
+// Drains `old_node` onto `new_node`, and starts at once every move that `policy` allows, without its limit for each
+// machine. A replica that `new_node` cannot take, because its machine already holds that shard, goes to another node.
+void replace_node(ClusterMap& map, NodeId old_node, NodeId new_node, MovePolicy policy = {});
 // Throws kConflict while the node holds a replica, a retiring one included.
 void remove_node(ClusterMap& map, NodeId node);
 // Sets map.is_rebalancing, which SelfRepair clears when the replicas are spread evenly.
@@ -50,21 +61,14 @@ struct ReplicaMove {
   bool operator==(const ReplicaMove&) const = default;
 };
 
-struct MovePolicy {
-  // Nodes that do not answer now. They receive no replica.
-  std::set<NodeId> unreachable_nodes;
-  // The unreachable nodes that have been away for so long that their replicas move elsewhere.
-  std::set<NodeId> failed_nodes;
-  // No machine receives more replicas at once than this, moves in progress included.
-  uint32_t max_moves_per_machine = 2;
-};
-
 // The moves that may start now, in priority order: off failed nodes, off draining nodes, then those of a rebalance.
-// At most one for each shard, and none that would leave a shard without two reachable replicas that it has now.
+// At most one for each shard, and none that would leave a shard without two reachable replicas that it has now, or
+// without a complete one.
 std::vector<ReplicaMove> plan_moves(const ClusterMap& map, const MovePolicy& policy);
 // Edits the shard's placement as ShardPlacement describes.
 void start_move(ClusterMap& map, const ReplicaMove& move);
-// Starts the moves of plan_moves, and ends a rebalance that has nothing left to do.
+// Starts the moves of plan_moves, and ends a rebalance that would have nothing left to do if every absent node
+// returned.
 void advance_moves(ClusterMap& map, const MovePolicy& policy);
 
 }  // namespace wintrail

@@ -88,11 +88,17 @@ bool PlacementPlanner::can_take(const ShardPlacement& shard, const ReplicaSet& p
   return can_join(peers, node) && !contains_node(shard.replicas, node);
 }
 
-bool PlacementPlanner::can_start_move(const ShardPlacement& shard, NodeId source) const {
+bool PlacementPlanner::can_start_move(ShardId id, NodeId source) const {
+  const ShardPlacement& shard = map_.shards[id.value];
   if (!contains_node(shard.replicas, source)) return false;
   if (!shard.retiring_replicas.empty() && shard.incoming_replica != source) return false;
-  return std::ranges::all_of(shard.replicas,
-                             [&](NodeId node) { return node == source || nodes_[node.value].is_reachable; });
+  const auto is_reachable = [&](NodeId node) { return nodes_[node.value].is_reachable; };
+  const auto is_complete = [&](NodeId node) {
+    return is_reachable(node) && !policy_.incomplete_replicas.contains({node, id});
+  };
+  const ReplicaSet peers = list_peers(shard, source);
+  // A retiring replica serves no queries.
+  return std::ranges::all_of(peers, is_reachable) && (!is_complete(source) || std::ranges::any_of(peers, is_complete));
 }
 
 bool PlacementPlanner::is_throttled(NodeId node) const {
@@ -213,7 +219,7 @@ std::optional<NodeId> PlacementPlanner::select_evacuation_target(const ShardPlac
 
 void PlacementPlanner::plan_evacuation(NodeId source) {
   for (ShardId shard; shard.value < map_.shards.size(); shard = shard + 1) {
-    if (!can_start_move(map_.shards[shard.value], source)) continue;
+    if (!can_start_move(shard, source)) continue;
     if (const auto target = select_evacuation_target(map_.shards[shard.value], source)) {
       plan_move({shard, source, *target});
     }
@@ -227,7 +233,7 @@ bool PlacementPlanner::plan_rebalancing_move(NodeId source) {
   std::pair<int, int> best_cost;
   for (ShardId id; id.value < map_.shards.size(); id = id + 1) {
     const ShardPlacement& shard = map_.shards[id.value];
-    if (!shard.retiring_replicas.empty() || !can_start_move(shard, source)) continue;
+    if (!shard.retiring_replicas.empty() || !can_start_move(id, source)) continue;
     const ReplicaSet peers = list_peers(shard, source);
     const size_t site_count = count_sites(peers, source);
     const bool is_writer = shard.replicas.front() == source;

@@ -47,7 +47,7 @@ class PlacementPlanner {
   size_t count_sites(const ReplicaSet& replicas, NodeId additional_node) const;
   bool can_join(const ReplicaSet& peers, NodeId node) const;
   bool can_take(const ShardPlacement& shard, const ReplicaSet& peers, NodeId node) const;
-  bool can_start_move(const ShardPlacement& shard, NodeId source) const;
+  bool can_start_move(ShardId id, NodeId source) const;
   bool is_throttled(NodeId node) const;
   template <class Predicate>
   std::optional<NodeId> select_node(const ReplicaSet& peers, bool is_writer, Predicate is_eligible) const;

@@ -28,6 +28,8 @@ constexpr size_t kWitnessCount = 2;
 struct ProbeReply {
   bool has_quorum = false;
   std::set<NodeId> unreachable_nodes;
+  // Earlier releases do not report them.
+  std::optional<std::set<ShardId>> active_shards;
 };
 
 // The receiver answers for itself, and probes `nodes` in turn.
@@ -69,17 +71,35 @@ bool is_mass_outage(const ClusterMap& map, const std::set<NodeId>& unreachable_n
 class SelfRepair::Implementation {
  public:
   Implementation(NodeId local_node, Runtime& runtime, Network& network, ClusterDirectory& directory,
-                 SelfRepairOptions options)
+                 SelfRepairOptions options, ShardLister list_active_shards)
       : local_node_(local_node),
         runtime_(runtime),
         network_(network),
         directory_(directory),
+        list_active_shards_(std::move(list_active_shards)),
         repair_after_(options.repair_after),
         idle_interval_(repair_after_ == 0s ? kMaxIdleInterval
                                            : std::clamp(repair_after_ / 10, kMinIdleInterval, kMaxIdleInterval)) {
     serve_requests<ProbeRequest>(network,
                                  [this](NodeId, ProbeRequest request) { return answer_probe(std::move(request)); });
     tasks_.spawn_task(run_rounds());
+  }
+
+  Task<MovePolicy> survey_nodes() {
+    const std::shared_ptr<const ClusterMap> map = directory_.get_map();
+    const ProbeResults replies = co_await probe_nodes(list_present_nodes(*map));
+    MovePolicy policy;
+    for (const auto& [node, reply] : replies) {
+      if (!reply) policy.unreachable_nodes.insert(node);
+    }
+    for (ShardId shard; shard.value < map->shards.size(); shard = shard + 1) {
+      for (const NodeId node : map->shards[shard.value].replicas) {
+        const auto reply = replies.find(node);
+        if (reply == replies.end() || !reply->second || !reply->second->active_shards) continue;
+        if (!reply->second->active_shards->contains(shard)) policy.incomplete_replicas.emplace(node, shard);
+      }
+    }
+    co_return policy;
   }
 
  private:
@@ -108,7 +128,9 @@ class SelfRepair::Implementation {
 
   Task<Result<ProbeReply>> answer_probe(ProbeRequest request) {
     std::set<NodeId> unreachable_nodes = co_await find_unreachable_nodes(std::move(request.nodes));
-    co_return ProbeReply{directory_.has_quorum(), std::move(unreachable_nodes)};
+    ProbeReply reply{directory_.has_quorum(), std::move(unreachable_nodes)};
+    if (list_active_shards_) reply.active_shards = list_active_shards_();
+    co_return reply;
   }
 
   // Probes the earlier nodes from the nearest, in batches that double.
@@ -162,11 +184,11 @@ class SelfRepair::Implementation {
       absence_start_times_.clear();
       co_return std::set<NodeId>();
     }
-    const std::set<NodeId> holders = list_replica_holders(*map);
+    // Those without replicas too: a dead site, or a dead successor of a draining node, would block every later move.
     std::set<NodeId> suspects;
     for (const NodeId node : unreachable_nodes) {
       const TimePoint start_time = absence_start_times_.try_emplace(node, time).first->second;
-      if (time - start_time >= repair_after_ && holders.contains(node)) suspects.insert(node);
+      if (time - start_time >= repair_after_) suspects.insert(node);
     }
     if (suspects.empty()) co_return suspects;
     co_return co_await confirm_failures(std::move(suspects), std::move(unreachable_nodes));
@@ -174,8 +196,7 @@ class SelfRepair::Implementation {
 
   // Yields true if it started a move.
   Task<bool> observe_cluster() {
-    MovePolicy policy;
-    policy.unreachable_nodes = co_await find_unreachable_nodes(list_present_nodes(*directory_.get_map()));
+    MovePolicy policy = co_await survey_nodes();
     policy.failed_nodes = co_await find_failed_nodes(policy.unreachable_nodes);
     const std::shared_ptr<const ClusterMap> map = directory_.get_map();
     if (policy.failed_nodes.empty() && !has_requested_moves(*map)) co_return false;
@@ -216,6 +237,7 @@ class SelfRepair::Implementation {
   Runtime& runtime_;
   Network& network_;
   ClusterDirectory& directory_;
+  ShardLister list_active_shards_;
   Duration repair_after_;
   Duration idle_interval_;
   // On the observer only.
@@ -225,8 +247,11 @@ class SelfRepair::Implementation {
 };
 
 SelfRepair::SelfRepair(NodeId local_node, Runtime& runtime, Network& network, ClusterDirectory& directory,
-                       SelfRepairOptions options)
-    : implementation_(std::make_unique<Implementation>(local_node, runtime, network, directory, options)) {}
+                       SelfRepairOptions options, ShardLister list_active_shards)
+    : implementation_(std::make_unique<Implementation>(local_node, runtime, network, directory, options,
+                                                       std::move(list_active_shards))) {}
+
+Task<MovePolicy> SelfRepair::survey_nodes() { return implementation_->survey_nodes(); }
 
 SelfRepair::~SelfRepair() = default;
 

@@ -2,9 +2,11 @@
 // Every node runs one instance. For the event loop thread.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "coordination/cluster_directory.h"
+#include "coordination/placement.h"
 #include "rpc/network.h"
 
 namespace wintrail {
@@ -16,10 +18,16 @@ struct SelfRepairOptions {
 
 class SelfRepair {
  public:
+  // The shards whose local replica serves queries. Without one, all count as active.
+  using ShardLister = std::function<std::set<ShardId>()>;
+
   // Starts at once. `directory` must have a map. The referenced objects outlive this one.
   SelfRepair(NodeId local_node, Runtime& runtime, Network& network, ClusterDirectory& directory,
-             SelfRepairOptions options);
+             SelfRepairOptions options, ShardLister list_active_shards = {});
   ~SelfRepair();
+
+  // Probes every node, and yields which nodes and replicas a move cannot rely on now.
+  Task<MovePolicy> survey_nodes();
 
  private:
   class Implementation;

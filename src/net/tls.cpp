@@ -93,18 +93,51 @@ void complete_chain(SSL_CTX* context) {
   ERR_clear_error();
 }
 
+using CertificateVerifier = std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)>;
+
+// For the certificate of `context`, which must have one.
+CertificateVerifier make_verifier(SSL_CTX* context, X509_STORE* trust_store) {
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&intermediates));
+  CertificateVerifier verifier(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  WINTRAIL_CHECK(verifier && X509_STORE_CTX_init(verifier.get(), trust_store, SSL_CTX_get0_certificate(context),
+                                                 intermediates) == 1,
+                 "cannot create a certificate verifier: {}", take_tls_error());
+  X509_STORE_CTX_set_flags(verifier.get(), X509_V_FLAG_PARTIAL_CHAIN);
+  return verifier;
+}
+
+// The reasons for which the other side may reject the certificate of `context`. Without a CA file its authority is
+// unknown.
+std::set<std::string> list_certificate_defects(SSL_CTX* context, const TlsOptions& options, TlsRole role) {
+  std::set<std::string> defects;
+  X509* certificate = SSL_CTX_get0_certificate(context);
+  if (certificate == nullptr) return defects;
+  if (!options.ca_file.empty()) {
+    const std::unique_ptr<X509_STORE, decltype(&X509_STORE_free)> trust_store(X509_STORE_new(), X509_STORE_free);
+    check_file_result(X509_STORE_load_file(trust_store.get(), options.ca_file.c_str()), "CA", options.ca_file);
+    if (X509_verify_cert(make_verifier(context, trust_store.get()).get()) != 1)
+      defects.emplace("it is not signed by a valid authority of the CA file");
+  }
+  if (X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0) defects.emplace("it has expired");
+  if (X509_cmp_current_time(X509_get0_notBefore(certificate)) > 0) defects.emplace("it is not valid yet");
+  const int purpose = role == TlsRole::kServer ? X509_PURPOSE_SSL_SERVER : X509_PURPOSE_SSL_CLIENT;
+  if (X509_check_purpose(certificate, purpose, 0) != 1) defects.emplace("its key usage excludes this side of TLS");
+  for (const std::string& host : options.advertised_hosts) {
+    if (X509_check_ip_asc(certificate, host.c_str(), 0) != 1 &&
+        X509_check_host(certificate, host.c_str(), 0, 0, nullptr) != 1) {
+      defects.insert("it does not name " + host);
+    }
+  }
+  ERR_clear_error();
+  return defects;
+}
+
 // Follows the chain through the certificate file and the CA file, as far as they reach.
 std::optional<int64_t> find_chain_expiry_seconds(SSL_CTX* context) {
   X509* certificate = SSL_CTX_get0_certificate(context);
   if (certificate == nullptr) return std::nullopt;
-  STACK_OF(X509)* intermediates = nullptr;
-  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&intermediates));
-  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verifier(X509_STORE_CTX_new(),
-                                                                                 X509_STORE_CTX_free);
-  WINTRAIL_CHECK(
-      verifier && X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), certificate, intermediates) == 1,
-      "cannot create a certificate verifier: {}", take_tls_error());
-  X509_STORE_CTX_set_flags(verifier.get(), X509_V_FLAG_PARTIAL_CHAIN);
+  const CertificateVerifier verifier = make_verifier(context, SSL_CTX_get_cert_store(context));
   X509_verify_cert(verifier.get());  // A failure also leaves the chain that was found.
   ERR_clear_error();
   int64_t expiry_seconds = get_certificate_expiry_seconds(*certificate);
@@ -126,6 +159,13 @@ void TlsContext::reload_files() {
   (is_server ? configure_server : configure_client)(context.get(), options_);
   prefer_cheap_key_exchange(context.get(), role_);
   complete_chain(context.get());
+  std::set<std::string> defects = list_certificate_defects(context.get(), options_, role_);
+  // A defect that the present certificate shares may be harmless here, as a missing name is behind a proxy.
+  for (const std::string& defect : defects) {
+    if (!handle_ || defects_.contains(defect)) continue;
+    throw_failure(ErrorCode::kBadRequest, "cannot use TLS certificate '{}': {}", options_.certificate_file, defect);
+  }
+  defects_ = std::move(defects);
   expiry_seconds_ = find_chain_expiry_seconds(context.get());
   handle_ = std::move(context);
 }

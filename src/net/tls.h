@@ -4,7 +4,9 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 struct ssl_ctx_st;
 struct x509_st;
@@ -20,6 +22,8 @@ struct TlsOptions {
   bool verifies_host_name = true;            // Client only. The certificate chain is verified regardless.
   // Pins the leaf of a chain in ca_file. Its intermediates would vouch for everything else that they have signed.
   bool trusts_first_certificate_only = false;
+  // The names under which others dial this process. A reload refuses a certificate that loses one.
+  std::vector<std::string> advertised_hosts;
 };
 
 enum class TlsRole : uint8_t { kClient, kServer };
@@ -29,7 +33,8 @@ class TlsContext {
  public:
   // Both throw Failure(kBadRequest), naming the file that cannot be used.
   TlsContext(TlsRole role, TlsOptions options);
-  // Affects later handshakes only. After a failure the previous credentials stay in use.
+  // Affects later handshakes only. Refuses a certificate that others would reject for a new reason. After a failure the
+  // previous credentials stay in use.
   void reload_files();
 
   const TlsOptions& get_options() const { return options_; }
@@ -42,6 +47,7 @@ class TlsContext {
   TlsOptions options_;
   std::shared_ptr<ssl_ctx_st> handle_;
   std::optional<int64_t> expiry_seconds_;
+  std::set<std::string> defects_;
 };
 
 inline std::shared_ptr<TlsContext> make_server_tls_context(const TlsOptions& options) {

@@ -65,6 +65,22 @@ Task<HttpResponse> edit_map(NodeEnvironment environment, MapEdit edit, HttpReque
       {{"map_version", map.version}, {"merges_paused", map.are_merges_paused}, {"rebalancing", map.is_rebalancing}});
 }
 
+Task<HttpResponse> start_replacement(NodeEnvironment environment, SelfRepair& repair, HttpRequest request) {
+  // The new node may have joined since the last poll.
+  (co_await environment.directory.refresh_map()).throw_if_error();
+  const MovePolicy policy = co_await repair.survey_nodes();
+  const auto edit = [&policy](ClusterMap& map, const HttpRequest& parameters) {
+    const NodeId old_node = find_node_parameter(map, parameters, "old");
+    const NodeId new_node = find_node_parameter(map, parameters, "new");
+    const bool is_repetition = map.nodes[old_node.value].successor == new_node;
+    replace_node(map, old_node, new_node, policy);
+    if (is_repetition || !policy.unreachable_nodes.contains(new_node)) return;
+    throw_failure(ErrorCode::kUnreachable, "{} does not answer, so it cannot take replicas; start it first",
+                  map.nodes[new_node.value].name);
+  };
+  co_return co_await edit_map(environment, edit, std::move(request));
+}
+
 std::optional<uint32_t> find_count_parameter(const HttpRequest& request, std::string_view name) {
   const std::optional<std::string_view> text = request.find_parameter(name);
   return text ? std::optional(static_cast<uint32_t>(parse_unsigned(name, *text, kMaxShardCount))) : std::nullopt;
@@ -132,7 +148,7 @@ Task<HttpResponse> restore_store(NodeEnvironment environment, HttpClient& store_
 
 }  // namespace
 
-void add_admin_routes(Routes& routes, NodeEnvironment environment, HttpClient& store_client,
+void add_admin_routes(Routes& routes, NodeEnvironment environment, SelfRepair& repair, HttpClient& store_client,
                       std::vector<std::string> store_endpoints) {
   const auto add_route = [&](std::string_view name, HttpHandler handler) {
     routes.push_back({{"POST"}, fmt::format("/api/v1/admin/{}", name), Right::kAdmin, std::move(handler)});
@@ -152,9 +168,7 @@ void add_admin_routes(Routes& routes, NodeEnvironment environment, HttpClient& s
   add_edit("remove-node", [](ClusterMap& map, const HttpRequest& request) {
     if (!is_node_removed(map, request.find_parameter("node").value_or(""))) make_node_edit(remove_node)(map, request);
   });
-  add_edit("replace-node", [](ClusterMap& map, const HttpRequest& request) {
-    replace_node(map, find_node_parameter(map, request, "old"), find_node_parameter(map, request, "new"));
-  });
+  add_route("replace-node", std::bind_front(start_replacement, environment, std::ref(repair)));
   add_route("restore-log",
             std::bind_front(restore_store, environment, std::ref(store_client), std::move(store_endpoints)));
 }

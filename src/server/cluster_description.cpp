@@ -155,7 +155,10 @@ Health add_nodes(const ClusterMap& map, const ClusterReport& report, json::objec
   for (const NodeId node : list_present_nodes(map)) {
     nodes.push_back(describe_node(map, report, node));
     const std::optional<NodeStatus>& status = report.nodes.at(node.value);
-    if (!status || !status->has_store_quorum || status->disk_problem) health = Health::kDegraded;
+    if (!status || !status->has_store_quorum || status->disk_problem || status->is_shutting_down ||
+        !list_broken_links(report, *status).empty()) {
+      health = Health::kDegraded;
+    }
     if (map.format_version < kClusterFormatVersion && (!status || status->max_format_version < kClusterFormatVersion)) {
       outdated_nodes.push_back(node);
     }

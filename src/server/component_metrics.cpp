@@ -11,12 +11,15 @@ namespace {
 constexpr std::array<const char*, kTransferPurposeCount> kPurposeNames = {"stage", "catch_up", "merge", "clone",
                                                                           "backup"};
 
-void add_replica_metrics(MetricSet& metrics, const ReplicaStatus& replica) {
+}  // namespace
+
+void add_metrics(MetricSet& metrics, const ReplicaStatus& replica, bool is_placed) {
   const MetricSet::Labels labels = {{"shard", fmt::to_string(replica.shard.value)}};
   const auto add_gauge = [&](std::string_view suffix, const std::string& help, double value) {
     metrics.add_gauge(fmt::format("wintrail_replica_{}", suffix), help, value, labels);
   };
-  add_gauge("active", "1 if the replica serves queries", replica.state == ReplicaState::kActive);
+  // The alerts count these series, and a replica that is moving away takes neither inserts nor queries.
+  if (is_placed) add_gauge("active", "1 if the replica serves queries", replica.state == ReplicaState::kActive);
   add_gauge("lost", "1 while the replica rebuilds", replica.state == ReplicaState::kLost);
   add_gauge("accepts_inserts", "1 if the replica takes inserts", replica.accepts_inserts);
   add_gauge("problem", "1 if the replica reports a problem in its status", !replica.problem.empty());
@@ -30,8 +33,6 @@ void add_replica_metrics(MetricSet& metrics, const ReplicaStatus& replica) {
   add_gauge("pending_parts", "Parts still to be fetched", replica.pending_part_count);
   add_gauge("pending_bytes", "Size of the parts still to be fetched", replica.pending_byte_count);
 }
-
-}  // namespace
 
 void add_process_metrics(MetricSet& metrics) {
   metrics.add_counter("process_cpu_seconds_total", "User and system CPU time",
@@ -190,7 +191,6 @@ void add_metrics(MetricSet& metrics, const NodeStatus& status) {
   }
   metrics.add_gauge("wintrail_max_format_version", "The newest format version that this node reads",
                     status.max_format_version);
-  for (const ReplicaStatus& replica : status.replicas) add_replica_metrics(metrics, replica);
 }
 
 void add_metrics(MetricSet& metrics, const StoreHealth& health) {

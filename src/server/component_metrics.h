@@ -24,6 +24,7 @@ void add_metrics(MetricSet& metrics, const QueryStatistics& statistics);
 void add_metrics(MetricSet& metrics, const EventLoop& loop);
 void add_metrics(MetricSet& metrics, const ClusterMap& map);
 void add_metrics(MetricSet& metrics, const NodeStatus& status);
+void add_metrics(MetricSet& metrics, const ReplicaStatus& replica, bool is_placed);
 void add_metrics(MetricSet& metrics, const StoreHealth& health);
 
 }  // namespace wintrail

@@ -3,13 +3,35 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "coordination/placement.h"
+#include "net/socket.h"
 
 namespace wintrail {
 namespace {
 
 constexpr Duration kRetryInterval = 1s;
+constexpr Duration kConnectTimeout = 2s;
+// Holds the peer address of the process that took this node's name.
+constexpr const char* kSupersededFileName = "superseded_by";
+
+// A shard's acknowledgements count on its replicas being on different machines.
+Status check_machine(const ClusterMap& map, NodeId node, const std::string& machine) {
+  const NodeRecord& record = map.nodes.at(node.value);
+  if (record.machine == machine) return Ok{};
+  for (ShardId shard; shard.value < map.shards.size(); shard = shard + 1) {
+    const ReplicaSet& replicas = map.shards[shard.value].replicas;
+    for (const NodeId peer : replicas) {
+      if (map.nodes[peer.value].machine != machine || !contains_node(replicas, node)) continue;
+      return make_error(ErrorCode::kConflict,
+                        "{0} cannot move to machine {1}, where {2} has another replica of shard {3}; start it with "
+                        "--machine {4}, and drain one of the two",
+                        record.name, machine, map.nodes[peer.value].name, shard, record.machine);
+    }
+  }
+  return Ok{};
+}
 
 Task<> try_map_update(Runtime& runtime, ClusterDirectory& directory, std::function<void(ClusterMap&)> change) {
   const Status status = co_await directory.update_map(std::move(change));
@@ -38,26 +60,63 @@ Task<Result<NodeId>> join_cluster(Runtime& runtime, ClusterDirectory& directory,
   }
 }
 
-Task<Status> maintain_membership(Runtime& runtime, ClusterDirectory& directory, NodeId node, NodeRecord record) {
-  const auto get_stored_record = [&] { return directory.get_map()->nodes.at(node.value); };
-  // restore-log removes a node whose id another fork of the map gave to a different name.
-  const auto is_removed = [&] {
-    return get_stored_record().state == NodeState::kRemoved || get_stored_record().name != record.name;
+Task<Status> wait_for_displacement(ClusterDirectory& directory, NodeId node, NodeRecord record) {
+  const auto has_later_id = [&] {
+    return std::ranges::any_of(directory.get_map()->nodes | std::views::drop(node.value + 1),
+                               [&](const NodeRecord& other) {
+                                 return other.name == record.name && other.peer_address == record.peer_address &&
+                                        other.state != NodeState::kRemoved;
+                               });
   };
-  const auto has_other_address = [&] { return get_stored_record().peer_address != record.peer_address; };
+  const auto get_owner_name = [&] { return directory.get_map()->nodes.at(node.value).name; };
+  co_await directory.get_change_signal().wait_until(kNoDeadline,
+                                                    [&] { return get_owner_name() != record.name || has_later_id(); });
+  co_return make_error(
+      ErrorCode::kConflict, "{} started as node {} of an old cluster map, but that id belongs to {}; start it again",
+      record.name, node, get_owner_name() == record.name ? "its removed predecessor" : get_owner_name());
+}
+
+Task<Status> maintain_membership(Runtime& runtime, ClusterDirectory& directory, NodeId node, NodeRecord record,
+                                 FileSystem& file_system, std::string data_directory) {
+  const auto get_stored_record = [&] { return directory.get_map()->nodes.at(node.value); };
+  const auto is_removed = [&] { return get_stored_record().state == NodeState::kRemoved; };
+  const auto get_location = [](const NodeRecord& value) {
+    return std::tuple(value.peer_address, value.url, value.machine, value.site);
+  };
   // The saved map may predate another process's registration, which would then pass for one after this start.
   while (!is_removed() && !co_await directory.refresh_map()) co_await sleep_for(runtime, kRetryInterval);
-  while (!is_removed() && (has_other_address() || get_stored_record().url != record.url)) {
+  while (!is_removed() && get_location(get_stored_record()) != get_location(record)) {
+    if (const Status status = check_machine(*directory.get_map(), node, record.machine); !status) co_return status;
     co_await try_map_update(runtime, directory, [&](ClusterMap& map) {
-      if (map.nodes.at(node.value).name != record.name) return;
-      map.nodes.at(node.value).peer_address = record.peer_address;
-      map.nodes.at(node.value).url = record.url;
+      NodeRecord& stored_record = map.nodes.at(node.value);
+      if (stored_record.name != record.name || !check_machine(map, node, record.machine)) return;
+      std::tie(stored_record.peer_address, stored_record.url, stored_record.machine, stored_record.site) =
+          get_location(record);
     });
   }
-  co_await directory.get_change_signal().wait_until(kNoDeadline, [&] { return is_removed() || has_other_address(); });
+  co_await directory.get_change_signal().wait_until(kNoDeadline, [&] {
+    const NodeRecord& stored_record = directory.get_map()->nodes.at(node.value);
+    return stored_record.name == record.name && (is_removed() || stored_record.peer_address != record.peer_address);
+  });
   if (is_removed()) co_return Ok{};
-  co_return make_error(ErrorCode::kConflict, "another process has registered as {} at {}", record.name,
-                       get_stored_record().peer_address);
+  const std::string address = get_stored_record().peer_address;
+  // It blocks, so that the process serves nothing more. A disk failure must not delay the exit.
+  std::ignore = capture_failure([&] { replace_file(file_system, data_directory, kSupersededFileName, address); });
+  co_return make_error(ErrorCode::kConflict, "another process has registered as {} at {}", record.name, address);
+}
+
+Task<Status> check_not_superseded(EventLoop& loop, FileSystem& file_system, std::string data_directory) {
+  const std::string path = fmt::format("{}/{}", data_directory, kSupersededFileName);
+  const Result<std::string> address = capture_failure([&] { return read_whole_file(file_system, path); });
+  if (!address) co_return Ok{};
+  try {
+    co_await connect_socket(loop, parse_host_and_port(*address), loop.get_time() + kConnectTimeout);
+  } catch (const Failure&) {
+    co_return capture_failure([&] { file_system.remove_path(path); });
+  }
+  co_return make_error(ErrorCode::kConflict,
+                       "another process has registered under this node's name, and is running at {}; stop it first",
+                       *address);
 }
 
 }  // namespace wintrail

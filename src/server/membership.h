@@ -2,10 +2,13 @@
 #pragma once
 
 #include "coordination/cluster_directory.h"
+#include "runtime/event_loop.h"
 
 namespace wintrail {
 
-// Ends the log of a node that exits because of its removal, which `wintrail cluster up` does not count as a failure.
+// A node whose log has the second after the last of the first has exited because of its removal, which `wintrail
+// cluster up` does not count as a failure.
+inline constexpr std::string_view kStartNotice = "starting as";
 inline constexpr std::string_view kRemovalNotice = "was removed from the cluster";
 
 // Waits for a map, adds `record` to it if its name is missing, and yields the node's id. Yields kConflict for a node
@@ -13,9 +16,19 @@ inline constexpr std::string_view kRemovalNotice = "was removed from the cluster
 Task<Result<NodeId>> join_cluster(Runtime& runtime, ClusterDirectory& directory, NodeRecord record,
                                   bool has_new_data_directory);
 
-// Writes the addresses of `record` into the map if they differ, then watches it. Yields success when the node has been
-// removed, and kConflict when another process has registered under its name, because two processes with one id could
-// count as the same replica while they hold different data.
-Task<Status> maintain_membership(Runtime& runtime, ClusterDirectory& directory, NodeId node, NodeRecord record);
+// Yields kConflict as soon as the map gives `node` to another name, as restore-log does if the node joined a fork. The
+// process must then stop at once, because all that it does would count for the other node. The same holds if it has
+// started on a disk from before it joined again, under a later id.
+Task<Status> wait_for_displacement(ClusterDirectory& directory, NodeId node, NodeRecord record);
+
+// Writes the addresses, machine and site of `record` into the map if they differ, then watches it. Yields success when
+// the node has been removed, and kConflict when another process has registered under its name, because two processes
+// with one id could count as the same replica while they hold different data. `data_directory` then records that.
+Task<Status> maintain_membership(Runtime& runtime, ClusterDirectory& directory, NodeId node, NodeRecord record,
+                                 FileSystem& file_system, std::string data_directory);
+
+// Yields kConflict while the process that took this one's name still listens. Under a supervisor, the two would
+// otherwise evict each other for ever.
+Task<Status> check_not_superseded(EventLoop& loop, FileSystem& file_system, std::string data_directory);
 
 }  // namespace wintrail

@@ -118,12 +118,21 @@ void Node::run_until_shutdown() {
     reload_token_file();
     certificates_.reload_files();
   });
-  spdlog::info("wintrail {} starting as {} in {}, listening on {}", WINTRAIL_VERSION, options_.record.name,
+  spdlog::info("wintrail {} {} {} in {}, listening on {}", WINTRAIL_VERSION, kStartNotice, options_.record.name,
                options_.data_directory, options_.listen_address);
-  loop_.run_task(manage_lifecycle()).throw_if_error();
+  const Status status = loop_.run_task(manage_lifecycle());
+  if (!status && services_) {
+    // With the map that it started on, the next process would repeat this one's conflict.
+    loop_.join_workers();
+    std::ignore =
+        capture_failure([this] { save_cluster_map(*file_system_, options_.data_directory, *directory_.get_map()); });
+  }
+  status.throw_if_error();
 }
 
 Task<Status> Node::serve_cluster() {
+  Status status = co_await check_not_superseded(loop_, *file_system_, options_.data_directory);
+  if (!status) co_return status;
   directory_.start_polling();
   Result<NodeId> node = co_await join_cluster(loop_, directory_, options_.record, has_new_data_directory_);
   // A removed node runs under its last id until its replicas are gone, and only then reports the removal.
@@ -135,7 +144,7 @@ Task<Status> Node::serve_cluster() {
       if (records[id.value].name == options_.record.name) node = id;
     }
   }
-  Status status = capture_failure([&] {
+  status = capture_failure([&] {
     services_.emplace(options_, *node, loop_, *file_system_, store_, *store_client_, directory_);
     certificates_.add_peer_contexts(services_->list_tls_contexts());
     dispatcher_.add_service_routes(services_->make_routes(*store_client_),
@@ -145,7 +154,9 @@ Task<Status> Node::serve_cluster() {
   spdlog::info("serving as node {} of cluster {:016x}", *node, options_.cluster_id);
   TaskScope tracking;
   tracking.spawn_task(track_machine_node_count());
-  status = co_await maintain_membership(loop_, directory_, *node, options_.record);
+  tracking.spawn_task(report_exit(wait_for_displacement(directory_, *node, options_.record)));
+  status =
+      co_await maintain_membership(loop_, directory_, *node, options_.record, *file_system_, options_.data_directory);
   if (!status) co_return status;
   // A machine that was given up may hold the only copy of acknowledged lines; see BranchRecovery.
   spdlog::info("leaving the cluster once its replicas hold every line of this disk");

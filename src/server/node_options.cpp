@@ -46,6 +46,8 @@ NodeOptions complete_node_options(NodeOptions options) {
   if (record.url.empty()) {
     record.url = (has_client_tls ? "https://" : "http://") + make_advertised_address(options.listen_address);
   }
+  options.client_tls.advertised_hosts = {extract_host(record.url)};
+  options.peer_tls.advertised_hosts = {extract_host(record.peer_address)};
   options.data_directory = std::filesystem::absolute(options.data_directory).lexically_normal();
   options.ingest.part_interval = options.replica.part_interval;
   options.ingest.request_timeout = std::max(options.ingest.request_timeout, 2 * options.replica.part_interval + 3s);

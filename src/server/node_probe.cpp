@@ -38,6 +38,14 @@ Task<NodeProbe> probe_node(NodeEnvironment environment, ReplicaHost& replicas,
     probe.read_errors[status.shard] = {ErrorCode::kTimeout, "neither a peer nor the store answered in time"};
     attempts.spawn_task(probe_read(replicas, status.shard, probe));
   }
+  // A node without replicas still sends requests to them. A spare one probes only one shard, since there can be
+  // hundreds.
+  if (const std::shared_ptr<const ClusterMap> map = environment.directory.get_map(); statuses.empty()) {
+    for (size_t index = 0; index < map->shards.size(); ++index) {
+      if (map->nodes[environment.node.value].is_gateway_only || index == environment.node.value % map->shards.size())
+        peers.insert(map->shards[index].replicas.begin(), map->shards[index].replicas.end());
+    }
+  }
   peers.erase(environment.node);
   probe.unreachable_peers = peers;
   for (const NodeId peer : peers) attempts.spawn_task(probe_peer(environment.network, peer, probe));

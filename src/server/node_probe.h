@@ -13,7 +13,7 @@ inline constexpr Duration kNodeProbeTimeout = 1s;
 struct NodeProbe {
   // The shards whose replica could not take a fresh snapshot.
   std::map<ShardId, Error> read_errors;
-  // Those that did not answer, among the nodes that share a shard with this one.
+  // Those that did not answer, among the nodes that share a shard with this one, or that it needs as a gateway.
   std::set<NodeId> unreachable_peers;
 };
 

@@ -58,7 +58,7 @@ NodeServices::NodeServices(const NodeOptions& options, NodeId node, EventLoop& l
       gateway_(environment_, options.ingest),
       query_engine_(environment_, replicas_, options.query),
       deletions_(environment_, replicas_),
-      self_repair_(node, loop, *network_, directory, options.repair),
+      self_repair_(node, loop, *network_, directory, options.repair, [this] { return list_active_shards(); }),
       settings_negotiator_(
           node, loop, *network_, directory, options.replica.retention,
           [&file_system, path = options.data_directory] { raise_directory_format(file_system, path); }),
@@ -75,7 +75,7 @@ Routes NodeServices::make_routes(HttpClient& store_client) {
   add_query_routes(routes, query_engine_);
   for (Route& route : routes) route.handler = pace_responses(flow_control_.link, std::move(route.handler));
   add_status_routes(routes, replicas_, status_collector_);
-  add_admin_routes(routes, environment_, store_client, options_.store.endpoints);
+  add_admin_routes(routes, environment_, self_repair_, store_client, options_.store.endpoints);
   add_backup_routes(routes, environment_.directory, replicas_.get_backup_source());
   add_deletion_routes(routes, deletions_, query_engine_);
   // Last, because the Elasticsearch routes begin with a wildcard.
@@ -101,7 +101,12 @@ void NodeServices::collect_metrics(MetricSet& metrics) const {
   add_metrics(metrics, gateway_.get_statistics());
   add_metrics(metrics, flow_control_);
   add_metrics(metrics, query_engine_.get_statistics());
-  add_metrics(metrics, get_node_status());
+  const NodeStatus status = get_node_status();
+  add_metrics(metrics, status);
+  for (const ReplicaStatus& replica : status.replicas) {
+    const ReplicaSet& nodes = get_placement(*environment_.directory.get_map(), replica.shard).replicas;
+    add_metrics(metrics, replica, /*is_placed=*/contains_node(nodes, environment_.node));
+  }
   add_metrics(metrics, store_inspector_.get_last_health());
 }
 
@@ -118,6 +123,14 @@ std::vector<NodeId> NodeServices::list_expected_peers() const {
     }
   }
   return {peers.begin(), peers.end()};
+}
+
+std::set<ShardId> NodeServices::list_active_shards() const {
+  std::set<ShardId> shards;
+  for (const ReplicaStatus& replica : get_node_status().replicas) {
+    if (replica.state == ReplicaState::kActive) shards.insert(replica.shard);
+  }
+  return shards;
 }
 
 Task<> NodeServices::drain_inserts() {

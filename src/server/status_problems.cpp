@@ -75,6 +75,7 @@ void find_store_problems(const json::value& status, Findings& findings) {
 void find_node_problems(const json::value& status, const json::value& node, Findings& findings) {
   const std::string name = get_text(node, "name");
   if (!get_flag(node, "reachable")) return findings.add_finding("Unreachable nodes", name);
+  if (get_flag(node, "shutting_down")) findings.add_finding("Nodes that are shutting down", name);
   if (get_flag(status, "store_quorum") && !get_flag(node, "store_quorum")) {
     findings.add_finding("Nodes that cannot reach the store", name);
   }
@@ -113,6 +114,23 @@ void find_replica_problems(const json::value& status, const json::value& shard, 
   }
 }
 
+// Without these, a drain or a rebalance that cannot go on would look finished.
+void find_waiting_moves(const json::value& status, Findings& findings) {
+  const json::array& shards = get_array(status, "shards");
+  const auto is_moving = [](const json::value& shard) { return !get_array(shard, "retiring").empty(); };
+  if (std::ranges::any_of(shards, is_moving)) return;
+  constexpr std::string_view kCondition = "a move needs its target and the shard's other two replicas to be up";
+  if (get_flag(status, "rebalancing")) findings.add_finding(fmt::format("A rebalance is waiting; {}", kCondition));
+  for (const json::value& node : get_array(status, "nodes")) {
+    const std::string name = get_text(node, "name");
+    const auto has_replica = [&](const json::value& shard) {
+      return std::ranges::count(get_array(shard, "placement"), json::value(name)) > 0;
+    };
+    if (get_text(node, "state") == "draining" && std::ranges::any_of(shards, has_replica))
+      findings.add_finding(fmt::format("Draining nodes are waiting; {}", kCondition), name);
+  }
+}
+
 void find_setting_problems(const json::value& status, Findings& findings) {
   if (const size_t count = get_array(status, "shards").size(); get_count(status, "routed_shards") < count) {
     findings.add_finding(
@@ -137,6 +155,7 @@ std::vector<std::string> list_problems(const json::value& status) {
   for (const json::value& node : get_array(status, "nodes")) find_node_problems(status, node, findings);
   for (const json::value& shard : get_array(status, "shards")) find_shard_outages(shard, findings);
   find_setting_problems(status, findings);
+  find_waiting_moves(status, findings);
   for (const json::value& shard : get_array(status, "shards")) find_replica_problems(status, shard, findings);
   return findings.format_lines();
 }

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import socket
 import ssl
@@ -139,6 +140,31 @@ def test_unusable_files_leave_the_previous_certificate_in_use(cluster):
     wait_until(lambda: cluster.read_log("node-2").count("keeping the previous TLS files") == 3, "it is logged")
     key_file.write_bytes(key)
     assert list_served_certificates(cluster, ["node-2"]) == expected
+
+
+@pytest.mark.parametrize("defect", ["not signed by a valid authority", "does not name 127.0.0.1"])
+def test_certificate_that_clients_would_reject_is_not_adopted(cluster, tmp_path, defect):
+    config = cluster.directory / "config"
+    expected = list_served_certificates(cluster, ["node-0"])
+    is_foreign = "authority" in defect
+    issuer = issue_certificate(tmp_path / "ca.pem", tmp_path / "key.pem") if is_foreign else (
+        config / "ca.pem", config / "ca-key.pem")
+    issue_certificate(config / "node-0/certificate.pem", config / "node-0/key.pem", issuer,
+                      [*LEAF_EXTENSIONS, f"subjectAltName=IP:127.0.0.{1 if is_foreign else 2}"])
+    store_reload_count = cluster.read_log("node-0").count("of the store link")
+    reload_process(cluster, "node-0")
+    wait_until(lambda: cluster.read_log("node-0").count("of the store link") > store_reload_count, "it has reloaded")
+    cluster.run_text_command("cluster", "refresh-credentials", "--config-dir", config)
+    assert defect in cluster.read_log("node-0")
+    assert list_served_certificates(cluster, ["node-0"]) == expected
+
+
+def test_refresh_refuses_the_key_of_another_authority(cluster, tmp_path):
+    config = shutil.copytree(cluster.directory / "config", tmp_path / "config")
+    expected = (config / "node-0/certificate.pem").read_text()
+    issue_certificate(tmp_path / "other.pem", config / "ca-key.pem")
+    result = cluster.run_command("cluster", "refresh-credentials", "--config-dir", config, expected_exit_code=2)
+    assert b"ca-key.pem" in result.stderr and (config / "node-0/certificate.pem").read_text() == expected
 
 
 def test_cluster_up_with_an_intermediate_authority_and_a_foreign_client_certificate(tmp_path):

@@ -1,18 +1,21 @@
 """A start that fails because of its settings deletes nothing that it did not create."""
 
+import pytest
 from coordinator_disks import VICTIM, get_voter_ids, run_checked_cluster
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, wait_until
 
 BASE_PORT = 14000
 
 
-def test_invalid_etcd_setting_keeps_the_disk_and_the_membership(tmp_path):
+# etcd parses each flag. It rejects the first before it opens its data directory, and the others afterwards.
+@pytest.mark.parametrize("flag", ["--heartbeat-interval=200", "--auth-token=unknown",
+                                  f"--listen-metrics-urls=http://127.0.0.1:{BASE_PORT}"])
+def test_invalid_etcd_setting_keeps_the_disk_and_the_membership(tmp_path, flag):
     with run_checked_cluster(tmp_path / "cluster", BASE_PORT) as cluster:
         old_ids = get_voter_ids(cluster)
         cluster.run_cluster_command("stop", VICTIM)
         log_path = tmp_path / "coordinator.log"
-        # etcd parses this flag, and then rejects it as too long for the election timeout.
-        arguments = ["--config", cluster.get_process(VICTIM)["config_file"], "--etcd-flag=--heartbeat-interval=200"]
+        arguments = ["--config", cluster.get_process(VICTIM)["config_file"], f"--etcd-flag={flag}"]
         with log_path.open("w") as log:
             process = cluster.start_command("coordinator", *arguments, stdout=log, stderr=log)
         try:
@@ -35,3 +38,11 @@ def test_first_up_refuses_and_keeps_a_foreign_config_directory(tmp_path):
                                  "--set", "coordinator.etcd_program=no-such-etcd", expected_exit_code=None)
     assert foreign_path.exists()
     assert result.returncode == 2 and b"belongs to no cluster" in result.stderr
+
+
+def test_first_up_keeps_a_file_that_is_named_like_a_node(tmp_path):
+    (tmp_path / "node-0").write_text("notes")
+    LocalCluster(tmp_path, BASE_PORT).run_command(
+        "cluster", "up", "--detach", "--data-dir", tmp_path, "--base-port", BASE_PORT,
+        "--set", "coordinator.etcd_program=no-such-etcd", expected_exit_code=2)
+    assert (tmp_path / "node-0").read_text() == "notes"

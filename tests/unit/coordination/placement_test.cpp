@@ -138,6 +138,31 @@ TEST(Placement, ReplacementTakesEveryReplicaInPlaceAndIsIdempotent) {
   EXPECT_EQ(count_writers(map)[4], writer_counts[1]);
 }
 
+TEST(Placement, KeepsTheOnlyCompleteReplicaUntilAPeerHasRebuilt) {
+  ClusterMap map = make_placed_map(4, 4, 1);
+  const ReplicaSet replicas = map.shards[0].replicas;
+  drain_node(map, replicas[0]);
+  MovePolicy policy{.incomplete_replicas = {{replicas[1], ShardId(0)}, {replicas[2], ShardId(0)}}};
+  EXPECT_THAT(plan_moves(map, policy), testing::IsEmpty());
+  policy.incomplete_replicas.erase({replicas[1], ShardId(0)});
+  EXPECT_THAT(plan_moves(map, policy), testing::SizeIs(1));
+}
+
+TEST(Placement, RebalanceOutlastsAnAbsenceButNotTheFailureOfItsTarget) {
+  ClusterMap map = make_placed_map(3, 3, 12);
+  const NodeId new_node = add_node(map, make_node_record(3, 3));
+  start_rebalance(map);
+  ClusterMap map_with_failed_target = map;
+  run_moves_to_completion(map_with_failed_target, {.failed_nodes = {new_node}});
+  EXPECT_FALSE(map_with_failed_target.is_rebalancing);
+
+  for (const NodeId node : {NodeId(1), new_node}) run_moves_to_completion(map, {.unreachable_nodes = {node}});
+  EXPECT_TRUE(map.is_rebalancing);
+  run_moves_to_completion(map);
+  EXPECT_THAT(count_replicas(map), testing::Each(9));
+  EXPECT_FALSE(map.is_rebalancing);
+}
+
 TEST(Placement, OnlyTheIncomingReplicaOfAMovingShardMovesAgain) {
   ClusterMap map = make_placed_map(6, 6, 1);
   const ReplicaSet original_replicas = map.shards[0].replicas;

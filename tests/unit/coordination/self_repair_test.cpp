@@ -131,6 +131,22 @@ TEST_F(SelfRepairTest, CarriesADrainAndARebalanceForward) {
   EXPECT_FALSE(get_map().is_rebalancing);
 }
 
+TEST_F(SelfRepairTest, DeadSiteWithoutReplicasDoesNotBlockTheNextRepair) {
+  update_map([](ClusterMap& map) {
+    for (uint32_t node = 0; node < kNodeCount; ++node) {
+      const uint32_t machine = node % kMachineCount;
+      map.nodes[node].site = machine == 0 ? "single" : fmt::format("site-{}", machine % 2);
+    }
+    place_shards(map, map.shards.size());
+  });
+  for (const uint32_t machine : {0, 1}) {
+    stop_machine(machine);
+    clock.run_for(33min);
+    complete_moves_repeatedly();
+    EXPECT_EQ(count_replicas(get_map())[machine] + count_replicas(get_map())[machine + kMachineCount], 0);
+  }
+}
+
 TEST_F(SelfRepairTest, SendsTwoProbesPerNodeAndIntervalWhenIdle) {
   uint32_t probe_count = 0;
   network.set_interceptor([&](const NetworkMessage& message) {
