@@ -143,7 +143,10 @@ void register_node_command(CLI::App& parent) {
   add_replica_options(command, *options);
   add_limit_options(command, *options);
   add_process_options(command, *options);
-  set_command_action(command, [options] { return run_node(*options); });
+  set_command_action(command, [options] {
+    options->query.max_client_connection_count = options->http.max_connection_count;
+    return run_node(*options);
+  });
 }
 
 }  // namespace wintrail

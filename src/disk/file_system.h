@@ -1,4 +1,5 @@
-// Blocking file access, for worker threads. Every method throws Failure with kNotFound, kDiskFull or kDiskFailure.
+// Blocking file access, for worker threads. Every method throws Failure with kNotFound, kDiskFull or kDiskFailure,
+// or with kOverloaded if the process is short of descriptors or memory, which says nothing about the file.
 //
 // What survives a power cut: a file's contents after sync_data, and a creation, rename or removal after
 // sync_directory of its directory. After a failed append or sync_data the file's contents are undefined.

@@ -34,6 +34,7 @@ constexpr size_t kReadWindowBytes = size_t{512} << 10;
   ErrorCode code = ErrorCode::kDiskFailure;
   if (error_number == ENOENT) code = ErrorCode::kNotFound;
   if (error_number == ENOSPC || error_number == EDQUOT) code = ErrorCode::kDiskFull;
+  if (error_number == EMFILE || error_number == ENFILE || error_number == ENOMEM) code = ErrorCode::kOverloaded;
   throw_failure(code, "cannot {} {}: {}", operation, path, std::generic_category().message(error_number));
 }
 

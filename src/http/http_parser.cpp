@@ -14,6 +14,7 @@ namespace beast = boost::beast;
 namespace http = beast::http;
 
 constexpr size_t kUsualHeaderCount = 8;
+constexpr size_t kMaxHeaderCount = 1000;
 
 template <bool kIsRequest>
 class BeastParser final : public HttpParser, private http::basic_parser<kIsRequest> {
@@ -58,6 +59,7 @@ class BeastParser final : public HttpParser, private http::basic_parser<kIsReque
       if (!absl::ascii_isalpha(bytes[0])) throw_failure(ErrorCode::kBadRequest, "the message is not plain HTTP");
       if (bytes.size() >= limit)
         throw_failure(ErrorCode::kTooLarge, "HTTP headers exceed the limit of {} bytes", limit);
+      if (get_options().on_header_growth) get_options().on_header_growth(bytes.size());
       searched_bytes_ = bytes.size() - std::min<size_t>(bytes.size(), 3);
       return 0;
     }
@@ -101,6 +103,9 @@ class BeastParser final : public HttpParser, private http::basic_parser<kIsReque
   void on_field_impl(http::field field, beast::string_view name, beast::string_view value,
                      beast::error_code&) override {
     if (get_message().is_header_done) return;
+    if (get_message().headers.size() == kMaxHeaderCount) {
+      throw_failure(ErrorCode::kTooLarge, "HTTP headers exceed the limit of {} fields", kMaxHeaderCount);
+    }
     if (field == http::field::transfer_encoding) {
       // Beast checks only the last coding of a list.
       has_other_coding_ |= has_transfer_encoding_ || !beast::iequals(value, "chunked");

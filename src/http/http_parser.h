@@ -29,6 +29,8 @@ struct HttpParserOptions {
   size_t max_body_bytes = 0;
   // Optional. Called before the body's buffer grows to `byte_count`; throws Failure to refuse.
   std::function<void(size_t byte_count)> on_body_growth;
+  // The same, for the bytes of a header that has not ended yet.
+  std::function<void(size_t byte_count)> on_header_growth;
 };
 
 // Methods throw Failure with kBadRequest or kTooLarge.

@@ -1,7 +1,6 @@
 #include "http/http_server.h"
 
-#include <sys/resource.h>
-
+#include "common/descriptor_budget.h"
 #include "http/http_session.h"
 #include "runtime/async.h"
 
@@ -11,20 +10,13 @@ namespace {
 // After this long, the connections of low priority need more of the event loop than it has.
 constexpr Duration kMaxBacklogTime = 100ms;
 
-// Leaves descriptors for files and peers.
-size_t get_connection_limit(const HttpServerLimits& limits) {
-  rlimit open_files{};
-  if (getrlimit(RLIMIT_NOFILE, &open_files) != 0) return limits.max_connection_count;
-  return std::min<size_t>(limits.max_connection_count, open_files.rlim_cur / 4 * 3);
-}
-
 class TcpHttpServer final : public HttpServer {
  public:
   TcpHttpServer(EventLoop& loop, const HttpServerOptions& options)
       : context_{loop, options, FairBudget(options.limits.max_buffered_body_bytes)},
         listener_(std::in_place, loop, options.listen_address),
         port_(listener_->get_port()),
-        connection_limit_(get_connection_limit(options.limits)),
+        descriptors_(options.limits.max_connection_count),
         session_ended_(loop) {
     accept_scope_.spawn_task(listener_->accept_connections(
         [this](Socket socket) { return admit_connection(std::move(socket)); }, [this] { return context_.is_busy(); }));
@@ -60,14 +52,15 @@ class TcpHttpServer final : public HttpServer {
   bool admit_connection(Socket socket) {
     ClientHosts::Connection host(context_.hosts, socket.get_remote_host());
     if (should_shed_connection(host)) return false;
+    const size_t limit = descriptors_.get_connection_limit();
     // The reserve keeps the hosts that have filled the limit from shutting out the others.
-    const bool may_use_reserve = !host.is_low_priority() && host.get_host_connection_count() <= connection_limit_ / 4;
-    const size_t max_count = connection_limit_ + (may_use_reserve ? connection_limit_ / 8 : 0);
+    const bool may_use_reserve = !host.is_low_priority() && host.get_host_connection_count() <= limit / 4;
+    const size_t max_count = limit + (may_use_reserve ? descriptors_.get_reserve_count() : 0);
     // Refusals hold descriptors too, so far beyond the limit a connection is closed without one.
-    if (sessions_.size() >= max_count + connection_limit_ / 16 + 16) return false;
+    if (sessions_.size() >= max_count + descriptors_.get_refusal_count()) return false;
     std::optional<Error> refusal;
     if (sessions_.size() >= max_count) {
-      refusal = make_error(ErrorCode::kOverloaded, "the server is at its limit of {} connections", connection_limit_);
+      refusal = make_error(ErrorCode::kOverloaded, "the server is at its limit of {} connections", limit);
     }
     session_scope_.spawn_task(
         run_session(sessions_.emplace(sessions_.end(), context_, std::move(socket), std::move(host), refusal)));
@@ -85,7 +78,7 @@ class TcpHttpServer final : public HttpServer {
   HttpServerContext context_;
   std::optional<Listener> listener_;
   uint16_t port_;
-  size_t connection_limit_;
+  DescriptorBudget descriptors_;
   std::list<HttpSession> sessions_;
   Signal session_ended_;
   TaskScope session_scope_;

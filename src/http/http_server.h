@@ -19,6 +19,8 @@ struct HttpServerLimits {
   // Bodies that are still being received; once called, the handler accounts for its own. Each size class may use
   // about a third, so that large uploads cannot starve small ones. kOverloaded.
   size_t max_buffered_body_bytes = size_t{1} << 30;
+  // Parsed or unfinished headers that are larger than usual, until their response is sent. kOverloaded.
+  size_t max_buffered_header_bytes = size_t{256} << 20;
   size_t max_connection_count = 100'000;  // Also capped at 3/4 of the open file limit. kOverloaded.
   // Beyond this many unfinished TLS handshakes, new connections of low priority are closed at once, and those
   // of a flooding host beyond a sixteenth. None is closed while the server has under a quarter as many connections. See

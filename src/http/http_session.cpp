@@ -10,6 +10,8 @@ namespace wintrail {
 namespace {
 
 constexpr size_t kUsualHeaderBytes = 500;
+// The limit on connections bounds this much for each.
+constexpr size_t kMaxUnchargedHeaderBytes = 8 << 10;
 // Skipping this much of a refused body costs less than the client's next connection and handshake would.
 constexpr size_t kMaxSkippedBodyBytes = size_t{1} << 20;
 
@@ -19,6 +21,12 @@ constexpr Duration kBufferPollInterval = 100ms;
 
 uint64_t get_size_class(size_t byte_count) {
   return (byte_count > (size_t{256} << 10)) + (byte_count > (size_t{4} << 20));
+}
+
+size_t count_memory_bytes(const NameValuePairs& pairs) {
+  size_t byte_count = pairs.capacity() * sizeof(NameValuePairs::value_type);
+  for (const auto& [name, value] : pairs) byte_count += name.size() + value.size();
+  return byte_count;
 }
 
 const std::string& format_http_date(int64_t unix_time_ns) {
@@ -40,7 +48,13 @@ struct HttpSession::Exchange {
     const bool can_skip_body = unread_body_bytes > 0 && unread_body_bytes <= kMaxSkippedBodyBytes;
     keeps_alive = message.keeps_alive && (message.is_done || can_skip_body);
     is_last_input = message.is_done && !message.keeps_alive;
-    if (!response) request.body = std::move(message.body);
+    if (response) {
+      // A refusal may wait long for the rest of the body.
+      request = {.method = std::move(request.method), .body_credit = std::move(request.body_credit)};
+      header_reservation.reset();
+    } else {
+      request.body = std::move(message.body);
+    }
     is_http_1_0 = message.is_http_1_0;
     parser.reset();
     body_reservation.reset();
@@ -52,6 +66,7 @@ struct HttpSession::Exchange {
     return std::exchange(request, std::move(remainder));
   }
 
+  FairBudget::Reservation header_reservation;
   FairBudget::Reservation body_reservation;
   // Null once the request has been received. State that waits for a slow handler is freed from a cold cache.
   std::unique_ptr<HttpParser> parser;
@@ -153,7 +168,8 @@ Task<bool> HttpSession::serve_request(std::optional<Duration> idle_time) {
 Task<bool> HttpSession::receive_request(Exchange& exchange) {
   const HttpServerOptions& options = server_.options;
   exchange.parser = make_request_parser({options.limits.max_header_bytes, options.limits.max_body_bytes,
-                                         [this, &exchange](size_t size) { reserve_body_bytes(exchange, size); }});
+                                         [this, &exchange](size_t size) { reserve_body_bytes(exchange, size); },
+                                         [this, &exchange](size_t size) { reserve_header_bytes(exchange, size); }});
   HttpMessage& message = exchange.parser->get_message();
   try {
     co_await connection_.read_header(*exchange.parser, server_.loop.get_time() + options.limits.header_timeout);
@@ -164,6 +180,8 @@ Task<bool> HttpSession::receive_request(Exchange& exchange) {
         is_equal_ignoring_case(exchange.request.find_header("expect").value_or(""), "100-continue");
     parse_request_target(message.target, exchange.request);
     if (refusal_) throw Failure(*refusal_);
+    reserve_header_bytes(exchange, (2 * message.target.size()) + count_memory_bytes(exchange.request.headers) +
+                                       count_memory_bytes(exchange.request.parameters));
     if (options.inspect_headers) exchange.response = options.inspect_headers(exchange.request);
     host_.record_request(exchange.request.kind);
     update_priority();
@@ -217,6 +235,15 @@ void HttpSession::reserve_body_bytes(Exchange& exchange, size_t byte_count) cons
   if (exchange.body_reservation) return;
   throw_failure(ErrorCode::kOverloaded, "cannot buffer a request body of {} bytes: other uploads hold {} of {} bytes",
                 byte_count, server_.body_budget.get_used_bytes(), server_.options.limits.max_buffered_body_bytes);
+}
+
+void HttpSession::reserve_header_bytes(Exchange& exchange, size_t byte_count) const {
+  if (byte_count <= kMaxUnchargedHeaderBytes) return;
+  exchange.header_reservation.reset();
+  exchange.header_reservation = server_.header_budget.reserve_bytes(host_.get_host_hash(), byte_count);
+  if (exchange.header_reservation) return;
+  throw_failure(ErrorCode::kOverloaded, "cannot buffer request headers of {} bytes: other requests hold {} of {} bytes",
+                byte_count, server_.header_budget.get_used_bytes(), server_.options.limits.max_buffered_header_bytes);
 }
 
 Task<> HttpSession::run_handler(Exchange& exchange) {

@@ -18,6 +18,7 @@ struct HttpServerContext {
   EventLoop& loop;
   const HttpServerOptions options;
   FairBudget body_budget;
+  FairBudget header_budget{options.limits.max_buffered_header_bytes};
   BatchPoller poller{loop, [this] { return is_busy(); }};
   ClientHosts hosts;
   DeferredPoller deferred_poller{loop, [this] { return hosts.has_insert_connections(); }};
@@ -56,6 +57,7 @@ class HttpSession {
   Task<> run_web_socket_until_stop(Exchange& exchange);
   Task<> wait_for_body_buffer(size_t byte_count) const;
   void reserve_body_bytes(Exchange& exchange, size_t byte_count) const;
+  void reserve_header_bytes(Exchange& exchange, size_t byte_count) const;
   bool tolerates_polling(const Exchange& exchange, Duration handler_duration) const;
   void update_priority();
   bool is_drained() const;

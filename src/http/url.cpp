@@ -13,6 +13,9 @@ namespace {
 
 namespace urls = boost::urls;
 
+// Each takes 64 bytes however short it is.
+constexpr size_t kMaxParameterCount = 1000;
+
 // Boost.URL's decoder rejects the whole input for one invalid escape.
 std::string decode_percent_escapes(std::string_view text, char plus_replacement) {
   std::string decoded;
@@ -63,6 +66,9 @@ NameValuePairs parse_query_string(std::string_view query) {
   while (!query.empty()) {
     std::string_view parameter = take_until(query, '&');
     if (parameter.empty()) continue;
+    if (parameters.size() == kMaxParameterCount) {
+      throw_failure(ErrorCode::kTooLarge, "the request exceeds the limit of {} parameters", kMaxParameterCount);
+    }
     const std::string_view name = take_until(parameter, '=');
     parameters.emplace_back(decode_percent_escapes(name, ' '), decode_percent_escapes(parameter, ' '));
   }

@@ -1,19 +1,14 @@
 #include "net/socket.h"
 
 #include <absl/strings/numbers.h>
-#include <fcntl.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
-#include <sys/eventfd.h>
 
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
-#include <future>
 
 #include "net/batch_poller.h"
 #include "net/deferred_poller.h"
+#include "net/resolver.h"
 #include "runtime/async.h"
 
 namespace wintrail {
@@ -21,13 +16,14 @@ namespace {
 
 namespace asio = boost::asio;
 using Tcp = asio::ip::tcp;
-using Endpoints = std::vector<Tcp::endpoint>;
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 // In connections that are closed at once. Those must not fill the listen queue, which would delay all others.
 constexpr int kKeptConnectionCost = 16;
 constexpr int kAcceptCostPerTurn = 64 * kKeptConnectionCost;
 constexpr Duration kBusyAcceptPeriod = 5ms;
+// By then a host's last address is being tried too. A peer's connection has half a second.
+constexpr Duration kMaxAttemptDelay = 200ms;
 
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
@@ -46,38 +42,17 @@ FileDescriptor open_socket(const Tcp::endpoint& endpoint) {
   return descriptor;
 }
 
-// Blocks.
-Result<Endpoints> look_up_endpoints(const HostAndPort& address, Tcp::resolver::flags flags) {
-  asio::io_context context;
-  boost::system::error_code error;
-  const auto results = Tcp::resolver(context).resolve(address.host, std::to_string(address.port), flags, error);
-  if (error) return Error{ErrorCode::kUnreachable, error.message()};
-  return Endpoints(results.begin(), results.end());
-}
-
-Task<Endpoints> resolve_endpoints(EventLoop& loop, HostAndPort address, TimePoint deadline) {
-  boost::system::error_code parse_error;
-  const asio::ip::address numeric_address = asio::ip::make_address(address.host, parse_error);
-  if (!parse_error) co_return Endpoints{{numeric_address, address.port}};
-
-  // Not a worker, and never joined, so that a silent name server can hold up neither other work nor an exit.
-  static auto* const kLookupThread = new asio::thread_pool(1);
-  FileDescriptor event(eventfd(0, EFD_CLOEXEC));
-  FileDescriptor sender(fcntl(event.get(), F_DUPFD_CLOEXEC, 0));
-  Result<Endpoints> endpoints = Error{ErrorCode::kUnreachable, "no file descriptor is free"};
-  if (sender) {
-    std::promise<Result<Endpoints>> promise;
-    std::future<Result<Endpoints>> future = promise.get_future();
-    asio::post(*kLookupThread, [address, promise = std::move(promise), sender = std::move(sender)]() mutable {
-      promise.set_value(look_up_endpoints(address, Tcp::resolver::numeric_service));
-      eventfd_write(sender.get(), 1);
-    });
-    const Socket receiver(loop, std::move(event));
-    const bool is_ready = co_await receiver.wait_until_ready(Socket::kRead, deadline);
-    endpoints = is_ready ? future.get() : Error{ErrorCode::kUnreachable, "timeout"};
+Task<Result<Socket>> connect_endpoint(EventLoop& loop, Tcp::endpoint endpoint, TimePoint deadline) {
+  FileDescriptor descriptor = open_socket(endpoint);
+  int error_number = ETIMEDOUT;
+  if (!descriptor || (connect(descriptor.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS)) {
+    error_number = errno;
+  } else if (Socket socket(loop, std::move(descriptor)); co_await socket.wait_until_ready(Socket::kWrite, deadline)) {
+    socklen_t length = sizeof error_number;
+    getsockopt(socket.get_descriptor(), SOL_SOCKET, SO_ERROR, &error_number, &length);
+    if (error_number == 0) co_return socket;
   }
-  if (endpoints) co_return *endpoints;
-  throw_failure(ErrorCode::kUnreachable, "cannot resolve host {}: {}", address.host, endpoints.get_error().message);
+  co_return Error{ErrorCode::kUnreachable, std::generic_category().message(error_number)};
 }
 
 FileDescriptor open_listening_socket(const std::string& address) {
@@ -226,23 +201,18 @@ void Socket::interrupt_wait(Direction direction) const {
 }
 
 Task<Socket> connect_socket(EventLoop& loop, HostAndPort address, TimePoint deadline) {
-  int error_number = EHOSTUNREACH;
-  const std::vector<Tcp::endpoint> endpoints = co_await resolve_endpoints(loop, address, deadline);
-  for (const Tcp::endpoint& endpoint : endpoints) {
-    FileDescriptor descriptor = open_socket(endpoint);
-    if (!descriptor || (connect(descriptor.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS)) {
-      error_number = errno;
-      continue;
-    }
-    Socket socket(loop, std::move(descriptor));
-    error_number = ETIMEDOUT;
-    if (!co_await socket.wait_until_ready(Socket::kWrite, deadline)) break;
-    socklen_t length = sizeof error_number;
-    getsockopt(socket.get_descriptor(), SOL_SOCKET, SO_ERROR, &error_number, &length);
-    if (error_number == 0) co_return socket;
+  const Endpoints endpoints = co_await resolve_endpoints(loop, address, deadline);
+  TaskGroup<Result<Socket>> attempts(loop);
+  std::string reason = std::generic_category().message(EHOSTUNREACH);
+  for (size_t index = 0; index < endpoints.size() || !attempts.empty(); ++index) {
+    if (index < endpoints.size()) attempts.spawn_task(connect_endpoint(loop, endpoints[index], deadline));
+    const TimePoint next_time =
+        index + 1 < endpoints.size() ? loop.get_time() + (kMaxAttemptDelay / (std::ssize(endpoints) - 1)) : kNoDeadline;
+    auto socket = co_await attempts.wait_for_result(next_time);
+    if (socket && *socket) co_return std::move(**socket);
+    if (socket) reason = socket->get_error().message;
   }
-  throw_failure(ErrorCode::kUnreachable, "cannot connect to {}:{}: {}", address.host, address.port,
-                std::generic_category().message(error_number));
+  throw_failure(ErrorCode::kUnreachable, "cannot connect to {}:{}: {}", address.host, address.port, reason);
 }
 
 Listener::Listener(EventLoop& loop, const std::string& address) : socket_(loop, open_listening_socket(address)) {}

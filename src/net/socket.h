@@ -79,7 +79,7 @@ class Socket {
   std::shared_ptr<State> state_;
 };
 
-// Tries each address of the host in turn. Throws Failure(kUnreachable).
+// Tries the addresses of the host in turn, without waiting long for any. Throws Failure(kUnreachable).
 Task<Socket> connect_socket(EventLoop& loop, HostAndPort address, TimePoint deadline);
 
 class Listener {

@@ -55,8 +55,11 @@ void set_host_name(SSL* session, const std::string& host) {
 void TlsSession::Deleter::operator()(ssl_st* session) const { SSL_free(session); }
 
 TlsSession::TlsSession(const TlsContext& context, int descriptor, std::string& close_reason,
-                       std::optional<std::string> host)
-    : descriptor_(descriptor), close_reason_(close_reason), session_(SSL_new(context.get_handle())) {
+                       std::optional<std::string> host, uint64_t max_records_per_key)
+    : descriptor_(descriptor),
+      max_records_per_key_(max_records_per_key),
+      close_reason_(close_reason),
+      session_(SSL_new(context.get_handle())) {
   BIO* bio = session_ ? create_bio() : nullptr;
   if (bio == nullptr) throw_failure(ErrorCode::kUnreachable, "cannot create a TLS session: {}", take_tls_error());
   SSL_set_bio(session_.get(), bio, bio);
@@ -185,6 +188,7 @@ std::optional<size_t> TlsSession::read_available(std::span<char> buffer) {
     size += count;
   }
   finish_reading();
+  read_byte_count_ += size;
   if (size == 0 && is_input_closed_) return std::nullopt;
   return size;
 }
@@ -196,6 +200,13 @@ std::string_view TlsSession::encrypt_records(std::span<const std::string_view> r
   while (!ranges.empty() && *collected_bytes_ + kTlsRecordBytes <= kBatchBytes) {
     const std::string_view record = gather_record(ranges, offset, buffer);
     const size_t start = *collected_bytes_;
+    if (written_record_count_ + (read_byte_count_ / kTlsRecordBytes) >= max_records_per_key_ &&
+        SSL_version(session_.get()) >= TLS1_3_VERSION) {
+      // The message precedes this record. It asks the other side to update too, since few clients do so unasked.
+      if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_REQUESTED) == 1) written_record_count_ = read_byte_count_ = 0;
+      clear_error_queue();
+    }
+    ++written_record_count_;
     size_t count = 0;
     if (SSL_write_ex(session_.get(), record.data(), record.size(), &count) != 1) {
       if (classify_error(0)) close_reason_ = "the other side has sent only a part of a TLS handshake message";

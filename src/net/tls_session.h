@@ -23,6 +23,9 @@ inline constexpr std::string_view kClosedByPeer = "the connection was closed by 
 // The most plain bytes in a record.
 inline constexpr size_t kTlsRecordBytes = 16 << 10;
 
+// A sixth of what RFC 8446, section 5.5, allows for AES-GCM.
+inline constexpr uint64_t kMaxRecordsPerKey = 1 << 22;
+
 // Drops the ranges that `byte_count` covers, and returns the rest of the count.
 template <class Range>
 size_t drop_covered_ranges(std::span<Range>& ranges, size_t byte_count) {
@@ -38,7 +41,8 @@ class TlsSession {
   };
 
   // A failed operation sets `close_reason`. A client passes the server's `host`. Throws Failure(kUnreachable).
-  TlsSession(const TlsContext& context, int descriptor, std::string& close_reason, std::optional<std::string> host);
+  TlsSession(const TlsContext& context, int descriptor, std::string& close_reason, std::optional<std::string> host,
+             uint64_t max_records_per_key = kMaxRecordsPerKey);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
@@ -79,6 +83,7 @@ class TlsSession {
   std::optional<Socket::Direction> classify_error(int result);
 
   const int descriptor_;
+  const uint64_t max_records_per_key_;
   std::string& close_reason_;
   std::unique_ptr<ssl_st, Deleter> session_;
 
@@ -93,6 +98,9 @@ class TlsSession {
   std::string unsent_bytes_;
   std::vector<UnsentRecord> unsent_records_;
   bool is_output_broken_ = false;
+  // Since the last key update. Input counts as full records.
+  uint64_t written_record_count_ = 0;
+  uint64_t read_byte_count_ = 0;
 };
 
 }  // namespace wintrail

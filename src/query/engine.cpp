@@ -1,6 +1,6 @@
 #include "query/engine.h"
 
-#include <sys/resource.h>
+#include "common/descriptor_budget.h"
 
 #include <algorithm>
 #include <functional>
@@ -21,10 +21,9 @@ QueryOptions scale_caches(QueryOptions options, const NodeEnvironment& environme
   options.count_cache_bytes *= replica_count;
   options.template_cache_bytes *= replica_count;
   options.max_open_large_part_count *= replica_count;
-  rlimit open_files{};
-  getrlimit(RLIMIT_NOFILE, &open_files);
   options.max_open_part_count =
-      std::min<uint64_t>(options.max_open_part_count * replica_count, open_files.rlim_cur / 4);
+      std::min<uint64_t>(options.max_open_part_count * replica_count,
+                         DescriptorBudget(options.max_client_connection_count).get_cached_file_limit());
   return options;
 }
 

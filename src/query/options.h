@@ -29,6 +29,8 @@ struct QueryOptions {
   uint64_t max_open_part_count = 4096;
   // Of those, the parts of several MiB, whose footers take memory outside the index cache.
   uint64_t max_open_large_part_count = 128;
+  // The open parts leave descriptors for these.
+  uint64_t max_client_connection_count = 0;
   // The counts and the newest lines that queries have found, likewise for each replica; 0 turns the cache off.
   uint64_t count_cache_bytes = uint64_t{48} << 20;
   // Row counts by fragment of message template, likewise for each replica; 0 turns the cache off.

@@ -98,7 +98,7 @@ Task<Status> MaskCache::load_file(LoggedPart file) {
   NodeContext& context = core_.context;
   const bool is_held = core_.parts.find_file(file.id) != nullptr;
   Status status = co_await add_file(file, co_await read_local_file(file.id));
-  if (status) co_return status;
+  if (status || status.get_error().code == ErrorCode::kOverloaded) co_return status;
   if (is_held && status.get_error().code != ErrorCode::kDiskFailure) {
     ++context.statistics.corrupt_part_count;
     core_.parts.discard_unlogged_part(file.id);

@@ -249,9 +249,8 @@ Task<Status> PartFetcher::download_part(LoggedPart part, TransferPurpose purpose
       if (!contains_node(used_sources, source)) used_sources.push_back(source);
       const Status stored = co_await store_chunk(part, reply->bytes, purpose);
       if (stored && transfer.writer) continue;
-      // A local file or directory that has vanished says nothing about the source.
-      if (stored || is_disk_error(stored.get_error()) || stored.get_error().code == ErrorCode::kNotFound)
-        co_return stored;
+      // Only a wrong checksum says anything about the source.
+      if (stored || stored.get_error().code != ErrorCode::kCorrupt) co_return stored;
       request.is_suspect = true;
       for (const NodeId suspect : std::exchange(used_sources, {})) {
         (void)co_await call_node(context.network, suspect, request);

@@ -18,10 +18,13 @@ Task<> PartVerifier::verify_held_part(PartId id, ReadPacer pacer) {
   if (!part) co_return;
   const Status status = co_await verify_file(*part, std::move(pacer));
   if (status) co_return;
+  const ErrorCode code = status.get_error().code;
+  // A shortage of descriptors or memory says nothing about the file.
+  if (code != ErrorCode::kCorrupt && code != ErrorCode::kNotFound && code != ErrorCode::kDiskFailure) co_return;
   spdlog::error("part {} is damaged and will be fetched again: {}", format_part_name(part->part),
                 status.get_error().message);
   ++context_.statistics.corrupt_part_count;
-  parts_.quarantine_part(*part, /*may_be_intact=*/status.get_error().code == ErrorCode::kDiskFailure);
+  parts_.quarantine_part(*part, /*may_be_intact=*/code == ErrorCode::kDiskFailure);
 }
 
 Task<Status> PartVerifier::verify_file(VisiblePart part, ReadPacer pacer) {

@@ -54,7 +54,9 @@ Task<> DiskMonitor::poll_disk() {
     stall_time_ = kNoDeadline;
     if (result) free_bytes_ = result->first;
     const Status status = result ? result->second : result.get_error();
-    last_error_ = status ? std::nullopt : std::optional(status.get_error());
+    if (status || status.get_error().code != ErrorCode::kOverloaded) {
+      last_error_ = status ? std::nullopt : std::optional(status.get_error());
+    }
     if (last_error_ && last_error_->code != ErrorCode::kDiskFull) last_error_->code = ErrorCode::kDiskFailure;
     co_await sleep_until_next_multiple(runtime_, kPollInterval);
   }

@@ -19,11 +19,7 @@ std::shared_ptr<const PartReader> OpenParts::open_part(const VisiblePart& visibl
     found->second.is_used = true;
     return found->second.reader;
   }
-  const auto open_file = [&file_system = file_system_, path = visible.file->path] {
-    std::unique_ptr<ReadableFile> file = file_system.open_file(path);
-    file->disable_readahead();
-    return file;
-  };
+  const auto open_file = [files = files_, path = visible.file->path] { return files.open_file(path); };
   auto reader = std::make_shared<const PartReader>(cache_, visible.part.id,
                                                    std::make_unique<PartInput>(visible.part.summary.salt, open_file));
   const bool is_large = visible.part.summary.byte_count >= kMinLargePartBytes;

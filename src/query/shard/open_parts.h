@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 
+#include "disk/file_pool.h"
 #include "part/reader.h"
 #include "replica/snapshot.h"
 
@@ -16,7 +17,7 @@ class OpenParts {
  public:
   // `cache` and `file_system` must outlive the readers.
   OpenParts(PartCache& cache, FileSystem& file_system, size_t capacity, size_t large_capacity)
-      : cache_(cache), file_system_(file_system), capacity_(capacity), large_capacity_(large_capacity) {}
+      : cache_(cache), files_(file_system, capacity), capacity_(capacity), large_capacity_(large_capacity) {}
 
   // Beyond either capacity, the reader is not kept. The caller must hold `visible` while it reads.
   std::shared_ptr<const PartReader> open_part(const VisiblePart& visible);
@@ -34,7 +35,8 @@ class OpenParts {
   };
 
   PartCache& cache_;
-  FileSystem& file_system_;
+  // A query may read more parts at once than there are descriptors.
+  FilePool files_;
   size_t capacity_;
   size_t large_capacity_;
   std::mutex mutex_;

@@ -259,6 +259,37 @@ TEST_F(HttpTest, RefusesMalformedAndOversizedRequests) {
   EXPECT_EQ(post_body("/", std::string(1000, 'a'))->status, 200);
 }
 
+TEST_F(HttpTest, LimitsTheNumberOfParametersAndHeaders) {
+  start_server();
+  std::string parameters;
+  std::string headers;
+  for (int index = 0; index < 999; ++index) {
+    parameters += "a&";
+    headers += "a:\r\n";
+  }
+  const auto send = [&](const std::string& query, const std::string& fields) {
+    return exchange_bytes(fmt::format("GET /?{} HTTP/1.1\r\n{}Connection: close\r\n\r\n", query, fields));
+  };
+  EXPECT_THAT(send(parameters + "a", headers), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(send(parameters + "a&a", ""), EndsWith("[too_large]"));
+  EXPECT_THAT(send("", headers + "a:\r\n"), EndsWith("[too_large]"));
+}
+
+TEST_F(HttpTest, LargeHeadersShareABudgetThatUsualOnesDoNotNeed) {
+  options.limits.max_buffered_header_bytes = 150'000;
+  start_server();
+  const std::string large_header = "Connection: close\r\nA: " + std::string(50'000, 'a');
+  RawClient waiting(loop, port);
+  waiting.send_bytes("GET /wait HTTP/1.1\r\n" + large_header + "\r\n\r\n");
+  wait_for_waiting_count(1);
+  // An unfinished header is charged too.
+  EXPECT_THAT(exchange_bytes("GET / HTTP/1.1\r\n" + large_header), EndsWith("[overloaded]"));
+  EXPECT_THAT(exchange_bytes("GET / HTTP/1.1\r\nConnection: close\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+  released.notify_all();
+  waiting.read_until_closed();
+  EXPECT_THAT(exchange_bytes("GET / HTTP/1.1\r\n" + large_header + "\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+}
+
 TEST_F(HttpTest, ATruncatedUploadNeverReachesTheHandler) {
   start_server();
   for (const char* request : {"POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\nshort",

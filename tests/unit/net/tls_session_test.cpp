@@ -25,7 +25,7 @@ class TlsSessionTest : public testing::TestWithParam<PeerSettings> {
     ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
     own_socket = FileDescriptor(descriptors[0]);
     peer_socket = FileDescriptor(descriptors[1]);
-    session.emplace(*context, own_socket.get(), close_reason, std::nullopt);
+    session.emplace(*context, own_socket.get(), close_reason, std::nullopt, max_records_per_key);
     SSL_set_fd(peer.get(), peer_socket.get());
     SSL_set_mode(peer.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
     SSL_set_max_proto_version(peer.get(), GetParam().version);
@@ -60,6 +60,7 @@ class TlsSessionTest : public testing::TestWithParam<PeerSettings> {
   FileDescriptor own_socket;
   FileDescriptor peer_socket;
   std::string close_reason;
+  uint64_t max_records_per_key = kMaxRecordsPerKey;
   std::optional<TlsSession> session;
   std::mt19937 random{1};
   std::string buffer = std::string(600'000, 0);
@@ -134,6 +135,28 @@ TEST_P(TlsSessionTest, RefusesARecordWithAFlippedBit) {
     peer.reset(SSL_new(peer_context.get()), SSL_free);
     SetUp();
   }
+}
+
+TEST_P(TlsSessionTest, UpdatesTheKeysOfBothDirectionsBeforeTheirLimit) {
+  max_records_per_key = 10;
+  peer = {SSL_new(peer_context.get()), SSL_free};
+  SetUp();
+  std::array<int, 2> update_counts{};  // Those that the peer received, and sent.
+  SSL_set_msg_callback_arg(peer.get(), &update_counts);
+  SSL_set_msg_callback(peer.get(), [](int is_sent, int, int type, const void* bytes, size_t, SSL*, void* counts) {
+    if (type != SSL3_RT_HANDSHAKE || *static_cast<const char*>(bytes) != SSL3_MT_KEY_UPDATE) return;
+    ++static_cast<std::array<int, 2>*>(counts)->at(is_sent);
+  });
+  std::string received;
+  for (int index = 0; index < 55; ++index) {
+    ASSERT_EQ(session->write_available(std::array{std::string_view("x")}), 1) << close_reason;
+    read_at_peer(received);
+  }
+  EXPECT_EQ(received, std::string(55, 'x'));
+  EXPECT_EQ(update_counts[0], GetParam().version == TLS1_3_VERSION ? 5 : 0);
+  ASSERT_EQ(SSL_write(peer.get(), "y", 1), 1);
+  EXPECT_EQ(session->read_available(buffer), 1) << close_reason;
+  EXPECT_EQ(update_counts[1] > 0, GetParam().version == TLS1_3_VERSION);
 }
 
 TEST_P(TlsSessionTest, RefusesAReplayedRecord) {

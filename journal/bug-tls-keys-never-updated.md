@@ -1,0 +1,13 @@
+# TLS keys were never updated
+
+**Found by** an independent reviewer (a model) of `src/net`, by reading.
+
+**How it showed.** It did not: nothing fails when a key passes the 2^24.5 records that RFC 8446 allows for AES-GCM. A connection between
+two nodes can carry that in hours.
+
+**Cause.** OpenSSL leaves key updates to the application.
+
+**Fix.** After 2^22 records in both directions together, a session updates its key and asks the other side to do the same. Earlier
+releases answer that inside OpenSSL. TLS 1.2, which only clients use, has no key update.
+
+**Test.** `TlsSessionTest.UpdatesTheKeysOfBothDirectionsBeforeTheirLimit`.
