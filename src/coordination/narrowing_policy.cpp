@@ -13,6 +13,7 @@ constexpr Duration kMaxCallGap = 1min;
 
 std::vector<ServiceSpread> NarrowingPolicy::plan_spreads(TimePoint now, const ShardRouter& router,
                                                          std::span<const ServiceRate> services, double min_shard_rate) {
+  if (router.get_history_bytes() >= kMaxHistoryBytesForNarrowing) return {};
   if (!last_call_time_ || now - *last_call_time_ > kMaxCallGap) start_period(now, router);
   last_call_time_ = now;
 

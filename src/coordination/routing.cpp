@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/encoding.h"
+
 namespace wintrail {
 namespace {
 
@@ -28,6 +30,7 @@ ShardRouter::ShardRouter(const ClusterMap& map) : restore_count_(map.restore_cou
     tables.fence_versions.assign(change.shard_count, tables.version);
     tables.layouts.push_back({tables.version, change.shard_count, change.shards_per_group});
   }
+  tables.history_bytes = encode_value(map.routing_changes).size();
   prepend_shared_groups(tables);
   shared_group_count_ = tables.layouts.back().get_group_count();
   has_spreads_ = !tables.spread_indexes.empty();

@@ -55,6 +55,9 @@ class ShardRouter {
     return shard.value < tables_->fence_versions.size() ? tables_->fence_versions[shard.value] : RoutingVersion();
   }
 
+  // What the routing changes add to the cluster map.
+  size_t get_history_bytes() const { return tables_->history_bytes; }
+
   uint32_t get_group_count() const { return static_cast<uint32_t>(tables_->groups.size()); }
   uint32_t get_spread_count() const { return get_group_count() - shared_group_count_; }
   // The group index of each service that has its own.
@@ -95,6 +98,7 @@ class ShardRouter {
     std::vector<std::vector<FormerGroup>> former_groups;
     absl::flat_hash_map<uint64_t, uint32_t> spread_indexes;
     std::vector<RoutingVersion> fence_versions;
+    size_t history_bytes = 0;
   };
 
   static uint32_t select_range(uint64_t hash, uint32_t range_count) {

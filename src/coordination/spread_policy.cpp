@@ -88,6 +88,7 @@ ShardGroup select_new_group(const ShardLoads& loads, const Move& move, double ma
 
 std::vector<ServiceSpread> plan_spreads(const ShardRouter& router, std::vector<ServiceRate> services,
                                         double min_shard_rate) {
+  if (router.get_history_bytes() >= kMaxHistoryBytesForWidening) return {};
   const uint32_t shard_count = router.get_shard_count();
   const auto get_group = [&router](const ServiceRate& service) -> const ShardGroup& {
     return router.get_group(router.select_group_by_hash(service.service_hash));

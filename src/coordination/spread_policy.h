@@ -7,6 +7,10 @@ namespace wintrail {
 
 // Each one adds a piece to the batches that hold its service, and stays in the cluster map.
 inline constexpr uint32_t kMaxSpreadServiceCount = 1024;
+// The map keeps every change, and etcd refuses a request of 1.5 MiB. Narrowing ends first, which leaves the rest for
+// widening.
+inline constexpr size_t kMaxHistoryBytesForNarrowing = 512 << 10;
+inline constexpr size_t kMaxHistoryBytesForWidening = 768 << 10;
 // Moving a service that puts less than this share of the mean load on each of its shards gains too little for its extra
 // piece in each batch.
 inline constexpr double kMinServiceLoad = 0.2;

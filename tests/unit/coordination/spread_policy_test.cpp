@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "common/encoding.h"
 #include "coordination/narrowing_policy.h"
 #include "coordination/service_locator.h"
 
@@ -144,6 +145,23 @@ TEST(NarrowingPolicy, NarrowsQuietServicesButNotOneWithADailyPeak) {
     EXPECT_EQ(ServiceLocator().list_shards(router, hash, 0).size(), 40);
   }
   EXPECT_EQ(apply_plans(map, get_services(1h)), 0);
+}
+
+TEST(NarrowingPolicy, CyclesOfWideningAndNarrowingEndBeforeTheMapExceedsTheStoresLimit) {
+  ClusterMap map = make_map(60);
+  const std::vector<ServiceRate> busy_service{{UINT64_MAX, 80e6, 80e6}};
+  const auto extend_history = [&](size_t change_count) {
+    map.routing_changes.resize(change_count, {.spreads = {{UINT64_MAX, ShardId(0), 2}}});
+  };
+  extend_history(25'000);
+  EXPECT_EQ(apply_plans(map, busy_service), 1);
+  const size_t change_count = map.routing_changes.size();
+  run_narrowing(map, 26h, 1min, [](Duration /*time*/) { return std::vector<ServiceRate>{{UINT64_MAX, 1e3}}; });
+  EXPECT_EQ(map.routing_changes.size(), change_count);
+
+  extend_history(40'000);
+  EXPECT_EQ(apply_plans(map, busy_service), 0);
+  EXPECT_LT(encode_value(map).size(), 1'500'000);
 }
 
 TEST(NarrowingPolicy, LeavesBalancedGroupsAlone) {
