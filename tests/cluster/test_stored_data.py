@@ -1,4 +1,5 @@
 """Every release must open the data of every earlier one, which stored_data/ holds as whole cluster directories.
+Those since 1eb9553 also hold a backup.
 
 To add the current release's directory: python3 tests/cluster/test_stored_data.py VERSION
 Never regenerate the archive of a released version.
@@ -16,6 +17,7 @@ import pytest
 from local_cluster import LocalCluster, wait_until
 
 ARCHIVE_DIRECTORY = Path(__file__).with_name("stored_data")
+ARCHIVE_WITHOUT_BACKUP = ARCHIVE_DIRECTORY / "0.1.0.tar.xz"
 # The archives' configuration files and cluster maps name these ports.
 BASE_PORT = 3700
 SHARD_COUNT = 2
@@ -80,6 +82,18 @@ def test_stored_cluster_opens_whole(archive, tmp_path):
         assert query_lines(cluster, "{}") == expected_lines
 
 
+@pytest.mark.parametrize("archive", sorted(set(ARCHIVE_DIRECTORY.glob("*.tar.xz")) - {ARCHIVE_WITHOUT_BACKUP}),
+                         ids=lambda path: path.name)
+def test_stored_backup_is_restored_whole(archive, tmp_path):
+    shutil.unpack_archive(archive, tmp_path / "old")
+    batches = json.loads((tmp_path / "old/batches.json").read_text())
+    with LocalCluster(tmp_path / "new", BASE_PORT, ["--restore-from", tmp_path / "old/backup"]) as cluster:
+        cluster.run_command("admin", "verify-backup", tmp_path / "old/backup")
+        for key, lines in batches.items():
+            assert insert_batch(cluster, key, lines)["deduplicated"] == len(lines)
+        assert query_lines(cluster, "{}") == [line for lines in batches.values() for line in lines]
+
+
 def write_archive(version):
     batches = {f"batch-{index}": make_batch(index) for index in range(24)}
     with tempfile.TemporaryDirectory() as temporary_directory:
@@ -90,6 +104,7 @@ def write_archive(version):
                     wait_until(lambda: max(list_part_levels(cluster)) > 0, "a part is merged")
                     cluster.send_request("POST", "/api/v1/admin/merges/pause")
                 insert_batch(cluster, key, lines)
+            cluster.run_command("admin", "backup", directory / "backup")
         (directory / "batches.json").write_text(json.dumps(batches))
         # `cluster up` fills in the paths and process ids again.
         processes = [{name: value for name, value in process.items() if str(directory) not in str(value)} | {"pid": 0}
