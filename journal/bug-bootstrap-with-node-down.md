@@ -5,9 +5,11 @@ refused.
 
 **Cause.** New logs count as incomplete until all three replicas have met.
 
-**Fix.** `--give-up` suffices if the store and every log that answered are at position 0.
+**Fix.** `--give-up` suffices if the store and every log that answered are at position 0. `cluster bootstrap` also
+records the store's incarnation as evidence, so that two replicas start with no command.
 
-**Cost and limits.** The shards still wait until the operator runs that command.
+**Cost and limits.** The bootstrap waits for the first heartbeat. An external etcd has none yet, so there the shards wait
+for the third node or the command.
 
 **Test.** `SupersededReplicas.NodeThatNeverStartedAfterTheBootstrapCanBeGivenUp` failed before the fix and passes after
-it.
+it. So does `tests/cluster/test_first_start.py`.

@@ -18,7 +18,8 @@ and no other node offered the newer one.
 
 The first and last change alone ended the aborts, but the give-up reproduction still failed until nodes offered their maps.
 
-**Cost.** One more round of messages for each such command. Forks with the same nodes are still ordered by their counters.
+**Cost.** One more round of messages for each such command. Forks with the same nodes are still ordered by their counters;
+[retirement records](bug-forked-map-revives-replica-set.md) make that safe.
 
 **Test.** `MapVerification` in `tests/unit/coordination/map_verification_test.cpp`, and
 `tests/cluster/test_map_exchange.py`. The exchange also ends the failed queries of a gateway that missed a routing change

@@ -6,8 +6,9 @@ were not recovered, and the node advised emptying its disk.
 **Cause.** The node exited on the cluster map alone.
 
 **Fix.** A removed node runs until it has deleted its replicas, which follows branch recovery and needs three complete
-successors.
+successors. A second tester found that it then exited with blocks in its quarantine, which no status reports. It now has a
+replica quarantine them, and names any older ones in its last message instead of advising an empty disk.
 
 **Cost and limits.** A removed node that still has a replica keeps running while one of the successors is down.
 
-**Test.** `tests/cluster/test_removed_node.py`.
+**Test.** `tests/cluster/test_removed_node.py`, and `Routing.RemovedNodeQuarantinesItsBlocksOnAReplica`.

@@ -11,8 +11,7 @@ unverified store vouch for two empty disks.
 tombstone file. `restore-log` asks for the same nodes, and restores shards that wait for this reason. A first version
 also restored a shard whose replica had merely missed an answer; seed 265 showed that this fenced a healthy shard.
 
-**Cost and limits.** More starts wait for a peer or for `restore-log`. A log that ends before all that another retains
-is still taken for its prefix.
+**Cost and limits.** More starts wait for a peer or for `restore-log`.
 
 **Test.** The first four tests of `superseded_replicas_test.cpp` failed before the fix. The simulator gained a round
 that completes two moves before the loss; with it, seeds 15 and 687 of the first 2,000 failed before the fix.

@@ -18,6 +18,21 @@
 namespace wintrail {
 namespace {
 
+constexpr Duration kHeartbeatTimeout = 3s;
+
+// Yields 0 if the coordinators write no heartbeat in time. The first start of a shard then needs all three replicas.
+Task<StoreIncarnation> wait_for_incarnation(Runtime& runtime, KeyValueStore& store) {
+  StoreLease lease(runtime, store);
+  const TimePoint deadline = runtime.get_time() + kHeartbeatTimeout;
+  for (TimePoint now = runtime.get_time(); now < deadline; now = runtime.get_time()) {
+    const auto result = co_await store.execute_transaction({.reads = {{kHeartbeatKey}}}, deadline - now);
+    if (result) lease.record_read(now, result->reads.at(0));
+    if (lease.is_written_by_coordinator()) co_return *lease.get_incarnation();
+    co_await sleep_for(runtime, 20ms);
+  }
+  co_return StoreIncarnation();
+}
+
 // Returns the name in the one spelling that the cluster map and certificates use.
 std::string normalize_host(const std::string& host) {
   const bool is_ipv6 = std::ranges::count(host, ':') > 1;
@@ -235,10 +250,13 @@ void bootstrap_cluster(EventLoop& loop, ClusterConfiguration& configuration) {
   loop.run_task(ensure_store_exists(loop, *http_client, endpoints, FormationRule::kBootstrap)).throw_if_error();
   EtcdStore store(loop, *http_client,
                   {endpoints, configuration.read_process(settings.node_names.front()).store_prefix});
+  // In an external etcd the nodes write the heartbeat, so there is none yet.
+  const StoreIncarnation incarnation =
+      settings.coordinator_names.empty() ? StoreIncarnation() : loop.run_task(wait_for_incarnation(loop, store));
   if (const auto restore = read_recorded_restore(configuration.get_directory())) {
-    initialize_restored_store(loop, store, configuration, *restore);
+    initialize_restored_store(loop, store, configuration, *restore, incarnation);
   } else {
-    loop.run_task(initialize_cluster(store, std::move(map))).throw_if_error();
+    loop.run_task(initialize_cluster(store, std::move(map), incarnation)).throw_if_error();
   }
   settings.is_bootstrapped = true;
   configuration.save_settings();

@@ -85,7 +85,7 @@ void restore_node(const std::string& config_file, const std::string& location, c
 }
 
 void initialize_restored_store(EventLoop& loop, KeyValueStore& store, const ClusterConfiguration& configuration,
-                               RestoreSpecification specification) {
+                               RestoreSpecification specification, StoreIncarnation incarnation) {
   const Manifest manifest =
       BackupRepository(open_object_store(specification.location)).read_manifest(specification.backup);
   ClusterMap& map = specification.map;
@@ -96,7 +96,8 @@ void initialize_restored_store(EventLoop& loop, KeyValueStore& store, const Clus
     const LogStore log(store, shard);
     // An interrupted bootstrap may have created the log, and its replicas may have gone on.
     if (*loop.run_task(log.read_head(0s))) continue;
-    loop.run_task(log.replace_log(std::nullopt, make_restored_log(manifest, specification, shard), {}))
+    loop.run_task(log.replace_log(std::nullopt, make_restored_log(manifest, specification, shard),
+                                  {.incarnation = incarnation}))
         .throw_if_error();
   }
 }

@@ -4,6 +4,7 @@
 
 #include "backup/restore.h"
 #include "cli/cluster_configuration.h"
+#include "coordination/store_lease.h"
 #include "runtime/event_loop.h"
 
 namespace wintrail {
@@ -23,6 +24,6 @@ void restore_node(const std::string& config_file, const std::string& location = 
                   const TransferOptions& options = {});
 // The counterpart of initialize_cluster.
 void initialize_restored_store(EventLoop& loop, KeyValueStore& store, const ClusterConfiguration& configuration,
-                               RestoreSpecification specification);
+                               RestoreSpecification specification, StoreIncarnation incarnation);
 
 }  // namespace wintrail

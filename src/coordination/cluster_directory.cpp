@@ -71,13 +71,13 @@ Task<Status> claim_store(KeyValueStore& store, ClusterMap map) {
   co_return Ok{};
 }
 
-Task<Status> initialize_cluster(KeyValueStore& store, ClusterMap map) {
+Task<Status> initialize_cluster(KeyValueStore& store, ClusterMap map, StoreIncarnation incarnation) {
   // The map goes first, so that logs are never created inside another cluster.
   if (const Status claimed = co_await claim_store(store, map); !claimed) co_return claimed;
   for (size_t first = 0; first < map.shards.size(); first += kShardsPerCreation) {
     Transaction transaction;
     for (size_t index = first; index < std::min(first + kShardsPerCreation, map.shards.size()); ++index) {
-      LogStore(store, ShardId(index)).add_creation(transaction, map);
+      LogStore(store, ShardId(index)).add_creation(transaction, map, incarnation);
     }
     const auto created = co_await store.execute_transaction(std::move(transaction), kUpdateTimeout);
     if (!created) co_return created.get_error();

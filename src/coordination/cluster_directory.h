@@ -17,7 +17,8 @@ namespace wintrail {
 
 // Writes `map` and an empty log for each of its shards into an empty store. Only an explicit bootstrap command may
 // call this. Safe to repeat with the same map; yields kConflict if the store holds another cluster.
-Task<Status> initialize_cluster(KeyValueStore& store, ClusterMap map);
+// While `incarnation` lasts, two of a shard's replicas can start without the third.
+Task<Status> initialize_cluster(KeyValueStore& store, ClusterMap map, StoreIncarnation incarnation = {});
 // Its first step, for a caller that creates the logs itself.
 Task<Status> claim_store(KeyValueStore& store, ClusterMap map);
 

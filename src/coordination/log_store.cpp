@@ -29,9 +29,6 @@ std::optional<StoreHead> parse_head(const std::vector<KeyValue>& values) {
   if (values.empty()) return std::nullopt;
   const auto& [key, value] = values[0];
   const std::vector<std::string> fields = absl::StrSplit(value, ' ');
-  if (uint32_t version = 0; absl::SimpleAtoi(fields[0], &version) && version > 1) {
-    throw_failure(ErrorCode::kUnsupported, "store key {} has the unreadable value \"{}\"", key, value);
-  }
   StoreHead head;
   // An append compares the formatted head, so another spelling of the same numbers is damage too.
   if (fields.size() != 4 || !absl::SimpleAtoi(fields[1], &head.epoch.value) ||
@@ -42,11 +39,12 @@ std::optional<StoreHead> parse_head(const std::vector<KeyValue>& values) {
   return head;
 }
 
+// Another format version is damage too: a newer release would have made the cluster map unreadable first.
 HeadValue parse_head_value(const TransactionResult& result) {
   const auto& values = result.reads.at(0);
   if (values.empty()) return {};
   const auto head = capture_failure([&] { return parse_head(values); });
-  return {values[0].value, !head && head.get_error().code == ErrorCode::kCorrupt ? std::nullopt : *head};
+  return {values[0].value, head ? *head : std::nullopt};
 }
 
 // Follows the hash chain backwards from `head`. Returns std::nullopt if it breaks.
@@ -138,28 +136,45 @@ ChainRelation LogSlice::relate_point(ChainPoint point) const {
   return point == oldest_point ? ChainRelation::kContained : ChainRelation::kForked;
 }
 
-void LogStore::add_creation(Transaction& transaction, const ClusterMap& map) const {
+void LogStore::add_creation(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const {
   transaction.comparisons.push_back({make_key("head"), std::nullopt});
-  add_genesis(transaction, map, Epoch(1));
+  add_empty_log(transaction, map, incarnation);
 }
 
 void LogStore::add_replacement(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const {
-  add_genesis(transaction, map, Epoch(1));
-  transaction.puts.push_back({make_key("evidence"), encode_value(StoreEvidence{.incarnation = incarnation})});
+  add_empty_log(transaction, map, incarnation);
   transaction.deletions.push_back({make_entry_key(Position(0)), make_entry_key(kEndPosition)});
 }
 
-Task<Status> LogStore::reset_log(const ClusterMap& map, Epoch epoch, std::optional<std::string> expected_head) const {
-  Transaction transaction{.comparisons = {{make_key("head"), std::move(expected_head)}},
-                          .deletions = {{make_entry_key(Position(0)), make_entry_key(kEndPosition)}}};
-  add_genesis(transaction, map, epoch);
+Task<Status> LogStore::reset_log(const ClusterMap& map, Epoch epoch, std::optional<std::string> expected_head,
+                                 const std::optional<StoreEvidence>& evidence) const {
+  Transaction transaction{.comparisons = {{make_key("head"), std::move(expected_head)}}};
+  StoreHead head = add_genesis(transaction, map, epoch);
+  if (evidence) transaction.puts.push_back({make_key("evidence"), encode_value(*evidence)});
+  if (evidence && map.format_version >= 2) {
+    const EncodedEntry entry = encode_entry({.previous = head.point,
+                                             .id = epoch.value,
+                                             .type = EntryType::kStartEpoch,
+                                             .epoch_start = {{Position((epoch.value - 1) * kPositionsPerEpoch)}}});
+    head.point = entry.point;
+    transaction.puts.push_back({make_entry_key(entry.point.position), entry.bytes});
+    transaction.deletions.push_back({make_entry_key(Position(0)), make_entry_key(entry.point.position)});
+  }
+  transaction.puts.push_back({make_key("head"), format_head(head)});
+  transaction.deletions.push_back({make_entry_key(head.point.position + 1), make_entry_key(kEndPosition)});
   return execute_and_parse(store_, std::move(transaction), [](const TransactionResult& /*result*/) { return Ok{}; });
 }
 
-void LogStore::add_genesis(Transaction& transaction, const ClusterMap& map, Epoch epoch) const {
+void LogStore::add_empty_log(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const {
+  const StoreHead head = add_genesis(transaction, map, Epoch(1));
+  transaction.puts.push_back({make_key("head"), format_head(head)});
+  transaction.puts.push_back({make_key("evidence"), encode_value(StoreEvidence{.incarnation = incarnation})});
+}
+
+StoreHead LogStore::add_genesis(Transaction& transaction, const ClusterMap& map, Epoch epoch) const {
   const ShardState state = make_genesis_state(map, shard_, map.shards.at(shard_.value).replicas);
-  transaction.puts.push_back({make_key("head"), format_head({epoch, state.head})});
   transaction.puts.push_back({make_key("genesis"), encode_genesis(state.replicas, epoch)});
+  return {epoch, state.head};
 }
 
 Task<Result<std::optional<StoreHead>>> LogStore::read_head(Duration max_delay) const {

@@ -66,11 +66,14 @@ class LogStore {
   LogStore(KeyValueStore& store, ShardId shard) : store_(store), shard_(shard) {}
 
   // Adds to `transaction` the writes that create the empty log, on the replicas that `map` names, if there is no log.
-  void add_creation(Transaction& transaction, const ClusterMap& map) const;
+  // `incarnation` becomes its StoreEvidence.
+  void add_creation(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const;
   // The same for a shard that `transaction` adds to the map. It replaces the log of one that a rollback removed.
   void add_replacement(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const;
-  // Replaces the log with an empty one of `epoch`, unless the head differs from `expected_head`.
-  Task<Status> reset_log(const ClusterMap& map, Epoch epoch, std::optional<std::string> expected_head) const;
+  // Replaces the log with an empty one of `epoch`, unless the head differs from `expected_head`. `evidence` is for a
+  // shard that has held lines: the log then begins with a StartEpoch that invalidates every earlier position.
+  Task<Status> reset_log(const ClusterMap& map, Epoch epoch, std::optional<std::string> expected_head,
+                         const std::optional<StoreEvidence>& evidence) const;
 
   Task<Result<std::optional<StoreHead>>> read_head(Duration max_delay) const;
   Task<Result<HeadValue>> read_head_value() const;
@@ -95,7 +98,9 @@ class LogStore {
                            const StoreEvidence& evidence) const;
 
  private:
-  void add_genesis(Transaction& transaction, const ClusterMap& map, Epoch epoch) const;
+  void add_empty_log(Transaction& transaction, const ClusterMap& map, StoreIncarnation incarnation) const;
+  // Returns the head of the empty log.
+  StoreHead add_genesis(Transaction& transaction, const ClusterMap& map, Epoch epoch) const;
   std::string make_key(std::string_view kind) const;
   std::string make_entry_key(Position position) const;
   std::vector<KeyRange> make_slice_reads(Position position) const;

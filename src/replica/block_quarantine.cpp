@@ -9,6 +9,7 @@
 namespace wintrail {
 namespace {
 
+constexpr const char* kDirectorySuffix = "/quarantine";
 constexpr Duration kScanInterval = 5s;
 constexpr uint64_t kCacheBytes = uint64_t{1} << 20;
 
@@ -38,10 +39,21 @@ bool is_quarantined_block_of_shard(std::string_view file_name, ShardId shard) {
   return file_name.substr(file_name.find('-', 1) + 1).starts_with(fmt::format("{}-", shard));
 }
 
-BlockQuarantine::BlockQuarantine(NodeEnvironment environment, std::string path, uint64_t& block_count)
+Status check_empty_quarantine(FileSystem& file_system, const std::string& data_directory) {
+  const std::string path = data_directory + kDirectorySuffix;
+  const auto count = capture_failure([&] { return count_block_files(file_system, path); });
+  if (!count && count.get_error().code != ErrorCode::kNotFound) return count.get_error();
+  if (!count || *count == 0) return Ok{};
+  return make_error(ErrorCode::kConflict,
+                    "{} holds {} blocks that may be the only copy of acknowledged lines; read them with wintrail admin "
+                    "export-quarantine before you erase this disk",
+                    path, *count);
+}
+
+BlockQuarantine::BlockQuarantine(NodeEnvironment environment, const std::string& data_directory, uint64_t& block_count)
     : runtime_(environment.runtime),
       file_system_(environment.file_system),
-      path_(std::move(path)),
+      path_(data_directory + kDirectorySuffix),
       block_count_(block_count),
       added_(runtime_) {
   tasks_.spawn_task(maintain_directory());

@@ -19,10 +19,13 @@ void visit_part_rows(std::unique_ptr<PartInput> input, const std::function<void(
 
 bool is_quarantined_block_of_shard(std::string_view file_name, ShardId shard);
 
+// Fails if the node's data directory may hold a quarantined block. It blocks.
+Status check_empty_quarantine(FileSystem& file_system, const std::string& data_directory);
+
 class BlockQuarantine {
  public:
   // Keeps `block_count` up to date. A file that the operator deletes counts for a few more seconds.
-  BlockQuarantine(NodeEnvironment environment, std::string path, uint64_t& block_count);
+  BlockQuarantine(NodeEnvironment environment, const std::string& data_directory, uint64_t& block_count);
 
   // Durable and idempotent. `name` identifies the block, and starts with "<shard>-".
   Task<Status> add_block(std::string name, int64_t insert_time_ns, SharedBytes part_bytes);

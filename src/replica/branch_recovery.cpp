@@ -114,11 +114,11 @@ Task<Status> BranchRecovery::recover_next_blocks(AbandonedPart abandoned) {
     // Without keys the block is quarantined, so that no deleted line is appended.
     if (!has_mask || abandoned.lacks_deletions) request.keys.clear();
     // The kept log may have given the version of a fence that only this branch has to another change.
-    const BlockNumber last_common_block = abandoned.branch_point.last_block;
-    if (request.fence_version != find_block_version(abandoned.branch_point.fences, last_common_block))
+    const BranchPoint& point = abandoned.branch_point;
+    if (request.fence_version >
+        std::max(find_block_version(point.fences, point.last_block), point.common_fence_version))
       request.keys.clear();
-    const Status status =
-        co_await recover_block(std::move(request), fmt::format("{}-{}-{:016x}", core_.shard, block, part.id));
+    const Status status = co_await recover_block(std::move(request), block, part.id);
     if (!status) co_return status;
     block = block + 1;
   }
@@ -126,18 +126,24 @@ Task<Status> BranchRecovery::recover_next_blocks(AbandonedPart abandoned) {
   co_return Ok{};
 }
 
-Task<Status> BranchRecovery::recover_block(AppendBlockRequest request, std::string name) {
+Task<Status> BranchRecovery::recover_block(AppendBlockRequest request, BlockNumber block, PartId part) {
   NodeContext& context = core_.context;
   const std::shared_ptr<const ClusterMap> map = context.directory.get_map();
+  if (map->nodes.at(context.node.value).state == NodeState::kRemoved) request.quarantine_id = {block, part};
   Result<bool> is_stored = make_error(ErrorCode::kNotEnoughReplicas, "shard {} has no replica", core_.shard);
   for (const NodeId node : get_placement(*map, core_.shard).replicas) {
     if (!is_stored) is_stored = co_await call_node(context.network, node, request, {.timeout = kAppendTimeout});
   }
   if (!is_stored) co_return is_stored.get_error();
   if (*is_stored) co_return Ok{};
+  co_return co_await quarantine_block(std::move(request), block, part);
+}
+
+Task<Status> BranchRecovery::quarantine_block(AppendBlockRequest request, BlockNumber block, PartId part) {
   const auto proposal = co_await build_proposal(request);
   if (!proposal) co_return proposal.get_error();
-  co_return co_await context.quarantine.add_block(name, request.insert_time_ns, proposal->bytes);
+  co_return co_await core_.context.quarantine.add_block(fmt::format("{}-{}-{:016x}", core_.shard, block, part),
+                                                        request.insert_time_ns, proposal->bytes);
 }
 
 Task<Result<bool>> BranchRecovery::serve_append(AppendBlockRequest request) {
@@ -164,7 +170,9 @@ Task<Result<bool>> BranchRecovery::serve_append(AppendBlockRequest request) {
     }
     if (!blocks.empty() || request.keys.empty() || request.fence_version != routing.get_fence_version() ||
         !deduplicator_.covers_blocks_after(request.branch_point.last_block)) {
-      co_return false;
+      if (!request.quarantine_id) co_return false;
+      status = co_await quarantine_block(request, request.quarantine_id->first, request.quarantine_id->second);
+      co_return status ? Result<bool>(true) : status.get_error();
     }
     if (auto deletions = list_later_deletions(core_.log, request); deletions != checked_deletions) {
       checked_deletions = std::move(deletions);

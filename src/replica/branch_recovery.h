@@ -8,7 +8,8 @@
 
 namespace wintrail {
 
-// The reply is true once the block's rows are stored on two replicas, and false if they cannot be stored exactly once.
+// The reply is true once the block's rows are stored on two replicas or quarantined by the receiver, and false if they
+// cannot be stored exactly once.
 struct AppendBlockRequest {
   static constexpr MessageType kType = MessageType::kAppendBlock;
   using Reply = bool;
@@ -23,6 +24,8 @@ struct AppendBlockRequest {
   int64_t insert_time_ns = 0;
   // The same key stands for fewer services under a later one.
   RoutingVersion fence_version;
+  // Set by a removed node, whose quarantine no status would report. The receiver then quarantines the block itself.
+  std::optional<std::pair<BlockNumber, PartId>> quarantine_id;
 };
 
 class BranchRecovery {
@@ -34,7 +37,8 @@ class BranchRecovery {
  private:
   Task<> recover_parts();
   Task<Status> recover_next_blocks(AbandonedPart abandoned);
-  Task<Status> recover_block(AppendBlockRequest request, std::string name);
+  Task<Status> recover_block(AppendBlockRequest request, BlockNumber block, PartId part);
+  Task<Status> quarantine_block(AppendBlockRequest request, BlockNumber block, PartId part);
   Task<Result<Proposal>> build_proposal(AppendBlockRequest request);
   Task<Status> append_proposal(Proposal& proposal, TimePoint deadline);
 

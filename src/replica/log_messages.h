@@ -38,6 +38,8 @@ struct LogExchange {
   Position stored_position;
   // See ShardLog::list_predecessors.
   ReplicaSet predecessors;
+  // Only in the reply to a SyncLogRequest. See read_retirement.
+  EpochPosition retirement;
 };
 
 // Also serves as the freshness probe.

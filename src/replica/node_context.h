@@ -18,11 +18,12 @@ struct NodeContext : NodeEnvironment {
   static constexpr size_t kMaxChunksInFlight = 16;
   static constexpr uint64_t kMinChunksPerSecond = 32;
 
-  NodeContext(NodeEnvironment environment, ReplicaOptions replica_options, const std::string& data_directory)
+  NodeContext(NodeEnvironment environment, ReplicaOptions replica_options, std::string data_path)
       : NodeEnvironment(environment),
         options(replica_options),
+        data_directory(std::move(data_path)),
         shards_directory(data_directory + "/shards"),
-        quarantine(environment, data_directory + "/quarantine", statistics.quarantined_block_count),
+        quarantine(environment, data_directory, statistics.quarantined_block_count),
         send_budget(runtime, options.send_bytes_per_second),
         insert_budget(options.insert_buffer_bytes),
         insert_buffer_freed(runtime),
@@ -33,6 +34,10 @@ struct NodeContext : NodeEnvironment {
   const ShardPlacement& get_placement(ShardId shard) const {
     return wintrail::get_placement(*directory.get_map(), shard);
   }
+  bool is_placed_here(ShardId shard) const {
+    return contains_node(get_placement(shard).replicas, node) ||
+           contains_node(get_placement(shard).retiring_replicas, node);
+  }
   const ShardRouter& get_router() { return routers.get_router(*directory.get_map()); }
   // Small chunks keep a low send budget smooth, and let a higher priority in soon.
   uint64_t get_max_chunk_bytes() const {
@@ -42,6 +47,7 @@ struct NodeContext : NodeEnvironment {
   Duration get_expected_retention() const { return directory.get_map()->retention.value_or(options.retention); }
 
   ReplicaOptions options;
+  std::string data_directory;
   std::string shards_directory;
   ReplicaStatistics statistics;
   BlockQuarantine quarantine;

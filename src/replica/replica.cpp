@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/disk_repair.h"
+#include "replica/retirement_record.h"
 #include "replica/row_masker.h"
 
 namespace wintrail {
@@ -36,7 +37,9 @@ Status Replica::check_open() const { return open_status_; }
 
 Task<Result<LogExchange>> Replica::serve_request(NodeId sender, SyncLogRequest request) {
   core_.log.apply_peer_log_state(sender, request.log);
-  co_return core_.log.make_reply_exchange(request.log);
+  LogExchange reply = core_.log.make_reply_exchange(request.log);
+  reply.retirement = core_.start_verifier.get_retirement();
+  co_return reply;
 }
 
 Task<Result<LogExchange>> Replica::serve_request(NodeId sender, ConfirmRequest request) {
@@ -70,6 +73,7 @@ Task<Result<LogReport>> Replica::serve_request(NodeId /*sender*/, FenceLogReques
   LogReport report{core_.log.get_chain().make_checkpoint(), core_.log.get_fenced_epoch(), core_.log.get_provenance(),
                    core_.log.get_quorum_durable_position(), core_.start_verifier.get_run_id()};
   report.lacks_evidence = core_.start_verifier.lacks_evidence();
+  report.retirement = core_.start_verifier.get_retirement();
   report.predecessors = core_.log.list_predecessors();
   for (const PartFileStatus& file : core_.parts.list_files()) report.held_parts.insert(file.id);
   for (const LoggedPart& part : request.key_parts) {
@@ -86,6 +90,10 @@ Task<Result<LogReport>> Replica::serve_request(NodeId /*sender*/, FenceLogReques
 
 Task<Result<bool>> Replica::serve_request(NodeId /*sender*/, AppendBlockRequest request) {
   return recovery_.serve_append(std::move(request));
+}
+
+Task<Result<bool>> Replica::serve_request(NodeId /*sender*/, CompareBlockRequest request) {
+  return core_.block_comparison.serve_comparison(std::move(request));
 }
 
 Task<Result<RoutingVersion>> Replica::serve_request(NodeId /*sender*/, ChangeRoutingRequest request) {
@@ -165,16 +173,16 @@ ReplicaStatus Replica::get_status(StatusDetail detail) {
 }
 
 Task<> Replica::run_replica() {
-  while (true) {
-    const Status status = co_await open_files();
-    if (status) break;
-    spdlog::error("cannot open shard {}: {}", core_.shard, status.get_error().message);
-    open_status_ = Error{ErrorCode::kReplicaStarting, status.get_error().message};
+  auto retirement = co_await open_files();
+  while (!retirement) {
+    spdlog::error("cannot open shard {}: {}", core_.shard, retirement.get_error().message);
+    open_status_ = Error{ErrorCode::kReplicaStarting, retirement.get_error().message};
     co_await sleep_for(context_->runtime, kOpenRetryDelay);
+    retirement = co_await open_files();
   }
   open_status_ = Ok{};
   core_.follower.start_following();
-  core_.start_verifier.start_verifying();
+  core_.start_verifier.start_verifying(*retirement);
   tasks_.spawn_task(finish_rebuilds());
   tasks_.spawn_task(repair_disk(core_));
   while (true) {
@@ -187,13 +195,16 @@ Task<> Replica::run_replica() {
   }
 }
 
-Task<Status> Replica::open_files() {
+Task<Result<EpochPosition>> Replica::open_files() {
+  const auto retirement = co_await read_retirement(*context_, core_.shard);
+  if (!retirement) co_return retirement;
   auto found = co_await core_.directory.scan_files();
   if (!found) co_return found.get_error();
   for (auto& [id, file] : found->complete) core_.parts.add_unlogged_part(id, std::move(file), std::nullopt);
   const Status status = co_await core_.log.open_log(core_.parts);
-  if (status) fetcher_.start_fetching(std::move(found->partial));
-  co_return status;
+  if (!status) co_return status.get_error();
+  fetcher_.start_fetching(std::move(found->partial));
+  co_return retirement;
 }
 
 Task<> Replica::finish_rebuilds() {

@@ -5,6 +5,7 @@
 #include "replica/key_lookup_server.h"
 #include "replica/map_restore.h"
 #include "replica/part_scrubber.h"
+#include "replica/retirement_record.h"
 #include "replica/spread_controller.h"
 
 namespace wintrail {
@@ -28,8 +29,9 @@ ReplicaHost::ReplicaHost(NodeEnvironment environment, ReplicaOptions options, co
       registry_(std::make_unique<ReplicaRegistry>(context_)),
       spread_controller_(std::make_unique<SpreadController>(*context_)) {
   serve_shard_requests<SyncLogRequest, ConfirmRequest, StagePartRequest, FetchPartRequest, ReadKeysRequest,
-                       ReadCheckpointRequest, FenceLogRequest, AppendBlockRequest, ChangeRoutingRequest,
-                       ReadKeyFilterRequest, ReplicaStatusRequest, InsertShardRequest, ReadMaskFileRequest>();
+                       ReadCheckpointRequest, FenceLogRequest, AppendBlockRequest, CompareBlockRequest,
+                       ChangeRoutingRequest, ReadKeyFilterRequest, ReplicaStatusRequest, InsertShardRequest,
+                       ReadMaskFileRequest>();
   serve_requests<VerifyDeletionRequest>(context_->network, std::bind_front(&ReplicaHost::serve_verify_deletion, this));
   insert_server_ =
       std::make_unique<InsertServer>(*context_, [this](ShardId shard) -> Result<std::shared_ptr<Inserter>> {
@@ -117,6 +119,13 @@ Task<Result<typename Request::Reply>> ReplicaHost::serve_shard_request(NodeId se
   // restore-log takes kNotReplica as proof that this disk holds no entry.
   if (!replica && !registry_->has_listed_directories()) {
     co_return make_error(ErrorCode::kReplicaStarting, "node {} has not listed its shards yet", context_->node);
+  }
+  if constexpr (std::is_same_v<Request, FenceLogRequest>) {
+    if (!replica) {
+      const auto retirement = co_await read_retirement(*context_, request.shard);
+      if (!retirement) co_return retirement.get_error();
+      if (*retirement != EpochPosition()) co_return LogReport{.retirement = *retirement};
+    }
   }
   if (!replica) co_return replica.get_error();
   if (const Status status = (*replica)->check_open(); !status) co_return status.get_error();

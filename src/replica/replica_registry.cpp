@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include "replica/retirement_record.h"
+
 namespace wintrail {
 namespace {
 
@@ -24,7 +26,8 @@ Task<> remove_directory(NodeContext& context, std::string path, std::vector<std:
 
 }  // namespace
 
-ReplicaRegistry::ReplicaRegistry(std::shared_ptr<NodeContext> context) : context_(std::move(context)) {
+ReplicaRegistry::ReplicaRegistry(std::shared_ptr<NodeContext> context)
+    : context_(std::move(context)), node_name_(context_->directory.get_map()->nodes.at(context_->node.value).name) {
   tasks_.spawn_task(follow_cluster_map());
   tasks_.spawn_task(remove_retired_replicas());
 }
@@ -42,18 +45,14 @@ std::vector<ShardId> ReplicaRegistry::list_shards() const {
   return shards;
 }
 
-bool ReplicaRegistry::is_placed_here(ShardId shard) const {
-  const ShardPlacement& placement = context_->get_placement(shard);
-  return contains_node(placement.replicas, context_->node) ||
-         contains_node(placement.retiring_replicas, context_->node);
-}
-
 void ReplicaRegistry::open_placed_replicas() {
+  // restore-log may have returned this process's id to a node of another fork of the map. The process then exits.
+  if (context_->directory.get_map()->nodes.at(context_->node.value).name != node_name_) return;
   // A node never has the log of an added shard without a map that names it, from which restore-log could learn of it.
   const size_t shard_count = std::max<size_t>(context_->directory.get_map()->get_initial_shard_count(),
                                               context_->directory.get_saved_shard_count());
   for (ShardId shard; shard.value < shard_count; shard = shard + 1) {
-    if (is_placed_here(shard) && shard != removed_shard_ && !replicas_.contains(shard)) {
+    if (context_->is_placed_here(shard) && shard != removed_shard_ && !replicas_.contains(shard)) {
       replicas_.emplace(shard, std::make_shared<Replica>(context_, shard));
     }
   }
@@ -86,24 +85,48 @@ Task<> ReplicaRegistry::open_leftover_replicas() {
   }
 }
 
+bool ReplicaRegistry::is_replaceable(ShardId shard) const {
+  return !context_->is_placed_here(shard) && replicas_.at(shard)->get_core().log.get_abandoned_parts().empty();
+}
+
+Task<bool> ReplicaRegistry::is_disk_full() {
+  const auto free_bytes = co_await run_work(context_->runtime, WorkClass::kDisk,
+                                            [&file_system = context_->file_system, path = context_->data_directory] {
+                                              return file_system.get_free_bytes(path);
+                                            });
+  co_return free_bytes && *free_bytes <= 2 * context_->options.reserved_disk_bytes;
+}
+
 // The map alone never justifies a deletion: each of the three replicas must report that it is complete without this
-// node.
-Task<bool> ReplicaRegistry::is_replaced(ShardId shard) {
+// node, on the same chain. A full disk waits only for two, since the third may lag because its disk is full as well.
+Task<std::optional<EpochPosition>> ReplicaRegistry::find_replacement(ShardId shard) {
   const ReplicaSet replicas = context_->get_placement(shard).replicas;
-  const ShardLog& log = replicas_.at(shard)->get_core().log;
+  ShardCore& core = replicas_.at(shard)->get_core();
+  ShardLog& log = core.log;
   // A forked map may lack an added shard, and a log that has not been replayed to its end has an unknown position.
-  if (replicas.empty() || !replicas_.at(shard)->check_open()) co_return false;
+  if (replicas.empty() || !replicas_.at(shard)->check_open()) co_return std::nullopt;
+  const size_t required_count = replicas.size() - (co_await is_disk_full() ? 1 : 0);
+  const auto history = std::pair(log.get_epoch(), log.get_generation());
+  const Position own_position = log.get_position();
+  std::vector<Position> durable_positions;
+  size_t fork_count = 0;
   for (const NodeId node : replicas) {
-    const Position own_position = log.get_position();
     const auto status = co_await call_node(context_->network, node, ReplicaStatusRequest{shard});
-    if (!status || status->state != ReplicaState::kActive || status->position < own_position ||
-        !have_same_nodes(status->replicas, replicas)) {
-      co_return false;
+    if (!status || status->state != ReplicaState::kActive || !have_same_nodes(status->replicas, replicas)) continue;
+    // This succeeds only if the peer's head lies on this chain.
+    const auto reply = co_await core.follower.sync_with_peer(node);
+    fork_count += !reply && reply.get_error().code == ErrorCode::kLogDiverged ? 1 : 0;
+    if (reply && reply->epoch == history.first && status->epoch == history.first &&
+        std::min(status->position, reply->durable_position) >= own_position) {
+      durable_positions.push_back(reply->durable_position);
     }
-    // A log of an earlier epoch may hold blocks that restore-log did not keep.
-    if (log.get_epoch() != status->epoch && log.get_epoch() != Epoch(0)) co_return false;
   }
-  co_return !is_placed_here(shard) && log.get_abandoned_parts().empty();
+  if (context_->is_placed_here(shard) || history != std::pair(log.get_epoch(), log.get_generation()))
+    co_return std::nullopt;
+  // restore-log does not ask this node, so it takes the replicas' checkpoint, and BranchRecovery appends its blocks.
+  if (fork_count >= required_count) log.mark_lost();
+  if (durable_positions.size() < required_count || !is_replaceable(shard)) co_return std::nullopt;
+  co_return EpochPosition(history.first, std::ranges::min(durable_positions));
 }
 
 Task<> ReplicaRegistry::remove_retired_replicas() {
@@ -112,8 +135,9 @@ Task<> ReplicaRegistry::remove_retired_replicas() {
   while (true) {
     co_await context_->tick.wait_for_notification(kNoDeadline);
     for (const ShardId shard : list_shards()) {
-      if (is_placed_here(shard)) continue;
-      if (!co_await is_replaced(shard)) {
+      if (context_->is_placed_here(shard)) continue;
+      const std::optional<EpochPosition> replacement = co_await find_replacement(shard);
+      if (!replacement || !co_await record_retirement(*context_, shard, *replacement) || !is_replaceable(shard)) {
         co_await sleep_for(context_->runtime, kRetirementCheckInterval);
         continue;
       }

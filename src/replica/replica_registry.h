@@ -21,14 +21,17 @@ class ReplicaRegistry {
   bool may_hold_replicas() const { return !has_listed_directories_ || !replicas_.empty() || removed_shard_; }
 
  private:
-  bool is_placed_here(ShardId shard) const;
   void open_placed_replicas();
   Task<> follow_cluster_map();
   Task<> open_leftover_replicas();
-  Task<bool> is_replaced(ShardId shard);
+  bool is_replaceable(ShardId shard) const;
+  Task<bool> is_disk_full();
+  // Yields how far the replicas that replace this one have fsynced their logs, once this one may be deleted.
+  Task<std::optional<EpochPosition>> find_replacement(ShardId shard);
   Task<> remove_retired_replicas();
 
   std::shared_ptr<NodeContext> context_;
+  std::string node_name_;
   std::map<ShardId, std::shared_ptr<Replica>> replicas_;
   // The shard whose directory is being deleted. It is not opened again until that has ended.
   std::optional<ShardId> removed_shard_;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "coordination/log_store.h"
+#include "coordination/placement.h"
 #include "coordination/routing.h"
 #include "replica/log_messages.h"
 #include "replica/map_restore.h"
@@ -18,6 +19,13 @@ constexpr Duration kAbsenceTime = 2s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr size_t kMaxConcurrentShards = 16;
 
+// True if `map` lacks only the change of the last fence. Lines are stored under that version, so no other change may
+// take it, even if shard 0 has lost it too.
+bool can_restore_routing(const ClusterMap& map, const RoutingState& routing) {
+  return routing.get_fence_version() == map.get_routing_version() + 1 && routing.last_fence_change &&
+         routing.last_fence_change->shard_count <= map.shards.size();
+}
+
 // Restores one shard. Its coroutines throw Failure.
 class ShardRestore {
  public:
@@ -27,8 +35,12 @@ class ShardRestore {
   Task<ShardRestoreReport> run_restore() {
     // A fence stops the shard until the restore succeeds, so it is set only if the restore is needed and possible.
     co_await collect_reports({shard_});
-    const auto has_log = [](const auto& pair) { return pair.second.checkpoint.epoch != Epoch(0); };
-    if (!is_routed() && std::ranges::none_of(reports_, has_log)) co_return co_await create_missing_log();
+    // With fewer than two replicas running, an empty log would serve nothing.
+    const auto answer_count = std::ranges::count_if(get_placement(*environment_.directory.get_map(), shard_).replicas,
+                                                    [this](NodeId node) { return reports_.contains(node); });
+    if (!has_log() && (!is_routed() || (consent_.allows_data_loss && answer_count >= 2))) {
+      co_return co_await create_missing_log();
+    }
     const RestorePlan preview(reports_);
     const bool is_matching = co_await does_store_match();
     const std::optional<StoreHead> head = (*co_await store_.read_head_value()).head;
@@ -53,6 +65,13 @@ class ShardRestore {
       throw_failure(ErrorCode::kConflict, "another restore-log is running");
     }
     Checkpoint checkpoint = plan.make_checkpoint(epoch, environment_.directory.get_map()->format_version >= 2);
+    if (const RoutingState& routing = checkpoint.state.routing;
+        can_restore_routing(*environment_.directory.get_map(), routing)) {
+      const auto restore_routing = [&routing](ClusterMap& map) {
+        if (can_restore_routing(map, routing)) map.routing_changes.push_back(*routing.last_fence_change);
+      };
+      (co_await environment_.directory.update_map(restore_routing)).throw_if_error();
+    }
     const Position position = checkpoint.state.head.position;
     (co_await store_.replace_log(replaced.bytes, std::move(checkpoint), make_evidence())).throw_if_error();
     spdlog::warn("shard {}: restored the log of node {} as epoch {}, at position {}", shard_, plan.get_source(), epoch,
@@ -64,6 +83,10 @@ class ShardRestore {
   // If not, add-shards was interrupted, and the shard has never held a line.
   bool is_routed() const { return shard_.value < ShardRouter(*environment_.directory.get_map()).get_shard_count(); }
 
+  bool has_log() const {
+    return std::ranges::any_of(reports_, [](const auto& pair) { return pair.second.checkpoint.epoch != Epoch(0); });
+  }
+
   Task<ShardRestoreReport> create_missing_log() {
     const HeadValue replaced = *co_await store_.read_head_value();
     const std::optional<StoreHead>& head = replaced.head;
@@ -71,14 +94,21 @@ class ShardRestore {
       co_return ShardRestoreReport{shard_, false, head->epoch};
     }
     // An earlier restore may have fenced the replicas, and its source may have lost its log since.
-    const Epoch epoch = std::max({Epoch(1), get_highest_epoch(), head ? head->epoch + 1 : Epoch(0)});
+    const Epoch epoch = is_routed() ? std::max({Epoch(1), get_highest_epoch(), head ? head->epoch : Epoch(0)}) + 1
+                                    : std::max({Epoch(1), get_highest_epoch(), head ? head->epoch + 1 : Epoch(0)});
     const std::shared_ptr<const ClusterMap> map = environment_.directory.get_map();
     if (shard_.value >= map->shards.size())
       throw_failure(ErrorCode::kConflict, "the cluster map changed during the restore");
     ReplicaSet missing_nodes = map->shards[shard_.value].replicas;
     std::erase_if(missing_nodes, [this](NodeId node) { return reports_.contains(node); });
     check_missing_nodes(missing_nodes);
-    (co_await store_.reset_log(*map, epoch, replaced.bytes)).throw_if_error();
+    std::optional<StoreEvidence> evidence;
+    if (is_routed()) {
+      co_await collect_reports({shard_, epoch});
+      if (has_log()) throw_failure(ErrorCode::kConflict, "a replica has found its log; run restore-log again");
+      evidence = make_evidence();
+    }
+    (co_await store_.reset_log(*map, epoch, replaced.bytes, evidence)).throw_if_error();
     co_return ShardRestoreReport{shard_, true, epoch};
   }
 
@@ -89,8 +119,10 @@ class ShardRestore {
       auto reply = co_await call_node(environment_.network, node, request, {.timeout = kFenceTimeout});
       const ErrorCode code = reply ? ErrorCode::kInternal : reply.get_error().code;
       if (reply || code == ErrorCode::kNotReplica) {
+        LogReport& report = reports_[node] = reply ? std::move(*reply) : LogReport{};
         // A node without a replica may have retired, and then the placed nodes hold what it confirmed.
-        reports_[node] = reply ? std::move(*reply) : LogReport{.predecessors = list_placed_nodes()};
+        if (!reply || (report.run_id == 0 && report.retirement != EpochPosition()))
+          report.predecessors = list_placed_nodes();
       } else if (runtime.get_time() < deadline) {
         co_await sleep_for(runtime, kRetryDelay);
         continue;
@@ -131,15 +163,26 @@ class ShardRestore {
       for (const auto& [node, report] : reports_) {
         std::ranges::copy(list_logged_nodes(report.checkpoint.state), std::back_inserter(nodes));
       }
+      // A fork of the map may not name the replicas that a node has retired for.
+      if (calls.empty() && has_unexplained_retirement()) {
+        std::ranges::copy(list_present_nodes(*environment_.directory.get_map()), std::back_inserter(nodes));
+      }
       for (const NodeId node : std::exchange(nodes, {})) {
         if (asked_nodes.insert(node).second) calls.spawn_task(collect_report(node, request));
       }
     } while (co_await calls.wait_for_result());
   }
 
+  bool has_unexplained_retirement() const {
+    return has_log() ? RestorePlan(reports_).find_later_retirement().has_value()
+                     : std::ranges::any_of(reports_,
+                                           [](const auto& pair) { return pair.second.retirement != EpochPosition(); });
+  }
+
   Epoch get_highest_epoch() const {
     Epoch epoch;
-    for (const auto& [node, report] : reports_) epoch = std::max({epoch, report.checkpoint.epoch, report.fenced_epoch});
+    for (const auto& [node, report] : reports_)
+      epoch = std::max({epoch, report.checkpoint.epoch, report.fenced_epoch, report.retirement.epoch});
     return epoch;
   }
 
@@ -182,9 +225,25 @@ class ShardRestore {
     if (consent_.allows_data_loss) return;
     const ReplicaSet nodes = list_missing_nodes(plan);
     check_missing_nodes(nodes);
+    if (const auto node = plan.find_later_retirement(); node && is_routed()) {
+      throw_failure(ErrorCode::kNotEnoughReplicas,
+                    "{} retired from shard {} after the end of every log that answered; start the nodes that took the "
+                    "shard over, or pass --allow-data-loss",
+                    environment_.directory.get_map()->nodes.at(node->value).name, shard_);
+    }
     // The logs of a new shard stay incomplete until all three replicas have met.
     if (is_routed() && (!is_store_log_initial_ || nodes.empty())) plan.check_log_count().throw_if_error();
-    if (!nodes.empty()) plan.check_kept_parts().throw_if_error();
+    if (nodes.empty()) return;
+    plan.check_kept_parts().throw_if_error();
+    const ClusterMap& map = *environment_.directory.get_map();
+    const RoutingState& routing = reports_.at(plan.get_source()).checkpoint.state.routing;
+    if (routing.get_fence_version() > map.get_routing_version() && !can_restore_routing(map, routing)) {
+      throw_failure(
+          ErrorCode::kNotEnoughReplicas,
+          "the log has routing version {}, which the cluster map lacks; start every node that still exists and "
+          "repeat the command, or pass --allow-data-loss",
+          routing.get_fence_version());
+    }
   }
 
   StoreEvidence make_evidence() const {

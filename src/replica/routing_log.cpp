@@ -22,10 +22,16 @@ RoutingLog::RoutingLog(ShardCore& core, Quorum& quorum, Deduplicator& deduplicat
 }
 
 Task<Status> RoutingLog::append_fence(RoutingVersion version, TimePoint deadline) {
+  if (get_routing().get_fence_version() >= version) co_return Ok{};
+  ClusterDirectory& directory = core_.context.directory;
+  // The saved map may have a change that restore-log has given up.
   Status status = Ok{};
+  if (!directory.has_read_store()) status = co_await directory.refresh_map();
   while (status && get_routing().get_fence_version() < version) {
-    status = co_await propose_entry(core_.log.get_state().head, EntryType::kFenceRouting, {{.fence_version = version}},
-                                    deadline);
+    status = co_await directory.wait_for_routing(version, deadline);
+    if (!status) break;
+    const RoutingEntry entry{{.fence_version = version}, directory.get_map()->routing_changes.at(version.value - 1)};
+    status = co_await propose_entry(core_.log.get_state().head, EntryType::kFenceRouting, entry, deadline);
   }
   co_return status;
 }

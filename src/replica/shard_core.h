@@ -20,7 +20,8 @@ struct ShardCore {
         parts(context, log, changed),
         verifier(context, parts),
         follower(context, log),
-        start_verifier(context, log, follower),
+        block_comparison(context, log, parts),
+        start_verifier(context, log, follower, block_comparison),
         masks(*this) {}
 
   // The position of this node in the order of preference; the replica count if the map does not list it.
@@ -67,6 +68,7 @@ struct ShardCore {
   PartSet parts;
   PartVerifier verifier;
   LogFollower follower;
+  BlockComparison block_comparison;
   StartVerifier start_verifier;
   MaskCache masks;
   // A push from a sender before this position is refused: it may be a late copy of lines that have been deleted since.

@@ -127,8 +127,8 @@ void ShardLog::record_recovery(BlockNumber last_block) {
   request_rewrite();
 }
 
-void ShardLog::replace_chain(LogChain chain) {
-  if (const auto point = find_branch_point(chain_, chain)) {
+void ShardLog::replace_chain(LogChain chain, const std::optional<BranchPoint>& point) {
+  if (point) {
     for (const VisiblePart& held : observer_->find_cover({point->last_block + 1, get_state().blocks.last})) {
       if (std::ranges::count(chain.get_state().parts, held.part.id, &LoggedPart::id) > 0) continue;
       abandoned_parts_.push_back(

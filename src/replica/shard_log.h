@@ -87,8 +87,8 @@ class ShardLog {
   void record_stored_position(std::optional<StoreIncarnation> incarnation, Position position);
   // Makes `epoch` the epoch of the chain as it stands.
   void enter_epoch(Epoch epoch);
-  // The held parts with blocks that `chain` may lack become abandoned parts.
-  void replace_chain(LogChain chain);
+  // The held parts with blocks after `point` become abandoned parts.
+  void replace_chain(LogChain chain, const std::optional<BranchPoint>& point);
   const std::deque<AbandonedPart>& get_abandoned_parts() const { return abandoned_parts_; }
   // The blocks of the first abandoned part have been handled up to `last_block`.
   void record_recovery(BlockNumber last_block);

@@ -23,14 +23,17 @@ Task<std::pair<NodeId, Result<ReplicaStatus>>> read_peer_status(Network& network
 
 }  // namespace
 
-StartVerifier::StartVerifier(NodeContext& context, ShardLog& log, LogFollower& follower)
+StartVerifier::StartVerifier(NodeContext& context, ShardLog& log, LogFollower& follower,
+                             BlockComparison& block_comparison)
     : context_(context),
       log_(log),
       follower_(follower),
+      block_comparison_(block_comparison),
       store_(context.store, log.get_shard()),
       run_id_(context.runtime.draw_random() | 1) {}
 
-void StartVerifier::start_verifying() {
+void StartVerifier::start_verifying(EpochPosition retirement) {
+  retirement_ = retirement;
   tasks_.spawn_task(run_verification());
   tasks_.spawn_task(maintain_store_evidence());
 }
@@ -62,6 +65,8 @@ Task<> StartVerifier::verify_log() {
   // The store can close a distance that the peer's recent entries do not span.
   if (survey.conflict && has_store_matched) survey = co_await survey_peers(peers);
 
+  survey.has_retired_node |=
+      std::max(survey.retirement, retirement_) > EpochPosition(log_.get_epoch(), log_.get_position());
   const bool is_peer_ahead = survey.conflict && survey.conflict->code == ErrorCode::kReplicaBehind;
   // With two disks known to have lost entries, only the store can still have them, and it may have been rolled back.
   // All logs of a new shard count as incomplete, whether they are empty or seeded from a backup.
@@ -90,7 +95,7 @@ Task<> StartVerifier::verify_log() {
         "shard {} cannot rule out that the store was rolled back, because {}; if this persists with every node "
         "running, run wintrail admin restore-log",
         log_.get_shard(),
-        survey.has_retired_node ? "a node that its log names holds no replica"
+        survey.has_retired_node ? "a node that its log names has retired from it"
                                 : "two local logs were empty or damaged");
   }
 }
@@ -125,6 +130,7 @@ Task<Ok> StartVerifier::survey_peer(NodeId peer, PeerSurvey& survey) {
     log_.fence_epoch(reply->fenced_epoch);
     survey.log_count += reply->epoch == Epoch(0) ? 0 : 1;
     is_incomplete = reply->epoch == Epoch(0) || reply->is_incomplete;
+    survey.retirement = std::max(survey.retirement, reply->retirement);
     std::ranges::copy(reply->predecessors, std::back_inserter(survey.nodes_to_ask));
   } else if (code == ErrorCode::kNotReplica) {
     survey.has_retired_node = true;
@@ -219,6 +225,9 @@ Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {
   auto chain = capture_failure([&] { return LogChain(checkpoint); });
   if (!chain) co_return chain.get_error();
   const ChainPoint head = checkpoint.state.head;
+  const ChainPoint own_head = log_.get_state().head;
+  const auto branch_point = co_await block_comparison_.locate_branch(*chain);
+  if (!branch_point) co_return branch_point.get_error();
   const auto slice = co_await store_.read_entries_after(head.position);
   if (!slice) co_return slice.get_error();
   if (!slice->head || slice->head->epoch != checkpoint.epoch ||
@@ -227,16 +236,20 @@ Task<Status> StartVerifier::install_checkpoint(Checkpoint checkpoint) {
     co_return make_error(ErrorCode::kConflict, "the store's log does not contain position {} of epoch {} of shard {}",
                          head.position, checkpoint.epoch, log_.get_shard());
   }
+  // The entries that have arrived from peers meanwhile may have been confirmed, so the log must never move back. That
+  // does not apply to another genesis, or to the fork of a replica that has been replaced.
+  const bool is_replaceable = log_.get_position() == Position(0) || !context_.is_placed_here(log_.get_shard());
+  const bool is_known = log_.get_epoch() == checkpoint.epoch && log_.get_position() >= head.position &&
+                        !(is_replaceable && log_.get_chain().relate_point(head) == ChainRelation::kForked);
+  if (!is_known && log_.get_state().head != own_head) {
+    co_return make_error(ErrorCode::kConflict, "the log of shard {} moved during a comparison", log_.get_shard());
+  }
   if (slice->head->point.position > Position(0)) {
     ++context_.statistics.rebuild_count;
     spdlog::warn("shard {}: rebuilding from position {}, with {} parts", log_.get_shard(), head.position,
                  checkpoint.state.parts.size());
   }
-  // Entries may have arrived from peers meanwhile. They may have been confirmed, so the log must never move back.
-  const bool has_other_genesis = log_.get_position() == Position(0) && log_.get_state().head != head;
-  const bool is_known =
-      log_.get_epoch() == checkpoint.epoch && log_.get_position() >= head.position && !has_other_genesis;
-  if (!is_known) log_.replace_chain(std::move(*chain));
+  if (!is_known) log_.replace_chain(std::move(*chain), *branch_point);
   log_.finish_checkpoint();
   co_return Ok{};
 }

@@ -4,16 +4,18 @@
 
 #include <string>
 
+#include "replica/block_comparison.h"
 #include "replica/log_follower.h"
 
 namespace wintrail {
 
 class StartVerifier {
  public:
-  StartVerifier(NodeContext& context, ShardLog& log, LogFollower& follower);
+  StartVerifier(NodeContext& context, ShardLog& log, LogFollower& follower, BlockComparison& block_comparison);
 
-  // The log must be open.
-  void start_verifying();
+  // The log must be open. `retirement` is this node's; see read_retirement.
+  void start_verifying(EpochPosition retirement);
+  EpochPosition get_retirement() const { return retirement_; }
 
   // Random for each start. restore-log records it in the store, as evidence for this run of the replica alone.
   uint64_t get_run_id() const { return run_id_; }
@@ -31,6 +33,8 @@ class StartVerifier {
     ReplicaSet silent_nodes;
     // A node holds no replica. It may have deleted the only record of the changes that superseded this log's voters.
     bool has_retired_node = false;
+    // The latest among the nodes that hold a replica again. A log that ends before it has the same problem.
+    EpochPosition retirement;
     // A peer has entries that this log cannot follow: kReplicaBehind or kLogDiverged.
     std::optional<Error> conflict;
     size_t log_count = 0;
@@ -52,7 +56,9 @@ class StartVerifier {
   NodeContext& context_;
   ShardLog& log_;
   LogFollower& follower_;
+  BlockComparison& block_comparison_;
   LogStore store_;
+  EpochPosition retirement_;
   uint64_t run_id_;
   ReplicaSet awaited_nodes_;
   bool lacks_evidence_ = false;

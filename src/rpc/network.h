@@ -37,6 +37,7 @@ enum class MessageType : uint8_t {
   kServiceTraffic = 23,
   kReadMaskFile = 24,
   kVerifyDeletion = 25,
+  kCompareBlock = 29,
   kReadKeyFilter = 31,
   // query/
   kShardQuery = 32,

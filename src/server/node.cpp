@@ -7,6 +7,7 @@
 #include "coordination/placement.h"
 #include "disk/posix_file_system.h"
 #include "http/http_client.h"
+#include "replica/block_quarantine.h"
 #include "server/allocator.h"
 #include "server/component_metrics.h"
 #include "server/identity_file.h"
@@ -161,6 +162,11 @@ Task<Status> Node::serve_cluster() {
   // A machine that was given up may hold the only copy of acknowledged lines; see BranchRecovery.
   spdlog::info("leaving the cluster once its replicas hold every line of this disk");
   while (services_->may_hold_replicas()) co_await sleep_for(loop_, 100ms);
+  // The other messages invite the operator to erase this disk.
+  if (status = check_empty_quarantine(*file_system_, options_.data_directory); !status) {
+    co_return make_error(ErrorCode::kConflict, "{} {}, but {}", options_.record.name, kRemovalNotice,
+                         status.get_error().message);
+  }
   if (removal) spdlog::info("this node {}", kRemovalNotice);
   co_return removal;
 }

@@ -50,8 +50,14 @@ struct EpochStart {
   Position last_valid_position;
   // The last block at `last_valid_position`.
   BlockNumber last_valid_block;
+  // Of the kept log. A later version may have been given up, and then taken by another change.
+  RoutingVersion fence_version;
 
-  bool operator==(const EpochStart&) const = default;
+  // An earlier release drops `fence_version` from the checkpoints that it sends.
+  bool operator==(const EpochStart& other) const {
+    return position == other.position && last_valid_position == other.last_valid_position &&
+           last_valid_block == other.last_valid_block;
+  }
 };
 
 struct LogEntry {

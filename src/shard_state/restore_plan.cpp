@@ -38,22 +38,23 @@ bool append_if_valid(LogChain& chain, LogEntry entry) {
 std::optional<BranchPoint> find_branch_point(const LogChain& chain, const LogChain& kept) {
   const ShardState& state = chain.get_state();
   BlockNumber last_block = state.blocks.last;
+  std::optional<RoutingVersion> fence_version;
   if (const auto shared = chain.find_shared_point(kept)) {
     last_block = chain.find_last_block(shared->position);
   } else {
     // One log has trimmed the shared point. A restore that only one of them has recorded bounds it.
-    bool is_bounded = false;
     for (const auto& [own, other] : {std::pair(&state, &kept.get_state()), std::pair(&kept.get_state(), &state)}) {
       for (const EpochStart& start : own->epoch_starts) {
         if (start.last_valid_position < state.head.position && std::ranges::count(other->epoch_starts, start) == 0) {
           last_block = std::min(last_block, start.last_valid_block);
-          is_bounded = true;
+          fence_version = std::min(fence_version.value_or(start.fence_version), start.fence_version);
         }
       }
     }
-    if (!is_bounded && kept.relate_point(state.head) != ChainRelation::kTooOld) last_block = BlockNumber(0);
+    if (!fence_version && kept.relate_point(state.head) != ChainRelation::kTooOld) last_block = BlockNumber(0);
   }
-  return last_block < state.blocks.last ? std::optional(BranchPoint{last_block, state.routing.fences}) : std::nullopt;
+  if (last_block == state.blocks.last) return std::nullopt;
+  return BranchPoint{last_block, state.routing.fences, fence_version.value_or(RoutingVersion())};
 }
 
 RestorePlan::RestorePlan(std::map<NodeId, LogReport> reports) : reports_(std::move(reports)) {
@@ -86,6 +87,12 @@ ReplicaSet RestorePlan::list_missing_nodes() const {
 
 Status RestorePlan::check_log_count() const {
   const ReplicaSet& voters = get_voters(get_kept_chain().get_state());
+  // Two voters can have replaced all three, and then other nodes hold lines that no report knows of.
+  if (std::ranges::count_if(voters, [this](NodeId node) { return !reports_.contains(node); }) > 1) {
+    return make_error(ErrorCode::kNotEnoughReplicas,
+                      "only one replica answered, and its log may be old: other nodes may have taken over the shard "
+                      "since; start every node that still exists, or pass --allow-data-loss");
+  }
   size_t incomplete_voter_count = 0;
   for (const auto& [node, report] : reports_) {
     const bool is_complete = report.checkpoint.epoch != Epoch(0) && !report.provenance.is_incomplete;
@@ -98,6 +105,14 @@ Status RestorePlan::check_log_count() const {
                     "{} of {} replicas have an empty or damaged local log, which may have held acknowledged entries; "
                     "--allow-data-loss gives those up",
                     incomplete_voter_count, voters.size());
+}
+
+std::optional<NodeId> RestorePlan::find_later_retirement() const {
+  const EpochPosition end{get_kept_chain().get_epoch(), get_kept_chain().get_state().head.position};
+  for (const auto& [node, report] : reports_) {
+    if (report.retirement > end) return node;
+  }
+  return std::nullopt;
 }
 
 Status RestorePlan::check_kept_parts() const {
@@ -122,7 +137,7 @@ std::vector<LoggedPart> RestorePlan::list_key_parts() const {
 Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions) const {
   const LogChain& kept = get_kept_chain();
   Position last_valid_position = kept.get_state().head.position;
-  if (!list_missing_nodes().empty() || !check_log_count()) {
+  if (!list_missing_nodes().empty() || !check_log_count() || find_later_retirement()) {
     // An unseen log may hold another, acknowledged entry at any position that no two replicas are known to share.
     const auto agreed = find_agreed_point(kept.get_epoch());
     last_valid_position = agreed ? std::min(last_valid_position, agreed->position) : Position(0);
@@ -137,9 +152,9 @@ Checkpoint RestorePlan::make_checkpoint(Epoch epoch, bool skips_positions) const
     const uint64_t offset = starts.empty() ? 0 : starts.back().position.value % kPositionsPerEpoch;
     const Position position =
         std::max(Position(((epoch.value - 1) * kPositionsPerEpoch) + offset), chain.get_state().head.position + 1);
-    append_if_valid(chain,
-                    {.type = EntryType::kStartEpoch,
-                     .epoch_start = {{position, last_valid_position, kept.find_last_block(last_valid_position)}}});
+    append_if_valid(chain, {.type = EntryType::kStartEpoch,
+                            .epoch_start = {{position, last_valid_position, kept.find_last_block(last_valid_position),
+                                             kept.get_state().routing.get_fence_version()}}});
   }
   std::set<BatchKey> appended_keys;
   for (const Branch& branch : branches) {
@@ -187,7 +202,7 @@ std::optional<ChainPoint> RestorePlan::find_agreed_point(Epoch epoch) const {
 }
 
 // A log that ends before all that another retains is taken for its prefix: a branch that was never acknowledged is
-// short.
+// short. Its holder verifies that by the rows before it deletes any; see BlockComparison.
 bool RestorePlan::is_extended(const LogChain& chain) const {
   const ChainPoint head = chain.get_state().head;
   return std::ranges::any_of(chains_, [&](const auto& pair) {

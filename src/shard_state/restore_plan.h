@@ -8,6 +8,14 @@
 
 namespace wintrail {
 
+// Orders the logs of one shard that descend from each other.
+struct EpochPosition {
+  Epoch epoch;
+  Position position;
+
+  auto operator<=>(const EpochPosition&) const = default;
+};
+
 // What a replica tells restore-log. A node of format version 1 sends only the first two fields.
 struct LogReport {
   Checkpoint checkpoint;
@@ -21,6 +29,8 @@ struct LogReport {
   // See StartVerifier::lacks_evidence and ShardLog::list_predecessors.
   bool lacks_evidence = false;
   ReplicaSet predecessors;
+  // See read_retirement.
+  EpochPosition retirement;
 };
 
 // The acknowledged lines that the operator accepts to do without.
@@ -37,6 +47,8 @@ struct BranchPoint {
   BlockNumber last_block;
   // The branch's own.
   RoutingFences fences;
+  // Fences up to this version mean the same in both histories, even if they follow `last_block`.
+  RoutingVersion common_fence_version;
 };
 
 // Returns std::nullopt if `kept` contains every block of `chain`.
@@ -51,8 +63,11 @@ class RestorePlan {
   NodeId get_source() const { return source_; }
   // The replicas that have not answered, and so may hold acknowledged entries that no report has.
   ReplicaSet list_missing_nodes() const;
-  // Fails if so many disks were found empty or damaged that an acknowledged entry may be in no log.
+  // Fails if so many disks were found empty or damaged, or so many voters are missing, that an acknowledged entry may
+  // be in no log.
   Status check_log_count() const;
+  // A node that retired after the end of the kept log, which a later replica set has therefore superseded.
+  std::optional<NodeId> find_later_retirement() const;
   // Fails if the kept log names a part that no report holds. Its blocks would be unreadable, and so would the shard.
   Status check_kept_parts() const;
   // The parts whose batch keys the reports must hold for make_checkpoint to join two branches.

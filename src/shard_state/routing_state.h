@@ -55,8 +55,8 @@ struct RoutingProgress {
   }
 };
 
-// The payload of an entry. kFenceRouting has a fence_version, kRecordRouting a change_version and a change, and
-// kConfirmRouting both versions.
+// The payload of an entry. kFenceRouting has a fence_version and its change, kRecordRouting a change_version and a
+// change, and kConfirmRouting both versions.
 struct RoutingEntry {
   RoutingProgress progress;
   RoutingChange change;
@@ -70,6 +70,8 @@ struct RoutingState {
   // Two replicas had confirmed this much before a later entry said so. That entry lets restore-log tell the branch that
   // gateways have relied on from one that a single replica appended.
   RoutingProgress confirmed;
+  // The change that made the version of the last fence, unless an earlier release logged that fence.
+  std::optional<RoutingChange> last_fence_change;
 
   bool operator==(const RoutingState&) const = default;
   RoutingVersion get_fence_version() const { return fences.empty() ? RoutingVersion() : fences.back().version; }

@@ -150,6 +150,8 @@ void apply_entry(ShardState& state, const EncodedEntry& encoded) {
       break;
     case EntryType::kFenceRouting:
       state.routing.fences.push_back({entry.routing->progress.fence_version, state.blocks.last});
+      state.routing.last_fence_change =
+          entry.routing->change == RoutingChange() ? std::nullopt : std::optional(entry.routing->change);
       break;
     case EntryType::kRecordRouting:
       state.routing.changes.push_back(entry.routing->change);

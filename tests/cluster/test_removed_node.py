@@ -31,3 +31,17 @@ def test_removed_node_appends_its_lines_before_it_exits(tmp_path):
         cluster.run_text_command("node", "--config", cluster.get_process("node-0")["config_file"], check=False)
         cluster.check_lines()
         assert not list(cluster.directory.glob("node-0/shards/*"))
+
+
+def test_removed_node_names_its_quarantine_instead_of_advising_an_empty_disk(tmp_path):
+    options = ("--shards", 1, "--nodes", 4)
+    with OperatedCluster(tmp_path / "cluster", BASE_PORT, options, ["--shutdown-delay", "0s"]) as cluster:
+        [name] = {f"node-{index}" for index in range(4)} - set(cluster.get_status()["shards"][0]["placement"])
+        cluster.kill_processes(name)
+        (cluster.directory / name / "quarantine").mkdir()
+        (cluster.directory / name / "quarantine/1-0-1-0.part").write_bytes(b"lines")
+        cluster.run_text_command("admin", "remove-node", name)
+        result = cluster.run_text_command("node", "--config", cluster.get_process(name)["config_file"], check=False)
+        assert result.returncode != 0
+        assert "export-quarantine" in result.stderr
+        assert "empty its data directory" not in result.stderr

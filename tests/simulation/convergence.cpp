@@ -67,7 +67,7 @@ std::optional<std::string> find_garbage(CheckedCluster& cluster,
     }
     for (const std::string& path : paths) {
       if (!expected_paths.contains(path) && !path.starts_with(kQuarantineDirectory) &&
-          cluster.get_disk(node).find_contents(path))
+          !path.starts_with(fmt::format("{}/retired-", kDataDirectory)) && cluster.get_disk(node).find_contents(path))
         return fmt::format("node {} keeps {}", node, path);
     }
   }

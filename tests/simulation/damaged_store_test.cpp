@@ -73,8 +73,8 @@ TEST_F(DamagedStore, NoFlippedBitOfAHeadChangesAReplica) {
 
 TEST_F(DamagedStore, RestoreRewritesADamagedHead) {
   start_cluster();
-  // A space becomes '!', the epoch grows, and the position's first digit changes.
-  for (const size_t bit_index : {8, 18, 34}) {
+  // The format version grows, a space becomes '!', the epoch grows, and the position's first digit changes.
+  for (const size_t bit_index : {1, 8, 18, 34}) {
     insert_pieces(kNodeA, 1);
     set_store_value(kHeadKey, flip_bit(get_store_value(kHeadKey), bit_index));
     cluster->run_for(4s);

@@ -239,6 +239,91 @@ TEST_P(LostRouting, ReturningMachineYieldsItsMapAndARetryIsStoredOnce) {
 
 INSTANTIATE_TEST_SUITE_P(Routing, LostRouting, testing::Combine(testing::Bool(), testing::Bool()));
 
+// C is given up and B loses its disk. D has the fence of shard 1, but A lacks the change in shard 0, and neither has
+// saved the map.
+TEST_F(Routing, ChangeThatOnlyAFenceRemembersReturnsToTheMap) {
+  start_with_two_shards();
+  const auto service = std::ranges::find_if(services, [&](const std::string& name) {
+    return ShardRouter(cluster->get_newest_map()).select_group(name) == 0;
+  });
+  ASSERT_NE(service, services.end());
+  for (const NodeId node : {kNodeA, kNodeD}) {
+    cluster->get_disk(node).set_fault_hook([](FileOperation /*operation*/, const std::string& path) {
+      return path.starts_with(get_shard_directory(ShardId(1))) ? std::nullopt : std::optional(ErrorCode::kDiskFailure);
+    });
+  }
+  ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeB, *service, ShardId(1), 1)));
+  const ClusterMap changed_map = cluster->get_newest_map();
+  const auto batch = client->make_batch({*service});
+  ASSERT_TRUE(insert_batch(kNodeB, batch));
+  cluster->run_for(3s);
+  for (const NodeId node : cluster->get_nodes()) {
+    cluster->cut_power(node);
+    cluster->get_disk(node).set_fault_hook({});
+  }
+  cluster->replace_disk(kNodeB);
+  cluster->roll_back_store({});
+  for (const NodeId node : {kNodeA, kNodeB, kNodeD}) cluster->start_node(node);
+  cluster->run_for(10s);
+  // The first run gives B a map, so that it can answer the second.
+  (void)cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC}}));
+  cluster->run_for(3s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeA, {.given_up_nodes = {kNodeC}})));
+  cluster->run_for(5s);
+  EXPECT_EQ(cluster->get_newest_map().routing_changes, changed_map.routing_changes);
+  heal_faults();
+  EXPECT_TRUE(insert_batch(kNodeB, batch));
+  expect_one_copy_of_each(batch);
+}
+
+TEST_F(Routing, FenceBeforeTheForkDoesNotQuarantineABranch) {
+  options.replica.log_retention_entries = 16;
+  start_with_two_shards();
+  insert_pieces(kNodeA, 3);
+  ASSERT_TRUE(add_shards(3));
+  insert_pieces(kNodeA, 3);
+  cluster->run_for(3s);
+  ASSERT_NE(get_status(kNodeC).routing.fence_version, RoutingVersion(0));
+  cluster->kill_node(kNodeC);
+  insert_pieces(kNodeA, 30);
+  cluster->cut_power(kNodeA);
+  cluster->replace_disk(kNodeB);
+  cluster->roll_back_store({});
+  cluster->start_node(kNodeB);
+  cluster->start_node(kNodeC);
+  cluster->run_for(15s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {.given_up_nodes = {kNodeA}})));
+  heal_faults();
+  expect_convergence();
+  EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
+}
+
+// Status asks no removed node, so it would never report that node's quarantine.
+TEST_F(Routing, RemovedNodeQuarantinesItsBlocksOnAReplica) {
+  start_with_two_shards();
+  cluster->kill_node(kNodeC);
+  insert_pieces(kNodeA, 3);
+  cluster->cut_power(kNodeA);
+  cluster->replace_disk(kNodeB);
+  cluster->roll_back_store({});
+  cluster->start_node(kNodeB);
+  cluster->start_node(kNodeC);
+  cluster->run_for(15s);
+  ASSERT_TRUE(cluster->run_call(cluster->restore_logs(kNodeC, {.given_up_nodes = {kNodeA}})));
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeC, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeA, kNodeD}); })));
+  wait_until([&] { return cluster->get_newest_map().shards[0].retiring_replicas.empty(); });
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeC, [](ClusterMap& map) { map.nodes[kNodeA.value].state = NodeState::kRemoved; })));
+  ASSERT_TRUE(cluster->run_call(add_shards_on_node(*cluster, kNodeC, 3)));
+  cluster->run_for(5s);
+  cluster->start_node(kNodeA);
+  cluster->run_for(20s);
+  EXPECT_FALSE(cluster->get_replica_status(kNodeA));
+  EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
+  EXPECT_EQ(get_statistics(kNodeD).quarantined_block_count, 3);
+}
+
 TEST_F(Routing, RestoreCreatesAnUnroutedShardWhoseReplicasAreFencedButHaveNoLog) {
   start_with_two_shards();
   const StoreImage old_store = cluster->get_store().get_image();

@@ -70,6 +70,44 @@ class SupersededReplicas : public Scenario {
     return status ? "" : status.get_error().message;
   }
 
+  // A and B acknowledge `piece_count` pieces. B and C then start a second history in the same epoch, as nodes of 0.1.0
+  // do, while A is down. The checker's model has only one.
+  void start_second_history(size_t piece_count) {
+    start_cluster();
+    insert_pieces(kNodeA, 20);
+    expect_convergence();
+    cluster->kill_node(kNodeC);
+    old_disk = cluster->get_disk(kNodeB).take_image();
+    old_store = cluster->get_store().get_image();
+    insert_pieces(kNodeA, piece_count);
+    cluster->disable_checks();
+    cluster->cut_power(kNodeA);
+    cluster->replace_disk(kNodeB, old_disk);
+    cluster->roll_back_store(old_store);
+    cluster->start_node(kNodeB);
+    cluster->start_node(kNodeC);
+    cluster->run_for(15s);
+    const auto incarnation = cluster->find_process(kNodeB)->directory->get_store_lease().get_incarnation();
+    ASSERT_TRUE(cluster->run_call(LogStore(cluster->get_store(), {}).record_evidence(*incarnation)));
+    wait_until([&] { return get_status(kNodeB).accepts_inserts && get_status(kNodeC).accepts_inserts; });
+  }
+
+  // For tests without the checker, which expect_convergence needs.
+  void expect_every_piece_once(NodeId node) {
+    cluster->run_for(30s);
+    const auto pieces = read_pieces(node);
+    ASSERT_TRUE(pieces) << pieces.get_error().message;
+    EXPECT_TRUE(std::ranges::equal(*pieces, acknowledged_pieces[{}]))
+        << pieces->size() << " pieces of " << acknowledged_pieces[{}].size();
+  }
+
+  // Gives A a map with the old placement and the same nodes, whose version exceeds that of the live map.
+  void fork_map_on_machine_a() {
+    for (const NodeId node : cluster->get_nodes()) cluster->kill_node(node);
+    roll_back_machine_a(old_disk);
+    for (int count = 0; count < 10; ++count) set_merges_paused(count % 2 == 0);
+  }
+
   DiskImage old_disk;
   StoreImage old_store;
 };
@@ -116,6 +154,131 @@ TEST_F(SupersededReplicas, RestoreWaitsForTheSuccessorsOfARetiredNode) {
   heal_faults();
   EXPECT_EQ(restore_logs(), "");
   expect_convergence();
+}
+
+TEST_F(SupersededReplicas, RetiredNodeIsNoEmptyDiskInAForkOfTheMapWithTheSameNodes) {
+  replace_two_replicas();
+  fork_map_on_machine_a();
+  cluster->start_node(kNodeB);
+  cluster->run_for(10s);
+  ASSERT_TRUE(cluster->get_replica_status(kNodeB));
+  expect_old_replicas_to_wait();
+  EXPECT_THAT(restore_logs(), HasSubstr("node-1 retired from shard 0"));
+  heal_faults();
+  EXPECT_EQ(restore_logs(), "");
+  expect_convergence();
+}
+
+TEST_F(SupersededReplicas, RestoreFindsTheLogsThatAForkOfTheMapDoesNotPlace) {
+  options.node_count = 6;
+  replace_two_replicas();
+  fork_map_on_machine_a();
+  start_replica_move(kNodeB, NodeId(5));
+  heal_faults();
+  cluster->run_for(10s);
+  EXPECT_EQ(restore_logs(), "");
+  expect_convergence();
+}
+
+TEST_F(SupersededReplicas, TwoVotersAreNotGivenUpWithoutConsentToDataLoss) {
+  replace_two_replicas();
+  for (const NodeId node : {kNodeB, kNodeD, kNodeE}) cluster->kill_node(node);
+  cluster->kill_node(kNodeA);
+  cluster->roll_back_store({});
+  cluster->start_node(kNodeC);
+  cluster->run_for(10s);
+  const Status status = cluster->run_call(cluster->restore_logs(kNodeC, {{kNodeA, kNodeB}}));
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.get_error().message, HasSubstr("--allow-data-loss"));
+  heal_faults();
+  EXPECT_EQ(restore_logs(), "");
+  expect_convergence();
+}
+
+TEST_F(SupersededReplicas, ReplacedReplicaOnAForkAppendsItsBlocksBeforeItRetires) {
+  options.replica.log_retention_entries = 1000;
+  start_second_history(3);
+  insert_pieces(kNodeB, 5);
+  ASSERT_TRUE(cluster->run_call(
+      cluster->update_map(kNodeB, [](ClusterMap& map) { start_move(map, {ShardId(0), kNodeA, kNodeD}); })));
+  wait_until([&] { return !is_moving(); });
+  cluster->start_node(kNodeA);
+  expect_every_piece_once(kNodeB);
+  EXPECT_FALSE(cluster->get_replica_status(kNodeA));
+}
+
+TEST_F(SupersededReplicas, ForkThatTheStoreHasTrimmedIsNotTakenForAPrefix) {
+  options.replica.merge_policy.fan_in = 4;
+  start_second_history(3);
+  insert_pieces(kNodeB, 60);
+  cluster->start_node(kNodeA);
+  expect_every_piece_once(kNodeB);
+  EXPECT_EQ(get_statistics(kNodeA).quarantined_block_count, 0);
+}
+
+TEST_F(SupersededReplicas, TrimmedPrefixIsNotQuarantined) {
+  options.replica.deduplication_blocks = 4;
+  options.replica.deduplication_time = 1s;
+  options.replica.merge_policy.fan_in = 4;
+  start_with_stopped_replica();
+  insert_pieces(kNodeA, 60);
+  heal_faults();
+  expect_convergence();
+  EXPECT_EQ(get_statistics(kNodeC).rebuild_count, 1);
+  EXPECT_EQ(get_statistics(kNodeC).quarantined_block_count, 0);
+}
+
+// Both restores start epoch 2 from the same log, so their EpochStart records are equal.
+TEST_F(SupersededReplicas, BranchOfAnEqualGiveUpIsAppended) {
+  start_cluster();
+  insert_pieces(kNodeA, 5);
+  expect_convergence();
+  cluster->disable_checks();
+  const DiskImage disk_b = cluster->get_disk(kNodeB).take_image();
+  for (const auto& [absent_node, node, piece_count] : {std::tuple(kNodeC, kNodeA, 3), std::tuple(kNodeA, kNodeC, 30)}) {
+    cluster->cut_power(absent_node);
+    cluster->replace_disk(kNodeB, disk_b);
+    cluster->roll_back_store({});
+    cluster->start_node(kNodeB);
+    cluster->start_node(node);
+    cluster->run_for(15s);
+    EXPECT_EQ(restore_logs({{absent_node}}), "");
+    wait_until([&] { return get_status(kNodeB).accepts_inserts && get_status(node).accepts_inserts; });
+    insert_pieces(kNodeB, piece_count);
+  }
+  cluster->start_node(kNodeA);
+  expect_every_piece_once(kNodeB);
+}
+
+TEST_F(SupersededReplicas, FullDiskRetiresOnceTwoReplicasAreComplete) {
+  start_cluster();
+  insert_pieces(kNodeA, 1);
+  expect_convergence();
+  cluster->get_disk(kNodeA).set_capacity(cluster->get_disk(kNodeA).get_used_bytes() + 2000);
+  insert_pieces(kNodeB, 5, 3000);
+  move_replica(kNodeC, kNodeD);
+  cluster->run_for(20s);
+  EXPECT_TRUE(cluster->get_replica_status(kNodeC)) << "a disk with free space keeps the third copy";
+  cluster->get_disk(kNodeC).set_capacity(cluster->get_disk(kNodeC).get_used_bytes());
+  wait_until([&] { return list_part_paths(kNodeC).empty(); });
+  cluster->get_disk(kNodeA).set_capacity(std::nullopt);
+  expect_convergence();
+}
+
+TEST_F(SupersededReplicas, ShardWithoutAnyLogRestartsEmptyOnlyWithConsent) {
+  start_cluster();
+  insert_pieces(kNodeA, 30);
+  cluster->disable_checks();
+  for (const NodeId node : {kNodeA, kNodeB, kNodeC}) cluster->replace_disk(node);
+  heal_faults();
+  cluster->run_for(10s);
+  EXPECT_THAT(restore_logs(), HasSubstr("no replica that answered has a local log"));
+  EXPECT_EQ(restore_logs({.allows_data_loss = true}), "");
+  wait_until([&] { return get_status(kNodeA).accepts_inserts && get_status(kNodeB).accepts_inserts; });
+  acknowledged_pieces.clear();
+  insert_pieces(kNodeA, 20);
+  expect_every_piece_once(kNodeC);
+  EXPECT_FALSE(read_pieces(kNodeA, {}, {.min_position = Position(10)}));
 }
 
 TEST_F(SupersededReplicas, LogOfARetiringNodeDoesNotExcuseTwoEmptyLogs) {

@@ -1,0 +1,23 @@
+# A fork was taken for a prefix, and deleted
+
+**Found by** a model's reading of the code.
+
+**How it showed.** In the simulator, a returning replica deleted three acknowledged blocks in each of these cases: it had
+been replaced on another history of the same epoch; the other history had trimmed the fork; two give-ups had written equal
+`EpochStart` records.
+
+**Cause.** Retirement compared positions without hashes. A log that ended before every retained entry counted as a prefix.
+
+**Fix.** Retirement needs the replicas' heads on its own chain, and otherwise recovers its blocks first. Without a shared
+chain point, a peer looks up one row of the last block that passes for a common one, and a mismatch starts a binary search.
+
+Two cheaper comparisons fail. The parts' times and row counts miss a short fork inside a merged part, which is the usual
+case. Batch keys expire after an hour.
+
+**Cost and limits.** One more message at the start of a rebuild from an old log. The comparison cannot see a fork if the
+peer's part has lost rows to a deletion, if the peers run an earlier release, or if a retry took the same block number in
+both histories. `restore-log` itself still treats such a log's positions as valid.
+
+**Test.** `SupersededReplicas.ReplacedReplicaOnAForkAppendsItsBlocksBeforeItRetires`,
+`ForkThatTheStoreHasTrimmedIsNotTakenForAPrefix` and `BranchOfAnEqualGiveUpIsAppended`. `TrimmedPrefixIsNotQuarantined`
+guards the ordinary case.

@@ -1,0 +1,11 @@
+# A full disk kept the replicas that had moved away
+
+**Found by** an independent tester (a model) of administration: a new node and `rebalance` freed no space.
+
+**Cause.** An old copy waited for all three replicas, and the third could not catch up because its disk was full too.
+
+**Fix.** A disk with less than twice `--reserved-disk` free waits for two complete replicas.
+
+**Cost.** Such a shard has two copies until the third replica has space.
+
+**Test.** `SupersededReplicas.FullDiskRetiresOnceTwoReplicasAreComplete`.

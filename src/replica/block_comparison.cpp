@@ -1,0 +1,99 @@
+#include "replica/block_comparison.h"
+
+#include <numeric>
+
+#include "common/checksum.h"
+#include "part/reader.h"
+
+namespace wintrail {
+namespace {
+
+constexpr Duration kComparisonTimeout = 5s;
+constexpr uint64_t kCacheBytes = uint64_t{1} << 20;
+
+// Returns the first row of `block` in `held`, or with `expected`, the first that equals it. Masked rows count.
+std::optional<RowSample> find_row(FileSystem& file_system, const VisiblePart& held, BlockNumber block,
+                                  const std::optional<RowSample>& expected) {
+  PartCache cache(kCacheBytes);
+  const PartReader part(cache, held.part.id, held.make_input(file_system));
+  GranuleFilter filter;
+  if (expected) {
+    filter.service = expected->service;
+    filter.min_timestamp_ns = filter.max_timestamp_ns = expected->timestamp_ns;
+  }
+  GranuleReader reader;
+  for (const GranuleMatch& match : part.find_granules(filter)) {
+    reader.open_granule(part, match.granule);
+    const auto block_indexes = reader.read_block_indexes();
+    for (uint32_t index = 0; index < block_indexes.size(); ++index) {
+      if (held.part.blocks.first + block_indexes[index] != block) continue;
+      const Row row = reader.read_row(index);
+      RowSample sample{std::string(row.service), row.timestamp_ns, compute_checksum(row.message)};
+      if (!expected || sample == *expected) return sample;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Task<Result<std::optional<BranchPoint>>> BlockComparison::locate_branch(const LogChain& kept) {
+  const std::optional<BranchPoint> point = find_branch_point(log_.get_chain(), kept);
+  const BlockRange blocks = log_.get_state().blocks;
+  const auto cover = parts_.find_cover({blocks.first, point ? point->last_block : blocks.last});
+  if (cover.empty() || log_.get_chain().find_shared_point(kept)) co_return point;
+  const BlockNumber last_block = std::min(cover.back().part.blocks.last, point ? point->last_block : blocks.last);
+  // The first probe is at `last_block`, and for a prefix it is the only one.
+  BlockNumber common_block = blocks.first - 1;
+  BlockNumber differing_block = last_block + 1;
+  for (BlockNumber block = last_block; common_block + 1 < differing_block;
+       block = BlockNumber(std::midpoint(common_block.value, differing_block.value))) {
+    const auto is_common = co_await may_be_common(kept, block);
+    if (!is_common) co_return is_common.get_error();
+    (*is_common ? common_block : differing_block) = block;
+  }
+  if (common_block == last_block) co_return find_branch_point(log_.get_chain(), kept);
+  co_return std::optional(BranchPoint{common_block, log_.get_state().routing.fences});
+}
+
+Task<Result<bool>> BlockComparison::may_be_common(const LogChain& kept, BlockNumber block) {
+  const ShardState& state = kept.get_state();
+  if (block > state.blocks.last) co_return false;
+  const auto cover = parts_.find_cover({block, block});
+  if (cover.empty() || block < state.blocks.first) co_return true;
+  const auto row =
+      co_await run_work(context_.runtime, WorkClass::kTransfer,
+                        std::bind_front(find_row, std::ref(context_.file_system), cover.front(), block, std::nullopt));
+  // Nothing could be recovered from a block that is empty or unreadable.
+  if (!row || !*row) co_return true;
+  const CompareBlockRequest request{log_.get_shard(), kept.get_epoch(), state.head, block, **row};
+  Result<bool> result =
+      make_error(ErrorCode::kNotEnoughReplicas, "no replica of shard {} compared block {}", request.shard, block);
+  for (const NodeId node : state.replicas) {
+    if (node == context_.node) continue;
+    const auto reply = co_await call_node(context_.network, node, request, {.timeout = kComparisonTimeout});
+    if (reply) co_return reply;
+    // A peer that lacks the block, or runs an earlier release, must not keep this replica from rebuilding.
+    const ErrorCode code = reply.get_error().code;
+    if (code == ErrorCode::kNotFound || code == ErrorCode::kUnsupported) result = true;
+  }
+  co_return result;
+}
+
+Task<Result<bool>> BlockComparison::serve_comparison(CompareBlockRequest request) {
+  const ChainRelation relation = log_.get_chain().relate_point(request.head);
+  const auto cover = parts_.find_cover({request.block, request.block});
+  if (log_.get_epoch() != request.epoch || relation == ChainRelation::kForked || relation == ChainRelation::kAhead ||
+      cover.empty()) {
+    co_return make_error(ErrorCode::kNotFound, "node {} does not hold block {} of epoch {} of shard {}", context_.node,
+                         request.block, request.epoch, request.shard);
+  }
+  const auto row = co_await run_work(
+      context_.runtime, WorkClass::kTransfer,
+      std::bind_front(find_row, std::ref(context_.file_system), cover.front(), request.block, request.row));
+  if (!row) co_return make_error(ErrorCode::kNotFound, "{}", row.get_error().message);
+  // A deletion may have removed the row.
+  co_return row->has_value() || cover.front().part.omitted_row_count > 0;
+}
+
+}  // namespace wintrail
