@@ -9,7 +9,6 @@
 
 #include "cli/terminal.h"
 #include "http/http_client.h"
-#include "runtime/async.h"
 #include "server/addresses.h"
 #include "server/responses.h"
 
@@ -19,6 +18,18 @@ namespace {
 constexpr std::string_view kDefaultUrl = "http://127.0.0.1:3100";
 // A cluster that has never answered is more likely a wrong URL than an outage.
 constexpr Duration kFirstContactTimeout = 2s;
+// Above the 20 s for which an overloaded node pauses an upload, and below the 30 s after which it refuses a slow one.
+constexpr Duration kMinSlowSendTime = 25s;
+constexpr Duration kMaxFastSendTime = 2s;
+
+Duration get_send_time(const HttpProgress& progress) { return progress.last_send_time - progress.start_time; }
+
+// Returns when a request has been silent for `timeout`. A tunnel can still hold what it took slowly to accept, so the
+// silence may also last as long as the sending did.
+TimePoint get_stall_time(const HttpProgress& progress, Duration timeout) {
+  if (progress.start_time == kNoDeadline) return kNoDeadline;
+  return std::max(progress.last_send_time + get_send_time(progress), progress.last_receive_time) + timeout;
+}
 
 std::string get_environment_variable(const char* name, std::string_view default_value = "") {
   const char* value = std::getenv(name);
@@ -74,22 +85,46 @@ ApiClient::ApiClient(EventLoop& loop, const ConnectionOptions& options)
 
 bool ApiClient::has_remote_url() const { return !std::ranges::all_of(urls_, is_loopback_host, extract_host); }
 
-Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy policy) {
+Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy policy,
+                                          std::function<void(const std::string&)> parse_body) {
   if (!token_.empty()) request.headers.emplace_back("authorization", "Bearer " + token_);
   if (!tenant_.empty()) request.headers.emplace_back("x-scope-orgid", tenant_);
-  const TimePoint start_time = loop_.get_time();
+  TimePoint start_time = loop_.get_time();
   bool is_outcome_unknown = false;
   // A node's refusal names the cause, so another URL's connection error in the same round must not replace it.
   std::optional<Error> refusal;
   for (size_t attempt = 0;; ++attempt) {
+    Semaphore::Permit permit;
+    if (is_link_slow_) {
+      const TimePoint wait_start_time = loop_.get_time();
+      permit = co_await slow_link_permit_.acquire_permit();
+      start_time += loop_.get_time() - wait_start_time;
+      if (!is_link_slow_) permit.reset();
+    }
     const size_t url_index = url_index_;
     const std::string& url = urls_[url_index];
     const auto round = static_cast<int64_t>(attempt / urls_.size());
+    request.progress = std::make_shared<HttpProgress>();
     Result<HttpResponse> response = co_await send_attempt(url, request, policy.attempt_timeout, (round + 1) * 1s);
+    permit.reset();
     has_reached_node_ |= static_cast<bool>(response);
-    if (response && response->status / 100 == 2) co_return std::move(response->body);
+    const Duration send_time = get_send_time(*request.progress);
+    if (response && response->status / 100 == 2) {
+      is_link_slow_ &= send_time > kMaxFastSendTime;
+      try {
+        if (parse_body) parse_body(response->body);
+        co_return std::move(response->body);
+      } catch (const std::exception& exception) {
+        response = Error{ErrorCode::kTimeout, fmt::format("incomplete response: {}", exception.what()),
+                         /*is_outcome_unknown=*/true};
+      }
+    }
 
     Error error = response ? parse_error_response(*response) : response.get_error();
+    is_link_slow_ |= send_time >= kMinSlowSendTime;
+    if (attempt == 0 && (send_time >= kMinSlowSendTime || (!response && error.is_outcome_unknown))) {
+      start_time = loop_.get_time();
+    }
     error.is_outcome_unknown = is_outcome_unknown |= error.is_outcome_unknown;
     if (get_http_status(error.code) != 503) throw Failure(error);
     error.message = fmt::format("{}: {} ({})", url, error.message, get_error_name(error.code));
@@ -115,20 +150,34 @@ Task<std::string> ApiClient::send_request(HttpRequest request, RetryPolicy polic
 
 Task<Result<HttpResponse>> ApiClient::send_attempt(std::string url, HttpRequest request, Duration timeout,
                                                    Duration probe_timeout) {
+  const std::shared_ptr<const HttpProgress> progress = request.progress;
   TaskGroup<Result<HttpResponse>> race(loop_);
   race.spawn_task(http_client_->send_request(url, std::move(request), timeout));
-  if (urls_.size() > 1) race.spawn_task(detect_frozen_node(url, probe_timeout));
+  race.spawn_task(detect_stall(progress, timeout));
+  if (urls_.size() > 1) race.spawn_task(detect_frozen_node(url, progress, probe_timeout));
   co_return *co_await race.wait_for_result();
 }
 
+Task<Result<HttpResponse>> ApiClient::detect_stall(std::shared_ptr<const HttpProgress> progress, Duration timeout) {
+  while (loop_.get_time() < get_stall_time(*progress, timeout)) {
+    co_await sleep_until(loop_, std::min(get_stall_time(*progress, timeout), loop_.get_time() + timeout));
+  }
+  co_return Error{ErrorCode::kTimeout, fmt::format("no response for {:.0f} s", convert_to_seconds(timeout)),
+                  /*is_outcome_unknown=*/true};
+}
+
 // Tells a frozen node from a slow request, so that failover need not wait for the attempt's timeout. A refused
-// connection does not count, because a node that is shutting down still finishes its requests.
-Task<Result<HttpResponse>> ApiClient::detect_frozen_node(std::string url, Duration probe_timeout) {
+// connection does not count, because a node that is shutting down still finishes its requests. Nor does a probe that
+// the request's own bytes have kept off a slow link.
+Task<Result<HttpResponse>> ApiClient::detect_frozen_node(std::string url, std::shared_ptr<const HttpProgress> progress,
+                                                         Duration probe_timeout) {
   for (;;) {
     co_await sleep_for(loop_, 1500ms);
     const TimePoint deadline = loop_.get_time() + probe_timeout;
     const auto response = co_await http_client_->send_request(url, {.method = "GET", .path = "/ready"}, probe_timeout);
-    if (!response && loop_.get_time() >= deadline) {
+    const bool is_stalled =
+        progress->start_time == kNoDeadline || loop_.get_time() >= get_stall_time(*progress, probe_timeout);
+    if (!response && loop_.get_time() >= deadline && is_stalled) {
       co_return Error{ErrorCode::kTimeout, "the node stopped answering", /*is_outcome_unknown=*/true};
     }
   }

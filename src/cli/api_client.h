@@ -1,11 +1,13 @@
 // Sends the client commands' requests to a list of nodes, with failover and retries. For the event loop thread.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "http/http.h"
+#include "runtime/async.h"
 #include "runtime/event_loop.h"
 
 namespace wintrail {
@@ -19,8 +21,10 @@ struct ConnectionOptions {
 };
 
 struct RetryPolicy {
+  // For connecting, and then for each period in which no byte moves.
   Duration attempt_timeout = 60s;
-  // No attempt starts later than this after the first, except that every URL is tried once.
+  // No attempt starts later than this after the first, except that every URL is tried once. It counts from the end of
+  // the first if its connection broke or stalled.
   Duration retry_timeout = 3s;
 };
 
@@ -30,14 +34,18 @@ class ApiClient {
   ApiClient(EventLoop& loop, const ConnectionOptions& options);
 
   // `request` must be safe to repeat. Yields the body of a successful response, or throws Failure, whose
-  // is_outcome_unknown covers every attempt.
-  Task<std::string> send_request(HttpRequest request, RetryPolicy policy);
+  // is_outcome_unknown covers every attempt. If `parse_body` throws, the body counts as truncated on its way, as by a
+  // proxy whose node has died, and the request is repeated.
+  Task<std::string> send_request(HttpRequest request, RetryPolicy policy,
+                                 std::function<void(const std::string&)> parse_body = {});
   bool has_remote_url() const;
 
  private:
   Task<Result<HttpResponse>> send_attempt(std::string url, HttpRequest request, Duration timeout,
                                           Duration probe_timeout);
-  Task<Result<HttpResponse>> detect_frozen_node(std::string url, Duration probe_timeout);
+  Task<Result<HttpResponse>> detect_stall(std::shared_ptr<const HttpProgress> progress, Duration timeout);
+  Task<Result<HttpResponse>> detect_frozen_node(std::string url, std::shared_ptr<const HttpProgress> progress,
+                                                Duration probe_timeout);
 
   EventLoop& loop_;
   std::vector<std::string> urls_;
@@ -48,6 +56,9 @@ class ApiClient {
   size_t url_index_ = 0;
   bool has_reached_node_ = false;
   TimePoint next_warning_time_;
+  // While set, attempts take turns, because each must reach a node's minimum rate.
+  bool is_link_slow_ = false;
+  Semaphore slow_link_permit_{loop_, 1};
 };
 
 }  // namespace wintrail

@@ -5,8 +5,14 @@
 
 namespace wintrail {
 
-// Prints the lines of `search` oldest first, each among its neighbours from the same service, as grep -B and -A do.
-Task<> print_lines_with_context(ApiClient& client, const LinePrinter& printer, LogSearch search, uint32_t before_count,
-                                uint32_t after_count);
+struct ContextSize {
+  uint32_t before_count = 0;
+  uint32_t after_count = 0;
+};
+
+// Prints `matches`, which are oldest first, each among its neighbours from the same service, as grep -B and -A do.
+// `parameters` are those of the query that found them.
+Task<> print_lines_with_context(ApiClient& client, const LinePrinter& printer, const std::vector<std::string>& matches,
+                                NameValuePairs parameters, ContextSize size);
 
 }  // namespace wintrail

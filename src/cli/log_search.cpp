@@ -16,7 +16,10 @@ namespace wintrail {
 namespace {
 
 // The API's maximum: each page decodes the granules that span its time range again.
-constexpr uint64_t kPageLineCount = 100'000;
+constexpr uint64_t kMaxPageLineCount = 100'000;
+constexpr uint64_t kFirstPageLineCount = 10'000;
+// Each page is sized for this by the width of the previous one's lines, and abandoned at twice as much.
+constexpr uint64_t kPageBytes = 32 << 20;
 
 // Each entry holds the letters that continue one another. Japanese, Korean, Thai and others put no space between their
 // own letters and a word of another script. The first entry that has a character applies.
@@ -55,6 +58,7 @@ HttpRequest make_page_request(const LogSearch& search, uint64_t line_count, cons
                                                        {"direction", search.is_forward ? "forward" : "backward"},
                                                        {"limit", fmt::to_string(line_count)}});
   if (!cursor.empty()) request.parameters.emplace_back("cursor", cursor);
+  if (line_count > 1) request.max_response_bytes = 2 * kPageBytes;
   return request;
 }
 
@@ -96,23 +100,31 @@ int64_t parse_time_flag(std::string_view flag, std::string_view text, int64_t no
 }
 
 Task<bool> read_pages(ApiClient& client, LogSearch search, std::function<void(LinePage&)> consume_page) {
-  uint64_t page_line_count = kPageLineCount;
+  uint64_t max_line_count = kMaxPageLineCount;
+  uint64_t page_line_count = kFirstPageLineCount;
   std::string cursor;
   for (uint64_t remaining_count = search.limit; remaining_count > 0;) {
-    const uint64_t line_count = std::min(page_line_count, remaining_count);
-    std::string body;
+    const uint64_t line_count = std::min({page_line_count, max_line_count, remaining_count});
+    LinePage page;
     try {
       // An export has more to lose than a first page, so it waits out a longer outage.
-      body = co_await client.send_request(make_page_request(search, line_count, cursor),
-                                          cursor.empty() ? RetryPolicy{} : RetryPolicy{.retry_timeout = 1min});
+      const std::string body =
+          co_await client.send_request(make_page_request(search, line_count, cursor),
+                                       cursor.empty() ? RetryPolicy{} : RetryPolicy{.retry_timeout = 1min},
+                                       [&page](const std::string& text) { page = parse_line_page(text); });
+      page_line_count = std::max<uint64_t>(page.lines.size() * kPageBytes / body.size(), 1);
     } catch (const Failure& failure) {
       if (fall_back_to_messages(search, failure.get_error())) continue;
+      const ErrorCode code = failure.get_error().code;
+      if (code == ErrorCode::kTooLarge && line_count > 1) {
+        page_line_count = std::max<uint64_t>(line_count / 16, 1);
+        continue;
+      }
       // Wide lines can exceed a query's memory.
-      if (failure.get_error().code != ErrorCode::kLimitExceeded || line_count <= 100) throw;
-      page_line_count = std::max<uint64_t>(line_count / 16, 100);
+      if (code != ErrorCode::kLimitExceeded || line_count <= 100) throw;
+      max_line_count = std::max<uint64_t>(line_count / 16, 100);
       continue;
     }
-    LinePage page = parse_line_page(body);
     if (!page.missing_shards.empty()) print_diagnostic("warning: the result lacks shards " + page.missing_shards);
     remaining_count -= std::min<uint64_t>(page.lines.size(), remaining_count);
     cursor = page.next_cursor;
@@ -122,12 +134,12 @@ Task<bool> read_pages(ApiClient& client, LogSearch search, std::function<void(Li
   co_return !cursor.empty();
 }
 
-Task<std::vector<std::string>> read_lines(ApiClient& client, LogSearch search) {
-  std::vector<std::string> lines;
-  co_await read_pages(client, search,
-                      [&](LinePage& page) { std::ranges::move(page.lines, std::back_inserter(lines)); });
-  if (!search.is_forward) std::ranges::reverse(lines);
-  co_return lines;
+Task<LineRange> read_lines(ApiClient& client, LogSearch search) {
+  LineRange range;
+  range.has_more = co_await read_pages(
+      client, search, [&](LinePage& page) { std::ranges::move(page.lines, std::back_inserter(range.lines)); });
+  if (!search.is_forward) std::ranges::reverse(range.lines);
+  co_return range;
 }
 
 }  // namespace wintrail

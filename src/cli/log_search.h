@@ -37,7 +37,12 @@ bool fall_back_to_messages(LogSearch& search, const Error& error);
 // Passes each page to `consume_page`, and yields true if it stopped at search.limit with lines remaining.
 // Throws Failure.
 Task<bool> read_pages(ApiClient& client, LogSearch search, std::function<void(LinePage&)> consume_page);
-// Oldest first, whichever end of the range search.limit selects.
-Task<std::vector<std::string>> read_lines(ApiClient& client, LogSearch search);
+
+struct LineRange {
+  std::vector<std::string> lines;  // Oldest first, whichever end of the range LogSearch::limit selects.
+  bool has_more = false;
+};
+
+Task<LineRange> read_lines(ApiClient& client, LogSearch search);
 
 }  // namespace wintrail

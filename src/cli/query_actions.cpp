@@ -7,6 +7,7 @@
 #include "cli/context_lines.h"
 #include "common/timestamp.h"
 #include "query/logql/parser.h"
+#include "server/allocator.h"
 
 namespace wintrail {
 namespace {
@@ -54,7 +55,15 @@ Task<> print_metric_query(ApiClient& client, const LinePrinter& printer, const Q
     request.parameters.emplace_back("start", format_rfc3339(search.start_ns));
     request.parameters.emplace_back("step", options.step);
   }
-  write_output(printer.format_series(co_await client.send_request(std::move(request), {})));
+  std::string text;
+  co_await client.send_request(std::move(request), {},
+                               [&](const std::string& body) { text = printer.format_series(body); });
+  write_output(text);
+}
+
+void print_limit_notice(const LogSearch& search) {
+  print_diagnostic(fmt::format("stopped at the {} {} lines; use --limit N or --all for more",
+                               search.is_forward ? "oldest" : "newest", format_count(search.limit)));
 }
 
 Task<> print_log_query(ApiClient& client, const LinePrinter& printer, LogSearch search) {
@@ -64,8 +73,7 @@ Task<> print_log_query(ApiClient& client, const LinePrinter& printer, LogSearch 
     print_lines(printer, page.lines);
   });
   if (has_more) {
-    print_diagnostic(fmt::format("stopped at the {} {} lines; use --limit N or --all for more",
-                                 search.is_forward ? "oldest" : "newest", format_count(line_count)));
+    print_limit_notice(search);
   } else if (line_count == 0 && isatty(STDOUT_FILENO) != 0) {
     print_diagnostic(fmt::format("no lines match from {} to {}; --since widens the range",
                                  format_rfc3339(search.start_ns), format_rfc3339(search.end_ns)));
@@ -80,8 +88,8 @@ Task<> follow_lines(ApiClient& client, const LinePrinter& printer, LogSearch sea
     parameters.emplace_back("query", search.logql);
     LinePage page;
     try {
-      page = parse_line_page(
-          co_await client.send_request({.method = "GET", .path = "/api/v1/tail", .parameters = parameters}, policy));
+      co_await client.send_request({.method = "GET", .path = "/api/v1/tail", .parameters = parameters}, policy,
+                                   [&page](const std::string& body) { page = parse_line_page(body); });
     } catch (const Failure& failure) {
       if (!fall_back_to_messages(search, failure.get_error())) throw;
       parameters.pop_back();
@@ -98,13 +106,19 @@ ExitCode run_query(const ConnectionOptions& connection, const QueryCommandOption
   EventLoop loop;
   ApiClient client(loop, connection);
   const LinePrinter printer(options.search.format, options.search.color, options.search.words);
+  // Pages differ in size, so the allocator would keep the buffers of each.
+  TaskScope scope;
+  scope.spawn_task(release_free_memory(loop));
   LogSearch search = make_search(options, loop.get_unix_time_ns());
   const bool is_log_query = logql::is_log_query(search.logql);
   if (is_log_query && options.end.empty()) search.end_ns += kClockSkewAllowance.count();
   if (!is_log_query) {
     loop.run_task(print_metric_query(client, printer, options, search));
   } else if (options.before_count > 0 || options.after_count > 0) {
-    loop.run_task(print_lines_with_context(client, printer, search, options.before_count, options.after_count));
+    const LineRange matches = loop.run_task(read_lines(client, search));
+    loop.run_task(print_lines_with_context(client, printer, matches.lines, search.other_parameters,
+                                           {options.before_count, options.after_count}));
+    if (matches.has_more) print_limit_notice(search);
   } else {
     loop.run_task(print_log_query(client, printer, search));
   }

@@ -22,6 +22,13 @@ inline constexpr size_t kBodyPadding = 64;
 
 enum class RequestKind : uint8_t { kOther, kInsert, kQuery };
 
+// When a client's request last moved bytes, to a quarter of a second. All are kNoDeadline until it has a connection.
+struct HttpProgress {
+  TimePoint start_time = kNoDeadline;
+  TimePoint last_send_time = kNoDeadline;  // Of bytes that the other side has acknowledged.
+  TimePoint last_receive_time = kNoDeadline;
+};
+
 struct HttpRequest {
   std::string method;
   std::string path;           // Percent-decoded.
@@ -46,6 +53,10 @@ struct HttpRequest {
   std::shared_ptr<void> body_credit;
   // Server only: the path as it was sent, if it has an escaped slash, which `path` cannot tell from a separator.
   std::string escaped_path;
+  // For make_http_client: if set, the timeout covers only connecting, and the caller cancels a request that stalls.
+  std::shared_ptr<HttpProgress> progress;
+  // For make_http_client: lowers HttpClientOptions::max_response_bytes.
+  size_t max_response_bytes = SIZE_MAX;
 
   std::optional<std::string_view> find_parameter(std::string_view name) const;
   std::optional<std::string_view> find_header(std::string_view lower_case_name) const;

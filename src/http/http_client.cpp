@@ -60,8 +60,8 @@ Task<HttpExchange> exchange_messages(HttpConnection& connection, const BaseUrl& 
     std::string().swap(request.body);
     // A server may refuse a request and close before it has read the body, so a failed write still has a response.
     for (;;) {
-      const auto parser =
-          make_response_parser({kMaxResponseHeaderBytes, options.max_response_bytes}, request.method == "HEAD");
+      const size_t max_body_bytes = std::min(options.max_response_bytes, request.max_response_bytes);
+      const auto parser = make_response_parser({kMaxResponseHeaderBytes, max_body_bytes}, request.method == "HEAD");
       co_await connection.read_header(*parser, deadline);
       HttpMessage& message = parser->get_message();
       if (message.status / 100 == 1) continue;
@@ -76,18 +76,37 @@ Task<HttpExchange> exchange_messages(HttpConnection& connection, const BaseUrl& 
   }
 }
 
+// Asks the kernel, because its buffers take and hold megabytes between two calls on a slow link.
+Task<> record_progress(const Stream& stream, std::shared_ptr<HttpProgress> progress) {
+  constexpr Duration kSampleInterval = 250ms;
+  EventLoop& loop = stream.get_loop();
+  *progress = {loop.get_time(), loop.get_time(), loop.get_time()};
+  for (auto old_counts = stream.count_transferred_bytes();;) {
+    co_await sleep_for(loop, kSampleInterval);
+    const auto counts = stream.count_transferred_bytes();
+    if (counts.first != old_counts.first) progress->last_send_time = loop.get_time();
+    if (counts.second != old_counts.second) progress->last_receive_time = loop.get_time();
+    old_counts = counts;
+  }
+}
+
 class PooledHttpClient final : public HttpClient {
  public:
   PooledHttpClient(EventLoop& loop, HttpClientOptions options) : loop_(loop), options_(std::move(options)) {}
 
   Task<Result<HttpResponse>> send_request(std::string base_url, HttpRequest request, Duration timeout) override {
-    const TimePoint deadline = loop_.get_deadline_after(timeout);
+    TimePoint deadline = loop_.get_deadline_after(timeout);
     try {
       Pool& pool = get_pool(base_url);
       std::optional<HttpConnection> connection = take_idle_connection(pool);
       if (!connection) {
         connection.emplace(
             co_await connect_stream(loop_, pool.url.address, select_tls_context(pool.url, options_.tls), deadline));
+      }
+      TaskScope sampler;
+      if (request.progress) {
+        sampler.spawn_task(record_progress(connection->get_stream(), request.progress));
+        deadline = kNoDeadline;
       }
       HttpExchange exchange =
           co_await exchange_messages(*connection, pool.url, base_url, std::move(request), options_, deadline);

@@ -1,7 +1,5 @@
 #include "http/http_connection.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "common/uninitialized_string.h"
 
 namespace wintrail {
@@ -189,7 +187,8 @@ Task<bool> HttpConnection::write_message(std::string_view header, std::string_vi
 Task<bool> HttpConnection::write_streamed_message(std::string header, HttpResponse& response, bool is_chunked,
                                                   TransferDeadline deadline) {
   const EventLoop& loop = stream_->get_loop();
-  absl::Cleanup mark_incomplete = [this] { stream_->reset_on_close(); };
+  // Set in advance, because the death of this process must not look like the end of an unchunked body.
+  stream_->reset_on_close();
   std::string chunk = std::move(response.body);
   for (bool is_last = false; !is_last; std::string().swap(chunk)) {
     if (chunk.empty()) {
@@ -208,7 +207,7 @@ Task<bool> HttpConnection::write_streamed_message(std::string header, HttpRespon
     // A fast client and a producer that never suspends would monopolise the event loop.
     if (!is_last) co_await yield_to_sockets(stream_->get_loop());
   }
-  std::move(mark_incomplete).Cancel();
+  stream_->reset_on_close(false);
   co_return true;
 }
 

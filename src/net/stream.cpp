@@ -1,7 +1,7 @@
 #include "net/stream.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -165,8 +165,15 @@ std::optional<int64_t> Stream::get_peer_expiry_seconds() const {
   return tls_ ? tls_->get_peer_expiry_seconds() : std::nullopt;
 }
 
-void Stream::reset_on_close() const {
-  const linger option{.l_onoff = 1, .l_linger = 0};
+std::pair<uint64_t, uint64_t> Stream::count_transferred_bytes() const {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  getsockopt(socket_.get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return {info.tcpi_bytes_acked, info.tcpi_bytes_received};
+}
+
+void Stream::reset_on_close(bool is_enabled) const {
+  const linger option{.l_onoff = is_enabled ? 1 : 0, .l_linger = 0};
   setsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
 }
 

@@ -62,7 +62,9 @@ class Stream {
   // Signals the end of output; input can still be read.
   void shut_down_output();
   // Makes closing send a reset, and discard the output that the kernel holds.
-  void reset_on_close() const;
+  void reset_on_close(bool is_enabled = true) const;
+  // Returns the totals that the other side has acknowledged, and that this side's kernel has received.
+  std::pair<uint64_t, uint64_t> count_transferred_bytes() const;
   // Unlike the end of input, true only if the other side cannot receive either. That takes a write to find out.
   bool is_reset() const;
   // The time since the kernel last received data, whenever this process read it.

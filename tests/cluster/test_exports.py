@@ -1,0 +1,83 @@
+"""`query --all` finishes on wide lines and behind proxies, and `query -C` omits nothing."""
+
+import json
+import signal
+import socket
+import subprocess
+import time
+
+import pytest
+from local_cluster import TIMEOUT_SECONDS, LocalCluster
+from tcp_proxy import run_tcp_proxy
+
+BASE_PORT = 16300
+MEBIBYTE = 1 << 20
+WIDE_LINE_COUNT = 20_000
+WIDE_QUERY_TARGET = "/api/v1/query?query={service=%22wide%22}&limit=20000"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("exports"), BASE_PORT) as running_cluster:
+        # The narrow lines come first, so that a page is too large for the wide ones.
+        running_cluster.run_command("insert", "--service", "wide", stdin=b"narrow\n" * 10_000)
+        for _ in range(10):
+            running_cluster.run_command("insert", "--service", "wide", "--batch-size", "32MiB",
+                                        stdin=(b"wide text " * 3000 + b"\n") * (WIDE_LINE_COUNT // 20))
+        yield running_cluster
+
+
+def test_export_of_wide_lines_has_bounded_memory(cluster):
+    with cluster.start_command("query", '{service="wide"}', "--all", "--forward", stdout=subprocess.PIPE) as process:
+        line_count = peak_bytes = 0
+        for line_count, _ in enumerate(process.stdout, 1):
+            if line_count == WIDE_LINE_COUNT - 100:
+                with open(f"/proc/{process.pid}/status") as status:
+                    peak_bytes = next(int(line.split()[1]) << 10 for line in status if line.startswith("VmHWM"))
+    assert (process.returncode, line_count) == (0, WIDE_LINE_COUNT)
+    assert 0 < peak_bytes < 700 * MEBIBYTE
+
+
+@pytest.mark.parametrize("arguments", [['{service="wide"} |= "narrow"', "--all"],
+                                       ['sum(count_over_time({service="wide"}[1h]))']])
+def test_response_that_a_proxy_truncates_is_requested_again(cluster, arguments):
+    responses = [b'HTTP/1.1 200 OK\r\nContent-Length: 25\r\n\r\n{"lines":[{"message":"a"}']
+
+    def replace_first_response(chunk):
+        return responses.pop() if responses else chunk
+
+    expected = cluster.run_command("query", *arguments).stdout
+    with run_tcp_proxy(cluster.list_urls()[0], transform_response=replace_first_response) as url:
+        actual = cluster.run_command("query", *arguments, "--url", url).stdout
+    assert not responses and len(actual.splitlines()) == len(expected.splitlines()) > 0
+
+
+def query_context(cluster, service, events, stages):
+    now = int(time.time())
+    lines = [json.dumps({"service": service, "ts": now - 100 + offset} | event) for offset, event in events]
+    cluster.run_command("insert", stdin="\n".join(lines).encode())
+    output = cluster.run_command("query", f'{{service="{service}"}} {stages}', "-C", 1).stdout
+    return [(line["message"], line.get("host"), "_context" in line) for line in map(json.loads, output.splitlines())]
+
+
+def test_context_keeps_equal_lines_and_equal_matches(cluster):
+    events = [(offset, {"message": text}) for offset, text in
+              [(0, "hit"), (0, "hit"), (1, "same"), (1, "same"), (1, "same"), (2, "hit"), (2, "same"), (2, "same")]]
+    actual = query_context(cluster, "equal", events, '|= "hit"')
+    assert [text for text, _, _ in actual] == ["hit", "hit", "same", "same", "hit", "same"]
+
+
+def test_context_tells_a_parsed_match_from_a_line_with_its_message(cluster):
+    events = [(0, {"message": "code=2", "host": host}) for host in "abcde"]
+    actual = query_context(cluster, "parsed", events, '| logfmt | code = 2 | host = "c"')
+    assert actual == [("code=2", "b", True), ("code=2", "c", False), ("code=2", "d", True)]
+
+
+def test_death_of_a_node_resets_an_unchunked_response(cluster):
+    with socket.create_connection(("127.0.0.1", BASE_PORT), TIMEOUT_SECONDS) as connection:
+        connection.sendall(f"GET {WIDE_QUERY_TARGET} HTTP/1.0\r\n\r\n".encode())
+        assert connection.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
+        cluster.send_signal(signal.SIGKILL, "node-0")
+        with pytest.raises(ConnectionResetError):
+            while connection.recv(MEBIBYTE):
+                pass
