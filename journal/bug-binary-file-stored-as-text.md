@@ -10,7 +10,7 @@ Client and node each knew a few magic numbers, without zstd's skippable frame, a
 ## Fix
 
 Both use `detect_compression`, which passes skippable frames, and refuse by name what `find_binary_format` knows, also inside
-another compression.
+another compression. A second tester showed that `_doc` lacked the check, and that only zlib's default level was known.
 
 ## Cost
 

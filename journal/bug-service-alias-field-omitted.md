@@ -10,6 +10,9 @@ The renderer dropped every stored label that repeated a built-in value, and an e
 
 The renderer keeps a field under an alias of a built-in name, and adds the empty ones of a line.
 
+A second tester showed that an empty field then repeated the key of a stream label. It now gets the suffix `_extracted`, like any
+displaced field (`test_empty_alias_field_does_not_repeat_a_key`).
+
 ## Cost
 
 None.

@@ -38,6 +38,9 @@ class GzipDecompressor final : public StreamDecompressor {
   ~GzipDecompressor() override { inflateEnd(&stream_); }
 
   Result<size_t> decompress_bytes(std::string_view& input, std::span<char> output) override {
+    // Tapes and `dd conv=sync` pad a file with zeros, which gzip ignores.
+    if (is_between_frames_) input.remove_prefix(std::min(input.find_first_not_of('\0'), input.size()));
+    if (is_between_frames_ && input.empty()) return 0;
     stream_.next_in = reinterpret_cast<const Bytef*>(input.data());
     stream_.avail_in = input.size();
     stream_.next_out = reinterpret_cast<Bytef*>(output.data());
@@ -58,6 +61,11 @@ class GzipDecompressor final : public StreamDecompressor {
 
 class ZstdDecompressor final : public StreamDecompressor {
  public:
+  // The default refuses the window of `zstd --long=28`.
+  ZstdDecompressor() {
+    ZSTD_DCtx_setParameter(context_.get(), ZSTD_d_windowLogMax, ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
+  }
+
   Result<size_t> decompress_bytes(std::string_view& input, std::span<char> output) override {
     ZSTD_inBuffer source{input.data(), input.size(), 0};
     ZSTD_outBuffer target{output.data(), output.size(), 0};

@@ -69,6 +69,67 @@ std::string encode_key_context(const InsertRequest& request) {
   return context;
 }
 
+// Decodes one body in any release's way.
+struct BodyDecoder {
+  // Pieces are deduplicated shard by shard. So two ways that give other rows must have other keys, or a retry would
+  // lose each row that has moved to a group which stored a piece of the first attempt.
+  DecodedBatch decode_rows(const InsertRequest& request, bool may_repair) const {
+    RowSink& sink = context.sink;
+    sink.start_batch(router, request, arrival_time_ns, max_row_bytes);
+    context.cursor.reset_non_finite_numbers(/*are_accepted=*/!sink.writes_version_1());
+    context.may_repair = may_repair && !sink.writes_version_1();
+    context.has_repaired = false;
+    decode_body(body, request, context);
+
+    DecodedBatch batch{.pieces = sink.finish_pieces(), .body_bytes = body.size()};
+    batch.identifies_retry = request.idempotency_key || sink.has_retry_evidence(batch.pieces);
+    std::string key_context = encode_key_context(request);
+    // Version 1 takes a line with NaN for text.
+    if (context.cursor.has_read_non_finite_number()) key_context += "\xff";
+    if (context.has_repaired) key_context += "\xfe";
+    batch.content_hash = compute_batch_key(key_context, body);
+    batch.report = std::move(sink.get_report());
+    batch.sampled_service_hashes = sink.take_sampled_service_hashes();
+    return batch;
+  }
+
+  // For the `batch` that decode_rows has just returned for `request`.
+  void add_former_decodings(DecodedBatch& batch, const InsertRequest& request) const {
+    const std::string& index = request.parameters.default_index;
+    // Earlier releases end the index of a bulk request's path at an escaped slash.
+    const size_t slash = request.document_id ? std::string::npos : index.find('/');
+    const bool differs_at_version_2 = context.has_repaired || slash != std::string::npos;
+    const bool differs_at_version_1 = request.may_repeat_version_1 && context.cursor.has_read_non_finite_number();
+    if (!batch.identifies_retry || request.format_version == 1 || (!differs_at_version_2 && !differs_at_version_1))
+      return;
+    InsertRequest former{.format = request.format,
+                         .parameters = request.parameters,
+                         .idempotency_key = request.idempotency_key,
+                         .tenant = request.tenant,
+                         .document_id = request.document_id,
+                         .creates_document = request.creates_document};
+    former.parameters.default_index = index.substr(0, slash);
+    for (const uint32_t format_version : {2, 1}) {
+      if (!(format_version == 2 ? differs_at_version_2 : differs_at_version_1 && request.tenant.empty())) continue;
+      former.format_version = format_version;
+      // A Failure leaves rows behind in its context.
+      const auto other_context = std::make_unique<DecodeContext>();
+      const BodyDecoder decoder{body, router, arrival_time_ns, max_row_bytes, *other_context};
+      Result<DecodedBatch> decoded = capture_failure([&] { return decoder.decode_rows(former, /*may_repair=*/false); });
+      // A request that fails in the former way was never stored in it.
+      if (!decoded) continue;
+      decoded->identifies_retry = true;
+      batch.former_decodings.push_back(std::move(*decoded));
+    }
+  }
+
+  std::string_view body;
+  const ShardRouter& router;
+  int64_t arrival_time_ns;
+  uint64_t max_row_bytes;
+  DecodeContext& context;
+};
+
 }  // namespace
 
 DecodedBatch decode_batch(InsertRequest& request, const ShardRouter& router, int64_t arrival_time_ns,
@@ -79,22 +140,10 @@ DecodedBatch decode_batch(InsertRequest& request, const ShardRouter& router, int
   // A Failure destroys the buffers, and with them the rows that were added before it.
   auto buffers = retained_buffers ? std::move(retained_buffers) : std::make_unique<ThreadBuffers>();
   const std::string_view body = decompress_request(request, max_body_bytes, *buffers);
-  DecodeContext& context = buffers->context;
-  RowSink& sink = context.sink;
-  sink.start_batch(router, request, arrival_time_ns, kMaxRowExpansion * max_body_bytes);
-  context.cursor.reset_non_finite_numbers(/*are_accepted=*/!sink.writes_version_1());
-  decode_body(body, request, context);
-
-  DecodedBatch batch{.pieces = sink.finish_pieces(), .body_bytes = body.size()};
-  batch.identifies_retry = request.idempotency_key || sink.has_retry_evidence(batch.pieces);
-  std::string key_context = encode_key_context(request);
-  // Version 1 takes a line with NaN for text, and so routes it to another group. Under one key, a retry after the
-  // upgrade would lose the line if only its new group had stored a piece of the first attempt.
-  if (context.cursor.has_read_non_finite_number()) key_context += "\xff";
-  batch.content_hash = compute_batch_key(key_context, body);
-  batch.report = std::move(sink.get_report());
-  batch.sampled_service_hashes = sink.take_sampled_service_hashes();
-  if (std::max<uint64_t>(body.size(), sink.get_encoded_bytes()) <= kMaxRetainedBytes) {
+  const BodyDecoder decoder{body, router, arrival_time_ns, kMaxRowExpansion * max_body_bytes, buffers->context};
+  DecodedBatch batch = decoder.decode_rows(request, /*may_repair=*/true);
+  decoder.add_former_decodings(batch, request);
+  if (std::max<uint64_t>(body.size(), buffers->context.sink.get_encoded_bytes()) <= kMaxRetainedBytes) {
     retained_buffers = std::move(buffers);
   }
   return batch;

@@ -1,6 +1,8 @@
 // Elasticsearch's bulk format: each action line is followed by a document, except for a delete.
+#include "common/utf8.h"
 #include "http/http.h"
 #include "ingest/decoders.h"
+#include "ingest/decompressor.h"
 #include "ingest/event_mapper.h"
 #include "ingest/line_reader.h"
 
@@ -44,7 +46,9 @@ BulkAction read_action(LineReader& reader, std::string_view default_index, Field
   return action;
 }
 
-void add_document(LineReader& reader, const BulkAction& action, EventMapper& mapper, DecodeContext& context) {
+// `text` is stored if the reader's line is no object.
+void add_document(LineReader& reader, std::string_view text, const BulkAction& action, EventMapper& mapper,
+                  DecodeContext& context) {
   FieldList& event = context.row_fields;
   const bool is_object = reader.read_object(event);
   if (!is_object) event.clear_fields();
@@ -56,8 +60,26 @@ void add_document(LineReader& reader, const BulkAction& action, EventMapper& map
   }
   const std::string_view service = is_valid_service(action.index) ? action.index : kUnknownService;
   if (is_object) return mapper.add_event(event, reader.get_line_number(), service);
-  mapper.add_text(reader.get_line(), event.fields, service);
+  mapper.add_text(text, event.fields, service);
   reader.warn_about_text_line();
+}
+
+// Returns `json_text` as one padded line. A line break inside a string, which JSON forbids, becomes its escape.
+std::string join_lines(std::string_view json_text) {
+  std::string line;
+  bool is_in_string = false;
+  bool is_escaped = false;
+  for (const char character : json_text) {
+    if (character != '\n' && character != '\r') {
+      line += character;
+    } else {
+      line += !is_in_string ? " " : character == '\n' ? "\\n" : "\\r";
+    }
+    if (character == '"' && !is_escaped) is_in_string = !is_in_string;
+    is_escaped = character == '\\' && !is_escaped;
+  }
+  line.reserve(line.size() + kBodyPadding);
+  return line;
 }
 
 }  // namespace
@@ -87,19 +109,18 @@ void decode_elasticsearch_bulk(std::string_view body, const DecodeParameters& pa
     if (!reader.advance_line()) {
       throw_failure(ErrorCode::kBadRequest, "the bulk action on line {} has no document", action_line_number);
     }
-    if (action.item != BulkItem::kUpdateRejected) add_document(reader, action, mapper, context);
+    if (action.item != BulkItem::kUpdateRejected) add_document(reader, reader.get_line(), action, mapper, context);
   }
 }
 
 void decode_elasticsearch_document(std::string_view body, const InsertRequest& request, DecodeContext& context) {
-  std::string line;
-  line.reserve(body.size() + kBodyPadding);
-  line = body;
-  std::ranges::replace_if(line, [](char character) { return character == '\n' || character == '\r'; }, ' ');
+  refuse_binary_body(body);
+  const std::string line = join_lines(body);
   LineReader reader(line, context.cursor, context.sink);
   if (!reader.advance_line()) throw_failure(ErrorCode::kBadRequest, "the request body has no document");
   EventMapper mapper(request.parameters, context.sink);
-  add_document(reader,
+  if (body.starts_with(kByteOrderMark)) body.remove_prefix(kByteOrderMark.size());
+  add_document(reader, repair_utf8(body.substr(0, body.find_last_not_of("\r\n") + 1), kBodyPadding),
                {request.creates_document ? BulkItem::kCreated : BulkItem::kIndexed, request.parameters.default_index,
                 *request.document_id},
                mapper, context);

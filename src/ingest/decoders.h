@@ -17,6 +17,9 @@ struct DecodeContext {
   // What several rows have in common: a Loki stream's labels, an OTLP resource, or a bulk action.
   FieldList shared_fields;
   CanonicalLineEncoder::Buffers canonical_buffers;
+  // A repair reads events from an array or an indented object that earlier releases store as text.
+  bool may_repair = true;
+  bool has_repaired = false;
 };
 
 void decode_lines(std::string_view body, const InsertRequest& request, DecodeContext& context);

@@ -1,6 +1,7 @@
 #include "ingest/decompressor.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <libdeflate.h>
 #include <lz4frame.h>
 #include <snappy.h>
@@ -11,6 +12,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "common/result.h"
+#include "common/utf8.h"
 #include "http/http.h"
 
 namespace wintrail {
@@ -74,6 +76,7 @@ std::string_view find_binary_format(std::string_view bytes) {
                                                                 {"zip", "PK\x03\x04"},
                                                                 {"7z", "7z\xbc\xaf"},
                                                                 {"compress", "\x1f\x9d"},
+                                                                {"zlib", "\x78\x01"},
                                                                 {"zlib", "\x78\x9c"},
                                                                 {"legacy lz4", "\x02\x21\x4c\x18"},
                                                                 {"tar", "\0ustar"sv, 256},
@@ -89,7 +92,16 @@ std::string_view find_binary_format(std::string_view bytes) {
   for (const auto& [name, magic, offset] : kSignatures) {
     if (bytes.size() > offset && bytes.substr(offset).starts_with(magic)) return name;
   }
-  return {};
+  // The headers of zlib's other levels can also start a text, whose last character may be incomplete.
+  if (!bytes.starts_with("\x78\x5e") && !bytes.starts_with("\x78\xda")) return {};
+  while (!absl::ascii_isascii(bytes.back())) bytes.remove_suffix(1);
+  return is_valid_utf8(bytes) && bytes.find('\0') == std::string_view::npos ? "" : "zlib";
+}
+
+void refuse_binary_body(std::string_view body) {
+  if (const std::string_view format = find_binary_format(body); !format.empty()) {
+    throw_failure(ErrorCode::kBadRequest, "the request body holds {} data; convert it to UTF-8 text first", format);
+  }
 }
 
 uint64_t estimate_decompressed_size(std::string_view body, Compression compression) {
@@ -144,6 +156,8 @@ size_t Decompressor::inflate_body(std::string_view body, Compression compression
     if (result != LIBDEFLATE_SUCCESS) throw_corrupt(is_gzip ? "gzip" : "deflate");
     body.remove_prefix(input_size);
     size += output_size;
+    // Tapes and `dd conv=sync` pad a file with zeros, which gzip ignores.
+    if (is_gzip) body.remove_prefix(std::min(body.find_first_not_of('\0'), body.size()));
   }
   return size;
 }

@@ -7,6 +7,7 @@
 #include "ingest/batch_router.h"
 #include "ingest/client_credits.h"
 #include "ingest/decompressor.h"
+#include "ingest/former_decoding.h"
 #include "ingest/traffic_reporter.h"
 
 namespace wintrail {
@@ -21,6 +22,9 @@ constexpr uint64_t kBusyServiceBytes = 256 << 10;
 constexpr Duration kMaxClassPause = 500ms;
 // How long a refused body that has been read waits for the link's credit.
 constexpr Duration kMaxRefusalPause = 2s;
+
+// How long a retry is promised to be stored once.
+constexpr Duration kRetryWindow = 1h;
 
 uint64_t estimate_body_bytes(const InsertRequest& request) {
   const bool is_snappy = request.compression == Compression::kNone && request.format == BodyFormat::kLokiProtobuf;
@@ -82,7 +86,8 @@ Error make_credit_error() {
 class IngestGateway::Pipeline {
  public:
   Pipeline(NodeEnvironment environment, const IngestOptions& options, const GatewayHealth& health)
-      : runtime_(environment.runtime),
+      : environment_(environment),
+        runtime_(environment.runtime),
         directory_(environment.directory),
         link_(environment.flow_control.link),
         health_(health),
@@ -181,12 +186,17 @@ class IngestGateway::Pipeline {
     if (!credit) co_return make_credit_error();
 
     request.format_version = directory_.get_map()->format_version;
+    if (request.format_version > 1 && !version_1_end_time_) version_1_end_time_ = runtime_.get_time();
+    request.may_repeat_version_1 = version_1_end_time_ && runtime_.get_time() < *version_1_end_time_ + kRetryWindow;
     const BodyFormat format = request.format;
     const bool is_sender_waiting = request.is_sender_waiting;
     const std::shared_ptr<uint64_t> sender_service_hash = request.sender_service_hash;
     ShardRouter router = batch_router_.get_router();
     Result<DecodedBatch> batch = co_await decoder_.decode_request(std::move(request), router, flow.get_hash(),
                                                                   body_bytes, std::move(body_reservation));
+    if (batch && !batch->former_decodings.empty()) {
+      batch = co_await select_decoding(environment_, router, std::move(*batch));
+    }
     if (!batch) co_return batch.get_error();
 
     std::shared_ptr<ReportReservation> report_reservation;
@@ -270,6 +280,7 @@ class IngestGateway::Pipeline {
     return result;
   }
 
+  NodeEnvironment environment_;
   Runtime& runtime_;
   ClusterDirectory& directory_;
   LinkWindow& link_;
@@ -286,6 +297,8 @@ class IngestGateway::Pipeline {
   BatchRouter batch_router_;
   TrafficReporter traffic_;
   IngestStatistics statistics_;
+  // The first insert at a later format version. A process cannot tell how long before its start the version rose.
+  std::optional<TimePoint> version_1_end_time_;
 };
 
 IngestGateway::IngestGateway(NodeEnvironment environment, IngestOptions options)

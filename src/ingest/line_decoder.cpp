@@ -59,29 +59,29 @@ void decode_lines(std::string_view body, const InsertRequest& request, DecodeCon
   if (body.starts_with("\xff\xfe") || body.starts_with("\xfe\xff")) {
     throw_failure(ErrorCode::kBadRequest, "line 1 starts with a UTF-16 byte-order mark; convert the text to UTF-8");
   }
-  if (const std::string_view format = find_binary_format(body); !format.empty()) {
-    throw_failure(ErrorCode::kBadRequest, "the request body holds {} data; convert it to UTF-8 text first", format);
-  }
+  refuse_binary_body(body);
   const bool expects_json = request.format == BodyFormat::kLines;
   EventMapper mapper(request.parameters, context.sink);
   if (expects_json && decode_event_array(body, mapper, context)) return;
   // An array with an irregular element is read as NDJSON, so that the other elements are not affected.
   const std::optional<std::string> array_lines =
-      expects_json && request.may_be_array ? split_array(body) : std::nullopt;
+      expects_json && request.may_be_array && context.may_repair ? split_array(body) : std::nullopt;
   if (array_lines) body = *array_lines;
+  context.has_repaired = array_lines.has_value();
   FieldList& event = context.row_fields;
   LineReader reader(body, context.cursor, context.sink);
   CanonicalLineEncoder encoder(reader, context.sink, context.canonical_buffers);
   for (;;) {
     if (!mapper.has_custom_names()) encoder.encode_lines();
-    if (!reader.advance_line()) return;
-    if (reader.read_object(event) || (expects_json && reader.read_multiline_object(event))) {
+    if (!reader.advance_line()) break;
+    if (reader.read_object(event) || (expects_json && reader.read_multiline_object(event, context.may_repair))) {
       mapper.add_event(event, reader.get_line_number());
       continue;
     }
     mapper.add_text(reader.get_line());
     if (expects_json) reader.warn_about_text_line();
   }
+  context.has_repaired |= reader.has_repaired_object();
 }
 
 }  // namespace wintrail

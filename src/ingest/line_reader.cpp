@@ -84,7 +84,7 @@ bool LineReader::read_indexed_object(FieldList& event, std::string_view text) {
   return cursor_.get_error() == JsonError::kNone && cursor_.is_at_end();
 }
 
-bool LineReader::read_multiline_object(FieldList& event) {
+bool LineReader::read_multiline_object(FieldList& event, bool may_repair) {
   if (line_ != "{" || line_.data() < multiline_search_end_) return false;
   const std::string_view remainder(line_.begin(), end_);
   const size_t closing_offset = remainder.find("\n}");
@@ -94,6 +94,8 @@ bool LineReader::read_multiline_object(FieldList& event) {
   if (closing_offset == std::string_view::npos) return false;
   const std::string_view text(line_.begin(), multiline_search_end_);
   const bool is_valid = is_valid_utf8(text);
+  if (!is_valid && !may_repair) return false;
+  has_repaired_object_ |= !is_valid;
   if (!is_valid) repaired_line_ = repair_utf8(text, kBodyPadding);
   if (!read_indexed_object(event, is_valid ? text : repaired_line_)) return false;
   next_line_number_ += std::ranges::count(text, '\n');

@@ -35,7 +35,9 @@ class LineReader {
   // Replaces `event` with the current line. Returns false, with `event` in any state, if it is not one JSON object.
   bool read_object(FieldList& event);
   // The same for an indented object whose braces are on lines of their own. On success it is the current line.
-  bool read_multiline_object(FieldList& event);
+  bool read_multiline_object(FieldList& event, bool may_repair);
+  // True once read_multiline_object has replaced invalid UTF-8.
+  bool has_repaired_object() const { return has_repaired_object_; }
   // Reports why the last read_object failed.
   void warn_about_text_line() const;
 
@@ -58,6 +60,7 @@ class LineReader {
   uint64_t line_number_ = 0;
   uint64_t next_line_number_ = 1;
   std::string repaired_line_;
+  bool has_repaired_object_ = false;
 };
 
 }  // namespace wintrail

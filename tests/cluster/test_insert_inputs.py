@@ -8,6 +8,8 @@ import re
 import signal
 import struct
 import subprocess
+import time
+import zlib
 
 import pytest
 from local_cluster import TIMEOUT_SECONDS, LocalCluster, make_lines, wait_until
@@ -32,11 +34,48 @@ def test_zstd_may_start_with_a_skippable_frame(cluster):
 
 
 @pytest.mark.parametrize(("name", "compress"), [
-    (b"xz", lzma.compress), (b"bzip2", bz2.compress), (b"gzip", lambda text: gzip.compress(gzip.compress(text)))])
+    (b"xz", lzma.compress), (b"bzip2", bz2.compress), (b"gzip", lambda text: gzip.compress(gzip.compress(text))),
+    (b"UTF-16", lambda text: text.decode().encode("utf-16")),
+    *((b"zlib", lambda text, level=level: zlib.compress(text, level)) for level in (0, 1, 3, 6, 9))])
 def test_other_binary_formats_are_refused_by_name(cluster, name, compress):
     assert name in cluster.run_command("insert", stdin=compress(b"line\n"), expected_exit_code=2).stderr
-    response = cluster.send_request("POST", "/api/v1/insert", compress(b"line\n"))
-    assert response.status == 400 and name in response.body
+    for path in ("/api/v1/insert", "/binary/_doc"):
+        response = cluster.send_request("POST", path, compress(b"line\n"))
+        assert response.status == 400 and name in response.body
+
+
+@pytest.mark.parametrize(("service", "content"), [
+    ("padded", gzip.compress(b"x^2") + bytes(600_000)), ("plain", b"x^2"),
+    ("long", b"\x28\xb5\x2f\xfd\x00\x90" + ((3 << 3) | 1).to_bytes(3, "little") + b"x^2")], ids=lambda _: "")
+def test_padded_gzip_and_long_zstd_windows_are_read(cluster, service, content):
+    cluster.run_command("insert", "--service", service, stdin=content)
+    cluster.send_request("POST", "/api/v1/insert", content, service=service)
+    assert list_values(cluster, service) == ["x^2", "x^2"]
+
+
+def test_document_keeps_its_line_breaks(cluster):
+    for body in ('{\r\n "message": "a\r\nb \\"c\\"\n"\n}\n', "a\r\nb\n"):
+        cluster.send_request("POST", "/breaks/_doc", body)
+    assert list_values(cluster, "breaks") == ['a\r\nb "c"\n', "a\r\nb"]
+
+
+def test_empty_alias_field_does_not_repeat_a_key(cluster):
+    stream = {"stream": {"service_name": "aliased", "detected_level": "error"},
+              "values": [[str(time.time_ns()), "text", {"detected_level": ""}]]}
+    cluster.send_request("POST", "/loki/api/v1/push", json.dumps({"streams": [stream]}),
+                         {"Content-Type": "application/json"})
+    [line] = cluster.export_lines("aliased")
+    assert (line["detected_level"], line["detected_level_extracted"]) == ("error", "")
+
+
+def test_retry_completes_the_attempt_of_an_earlier_release(cluster):
+    body = b'[{"service":"repaired","msg":"a"},{"service":"repaired","msg":"\xe9"}]'
+    # As text, the body has the row and the key that an earlier release gives it.
+    for content_type, deduplicated_count in (("text/plain", 0), ("application/json", 1)):
+        response = cluster.send_request("POST", "/api/v1/insert", body,
+                                        {"Content-Type": content_type, "Idempotency-Key": "1"}, service="former")
+        assert response.parse_json()["deduplicated"] == deduplicated_count
+    assert (len(cluster.export_lines("former")), cluster.export_lines("repaired")) == (1, [])
 
 
 @pytest.mark.parametrize(("service", "body"), [("array", b'[{"msg":"a"},{"msg":"\xe9"}]'),

@@ -96,7 +96,10 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
   for (const Field& field : line.get_fields()) {
     if (!field.value.empty() || is_stream_label(field.path)) continue;
     const std::string_view name = get_field_label_name(field.path, texts.emplace_front());
-    if (get_label_source(name) != LabelSource::kField && resolve_label_alias(name) != name) fields.push_back(field);
+    if (get_label_source(name) == LabelSource::kField || resolve_label_alias(name) == name) continue;
+    const bool is_displaced = std::ranges::count(fields, field.path, &Field::path) > 0;
+    fields.push_back(is_displaced ? Field{texts.emplace_front(std::string(field.path).append(kConflictSuffix))}
+                                  : field);
   }
   output.append(R"({"timestamp":")");
   append_rfc3339(output, line.get_timestamp_ns());

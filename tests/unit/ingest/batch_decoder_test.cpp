@@ -92,6 +92,13 @@ TEST(BatchKey, ComesFromTheBodyWithTenSubSecondTimesOrTraceIds) {
     EXPECT_TRUE(identifies_retry(line_format, 10)) << line_format;
     EXPECT_FALSE(identifies_retry(line_format, 9)) << line_format;
   }
+  // Moves the only evidence across the windows of the vectorised search.
+  for (size_t offset = 0; offset < 200; ++offset) {
+    std::string body = "2027-01-08 02:37:36 " + std::string(offset, 'a');
+    for (int index = 10; index < 20; ++index) body += fmt::format("\n2027-01-08 02:37:{}.1", index);
+    EXPECT_TRUE(decode_request({.body = body}).identifies_retry) << offset;
+    EXPECT_FALSE(identifies_retry(std::string(offset, 'a') + " 17993758{}.1", 10)) << offset;
+  }
 }
 
 TEST(BatchKey, IsRandomUnlessEveryLineHasADateAndTime) {
@@ -138,6 +145,21 @@ TEST(BatchKey, DiffersBetweenFormatVersionsThatRouteALineDifferently) {
   const DecodedBatch old_batch = decode_request({.body = body, .format_version = 1});
   EXPECT_THAT(format_rows(old_batch), ElementsAre("arrival|unknown_service||" + body));
   EXPECT_NE(old_batch.content_hash, decode_request({.body = body}).content_hash);
+}
+
+TEST(BatchKey, DiffersFromThatOfEachFormerDecoding) {
+  for (const InsertRequest& request : std::vector<InsertRequest>{
+           {.body = "[{\"service\":\"a\"},{\"service\":\"b\",\"msg\":\"\xe9\"}]", .idempotency_key = "1"},
+           {.body = "{\n \"service\":\"a\",\"msg\":\"\xe9\"\n}\n", .idempotency_key = "1"},
+           {.body = R"({"service":"a","loss":NaN})", .idempotency_key = "1", .may_repeat_version_1 = true}}) {
+    const DecodedBatch batch = decode_request(request);
+    const DecodedBatch old_batch = decode_request({.body = request.body, .idempotency_key = "1", .format_version = 1});
+    EXPECT_NE(batch.content_hash, old_batch.content_hash) << request.body;
+    ASSERT_EQ(batch.former_decodings.size(), 1U) << request.body;
+    EXPECT_EQ(batch.former_decodings[0].content_hash, old_batch.content_hash);
+    EXPECT_EQ(batch.former_decodings[0].report.line_count, old_batch.report.line_count);
+    EXPECT_THAT(format_rows(batch.former_decodings[0]), testing::Each(testing::StartsWith("arrival|unknown_service|")));
+  }
 }
 
 TEST(BatchKey, CoversTheHeaderTheParametersAndTheBody) {

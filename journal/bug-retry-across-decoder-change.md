@@ -1,0 +1,29 @@
+# A retry across an upgrade was stored twice, or lost events
+
+Found by two independent testers (models), of upgrades and of the clients. A keyed batch with one `NaN` was stored twice when the
+format version rose between its attempts. The retry of an array with one bad byte, at a node that was not upgraded yet, got 200
+and stored 56 of its 100 events.
+
+## Cause
+
+Shards deduplicate their own pieces, so a body that two releases divide into other rows needs two keys. `NaN` had a second key,
+under which nothing recognised the first attempt. The repairs of [bug-array-stored-as-one-row.md](bug-array-stored-as-one-row.md)
+had none. An index with `%2F` in the path of `_bulk` had changed its key too. No other change of a decoder moves a row.
+
+## Fix
+
+Repairs have their own key, and wait for format version 2. A gateway also decodes such a batch as each earlier release does, and
+asks the shards for those keys. If one has a piece, it completes that attempt in the earlier form.
+
+A retry can still be stored twice, but not lost, if it goes from a new node to one of the previous release at format version 2,
+or if it crosses the raise within the moment for which the gateways' maps differ. The old node cannot be taught the new key.
+
+## Cost
+
+Such a batch is decoded twice, waits for one lookup, and needs the shard of its text rows to be available. For `NaN`, that lasts
+for an hour after the raise or the gateway's first insert.
+
+## Test
+
+`BatchKey.DiffersFromThatOfEachFormerDecoding`, and `test_retry_completes_the_attempt_of_an_earlier_release` in
+`tests/cluster/test_insert_inputs.py`.
