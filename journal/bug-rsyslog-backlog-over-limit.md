@@ -16,5 +16,4 @@ Existing configurations must add the setting.
 
 ## Test
 
-The tester's scenario was rerun with rsyslog, and stored every line. `tests/clients/rsyslog.conf` has the setting, but no
-test sends such a backlog.
+`test_rsyslog_divides_a_backlog_of_wide_lines` in `tests/clients/test_shippers.py`.

@@ -1,17 +1,34 @@
 // Sends "line 0" to "line COUNT-1" through a real client library, with its default retry behaviour.
+// The clients named _retrying and _pipe have the settings of docs/shippers.
 // usage: node ship.js CLIENT URL SERVICE COUNT
+import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 
 const [clientName, url, service, lineCount] = process.argv.slice(2);
 
-async function createOtelShipper(exporterPackage) {
+function createRetryingExporter(OTLPLogExporter) {
+  function send(logs, done, key = randomUUID()) {
+    const exporter = new OTLPLogExporter({ url: `${url}/v1/logs`, headers: { "Idempotency-Key": key } });
+    exporter.export(logs, (result) => {
+      exporter.shutdown();
+      if (result.code === 0 || [400, 413].includes(result.error?.code)) done(result);
+      else setTimeout(send, 2000, logs, done, key);
+    });
+  }
+  return { export: send, forceFlush: async () => {}, shutdown: async () => {} };
+}
+
+async function createOtelShipper(exporterPackage, isRetrying = false) {
   const { OTLPLogExporter } = await import(exporterPackage);
   const { resourceFromAttributes } = await import("@opentelemetry/resources");
   const { BatchLogRecordProcessor, LoggerProvider } = await import("@opentelemetry/sdk-logs");
-  const exporter = new OTLPLogExporter({ url: `${url}/v1/logs`, compression: "gzip" });
+  const exporter = isRetrying
+    ? createRetryingExporter(OTLPLogExporter)
+    : new OTLPLogExporter({ url: `${url}/v1/logs`, compression: "gzip" });
+  const limits = isRetrying ? { maxQueueSize: 1_000_000, exportTimeoutMillis: 86_400_000 } : {};
   const provider = new LoggerProvider({
     resource: resourceFromAttributes({ "service.name": service }),
-    processors: [new BatchLogRecordProcessor({ exporter, scheduledDelayMillis: 200 })],
+    processors: [new BatchLogRecordProcessor({ exporter, scheduledDelayMillis: 200, ...limits })],
   });
   const logger = provider.getLogger("test");
   return {
@@ -40,15 +57,21 @@ async function createPinoShipper() {
   return { writeLine: (message) => logger.warn(message), close: () => sleep(500).then(() => stream.end()) };
 }
 
-async function createElasticsearchShipper() {
+async function createPinoPipeShipper() {
+  const { default: pino } = await import("pino");
+  const logger = pino({ base: { service } });
+  return { writeLine: (message) => logger.warn(message), close: async () => logger.flush() };
+}
+
+async function createElasticsearchShipper(isRetrying = false) {
   const { Client } = await import("@elastic/elasticsearch");
   const { PassThrough } = await import("node:stream");
-  const client = new Client({ node: url, compression: true });
+  const client = new Client({ node: url, compression: true, ...(isRetrying && { maxRetries: 100_000 }) });
   const lines = new PassThrough({ objectMode: true });
   const bulk = client.helpers.bulk({
     datasource: lines,
     flushBytes: 10_000,
-    onDocument: () => ({ create: { _index: service } }),
+    onDocument: () => ({ create: { _index: service, ...(isRetrying && { _id: randomUUID() }) } }),
   });
   const result = Promise.resolve(bulk);
   return {
@@ -63,10 +86,13 @@ async function createElasticsearchShipper() {
 const shipperFactories = {
   otlp_json: () => createOtelShipper("@opentelemetry/exporter-logs-otlp-http"),
   otlp_protobuf: () => createOtelShipper("@opentelemetry/exporter-logs-otlp-proto"),
+  otlp_retrying: () => createOtelShipper("@opentelemetry/exporter-logs-otlp-proto", true),
   winston_protobuf: () => createWinstonShipper(false),
   winston_json: () => createWinstonShipper(true),
   pino: createPinoShipper,
+  pino_pipe: createPinoPipeShipper,
   elasticsearch: createElasticsearchShipper,
+  elasticsearch_retrying: () => createElasticsearchShipper(true),
 };
 
 const shipper = await shipperFactories[clientName]();

@@ -8,13 +8,14 @@ import socket
 import subprocess
 import time
 from collections import Counter
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import datetime, timezone
 from pathlib import Path
 
 import pytest
 from failover_proxy import run_proxy
-from local_cluster import LocalCluster, wait_until
+from known_bugs import expect_known_bug, known_bug
+from local_cluster import TIMEOUT_SECONDS, LocalCluster, wait_until
 
 BASE_PORT = 6100
 SYSLOG_PORT = 6099
@@ -61,16 +62,16 @@ def run_rsyslog(port, work_directory, bulk_mode="on", ca_file=None):
     with subprocess.Popen(command, env=environment) as process:
         try:
             wait_until(is_syslog_port_open, "rsyslog listens")
-            yield
+            yield process
         finally:
             process.kill()
 
 
-def send_syslog_lines(service, line_count=LINE_COUNT, interval_seconds=0.002):
+def send_syslog_lines(service, line_count=LINE_COUNT, interval_seconds=0.002, padding=""):
     with socket.create_connection(("127.0.0.1", SYSLOG_PORT)) as connection:
         for index in range(line_count):
             timestamp = datetime.now(timezone.utc).isoformat()
-            connection.sendall(f"<12>1 {timestamp} host {service} - - - line {index}\n".encode())
+            connection.sendall(f"<12>1 {timestamp} host {service} - - - line {index}{padding}\n".encode())
             time.sleep(interval_seconds)
 
 
@@ -143,6 +144,30 @@ def test_no_line_is_lost_when_the_gateway_dies(cluster, client, tmp_path):
     assert max(counts.values()) <= 2
 
 
+@known_bug("rsyslog resends a batch line by line after a lost response, which stores the lines twice")
+def test_rsyslog_stores_lines_once_after_a_lost_response(cluster, tmp_path):
+    response_counter = itertools.count(1)
+
+    # The lines that arrive during the first request form a batch of several.
+    def drop_second_response(status):
+        if next(response_counter) == 1:
+            wait_until(lambda: is_line_queued(tmp_path, 4), "rsyslog has read every line")
+        elif next(drop_counter) == 1:
+            raise ConnectionResetError
+
+    drop_counter = itertools.count(1)
+    with (run_proxy(cluster.get_process("node-0")["url"], drop_second_response) as proxy,
+          run_rsyslog(proxy.server_port, tmp_path)):
+        send_syslog_lines("opening", 1)
+        wait_until_all_stored(cluster, "opening", 1)
+        send_syslog_lines("regrouped", 5)
+        wait_until_all_stored(cluster, "regrouped", 5)
+        send_syslog_lines("closing", 1)
+        wait_until_all_stored(cluster, "closing", 1)
+    with expect_known_bug():
+        assert count_stored_lines(cluster, "regrouped") == Counter(range(5))
+
+
 @contextmanager
 def refuse_inserts(cluster):
     coordinators = cluster.list_processes("coordinator")[:2]
@@ -159,6 +184,16 @@ def get_node_port(cluster):
     return cluster.get_process("node-0")["url"].rpartition(":")[2]
 
 
+def count_refused_bulk_requests(cluster):
+    samples = cluster.send_request("GET", "/metrics").parse_metrics()
+    return sum(value for series, value in samples.items() if "_bulk" in series and 'status="503"' in series)
+
+
+def is_line_queued(work_directory, index):
+    paths = sorted(work_directory.glob("wintrail.0*"))[-2:]
+    return any(f"line {index}".encode() in path.read_bytes() for path in paths)
+
+
 def test_rsyslog_loses_nothing_while_inserts_are_refused(cluster, tmp_path):
     # rsyslog's default action queue holds 1,000 lines, and discards a line after it has been full for 2 s.
     line_count = 5000
@@ -168,6 +203,47 @@ def test_rsyslog_loses_nothing_while_inserts_are_refused(cluster, tmp_path):
             time.sleep(2.5)
         wait_until_all_stored(cluster, "refused", line_count)
     assert count_stored_lines(cluster, "refused") == Counter(range(line_count))
+
+
+def test_rsyslog_loses_nothing_if_it_restarts_while_inserts_are_refused(cluster, tmp_path):
+    with refuse_inserts(cluster), run_rsyslog(get_node_port(cluster), tmp_path) as process:
+        old_count = count_refused_bulk_requests(cluster)
+        send_syslog_lines("restarted")
+        wait_until(lambda: count_refused_bulk_requests(cluster) > old_count, "a batch is being retried")
+        wait_until(lambda: is_line_queued(tmp_path, LINE_COUNT - 1), "rsyslog has read every line")
+        process.terminate()
+        # A service manager then kills it, as run_rsyslog does.
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(5)
+    with run_rsyslog(get_node_port(cluster), tmp_path):
+        wait_until_all_stored(cluster, "restarted")
+    assert count_stored_lines(cluster, "restarted") == Counter(range(LINE_COUNT))
+
+
+def test_rsyslog_divides_a_backlog_of_wide_lines(cluster, tmp_path):
+    # A batch of 1,000 such lines exceeds the limit of a request.
+    line_count = 2100
+    with run_rsyslog(get_node_port(cluster), tmp_path):
+        with refuse_inserts(cluster):
+            send_syslog_lines("backlog", 1, padding=" first")
+            send_syslog_lines("backlog", line_count, interval_seconds=0, padding=" wide" * 16_000)
+            wait_until(lambda: is_line_queued(tmp_path, line_count - 1), "rsyslog has read every line")
+        query = 'sum(count_over_time({service="backlog"}[1h]))'
+        wait_until(lambda: f",{line_count + 1}]".encode() in cluster.run_command("query", query).stdout,
+                   "every line is stored")
+
+
+@known_bug("rsyslog ignores the status into which an HTTP proxy turns a closed connection")
+def test_rsyslog_loses_nothing_behind_an_http_proxy(cluster, tmp_path):
+    with (run_proxy(cluster.get_process("node-0")["url"], lambda status: None) as proxy,
+          run_rsyslog(proxy.server_port, tmp_path)):
+        proxy.refusal_count = 1
+        send_syslog_lines("behind", 1)
+        wait_until(lambda: proxy.refusal_count == 0, "the proxy has answered 502")
+        send_syslog_lines("marker", 1)
+        wait_until_all_stored(cluster, "marker", 1)
+    with expect_known_bug():
+        assert count_stored_lines(cluster, "behind") == Counter([0])
 
 
 def test_rsyslog_without_bulk_mode(cluster, tmp_path):
@@ -212,3 +288,46 @@ def test_opentelemetry_exporter_retries_for_its_whole_timeout(cluster):
                         "outage", "1"], timeout=60)
     # The exporter's timeout is 10 s, and its own backoff would put the last attempt at about 8 s.
     assert attempt_times[-1] - attempt_times[0] > 7
+
+
+def start_shipper(client, url, service, line_count, **options):
+    if not has_javascript_runtime():
+        pytest.skip("Node.js 20 or later and npm are not installed")
+    return subprocess.Popen(["node", CLIENTS_DIRECTORY / "ship.js", client, url, service, str(line_count)], **options)
+
+
+def test_documented_settings_outlast_an_outage(cluster):
+    clients = ["otlp_retrying", "elasticsearch_retrying", "pino_pipe"]
+    url = cluster.get_process("node-0")["url"]
+    with refuse_inserts(cluster):
+        processes = [start_shipper(client, url, client, LINE_COUNT, stdout=subprocess.PIPE) for client in clients]
+        processes.append(cluster.start_command("insert", stdin=processes[-1].stdout))
+        time.sleep(25)  # With their defaults, the clients give up within 10 s.
+    for process in processes:
+        with process:
+            assert process.wait(TIMEOUT_SECONDS) == 0
+    for client in clients:
+        assert count_stored_lines(cluster, client) == Counter(range(LINE_COUNT)), client
+
+
+@pytest.mark.parametrize("client", ["otlp_retrying", "elasticsearch_retrying"])
+def test_documented_settings_store_a_small_batch_once(cluster, client):
+    response_counter = itertools.count(1)
+
+    def drop_first_response(status):
+        if status < 300 and next(response_counter) == 1:
+            raise ConnectionResetError
+
+    with run_proxy(cluster.get_process("node-0")["url"], drop_first_response) as proxy:
+        assert start_shipper(client, f"http://127.0.0.1:{proxy.server_port}", f"small-{client}", 1).wait(60) == 0
+    assert next(response_counter) > 2 and count_stored_lines(cluster, f"small-{client}") == Counter([0])
+
+
+@known_bug("pino-loki never repeats a request")
+def test_pino_loki_loses_nothing_after_a_refusal(cluster):
+    with run_proxy(cluster.get_process("node-0")["url"], lambda status: None) as proxy:
+        proxy.refusal_count = 1
+        assert start_shipper("pino", f"http://127.0.0.1:{proxy.server_port}", "unrepeated", 1).wait(60) == 0
+        assert proxy.refusal_count == 0
+    with expect_known_bug():
+        assert count_stored_lines(cluster, "unrepeated") == Counter([0])

@@ -1,0 +1,30 @@
+# Shippers dropped or repeated batches with their documented settings
+
+The shippers' pages admitted most of it, and an independent tester (a model) saw the Elasticsearch client lose batches too.
+
+## Cause
+
+The JavaScript OTLP exporter retries five times, the Elasticsearch client three times, and pino-loki never. Their small batches
+had nothing that identifies a retry.
+
+## Fix
+
+The documented settings changed. The OTLP exporter is wrapped in a loop with one `Idempotency-Key` for each batch. The
+Elasticsearch client gets `maxRetries` and an `_id` for each document. pino is piped into `wintrail insert`.
+
+These remain, because a node cannot act for the client:
+
+| Client | Fault | Why |
+|---|---|---|
+| pino-loki | Loses a refused batch | It sends each batch once, and a node without a quorum must not buffer it. |
+| rsyslog behind an HTTP proxy | Loses a refused batch | It resends only after a broken connection, which the proxy turns into a status. If the node is down, the proxy answers alone. |
+| rsyslog, winston-loki, and small batches without a key | Store lines twice after a lost response | The retry has other bytes, or equals a second real event. Only a key for each line could tell, and at 16 bytes each for an hour those would take 115 GB at 2M lines/s. |
+
+## Cost
+
+Existing programs must adopt the settings. The wrapped exporter opens a connection for each batch.
+
+## Test
+
+`test_documented_settings_outlast_an_outage` and `test_documented_settings_store_a_small_batch_once` in
+`tests/clients/test_shippers.py`. Three expected failures there show what remains.
