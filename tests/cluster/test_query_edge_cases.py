@@ -113,35 +113,29 @@ def test_service_name_field_is_returned(cluster, service, value):
     assert line.get("service_name") == value
 
 
-@known_bug("query -C omits a context line that equals an earlier one")
 def test_context_keeps_equal_lines(cluster):
     messages = ["hit 1", "same", "same", "hit 2"]
     insert_events(cluster, "repeated", [{"timestamp": START_NS + offset, "message": message}
                                         for offset, message in zip((0, 1, 1, 2), messages)])
     result = query_context(cluster, '{service="repeated"} |= "hit"')
     assert result.stdout.count("hit") == 2, result.stderr
-    with expect_known_bug():
-        assert result.stdout.count("same") == 2
+    assert result.stdout.count("same") == 2
 
 
-@known_bug("query -C stops at --limit without a notice")
 def test_context_reports_limit(cluster):
     insert_events(cluster, "limited", [{"timestamp": START_NS + index, "message": "miss" if index % 2 else "hit"}
                                        for index in range(220)])
     result = query_context(cluster, '{service="limited"} |= "hit"')
     assert result.returncode == 0 and "hit" in result.stdout, result.stderr
-    with expect_known_bug():
-        assert result.stdout.count("hit") == 110 or result.stderr
+    assert result.stdout.count("hit") == 100 and "stopped at the newest 100 lines" in result.stderr
 
 
-@known_bug("query -C fails with a parser stage")
 def test_context_accepts_parser_stage(cluster):
     messages = ["code=1", "code=2", "code=3"]
     insert_events(cluster, "parsed", [{"message": message} for message in messages])
     assert query_context(cluster, '{service="parsed"} |= "code=2"').stdout.splitlines() == messages
     result = query_context(cluster, '{service="parsed"} | logfmt | code = 2')
-    with expect_known_bug():
-        assert result.stdout.splitlines() == messages, result.stderr
+    assert result.stdout.splitlines() == messages, result.stderr
 
 
 def test_document_id_keeps_slash(cluster):
