@@ -121,13 +121,16 @@ struct PartReader::State {
       const auto next = std::ranges::lower_bound(*indexed, first_granule);
       return next != indexed->end() && *next - first_granule < granule_count;
     };
+    size_t run_count = 0;
     for (const IndexPageEntry& entry : entries) {
+      if (run_count > filter.max_run_count) return;
       if (!overlaps_time_range(entry, filter) || !passes_index(entry.first_granule, entry.granule_count)) continue;
       const std::shared_ptr<const IndexPage> page = load_index_page(entry);
       for (const Granule& granule : services.select_items(page->get_granules(), get_granule_bounds)) {
         if (!passes_index(granule.index, 1)) continue;
-        if (const auto runs = select_runs(granule, filter, services); !runs.empty())
-          matches.push_back({{page, &granule}, runs});
+        const std::span<const ServiceRun> runs = select_runs(granule, filter, services);
+        if (!runs.empty()) matches.push_back({{page, &granule}, runs});
+        run_count += runs.size();
       }
     }
   }

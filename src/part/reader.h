@@ -105,6 +105,8 @@ struct GranuleFilter {
   std::optional<uint32_t> segment_index;
   // A row must have all of them. Merged parts index every key, and the values of keys that have few.
   std::span<const RequiredField> required_fields;
+  // The search may end once its matches have more runs than this.
+  size_t max_run_count = SIZE_MAX;
 };
 
 // For each make_service_key(tenant, level), (slot, row count) in ascending order. Slot 2s is exactly the Unix second s,

@@ -22,6 +22,7 @@ struct PageCursor {
   bool is_forward = false;
   // Of after.shard when the page was read, so that the cursor is refused if restore-log has renumbered after.block.
   Position position;
+  TieHistory tie_history;  // Of `after`.
 };
 
 std::string encode_cursor(const PageCursor& cursor);

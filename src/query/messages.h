@@ -38,6 +38,19 @@ struct LineKey {
   // Set unless the line is known to be the last of those: the position of its snapshot's latest mask. A later deletion
   // among them would change what the two numbers mean.
   std::optional<Position> mask_position;
+  // Set with mask_position, except by older releases: a hash of the stored row.
+  uint64_t row_hash = 0;
+};
+
+// The contents of the lines that have been delivered among those that equal a key but for its ordinal. They locate the
+// key after a deletion has changed the ordinals. See tie_history.h.
+struct TieHistory {
+  // Distinct, and the most recently delivered one last.
+  std::vector<uint64_t> row_hashes;
+  // How many delivered lines had each hash; 0 if that is unknown.
+  std::vector<uint64_t> line_counts;
+  // row_hashes has the hash of every delivered line.
+  bool is_complete = false;
 };
 
 enum class LineFormat : uint8_t {
@@ -73,6 +86,9 @@ struct LogScan {
   bool is_continuation = false;
   // Other shards may be read by nodes of format version 1. See version_1_rules.h.
   bool uses_version_1_rules = false;
+  TieHistory tie_history;  // Of `after`.
+  // A line that exceeds a limit gets __error__ instead of failing the scan, because a tail could never pass it.
+  bool keeps_oversized_lines = false;
 };
 
 struct LogScanResult {
@@ -163,6 +179,12 @@ struct ScanStatistics {
   }
 };
 
+// No row in the blocks up to `last_block` has a later timestamp.
+struct TimestampBound {
+  BlockNumber last_block;
+  int64_t max_timestamp_ns = 0;
+};
+
 struct ShardQueryReply {
   Position position;
   BlockNumber last_block;
@@ -176,6 +198,12 @@ struct ShardQueryReply {
   std::optional<ChainHash> unconfirmed_hash;  // See Snapshot.
   RoutingVersion fence_version;               // See Snapshot.
   std::vector<FenceHorizon> fence_horizons;
+  // For lines up to this timestamp, aliased_services may be incomplete, so any shard can hold a match.
+  std::optional<int64_t> alias_horizon_ns;
+  // For a log scan, whose later rounds may read newer snapshots. See removed_lines.h.
+  BlockNumber first_block;
+  std::vector<TimestampBound> timestamp_bounds;  // Ascending.
+  Position tenant_mask_position;
 };
 
 // All scans of one request read one snapshot. A request without a scan only reports the position.

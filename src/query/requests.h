@@ -1,6 +1,7 @@
 // What endpoints ask of the engine, and what it answers.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -56,6 +57,8 @@ struct MetricRequest {
   Duration step = 1s;
   bool uses_service_alias = false;
   logql::Dialect dialect = logql::Dialect::kNative;
+  // Loki's structured metadata does not tell series apart.
+  bool ignores_metadata = false;
 };
 
 struct Sample {
@@ -114,6 +117,15 @@ struct TailCursor {
   std::optional<LineKey> after;
   // Unless it is 0, a backlog has exceeded a query limit, and a scan takes only this many blocks of each shard.
   uint64_t max_block_count = 0;
+  TieHistory tie_history;  // Of `after`.
+
+  // A range of blocks whose lines have been delivered up to a key, and whose remainder is read in smaller ranges.
+  struct Backlog {
+    LineKey after;
+    TieHistory tie_history;
+    std::map<ShardId, BlockNumber> last_blocks;
+  };
+  std::optional<Backlog> backlog;
 };
 
 struct TailRequest {
@@ -127,6 +139,8 @@ struct TailRequest {
   // The client reconnects with its last line's timestamp as `history_start_ns`. If a line has that timestamp, the
   // answer is instead a cursor for all lines that follow it.
   bool resumes_by_timestamp = false;
+  // The client has received a line with that timestamp.
+  bool is_reconnection = false;
   // With a cursor, the answer is up to `limit` new lines, or none after `wait`.
   uint32_t limit = 1000;
   Duration wait = 10s;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/result.h"
 #include "common/time.h"
 #include "shard_state/fence_horizon.h"
 #include "shard_state/log_entry.h"
@@ -71,6 +72,9 @@ enum class ReadPurpose : uint8_t {
   // Only the position is used, as a hint.
   kNotification,
 };
+
+// The replica cannot tell whether its log holds ReadRequirement::min_position_hash. No other refusal has this code.
+inline constexpr ErrorCode kUnknownPointCode = ErrorCode::kConflict;
 
 struct ReadRequirement {
   Position min_position;

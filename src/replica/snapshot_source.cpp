@@ -10,6 +10,8 @@ constexpr Duration kMinProbeTimeout = 1500ms;
 // With one, most queries of several shards would wait for a probe that started too early for them.
 constexpr int kMaxConcurrentProbeCount = 2;
 constexpr Duration kTailConfirmationTimeout = 200ms;
+// About a day and a half of a busy shard's entries, in 2 MiB.
+constexpr size_t kMaxRememberedPointCount = size_t{1} << 17;
 
 // Of two failed probes, the error with the higher severity is reported.
 int get_severity(const Error& error) {
@@ -21,6 +23,7 @@ int get_severity(const Error& error) {
 
 SnapshotSource::SnapshotSource(ShardCore& core) : core_(core), probes_changed_(core.context.runtime) {
   for (int index = 0; index < kMaxConcurrentProbeCount; ++index) tasks_.spawn_task(run_probes());
+  tasks_.spawn_task(remember_points());
 }
 
 Task<Result<std::shared_ptr<const Snapshot>>> SnapshotSource::acquire_snapshot(ReadRequirement requirement) {
@@ -153,15 +156,40 @@ Status SnapshotSource::check_min_position(const ReadRequirement& requirement) co
                       "request without its cursor or min_positions",
                       position, core_.shard, restore->last_valid_position);
   }
-  if (!requirement.min_position_hash || position > core_.log.get_position() ||
-      core_.log.get_chain().relate_point({position, *requirement.min_position_hash}) == ChainRelation::kContained) {
-    return Ok{};
+  if (!requirement.min_position_hash || position > core_.log.get_position()) return Ok{};
+  const ChainRelation relation = relate_point({position, *requirement.min_position_hash});
+  if (relation == ChainRelation::kContained) return Ok{};
+  // Another replica may have run for longer.
+  if (relation == ChainRelation::kTooOld) {
+    return make_error(kUnknownPointCode, "node {} no longer knows the entry at position {} of shard {}",
+                      core_.context.node, position, core_.shard);
   }
   // Without a probe, this replica may be the one on the fork.
   return make_error(requirement.allows_stale ? ErrorCode::kLogDiverged : ErrorCode::kBadRequest,
                     "the cursor names an unconfirmed entry at position {} of shard {}, which the log does not hold; "
                     "repeat the request without the cursor",
                     position, core_.shard);
+}
+
+ChainRelation SnapshotSource::relate_point(ChainPoint point) const {
+  const ChainRelation relation = core_.log.get_chain().relate_point(point);
+  if (relation != ChainRelation::kTooOld || points_generation_ != core_.log.get_generation()) return relation;
+  const auto own_point = std::ranges::lower_bound(points_, point.position, {}, &ChainPoint::position);
+  if (own_point == points_.end() || own_point->position != point.position) return relation;
+  return *own_point == point ? ChainRelation::kContained : ChainRelation::kForked;
+}
+
+Task<> SnapshotSource::remember_points() {
+  while (true) {
+    co_await core_.changed.wait_for_notification(kNoDeadline);
+    if (std::exchange(points_generation_, core_.log.get_generation()) != core_.log.get_generation()) points_.clear();
+    const std::deque<EncodedEntry>& entries = core_.log.get_chain().get_recent_entries();
+    auto entry = entries.end();
+    while (entry != entries.begin() && (points_.empty() || entry[-1].entry.previous.position > points_.back().position))
+      --entry;
+    for (; entry != entries.end(); ++entry) points_.push_back(entry->entry.previous);
+    while (points_.size() > kMaxRememberedPointCount) points_.pop_front();
+  }
 }
 
 Task<> SnapshotSource::confirm_head() {

@@ -1,6 +1,7 @@
 // The read path of a replica: learns how far it must be, waits for that, and hands out a snapshot.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 
@@ -23,6 +24,9 @@ class SnapshotSource {
   Status check_readability() const;
   std::vector<VisiblePart> list_visible_parts(BlockRange blocks);
   Status check_min_position(const ReadRequirement& requirement) const;
+  // As LogChain::relate_point, but also knows the points that this process has trimmed.
+  ChainRelation relate_point(ChainPoint point) const;
+  Task<> remember_points();
   Task<> confirm_head();
   Task<Status> wait_for_probe(TimePoint deadline);
   Task<> run_probes();
@@ -37,6 +41,9 @@ class SnapshotSource {
   uint64_t snapshot_revision_ = 0;
   // The last block that was ever visible, and the generation of the log then. A gap before it is damage, not lag.
   std::pair<uint64_t, BlockNumber> highest_visible_;
+  // Ascending points of the log of that generation. A cursor with an unconfirmed entry outlives the log's own entries.
+  std::deque<ChainPoint> points_;
+  uint64_t points_generation_ = 0;
 
   // A read may use only a probe that started after it arrived.
   uint64_t started_probe_count_ = 0;

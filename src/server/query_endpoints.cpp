@@ -84,6 +84,7 @@ LogScan make_log_scan(const QueryParameters& parameters, LineFormat format, Read
   }
   scan.is_forward = cursor.is_forward;
   scan.after = std::move(cursor.after);
+  scan.tie_history = std::move(cursor.tie_history);
   scan.time_range = {parameters.find_time_ns("start").value_or(cursor.time_range.min_ns),
                      parameters.find_text("end") ? parameters.get_time_range().max_ns : cursor.time_range.max_ns};
   return scan;
@@ -107,7 +108,8 @@ Task<HttpResponse> serve_log_query(QueryGateway& gateway, LogScan scan, ReadOpti
       const Positions& read_positions = query.get_coverage().positions;
       const auto position = read_positions.find(last_key.shard);
       cursor = encode_cursor(PageCursor{last_key, scan.time_range, scan.is_forward,
-                                        position == read_positions.end() ? Position(0) : position->second});
+                                        position == read_positions.end() ? Position(0) : position->second,
+                                        query.get_tie_history()});
     }
     return format_cursor(cursor) + format_statistics(query.get_coverage()) +
            format_coverage(query.get_coverage(), allows_partial);

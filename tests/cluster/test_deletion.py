@@ -236,7 +236,7 @@ def test_backup_with_masks_restores_a_cluster_that_completes_the_deletion(cluste
 
 
 @pytest.mark.parametrize("flags", [[], ["--wait"]])
-def test_cursor_continues_exactly_or_is_refused(cluster, flags):
+def test_cursor_continues_exactly(cluster, flags):
     def read_page(path, service, cursor, limit):
         options = {"wait": "5s"} if path == "tail" else {"direction": "forward"}
         return cluster.send_request("GET", f"/api/v1/{path}", query=f'{{service="{service}"}}', limit=limit,
@@ -257,10 +257,7 @@ def test_cursor_continues_exactly_or_is_refused(cluster, flags):
     assert "hidden 15 lines" in cluster.run_text_command("admin", "delete", "{} | n < 5", "--yes", *flags).stdout
     for (path, service), cursor in cursors.items():
         page = read_page(path, service, cursor, 100)
-        if service == "tied":
-            assert page.status == 400 and b"a deletion may have moved the cursor" in page.body
-        else:
-            assert [line["n"] for line in page.parse_json()["lines"]] == list(range(10, 20))
+        assert [line["n"] for line in page.require_success().parse_json()["lines"]] == list(range(10, 20))
 
 
 def test_command_shows_the_count_and_asks_first(cluster):

@@ -4,6 +4,7 @@ import json
 import time
 
 import pytest
+from known_bugs import expect_known_bug, known_bug
 from local_cluster import LocalCluster, wait_until
 from web_socket_client import WebSocketClient
 
@@ -51,6 +52,41 @@ def test_rewrite_between_two_reads_skips_no_line(cluster):
                "the deletion is complete")
     for first_page, reader in zip(first_pages, readers):
         assert sorted(first_page + read_page(cluster, *reader)) == [index for index in range(3000) if index % 3]
+
+
+def read_first_tied_pages(cluster, service, indexes):
+    """Inserts lines of one timestamp, and returns three readers that have each read 1,000 of them."""
+    common = {"query": f'{{service="{service}"}}', "limit": 1000}
+    readers = [(TAIL_PATH, common | {"wait": "5s"}), ("/api/v1/query", common | {"direction": "forward"}),
+               ("/api/v1/query", common | {"direction": "backward"})]
+    read_page(cluster, *readers[0])
+    timestamp = int(time.time()) - 60
+    insert_events(cluster, service, ({"timestamp": timestamp, "index": index, "remainder": index % 3}
+                                     for index in indexes))
+    for reader in readers:
+        assert len(read_page(cluster, *reader)) == 1000
+    return readers
+
+
+@pytest.mark.parametrize("flags", [[], ["--wait"]])
+@pytest.mark.parametrize("content_count", [5, 3000])
+def test_deletion_between_two_reads_skips_and_repeats_no_line(cluster, content_count, flags):
+    service, indexes = f"moved-{content_count}-{len(flags)}", [index % content_count for index in range(3000)]
+    readers = read_first_tied_pages(cluster, service, indexes)
+    cluster.run_command("admin", "delete", f'{{service="{service}"}} | remainder = 0', "--yes", *flags)
+    for reader, ordered_indexes in zip(readers, (indexes, indexes, indexes[::-1])):
+        assert (read_page(cluster, *reader) + read_page(cluster, *reader) ==
+                [index for index in ordered_indexes[1000:] if index % 3])
+
+
+@known_bug("a cursor is refused if a deletion removes the last 128 of the tied lines that it has passed")
+def test_cursor_outlives_the_deletion_of_the_tied_lines_around_it(cluster):
+    path, parameters = read_first_tied_pages(cluster, "surrounded", range(2000))[0]
+    cluster.run_command("admin", "delete", '{service="surrounded"} | index >= 500 | index < 1500', "--yes", "--wait")
+    response = cluster.send_request("GET", path, **parameters)
+    assert response.status == 200 or b"a deletion may have moved the cursor" in response.body
+    with expect_known_bug():
+        assert [line["index"] for line in response.parse_json().get("lines", [])] == list(range(1500, 2000))
 
 
 def test_history_is_complete_or_refused(cluster):

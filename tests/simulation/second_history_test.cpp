@@ -306,5 +306,27 @@ TEST_F(SecondHistory, TailCursorOutlivesTheRecentEntriesAndARestore) {
   EXPECT_EQ(read_pieces(kNodeA, {}, cursor)->size(), 31);
 }
 
+TEST_F(SecondHistory, TailCursorOfAnUnconfirmedEntryOutlivesTheRecentEntries) {
+  options.replica.log_retention_entries = 8;
+  start_cluster();
+  const TestPiece piece = cluster->make_piece();
+  append_unconfirmed_piece_on_c(piece, [&] {
+    cluster->kill_node(kNodeA);
+    cluster->kill_node(kNodeB);
+  });
+  const auto snapshot = *cluster->run_call(cluster->read_shard(kNodeC, {}, {.purpose = ReadPurpose::kTail}));
+  ASSERT_TRUE(snapshot->unconfirmed_hash);
+  heal_faults();
+  acknowledged_pieces[{}].insert(piece.id);
+  expect_convergence();
+  insert_pieces(kNodeA, 30);
+  ReadRequirement cursor{.min_position = snapshot->position,
+                         .min_position_hash = snapshot->unconfirmed_hash,
+                         .purpose = ReadPurpose::kTail};
+  for (const NodeId node : {kNodeA, kNodeC}) EXPECT_EQ(read_pieces(node, {}, cursor)->size(), 31);
+  cursor.min_position_hash = ChainHash(1);
+  EXPECT_EQ(read_pieces(kNodeC, {}, cursor).get_error().code, ErrorCode::kBadRequest);
+}
+
 }  // namespace
 }  // namespace wintrail

@@ -136,10 +136,7 @@ def _check_tail(history: History, verdict: Verdict) -> None:
     give_up_time = min((action["time"] for action in history.events["action"] if action["action"] == "give_up"),
                        default=float("inf"))
     for refusal in history.events["tail_refusal"]:
-        follows_deletion = "deletion" in refusal["error"]["message"] and any(
-            deletion["time"] < refusal["time"] for deletion in history.events["deletion"])
-        verdict.check("Q3", refusal["time"] > give_up_time or follows_deletion,
-                      lambda: f"a cursor was refused without cause: {refusal}")
+        verdict.check("Q3", refusal["time"] > give_up_time, lambda: f"a cursor was refused without cause: {refusal}")
     if history.final_export:
         delivered = {(line[0], line[1]) for line in lines}
         difference = (delivered - {(line[0], line[1]) for line in history.final_lines}

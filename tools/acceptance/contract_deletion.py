@@ -87,7 +87,7 @@ def delete_by_mistake(environment: Environment) -> None:
 
 @register_scenario
 def delete_between_pages(environment: Environment) -> None:
-    """Lines before a cursor are deleted. It must lead to every later line, or be refused among equal times."""
+    """Lines before a cursor are deleted. It must lead to every later line."""
     cluster = LocalCluster(environment, "", "--shards 1")
     for service, interval, waits in [("distinct", 1, False), ("equal", 0, False), ("rewritten", 0, True)]:
         query, now = f'{{service="{service}"}}', time.time_ns()
@@ -105,6 +105,5 @@ def delete_between_pages(environment: Environment) -> None:
         cluster.run_client("admin", "delete", f"{query} | n < 5", "--yes", *["--wait"] * waits)
         for path, cursor in cursors.items():
             page = read_page(path, cursor, 100)
-            is_refused = interval == 0 and "deletion" in page.get("error", {}).get("message", "")
             cluster.expect_equal("Q2" if path == "query" else "Q3", f"the second page of the {path} of {service}",
-                                 [line["n"] for line in page.get("lines", [])], [] if is_refused else [*range(10, 20)])
+                                 [line["n"] for line in page.get("lines", [])], [*range(10, 20)])

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "query/tie_history.h"
+
 namespace wintrail {
 namespace {
 
@@ -127,6 +129,7 @@ void LineMerger::add_replies(const std::vector<std::pair<ShardId, ShardQueryRepl
     if (!result.lines.empty()) {
       scan.after = result.lines.back().key;
       scan.is_continuation = true;
+      extend_tie_history(scan.tie_history, result.lines);
     }
     source.is_frontier_pending = result.next_key.has_value();
     // A shard's search costs in proportion to the limit, however few of the lines fit.

@@ -1,6 +1,12 @@
 #include "query/gateway/log_query.h"
 
 namespace wintrail {
+namespace {
+
+// A long deletion removes lines every second, so restarts alone might never end.
+constexpr int kMaxRestartCount = 3;
+
+}  // namespace
 
 LogQuery::LogQuery(QueryContext& context, ShardClient& client, ClusterMapSource get_map, LogScan scan,
                    ReadOptions options, Duration interval)
@@ -22,14 +28,33 @@ Task<Result<std::vector<ResultLine>>> LogQuery::read_page() {
   co_return page;
 }
 
-Task<Result<std::vector<ResultLine>>> LogQuery::read_next_page() {
-  if (!reader_) {
+Task<Result<std::vector<ResultLine>>> LogQuery::read_first_page() {
+  for (int restart_count = 0;; ++restart_count) {
+    reader_.reset();
     ScatterGather shards(context_, client_, get_map_, options_);
     if (const Status status = co_await shards.route_request({.log_scan = scan_}); !status) co_return status.get_error();
     reader_.emplace(std::move(shards), scan_, context_.options.page_bytes);
+    Result<std::vector<ResultLine>> page = co_await reader_->read_page();
+    if (!page || restart_count == kMaxRestartCount || running_.get_elapsed_time() > context_.options.timeout / 2 ||
+        (!lacks_expired_lines(*page) && !reader_->get_shards().get_removed_lines().has_deletion())) {
+      co_return page;
+    }
   }
-  Result<std::vector<ResultLine>> page = co_await reader_->read_page();
+}
+
+bool LogQuery::lacks_expired_lines(const std::vector<ResultLine>& page) const {
+  const std::optional<int64_t> expired_ns = reader_->get_shards().get_removed_lines().find_expired_timestamp();
+  // A backward query may reach its limit before the expired lines.
+  return expired_ns &&
+         (scan_.is_forward || !reader_->has_more() || page.empty() || page.back().key.timestamp_ns <= *expired_ns);
+}
+
+Task<Result<std::vector<ResultLine>>> LogQuery::read_next_page() {
+  Result<std::vector<ResultLine>> page = co_await (reader_ ? reader_->read_page() : read_first_page());
   if (!page) co_return page;
+  if (lacks_expired_lines(*page)) {
+    co_return make_error(ErrorCode::kDataUnavailable, "lines expired while the query read them; repeat the request");
+  }
   const Coverage& coverage = reader_->get_shards().get_coverage();
   if (coverage_.positions.empty()) coverage_ = coverage;
   // The response has reported which shards it lacks.

@@ -19,11 +19,16 @@ class LogQuery {
   uint64_t get_line_count() const { return line_count_; }
   // After the last page: true if lines follow the first scan.limit.
   bool has_more() const { return reader_->has_more(); }
+  const TieHistory& get_tie_history() const { return reader_->get_tie_history(); }
   // The positions are known after the first page, and the statistics after the last.
   const Coverage& get_coverage() const { return coverage_; }
 
  private:
+  // Starts a reader, and starts it again if lines that its positions cover have been removed.
+  Task<Result<std::vector<ResultLine>>> read_first_page();
   Task<Result<std::vector<ResultLine>>> read_next_page();
+  // True if the answer up to the end of `page`, the reader's latest, may lack lines that its positions cover.
+  bool lacks_expired_lines(const std::vector<ResultLine>& page) const;
   Task<Result<std::vector<ResultLine>>> read_spaced_lines();
 
   QueryContext& context_;

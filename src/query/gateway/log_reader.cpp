@@ -1,13 +1,15 @@
 #include "query/gateway/log_reader.h"
 
 #include "query/gateway/sized_work.h"
+#include "query/tie_history.h"
 
 namespace wintrail {
 
 LogReader::LogReader(ScatterGather shards, const LogScan& scan, uint64_t page_bytes, RequestAdapter adapt_request)
     : shards_(std::move(shards)),
       adapt_request_(std::move(adapt_request)),
-      merger_(std::make_shared<LineMerger>(scan.limit, scan.is_forward, page_bytes, shards_.get_memory())) {}
+      merger_(std::make_shared<LineMerger>(scan.limit, scan.is_forward, page_bytes, shards_.get_memory())),
+      tie_history_(scan.tie_history) {}
 
 Task<Result<std::vector<ResultLine>>> LogReader::read_page() {
   shards_.restart_time_limit();
@@ -16,7 +18,11 @@ Task<Result<std::vector<ResultLine>>> LogReader::read_page() {
     if (adapt_request_) std::ranges::for_each(first_requests, std::ref(adapt_request_));
     merger_->add_shards(std::move(first_requests));
     std::vector<ShardQueryRequest> requests = merger_->make_requests();
-    if (requests.empty()) co_return merger_->take_page();
+    if (requests.empty()) {
+      std::vector<ResultLine> page = merger_->take_page();
+      extend_tie_history(tie_history_, page);
+      co_return page;
+    }
 
     Result<ShardReplies> replies = co_await shards_.gather_replies(std::move(requests));
     if (!replies) co_return replies.get_error();

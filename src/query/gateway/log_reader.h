@@ -22,12 +22,15 @@ class LogReader {
   bool is_finished() const { return merger_->is_finished(); }
   // True if a line may follow those that were read. Exact after the last page.
   bool has_more() const { return !is_finished() || merger_->has_more(); }
+  // Of the last line that was read.
+  const TieHistory& get_tie_history() const { return tie_history_; }
   const ScatterGather& get_shards() const { return shards_; }
 
  private:
   ScatterGather shards_;
   RequestAdapter adapt_request_;
   std::shared_ptr<LineMerger> merger_;  // A worker may outlive a cancelled query.
+  TieHistory tie_history_;
 };
 
 }  // namespace wintrail

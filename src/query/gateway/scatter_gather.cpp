@@ -18,6 +18,9 @@ constexpr size_t kRegexWorkBytes = size_t{1} << 20;
 // Beside one for each shard request: parsing, merging and the response cost the gateway as much for any shard count.
 constexpr size_t kCreditsPerQuery = 6;
 
+// More services than this reach nearly every shard, and locating each would hold the event loop.
+constexpr size_t kMaxLocatedAliasCount = 2048;
+
 constexpr Duration kUnknownShardTimeout = 1s;
 constexpr Duration kRoutingTimeout = 3s;
 
@@ -79,6 +82,7 @@ void ScatterGather::restart_time_limit() { deadline_ = context_.runtime.get_time
 Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tail) {
   request_ = std::move(request);
   request_.tenant = options_.tenant;
+  is_tail_ = is_tail;
   // A tail would later read a shard that its cursor does not name from the first block.
   min_timestamp_ns_ = is_tail ? INT64_MIN : find_min_timestamp(request_);
   std::vector<std::string> queries;
@@ -155,6 +159,22 @@ void ScatterGather::select_service_shards() {
   }
 }
 
+void ScatterGather::select_all_shards() {
+  if (std::exchange(service_hashes_, std::nullopt)) select_service_shards();
+}
+
+void ScatterGather::follow_aliases(const ShardQueryReply& reply) {
+  if (!service_hashes_) return;
+  // A tail need not deliver lines that have outlived the retention, and would keep every shard in its cursor.
+  const int64_t min_ns = is_tail_ ? INT64_MAX : min_timestamp_ns_;
+  if (reply.aliased_services.size() > kMaxLocatedAliasCount || reply.alias_horizon_ns >= min_ns) {
+    select_all_shards();
+  } else if (!reply.aliased_services.empty()) {
+    add_services(reply.aliased_services);
+    select_service_shards();
+  }
+}
+
 // No line is stored under a new routing before a shard that the service has left shows the fence.
 Task<Status> ScatterGather::follow_fence(RoutingVersion fence_version) {
   const Status status = co_await context_.wait_for_routing(
@@ -194,8 +214,12 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
       co_return status.get_error();
   }
   TaskGroup<ShardResult> calls(context_.runtime);
+  std::map<ShardId, int64_t> min_unread_times;
   for (ShardQueryRequest& request : requests) {
     const ShardId shard = request.shard;
+    if (const std::optional<LogScan>& scan = request.log_scan) {
+      min_unread_times[shard] = scan->is_forward && scan->after ? scan->after->timestamp_ns : scan->time_range.min_ns;
+    }
     request.rank = rank_;
     calls.spawn_task(attach_shard(shard, client_.query_shard(std::move(request), options_, requests.size(),
                                                              coverage_.positions.contains(shard))));
@@ -209,6 +233,8 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     if (!reply) {
       if (!may_omit_shard(shard, reply.get_error())) co_return reply.get_error();
       coverage_.missing_shards.push_back(shard);
+      // Its aliases and its routing fence could have led to any other shard.
+      select_all_shards();
       continue;
     }
     const Status charge = capture_failure([&] { memory_->add_bytes(count_reply_bytes(*reply)); });
@@ -218,11 +244,10 @@ Task<Result<ShardReplies>> ScatterGather::gather_replies(std::vector<ShardQueryR
     locator_->record_horizons(shard, reply->fence_horizons);
     snapshot_ends_.try_emplace(shard, shard, reply->position, reply->last_block + 1, reply->last_block,
                                reply->unconfirmed_hash);
-    if (!reply->aliased_services.empty() && service_hashes_) {
-      add_services(std::exchange(reply->aliased_services, {}));
-      select_service_shards();
-    }
+    if (request_.log_scan) removed_lines_.add_reply(shard, min_unread_times[shard], *reply);
     // A later page of a log query reads the snapshots of the first.
+    if (is_first_reply) follow_aliases(*reply);
+    reply->aliased_services = {};
     if (is_first_reply && reply->fence_version > router_.get_version() && !options_.shard) {
       if (const Status status = co_await follow_fence(reply->fence_version); !status) co_return status.get_error();
     }
@@ -240,6 +265,8 @@ Task<Result<ShardReplies>> ScatterGather::scatter_request(ShardQueryRequest requ
     if (!round) co_return round;
     std::ranges::move(*round, std::back_inserter(replies));
   }
+  // Samples with equal timestamps are merged in the order of the replies.
+  std::ranges::sort(replies, {}, &ShardReplies::value_type::first);
   co_return replies;
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "query/gateway/shard_client.h"
+#include "query/removed_lines.h"
 
 namespace wintrail {
 
@@ -37,6 +38,7 @@ class ScatterGather {
   const std::shared_ptr<QueryMemory>& get_memory() const { return memory_; }
   // Of each shard's first reply, except for the statistics.
   const Coverage& get_coverage() const { return coverage_; }
+  const RemovedLines& get_removed_lines() const { return removed_lines_; }
   // Where a tail continues after the snapshot of each first reply.
   const std::map<ShardId, TailCursor::Shard>& get_snapshot_ends() const { return snapshot_ends_; }
 
@@ -47,6 +49,9 @@ class ScatterGather {
   void select_shard(ShardId shard);
   void add_services(const std::vector<std::string>& services);
   void select_service_shards();
+  void select_all_shards();
+  // Selects the shards that can hold lines of the aliases in a shard's first `reply`.
+  void follow_aliases(const ShardQueryReply& reply);
   // Selects the shards that `fence_version` adds.
   Task<Status> follow_fence(RoutingVersion fence_version);
   bool may_omit_shard(ShardId shard, const Error& error) const;
@@ -62,12 +67,14 @@ class ScatterGather {
   // std::nullopt stands for all services.
   std::optional<std::set<uint64_t>> service_hashes_;
   int64_t min_timestamp_ns_ = INT64_MIN;
+  bool is_tail_ = false;
   // Changes only for a fence, so that no shard joins a log query after its first page.
   ShardRouter router_;
   std::shared_ptr<ServiceLocator> locator_ = context_.locators.get_locator(*get_map_());
   std::set<ShardId> selected_shards_;
   std::vector<ShardId> new_shards_;
   Coverage coverage_;
+  RemovedLines removed_lines_;
   std::map<ShardId, TailCursor::Shard> snapshot_ends_;
 };
 

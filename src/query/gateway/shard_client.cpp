@@ -91,6 +91,13 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
   while (true) {
     std::vector<Error> errors;
     if (auto result = co_await race_replicas(request, options, is_urgent, errors)) co_return std::move(*result);
+    if (request.requirement.purpose == ReadPurpose::kTail && !errors.empty() &&
+        std::ranges::count(errors, kUnknownPointCode, &Error::code) == std::ssize(errors)) {
+      co_return make_error(ErrorCode::kBadRequest,
+                           "the cursor names an unconfirmed entry at position {} of shard {}, which no replica "
+                           "remembers; repeat the request without the cursor",
+                           request.requirement.min_position, request.shard);
+    }
     // Any two replicas include one that has each acknowledged position, so two refusals mean that it is in the future.
     const bool is_future_position = options.min_positions.contains(request.shard) &&
                                     std::ranges::count(errors, ErrorCode::kReplicaBehind, &Error::code) >= 2;

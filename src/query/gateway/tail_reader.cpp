@@ -90,7 +90,8 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
                      .limit = request.limit,
                      .after = cursor.after,
                      .format = request.format,
-                     .dialect = request.dialect};
+                     .dialect = request.dialect,
+                     .tie_history = cursor.tie_history};
   ScatterGather shards(context_, client_, get_map_, {.tenant = request.tenant});
   Status status = co_await shards.route_request({.log_scan = scan}, /*is_tail=*/true);
   for (const TailCursor::Shard& shard : cursor.shards) {
@@ -128,7 +129,10 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
     if (!cursor.after) shard = {shard_id, end.position, shard.first_block, last_block, end.unconfirmed_hash};
     if (!reader.has_more()) shard.first_block = shard.last_block + 1;
   }
-  if (reader.has_more()) result.cursor.after = result.lines.back().key;
+  if (reader.has_more()) {
+    result.cursor.after = result.lines.back().key;
+    result.cursor.tie_history = reader.get_tie_history();
+  }
   co_return result;
 }
 

@@ -116,6 +116,8 @@ struct LogQuery {
   std::optional<std::vector<std::string>> output_labels;
   // False under the rules of format version 1, where an event without a message has an empty line.
   bool derives_text = true;
+  // A stage that exceeds a limit on a line sets __error__ instead of failing the query.
+  bool keeps_oversized_lines = false;
 
   const UnwrapStage* find_unwrap_stage() const {
     for (const Stage& stage : stages) {

@@ -1,13 +1,15 @@
 // Finds the services that hold rows of an alias. Alias rows have no time, so every part counts for every query. A node
-// therefore remembers those of each shard and tenant, and reads only new parts.
+// therefore remembers those of each shard and tenant, or those of each selector if the tenant has too many, and reads
+// only new parts.
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
 
-#include "shard_state/logged_part.h"
+#include "replica/snapshot.h"
 
 namespace wintrail {
 
@@ -23,12 +25,24 @@ struct CachedAliases {
   // Once this block has expired, the search starts afresh.
   BlockNumber renewal_block;
   std::shared_ptr<const Pairs> pairs = std::make_shared<const Pairs>();
-  uint64_t byte_count = 0;
+  uint64_t byte_count = sizeof(CachedAliases) + sizeof(Pairs);
+  // The search ended at its size limit.
+  bool is_truncated = false;
 
   uint64_t get_byte_count() const { return byte_count; }
 };
 
+struct AliasedServices {
+  std::set<std::string> services;
+  // There are too many to list. `services` then has thousands, for which an older gateway asks every shard too.
+  bool is_truncated = false;
+};
+
 // Throws Failure.
-std::set<std::string> find_aliased_services(Slice& slice, std::span<const std::string> aliases);
+AliasedServices find_aliased_services(Slice& slice, std::span<const std::string> aliases);
+
+// Shards expire independently, so a line can outlive the alias row that another shard has for it. Returns the latest
+// timestamp that such a line of `snapshot`'s aliases is taken to have, unless nothing has expired.
+std::optional<int64_t> find_alias_horizon(const Snapshot& snapshot, int64_t now_ns);
 
 }  // namespace wintrail

@@ -6,6 +6,7 @@
 
 #include "part/service_key.h"
 #include "query/shard/tied_rows.h"
+#include "query/tie_history.h"
 
 namespace wintrail {
 namespace {
@@ -31,24 +32,26 @@ const LoggedPart* find_part_of_block(const Snapshot& snapshot, BlockNumber block
   return visible == snapshot.parts.end() ? nullptr : &visible->part;
 }
 
-// A rewrite leaves no trace of which tied rows preceded the cursor, so continuing could skip or repeat lines.
-void check_cursor_after_deletions(const ScanContext& context, const LogScan& scan) {
-  const Snapshot& snapshot = *context.snapshot;
-  const LineKey& cursor = *scan.after;
-  if (!cursor.mask_position || snapshot.has_same_masks(*cursor.mask_position, cursor.timestamp_ns)) return;
-  const LoggedPart* const part = find_part_of_block(snapshot, cursor.block);
-  const bool is_part_untouched = part == nullptr || part->get_deleted_row_count() == 0;
-  const auto tenant = snapshot.tenant_mask_positions.find(get_tenant_slot(context.tenant));
-  const bool is_tenant_untouched =
-      tenant == snapshot.tenant_mask_positions.end() || tenant->second <= *cursor.mask_position;
-  if ((is_part_untouched || is_tenant_untouched) && *cursor.mask_position <= snapshot.get_mask_position()) return;
+[[noreturn]] void refuse_moved_cursor(const LogScan& scan) {
   if (scan.is_continuation) {
     throw_failure(ErrorCode::kDataUnavailable, "lines were deleted while the query read them; repeat the request");
   }
   throw_failure(
       ErrorCode::kBadRequest,
       "a deletion may have moved the cursor among the lines with timestamp {}; repeat the request without the cursor",
-      cursor.timestamp_ns);
+      scan.after->timestamp_ns);
+}
+
+// True if a deletion may have changed the ordinal of the cursor's line.
+bool may_cursor_have_moved(const ScanContext& context, const LogScan& scan) {
+  const Snapshot& snapshot = *context.snapshot;
+  const LineKey& cursor = *scan.after;
+  if (!cursor.mask_position || snapshot.has_same_masks(*cursor.mask_position, cursor.timestamp_ns)) return false;
+  if (*cursor.mask_position > snapshot.get_mask_position()) refuse_moved_cursor(scan);
+  const LoggedPart* const part = find_part_of_block(snapshot, cursor.block);
+  const auto tenant = snapshot.tenant_mask_positions.find(get_tenant_slot(context.tenant));
+  return part != nullptr && part->get_deleted_row_count() > 0 && tenant != snapshot.tenant_mask_positions.end() &&
+         tenant->second > *cursor.mask_position;
 }
 
 }  // namespace
@@ -132,9 +135,10 @@ bool LineSearch::start_after_cursor() {
   }
   int64_t& first_ns = scan_.is_forward ? scan_.time_range.min_ns : scan_.time_range.max_ns;
   first_ns = orient_value(std::max(orient_value(first_ns), first_time_rank));
-  if (shard == cursor.shard) check_cursor_after_deletions(context_, scan_);
+  may_cursor_have_moved_ = shard == cursor.shard && may_cursor_have_moved(context_, scan_);
   // The row number may be from a replica that has already removed this part's masked rows.
-  if (const LoggedPart* part = find_part_of_block(*context_.snapshot, cursor.block); part != nullptr && part->mask) {
+  if (const LoggedPart* part = find_part_of_block(*context_.snapshot, cursor.block);
+      may_cursor_have_moved_ || (part != nullptr && part->mask)) {
     scan_.after->row_number = 0;
   }
   if (shard != cursor.shard) {
@@ -363,12 +367,34 @@ void LineSearch::keep_best_hits(std::vector<Hit>& hits, const std::shared_ptr<co
   context_.memory.add_bytes((hits_.size() - old_count) * sizeof(Hit));
 }
 
-FoundLines LineSearch::take_lines() {
+// The hits begin with the remaining lines that tie with the cursor, and include every one that it had passed.
+void LineSearch::relocate_cursor(GranuleScanner& scanner) {
+  LineKey& cursor = *scan_.after;
+  std::vector<uint64_t> row_hashes;
+  const ScannedGranule* open_granule = nullptr;
+  for (const Hit& hit : hits_) {
+    if (row_hashes.size() == cursor.ordinal || orient_value(hit.rank.time) != cursor.timestamp_ns ||
+        orient_value(hit.rank.block) != cursor.block.value || get_key_service(hit.run->service) != cursor.service) {
+      break;
+    }
+    context_.check_cancellation();
+    if (std::exchange(open_granule, hit.granule.get()) != hit.granule.get()) {
+      scanner.open_granule(*hit.granule->part, hit.granule->match, scan_.time_range);
+    }
+    row_hashes.push_back(hash_row_content(scanner.get_granule().read_row(hit.row)));
+  }
+  const std::optional<uint64_t> delivered_count = count_delivered_lines(scan_.tie_history, row_hashes);
+  if (!delivered_count) refuse_moved_cursor(scan_);
+  cursor.ordinal = *delivered_count;
+}
+
+FoundLines LineSearch::take_lines(GranuleScanner& scanner) {
   FoundLines found{.may_have_more = !candidates_.empty() || (capacity_ > 0 && hits_.size() == capacity_)};
   std::erase_if(hits_, [this](const Hit& hit) { return !is_settled(hit); });
   if (!candidates_.empty()) best_skipped_time_ = std::min(best_skipped_time_, candidates_.front().best_rank.time);
   candidates_.clear();
   std::ranges::sort(hits_, {}, &Hit::rank);
+  if (may_cursor_have_moved_) relocate_cursor(scanner);
   found.is_last_timestamp_complete =
       !hits_.empty() && hits_.size() <= scan_.limit && hits_.back().rank.time < best_skipped_time_;
   const std::optional<LineKey>& cursor = scan_.after;
@@ -390,6 +416,7 @@ FoundLines LineSearch::take_lines() {
       break;
     }
     key.mask_position = hit.may_tie_with_next ? std::optional(context_.snapshot->get_mask_position()) : std::nullopt;
+    key.row_hash = hit.known_line != nullptr ? hit.known_line->key.row_hash : 0;
     found.lines.push_back({key, std::move(hit.granule), hit.row, hit.known_line});
   }
   hits_ = {};

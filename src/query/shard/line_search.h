@@ -43,7 +43,7 @@ class LineSearch {
   // Returns false if no step is left to start. Several threads may call this at a time.
   bool run_step(GranuleScanner& scanner, TemplateScanner& templates);
   // Once every step has finished.
-  FoundLines take_lines();
+  FoundLines take_lines(GranuleScanner& scanner);
 
  private:
   // Ascends in the direction of the scan: a backward scan complements each field. A part's rows are sorted by service,
@@ -104,6 +104,7 @@ class LineSearch {
   uint32_t get_last_row(std::span<const ServiceRun> runs) const;
 
   bool start_after_cursor();
+  void relocate_cursor(GranuleScanner& scanner);
   bool may_tie_with_next(std::span<const int64_t> timestamps, const ServiceRun& run, uint32_t row) const;
   void push_segments(const VisiblePart& visible, Scope scope);
   void start_from_known_lines(const KnownLines& known);
@@ -128,6 +129,7 @@ class LineSearch {
   LogScan scan_;  // `after` is set only if it is a line of this shard.
   // The limit, plus the returned lines that equal a cursor without a row number.
   size_t capacity_ = scan_.limit;
+  bool may_cursor_have_moved_ = false;
   // The oriented location of the cursor's row, once its part is open, if the cursor has a row number.
   std::atomic<uint64_t> cursor_location_ = 0;
   std::atomic<uint64_t> failed_granule_count_ = 0;

@@ -10,6 +10,7 @@
 #include "query/shard/line_search.h"
 #include "query/shard/plan_pool.h"
 #include "query/shard/tied_rows.h"
+#include "query/tie_history.h"
 
 namespace wintrail {
 namespace {
@@ -49,7 +50,9 @@ class LogJob : public ScanJob {
 
   std::optional<SharedBytes> finish_phase(Slice& slice) override {
     if (!std::exchange(is_rendering_, true)) {
-      FoundLines found = search_.take_lines();
+      const PlanPool::Lease plan = plans_.lease_plan();
+      GranuleScanner scanner(*plan, slice);
+      FoundLines found = search_.take_lines(scanner);
       found_ = std::move(found.lines);
       result_.may_have_more = found.may_have_more;
       is_last_timestamp_complete_ = found.is_last_timestamp_complete;
@@ -172,6 +175,7 @@ class LogJob : public ScanJob {
     std::string buffer;
     const LineRenderer renderer(scan_.format, /*defers_escapes=*/scan_.max_bytes > 0);
     std::vector<size_t> offsets = {0};
+    std::vector<uint64_t> row_hashes;
     for (auto index = task.rbegin(); index != task.rend() && *index < line_limit_ && buffer.size() <= max_bytes_ &&
                                      !scanner.get_granule().is_step_over();
          ++index) {
@@ -180,6 +184,8 @@ class LogJob : public ScanJob {
       offsets.push_back(buffer.size());
       renderer.append_stream(buffer, line);
       offsets.push_back(buffer.size());
+      const FoundLine& found = found_[*index];
+      row_hashes.push_back(found.key.mask_position ? hash_row_content(scanner.get_granule().read_row(found.row)) : 0);
     }
     const SharedBytes bytes(std::move(buffer));
     const auto get_piece = [&](size_t index) {
@@ -189,6 +195,7 @@ class LogJob : public ScanJob {
     for (size_t piece = 0; piece + 1 < offsets.size() && task.back() < line_limit_; piece += 2) {
       ResultLine& line = result_.lines[task.back()];
       task.pop_back();
+      line.key.row_hash = row_hashes[piece / 2];
       line.text = get_piece(piece);
       line.stream = get_piece(piece + 1);
       rendered_bytes_ += get_byte_count(line);

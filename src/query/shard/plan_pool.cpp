@@ -7,10 +7,12 @@ namespace wintrail {
 PlanPool::PlanPool(Slice& slice, logql::LogQuery query) : query_(std::move(query)) {
   auto plan = std::make_unique<ScanPlan>(make_scan_plan(query_));
   if (plan->services) {
-    std::set<std::string> services = find_aliased_services(slice, *plan->services);
+    auto [services, is_truncated] = find_aliased_services(slice, *plan->services);
+    slice.context.are_aliases_truncated |= is_truncated;
     slice.context.aliased_services.insert(services.begin(), services.end());
     services.insert(plan->services->begin(), plan->services->end());
-    plan->services = services_.emplace(services.begin(), services.end());
+    if (!is_truncated) services_.emplace(services.begin(), services.end());
+    plan->services = services_;
   }
   idle_plans_.push_back(std::move(plan));
 }

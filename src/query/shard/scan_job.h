@@ -54,8 +54,9 @@ struct ScanContext {
   std::string tenant;
   bool may_restart = false;  // A job may fail with kRestartCode.
   std::atomic<bool> is_cancelled = false;
-  // For the reply. Only a slice that runs alone changes it.
+  // For the reply. Only a slice that runs alone changes them.
   std::set<std::string> aliased_services;
+  bool are_aliases_truncated = false;
   std::mutex statistics_mutex;
   ScanStatistics statistics;
   // Set by a job that may scan a granule once on each side of a cached result. It has the granules that `statistics`

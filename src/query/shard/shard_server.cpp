@@ -2,6 +2,7 @@
 
 #include "common/units.h"
 #include "query/pipeline/version_1_rules.h"
+#include "query/removed_lines.h"
 #include "query/shard/repetition_key.h"
 
 namespace wintrail {
@@ -141,14 +142,19 @@ Task<Result<ShardQueryReply>> ShardServer::scan_snapshot(std::shared_ptr<const S
   const absl::Cleanup stop_workers = [&execution] { execution->context.is_cancelled = true; };
   if (const Status status = co_await run_slices(execution, progress, deadline); !status) co_return status.get_error();
   const auto& aliased_services = execution->context.aliased_services;
-  co_return ShardQueryReply{.position = snapshot->position,
-                            .last_block = snapshot->blocks.last,
-                            .results = std::move(execution->results),
-                            .statistics = execution->context.statistics,
-                            .aliased_services = {aliased_services.begin(), aliased_services.end()},
-                            .unconfirmed_hash = snapshot->unconfirmed_hash,
-                            .fence_version = snapshot->fence_version,
-                            .fence_horizons = snapshot->fence_horizons};
+  ShardQueryReply reply{.position = snapshot->position,
+                        .last_block = snapshot->blocks.last,
+                        .results = std::move(execution->results),
+                        .statistics = execution->context.statistics,
+                        .aliased_services = {aliased_services.begin(), aliased_services.end()},
+                        .unconfirmed_hash = snapshot->unconfirmed_hash,
+                        .fence_version = snapshot->fence_version,
+                        .fence_horizons = snapshot->fence_horizons};
+  reply.alias_horizon_ns = execution->context.are_aliases_truncated
+                               ? INT64_MAX
+                               : find_alias_horizon(*snapshot, context_.runtime.get_unix_time_ns());
+  if (request.log_scan) describe_removable_lines(*snapshot, request.tenant, reply);
+  co_return reply;
 }
 
 Task<Error> ShardServer::wait_for_leader(std::shared_ptr<Leader> leader, RunningRequest& progress, TimePoint deadline) {

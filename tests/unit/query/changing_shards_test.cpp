@@ -1,0 +1,160 @@
+// Queries whose shards gain aliases, or lose parts, before or while they are read.
+
+#include <gtest/gtest.h>
+
+#include "part/service_alias.h"
+#include "unit/query/test_cluster.h"
+
+namespace wintrail {
+namespace {
+
+const ShardId kAliasShard(0);
+const ShardId kStoredShard(3);
+
+class ChangingShardsTest : public testing::Test {
+ protected:
+  ChangingShardsTest() {
+    cluster.change_routing(
+        {.spreads = {{compute_checksum("alias"), kAliasShard, 1}, {compute_checksum("stored"), kStoredShard, 1}}});
+    // A gateway asks the former shards of a service once.
+    (void)query_logs(scan);
+  }
+
+  static TestRow make_alias_row(std::string_view alias, std::string_view service, std::string routing_key) {
+    return {.timestamp_ns = kAliasTimestampNs,
+            .service = make_alias_key("", alias, service),
+            .routing_key = std::move(routing_key)};
+  }
+
+  void insert_aliased_line(int64_t timestamp_ns) {
+    cluster.insert_rows({{timestamp_ns, "stored", "", "aliased", {{"service_name", "alias"}}},
+                         make_alias_row("alias", "stored", "alias"),
+                         make_alias_row("alias", "stored", "stored")});
+  }
+
+  // Adds one block of 100 lines, which take several pages.
+  void insert_lines(int64_t first_timestamp_ns) {
+    std::vector<TestRow> rows;
+    rows.reserve(100);
+    for (int index = 0; index < 100; ++index)
+      rows.push_back({first_timestamp_ns + index, "alias", "", std::string(500, 'x')});
+    cluster.insert_rows(std::move(rows));
+    for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
+      VisiblePart& visible = cluster.get_node(index).snapshots[kAliasShard.value].parts.back();
+      visible.running_max_timestamp_ns = visible.part.summary.max_timestamp_ns;
+    }
+  }
+
+  void expire_first_part() {
+    for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
+      Snapshot& snapshot = cluster.get_node(index).snapshots[kAliasShard.value];
+      snapshot.blocks.first = snapshot.parts.front().part.blocks.last + 1;
+      snapshot.parts.erase(snapshot.parts.begin());
+      snapshot.position = snapshot.position + 1;
+    }
+  }
+
+  Result<LogResult> query_logs(const LogScan& log_scan, ReadOptions options = {}) {
+    return cluster.run_query(cluster.get_gateway().query_logs(log_scan, std::move(options)));
+  }
+
+  // Calls `change_shards` after the first page.
+  Result<std::vector<int64_t>> stream_timestamps(const LogScan& log_scan, const std::function<void()>& change_shards) {
+    const std::unique_ptr<LogQuery> query = cluster.get_gateway().start_log_query(log_scan, {});
+    std::vector<int64_t> timestamps;
+    while (!query->is_finished()) {
+      const Result<std::vector<ResultLine>> page = cluster.run_query(query->read_page());
+      if (!page) return page.get_error();
+      if (timestamps.empty()) change_shards();
+      for (const ResultLine& line : *page) timestamps.push_back(line.key.timestamp_ns);
+    }
+    return timestamps;
+  }
+
+  TestCluster cluster{1, {.page_bytes = 8192}};
+  LogScan scan{.query = R"({service_name="alias"})", .time_range = {.min_ns = 0}, .limit = 1000};
+};
+
+TEST_F(ChangingShardsTest, NewAliasDoesNotJoinAnAnswerThatHasBegun) {
+  insert_lines(1000);
+  const std::vector<int64_t> timestamps = *stream_timestamps(scan, [this] { insert_aliased_line(5000); });
+  EXPECT_EQ(timestamps.size(), 100);
+  EXPECT_TRUE(std::ranges::is_sorted(timestamps, std::greater()));
+}
+
+TEST_F(ChangingShardsTest, LineIsFoundAfterItsAliasRowHasExpired) {
+  insert_aliased_line(1000);
+  insert_lines(2000);
+  expire_first_part();
+  EXPECT_EQ(query_logs(scan)->lines.size(), 101);
+  scan.time_range.min_ns = cluster.clock.get_unix_time_ns() + Duration(1min).count();
+  EXPECT_FALSE(query_logs(scan)->coverage.positions.contains(kStoredShard));
+}
+
+TEST_F(ChangingShardsTest, PartialAnswerLacksOnlyTheLinesOfItsMissingShards) {
+  insert_aliased_line(1000);
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index) {
+    TestNode& node = cluster.get_node(index);
+    node.file_system.remove_path(node.snapshots[kAliasShard.value].parts.at(0).file->path);
+  }
+  const LogResult result = *query_logs(scan, {.allows_partial = true});
+  EXPECT_EQ(result.coverage.missing_shards, std::vector{kAliasShard});
+  EXPECT_EQ(result.lines.size(), 1);
+}
+
+TEST_F(ChangingShardsTest, OtherAliasesAreNotLoaded) {
+  std::vector<TestRow> rows;
+  rows.reserve(600'000);
+  for (int index = 0; index < 600'000; ++index)
+    rows.push_back(make_alias_row(fmt::format("job-{}", index), "proxy", "alias"));
+  cluster.insert_rows(std::move(rows));
+  insert_aliased_line(1000);
+  EXPECT_EQ(query_logs(scan)->lines.size(), 1);
+  for (uint32_t index = 0; index < TestCluster::kNodeCount; ++index)
+    EXPECT_LT(cluster.get_node(index).server.get_cache_bytes(), 16 << 20);
+}
+
+TEST_F(ChangingShardsTest, AliasOfTooManyServicesToListIsFound) {
+  constexpr size_t kServiceCount = 60'000;
+  std::vector<TestRow> rows;
+  for (size_t index = 0; index < kServiceCount; ++index) {
+    const std::string service = fmt::format("job-{}", index);
+    rows.push_back({1000, service, "", "aliased", {{"service_name", "alias"}}});
+    rows.push_back(make_alias_row("alias", service, "alias"));
+    rows.push_back(make_alias_row("alias", service, service));
+  }
+  cluster.insert_rows(std::move(rows));
+  const LabelCountResult result =
+      *cluster.run_query(cluster.get_gateway().count_labels({.query = scan.query, .time_range = {0, 2000}}, {}));
+  EXPECT_EQ(result.counts.at(0).line_count, kServiceCount);
+}
+
+TEST_F(ChangingShardsTest, SelectorOfManyServicesFindsAliases) {
+  insert_aliased_line(1000);
+  insert_lines(2000);
+  scan.query = R"({service_name=~"alias)";
+  for (int index = 0; index < 200; ++index) scan.query += fmt::format("|other{}", index);
+  scan.query += R"("})";
+  EXPECT_EQ(query_logs(scan)->lines.size(), 101);
+}
+
+TEST_F(ChangingShardsTest, AnswerThatHasBegunFailsIfItsLinesExpire) {
+  for (const bool is_forward : {false, true}) {
+    scan.is_forward = is_forward;
+    insert_lines(is_forward ? 2000 : 1000);
+    const auto timestamps = stream_timestamps(scan, [this] { expire_first_part(); });
+    ASSERT_FALSE(timestamps);
+    EXPECT_EQ(timestamps.get_error().code, ErrorCode::kDataUnavailable);
+  }
+}
+
+TEST_F(ChangingShardsTest, ExpiryOfLinesBeyondTheLimitOrRangeIsHarmless) {
+  for (const int64_t timestamp_ns : {1000, 2000, 3000}) insert_lines(timestamp_ns);
+  scan.limit = 150;
+  EXPECT_EQ(stream_timestamps(scan, [this] { expire_first_part(); })->size(), 150);
+  scan.time_range.min_ns = 3000;
+  EXPECT_EQ(stream_timestamps(scan, [this] { expire_first_part(); })->size(), 100);
+}
+
+}  // namespace
+}  // namespace wintrail
