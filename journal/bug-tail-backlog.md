@@ -7,9 +7,10 @@
 **Cause.** Each poll scanned every block after its cursor, within one `--query-timeout`, and kept no progress.
 
 **Fix.** After a limit error, the cursor restricts a scan to 64, 8 and then 1 block of each shard. The count doubles after a
-quick scan, and is dropped once the tail has caught up.
+quick scan, and is dropped once the tail has caught up. A second tester found that the remainder of a range whose first lines
+had been delivered was not reduced. The cursor now keeps that range and its key, and reads the remainder in smaller ranges.
 
 **Cost.** Each reduction wastes one timeout, and its poll may be empty although lines are waiting. A single block that
-exceeds a limit still blocks the tail, as does the remainder of a range whose first lines have been delivered.
+exceeds a limit still blocks the tail.
 
 **Test.** `test_tail_passes_a_backlog_that_exceeds_the_query_timeout` in `tests/cluster/test_tail_completeness.py`.

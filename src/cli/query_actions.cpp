@@ -50,9 +50,16 @@ Task<> print_metric_query(ApiClient& client, const LinePrinter& printer, const Q
     print_diagnostic(
         "without --step, a metric query has one value for each series, which covers the query's own [range]");
   }
-  request.parameters.emplace_back(is_instant ? "time" : "end", format_rfc3339(search.end_ns));
+  // Without an end, the node includes the lines that are ahead of its clock.
+  if (!options.end.empty()) request.parameters.emplace_back(is_instant ? "time" : "end", format_rfc3339(search.end_ns));
   if (!is_instant) {
-    request.parameters.emplace_back("start", format_rfc3339(search.start_ns));
+    int64_t range_ns = 0;
+    if (options.end.empty() && options.start.empty() &&
+        !__builtin_sub_overflow(search.end_ns, search.start_ns, &range_ns)) {
+      request.parameters.emplace_back("since", fmt::format("{}ns", range_ns));
+    } else {
+      request.parameters.emplace_back("start", format_rfc3339(search.start_ns));
+    }
     request.parameters.emplace_back("step", options.step);
   }
   std::string text;

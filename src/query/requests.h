@@ -125,7 +125,8 @@ struct TailCursor {
     TieHistory tie_history;
     std::map<ShardId, BlockNumber> last_blocks;
   };
-  std::optional<Backlog> backlog;
+  // Each lies within the previous one.
+  std::vector<Backlog> backlogs;
 };
 
 struct TailRequest {

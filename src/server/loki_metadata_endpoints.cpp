@@ -87,14 +87,14 @@ Task<HttpResponse> serve_series(QueryGateway& gateway, HttpRequest request) {
     throw_failure(ErrorCode::kLimitExceeded, "the request has more than {} match[] selectors", kMaxSelectorCount);
   }
   LabelCountResult streams;
-  std::vector<ResultMemory> reservations;
+  const auto reservations = std::make_shared<std::vector<ResultMemory>>();
   for (const std::string& selector : selectors) {
     LabelCountResult result = *co_await count_streams(gateway, parameters, selector);
     std::ranges::move(result.counts, std::back_inserter(streams.counts));
     // The earliest position of a shard is the one that every selector reflects.
     streams.coverage.positions.merge(result.coverage.positions);
     std::ranges::copy(result.coverage.missing_shards, std::back_inserter(streams.coverage.missing_shards));
-    streams.memory = reservations.emplace_back(result.memory);
+    streams.memory = ResultMemory(reservations, reservations->emplace_back(result.memory).get());
   }
   co_return co_await make_key_response(gateway.get_runtime(), std::move(streams), append_labels_json);
 }
@@ -102,6 +102,9 @@ Task<HttpResponse> serve_series(QueryGateway& gateway, HttpRequest request) {
 // Returns a request for the line bytes of each stream in each of the `step_count` steps before `end_ns`.
 MetricRequest make_bytes_request(const QueryParameters& parameters, int64_t end_ns, Duration step, uint64_t step_count,
                                  std::string_view filters) {
+  // A window cannot be empty, so an empty range gets a filter that no line passes.
+  const TimeRange time_range = parameters.get_time_range();
+  if (time_range.max_ns < time_range.min_ns) filters = R"(|= "x" != "x")";
   // The line break ends a trailing comment, and the offset turns the window (start, end] into [start, end).
   return {
       .query = fmt::format("bytes_over_time({}\n{}[{}ns] offset 1ns)", parameters.get_query(), filters, step.count()),
@@ -109,7 +112,8 @@ MetricRequest make_bytes_request(const QueryParameters& parameters, int64_t end_
       .end_ns = end_ns,
       .step = step,
       .uses_service_alias = true,
-      .dialect = parameters.get_dialect()};
+      .dialect = parameters.get_dialect(),
+      .ignores_metadata = true};
 }
 
 // The same for all of the time range, as one step.
@@ -240,47 +244,60 @@ Task<HttpResponse> serve_volume(QueryGateway& gateway, HttpRequest request) {
 struct DetectedField {
   std::set<std::string> values;
   std::set<std::string> parsers;  // Empty for a stored field.
+  uint64_t byte_count = 0;
 };
 
-struct DetectedFields {
-  std::map<std::string, DetectedField> fields;
-  Coverage coverage;
-};
+using DetectedFields = std::map<std::string, DetectedField>;
 
-std::map<std::string, DetectedField> collect_fields(const std::vector<ResultLine>& lines) {
-  std::map<std::string, DetectedField> fields;
-  for (const ResultLine& line : lines) {
+// Returns the first `limit` fields by name, or only the field `selected_name`.
+DetectedFields collect_fields(const LogResult& sample, size_t limit, const std::optional<std::string>& selected_name) {
+  constexpr uint64_t kFieldOverheadBytes = 256;
+  constexpr uint64_t kValueOverheadBytes = 80;
+  DetectedFields fields;
+  const auto add_bytes = [&](DetectedField& field, uint64_t byte_count) {
+    field.byte_count += byte_count;
+    sample.memory->add_bytes(byte_count);
+  };
+  for (const ResultLine& line : sample.lines) {
     if (line.text.size() > kMaxSampledLineBytes) continue;
     std::string text;
     append_escaping_controls(text, line.text.get_view());
     const json::value entry = json::parse(text);
     const bool is_json = entry.at(1).as_string().starts_with('{');
     for (const auto& [category, labels] : entry.at(2).as_object()) {
-      for (const auto& [name, value] : labels.as_object()) {
-        if (name == kErrorLabel || name == kErrorDetailsLabel) continue;
-        DetectedField& field = fields[std::string(name)];
-        field.values.emplace(value.as_string());
+      for (const auto& [key, value] : labels.as_object()) {
+        const std::string name(key);
+        if (name == kErrorLabel || name == kErrorDetailsLabel || (selected_name && name != *selected_name) ||
+            (fields.size() == limit && name > fields.rbegin()->first)) {
+          continue;
+        }
+        DetectedField& field = fields[name];
+        if (field.values.empty()) add_bytes(field, kFieldOverheadBytes + name.size());
+        if (field.values.emplace(value.as_string()).second)
+          add_bytes(field, kValueOverheadBytes + value.as_string().size());
         if (category == "parsed") field.parsers.insert(is_json ? "json" : "logfmt");
+        if (fields.size() > limit)
+          sample.memory->release_bytes(fields.extract(std::prev(fields.end())).mapped().byte_count);
       }
     }
   }
   return fields;
 }
 
-Task<Result<DetectedFields>> detect_fields(QueryGateway& gateway, const QueryParameters& parameters) {
+// Responds with the object that `describe_sample` makes of the newest lines, on a worker.
+Task<HttpResponse> make_sample_response(QueryGateway& gateway, const QueryParameters& parameters,
+                                        std::function<json::object(const LogResult&)> describe_sample) {
   // The line break ends a trailing comment.
-  Result<LogResult> sample =
-      co_await gateway.query_logs({.query = parameters.get_optional_query() + "\n| json | logfmt",
-                                   .time_range = parameters.get_time_range(),
-                                   .limit = parameters.get_limit("line_limit", kFieldSampleSize),
-                                   .format = LineFormat::kLokiCategorized,
-                                   .dialect = parameters.get_dialect()},
-                                  parameters.get_read_options());
-  if (!sample) co_return sample.get_error();
+  LogResult sample = *co_await gateway.query_logs({.query = parameters.get_optional_query() + "\n| json | logfmt",
+                                                   .time_range = parameters.get_time_range(),
+                                                   .limit = parameters.get_limit("line_limit", kFieldSampleSize),
+                                                   .format = LineFormat::kLokiCategorized,
+                                                   .dialect = parameters.get_dialect()},
+                                                  parameters.get_read_options());
   size_t work_bytes = 0;
-  for (const ResultLine& line : sample->lines) work_bytes += 8 * line.text.size();
-  co_return co_await run_sized_work(gateway.get_runtime(), work_bytes, [sample = std::move(*sample)] {
-    return DetectedFields{collect_fields(sample.lines), sample.coverage};
+  for (const ResultLine& line : sample.lines) work_bytes += 8 * line.text.size();
+  co_return *co_await run_sized_work(gateway.get_runtime(), work_bytes, [sample = std::move(sample), describe_sample] {
+    return make_loki_response(json::serialize(describe_sample(sample)), sample.coverage);
   });
 }
 
@@ -301,41 +318,57 @@ std::string_view detect_type(const std::set<std::string>& values) {
 Task<HttpResponse> serve_detected_fields(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
   const uint32_t limit = parameters.get_limit("limit", kDefaultFieldLimit);
-  const DetectedFields detected = *co_await detect_fields(gateway, parameters);
-  json::array fields;
-  for (const auto& [name, field] : detected.fields) {
-    if (fields.size() == limit) break;
-    json::value parsers;
-    if (!field.parsers.empty()) parsers = json::array(field.parsers.begin(), field.parsers.end());
-    fields.push_back({{"label", name},
-                      {"type", detect_type(field.values)},
-                      {"cardinality", field.values.size()},
-                      {"parsers", parsers}});
-  }
-  co_return make_loki_response(json::serialize(json::object{{"fields", fields}, {"limit", limit}}), detected.coverage);
+  co_return co_await make_sample_response(gateway, parameters, [limit](const LogResult& sample) {
+    json::array fields;
+    for (const auto& [name, field] : collect_fields(sample, limit, std::nullopt)) {
+      json::value parsers;
+      if (!field.parsers.empty()) parsers = json::array(field.parsers.begin(), field.parsers.end());
+      fields.push_back({{"label", name},
+                        {"type", detect_type(field.values)},
+                        {"cardinality", field.values.size()},
+                        {"parsers", parsers}});
+    }
+    return json::object{{"fields", fields}, {"limit", limit}};
+  });
 }
 
 Task<HttpResponse> serve_detected_field_values(QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
   const uint32_t limit = parameters.get_limit("limit", kDefaultFieldLimit);
-  DetectedFields detected = *co_await detect_fields(gateway, parameters);
-  const std::set<std::string>& all_values = detected.fields[parameters.get_path_label_name()].values;
-  json::array values(all_values.begin(), all_values.end());
-  values.resize(std::min<size_t>(values.size(), limit));
-  co_return make_loki_response(json::serialize(json::object{{"values", values}, {"limit", limit}}), detected.coverage);
+  const auto describe_values = [limit, name = parameters.get_path_label_name()](const LogResult& sample) {
+    DetectedFields fields = collect_fields(sample, 1, name);
+    json::array values;
+    for (const std::string& value : fields[name].values) {
+      if (values.size() < limit) values.emplace_back(value);
+    }
+    return json::object{{"values", values}, {"limit", limit}};
+  };
+  co_return co_await make_sample_response(gateway, parameters, describe_values);
 }
 
-Task<HttpResponse> serve_detected_labels(QueryGateway& gateway, HttpRequest request) {
-  const QueryParameters parameters(request, gateway);
-  const LabelCountResult streams = *co_await count_streams(gateway, parameters, parameters.get_optional_query());
+HttpResponse describe_stream_labels(const LabelCountResult& streams) {
+  constexpr uint64_t kNameBytes = 256;
+  constexpr uint64_t kValueBytes = 48;
   std::map<std::string_view, std::set<std::string_view>> values;
   for (const LabelCount& stream : streams.counts) {
-    visit_key_labels(stream.key, [&](std::string_view name, std::string_view value) { values[name].insert(value); });
+    visit_key_labels(stream.key, [&](std::string_view name, std::string_view value) {
+      std::set<std::string_view>& known = values[name];
+      if (known.insert(value).second) streams.memory->add_bytes(known.size() == 1 ? kNameBytes : kValueBytes);
+    });
   }
   json::array labels;
   for (const auto& [name, label_values] : values)
     labels.push_back({{"label", name}, {"cardinality", label_values.size()}});
-  co_return make_loki_response(json::serialize(json::object{{"detectedLabels", labels}}), streams.coverage);
+  return make_loki_response(json::serialize(json::object{{"detectedLabels", labels}}), streams.coverage);
+}
+
+Task<HttpResponse> serve_detected_labels(QueryGateway& gateway, HttpRequest request) {
+  const QueryParameters parameters(request, gateway);
+  LabelCountResult streams = *co_await count_streams(gateway, parameters, parameters.get_optional_query());
+  size_t work_bytes = 0;
+  for (const LabelCount& stream : streams.counts) work_bytes += 8 * stream.key.size();
+  co_return *co_await run_sized_work(gateway.get_runtime(), work_bytes,
+                                     [streams = std::move(streams)] { return describe_stream_labels(streams); });
 }
 
 Task<HttpResponse> refuse_patterns(QueryGateway&, HttpRequest) {
@@ -345,7 +378,7 @@ Task<HttpResponse> refuse_patterns(QueryGateway&, HttpRequest) {
 }  // namespace
 
 void add_loki_metadata_routes(Routes& routes, QueryGateway& gateway) {
-  static constexpr std::pair<std::string_view, QueryHandler> kHandlers[] = {
+  static constexpr std::pair<std::string_view, Task<HttpResponse> (*)(QueryGateway&, HttpRequest)> kHandlers[] = {
       {"labels", serve_labels},
       {"label", serve_labels},
       {"label/*/values", serve_label_values},

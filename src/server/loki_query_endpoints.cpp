@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "common/checksum.h"
 #include "query/logql/parser.h"
 #include "server/positions.h"
 #include "server/query_parameters.h"
@@ -63,8 +64,9 @@ std::string finish_result(const Coverage& coverage, uint64_t entry_count) {
                      entry_count, seconds, coverage.positions.size());
 }
 
-// `start` begins a JSON object.
-std::string add_warnings(std::string start, const Coverage& coverage) {
+// `start` begins a JSON object. Loki's clients ignore members that they do not know.
+std::string add_coverage(std::string start, const Coverage& coverage) {
+  start.insert(1, format_omitted_positions(coverage.positions));
   if (coverage.missing_shards.empty()) return start;
   return start.insert(1,
                       fmt::format(R"("warnings":["missing shards: {}"],)", fmt::join(coverage.missing_shards, ", ")));
@@ -101,7 +103,7 @@ Task<HttpResponse> serve_log_query(QueryGateway& gateway, const QueryParameters&
   body.first_page = *co_await body.query->read_page();
   const Coverage coverage = body.query->get_coverage();
   body.prefix =
-      add_warnings(start_result("streams", format == LineFormat::kLokiCategorized ? kEncodingFlags : ""), coverage);
+      add_coverage(start_result("streams", format == LineFormat::kLokiCategorized ? kEncodingFlags : ""), coverage);
   body.make_suffix = [&query = *body.query](const LineKey&) {
     return finish_result(query.get_coverage(), query.get_line_count());
   };
@@ -117,9 +119,10 @@ Task<HttpResponse> serve_metric_query(QueryGateway& gateway, MetricRequest reque
 }
 
 Task<HttpResponse> serve_range_query(QueryGateway& gateway, HttpRequest request) {
-  const QueryParameters parameters(request, gateway);
+  QueryParameters parameters(request, gateway);
   if (logql::is_log_query(parameters.get_query()))
     co_return co_await serve_log_query(gateway, parameters, get_line_format(request));
+  co_await parameters.include_lines_ahead_of_clock(gateway);
   MetricRequest metric{parameters.get_query(), parameters.get_start_ns(), parameters.get_end_ns()};
   const Duration default_step(metric.end_ns / kDefaultPointCount - metric.start_ns / kDefaultPointCount);
   metric.step =
@@ -129,10 +132,11 @@ Task<HttpResponse> serve_range_query(QueryGateway& gateway, HttpRequest request)
 }
 
 Task<HttpResponse> serve_instant_query(QueryGateway& gateway, HttpRequest request) {
-  const QueryParameters parameters(request, gateway);
+  QueryParameters parameters(request, gateway);
   if (logql::is_log_query(parameters.get_query())) {
     throw_failure(ErrorCode::kBadRequest, "a log query cannot be an instant query; use /loki/api/v1/query_range");
   }
+  co_await parameters.include_lines_ahead_of_clock(gateway);
   const int64_t time_ns = parameters.find_time_ns("time").value_or(parameters.get_end_ns());
   co_return co_await serve_metric_query(gateway, {parameters.get_query(), time_ns, time_ns},
                                         parameters.get_read_options(), /*is_instant=*/true);
@@ -174,7 +178,31 @@ Task<> stream_tail(QueryGateway& gateway, TailRequest request, TailResult result
   }
 }
 
-Task<HttpResponse> serve_tail(QueryGateway& gateway, HttpRequest request) {
+// logcli reconnects with its last line's timestamp as `start`, in a request that is otherwise that of a first
+// connection, whose `start` is inclusive. In doubt that line is sent again.
+class ReconnectionDetector {
+ public:
+  explicit ReconnectionDetector(int64_t start_time_ns) : start_time_ns_(start_time_ns) {}
+
+  // Records the connection.
+  bool is_reconnection(const TailRequest& request, int64_t now_ns) {
+    const uint64_t hash = compute_checksum(encode_value(std::pair(request.tenant, request.query)));
+    const bool was_connected = std::exchange(tail_hashes_[hash % tail_hashes_.size()], hash) == hash;
+    const bool may_follow_restart =
+        request.history_start_ns < start_time_ns_ && Duration(now_ns - start_time_ns_) < kReconnectionPeriod;
+    // People seldom type a time with more than milliseconds.
+    const Duration start(request.history_start_ns);
+    return (was_connected && start % 1s != 0s) || (may_follow_restart && start % 1ms != 0s);
+  }
+
+ private:
+  static constexpr Duration kReconnectionPeriod = 2min;
+
+  int64_t start_time_ns_;
+  std::array<uint64_t, 4096> tail_hashes_{};
+};
+
+Task<HttpResponse> serve_tail(ReconnectionDetector& detector, QueryGateway& gateway, HttpRequest request) {
   const QueryParameters parameters(request, gateway);
   TailRequest tail{.query = parameters.get_query(),
                    .format = get_line_format(request),
@@ -183,6 +211,8 @@ Task<HttpResponse> serve_tail(QueryGateway& gateway, HttpRequest request) {
                    .history_start_ns = parameters.get_start_ns(),
                    .resumes_by_timestamp = request.find_header("user-agent").value_or("").starts_with("loki-logcli"),
                    .tenant = request.tenant};
+  tail.is_reconnection =
+      tail.resumes_by_timestamp && detector.is_reconnection(tail, gateway.get_runtime().get_unix_time_ns());
   // Before the upgrade, so that a bad query gets an HTTP error, and so that the client misses no line inserted after
   // it.
   TailResult history = *co_await gateway.tail_logs(tail);
@@ -195,11 +225,11 @@ Task<HttpResponse> serve_tail(QueryGateway& gateway, HttpRequest request) {
 }  // namespace
 
 HttpResponse make_loki_response(std::string body, const Coverage& coverage) {
-  return attach_positions(make_json_text_response(add_warnings(std::move(body), coverage) + '\n'), coverage.positions);
+  return attach_positions(make_json_text_response(add_coverage(std::move(body), coverage) + '\n'), coverage.positions);
 }
 
 Task<HttpResponse> make_loki_list_response(JsonList body, Coverage coverage) {
-  body.prefix = add_warnings(std::move(body.prefix), coverage);
+  body.prefix = add_coverage(std::move(body.prefix), coverage);
   co_return attach_positions(co_await make_list_response(std::move(body)), coverage.positions);
 }
 
@@ -223,7 +253,10 @@ Task<HttpResponse> make_loki_metric_response(MetricResult result, MetricRequest 
 void add_loki_query_routes(Routes& routes, QueryGateway& gateway) {
   add_query_route(routes, "/loki/api/v1/query", gateway, serve_instant_query);
   add_query_route(routes, "/loki/api/v1/query_range", gateway, serve_range_query);
-  add_query_route(routes, "/loki/api/v1/tail", gateway, serve_tail);
+  const auto detector = std::make_shared<ReconnectionDetector>(gateway.get_runtime().get_unix_time_ns());
+  add_query_route(routes, "/loki/api/v1/tail", gateway, [detector](QueryGateway& tail_gateway, HttpRequest request) {
+    return serve_tail(*detector, tail_gateway, std::move(request));
+  });
 }
 
 }  // namespace wintrail

@@ -92,6 +92,12 @@ void unpack_positions(Positions& positions, absl::string_view text) {
   }
 }
 
+std::optional<std::string> format_header_value(const Positions& positions) {
+  std::string text = format_positions(positions);
+  if (text.size() > kMaxPositionsHeaderBytes && positions.size() <= kMaxPackedCount) text = pack_positions(positions);
+  return text.size() > kMaxPositionsHeaderBytes ? std::nullopt : std::optional(std::move(text));
+}
+
 }  // namespace
 
 std::string format_positions(const Positions& positions) {
@@ -114,13 +120,15 @@ std::string format_positions_json(const Positions& positions) {
 }
 
 void add_positions_header(HttpResponse& response, const Positions& positions) {
-  std::string text = format_positions(positions);
-  if (text.size() > kMaxPositionsHeaderBytes && positions.size() <= kMaxPackedCount) text = pack_positions(positions);
-  if (text.size() > kMaxPositionsHeaderBytes) {
-    response.headers.emplace_back("Wintrail-Positions-Omitted", fmt::to_string(positions.size()));
+  if (std::optional<std::string> text = format_header_value(positions)) {
+    response.headers.emplace_back("Wintrail-Positions", *std::move(text));
   } else {
-    response.headers.emplace_back("Wintrail-Positions", std::move(text));
+    response.headers.emplace_back("Wintrail-Positions-Omitted", fmt::to_string(positions.size()));
   }
+}
+
+std::string format_omitted_positions(const Positions& positions) {
+  return format_header_value(positions) ? "" : fmt::format(R"("positions":{},)", format_positions_json(positions));
 }
 
 Positions parse_positions(std::string_view text) {

@@ -19,6 +19,8 @@ std::string format_positions_json(const Positions& positions);
 // instead.
 inline constexpr size_t kMaxPositionsHeaderBytes = 3300;
 void add_positions_header(HttpResponse& response, const Positions& positions);
+// Returns the JSON member "positions" and a comma if the header omits them, and otherwise nothing.
+std::string format_omitted_positions(const Positions& positions);
 // Accepts all three forms, and keeps the highest position of a repeated shard. Throws Failure(kBadRequest).
 Positions parse_positions(std::string_view text);
 Positions convert_json_to_positions(const boost::json::value& value);

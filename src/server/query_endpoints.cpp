@@ -130,13 +130,14 @@ Task<HttpResponse> serve_metric_query(QueryGateway& gateway, MetricRequest reque
 }
 
 Task<HttpResponse> serve_query(QueryGateway& gateway, HttpRequest request) {
-  const QueryParameters parameters(request, gateway);
+  QueryParameters parameters(request, gateway);
   ReadOptions options = parameters.get_read_options();
   if (!logql::is_log_query(parameters.get_query())) {
-    return serve_metric_query(gateway, make_metric_request(parameters), std::move(options));
+    co_await parameters.include_lines_ahead_of_clock(gateway);
+    co_return co_await serve_metric_query(gateway, make_metric_request(parameters), std::move(options));
   }
   LogScan scan = make_log_scan(parameters, get_line_format(request), options);
-  return serve_log_query(gateway, std::move(scan), std::move(options));
+  co_return co_await serve_log_query(gateway, std::move(scan), std::move(options));
 }
 
 Task<HttpResponse> serve_tail(QueryGateway& gateway, HttpRequest request) {

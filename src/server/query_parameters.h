@@ -2,6 +2,7 @@
 // Failure(kBadRequest) with the parameter's name. An empty parameter counts as absent.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -11,7 +12,7 @@
 
 namespace wintrail {
 
-using QueryHandler = Task<HttpResponse> (*)(QueryGateway&, HttpRequest);
+using QueryHandler = std::function<Task<HttpResponse>(QueryGateway&, HttpRequest)>;
 
 // Adds the fields of a form in the body to the parameters.
 void add_form_parameters(HttpRequest& request);
@@ -43,6 +44,8 @@ class QueryParameters {
   int64_t get_start_ns() const;
   // From `start` up to, but not including, `end`.
   TimeRange get_time_range() const;
+  // For a metric query without `end` or `time`: advances the present to its latest line, as far as a log query reads.
+  Task<> include_lines_ahead_of_clock(QueryGateway& gateway);
   std::optional<bool> find_is_forward() const;
   ReadOptions get_read_options() const;
   logql::Dialect get_dialect() const { return dialect_; }

@@ -51,6 +51,23 @@ class AuthorizedWebSocket final : public WebSocket {
   std::function<void()> check_access_;  // Throws Failure.
 };
 
+// Likewise for each chunk of a response.
+class AuthorizedProducer final : public HttpBodyProducer {
+ public:
+  AuthorizedProducer(std::shared_ptr<HttpBodyProducer> producer, std::function<void()> check_access)
+      : producer_(std::move(producer)), check_access_(std::move(check_access)) {}
+
+  Task<Result<std::string>> produce_chunk() override {
+    Result<std::string> chunk = co_await producer_->produce_chunk();
+    if (const Status status = capture_failure(check_access_); !status) co_return status.get_error();
+    co_return chunk;
+  }
+
+ private:
+  std::shared_ptr<HttpBodyProducer> producer_;
+  std::function<void()> check_access_;  // Throws Failure.
+};
+
 Task<> run_authorized_web_socket(std::function<Task<>(WebSocket&)> handler, std::function<void()> check_access,
                                  WebSocket& socket) {
   AuthorizedWebSocket authorized_socket(socket, std::move(check_access));
@@ -70,6 +87,9 @@ Task<HttpResponse> run_revocable_query(const AccessControl& access_control, cons
   check_access();
   HttpResponse response = co_await route.handler(std::move(request));
   check_access();
+  if (response.body_producer) {
+    response.body_producer = std::make_shared<AuthorizedProducer>(std::move(response.body_producer), check_access);
+  }
   if (response.run_web_socket) {
     response.run_web_socket = [handler = std::move(response.run_web_socket), check_access](WebSocket& socket) mutable {
       return run_authorized_web_socket(std::move(handler), check_access, socket);

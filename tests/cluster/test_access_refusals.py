@@ -3,6 +3,8 @@
 import base64
 import signal
 import socket
+from contextlib import closing
+from http.client import IncompleteRead
 from pathlib import Path
 
 import pytest
@@ -85,6 +87,19 @@ def test_revoked_token_ends_tail(cluster, token_file):
         cluster.run_command("insert", stdin=b"after revocation\n")
         opcode, payload = tail.read_non_ping_message()
         assert opcode == CLOSE_OPCODE and b"invalid token" in payload
+
+
+def test_revoked_token_ends_streamed_response(cluster, token_file):
+    reload_tokens(cluster, token_file, OPERATOR_TOKEN + READER_TOKEN)
+    # More than the socket buffers take.
+    cluster.run_command("insert", "--service", "streamed", stdin=(b"x" * 10_000 + b"\n") * 6000)
+    with closing(cluster.open_connection()) as connection:
+        connection.request("GET", "/api/v1/query?limit=6000&query=%7Bservice%3D%22streamed%22%7D", headers=READER)
+        response = connection.getresponse()
+        assert response.status == 200
+        reload_tokens(cluster, token_file, OPERATOR_TOKEN)
+        with pytest.raises((ConnectionError, IncompleteRead)):
+            response.read()
 
 
 def test_tokenless_endpoint_takes_no_body(cluster):

@@ -99,20 +99,57 @@ def test_history_is_complete_or_refused(cluster):
     assert response.status == 400 and b"memory" in response.body
 
 
+def read_loki_tail(service, user_agent, start_ns, limit=30):
+    """Returns the indexes up to 99 that one connection gets."""
+    indexes = []
+    with WebSocketClient(BASE_PORT, "/loki/api/v1/tail", {"User-Agent": user_agent}, query=f'{{service="{service}"}}',
+                         start=start_ns, limit=limit) as tail:
+        while 99 not in indexes:
+            streams = json.loads(tail.read_non_ping_message()[1])["streams"]
+            indexes += [int(value[1]) for stream in streams for value in stream["values"]]
+    return indexes
+
+
 @pytest.mark.parametrize(("user_agent", "first_index"), [("loki-logcli/3.0", 10), ("other", 70)])
 def test_logcli_reconnection_gets_every_later_line(cluster, user_agent, first_index):
     service, start_ns = f"resumed{first_index}", (int(time.time()) - 60) * 10**9
     insert_events(cluster, service, ({"timestamp": start_ns + index, "message": str(index)} for index in range(100)))
-    indexes = []
-    with WebSocketClient(BASE_PORT, "/loki/api/v1/tail", {"User-Agent": user_agent}, query=f'{{service="{service}"}}',
-                         start=start_ns + 9, limit=30) as tail:
-        while 99 not in indexes:
-            streams = json.loads(tail.read_non_ping_message()[1])["streams"]
-            indexes += [int(value[1]) for stream in streams for value in stream["values"]]
-    assert indexes == list(range(first_index, 100))
+    read_loki_tail(service, user_agent, start_ns - 1)
+    assert read_loki_tail(service, user_agent, start_ns + 9) == list(range(first_index, 100))
 
 
-def test_tail_passes_a_backlog_that_exceeds_the_query_timeout(tmp_path):
+@pytest.mark.parametrize(("age_seconds", "step_ns"), [(60, 10**6), (0, 1)])
+def test_first_logcli_connection_gets_the_line_at_its_start(cluster, age_seconds, step_ns):
+    service, start_ns = f"first{step_ns}", (int(time.time()) + 1 - age_seconds) * 10**9
+    insert_events(cluster, service, ({"timestamp": start_ns + index * step_ns, "message": str(index)}
+                                     for index in range(100)))
+    assert read_loki_tail(service, "loki-logcli/3.0", start_ns + 9 * step_ns, 100) == list(range(9, 100))
+
+
+@pytest.mark.parametrize(("service", "pipeline", "event", "error"), [
+    ("growing", '| line_format `{{ repeat (int .length) "abc" }}`', {"length": 10**8}, "LimitExceededErr"),
+    ("long-key", "", {"\x01" * 6_000_000: 1}, None),
+    ("short-values", "", {f"key{index}": "\x01" * 3000 for index in range(2000)}, None),
+    ("too-large", "", {"dump": "x" * 40_000_000}, "LimitExceededErr"),
+], ids=lambda value: value if isinstance(value, str) else "")
+def test_tail_passes_a_line_that_exceeds_a_limit(cluster, service, pipeline, event, error):
+    parameters = {"query": f'{{service="{service}"}} {pipeline}', "wait": "5s"}
+    read_page(cluster, TAIL_PATH, parameters)
+    insert_events(cluster, service, [{"message": "large"} | event])
+    insert_events(cluster, service, [{"message": "small", "length": 1}])
+    lines = []
+    while len(lines) < 2:
+        page = cluster.send_request("GET", TAIL_PATH, **parameters).require_success().parse_json()
+        lines += page["lines"]
+        parameters["cursor"] = page["next_cursor"]
+    assert [(line["message"], line.get("__error__")) for line in lines] == [
+        ("large", error), ("abc" if pipeline else "small", None)]
+    is_complete = event.items() <= lines[0].items()
+    assert is_complete or service == "too-large"
+
+
+@pytest.mark.parametrize("burst_count", [0, 1500])
+def test_tail_passes_a_backlog_that_exceeds_the_query_timeout(tmp_path, burst_count):
     query = '{} | line_format `{{ regexReplaceAll "([a-z])" __line__ "$1" }}` |= "needle"'
     with LocalCluster(tmp_path / "cluster", BACKLOG_BASE_PORT, ["--shards", "1"],
                       ["--part-interval", "10ms", "--query-timeout", "1s"]) as cluster:
@@ -124,11 +161,14 @@ def test_tail_passes_a_backlog_that_exceeds_the_query_timeout(tmp_path):
 
         parameters = {"query": query, "wait": "1s"}
         indexes = read_page(cluster, TAIL_PATH, parameters)
+        if burst_count:  # More than the first answer takes.
+            insert_events(cluster, "api", ({"message": "needle", "index": index} for index in range(-burst_count, 0)))
         block_count = insert_blocks(0, 32)
         while cluster.send_request("GET", "/api/v1/query", query=query, limit=9999, direction="forward").status == 200:
             block_count = insert_blocks(block_count, 2 * block_count)
         block_count = insert_blocks(block_count, 2 * block_count)
-        parameters["limit"] = block_count
-        wait_until(lambda: indexes.extend(read_page(cluster, TAIL_PATH, parameters)) or len(indexes) >= block_count,
+        parameters["limit"] = 1000 if burst_count else block_count
+        expected = list(range(-burst_count, block_count))
+        wait_until(lambda: indexes.extend(read_page(cluster, TAIL_PATH, parameters)) or len(indexes) >= len(expected),
                    "the tail has caught up")
-        assert sorted(indexes) == list(range(block_count))
+        assert sorted(indexes) == expected

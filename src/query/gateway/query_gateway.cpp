@@ -44,17 +44,60 @@ Task<Result<MetricResult>> QueryGateway::query_metric(MetricRequest request, Rea
   return run_query(options.tenant, request.query, run_metric_query(request, options));
 }
 
+Task<Result<std::shared_ptr<const MetricPlan>>> QueryGateway::plan_metric_query(MetricRequest request) {
+  return run_sized_work(context_.runtime, estimate_planning_bytes(request.query), [request] {
+    MetricPlan plan = make_metric_plan(request);
+    for (CountScan& scan : plan.scans) scan.labels.includes_metadata &= !request.ignores_metadata;
+    return std::make_shared<const MetricPlan>(std::move(plan));
+  });
+}
+
+Task<Result<int64_t>> QueryGateway::find_evaluation_time(MetricRequest request, ReadOptions options) {
+  static constexpr Duration kResolution = 10ms;
+  const auto plan = co_await plan_metric_query(request);
+  if (!plan) co_return plan.get_error();
+  const int64_t now_ns = request.end_ns;
+  std::vector<CountScan> scans;
+  for (const CountScan& scan : (*plan)->scans) {
+    if (scan.time_range.max_ns != now_ns) continue;  // It has an offset.
+    scans.push_back({.query = scan.query,
+                     .time_range = {now_ns + 1, now_ns + kClockSkewAllowance.count()},
+                     .step = kResolution,
+                     .range = kResolution,
+                     .dialect = scan.dialect,
+                     .accumulation = scan.accumulation == Accumulation::kCount ? scan.accumulation : Accumulation::kSum,
+                     .accepts_bucket_logs = true});
+  }
+  if (scans.empty()) co_return now_ns;
+  ScatterGather shards(context_, client_, get_map_, std::move(options));
+  const Result<ShardReplies> replies = co_await shards.scatter_request({.count_scans = scans});
+  if (!replies) co_return replies.get_error();
+  co_return co_await run_sized_work(
+      context_.runtime, 4 * count_result_bytes(*replies), [scans, replies, memory = shards.get_memory(), now_ns] {
+        int64_t bucket_count = 0;
+        for (size_t index = 0; index < scans.size(); ++index) {
+          CountMerger merger(scans[index], *memory, kNeverCancelled);
+          for (const auto& [shard, reply] : *replies) merger.add_result(reply.results.at(index));
+          merger.visit_series([&](std::string_view, std::span<const BucketEntry> entries) {
+            for (const BucketEntry& entry : entries)
+              bucket_count = std::max(bucket_count, static_cast<int64_t>(entry.bucket) + 1);
+          });
+        }
+        return now_ns + (bucket_count * kResolution).count();
+      });
+}
+
 Task<Result<MetricResult>> QueryGateway::run_metric_query(MetricRequest request, ReadOptions options) {
-  const auto plan = capture_failure([&] { return std::make_shared<const MetricPlan>(make_metric_plan(request)); });
+  const auto plan = co_await plan_metric_query(request);
   if (!plan) co_return plan.get_error();
   const TimePoint deadline = context_.runtime.get_time() + context_.options.timeout;
   ScatterGather shards(context_, client_, get_map_, std::move(options));
   Result<ShardReplies> replies = co_await shards.scatter_request({.count_scans = (*plan)->scans});
   if (!replies) co_return replies.get_error();
-  // Samples with one timestamp have the order of their replies.
-  std::ranges::sort(*replies, {}, &ShardReplies::value_type::first);
-  // One count can reach every window.
-  const size_t work_bytes = 4 * count_result_bytes(*replies) * (*plan)->point_count;
+  // One count can reach every window, and so can an operand that reads no line. A replacement can multiply its input.
+  const size_t work_bytes = request.query.find("label_replace") != std::string::npos
+                                ? SIZE_MAX
+                                : ((4 * count_result_bytes(*replies)) + request.query.size()) * (*plan)->point_count;
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
   const absl::Cleanup cancel_evaluation = [is_cancelled] { *is_cancelled = true; };
   TaskGroup<Result<std::vector<Series>>> evaluation(context_.runtime);
@@ -119,15 +162,8 @@ Task<Result<LabelCountResult>> QueryGateway::run_label_count(LabelCountRequest r
 }
 
 Task<Result<TailResult>> QueryGateway::tail_logs(TailRequest request) {
-  QueryStatistics& statistics = context_.statistics;
-  if (statistics.running_tail_count >= context_.options.max_concurrent_tails) {
-    ++statistics.refused_query_count;
-    co_return make_error(ErrorCode::kOverloaded, "the node is running its limit of {} tails",
-                         statistics.running_tail_count);
-  }
-  ++statistics.running_tail_count;
-  const absl::Cleanup end_tail = [&statistics] { --statistics.running_tail_count; };
-  co_return co_await tails_.read_lines(std::move(request));
+  const std::string tenant = request.tenant;
+  return tail_slots_.run_poll(tenant, tails_.read_lines(std::move(request)));
 }
 
 }  // namespace wintrail

@@ -6,8 +6,11 @@
 
 #include "query/gateway/log_query.h"
 #include "query/gateway/tail_reader.h"
+#include "query/gateway/tail_slots.h"
 
 namespace wintrail {
+
+struct MetricPlan;
 
 class QueryGateway {
  public:
@@ -24,12 +27,16 @@ class QueryGateway {
   // Holds all pages of the same at once, within the memory limit.
   Task<Result<LogResult>> query_logs(LogScan scan, ReadOptions options);
   Task<Result<MetricResult>> query_metric(MetricRequest request, ReadOptions options);
+  // Yields the time at which `request`, an instant query of the present, also covers the lines of its range
+  // aggregations that are up to kClockSkewAllowance ahead.
+  Task<Result<int64_t>> find_evaluation_time(MetricRequest request, ReadOptions options);
   Task<Result<LabelCountResult>> count_labels(LabelCountRequest request, ReadOptions options);
   Task<Result<TailResult>> tail_logs(TailRequest request);
 
  private:
   template <class T>
   Task<Result<T>> run_query(std::string tenant, std::string text, Task<Result<T>> query);
+  Task<Result<std::shared_ptr<const MetricPlan>>> plan_metric_query(MetricRequest request);
   Task<Result<MetricResult>> run_metric_query(MetricRequest request, ReadOptions options);
   Task<Result<LabelCountResult>> run_label_count(LabelCountRequest request, ReadOptions options);
 
@@ -37,6 +44,7 @@ class QueryGateway {
   ClusterMapSource get_map_;
   ShardClient client_;
   TailReader tails_;
+  TailSlots tail_slots_{context_};
 };
 
 }  // namespace wintrail

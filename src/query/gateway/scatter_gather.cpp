@@ -12,9 +12,6 @@
 namespace wintrail {
 namespace {
 
-// What compiling a regular expression is taken to cost, in the bytes of run_sized_work.
-constexpr size_t kRegexWorkBytes = size_t{1} << 20;
-
 // Beside one for each shard request: parsing, merging and the response cost the gateway as much for any shard count.
 constexpr size_t kCreditsPerQuery = 6;
 
@@ -88,11 +85,10 @@ Task<Status> ScatterGather::route_request(ShardQueryRequest request, bool is_tai
   std::vector<std::string> queries;
   if (request_.log_scan) queries.push_back(request_.log_scan->query);
   for (const CountScan& scan : request_.count_scans) queries.push_back(scan.query);
-  const bool may_have_regex = std::ranges::any_of(queries, [](const std::string& query) {
-    return query.find('~') != std::string::npos || query.find("(?") != std::string::npos;
-  });
-  const auto analysis = co_await run_sized_work(context_.runtime, may_have_regex ? kRegexWorkBytes : 0,
-                                                [queries] { return analyze_queries(queries); });
+  size_t work_bytes = 0;
+  for (const std::string& query : queries) work_bytes = std::max(work_bytes, estimate_planning_bytes(query));
+  const auto analysis =
+      co_await run_sized_work(context_.runtime, work_bytes, [queries] { return analyze_queries(queries); });
   if (!analysis) co_return analysis.get_error();
   if (const Status status = co_await select_first_shards(analysis->services); !status) co_return status;
   if (get_map_()->format_version < 2) co_await select_release(analysis->supports_version_1);

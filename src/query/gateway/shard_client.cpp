@@ -187,6 +187,10 @@ Task<> ShardClient::call_replica(Attempt& attempt, const ShardQueryRequest& requ
   attempt.result =
       co_await call_node(context_.network, attempt.node, request,
                          {.timeout = context_.options.timeout + 1s, .is_bulk = is_bulk, .cancels_handler = true});
+  // Every replica would send the same reply.
+  if (!*attempt.result && attempt.result->get_error().code == ErrorCode::kTooLarge) {
+    attempt.result = Error{ErrorCode::kLimitExceeded, attempt.result->get_error().message};
+  }
   if (*attempt.result) {
     const Duration duration = context_.runtime.get_time() - start;
     context_.flow_control.health.record_round_trip(attempt.node, duration - (*attempt.result)->service_time);

@@ -20,6 +20,38 @@ TailCursor::Shard find_shard_cursor(const TailCursor& cursor, ShardId shard) {
                                                                : TailCursor::Shard{shard, {}, BlockNumber(1), {}};
 }
 
+// The last block of `shard` that the next scan reads.
+BlockNumber get_last_block(const TailCursor& cursor, const TailCursor::Shard& shard) {
+  if (cursor.after) return shard.last_block;
+  const BlockNumber last_block =
+      cursor.max_block_count == 0 ? BlockNumber(UINT64_MAX) : shard.first_block + (cursor.max_block_count - 1);
+  if (cursor.backlogs.empty()) return last_block;
+  const std::map<ShardId, BlockNumber>& last_blocks = cursor.backlogs.back().last_blocks;
+  const auto end = last_blocks.find(shard.shard);
+  return end == last_blocks.end() ? shard.first_block - 1 : std::min(last_block, end->second);
+}
+
+// Makes the next scan read fewer blocks, unless it reads only one of each shard.
+bool reduce_block_count(TailCursor& cursor) {
+  const uint64_t count = cursor.max_block_count;
+  if (count == 1) return false;
+  cursor.max_block_count = count == 0 ? kInitialMaxBlockCount : std::max<uint64_t>(count / kBlockCountDivisor, 1);
+  if (!cursor.after) return true;
+  TailCursor::Backlog& backlog =
+      cursor.backlogs.emplace_back(*std::exchange(cursor.after, std::nullopt), std::exchange(cursor.tie_history, {}));
+  for (const TailCursor::Shard& shard : cursor.shards) backlog.last_blocks[shard.shard] = shard.last_block;
+  return true;
+}
+
+void remove_finished_backlogs(TailCursor& cursor) {
+  const auto is_finished = [&](const std::pair<const ShardId, BlockNumber>& end) {
+    return find_shard_cursor(cursor, end.first).first_block > end.second;
+  };
+  while (!cursor.backlogs.empty() && std::ranges::all_of(cursor.backlogs.back().last_blocks, is_finished)) {
+    cursor.backlogs.pop_back();
+  }
+}
+
 }  // namespace
 
 Task<Result<TailResult>> TailReader::read_lines(TailRequest request) {
@@ -44,8 +76,8 @@ Task<Result<TailResult>> TailReader::start_tail(TailRequest request) {
     Result<TailResult> tied = co_await read_history(request, {start_ns, start_ns}, 2);
     if (!tied) co_return tied;
     if (!tied->lines.empty()) {
-      // The client may lack some of several tied lines, and a whole second may be a user's choice. Those are repeated.
-      const bool is_delivered = tied->lines.size() == 1 && Duration(start_ns) % 1s != 0s;
+      // The client may lack some of several tied lines, so those are repeated.
+      const bool is_delivered = request.is_reconnection && tied->lines.size() == 1;
       TailCursor cursor = std::move(tied->cursor);
       cursor.after = LineKey{.timestamp_ns = start_ns, .shard = ShardId(is_delivered ? UINT32_MAX : 0)};
       for (TailCursor::Shard& shard : cursor.shards) shard.first_block = BlockNumber(1);
@@ -61,7 +93,8 @@ Task<Result<TailResult>> TailReader::read_history(const TailRequest& request, Ti
                      .time_range = time_range,
                      .limit = limit,
                      .format = request.format,
-                     .dialect = request.dialect};
+                     .dialect = request.dialect,
+                     .keeps_oversized_lines = true};
   ScatterGather shards(context_, client_, get_map_, {.tenant = request.tenant});
   if (const Status status = co_await shards.route_request({.log_scan = scan}, /*is_tail=*/true); !status)
     co_return status.get_error();
@@ -85,13 +118,16 @@ Task<Result<TailResult>> TailReader::read_history(const TailRequest& request, Ti
 }
 
 Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, TailCursor cursor) {
+  const TailCursor::Backlog* const backlog =
+      cursor.after || cursor.backlogs.empty() ? nullptr : &cursor.backlogs.back();
   const LogScan scan{.query = request.query,
                      .is_forward = true,
                      .limit = request.limit,
-                     .after = cursor.after,
+                     .after = backlog != nullptr ? backlog->after : cursor.after,
                      .format = request.format,
                      .dialect = request.dialect,
-                     .tie_history = cursor.tie_history};
+                     .tie_history = backlog != nullptr ? backlog->tie_history : cursor.tie_history,
+                     .keeps_oversized_lines = true};
   ScatterGather shards(context_, client_, get_map_, {.tenant = request.tenant});
   Status status = co_await shards.route_request({.log_scan = scan}, /*is_tail=*/true);
   for (const TailCursor::Shard& shard : cursor.shards) {
@@ -99,22 +135,16 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
   }
   if (!status) co_return status.get_error();
   const TimePoint start_time = context_.runtime.get_time();
-  const auto get_last_block = [&](const TailCursor::Shard& shard) {
-    if (cursor.after) return shard.last_block;
-    return cursor.max_block_count == 0 ? BlockNumber(UINT64_MAX) : shard.first_block + (cursor.max_block_count - 1);
-  };
   LogReader reader(std::move(shards), scan, context_.options.page_bytes, [&](ShardQueryRequest& shard_request) {
     const TailCursor::Shard shard = find_shard_cursor(cursor, shard_request.shard);
     shard_request.requirement.min_position = shard.position;
     shard_request.requirement.min_position_hash = shard.unconfirmed_hash;
     shard_request.requirement.purpose = ReadPurpose::kTail;
     shard_request.log_scan->blocks.first = shard.first_block;
-    shard_request.log_scan->blocks.last = get_last_block(shard);
+    shard_request.log_scan->blocks.last = get_last_block(cursor, shard);
   });
   Result<std::vector<ResultLine>> lines = co_await reader.read_page();
-  if (!lines && lines.get_error().code == ErrorCode::kLimitExceeded && !cursor.after && cursor.max_block_count != 1) {
-    const uint64_t count = cursor.max_block_count;
-    cursor.max_block_count = count == 0 ? kInitialMaxBlockCount : std::max<uint64_t>(count / kBlockCountDivisor, 1);
+  if (!lines && lines.get_error().code == ErrorCode::kLimitExceeded && reduce_block_count(cursor)) {
     co_return TailResult{.cursor = std::move(cursor)};
   }
   if (!lines) co_return lines.get_error();
@@ -123,9 +153,9 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
   const bool is_fast = context_.runtime.get_time() - start_time < context_.options.timeout / 8;
   for (const auto& [shard_id, end] : reader.get_shards().get_snapshot_ends()) {
     TailCursor::Shard& shard = result.cursor.shards.emplace_back(find_shard_cursor(cursor, shard_id));
-    const BlockNumber last_block = std::min(end.last_block, get_last_block(shard));
+    const BlockNumber last_block = std::min(end.last_block, get_last_block(cursor, shard));
     if (last_block < end.last_block)
-      result.cursor.max_block_count = cursor.max_block_count * (is_fast && !cursor.after ? 2 : 1);
+      result.cursor.max_block_count = cursor.max_block_count * (is_fast && !cursor.after && backlog == nullptr ? 2 : 1);
     if (!cursor.after) shard = {shard_id, end.position, shard.first_block, last_block, end.unconfirmed_hash};
     if (!reader.has_more()) shard.first_block = shard.last_block + 1;
   }
@@ -133,6 +163,9 @@ Task<Result<TailResult>> TailReader::read_new_lines(const TailRequest& request, 
     result.cursor.after = result.lines.back().key;
     result.cursor.tie_history = reader.get_tie_history();
   }
+  result.cursor.backlogs = std::move(cursor.backlogs);
+  remove_finished_backlogs(result.cursor);
+  if (!result.cursor.backlogs.empty()) result.cursor.max_block_count = cursor.max_block_count;
   co_return result;
 }
 

@@ -5,8 +5,6 @@
 
 #include <algorithm>
 
-#include "common/json_text.h"
-
 namespace wintrail {
 namespace {
 
@@ -41,22 +39,22 @@ void join_split_objects(std::span<Field> fields) {
   for (size_t index = 0; index < fields.size(); ++index) fields[index] = unordered_fields[order[index].second];
 }
 
-void append_key(std::string& output, std::string_view key) {
+void append_key(std::string& output, std::string_view key, JsonStringWriter append_string) {
   if (output.back() != '{') output.push_back(',');
-  append_json_string(output, key);
+  append_string(output, key);
   output.push_back(':');
 }
 
 }  // namespace
 
-void append_field_members(std::string& output, std::span<Field> fields) {
+void append_field_members(std::string& output, std::span<Field> fields, JsonStringWriter append_string) {
   // Where each open object ends in `fields`. A path can nest deeper than the call stack should.
   absl::InlinedVector<size_t, 8> object_ends = {fields.size()};
   join_split_objects(fields);
   for (size_t index = 0; index < fields.size();) {
     const Field& field = fields[index];
     if (const std::string_view prefix = get_object_prefix(field); !prefix.empty()) {
-      append_key(output, prefix.substr(0, prefix.size() - 1));
+      append_key(output, prefix.substr(0, prefix.size() - 1), append_string);
       output.push_back('{');
       size_t end = index;
       for (; end < object_ends.back() && fields[end].path.starts_with(prefix); ++end) {
@@ -66,9 +64,9 @@ void append_field_members(std::string& output, std::span<Field> fields) {
       join_split_objects(fields.subspan(index, end - index));
       continue;
     }
-    append_key(output, field.path);
+    append_key(output, field.path, append_string);
     if (field.type == FieldType::kString) {
-      append_json_string(output, field.value);
+      append_string(output, field.value);
     } else {
       output.append(field.value);
     }

@@ -22,6 +22,7 @@ inline logql::LogQuery parse_scan_query(const LogScan& scan) {
     throw_failure(ErrorCode::kBadRequest, "unwrap needs a range aggregation such as sum_over_time(... [5m])");
   }
   if (scan.uses_version_1_rules) apply_version_1_rules(query);
+  query.keeps_oversized_lines = scan.keeps_oversized_lines;
   return query;
 }
 

@@ -16,21 +16,22 @@ void LabelLister::add_name(std::string_view name) {
   if (table_.get_series_count() < max_name_count_) table_.add_count(name, {0, 1});
 }
 
+void LabelLister::add_service_name(bool has_stream_labels) {
+  const bool is_visible = is_built_in_visible(kServiceLabel, has_stream_labels, scanner_.get_plan().dialect);
+  add_name(is_visible ? kServiceLabel : kServiceAliasLabel);
+}
+
 void LabelLister::add_line_names(const LogLine& line) {
-  if (!line.get_service().empty()) add_name(kServiceLabel);
-  if (!line.get_level().empty()) add_name(kLevelLabel);
+  if (!line.get_service().empty()) add_service_name(line.has_stream_labels());
+  if (!line.get_level().empty() && is_built_in_visible(kLevelLabel, line.has_stream_labels(), line.get_dialect())) {
+    add_name(kLevelLabel);
+  }
   for (const Label& label : line.get_labels()) add_name(label.name);
 }
 
 void LabelLister::add_row_names(const RowList& rows) {
   OpenGranule& granule = scanner_.get_granule();
   GranuleReader& reader = granule.get_reader();
-  add_name(kServiceLabel);
-  const auto has_level = [&](uint32_t row) {
-    return !granule.get_index().levels[reader.read_level_indexes()[row]].empty();
-  };
-  if (!table_.contains_series(kLevelLabel) && std::ranges::any_of(rows, has_level)) add_name(kLevelLabel);
-
   const std::span<const FieldKey> keys = reader.read_field_keys();
   std::string buffer;
   absl::flat_hash_set<NameCode> stream_names;
@@ -39,25 +40,41 @@ void LabelLister::add_row_names(const RowList& rows) {
   }
   enum class KeyState : uint8_t { kNew, kListed, kDependsOnRecord };
   std::vector<KeyState> key_states(keys.size());
-  std::vector<bool> is_record_listed(granule.get_index().row_count);
+  // For each record that has been listed: whether it has a stream label.
+  std::vector<std::optional<bool>> stream_flags(granule.get_index().row_count);
   const std::span<const uint32_t> records = reader.read_row_entries(EntryKind::kRecord);
   for (const uint32_t row : rows) {
-    if (is_record_listed[records[row]]) continue;
-    is_record_listed[records[row]] = true;
+    std::optional<bool>& has_stream_labels = stream_flags[records[row]];
+    if (has_stream_labels) continue;
+    has_stream_labels = false;
     bool needs_line = false;
     for (const uint32_t key : reader.read_record_keys(records[row])) {
+      const std::string_view path = keys[key].path;
       if (key_states[key] == KeyState::kNew) {
-        // A field is renamed on the rows that have a stream label of its name.
-        const std::string_view path = keys[key].path;
-        const bool may_conflict =
-            !stream_names.empty() && !is_stream_label(path) && stream_names.contains(compute_name_code(path));
-        key_states[key] = may_conflict ? KeyState::kDependsOnRecord : KeyState::kListed;
-        if (!may_conflict) add_name(get_field_label_name(path, buffer));
+        const std::string_view name = get_field_label_name(path, buffer);
+        // A field is renamed on the rows that have a stream label of its name, and with a built-in name it is a label
+        // only if it is not empty.
+        const bool depends_on_record =
+            !is_stream_label(path) &&
+            ((get_label_source(name) != LabelSource::kField && !table_.contains_series(name)) ||
+             (!stream_names.empty() && stream_names.contains(compute_name_code(path))));
+        key_states[key] = depends_on_record ? KeyState::kDependsOnRecord : KeyState::kListed;
+        if (!depends_on_record) add_name(name);
       }
       needs_line |= key_states[key] == KeyState::kDependsOnRecord;
+      if (is_stream_label(path)) has_stream_labels = true;
     }
     if (needs_line) add_line_names(scanner_.read_accepted_line(row));
   }
+
+  for (const bool has_stream_labels : {false, true}) {
+    if (std::ranges::find(stream_flags, has_stream_labels) != stream_flags.end()) add_service_name(has_stream_labels);
+  }
+  const auto has_level = [&](uint32_t row) {
+    return is_built_in_visible(kLevelLabel, *stream_flags[records[row]], scanner_.get_plan().dialect) &&
+           !granule.get_index().levels[reader.read_level_indexes()[row]].empty();
+  };
+  if (!table_.contains_series(kLevelLabel) && std::ranges::any_of(rows, has_level)) add_name(kLevelLabel);
 }
 
 }  // namespace wintrail

@@ -18,6 +18,7 @@ class LabelLister {
 
  private:
   void add_name(std::string_view name);
+  void add_service_name(bool has_stream_labels);
 
   GranuleScanner& scanner_;
   SeriesTable& table_;

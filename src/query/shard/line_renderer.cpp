@@ -15,13 +15,16 @@ namespace {
 using Origin = Label::Origin;
 
 constexpr size_t kEscapeChunkBytes = 4096;
+// Beyond this much output, the escapes of short texts are deferred too, since a line can have very many.
+constexpr size_t kMaxEscapedBytes = size_t{1} << 20;
 
 bool is_control_character(uint8_t byte) { return byte < ' '; }
 
 }  // namespace
 
 void LineRenderer::append_string(std::string& output, std::string_view text) const {
-  if (!defers_escapes_ || text.size() < kEscapeChunkBytes) return append_json_string(output, text);
+  if (!defers_escapes_ || (text.size() < kEscapeChunkBytes && output.size() < kMaxEscapedBytes))
+    return append_json_string(output, text);
   output.push_back('"');
   for (size_t offset = 0; offset < text.size(); offset += kEscapeChunkBytes) {
     const std::string_view chunk = text.substr(offset, kEscapeChunkBytes);
@@ -42,7 +45,7 @@ void LineRenderer::append_string(std::string& output, std::string_view text) con
 
 void LineRenderer::append_member(std::string& output, std::string_view key, std::string_view value) const {
   if (output.back() != '{') output.push_back(',');
-  append_json_string(output, key);
+  append_string(output, key);
   output.push_back(':');
   append_string(output, value);
 }
@@ -82,10 +85,7 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
       field.path = texts.emplace_front(
           std::string(field.path).insert(name.size(), is_built_in && is_stored ? "_raw" : kConflictSuffix));
     }
-    if (field.type == FieldType::kString && field.value.size() >= kEscapeChunkBytes) {
-      append_string(texts.emplace_front(), field.value);
-      field = {field.path, texts.front(), FieldType::kJson};
-    } else if (field.type == FieldType::kJson && std::ranges::any_of(field.value, is_control_character)) {
+    if (field.type == FieldType::kJson && std::ranges::any_of(field.value, is_control_character)) {
       // This is white space, which the gateway would take for a deferred escape.
       std::ranges::replace_if(texts.emplace_front(field.value), is_control_character, ' ');
       field.value = texts.front();
@@ -107,7 +107,7 @@ void LineRenderer::append_native_line(std::string& output, const LogLine& line, 
   for (const auto& [name, value] : built_ins) {
     if (!value.empty() || name == kMessageLabel) append_member(output, name, value);
   }
-  append_field_members(output, fields);
+  append_field_members(output, fields, [this](std::string& json, std::string_view text) { append_string(json, text); });
   if (format_ == LineFormat::kNativeWithProvenance) {
     fmt::format_to(std::back_inserter(output), R"(,"_shard":{},"_block":{})", key.shard, key.block);
   }

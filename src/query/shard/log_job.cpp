@@ -23,6 +23,8 @@ constexpr size_t kSampleLineCount = 64;
 // After a cursor with a lower ordinal, finding the returned lines again is cheaper than locating its row.
 constexpr uint64_t kMinNumberedOrdinal = 256;
 constexpr uint64_t kMinCachedResultCount = 16;
+// What a tail gets of the message of a line that is too large to return.
+constexpr size_t kPlaceholderMessageBytes = 1024;
 
 size_t get_byte_count(const ResultLine& line) { return line.text.size() + line.stream.size(); }
 
@@ -90,7 +92,8 @@ class LogJob : public ScanJob {
                             .format = scan_.format,
                             .max_bytes = scan_.max_bytes > 0 ? 1U : 0U,
                             .dialect = scan_.dialect,
-                            .uses_version_1_rules = scan_.uses_version_1_rules};
+                            .uses_version_1_rules = scan_.uses_version_1_rules,
+                            .keeps_oversized_lines = scan_.keeps_oversized_lines};
     return compute_batch_key(encode_value(std::pair(context_.tenant, plans_.get_services())),
                              encode_value(std::pair(snapshot.shard, rendering)));
   }
@@ -169,6 +172,9 @@ class LogJob : public ScanJob {
     return true;
   }
 
+  // A gateway holds the other shards' lines beside it, and a peer message has at most 256 MiB.
+  uint64_t get_max_line_bytes() const { return std::min(context_.memory.get_max_bytes(), uint64_t{256} << 20) / 8 * 7; }
+
   void render_lines(RenderTask task, GranuleScanner& scanner) {
     const ScannedGranule& granule = *found_[task.back()].granule;
     scanner.open_granule(*granule.part, granule.match, scan_.time_range);
@@ -179,12 +185,26 @@ class LogJob : public ScanJob {
     for (auto index = task.rbegin(); index != task.rend() && *index < line_limit_ && buffer.size() <= max_bytes_ &&
                                      !scanner.get_granule().is_step_over();
          ++index) {
-      const LogLine& line = scanner.read_accepted_line(found_[*index].row);
-      renderer.append_text(buffer, line, found_[*index].key);
-      offsets.push_back(buffer.size());
-      renderer.append_stream(buffer, line);
-      offsets.push_back(buffer.size());
       const FoundLine& found = found_[*index];
+      const auto render_line = [&](const LogLine& line) {
+        renderer.append_text(buffer, line, found.key);
+        offsets.push_back(buffer.size());
+        renderer.append_stream(buffer, line);
+        offsets.push_back(buffer.size());
+      };
+      const size_t line_offset = buffer.size();
+      render_line(scanner.read_accepted_line(found.row));
+      if (scan_.keeps_oversized_lines && buffer.size() - line_offset > get_max_line_bytes()) {
+        buffer.resize(line_offset);
+        buffer.shrink_to_fit();
+        offsets.resize(offsets.size() - 2);
+        const Row row = scanner.get_granule().read_row(found.row);
+        LogLine placeholder;
+        placeholder.load_row({row.timestamp_ns, row.service, row.level}, scan_.dialect);
+        placeholder.set_message(row.message.substr(0, kPlaceholderMessageBytes));
+        placeholder.set_error(kLimitError, "");
+        render_line(placeholder);
+      }
       row_hashes.push_back(found.key.mask_position ? hash_row_content(scanner.get_granule().read_row(found.row)) : 0);
     }
     const SharedBytes bytes(std::move(buffer));

@@ -3,9 +3,29 @@
 #include "query/shard/alias_search.h"
 
 namespace wintrail {
+namespace {
+
+ScanPlan compile_plan(const logql::LogQuery& query) {
+  ScanPlan plan = make_scan_plan(query);
+  if (!query.keeps_oversized_lines) return plan;
+  for (PlannedStage& stage : plan.stages) {
+    stage.run = [run = std::move(stage.run)](LogLine& line) {
+      try {
+        return run(line);
+      } catch (const Failure& failure) {
+        if (failure.get_error().code != ErrorCode::kLimitExceeded) throw;
+        line.set_error(kLimitError, "");
+        return true;
+      }
+    };
+  }
+  return plan;
+}
+
+}  // namespace
 
 PlanPool::PlanPool(Slice& slice, logql::LogQuery query) : query_(std::move(query)) {
-  auto plan = std::make_unique<ScanPlan>(make_scan_plan(query_));
+  auto plan = std::make_unique<ScanPlan>(compile_plan(query_));
   if (plan->services) {
     auto [services, is_truncated] = find_aliased_services(slice, *plan->services);
     slice.context.are_aliases_truncated |= is_truncated;
@@ -20,7 +40,7 @@ PlanPool::PlanPool(Slice& slice, logql::LogQuery query) : query_(std::move(query
 PlanPool::Lease PlanPool::lease_plan() {
   std::unique_ptr<const ScanPlan> plan = take_idle_plan();
   if (!plan) {
-    ScanPlan compiled = make_scan_plan(query_);
+    ScanPlan compiled = compile_plan(query_);
     compiled.services = services_;
     plan = std::make_unique<const ScanPlan>(std::move(compiled));
   }

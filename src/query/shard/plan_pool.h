@@ -13,6 +13,9 @@
 
 namespace wintrail {
 
+// The __error__ of a line that LogScan::keeps_oversized_lines has kept.
+inline constexpr std::string_view kLimitError = "LimitExceededErr";
+
 class PlanPool {
  public:
   // Returns its plan to the pool when destroyed.

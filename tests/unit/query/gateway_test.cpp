@@ -179,6 +179,36 @@ TEST_F(GatewayTest, TailWakesForANewBlock) {
   EXPECT_LT(get_elapsed_time(), 3300ms);
 }
 
+TEST_F(GatewayTest, TenantsShareTheTailLimit) {
+  cluster.get_node(2).context.options.max_concurrent_tails = 4;
+  TailRequest request{.query = "{}", .wait = 30s};
+  request.cursor = cluster.run_query(cluster.get_gateway().tail_logs(request))->cursor;
+  std::map<std::string, TaskGroup<Result<TailResult>>> clients;
+  for (const char* tenant : {"a", "b"}) {
+    request.tenant = tenant;
+    auto& polls = clients.try_emplace(tenant, cluster.clock).first->second;
+    for (int index = 0; index < 5; ++index) polls.spawn_task(cluster.get_gateway().tail_logs(request));
+    EXPECT_EQ(cluster.get_gateway_statistics().running_tail_count, 4);
+  }
+  for (auto& [tenant, polls] : clients) {
+    int answer_count = 0;
+    while (const auto result = cluster.clock.run_task(polls.wait_for_result())) answer_count += *result ? 1 : 0;
+    EXPECT_EQ(answer_count, 2) << tenant;
+  }
+  EXPECT_EQ(cluster.get_gateway_statistics().running_tail_count, 0);
+}
+
+TEST_F(GatewayTest, CompilationAndReplacementsNeedAWorker) {
+  cluster.get_node(2).runtime.set_work_delays({.stall_probability = 1, .max_stall = 1000h});
+  // None of these reaches a shard.
+  TaskGroup<Result<LogResult>> logs(cluster.clock);
+  logs.spawn_task(cluster.get_gateway().query_logs({.query = R"({} | regexp "\x28?P<name>")", .limit = 1}, {}));
+  TaskGroup<Result<MetricResult>> metrics(cluster.clock);
+  metrics.spawn_task(cluster.get_gateway().query_metric({R"(label_replace(vector(1), "a", "b", "", ""))"}, {}));
+  EXPECT_FALSE(cluster.clock.run_task(logs.wait_for_result(start_time + 1s)));
+  EXPECT_FALSE(cluster.clock.run_task(metrics.wait_for_result(start_time + 2s)));
+}
+
 TEST_F(GatewayTest, GatewayWithAnOldMapFindsTheLinesOfNewShards) {
   const MetricRequest count{R"(sum(count_over_time({service="service-1"}[1h])))", 1000, 1000};
   cluster.change_routing({.shard_count = 12, .shards_per_group = 1});

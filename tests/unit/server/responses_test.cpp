@@ -4,6 +4,7 @@
 
 #include <boost/json/parse.hpp>
 #include "common/checksum.h"
+#include "server/loki_query_endpoints.h"
 #include "server/positions.h"
 
 namespace wintrail {
@@ -40,6 +41,13 @@ TEST(ResponsesTest, PositionsThatFitNoHeaderAreCountedInstead) {
   HttpResponse response;
   add_positions_header(response, make_positions(5000, 400'000'000));
   EXPECT_EQ(response.headers, (NameValuePairs{{"Wintrail-Positions-Omitted", "5000"}}));
+}
+
+TEST(ResponsesTest, LokiBodyHasThePositionsThatFitNoHeader) {
+  const Positions positions = make_positions(5000, 400'000'000);
+  const HttpResponse response = make_loki_response(R"({"status":"success"})", {positions});
+  EXPECT_EQ(convert_json_to_positions(boost::json::parse(response.body).at("positions")), positions);
+  EXPECT_EQ(make_loki_response(R"({"a":1})", {make_positions(5, 100)}).body, "{\"a\":1}\n");
 }
 
 TEST(ResponsesTest, RepeatedShardKeepsHighestPosition) {

@@ -1,0 +1,14 @@
+# `detected_fields` took ten times the query memory
+
+**Found by** an independent tester (a model) of limits.
+
+**How it showed.** Three requests over 500 lines of 20,000 distinct keys took gigabytes.
+
+**Cause.** Every key got a map entry and two sets, uncharged, and `limit` applied afterwards.
+
+**Fix.** Only the first `limit` names are kept, and they count against the query's memory. The response is built on a worker, as is
+that of `detected_labels`. `series` keeps the charges of all its selectors until it has been sent.
+
+**Cost.** None.
+
+**Test.** `test_detected_fields_keep_only_the_first_names` in `tests/cluster/test_query_metadata.py`.

@@ -1,0 +1,105 @@
+"""The default time of metric queries, and the endpoints for labels, fields and volumes on irregular data."""
+
+import json
+import time
+
+import pytest
+from local_cluster import LocalCluster
+
+BASE_PORT = 17100
+SECOND_NS = 10**9
+START_NS = (int(time.time()) - 120) * SECOND_NS
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("metadata") / "cluster", BASE_PORT, ["--shards", "2"],
+                      ["--part-interval", "20ms", "--max-series", "1000"]) as started_cluster:
+        yield started_cluster
+
+
+def insert_events(cluster, service, events):
+    body = "\n".join(json.dumps({"timestamp": START_NS, "message": "event"} | event) for event in events)
+    cluster.send_request("POST", "/api/v1/insert", body, service=service).require_success()
+
+
+def push_stream(cluster, app, values):
+    body = json.dumps({"streams": [{"stream": {"app": app}, "values": values}]})
+    cluster.send_request("POST", "/loki/api/v1/push", body, {"Content-Type": "application/json"}).require_success()
+
+
+def get_json(cluster, path, **parameters):
+    return cluster.send_request("GET", path, **parameters).require_success().parse_json()
+
+
+@pytest.mark.parametrize("client", ["instant", "range", "loki", "command", "command-range"])
+def test_default_time_covers_a_line_ahead_of_the_clock(cluster, client):
+    query = f'sum(count_over_time({{service_name="ahead-{client}"}}[1h]))'
+
+    def read_last_value():
+        if client == "loki":
+            return sum(float(series["value"][1])
+                       for series in get_json(cluster, "/loki/api/v1/query", query=query)["data"]["result"])
+        if client.startswith("command"):
+            output = cluster.run_command("query", query, *["--step", "1m"] * client.endswith("range")).stdout
+            all_series = map(json.loads, output.splitlines())
+        else:
+            all_series = get_json(cluster, "/api/v1/query", query=query, step="1m" * (client == "range"))["series"]
+        return sum(series["values"][-1][1] for series in all_series)
+
+    insert_events(cluster, f"ahead-{client}", [{"timestamp": time.time_ns() + offset_ms * 10**6}
+                                               for offset_ms in (0, 4900, 1_000_000)])
+    assert read_last_value() == 2
+
+
+def test_default_time_is_the_present_without_a_line_ahead(cluster):
+    insert_events(cluster, "present", [{"timestamp": time.time_ns()}])
+    [series] = get_json(cluster, "/api/v1/query", query='rate({service="present"}[1000s])')["series"]
+    [[seconds, rate]] = series["values"]
+    assert seconds <= time.time() + 0.001 and rate == 0.001
+
+
+def test_empty_range_has_no_statistics_or_volume(cluster):
+    insert_events(cluster, "epoch", [{"timestamp": "1970-01-01T00:00:00Z"}])
+    query = '{service_name="epoch"}'
+    assert get_json(cluster, "/loki/api/v1/index/stats", query=query, start=0, end=1)["bytes"] == len("event")
+    empty = {"query": query, "start": START_NS, "end": START_NS}
+    assert set(get_json(cluster, "/loki/api/v1/index/stats", **empty).values()) == {0}
+    for path in ("volume", "volume_range"):
+        assert get_json(cluster, f"/loki/api/v1/index/{path}", **empty)["data"]["result"] == []
+
+
+@pytest.mark.parametrize("pipeline", ["", "| decolorize | logfmt"])
+def test_listed_names_do_not_depend_on_the_pipeline(cluster, pipeline):
+    insert_events(cluster, "names", [{"message": "", "host": "a"}])
+    push_stream(cluster, "pushed", [[str(START_NS), "[ERROR] timeout"]])
+    assert get_json(cluster, "/api/v1/fields", query='{service="names"}' + pipeline)["fields"] == ["host", "service"]
+    query = '{app="pushed"}' + pipeline
+    assert get_json(cluster, "/api/v1/fields", query=query)["fields"] == ["app", "level", "service"]
+    assert get_json(cluster, "/loki/api/v1/labels", query=query)["data"] == ["app", "service_name"]
+
+
+def test_volume_by_labels_ignores_structured_metadata(cluster):
+    push_stream(cluster, "traced", [[str(START_NS + index), "line", {"trace_id": str(index)}] for index in range(2000)])
+    result = get_json(cluster, "/loki/api/v1/index/volume", query='{app="traced"}', aggregateBy="labels")["data"]["result"]
+    assert [series["value"][1] for series in result if "app" in series["metric"]] == ["8000"]
+
+
+def test_detected_fields_keep_only_the_first_names(cluster):
+    for first_index in range(0, 200, 50):
+        insert_events(cluster, "keys", ({f"k{line:03}_{key:05}": 1 for key in range(10_000)} | {"common": line}
+                                        for line in range(first_index, first_index + 50)))
+    status_path = f"/proc/{cluster.get_process('node-0')['pid']}/status"
+
+    def read_peak_mebibytes():
+        with open(status_path) as status:
+            return next(int(line.split()[1]) for line in status if line.startswith("VmHWM")) // 1024
+
+    query = '{service_name="keys"}'
+    get_json(cluster, "/loki/api/v1/query_range", query=query + " | json | logfmt", limit=500)
+    previous_peak = read_peak_mebibytes()
+    fields = get_json(cluster, "/loki/api/v1/detected_fields", query=query, limit=3)["fields"]
+    assert [(field["label"], field["cardinality"]) for field in fields] == [
+        ("common", 200), ("k000_00000", 1), ("k000_00001", 1)]
+    assert len(get_json(cluster, "/loki/api/v1/detected_field/common/values", query=query)["values"]) == 200
+    assert read_peak_mebibytes() < previous_peak + 256
