@@ -86,7 +86,7 @@ def test_revoked_token_ends_tail(cluster, token_file):
         reload_tokens(cluster, token_file, OPERATOR_TOKEN)
         cluster.run_command("insert", stdin=b"after revocation\n")
         opcode, payload = tail.read_non_ping_message()
-        assert opcode == CLOSE_OPCODE and b"invalid token" in payload
+        assert opcode == CLOSE_OPCODE and int.from_bytes(payload[:2], "big") == 1011 and b"invalid token" in payload
 
 
 def test_revoked_token_ends_streamed_response(cluster, token_file):

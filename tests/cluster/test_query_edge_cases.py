@@ -86,15 +86,13 @@ def test_without_service_is_equal_at_shard_and_gateway(cluster):
     assert shard_values == gateway_values == [2]
 
 
-@known_bug("Loki's labels endpoint lists built-in labels that no line has")
 def test_listed_labels_have_values(cluster):
     push_stream(cluster, "labels", [(0, "level=warn msg=slow")], tenant="labels")
     headers = {"X-Scope-OrgID": "labels"}
     values = {name: get_json(cluster, f"/loki/api/v1/label/{name}/values", headers=headers)["data"]
               for name in get_json(cluster, "/loki/api/v1/labels", headers=headers)["data"]}
     assert values["app"] == ["labels"]
-    with expect_known_bug():
-        assert [name for name in values if not values[name]] == []
+    assert [name for name in values if not values[name]] == []
 
 
 @pytest.mark.parametrize("service, value", [("integer", str(2**64)), ("surrogate", r'"\ud800"')])

@@ -5,7 +5,7 @@ import urllib.parse
 
 import pytest
 from local_cluster import LocalCluster, wait_until
-from web_socket_client import CLOSE_OPCODE, PING_OPCODE, WebSocketClient
+from web_socket_client import PING_OPCODE, WebSocketClient
 
 BASE_PORT = 7200
 START = 1_700_000_000
@@ -100,13 +100,13 @@ def test_largest_timestamp_can_be_queried(cluster):
     assert response.status == 400 and b"1678 and 2262" in response.body
 
 
-def test_loki_tail_pings_when_idle_and_names_the_cause_of_a_failure(cluster):
+def test_loki_tail_pings_when_idle_and_marks_a_line_that_exceeds_a_limit(cluster):
     query = '{service="tailed"} | line_format `{{ repeat (int .length) "abc" }}`'
     with WebSocketClient(BASE_PORT, "/loki/api/v1/tail", query=query) as tail:
         assert tail.read_message() == (PING_OPCODE, b"")
         cluster.send_request("POST", "/api/v1/insert", '{"service": "tailed", "length": 100000000}')
-        opcode, reason = tail.read_non_ping_message()
-        assert opcode == CLOSE_OPCODE and int.from_bytes(reason[:2], "big") == 1011 and b"adds more than" in reason
+        [stream] = json.loads(tail.read_non_ping_message()[1])["streams"]
+        assert stream["stream"]["__error__"] == "LimitExceededErr"
 
 
 def test_grafana_health_check(cluster):
