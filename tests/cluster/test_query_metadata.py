@@ -81,11 +81,12 @@ def test_listed_names_do_not_depend_on_the_pipeline(cluster, pipeline):
 
 def test_volume_by_labels_ignores_structured_metadata(cluster):
     push_stream(cluster, "traced", [[str(START_NS + index), "line", {"trace_id": str(index)}] for index in range(2000)])
-    result = get_json(cluster, "/loki/api/v1/index/volume", query='{app="traced"}', aggregateBy="labels")["data"]["result"]
-    assert [series["value"][1] for series in result if "app" in series["metric"]] == ["8000"]
+    result = get_json(cluster, "/loki/api/v1/index/volume", query='{app="traced"}', aggregateBy="labels")["data"]
+    assert [series["value"][1] for series in result["result"] if "app" in series["metric"]] == ["8000"]
 
 
 def test_detected_fields_keep_only_the_first_names(cluster):
+    cluster.run_command("admin", "merges", "pause")  # A merge would raise the peak too.
     for first_index in range(0, 200, 50):
         insert_events(cluster, "keys", ({f"k{line:03}_{key:05}": 1 for key in range(10_000)} | {"common": line}
                                         for line in range(first_index, first_index + 50)))
